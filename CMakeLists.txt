@@ -1,0 +1,14 @@
+cmake_minimum_required(VERSION 3.25)
+project(abreast VERSION 0.1.0 LANGUAGES C CXX ASM)
+
+include(cmake/settings.cmake)
+include(cmake/targets.cmake)
+
+# Each folder uses only those listed before it.
+foreach(folder
+    src/base src/wire src/lockstep src/memory src/replica src/guest src/host src/admin src/cli
+    examples/authorizer tools/load tools/lab tests)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/${folder}/CMakeLists.txt)
+    add_subdirectory(${folder})
+  endif()
+endforeach()

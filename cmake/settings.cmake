@@ -1,0 +1,37 @@
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+# No NDEBUG: assertions stay on. No -march: the two replicas may have different processors.
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
+
+option(ABREAST_TESTS "Build the tests" ON)
+set(ABREAST_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
+if(ABREAST_SANITIZE)
+  add_compile_options(-fsanitize=${ABREAST_SANITIZE} -fno-sanitize-recover=all -g)
+  add_link_options(-fsanitize=${ABREAST_SANITIZE})
+endif()
+
+# Programs and the guest runtime land side by side at the top of the build folder.
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+find_package(Threads REQUIRED)
+find_package(Boost 1.81 REQUIRED)
+find_package(CLI11 REQUIRED)
+find_package(CURL REQUIRED)
+find_package(fmt REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(OpenSSL REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(tomlplusplus REQUIRED)
+if(ABREAST_TESTS)
+  find_package(GTest REQUIRED)
+  enable_testing()
+endif()

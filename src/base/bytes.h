@@ -1,0 +1,59 @@
+// Views of bytes, and plain structures copied to and from them.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <optional>
+#include <span>
+#include <type_traits>
+#include <vector>
+
+namespace abreast {
+
+using Bytes = std::span<const uint8_t>;
+using MutableBytes = std::span<uint8_t>;
+using Buffer = std::vector<uint8_t>;
+
+// A type with no padding, so copying its bytes leaks nothing and equal values have equal bytes.
+template <typename T>
+concept Plain = std::has_unique_object_representations_v<T>;
+
+template <Plain T>
+Bytes bytes_of(const T& value) {
+  return {reinterpret_cast<const uint8_t*>(&value), sizeof(T)};
+}
+
+inline void append(Buffer& buffer, Bytes bytes) {
+  buffer.insert(buffer.end(), bytes.begin(), bytes.end());
+}
+
+// Takes values off the front of untrusted bytes. A read past the end gives nothing.
+class Reader {
+ public:
+  explicit Reader(Bytes bytes) : rest_(bytes) {}
+
+  template <Plain T>
+  std::optional<T> take() {
+    if (rest_.size() < sizeof(T)) return std::nullopt;
+    T value;
+    std::memcpy(static_cast<void*>(&value), rest_.data(), sizeof(T));
+    rest_ = rest_.subspan(sizeof(T));
+    return value;
+  }
+
+  std::optional<Bytes> take_bytes(size_t count) {
+    if (rest_.size() < count) return std::nullopt;
+    Bytes taken = rest_.first(count);
+    rest_ = rest_.subspan(count);
+    return taken;
+  }
+
+  Bytes rest() const { return rest_; }
+  bool done() const { return rest_.empty(); }
+
+ private:
+  Bytes rest_;
+};
+
+}  // namespace abreast

@@ -1,0 +1,7 @@
+#include "base/planted.h"
+
+namespace abreast {
+
+bool planted(Bug /*bug*/) { return false; }
+
+}  // namespace abreast

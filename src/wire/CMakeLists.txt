@@ -1,0 +1,1 @@
+abreast_library(wire SOURCES address.cc USES base)

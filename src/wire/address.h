@@ -1,0 +1,35 @@
+// Addresses, in the host's byte order.
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+namespace abreast::wire {
+
+using MacAddress = std::array<uint8_t, 6>;
+inline constexpr MacAddress kBroadcastMac = {0xff, 0xff, 0xff, 0xff, 0xff, 0xff};
+
+struct Ipv4Address {
+  uint32_t value = 0;
+
+  static std::optional<Ipv4Address> parse(const std::string& dotted);
+  std::string text() const;
+  auto operator<=>(const Ipv4Address&) const = default;
+};
+
+// Names a connection at one moment. The service's own address is the same for all, so is left out.
+struct Tuple {
+  Ipv4Address client;
+  uint16_t client_port = 0;
+  uint16_t service_port = 0;
+
+  uint64_t packed() const {
+    return uint64_t{client.value} << 32 | uint64_t{client_port} << 16 | service_port;
+  }
+  auto operator<=>(const Tuple&) const = default;
+};
+
+}  // namespace abreast::wire

@@ -1,0 +1,101 @@
+// The records that pass between `abreast` and its guest. Each starts with its kind.
+//
+// The guest is a function of its batches. It takes one batch, runs the server until every thread is
+// blocked, says so, and only then takes the next. Its clock moves only from batch to batch.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "wire/address.h"
+
+namespace abreast::wire {
+
+// Names one life of a connection, for ever: unlike a tuple, it is never used twice. 0 is none.
+using Incarnation = uint64_t;
+
+enum class RecordKind : uint8_t {
+  kBatch = 1,     // to the guest
+  kInPacket = 2,  // to the guest
+  kOutPacket = 3,
+  kClosed = 4,
+  kConsumed = 5,
+  kParked = 6,
+};
+
+inline constexpr size_t kMaxPacketBytes = 65535;
+inline constexpr size_t kMaxRecordBytes = kMaxPacketBytes + 64;
+
+// Followed in the ring by `packet_count` InPacket records, all published together.
+struct Batch {
+  // After this batch's Consumed, park: see Parked.
+  static constexpr uint8_t kCut = 1;
+  // The clients may have missed output, and the proxy may know no connection. Before taking this
+  // batch's packets the guest reports each connection with at least one packet. First, where there
+  // is one, the SYN-ACK or all that is unacknowledged, at once and whatever the congestion window
+  // or backoff; a probe if the client's window is shut; a plain ACK if its own window has reopened
+  // since the client last sent data. For all the others, a quiet ACK.
+  static constexpr uint8_t kResend = 2;
+
+  RecordKind kind = RecordKind::kBatch;
+  uint8_t flags = 0;
+  uint16_t unused = 0;
+  uint32_t packet_count = 0;
+  uint64_t number = 0;   // rises, but may jump after a restore
+  int64_t stamp_ns = 0;  // since 1970; never goes back
+};
+
+// Followed by an IPv4 packet that holds a whole TCP segment for the service's address. The lengths
+// in its headers are sound. Its checksums have been checked, and are now meaningless.
+struct InPacket {
+  RecordKind kind = RecordKind::kInPacket;
+  uint8_t unused = 0;
+  MacAddress next_hop{};  // where it came from, and so where replies go
+  // On a SYN: the name of the connection if this SYN creates one. Otherwise: the connection whose
+  // offset was applied to the ACK number, or 0. The guest drops the packet unless that is the
+  // connection which it has for the tuple, or both are none (which it answers with a RST).
+  Incarnation incarnation = 0;
+};
+
+// Followed by an IPv4 packet as lwIP made it. Its checksums are not looked at.
+// A RST that names an incarnation ends that connection, and Closed follows it.
+struct OutPacket {
+  // An empty ACK that only tells the proxy where the connection stands. The guest sends one before
+  // Consumed if `written_end` has moved since the connection's last packet.
+  static constexpr uint8_t kQuiet = 1;
+
+  RecordKind kind = RecordKind::kOutPacket;
+  uint8_t flags = 0;
+  MacAddress next_hop{};
+  Incarnation incarnation = 0;  // 0 only for a RST in answer to a packet for no connection
+  // The sequence number after all that the server has written, whether or not TCP has sent it yet.
+  // The SYN counts, and so does the FIN once the server has closed or shut down.
+  uint32_t written_end = 0;
+  uint16_t client_mss = 0;   // the most payload that the client takes in a segment
+  uint8_t window_shift = 0;  // the scale of our window on this connection (a SYN's is unscaled)
+  uint8_t unused = 0;
+};
+
+// The guest has forgotten the connection, for whatever reason. Sent exactly once for each.
+struct Closed {
+  RecordKind kind = RecordKind::kClosed;
+  uint8_t unused[7] = {};
+  Incarnation incarnation = 0;
+  Tuple tuple;
+};
+
+// All that the batch caused is in the ring before this.
+struct Consumed {
+  RecordKind kind = RecordKind::kConsumed;
+  uint8_t unused[7] = {};
+  uint64_t batch = 0;
+  int64_t next_timer_ns = 0;  // the stamp at which it next wants a batch; INT64_MAX for never
+};
+
+// The guest's whole state is in its image, which it won't touch until it is resumed. The image may
+// meanwhile be overwritten with a parked twin's. A new guest starts by parking, before main().
+struct Parked {
+  RecordKind kind = RecordKind::kParked;
+};
+
+}  // namespace abreast::wire
