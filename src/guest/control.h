@@ -1,0 +1,69 @@
+// The memory that `abreast` and its guest share beside the image. It belongs to one machine, and no
+// checkpoint copies it. The guest can write all of it, so the host believes none of it unchecked.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+
+#include "base/ring.h"
+
+namespace abreast::guest {
+
+inline constexpr size_t kRingBytes = size_t{8} << 20;
+inline constexpr size_t kPageBytes = 4096;
+inline constexpr size_t kMaxRegions = 256;
+
+// The real descriptors that a guest is launched with, beside standard input, output and error.
+inline constexpr int kControlFd = 3;
+inline constexpr int kImageFd = 4;
+inline constexpr int kWakeFd = 5;
+inline constexpr int kRuntimeFd = 6;
+
+enum class Inject : uint32_t { kNone, kStack, kAll };
+
+using Secret = std::array<uint8_t, 32>;
+
+// A stretch of the guest's memory, and where the image holds it. All three are whole pages.
+struct Region {
+  uint64_t guest_address = 0;
+  uint64_t image_offset = 0;
+  uint64_t bytes = 0;
+
+  bool operator==(const Region&) const = default;
+};
+
+// All zeros is the state at launch.
+struct Control {
+  // From the host, before launch.
+  uint64_t image_bytes;
+  uint64_t window_bytes;  // the most that the server may map
+  uint64_t injection_seed;
+  int64_t spin_ns;
+  uint32_t service_address;
+  uint32_t max_connections;
+  Inject inject;
+
+  // From the host, before the first resume. The guest takes it and leaves zeros.
+  Secret secret;
+
+  // From the guest, before it first parks.
+  int32_t userfault_fd;  // the guest's own number for it, or -1
+  uint32_t region_count;
+  std::array<Region, kMaxRegions> regions;
+  uint64_t binaries_hash;
+  uint64_t addresses_hash;
+  uint64_t processor_hash;
+
+  alignas(128) std::atomic<uint64_t> used_bytes;
+  alignas(128) std::atomic<uint32_t> resumes;
+  // A futex. The guest sets it before it sleeps, and whoever wakes the guest clears it.
+  alignas(128) std::atomic<uint32_t> guest_asleep;
+  // The host sets it before it sleeps, and the guest clears it when it rings.
+  alignas(128) std::atomic<uint32_t> host_asleep;
+
+  Ring<kRingBytes> input;
+  Ring<kRingBytes> output;
+};
+
+}  // namespace abreast::guest

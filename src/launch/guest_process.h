@@ -1,0 +1,117 @@
+// The host's handle on one guest: a server running under the preloaded runtime.
+//
+// What passes through the rings is set out in wire/guest_records.h. One thread owns the handle;
+// only used_bytes() may be called from others. The guest is killed when the thread that launched it
+// ends, so launch from the main thread.
+#pragma once
+
+#include <sys/types.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/descriptor.h"
+#include "base/doorbell.h"
+#include "base/time.h"
+#include "guest/control.h"
+#include "wire/address.h"
+
+namespace abreast::launch {
+
+using guest::Inject;
+using guest::Region;
+using guest::Secret;
+using InputRing = RingWriter<guest::kRingBytes>;
+using OutputRing = RingReader<guest::kRingBytes>;
+
+// Hashes of all that twins must have in common. Each is named by a plural phrase that completes
+// "The two guests' ... differ."
+using Fingerprint = std::map<std::string, uint64_t>;
+
+class GuestProcess {
+ public:
+  struct Options {
+    std::vector<std::string> command;      // a bare name is looked for in PATH
+    std::vector<std::string> environment;  // "NAME=value"; nothing is inherited
+    std::string user = "nobody";
+    uint64_t memory_mib = 8192;
+    Inject inject = Inject::kNone;
+    std::string runtime;  // the path of libabreast-guest.so
+    wire::Ipv4Address service;
+    uint32_t max_connections = 262144;
+    Duration spin{};  // how long the guest polls for input, or for resume(), before it sleeps
+    int log_fd = 2;   // where its standard output and error go
+  };
+
+  // Launches the guest and returns without waiting for its first Parked. Throws Error if the
+  // program or the runtime is missing or unfit, the user unknown, or a privilege lacking.
+  explicit GuestProcess(const Options& options);
+  // Kills the guest. Reaping it and freeing its image are left to a background thread.
+  ~GuestProcess();
+  GuestProcess(const GuestProcess&) = delete;
+  GuestProcess& operator=(const GuestProcess&) = delete;
+
+  pid_t pid() const { return pid_; }
+  // Readable once the guest has ended.
+  int exit_fd() const { return pidfd_.get(); }
+  // Such as "exited with status 1" or "was killed by signal 9 (Killed)"; nothing while it lives.
+  std::optional<std::string> exit_reason() const;
+
+  // To sleep: set_host_asleep(true), check that output() is empty, poll wake_fd(), and then
+  // set_host_asleep(false), which also clears wake_fd() if it was rung.
+  int wake_fd() const { return wake_.fd(); }
+  void set_host_asleep(bool asleep);
+
+  InputRing& input() { return input_; }
+  // Publishes what was written to input(). Makes a system call only if the guest sleeps.
+  void publish();
+  OutputRing& output() { return output_; }
+
+  // The seed of all the guest's entropy. Give it before the first resume() of a guest that starts
+  // empty. A guest whose image is overwritten first has its twin's.
+  void set_secret(const Secret& secret);
+  // Ends a park. Call it once for each Parked record.
+  void resume();
+
+  // The image: a sealed memfd of a fixed size. Fixed regions come first, the mmap window last.
+  int image_fd() const { return image_.get(); }
+  uint64_t image_bytes() const { return image_bytes_; }
+  // Nothing was ever mapped above this offset of the image, a multiple of the page size. It only
+  // rises. A guest whose image was overwritten takes on its twin's mark when it is resumed.
+  uint64_t used_bytes() const;
+
+  // The rest may be called only after the first Parked record.
+
+  // In the order of the image, which the regions cover from offset 0 without gaps. (The last ends a
+  // little short of image_bytes().) Throws Error if what the guest reported is unsound.
+  std::vector<Region> layout() const;
+  // A userfaultfd for the guest's address space, fresh from the system call: no UFFDIO_API yet.
+  // Invalid if the kernel offers none.
+  Descriptor userfault_fd() const;
+  Fingerprint fingerprint() const;
+
+ private:
+  struct Unmap {
+    void operator()(guest::Control* control) const;
+  };
+
+  void wake_guest();
+
+  uint64_t image_bytes_;
+  Descriptor image_;
+  Descriptor control_fd_;
+  std::unique_ptr<guest::Control, Unmap> control_;
+  Doorbell wake_;
+  InputRing input_;
+  OutputRing output_;
+  uint64_t command_hash_ = 0;
+  uint64_t settings_hash_ = 0;
+  mutable std::atomic<uint64_t> used_bytes_ = 0;
+  pid_t pid_ = -1;
+  Descriptor pidfd_;
+};
+
+}  // namespace abreast::launch
