@@ -1,0 +1,41 @@
+// The admin socket: one line in, one answer out, up to the end of the stream.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <string_view>
+#include <thread>
+
+#include "base/doorbell.h"
+#include "base/time.h"
+
+namespace abreast::admin {
+
+// Serves on a thread of its own. Slow or silent clients hold up nobody else.
+class AdminServer {
+ public:
+  // Gets a command without its line ending, and returns the answer. It runs on the server's thread,
+  // one call at a time, and the destructor waits for it. If it throws, the answer is
+  // {"error": what it threw}.
+  using Handler = std::function<std::string(std::string_view)>;
+
+  // Creates the socket, for its owner alone, and its folder if need be. Replaces one that a dead
+  // process left. Throws Error if another process is serving there.
+  AdminServer(std::filesystem::path path, Handler handler);
+  ~AdminServer();  // removes the socket
+
+ private:
+  void run();
+
+  const std::filesystem::path path_;
+  const Handler handler_;
+  const Descriptor listener_;
+  const Doorbell stop_;
+  std::thread thread_;
+};
+
+// Sends a command and returns the whole answer. Throws Error if there is none within `timeout`.
+std::string ask(const std::filesystem::path& path, std::string_view command, Duration timeout = 5s);
+
+}  // namespace abreast::admin

@@ -1,0 +1,51 @@
+// Concurrent POSTs to the arbiter's members over kept-alive connections, with libcurl.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "config/config.h"
+
+namespace abreast::net {
+
+// Uses no proxy, follows no redirect and sends nothing twice. For one thread, except interrupt().
+class HttpClient {
+ public:
+  struct Post {
+    std::string url;
+    std::vector<std::string> headers;
+    std::string body;
+    Duration timeout{};
+  };
+
+  struct Response {
+    long status = 0;  // 0 if there was no whole answer, and then `error` says why
+    std::string body;
+    std::string error;
+  };
+  using Callback = std::function<void(const Response&)>;
+
+  HttpClient(config::Arbiter arbiter, Duration connect_timeout);
+  ~HttpClient();
+
+  void start(Post post, Callback done);
+
+  // Moves all transfers on, and calls back for those that end, which may start others. If none
+  // ends, sleeps until there is more to do or interrupt() is called.
+  void advance();
+  void interrupt();
+
+ private:
+  struct Transfer;
+
+  const config::Arbiter arbiter_;
+  const Duration connect_timeout_;
+  void* multi_ = nullptr;
+  std::map<void*, std::unique_ptr<Transfer>> transfers_;
+};
+
+}  // namespace abreast::net
