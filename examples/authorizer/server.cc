@@ -1,0 +1,180 @@
+#include "authorizer/server.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <chrono>
+#include <system_error>
+
+namespace authorizer {
+namespace {
+
+using Next = Service::Next;
+
+constexpr int kListenBacklog = 65535;
+
+int checked(int result, const char* failure) {
+  if (result < 0) throw std::system_error(errno, std::generic_category(), failure);
+  return result;
+}
+
+void switch_on(int fd, int level, int option) {
+  int on = 1;
+  setsockopt(fd, level, option, &on, sizeof on);
+}
+
+int listen_on(uint16_t port) {
+  int fd = checked(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+                   "Cannot create a socket");
+  switch_on(fd, SOL_SOCKET, SO_REUSEADDR);
+  sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(port)};
+  checked(bind(fd, reinterpret_cast<sockaddr*>(&address), sizeof address), "Cannot bind the port");
+  checked(listen(fd, kListenBacklog), "Cannot listen");
+  return fd;
+}
+
+bool may_retry() { return errno == EAGAIN || errno == EINTR; }
+
+// Sends what the socket will take, and leaves the rest in `unsent`.
+bool send_some(int fd, std::string_view bytes, std::string& unsent) {
+  if (bytes.empty()) return true;
+  ssize_t sent = send(fd, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (sent < 0 && !may_retry()) return false;
+  unsent = bytes.substr(sent < 0 ? 0 : sent);
+  return true;
+}
+
+int64_t unix_seconds() {
+  using namespace std::chrono;
+  return duration_cast<seconds>(system_clock::now().time_since_epoch()).count();
+}
+
+}  // namespace
+
+Server::Server(uint16_t port, Service& service, Churn* churn)
+    : service_(service),
+      churn_(churn),
+      listener_(listen_on(port)),
+      epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "Cannot create an epoll set")) {
+  output_.reserve(Service::kOutputLimitBytes + kMaxMessageBytes);
+  set_accepting(true);
+}
+
+uint16_t Server::port() const {
+  sockaddr_in address{};
+  socklen_t size = sizeof address;
+  checked(getsockname(listener_, reinterpret_cast<sockaddr*>(&address), &size),
+          "Cannot learn the port");
+  return ntohs(address.sin_port);
+}
+
+void Server::run() {
+  std::array<epoll_event, kEventsPerWait> events{};
+  for (;;) {
+    int ready = epoll_wait(epoll_, events.data(), kEventsPerWait, wait_ms());
+    if (ready < 0 && errno == EINTR) continue;
+    if (checked(ready, "Cannot wait for events") == 0) set_accepting(true);
+    for (int i = 0; i < ready; ++i) {
+      int fd = events[i].data.fd;
+      fd == listener_ ? accept_connections() : serve(fd);
+    }
+  }
+}
+
+// Does any churn that is due, and says how long the loop may then sleep.
+int Server::wait_ms() {
+  if (churn_ == nullptr) return accepting_ ? -1 : kAcceptRetryMs;
+  bool behind = churn_->advance(std::chrono::steady_clock::now().time_since_epoch());
+  return behind ? 0 : Churn::kStep.count();
+}
+
+void Server::accept_connections() {
+  for (int i = 0; i < kAcceptsPerTurn; ++i) {
+    int fd = accept4(listener_, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+    if (fd < 0) {
+      // The listener stays ready while we can't accept, and would make the loop spin.
+      if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) {
+        set_accepting(false);
+      }
+      return;
+    }
+    switch_on(fd, IPPROTO_TCP, TCP_NODELAY);
+    if (!watch(EPOLL_CTL_ADD, fd, EPOLLIN)) close(fd);
+  }
+}
+
+void Server::set_accepting(bool accepting) {
+  if (accepting == accepting_) return;
+  if (watch(accepting ? EPOLL_CTL_ADD : EPOLL_CTL_DEL, listener_, EPOLLIN)) accepting_ = accepting;
+}
+
+void Server::serve(int fd) {
+  Backlog fresh;
+  auto stored = backlogs_.find(fd);
+  bool was_stored = stored != backlogs_.end();
+  Backlog& backlog = was_stored ? stored->second : fresh;
+
+  bool open = take_turn(fd, backlog);
+  // A client that doesn't take its answers is not read from.
+  uint32_t event = !backlog.output.empty() || backlog.next == Next::kRespond ? EPOLLOUT : EPOLLIN;
+  if (open && event != backlog.awaited_event) {
+    backlog.awaited_event = event;
+    open = watch(EPOLL_CTL_MOD, fd, event);
+  }
+
+  if (!open || backlog.empty()) {
+    if (was_stored) backlogs_.erase(stored);
+  } else if (!was_stored) {
+    backlogs_.emplace(fd, std::move(fresh));
+  }
+  if (!open) {
+    close(fd);
+    set_accepting(true);
+  }
+}
+
+bool Server::take_turn(int fd, Backlog& backlog) {
+  if (!backlog.output.empty()) {
+    if (!send_some(fd, backlog.output, backlog.output)) return false;
+  } else if (backlog.next == Next::kClose) {
+    return discard_input(fd, backlog);
+  } else if (!read_and_respond(fd, backlog)) {
+    return false;
+  }
+  // Closing with input unread would send a reset, which destroys answers still on their way.
+  if (backlog.next == Next::kClose && backlog.output.empty()) return shutdown(fd, SHUT_WR) == 0;
+  return true;
+}
+
+bool Server::read_and_respond(int fd, Backlog& backlog) {
+  size_t size = backlog.input.copy(input_.data(), input_.size());
+  if (backlog.next == Next::kRead) {
+    ssize_t received = recv(fd, input_.data() + size, kReadBytesPerTurn, 0);
+    // We read only when all is answered, so the client's FIN leaves nothing to do.
+    if (received <= 0) return received < 0 && may_retry();
+    size += received;
+  }
+  std::string_view input(input_.data(), size);
+  output_.clear();
+  backlog.next = service_.respond(input, backlog.download, unix_seconds(), output_);
+  backlog.input = input;
+  return send_some(fd, output_, backlog.output);
+}
+
+bool Server::discard_input(int fd, Backlog& backlog) {
+  ssize_t received = recv(fd, input_.data(), kReadBytesPerTurn, 0);
+  if (received <= 0) return received < 0 && may_retry();
+  backlog.discarded_bytes += received;
+  return backlog.discarded_bytes <= kMaxDiscardedBytes;
+}
+
+bool Server::watch(int operation, int fd, uint32_t event) const {
+  epoll_event interest{.events = event, .data = {.u64 = 0}};
+  interest.data.fd = fd;
+  return epoll_ctl(epoll_, operation, fd, &interest) == 0;
+}
+
+}  // namespace authorizer
