@@ -1,1 +1,1 @@
-abreast_library(wire SOURCES address.cc USES base)
+abreast_library(wire SOURCES address.cc ethernet.cc tcp.cc USES base)

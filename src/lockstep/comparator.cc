@@ -1,0 +1,144 @@
+#include "lockstep/comparator.h"
+
+#include "base/planted.h"
+
+namespace abreast::lockstep {
+
+// Each guest keeps to the limit by itself, but between checkpoints they may hold different
+// connections, and those that one has closed stay until the other has.
+constexpr size_t kSlotsPerConnection = 4;
+
+Comparator::Comparator(Outlet& outlet, size_t max_connections)
+    : outlet_(outlet), max_connections_(max_connections) {}
+
+template <typename Change>
+void Comparator::update(Slot& slot, Change change) {
+  Connection& connection = slot.connection;
+  held_bytes_ -= connection.held_bytes();
+  // commit() visits only the unsettled. The others catch up here, before they are next used.
+  if (std::exchange(slot.commit_seen, commits_) != commits_) connection.follow_primary();
+  bool had_diverged = connection.diverged();
+  change(connection);
+  if (mode_ == Mode::kAlone || planted(Bug::kEarlyRelease)) connection.follow_primary();
+  held_bytes_ += connection.held_bytes();
+
+  if (connection.diverged() && !had_diverged) {
+    ++miscompares_;
+    needs_checkpoint_ = true;
+  }
+  set_unsettled(slot, !connection.settled());
+  if (slot.ready) return;
+  if (connection.has_output()) {
+    slot.ready = true;
+    ready_.push_back(&slot);
+  } else if (connection.finished()) {
+    held_bytes_ -= connection.held_bytes();
+    index_.erase(slot.incarnation);
+    slot = Slot{};
+    free_.push_back(&slot);
+  }
+}
+
+void Comparator::take(Side side, const Report& report, Bytes payload) {
+  uint64_t batch = consumed_[side] + 1;
+  if (report.incarnation == 0) {
+    stray_resets_.take(side, batch, report);
+    if (mode_ == Mode::kAlone) stray_resets_.follow_primary();
+    return;
+  }
+  Slot* slot = find_or_open(side, report);
+  if (slot == nullptr) return;
+  update(*slot, [&](Connection& connection) {
+    Position before = connection.reach(side);
+    connection.take(side, report, payload, outlet_);
+    Position reach = connection.reach(side);
+    if (mode_ != Mode::kCompare || reach <= std::max(before, connection.reach(other(side)))) return;
+    if (consumed_[other(side)] >= batch) {
+      connection.expect(other(side), reach);
+    } else {
+      expected_of_[other(side)].push_back({slot, slot->incarnation, reach, batch});
+    }
+  });
+}
+
+void Comparator::consumed(Side side, uint64_t batch) {
+  consumed_[side] = batch;
+  stray_resets_.expire(side, batch);
+  std::deque<Expectation>& queue = expected_of_[side];
+  for (; !queue.empty() && queue.front().batch <= batch; queue.pop_front()) {
+    const Expectation& due = queue.front();
+    if (due.slot->incarnation != due.incarnation) continue;
+    if (due.slot->place_in_unsettled == kNowhere) continue;
+    update(*due.slot, [&](Connection& connection) { connection.expect(side, due.position); });
+  }
+}
+
+void Comparator::commit(Mode from_now_on) {
+  ++commits_;
+  while (!unsettled_.empty()) update(*unsettled_.back().slot, [](Connection&) {});
+  for (auto& queue : expected_of_) queue.clear();
+  stray_resets_.follow_primary();
+  consumed_[kBackup] = consumed_[kPrimary];
+  needs_checkpoint_ = false;
+  mode_ = from_now_on;
+}
+
+void Comparator::release() {
+  while (!ready_.empty() && outlet_.has_room()) {
+    Slot& slot = *ready_.front();
+    ready_.pop_front();
+    slot.ready = false;
+    update(slot, [&](Connection& connection) { connection.release(outlet_); });
+  }
+  stray_resets_.release(outlet_);
+}
+
+void Comparator::look_for_stuck(Time now) {
+  if (mode_ != Mode::kCompare) return;
+  auto [behind, ahead] = std::minmax(consumed_[kPrimary], consumed_[kBackup]);
+  for (Unsettled& waiting : unsettled_) {
+    uint64_t progress = waiting.slot->connection.progress();
+    if (progress != waiting.progress) {
+      waiting = {waiting.slot, progress, ahead, now};
+    } else if (behind < waiting.batch) {
+      waiting.since = now;  // lag is not divergence
+    } else if (now - waiting.since >= kStuckAfter) {
+      needs_checkpoint_ = true;
+    }
+  }
+}
+
+bool Comparator::needs_checkpoint() const {
+  if (mode_ == Mode::kHold) return !unsettled_.empty() || stray_resets_.holding();
+  return needs_checkpoint_;
+}
+
+Comparator::Slot* Comparator::find_or_open(Side side, const Report& report) {
+  if (auto found = index_.find(report.incarnation); found != index_.end()) return found->second;
+  bool inherited = mode_ == Mode::kAlone && side == kPrimary;
+  if (report.kind == Report::Kind::kClosed || !(report.has(wire::kSyn) || inherited) ||
+      index_.size() >= kSlotsPerConnection * max_connections_) {
+    return nullptr;
+  }
+  if (free_.empty()) free_.push_back(&slots_.emplace_back());
+  Slot* slot = free_.back();
+  free_.pop_back();
+  *slot = {report.incarnation, Connection(report), commits_};
+  index_.emplace(report.incarnation, slot);
+  return slot;
+}
+
+void Comparator::set_unsettled(Slot& slot, bool unsettled) {
+  if (unsettled == (slot.place_in_unsettled != kNowhere)) return;
+  if (unsettled) {
+    slot.place_in_unsettled = static_cast<uint32_t>(unsettled_.size());
+    unsettled_.push_back({&slot});
+    return;
+  }
+  unsettled_.back().slot->place_in_unsettled = slot.place_in_unsettled;
+  unsettled_[slot.place_in_unsettled] = unsettled_.back();
+  unsettled_.pop_back();
+  slot.place_in_unsettled = kNowhere;
+}
+
+}  // namespace abreast::lockstep

@@ -1,0 +1,98 @@
+// Takes both replicas' output, and releases what they agree on.
+//
+// Each side's reports come in the order that its guest made them, with consumed() between batches.
+// Output from after a cut must be kept from the comparator until commit() has been called for it.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <vector>
+
+#include "base/time.h"
+#include "lockstep/connection.h"
+#include "lockstep/stray_resets.h"
+
+namespace abreast::lockstep {
+
+class Comparator {
+ public:
+  enum class Mode {
+    kAlone,    // the primary's word is enough
+    kHold,     // no backup is running: everything waits for commit()
+    kCompare,  // the usual case
+  };
+
+  // Starts alone. `outlet` must outlive it.
+  Comparator(Outlet& outlet, size_t max_connections);
+
+  void take(Side side, const Report& report, Bytes payload);
+  void consumed(Side side, uint64_t batch);
+
+  // The backup is now a copy of the primary as it last reported, or has been dropped. Everything
+  // that the primary produced counts as agreed, and all that the backup did is forgotten.
+  void commit(Mode from_now_on);
+
+  // Sends what has been agreed, as far as the outlet has room. Only call it with a second vote.
+  void release();
+  bool has_output() const { return !ready_.empty(); }
+
+  // Looks for connections that wait although neither replica is behind or wrong: one side's TCP
+  // has timed out and the other's hasn't, say. Call it every few tens of milliseconds.
+  void look_for_stuck(Time now);
+
+  // Some output can leave only after a checkpoint.
+  bool needs_checkpoint() const;
+
+  size_t connections() const { return index_.size(); }
+  size_t held_bytes() const { return held_bytes_; }
+  uint64_t miscompares() const { return miscompares_; }
+
+ private:
+  static constexpr Duration kStuckAfter = 300ms;
+  static constexpr uint32_t kNowhere = UINT32_MAX;
+
+  struct Slot {
+    Incarnation incarnation = 0;  // 0 if free
+    Connection connection;
+    uint64_t commit_seen = 0;
+    uint32_t place_in_unsettled = kNowhere;
+    bool ready = false;
+  };
+  // One side has got to `position`; the other must have too, once it has consumed `batch`.
+  struct Expectation {
+    Slot* slot;
+    Incarnation incarnation;
+    Position position;
+    uint64_t batch;
+  };
+  struct Unsettled {
+    Slot* slot;
+    uint64_t progress = 0;  // 0 until look_for_stuck() has seen it
+    uint64_t batch = 0;
+    Time since{};
+  };
+
+  Slot* find_or_open(Side side, const Report& report);
+  // Runs `change` on a connection, and brings the counts and lists up to date with it.
+  template <typename Change>
+  void update(Slot& slot, Change change);
+  void set_unsettled(Slot& slot, bool unsettled);
+
+  Outlet& outlet_;
+  size_t max_connections_;
+  Mode mode_ = Mode::kAlone;
+  std::deque<Slot> slots_;  // a deque, because pointers to slots are kept
+  std::vector<Slot*> free_;
+  boost::unordered_flat_map<Incarnation, Slot*> index_;
+  std::deque<Slot*> ready_;
+  std::vector<Unsettled> unsettled_;
+  std::array<std::deque<Expectation>, 2> expected_of_;
+  std::array<uint64_t, 2> consumed_{};
+  StrayResets stray_resets_;
+  uint64_t commits_ = 0;
+  uint64_t miscompares_ = 0;
+  size_t held_bytes_ = 0;
+  bool needs_checkpoint_ = false;
+};
+
+}  // namespace abreast::lockstep

@@ -1,0 +1,228 @@
+#include "lockstep/connection.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/planted.h"
+
+namespace abreast::lockstep {
+namespace {
+
+constexpr uint16_t kLeastMss = 48;
+constexpr uint16_t kMostMss = 1460;
+constexpr uint8_t kMostRepeatedAcks = 8;
+
+}  // namespace
+
+Connection::Connection(const Report& first)
+    : tuple_(first.tuple),
+      next_hop_(first.next_hop),
+      mss_(std::clamp(first.client_mss, kLeastMss, kMostMss)),
+      options_(first.options),
+      window_shift_(first.window_shift) {
+  bool under_way = !first.has(wire::kSyn);
+  released_.opened = under_way;
+  released_.data_end = wire::first_position(first.sequence) + (under_way ? 0 : 1);
+  released_.ack = wire::first_position(first.ack);
+  released_.window_end = released_.ack + (under_way ? first.window_bytes : 0);
+  sides_ = {released_, released_};
+}
+
+void Connection::take(Side side, const Report& report, Bytes payload, Outlet& outlet) {
+  Stream& stream = sides_[side];
+  if (stream.closed || (diverged_ && side == kBackup)) return;
+  if (report.kind == Report::Kind::kClosed) {
+    stream.closed = true;
+    return;
+  }
+  if (report.has(wire::kRst)) {
+    stream.reset = true;
+    return;
+  }
+  bool syn = report.has(wire::kSyn);
+  bool fin = report.has(wire::kFin);
+  if (syn) take_syn(side, report);
+  if (!stream.opened) return;
+
+  Position start = wire::unwrap(report.sequence, stream.data_end);
+  bool empty = payload.empty() && !syn && !fin;
+  bool keepalive = empty && start + 1 == reach(side);
+  stream.written_end = wire::unwrap(report.written_end, stream.data_end);
+  take_ack(side, report, empty && !keepalive && report.kind == Report::Kind::kSegment);
+  if (!empty && !syn) take_data(side, start, payload, fin);
+
+  if (side == kBackup) return;
+  next_hop_ = report.next_hop;
+  if (!released_.opened) return;
+  if (syn) {
+    options_ = report.options;
+    send(wire::kSyn, start, {}, outlet);
+  } else if (keepalive) {
+    send(0, released_.data_end + released_.fin - 1, {}, outlet);
+  } else if (!empty) {
+    resend(start, payload, fin, outlet);
+  }
+}
+
+void Connection::take_syn(Side side, const Report& report) {
+  if (sides_[side].opened) return;
+  sides_[side].opened = true;
+  if (report.options == options_) return;
+  diverge();
+  if (side == kPrimary) options_ = report.options;
+}
+
+void Connection::take_ack(Side side, const Report& report, bool bare) {
+  Stream& stream = sides_[side];
+  Position ack = wire::unwrap(report.ack, stream.ack);
+  Position window_end = ack + report.window_bytes;
+  if (side == kPrimary && bare && ack == stream.ack && window_end <= stream.window_end) {
+    repeated_acks_ = std::min<uint8_t>(repeated_acks_ + 1, kMostRepeatedAcks);
+  }
+  stream.ack = std::max(stream.ack, ack);
+  stream.window_end = std::max(stream.window_end, window_end);
+}
+
+void Connection::take_data(Side side, Position start, Bytes payload, bool fin) {
+  Stream& stream = sides_[side];
+  const Stream& twin = sides_[other(side)];
+  // After a gap nothing can be compared. TCP will send it all again.
+  if (stream.fin || start > stream.data_end || start + payload.size() < stream.data_end) return;
+  Bytes fresh = payload.subspan(stream.data_end - start);
+
+  if (!diverged_ && twin.data_end > stream.data_end) {
+    Bytes theirs = held_.bytes().subspan(stream.data_end - released_.data_end);
+    size_t overlap = std::min(fresh.size(), theirs.size());
+    size_t same = overlap;
+    if (overlap != 0 && std::memcmp(fresh.data(), theirs.data(), overlap) != 0) {
+      same = std::ranges::mismatch(fresh, theirs).in1 - fresh.begin();
+    }
+    stream.data_end += same;
+    fresh = fresh.subspan(same);
+    if (same < overlap || (fin && twin.data_end > stream.data_end)) diverge();
+  }
+  if (!diverged_ && twin.fin && !fresh.empty()) diverge();
+  if (diverged_ && side == kBackup) return;
+  held_.push(fresh);
+  stream.data_end += fresh.size();
+  stream.fin = fin;
+}
+
+void Connection::resend(Position start, Bytes payload, bool fin, Outlet& outlet) const {
+  // A promoted replica may count a FIN that was sent before its time as one more position.
+  Position end = std::min(start + payload.size(), released_.data_end);
+  bool with_fin = fin && (released_.fin || start + payload.size() < released_.data_end);
+  if (start > end || (start == end && !with_fin)) return;
+  send(wire::kPush | (with_fin ? wire::kFin : 0), start, payload.first(end - start), outlet);
+}
+
+void Connection::diverge() {
+  diverged_ = true;
+  Stream& backup = sides_[kBackup];
+  backup.data_end = lesser(&Stream::data_end);
+  backup.fin = released_.fin;
+  held_.keep_first(sides_[kPrimary].data_end - released_.data_end);
+}
+
+Position Connection::reach(Side side) const {
+  const Stream& stream = sides_[side];
+  if (stream.reset) return kReset;
+  return stream.opened ? stream.data_end + stream.fin : 0;
+}
+
+void Connection::expect(Side side, Position position) {
+  if (!diverged_ && std::max(sides_[side].written_end, reach(side)) < position) diverge();
+}
+
+void Connection::follow_primary() {
+  held_.keep_first(sides_[kPrimary].data_end - released_.data_end);
+  // What only the backup opened, the restored backup has never heard of.
+  if (!sides_[kPrimary].opened) sides_[kPrimary].closed = true;
+  sides_[kBackup] = sides_[kPrimary];
+  diverged_ = false;
+}
+
+Position Connection::agreed_ack() const {
+  return planted(Bug::kAckAheadOfBackup) ? sides_[kPrimary].ack : lesser(&Stream::ack);
+}
+
+// Until the backup has caught up, a duplicate would name the wrong byte as the lost one.
+bool Connection::repeats_due() const {
+  return repeated_acks_ != 0 && agreed_ack() == sides_[kPrimary].ack;
+}
+
+bool Connection::has_output() const {
+  if (released_.reset) return false;
+  if (!released_.opened) return agreed(&Stream::opened);
+  return agreed_end() > released_.data_end || agreed_ack() > released_.ack ||
+         lesser(&Stream::window_end) > released_.window_end || repeats_due() ||
+         (agreed(&Stream::fin) && !released_.fin) || agreed(&Stream::reset);
+}
+
+void Connection::release(Outlet& outlet) {
+  if (!has_output()) return;
+  bool ack_owed =
+      agreed_ack() > released_.ack || lesser(&Stream::window_end) > released_.window_end;
+  released_.ack = std::max(released_.ack, agreed_ack());
+  released_.window_end = std::max(released_.window_end, lesser(&Stream::window_end));
+  if (!released_.opened) {
+    released_.opened = true;
+    send(wire::kSyn, released_.data_end - 1, {}, outlet);
+    ack_owed = false;
+  }
+
+  Position end = agreed_end();
+  bool fin = agreed(&Stream::fin);
+  while (released_.data_end < end || (fin && !released_.fin)) {
+    size_t count = std::min<size_t>(end - released_.data_end, mss_);
+    bool last = released_.data_end + count == end;
+    send((last ? wire::kPush : 0) | (last && fin ? wire::kFin : 0), released_.data_end,
+         held_.bytes().first(count), outlet);
+    held_.pop(count);
+    released_.data_end += count;
+    released_.fin |= last && fin;
+    ack_owed = false;
+  }
+
+  Position next = released_.data_end + released_.fin;
+  if (agreed(&Stream::reset)) {
+    released_.reset = true;
+    send(wire::kRst, next, {}, outlet);
+    return;
+  }
+  int acks = (ack_owed ? 1 : 0) + (repeats_due() ? std::exchange(repeated_acks_, 0) : 0);
+  while (acks-- > 0) send(0, next, {}, outlet);
+}
+
+void Connection::send(uint8_t flags, Position start, Bytes payload, Outlet& outlet) const {
+  uint64_t window = released_.window_end - std::min(released_.ack, released_.window_end);
+  if ((flags & wire::kSyn) == 0) window >>= window_shift_;
+  wire::Segment segment = segment_to(tuple_);
+  segment.sequence = wire::sequence_at(start);
+  segment.ack = wire::sequence_at(released_.ack);
+  segment.flags = flags | wire::kAck;
+  segment.window = static_cast<uint16_t>(std::min<uint64_t>(window, UINT16_MAX));
+  segment.options = options_;
+  segment.payload = payload;
+  outlet.release(next_hop_, segment);
+}
+
+bool Connection::settled() const {
+  if (diverged_ || differ(&Stream::closed) || differ(&Stream::reset)) return false;
+  if (both(&Stream::closed)) return true;
+  const Stream& primary = sides_[kPrimary];
+  const Stream& backup = sides_[kBackup];
+  // Windows often differ a little for good. That matters only when the client may be waiting.
+  bool client_waits_for_window = primary.window_end > backup.window_end &&
+                                 backup.window_end < primary.ack + 2 * size_t{kMostMss};
+  return reach(kPrimary) == reach(kBackup) && primary.ack <= backup.ack && !client_waits_for_window;
+}
+
+uint64_t Connection::progress() const {
+  bool level = reach(kPrimary) == reach(kBackup);
+  return lesser(&Stream::data_end) + (level ? lesser(&Stream::ack) : 0);
+}
+
+bool Connection::finished() const { return both(&Stream::closed) && settled() && !has_output(); }
+
+}  // namespace abreast::lockstep

@@ -1,0 +1,93 @@
+// The two replicas' streams on one incarnation of one connection, and what they agree on.
+//
+// A stream is a SYN, bytes, and then perhaps a FIN or a RST. Segments are only how it arrives: they
+// are taken apart here, and what leaves is cut afresh. The ACK and the window that leave are the
+// lesser of the two sides'.
+#pragma once
+
+#include <array>
+
+#include "lockstep/held_bytes.h"
+#include "lockstep/report.h"
+
+namespace abreast::lockstep {
+
+enum Side : uint8_t { kPrimary = 0, kBackup = 1 };
+inline Side other(Side side) { return side == kPrimary ? kBackup : kPrimary; }
+
+class Connection {
+ public:
+  // What `reach` gives for a side that has reset the connection.
+  static constexpr Position kReset = UINT64_MAX;
+
+  Connection() = default;
+  // `first` is a SYN-ACK, or the first that a promoted replica hears of a connection in full swing.
+  explicit Connection(const Report& first);
+
+  // If the primary sends released bytes again, they go straight to `outlet`.
+  void take(Side side, const Report& report, Bytes payload, Outlet& outlet);
+
+  // How far this side's TCP has sent.
+  Position reach(Side side) const;
+  // Called once `side` has consumed the input at which the other side reached `position`. If its
+  // server hasn't written that far, it never will.
+  void expect(Side side, Position position);
+
+  // The backup has become a copy of the primary, or there is none: the primary's word stands.
+  void follow_primary();
+
+  bool has_output() const;
+  void release(Outlet& outlet);
+
+  // The streams differ. Nothing more is agreed until follow_primary().
+  bool diverged() const { return diverged_; }
+  // Neither side waits for the other.
+  bool settled() const;
+  // Changes whenever an unsettled connection gets nearer to being settled.
+  uint64_t progress() const;
+  bool finished() const;
+  size_t held_bytes() const { return held_.size(); }
+
+ private:
+  struct Stream {
+    Position data_end = 0;
+    Position written_end = 0;
+    Position ack = 0;  // these two count the client's bytes
+    Position window_end = 0;
+    bool opened = false;
+    bool fin = false;
+    bool reset = false;
+    bool closed = false;
+  };
+
+  void take_syn(Side side, const Report& report);
+  void take_ack(Side side, const Report& report, bool bare);
+  void take_data(Side side, Position start, Bytes payload, bool fin);
+  void resend(Position start, Bytes payload, bool fin, Outlet& outlet) const;
+  void diverge();
+  void send(uint8_t flags, Position start, Bytes payload, Outlet& outlet) const;
+
+  bool both(bool Stream::*event) const { return sides_[0].*event && sides_[1].*event; }
+  bool differ(bool Stream::*event) const { return sides_[0].*event != sides_[1].*event; }
+  Position lesser(Position Stream::*field) const {
+    return std::min(sides_[0].*field, sides_[1].*field);
+  }
+  Position agreed_end() const { return lesser(&Stream::data_end); }
+  Position agreed_ack() const;
+  bool agreed(bool Stream::*event) const { return !diverged_ && both(event); }
+  bool repeats_due() const;
+
+  std::array<Stream, 2> sides_;
+  Stream released_;
+  // From released_.data_end to the further side's data_end. Once diverged, only the primary's.
+  HeldBytes held_;
+  wire::Tuple tuple_;
+  wire::MacAddress next_hop_{};
+  uint16_t mss_ = 0;
+  wire::SynOptions options_;
+  uint8_t window_shift_ = 0;
+  uint8_t repeated_acks_ = 0;  // the primary's duplicate ACKs, which tell the client of a loss
+  bool diverged_ = false;
+};
+
+}  // namespace abreast::lockstep

@@ -1,0 +1,102 @@
+#include "lockstep/rewriter.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "base/planted.h"
+
+namespace abreast::lockstep {
+
+size_t Rewriter::KeyedHash::operator()(const wire::Tuple& tuple) const {
+  return XXH3_64bits_withSeed(&tuple, sizeof tuple, key);
+}
+
+Rewriter::Rewriter(InitialSequence initial_sequence, uint64_t hash_key)
+    : initial_sequence_(std::move(initial_sequence)),
+      offsets_(0, KeyedHash{hash_key}),
+      at_last_cut_(0, KeyedHash{hash_key}) {}
+
+Rewriter::Inbound Rewriter::inbound(const wire::Segment& segment) const {
+  Offset offset = find({segment.source, segment.source_port, segment.destination_port});
+  return {offset.incarnation, segment.ack + offset.guest_minus_wire};
+}
+
+std::optional<Report> Rewriter::outbound(const wire::OutPacket& header,
+                                         const wire::Segment& segment) {
+  wire::Tuple tuple{segment.destination, segment.destination_port, segment.source_port};
+  Offset offset;
+  if (header.incarnation == 0) {
+    if (!segment.has(wire::kRst)) return std::nullopt;
+  } else if (offset = find(tuple); offset.incarnation != header.incarnation) {
+    if (!segment.has(wire::kSyn)) return std::nullopt;
+    offset = {tuple, header.incarnation,
+              segment.sequence.distance_from(initial_sequence_(header.incarnation))};
+    change(offset);
+  }
+  uint8_t shift = std::min(header.window_shift, wire::kMaxWindowShift);
+  bool quiet = (header.flags & wire::OutPacket::kQuiet) != 0;
+  return Report{.incarnation = header.incarnation,
+                .tuple = tuple,
+                .next_hop = header.next_hop,
+                .kind = quiet ? Report::Kind::kQuiet : Report::Kind::kSegment,
+                .flags = segment.flags,
+                .sequence = segment.sequence - offset.guest_minus_wire,
+                .ack = segment.ack,
+                .written_end = Sequence{header.written_end} - offset.guest_minus_wire,
+                .window_bytes = uint32_t{segment.window} << (segment.has(wire::kSyn) ? 0 : shift),
+                .options = segment.options,
+                .client_mss = header.client_mss,
+                .window_shift = shift};
+}
+
+Report Rewriter::closed(const wire::Closed& record) {
+  if (find(record.tuple).incarnation == record.incarnation) change({.tuple = record.tuple});
+  return {.incarnation = record.incarnation, .tuple = record.tuple, .kind = Report::Kind::kClosed};
+}
+
+std::vector<Offset> Rewriter::take_changes() {
+  std::vector<Offset> changes;
+  changes.reserve(at_last_cut_.size());
+  for (const auto& [tuple, old] : at_last_cut_) changes.push_back(find(tuple));
+  at_last_cut_ = Table(0, at_last_cut_.hash_function());  // clear() would keep a storm's size
+  return changes;
+}
+
+std::vector<Offset> Rewriter::take_everything() {
+  at_last_cut_.clear();
+  std::vector<Offset> everything;
+  everything.reserve(offsets_.size());
+  for (const auto& [tuple, offset] : offsets_) everything.push_back(offset);
+  return everything;
+}
+
+void Rewriter::restore(const std::vector<Offset>& changes) {
+  Table own = std::exchange(at_last_cut_, Table(0, at_last_cut_.hash_function()));
+  for (const auto& [tuple, old] : own) store(old);
+  for (const Offset& offset : changes) {
+    if (planted(Bug::kStaleOffsetAfterCheckpoint) && own.contains(offset.tuple)) continue;
+    store(offset);
+  }
+}
+
+Offset Rewriter::find(const wire::Tuple& tuple) const {
+  auto found = offsets_.find(tuple);
+  return found == offsets_.end() ? Offset{.tuple = tuple} : found->second;
+}
+
+void Rewriter::store(const Offset& offset) {
+  if (offset.incarnation == 0) {
+    offsets_.erase(offset.tuple);
+  } else {
+    offsets_[offset.tuple] = offset;
+  }
+}
+
+void Rewriter::change(const Offset& offset) {
+  auto old = at_last_cut_.try_emplace(offset.tuple, find(offset.tuple)).first;
+  // A connection that came and went between two cuts leaves nothing behind.
+  if (old->second == offset) at_last_cut_.erase(old);
+  store(offset);
+}
+
+}  // namespace abreast::lockstep

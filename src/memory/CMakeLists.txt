@@ -1,0 +1,1 @@
+abreast_library(memory SOURCES delta.cc page.cc restorer.cc USES base)

@@ -1,0 +1,45 @@
+// The backup's half of a checkpoint.
+//
+// Deltas go into the shadow while the backup's own guest runs on, untouched. Meanwhile the restorer
+// keeps a list of the lines in which guest and shadow differ, whichever of them was changed. Most
+// of what the primary wrote the backup has written too, so the list is short, and installing a
+// checkpoint is only a matter of copying those lines.
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "memory/page.h"
+
+namespace abreast::memory {
+
+class Restorer {
+ public:
+  // Until review() says otherwise, guest and shadow are taken to be equal.
+  explicit Restorer(const Image& image);
+
+  // Returns false if the delta is malformed, after which the shadow is of no use.
+  [[nodiscard]] bool apply(Bytes delta);
+
+  // The backup's own guest has written `pages`. It may be running, provided that writes from now
+  // on are tracked and will be reviewed.
+  void review(Pages pages);
+
+  // Makes the guest equal to the shadow. It must be parked, with all its writes reviewed.
+  void install();
+
+  // What install() would copy now.
+  size_t stale_bytes() const { return stale_lines_ * kLineBytes; }
+
+ private:
+  void set_stale(PageNumber page, LineMask lines);
+
+  Image image_;
+  std::vector<LineMask> stale_;
+  std::vector<bool> listed_;
+  std::vector<PageNumber> list_;  // has every page with stale lines, and some that had
+  size_t stale_pages_ = 0;
+  size_t stale_lines_ = 0;
+};
+
+}  // namespace abreast::memory

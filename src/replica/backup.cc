@@ -1,0 +1,162 @@
+#include "replica/backup.h"
+
+#include <fmt/core.h>
+
+#include "base/planted.h"
+
+namespace abreast::replica {
+
+constexpr Duration kTouchEvery = 250ms;
+
+Backup::Backup(Replica& replica)
+    : Role(replica),
+      guest_(*replica.guest),
+      epoch_(replica.seat->record().epoch),
+      primary_(replica.seat->record().primary),
+      heard_at_(replica.clocks.awake) {
+  replica.machine.start_receiving_image();
+  send(Hello{replica.self});
+}
+
+void Backup::send(Body body) {
+  if (agreeing_ && !link_lost_) {
+    send_message(replica_.machine, {epoch_, confirmed_, std::move(body)});
+  }
+}
+
+bool Backup::on_message(const Message& message) {
+  if (message.epoch != epoch_) return false;
+  if (!agreeing_ || link_lost_) return true;
+  if (const auto* input = std::get_if<Input>(&message.body)) {
+    auto batch = guest_.feed(input->bytes);
+    if (batch) replica_.service_clock.not_before(batch->stamp_ns);
+    return batch.has_value();
+  }
+  if (const auto* heartbeat = std::get_if<Heartbeat>(&message.body)) {
+    on_heartbeat(*heartbeat);
+    return true;
+  }
+  if (message.checkpoint != confirmed_ + 1 || cut_) return false;
+  if (const auto* part = std::get_if<Offsets>(&message.body)) {
+    offsets_.insert(offsets_.end(), part->offsets.begin(), part->offsets.end());
+    return offsets_.size() <= 2 * replica_.settings.max_connections;
+  }
+  const auto* cut = std::get_if<Cut>(&message.body);
+  if (cut == nullptr) return false;
+  cut_ = *cut;
+  install_if_whole();
+  return true;
+}
+
+void Backup::on_heartbeat(const Heartbeat& heartbeat) {
+  heard_at_ = replica_.clocks.awake;
+  heartbeat_ = heartbeat;
+  replica_.service_clock.follow(heartbeat.stamp_ns, replica_.clocks.now);
+  replica_.client_side.probe_witness();
+  send(Echo{.heartbeat_sent_ns = heartbeat.sent_ns,
+            .stale_bytes = replica_.machine.stale_image_bytes(),
+            .reaches_clients = replica_.client_side.witness_answers()});
+}
+
+void Backup::on_guest_parked() {
+  if (agreeing_ && !link_lost_) replica_.machine.review_image();
+  install_if_whole();
+}
+
+void Backup::on_image(ImageEvent event, uint64_t checkpoint) {
+  if (event == ImageEvent::kArrived) {
+    if (checkpoint != confirmed_ + 1) return on_link_down("it sent a checkpoint out of turn");
+    image_arrived_ = true;
+    return install_if_whole();
+  }
+  installing_ = false;
+  // In periodic mode the guest only ever runs as the primary.
+  if (replica_.settings.mode == Mode::kLockstep) guest_.resume();
+}
+
+void Backup::install_if_whole() {
+  if (!cut_ || !image_arrived_ || !guest_.parked() || !agreeing_ || link_lost_) return;
+  if (planted(Bug::kStaleOffsetAfterFailover) && confirmed_ == 0 && epoch_ > 1) {
+    for (lockstep::Offset& offset : offsets_) offset.guest_minus_wire = 0;
+  }
+  guest_.restore(cut_->batch, std::exchange(offsets_, {}));
+  replica_.service_clock.not_before(cut_->stamp_ns);
+  cut_.reset();
+  image_arrived_ = false;
+  installing_ = true;
+  replica_.machine.install_image();
+  // Installing needs nothing more from the primary, and a takeover waits for it. So say so now.
+  ++confirmed_;
+  send(Confirm{});
+}
+
+void Backup::on_link_down(const std::string& reason) {
+  if (!link_lost_) link_lost_ = reason;
+}
+
+void Backup::on_guest_lost(const std::string& how) {
+  // Should a takeover of ours be under way, the pair has had two failures and this was the second.
+  become(RoleName::kSpare, fmt::format("The guest {}, so this replica gives up its place.", how));
+}
+
+std::optional<std::string> Backup::doubt() const {
+  const Settings& settings = replica_.settings;
+  if (link_lost_) return "the link to the primary was lost: " + *link_lost_;
+  // A little longer than the primary waits, so that when only the link fails, it is the one to
+  // stay.
+  if (replica_.clocks.awake > heard_at_ + settings.peer_timeout + 2 * settings.heartbeat) {
+    return "the primary was silent";
+  }
+  if (heartbeat_.sickness != Sickness::kNone) return replica::describe(heartbeat_.sickness);
+  return std::nullopt;
+}
+
+void Backup::keep_seat() {
+  Seat& seat = *replica_.seat;
+  const Record& record = seat.record();
+  if (seat.swapping()) return;
+  if (record.primary == replica_.self) {
+    if (installing_) return;
+    return become(RoleName::kPrimary,
+                  fmt::format("Taking over in epoch {}: {}.", record.epoch, record.reason));
+  }
+  if (record.epoch != epoch_ || record.primary != primary_ || (record.backup && !enrolled())) {
+    return become(RoleName::kSpare, fmt::format("Dropped from the pair: {}.", record.reason));
+  }
+
+  std::optional<std::string> why = doubt();
+  if (!why && agreeing_) {
+    // The primary's word that the record names us is only a reason to go and look.
+    if (heartbeat_.enrolled != 0 && !enrolled()) {
+      seat.arbiter_answers();
+    } else {
+      seat.never_mind();
+    }
+    return;
+  }
+  // With a checkpoint confirmed we may be in the record without knowing it, so we must ask.
+  bool may_be_enrolled = confirmed_ > 0 || planted(Bug::kJoinRecordedEarly);
+  if (may_be_enrolled && !seat.arbiter_answers()) return;
+  std::string reason = why.value_or("the backup had stopped agreeing");
+  if (!enrolled()) return become(RoleName::kSpare, fmt::format("Could not join: {}.", reason));
+
+  send(Withdraw{});
+  agreeing_ = false;
+  seat.swap({record.lineage, record.restoration, epoch_ + 1, replica_.self, std::nullopt, reason});
+}
+
+Time Backup::advance() {
+  guest_.pump();
+  keep_seat();
+  replica_.seat->advance(kTouchEvery);
+  return replica_.clocks.now + replica_.settings.heartbeat * 3 / 2;
+}
+
+void Backup::describe(Status& status) const {
+  std::optional<std::string> why = doubt();
+  status.role = enrolled() ? "backup" : "joining";
+  status.is_protected = enrolled() && agreeing_ && !why;
+  if (why) status.note = fmt::format("Waiting for the arbiter, because {}.", *why);
+}
+
+}  // namespace abreast::replica

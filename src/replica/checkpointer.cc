@@ -1,0 +1,149 @@
+#include "replica/checkpointer.h"
+
+namespace abreast::replica {
+namespace {
+
+using lockstep::Comparator;
+using lockstep::kPrimary;
+
+// Guests drift apart without any mismatch, and it all has to be put back in one pause some day.
+constexpr uint64_t kMaxStaleBytes = 48 << 20;
+
+// An entry of the output that follows a cut: a report and its payload, or the end of a batch.
+struct Kept {
+  uint64_t consumed = 0;  // 0 for a report
+  uint64_t payload_bytes = 0;
+};
+
+}  // namespace
+
+Checkpointer::Checkpointer(Replica& replica, Batcher& batcher, Comparator& comparator, Peer& peer,
+                           Counts& counts)
+    : replica_(replica),
+      batcher_(batcher),
+      comparator_(comparator),
+      peer_(peer),
+      counts_(counts),
+      policy_(replica.settings.checkpoint_spacing) {
+  replica.machine.start_sending_image();
+  replica.machine.prepare_cut();
+}
+
+Time Checkpointer::advance() {
+  const Clocks& clocks = replica_.clocks;
+  bool needed = comparator_.needs_checkpoint();
+  if (needed && !holding_since_) holding_since_ = clocks.awake;
+  // An echo from before the last install tells of drift that is gone.
+  bool drifted = peer_.last_echo().stale_bytes > kMaxStaleBytes &&
+                 Time(Duration(peer_.last_echo().heartbeat_sent_ns)) > policy_.earliest();
+  if (step_ != Step::kIdle || capturing_ || !(needed || drifted)) return Time::max();
+  if (clocks.now < policy_.earliest()) return policy_.earliest();
+  step_ = Step::kPreparing;
+  began_at_ = clocks.now;
+  forced_ = replica_.settings.mode == Mode::kLockstep;
+  replica_.machine.prepare_cut();
+  return Time::max();
+}
+
+void Checkpointer::cut(const wire::Batch& batch) {
+  step_ = Step::kParking;
+  cut_ = {batch.number, batch.stamp_ns};
+  cut_at_ = replica_.clocks.now;
+  cut_awake_ = replica_.clocks.awake;
+  if (!holding_since_) holding_since_ = replica_.clocks.awake;
+  if (++last_cut_ > 1) return;
+  comparator_.commit(Comparator::Mode::kHold);  // a new backup: stop releasing alone
+  if (replica_.settings.mode == Mode::kLockstep) batcher_.start_mirroring();
+}
+
+void Checkpointer::on_guest_output(const Output& output) {
+  if (step_ != Step::kConfirming) return comparator_.take(kPrimary, output.report, output.payload);
+  append(after_cut_, bytes_of(Kept{.payload_bytes = output.payload.size()}));
+  append(after_cut_, bytes_of(output.report));
+  append(after_cut_, output.payload);
+}
+
+void Checkpointer::on_guest_consumed(uint64_t batch) {
+  consumed_at_ = replica_.clocks.awake;
+  if (step_ != Step::kConfirming) return comparator_.consumed(kPrimary, batch);
+  append(after_cut_, bytes_of(Kept{.consumed = batch}));
+}
+
+bool Checkpointer::on_guest_parked() {
+  if (step_ != Step::kParking || replica_.guest->consumed() != cut_.batch) return false;
+  step_ = Step::kConfirming;
+  capturing_ = true;
+  // The backup isn't charged for the time that our own guest took to get here.
+  holding_since_ = *holding_since_ + (replica_.clocks.awake - cut_awake_);
+  replica_.machine.capture_image(last_cut_);
+
+  lockstep::Rewriter& rewriter = replica_.guest->rewriter();
+  auto offsets = last_cut_ == 1 ? rewriter.take_everything() : rewriter.take_changes();
+  for (std::span rest(offsets); !rest.empty();) {
+    auto part = rest.first(std::min(rest.size(), kMaxOffsetsInMessage));
+    peer_.send(last_cut_, Offsets{{part.begin(), part.end()}});
+    rest = rest.subspan(part.size());
+  }
+  peer_.send(last_cut_, cut_);
+  return true;
+}
+
+void Checkpointer::on_image(ImageEvent event) {
+  if (event == ImageEvent::kReadyToCut) step_ = Step::kReady;
+  if (event == ImageEvent::kCaptured) resume_guest();
+}
+
+bool Checkpointer::on_confirm(uint64_t checkpoint) {
+  if (step_ != Step::kConfirming || checkpoint != last_cut_) return false;
+  last_confirmed_ = checkpoint;
+  ++counts_.committed;
+  counts_.forced += forced_ ? 1 : 0;
+  policy_.committed(began_at_, cut_at_, replica_.clocks.now);
+  commit(batcher_.mirroring() ? Comparator::Mode::kCompare : Comparator::Mode::kHold);
+  return true;
+}
+
+void Checkpointer::abandon() {
+  batcher_.stop_mirroring();
+  commit(Comparator::Mode::kAlone);
+  if (capturing_) resume_guest();
+}
+
+void Checkpointer::commit(Comparator::Mode mode) {
+  step_ = Step::kIdle;
+  holding_since_.reset();
+  comparator_.commit(mode);
+  Reader reader(after_cut_);
+  while (auto kept = reader.take<Kept>()) {
+    if (kept->consumed != 0) {
+      comparator_.consumed(kPrimary, kept->consumed);
+      continue;
+    }
+    auto report = reader.take<lockstep::Report>();
+    comparator_.take(kPrimary, *report, *reader.take_bytes(kept->payload_bytes));
+  }
+  after_cut_.clear();
+}
+
+void Checkpointer::resume_guest() {
+  capturing_ = false;
+  batcher_.guest_resumed();
+  replica_.guest->resume();
+}
+
+Duration Checkpointer::parking_for() const {
+  bool at_cut = step_ == Step::kParking && replica_.guest->consumed() == cut_.batch;
+  return at_cut ? replica_.clocks.awake - consumed_at_ : Duration{};
+}
+
+std::optional<std::string> Checkpointer::fault() const {
+  const Settings& settings = replica_.settings;
+  if (step_ == Step::kParking || !holding_since_) return std::nullopt;
+  if (replica_.clocks.awake < *holding_since_ + settings.checkpoint_spacing + settings.hold_limit) {
+    return std::nullopt;
+  }
+  return step_ == Step::kConfirming ? "a checkpoint took too long"
+                                    : "the guest changed its memory faster than it could be copied";
+}
+
+}  // namespace abreast::replica

@@ -1,0 +1,89 @@
+#include "replica/client_side.h"
+
+#include "base/planted.h"
+
+namespace abreast::replica {
+namespace {
+
+constexpr Duration kEagerFor = 1s;
+constexpr Duration kEagerAnnouncing = 20ms;
+constexpr Duration kSteadyAnnouncing = 200ms;
+
+constexpr Duration kProbeEvery = 15ms;
+constexpr Duration kAnswerCountsFor = 100ms;
+constexpr Duration kLostAfter = 250ms;
+
+}  // namespace
+
+ClientSide::ClientSide(Machine& machine, const Settings& settings, const Clocks& clocks)
+    : machine_(machine), settings_(settings), clocks_(clocks) {}
+
+void ClientSide::set_vote(Time until) {
+  if (planted(Bug::kMissingFence) && until <= clocks_.now && vote_until_ != Time::min()) {
+    until = Time::max();
+  }
+  if (until == vote_until_) return;
+  if (until > clocks_.now) {
+    if (!has_vote()) voted_since_ = clocks_.now;
+    machine_.speak_until(until);
+  }
+  vote_until_ = until;
+}
+
+void ClientSide::silence() {
+  vote_until_ = Time::min();
+  machine_.speak_until(vote_until_);
+}
+
+void ClientSide::release(const wire::MacAddress& next_hop, const wire::Segment& segment) {
+  if (!has_vote()) return;
+  wire::Segment ours = segment;
+  ours.source = settings_.service_address;
+  ours.ip_id = ++ip_id_;
+  frame_.clear();
+  wire::append_frame(frame_, {next_hop, settings_.mac, wire::kEtherTypeIpv4});
+  wire::append_packet(frame_, ours);
+  machine_.send_frame(frame_, segment.destination.value ^ segment.destination_port);
+}
+
+void ClientSide::on_arp(const wire::Arp& arp) {
+  if (arp.is_reply) {
+    if (arp.sender == settings_.witness) answered_at_ = doubted_since_ = clocks_.awake;
+    return;
+  }
+  bool announcement = arp.sender == arp.target;
+  if (arp.target != settings_.service_address || announcement || !has_vote()) return;
+  wire::Arp reply{true, settings_.mac, settings_.service_address, arp.sender_mac, arp.sender};
+  machine_.send_frame(arp_frame(arp.sender_mac, reply), 0);
+}
+
+void ClientSide::announce() {
+  Duration interval = clocks_.now < voted_since_ + kEagerFor ? kEagerAnnouncing : kSteadyAnnouncing;
+  bool due = announced_at_ < voted_since_ || clocks_.now >= announced_at_ + interval;
+  if (!has_vote() || !due) return;
+  announced_at_ = clocks_.now;
+  wire::Arp request{false, settings_.mac, settings_.service_address, {}, settings_.service_address};
+  machine_.send_frame(arp_frame(wire::kBroadcastMac, request), 0);
+}
+
+void ClientSide::probe_witness() {
+  if (!settings_.witness || clocks_.awake < probed_at_ + kProbeEvery) return;
+  if (clocks_.awake > probed_at_ + kAnswerCountsFor) excuse_witness();  // we weren't asking
+  probed_at_ = clocks_.awake;
+  // From no address, so that nobody's cache learns anything from it.
+  machine_.send_probe(
+      arp_frame(wire::kBroadcastMac, {false, settings_.mac, {}, {}, *settings_.witness}));
+}
+
+bool ClientSide::witness_answers() const { return clocks_.awake < answered_at_ + kAnswerCountsFor; }
+
+bool ClientSide::witness_is_lost() const { return probed_at_ > doubted_since_ + kLostAfter; }
+
+Bytes ClientSide::arp_frame(const wire::MacAddress& destination, const wire::Arp& arp) {
+  frame_.clear();
+  wire::append_frame(frame_, {destination, settings_.mac, wire::kEtherTypeArp});
+  wire::append_arp(frame_, arp);
+  return frame_;
+}
+
+}  // namespace abreast::replica

@@ -1,0 +1,53 @@
+// The replica's presence on the clients' network: the only place from which frames leave.
+#pragma once
+
+#include "lockstep/report.h"
+#include "replica/clocks.h"
+#include "replica/machine.h"
+#include "replica/settings.h"
+#include "wire/ethernet.h"
+
+namespace abreast::replica {
+
+class ClientSide : public lockstep::Outlet {
+ public:
+  ClientSide(Machine& machine, const Settings& settings, const Clocks& clocks);
+
+  // Nothing speaks for the service, not even ARP, except until a second vote runs out.
+  void set_vote(Time until);
+  // Also takes back the frames that are still on their way out of this machine.
+  void silence();
+  bool has_vote() const { return clocks_.now < vote_until_; }
+
+  void release(const wire::MacAddress& next_hop, const wire::Segment& segment) override;
+  bool has_room() const override { return machine_.has_room_for_frames(); }
+
+  void on_arp(const wire::Arp& arp);
+  // Keeps telling the network where the address is: often at first, in case some are lost.
+  void announce();
+
+  // Asks after the witness now and then. Call it for as long as the answers matter.
+  void probe_witness();
+  // Frames are waiting unread or being dropped here, so the witness's silence means nothing.
+  void excuse_witness() { doubted_since_ = clocks_.awake; }
+  // Neither holds in between, so a witness that dies is lost to both replicas before it matters.
+  bool witness_answers() const;
+  bool witness_is_lost() const;
+
+ private:
+  Bytes arp_frame(const wire::MacAddress& destination, const wire::Arp& arp);
+
+  Machine& machine_;
+  const Settings& settings_;
+  const Clocks& clocks_;
+  Buffer frame_;
+  Time vote_until_ = Time::min();
+  Time voted_since_{};
+  Time announced_at_ = Time::min();
+  Time probed_at_ = Time::min();
+  Time answered_at_ = Time::min();
+  Time doubted_since_{};
+  uint16_t ip_id_ = 0;
+};
+
+}  // namespace abreast::replica

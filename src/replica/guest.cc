@@ -1,0 +1,117 @@
+#include "replica/guest.h"
+
+#include "base/check.h"
+
+namespace abreast::replica {
+namespace {
+
+// Calls `visit` for each packet, and says whether they were all sound.
+template <typename Visit>
+bool for_each_packet(Reader reader, uint32_t count, Visit visit) {
+  for (; count > 0; --count) {
+    auto header = reader.take<wire::InPacket>();
+    auto packet = wire::parse_packet(reader.rest());
+    if (!header || header->kind != wire::RecordKind::kInPacket || !packet) return false;
+    reader.take_bytes(packet->bytes.size());
+    visit(*header, *packet);
+  }
+  return reader.done();
+}
+
+}  // namespace
+
+Guest::Guest(Machine& machine, const Secret& secret, size_t max_connections)
+    : machine_(machine),
+      max_connections_(max_connections),
+      rewriter_(
+          [&machine, &secret](wire::Incarnation incarnation) {
+            return wire::Sequence{machine.keyed_hash(secret, incarnation)};
+          },
+          random_number(machine)) {}
+
+std::optional<wire::Batch> Guest::feed(Bytes batch) {
+  Reader reader(batch);
+  auto header = reader.take<wire::Batch>();
+  if (!header || header->kind != wire::RecordKind::kBatch || header->number <= last_fed_ ||
+      !for_each_packet(reader, header->packet_count, [](auto&, auto&) {})) {
+    return std::nullopt;
+  }
+  last_fed_ = header->number;
+  if (!waiting_.empty() || !try_write(batch)) waiting_.emplace_back(batch.begin(), batch.end());
+  return header;
+}
+
+void Guest::pump() {
+  while (!waiting_.empty() && try_write(waiting_.front())) waiting_.pop_front();
+}
+
+bool Guest::try_write(Bytes batch) {
+  Reader reader(batch);
+  wire::Batch header = reader.take<wire::Batch>().value_or(wire::Batch{});
+  if (at_cut_ && waits_at_cuts_) return false;
+  if (!machine_.guest_has_room(1 + header.packet_count, batch.size())) return false;
+
+  machine_.write_to_guest({bytes_of(header)});
+  for_each_packet(reader, header.packet_count, [&](wire::InPacket in, const wire::Packet& packet) {
+    if (packet.segment.has(wire::kSyn))
+      return machine_.write_to_guest({bytes_of(in), packet.bytes});
+    auto [incarnation, ack] = rewriter_.inbound(packet.segment);
+    in.incarnation = incarnation;
+    Bytes headers = packet.bytes.first(packet.bytes.size() - packet.segment.payload.size());
+    scratch_.assign(headers.begin(), headers.end());
+    wire::overwrite_ack(scratch_, packet, ack);
+    machine_.write_to_guest({bytes_of(in), scratch_, packet.segment.payload});
+  });
+  machine_.publish_to_guest();
+  at_cut_ = (header.flags & wire::Batch::kCut) != 0;
+  return true;
+}
+
+Guest::Event Guest::on_record(Bytes record) {
+  Reader reader(record);
+  if (record.empty() || parked_) return Broken{};
+  switch (static_cast<wire::RecordKind>(record[0])) {
+    case wire::RecordKind::kOutPacket: {
+      auto header = reader.take<wire::OutPacket>();
+      auto packet = wire::parse_packet(reader.rest());
+      if (!header || !packet) return Broken{};
+      auto report = rewriter_.outbound(*header, packet->segment);
+      if (rewriter_.size() > max_connections_) return Broken{};
+      if (!report) return Nothing{};
+      return Output{*report, packet->segment.payload};
+    }
+    case wire::RecordKind::kClosed: {
+      auto closed = reader.take<wire::Closed>();
+      if (!closed || closed->incarnation == 0) return Broken{};
+      return Output{rewriter_.closed(*closed)};
+    }
+    case wire::RecordKind::kConsumed: {
+      auto consumed = reader.take<wire::Consumed>();
+      if (!consumed || consumed->batch <= consumed_ || consumed->batch > last_fed_) return Broken{};
+      consumed_ = consumed->batch;
+      next_timer_ns_ = consumed->next_timer_ns;
+      return *consumed;
+    }
+    case wire::RecordKind::kParked:
+      parked_ = true;
+      return wire::Parked{};
+    default:
+      return Broken{};
+  }
+}
+
+void Guest::resume() {
+  ABREAST_CHECK(parked_);
+  parked_ = at_cut_ = false;
+  machine_.resume_guest();
+  pump();
+}
+
+void Guest::restore(uint64_t batch, const std::vector<lockstep::Offset>& changes) {
+  ABREAST_CHECK(parked_);
+  rewriter_.restore(changes);
+  consumed_ = batch;
+  last_fed_ = std::max(last_fed_, batch);
+}
+
+}  // namespace abreast::replica

@@ -1,0 +1,52 @@
+// One replica, in whichever role it has. This is the whole protocol, without any I/O: events and
+// time come in here, and what they lead to goes out through a Machine.
+//
+// A driver goes round and round: set_time(), any events, advance(). For one thread.
+#pragma once
+
+#include <memory>
+
+#include "replica/role.h"
+
+namespace abreast::replica {
+
+class Node {
+ public:
+  // Starts as a spare. `machine` must outlive it.
+  Node(Machine& machine, Settings settings, Time now);
+
+  void set_time(Time now);
+  // Acts on the events so far, and says when to come round again at the latest.
+  Time advance();
+
+  // While this is false, frames should be left unread: that is how input is pushed back.
+  bool wants_frames() { return role_->wants_packets(); }
+  void on_frame(Bytes frame, bool checksum_trusted);
+
+  void on_guest_record(Bytes record);
+  // `how` completes "The guest ...".
+  void on_guest_lost(const std::string& how);
+
+  // Whether a link that another machine has dialled may be given to on_link_up() now.
+  bool accepts_link() const { return role_->accepts_link(); }
+  void on_link_up();
+  // Also for a dial that failed. Until hang_up(), an install that has begun must still finish.
+  void on_link_down(const std::string& reason);
+  void on_message(Bytes message);
+  void on_image(ImageEvent event, uint64_t checkpoint);
+
+  void on_arbiter_reply(const ArbiterReply& reply);
+
+  // An operator vouches that this replica's record is the latest. False if there is nothing to do.
+  bool restore_record();
+  Status status() const;
+
+ private:
+  void change_role();
+
+  Replica replica_;
+  std::unique_ptr<Role> role_;
+  uint64_t malformed_packets_ = 0;
+};
+
+}  // namespace abreast::replica

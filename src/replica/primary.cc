@@ -1,0 +1,175 @@
+// The primary's data path. Its dealings with the record and its backup are in primary_seat.cc.
+#include "replica/primary.h"
+
+#include <fmt/core.h>
+
+namespace abreast::replica {
+namespace {
+
+// Beyond this much held output, input is pushed back.
+constexpr size_t kMaxHeldBytes = 64 << 20;
+constexpr Duration kLookForStuckEvery = 50ms;
+constexpr Duration kRetrySendingAfter = 100us;
+constexpr Duration kTouchEveryAlone = 100ms;
+constexpr Duration kTouchEveryPaired = 250ms;
+
+}  // namespace
+
+Primary::Primary(Replica& replica)
+    : Role(replica),
+      guest_(*replica.guest),
+      seat_(*replica.seat),
+      batcher_(replica),
+      comparator_(replica.client_side, replica.settings.max_connections),
+      first_batch_(guest_.last_fed() + 1),
+      founding_(seat_.record().epoch == 0) {
+  replica.machine.hang_up();
+  guest_.set_waits_at_cuts(false);
+  if (guest_.parked()) guest_.resume();
+}
+
+Time Primary::advance() {
+  const Clocks& clocks = replica_.clocks;
+  ClientSide& clients = replica_.client_side;
+  guest_.pump();
+  keep_seat();
+  if (successor()) return clocks.now;
+  seat_.advance(seat_.record().backup ? kTouchEveryPaired : kTouchEveryAlone);
+  clients.set_vote(vote_until());
+  clients.announce();
+
+  Time next = clocks.now + replica_.settings.heartbeat;
+  Sickness sick = sickness();
+  if (peer_) next = peer_->beat(checkpointer_ ? checkpointer_->last_cut() : 0, sick);
+  if (peer_ && clients.has_vote()) clients.probe_witness();
+  if (clocks.now >= next_look_for_stuck_) {
+    next_look_for_stuck_ = clocks.now + kLookForStuckEvery;
+    comparator_.look_for_stuck(clocks.awake);
+  }
+
+  bool may_checkpoint = checkpointer_ && sick == Sickness::kNone && !seat_.swapping();
+  if (may_checkpoint) next = std::min(next, checkpointer_->advance());
+  if (first_batch_due_) {
+    // What a promoted guest sends again must not fall into the moment before the vote is in.
+    first_batch_due_ = !founding_ && !clients.has_vote() && !replica_.settings.pause_when_alone;
+    if (!first_batch_due_) issue_batch(wire::Batch::kResend);
+  } else if (may_checkpoint && checkpointer_->wants_cut()) {
+    issue_batch(wire::Batch::kCut);
+  } else if (!batcher_.empty() || (takes_input() && clocks.now >= batcher_.next_tick())) {
+    issue_batch(0);
+  }
+  if (takes_input()) next = std::min(next, batcher_.next_tick());
+
+  if (clients.has_vote()) {
+    comparator_.release();
+    if (comparator_.has_output()) next = std::min(next, clocks.now + kRetrySendingAfter);
+  }
+  return next;
+}
+
+size_t Primary::held_bytes() const {
+  return comparator_.held_bytes() + (checkpointer_ ? checkpointer_->held_bytes() : 0);
+}
+
+// Without a vote the guest gets no batches, so its connections can't time out during an outage.
+bool Primary::takes_input() const {
+  return replica_.client_side.has_vote() && !first_batch_due_ && batcher_.has_room() &&
+         held_bytes() < kMaxHeldBytes;
+}
+
+bool Primary::wants_packets() {
+  bool wants = takes_input() && !batcher_.full();
+  if (!wants) replica_.client_side.excuse_witness();
+  return wants;
+}
+
+void Primary::on_packet(const wire::MacAddress& next_hop, const wire::Packet& packet) {
+  batcher_.add(next_hop, packet);
+}
+
+void Primary::issue_batch(uint8_t flags) {
+  auto [header, bytes] = batcher_.issue(flags);
+  if (batcher_.mirroring()) peer_->send(checkpointer_->last_cut(), Input{bytes});
+  if ((flags & wire::Batch::kCut) != 0) checkpointer_->cut(header);
+}
+
+void Primary::on_guest_output(const Output& output) {
+  // A promoted guest first finishes the old primary's batches. It will report all that again.
+  if (guest_.consumed() + 1 < first_batch_) return;
+  if (checkpointer_) return checkpointer_->on_guest_output(output);
+  comparator_.take(lockstep::kPrimary, output.report, output.payload);
+}
+
+void Primary::on_guest_consumed(const wire::Consumed& consumed) {
+  batcher_.primary_consumed(consumed.batch);
+  if (checkpointer_) return checkpointer_->on_guest_consumed(consumed.batch);
+  comparator_.consumed(lockstep::kPrimary, consumed.batch);
+}
+
+void Primary::on_guest_parked() {
+  if (!checkpointer_ || !checkpointer_->on_guest_parked()) guest_.resume();
+}
+
+void Primary::on_guest_lost(const std::string& how) {
+  if (!seat_.record().backup && !seat_.swapping()) {
+    return replica_.machine.fail(fmt::format("The guest {}, and no backup has its state.", how));
+  }
+  // Hanging up tells the backup at once.
+  become(RoleName::kSpare, fmt::format("The guest {}, so this replica yields.", how));
+}
+
+bool Primary::on_message(const Message& message) {
+  if (!peer_ || peer_->lost() || message.epoch != peer_->epoch()) return false;
+  if (const auto* hello = std::get_if<Hello>(&message.body)) {
+    if (!peer_->on_hello(*hello)) return false;
+    replica_.machine.log(fmt::format("Copying the guest to {}.", hello->member.name));
+    checkpointer_.emplace(replica_, batcher_, comparator_, *peer_, counts_);
+    return true;
+  }
+  if (!checkpointer_) return false;
+  if (const auto* echo = std::get_if<Echo>(&message.body)) {
+    peer_->on_echo(*echo);
+    return true;
+  }
+  if (std::holds_alternative<Withdraw>(message.body)) {
+    peer_->withdraw();
+    replica_.client_side.silence();
+    return true;
+  }
+  if (std::holds_alternative<Confirm>(message.body)) {
+    return checkpointer_->on_confirm(message.checkpoint);
+  }
+
+  // Output counts only if it comes from the guest that the latest confirmed checkpoint made.
+  if (message.checkpoint != checkpointer_->last_confirmed() || message.checkpoint == 0)
+    return false;
+  if (const auto* output = std::get_if<Output>(&message.body)) {
+    comparator_.take(lockstep::kBackup, output->report, output->payload);
+    return true;
+  }
+  const auto* consumed = std::get_if<wire::Consumed>(&message.body);
+  if (consumed == nullptr || !batcher_.backup_consumed(*consumed)) return false;
+  comparator_.consumed(lockstep::kBackup, consumed->batch);
+  return true;
+}
+
+void Primary::on_image(ImageEvent event, uint64_t /*checkpoint*/) {
+  if (checkpointer_) checkpointer_->on_image(event);
+}
+
+void Primary::describe(Status& status) const {
+  status.role = "primary";
+  status.serving = replica_.client_side.has_vote() && started();
+  status.is_protected = status.serving && seat_.record().backup && !seat_.swapping() &&
+                        !peer_fault() && sickness() == Sickness::kNone;
+  status.note = seat_.record().backup ? "" : note_;
+  if (!status.serving)
+    status.note = started() ? "Waiting for a second vote." : "Starting the guest.";
+  status.checkpoints = counts_.committed;
+  status.forced_checkpoints = counts_.forced;
+  status.miscompares = comparator_.miscompares();
+  status.connections = comparator_.connections();
+  status.held_bytes = held_bytes();
+}
+
+}  // namespace abreast::replica

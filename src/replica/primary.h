@@ -1,0 +1,58 @@
+// The replica that serves. It is the proxy: it mirrors input, compares output, and releases what
+// has a second vote. It finds itself a backup, and drops one that fails.
+#pragma once
+
+#include "replica/checkpointer.h"
+
+namespace abreast::replica {
+
+class Primary : public Role {
+ public:
+  // The seat's record names this replica, or is at epoch 0 and the guest is about to start empty.
+  explicit Primary(Replica& replica);
+
+  Time advance() override;
+  bool wants_packets() override;
+  void on_packet(const wire::MacAddress& next_hop, const wire::Packet& packet) override;
+  void on_guest_output(const Output& output) override;
+  void on_guest_consumed(const wire::Consumed& consumed) override;
+  void on_guest_parked() override;
+  void on_guest_lost(const std::string& how) override;
+  bool accepts_link() const override;
+  void on_link_up() override;
+  void on_link_down(const std::string& reason) override;
+  bool on_message(const Message& message) override;
+  void on_image(ImageEvent event, uint64_t checkpoint) override;
+  void describe(Status& status) const override;
+
+ private:
+  bool takes_input() const;
+  void issue_batch(uint8_t flags);
+  size_t held_bytes() const;
+
+  void keep_seat();
+  void claim_first_epoch();
+  void keep_joiner();
+  void keep_backup();
+  void drop_peer();
+  std::optional<std::string> peer_fault() const;
+  Sickness sickness() const;
+  Time vote_until() const;
+  bool started() const { return guest_.consumed() >= first_batch_; }
+
+  Guest& guest_;
+  Seat& seat_;
+  Batcher batcher_;
+  lockstep::Comparator comparator_;
+  std::optional<Peer> peer_;
+  std::optional<Checkpointer> checkpointer_;  // once the peer has said hello
+  Checkpointer::Counts counts_;
+
+  const uint64_t first_batch_;
+  bool founding_;
+  bool first_batch_due_ = true;
+  Time next_look_for_stuck_{};
+  std::string note_;
+};
+
+}  // namespace abreast::replica

@@ -1,0 +1,127 @@
+// The primary's dealings with the record: its second vote, a backup's joining, and going alone.
+#include <fmt/core.h>
+
+#include "base/planted.h"
+#include "replica/primary.h"
+
+namespace abreast::replica {
+
+// How long the arbiter's word lasts. No other replica can take over from a lone primary, so this
+// guards only against one that an operator has replaced.
+constexpr Duration kArbiterVoteLasts = 750ms;
+
+Time Primary::vote_until() const {
+  const Settings& settings = replica_.settings;
+  if (founding_ || seat_.swapping() || seat_.trust() == Seat::Trust::kForeign) return Time::min();
+  Time by_arbiter = seat_.vouched_at() + kArbiterVoteLasts;
+  if (!seat_.record().backup) return settings.pause_when_alone ? Time::min() : by_arbiter;
+  Time by_backup = peer_ ? peer_->vote_until() : Time::min();
+  return settings.pause_without_arbiter ? std::min(by_backup, by_arbiter) : by_backup;
+}
+
+void Primary::keep_seat() {
+  if (peer_) peer_->note_lag(batcher_.backup_lag());
+  if (seat_.swapping()) return;
+  const Record& record = seat_.record();
+  if (record.epoch == 0) return claim_first_epoch();
+  if (record.primary != replica_.self) {
+    return become(RoleName::kSpare, fmt::format("{} is the primary in epoch {}: {}.",
+                                                record.primary.name, record.epoch, record.reason));
+  }
+  if (std::exchange(founding_, false)) {
+    replica_.machine.started_empty();
+    replica_.machine.log("The service has started.");
+  }
+  if (peer_ && peer_->epoch() != record.epoch) {
+    note_ = fmt::format("Alone in epoch {}: {}.", record.epoch, record.reason);
+    drop_peer();
+  }
+  if (record.backup) {
+    keep_backup();
+  } else if (peer_) {
+    keep_joiner();
+  }
+}
+
+// Only once the guest is up, so a server that can't start doesn't use up the operator's word.
+void Primary::claim_first_epoch() {
+  if (seat_.trust() != Seat::Trust::kSound) {
+    return become(RoleName::kSpare, "The record changed before the service had started.");
+  }
+  if (!started()) return;
+  const Record& record = seat_.record();
+  seat_.swap(
+      {record.lineage, record.restoration, 1, replica_.self, std::nullopt, "the service started"});
+}
+
+void Primary::keep_joiner() {
+  if (auto fault = peer_fault()) {
+    note_ = fmt::format("A backup could not join: {}.", *fault);
+    seat_.never_mind();
+    return drop_peer();
+  }
+  if (!checkpointer_) return;
+  bool has_state = checkpointer_->last_confirmed() > 0 || planted(Bug::kJoinRecordedEarly);
+  if (!has_state || !seat_.arbiter_answers()) return;
+  Record next = seat_.record();
+  next.backup = peer_->member();
+  replica_.machine.log(fmt::format("{} has caught up, and enters the record.", next.backup->name));
+  seat_.swap(std::move(next));
+}
+
+void Primary::keep_backup() {
+  std::optional<std::string> fault = peer_fault();
+  // With the backup's vote in hand there can be no later epoch, so our record is the right one.
+  if (seat_.trust() == Seat::Trust::kRolledBack && replica_.client_side.has_vote() && !fault) {
+    seat_.restore();
+  }
+  if (!fault) return seat_.never_mind();
+  // A sick primary still asks, to learn soon that it has been replaced.
+  if (!seat_.arbiter_answers() || sickness() != Sickness::kNone) return;
+  const Record& record = seat_.record();
+  seat_.swap(
+      {record.lineage, record.restoration, record.epoch + 1, replica_.self, std::nullopt, *fault});
+}
+
+void Primary::drop_peer() {
+  replica_.machine.log(note_);
+  replica_.machine.hang_up();
+  if (checkpointer_) checkpointer_->abandon();
+  checkpointer_.reset();
+  peer_.reset();
+}
+
+std::optional<std::string> Primary::peer_fault() const {
+  if (!peer_) return "the backup was gone";
+  if (auto fault = peer_->fault()) return fault;
+  return checkpointer_ ? checkpointer_->fault() : std::nullopt;
+}
+
+Sickness Primary::sickness() const {
+  if (!seat_.record().backup || !checkpointer_) return Sickness::kNone;
+  Duration timeout = replica_.settings.guest_timeout;
+  // If the backup's guest is stuck at the same input, the server is just busy, and a failover
+  // would gain nothing.
+  bool twin_does_better = batcher_.backup_is_ahead() || !batcher_.mirroring();
+  if ((batcher_.guest_stuck_for() > timeout && twin_does_better) ||
+      checkpointer_->parking_for() > timeout) {
+    return Sickness::kGuestStuck;
+  }
+  if (replica_.client_side.witness_is_lost() && peer_->last_echo().reaches_clients != 0) {
+    return Sickness::kClientsUnreachable;
+  }
+  return Sickness::kNone;
+}
+
+bool Primary::accepts_link() const {
+  return replica_.settings.mode != Mode::kSolo && !peer_ && !founding_ && !seat_.swapping() &&
+         !seat_.record().backup && seat_.trust() == Seat::Trust::kSound && started();
+}
+
+void Primary::on_link_up() { peer_.emplace(replica_); }
+
+void Primary::on_link_down(const std::string& reason) {
+  if (peer_) peer_->lose("the link to the backup was lost: " + reason);
+}
+
+}  // namespace abreast::replica

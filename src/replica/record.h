@@ -1,0 +1,56 @@
+// The pair's record at the arbiter: who may speak for the service, and who may take over.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace abreast::replica {
+
+// One life of a replica. A machine that restarts, or loses its place, is a new member.
+struct Member {
+  std::string name;
+  std::string address;  // of its link
+  uint64_t incarnation = 0;
+
+  bool operator==(const Member&) const = default;
+};
+
+struct Record {
+  uint64_t lineage = 0;      // drawn when an operator creates the record
+  uint64_t restoration = 0;  // counts the times it was put back into an arbiter that had lost it
+  // Rises with each takeover and each going alone. At 0 nobody has served yet, and `primary` names
+  // only the machine that may start empty.
+  uint64_t epoch = 0;
+  Member primary;
+  std::optional<Member> backup;
+  std::string reason;  // why this epoch began
+
+  bool operator==(const Record&) const = default;
+};
+
+// Equal records have equal text, which is what the arbiter compares.
+std::string encode_record(const Record& record);
+std::optional<Record> decode_record(std::string_view text);
+
+struct ArbiterRequest {
+  enum class Kind { kRead, kSwap, kCreate };
+
+  uint64_t id = 0;
+  Kind kind = Kind::kRead;
+  // A swap writes only if the record is `expected` and has been written `least_version` times.
+  std::string expected;
+  int64_t least_version = 0;
+  std::string next;
+};
+
+struct ArbiterReply {
+  enum class Outcome { kDone, kRefused, kUnknown };
+
+  uint64_t id = 0;
+  Outcome outcome = Outcome::kUnknown;
+  std::optional<std::string> text;  // the record as the request left it
+  int64_t version = 0;
+};
+
+}  // namespace abreast::replica

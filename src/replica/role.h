@@ -1,0 +1,73 @@
+// What the three roles have in common.
+#pragma once
+
+#include "replica/client_side.h"
+#include "replica/guest.h"
+#include "replica/seat.h"
+#include "replica/status.h"
+
+namespace abreast::replica {
+
+// All that outlives a change of role.
+struct Replica {
+  Replica(Machine& on, Settings with) : machine(on), settings(std::move(with)) {}
+
+  Machine& machine;
+  const Settings settings;
+  Clocks clocks;
+  ClientSide client_side{machine, settings, clocks};
+  uint64_t last_request_id = 0;
+
+  // These are all made afresh on becoming a spare. A spare has no seat, and at first no guest.
+  Member self;
+  Secret secret{};
+  ServiceClock service_clock;
+  std::optional<Guest> guest;
+  std::optional<Seat> seat;
+};
+
+enum class RoleName { kSpare, kBackup, kPrimary };
+
+class Role {
+ public:
+  explicit Role(Replica& replica) : replica_(replica) {}
+  virtual ~Role() = default;
+
+  // Does whatever has become due, and says when to call again at the latest.
+  virtual Time advance() = 0;
+
+  virtual bool wants_packets() { return true; }
+  virtual void on_packet(const wire::MacAddress& /*next_hop*/, const wire::Packet& /*packet*/) {}
+
+  virtual void on_guest_output(const Output& /*output*/) {}
+  virtual void on_guest_consumed(const wire::Consumed& /*consumed*/) {}
+  virtual void on_guest_parked() {}
+  virtual void on_guest_lost(const std::string& how) = 0;
+
+  virtual bool accepts_link() const { return false; }
+  virtual void on_link_up() {}
+  virtual void on_link_down(const std::string& reason) = 0;
+  // Returns false if the message makes no sense now, which ends the link.
+  virtual bool on_message(const Message& message) = 0;
+  virtual void on_image(ImageEvent /*event*/, uint64_t /*checkpoint*/) {}
+
+  virtual void on_arbiter_reply(const ArbiterReply& reply) { replica_.seat->on_reply(reply); }
+
+  virtual void describe(Status& status) const = 0;
+
+  // The role that this one has asked to be replaced by. It then gets no more events.
+  std::optional<RoleName> successor() const { return successor_; }
+
+ protected:
+  void become(RoleName role, const std::string& why) {
+    replica_.machine.log(why);
+    successor_ = role;
+  }
+
+  Replica& replica_;
+
+ private:
+  std::optional<RoleName> successor_;
+};
+
+}  // namespace abreast::replica

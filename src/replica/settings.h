@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/time.h"
+#include "wire/address.h"
+
+namespace abreast::replica {
+
+enum class Mode : uint8_t { kLockstep, kPeriodic, kSolo };
+
+// docs/configuration.md says what each means.
+struct Settings {
+  std::string name;
+  std::string link_address;
+  wire::Ipv4Address service_address;
+  wire::MacAddress mac{};
+  std::optional<wire::Ipv4Address> witness;
+  Mode mode = Mode::kLockstep;
+  size_t max_connections = 262144;
+  bool pause_when_alone = false;
+  bool pause_without_arbiter = false;
+
+  Duration checkpoint_spacing = 5ms;  // in periodic mode, the period
+  Duration heartbeat = 10ms;
+  Duration peer_timeout = 100ms;
+  Duration guest_timeout = 300ms;
+  Duration lag_limit = 80ms;
+  // How long output may wait for a backup that still answers heartbeats, before it is dropped.
+  Duration hold_limit = 600ms;
+};
+
+}  // namespace abreast::replica

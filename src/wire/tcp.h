@@ -1,0 +1,70 @@
+// A TCP segment in an IPv4 packet.
+#pragma once
+
+#include <optional>
+
+#include "base/bytes.h"
+#include "wire/address.h"
+#include "wire/sequence.h"
+
+namespace abreast::wire {
+
+inline constexpr uint8_t kFin = 0x01;
+inline constexpr uint8_t kSyn = 0x02;
+inline constexpr uint8_t kRst = 0x04;
+inline constexpr uint8_t kPush = 0x08;
+inline constexpr uint8_t kAck = 0x10;
+
+inline constexpr uint8_t kMaxWindowShift = 14;
+
+// The only options that are ever negotiated. Neither carries a sequence number or a time, so
+// neither needs translating.
+struct SynOptions {
+  static constexpr uint8_t kNoScaling = 0xff;
+
+  uint16_t mss = 0;  // 0 if absent
+  uint8_t window_shift = kNoScaling;
+  uint8_t unused = 0;
+
+  bool operator==(const SynOptions&) const = default;
+};
+
+struct Segment {
+  Ipv4Address source;
+  Ipv4Address destination;
+  uint16_t source_port = 0;
+  uint16_t destination_port = 0;
+  uint16_t ip_id = 0;
+  Sequence sequence;
+  Sequence ack;
+  uint8_t flags = 0;
+  uint16_t window = 0;
+  SynOptions options;  // only on a SYN
+  Bytes payload;
+
+  bool has(uint8_t flag) const { return (flags & flag) != 0; }
+};
+
+struct Packet {
+  Segment segment;
+  Bytes bytes;  // the whole packet, without any padding that followed it
+  size_t tcp_offset = 0;
+};
+
+// Parses the packet at the start of `bytes`. Gives nothing for anything but a whole, unfragmented
+// TCP segment with sound lengths and a sensible set of flags. Checksums are not looked at.
+std::optional<Packet> parse_packet(Bytes bytes);
+
+// Whether `bytes` starts like an IPv4 packet of another protocol than TCP: not ours, but not wrong.
+bool is_other_protocol(Bytes bytes);
+
+bool ip_checksum_is_right(const Packet& packet);
+bool tcp_checksum_is_right(const Packet& packet);
+
+// Appends a whole packet, checksums included.
+void append_packet(Buffer& out, const Segment& segment);
+
+// Changes the ACK number in a copy of `packet`, leaving its checksum wrong.
+void overwrite_ack(MutableBytes copy, const Packet& packet, Sequence ack);
+
+}  // namespace abreast::wire
