@@ -1,0 +1,8 @@
+"""A whole cluster on one machine, in network namespaces. docs/lab.md is the manual.
+
+`fault` and `status` run against the clock, so the modules that they use import little.
+"""
+
+
+class LabError(Exception):
+    """Its text is for the user, and is printed as it stands."""

@@ -1,0 +1,29 @@
+"""`./run lab down`. It keeps the logs, configurations and captures, and is safe to repeat."""
+
+import contextlib
+import os
+import shutil
+
+from lab import LabError, arbiter, processes
+from lab.state import State, locked
+
+
+def down(layout):
+    with locked(layout):
+        nodes = layout.nodes_with_namespaces()
+        paths = [layout.namespace_path(node) for node in nodes]
+        processes.exterminate(_recorded_processes(layout), paths)
+        for node in nodes:
+            processes.run(["ip", "netns", "delete", layout.namespace(node)])
+        for folder in (layout.scratch, layout.file(arbiter.DATA), layout.file(arbiter.SNAPSHOT)):
+            shutil.rmtree(folder, ignore_errors=True)
+        with contextlib.suppress(FileNotFoundError):
+            os.remove(layout.file("lab.json"))
+
+
+def _recorded_processes(layout):
+    try:
+        nodes = State.read(layout).nodes.values()
+    except LabError:
+        return []
+    return [process for node in nodes for process in processes.family(node.process) + node.dying]

@@ -1,0 +1,142 @@
+"""The actions and targets of `./run lab fault`."""
+
+import itertools
+import signal
+
+from lab import LabError, power, processes, switch
+from lab.layout import ARBITER, FRONT, LINK, port
+from lab.state import State
+from lab.status import ask_machines, is_protected, newest
+
+
+def _roles(state):
+    """Who is primary and who is backup (or joining), each a machine's name or None."""
+    answers = ask_machines(state, enough=is_protected)
+    # Until a takeover, the record still names a primary that is dead or frozen.
+    record = newest(answers, "primary") or newest(answers)
+    backup = record.get("backup") or newest(answers, "joining").get("machine")
+    return {"primary": record.get("primary"), "backup": backup}
+
+
+def _require(roles, role):
+    if not roles[role]:
+        raise LabError(f"No machine is the {role} now.")
+    return roles[role]
+
+
+def _nodes(state, target):
+    if target in ("primary", "backup"):
+        return [_require(_roles(state), target)]
+    if target in state.machines + state.members:
+        return [target]
+    if target == "arbiter" and state.members:
+        return state.members
+    if target in ("arbiter-leader", "arbiter-member") and state.members:
+        from lab.arbiter import find_member
+
+        return [find_member(state, leader=target == "arbiter-leader")]
+    raise LabError(f"This lab has no target `{target}`.")
+
+
+def _guests(state, target):
+    [machine, *_] = _nodes(state, target)
+    if machine not in state.machines:
+        raise LabError(f"The target `{target}` has no guest.")
+    answer = ask_machines(state, enough=lambda answers: answers[machine])[machine]
+    guest = answer and answer["guest_pid"] and processes.identify(answer["guest_pid"])
+    if not guest:
+        raise LabError(f"Machine {machine} has no guest now.")
+    return [guest]
+
+
+def _kill_guest(state, target):
+    guests = _guests(state, target)
+    processes.send(guests, signal.SIGKILL)
+    state.killed_guests = [*filter(processes.is_alive, state.killed_guests), *guests]
+    # A bare server is its own guest, and `restart` must not take it for alive while it dies.
+    for node in state.nodes.values():
+        if node.process in guests:
+            node.process, node.dying = None, guests
+
+
+def _pause_guest(state, target):
+    guests = _guests(state, target)
+    processes.send(guests, signal.SIGSTOP)
+    state.frozen_guests += guests
+
+
+def _one_way(sources, targets, networks):
+    return [
+        [port(source, network), port(target, network)]
+        for source, target, network in itertools.product(sources, targets, networks)
+        if source != target
+    ]
+
+
+def _both_ways(these, those, networks):
+    return _one_way(these, those, networks) + _one_way(those, these, networks)
+
+
+def _paths(state, target):
+    everyone = state.machines + state.members
+    if target == "all":
+        return _both_ways(state.machines, everyone, (LINK, ARBITER))
+    if target == "clients":
+        return _both_ways(_nodes(state, "primary"), ["clients"], [FRONT])
+    if target in ("link", "one-way"):
+        roles = _roles(state)
+        others = [roles["backup"]] if roles["backup"] else state.machines
+        between = _both_ways if target == "link" else _one_way
+        return between([_require(roles, "primary")], others, (LINK, ARBITER))
+    isolated = _nodes(state, target)
+    return _both_ways(isolated, set(everyone) - set(isolated), (LINK, ARBITER))
+
+
+def _cut(state, target):
+    state.cuts += _paths(state, target)
+    switch.apply_cuts(state)
+
+
+def _heal(state):
+    state.cuts = []
+    switch.apply_cuts(state, stop_losing_arp=True)
+
+
+def _on_arbiter_data(action):
+    def act(state, target):
+        from lab import arbiter
+
+        if _nodes(state, target) != state.members:
+            raise LabError(f"`{action}` takes only the target `arbiter`.")
+        getattr(arbiter, action)(state)
+
+    return act
+
+
+WITH_TARGET = {
+    "kill": lambda state, target: power.kill(state, _nodes(state, target)),
+    "pause": lambda state, target: power.freeze(state, _nodes(state, target)),
+    "cut": _cut,
+    "kill-guest": _kill_guest,
+    "pause-guest": _pause_guest,
+    **{action: _on_arbiter_data(action) for action in ("wipe", "snapshot", "rollback")},
+}
+WITHOUT_TARGET = {
+    "restart": power.restart,
+    "resume": power.thaw,
+    "heal": _heal,
+    "lose-arp": lambda state: switch.lose_arp(state.layout, *_nodes(state, "primary")),
+}
+
+
+def inject(layout, action, target=None):
+    with State.edit(layout) as state:
+        if action in WITHOUT_TARGET:
+            WITHOUT_TARGET[action](state)
+        elif action not in WITH_TARGET:
+            known = ", ".join([*WITH_TARGET, *WITHOUT_TARGET])
+            raise LabError(f"There is no action `{action}`. There are: {known}.")
+        elif target is None:
+            raise LabError(f"The action `{action}` needs a target.")
+        else:
+            WITH_TARGET[action](state, target)

@@ -1,0 +1,74 @@
+"""Where everything is: folders, namespaces and addresses."""
+
+import os
+import zlib
+
+ROOT = os.path.dirname(os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
+BUILD = os.path.abspath(os.environ.get("ABREAST_BUILD") or os.path.join(ROOT, "build"))
+NAMESPACES = "/run/netns"
+
+MACHINE_NAMES = "abcdefghijklmnopqrstuvwxyz"
+MEMBERS = ("etcd1", "etcd2", "etcd3")
+
+SERVICE_ADDRESS = "198.18.0.10"
+SERVICE_PORT = 8583
+CLIENT_ADDRESSES = [f"198.18.0.{host}" for host in range(1, 9)]
+LINK_PORT = 7400
+
+# The three networks. A node's interface on each has the network's name, as has the bridge.
+FRONT, LINK, ARBITER = "front", "link0", "arbiter"
+
+
+def built(program):
+    return os.path.join(BUILD, program)
+
+
+def address(node, network):
+    """A machine's or an etcd member's address on the link or the arbiter's network."""
+    if node in MEMBERS:
+        return f"198.18.2.{MEMBERS.index(node) + 1}"
+    index = MACHINE_NAMES.index(node)
+    return f"198.18.1.{index + 1}" if network == LINK else f"198.18.2.{index + 101}"
+
+
+def port(node, network):
+    """The switch's end of a node's cable."""
+    return f"{network}-{node}"
+
+
+class Layout:
+    """One lab's names. All follow from its folder's path, so `down` works without the folder."""
+
+    def __init__(self, folder):
+        self.folder = os.path.realpath(folder)
+        path = os.fsencode(self.folder)
+        self.name = f"abreast-{zlib.crc32(path):08x}{zlib.crc32(path[::-1]):08x}"
+        # The lab's folder may be too long for a socket's path, or closed to the guest's user.
+        self.scratch = f"/tmp/{self.name}"
+
+    def file(self, name):
+        return os.path.join(self.folder, name)
+
+    def log(self, node):
+        return self.file(f"{node}.log")
+
+    def configuration(self, machine):
+        return self.file(f"{machine}.toml")
+
+    def admin_socket(self, machine):
+        return f"{self.scratch}/{machine}.sock"
+
+    def namespace(self, node):
+        return f"{self.name}-{node}"
+
+    def namespace_path(self, node):
+        return f"{NAMESPACES}/{self.namespace(node)}"
+
+    def nodes_with_namespaces(self):
+        prefix = self.namespace("")
+        names = os.listdir(NAMESPACES) if os.path.isdir(NAMESPACES) else []
+        return [name.removeprefix(prefix) for name in names if name.startswith(prefix)]
+
+    def inside(self, node, command):
+        """The command line that runs `command` on a node, with that node's view of /sys."""
+        return ["ip", "netns", "exec", self.namespace(node), *command]

@@ -1,0 +1,112 @@
+"""What each machine is given: its programs, certificate and configuration."""
+
+import json
+import os
+import shutil
+import stat
+
+from lab import LabError, processes
+from lab.arbiter import client_url
+from lab.layout import ARBITER, BUILD, CLIENT_ADDRESSES, FRONT, LINK, LINK_PORT, MEMBERS, ROOT
+from lab.layout import SERVICE_ADDRESS, SERVICE_PORT, address, built
+from lab.state import Node
+
+
+def _stage(layout, path):
+    """Copies a program to where the guest's user can read it, and no rebuild can change it."""
+    if not os.path.isfile(path):
+        raise LabError(f"{path} has not been built.")
+    copy = shutil.copy(path, layout.scratch)
+    os.chmod(copy, 0o755)
+    return copy
+
+
+def _anyone_can_run(path):
+    if not os.stat(path).st_mode & stat.S_IXOTH:
+        return False
+    return path == "/" or _anyone_can_run(os.path.dirname(path))
+
+
+def guest_command(layout, options):
+    churn = ["--churn", str(options.churn), "--churn-from", options.churn_from]
+    default = [built("authorizer"), "--port", str(SERVICE_PORT), "--cards", str(options.cards)]
+    program, *arguments = options.guest or default + (churn if options.churn else [])
+    candidates = (program, os.path.join(ROOT, program), built(program))
+    found = next(filter(None, map(shutil.which, candidates)), None)
+    if not found:
+        raise LabError(f"Cannot find the guest's program, {program}.")
+    path, real = os.path.abspath(found), os.path.realpath(found)
+    ours = os.path.dirname(real) == os.path.realpath(BUILD)
+    if ours or not (_anyone_can_run(path) and _anyone_can_run(real)):
+        path = _stage(layout, path)
+    return [path, *arguments]
+
+
+def _make_certificate(layout, name, extensions, signer=()):
+    command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -days 365"
+    files = ["-keyout", layout.file(f"{name}.key"), "-out", layout.file(f"{name}.pem")]
+    added = [word for extension in extensions for word in ("-addext", extension)]
+    identity = ["-config", os.devnull, "-subj", f"/CN={name}"]
+    processes.run([*command.split(), *identity, *files, *added, *signer])
+
+
+def make_certificates(layout, nodes):
+    authority = ["basicConstraints=critical,CA:TRUE", "keyUsage=critical,keyCertSign"]
+    _make_certificate(layout, "ca", authority)
+    for node in nodes:
+        extensions = [
+            "basicConstraints=critical,CA:FALSE",
+            "extendedKeyUsage=serverAuth,clientAuth",
+            f"subjectAltName=DNS:{node},IP:{address(node, ARBITER if node in MEMBERS else LINK)}",
+        ]
+        signer = ["-CA", layout.file("ca.pem"), "-CAkey", layout.file("ca.key")]
+        _make_certificate(layout, node, extensions, signer)
+
+
+def _settings(layout, options, machine, guest):
+    identity = {"certificate": f"{machine}.pem", "key": f"{machine}.key", "authority": "ca.pem"}
+    settings = {
+        "machine": {"name": machine, "admin_socket": layout.admin_socket(machine)},
+        "service": {
+            "name": "lab",
+            "address": SERVICE_ADDRESS,
+            "interface": FRONT,
+            "witness": CLIENT_ADDRESSES[0],
+            "mode": options.mode,
+        },
+        "link": {"address": f"{address(machine, LINK)}:{LINK_PORT}", **identity},
+        "arbiter": {
+            "endpoints": [client_url(member, options.arbiter_tls) for member in MEMBERS],
+            **(identity if options.arbiter_tls else {}),
+        },
+        "guest": {"command": guest, "inject": options.inject},
+    }
+    if options.verify:
+        settings["checkpoint"] = {"verify": True}
+    if options.capture:
+        settings["debug"] = {"capture": f"{machine}.pcap"}
+    for only, section, key, value in options.set:
+        if only in ("", machine):
+            settings.setdefault(section, {})[key] = value
+    return settings
+
+
+def write_toml(path, settings):
+    """JSON's strings, numbers, booleans and arrays are also TOML's."""
+    with open(path, "w", encoding="utf-8") as file:
+        for section, values in settings.items():
+            file.write(f"[{section}]\n")
+            for key, value in values.items():
+                file.write(f"{key} = {json.dumps(value, ensure_ascii=False)}\n")
+            file.write("\n")
+
+
+def replica_nodes(layout, options, machines, guest):
+    program = _stage(layout, built("abreast-planted" if options.plant else "abreast"))
+    _stage(layout, built("libabreast-guest.so"))
+    environment = {"ABREAST_PLANT": options.plant} if options.plant else {}
+    nodes = {}
+    for machine in machines:
+        write_toml(layout.configuration(machine), _settings(layout, options, machine, guest))
+        nodes[machine] = Node([program, "run", layout.configuration(machine)], environment)
+    return nodes

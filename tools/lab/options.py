@@ -1,0 +1,58 @@
+"""The options of `./run lab up`."""
+
+import argparse
+import tomllib
+
+from lab.layout import MACHINE_NAMES
+
+
+def _number(kind, most):
+    def number(text):
+        if not 0 <= kind(text) <= most:
+            raise argparse.ArgumentTypeError(f"must be from 0 to {most}")
+        return kind(text)
+
+    return number
+
+
+def _setting(text):
+    """[MACHINE:]SECTION.KEY=VALUE. A value that isn't TOML is taken as a string."""
+    name, equals, value = text.partition("=")
+    machine, _, name = name.rpartition(":")
+    section, dot, key = name.partition(".")
+    if not (equals and dot):
+        raise argparse.ArgumentTypeError("must look like section.key=value")
+    try:
+        value = tomllib.loads(f"value = {value}")["value"]
+    except tomllib.TOMLDecodeError:
+        pass
+    return machine, section, key, value
+
+
+def parse_options(arguments):
+    parser = argparse.ArgumentParser(
+        prog="./run lab up", usage="%(prog)s DIR [options] [-- GUEST COMMAND]", allow_abbrev=False
+    )
+    add = parser.add_argument
+    add("--mode", choices=("lockstep", "periodic", "solo", "kernel"), default="lockstep")
+    add("--inject", choices=("none", "stack", "all"), default="stack")
+    add("--spares", type=_number(int, len(MACHINE_NAMES) - 2), default=0, metavar="N")
+    add("--link-rtt", type=_number(float, 10_000), default=0, metavar="MS")
+    add("--link-mbit", type=_number(float, 1_000_000), default=0, metavar="N")
+    add("--client-rtt", type=_number(float, 10_000), default=0, metavar="MS")
+    add("--client-loss", type=_number(float, 100), default=0, metavar="PERCENT")
+    add("--client-rps", action="store_true", help="spread the clients' receiving over the cores")
+    add("--cards", type=int, default=1 << 20, metavar="N", help="for the default guest")
+    add("--churn", type=int, default=0, metavar="MIB_PER_S", help="for the default guest")
+    add("--churn-from", choices=("shared", "local"), default="shared")
+    add("--verify", action="store_true", help="compare both whole images at each commit")
+    add("--capture", action="store_true", help="write each guest's headers to DIR/MACHINE.pcap")
+    add("--arbiter-tls", action="store_true", help="reach etcd by https, with client certificates")
+    add("--plant", metavar="BUG", help="switch on a bug from src/base/planted.h")
+    add("--unstarted", action="store_true", help="leave the machines off until `restart`")
+    add("--set", type=_setting, action="append", default=[], metavar="[MACHINE:]SECTION.KEY=VALUE")
+
+    end = arguments.index("--") if "--" in arguments else len(arguments)
+    options = parser.parse_args(arguments[:end])
+    options.guest = arguments[end + 1 :]
+    return options

@@ -1,0 +1,81 @@
+"""What a lab remembers between commands, in DIR/lab.json."""
+
+import contextlib
+import fcntl
+import json
+import os
+
+from lab import LabError
+from lab.layout import MEMBERS
+from lab.processes import is_alive
+
+
+class Node:
+    """A machine, an etcd member or a delay line. Processes are as in processes.py."""
+
+    def __init__(self, command, environment=None, process=None, silent=False, frozen=(), dying=()):
+        self.command = command
+        self.environment = environment or {}
+        self.process = process  # None while it is killed
+        self.silent = silent  # from a kill until it has booted again
+        self.frozen = list(frozen)  # the processes that `pause` stopped
+        self.dying = list(dying)  # killed processes, which the next boot must outwait
+
+    def is_running(self):
+        return not self.silent and not self.frozen and is_alive(self.process)
+
+
+class State:
+    def __init__(self, layout, mode, machines, directory, **saved):
+        self.layout = layout
+        self.mode = mode
+        self.machines = machines
+        self.directory = directory  # where `up` was run, which a guest's arguments may rely on
+        self.nodes = {name: Node(**fields) for name, fields in saved.get("nodes", {}).items()}
+        self.cuts = saved.get("cuts", [])  # [from, to] pairs of the switch's ports
+        self.frozen_guests = saved.get("frozen_guests", [])
+        self.killed_guests = saved.get("killed_guests", [])
+
+    @property
+    def members(self):
+        return [member for member in MEMBERS if member in self.nodes]
+
+    @staticmethod
+    def read(layout):
+        try:
+            with open(layout.file("lab.json")) as file:
+                return State(layout, **json.load(file))
+        except (FileNotFoundError, NotADirectoryError):
+            raise LabError(f"No lab is up in {layout.folder}.") from None
+
+    @staticmethod
+    @contextlib.contextmanager
+    def edit(layout):
+        """Gives the state to one editor at a time, and saves it. Readers need no lock."""
+        with locked(layout):
+            state = State.read(layout)
+            try:
+                yield state
+            finally:
+                state.save()
+
+    def save(self):
+        fields = {name: value for name, value in vars(self).items() if name != "layout"}
+        path = self.layout.file("lab.json")
+        with open(path + ".new", "w") as file:
+            json.dump(fields, file, default=vars, indent=1)
+        os.replace(path + ".new", path)
+
+
+@contextlib.contextmanager
+def locked(layout):
+    """Holds the lab's lock, which is on its folder. Without a folder there is nothing to guard."""
+    if not os.path.isdir(layout.folder):
+        yield
+        return
+    folder = os.open(layout.folder, os.O_RDONLY)
+    try:
+        fcntl.flock(folder, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(folder)

@@ -1,0 +1,118 @@
+"""Asks the machines how they are, and works out who has which role."""
+
+import json
+import select
+import socket
+import time
+
+from lab.layout import CLIENT_ADDRESSES, SERVICE_ADDRESS
+
+ANSWER_TIMEOUT_S = 0.5
+COUNTERS = ("checkpoints_total", "miscompares_total", "connections_tracked", "held_bytes")
+
+
+def ask_machines(state, enough=lambda answers: False):
+    """Each machine's own status, or None. Asks all at once, and stops as soon as it has `enough`."""
+    answers = dict.fromkeys(state.machines)
+    running = [machine for machine in state.machines if state.nodes[machine].is_running()]
+    if state.mode == "kernel":
+        return answers | {machine: _bare_server_status(state, machine) for machine in running}
+
+    pending = {}
+    poller = select.poll()
+    for machine in running:
+        if connection := _send_request(state.layout.admin_socket(machine)):
+            pending[connection.fileno()] = machine, connection, bytearray()
+            poller.register(connection, select.POLLIN)
+    deadline = time.monotonic() + ANSWER_TIMEOUT_S
+    while pending and not enough(answers) and (left_s := deadline - time.monotonic()) > 0:
+        for descriptor, _ in poller.poll(left_s * 1000):
+            machine, connection, text = pending[descriptor]
+            try:
+                if more := connection.recv(65536):
+                    text += more
+                    continue
+                answers[machine] = json.loads(text)
+            except (OSError, ValueError):
+                pass  # It died while answering.
+            poller.unregister(descriptor)
+            pending.pop(descriptor)[1].close()
+    for _, connection, _ in pending.values():
+        connection.close()
+    return answers
+
+
+def _send_request(path):
+    connection = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+    try:
+        connection.connect(path)
+        connection.sendall(b"status\n")
+        return connection
+    except OSError:
+        connection.close()
+        return None
+
+
+def _bare_server_status(state, machine):
+    pid = state.nodes[machine].process[0]
+    listening = {}
+    try:
+        # The kernel lists listeners first, and the whole table is slow to read.
+        for table in ("tcp", "tcp6"):
+            with open(f"/proc/{pid}/net/{table}") as file:
+                file.readline()
+                listening[table] = file.readline().split()[3:4] == ["0A"]
+    except OSError:
+        pass
+    return {
+        "machine": machine,
+        "role": "primary",
+        "serving": any(listening.values()),
+        "protected": False,
+        "epoch": 0,
+        "primary": machine,
+        "backup": None,
+        "guest_pid": pid,
+    }
+
+
+def newest(answers, role=None):
+    """The answer with the highest epoch, among those in `role` if one is given, or {}."""
+    found = [answer for answer in answers.values() if answer and role in (None, answer["role"])]
+    return max(found, key=lambda answer: answer["epoch"] or 0, default={})
+
+
+def is_protected(answers):
+    primary = newest(answers, "primary")
+    backup = answers.get(primary.get("backup")) or {}
+    return bool(
+        primary.get("protected")
+        and backup.get("protected")
+        and backup["role"] == "backup"
+        and backup["epoch"] == primary["epoch"]
+    )
+
+
+def lab_status(state):
+    answers = ask_machines(state)
+    primary = newest(answers, "primary")
+    return {
+        "serving": False,
+        **dict.fromkeys(COUNTERS, 0),
+        **primary,
+        "service_address": SERVICE_ADDRESS,
+        "client_addresses": CLIENT_ADDRESSES,
+        "mode": state.mode,
+        "protected": is_protected(answers) and not _lost_a_process(state, answers),
+        "epoch": (primary or newest(answers)).get("epoch") or 0,
+        "primary": primary.get("machine"),
+        "backup": primary["backup"] if primary else newest(answers, "backup").get("machine"),
+        "machines": answers,
+    }
+
+
+def _lost_a_process(state, answers):
+    """Whether the lab has stopped or killed one of the pair's guests, unknown to the pair so far."""
+    primary = newest(answers, "primary")
+    guests = [answers[machine]["guest_pid"] for machine in (primary["machine"], primary["backup"])]
+    return any(pid in guests for pid, _ in state.frozen_guests + state.killed_guests)

@@ -1,0 +1,83 @@
+"""`./run lab up`."""
+
+import contextlib
+import os
+import subprocess
+
+from lab import LabError, arbiter, machines, power
+from lab.down import down
+from lab.layout import MACHINE_NAMES, MEMBERS
+from lab.network import build_network
+from lab.state import Node, State
+from lab.status import lab_status
+from lab.waiting import wait_for
+
+# A guest of several GiB must fill its memory, and then be copied to the backup.
+READY_TIMEOUT_S = 180
+
+
+def up(layout, options):
+    if os.path.exists(layout.file("lab.json")) and layout.nodes_with_namespaces():
+        raise LabError(f"A lab is already up in {layout.folder}.")
+    down(layout)
+    os.makedirs(layout.folder, exist_ok=True)
+    count = 2 + options.spares if options.mode in ("lockstep", "periodic") else 1
+    State(layout, options.mode, list(MACHINE_NAMES[:count]), os.getcwd()).save()
+    try:
+        with State.edit(layout) as state:
+            _prepare(state, options)
+            build_network(state, options)
+            if state.members:
+                _start_arbiter(state)
+            if options.unstarted:
+                return
+            for machine in state.machines:
+                power.start(state, machine)
+        wait_for(state, "the service", lambda: _is_ready(state), READY_TIMEOUT_S, state.machines)
+    except BaseException:
+        down(layout)
+        raise
+
+
+def _prepare(state, options):
+    layout = state.layout
+    os.mkdir(layout.scratch)
+    os.chmod(layout.scratch, 0o755)
+    guest = machines.guest_command(layout, options)
+    if state.mode == "kernel":
+        state.nodes["a"] = Node(guest)
+    else:
+        members = MEMBERS if options.arbiter_tls else ()
+        machines.make_certificates(layout, [*state.machines, *members])
+        state.nodes |= machines.replica_nodes(layout, options, state.machines, guest)
+        for member in MEMBERS:
+            state.nodes[member] = arbiter.member_node(layout, member, options.arbiter_tls)
+    for name in state.nodes:
+        with contextlib.suppress(FileNotFoundError):
+            os.remove(layout.log(name))
+
+
+def _start_arbiter(state):
+    for member in state.members:
+        power.start(state, member)
+    wait_for(state, "etcd", lambda: arbiter.is_healthy(state), 60, state.members)
+    _create_record(state)
+
+
+def _create_record(state):
+    first = state.nodes["a"]
+    command = [first.command[0], "create", state.layout.configuration("a")]
+    result = subprocess.run(
+        state.layout.inside("a", command),
+        env=power.environment(first),
+        capture_output=True,
+        text=True,
+    )
+    if result.returncode:
+        raise LabError(f"`abreast create` failed: {result.stderr.strip()}")
+
+
+def _is_ready(state):
+    status = lab_status(state)
+    paired = status["protected"] or len(state.machines) == 1
+    return status["serving"] and paired and all(status["machines"].values())
