@@ -1,0 +1,52 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <vector>
+
+#include "base/time.h"
+
+namespace abreast::load {
+
+// Counts durations in constant memory. A percentile is never too low, and less than 1% too high.
+class Histogram {
+ public:
+  void add(Duration duration) {
+    auto nanoseconds = static_cast<uint64_t>(std::max(duration, 0ns).count());
+    int shift = std::max(0, static_cast<int>(std::bit_width(nanoseconds)) - kPrecisionBits - 1);
+    size_t bucket = (size_t{1} << kPrecisionBits) * shift + (nanoseconds >> shift);
+    if (bucket >= buckets_.size()) buckets_.resize(bucket + 1);
+    ++buckets_[bucket];
+    ++count_;
+    max_ = std::max(max_, duration);
+  }
+
+  uint64_t count() const { return count_; }
+  Duration max() const { return max_; }
+
+  // The least duration that at least `fraction` of all are within. Zero if there are none.
+  Duration percentile(double fraction) const {
+    auto wanted = static_cast<uint64_t>(std::ceil(fraction * static_cast<double>(count_)));
+    uint64_t seen = 0;
+    for (size_t bucket = 0; bucket < buckets_.size(); ++bucket) {
+      seen += buckets_[bucket];
+      if (seen >= wanted) return std::min(max_, top_of(bucket));
+    }
+    return max_;
+  }
+
+ private:
+  static constexpr int kPrecisionBits = 7;
+
+  static Duration top_of(size_t bucket) {
+    size_t shift = std::max<size_t>(bucket >> kPrecisionBits, 1) - 1;
+    return Duration(((bucket - (shift << kPrecisionBits) + 1) << shift) - 1);
+  }
+
+  std::vector<uint64_t> buckets_;
+  uint64_t count_ = 0;
+  Duration max_{};
+};
+
+}  // namespace abreast::load

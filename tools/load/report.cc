@@ -1,0 +1,118 @@
+#include "load/report.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+#include <utility>
+
+namespace abreast::load {
+namespace {
+
+double rounded_ms(Duration duration) { return std::round(to_milliseconds(duration) * 1000) / 1000; }
+
+}  // namespace
+
+Report::Report(const Options& options, WallClock clock, std::ostream& log, std::ostream& timeline)
+    : options_(options),
+      clock_(clock),
+      log_(log),
+      ledger_(options.first_card, options.cards, [this](const Problem& problem) { add(problem); }),
+      timeline_(timeline, clock) {}
+
+void Report::add(const Exchange& exchange) {
+  ledger_.add(exchange);
+  timeline_.add(exchange);
+  time(exchange);
+  if (exchange.outcome == Outcome::kAnswered) count(exchange);
+}
+
+void Report::add(const Problem& problem) {
+  if (++failures_[static_cast<size_t>(problem.failure)] > kMaxDescribedPerFailure) return;
+  descriptions_.push_back(problem.description);
+  log_ << "problem " + problem.description + "\n";
+}
+
+void Report::time(const Exchange& exchange) {
+  Duration wait = exchange.answered - exchange.intended;
+  longest_recent_wait_ = std::max(longest_recent_wait_, wait);
+  if (exchange.phase < Phase::kMeasured) {
+    longest_setup_stall_ = std::max(longest_setup_stall_, wait);
+  } else if (wait > longest_stall_) {
+    longest_stall_ = wait;
+    longest_stall_began_ = exchange.intended;
+  }
+  if (exchange.phase == Phase::kMeasured && exchange.is_message()) {
+    latencies_.add(wait);
+    send_lags_.add(exchange.sent - exchange.intended);
+  }
+}
+
+void Report::count(const Exchange& exchange) {
+  if (exchange.is_message()) ++answered_;
+  if (exchange.hardware_code) ++hardware_answered_;
+  if (exchange.kind == Kind::kConnect) ++connections_opened_;
+  if (exchange.kind == Kind::kRedial || exchange.kind == Kind::kSamePortRedial) ++redials_;
+  if (exchange.kind == Kind::kSamePortRedial) ++same_port_redials_;
+  if (exchange.kind == Kind::kEcho && exchange.phase == Phase::kClosing) ++closing_echoes_;
+}
+
+void Report::settle(Time horizon) {
+  ledger_.settle(horizon);
+  timeline_.settle(horizon);
+}
+
+std::string Report::take_progress() {
+  return fmt::format("answered={} connections={} wrong={} resets={} unanswered={} max_ms={:.3f}",
+                     answered_, connections_opened_, failures(Failure::kWrong),
+                     failures(Failure::kReset), failures(Failure::kUnanswered),
+                     to_milliseconds(std::exchange(longest_recent_wait_, 0s)));
+}
+
+nlohmann::ordered_json Report::finish(Time measured_from, Time measured_until) {
+  settle(Time::max());
+  ledger_.finish();
+  if (closing_echoes_ != connections_opened_) {
+    add({Failure::kUnanswered, fmt::format("only {} of {} connections answered the closing echo",
+                                           closing_echoes_, connections_opened_)});
+  }
+  if (options_.max_stall_ms && to_milliseconds(longest_stall_) > *options_.max_stall_ms) {
+    add({Failure::kStall, fmt::format("a stall of {} ms is over the limit of {} ms",
+                                      rounded_ms(longest_stall_), *options_.max_stall_ms)});
+  }
+
+  double seconds = std::max(0.0, rounded_ms(measured_until - measured_from) / 1000);
+  double rate = seconds > 0 ? static_cast<double>(latencies_.count()) / seconds : 0;
+  return {
+      {"ok", descriptions_.empty()},
+      {"seed", options_.seed},
+      {"workers", options_.workers},
+      {"wrong", failures(Failure::kWrong)},
+      {"resets", failures(Failure::kReset)},
+      {"unanswered", failures(Failure::kUnanswered)},
+      {"connect_failures", failures(Failure::kConnect)},
+      {"problems", descriptions_},
+      {"answered", answered_},
+      {"measured", latencies_.count()},
+      {"hw_answered", hardware_answered_},
+      {"rate", std::round(rate * 10) / 10},
+      {"duration_s", seconds},
+      {"measured_from_unix_ms", clock_.unix_ms(measured_from)},
+      {"p50_ms", rounded_ms(latencies_.percentile(0.5))},
+      {"p99_ms", rounded_ms(latencies_.percentile(0.99))},
+      {"p999_ms", rounded_ms(latencies_.percentile(0.999))},
+      {"max_ms", rounded_ms(latencies_.max())},
+      {"longest_stall_ms", rounded_ms(longest_stall_)},
+      {"longest_stall_unix_ms", clock_.unix_ms(longest_stall_began_)},
+      {"longest_setup_stall_ms", rounded_ms(longest_setup_stall_)},
+      {"send_lag_p99_ms", rounded_ms(send_lags_.percentile(0.99))},
+      {"send_lag_max_ms", rounded_ms(send_lags_.max())},
+      {"connections_opened", connections_opened_},
+      {"redials", redials_},
+      {"same_port_redials", same_port_redials_},
+      {"closing_echoes", closing_echoes_},
+      {"cards_touched", ledger_.cards_touched()},
+      {"cards_verified", ledger_.cards_verified()},
+  };
+}
+
+}  // namespace abreast::load

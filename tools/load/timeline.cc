@@ -1,0 +1,43 @@
+#include "load/timeline.h"
+
+#include <fmt/format.h>
+
+namespace abreast::load {
+
+Timeline::Timeline(std::ostream& output, WallClock clock) : output_(output), clock_(clock) {
+  output_ << "unix_ms,count,p50_ms,p99_ms,max_ms,connect_max_ms\n";
+}
+
+void Timeline::add(const Exchange& exchange) {
+  if (exchange.phase != Phase::kMeasured) return;
+  Row& row = open_rows_[clock_.unix_ms(exchange.intended) / kRowMs];
+  Duration wait = exchange.answered - exchange.intended;
+  if (exchange.is_message()) {
+    row.latencies.add(wait);
+  } else {
+    row.longest_connect = std::max(row.longest_connect, wait);
+  }
+}
+
+void Timeline::settle(Time horizon) {
+  int64_t first_open = horizon == Time::max() ? INT64_MAX : clock_.unix_ms(horizon) / kRowMs;
+  while (!open_rows_.empty() && open_rows_.begin()->first < first_open) {
+    auto row = open_rows_.extract(open_rows_.begin());
+    while (last_written_row_ >= 0 && last_written_row_ + 1 < row.key()) {
+      write_row(last_written_row_ + 1, {});
+    }
+    write_row(row.key(), row.mapped());
+  }
+  output_.flush();
+}
+
+void Timeline::write_row(int64_t number, const Row& row) {
+  output_ << fmt::format("{},{},{:.3f},{:.3f},{:.3f},{:.3f}\n", number * kRowMs,
+                         row.latencies.count(), to_milliseconds(row.latencies.percentile(0.5)),
+                         to_milliseconds(row.latencies.percentile(0.99)),
+                         to_milliseconds(row.latencies.max()),
+                         to_milliseconds(row.longest_connect));
+  last_written_row_ = number;
+}
+
+}  // namespace abreast::load
