@@ -12,7 +12,7 @@
 
 namespace abreast::net {
 
-// A request is sent once, to one member, and never again: the caller settles an unknown outcome.
+// A write is sent once, to one member, and never again: the caller settles an unknown outcome.
 // That can come at once, so the caller also paces its retries. The next request avoids members that
 // are busy or have failed. For one thread, except for interrupt().
 class Etcd {
@@ -47,6 +47,7 @@ class Etcd {
     Request request;
     Member* member = nullptr;
     Time started_at;
+    bool logged_in = false;  // for this very call
   };
   using CallPosition = std::list<Call>::iterator;
 

@@ -32,7 +32,7 @@ class HttpClient {
   HttpClient(config::Arbiter arbiter, Duration connect_timeout);
   ~HttpClient();
 
-  void start(Post post, Callback done);
+  void start(const Post& post, Callback done);
 
   // Moves all transfers on, and calls back for those that end, which may start others. If none
   // ends, sleeps until there is more to do or interrupt() is called.

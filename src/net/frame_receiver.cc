@@ -1,0 +1,138 @@
+#include "net/frame_receiver.h"
+
+#include <linux/filter.h>
+#include <linux/if_ether.h>
+#include <linux/if_packet.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <atomic>
+
+#include "base/error.h"
+#include "net/sockets.h"
+
+namespace abreast::net {
+namespace {
+
+// A third of a second at 200,000 frames a second, in 128 MiB.
+constexpr unsigned kSlots = 65536;
+constexpr unsigned kSlotBytes = 2048;
+constexpr unsigned kBlockBytes = 64 << 10;
+constexpr size_t kRingBytes = size_t{kSlots} * kSlotBytes;
+
+// A frame that is too long for its slot is also put whole on the socket's ordinary queue.
+constexpr int kLongFrameQueueBytes = 32 << 20;
+constexpr size_t kMaxFrameBytes = ETH_HLEN + 65536;
+
+// Passes frames to `mac`, and broadcast ARP. Jumps count the instructions to skip.
+void attach_filter(int fd, const wire::MacAddress& mac) {
+  uint32_t front = uint32_t{mac[0]} << 24 | mac[1] << 16 | mac[2] << 8 | mac[3];
+  uint32_t back = mac[4] << 8 | mac[5];
+  sock_filter instructions[] = {
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, front, 0, 2),
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 4),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, back, 5, 6),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0xffffffff, 0, 5),
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 4),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0xffff, 0, 3),
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 12),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ETH_P_ARP, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, 0xffffffff),
+      BPF_STMT(BPF_RET | BPF_K, 0),
+  };
+  sock_fprog program{.len = std::size(instructions), .filter = instructions};
+  or_throw(set_option(fd, SOL_SOCKET, SO_ATTACH_FILTER, program), "filter the packet socket");
+}
+
+void add_mac(int fd, const Interface& interface, const wire::MacAddress& mac) {
+  packet_mreq membership{
+      .mr_ifindex = interface.index, .mr_type = PACKET_MR_UNICAST, .mr_alen = ETH_ALEN};
+  std::ranges::copy(mac, membership.mr_address);
+  or_throw(set_option(fd, SOL_PACKET, PACKET_ADD_MEMBERSHIP, membership),
+           "add a MAC address to the network interface " + interface.name);
+}
+
+void create_ring(int fd) {
+  const std::string action = "create the receive ring";
+  or_throw(set_option(fd, SOL_PACKET, PACKET_VERSION, int{TPACKET_V2}), action);
+  or_throw(set_option(fd, SOL_PACKET, PACKET_IGNORE_OUTGOING, 1), action);
+  or_throw(set_option(fd, SOL_PACKET, PACKET_COPY_THRESH, 1), action);
+  // Without CAP_NET_ADMIN the queue is as long as the machine's settings let it be.
+  if (set_option(fd, SOL_SOCKET, SO_RCVBUFFORCE, kLongFrameQueueBytes) < 0) {
+    set_option(fd, SOL_SOCKET, SO_RCVBUF, kLongFrameQueueBytes);
+  }
+  tpacket_req shape{.tp_block_size = kBlockBytes,
+                    .tp_block_nr = kRingBytes / kBlockBytes,
+                    .tp_frame_size = kSlotBytes,
+                    .tp_frame_nr = kSlots};
+  or_throw(set_option(fd, SOL_PACKET, PACKET_RX_RING, shape), action);
+}
+
+}  // namespace
+
+FrameReceiver::FrameReceiver(const Interface& interface, const wire::MacAddress& mac)
+    : socket_(open_packet_socket()), long_frame_(kMaxFrameBytes) {
+  attach_filter(fd(), mac);
+  create_ring(fd());
+  add_mac(fd(), interface, mac);
+  bind_packet_socket(socket_, interface, ETH_P_ALL);
+  void* ring = mmap(nullptr, kRingBytes, PROT_READ | PROT_WRITE, MAP_SHARED, fd(), 0);
+  or_throw(ring == MAP_FAILED ? -1 : 0, "map the receive ring");
+  madvise(ring, kRingBytes, MADV_DONTDUMP);
+  ring_ = static_cast<uint8_t*>(ring);
+}
+
+FrameReceiver::~FrameReceiver() { munmap(ring_, kRingBytes); }
+
+tpacket2_hdr* FrameReceiver::slot(size_t index) const {
+  return reinterpret_cast<tpacket2_hdr*>(ring_ + index % kSlots * kSlotBytes);
+}
+
+std::optional<Frame> FrameReceiver::receive() {
+  while (true) {
+    if (lent_ != nullptr) {
+      std::atomic_ref(lent_->tp_status).store(TP_STATUS_KERNEL, std::memory_order_release);
+      lent_ = nullptr;
+    }
+    tpacket2_hdr* header = slot(next_slot_);
+    uint32_t status = std::atomic_ref(header->tp_status).load(std::memory_order_acquire);
+    if ((status & TP_STATUS_USER) == 0) return std::nullopt;
+    lent_ = header;
+    __builtin_prefetch(slot(++next_slot_));
+
+    if (std::optional<Bytes> bytes = whole_frame(*header)) {
+      return Frame{
+          .bytes = *bytes,
+          .checksum_trusted = (status & (TP_STATUS_CSUMNOTREADY | TP_STATUS_CSUM_VALID)) != 0,
+          .vlan_tagged = (status & TP_STATUS_VLAN_VALID) != 0};
+    }
+    ++drops_;
+  }
+}
+
+std::optional<Bytes> FrameReceiver::whole_frame(const tpacket2_hdr& header) {
+  if ((header.tp_status & TP_STATUS_COPY) == 0) {
+    if (header.tp_snaplen != header.tp_len) return std::nullopt;
+    return Bytes(reinterpret_cast<const uint8_t*>(&header) + header.tp_mac, header.tp_len);
+  }
+  // News that the interface went down comes ahead of the queue, which must stay in step with the
+  // ring.
+  ssize_t length = 0;
+  do {
+    length = recv(fd(), long_frame_.data(), long_frame_.size(), 0);
+  } while (length < 0 && errno == ENETDOWN);
+  if (length != ssize_t{header.tp_len}) return std::nullopt;
+  return Bytes(long_frame_).first(length);
+}
+
+void FrameReceiver::clear_error() { take_socket_error(fd()); }
+
+uint64_t FrameReceiver::drops() {
+  tpacket_stats since_last_asked{};
+  socklen_t size = sizeof since_last_asked;
+  getsockopt(fd(), SOL_PACKET, PACKET_STATISTICS, &since_last_asked, &size);
+  return drops_ += since_last_asked.tp_drops;
+}
+
+}  // namespace abreast::net

@@ -1,0 +1,64 @@
+#include "net/link_broker.h"
+
+#include <pthread.h>
+
+#include "net/link_dial.h"
+#include "net/link_reception.h"
+
+namespace abreast::net {
+namespace {
+
+constexpr size_t kMaxDials = 32;
+// While anything is being set up, deadlines and stuck writes are looked at this often.
+constexpr int kTickMs = 10;
+
+DialFailed too_many(uint64_t attempt_id) { return {attempt_id, "too many dials are under way"}; }
+
+}  // namespace
+
+LinkBroker::LinkBroker(const config::Link& link, const Doorbell* doorbell)
+    : context_(link),
+      listener_(listen_on(link.address)),
+      events_(kMaxEvents, doorbell),
+      thread_(&LinkBroker::run, this) {}
+
+LinkBroker::~LinkBroker() {
+  stopping_ = true;
+  wakeup_.ring();
+  thread_.join();
+}
+
+void LinkBroker::dial(config::SocketAddress address, uint64_t attempt_id) {
+  if (!requests_.post({address, attempt_id})) events_.post(too_many(attempt_id));
+}
+
+config::SocketAddress LinkBroker::address() const { return local_address(listener_); }
+
+void LinkBroker::run() {
+  pthread_setname_np(pthread_self(), "abreast-link");
+  LinkReception reception(&context_, &listener_);
+  std::list<LinkDial> dials;
+  for (wakeup_.clear(); !stopping_; wakeup_.clear()) {
+    Time now = Clock::now();
+    while (std::optional<DialRequest> request = requests_.take()) {
+      if (dials.size() < kMaxDials) {
+        dials.emplace_back(&context_, request->address, request->attempt_id, now);
+      } else {
+        events_.post(too_many(request->attempt_id));
+      }
+    }
+    for (auto dial = dials.begin(); dial != dials.end();) {
+      std::optional<Event> end = dial->advance(now);
+      dial = end ? dials.erase(dial) : std::next(dial);
+      if (end) events_.post(std::move(*end));
+    }
+    for (PeerLink& link : reception.advance(now)) events_.post(Accepted{std::move(link)});
+
+    std::vector<pollfd> waits{{.fd = wakeup_.fd(), .events = POLLIN}};
+    reception.add_waits(waits);
+    for (const LinkDial& dial : dials) dial.add_waits(waits);
+    ::poll(waits.data(), waits.size(), dials.empty() && reception.idle() ? -1 : kTickMs);
+  }
+}
+
+}  // namespace abreast::net

@@ -1,0 +1,30 @@
+// Socket options, and the TCP connections that links are made of.
+#pragma once
+
+#include <sys/socket.h>
+
+#include "base/descriptor.h"
+#include "config/socket_address.h"
+
+namespace abreast::net {
+
+template <typename Value>
+int set_option(int fd, int level, int option, const Value& value) {
+  return setsockopt(fd, level, option, &value, sizeof value);
+}
+
+// Gives, and clears, the error number that is pending on a socket.
+int take_socket_error(int fd);
+
+// All of these sockets are non-blocking.
+Descriptor listen_on(config::SocketAddress address);  // throws Error
+config::SocketAddress local_address(const Descriptor& socket);
+
+// These two give no descriptor, and set errno, if they fail.
+Descriptor start_connecting(config::SocketAddress address);
+Descriptor accept_connection(const Descriptor& listener, wire::Ipv4Address& from);
+
+// Lets its packets pass others in this machine's queues, and in those of switches that care.
+void give_priority(int fd);
+
+}  // namespace abreast::net
