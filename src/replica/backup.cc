@@ -14,7 +14,7 @@ Backup::Backup(Replica& replica)
       epoch_(replica.seat->record().epoch),
       primary_(replica.seat->record().primary),
       heard_at_(replica.clocks.awake) {
-  replica.machine.start_receiving_image();
+  replica.machine.start_receiving_image(epoch_);
   send(Hello{replica.self});
 }
 

@@ -25,7 +25,7 @@ Checkpointer::Checkpointer(Replica& replica, Batcher& batcher, Comparator& compa
       peer_(peer),
       counts_(counts),
       policy_(replica.settings.checkpoint_spacing) {
-  replica.machine.start_sending_image();
+  replica.machine.start_sending_image(peer.epoch());
   replica.machine.prepare_cut();
 }
 

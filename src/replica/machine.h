@@ -53,12 +53,12 @@ class Machine {
   virtual void send(Channel channel, std::initializer_list<Bytes> message) = 0;
 
   // The primary's image. It is copied in the background from start_sending_image() on.
-  virtual void start_sending_image() = 0;
+  virtual void start_sending_image(uint64_t epoch) = 0;
   virtual void prepare_cut() = 0;                       // leads to kReadyToCut
   virtual void capture_image(uint64_t checkpoint) = 0;  // the guest is parked; leads to kCaptured
 
   // The backup's image. Once a checkpoint has arrived, the next waits until it is installed.
-  virtual void start_receiving_image() = 0;
+  virtual void start_receiving_image(uint64_t epoch) = 0;
   virtual void review_image() = 0;   // a hint: the guest has parked at a cut
   virtual void install_image() = 0;  // the guest is parked; leads to kInstalled
   virtual size_t stale_image_bytes() = 0;

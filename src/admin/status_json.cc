@@ -1,0 +1,39 @@
+#include "admin/status_json.h"
+
+#include <nlohmann/json.hpp>
+
+namespace abreast::admin {
+
+using Json = nlohmann::ordered_json;
+
+std::string status_json(const replica::Status& status, const MachineStatus& machine) {
+  const std::optional<replica::Record>& record = status.record;
+  return Json{{"machine", machine.name},
+              {"role", status.role},
+              {"serving", status.serving},
+              {"protected", status.is_protected},
+              {"epoch", record ? record->epoch : 0},
+              {"primary", record ? Json(record->primary.name) : Json()},
+              {"backup", record && record->backup ? Json(record->backup->name) : Json()},
+              {"reason", record ? record->reason : ""},
+              {"note", status.note},
+              {"guest_pid", machine.guest_pid},
+              {"checkpoints_total", status.checkpoints},
+              {"forced_checkpoints_total", status.forced_checkpoints},
+              {"miscompares_total", status.miscompares},
+              {"connections_tracked", status.connections},
+              {"offsets_tracked", status.offsets},
+              {"held_bytes", status.held_bytes},
+              {"malformed_packets_total", status.malformed_packets},
+              {"frames_not_received_total", machine.frames_not_received},
+              {"frames_not_sent_total", machine.frames_not_sent},
+              {"images_verified_total", machine.images_equal + machine.images_different},
+              {"images_differed_total", machine.images_different}}
+      .dump();
+}
+
+std::string restoring_json(bool restoring) { return Json{{"restoring", restoring}}.dump(); }
+
+std::string error_json(const std::string& sentence) { return Json{{"error", sentence}}.dump(); }
+
+}  // namespace abreast::admin

@@ -1,0 +1,22 @@
+// The admin socket's answers. docs/configuration.md lists the fields.
+#pragma once
+
+#include "replica/status.h"
+
+namespace abreast::admin {
+
+// What the protocol itself doesn't know.
+struct MachineStatus {
+  std::string name;
+  int guest_pid = 0;
+  uint64_t images_equal = 0;
+  uint64_t images_different = 0;
+  uint64_t frames_not_received = 0;
+  uint64_t frames_not_sent = 0;
+};
+
+std::string status_json(const replica::Status& status, const MachineStatus& machine);
+std::string restoring_json(bool restoring);
+std::string error_json(const std::string& sentence);
+
+}  // namespace abreast::admin

@@ -1,0 +1,10 @@
+abreast_library(cli SOURCES main.cc USES host CLI11::CLI11)
+
+add_executable(abreast $<TARGET_OBJECTS:planted_never>)
+target_link_libraries(abreast PRIVATE cli)
+
+# The same program, but able to misbehave on request: see base/planted.h.
+if(ABREAST_TESTS)
+  add_executable(abreast-planted $<TARGET_OBJECTS:planted_by_name>)
+  target_link_libraries(abreast-planted PRIVATE cli)
+endif()

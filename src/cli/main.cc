@@ -1,0 +1,85 @@
+// The `abreast` command.
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/sysinfo.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "host/arbiter.h"
+#include "host/loop.h"
+
+namespace abreast {
+namespace {
+
+void keep_card_data_off_disks() {
+  rlimit no_core{0, 0};
+  or_throw(setrlimit(RLIMIT_CORE, &no_core), "forbid core dumps");
+  or_throw(prctl(PR_SET_DUMPABLE, 0), "forbid core dumps");
+  struct sysinfo system {};
+  if (sysinfo(&system) == 0 && system.totalswap != 0) {
+    spdlog::warn("This machine has swap, so the guest's memory may reach a disk.");
+  }
+}
+
+void run(const config::Config& config) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(config.machine.name));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e %n %v");
+  keep_card_data_off_disks();
+  std::signal(SIGPIPE, SIG_IGN);
+  prctl(PR_SET_TIMERSLACK, 1000);
+  host::Loop loop(config);
+  host::wait_for_arbiter(config);
+  loop.run();
+}
+
+nlohmann::json ask(const config::Config& config, const std::string& command) {
+  auto answer = nlohmann::json::parse(admin::ask(config.machine.admin_socket, command));
+  if (answer.contains("error")) throw Error(answer["error"].get<std::string>());
+  return answer;
+}
+
+void restore_record(const config::Config& config) {
+  auto restoring = [&] { return ask(config, "restore-record")["restoring"].get<bool>(); };
+  if (!restoring()) throw Error("This replica has no record that the arbiter lacks.");
+  for (Time deadline = Clock::now() + 5s; restoring(); std::this_thread::sleep_for(50ms)) {
+    if (Clock::now() > deadline) throw Error("The arbiter did not take the record.");
+  }
+}
+
+int run_command(int argc, char** argv) {
+  CLI::App app("Runs a TCP server on two machines, so that its connections outlive either.");
+  app.require_subcommand(1);
+  std::string file;
+  auto add = [&](const char* name, const char* help, auto action) {
+    CLI::App* command = app.add_subcommand(name, help);
+    command->add_option("FILE", file, "This machine's configuration")->required();
+    return command->callback([&file, action] { action(config::load_config(file)); });
+  };
+  bool discard_state = false;
+  add("create", "Creates the pair's record, allowing this machine to start the service empty",
+      [&](const config::Config& config) { host::create_record(config, discard_state); })
+      ->add_flag("--discard-state", discard_state, "Replaces a record whose replicas are lost");
+  add("run", "Runs this machine's replica", run);
+  add("status", "Prints this machine's status as JSON",
+      [](const config::Config& config) { std::puts(ask(config, "status").dump().c_str()); });
+  add("restore-record", "Writes this replica's record back into an etcd that has lost it",
+      restore_record);
+  CLI11_PARSE(app, argc, argv);
+  return 0;
+}
+
+}  // namespace
+}  // namespace abreast
+
+int main(int argc, char** argv) {
+  try {
+    return abreast::run_command(argc, argv);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "abreast: %s\n", error.what());
+    return 1;
+  }
+}

@@ -1,0 +1,140 @@
+#include "host/loop.h"
+
+#include "admin/status_json.h"
+#include "base/poll.h"
+#include "host/arbiter.h"
+#include "host/settings.h"
+
+namespace abreast::host {
+namespace {
+
+using replica::Channel;
+
+// So that no one source can keep the loop from the others.
+constexpr size_t kMaxRecordsAtOnce = 1024;
+constexpr size_t kMaxFramesAtOnce = 1024;
+constexpr size_t kMaxQuestions = 16;
+constexpr Duration kAnswerWithin = 2s;
+
+}  // namespace
+
+Loop::Loop(const config::Config& config)
+    : config_(config),
+      machine_(config),
+      node_(machine_, replica_settings(config), Clock::now()),
+      record_(wire::kMaxRecordBytes),
+      questions_(kMaxQuestions, &machine_.doorbell()),
+      admin_(config.machine.admin_socket, [this](auto command) { return ask_loop(command); }) {
+  if (!config.debug.capture.empty()) capture_.emplace(config.debug.capture);
+}
+
+void Loop::run() {
+  Link& link = machine_.link();
+  Time spin_until{};
+  for (Time next{};;) {
+    look(Clock::now() < spin_until || link.has_more() ? Time{} : next);
+    Time now = Clock::now();
+    node_.set_time(now);
+
+    bool traffic = read_guest();
+    link.deliver_messages(Channel::kControl, ready(kControl), node_);
+    traffic |= link.deliver_messages(Channel::kStream, ready(kStream), node_);
+    read_mailboxes();
+    traffic |= read_frames();
+    next = node_.advance();
+
+    machine_.port().flush();
+    link.flush(node_);
+    if (capture_) capture_->flush_if_due(now);
+    if (traffic) spin_until = now + config_.machine.spin;
+  }
+}
+
+void Loop::look(Time deadline) {
+  launch::GuestProcess& guest = machine_.guest();
+  bool sleeps = deadline != Time{};
+  watched_[kDoorbell] = {machine_.doorbell().fd(), POLLIN};
+  watched_[kGuestWake] = {sleeps ? guest.wake_fd() : -1, POLLIN};
+  watched_[kGuestExit] = {guest.exit_fd(), POLLIN};
+  watched_[kPort] = {sleeps && node_.wants_frames() ? machine_.port().fd() : -1, POLLIN};
+  watched_[kControl] = machine_.link().watch(Channel::kControl);
+  watched_[kStream] = machine_.link().watch(Channel::kStream);
+
+  if (sleeps) guest.set_host_asleep(true);
+  poll_until(watched_, sleeps && guest.output().empty() ? deadline : Time{});
+  if (sleeps) guest.set_host_asleep(false);
+  if (ready(kDoorbell)) machine_.doorbell().clear();
+  if ((watched_[kPort].revents & POLLERR) != 0) machine_.port().clear_error();
+}
+
+bool Loop::read_guest() {
+  // Whatever a dead guest left in its ring is dropped with it.
+  if (auto how = ready(kGuestExit) ? machine_.guest().exit_reason() : std::nullopt) {
+    node_.on_guest_lost(*how);
+  }
+  size_t count = 0;
+  for (; count < kMaxRecordsAtOnce; ++count) {
+    auto record = machine_.guest().output().read(record_);
+    if (!record) break;
+    if (capture_ && record->size() > sizeof(wire::OutPacket) &&
+        record->front() == static_cast<uint8_t>(wire::RecordKind::kOutPacket)) {
+      capture_->write(record->subspan(sizeof(wire::OutPacket)));
+    }
+    node_.on_guest_record(*record);
+  }
+  if (machine_.guest().output().broken()) node_.on_guest_lost("broke its ring");
+  return count > 0;
+}
+
+bool Loop::read_frames() {
+  constexpr size_t kArpFrameBytes = 42;
+  bool traffic = false;
+  for (size_t count = 0; count < kMaxFramesAtOnce && node_.wants_frames(); ++count) {
+    auto frame = machine_.port().receive();
+    if (!frame) break;
+    traffic |=
+        frame->bytes.size() != kArpFrameBytes;  // the witness alone is not worth spinning for
+    if (frame->vlan_tagged) {
+      ++tagged_frames_;
+    } else {
+      node_.on_frame(frame->bytes, frame->checksum_trusted);
+    }
+  }
+  return traffic;
+}
+
+void Loop::read_mailboxes() {
+  machine_.link().deliver_events(node_);
+  while (auto reply = machine_.etcd().poll()) {
+    node_.on_arbiter_reply(from_etcd(reply->first, std::move(reply->second)));
+  }
+  while (auto question = questions_.take()) question->answer.set_value(answer(question->command));
+}
+
+// On the admin server's thread.
+std::string Loop::ask_loop(std::string_view command) {
+  Question question{std::string(command)};
+  std::future<std::string> future = question.answer.get_future();
+  if (!questions_.post(std::move(question)) ||
+      future.wait_for(kAnswerWithin) != std::future_status::ready) {
+    throw Error("The replica is too busy to answer.");
+  }
+  return future.get();
+}
+
+std::string Loop::answer(const std::string& command) {
+  if (command == "restore-record") return admin::restoring_json(node_.restore_record());
+  if (command != "status") return admin::error_json("There is no such command.");
+  replica::Status status = node_.status();
+  status.malformed_packets += tagged_frames_;
+  const mirror::Verdicts& verdicts = machine_.link().verdicts();
+  net::PacketPort::Counters frames = machine_.port().counters();
+  return admin::status_json(status, {.name = config_.machine.name,
+                                     .guest_pid = machine_.guest().pid(),
+                                     .images_equal = verdicts.equal,
+                                     .images_different = verdicts.different,
+                                     .frames_not_received = frames.receive_drops,
+                                     .frames_not_sent = frames.overflowed + frames.failed});
+}
+
+}  // namespace abreast::host

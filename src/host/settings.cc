@@ -1,0 +1,73 @@
+#include "host/settings.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+namespace abreast::host {
+namespace {
+
+// Sending a whole image at each checkpoint takes far longer than any promise allows.
+constexpr Duration kHoldLimitWhenVerifying = 60s;
+constexpr size_t kSenderThreads = 2;
+
+// Locally administered, and the same after a restart, but different for each machine and service.
+wire::MacAddress own_mac(const config::Config& config) {
+  const std::string& name = config.machine.name;
+  uint64_t hash = XXH3_64bits_withSeed(name.data(), name.size(), config.service.address.value);
+  wire::MacAddress mac{0x02};
+  std::memcpy(&mac[1], &hash, mac.size() - 1);
+  return mac;
+}
+
+}  // namespace
+
+replica::Settings replica_settings(const config::Config& config) {
+  const config::Service& service = config.service;
+  bool periodic = service.mode == config::Mode::kPeriodic;
+  replica::Settings settings{
+      .name = config.machine.name,
+      .link_address = config.link.address.text(),
+      .service_address = service.address,
+      .mac = own_mac(config),
+      .witness = service.witness,
+      .mode = periodic                              ? replica::Mode::kPeriodic
+              : service.mode == config::Mode::kSolo ? replica::Mode::kSolo
+                                                    : replica::Mode::kLockstep,
+      .max_connections = service.max_connections,
+      .pause_when_alone = service.when_alone == config::Reaction::kPause,
+      .pause_without_arbiter = service.when_arbiter_lost == config::Reaction::kPause,
+      .checkpoint_spacing = periodic ? config.checkpoint.period : config.checkpoint.spacing,
+      .heartbeat = config.timing.heartbeat,
+      .peer_timeout = config.timing.peer_timeout,
+      .guest_timeout = config.timing.guest_timeout,
+      .lag_limit = config.timing.lag_limit};
+  if (config.checkpoint.verify) settings.hold_limit = kHoldLimitWhenVerifying;
+  return settings;
+}
+
+launch::GuestProcess::Options guest_options(const config::Config& config) {
+  const config::Guest& guest = config.guest;
+  config::Path runtime = guest.runtime;
+  if (runtime.empty()) {
+    runtime = std::filesystem::read_symlink("/proc/self/exe").parent_path() / "libabreast-guest.so";
+  }
+  return {.command = guest.command,
+          .environment = guest.environment,
+          .user = guest.user,
+          .memory_mib = guest.memory_mib,
+          .inject = guest.inject == config::Inject::kAll     ? launch::Inject::kAll
+                    : guest.inject == config::Inject::kStack ? launch::Inject::kStack
+                                                             : launch::Inject::kNone,
+          .runtime = runtime,
+          .service = config.service.address,
+          .max_connections = static_cast<uint32_t>(config.service.max_connections),
+          .spin = config.machine.spin};
+}
+
+net::PacketPort::Options port_options(const config::Config& config) {
+  // A machine that can't afford to spin has no cores to spare for sending either.
+  bool spins = config.machine.spin > Duration{};
+  return {own_mac(config), spins ? kSenderThreads : 0, config.machine.spin};
+}
+
+}  // namespace abreast::host

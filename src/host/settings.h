@@ -1,0 +1,15 @@
+// The configuration, as each part of the program wants it.
+#pragma once
+
+#include "config/config.h"
+#include "launch/guest_process.h"
+#include "net/packet_port.h"
+#include "replica/settings.h"
+
+namespace abreast::host {
+
+replica::Settings replica_settings(const config::Config& config);
+launch::GuestProcess::Options guest_options(const config::Config& config);
+net::PacketPort::Options port_options(const config::Config& config);
+
+}  // namespace abreast::host

@@ -1,0 +1,87 @@
+// What the image's sender and receiver share: a thread, the link's bulk connection, and its
+// messages.
+#pragma once
+
+#include <functional>
+#include <thread>
+
+#include "base/mailbox.h"
+#include "mirror/tracked_image.h"
+#include "net/tls_stream.h"
+#include "replica/machine.h"
+
+namespace abreast::mirror {
+
+struct BulkHeader {
+  enum class Kind : uint64_t {
+    kDelta,
+    kProof,  // when verifying: a stretch of the primary's live image, from `offset`
+    kEnd,    // the checkpoint is complete
+  };
+
+  Kind kind = Kind::kDelta;
+  uint64_t epoch = 0;
+  uint64_t checkpoint = 0;
+  uint64_t offset = 0;
+};
+
+struct News {
+  replica::ImageEvent event{};
+  uint64_t checkpoint = 0;
+  std::optional<std::string> failure;  // if set, the rest means nothing and the link is useless
+};
+
+class Worker {
+ public:
+  struct Setup {
+    TrackedImage& image;  // the worker's alone, until it is destroyed
+    net::TlsStream bulk;
+    uint64_t epoch;
+    bool verify;
+    Duration spin;
+    const Doorbell& doorbell;  // rung when there is news
+  };
+
+  enum class Order { kPrepare, kCapture, kReview, kInstall };
+  struct Command {
+    Order order;
+    uint64_t checkpoint = 0;
+  };
+
+  // These two are for the main loop.
+  void command(Command command) { commands_.post(command); }
+  std::optional<News> poll() { return news_.take(); }
+
+ protected:
+  struct Stopping {};  // thrown to unwind the thread
+
+  explicit Worker(Setup setup);
+  ~Worker() = default;
+
+  // A derived class starts the thread last in its constructor, and stops it first in its
+  // destructor.
+  void start(std::function<void()> body);
+  void stop();
+
+  // Long jobs call this every millisecond or so, since the main loop waits in stop().
+  void check_stopping() const;
+  // Until `deadline`, a command, or `events` on the connection. May return early.
+  void wait(Time deadline, short events);
+  std::optional<Command> next_command() { return commands_.take(); }
+  void tell(replica::ImageEvent event, uint64_t checkpoint) { news_.post({event, checkpoint}); }
+  void tell_failure(const std::string& reason) { news_.post({.failure = reason}); }
+
+  Setup setup_;
+
+ private:
+  // Each command waits for news of the last, so few are ever queued.
+  static constexpr size_t kMaxQueued = 64;
+
+  Doorbell wakeup_;
+  Mailbox<Command> commands_{kMaxQueued, &wakeup_};
+  Mailbox<News> news_;
+  std::atomic<bool> stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace abreast::mirror

@@ -1,0 +1,95 @@
+#include "mirror/write_protection.h"
+
+#include <fcntl.h>
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
+
+#include "base/error.h"
+
+namespace abreast::mirror {
+namespace {
+
+// Debian 12's headers are older than all of these.
+constexpr uint64_t kProtectSharedMemory = 1 << 12;
+constexpr uint64_t kProtectUnpopulated = 1 << 13;
+constexpr uint64_t kProtectAsynchronously = 1 << 15;
+
+struct ScanRange {
+  uint64_t start;
+  uint64_t end;
+  uint64_t categories;
+};
+
+struct Scan {
+  static constexpr uint64_t kProtectMatching = 1;
+  static constexpr uint64_t kFailUnlessTracked = 2;
+  static constexpr uint64_t kWritten = 1 << 1;
+
+  uint64_t size = sizeof(Scan);
+  uint64_t flags = kProtectMatching | kFailUnlessTracked;
+  uint64_t start = 0;
+  uint64_t end = 0;
+  uint64_t walk_end = 0;
+  ScanRange* ranges = nullptr;
+  uint64_t range_count = 0;
+  uint64_t max_pages = 0;
+  uint64_t category_inverted = 0;
+  // Asking for this category alone takes the kernel's fast path.
+  uint64_t category_mask = kWritten;
+  uint64_t category_anyof_mask = 0;
+  uint64_t return_mask = kWritten;
+};
+
+constexpr unsigned long kPagemapScan = _IOWR('f', 16, Scan);
+// The kernel gathers this many at a time.
+constexpr size_t kRangesInScan = 512;
+
+}  // namespace
+
+WriteProtection::WriteProtection(const launch::GuestProcess& guest)
+    : guest_(guest), regions_(guest.layout()), userfault_(guest.userfault_fd()) {
+  const std::string action = "track the guest's writes, which needs Linux 6.7 with userfaultfd";
+  uffdio_api api{.api = UFFD_API,
+                 .features = kProtectSharedMemory | kProtectUnpopulated | kProtectAsynchronously};
+  or_throw(ioctl(userfault_.get(), UFFDIO_API, &api), action);
+  for (const launch::Region& region : regions_) {
+    uffdio_register request{.range = {region.guest_address, region.bytes},
+                            .mode = UFFDIO_REGISTER_MODE_WP};
+    or_throw(ioctl(userfault_.get(), UFFDIO_REGISTER, &request), action);
+  }
+  std::string path = "/proc/" + std::to_string(guest.pid()) + "/pagemap";
+  pagemap_ = Descriptor(or_throw(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path));
+}
+
+void WriteProtection::protect_all() {
+  for (const launch::Region& region : regions_) {
+    uffdio_writeprotect request{.range = {region.guest_address, region.bytes},
+                                .mode = UFFDIO_WRITEPROTECT_MODE_WP};
+    or_throw(ioctl(userfault_.get(), UFFDIO_WRITEPROTECT, &request), "protect the guest's memory");
+  }
+}
+
+void WriteProtection::take_written(std::vector<memory::PageNumber>& pages) {
+  std::array<ScanRange, kRangesInScan> ranges;
+  uint64_t used = guest_.used_bytes();
+  for (const launch::Region& region : regions_) {
+    if (region.image_offset >= used) break;
+    Scan scan{.start = region.guest_address,
+              .end = region.guest_address + std::min(region.bytes, used - region.image_offset),
+              .ranges = ranges.data(),
+              .range_count = ranges.size()};
+    for (; scan.start < scan.end; scan.start = scan.walk_end) {
+      int count = or_throw(ioctl(pagemap_.get(), kPagemapScan, &scan), "scan the guest's memory");
+      for (const ScanRange& range : std::span(ranges).first(count)) {
+        for (uint64_t address = range.start; address < range.end; address += memory::kPageBytes) {
+          pages.push_back((address - region.guest_address + region.image_offset) /
+                          memory::kPageBytes);
+        }
+      }
+      // A scan of a process that has gone succeeds, having looked at nothing.
+      if (scan.walk_end <= scan.start) throw Error("The guest has gone.");
+    }
+  }
+}
+
+}  // namespace abreast::mirror

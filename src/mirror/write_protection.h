@@ -1,0 +1,29 @@
+// The kernel's record of which pages a guest has written: asynchronous userfaultfd write protection
+// and PAGEMAP_SCAN, from Linux 6.7. The first write to a protected page unprotects it, without
+// stopping the guest for longer than the fault takes.
+#pragma once
+
+#include <vector>
+
+#include "launch/guest_process.h"
+#include "memory/page.h"
+
+namespace abreast::mirror {
+
+class WriteProtection {
+ public:
+  // Throws Error if the kernel can't do it.
+  explicit WriteProtection(const launch::GuestProcess& guest);
+
+  void protect_all();
+  // Appends the pages that are unprotected, and protects them. The guest may be running.
+  void take_written(std::vector<memory::PageNumber>& pages);
+
+ private:
+  const launch::GuestProcess& guest_;
+  std::vector<launch::Region> regions_;
+  Descriptor userfault_;
+  Descriptor pagemap_;
+};
+
+}  // namespace abreast::mirror
