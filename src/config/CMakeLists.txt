@@ -1,3 +1,7 @@
 abreast_library(config
   SOURCES config.cc document.cc socket_address.cc text_file.cc
   USES wire fmt::fmt tomlplusplus::tomlplusplus)
+
+abreast_test(config_test SOURCES config_test.cc USES config)
+set_source_files_properties(config_test.cc PROPERTIES
+  COMPILE_DEFINITIONS ABREAST_CONFIGURATION_PAGE="${PROJECT_SOURCE_DIR}/docs/configuration.md")

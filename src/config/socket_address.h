@@ -15,7 +15,7 @@ struct SocketAddress {
 
   static std::optional<SocketAddress> parse(std::string_view text);
   std::string text() const;
-  auto operator<=>(const SocketAddress&) const = default;
+  bool operator==(const SocketAddress&) const = default;
 };
 
 }  // namespace abreast::config

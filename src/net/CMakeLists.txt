@@ -5,3 +5,7 @@ abreast_library(net
     link_dial.cc link_reception.cc link_broker.cc
     http_client.cc etcd_messages.cc etcd.cc etcd_worker.cc
   USES config CURL::libcurl OpenSSL::SSL nlohmann_json::nlohmann_json)
+
+abreast_test(packet_port_test SOURCES packet_port_test.cc pcap_writer_test.cc USES net)
+abreast_test(link_test SOURCES framing_test.cc tls_stream_test.cc link_broker_test.cc USES net)
+abreast_test(etcd_test SOURCES etcd_test.cc USES net)

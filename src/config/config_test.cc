@@ -1,0 +1,121 @@
+#include "config/config.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "base/test_support.h"
+#include "config/text_file.h"
+
+namespace abreast::config {
+namespace {
+
+using testing::ElementsAre;
+using testing::StartsWith;
+
+constexpr std::string_view kLeast = R"([machine]
+name = "a"
+admin_socket = "admin.sock"
+[service]
+name = "tollbridge"
+address = "198.18.0.10"
+interface = "eth0"
+[link]
+address = "198.18.1.1:7400"
+certificate = "a.pem"
+key = "/keys/a.key"
+authority = "ca.pem"
+[arbiter]
+endpoints = ["http://198.18.2.1:2379"]
+[guest]
+command = ["bin/server", "--port", "1"]
+)";
+
+std::string changed(std::string_view old_text, std::string_view new_text) {
+  std::string text(kLeast);
+  return text.replace(text.find(old_text), old_text.size(), new_text);
+}
+
+std::string with(std::string_view more) { return std::string(kLeast) + std::string(more); }
+
+std::string mistake_in(const std::string& text) {
+  return error_from([&] { parse_config(text, "/etc", "a.toml"); });
+}
+
+TEST(Config, ResolvesPathsAndFillsInDefaults) {
+  Config config = parse_config(kLeast, "/etc");
+  EXPECT_EQ(config.machine.admin_socket, "/etc/admin.sock");
+  EXPECT_EQ(config.link.key, "/keys/a.key");
+  EXPECT_EQ(config.link.address.text(), "198.18.1.1:7400");
+  EXPECT_THAT(config.guest.command, ElementsAre("/etc/bin/server", "--port", "1"));
+  EXPECT_EQ(config.service.witness, std::nullopt);
+  EXPECT_EQ(config.timing.peer_timeout, 100ms);
+  EXPECT_TRUE(config.debug.capture.empty());
+}
+
+TEST(Config, ReadsChoicesAndUnits) {
+  Config config = parse_config(changed("[service]", "spin_us = 7\n[service]\nmode = 'solo'") +
+                                   "inject = 'all'\n[checkpoint]\nperiod_ms = 25\nverify = true",
+                               "/etc");
+  EXPECT_EQ(config.machine.spin, 7us);
+  EXPECT_EQ(config.service.mode, Mode::kSolo);
+  EXPECT_EQ(config.guest.inject, Inject::kAll);
+  EXPECT_EQ(config.checkpoint.period, 25ms);
+  EXPECT_TRUE(config.checkpoint.verify);
+}
+
+TEST(Config, TheDocumentedExampleIsValid) {
+  std::string page = read_text_file(ABREAST_CONFIGURATION_PAGE, "the page");
+  size_t start = page.find("[machine]\n");
+  EXPECT_EQ(mistake_in(page.substr(start, page.find("```", start) - start)), "");
+}
+
+TEST(Config, EachMistakeGetsOneSentenceWithItsLine) {
+  const std::pair<std::string, std::string> cases[] = {
+      {changed("interface", "interfase"), "7: there is no key called service.interfase."},
+      {with("[timings]"), "17: there is no section called [timings]."},
+      {changed("interface = \"eth0\"", ""), "4: service.interface must be given."},
+      {"", "1: machine.name must be given."},
+      {"timing = 3\n" + with(""), "1: timing must be a section, [timing]."},
+      {changed("\"a\"", "4"), "2: machine.name must be a string in quotes."},
+      {changed("\"a\"", "'" + std::string(32, 'a') + "'"),
+       "2: machine.name must be at most 31 bytes long."},
+      {changed("\"a\"", "'a b'"), "2: machine.name must be made of letters"},
+      {changed("0.10", "0.256"), "6: service.address must be an IPv4 address"},
+      {changed(":7400", ":70000"), "9: link.address must be an IPv4 address and a port"},
+      {changed("198.18.1.1", "198.18.0.10"), "9: link.address must differ from service.address."},
+      {changed("http://", ""), "14: arbiter.endpoints must each start with http:// or https://."},
+      {changed("[guest]", "user = 'u'\npassword_file = 'p'\n[guest]"),
+       "14: arbiter.endpoints must all start with https://"},
+      {changed("[guest]", "key = 'k'\n[guest]"),
+       "15: arbiter.key must be given together with arbiter.certificate."},
+      {changed(R"("bin/server", "--port", "1")", ""),
+       "16: guest.command must start with a program."},
+      {changed("\"1\"]", "1]"), "16: guest.command must be a list of strings."},
+      {with("environment = ['A']"), "17: guest.environment must hold only items like"},
+      {with("inject = 'some'"), R"(17: guest.inject must be "none" or "stack" or "all".)"},
+      {with("memory_mib = 64.0"), "17: guest.memory_mib must be a whole number from 16 to"},
+      {with("[checkpoint]\nverify = 1"), "18: checkpoint.verify must be true or false."},
+      {with("[timing]\npeer_timeout_ms = 2000"),
+       "18: timing.peer_timeout_ms must be a whole number"},
+      {with("[timing]\nheartbeat_ms = 50"), "17: timing.peer_timeout_ms must be at least 3 times"},
+      {with("[timing]\npeer_timeout_ms = 600\nguest_timeout_ms = 600"),
+       "19: timing.guest_timeout_ms must come to at most 1100"},
+      {with("user = "), "17: this is not TOML"},
+  };
+  for (const auto& [text, sentence] : cases) {
+    EXPECT_THAT(mistake_in(text), StartsWith("/etc/a.toml:" + sentence));
+  }
+}
+
+TEST(Config, LoadsAFileOrSaysWhyNot) {
+  TemporaryFolder folder;
+  Path file = folder.path() / "a.toml";
+  EXPECT_EQ(error_from([&] { load_config(file); }),
+            "Cannot read the configuration " + file.string() + ": No such file or directory.");
+  std::ofstream(file) << kLeast;
+  EXPECT_EQ(load_config(file).link.authority, folder.path() / "ca.pem");
+}
+
+}  // namespace
+}  // namespace abreast::config

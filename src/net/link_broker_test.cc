@@ -1,0 +1,114 @@
+#include "net/link_broker.h"
+
+#include <gmock/gmock.h>
+
+#include "net/link_reception.h"
+#include "net/test_network.h"
+
+namespace abreast::net {
+namespace {
+
+using testing::HasSubstr;
+
+class Links : public testing::Test {
+ protected:
+  static void SetUpTestSuite() { enter_private_network(); }
+
+  template <typename Expected>
+  static Expected next(LinkBroker& broker) {
+    return std::get<Expected>(*eventually([&] { return broker.poll(); }));
+  }
+
+  std::string failure_to_dial(config::SocketAddress address) {
+    a_.dial(address, 9);
+    auto failed = next<DialFailed>(a_);
+    EXPECT_EQ(failed.attempt_id, 9U);
+    return failed.reason;
+  }
+
+  TlsStream greet_b(const TlsContext& context, uint8_t channel) {
+    TlsStream stream(context, connect_to(b_.address()), TlsStream::Side::kDialler);
+    eventually([&] { return stream.handshake(); });
+    stream.send({bytes_of(Greeting{.channel = channel})});
+    stream.flush();
+    return stream;
+  }
+
+  TestAuthority authority_;
+  Doorbell doorbell_;
+  LinkBroker a_{authority_.issue("a"), &doorbell_};
+  LinkBroker b_{authority_.issue("b"), &doorbell_};
+};
+
+std::string pass(TlsStream& from, TlsStream& to, const std::string& message) {
+  from.send({text_bytes(message)});
+  from.flush();
+  return as_text(*eventually([&] { return to.receive(); }));
+}
+
+TEST_F(Links, SimultaneousDialsEachGetTheirOwnThreeChannels) {
+  constexpr uint64_t kDials = 5;
+  for (uint64_t attempt = 0; attempt < kDials; ++attempt) a_.dial(b_.address(), attempt);
+  eventually([&] { return is_ready(doorbell_.fd(), POLLIN); });
+
+  std::map<std::string, PeerLink> dialled;
+  for (uint64_t count = 0; count < kDials; ++count) {
+    auto [attempt, link] = next<Dialled>(a_);
+    EXPECT_EQ(link.peer_name, "b");
+    link.control.send({text_bytes(std::to_string(attempt))});
+    link.control.flush();
+    dialled.emplace(std::to_string(attempt), std::move(link));
+  }
+  for (uint64_t count = 0; count < kDials; ++count) {
+    PeerLink link = next<Accepted>(b_).link;
+    EXPECT_EQ(link.peer_name, "a");
+    PeerLink& other = dialled.at(as_text(*eventually([&] { return link.control.receive(); })));
+    EXPECT_EQ(pass(other.stream, link.stream, "stream"), "stream");
+    EXPECT_EQ(pass(link.bulk, other.bulk, "bulk"), "bulk");
+  }
+}
+
+TEST_F(Links, EveryDialThatFailsSaysWhy) {
+  EXPECT_EQ(failure_to_dial({kLoopback, 1}), "Connection refused");
+  EXPECT_EQ(failure_to_dial(*config::SocketAddress::parse("198.18.9.1:1")),
+            "Network is unreachable");
+  shell(
+      "ip link add void type veth peer name unheard && ip link set void up && "
+      "ip link set unheard up && ip address add 198.18.9.2/24 dev void");
+  EXPECT_EQ(failure_to_dial(*config::SocketAddress::parse("198.18.9.1:1")), "there was no answer");
+
+  Descriptor frozen = listen_on({kLoopback, 0});
+  EXPECT_EQ(failure_to_dial(local_address(frozen)), "the handshake timed out");
+  LinkBroker stranger(TestAuthority().issue("b"), nullptr);
+  EXPECT_THAT(failure_to_dial(stranger.address()), HasSubstr("certificate was refused"));
+  EXPECT_FALSE(stranger.poll());
+}
+
+TEST_F(Links, SilentCallersKeepNobodyOutAndAreAllDropped) {
+  std::vector<Descriptor> silent(3 * LinkReception::kMaxCallers);
+  for (Descriptor& caller : silent) caller = connect_to(b_.address());
+  a_.dial(b_.address(), 1);
+  EXPECT_EQ(next<Dialled>(a_).link.peer_name, "b");
+  for (Descriptor& caller : silent) eventually([&] { return is_ready(caller.get(), POLLRDHUP); });
+}
+
+TEST_F(Links, ASessionCannotBeCompletedWithAnotherCertificate) {
+  TlsContext c(authority_.issue("c"));
+  TlsContext d(authority_.issue("d"));
+  TlsStream control = greet_b(c, 0);
+  TlsStream stream = greet_b(c, 1);
+  TlsStream intruder = greet_b(d, 2);
+  TlsStream bulk = greet_b(c, 2);
+  EXPECT_EQ(next<Accepted>(b_).link.bulk.peer_name(), "c");
+}
+
+TEST_F(Links, AnAddressInUseGetsOneSentence) {
+  config::Link link = authority_.issue("c");
+  link.address = a_.address();
+  EXPECT_EQ(
+      error_from([&] { LinkBroker broker(link, nullptr); }),
+      "Cannot listen for other replicas on " + link.address.text() + ": Address already in use.");
+}
+
+}  // namespace
+}  // namespace abreast::net
