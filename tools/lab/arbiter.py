@@ -88,7 +88,8 @@ def _copy(layout, source, target):
 
 def snapshot(state):
     """Copies the members' data while all stand still, as a snapshot of their disks would."""
-    running = [state.nodes[each].process for each in state.members if state.nodes[each].is_running()]
+    members = [state.nodes[name] for name in state.members]
+    running = [member.process for member in members if member.is_running()]
     processes.send(running, signal.SIGSTOP)
     try:
         _copy(state.layout, DATA, SNAPSHOT)

@@ -1,8 +1,12 @@
-// A cable with delay and loss, for kernels without netem: two taps, and a thread each way.
+// A cable with delay and loss, for kernels without netem: two taps, joined by lanes.
 //
-// Frames keep their order and their virtio header, so partial checksums and segmentation offload
-// pass through as they would on a veth. ARP is neither delayed nor lost: it is spoken with the
-// clients' router, and a long, lossy path lies beyond that.
+// Writing a frame runs the receiver's whole network stack, which is more than one thread can do at
+// full load. So there may be several lanes each way. The kernel picks one by connection, and each
+// keeps its order.
+//
+// Frames keep their virtio header, so partial checksums and segmentation offload pass through as
+// they would on a veth. ARP is neither delayed nor lost: it is spoken with the clients' router, and
+// a long, lossy path lies beyond that.
 #include <fcntl.h>
 #include <linux/if_ether.h>
 #include <linux/if_tun.h>
@@ -44,15 +48,15 @@ struct End {
   std::string interface;
 };
 
-// Moves the calling thread into the end's namespace. The tap lasts as long as its descriptor.
-Descriptor make_tap(const End& end, const Impairment& impairment) {
+// Adds a queue to the end's tap, making the tap if need be. Leaves the thread in that namespace.
+Descriptor open_queue(const End& end, const Impairment& impairment) {
   const Descriptor place(
       or_throw(::open(end.namespace_path.c_str(), O_RDONLY), "open " + end.namespace_path));
   or_throw(::setns(place.get(), CLONE_NEWNET), "enter " + end.namespace_path);
   Descriptor tap(or_throw(::open("/dev/net/tun", O_RDWR | O_NONBLOCK), "open /dev/net/tun"));
   ifreq request{};
   end.interface.copy(request.ifr_name, IFNAMSIZ - 1);
-  request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
+  request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR | IFF_MULTI_QUEUE;
   or_throw(::ioctl(tap.get(), TUNSETIFF, &request), "make the tap " + end.interface);
   // A real network loses packets singly, so a lossy line has the kernel segment them first.
   const unsigned offloads = TUN_F_CSUM | (impairment.loss_percent > 0 ? 0 : TUN_F_TSO4);
@@ -60,7 +64,7 @@ Descriptor make_tap(const End& end, const Impairment& impairment) {
   return tap;
 }
 
-// One direction of the cable.
+// Carries frames one way, from a queue of one tap to the same queue of the other.
 class Lane {
  public:
   Lane(int from, int to, const Impairment& impairment)
@@ -141,20 +145,29 @@ class Lane {
 int run(int argc, char** argv) {
   Impairment impairment;
   std::array<End, 2> ends;
+  int lanes = 1;
   CLI::App app("Joins two network namespaces by a cable with delay and loss.");
   app.add_option("--delay-ms", impairment.delay_ms, "Each way")->check(CLI::NonNegativeNumber);
   app.add_option("--loss-percent", impairment.loss_percent, "Each way")
       ->check(CLI::Range(0., 100.));
+  app.add_option("--lanes", lanes, "Threads each way")->check(CLI::Range(1, 64));
   app.add_option("near-namespace", ends[0].namespace_path)->required();
   app.add_option("near-interface", ends[0].interface)->required();
   app.add_option("far-namespace", ends[1].namespace_path)->required();
   app.add_option("far-interface", ends[1].interface)->required();
   CLI11_PARSE(app, argc, argv);
 
-  const Descriptor near = make_tap(ends[0], impairment);
-  const Descriptor far = make_tap(ends[1], impairment);
-  std::thread([&] { Lane(far.get(), near.get(), impairment).run(); }).detach();
-  Lane(near.get(), far.get(), impairment).run();
+  std::vector<Descriptor> queues;
+  std::vector<std::jthread> threads;
+  for (int lane = 0; lane < lanes; ++lane) {
+    for (const End& end : ends) queues.push_back(open_queue(end, impairment));
+  }
+  // Queues 2n and 2n+1 face each other.
+  for (size_t from = 0; from < queues.size(); ++from) {
+    threads.emplace_back(
+        [&, from] { Lane(queues[from].get(), queues[from ^ 1].get(), impairment).run(); });
+  }
+  return 0;  // Waits for the threads, which run until the process is killed.
 }
 
 }  // namespace

@@ -60,7 +60,7 @@ def build_network(state, options):
         for machine in state.machines:
             _shape(layout, machine, options.link_mbit)
     if options.client_rps:
-        _spread_receiving(layout)
+        _spread_receiving(layout, options.client_rps)
     ports = sum(map(len, networks.values()))
     wait_for(state, "the switch's ports", lambda: _forwarding_ports(layout) == ports)
 
@@ -106,7 +106,11 @@ def _interface_commands(state, node, network, attached):
 def _impairment(options, node, network):
     """The options of the delay line that this cable needs, if it needs one."""
     if node == "clients" and (options.client_rtt or options.client_loss):
-        return [f"--delay-ms={options.client_rtt / 2}", f"--loss-percent={options.client_loss}"]
+        return [
+            f"--delay-ms={options.client_rtt / 2}",
+            f"--loss-percent={options.client_loss}",
+            f"--lanes={max(1, min(4, len(os.sched_getaffinity(0)) // 4))}",
+        ]
     if network == LINK and options.link_rtt:
         return [f"--delay-ms={options.link_rtt / 4}"]  # A round trip crosses two cables twice.
     return None
@@ -137,9 +141,9 @@ def _shape(layout, machine, mbit):
     run_in(layout, machine, shaper.split())
 
 
-def _spread_receiving(layout):
+def _spread_receiving(layout, cores):
     """Receive packet steering picks a core by connection, so each connection keeps its order."""
-    mask = f"{sum(1 << core for core in os.sched_getaffinity(0)):x}"
+    mask = f"{sum(1 << core for core in sorted(os.sched_getaffinity(0))[-cores:]):x}"
     words = [mask[max(end - 8, 0) : end] for end in range(len(mask), 0, -8)]
     path = f"/sys/class/net/{FRONT}/queues/rx-0/rps_cpus"
     processes.run(layout.inside("clients", ["tee", path]), ",".join(reversed(words)))

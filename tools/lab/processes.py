@@ -1,4 +1,4 @@
-"""Processes, each named by [pid, start time] so that a reused pid is never taken for one of ours."""
+"""Processes, each named by [pid, start time] so that a reused pid is never taken for ours."""
 
 import contextlib
 import os

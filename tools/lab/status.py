@@ -1,18 +1,20 @@
 """Asks the machines how they are, and works out who has which role."""
 
 import json
+import os
 import select
 import socket
 import time
 
 from lab.layout import CLIENT_ADDRESSES, SERVICE_ADDRESS
+from lab.namespaces import entered
 
 ANSWER_TIMEOUT_S = 0.5
 COUNTERS = ("checkpoints_total", "miscompares_total", "connections_tracked", "held_bytes")
 
 
 def ask_machines(state, enough=lambda answers: False):
-    """Each machine's own status, or None. Asks all at once, and stops as soon as it has `enough`."""
+    """Each machine's own status, or None. Asks all at once, until it has `enough`."""
     answers = dict.fromkeys(state.machines)
     running = [machine for machine in state.machines if state.nodes[machine].is_running()]
     if state.mode == "kernel":
@@ -53,26 +55,27 @@ def _send_request(path):
         return None
 
 
+def _has_listener(table):
+    """The kernel lists listeners first, and the whole table is slow to read."""
+    if not os.path.exists(path := f"/proc/thread-self/net/{table}"):
+        return False
+    with open(path) as file:
+        file.readline()
+        return file.readline().split()[3:4] == ["0A"]
+
+
 def _bare_server_status(state, machine):
-    pid = state.nodes[machine].process[0]
-    listening = {}
-    try:
-        # The kernel lists listeners first, and the whole table is slow to read.
-        for table in ("tcp", "tcp6"):
-            with open(f"/proc/{pid}/net/{table}") as file:
-                file.readline()
-                listening[table] = file.readline().split()[3:4] == ["0A"]
-    except OSError:
-        pass
+    with entered(state.layout, machine):
+        serving = _has_listener("tcp") or _has_listener("tcp6")
     return {
         "machine": machine,
         "role": "primary",
-        "serving": any(listening.values()),
+        "serving": serving,
         "protected": False,
         "epoch": 0,
         "primary": machine,
         "backup": None,
-        "guest_pid": pid,
+        "guest_pid": state.nodes[machine].process[0],
     }
 
 
@@ -112,7 +115,7 @@ def lab_status(state):
 
 
 def _lost_a_process(state, answers):
-    """Whether the lab has stopped or killed one of the pair's guests, unknown to the pair so far."""
+    """Whether the lab has stopped or killed a guest that the pair still counts on."""
     primary = newest(answers, "primary")
     guests = [answers[machine]["guest_pid"] for machine in (primary["machine"], primary["backup"])]
     return any(pid in guests for pid, _ in state.frozen_guests + state.killed_guests)

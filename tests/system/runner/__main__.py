@@ -1,0 +1,27 @@
+import os
+import sys
+
+SYSTEM_TESTS = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
+sys.path[:1] = [SYSTEM_TESTS, os.path.normpath(os.path.join(SYSTEM_TESTS, "../../tools"))]
+
+from runner import checks, system
+from runner.tally import Tally
+
+
+def main(names):
+    if names[:1] == ["--one"]:
+        return system.run_here(names[1])
+    sys.stdout.reconfigure(line_buffering=True)
+    tally = Tally()
+    if not names:
+        checks.check_format(tally)
+    if checks.build(tally, only_for_labs=bool(names)):
+        if not names:
+            checks.lint(tally)
+            checks.run_unit_tests(tally)
+        # These measure stalls, so they have the machine to themselves.
+        system.run_matching(tally, names)
+    return tally.conclude()
+
+
+sys.exit(main(sys.argv[1:]))

@@ -1,0 +1,75 @@
+"""Everything before the system tests: format, build, lint and CTest."""
+
+import contextlib
+import json
+import os
+import re
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from lab.driver import RUN
+from lab.layout import BUILD, ROOT, built
+from runner.commands import CORES, as_root, run
+
+SOURCE_FOLDERS = ("src", "examples", "tools", "tests")
+CTEST_LINE = re.compile(r"Test +#\d+: (\S+) \.*[ *]*(\w.*?) +([\d.]+) sec$", re.MULTILINE)
+CTEST_TIMEOUT_S = 1200
+
+
+def _sources():
+    found = (path for folder in SOURCE_FOLDERS for path in Path(ROOT, folder).rglob("*"))
+    ours = (path for path in found if "node_modules" not in path.parts)
+    return sorted(str(path) for path in ours if path.suffix in (".c", ".cc", ".h"))
+
+
+def check_format(tally):
+    tally.record("clang-format", *run(["clang-format", "--dry-run", "--Werror", *_sources()]))
+
+
+def build(tally, only_for_labs):
+    print("Building")
+    cmake = ["flock", BUILD, "cmake", "--build", BUILD]
+    outcome = run([RUN, "build"] if only_for_labs else cmake)
+    if only_for_labs and outcome.passed:
+        outcome = run([*cmake, "--target", "abreast-planted"])
+    return tally.record("build", *outcome)
+
+
+def _lint_one(entry):
+    """Returns clang-tidy's complaints. A file that was clean is skipped until it is rebuilt."""
+    compiled = Path(entry["directory"], re.search(r" -o (\S+)", entry["command"])[1])
+    stamp = compiled.with_suffix(".tidy")
+    with contextlib.suppress(FileNotFoundError):
+        inputs = (compiled, Path(ROOT, ".clang-tidy"))
+        if all(stamp.stat().st_mtime > path.stat().st_mtime for path in inputs):
+            return ""
+    outcome = run(["clang-tidy", "--quiet", "-p", BUILD, entry["file"]])
+    if not outcome.passed:
+        return f"{entry['file']}:\n{outcome.output}"
+    if compiled.exists():
+        stamp.touch()
+    return ""
+
+
+def lint(tally):
+    start = time.monotonic()
+    with open(built("compile_commands.json")) as file:
+        entries = {os.path.realpath(entry["file"]): entry for entry in json.load(file)}
+    ours = [entries[path] for path in map(os.path.realpath, _sources()) if path in entries]
+    print(f"Linting {len(ours)} files")
+    with ThreadPoolExecutor(CORES) as pool:
+        complaints = "".join(pool.map(_lint_one, ours))
+    tally.record("clang-tidy", bool(ours) and not complaints, time.monotonic() - start, complaints)
+
+
+def run_unit_tests(tally):
+    options = f"--output-on-failure --no-tests=error --timeout {CTEST_TIMEOUT_S} --parallel {CORES}"
+    outcome = run(as_root(["ctest", "--test-dir", BUILD, *options.split()]))
+    verdicts = CTEST_LINE.findall(outcome.output)
+    for name, verdict, seconds in verdicts:
+        tally.record(name, verdict == "Passed", float(seconds), verdict)
+    if not outcome.passed:
+        print(outcome.output)
+        if all(verdict == "Passed" for _, verdict, _ in verdicts):
+            tally.record("ctest", False, outcome.seconds)

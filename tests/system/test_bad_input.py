@@ -1,0 +1,130 @@
+"""Bad packets are dropped and counted. Bad set-ups get one sentence and exit status 1."""
+
+import json
+import shutil
+import tomllib
+
+from lab.machines import write_toml
+from support import Load, SystemTest
+from support.packets import forge, send_to_service
+
+MALFORMED = {
+    "a wrong IP checksum": forge(spoil_ip_checksum=True),
+    "a wrong TCP checksum": forge(spoil_tcp_checksum=True),
+    "an IP header of 16 bytes": forge(ip_words=4),
+    "an IP length beyond the frame": forge(claimed_extra_bytes=500),
+    "a TCP header cut short": forge(tcp_bytes=12),
+    "a TCP header of 16 bytes": forge(tcp_words=4),
+    "a TCP header longer than the packet": forge(tcp_words=15),
+}
+
+
+class MalformedPackets(SystemTest):
+    def test_they_are_dropped_and_counted(self):
+        lab = self.start_lab()
+        with Load(lab, connections=20, hw_share=0.01):
+            before = lab.status()
+            self.assertEqual(before["malformed_packets_total"], 0)
+            send_to_service(lab, forge())  # sound, so it must not be counted
+            for count, (flaw, packet) in enumerate(MALFORMED.items(), 1):
+                send_to_service(lab, packet)
+                lab.wait_for(flaw, lambda now: now["malformed_packets_total"] >= count)
+        after = lab.status()
+        self.assertEqual(after["malformed_packets_total"], len(MALFORMED))
+        self.assertEqual((after["epoch"], after["protected"]), (before["epoch"], True))
+
+
+class BadSetUps(SystemTest):
+    cores = 3
+
+    def abreast(self, lab, command, machine="a", wrapper=()):
+        program = lab.state().nodes[machine].command[0]
+        return lab.run_on(machine, [*wrapper, program, command, lab.layout.configuration(machine)])
+
+    def assert_refused(self, result, pattern):
+        """The last thing said is one sentence that matches."""
+        self.assertEqual(result.returncode, 1, result.stderr)
+        sentence = result.stderr.strip().rpartition("\n")[2]
+        self.assertRegex(sentence, f"(?i){pattern}")
+        self.assertTrue(sentence.endswith("."), sentence)
+
+    def configure(self, lab, machine, section, key, change):
+        """Passes one setting through `change`. None stands for a key that isn't there."""
+        path = lab.layout.configuration(machine)
+        with open(path, "rb") as file:
+            settings = tomllib.load(file)
+        if (value := change(settings[section].pop(key, None))) is not None:
+            settings[section][key] = value
+        write_toml(path, settings)
+
+    def test_a_bad_configuration(self):
+        lab = self.start_lab(unstarted=True)
+        path = lab.layout.configuration("a")
+        shutil.copy(path, path + ".good")
+        for section, key, value, pattern in (
+            ("service", "adress", "198.18.0.10", "adress"),
+            ("service", "address", None, "address"),
+            ("service", "address", "198.18.0.300", "address"),
+            ("service", "mode", "sideways", "mode"),
+            ("service", "interface", "absent0", "absent0"),
+            ("guest", "memory_mib", "plenty", "memory_mib"),
+            ("guest", "command", ["/absent/server"], "/absent/server"),
+            ("link", "certificate", "absent.pem", "absent.pem"),
+        ):
+            with self.subTest(f"{section}.{key} = {json.dumps(value)}"):
+                shutil.copy(path + ".good", path)
+                self.configure(lab, "a", section, key, lambda _: value)
+                self.assert_refused(self.abreast(lab, "run"), pattern)
+
+    def test_a_configuration_that_is_not_toml(self):
+        lab = self.start_lab(unstarted=True)
+        with open(lab.layout.configuration("a"), "a") as file:
+            file.write("[unclosed\n")
+        result = self.abreast(lab, "run")
+        self.assert_refused(result, "a.toml")
+        self.assertEqual(len(result.stderr.splitlines()), 1)
+
+    def test_a_missing_etcd(self):
+        lab = self.start_lab(unstarted=True)
+        lab.fault("kill arbiter")
+        for command in ("create", "run"):
+            self.assert_refused(self.abreast(lab, command), "etcd|arbiter")
+
+    def test_a_record_that_exists_already(self):
+        lab = self.start_lab(unstarted=True)
+        self.assert_refused(self.abreast(lab, "create"), "record")
+
+    def test_a_missing_privilege(self):
+        lab = self.start_lab(unstarted=True)
+        result = self.abreast(lab, "run", wrapper=["setpriv", "--bounding-set=-net_raw"])
+        self.assert_refused(result, "CAP_NET_RAW|privilege|root")
+
+    def refuse_twin(self, change_command):
+        """Machine b comes back with another guest. It is turned away, and no client is harmed."""
+        lab = self.start_lab()
+        with Load(lab, connections=20, hw_share=0.01):
+            before = lab.status()
+            lab.stop("b")
+            lab.wait_new_epoch(before)
+            self.configure(lab, "b", "guest", "command", change_command)
+            self.assert_refused(self.abreast(lab, "run", "b"), "match|differ|same")
+            self.assertFalse(lab.status()["protected"])
+
+    def test_twins_with_different_arguments(self):
+        self.refuse_twin(lambda command: [*command[:-1], str(int(command[-1]) + 1)])
+
+    def test_twins_with_different_programs(self):
+        def rebuild(command):
+            changed = shutil.copy(command[0], command[0] + ".new")
+            with open(changed, "ab") as file:
+                file.write(b"another build")
+            shutil.move(changed, command[0])
+            return command
+
+        self.refuse_twin(rebuild)
+
+    def test_an_unsupported_system_call_is_named(self):
+        # A System V message queue would be state outside the checkpoint.
+        lab = self.start_lab(mode="solo", unstarted=True, guest=["ipcmk", "--queue"])
+        lab.fault("restart")
+        lab.wait_for("the call's name in the log", lambda _: "msgget" in lab.log("a"))

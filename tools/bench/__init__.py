@@ -1,0 +1,1 @@
+"""`./run bench` and `./run demo`. To add a benchmark, add a row to benchmarks.py."""

@@ -1,0 +1,71 @@
+"""`./run demo`: both machines die in turn under load, and no connection notices."""
+
+import os
+import time
+
+from lab.clients import Load
+from lab.driver import Lab
+from lab.layout import built
+
+CONNECTIONS, RATE, HW_SHARE = 2000, 5000, 0.001
+ACT_S = 3
+
+
+def _show_progress(line):
+    word, *pairs = line.split()
+    if word == "problem":
+        print(f"      {line}")
+    elif word == "progress":
+        now = dict(pair.split("=") for pair in pairs)
+        print(
+            f"      {now['seconds']:>3} s {int(now['answered']):>9,} answers checked, "
+            f"{now['wrong']} wrong, {now['resets']} resets, slowest {float(now['max_ms']):7.1f} ms"
+        )
+
+
+def _kill_primary(lab):
+    status = lab.status()
+    print(
+        f"==> Cutting the power to the primary, machine {status['primary']}. So far: "
+        f"{status['miscompares_total']} mismatches, {status['checkpoints_total']} checkpoints."
+    )
+    print(f"==> Machine {lab.kill('primary')['primary']} has taken over.")
+    time.sleep(ACT_S)
+
+
+def _restart(lab):
+    print("==> Restarting the dead machine, empty.")
+    start = time.monotonic()
+    backup = lab.restart(timeout_s=60)["backup"]
+    print(f"==> Protected again after {time.monotonic() - start:.1f} s, with {backup} as backup.")
+    time.sleep(ACT_S)
+
+
+def _summarise(result):
+    print(f"\n  answers checked        {result['answered']:,}")
+    print(f"  wrong or missing       {result['wrong'] + result['unanswered']}")
+    print(f"  connections reset      {result['resets']}")
+    print(f"  still working          {result['closing_echoes']:,} of {CONNECTIONS:,} connections")
+    print(f"  cards proved intact    {result['cards_verified']:,} of {result['cards_touched']:,}")
+    print(f"  median latency         {result['p50_ms']:.2f} ms")
+    print(f"  longest wait           {result['longest_stall_ms']:.0f} ms\n")
+    if result["ok"]:
+        print("The primary died twice. No connection was lost, and no answer was wrong.")
+    else:
+        print("The demo FAILED:", *result["problems"], sep="\n  ")
+
+
+def main(_arguments):
+    folder = built(f"demo/{os.getpid()}")
+    print(f"==> Starting two replicas of a card authorizer, and etcd. Logs are in {folder}")
+    with Lab(folder) as lab:
+        print(f"==> Opening {CONNECTIONS:,} connections, and sending {RATE:,} requests a second.")
+        options = {"connections": CONNECTIONS, "rate": RATE, "hw_share": HW_SHARE}
+        with Load(lab, may_fail=True, on_progress=_show_progress, **options) as load:
+            time.sleep(ACT_S)
+            _kill_primary(lab)
+            _restart(lab)
+            _kill_primary(lab)
+            print("==> Asking the survivor to prove that it holds every approval a client saw.")
+    _summarise(load.result)
+    return 0 if load.result["ok"] else 1

@@ -1,0 +1,107 @@
+"""A lab as a context manager, for the tests, the benchmarks and the demo."""
+
+import os
+import subprocess
+import time
+from pathlib import Path
+
+from lab import LabError, processes
+from lab.layout import ROOT, Layout
+from lab.namespaces import entered
+from lab.state import State
+from lab.status import lab_status
+
+RUN = os.path.join(ROOT, "run")
+
+
+def flags(options):
+    """{"link_rtt": 2, "verify": True, "set": ["a", "b"]} as command-line words."""
+    words = []
+    for name, given in options.items():
+        for value in given if isinstance(given, list) else [given]:
+            if value is not None and value is not False:
+                words += ["--" + name.replace("_", "-"), *([] if value is True else [str(value)])]
+    return words
+
+
+class Lab:
+    """Up inside `with`, and down after it. Keywords are the options of `./run lab up`."""
+
+    def __init__(self, folder, guest=(), **options):
+        self.layout = Layout(folder)
+        self.guest = list(guest)
+        self.options = options
+        self.faults = []  # (Unix time in ms, words) of each, in order
+
+    def __enter__(self):
+        self.command("up", *flags(self.options), *(["--", *self.guest] if self.guest else []))
+        return self
+
+    def __exit__(self, *_):
+        self.command("down")
+
+    def command(self, name, *arguments):
+        """Runs `./run lab NAME` as a user would, and returns its output."""
+        words = [RUN, "lab", name, self.layout.folder, *arguments]
+        result = subprocess.run(words, capture_output=True, text=True)
+        if result.returncode:
+            raise LabError(f"`lab {' '.join([name, *arguments])}` failed: {result.stderr.strip()}")
+        return result.stdout
+
+    def fault(self, words):
+        """Injects or undoes a fault, such as "kill primary" or "heal"."""
+        self.command("fault", *words.split())
+        self.faults.append((time.time() * 1000, words))
+
+    def state(self):
+        return State.read(self.layout)
+
+    def status(self):
+        return lab_status(self.state())
+
+    def wait_for(self, what, condition, timeout_s=10):
+        """Returns the first status that meets `condition`."""
+        deadline = time.monotonic() + timeout_s
+        while not condition(status := self.status()):
+            if time.monotonic() > deadline:
+                raise LabError(f"Waited {timeout_s} s in vain for {what}. The status is {status}")
+            time.sleep(0.05)
+        return status
+
+    def wait_protected(self, timeout_s=10):
+        return self.wait_for("protection", lambda status: status["protected"], timeout_s)
+
+    def wait_new_epoch(self, before, timeout_s=10):
+        """Waits until a primary serves in a later epoch than that of the status `before`."""
+        return self.wait_for(
+            "a new epoch", lambda now: now["serving"] and now["epoch"] > before["epoch"], timeout_s
+        )
+
+    def kill(self, role):
+        """Kills "primary" or "backup", and returns the status once the survivor serves."""
+        before = self.status()
+        self.fault(f"kill {role}")
+        return self.wait_new_epoch(before)
+
+    def restart(self, timeout_s=10):
+        """Undoes every kill, and returns the status once the pair is protected."""
+        self.fault("restart")
+        return self.wait_protected(timeout_s)
+
+    def stop(self, machine):
+        """Ends a machine's processes but leaves its network up, for use with `run_on`."""
+        processes.exterminate([], [self.layout.namespace_path(machine)])
+
+    def log(self, node):
+        """All that a node has said so far."""
+        path = Path(self.layout.log(node))
+        return path.read_text(errors="replace") if path.exists() else ""
+
+    def inside(self, node="clients"):
+        """A context in which new sockets belong to that node."""
+        return entered(self.layout, node)
+
+    def run_on(self, node, command, timeout_s=60):
+        """Runs a command on any node, "clients" and "switch" included, to its end."""
+        words = self.layout.inside(node, command)
+        return subprocess.run(words, capture_output=True, text=True, timeout=timeout_s)
