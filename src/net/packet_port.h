@@ -19,7 +19,7 @@ class PacketPort {
   struct Options {
     wire::MacAddress mac{};
     // On a veth a send runs the client's whole receive path, so it pays to do it elsewhere. With no
-    // threads, flush() sends.
+    // threads, flush() sends. Waking a thread costs more than a send, so threads want a spin.
     size_t sender_threads = 0;
     Duration sender_spin{};  // how long an idle sender polls before it sleeps
   };
@@ -53,7 +53,8 @@ class PacketPort {
   bool has_send_room(size_t bytes);
 
   // Frames are dropped unless the clock is before `deadline` just before the system call that would
-  // send them, so a primary that wakes from a freeze says nothing. At first nothing is allowed.
+  // send them, which silences a primary that wakes from a freeze. One frozen between that look and
+  // the call still sends one batch: 16 frames a sender at most. At first nothing is allowed.
   void allow_until(Time deadline) { fence_.store(deadline, std::memory_order_release); }
 
   // Sends at once and whatever the fence says: only for probes that don't speak for the service.

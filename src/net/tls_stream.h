@@ -33,7 +33,7 @@ class TlsStream {
   // Queues a copy of one message made of `parts`, at most kMaxMessageBytes in all.
   void send(std::initializer_list<Bytes> parts);
 
-  // Encrypts and writes what is queued, as far as the kernel takes it. That costs about 0.5 ms a
+  // Encrypts and writes what is queued, as far as the kernel takes it. That costs up to 1 ms a
   // MiB, so a caller in a hurry can limit how much is encrypted now. Free when nothing is queued.
   void flush(size_t max_bytes = SIZE_MAX);
 
