@@ -17,7 +17,7 @@ struct Ipv4Address {
 
   static std::optional<Ipv4Address> parse(const std::string& dotted);
   std::string text() const;
-  auto operator<=>(const Ipv4Address&) const = default;
+  auto operator<=>(const Ipv4Address&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
 // Names a connection at one moment. The service's own address is the same for all, so is left out.
@@ -29,7 +29,7 @@ struct Tuple {
   uint64_t packed() const {
     return uint64_t{client.value} << 32 | uint64_t{client_port} << 16 | service_port;
   }
-  auto operator<=>(const Tuple&) const = default;
+  auto operator<=>(const Tuple&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
 }  // namespace abreast::wire
