@@ -66,10 +66,12 @@ void Connection::take(Side side, const Report& report, Bytes payload, Outlet& ou
 
 void Connection::take_syn(Side side, const Report& report) {
   if (sides_[side].opened) return;
+  Connection theirs(report);
+  bool same = theirs.opening() == opening();
+  // A checkpoint will make the primary's word stand, so nothing of the backup's may be left.
+  if (!same && side == kPrimary) *this = std::move(theirs);
   sides_[side].opened = true;
-  if (report.options == options_) return;
-  diverge();
-  if (side == kPrimary) options_ = report.options;
+  if (!same) diverge();
 }
 
 void Connection::take_ack(Side side, const Report& report, bool bare) {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <array>
+#include <tuple>
 
 #include "lockstep/held_bytes.h"
 #include "lockstep/report.h"
@@ -60,6 +61,10 @@ class Connection {
     bool closed = false;
   };
 
+  // All that a SYN-ACK decides, for as long as none has been released.
+  auto opening() const {
+    return std::tuple(tuple_, mss_, options_, window_shift_, released_.data_end, released_.ack);
+  }
   void take_syn(Side side, const Report& report);
   void take_ack(Side side, const Report& report, bool bare);
   void take_data(Side side, Position start, Bytes payload, bool fin);
