@@ -28,7 +28,8 @@ std::optional<Report> Rewriter::outbound(const wire::OutPacket& header,
   if (header.incarnation == 0) {
     if (!segment.has(wire::kRst)) return std::nullopt;
   } else if (offset = find(tuple); offset.incarnation != header.incarnation) {
-    if (!segment.has(wire::kSyn)) return std::nullopt;
+    // Only clients open connections.
+    if (!segment.has(wire::kSyn) || !segment.has(wire::kAck)) return std::nullopt;
     offset = {tuple, header.incarnation,
               segment.sequence.distance_from(initial_sequence_(header.incarnation))};
     change(offset);
