@@ -64,6 +64,7 @@ bool Guest::try_write(Bytes batch) {
   });
   machine_.publish_to_guest();
   at_cut_ = (header.flags & wire::Batch::kCut) != 0;
+  if (at_cut_) cuts_.push_back(header.number);
   return true;
 }
 
@@ -87,12 +88,17 @@ Guest::Event Guest::on_record(Bytes record) {
     }
     case wire::RecordKind::kConsumed: {
       auto consumed = reader.take<wire::Consumed>();
-      if (!consumed || consumed->batch <= consumed_ || consumed->batch > last_fed_) return Broken{};
+      if (!consumed || consumed->batch != consumed_ + 1 || consumed->batch > last_fed_ ||
+          must_park()) {
+        return Broken{};
+      }
       consumed_ = consumed->batch;
       next_timer_ns_ = consumed->next_timer_ns;
       return *consumed;
     }
     case wire::RecordKind::kParked:
+      if (!must_park()) return Broken{};
+      cuts_.pop_front();
       parked_ = true;
       return wire::Parked{};
     default:

@@ -41,11 +41,13 @@ class Guest {
 
  private:
   bool try_write(Bytes batch);
+  bool must_park() const { return !cuts_.empty() && cuts_.front() == consumed_; }
 
   Machine& machine_;
   size_t max_connections_;
   lockstep::Rewriter rewriter_;
   std::deque<Buffer> waiting_;  // bounded by the primary's limit on batches in flight
+  std::deque<uint64_t> cuts_;   // written, and not yet parked at; bounded likewise
   Buffer scratch_;
   uint64_t last_fed_ = 0;
   uint64_t consumed_ = 0;
