@@ -92,7 +92,9 @@ void Spare::on_link_down(const std::string& reason) {
 
 bool Spare::on_message(const Message& message) {
   const auto* welcome = std::get_if<Welcome>(&message.body);
-  if (welcome == nullptr) return false;
+  if (welcome == nullptr || !dialled_at_) return false;
+  // Where we dialled may be stale, and another service may be there now.
+  if (!record_ || welcome->record.lineage != record_->lineage) return false;
   Machine& machine = replica_.machine;
   const std::string& primary = welcome->record.primary.name;
   auto differing = difference(machine.guest_fingerprint(), welcome->fingerprint);
@@ -102,8 +104,6 @@ bool Spare::on_message(const Message& message) {
                              primary, *differing));
     return true;
   }
-  // Where we dialled may be stale, and another service may be there now.
-  if (!record_ || welcome->record.lineage != record_->lineage) return false;
   replica_.secret = welcome->secret;
   replica_.seat.emplace(machine, replica_.clocks, replica_.last_request_id, welcome->record,
                         welcome->version);
