@@ -1,0 +1,47 @@
+// A guest that keeps to wire/guest_records.h, with just enough TCP to notice a wrong offset.
+//
+// It echoes what it is sent, with two exceptions that make twins differ: a '?' comes back as the
+// guest's own name, and a guest's own name doesn't come back at all.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "support/packets.h"
+#include "wire/guest_records.h"
+
+namespace abreast::support {
+
+class EchoGuest {
+ public:
+  struct Connection {
+    wire::Incarnation incarnation = 0;
+    wire::Sequence first;
+    wire::Sequence expected;
+    std::string sent;
+    uint32_t acked = 0;
+  };
+  // All that a checkpoint copies.
+  using Image = std::map<wire::Tuple, Connection>;
+
+  // `seed` chooses its initial sequence numbers.
+  EchoGuest(char name, uint32_t seed);
+
+  // Takes batches until there are none, or it has parked.
+  void run();
+
+  Image image;
+  std::deque<Buffer> inbox;
+  std::deque<Buffer> outbox;
+  bool parked = true;
+
+ private:
+  Buffer take_record();
+  void take_packet(const wire::InPacket& header, const wire::Segment& segment);
+  void send(const wire::Tuple& tuple, uint8_t flags, size_t from, uint8_t record_flags = 0);
+
+  char name_;
+  uint32_t seed_;
+};
+
+}  // namespace abreast::support

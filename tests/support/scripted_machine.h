@@ -1,0 +1,99 @@
+// A machine for one production Node, on which nothing happens by chance: all that the node asks for
+// is done at the next step, unless the test has set a switch that holds it up.
+#pragma once
+
+#include <random>
+
+#include "replica/node.h"
+#include "support/echo_guest.h"
+#include "support/scripted_arbiter.h"
+
+namespace abreast::support {
+
+class ScriptedMachine : public replica::Machine {
+ public:
+  // `name` is one letter. `arbiter` must outlive the machine.
+  ScriptedMachine(replica::Settings settings, uint32_t seed, ScriptedArbiter& arbiter, Time now);
+  // The peer hears nothing of it, as when power is lost.
+  ~ScriptedMachine() override;
+
+  // One round of a driver. `other` is the machine that a dial would reach, if any.
+  void step(Time now, ScriptedMachine* other);
+
+  replica::Node& node() { return *node_; }
+  replica::Status status() const { return node_->status(); }
+  EchoGuest& guest() { return *guest_; }
+
+  // What is held up arrives once the switch is off again.
+  bool frozen = false;
+  bool guest_hung = false;
+  bool guest_ring_full = false;
+  bool control_held = false;  // these three are the link's channels towards this machine
+  bool stream_held = false;
+  bool image_held = false;
+  bool install_held = false;
+  bool arbiter_cut = false;
+  replica::Fingerprint fingerprint{{"programs", 1}};
+
+  std::deque<Buffer> frames_in;
+  std::vector<Buffer> frames_out;
+  std::vector<replica::ArbiterRequest> requests;  // asked, and not yet passed on
+  std::vector<Time> captures;
+  int guests_started = 0;
+  bool installing = false;
+  std::optional<std::string> failure;  // the process has ended
+
+  void start_guest() override;
+  replica::Fingerprint guest_fingerprint() override { return fingerprint; }
+  void seed_guest(const replica::Secret& /*secret*/) override {}
+  void resume_guest() override { guest_->parked = false; }
+  bool guest_has_room(size_t /*records*/, size_t /*bytes*/) override { return !guest_ring_full; }
+  void write_to_guest(std::initializer_list<Bytes> record) override;
+  void publish_to_guest() override {}
+  void speak_until(Time deadline) override { speak_until_ = deadline; }
+  bool has_room_for_frames() override { return true; }
+  void send_frame(Bytes frame, uint32_t flow) override;
+  void send_probe(Bytes /*frame*/) override {}
+  void dial(const std::string& /*address*/) override { dialling_ = true; }
+  void hang_up() override;
+  void send(replica::Channel channel, std::initializer_list<Bytes> message) override;
+  void start_sending_image(uint64_t /*epoch*/) override {}
+  void prepare_cut() override { image_events_.push_back(replica::ImageEvent::kReadyToCut); }
+  void capture_image(uint64_t checkpoint) override;
+  void start_receiving_image(uint64_t /*epoch*/) override {}
+  void review_image() override {}
+  void install_image() override { installing = true; }
+  size_t stale_image_bytes() override { return 0; }
+  void ask_arbiter(const replica::ArbiterRequest& request) override { requests.push_back(request); }
+  bool may_start_empty(uint64_t /*lineage*/) override { return true; }
+  void started_empty() override {}
+  void random_bytes(MutableBytes out) override;
+  uint32_t keyed_hash(const replica::Secret& secret, uint64_t value) override;
+  int64_t wall_clock_ns() override { return 1'700'000'000'000'000'000; }
+  void log(const std::string& /*sentence*/) override {}
+  void fail(const std::string& sentence) override { failure = sentence; }
+
+ private:
+  void step_link(ScriptedMachine* other);
+  void step_image();
+  void step_guest();
+
+  char name_;
+  std::minstd_rand random_;
+  ScriptedArbiter& arbiter_;
+  Time now_;
+  Time speak_until_ = Time::min();
+  std::optional<EchoGuest> guest_;
+
+  ScriptedMachine* peer_ = nullptr;
+  bool dialling_ = false;
+  bool peer_hung_up_ = false;
+  std::deque<Buffer> control_;
+  std::deque<Buffer> stream_;
+  std::deque<std::pair<uint64_t, EchoGuest::Image>> images_;
+  std::optional<EchoGuest::Image> shadow_;  // has arrived, and is not yet installed
+  std::deque<replica::ImageEvent> image_events_;
+  std::optional<replica::Node> node_;
+};
+
+}  // namespace abreast::support

@@ -1,0 +1,93 @@
+#include "support/scripted_pair.h"
+
+namespace abreast::support {
+
+ScriptedPair::ScriptedPair(replica::Settings settings) : settings_(std::move(settings)) {
+  arbiter.write({.lineage = 77, .primary = {.name = "A"}});
+  restart('A');
+  restart('B');
+}
+
+void ScriptedPair::restart(char name) {
+  replica::Settings settings = settings_;
+  settings.name = settings.link_address = std::string(1, name);
+  settings.service_address = kServiceAddress;
+  settings.mac = {2, 0, 0, 0, 0, static_cast<uint8_t>(name)};
+  machines_.at(name - 'A') = std::make_unique<ScriptedMachine>(settings, ++boots_, arbiter, now_);
+  delivered_.at(name - 'A') = 0;
+}
+
+void ScriptedPair::step() {
+  now_ += 1ms;
+  for (size_t i = 0; i < machines_.size(); ++i) {
+    if (!machines_[i]) continue;
+    machines_[i]->step(now_, machines_[1 - i].get());
+    const std::vector<Buffer>& frames = machines_[i]->frames_out;
+    while (delivered_[i] < frames.size()) deliver(frames[delivered_[i]++]);
+  }
+}
+
+void ScriptedPair::deliver(Bytes frame) {
+  auto packet = wire::parse_packet(frame.subspan(wire::kEthernetHeaderBytes));
+  if (!packet) return;
+  const wire::Segment& segment = packet->segment;
+  auto found = clients_.find({segment.destination, segment.destination_port, segment.source_port});
+  if (found == clients_.end()) return;
+  Client& client = found->second;
+  if (segment.has(wire::kSyn) && !client.first) client.first = segment.sequence;
+  if (!client.first) return;
+  uint32_t known = (*client.first + 1 + client.received.size()).distance_from(segment.sequence);
+  if (known < segment.payload.size()) client.received += as_text(segment.payload.subspan(known));
+}
+
+void ScriptedPair::run(Duration time) {
+  run_until([] { return false; }, time);
+}
+
+bool ScriptedPair::run_until(const std::function<bool()>& condition, Duration limit) {
+  for (Time end = now_ + limit; !condition(); step()) {
+    if (now_ >= end) return false;
+  }
+  return true;
+}
+
+bool ScriptedPair::run_until_protected() {
+  return run_until(
+      [&] { return machine('A').status().is_protected && machine('B').status().is_protected; });
+}
+
+Client& ScriptedPair::connect() {
+  wire::Tuple tuple{kClientAddress, static_cast<uint16_t>(40000 + clients_.size()), kServicePort};
+  Client& client = clients_[tuple] = {.tuple = tuple, .next = {7001}};
+  wire::Segment segment = segment_from(tuple);
+  segment.sequence = client.next - 1;
+  segment.flags = wire::kSyn;
+  send_frame(client_frame(wire::kEtherTypeIpv4, packet_of(segment)));
+  run_until([&] { return client.first.has_value(); });
+  return client;
+}
+
+void ScriptedPair::send(Client& client, std::string_view text) {
+  wire::Segment segment = segment_from(client.tuple);
+  segment.sequence = client.next;
+  segment.ack = client.first.value() + 1 + client.received.size();
+  segment.flags = wire::kAck;
+  segment.payload = as_bytes(text);
+  client.next = client.next + text.size();
+  send_frame(client_frame(wire::kEtherTypeIpv4, packet_of(segment)));
+}
+
+std::string ScriptedPair::ask(Client& client, std::string_view text) {
+  size_t before = client.received.size();
+  send(client, text);
+  run_until([&] { return client.received.size() > before; });
+  return client.received.substr(before);
+}
+
+void ScriptedPair::send_frame(const Buffer& frame) {
+  for (auto& machine : machines_) {
+    if (machine) machine->frames_in.push_back(frame);
+  }
+}
+
+}  // namespace abreast::support

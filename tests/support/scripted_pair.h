@@ -1,0 +1,57 @@
+// Two scripted machines, "A" and "B", an arbiter and clients, in steps of a millisecond.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "support/scripted_machine.h"
+
+namespace abreast::support {
+
+// Takes what arrives in order, and never sends anything again.
+struct Client {
+  wire::Tuple tuple;
+  wire::Sequence next;
+  std::optional<wire::Sequence> first;  // the service's, once it has answered the SYN
+  std::string received;
+};
+
+class ScriptedPair {
+ public:
+  // Both machines have just been switched on, and an operator has let A start the service.
+  explicit ScriptedPair(replica::Settings settings = {});
+
+  ScriptedMachine& machine(char name) { return *machines_.at(name - 'A'); }
+  void kill(char name) { machines_.at(name - 'A').reset(); }
+  void restart(char name);
+
+  void run(Duration time);
+  // False if `limit` passed first.
+  bool run_until(const std::function<bool()>& condition, Duration limit = 2s);
+  // Until both say that the pair is protected.
+  bool run_until_protected();
+  Time now() const { return now_; }
+
+  // Runs until the SYN is answered, or for 2 s.
+  Client& connect();
+  void send(Client& client, std::string_view text);
+  // Sends `text`, and runs until more has been received, or for 2 s. Gives what is new.
+  std::string ask(Client& client, std::string_view text);
+  // To every machine.
+  void send_frame(const Buffer& frame);
+
+  ScriptedArbiter arbiter;
+
+ private:
+  void step();
+  void deliver(Bytes frame);
+
+  replica::Settings settings_;
+  Time now_ = Time(1h);
+  uint32_t boots_ = 0;
+  std::array<std::unique_ptr<ScriptedMachine>, 2> machines_;
+  std::array<size_t, 2> delivered_{};
+  std::map<wire::Tuple, Client> clients_;
+};
+
+}  // namespace abreast::support
