@@ -4,3 +4,14 @@ target_include_directories(authorizer_core PUBLIC ${PROJECT_SOURCE_DIR}/examples
 
 add_executable(authorizer entropy.cc main.cc server.cc)
 target_link_libraries(authorizer PRIVATE authorizer_core CLI11::CLI11)
+
+abreast_test(authorizer_test
+  SOURCES churn_test.cc iso8583_test.cc service_fuzz.cc service_test.cc
+  USES authorizer_core)
+if(ABREAST_TESTS)
+  add_test(NAME authorizer_server_test
+    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/server_test.py
+    WORKING_DIRECTORY ${PROJECT_BINARY_DIR})
+  set_tests_properties(authorizer_server_test PROPERTIES
+    ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tools/load)
+endif()

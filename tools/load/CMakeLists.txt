@@ -5,3 +5,12 @@ target_include_directories(load_core PUBLIC ${PROJECT_SOURCE_DIR}/tools)
 
 add_executable(abreast-load connections.cc dialer.cc main.cc supervisor.cc worker.cc)
 target_link_libraries(abreast-load PRIVATE load_core)
+
+abreast_test(load_test
+  SOURCES codec_test.cc histogram_test.cc ledger_test.cc report_test.cc workload_test.cc
+  USES load_core authorizer_core)
+if(ABREAST_TESTS)
+  add_test(NAME load_clients_test
+    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/clients_test.py
+    WORKING_DIRECTORY ${PROJECT_BINARY_DIR})
+endif()

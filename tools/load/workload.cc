@@ -1,5 +1,6 @@
 #include "load/workload.h"
 
+#include <numbers>
 #include <numeric>
 
 namespace abreast::load {
