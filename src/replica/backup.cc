@@ -137,6 +137,8 @@ void Backup::keep_seat() {
   // With a checkpoint confirmed we may be in the record without knowing it, so we must ask.
   bool may_be_enrolled = confirmed_ > 0 || planted(Bug::kJoinRecordedEarly);
   if (may_be_enrolled && !seat.arbiter_answers()) return;
+  // That answer may be older than the enrolment that the primary has since told us of.
+  if (heartbeat_.enrolled != 0 && !enrolled()) return;
   std::string reason = why.value_or("the backup had stopped agreeing");
   if (!enrolled()) return become(RoleName::kSpare, fmt::format("Could not join: {}.", reason));
 
