@@ -71,8 +71,10 @@ void Primary::keep_joiner() {
 
 void Primary::keep_backup() {
   std::optional<std::string> fault = peer_fault();
-  // With the backup's vote in hand there can be no later epoch, so our record is the right one.
-  if (seat_.trust() == Seat::Trust::kRolledBack && replica_.client_side.has_vote() && !fault) {
+  // A backup that still agreed after the rollback had won no later epoch, so our record is right.
+  // An earlier vote shows that only by the clock.
+  if (seat_.trust() == Seat::Trust::kRolledBack && replica_.client_side.has_vote() && !fault &&
+      Time(Duration(peer_->last_echo().heartbeat_sent_ns)) > seat_.distrusted_at()) {
     seat_.restore();
   }
   if (!fault) return seat_.never_mind();

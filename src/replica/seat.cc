@@ -88,6 +88,7 @@ void Seat::adopt(const Record& record, int64_t version) {
 void Seat::distrust(Trust trust) {
   vouched_at_ = Time::min();
   if (std::exchange(trust_, trust) == trust) return;
+  distrusted_at_ = clocks_.now;
   machine_.log(trust == Trust::kWiped ? "The arbiter has lost the pair's record."
                : trust == Trust::kRolledBack
                    ? "The arbiter has been rolled back."

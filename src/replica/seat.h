@@ -28,6 +28,8 @@ class Seat {
   const Record& record() const { return record_; }
   int64_t version() const { return version_; }
   Trust trust() const { return trust_; }
+  // When trust() last changed for the worse.
+  Time distrusted_at() const { return distrusted_at_; }
   // When the last write of record() that is known to have succeeded was sent.
   Time vouched_at() const { return vouched_at_; }
 
@@ -66,6 +68,7 @@ class Seat {
   Record record_;
   int64_t version_;
   Trust trust_ = Trust::kSound;
+  Time distrusted_at_{};
   std::optional<std::string> seen_;  // what an arbiter that is not sound holds
   std::optional<Record> next_;
   std::optional<Time> wanted_since_;
