@@ -13,6 +13,7 @@ namespace abreast::guest {
 inline constexpr size_t kRingBytes = size_t{8} << 20;
 inline constexpr size_t kPageBytes = 4096;
 inline constexpr size_t kMaxRegions = 256;
+inline constexpr size_t kStackBytes = size_t{8} << 20;
 
 // The real descriptors that a guest is launched with, beside standard input, output and error.
 inline constexpr int kControlFd = 3;
@@ -37,7 +38,7 @@ struct Region {
 struct Control {
   // From the host, before launch.
   uint64_t image_bytes;
-  uint64_t window_bytes;  // the most that the server may map
+  uint64_t memory_bytes;  // the most that the server may map
   uint64_t injection_seed;
   int64_t spin_ns;
   uint32_t service_address;

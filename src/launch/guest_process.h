@@ -61,7 +61,7 @@ class GuestProcess {
   std::optional<std::string> exit_reason() const;
 
   // To sleep: set_host_asleep(true), check that output() is empty, poll wake_fd(), and then
-  // set_host_asleep(false), which also clears wake_fd() if it was rung.
+  // set_host_asleep(false), which also clears wake_fd(), by a system call.
   int wake_fd() const { return wake_.fd(); }
   void set_host_asleep(bool asleep);
 
@@ -85,8 +85,8 @@ class GuestProcess {
 
   // The rest may be called only after the first Parked record.
 
-  // In the order of the image, which the regions cover from offset 0 without gaps. (The last ends a
-  // little short of image_bytes().) Throws Error if what the guest reported is unsound.
+  // In the order of the image, which the regions cover without gaps.
+  // Throws Error if what the guest reported is unsound.
   std::vector<Region> layout() const;
   // A userfaultfd for the guest's address space, fresh from the system call: no UFFDIO_API yet.
   // Invalid if the kernel offers none.

@@ -1,0 +1,31 @@
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(LWIP REQUIRED IMPORTED_TARGET lwip)
+pkg_check_modules(SODIUM REQUIRED IMPORTED_TARGET libsodium)
+
+# The name of every system call, from the kernel's headers, for the message that refuses one.
+find_file(SYSTEM_CALL_NUMBERS asm/unistd_64.h REQUIRED)
+file(STRINGS ${SYSTEM_CALL_NUMBERS} names REGEX "^#define __NR_")
+list(TRANSFORM names REPLACE "#define __NR_([a-z0-9_]+) ([0-9]+)" "case \\2: return \"\\1\"")
+list(JOIN names ";\n" names)
+file(CONFIGURE OUTPUT system_call_names.inc CONTENT "${names};\n")
+
+add_library(abreast-guest SHARED
+  start.cc
+  calls/dispatch.cc calls/interposed.cc calls/memory.cc calls/process.cc calls/signals.cc
+  core/byte_queue.cc core/clock.cc core/entropy.cc core/entry.S core/fingerprint.cc core/heap.cc
+  core/image.cc core/kernel.cc core/machine.cc core/scheduler.cc core/window.cc
+  files/channels.cc files/descriptors.cc files/disk_file.cc files/epoll.cc files/file.cc
+  files/paths.cc files/select.cc files/timer_file.cc files/transfer.cc
+  tcp/connection.cc tcp/input.cc tcp/listener.cc tcp/lwip.cc tcp/output.cc tcp/sender.cc
+  tcp/socket.cc tcp/socket_options.cc tcp/table.cc tcp/timers.cc)
+target_include_directories(abreast-guest PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+target_compile_definitions(abreast-guest PRIVATE XXH_INLINE_ALL)
+target_link_libraries(abreast-guest PRIVATE base PkgConfig::LWIP PkgConfig::SODIUM)
+# The runtime starts before libc does and moves the process's memory, which no sanitizer survives.
+# A stack canary would change under a parked guest when its image is replaced.
+target_compile_options(abreast-guest PRIVATE
+  -fno-sanitize=all -fno-stack-protector -fvisibility=hidden
+  "$<$<COMPILE_LANGUAGE:CXX>:-fno-exceptions;-fno-rtti;-fno-threadsafe-statics>")
+target_link_options(abreast-guest PRIVATE
+  -fno-sanitize=all -static-libstdc++ -static-libgcc
+  LINKER:-z,initfirst,-z,now,-z,defs,--exclude-libs,ALL)

@@ -1,0 +1,215 @@
+// Every system call that the server makes comes here, unless interposed.cc took a short cut.
+#include <utility>
+
+#include "guest/calls/memory.h"
+#include "guest/calls/process.h"
+#include "guest/calls/signals.h"
+#include "guest/core/entropy.h"
+#include "guest/core/kernel.h"
+#include "guest/files/channels.h"
+#include "guest/files/descriptors.h"
+#include "guest/files/epoll.h"
+#include "guest/files/paths.h"
+#include "guest/files/timer_file.h"
+#include "guest/files/transfer.h"
+#include "guest/tcp/socket.h"
+
+namespace abreast::guest {
+namespace {
+
+using namespace tcp;
+
+// Calls `function` with as many of the registers as it takes.
+template <typename... Parameters>
+long call(long (*function)(Parameters...), const long* arguments) {
+  return [&]<size_t... kIndex>(std::index_sequence<kIndex...>) {
+    return function((Parameters)arguments[kIndex]...);
+  }
+  (std::index_sequence_for<Parameters...>());
+}
+
+const char* name_of(long number) {
+  switch (number) {
+#include "system_call_names.inc"
+    default:
+      return "with an unknown number";
+  }
+}
+
+long refuse_call(long number) {
+  switch (number) {
+    case SYS_clone3:  // libc then tries clone
+    case SYS_rseq:
+      return -ENOSYS;
+    case SYS_clone:
+      return refuse("clone", "a guest can neither fork nor start a thread", ENOSYS);
+    case SYS_connect:
+      return refuse("connect", "a guest only accepts connections", ENETUNREACH);
+    default:
+      return refuse(name_of(number), "the runtime does not support it", ENOSYS);
+  }
+}
+
+}  // namespace
+
+#define ABREAST_SERVE(name) \
+  case SYS_##name:          \
+    return call(sys_##name, arguments)
+
+extern "C" long abreast_dispatch(long number, const long* arguments) {
+  switch (number) {
+    ABREAST_SERVE(read);
+    ABREAST_SERVE(readv);
+    ABREAST_SERVE(recvfrom);
+    ABREAST_SERVE(recvmsg);
+    ABREAST_SERVE(write);
+    ABREAST_SERVE(writev);
+    ABREAST_SERVE(sendto);
+    ABREAST_SERVE(sendmsg);
+    ABREAST_SERVE(sendfile);
+
+    ABREAST_SERVE(close);
+    ABREAST_SERVE(close_range);
+    ABREAST_SERVE(dup);
+    ABREAST_SERVE(dup2);
+    ABREAST_SERVE(dup3);
+    ABREAST_SERVE(fcntl);
+    ABREAST_SERVE(ioctl);
+    ABREAST_SERVE(fstat);
+
+    ABREAST_SERVE(epoll_create);
+    ABREAST_SERVE(epoll_create1);
+    ABREAST_SERVE(epoll_ctl);
+    ABREAST_SERVE(epoll_wait);
+    ABREAST_SERVE(epoll_pwait2);
+    ABREAST_SERVE(poll);
+    ABREAST_SERVE(ppoll);
+    ABREAST_SERVE(select);
+    ABREAST_SERVE(pselect6);
+
+    ABREAST_SERVE(eventfd);
+    ABREAST_SERVE(eventfd2);
+    ABREAST_SERVE(pipe);
+    ABREAST_SERVE(pipe2);
+    ABREAST_SERVE(socketpair);
+    ABREAST_SERVE(signalfd4);
+    ABREAST_SERVE(timerfd_create);
+    ABREAST_SERVE(timerfd_settime);
+    ABREAST_SERVE(timerfd_gettime);
+
+    ABREAST_SERVE(open);
+    ABREAST_SERVE(creat);
+    ABREAST_SERVE(openat);
+    ABREAST_SERVE(newfstatat);
+    ABREAST_SERVE(lseek);
+    ABREAST_SERVE(pread64);
+    ABREAST_SERVE(getdents64);
+
+    ABREAST_SERVE(mmap);
+    ABREAST_SERVE(munmap);
+    ABREAST_SERVE(mremap);
+    ABREAST_SERVE(mprotect);
+    ABREAST_SERVE(madvise);
+    ABREAST_SERVE(brk);
+
+    ABREAST_SERVE(clock_gettime);
+    ABREAST_SERVE(clock_getres);
+    ABREAST_SERVE(gettimeofday);
+    ABREAST_SERVE(time);
+    ABREAST_SERVE(nanosleep);
+    ABREAST_SERVE(clock_nanosleep);
+    ABREAST_SERVE(getrandom);
+
+    ABREAST_SERVE(rt_sigaction);
+    ABREAST_SERVE(rt_sigprocmask);
+    ABREAST_SERVE(rt_sigpending);
+    ABREAST_SERVE(sigaltstack);
+    ABREAST_SERVE(kill);
+    ABREAST_SERVE(tgkill);
+
+    ABREAST_SERVE(exit_group);
+    ABREAST_SERVE(uname);
+    ABREAST_SERVE(sysinfo);
+    ABREAST_SERVE(getrlimit);
+    ABREAST_SERVE(prlimit64);
+    ABREAST_SERVE(getrusage);
+    ABREAST_SERVE(times);
+    ABREAST_SERVE(umask);
+    ABREAST_SERVE(prctl);
+    ABREAST_SERVE(sched_getaffinity);
+    ABREAST_SERVE(getcpu);
+    ABREAST_SERVE(sched_yield);
+    ABREAST_SERVE(pause);
+    ABREAST_SERVE(futex);
+
+    ABREAST_SERVE(socket);
+    ABREAST_SERVE(bind);
+    ABREAST_SERVE(listen);
+    ABREAST_SERVE(accept);
+    ABREAST_SERVE(accept4);
+    ABREAST_SERVE(shutdown);
+    ABREAST_SERVE(getsockname);
+    ABREAST_SERVE(getpeername);
+    ABREAST_SERVE(setsockopt);
+    ABREAST_SERVE(getsockopt);
+
+    case SYS_epoll_pwait:
+      return call(sys_epoll_wait, arguments);
+    case SYS_exit:
+      return call(sys_exit_group, arguments);
+    case SYS_rt_sigsuspend:
+      return sys_pause();
+    case SYS_getpid:
+    case SYS_gettid:
+    case SYS_getpgrp:
+    case SYS_getpgid:
+    case SYS_getsid:
+    case SYS_setsid:
+      return kProcessId;
+    case SYS_getppid:
+      return kParentProcessId;
+    case SYS_wait4:
+      return -ECHILD;
+
+    // These only look.
+    case SYS_stat:
+    case SYS_lstat:
+    case SYS_statfs:
+    case SYS_access:
+    case SYS_readlink:
+    case SYS_getcwd:
+    case SYS_getuid:
+    case SYS_geteuid:
+    case SYS_getgid:
+    case SYS_getegid:
+    case SYS_getresuid:
+    case SYS_getresgid:
+    case SYS_getgroups:
+      return kernel(number, arguments[0], arguments[1], arguments[2]);
+    case SYS_statx:
+    case SYS_faccessat:
+    case SYS_faccessat2:
+    case SYS_readlinkat:
+      return look_at_path(number, arguments);
+
+    // These would change nothing that the server can see.
+    case SYS_fsync:
+    case SYS_fdatasync:
+    case SYS_fadvise64:
+      return call(succeed_if_open, arguments);
+    case SYS_setrlimit:
+    case SYS_setpriority:
+    case SYS_sched_setaffinity:
+    case SYS_mlock:
+    case SYS_munlock:
+    case SYS_mlockall:
+    case SYS_munlockall:
+    case SYS_msync:
+      return 0;
+
+    default:
+      return refuse_call(number);
+  }
+}
+
+}  // namespace abreast::guest

@@ -1,0 +1,129 @@
+#include "guest/calls/memory.h"
+
+#include <sys/mman.h>
+
+#include "guest/core/kernel.h"
+#include "guest/core/machine.h"
+#include "guest/core/window.h"
+#include "guest/files/descriptors.h"
+#include "guest/files/disk_file.h"
+
+namespace abreast::guest {
+namespace {
+
+using window::whole_pages;
+
+// When the break can go no further, malloc carries on with mmap.
+constexpr size_t kMaxBreakBytes = 32 << 20;
+constexpr const char* kNoNewCode = "code can't be loaded or generated after the start";
+
+size_t mapped_bytes = 0;
+uintptr_t break_start = 0;
+uintptr_t program_break = 0;
+
+bool within_limit(size_t more_bytes) {
+  return more_bytes <= control().memory_bytes - std::min(mapped_bytes, control().memory_bytes);
+}
+
+long map_anywhere(size_t bytes) {
+  uintptr_t address = within_limit(bytes) ? window::take(bytes) : 0;
+  if (address == 0) return refuse("mmap", "the server would exceed memory_mib", ENOMEM);
+  mapped_bytes += bytes;
+  return address;
+}
+
+long map_at(uintptr_t address, size_t bytes, bool replace) {
+  if (address % kPageBytes != 0) return -EINVAL;
+  if (!window::contains(address, bytes)) {
+    return refuse("mmap", "a fixed address must lie in an earlier mapping", ENOMEM);
+  }
+  if (!replace && !window::is_free(address, bytes)) return -EEXIST;
+  mapped_bytes += window::take_at(address, bytes);
+  return address;
+}
+
+long copy_file(DiskFile& file, int64_t offset, MutableBytes destination) {
+  while (!destination.empty()) {
+    long count = file.read_at(destination, offset);
+    if (count <= 0) return count;
+    offset += count;
+    destination = destination.subspan(count);
+  }
+  return 0;
+}
+
+}  // namespace
+
+long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, int64_t offset) {
+  bytes = whole_pages(bytes);
+  if (bytes == 0) return -EINVAL;
+  if ((protection & PROT_EXEC) != 0) return refuse("mmap", kNoNewCode, EPERM);
+  DiskFile* file = nullptr;
+  if ((flags & MAP_ANONYMOUS) == 0) {
+    file = find_file_of<DiskFile>(fd);
+    if (file == nullptr) return wrong_file(fd, ENODEV);
+    if ((flags & MAP_SHARED) != 0 && (protection & PROT_WRITE) != 0) return -EACCES;
+  }
+  long mapped = (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0
+                    ? map_at(address, bytes, (flags & MAP_FIXED_NOREPLACE) == 0)
+                    : map_anywhere(bytes);
+  if (mapped < 0 || file == nullptr) return mapped;
+  long copied = copy_file(*file, offset, {reinterpret_cast<uint8_t*>(mapped), bytes});
+  if (copied == 0) return mapped;
+  sys_munmap(mapped, bytes);
+  return copied;
+}
+
+long sys_munmap(uintptr_t address, size_t bytes) {
+  bytes = whole_pages(bytes);
+  if (address % kPageBytes != 0 || bytes == 0) return -EINVAL;
+  if (window::contains(address, bytes)) mapped_bytes -= window::give_back(address, bytes);
+  return 0;
+}
+
+long sys_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags) {
+  bytes = whole_pages(bytes);
+  new_bytes = whole_pages(new_bytes);
+  if ((flags & ~MREMAP_MAYMOVE) != 0) {
+    return refuse("mremap", "only MREMAP_MAYMOVE is supported", EINVAL);
+  }
+  if (address % kPageBytes != 0 || bytes == 0 || new_bytes == 0) return -EINVAL;
+  if (!window::contains(address, bytes)) return -EFAULT;
+  if (new_bytes < bytes) sys_munmap(address + new_bytes, bytes - new_bytes);
+  if (new_bytes <= bytes) return address;
+  size_t growth = new_bytes - bytes;
+  if (within_limit(growth) && window::is_free(address + bytes, growth)) {
+    mapped_bytes += window::take_at(address + bytes, growth);
+    return address;
+  }
+  long moved = flags == MREMAP_MAYMOVE ? map_anywhere(new_bytes) : -ENOMEM;
+  if (moved < 0) return moved;
+  std::memcpy(reinterpret_cast<void*>(moved), reinterpret_cast<void*>(address), bytes);
+  sys_munmap(address, bytes);
+  return moved;
+}
+
+long sys_mprotect(uintptr_t, size_t, int protection) {
+  return (protection & PROT_EXEC) != 0 ? refuse("mprotect", kNoNewCode, EPERM) : 0;
+}
+
+long sys_madvise(uintptr_t address, size_t bytes, int advice) {
+  bytes = whole_pages(bytes);
+  if (address % kPageBytes != 0) return -EINVAL;
+  if (advice != MADV_DONTNEED && advice != MADV_REMOVE) return 0;
+  if (!window::contains(address, bytes)) return -EINVAL;
+  window::zero(address, bytes);
+  return 0;
+}
+
+long sys_brk(uintptr_t address) {
+  if (break_start == 0) break_start = program_break = window::take(kMaxBreakBytes);
+  if (address < break_start || address > break_start + kMaxBreakBytes) return program_break;
+  if (whole_pages(address) > whole_pages(program_break)) {
+    window::zero(whole_pages(program_break), whole_pages(address) - whole_pages(program_break));
+  }
+  program_break = address;
+  return program_break;
+}
+
+}  // namespace abreast::guest

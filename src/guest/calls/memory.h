@@ -1,0 +1,17 @@
+// The server's mappings, carved from the window. All of it is readable and writable, whatever
+// protection was asked for.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace abreast::guest {
+
+long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, int64_t offset);
+long sys_munmap(uintptr_t address, size_t bytes);
+long sys_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags);
+long sys_mprotect(uintptr_t address, size_t bytes, int protection);
+long sys_madvise(uintptr_t address, size_t bytes, int advice);
+long sys_brk(uintptr_t address);
+
+}  // namespace abreast::guest

@@ -1,0 +1,133 @@
+#include "guest/calls/process.h"
+
+#include <linux/futex.h>
+#include <sys/prctl.h>
+
+#include <cstdio>
+#include <utility>
+
+#include "guest/core/clock.h"
+#include "guest/core/kernel.h"
+#include "guest/core/machine.h"
+#include "guest/core/scheduler.h"
+#include "guest/files/descriptors.h"
+
+namespace abreast::guest {
+namespace {
+
+constexpr int64_t kClockTickNs = 10 * kMillisecond;
+
+mode_t creation_mask = 022;
+std::array<char, 16> thread_name = {"guest"};
+
+int64_t uptime_ns() { return now_ns() - when_clock_shows(CLOCK_BOOTTIME, 0); }
+
+}  // namespace
+
+long sys_exit_group(int status) {
+  flush_output();
+  return kernel(SYS_exit_group, status);
+}
+
+long sys_uname(utsname* names) {
+  *names = {.sysname = "Linux",
+            .nodename = "abreast",
+            .release = "5.11.0",
+            .version = "abreast",
+            .machine = "x86_64"};
+  return 0;
+}
+
+long sys_sysinfo(struct sysinfo* details) {
+  std::memset(details, 0, sizeof *details);
+  details->uptime = uptime_ns() / kSecond;
+  details->totalram = details->freeram = control().memory_bytes;
+  details->procs = 1;
+  details->mem_unit = 1;
+  return 0;
+}
+
+long sys_getrlimit(int resource, rlimit* limit) {
+  rlim_t most = resource == RLIMIT_NOFILE  ? kMaxDescriptors
+                : resource == RLIMIT_STACK ? kStackBytes
+                : resource == RLIMIT_CORE  ? 0
+                                           : RLIM_INFINITY;
+  *limit = {most, most};
+  return 0;
+}
+
+long sys_prlimit64(pid_t, int resource, const rlimit*, rlimit* previous) {
+  return previous == nullptr ? 0 : sys_getrlimit(resource, previous);
+}
+
+long sys_getrusage(int, rusage* usage) {
+  *usage = {};
+  return 0;
+}
+
+long sys_times(tms* usage) {
+  spend(Effort::kGlance);
+  if (usage != nullptr) *usage = {};
+  return uptime_ns() / kClockTickNs;
+}
+
+long sys_umask(mode_t mask) { return std::exchange(creation_mask, mask & 0777); }
+
+long sys_prctl(int operation, char* name) {
+  switch (operation) {
+    case PR_SET_NAME:
+      std::snprintf(thread_name.data(), thread_name.size(), "%s", name);
+      return 0;
+    case PR_GET_NAME:
+      std::ranges::copy(thread_name, name);
+      return 0;
+    // A guest stays as it was started: without core dumps or new privileges, tied to its host.
+    case PR_SET_DUMPABLE:
+    case PR_GET_DUMPABLE:
+    case PR_SET_NO_NEW_PRIVS:
+    case PR_SET_PDEATHSIG:
+    case PR_SET_TIMERSLACK:
+    case PR_SET_THP_DISABLE:
+      return 0;
+    default:
+      return refuse("prctl", "the operation is not supported", EINVAL);
+  }
+}
+
+long sys_sched_getaffinity(pid_t, size_t bytes, uint64_t* processors) {
+  if (bytes < sizeof *processors) return -EINVAL;
+  *processors = 1;
+  return sizeof *processors;
+}
+
+long sys_getcpu(unsigned* processor, unsigned* node) {
+  if (processor != nullptr) *processor = 0;
+  if (node != nullptr) *node = 0;
+  return 0;
+}
+
+long sys_sched_yield() {
+  spend(Effort::kFruitless);
+  return 0;
+}
+
+long sys_pause() {
+  sleep_until(kNever);
+  return -EINTR;
+}
+
+// With one thread there is nobody to wake, and nobody to be woken by.
+long sys_futex(const uint32_t* word, int operation, uint32_t expected, const timespec* timeout) {
+  int command = operation & FUTEX_CMD_MASK;
+  if (command == FUTEX_WAKE || command == FUTEX_WAKE_BITSET) return 0;
+  if (command != FUTEX_WAIT && command != FUTEX_WAIT_BITSET) {
+    return refuse("futex", "only waiting and waking are supported", ENOSYS);
+  }
+  if (*word != expected) return -EAGAIN;
+  if (timeout == nullptr) return sys_pause();
+  clockid_t clock = (operation & FUTEX_CLOCK_REALTIME) != 0 ? CLOCK_REALTIME : CLOCK_MONOTONIC;
+  long result = sys_clock_nanosleep(clock, command == FUTEX_WAIT ? 0 : TIMER_ABSTIME, timeout);
+  return result < 0 ? result : -ETIMEDOUT;
+}
+
+}  // namespace abreast::guest

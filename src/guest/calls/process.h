@@ -1,0 +1,34 @@
+// What a server asks about itself and its machine. Twins get the same answers.
+#pragma once
+
+#include <sys/resource.h>
+#include <sys/sysinfo.h>
+#include <sys/times.h>
+#include <sys/types.h>
+#include <sys/utsname.h>
+
+#include <cstdint>
+#include <ctime>
+
+namespace abreast::guest {
+
+inline constexpr int kProcessId = 2;
+inline constexpr int kParentProcessId = 1;
+
+long sys_exit_group(int status);
+long sys_uname(utsname* names);
+long sys_sysinfo(struct sysinfo* details);
+long sys_getrlimit(int resource, rlimit* limit);
+// A new limit is accepted, and has no effect.
+long sys_prlimit64(pid_t process, int resource, const rlimit* limit, rlimit* previous);
+long sys_getrusage(int who, rusage* usage);
+long sys_times(tms* usage);
+long sys_umask(mode_t mask);
+long sys_prctl(int operation, char* name);
+long sys_sched_getaffinity(pid_t process, size_t bytes, uint64_t* processors);
+long sys_getcpu(unsigned* processor, unsigned* node);
+long sys_sched_yield();
+long sys_pause();
+long sys_futex(const uint32_t* word, int operation, uint32_t expected, const timespec* timeout);
+
+}  // namespace abreast::guest

@@ -1,0 +1,149 @@
+#include "guest/core/clock.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <string_view>
+
+#include "guest/calls/process.h"
+#include "guest/core/image.h"
+#include "guest/core/scheduler.h"
+
+namespace abreast::guest {
+namespace {
+
+// Some servers take a monotonic time near zero for "unset".
+constexpr int64_t kUptimeAtStart = 1000 * kSecond;
+
+int64_t current_ns = 0;
+int64_t started_ns = 0;
+
+int64_t saturating_sum(int64_t first, int64_t second) {
+  int64_t sum = 0;
+  return __builtin_add_overflow(first, second, &sum) ? kNever : sum;
+}
+
+// The time at which `clock` showed zero.
+int64_t origin_of(clockid_t clock) {
+  switch (clock) {
+    case CLOCK_REALTIME:
+    case CLOCK_REALTIME_COARSE:
+    case CLOCK_REALTIME_ALARM:
+    case CLOCK_TAI:
+      return 0;
+    case CLOCK_PROCESS_CPUTIME_ID:
+    case CLOCK_THREAD_CPUTIME_ID:
+      return started_ns;
+    default:
+      return started_ns - kUptimeAtStart;
+  }
+}
+
+int64_t read_clock(clockid_t clock) {
+  spend(Effort::kGlance);
+  return current_ns - origin_of(clock);
+}
+
+uintptr_t replacement_for(std::string_view vdso_function) {
+  if (vdso_function == "clock_gettime") return reinterpret_cast<uintptr_t>(sys_clock_gettime);
+  if (vdso_function == "clock_getres") return reinterpret_cast<uintptr_t>(sys_clock_getres);
+  if (vdso_function == "gettimeofday") return reinterpret_cast<uintptr_t>(sys_gettimeofday);
+  if (vdso_function == "time") return reinterpret_cast<uintptr_t>(sys_time);
+  if (vdso_function == "getcpu") return reinterpret_cast<uintptr_t>(sys_getcpu);
+  return 0;
+}
+
+template <typename T>
+const T* dynamic_table(const dl_phdr_info& object, const Elf64_Phdr& dynamic, int64_t tag) {
+  const auto* entry = reinterpret_cast<const Elf64_Dyn*>(object.dlpi_addr + dynamic.p_vaddr);
+  while (entry->d_tag != tag) ++entry;
+  return reinterpret_cast<const T*>(object.dlpi_addr + entry->d_un.d_ptr);
+}
+
+}  // namespace
+
+int64_t now_ns() { return current_ns; }
+
+void set_now(int64_t stamp_ns) {
+  if (started_ns == 0) started_ns = stamp_ns;
+  current_ns = std::max(current_ns, stamp_ns);
+}
+
+int64_t after(int64_t duration_ns) { return saturating_sum(current_ns, duration_ns); }
+
+int64_t when_clock_shows(clockid_t clock, int64_t reading_ns) {
+  return saturating_sum(origin_of(clock), reading_ns);
+}
+
+bool is_valid(const timespec& value) {
+  return value.tv_sec >= 0 && value.tv_nsec >= 0 && value.tv_nsec < kSecond;
+}
+
+int64_t to_nanoseconds(const timespec& value) {
+  return value.tv_sec >= kNever / kSecond ? kNever : value.tv_sec * kSecond + value.tv_nsec;
+}
+
+int64_t to_nanoseconds(const timeval& value) {
+  return to_nanoseconds(timespec{value.tv_sec, value.tv_usec * 1000});
+}
+
+timespec to_timespec(int64_t nanoseconds) { return {nanoseconds / kSecond, nanoseconds % kSecond}; }
+
+timeval to_timeval(int64_t nanoseconds) {
+  return {nanoseconds / kSecond, nanoseconds % kSecond / 1000};
+}
+
+void redirect_vdso_pointers(uintptr_t begin, uintptr_t end) {
+  // The pointers are in tables that the loader filled, which come before any large .bss.
+  constexpr uintptr_t kMostSearchedBytes = 4 << 20;
+  auto* first = reinterpret_cast<uintptr_t*>(begin);
+  auto* last = reinterpret_cast<uintptr_t*>(std::min(end, begin + kMostSearchedBytes));
+  for_each_loaded_object([&](const dl_phdr_info& object, auto segments) {
+    if (!is_vdso(object)) return;
+    const Elf64_Phdr& dynamic = *std::ranges::find(segments, PT_DYNAMIC, &Elf64_Phdr::p_type);
+    uint32_t symbol_count = dynamic_table<uint32_t>(object, dynamic, DT_HASH)[1];
+    const char* names = dynamic_table<char>(object, dynamic, DT_STRTAB);
+    for (const Elf64_Sym& symbol :
+         std::span(dynamic_table<Elf64_Sym>(object, dynamic, DT_SYMTAB), symbol_count)) {
+      if (uintptr_t ours = replacement_for(names + symbol.st_name)) {
+        std::replace(first, last, object.dlpi_addr + symbol.st_value, ours);
+      }
+    }
+  });
+}
+
+long sys_clock_gettime(clockid_t clock, timespec* reading) {
+  if (clock > CLOCK_TAI) return -EINVAL;
+  *reading = to_timespec(read_clock(clock));
+  return 0;
+}
+
+long sys_clock_getres(clockid_t, timespec* resolution) {
+  if (resolution != nullptr) *resolution = to_timespec(1);
+  return 0;
+}
+
+long sys_gettimeofday(timeval* reading, struct timezone* zone) {
+  if (reading != nullptr) *reading = to_timeval(read_clock(CLOCK_REALTIME));
+  if (zone != nullptr) *zone = {};
+  return 0;
+}
+
+long sys_time(time_t* reading) {
+  time_t seconds = read_clock(CLOCK_REALTIME) / kSecond;
+  if (reading != nullptr) *reading = seconds;
+  return seconds;
+}
+
+long sys_nanosleep(const timespec* duration) {
+  return sys_clock_nanosleep(CLOCK_MONOTONIC, 0, duration);
+}
+
+long sys_clock_nanosleep(clockid_t clock, int flags, const timespec* time) {
+  if (!is_valid(*time)) return -EINVAL;
+  int64_t nanoseconds = to_nanoseconds(*time);
+  sleep_until((flags & TIMER_ABSTIME) != 0 ? when_clock_shows(clock, nanoseconds)
+                                           : after(nanoseconds));
+  return 0;
+}
+
+}  // namespace abreast::guest

@@ -1,0 +1,30 @@
+// The runtime's own allocator, apart from the server's malloc.
+//
+// Twins cut different segments and so allocate differently. Sharing malloc would give their servers
+// different addresses. Free lists are last in, first out, so that few pages are dirtied.
+#pragma once
+
+#include <cstddef>
+
+namespace abreast::guest::heap {
+
+inline constexpr size_t kMaxBlockBytes = 96 << 10;
+
+// The size of the block that a request for `bytes` gets.
+size_t block_bytes(size_t bytes);
+// Never fails. A block whose size is a power of two, up to a page, is aligned to that size.
+void* allocate(size_t bytes);
+void release(void* block, size_t bytes);
+size_t allocated_bytes();
+
+// Grows the heap ahead of need. If twins pass the same figures, their heaps take the same parts of
+// the window at the same moments, and so leave the same addresses to their servers.
+void reserve(size_t total_bytes);
+
+// A base for types that `new` and `delete` should keep in this heap.
+struct Allocated {
+  static void* operator new(size_t bytes) { return allocate(bytes); }
+  static void operator delete(void* block, size_t bytes) { release(block, bytes); }
+};
+
+}  // namespace abreast::guest::heap

@@ -1,0 +1,116 @@
+#include "guest/core/image.h"
+
+#include <fcntl.h>
+#include <sys/auxv.h>
+#include <sys/mman.h>
+
+#include <charconv>
+#include <string_view>
+
+#include "guest/core/clock.h"
+#include "guest/core/kernel.h"
+#include "guest/core/machine.h"
+
+namespace abreast::guest {
+namespace {
+
+// RELRO is read-only by now, but the loader wrote secrets and choices of this process into it.
+bool is_relro(uintptr_t address) {
+  bool found = false;
+  for_each_loaded_object([&](const dl_phdr_info& object, auto segments) {
+    for (const Elf64_Phdr& segment : segments) {
+      uintptr_t begin = object.dlpi_addr + segment.p_vaddr;
+      found |= segment.p_type == PT_GNU_RELRO && address >= begin - begin % kPageBytes &&
+               address < begin + segment.p_memsz;
+    }
+  });
+  return found;
+}
+
+std::string_view read_memory_map() {
+  auto& text = machine().record;
+  long fd = or_die(kernel(SYS_open, "/proc/self/maps", O_RDONLY), "open /proc/self/maps");
+  size_t length = 0;
+  while (long count = kernel(SYS_read, fd, text.data() + length, text.size() - length)) {
+    length += or_die(count, "read /proc/self/maps");
+  }
+  kernel(SYS_close, fd);
+  if (length == text.size()) die("The server loads too many libraries.");
+  return {reinterpret_cast<char*>(text.data()), length};
+}
+
+// Gives the next `bytes` of the image to `address`, and returns their offset.
+uint64_t add_region(uintptr_t address, uint64_t bytes) {
+  Control& shared = control();
+  uint64_t offset = 0;
+  if (shared.region_count > 0) {
+    Region& last = shared.regions[shared.region_count - 1];
+    offset = last.image_offset + last.bytes;
+    if (offset + bytes > shared.image_bytes) die("The server's static data exceeds memory_mib.");
+    if (last.guest_address + last.bytes == address) {
+      last.bytes += bytes;
+      return offset;
+    }
+  }
+  if (shared.region_count == kMaxRegions) die("The server loads too many libraries.");
+  shared.regions[shared.region_count++] = {address, offset, bytes};
+  return offset;
+}
+
+// Replaces [begin, end) with a part of the image that holds what is now in [first_used, end).
+void move_mapping(uintptr_t begin, uintptr_t first_used, uintptr_t end, int protection) {
+  static constexpr std::array<uint8_t, kPageBytes> kZeros{};
+  uint64_t offset = add_region(begin, end - begin);
+  for (uintptr_t page = first_used; page < end; page += kPageBytes) {
+    if (std::memcmp(reinterpret_cast<void*>(page), kZeros.data(), kPageBytes) == 0) continue;
+    or_die(kernel(SYS_pwrite64, kImageFd, page, kPageBytes, offset + page - begin),
+           "fill the image");
+  }
+  or_die(kernel(SYS_mmap, begin, end - begin, protection, MAP_SHARED | MAP_FIXED, kImageFd, offset),
+         "map the image");
+}
+
+// A line is such as "7ffff7fc0000-7ffff7fc2000 rw-p 00000000 00:00 0   [name]".
+void move_if_state(std::string_view line) {
+  uintptr_t begin = 0;
+  uintptr_t end = 0;
+  const char* dash = std::from_chars(line.begin(), line.end(), begin, 16).ptr;
+  const char* permissions = std::from_chars(dash + 1, line.end(), end, 16).ptr + 1;
+  if (begin == kMachineAddress || begin == kControlAddress) return;
+  int protection = PROT_READ | PROT_WRITE | (permissions[2] == 'x' ? PROT_EXEC : 0);
+  if (line.ends_with("[stack]")) {
+    move_mapping(end - kStackBytes, begin, end, protection);
+  } else if (permissions[1] == 'w') {
+    redirect_vdso_pointers(begin, end);
+    move_mapping(begin, begin, end, protection);
+  } else if (is_relro(begin)) {
+    or_die(kernel(SYS_mprotect, begin, end - begin, protection), "unprotect relocations");
+    redirect_vdso_pointers(begin, end);
+    move_mapping(begin, begin, end, PROT_READ);
+  }
+}
+
+// Runs on the machine's stack, so that nothing changes between a copy and its mapping.
+void move_everything() {
+  for (std::string_view map = read_memory_map(); !map.empty();) {
+    size_t line_bytes = map.find('\n');
+    move_if_state({map.data(), line_bytes});
+    map.remove_prefix(line_bytes + 1);
+  }
+  const Region& last = control().regions[control().region_count - 1];
+  uint64_t window_bytes = control().image_bytes - last.image_offset - last.bytes;
+  or_die(
+      kernel(SYS_mmap, kWindowAddress, window_bytes, PROT_READ | PROT_WRITE,
+             MAP_SHARED | MAP_FIXED_NOREPLACE, kImageFd, add_region(kWindowAddress, window_bytes)),
+      "map the window");
+}
+
+}  // namespace
+
+bool is_vdso(const dl_phdr_info& object) {
+  return reinterpret_cast<uintptr_t>(object.dlpi_phdr) - getauxval(AT_SYSINFO_EHDR) < kPageBytes;
+}
+
+void move_into_image() { call_on_machine_stack(move_everything); }
+
+}  // namespace abreast::guest

@@ -1,0 +1,30 @@
+// Moves all of the process's writable memory into the memfd that it shares with the host.
+#pragma once
+
+#include <link.h>
+
+#include <span>
+
+namespace abreast::guest {
+
+// Call once, before any of the server's code has run. Reports the layout in Control. The real
+// mappings never change afterwards.
+void move_into_image();
+
+// Reports in Control what twins must have in common.
+void take_fingerprint();
+
+// Calls `visit(object, its segments)` for the program, each library and the vDSO.
+template <typename Visit>
+void for_each_loaded_object(Visit visit) {
+  dl_iterate_phdr(
+      [](dl_phdr_info* object, size_t, void* context) {
+        (*static_cast<Visit*>(context))(*object, std::span(object->dlpi_phdr, object->dlpi_phnum));
+        return 0;
+      },
+      &visit);
+}
+
+bool is_vdso(const dl_phdr_info& object);
+
+}  // namespace abreast::guest

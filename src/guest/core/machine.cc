@@ -1,0 +1,109 @@
+#include "guest/core/machine.h"
+
+#include <linux/futex.h>
+#include <sys/mman.h>
+
+#include <ctime>
+#include <new>
+
+#include "guest/core/kernel.h"
+
+extern "C" void abreast_call_on_stack(void (*function)(), void* stack_top);
+
+namespace abreast::guest {
+namespace {
+
+constexpr int kPollsPerLookAtClock = 64;
+constexpr timespec kFullRingPause = {.tv_sec = 0, .tv_nsec = 20'000};
+
+int64_t real_time_ns() {
+  timespec now{};
+  kernel(SYS_clock_gettime, CLOCK_MONOTONIC, &now);
+  return now.tv_sec * 1'000'000'000 + now.tv_nsec;
+}
+
+template <typename Condition>
+bool spin_until(Condition met) {
+  if (met()) return true;
+  if (control().spin_ns == 0) return false;
+  for (int64_t end_ns = real_time_ns() + control().spin_ns; real_time_ns() < end_ns;) {
+    for (int poll = 0; poll < kPollsPerLookAtClock; ++poll) {
+      if (met()) return true;
+      __builtin_ia32_pause();
+    }
+  }
+  return false;
+}
+
+template <typename Condition>
+void wait_until(Condition met) {
+  while (!spin_until(met)) {
+    control().guest_asleep = 1;
+    if (!met()) kernel(SYS_futex, &control().guest_asleep, FUTEX_WAIT, 1, nullptr);
+    control().guest_asleep = 0;
+  }
+}
+
+// Runs on the machine's stack, and writes nothing to the image.
+void stay_parked() {
+  send_record({bytes_of(wire::Parked{})});
+  publish_records();
+  wait_until([] { return control().resumes != machine().resumes_seen; });
+  ++machine().resumes_seen;
+}
+
+}  // namespace
+
+void map_machine() {
+  or_die(kernel(SYS_mmap, kControlAddress, sizeof(Control), PROT_READ | PROT_WRITE,
+                MAP_SHARED | MAP_FIXED_NOREPLACE, kControlFd, 0),
+         "map the rings (only abreast can start a guest)");
+  or_die(kernel(SYS_mmap, kMachineAddress, sizeof(Machine), PROT_READ | PROT_WRITE,
+                MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0),
+         "map the runtime's own memory");
+  new (&machine()) Machine{.input = RingReader(&control().input),
+                           .output = RingWriter(&control().output),
+                           .injection_state = control().injection_seed};
+}
+
+void call_on_machine_stack(void (*function)()) {
+  abreast_call_on_stack(function, machine().stack.data() + machine().stack.size());
+}
+
+MutableBytes receive_record() {
+  while (true) {
+    if (auto record = machine().input.read(machine().record)) return *record;
+    if (machine().input.broken()) die("The input ring is broken.");
+    wait_until([] { return !machine().input.empty(); });
+  }
+}
+
+void send_record(std::initializer_list<Bytes> parts) {
+  while (!machine().output.write(parts)) {
+    publish_records();
+    kernel(SYS_nanosleep, &kFullRingPause, nullptr);
+  }
+  machine().unpublished = true;
+}
+
+void publish_records() {
+  if (!machine().unpublished) return;
+  machine().unpublished = false;
+  machine().output.publish();
+  if (control().host_asleep != 0 && control().host_asleep.exchange(0) != 0) {
+    uint64_t one = 1;
+    kernel(SYS_write, kWakeFd, &one, sizeof one);
+  }
+}
+
+void park() { call_on_machine_stack(stay_parked); }
+
+uint32_t injected_below(uint32_t bound, Inject level) {
+  if (!injecting(level)) return 0;
+  // The top half of a 64-bit linear congruential generator is random enough to disturb timing.
+  uint64_t& state = machine().injection_state;
+  state = state * 6364136223846793005 + 1442695040888963407;
+  return (state >> 32) * bound >> 32;
+}
+
+}  // namespace abreast::guest

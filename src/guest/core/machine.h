@@ -1,0 +1,56 @@
+// What belongs to this machine and not to the image: a checkpoint neither copies nor replaces it.
+// Every other variable of the runtime is in the image.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "guest/control.h"
+#include "wire/guest_records.h"
+
+namespace abreast::guest {
+
+// Fixed, so that pointers to these places mean the same in both twins.
+inline constexpr uintptr_t kWindowAddress = 0x1000'0000'0000;
+inline constexpr uintptr_t kMachineAddress = 0x6000'0000'0000;
+inline constexpr uintptr_t kControlAddress = 0x6001'0000'0000;
+
+// A real descriptor for one of the server's files.
+struct OpenedFile {
+  uint64_t key = 0;  // 0 if the entry is empty
+  int fd = 0;
+};
+
+struct Machine {
+  alignas(64) std::array<uint8_t, 256 << 10> stack;  // for making the image, and for parking
+  alignas(64) std::array<uint8_t, 64 << 10> signal_stack;
+  alignas(64) std::array<uint8_t, wire::kMaxRecordBytes> record;
+  RingReader<kRingBytes> input;
+  RingWriter<kRingBytes> output;
+  bool unpublished;
+  uint32_t resumes_seen;
+  uint64_t injection_state;
+  std::array<OpenedFile, 64> opened_files;
+};
+
+inline Machine& machine() { return *reinterpret_cast<Machine*>(kMachineAddress); }
+inline Control& control() { return *reinterpret_cast<Control*>(kControlAddress); }
+
+void map_machine();
+void call_on_machine_stack(void (*function)());
+
+// Waits for the host's next record. It is valid until the next call.
+MutableBytes receive_record();
+// Waits if the ring is full. The host sees the record after publish_records().
+void send_record(std::initializer_list<Bytes> parts);
+void publish_records();
+
+// Sends Parked and waits to be resumed. By then the image, and so the caller, may be the twin's.
+void park();
+
+// Nondeterminism on purpose. Below `level` these give 0 and false.
+uint32_t injected_below(uint32_t bound, Inject level = Inject::kStack);
+inline bool injected_one_in(uint32_t count) { return injected_below(count) == count - 1; }
+inline bool injecting(Inject level) { return control().inject >= level; }
+
+}  // namespace abreast::guest

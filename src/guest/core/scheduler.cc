@@ -1,0 +1,92 @@
+#include "guest/core/scheduler.h"
+
+#include "guest/core/clock.h"
+#include "guest/core/entropy.h"
+#include "guest/core/heap.h"
+#include "guest/core/kernel.h"
+#include "guest/core/machine.h"
+#include "guest/core/window.h"
+#include "guest/files/timer_file.h"
+#include "guest/tcp/stack.h"
+
+namespace abreast::guest {
+namespace {
+
+constexpr int kEffortPerBatch = 1 << 16;
+constexpr uint32_t kBatchesPerInjectedDelay = 64;
+constexpr uint32_t kMaxInjectedPauses = 128;  // a few microseconds
+
+wire::Batch batch;
+int effort_left = 0;
+
+template <typename Record>
+Record take_record(Reader& reader) {
+  auto record = reader.take<Record>();
+  if (!record || record->kind != Record{}.kind) die("The host sent a record out of turn.");
+  return *record;
+}
+
+void inject_delay() {
+  if (!injected_one_in(kBatchesPerInjectedDelay)) return;
+  for (uint32_t left = injected_below(kMaxInjectedPauses); left > 0; --left) __builtin_ia32_pause();
+}
+
+void take_batch() {
+  Reader header(receive_record());
+  batch = take_record<wire::Batch>(header);
+  effort_left = kEffortPerBatch;
+  set_now(batch.stamp_ns);
+  inject_delay();
+  heap::reserve(tcp::memory_estimate_bytes());
+  if ((batch.flags & wire::Batch::kResend) != 0) tcp::resend_everything();
+  for (uint32_t index = 0; index < batch.packet_count; ++index) {
+    Reader record(receive_record());
+    auto packet = take_record<wire::InPacket>(record);
+    tcp::receive(packet, record.rest());
+  }
+  // After the packets, which may make a retransmission needless.
+  tcp::fire_timers();
+  fire_timer_files();
+}
+
+void finish_batch(int64_t deadline_ns) {
+  tcp::flush();
+  int64_t next_ns = std::min({deadline_ns, tcp::next_timer_ns(), next_timer_file_ns()});
+  send_record({bytes_of(wire::Consumed{.batch = batch.number, .next_timer_ns = next_ns})});
+  if ((batch.flags & wire::Batch::kCut) == 0) return publish_records();
+  park();
+  window::publish_mark();
+}
+
+}  // namespace
+
+void start_scheduler() {
+  park();
+  // Only a guest that starts empty gets here. One that was overwritten wakes in finish_batch().
+  seed_entropy(control().secret);
+  control().secret = {};
+  tcp::start();
+  take_batch();
+}
+
+void block_until(int64_t deadline_ns) {
+  finish_batch(deadline_ns);
+  take_batch();
+}
+
+void sleep_until(int64_t deadline_ns) {
+  if (now_ns() >= deadline_ns) return spend(Effort::kFruitless);
+  while (now_ns() < deadline_ns) block_until(deadline_ns);
+}
+
+void flush_output() {
+  tcp::flush();
+  publish_records();
+}
+
+void spend(Effort effort) {
+  effort_left -= static_cast<int>(effort);
+  if (effort_left < 0) block_until(now_ns());
+}
+
+}  // namespace abreast::guest

@@ -1,0 +1,148 @@
+#include "guest/files/descriptors.h"
+
+#include <linux/close_range.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <bitset>
+
+#include "guest/core/kernel.h"
+#include "guest/files/epoll.h"
+
+namespace abreast::guest {
+namespace {
+
+constexpr int kWordBits = 64;
+constexpr int kChangeableFlags = O_NONBLOCK | O_APPEND;
+
+std::array<File*, kMaxDescriptors> files;
+std::array<uint64_t, kMaxDescriptors / kWordBits> open_bits;
+std::bitset<kMaxDescriptors> close_on_exec;  // only remembered: there is no exec
+int all_open_below = 0;
+int ceiling = 0;
+
+uint64_t bit_of(int fd) { return uint64_t{1} << (fd % kWordBits); }
+
+int first_free(int fd) {
+  while (fd < kMaxDescriptors) {
+    int open_run = std::countr_one(open_bits[fd / kWordBits] >> (fd % kWordBits));
+    if (open_run == 0) break;
+    fd += open_run;
+  }
+  return fd;
+}
+
+long install_at(int fd, File* file, int flags) {
+  ++file->descriptor_count;
+  file->status_flags |= flags & O_NONBLOCK;
+  sys_close(fd);
+  files[fd] = file;
+  open_bits[fd / kWordBits] |= bit_of(fd);
+  close_on_exec[fd] = (flags & O_CLOEXEC) != 0;
+  ceiling = std::max(ceiling, fd + 1);
+  return fd;
+}
+
+void set_status_flags(File& file, int mask, int flags) {
+  file.status_flags = (file.status_flags & ~mask) | (flags & mask);
+}
+
+}  // namespace
+
+File* find_file(int fd) { return fd >= 0 && fd < ceiling ? files[fd] : nullptr; }
+
+int descriptor_ceiling() { return ceiling; }
+
+long install(File* file, int flags, int lowest) {
+  all_open_below = first_free(all_open_below);
+  int fd = first_free(std::max(lowest, all_open_below));
+  if (fd < kMaxDescriptors) return install_at(fd, file, flags);
+  if (file->descriptor_count == 0) file->release();
+  return -EMFILE;
+}
+
+long sys_close(int fd) {
+  File* file = find_file(fd);
+  if (file == nullptr) return -EBADF;
+  files[fd] = nullptr;
+  open_bits[fd / kWordBits] &= ~bit_of(fd);
+  all_open_below = std::min(all_open_below, fd);
+  if (--file->descriptor_count == 0) {
+    remove_watches(*file);
+    file->release();
+  }
+  return 0;
+}
+
+long sys_close_range(unsigned first, unsigned last, unsigned flags) {
+  if ((flags & CLOSE_RANGE_CLOEXEC) != 0) return 0;
+  for (int64_t fd = first; fd <= last && fd < ceiling; ++fd) sys_close(fd);
+  return 0;
+}
+
+long sys_dup(int fd) { return sys_fcntl(fd, F_DUPFD, 0); }
+
+long sys_dup2(int fd, int new_fd) {
+  if (fd == new_fd) return find_file(fd) == nullptr ? -EBADF : fd;
+  return sys_dup3(fd, new_fd, 0);
+}
+
+long sys_dup3(int fd, int new_fd, int flags) {
+  File* file = find_file(fd);
+  if (file == nullptr || new_fd < 0 || new_fd >= kMaxDescriptors) return -EBADF;
+  return fd == new_fd ? -EINVAL : install_at(new_fd, file, flags & O_CLOEXEC);
+}
+
+long sys_fcntl(int fd, int command, long argument) {
+  File* file = find_file(fd);
+  if (file == nullptr) return -EBADF;
+  int value = static_cast<int>(argument);
+  switch (command) {
+    case F_DUPFD:
+    case F_DUPFD_CLOEXEC:
+      if (value < 0 || value >= kMaxDescriptors) return -EINVAL;
+      return install(file, command == F_DUPFD ? 0 : O_CLOEXEC, value);
+    case F_GETFD:
+      return close_on_exec[fd] ? FD_CLOEXEC : 0;
+    case F_SETFD:
+      close_on_exec[fd] = (value & FD_CLOEXEC) != 0;
+      return 0;
+    case F_GETFL:
+      return file->status_flags;
+    case F_SETFL:
+      set_status_flags(*file, kChangeableFlags, value);
+      return 0;
+    default:
+      return refuse("fcntl", "only duplicating and the flags are supported", EINVAL);
+  }
+}
+
+long sys_ioctl(int fd, unsigned request, int* argument) {
+  File* file = find_file(fd);
+  if (file == nullptr) return -EBADF;
+  switch (request) {
+    case FIONBIO:
+      set_status_flags(*file, O_NONBLOCK, *argument != 0 ? O_NONBLOCK : 0);
+      return 0;
+    case FIONREAD:
+      *argument = static_cast<int>(file->unread_bytes());
+      return 0;
+    case FIOCLEX:
+    case FIONCLEX:
+      return sys_fcntl(fd, F_SETFD, request == FIOCLEX ? FD_CLOEXEC : 0);
+    case TCGETS:
+    case TIOCGWINSZ:
+      return -ENOTTY;
+    default:
+      return refuse("ioctl", "only FIONBIO, FIONREAD, FIOCLEX and FIONCLEX are supported", ENOTTY);
+  }
+}
+
+long sys_fstat(int fd, struct stat* status) {
+  File* file = find_file(fd);
+  return file == nullptr ? -EBADF : file->describe(*status);
+}
+
+}  // namespace abreast::guest

@@ -1,0 +1,38 @@
+// The server's table of descriptors, and the calls that work on any of them.
+#pragma once
+
+#include <sys/socket.h>
+
+#include "guest/files/file.h"
+
+namespace abreast::guest {
+
+inline constexpr int kMaxDescriptors = 1 << 20;
+
+// Null if `fd` is not open.
+File* find_file(int fd);
+// Null unless `fd` is open and a T.
+template <typename T>
+T* find_file_of(int fd) {
+  File* file = find_file(fd);
+  return file != nullptr && file->kind == T::kKind ? static_cast<T*>(file) : nullptr;
+}
+// The error for a descriptor that is not of the kind wanted.
+inline long wrong_file(int fd, int error) { return find_file(fd) == nullptr ? -EBADF : -error; }
+// No descriptor from this one up was ever open.
+int descriptor_ceiling();
+
+// Gives `file` the lowest free descriptor from `lowest` up, applying O_NONBLOCK and O_CLOEXEC from
+// `flags`. If there is none, a file that has no other descriptor is released.
+long install(File* file, int flags, int lowest = 0);
+
+long sys_close(int fd);
+long sys_close_range(unsigned first, unsigned last, unsigned flags);
+long sys_dup(int fd);
+long sys_dup2(int fd, int new_fd);
+long sys_dup3(int fd, int new_fd, int flags);
+long sys_fcntl(int fd, int command, long argument);
+long sys_ioctl(int fd, unsigned request, int* argument);
+long sys_fstat(int fd, struct stat* status);
+
+}  // namespace abreast::guest

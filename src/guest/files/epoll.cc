@@ -1,0 +1,189 @@
+#include "guest/files/epoll.h"
+
+#include <utility>
+
+#include "guest/core/machine.h"
+#include "guest/files/descriptors.h"
+
+namespace abreast::guest {
+namespace {
+
+// Linux reports the *NORM bits alongside the plain ones.
+uint32_t with_synonyms(uint32_t events) {
+  return events | ((events & EPOLLIN) != 0 ? uint32_t{EPOLLRDNORM} : 0) |
+         ((events & EPOLLOUT) != 0 ? uint32_t{EPOLLWRNORM} : 0);
+}
+
+uint32_t pending_events(const Watch& watch) {
+  return with_synonyms(watch.file->readiness()) & watch.events;
+}
+
+// The inline head of a file's watches is never unlinked, only marked unused.
+template <typename Predicate>
+void remove_watches_if(File& file, Predicate unwanted) {
+  for (Watch* before = &file.watches; before->next != nullptr;) {
+    if (unwanted(*before->next)) {
+      delete std::exchange(before->next, before->next->next);
+    } else {
+      before = before->next;
+    }
+  }
+  if (file.watches.epoll != nullptr && unwanted(file.watches)) {
+    file.watches.ready_link.unlink();
+    file.watches.epoll = nullptr;
+    file.watches.events = 0;
+  }
+}
+
+}  // namespace
+
+class Epoll final : public File {
+ public:
+  static constexpr Kind kKind = Kind::kEpoll;
+
+  Epoll() : File(kKind) {}
+  ~Epoll() override {
+    for (int fd = 0; fd < descriptor_ceiling(); ++fd) {
+      if (File* file = find_file(fd)) remove_watches(*file, this);
+    }
+  }
+
+  uint32_t readiness() override {
+    return std::ranges::any_of(candidates_, pending_events) ? uint32_t{EPOLLIN} : 0;
+  }
+
+  void consider(Watch& watch) {
+    if (!watch.ready_link.is_linked()) candidates_.push_back(watch);
+    notify(EPOLLIN);
+  }
+
+  long change(int operation, int fd, File& file, const epoll_event* event) {
+    Watch* watch = &file.watches;
+    while (watch != nullptr && (watch->epoll != this || watch->fd != fd)) watch = watch->next;
+    if (operation == EPOLL_CTL_ADD) {
+      if (watch != nullptr) return -EEXIST;
+      if (file.kind == kKind && static_cast<Epoll&>(file).holds_epolls_) return -ELOOP;
+      watch = &add_watch(fd, file);
+    } else if (watch == nullptr) {
+      return -ENOENT;
+    } else if (operation == EPOLL_CTL_DEL) {
+      remove_watches_if(file, [&](const Watch& other) { return &other == watch; });
+      return 0;
+    }
+    watch->events = event->events | EPOLLERR | EPOLLHUP;
+    watch->data = event->data.u64;
+    if (pending_events(*watch) != 0) consider(*watch);
+    return 0;
+  }
+
+  long collect(std::span<epoll_event> events) {
+    Candidates still_ready;
+    size_t count = 0;
+    while (count < events.size() && !candidates_.empty()) {
+      Watch& watch = candidates_.front();
+      candidates_.pop_front();
+      uint32_t pending = pending_events(watch);
+      if (pending == 0) continue;
+      events[count++] = {.events = pending, .data = {.u64 = watch.data}};
+      if ((watch.events & EPOLLONESHOT) != 0) {
+        watch.events = 0;
+      } else if ((watch.events & EPOLLET) == 0) {
+        still_ready.push_back(watch);
+      }
+    }
+    candidates_.splice(candidates_.end(), still_ready);
+    for (size_t left = injecting(Inject::kAll) ? count : 0; left > 1; --left) {
+      std::swap(events[left - 1], events[injected_below(left)]);
+    }
+    return count;
+  }
+
+ private:
+  using Candidates = List<Watch, &Watch::ready_link>;
+
+  Watch& add_watch(int fd, File& file) {
+    Watch* watch = &file.watches;
+    if (watch->epoll != nullptr) {
+      watch = new Watch;
+      watch->next = std::exchange(file.watches.next, watch);
+    }
+    watch->epoll = this;
+    watch->file = &file;
+    watch->fd = fd;
+    holds_epolls_ |= file.kind == kKind;
+    return *watch;
+  }
+
+  Candidates candidates_;  // those that may be ready, in the order in which they became so
+  bool holds_epolls_ = false;
+};
+
+void File::notify(uint32_t events) {
+  for (Watch* watch = &watches; watch != nullptr; watch = watch->next) {
+    if ((watch->events & with_synonyms(events)) != 0) watch->epoll->consider(*watch);
+  }
+}
+
+void remove_watches(File& file, const Epoll* only) {
+  remove_watches_if(file,
+                    [&](const Watch& watch) { return only == nullptr || watch.epoll == only; });
+}
+
+namespace {
+
+long wait_for_events(int epoll_fd, epoll_event* events, int capacity, int64_t deadline_ns) {
+  auto* epoll = find_file_of<Epoll>(epoll_fd);
+  if (epoll == nullptr) return wrong_file(epoll_fd, EINVAL);
+  if (capacity <= 0) return -EINVAL;
+  return poll_until(deadline_ns, [&] { return epoll->collect(std::span(events, capacity)); });
+}
+
+long wait_for_entries(std::span<pollfd> entries, int64_t deadline_ns) {
+  return poll_until(deadline_ns, [&] {
+    long ready = 0;
+    for (pollfd& entry : entries) {
+      File* file = find_file(entry.fd);
+      entry.revents = file != nullptr
+                          ? with_synonyms(file->readiness()) & (entry.events | POLLERR | POLLHUP)
+                      : entry.fd >= 0 ? POLLNVAL
+                                      : 0;
+      if (entry.revents != 0) ++ready;
+    }
+    return ready;
+  });
+}
+
+}  // namespace
+
+long sys_epoll_create(int size) { return size <= 0 ? -EINVAL : sys_epoll_create1(0); }
+
+long sys_epoll_create1(int flags) { return install(new Epoll, flags); }
+
+long sys_epoll_ctl(int epoll_fd, int operation, int fd, const epoll_event* event) {
+  auto* epoll = find_file_of<Epoll>(epoll_fd);
+  File* file = find_file(fd);
+  if (file == nullptr) return -EBADF;
+  if (epoll == nullptr || epoll == file) return wrong_file(epoll_fd, EINVAL);
+  if (operation < EPOLL_CTL_ADD || operation > EPOLL_CTL_MOD) return -EINVAL;
+  if (file->kind == File::Kind::kDisk) return -EPERM;
+  if (operation != EPOLL_CTL_DEL && event == nullptr) return -EFAULT;
+  return epoll->change(operation, fd, *file, event);
+}
+
+long sys_epoll_wait(int epoll_fd, epoll_event* events, int capacity, int timeout_ms) {
+  return wait_for_events(epoll_fd, events, capacity, deadline_of(timeout_ms));
+}
+
+long sys_epoll_pwait2(int epoll_fd, epoll_event* events, int capacity, const timespec* timeout) {
+  return wait_for_events(epoll_fd, events, capacity, deadline_of(timeout));
+}
+
+long sys_poll(pollfd* entries, nfds_t count, int timeout_ms) {
+  return wait_for_entries({entries, count}, deadline_of(timeout_ms));
+}
+
+long sys_ppoll(pollfd* entries, nfds_t count, const timespec* timeout) {
+  return wait_for_entries({entries, count}, deadline_of(timeout));
+}
+
+}  // namespace abreast::guest

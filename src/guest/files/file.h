@@ -1,0 +1,93 @@
+// What the server's descriptors refer to. None is the kernel's, so all are part of the image.
+#pragma once
+
+#include <fcntl.h>
+#include <sys/epoll.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+
+#include <boost/intrusive/list.hpp>
+#include <cerrno>
+
+#include "base/bytes.h"
+#include "guest/core/byte_queue.h"
+#include "guest/core/heap.h"
+
+namespace abreast::guest {
+
+// The server's buffers for one read or write, used up from the front.
+class Buffers {
+ public:
+  Buffers(const iovec* vectors, size_t count);
+
+  size_t remaining() const { return remaining_; }
+  // The next contiguous piece, of at most `most` bytes. Empty only if `most` or remaining() is 0.
+  MutableBytes take(size_t most = SIZE_MAX);
+
+  // These move as much as both sides allow, and return the count.
+  size_t fill_from(Bytes source);
+  size_t fill_from(const ByteQueue& source);
+  size_t drain_to(MutableBytes destination);
+  size_t drain_to(ByteQueue& destination, size_t most);
+
+ private:
+  const iovec* next_;
+  MutableBytes piece_;
+  size_t remaining_ = 0;
+};
+
+// A link in a List, which an object can leave without knowing the list.
+using ListLink =
+    boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+template <typename T, ListLink T::*kLink>
+using List = boost::intrusive::list<T, boost::intrusive::member_hook<T, ListLink, kLink>,
+                                    boost::intrusive::constant_time_size<false>>;
+
+class Epoll;
+class File;
+
+// One registration of a file with an epoll.
+struct Watch : heap::Allocated {
+  ListLink ready_link;
+  Epoll* epoll = nullptr;  // null if the watch is not in use
+  File* file = nullptr;
+  Watch* next = nullptr;  // of the same file
+  uint64_t data = 0;
+  uint32_t events = 0;
+  int fd = 0;
+};
+
+// No method blocks. They give -EAGAIN, and the caller waits if the file's flags say so.
+class File : public heap::Allocated {
+ public:
+  enum class Kind : uint8_t { kOther, kEpoll, kTimer, kDisk, kPipe, kListener, kConnection };
+
+  explicit File(Kind file_kind = Kind::kOther, int flags = O_RDWR)
+      : kind(file_kind), status_flags(flags) {}
+  virtual ~File() = default;
+
+  // `flags` are those of recv().
+  virtual long read(Buffers&, int /*flags*/) { return -EINVAL; }
+  virtual long write(Buffers&) { return -EINVAL; }
+  // EPOLLIN and so on.
+  virtual uint32_t readiness() { return EPOLLIN | EPOLLOUT; }
+  virtual size_t unread_bytes() const { return 0; }
+  virtual long describe(struct stat& status);
+  // How long a blocking read or write may wait; 0 for ever.
+  virtual int64_t timeout_ns(bool /*writing*/) const { return 0; }
+  // Called when the last descriptor for the file has been closed.
+  virtual void release() { delete this; }
+
+  bool blocking() const { return (status_flags & O_NONBLOCK) == 0; }
+  // Tells the epolls that watch for any of `events` to look again.
+  void notify(uint32_t events);
+
+  const Kind kind;
+  uint16_t status_flags;
+  uint32_t descriptor_count = 0;
+  // The head of the list is held inline: nearly every file has one watch, and then it shares a page
+  // with the rest of the file's state.
+  Watch watches;
+};
+
+}  // namespace abreast::guest

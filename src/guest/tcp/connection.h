@@ -1,0 +1,100 @@
+// One connection: lwIP's pcb, the server's socket and its epoll registration in a single object, so
+// that a request dirties one page of them.
+//
+// Twins differ in their sequence numbers, segments, congestion windows and retransmissions. Nothing
+// that the server can see may depend on those: only on the bytes that it has written and read, and
+// on what the client has sent and acknowledged.
+#pragma once
+
+#include "guest/core/entropy.h"
+#include "guest/tcp/lwip.h"
+#include "guest/tcp/socket.h"
+#include "wire/guest_records.h"
+
+namespace abreast::guest::tcp {
+
+// Once all connections together buffer this much, each may buffer only a little more.
+inline constexpr size_t kMemoryPressureBytes = 256 << 20;
+inline constexpr size_t kBufferBytesUnderPressure = 4 << 10;
+
+size_t total_buffered_bytes();
+inline bool under_memory_pressure() { return total_buffered_bytes() > kMemoryPressureBytes; }
+
+// The ticks for which the two timer wheels hold an entry. They outlive the connection, as the
+// entries do, and pass to the next one in the same place.
+struct WheelTicks {
+  int64_t transmission = 0;
+  int64_t lifetime = 0;
+};
+
+class Connection final : public Socket {
+ public:
+  static constexpr Kind kKind = Kind::kConnection;
+
+  Connection() : Socket(kKind) {}
+
+  long read(Buffers& buffers, int flags) override;
+  long write(Buffers& buffers) override;
+  uint32_t readiness() override;
+  size_t unread_bytes() const override { return unread.size(); }
+  void release() override;
+  long shutdown(int how);
+
+  wire::Incarnation incarnation() const { return entropy.name; }
+  // Written by the server and not yet acknowledged, counting the SYN and the FIN.
+  uint32_t outstanding() const { return written_end - pcb.lastack; }
+  // The server has closed it, but TCP has not finished.
+  bool orphaned() const { return !held && pcb.state != SYN_RCVD; }
+
+  // These are called while the connection is in focus.
+  void take_data(Bytes data);
+  void take_fin();
+  void take_acknowledgement();
+  void abort(int reason, bool tell_client);
+  // Brings the table, the timers and the totals up to date with whatever has happened.
+  void settle();
+
+  tcp_pcb pcb{};
+  ByteQueue unread;
+  ByteQueue unsent;  // what lwIP has not been given yet
+  EntropyStream entropy;
+  wire::Tuple tuple;
+  wire::MacAddress next_hop{};
+
+  bool in_table = false;
+  bool has_pcb = false;
+  bool held = false;  // by the server or by a listener's queue
+  bool client_finished = false;
+  bool server_finished = false;
+  bool server_finished_first = false;
+  bool reading_shut = false;
+  bool awaits_room = false;
+  bool window_was_narrow = false;  // when the client last sent data
+
+  uint32_t written_end = 0;   // see wire::OutPacket
+  uint32_t reported_end = 0;  // the written_end that the host last heard of
+  uint32_t recovery_end = 0;  // how far had been sent when a loss was noticed
+  uint32_t out_of_order_bytes = 0;
+  uint32_t buffered_bytes = 0;  // its share of the total
+
+  uint8_t retransmissions = 0;
+  uint8_t unanswered_checks = 0;
+  int64_t retransmit_at_ns = kNever;
+  int64_t acknowledge_at_ns = kNever;
+  int64_t quiet_since_ns = 0;
+  WheelTicks wheel_ticks;
+
+  Connection* next = nullptr;  // in its bucket of the table, or among the free
+  ListLink queue_link;         // among the half-open, and then in its listener's queue
+  ListLink flush_link;
+
+ private:
+  size_t send_room() const;
+  bool writable() const;
+  void finish_writing();
+  void count_buffered_bytes();
+};
+
+using ConnectionQueue = List<Connection, &Connection::queue_link>;
+
+}  // namespace abreast::guest::tcp

@@ -1,0 +1,241 @@
+// Checks each segment from a client (RFC 5961), trims it to what we can hold, and only then lets
+// lwIP see it. A segment that fails the checks changes nothing.
+#include "guest/core/machine.h"
+#include "guest/tcp/listener.h"
+#include "guest/tcp/output.h"
+#include "guest/tcp/sender.h"
+#include "guest/tcp/stack.h"
+#include "guest/tcp/table.h"
+#include "guest/tcp/timers.h"
+
+namespace abreast::guest::tcp {
+namespace {
+
+constexpr uint16_t kMinMssBytes = 48;
+constexpr uint32_t kMaxOutOfOrderBytes = 192 << 10;
+// What a segment that is out of order counts for beyond its payload. It also keeps lwIP's list
+// short.
+constexpr uint32_t kOutOfOrderOverheadBytes = 1024;
+constexpr uint32_t kMaxTimedTicks = kSecond / kLwipTickNs;
+constexpr uint32_t kSegmentsPerInjectedAck = 16;
+
+struct Segment {
+  wire::Tuple tuple;
+  wire::MacAddress next_hop;
+  tcp_hdr header;
+  Bytes header_and_options;
+  Bytes payload;
+  uint32_t sequence;
+  uint32_t acknowledgement;
+  uint8_t flags;
+
+  bool has(uint8_t flag) const { return (flags & flag) != 0; }
+  uint32_t end() const {
+    return sequence + payload.size() + (has(TCP_SYN) ? 1 : 0) + (has(TCP_FIN) ? 1 : 0);
+  }
+  void truncate(size_t bytes) {
+    if (bytes <= payload.size()) flags &= ~TCP_FIN;
+    payload = payload.first(std::min(bytes, payload.size()));
+  }
+};
+
+Segment parse(const wire::InPacket& record, Bytes packet) {
+  ip_hdr ip{};
+  std::memcpy(&ip, packet.data(), sizeof ip);
+  Bytes bytes = packet.first(ntohs(IPH_LEN(&ip))).subspan(IPH_HL_BYTES(&ip));
+  tcp_hdr header{};
+  std::memcpy(&header, bytes.data(), sizeof header);
+  return {.tuple = {{ntohl(ip.src.addr)}, ntohs(header.src), ntohs(header.dest)},
+          .next_hop = record.next_hop,
+          .header = header,
+          .header_and_options = bytes.first(TCPH_HDRLEN_BYTES(&header)),
+          .payload = bytes.subspan(TCPH_HDRLEN_BYTES(&header)),
+          .sequence = ntohl(header.seqno),
+          .acknowledgement = ntohl(header.ackno),
+          .flags = TCPH_FLAGS(&header)};
+}
+
+void reset_stray(const Segment& segment) {
+  if (segment.has(TCP_RST)) return;
+  if (segment.has(TCP_ACK)) {
+    send_stray_reset(segment.tuple, segment.next_hop, segment.acknowledgement, std::nullopt);
+  } else {
+    send_stray_reset(segment.tuple, segment.next_hop, 0, segment.end());
+  }
+}
+
+void challenge(Connection& connection) {
+  if (connection.pcb.state != SYN_RCVD) send_empty_segment(connection, EmptySegment::kAck);
+}
+
+void open_connection(const Segment& syn, wire::Incarnation incarnation) {
+  Listener* listener = Listener::find(syn.tuple.service_port);
+  if (listener == nullptr) return reset_stray(syn);
+  Connection* connection = listener->full() ? nullptr : table::add(syn.tuple, incarnation);
+  if (connection == nullptr) return;
+  connection->next_hop = syn.next_hop;
+  note_sign_of_life(*connection);
+  Focus focus(*connection);
+  give_to_lwip(syn.header_and_options, {});
+  if (!connection->has_pcb) return;
+  tcp_pcb& pcb = connection->pcb;
+  tcp_nagle_disable(&pcb);
+  pcb.mss = std::max(pcb.mss, kMinMssBytes);
+  pcb.sv = 0;  // lwIP starts from a timeout of seconds
+  pcb.ssthresh = kSendBufferBytes;
+  connection->recovery_end = pcb.lastack;
+  arm_transmission_timers(*connection);
+}
+
+void receive_syn(const Segment& syn, wire::Incarnation incarnation, Connection* existing) {
+  if (existing != nullptr) {
+    if (existing->pcb.state != SYN_RCVD && existing->pcb.state != TIME_WAIT) {
+      return challenge(*existing);
+    }
+    Focus focus(*existing);
+    if (existing->pcb.state == SYN_RCVD) return retransmit(*existing);
+    existing->abort(0, false);  // lwIP would keep the new client waiting
+  }
+  if (incarnation != 0) open_connection(syn, incarnation);
+}
+
+bool is_in_window(const tcp_pcb& pcb, const Segment& segment) {
+  return pcb.rcv_nxt - segment.sequence <= segment.end() - segment.sequence ||
+         segment.sequence - pcb.rcv_nxt <= pcb.rcv_wnd;
+}
+
+bool has_plausible_ack(const tcp_pcb& pcb, const Segment& segment) {
+  if (pcb.state == SYN_RCVD) return segment.acknowledgement == pcb.snd_nxt;
+  uint32_t oldest = pcb.lastack - std::min<uint32_t>(pcb.snd_wnd_max, kSendBufferBytes);
+  return segment.acknowledgement - oldest <= pcb.snd_nxt - oldest;
+}
+
+// Returns whether anything was cut off. lwIP asserts on some segments that overrun its window.
+bool trim(Connection& connection, Segment& segment) {
+  const tcp_pcb& pcb = connection.pcb;
+  uint32_t end = segment.end();
+  if (end == segment.sequence) return false;
+  size_t room = pcb.rcv_wnd;
+  if (under_memory_pressure()) {
+    room = std::min(room, kBufferBytesUnderPressure -
+                              std::min(kBufferBytesUnderPressure, connection.unread.size()));
+  }
+  if (!precedes(pcb.rcv_nxt, segment.sequence)) {
+    segment.truncate(pcb.rcv_nxt - segment.sequence + room);
+    return segment.end() != end;
+  }
+  bool fits = !under_memory_pressure() && connection.out_of_order_bytes < kMaxOutOfOrderBytes;
+  uint32_t window_left = pcb.rcv_nxt + pcb.rcv_wnd - segment.sequence;
+  segment.truncate(fits ? std::min<size_t>(window_left, segment.payload.size()) : 0);
+  if (segment.payload.empty()) return true;
+  connection.out_of_order_bytes += segment.payload.size() + kOutOfOrderOverheadBytes;
+  return false;  // lwIP answers it with a duplicate ACK
+}
+
+// lwIP would act on an MSS option in any segment, so it is shown none.
+void give_without_options(Segment& segment) {
+  TCPH_HDRLEN_FLAGS_SET(&segment.header, TCP_HLEN / 4, segment.flags);
+  give_to_lwip({reinterpret_cast<uint8_t*>(&segment.header), TCP_HLEN}, segment.payload);
+}
+
+void hand_to_listener(Connection& connection) {
+  Listener* listener = Listener::find(connection.tuple.service_port);
+  if (listener == nullptr) return connection.abort(ECONNABORTED, true);
+  connection.pcb.cwnd = kInitialWindowSegments * connection.pcb.mss;
+  table::leave_half_open(connection);
+  listener->enqueue(connection);
+}
+
+// lwIP alone recovers one loss a window, and leaves the others to the timer. With the host cutting
+// segments anew, even one lost packet is often two of ours. So continue as in RFC 6582.
+void continue_recovery(Connection& connection, bool was_recovering, bool progressed) {
+  tcp_pcb& pcb = connection.pcb;
+  if (!was_recovering && (pcb.flags & TF_INFR) != 0) connection.recovery_end = pcb.snd_nxt;
+  if (!progressed) return;
+  if (!precedes(pcb.lastack, connection.recovery_end)) {
+    connection.recovery_end = pcb.lastack;
+  } else if (pcb.unacked != nullptr && !precedes(pcb.lastack, ntohl(pcb.unacked->tcphdr->seqno))) {
+    tcp_rexmit(&pcb);
+  }
+}
+
+void accept_segment(Connection& connection, Segment& segment) {
+  tcp_pcb& pcb = connection.pcb;
+  Focus focus(connection);
+  if (connection.orphaned() && !connection.client_finished && !segment.payload.empty() &&
+      precedes(pcb.rcv_nxt, segment.sequence + segment.payload.size())) {
+    return connection.abort(ECONNRESET, true);  // nobody will ever read it
+  }
+  connection.next_hop = segment.next_hop;
+  bool was_half_open = pcb.state == SYN_RCVD;
+  bool was_shut = pcb.snd_wnd == 0;
+  bool was_recovering = (pcb.flags & TF_INFR) != 0;
+  uint32_t acknowledged = pcb.lastack;
+  if (tcp_ticks - pcb.rttest > kMaxTimedTicks) pcb.rttest = 0;  // an outage is no round trip
+  if (trim(connection, segment) ||
+      (!segment.payload.empty() && injected_one_in(kSegmentsPerInjectedAck))) {
+    tcp_ack_now(&pcb);
+  }
+
+  give_without_options(segment);
+  if (connection.has_pcb && was_half_open) hand_to_listener(connection);
+  if (!connection.has_pcb) return;
+
+  bool progressed = pcb.lastack != acknowledged;
+  bool reopened = was_shut && pcb.snd_wnd > 0;
+  if (pcb.ooseq == nullptr) connection.out_of_order_bytes = 0;
+  if (progressed || !connection.orphaned() || pcb.state == TIME_WAIT) note_sign_of_life(connection);
+  if (progressed || reopened) restart_retransmission_timer(connection);
+  if (progressed) connection.take_acknowledgement();
+  continue_recovery(connection, was_recovering, progressed);
+  if (reopened) rewind(connection);  // the client threw our probe away
+  flush_later(connection);
+}
+
+void receive_on(Connection& connection, Segment& segment) {
+  const tcp_pcb& pcb = connection.pcb;
+  if (pcb.state == TIME_WAIT) {
+    if (!segment.has(TCP_RST) && segment.end() != segment.sequence) challenge(connection);
+  } else if (segment.has(TCP_RST)) {
+    if (segment.sequence == pcb.rcv_nxt) {
+      Focus focus(connection);
+      connection.abort(connection.client_finished ? EPIPE : ECONNRESET, false);
+    } else if (segment.sequence - pcb.rcv_nxt <= pcb.rcv_wnd) {
+      challenge(connection);
+    }
+  } else if (segment.has(TCP_ACK)) {
+    if (!is_in_window(pcb, segment) || !has_plausible_ack(pcb, segment)) {
+      return challenge(connection);
+    }
+    accept_segment(connection, segment);
+  }
+}
+
+}  // namespace
+
+void start() {
+  start_lwip();
+  table::start();
+}
+
+void receive(const wire::InPacket& record, Bytes packet) {
+  Segment segment = parse(record, packet);
+  Connection* connection = table::find(segment.tuple);
+  if (segment.has(TCP_SYN)) {
+    if (!segment.has(TCP_ACK | TCP_RST | TCP_FIN)) {
+      receive_syn(segment, record.incarnation, connection);
+    }
+  } else if (connection == nullptr) {
+    if (record.incarnation == 0) reset_stray(segment);
+  } else if (record.incarnation == connection->incarnation()) {
+    receive_on(*connection, segment);
+  }
+}
+
+size_t memory_estimate_bytes() {
+  constexpr size_t kSpareBytes = 12 << 20;
+  constexpr size_t kBytesPerConnection = 1024;
+  return kSpareBytes + table::size() * kBytesPerConnection + 3 * total_buffered_bytes();
+}
+
+}  // namespace abreast::guest::tcp

@@ -1,0 +1,66 @@
+#include "guest/tcp/listener.h"
+
+#include "guest/core/immortal.h"
+
+namespace abreast::guest::tcp {
+namespace {
+
+constexpr uint16_t kFirstChosenPort = 49152;
+
+Immortal<List<Listener, &Listener::bound_link>> reachable_listeners;
+
+Listener* bound_to(uint16_t port) {
+  auto found = std::ranges::find(*reachable_listeners, port, &Listener::port);
+  return found == reachable_listeners->end() ? nullptr : &*found;
+}
+
+}  // namespace
+
+Listener* Listener::find(uint16_t port) {
+  Listener* listener = bound_to(port);
+  return listener != nullptr && listener->listening_ ? listener : nullptr;
+}
+
+Listener::Listener(int family) : Socket(kKind) { options.family = family; }
+
+Listener::~Listener() {
+  while (Connection* connection = dequeue()) {
+    connection->options.reset_on_close = true;
+    connection->release();
+  }
+}
+
+long Listener::bind(wire::Ipv4Address address, uint16_t port, bool reachable) {
+  if (port_ != 0) return -EINVAL;
+  if (port == 0) {
+    for (port = kFirstChosenPort; bound_to(port) != nullptr;) ++port;
+  }
+  if (reachable && bound_to(port) != nullptr) return -EADDRINUSE;
+  address_ = address;
+  port_ = port;
+  if (reachable) reachable_listeners->push_back(*this);
+  return 0;
+}
+
+void Listener::listen() {
+  if (port_ == 0) bind({}, 0, !options.ipv6_only);
+  listening_ = true;
+}
+
+void Listener::enqueue(Connection& connection) {
+  connection.held = true;
+  connection.options = options;
+  queue_.push_back(connection);
+  ++queued_;
+  notify(EPOLLIN);
+}
+
+Connection* Listener::dequeue() {
+  if (queue_.empty()) return nullptr;
+  Connection* connection = &queue_.front();
+  queue_.pop_front();
+  --queued_;
+  return connection;
+}
+
+}  // namespace abreast::guest::tcp

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "guest/tcp/connection.h"
+
+namespace abreast::guest::tcp {
+
+// What socket() makes. A guest only accepts connections, so this is all that it can become.
+class Listener final : public Socket {
+ public:
+  static constexpr Kind kKind = Kind::kListener;
+  // Takes the place of the server's backlog. One batch may complete thousands of handshakes before
+  // the server can accept any.
+  static constexpr size_t kMaxQueued = 65536;
+
+  // The listener that clients reach on `port`, or null.
+  static Listener* find(uint16_t port);
+
+  explicit Listener(int family);
+  ~Listener() override;
+
+  long read(Buffers&, int) override { return -ENOTCONN; }
+  long write(Buffers&) override { return -ENOTCONN; }
+  uint32_t readiness() override { return queue_.empty() ? 0 : uint32_t{EPOLLIN}; }
+
+  // Port 0 picks one. Clients reach the listener only if it is `reachable`.
+  long bind(wire::Ipv4Address address, uint16_t port, bool reachable);
+  void listen();
+
+  wire::Ipv4Address address() const { return address_; }
+  uint16_t port() const { return port_; }
+  bool listening() const { return listening_; }
+  bool full() const { return queued_ >= kMaxQueued; }
+
+  void enqueue(Connection& connection);
+  Connection* dequeue();
+
+  ListLink bound_link;
+
+ private:
+  wire::Ipv4Address address_;
+  uint16_t port_ = 0;
+  bool listening_ = false;
+  ConnectionQueue queue_;
+  size_t queued_ = 0;
+};
+
+}  // namespace abreast::guest::tcp

@@ -1,0 +1,137 @@
+#include "guest/tcp/lwip.h"
+
+#include <lwip/inet_chksum.h>
+#include <lwip/sys.h>
+
+#include <utility>
+
+#include "base/check.h"
+#include "guest/core/clock.h"
+#include "guest/core/kernel.h"
+#include "guest/core/machine.h"
+#include "guest/tcp/connection.h"
+#include "guest/tcp/output.h"
+
+namespace abreast::guest::tcp {
+namespace {
+
+constexpr uint16_t kMtuBytes = 1500;
+
+netif interface;
+// Stands in for whichever of the server's listeners a SYN is for.
+tcp_pcb_listen listener;
+Connection* focused = nullptr;
+
+err_t on_established(void*, tcp_pcb*, err_t) { return ERR_OK; }
+
+err_t on_data(void*, tcp_pcb*, pbuf* data, err_t) {
+  if (data == nullptr) {
+    focused->take_fin();
+    return ERR_OK;
+  }
+  for (pbuf* part = data; part != nullptr; part = part->next) {
+    focused->take_data({static_cast<uint8_t*>(part->payload), part->len});
+  }
+  pbuf_free(data);
+  return ERR_OK;
+}
+
+}  // namespace
+
+void start_lwip() {
+  ip_addr_set_ip4_u32_val(interface.ip_addr, htonl(control().service_address));
+  ip_addr_set_ip4_u32_val(interface.netmask, IPADDR_BROADCAST);
+  interface.mtu = kMtuBytes;
+  interface.flags = NETIF_FLAG_UP | NETIF_FLAG_LINK_UP;
+  netif_list = netif_default = &interface;
+  ip_data.current_netif = ip_data.current_input_netif = &interface;
+  ip_data.current_iphdr_dest = listener.local_ip = interface.ip_addr;
+  listener.state = LISTEN;
+  listener.netif_idx = netif_get_index(&interface);
+  listener.accept = on_established;
+  tcp_listen_pcbs.listen_pcbs = &listener;
+}
+
+Focus::Focus(Connection& connection) {
+  ABREAST_CHECK(focused == nullptr);
+  focused = &connection;
+  tcp_ticks = now_ns() / kLwipTickNs;
+  if (!connection.has_pcb) return;
+  (connection.pcb.state == TIME_WAIT ? tcp_tw_pcbs : tcp_active_pcbs) = &connection.pcb;
+}
+
+Focus::~Focus() {
+  tcp_active_pcbs = tcp_tw_pcbs = nullptr;
+  std::exchange(focused, nullptr)->settle();
+}
+
+void give_to_lwip(Bytes header, Bytes payload) {
+  pbuf* segment = pbuf_alloc(PBUF_RAW, header.size() + payload.size(), PBUF_RAM);
+  std::ranges::copy(payload,
+                    std::ranges::copy(header, static_cast<uint8_t*>(segment->payload)).out);
+  ip_addr_set_ip4_u32_val(ip_data.current_iphdr_src, htonl(focused->tuple.client.value));
+  listener.local_port = focused->tuple.service_port;
+  tcp_input(segment, &interface);
+}
+
+// liblwip reaches its own functions through the dynamic linker, so these take their places.
+
+// Called as lwIP sets up the pcb for a SYN.
+ABREAST_EXPORT u32_t tcp_next_iss(tcp_pcb* pcb) {
+  pcb->recv = on_data;
+  uint32_t initial = injecting(Inject::kStack)
+                         ? injected_below(UINT32_MAX)
+                         : keyed_hash(HashUse::kInitialSequence, focused->incarnation());
+  focused->written_end = initial + 1;
+  return initial;
+}
+
+ABREAST_EXPORT err_t ip4_output_if(pbuf* segment, const ip4_addr_t*, const ip4_addr_t*, u8_t, u8_t,
+                                   u8_t, netif*) {
+  ABREAST_CHECK(segment->next == nullptr);
+  send_segment(*focused, {static_cast<uint8_t*>(segment->payload), segment->len});
+  return ERR_OK;
+}
+
+ABREAST_EXPORT void* memp_malloc(memp_t type) {
+  if (type == MEMP_TCP_SEG) return heap::allocate(sizeof(tcp_seg));
+  ABREAST_CHECK(type == MEMP_TCP_PCB && !focused->has_pcb);
+  focused->has_pcb = true;
+  return &focused->pcb;
+}
+
+ABREAST_EXPORT void memp_free(memp_t type, void* block) {
+  if (type == MEMP_TCP_SEG) return heap::release(block, sizeof(tcp_seg));
+  ABREAST_CHECK(block == &focused->pcb);
+  focused->has_pcb = false;
+}
+
+// lwIP doesn't say how large a block is when it frees one, so each starts with its size.
+ABREAST_EXPORT void* mem_malloc(mem_size_t bytes) {
+  auto* block = static_cast<size_t*>(heap::allocate(sizeof(size_t) + bytes));
+  *block = sizeof(size_t) + bytes;
+  return block + 1;
+}
+
+ABREAST_EXPORT void mem_free(void* memory) {
+  size_t* block = static_cast<size_t*>(memory) - 1;
+  heap::release(block, *block);
+}
+
+// The host checks and makes the checksums.
+ABREAST_EXPORT u16_t ip_chksum_pseudo(pbuf*, u8_t, u16_t, const ip_addr_t*, const ip_addr_t*) {
+  return 0;
+}
+ABREAST_EXPORT u16_t ip_chksum_pseudo_partial(pbuf*, u8_t, u16_t, u16_t, const ip_addr_t*,
+                                              const ip_addr_t*) {
+  return 0;
+}
+ABREAST_EXPORT u16_t lwip_standard_chksum(const void*, int) { return 0; }
+
+// There is one thread, and lwIP's timers never run.
+ABREAST_EXPORT void sys_check_core_locking() {}
+ABREAST_EXPORT sys_prot_t sys_arch_protect() { return 0; }
+ABREAST_EXPORT void sys_arch_unprotect(sys_prot_t) {}
+ABREAST_EXPORT void tcp_timer_needed() {}
+
+}  // namespace abreast::guest::tcp

@@ -1,0 +1,23 @@
+// Decides what is sent, and sent again. lwIP is given data only when it can send it at once, cut to
+// fit the windows exactly, so its own queue holds nothing but retransmissions.
+#pragma once
+
+#include "guest/tcp/connection.h"
+
+namespace abreast::guest::tcp {
+
+inline constexpr uint32_t kInitialWindowSegments = 10;
+
+// Has flush() visit the connection.
+void flush_later(Connection& connection);
+
+// The rest need the connection in focus.
+
+// Sends all that the client's window and the congestion window allow.
+void transmit(Connection& connection);
+// Takes everything in flight for lost, so that it is sent again.
+void rewind(Connection& connection);
+// For when nothing was acknowledged in time: resends the first segment, or probes a shut window.
+void retransmit(Connection& connection);
+
+}  // namespace abreast::guest::tcp

@@ -1,0 +1,18 @@
+// A connection has two kinds of timer. Those for transmission decide when packets are sent, and
+// differ between twins. That for its lifetime decides when it is given up, which the server can
+// see, so it depends only on what the twins agree on.
+#pragma once
+
+#include "guest/tcp/connection.h"
+
+namespace abreast::guest::tcp {
+
+// Starts or stops the retransmission and delayed-ACK timers, to suit what is outstanding.
+void arm_transmission_timers(Connection& connection);
+// Forgets the backoff. The timer starts afresh when it is next armed.
+void restart_retransmission_timer(Connection& connection);
+
+void note_sign_of_life(Connection& connection);
+void schedule_lifetime_check(Connection& connection);
+
+}  // namespace abreast::guest::tcp

@@ -1,0 +1,3 @@
+abreast_library(launch SOURCES guest_process.cc program.cc spawn.cc USES wire)
+target_compile_definitions(launch PRIVATE XXH_INLINE_ALL)
+add_dependencies(launch abreast-guest)

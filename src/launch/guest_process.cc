@@ -1,0 +1,163 @@
+#include "launch/guest_process.h"
+
+#include <fcntl.h>
+#include <linux/futex.h>
+#include <sys/mman.h>
+#include <sys/random.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <xxhash.h>
+
+#include <csignal>
+#include <thread>
+
+#include "launch/spawn.h"
+
+namespace abreast::launch {
+namespace {
+
+using guest::Control;
+using guest::kPageBytes;
+
+// Room in the image beyond what the server may map: for its stack and static data, and for the
+// runtime's buffers at their worst. Like the rest, it costs nothing until it is touched.
+constexpr uint64_t kSpareImageBytes = uint64_t{1} << 30;
+constexpr uint64_t kImageBytesPerConnection = 16 << 10;
+constexpr uint64_t kUserAddressEnd = uint64_t{1} << 47;
+constexpr const char* kUnsoundLayout = "The guest reported an unsound memory layout.";
+
+// Sealed, or the guest could shrink it and so crash the host.
+Descriptor make_memory(const char* name, uint64_t bytes) {
+  Descriptor memory(
+      or_throw(memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING), "create a memfd"));
+  or_throw(ftruncate(memory.get(), static_cast<off_t>(bytes)), "size the guest's memory");
+  or_throw(fcntl(memory.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL),
+           "seal the guest's memory");
+  return memory;
+}
+
+Control* map_control(const Descriptor& memory) {
+  void* address =
+      mmap(nullptr, sizeof(Control), PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
+  or_throw(address == MAP_FAILED ? -1 : 0, "map the guest's rings");
+  madvise(address, sizeof(Control), MADV_DONTDUMP);  // they hold card data
+  return static_cast<Control*>(address);
+}
+
+uint64_t hash_of(const std::vector<std::string>& strings, uint64_t hash) {
+  for (const std::string& text : strings)
+    hash = XXH3_64bits_withSeed(text.data(), text.size(), hash);
+  return hash + strings.size();
+}
+
+}  // namespace
+
+void GuestProcess::Unmap::operator()(Control* control) const { munmap(control, sizeof(Control)); }
+
+GuestProcess::GuestProcess(const Options& options)
+    : image_bytes_((options.memory_mib << 20) + kSpareImageBytes +
+                   options.max_connections * kImageBytesPerConnection),
+      image_(make_memory("abreast-image", image_bytes_)),
+      control_fd_(make_memory("abreast-control", sizeof(Control))),
+      control_(map_control(control_fd_)),
+      input_(&control_->input),
+      output_(&control_->output),
+      command_hash_(hash_of(options.environment, hash_of(options.command, 0))),
+      settings_hash_(hash_of({options.service.text(), std::to_string(options.memory_mib),
+                              std::to_string(options.max_connections)},
+                             0)) {
+  control_->image_bytes = image_bytes_;
+  control_->memory_bytes = options.memory_mib << 20;
+  control_->spin_ns = options.spin.count();
+  control_->service_address = options.service.value;
+  control_->max_connections = options.max_connections;
+  control_->inject = options.inject;
+  or_throw(getrandom(&control_->injection_seed, sizeof control_->injection_seed, 0), "draw a seed");
+  pid_ = spawn(options, {.control = control_fd_.get(), .image = image_.get(), .wake = wake_.fd()});
+  pidfd_ = Descriptor(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
+  if (!pidfd_) kill(pid_, SIGKILL);
+  or_throw(pidfd_.get(), "watch the guest's process");
+}
+
+GuestProcess::~GuestProcess() {
+  kill(pid_, SIGKILL);
+  // Whoever closes the image last pays for freeing it.
+  std::thread([pid = pid_, image = std::move(image_)] {
+    TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
+  }).detach();
+}
+
+std::optional<std::string> GuestProcess::exit_reason() const {
+  siginfo_t status{};
+  // It stays unreaped, so that its pid can't be reused while this handle lives.
+  or_throw(waitid(P_PID, pid_, &status, WEXITED | WNOHANG | WNOWAIT), "ask after the guest");
+  if (status.si_pid == 0) return std::nullopt;
+  std::string number = std::to_string(status.si_status);
+  if (status.si_code == CLD_EXITED) return "exited with status " + number;
+  return "was killed by signal " + number + " (" + strsignal(status.si_status) + ")";
+}
+
+void GuestProcess::set_host_asleep(bool asleep) {
+  control_->host_asleep = asleep ? 1 : 0;
+  // Whatever the flag said: the guest clears it before it rings, so a ring may land late.
+  if (!asleep) wake_.clear();
+}
+
+void GuestProcess::wake_guest() {
+  if (control_->guest_asleep != 0 && control_->guest_asleep.exchange(0) != 0) {
+    syscall(SYS_futex, &control_->guest_asleep, FUTEX_WAKE, 1);
+  }
+}
+
+void GuestProcess::publish() {
+  input_.publish();
+  wake_guest();
+}
+
+void GuestProcess::set_secret(const Secret& secret) { control_->secret = secret; }
+
+void GuestProcess::resume() {
+  ++control_->resumes;
+  wake_guest();
+}
+
+uint64_t GuestProcess::used_bytes() const {
+  uint64_t reported = std::min(control_->used_bytes.load(), image_bytes_) / kPageBytes * kPageBytes;
+  uint64_t known = used_bytes_;
+  while (known < reported && !used_bytes_.compare_exchange_weak(known, reported)) {
+  }
+  return std::max(known, reported);
+}
+
+std::vector<Region> GuestProcess::layout() const {
+  size_t count = std::min<size_t>(control_->region_count, guest::kMaxRegions);
+  std::vector<Region> regions(control_->regions.begin(), control_->regions.begin() + count);
+  uint64_t covered = 0;
+  for (const Region& region : regions) {
+    if (region.image_offset != covered || region.bytes > image_bytes_ - covered ||
+        region.bytes == 0 || (region.guest_address | region.bytes) % kPageBytes != 0 ||
+        region.guest_address > kUserAddressEnd - region.bytes) {
+      throw Error(kUnsoundLayout);
+    }
+    covered += region.bytes;
+  }
+  if (covered != image_bytes_) throw Error(kUnsoundLayout);
+  return regions;
+}
+
+Descriptor GuestProcess::userfault_fd() const {
+  int guest_fd = control_->userfault_fd;
+  if (guest_fd < 0) return {};
+  return Descriptor(or_throw(static_cast<int>(syscall(SYS_pidfd_getfd, pidfd_.get(), guest_fd, 0)),
+                             "take the guest's userfaultfd (that needs CAP_SYS_PTRACE)"));
+}
+
+Fingerprint GuestProcess::fingerprint() const {
+  return {{"programs or libraries", control_->binaries_hash},
+          {"commands or environments", command_hash_},
+          {"service addresses, memory_mib or max_connections", settings_hash_},
+          {"address layouts", control_->addresses_hash},
+          {"processor features", control_->processor_hash}};
+}
+
+}  // namespace abreast::launch
