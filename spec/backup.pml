@@ -1,0 +1,118 @@
+/* replica/backup.cc, and the backup's guest. */
+
+#define enrolled (backup_of(S.record) == self)
+#define guest_parked \
+  (B.confirmed == 0 || B.installing || (B.cut && length(guest[self]) >= length(B.cut)))
+#define guest_has_work (!guest_parked && length(guest[self]) < B.last_fed)
+
+inline install_if_whole() {
+  if
+  :: B.cut && B.arrived && guest_parked && backup_listens(self) ->
+     B.installing = B.arrived; B.arrived = 0; B.cut = 0;
+     B.confirmed++;
+     send_up(stream_up[self], Confirm, B.confirmed)
+  :: else
+  fi
+}
+
+inline backup_guest_runs(answer) {
+  guest[self] = guest[self] << 1 | answer;
+  send_up(stream_up[self], Output, B.confirmed << 1 | answer);
+  install_if_whole()
+}
+
+inline backup_on_stream() {
+  stream_down[self] ? kind, value;
+  if
+  :: kind == Input -> B.last_fed = value
+  :: kind == Cut -> makes_sense(!B.cut); B.cut = value; install_if_whole()
+  fi
+}
+
+/* It says that the backup is enrolled. Its value is whether it was sent since a rollback was seen. */
+inline on_heartbeat() {
+  control_down[self] ? _, value;
+  B.heard_enrolled = !enrolled;
+  if
+  :: value -> send_up(control_up[self], Echo, 0)
+  :: else
+  fi
+}
+
+inline on_image_arrived() { B.arrived = image[self]; image[self] = 0; install_if_whole() }
+inline on_image_installed() { guest[self] = B.installing; B.installing = 0; install_if_whole() }
+inline backup_on_link_down() { B.link_lost = 1; stop_hearing_primary() }
+
+inline become_primary() {
+  assert(promoted_is_up_to_date);
+  forget_backup();
+  role[self] = kPrimary; P.ours = guest[self]; P.agreed = guest[self]
+}
+
+#ifdef TAKEOVER_FROM_OLDER_STATE
+#define waits_for_install false
+#else
+#define waits_for_install B.installing
+#endif
+#ifdef JOIN_RECORDED_EARLY
+#define may_be_enrolled true
+#else
+#define may_be_enrolled (B.confirmed > 0)
+#endif
+#ifdef LEAVE_ON_OLD_ANSWER
+#define awaits_enrolment false
+#else
+#define awaits_enrolment B.heard_enrolled
+#endif
+
+inline take_over_or_leave() {
+  if
+  :: may_be_enrolled -> want_answer()
+  :: else
+  fi;
+  if
+  :: may_be_enrolled && !S.answered
+  :: else ->
+     if
+     :: enrolled ->
+        if
+        :: B.agreeing -> send_up(control_up[self], Withdraw, 0)
+        :: else
+        fi;
+        B.agreeing = 0;
+#ifndef TAKEOVER_WHILE_AGREEING
+        stop_hearing_primary();
+#endif
+        swap(next_epoch(S.record, self))
+     :: !enrolled && awaits_enrolment
+     :: else -> become_spare()
+     fi
+  fi
+}
+
+/* `suspects` stands for the primary's silence and for its sickness. */
+#define doubt(suspects) (suspects || B.link_lost || !B.agreeing)
+
+inline backup_keep_seat(suspects) {
+  if
+  :: S.next
+  :: !S.next && primary_of(S.record) == self ->
+     if
+     :: waits_for_install
+     :: else -> become_primary()
+     fi
+  :: else ->
+     B.leaving = doubt(suspects) && !enrolled;
+     B.heard_enrolled = B.heard_enrolled && !enrolled;
+     if
+     :: epoch_of(S.record) != B.epoch || primary_of(S.record) != B.primary ||
+        (backup_of(S.record) && !enrolled) -> become_spare()
+     :: else ->
+        if
+        :: doubt(suspects) -> take_over_or_leave()
+        :: !doubt(suspects) && B.heard_enrolled -> want_answer()
+        :: else -> never_mind()
+        fi
+     fi
+  fi
+}

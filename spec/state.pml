@@ -1,0 +1,171 @@
+/* The bounds, the state of the world, and the promises about it. */
+
+#ifndef JOINS
+#define JOINS 1 /* incarnations that join, besides the first primary; 2 at most */
+#endif
+#ifndef INPUTS
+#define INPUTS 2 /* requests in the life of the service */
+#endif
+#ifndef CHECKPOINTS
+#define CHECKPOINTS 2 /* for each backup, its first included; 3 at most */
+#endif
+
+/* A guest's state is all that it has written: one bit for each request, behind a leading 1. */
+#define EMPTY 1
+#define length(history) ((history) >= 8 -> 3 : ((history) >= 4 -> 2 : ((history) >= 2 -> 1 : 0)))
+#define contains(whole, part) \
+  ((whole) >= (part) && ((whole) >> (length(whole) - length(part))) == (part))
+
+/* A record fits a byte. Members are incarnations, numbered from 1. No record, or no member, is 0. */
+#define make_record(restoration, epoch, primary, backup) \
+  ((restoration) << 7 | (epoch) << 4 | (primary) << 2 | (backup))
+#define restoration_of(record) ((record) >> 7)
+#define epoch_of(record) ((record) >> 4 & 7)
+#define primary_of(record) ((record) >> 2 & 3)
+#define backup_of(record) ((record) & 3)
+#define next_epoch(record, member) \
+  make_record(restoration_of(record), epoch_of(record) + 1, member, 0)
+
+mtype:RoleName = { kBackup, kPrimary }; /* 0 before an incarnation's life, and after it */
+mtype = { Heartbeat, Hello, Echo, Withdraw, Input, Cut, Output, Confirm };
+
+#define kSound 0
+#define kRolledBack 1
+#define kWiped 2
+#define kForeign 3
+
+#define kAlone 0
+#define kHold 1
+#define kCompare 2
+
+/* A version is one bit: whether it is later than the snapshot that the arbiter may go back to. */
+typedef Swap {
+  byte expected;
+  byte next;
+  bit least_version
+};
+
+typedef Reply {
+  byte text;
+  bit on_its_way;
+  bit done; /* a write, and it succeeded */
+  bit version;
+  bit least_version;
+  bit since_wanted /* asked at or after wanted_since_ */
+};
+
+typedef Seat {
+  byte record;
+  byte next;
+  byte seen;
+  unsigned trust : 2;
+  bit version;
+  bit vouched; /* vouched_at_ is set; it never runs out, so no clock is relied on */
+  bit wanted;
+  bit answered /* vouched_at_ >= wanted_since_ */
+};
+
+/* Primary, with its Peer, Checkpointer and Comparator. */
+typedef Primary {
+  byte ours;   /* what the comparator has taken from the primary's guest */
+  byte theirs; /* and from the backup's */
+  byte agreed;
+  unsigned mode : 2;
+  unsigned peer : 2;
+  unsigned peer_epoch : 3;
+  bit hello;
+  bit lost;
+  bit withdrawn;
+  bit beat_since_distrust;
+  bit echo_since_distrust;
+  unsigned last_cut : 2;
+  unsigned last_confirmed : 2
+};
+
+typedef Backup {
+  byte cut;        /* the history at the cut; only its length is used */
+  byte arrived;    /* a whole image in the shadow */
+  byte installing; /* the image that is being installed */
+  unsigned epoch : 3;
+  unsigned primary : 2;
+  unsigned last_fed : 2;
+  unsigned confirmed : 2;
+  bit agreeing;
+  bit link_lost;
+  bit heard_enrolled;
+  bit leaving /* it has doubts, and doesn't know that it is enrolled */
+};
+
+/* Everything is indexed by member. A link has the index of the member that dialled it. */
+#define SLOTS (JOINS + 2)
+#define STREAM_ROOM (INPUTS + CHECKPOINTS)
+
+mtype:RoleName role[SLOTS];
+byte guest[SLOTS];
+Seat seat[SLOTS];
+Primary as_primary[SLOTS];
+Backup as_backup[SLOTS];
+Reply reply[SLOTS];
+Swap late[SLOTS]; /* the last swap sent, which may yet be applied, even after its sender's death */
+
+chan control_down[SLOTS] = [2] of { mtype, byte };
+chan control_up[SLOTS] = [2] of { mtype, byte };
+chan stream_down[SLOTS] = [STREAM_ROOM] of { mtype, byte };
+chan stream_up[SLOTS] = [STREAM_ROOM] of { mtype, byte };
+byte image[SLOTS]; /* the third channel, which holds one checkpoint at most */
+
+byte arbiter;
+bit arbiter_version;
+byte snapshot;
+bit arbiter_went_back;
+byte members = 1;
+
+/* What only the checks know. */
+byte released = EMPTY; /* all that clients have been sent */
+byte latest;           /* the record last written, whatever has become of the arbiter since */
+byte dropped;          /* a bit for each member that a primary has given up */
+byte survivor;         /* of a crash in a protected pair, until it serves */
+
+/* Scratch, never kept from one step to the next. */
+hidden mtype kind;
+hidden byte value, round, member, common;
+
+/* Within a replica's process. */
+#define self _pid
+#define S seat[self]
+#define P as_primary[self]
+#define B as_backup[self]
+
+/* P1 and P4. A confirmed checkpoint counts, because a takeover waits for it to be installed. */
+#define state_of(who) \
+  (as_backup[who].installing -> as_backup[who].installing : guest[who])
+#define has_all_released(who) (role[who] == 0 || contains(state_of(who), released))
+#define released_output_survives \
+  (has_all_released(primary_of(latest)) && has_all_released(backup_of(latest)))
+
+/* P2 and P5, of a primary that is about to release. One that has been replaced and doesn't know it
+ * may still send what its successor agreed to, which released_output_survives then checks. */
+#define history_does_not_fork (contains(P.agreed, released) || contains(released, P.agreed))
+#define only_one_side_decides (P.mode != kAlone || primary_of(latest) == self)
+
+/* P6, of a backup that is being promoted. */
+#define promoted_is_up_to_date \
+  (B.confirmed > 0 && !(dropped & 1 << self) && contains(guest[self], released))
+
+/* The record names two living replicas, and neither has begun to give up on the other. */
+#define pair_is_protected                                                                 \
+  (arbiter == latest && (!arbiter_went_back || restoration_of(arbiter)) &&                \
+   role[primary_of(arbiter)] == kPrimary && role[backup_of(arbiter)] == kBackup &&        \
+   epoch_of(seat[primary_of(arbiter)].next) <= epoch_of(arbiter) &&                       \
+   as_backup[backup_of(arbiter)].agreeing && !as_backup[backup_of(arbiter)].leaving)
+
+/* Between honest replicas, on_message never has a reason to end the link. */
+#define makes_sense(condition) assert(condition)
+
+inline drain(channel) {
+  do
+  :: nempty(channel) -> channel ? _, _
+  :: empty(channel) -> break
+  od;
+  skip
+}
