@@ -1,0 +1,42 @@
+// The arbiter: one value with a version, behind a network that delays and loses things.
+#pragma once
+
+#include "replica/record.h"
+#include "sim/world.h"
+
+namespace abreast::sim {
+
+class Arbiter {
+ public:
+  using Answer = std::function<void(const replica::ArbiterReply&)>;
+
+  // Holds a record at epoch 0, which lets machine a start the service.
+  explicit Arbiter(World& world);
+
+  void ask(const Host& host, const replica::ArbiterRequest& request, const Answer& answer);
+
+  void wipe();
+  // To any earlier state that a replica could tell from the present one: see docs/simulator.md.
+  void roll_back();
+  bool damaged() const { return damaged_; }
+
+ private:
+  struct State {
+    std::optional<std::string> text;
+    int64_t version = 0;
+  };
+
+  replica::ArbiterReply apply(const Host& host, const replica::ArbiterRequest& request);
+  bool could_be_noticed(const State& old) const;
+  void restart_from(State state);
+  bool loses(const Host& host);
+  Duration delay();
+
+  World& world_;
+  std::vector<State> states_;  // the last is the present
+  std::array<int64_t, kMaxMachines> versions_known_{};
+  uint64_t restarts_ = 0;
+  bool damaged_ = false;
+};
+
+}  // namespace abreast::sim

@@ -1,0 +1,220 @@
+#include "sim/client.h"
+
+#include "sim/network.h"
+
+namespace abreast::sim {
+namespace {
+
+using Kind = Request::Kind;
+
+constexpr Duration kLongestLinger = 700ms;
+constexpr Duration kLatestDuplicateSyn = 1500ms;
+// Numbers of two lives of a tuple lie further apart than any stream here is long.
+constexpr uint32_t kLeastInitialDistance = 1 << 20;
+
+}  // namespace
+
+Client::Client(World& world, size_t index)
+    : world_(world),
+      random_(world.random),
+      alarm_(world.scheduler.add_alarm([this] { go_round(); })),
+      address_{kServiceAddress.value + 1 + static_cast<uint32_t>(index)},
+      mac_{2, 0, 0, 0, 1, static_cast<uint8_t>(index)},
+      habits_{.random = random_,
+              .emit = [this](const wire::Segment& segment) { send(segment, port_); },
+              .timeout = 200ms + 2 * world.scenario.client_delay,
+              .ack_delay = random_.up_to(40ms)},
+      port_(static_cast<uint16_t>(1000 * (index + 1))),
+      longest_thought_(random_.one_of<Duration>({40ms, 150ms, 400ms})),
+      act_at_(world.now() + random_.between(50ms, 300ms)) {
+  alarm_.ring_by(act_at_);
+}
+
+void Client::inquire() {
+  inquiry_due_ = true;
+  act_at_ = world_.now();
+  alarm_.ring_by(act_at_);
+}
+
+void Client::deliver(Bytes bytes) {
+  wire::Frame frame = wire::parse_frame(bytes).value_or(wire::Frame{});
+  if (frame.destination != mac_ && frame.destination != wire::kBroadcastMac) return;
+  if (frame.type == wire::kEtherTypeArp) {
+    return take_arp(wire::parse_arp(frame.payload).value_or(wire::Arp{}));
+  }
+  wire::Segment segment = wire::parse_packet(frame.payload).value_or(wire::Packet{}).segment;
+  if (segment.destination != address_) return;
+  if (segment.destination_port != port_ || tcp_.state == Tcp::State::kClosed) {
+    if (auto reset = reset_for(segment)) send(*reset, segment.destination_port);
+    return;
+  }
+  habits_.now = world_.now();
+  tcp_.receive(segment, habits_);
+  alarm_.ring_by(world_.now());
+}
+
+// As in Linux, an announcement changes an entry but doesn't make one.
+void Client::take_arp(const wire::Arp& arp) {
+  if (arp.sender != kServiceAddress || !(service_mac_ || arp.is_reply)) return;
+  if (!service_mac_) tcp_.resend_everything();
+  service_mac_ = arp.sender_mac;
+  alarm_.ring_by(world_.now());
+}
+
+void Client::send(wire::Segment segment, uint16_t port) {
+  Network& network = *world_.network;
+  if (!service_mac_) {
+    wire::Arp request{false, mac_, address_, {}, kServiceAddress};
+    return network.from_client(make_frame(wire::kBroadcastMac, mac_, request));
+  }
+  segment.source = address_;
+  segment.source_port = port;
+  segment.destination = kServiceAddress;
+  segment.destination_port = kServicePort;
+  if (world_.tracing) {
+    world_.trace("client: port {} {}", port, describe(segment, tcp_.initial, tcp_.peer_initial));
+  }
+  Buffer frame = make_frame(*service_mac_, mac_, segment);
+  network.from_client(frame);
+  if (!world_.scenario.hostile || world_.winding_down) return;
+  if (random_.percent(3)) network.attack({*service_mac_, mac_}, segment);
+  if (segment.has(wire::kSyn) && random_.percent(40)) {
+    world_.count("late duplicate SYNs");
+    world_.scheduler.after(random_.up_to(kLatestDuplicateSyn),
+                           [&network, frame] { network.from_client(frame); });
+  }
+}
+
+void Client::go_round() {
+  Time now = habits_.now = world_.now();
+  if (session_ != nullptr) read();
+  if (session_ != nullptr) notice_ending();
+  if (now >= act_at_) {
+    act_at_ = now + random_.up_to(longest_thought_);
+    act();
+  }
+  if (session_ != nullptr) write();
+  tcp_.advance(habits_);
+
+  bool owed = closing_ || std::ranges::any_of(unanswered_, [&](uint16_t id) {
+                return world_.history->request(id).kind != Kind::kMaybeAnswer;
+              });
+  bool waiting = owed && session_ != nullptr && tcp_.state == Tcp::State::kEstablished &&
+                 tcp_.readable() == 0 && !tcp_.fin_received;
+  waiting_since_ = waiting ? std::min(waiting_since_, now) : kNever;
+  if (!finished()) alarm_.ring_by(act_at_);
+  if (session_ != nullptr && tcp_.readable() > 0) alarm_.ring_by(read_at_);
+  alarm_.ring_by(tcp_.next_timer());
+}
+
+void Client::act() {
+  if (session_ == nullptr) {
+    if (inquiry_due_ || (!world_.winding_down && world_.history->has_room())) connect();
+    return;
+  }
+  if (tcp_.state != Tcp::State::kEstablished || closing_) return;
+  if (requests_left_ > 0 && !world_.winding_down && world_.history->has_room()) {
+    for (int burst = random_.one_of({1, 1, 2, 5}); burst > 0; --burst) add_request();
+  } else if (!world_.winding_down && random_.percent(25)) {
+    tcp_.abort(habits_);
+    end(Session::Ending::kAbandoned);
+  } else {
+    closing_ = true;
+  }
+}
+
+void Client::connect() {
+  wire::Sequence initial = initial_sequence(random_, world_.scenario.wrap_percent);
+  if (tcp_.highest != 0 && random_.percent(60)) {
+    uint32_t distance = kLeastInitialDistance + random_.below(1 << 30);
+    bool lower = random_.percent(50);
+    initial = lower ? tcp_.initial - distance : tcp_.initial + distance;
+    world_.count(lower ? "tuples reused, with a lower number"
+                       : "tuples reused, with a higher number");
+  } else {
+    ++port_;
+  }
+  wire::SynOptions options{.mss = random_.one_of<uint16_t>({100, 536, 1460}),
+                           .window_shift = random_.one_of<uint8_t>({0, 3, 0xff})};
+  uint32_t window_bytes = inquiry_due_ ? Tcp::kBufferBytes : random_.one_of({200, 1024, 1024});
+  tcp_.connect({initial, window_bytes, options});
+  session_ = &world_.history->begin_session();
+  world_.trace("client: session {} is on port {}", session_->number, port_);
+  requests_left_ = random_.one_of({0, 1, 4, 15, 1000});
+  unsent_.clear();
+  unanswered_.clear();
+  parsed_bytes_ = 0;
+  may_be_reset_ = false;
+  linger_until_ = kNever;
+  closing_ = std::exchange(inquiry_due_, false);
+  reads_slowly_ = !closing_ && random_.percent(20);
+  if (closing_) {
+    Request inquiry = world_.history->add(*session_, {.kind = Kind::kInquire});
+    std::ranges::copy(bytes_of(inquiry), std::back_inserter(unsent_));
+  }
+}
+
+void Client::add_request() {
+  if (requests_left_ == 0 || unanswered_.size() >= kMaxUnanswered || !world_.history->has_room()) {
+    return;
+  }
+  bool chancy = world_.scenario.nondeterministic;
+  Request request{.account = static_cast<uint8_t>(random_.below(kAccounts))};
+  if (random_.percent(15)) request.filler_bytes = random_.below(random_.one_of({100, 2500}));
+  if (random_.percent(10)) request.padding_bytes = random_.below(random_.one_of({100, 1200}));
+  if (chancy && random_.percent(25)) {
+    request.kind =
+        random_.one_of({Kind::kPayAnyAmount, Kind::kAnswerAnyLength, Kind::kMaybeAnswer});
+  }
+  if (--requests_left_ == 0 && random_.percent(60)) {
+    request.kind = chancy && random_.percent(60)
+                       ? random_.one_of({Kind::kMaybeClose, Kind::kMaybeReset})
+                       : random_.one_of({Kind::kClose, Kind::kReset});
+    may_be_reset_ = request.kind == Kind::kReset || request.kind == Kind::kMaybeReset;
+  }
+  request = world_.history->add(*session_, request);
+  unanswered_.push_back(request.id);
+  std::ranges::copy(bytes_of(request), std::back_inserter(unsent_));
+  unsent_.resize(unsent_.size() + request.padding_bytes);
+}
+
+void Client::write() {
+  if (tcp_.state != Tcp::State::kEstablished || tcp_.fin_written) return;
+  for (; !unsent_.empty() && tcp_.writable() > 0; unsent_.pop_front()) tcp_.write(unsent_.front());
+  tcp_.fin_written = (closing_ && unsent_.empty()) || tcp_.at_end();
+}
+
+void Client::read() {
+  if (tcp_.readable() == 0 || (world_.now() < read_at_ && !tcp_.was_reset)) return;
+  if (reads_slowly_ && !world_.winding_down) {
+    read_at_ = world_.now() + random_.up_to(random_.one_of<Duration>({30ms, 600ms}));
+  }
+  waiting_since_ = kNever;
+  Buffer& received = session_->received;
+  while (tcp_.readable() > 0) received.push_back(tcp_.read());
+  while (auto head = Reader(Bytes(received).subspan(parsed_bytes_)).take<Outcome::Head>()) {
+    world_.require(head->answer_bytes != 0, "P2: session {} got nonsense", session_->number);
+    if (head->answer_bytes == 0 || parsed_bytes_ + head->answer_bytes > received.size()) return;
+    parsed_bytes_ += head->answer_bytes;
+    std::erase_if(unanswered_, [&](uint16_t id) { return id <= head->request_id; });
+  }
+}
+
+void Client::notice_ending() {
+  if (tcp_.at_end()) {
+    closing_ = true;
+    linger_until_ = std::min(linger_until_, world_.now() + kLongestLinger);
+    if (world_.now() >= linger_until_) tcp_.state = Tcp::State::kClosed;
+    if (tcp_.state != Tcp::State::kEstablished) end(Session::Ending::kEndOfStream);
+  } else if (tcp_.was_reset) {
+    world_.require(may_be_reset_, "P3: session {} was reset", session_->number);
+    end(Session::Ending::kResetByServer);
+  }
+}
+
+void Client::end(Session::Ending ending) {
+  std::exchange(session_, nullptr)->ending = ending;
+  if (random_.percent(50)) act_at_ = world_.now();
+}
+
+}  // namespace abreast::sim

@@ -1,0 +1,198 @@
+#include "sim/faults.h"
+
+#include "sim/arbiter.h"
+#include "sim/client.h"
+#include "sim/host.h"
+#include "sim/oracle.h"
+
+namespace abreast::sim {
+
+// In the order of Faults::Kind.
+constexpr std::array kKindNames = {"kill",    "power",    "pause",   "g-kill",  "g-hang",  "link",
+                                   "one-way", "reset",    "slow",    "clients", "arbiter", "flaky",
+                                   "wipe",    "rollback", "isolate", "all-cut"};
+constexpr Duration kWaitForStep = 700ms;
+
+Faults::Faults(World& world)
+    : world_(world),
+      random_(world.random),
+      single_(world.scenario.weather == Weather::kSingleFaults),
+      stalls_are_limited_(world.scenario.weather != Weather::kOverlapping &&
+                          !world.scenario.clients_lose_packets() &&
+                          !world.scenario.settings.pause_when_alone) {
+  if (world.scenario.weather != Weather::kCalm) left_ = 1 + random_.below(single_ ? 3 : 7);
+}
+
+bool Faults::ready_for_single_fault() const {
+  auto is_protected = [](const Host* host) {
+    return host != nullptr && host->status().is_protected;
+  };
+  return unhealed_ == 0 && is_protected(world_.oracle->primary()) &&
+         is_protected(world_.oracle->backup()) &&
+         std::ranges::all_of(world_.clients,
+                             [](const auto& client) { return client->stalled_for() < 100ms; });
+}
+
+void Faults::advance() {
+  play_operator();
+  if (aim_ && world_.now() >= aim_->at) strike("at random");
+  if (left_ == 0 || aim_ || world_.oracle->record().epoch == 0) return;
+  if (!single_ || struck_ == 0 || ready_for_single_fault()) aim_ = choose_aim();
+}
+
+Faults::Aim Faults::choose_aim() {
+  auto between = [&](Step first, Step last) {
+    int count = static_cast<int>(last) - static_cast<int>(first) + 1;
+    return static_cast<Step>(static_cast<int>(first) + random_.below(count));
+  };
+  Time latest = world_.now() + kWaitForStep;
+  bool may_join = struck_ == 0 || !single_;
+  bool may_part = struck_ != 0 && !single_;
+  if (may_part && random_.percent(40)) {
+    return {between(Step::kAloneAsked, Step::kResending), false, latest};
+  }
+  if (may_join && random_.percent(25)) {
+    return {between(Step::kWelcomeSent, Step::kEnrolmentWritten), true, latest};
+  }
+  if (random_.percent(60)) return {between(Step::kPreparing, Step::kInstalled), false, latest};
+  return {std::nullopt, false, world_.now() + random_.up_to(kWaitForStep)};
+}
+
+void Faults::on_step(Step step) {
+  if (!aim_ || aim_->step != step) return;
+  if (step < Step::kPreparing || step > Step::kInstalled) return strike(name_of(step));
+  if (aim_->in_join == world_.oracle->record().backup.has_value() || random_.percent(30)) return;
+  strike(fmt::format("{}: {}", aim_->in_join ? "join" : "checkpoint", name_of(step)));
+}
+
+void Faults::strike(const std::string& moment) {
+  aim_.reset();
+  --left_;
+  ++struck_;
+  Kind kind = choose_kind();
+  Host& victim = choose_victim();
+  // Often close to one of the timeouts, where the races are.
+  Duration length = random_.up_to(random_.one_of<Duration>({40ms, 160ms, 450ms, 1200ms, 2600ms}));
+  const char* name = kKindNames.at(static_cast<size_t>(kind));
+  world_.trace("FAULT {} on {} for {:.1f} ms, {}", name, victim.name(), to_milliseconds(length),
+               moment);
+  ++world_.coverage.faults_by_step[moment][name];
+  inflict(kind, victim, length);
+}
+
+Faults::Kind Faults::choose_kind() {
+  if (!single_) return static_cast<Kind>(random_.below(kKindNames.size()));
+  // A lone primary has used up its one failure, and needs the arbiter.
+  Kind last = world_.oracle->backup() != nullptr ? Kind::kIsolate : Kind::kCutClients;
+  return static_cast<Kind>(random_.below(static_cast<int>(last) + 1));
+}
+
+Host& Faults::choose_victim() {
+  Host* primary = world_.oracle->primary();
+  Host* backup = world_.oracle->backup();
+  bool spare_primary = backup == nullptr && (single_ || random_.percent(40));
+  if (primary != nullptr && !spare_primary && random_.percent(55)) return *primary;
+  if (backup != nullptr && random_.percent(85)) return *backup;
+  for (;;) {
+    Host& host = *world_.hosts[random_.below(world_.hosts.size())];
+    if (&host != primary) return host;
+  }
+}
+
+void Faults::inflict(Kind kind, Host& victim, Duration length) {
+  const replica::Settings& settings = world_.scenario.settings;
+  size_t index = victim.index();
+  switch (kind) {
+    case Kind::kKill:
+    case Kind::kPowerOff:
+      victim.crash(kind == Kind::kKill);
+      return heal_after(length, [&victim] { victim.start(); });
+    case Kind::kPause:
+      victim.pause(length, random_.percent(50));
+      return heal_after(length, [] {});
+    case Kind::kKillGuest:
+      victim.kill_guest();
+      return heal_after(10ms, [] {});
+    case Kind::kHangGuest:
+      victim.hang_guest_until(world_.now() + length);
+      return heal_after(length, [] {});
+    case Kind::kCutLink:
+      return cut_links(victim, true, true, length);
+    case Kind::kCutLinkOneWay: {
+      bool outwards = random_.percent(50);
+      return cut_links(victim, outwards, !outwards, length);
+    }
+    case Kind::kResetLink:
+      victim.reset_link();
+      return heal_after(300ms, [] {});
+    case Kind::kSlowLink:
+      return raise_for(world_.slow_links, length);
+    case Kind::kCutClients: {
+      stalls_are_limited_ &= settings.witness.has_value();
+      uint32_t ways = 1 + random_.below(3);
+      if ((ways & 1) != 0) raise_for(world_.cuts_to_clients.at(index), length);
+      if ((ways & 2) != 0) raise_for(world_.cuts_from_clients.at(index), length);
+      return;
+    }
+    case Kind::kIsolate:
+      raise_for(world_.cuts_to_clients.at(index), length);
+      raise_for(world_.cuts_from_clients.at(index), length);
+      raise_for(world_.arbiter_cuts.at(index), length);
+      return cut_links(victim, true, true, length);
+    case Kind::kCutEverything:
+      for (const auto& host : world_.hosts) {
+        raise_for(world_.arbiter_cuts.at(host->index()), length);
+        cut_links(*host, true, false, length);
+      }
+      return;
+    case Kind::kCutArbiter: {
+      bool for_all = random_.percent(50);
+      for (size_t other = 0; other < kMaxMachines; ++other) {
+        if (for_all || other == index) raise_for(world_.arbiter_cuts.at(other), length);
+      }
+      break;
+    }
+    case Kind::kTroubleArbiter:
+      raise_for(world_.arbiter_troubles, length);
+      break;
+    case Kind::kWipeArbiter:
+    case Kind::kRollBackArbiter:
+      kind == Kind::kWipeArbiter ? world_.arbiter->wipe() : world_.arbiter->roll_back();
+      operator_comes_at_ = world_.now() + length;
+      heal_after(length + 300ms, [] {});
+      break;
+  }
+  stalls_are_limited_ &= !settings.pause_without_arbiter;
+}
+
+void Faults::cut_links(const Host& victim, bool outwards, bool inwards, Duration length) {
+  for (size_t other = 0; other < kMaxMachines; ++other) {
+    if (outwards) raise_for(world_.link_cuts.at(victim.index()).at(other), length);
+    if (inwards) raise_for(world_.link_cuts.at(other).at(victim.index()), length);
+  }
+}
+
+void Faults::raise_for(int& count, Duration length) {
+  ++count;
+  heal_after(length, [&count] { --count; });
+}
+
+void Faults::heal_after(Duration length, Scheduler::Action heal) {
+  ++unhealed_;
+  world_.scheduler.after(length, [this, heal = std::move(heal)] {
+    heal();
+    if (--unhealed_ == 0) world_.trace("HEALED");
+    for (const auto& host : world_.hosts) host->wake_by(world_.now());
+  });
+}
+
+// The operator knows which replica has the latest state, and runs `restore-record` there.
+void Faults::play_operator() {
+  if (!world_.arbiter->damaged() || world_.now() < operator_comes_at_) return;
+  operator_comes_at_ = world_.now() + 200ms;
+  Host* host = world_.oracle->primary();
+  if (host == nullptr) host = world_.oracle->backup();
+  if (host != nullptr) host->restore_record();
+}
+
+}  // namespace abreast::sim

@@ -1,0 +1,68 @@
+// Decides what goes wrong, and when: at a random time, or at the very moment of a protocol step.
+#pragma once
+
+#include "sim/world.h"
+
+namespace abreast::sim {
+
+class Faults {
+ public:
+  explicit Faults(World& world);
+
+  // Call it every few milliseconds.
+  void advance();
+  void on_step(Step step);
+
+  // All have struck, and been healed.
+  bool over() const { return left_ == 0 && unhealed_ == 0; }
+  // Whether P3's limit on stalls holds in this run, so far.
+  bool stalls_are_limited() const { return stalls_are_limited_; }
+
+ private:
+  enum class Kind {
+    kKill,
+    kPowerOff,
+    kPause,
+    kKillGuest,
+    kHangGuest,
+    kCutLink,
+    kCutLinkOneWay,
+    kResetLink,
+    kSlowLink,
+    kCutClients,
+    kCutArbiter,
+    kTroubleArbiter,
+    kWipeArbiter,
+    kRollBackArbiter,
+    kIsolate,
+    kCutEverything,
+  };
+  struct Aim {
+    std::optional<Step> step;
+    bool in_join = false;
+    Time at;  // if the step doesn't come before
+  };
+
+  bool ready_for_single_fault() const;
+  Aim choose_aim();
+  void strike(const std::string& moment);
+  Kind choose_kind();
+  Host& choose_victim();
+  void inflict(Kind kind, Host& victim, Duration length);
+  void cut_links(const Host& victim, bool outwards, bool inwards, Duration length);
+  void raise_for(int& count, Duration length);
+  void heal_after(Duration length, Scheduler::Action heal);
+  void play_operator();
+
+  World& world_;
+  Random& random_;
+  const bool single_;
+  int left_ = 0;
+  int struck_ = 0;
+  int unhealed_ = 0;
+  std::optional<Aim> aim_;
+  bool stalls_are_limited_;
+  Time operator_comes_at_{};
+};
+
+}  // namespace abreast::sim

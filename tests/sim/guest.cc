@@ -1,0 +1,220 @@
+#include "sim/guest.h"
+
+#include "sim/network.h"
+#include "sim/oracle.h"
+
+namespace abreast::sim {
+
+Guest::Guest(World& world, std::string name)
+    : world_(world),
+      name_(std::move(name)),
+      random_(world.random.next()),
+      habits_{.random = random_,
+              .emit =
+                  [this](const wire::Segment& segment) {
+                    current_->reported_end = current_->tcp.written_end();
+                    emit(*current_, segment, 0);
+                  },
+              .ack_delay = random_.up_to(40ms),
+              .timer_phase = random_.up_to(70ms),
+              .cuts_at_random = true},
+      step_at_(world.now() + random_.between(1ms, 40ms)) {}
+
+// A batch that is too big for the ring is let in when the ring is empty.
+bool Guest::has_room(size_t records) const {
+  return input_.empty() || input_.size() + records <= world_.scenario.ring_records;
+}
+
+void Guest::write(std::initializer_list<Bytes> record) {
+  Buffer& buffer = input_.emplace_back();
+  for (Bytes part : record) append(buffer, part);
+}
+
+void Guest::publish() {
+  published_ = input_.size();
+  plan_step();
+}
+
+void Guest::resume() {
+  world_.require(parked_, "contract: {} resumed a guest that was running", name_);
+  parked_ = false;
+  plan_step();
+}
+
+void Guest::plan_step() {
+  if (step_at_ != kNever || parked_ || (published_ == 0 && !parking_)) return;
+  step_at_ = world_.now() + random_.up_to(world_.scenario.batch_time);
+}
+
+Time Guest::next_step() const { return std::max(step_at_, hung_until_); }
+
+void Guest::step() {
+  step_at_ = kNever;
+  if (std::exchange(parking_, false)) {
+    has_started_ = parked_ = true;
+    return tell(wire::Parked{});
+  }
+  auto batch = Reader(input_.front()).take<wire::Batch>().value_or(wire::Batch{});
+  input_.pop_front();
+  published_ -= 1 + batch.packet_count;
+  run_batch(batch);
+  parking_ = (batch.flags & wire::Batch::kCut) != 0;
+  plan_step();
+}
+
+void Guest::run_batch(const wire::Batch& batch) {
+  GuestMemory& memory = *memory_;
+  habits_.now = Time(Duration(batch.stamp_ns));
+  world_.require(habits_.now >= memory.now, "contract: the clock of {}'s guest went back", name_);
+  dirty(memory.now) = habits_.now;
+  if (random_.percent(3)) ++dirty(memory.scratch[random_.below(memory.scratch.size())]);
+
+  for (Connection& connection : memory.connections) {
+    if (connection.incarnation == 0 || (batch.flags & wire::Batch::kResend) == 0) continue;
+    turn_to(connection);
+    emit(connection, connection.tcp.plain_ack(), wire::OutPacket::kQuiet);
+    connection.tcp.resend_everything();
+    connection.tcp.advance(habits_);
+  }
+  for (uint32_t i = 0; i < batch.packet_count; ++i) {
+    take_packet(input_.front());
+    input_.pop_front();
+  }
+  Time next_timer = kNever;
+  for (Connection& connection : memory.connections) {
+    if (connection.incarnation != 0) finish_batch_for(connection);
+    if (connection.incarnation != 0) next_timer = std::min(next_timer, connection.tcp.next_timer());
+  }
+  tell(wire::Consumed{.batch = batch.number,
+                      .next_timer_ns = next_timer.time_since_epoch().count()});
+}
+
+void Guest::take_packet(Bytes record) {
+  Reader reader(record);
+  auto header = reader.take<wire::InPacket>().value_or(wire::InPacket{});
+  wire::Segment segment = wire::parse_packet(reader.rest()).value_or(wire::Packet{}).segment;
+  wire::Tuple tuple{segment.source, segment.source_port, segment.destination_port};
+  auto& connections = memory_->connections;
+  Connection* found = std::ranges::find_if(connections, [&](const Connection& connection) {
+    return connection.incarnation != 0 && connection.tuple == tuple;
+  });
+  bool known = found != connections.end();
+
+  if (segment.has(wire::kSyn)) {
+    if (segment.has(wire::kAck)) return;
+    if (known && found->tcp.state == Tcp::State::kTimeWait) forget(*found);
+    if (!known || found->incarnation == 0) return accept(header, tuple, segment);
+  } else if (!known || found->incarnation != header.incarnation) {
+    auto reset = reset_for(segment);
+    if (reset && !known && header.incarnation == 0) {
+      emit({.next_hop = header.next_hop}, tuple, *reset);
+    }
+    return;
+  }
+  turn_to(*found);
+  found->tcp.receive(segment, habits_);
+  // Those that are put off race with the others for the accounts.
+  if (!world_.scenario.nondeterministic || !random_.percent(20)) serve(*found);
+  if (found->tcp.state == Tcp::State::kClosed) forget(*found);
+}
+
+void Guest::accept(const wire::InPacket& header, const wire::Tuple& tuple,
+                   const wire::Segment& syn) {
+  auto worth = [](const Connection& connection) {
+    if (connection.incarnation == 0) return 0;
+    return connection.tcp.state == Tcp::State::kTimeWait ? 1 : 2;
+  };
+  Connection& connection = *std::ranges::min_element(memory_->connections, {}, worth);
+  if (worth(connection) == 2) return world_.count("SYNs refused by a full guest");
+  if (connection.incarnation != 0) forget(connection);
+
+  turn_to(connection);
+  connection = {header.incarnation, tuple, header.next_hop};
+  const Scenario& scenario = world_.scenario;
+  connection.tcp.accept({initial_sequence(random_, scenario.wrap_percent),
+                         scenario.guest_window_bytes,
+                         {.mss = 300, .window_shift = scenario.guest_window_shift}},
+                        syn);
+  world_.oracle->on_accept(header.incarnation, tuple, syn.sequence);
+  connection.tcp.advance(habits_);
+}
+
+void Guest::serve(Connection& connection) {
+  Books& books = memory_->books;
+  uint32_t entries = books.entries;
+  connection.conversation.serve(connection.tcp, books, habits_);
+  if (books.entries != entries) dirty(books);
+}
+
+void Guest::finish_batch_for(Connection& connection) {
+  Tcp& tcp = connection.tcp;
+  turn_to(connection);
+  serve(connection);
+  tcp.advance(habits_);
+  // It never gives up on a client that exists, so no reset can be put down to a long outage.
+  if (connection.tuple.client == kAbsentAddress && tcp.backoff == 2)
+    tcp.state = Tcp::State::kClosed;
+  if (tcp.state == Tcp::State::kClosed) return forget(connection);
+  if (std::exchange(connection.reported_end, tcp.written_end()) != tcp.written_end()) {
+    emit(connection, tcp.plain_ack(), wire::OutPacket::kQuiet);
+  }
+}
+
+void Guest::forget(Connection& connection) {
+  auto& ended = memory_->ended;
+  dirty(ended[dirty(memory_->ended_count)++ % ended.size()]) = {
+      connection.incarnation, connection.tcp.written_end(), connection.tcp.received};
+  world_.trace("{} guest: forgets {:x}", name_, connection.incarnation);
+  tell(wire::Closed{.incarnation = connection.incarnation, .tuple = connection.tuple});
+  dirty(connection.incarnation) = 0;
+}
+
+void Guest::turn_to(Connection& connection) { current_ = &dirty(connection); }
+
+void Guest::emit(const Connection& connection, const wire::Segment& segment, uint8_t flags) {
+  const Tcp& tcp = connection.tcp;
+  bool scaled = tcp.options.window_shift != wire::SynOptions::kNoScaling;
+  if (world_.tracing) {
+    world_.trace("{} guest: {:x} port {} {}{}", name_, connection.incarnation,
+                 connection.tuple.client_port, describe(segment, tcp.initial, tcp.peer_initial),
+                 flags != 0 ? " quietly" : "");
+  }
+  emit({.flags = flags,
+        .next_hop = connection.next_hop,
+        .incarnation = connection.incarnation,
+        .written_end = (tcp.initial + tcp.written_end()).value,
+        .client_mss = tcp.peer_options.mss,
+        .window_shift = scaled ? tcp.options.window_shift : uint8_t{0}},
+       connection.tuple, segment);
+}
+
+void Guest::emit(const wire::OutPacket& header, const wire::Tuple& tuple, wire::Segment segment) {
+  segment.source = kServiceAddress;
+  segment.source_port = tuple.service_port;
+  segment.destination = tuple.client;
+  segment.destination_port = tuple.client_port;
+  segment.ip_id = static_cast<uint16_t>(random_.next());
+  tell(header);
+  wire::append_packet(output_.back(), segment);
+}
+
+template <typename Record>
+void Guest::tell(const Record& record) {
+  append(output_.emplace_back(), bytes_of(record));
+}
+
+template <typename Part>
+Part& Guest::dirty(Part& part) {
+  size_t start = reinterpret_cast<uint8_t*>(&part) - reinterpret_cast<uint8_t*>(memory_.get());
+  size_t last = (start + sizeof part - 1) / memory::kPageBytes;
+  for (size_t page = start / memory::kPageBytes; page <= last; ++page) dirty_ |= 1U << page;
+  return part;
+}
+
+std::vector<memory::PageNumber> Guest::take_dirty() {
+  std::vector<memory::PageNumber> pages;
+  for (; dirty_ != 0; dirty_ &= dirty_ - 1) pages.push_back(std::countr_zero(dirty_));
+  return pages;
+}
+
+}  // namespace abreast::sim

@@ -1,0 +1,102 @@
+// A simulated guest process. It keeps the contract in wire/guest_records.h.
+#pragma once
+
+#include <deque>
+
+#include "memory/page.h"
+#include "sim/server.h"
+#include "sim/world.h"
+#include "wire/guest_records.h"
+
+namespace abreast::sim {
+
+// A guest's whole state. All zeros is a guest that has not begun.
+struct alignas(memory::kPageBytes) GuestMemory {
+  struct Connection {
+    wire::Incarnation incarnation;  // 0 if the slot is free
+    wire::Tuple tuple;
+    wire::MacAddress next_hop;
+    uint32_t reported_end;
+    Conversation conversation;
+    Tcp tcp;
+  };
+  // How far a connection had got when it ended. Only the oracle reads these.
+  struct Ended {
+    wire::Incarnation incarnation;
+    uint32_t written_end;
+    uint32_t received;
+  };
+
+  Time now;
+  uint32_t ended_count;
+  std::array<Ended, 128> ended;
+  Books books;
+  std::array<Connection, kMaxConnections> connections;
+  // Written now and then for no reason, so that each twin dirties pages that the other doesn't.
+  alignas(memory::kPageBytes) std::array<uint8_t, 2 * memory::kPageBytes> scratch;
+};
+
+inline constexpr size_t kImagePages = sizeof(GuestMemory) / memory::kPageBytes;
+
+class Guest {
+ public:
+  // It will take its first step at next_step().
+  Guest(World& world, std::string name);
+
+  bool has_room(size_t records) const;
+  void write(std::initializer_list<Bytes> record);
+  void publish();
+  void resume();
+  std::deque<Buffer>& output() { return output_; }
+
+  Time next_step() const;
+  void step();
+  void hang_until(Time time) { hung_until_ = time; }
+  bool hung() const { return hung_until_ > world_.now(); }
+  bool has_started() const { return has_started_; }
+  bool parked() const { return parked_; }
+
+  GuestMemory& memory() { return *memory_; }
+  // The pages written since the last call, or since mark_all_dirty().
+  std::vector<memory::PageNumber> take_dirty();
+  void mark_all_dirty() { dirty_ = (1U << kImagePages) - 1; }
+
+ private:
+  using Connection = GuestMemory::Connection;
+
+  void run_batch(const wire::Batch& batch);
+  void take_packet(Bytes record);
+  void accept(const wire::InPacket& header, const wire::Tuple& tuple, const wire::Segment& syn);
+  void serve(Connection& connection);
+  void finish_batch_for(Connection& connection);
+  void forget(Connection& connection);
+  // What TCP sends from now on is this connection's, which may be written.
+  void turn_to(Connection& connection);
+  void emit(const Connection& connection, const wire::Segment& segment, uint8_t flags);
+  void emit(const wire::OutPacket& header, const wire::Tuple& tuple, wire::Segment segment);
+  template <typename Record>
+  void tell(const Record& record);
+  template <typename Part>
+  Part& dirty(Part& part);
+  void plan_step();
+
+  World& world_;
+  const std::string name_;
+  std::unique_ptr<GuestMemory> memory_ = std::make_unique<GuestMemory>();
+  uint32_t dirty_ = 0;
+
+  Random random_;
+  TcpHabits habits_;
+  Connection* current_ = nullptr;
+
+  std::deque<Buffer> input_;
+  size_t published_ = 0;
+  std::deque<Buffer> output_;
+  Time step_at_;
+  Time hung_until_{};
+  bool has_started_ = false;
+  bool parking_ = true;
+  bool parked_ = false;
+};
+
+}  // namespace abreast::sim

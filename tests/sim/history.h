@@ -1,0 +1,56 @@
+// All that the clients sent and got, and P2's judgement of it. It knows nothing of replicas.
+#pragma once
+
+#include <deque>
+
+#include "sim/server.h"
+#include "sim/world.h"
+
+namespace abreast::sim {
+
+// One connection, as its client saw it.
+struct Session {
+  enum class Ending { kNone, kEndOfStream, kResetByServer, kAbandoned };
+
+  size_t number = 0;
+  std::vector<uint16_t> request_ids;
+  Buffer received;
+  Ending ending = Ending::kNone;
+};
+
+class History {
+ public:
+  explicit History(World& world) : world_(world) {}
+
+  Session& begin_session();
+  // Leaves room in the ledger for the closing inquiry.
+  bool has_room() const { return requests_.size() + 1 < kMaxRequests; }
+  // Gives it its id.
+  Request add(Session& session, Request request);
+  const Request& request(uint16_t id) const { return requests_.at(id).request; }
+
+  // Replays the ledger on a single server, and compares what that sends with what clients got.
+  void judge(std::span<const LedgerEntry> ledger);
+  // The same, with the ledger that the last session was sent as its one answer.
+  void judge_by_inquiry();
+
+ private:
+  struct Sent {
+    Request request;
+    size_t session;
+  };
+  struct Replayed {
+    Buffer stream;
+    size_t requests = 0;
+    bool closed = false;
+    bool reset = false;
+  };
+
+  void compare(const Session& session, const Replayed& replayed);
+
+  World& world_;
+  std::deque<Session> sessions_;
+  std::vector<Sent> requests_;
+};
+
+}  // namespace abreast::sim

@@ -1,0 +1,210 @@
+#include "sim/host.h"
+
+#include "sim/oracle.h"
+
+namespace abreast::sim {
+
+constexpr size_t kMaxUnreadFrames = 256;
+constexpr Duration kLongestWakeUp = 40us;
+
+Host::Host(World& world, size_t index)
+    : world_(world),
+      index_(index),
+      settings_(world.scenario.settings),
+      alarm_(world.scheduler.add_alarm([this] { go_round(); })),
+      guest_alarm_(world.scheduler.add_alarm([this] { step_guest(); })),
+      may_start_empty_(index == 0) {
+  settings_.name = settings_.link_address = std::string(1, static_cast<char>('a' + index));
+  settings_.mac = {2, 0, 0, 0, 0, static_cast<uint8_t>(index)};
+}
+
+bool Host::is(const replica::Member& member) const {
+  return running() && member.name == name() && member.incarnation == process_->incarnation;
+}
+
+const GuestMemory* Host::state() const {
+  if (!running() || !process_->has_state || process_->guest_killed) return nullptr;
+  const GuestMemory* coming = process_->copier ? process_->copier->installing() : nullptr;
+  return coming != nullptr ? coming : &process_->guest->memory();
+}
+
+Time Host::clock() const {
+  auto elapsed = world_.now().time_since_epoch() * clock_rate_;
+  return Time(clock_offset_ + std::chrono::duration_cast<Duration>(elapsed));
+}
+
+Time Host::when_clock_shows(Time time) const {
+  auto wait = (std::max(time, clock()) - clock()) / clock_rate_;
+  return world_.now() + std::chrono::duration_cast<Duration>(wait);
+}
+
+void Host::start() {
+  if (running()) return;
+  world_.trace("{} starts", name());
+  Random& random = world_.random;
+  clock_offset_ = random.up_to(random.one_of<Duration>({1s, 1000h}));
+  clock_rate_ = 1 + random.one_of({-1.0, -0.01, 0.0, 0.01, 1.0}) * kMaxDriftPercent / 100;
+  guest_paused_until_ = {};
+  process_ = std::make_shared<Process>();
+  process_->node.emplace(*this, settings_, clock());
+  wake_by(world_.now());
+}
+
+void Host::crash(bool closes_connections) {
+  if (!running()) return;
+  process_->dead = true;
+  if (!process_->link) return;
+  if (!closes_connections || world_.random.percent(50)) process_->link->lose_in_flight(index_);
+  if (closes_connections) process_->link->close(index_);
+}
+
+void Host::pause(Duration length, bool with_guest) {
+  if (!running()) return;
+  process_->paused_until = std::max(process_->paused_until, world_.now() + length);
+  if (with_guest) guest_paused_until_ = process_->paused_until;
+  wake_by(process_->paused_until);
+}
+
+void Host::kill_guest() {
+  if (!running() || std::exchange(process_->guest_killed, true)) return;
+  // The news takes a moment, during which the replica goes on as if it had a guest.
+  auto tell = [this, post = mailbox(), incarnation = process_->incarnation] {
+    post([this, incarnation] {
+      if (process_->incarnation == incarnation) process_->node->on_guest_lost("was killed");
+    });
+  };
+  world_.scheduler.after(world_.random.up_to(3ms), tell);
+}
+
+void Host::hang_guest_until(Time time) {
+  if (!running() || !process_->guest->has_started()) return;
+  process_->guest->hang_until(time);
+  watch_guest();
+}
+
+// As when something on the path resets the connections: the other end may hear of it much later.
+void Host::reset_link() {
+  if (!running() || !process_->link) return;
+  size_t peer = process_->link->peer_of(index_);
+  process_->link->lose_in_flight(peer);
+  process_->link->close(peer);
+}
+
+void Host::restore_record() {
+  if (running()) mailbox()([this] { process_->node->restore_record(); });
+}
+
+void Host::deliver(Buffer frame) {
+  if (!running() || process_->frames.size() >= kMaxUnreadFrames) return;
+  process_->frames.push_back(std::move(frame));
+  wake_by(world_.now() + world_.random.up_to(kLongestWakeUp));
+}
+
+std::function<void(Scheduler::Action)> Host::mailbox() {
+  return [this, weak = std::weak_ptr(process_)](Scheduler::Action event) {
+    if (auto process = weak.lock()) process->news.push_back(std::move(event));
+    wake_by(world_.now());
+  };
+}
+
+void Host::act(Scheduler::Action action) {
+  if (!running()) return;
+  if (process_->paused_until > world_.now()) return process_->put_off.push_back(std::move(action));
+  action();
+}
+
+void Host::step_guest() {
+  if (!running() || process_->guest_killed) return;
+  Time due = std::max(process_->guest->next_step(), guest_paused_until_);
+  if (due > world_.now()) return guest_alarm_.ring_by(due);
+  process_->guest->step();
+  watch_guest();
+  wake_by(world_.now() + world_.random.up_to(kLongestWakeUp));
+}
+
+void Host::go_round() {
+  if (!running()) return;
+  Process& process = *process_;
+  if (process.paused_until > world_.now()) return wake_by(process.paused_until);
+  for (Scheduler::Action& action : std::exchange(process.put_off, {})) act(std::move(action));
+
+  replica::Node& node = *process.node;
+  node.set_time(clock());
+  while (!process.news.empty() && running()) {
+    Scheduler::Action event = std::move(process.news.front());
+    process.news.pop_front();
+    event();
+  }
+  bool guest_first = world_.random.percent(50);
+  if (guest_first) read_guest();
+  read_link();
+  if (!guest_first) read_guest();
+  run_copier();
+  for (; !process.frames.empty() && running() && node.wants_frames(); process.frames.pop_front()) {
+    node.on_frame(process.frames.front(), false);
+  }
+  if (!running()) return;
+  Time next = when_clock_shows(node.advance());
+  if (!process.frames.empty() && node.wants_frames()) next = world_.now();
+  next = std::min(next, next_work());
+  wake_by(std::max(next, world_.now()) + world_.random.between(1us, kLongestWakeUp));
+}
+
+void Host::read_guest() {
+  // Sometimes it is caught in the middle of a batch.
+  while (running() && !process_->guest->output().empty() && !world_.random.percent(3)) {
+    Buffer record = std::move(process_->guest->output().front());
+    process_->guest->output().pop_front();
+    process_->node->on_guest_record(record);
+  }
+}
+
+Time Host::next_due(Lane lane) const {
+  const Process& process = *process_;
+  if (!running() || !process.link || process.link_down) return kNever;
+  if (lane == Lane::kImage && !(process.copier && process.copier->wants_parcels())) return kNever;
+  return process.link->next_due(index_, lane);
+}
+
+Time Host::next_work() const {
+  if (!process_->guest->output().empty()) return world_.now();
+  Time next = process_->copier ? process_->copier->next_step() : kNever;
+  for (Lane lane : kLanes) next = std::min(next, next_due(lane));
+  return next;
+}
+
+void Host::read_link() {
+  Process& process = *process_;
+  size_t first = world_.random.below(kLanes.size());
+  for (size_t turn = 0; turn < kLanes.size(); ++turn) {
+    Lane lane = kLanes.at((first + turn) % kLanes.size());
+    while (next_due(lane) <= world_.now()) {
+      Parcel parcel = process.link->take(index_, lane);
+      if (parcel.ends_link) {
+        process.link_down = true;
+        process.node->on_link_down("it was closed");
+      } else if (lane == Lane::kImage) {
+        if (parcel.ends_checkpoint == 0) world_.reached(Step::kDeltaApplied, *this);
+        report(process.copier->take(parcel));
+      } else {
+        if (parcel.confirms) world_.reached(Step::kConfirmHeard, *this);
+        process.node->on_message(parcel.bytes);
+      }
+    }
+  }
+}
+
+void Host::run_copier() {
+  std::optional<Copier>& copier = process_->copier;
+  while (running() && copier && copier->next_step() <= world_.now()) report(copier->step());
+}
+
+void Host::report(const std::optional<Copier::Event>& event) {
+  if (!event) return;
+  constexpr std::array kSteps = {Step::kReadyToCut, Step::kCaptured, Step::kArrived,
+                                 Step::kInstalled};
+  world_.reached(kSteps.at(static_cast<size_t>(event->what)), *this);
+  process_->node->on_image(event->what, event->checkpoint);
+}
+
+}  // namespace abreast::sim

@@ -1,0 +1,52 @@
+#include "sim/link.h"
+
+#include "sim/host.h"
+
+namespace abreast::sim {
+
+constexpr Duration kSlowDelay = 150ms;
+
+Link::Link(World& world, size_t one, size_t other) : world_(world), ends_{one, other} {
+  for (Duration& delay : delays_)
+    delay = world.scenario.link_delay * world.random.one_of({1, 1, 4});
+}
+
+size_t Link::index(size_t to, Lane lane) const {
+  return (to == ends_[0] ? 0 : kLanes.size()) + static_cast<size_t>(lane);
+}
+
+void Link::send(size_t from, Lane lane, Parcel parcel) {
+  size_t to = peer_of(from);
+  Duration delay = delays_[index(to, lane)];
+  if (world_.slow_links > 0 && world_.random.percent(20)) delay = kSlowDelay;
+  parcel.due = world_.now() + world_.random.between(delay / 4, delay);
+  world_.digest(parcel.bytes.size());
+  world_.hosts[to]->wake_by(parcel.due);
+  queues_[index(to, lane)].push_back(std::move(parcel));
+}
+
+void Link::close(size_t from) {
+  for (Lane lane : kLanes) send(from, lane, {.ends_link = true});
+}
+
+void Link::lose_in_flight(size_t from) {
+  for (Lane lane : kLanes) {
+    std::deque<Parcel>& queue = queues_[index(peer_of(from), lane)];
+    auto in_flight = [&](const Parcel& parcel) { return parcel.due > world_.now(); };
+    queue.erase(std::ranges::find_if(queue, in_flight), queue.end());
+  }
+}
+
+Time Link::next_due(size_t to, Lane lane) const {
+  const std::deque<Parcel>& queue = queues_[index(to, lane)];
+  return queue.empty() || world_.link_cuts[peer_of(to)][to] > 0 ? kNever : queue.front().due;
+}
+
+Parcel Link::take(size_t to, Lane lane) {
+  std::deque<Parcel>& queue = queues_[index(to, lane)];
+  Parcel parcel = std::move(queue.front());
+  queue.pop_front();
+  return parcel;
+}
+
+}  // namespace abreast::sim

@@ -1,0 +1,49 @@
+// A link between two replicas: three TCP connections, so three orders and none between them.
+#pragma once
+
+#include <deque>
+
+#include "base/bytes.h"
+#include "sim/guest.h"
+
+namespace abreast::sim {
+
+enum class Lane { kControl, kStream, kImage };
+inline constexpr std::array kLanes = {Lane::kControl, Lane::kStream, Lane::kImage};
+
+struct Parcel {
+  Buffer bytes;
+  // On the image's lane, after a checkpoint's last delta.
+  uint64_t ends_checkpoint = 0;
+  std::shared_ptr<const GuestMemory> image_at_cut;  // only for checking the installed one
+  bool confirms = false;                            // only for aiming faults
+  bool ends_link = false;
+  Time due{};
+};
+
+// Each end is known by the index of its machine.
+class Link {
+ public:
+  Link(World& world, size_t one, size_t other);
+
+  size_t peer_of(size_t end) const { return end == ends_[0] ? ends_[1] : ends_[0]; }
+  void send(size_t from, Lane lane, Parcel parcel);
+  // The other end hears of it on each lane, after what was sent there before.
+  void close(size_t from);
+  // What is still on its way from there never arrives.
+  void lose_in_flight(size_t from);
+
+  // A cut loses nothing: TCP delivers it all after the healing.
+  Time next_due(size_t to, Lane lane) const;
+  Parcel take(size_t to, Lane lane);  // one must be due
+
+ private:
+  size_t index(size_t to, Lane lane) const;
+
+  World& world_;
+  std::array<size_t, 2> ends_;
+  std::array<std::deque<Parcel>, 2 * kLanes.size()> queues_;
+  std::array<Duration, 2 * kLanes.size()> delays_;
+};
+
+}  // namespace abreast::sim

@@ -1,0 +1,121 @@
+// abreast-sim: runs many seeds, or traces one. See docs/simulator.md.
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <charconv>
+#include <csignal>
+#include <mutex>
+#include <random>
+#include <set>
+#include <thread>
+
+#include "sim/run.h"
+
+namespace abreast::sim {
+namespace {
+
+struct Options {
+  uint64_t first_seed = uint64_t{std::random_device()()} << 16;
+  uint64_t runs = 1;
+  unsigned threads = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
+  uint64_t most_failures = 1;
+  bool trace = false;
+  bool twice = false;
+};
+
+thread_local uint64_t current_seed = 0;
+
+// A failed assertion in the code under test must name its seed like any other failure.
+void name_seed(int signal) {
+  std::array<char, 64> text{"FAILED by crashing: seed "};
+  char* end = std::to_chars(std::ranges::find(text, '\0'), &text.back(), current_seed).ptr;
+  *end++ = '\n';
+  std::ignore = write(STDERR_FILENO, text.data(), end - text.data());
+  std::signal(signal, SIG_DFL);
+}
+
+Result run_seed(const Options& options, uint64_t seed, Coverage& coverage) {
+  current_seed = seed;
+  Result result = run(seed, options.trace, coverage);
+  Coverage ignored;
+  if (options.twice && run(seed, false, ignored).digest != result.digest) {
+    result.failure = "replay: the same seed gave another run";
+  }
+  return result;
+}
+
+void print(const Coverage& coverage) {
+  std::set<std::string> kinds;
+  for (const auto& [step, faults] : coverage.faults_by_step) {
+    for (const auto& [kind, count] : faults) kinds.insert(kind);
+  }
+  fmt::print("{:26}", "faults, by moment");
+  for (const std::string& kind : kinds)
+    fmt::print(" {:>{}}", kind, std::max<size_t>(kind.size(), 5));
+  for (auto [step, faults] : coverage.faults_by_step) {
+    fmt::print("\n{:26}", step);
+    for (const std::string& kind : kinds) {
+      fmt::print(" {:{}}", faults[kind], std::max<size_t>(kind.size(), 5));
+    }
+  }
+  fmt::print("\n\n");
+  for (const auto& [what, count] : coverage.counts) fmt::print("{:12} {}\n", count, what);
+  fmt::print("{:12.0f} ms was the longest stall under a single fault\n",
+             to_milliseconds(coverage.longest_stall));
+}
+
+int run_all(const Options& options) {
+  fmt::print("Running {} seeds from {}.\n", options.runs, options.first_seed);
+  std::atomic<uint64_t> begun = 0;
+  std::atomic<uint64_t> failures = 0;
+  std::mutex mutex;
+  Coverage total;
+  auto work = [&] {
+    Coverage coverage;
+    for (uint64_t index = 0;
+         failures < options.most_failures && (index = begun++) < options.runs;) {
+      uint64_t seed = options.first_seed + index;
+      if (auto failure = run_seed(options, seed, coverage).failure) {
+        ++failures;
+        fmt::print("FAILED seed {}: {}\n", seed, *failure);
+      }
+    }
+    std::lock_guard lock(mutex);
+    total.add(coverage);
+  };
+  std::vector<std::jthread> threads(options.trace ? 1 : options.threads);
+  for (std::jthread& thread : threads) thread = std::jthread(work);
+  threads.clear();
+
+  if (failures > 0) {
+    fmt::print("To see why: abreast-sim --trace --seed SEED\n");
+    return 1;
+  }
+  if (!options.trace) print(total);
+  fmt::print("All {} seeds passed.\n", options.runs);
+  return 0;
+}
+
+}  // namespace
+}  // namespace abreast::sim
+
+int main(int argc, char** argv) try {
+  abreast::sim::Options options;
+  CLI::App app("Runs Abreast's protocol among simulated guests, clients and faults.");
+  app.add_option("--seed", options.first_seed, "The first seed; by default a fresh one");
+  app.add_option("--runs", options.runs, "How many seeds, counting up from it");
+  app.add_option("--threads", options.threads)->check(CLI::PositiveNumber);
+  app.add_option("--most-failures", options.most_failures, "Stop after this many");
+  app.add_flag("--trace", options.trace, "Print all that happens");
+  app.add_flag("--twice", options.twice, "Check that each seed replays exactly");
+  CLI11_PARSE(app, argc, argv);
+
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  for (int signal : {SIGABRT, SIGSEGV}) std::signal(signal, abreast::sim::name_seed);
+  return abreast::sim::run_all(options);
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 2;
+}

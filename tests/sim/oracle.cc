@@ -1,0 +1,160 @@
+#include "sim/oracle.h"
+
+#include "sim/host.h"
+#include "sim/network.h"
+
+namespace abreast::sim {
+
+constexpr Duration kArbiterVoteLasts = 750ms;
+constexpr uint32_t kLongestStreamBytes = 1 << 19;
+
+void Oracle::on_accept(wire::Incarnation incarnation, const wire::Tuple& tuple,
+                       wire::Sequence initial) {
+  auto [entry, fresh] = streams_.try_emplace(incarnation, Stream{tuple, {}, initial});
+  Stream& stream = entry->second;
+  world_.require(stream.tuple == tuple && stream.client_initial == initial,
+                 "contract: incarnation {:x} names two connections", incarnation);
+  if (!fresh) return;
+  // Two lives of a tuple with nearly the same numbers would confuse any TCP.
+  uint32_t wrap_percent = incarnations_.contains(tuple) ? 0 : world_.scenario.wrap_percent;
+  stream.initial = initial_sequence(world_.random, wrap_percent);
+  incarnations_.emplace(tuple, incarnation);
+}
+
+wire::Sequence Oracle::wire_initial(const replica::Secret& secret,
+                                    wire::Incarnation incarnation) const {
+  auto found = streams_.find(incarnation);
+  bool known = secret == secret_ && found != streams_.end();
+  return known ? found->second.initial : initial_sequence(world_.random, 0);
+}
+
+Host* Oracle::holder(const replica::Member& member) const {
+  for (const auto& host : world_.hosts) {
+    if (host->is(member) && host->state() != nullptr) return host.get();
+  }
+  return nullptr;
+}
+
+void Oracle::on_arbiter_write(const Host& host) { wrote_at_.at(host.index()) = world_.now(); }
+
+void Oracle::on_new_record(const replica::Record& record) {
+  bool follows = record.epoch >= record_.epoch &&
+                 (record_.epoch == 0 || record.primary == record_.primary ||
+                  (record.primary == record_.backup && record.epoch > record_.epoch));
+  world_.require(follows, "P5: {} won epoch {} without being in the pair of epoch {}",
+                 record.primary.name, record.epoch, record_.epoch);
+  record_ = record;
+  for (const auto& host : world_.hosts) {
+    bool named = host->is(record.primary) || (record.backup && host->is(*record.backup));
+    world_.require(!named || host->has_caught_up(), "P6: the record names {}, which has no state",
+                   host->name());
+  }
+}
+
+void Oracle::before_discarding_state(const Host& host) {
+  bool is_last =
+      (primary() == &host && backup() == nullptr) || (backup() == &host && primary() == nullptr);
+  world_.require(!is_last, "P6: {} threw away the only state there was", host.name());
+}
+
+void Oracle::on_frame(const Host& sender, Bytes bytes) {
+  check_vote(sender);
+  wire::Frame frame = wire::parse_frame(bytes).value_or(wire::Frame{});
+  if (frame.type == wire::kEtherTypeArp) return;
+  auto packet = wire::parse_packet(frame.payload);
+  bool sound =
+      packet && wire::ip_checksum_is_right(*packet) && wire::tcp_checksum_is_right(*packet);
+  world_.require(sound, "contract: {} sent a malformed frame", sender.name());
+  if (sound) check_segment(sender, packet->segment);
+}
+
+void Oracle::check_vote(const Host& sender) {
+  const replica::Settings& settings = world_.scenario.settings;
+  auto within = [&](const std::optional<Time>& since, Duration length) {
+    return since && world_.now() <= *since + length * 100 / (100 - kMaxDriftPercent);
+  };
+  bool by_backup = within(echoed_at_.at(sender.index()), settings.peer_timeout);
+  bool by_arbiter = within(wrote_at_.at(sender.index()), kArbiterVoteLasts);
+  bool alone = sender.is(record_.primary) && !record_.backup;
+  bool has_vote = alone ? by_arbiter && !settings.pause_when_alone
+                        : by_backup && (by_arbiter || !settings.pause_without_arbiter);
+  world_.require(has_vote, "P5: {} spoke without a second vote", sender.name());
+  // What is left of its last vote lets it repeat what its successor has too, and nothing else.
+  if (!sender.is(record_.primary)) world_.count("frames from a primary just replaced");
+}
+
+void Oracle::check_segment(const Host& sender, const wire::Segment& segment) {
+  wire::Tuple tuple{segment.destination, segment.destination_port, segment.source_port};
+  for (auto [entry, end] = incarnations_.equal_range(tuple); entry != end; ++entry) {
+    Stream& stream = streams_.at(entry->second);
+    if (segment.sequence.distance_from(stream.initial) > stream.end) continue;
+    if (segment.has(wire::kAck) &&
+        segment.ack.distance_from(stream.client_initial) > kLongestStreamBytes) {
+      continue;
+    }
+    if (world_.tracing) {
+      world_.trace("{} releases: {:x} port {} {}", sender.name(), entry->second, tuple.client_port,
+                   describe(segment, stream.initial, stream.client_initial));
+    }
+    check_same_as_before(stream, segment);
+    for (const Host* host : {primary(), backup()}) {
+      if (host != nullptr) check_contained(*host, entry->second, stream, segment);
+    }
+    return;
+  }
+  world_.trace("{} releases: a stray segment to port {}", sender.name(), tuple.client_port);
+  world_.require(segment.has(wire::kRst),
+                 "P2: {} sent port {} a segment of no stream, or after a gap", sender.name(),
+                 tuple.client_port);
+}
+
+void Oracle::check_same_as_before(Stream& stream, const wire::Segment& segment) {
+  uint32_t place = segment.sequence.distance_from(stream.initial);
+  for (uint8_t byte : segment.payload) {
+    if (place > stream.bytes.size()) stream.bytes.push_back(byte);
+    world_.require(place - 1 < stream.bytes.size() && stream.bytes[place - 1] == byte,
+                   "P2: byte {} to port {} was sent twice, differently", place,
+                   stream.tuple.client_port);
+    ++place;
+  }
+  stream.end = std::max(stream.end, place + (segment.has(wire::kSyn | wire::kFin) ? 1 : 0));
+}
+
+void Oracle::check_contained(const Host& host, wire::Incarnation incarnation, const Stream& stream,
+                             const wire::Segment& segment) {
+  auto require = [&](bool holds, const char* what) {
+    world_.require(holds, "P1: port {} was sent {} that {} does not have", stream.tuple.client_port,
+                   what, host.name());
+  };
+  const GuestMemory& memory = *host.state();
+  uint32_t start = segment.sequence.distance_from(stream.initial);
+  auto end = static_cast<uint32_t>(start + segment.payload.size());
+  uint32_t ack = segment.has(wire::kAck) ? segment.ack.distance_from(stream.client_initial) : 0;
+
+  const auto* live =
+      std::ranges::find(memory.connections, incarnation, &GuestMemory::Connection::incarnation);
+  if (live == memory.connections.end()) {
+    if (ack == 0) return;  // a RST for what is indeed no connection
+    const auto* ended =
+        std::ranges::find(memory.ended, incarnation, &GuestMemory::Ended::incarnation);
+    return require(
+        ended != memory.ended.end() && end <= ended->written_end && ack <= ended->received,
+        "part of a connection");
+  }
+  const Tcp& tcp = live->tcp;
+  // In TIME_WAIT both streams are over, and twins forget them at different moments.
+  require(!segment.has(wire::kRst) || tcp.state == Tcp::State::kTimeWait, "a RST");
+  require(ack <= tcp.received, "an ACK");
+  bool scaled =
+      !segment.has(wire::kSyn) && tcp.options.window_shift != wire::SynOptions::kNoScaling;
+  uint32_t window = uint32_t{segment.window} << (scaled ? tcp.options.window_shift : 0);
+  require(window == 0 || ack + window <= tcp.window_end(), "a window");
+  require(!segment.has(wire::kFin) || (tcp.fin_written && end == tcp.written + 1), "a FIN");
+  require(end <= tcp.highest, "bytes");
+  // Those that the client has acknowledged were checked when they first left.
+  for (uint32_t place = std::max(start, tcp.acked); place < end; ++place) {
+    require(tcp.outgoing[place % Tcp::kBufferBytes] == segment.payload[place - start], "bytes");
+  }
+}
+
+}  // namespace abreast::sim

@@ -1,0 +1,58 @@
+// Judges every frame that speaks for the service, and every change of the record, by P1, P5 and P6.
+//
+// It asks the replicas nothing. It looks into the guests' memory, and at what the arbiter has done.
+#pragma once
+
+#include "replica/machine.h"
+#include "sim/guest.h"
+
+namespace abreast::sim {
+
+class Oracle {
+ public:
+  explicit Oracle(World& world) : world_(world) {}
+
+  void on_founding(const replica::Secret& secret) { secret_ = secret; }
+  void on_accept(wire::Incarnation incarnation, const wire::Tuple& tuple, wire::Sequence initial);
+  // Stands for the keyed hash, and chooses numbers that are about to wrap.
+  wire::Sequence wire_initial(const replica::Secret& secret, wire::Incarnation incarnation) const;
+
+  void on_frame(const Host& sender, Bytes frame);
+  void on_echo(size_t to) { echoed_at_.at(to) = world_.now(); }
+  void on_arbiter_write(const Host& host);
+  void on_new_record(const replica::Record& record);
+  void before_discarding_state(const Host& host);
+
+  // The last record written, even if the arbiter has lost it since.
+  const replica::Record& record() const { return record_; }
+  // Those that it names, if they are alive and have the service's state.
+  Host* primary() const { return holder(record_.primary); }
+  Host* backup() const { return record_.backup ? holder(*record_.backup) : nullptr; }
+
+ private:
+  // One incarnation, and what has been on the wire for it.
+  struct Stream {
+    wire::Tuple tuple;
+    wire::Sequence initial;
+    wire::Sequence client_initial;
+    Buffer bytes;
+    uint32_t end = 0;
+  };
+
+  Host* holder(const replica::Member& member) const;
+  void check_vote(const Host& sender);
+  void check_segment(const Host& sender, const wire::Segment& segment);
+  void check_same_as_before(Stream& stream, const wire::Segment& segment);
+  void check_contained(const Host& host, wire::Incarnation incarnation, const Stream& stream,
+                       const wire::Segment& segment);
+
+  World& world_;
+  replica::Secret secret_{};
+  replica::Record record_;
+  std::map<wire::Incarnation, Stream> streams_;
+  std::multimap<wire::Tuple, wire::Incarnation> incarnations_;
+  std::array<std::optional<Time>, kMaxMachines> echoed_at_;
+  std::array<std::optional<Time>, kMaxMachines> wrote_at_;
+};
+
+}  // namespace abreast::sim

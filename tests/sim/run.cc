@@ -1,0 +1,166 @@
+#include "sim/run.h"
+
+#include "sim/arbiter.h"
+#include "sim/client.h"
+#include "sim/faults.h"
+#include "sim/host.h"
+#include "sim/network.h"
+#include "sim/oracle.h"
+
+namespace abreast::sim {
+namespace {
+
+constexpr Duration kLookEvery = 10ms;
+constexpr Duration kLongestStall = 2s;
+// Far more than any recovery takes, even with the clients' timers backed off all the way.
+constexpr Duration kPatience = 20s;
+
+// Takes a world through a run's phases, and checks what is promised of each.
+class Director {
+ public:
+  explicit Director(World& world)
+      : world_(world), alarm_(world.scheduler.add_alarm([this] { looking_ = true; })) {}
+
+  void direct() {
+    if (!go_until("the faults were over", [&] { return world_.faults->over(); })) return;
+    Time calm_until = world_.now() + world_.random.up_to(calm() ? 3s : 500ms);
+    if (!go_until("time had passed", [&] { return world_.now() >= calm_until; })) return;
+    // With the clients still at work, so that a join must succeed under load.
+    if (!go_until("the pair was protected again", [&] { return is_protected(); })) return;
+    world_.winding_down = true;
+    if (!go_until("the clients had finished", [&] { return clients_finished(); })) return;
+    world_.clients[0]->inquire();
+    if (!go_until("the inquiry was answered", [&] { return clients_finished(); })) return;
+    world_.history->judge_by_inquiry();
+    if (!go_until("the tables had drained", [&] { return is_protected() && drained(); })) return;
+    judge_counts();
+  }
+
+ private:
+  bool calm() const { return world_.scenario.weather == Weather::kCalm; }
+
+  // False if the run is over, for better or worse.
+  template <typename Condition>
+  bool go_until(const char* what, Condition condition) {
+    Time deadline = world_.now() + kPatience;
+    while (!condition()) {
+      world_.require(world_.now() < deadline, "recovery: it was never so that {}", what);
+      alarm_.ring_by(world_.now() + kLookEvery);
+      for (looking_ = false; !looking_ && !world_.result.failure;) {
+        world_.scheduler.step();
+        world_.digest(world_.now().time_since_epoch().count());
+      }
+      world_.faults->advance();
+      check_stalls();
+      if (world_.result.failure || state_is_lost()) return false;
+    }
+    world_.trace("PHASE {}", what);
+    return true;
+  }
+
+  void check_stalls() {
+    if (!world_.faults->stalls_are_limited()) return;
+    for (const auto& client : world_.clients) {
+      Duration stall = client->stalled_for();
+      world_.coverage.longest_stall = std::max(world_.coverage.longest_stall, stall);
+      world_.require(stall + kLookEvery <= kLongestStall, "P3: a client stalled for 2 s");
+    }
+  }
+
+  // A lost service is watched a little longer, since nobody may bring it back from older state.
+  bool state_is_lost() {
+    const Oracle& oracle = *world_.oracle;
+    if (oracle.record().epoch == 0 || oracle.primary() != nullptr || oracle.backup() != nullptr) {
+      return false;
+    }
+    world_.require(world_.scenario.weather == Weather::kOverlapping,
+                   "P6: a single fault lost the service's state");
+    lost_at_ = std::min(lost_at_, world_.now());
+    if (world_.now() < lost_at_ + 3s) return false;
+    world_.count("runs in which overlapping faults took both replicas");
+    return true;
+  }
+
+  bool is_protected() const {
+    const Host* primary = world_.oracle->primary();
+    const Host* backup = world_.oracle->backup();
+    return primary != nullptr && backup != nullptr && primary->status().is_protected &&
+           backup->status().is_protected;
+  }
+
+  bool clients_finished() const {
+    return std::ranges::all_of(world_.clients,
+                               [](const auto& client) { return client->finished(); });
+  }
+
+  bool drained() const {
+    return std::ranges::all_of(world_.hosts, [](const auto& host) {
+      replica::Status status = host->status();
+      return status.connections + status.offsets + status.held_bytes == 0;
+    });
+  }
+
+  void judge_counts() {
+    replica::Status status = world_.oracle->primary()->status();
+    world_.count("checkpoints by the last primary", status.checkpoints);
+    world_.count("miscompares at the last primary", status.miscompares);
+    world_.require(!calm() || world_.oracle->record().epoch == 1,
+                   "calm: the pair came apart for no reason");
+    if (!world_.scenario.must_agree()) return;
+    world_.count("runs in which the twins had to agree throughout");
+    world_.require(status.miscompares + status.forced_checkpoints == 0,
+                   "calm: twins that agree had {} miscompares and {} forced checkpoints",
+                   status.miscompares, status.forced_checkpoints);
+  }
+
+  World& world_;
+  Scheduler::Alarm& alarm_;
+  bool looking_ = false;
+  Time lost_at_ = kNever;
+};
+
+}  // namespace
+
+World::World(uint64_t seed, bool with_trace, Coverage& counts)
+    : tracing(with_trace), coverage(counts), random(seed), scenario(random) {
+  trace("seed {}: {}", seed, scenario.text());
+  oracle = std::make_unique<Oracle>(*this);
+  history = std::make_unique<History>(*this);
+  arbiter = std::make_unique<Arbiter>(*this);
+  network = std::make_unique<Network>(*this);
+  faults = std::make_unique<Faults>(*this);
+  for (size_t index = 0; index < scenario.machines; ++index) {
+    Host* host = hosts.emplace_back(std::make_unique<Host>(*this, index)).get();
+    scheduler.after(index == 0 ? 0ms : random.up_to(600ms), [host] { host->start(); });
+  }
+  for (size_t index = 0; index < scenario.clients; ++index) {
+    clients.push_back(std::make_unique<Client>(*this, index));
+  }
+}
+
+World::~World() = default;
+
+void World::reached(Step step, const Host& host) {
+  trace("{}: [{}]", host.name(), name_of(step));
+  if (step == Step::kTakeoverWritten) count("takeovers");
+  if (step == Step::kAloneWritten) count("primaries that went alone");
+  if (step == Step::kEnrolmentWritten) count("joins");
+  faults->on_step(step);
+}
+
+void Coverage::add(const Coverage& other) {
+  for (const auto& [what, count] : other.counts) counts[what] += count;
+  for (const auto& [step, faults] : other.faults_by_step) {
+    for (const auto& [fault, count] : faults) faults_by_step[step][fault] += count;
+  }
+  longest_stall = std::max(longest_stall, other.longest_stall);
+}
+
+Result run(uint64_t seed, bool trace, Coverage& coverage) {
+  World world(seed, trace, coverage);
+  Director(world).direct();
+  world.count("simulated seconds", (world.now().time_since_epoch() + 500ms) / 1s);
+  return world.result;
+}
+
+}  // namespace abreast::sim

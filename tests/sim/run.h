@@ -1,0 +1,29 @@
+// One run of the simulator, from a seed to a verdict. Runs share nothing, so any thread may do one.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/time.h"
+
+namespace abreast::sim {
+
+// What runs have been through, summed.
+struct Coverage {
+  void add(const Coverage& other);
+
+  std::map<std::string, uint64_t> counts;
+  std::map<std::string, std::map<std::string, uint64_t>> faults_by_step;
+  Duration longest_stall{};  // of those that P3 limits
+};
+
+struct Result {
+  std::optional<std::string> failure;
+  uint64_t digest = 0;  // of the time of every event, and of all that was sent
+};
+
+// The trace goes to standard output.
+Result run(uint64_t seed, bool trace, Coverage& coverage);
+
+}  // namespace abreast::sim

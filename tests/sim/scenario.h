@@ -1,0 +1,61 @@
+// What is fixed for the whole of a run. It is all drawn from the seed.
+#pragma once
+
+#include <string>
+
+#include "replica/settings.h"
+#include "sim/random.h"
+
+namespace abreast::sim {
+
+inline constexpr wire::Ipv4Address kServiceAddress{0xc612000a};
+inline constexpr wire::Ipv4Address kWitnessAddress{0xc6120001};
+// Nobody has it, so what is sent there is never answered.
+inline constexpr wire::Ipv4Address kAbsentAddress{0xc61200fe};
+inline constexpr uint16_t kServicePort = 8583;
+inline constexpr size_t kMaxMachines = 3;
+inline constexpr size_t kMaxConnections = 8;
+// A machine's clock runs at most this much fast or slow.
+inline constexpr int kMaxDriftPercent = 2;
+
+enum class Weather {
+  kCalm,          // nothing fails
+  kSingleFaults,  // each fault is over, and the pair has recovered, before the next
+  kOverlapping,
+};
+
+struct Scenario {
+  explicit Scenario(Random& random);
+
+  // Whether the replicas have no excuse to disagree.
+  bool must_agree() const;
+  bool clients_lose_packets() const { return loss_percent + reorder_percent != 0; }
+  std::string text() const;
+
+  Weather weather;
+  replica::Settings settings;  // those that all machines share
+  size_t machines;
+  size_t clients;
+
+  // The guests.
+  bool nondeterministic;  // the server's answers, and not just its TCP
+  uint32_t guest_window_bytes;
+  uint8_t guest_window_shift;
+  size_t ring_records;
+  Duration batch_time;
+  Duration copy_time;
+
+  // Delays are one way.
+  Duration link_delay;
+  Duration arbiter_delay;
+  Duration client_delay;
+
+  // The clients' network.
+  uint32_t loss_percent = 0;
+  uint32_t duplicate_percent = 0;
+  uint32_t reorder_percent = 0;
+  bool hostile = false;   // spoofed packets, and SYNs that turn up again much later
+  uint32_t wrap_percent;  // of initial sequence numbers that lie just below 2^32
+};
+
+}  // namespace abreast::sim

@@ -1,0 +1,47 @@
+// The moments of the protocol at which faults are aimed. They are recognised from outside, by what
+// a replica asks of its machine.
+#pragma once
+
+#include <array>
+#include <cstddef>
+
+namespace abreast::sim {
+
+enum class Step {
+  // A join begins,
+  kWelcomeSent,
+  kHelloSent,
+  // goes through a checkpoint like any other,
+  kPreparing,
+  kReadyToCut,
+  kCutIssued,
+  kCapturing,
+  kDeltaApplied,
+  kCaptured,
+  kArrived,
+  kInstalling,
+  kConfirmSent,
+  kConfirmHeard,
+  kInstalled,
+  // and ends in the record.
+  kEnrolmentAsked,
+  kEnrolmentWritten,
+  // A pair comes apart.
+  kAloneAsked,
+  kAloneWritten,
+  kWithdrawn,
+  kTakeoverAsked,
+  kTakeoverWritten,
+  kResending,
+};
+
+inline constexpr std::array kStepNames = {
+    "welcome sent", "hello sent",    "preparing", "ready to cut",    "cut issued",
+    "capturing",    "delta applied", "captured",  "arrived",         "installing",
+    "confirm sent", "confirm heard", "installed", "enrolment asked", "enrolment written",
+    "alone asked",  "alone written", "withdrawn", "takeover asked",  "takeover written",
+    "resending"};
+
+inline const char* name_of(Step step) { return kStepNames.at(static_cast<size_t>(step)); }
+
+}  // namespace abreast::sim

@@ -1,0 +1,77 @@
+// Everything in one run. Its parts find each other through it.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "sim/run.h"
+#include "sim/scenario.h"
+#include "sim/scheduler.h"
+#include "sim/steps.h"
+
+namespace abreast::sim {
+
+class Arbiter;
+class Client;
+class Faults;
+class History;
+class Host;
+class Network;
+class Oracle;
+
+struct World {
+  World(uint64_t seed, bool with_trace, Coverage& counts);
+  ~World();
+
+  Time now() const { return scheduler.now(); }
+  void reached(Step step, const Host& host);
+  void count(const std::string& what, uint64_t times = 1) { coverage.counts[what] += times; }
+  void digest(uint64_t value) { result.digest = scramble(result.digest + value); }
+
+  template <typename... Values>
+  void trace(fmt::format_string<Values...> format, Values&&... values) {
+    if (!tracing) return;
+    fmt::print("{:10.3f} {}\n", to_milliseconds(now().time_since_epoch()),
+               fmt::format(format, std::forward<Values>(values)...));
+  }
+
+  // The run ends after the step in which something is first found wrong.
+  template <typename... Values>
+  void require(bool holds, fmt::format_string<Values...> format, Values&&... values) {
+    if (holds || result.failure) [[likely]] {
+      return;
+    }
+    result.failure = fmt::format(format, std::forward<Values>(values)...);
+    trace("FAILED: {}", *result.failure);
+  }
+
+  const bool tracing;
+  Coverage& coverage;
+  Result result;
+  Random random;
+  const Scenario scenario;
+  Scheduler scheduler;
+
+  // What has gone wrong at present. These count, because faults overlap.
+  std::array<std::array<int, kMaxMachines>, kMaxMachines> link_cuts{};  // from, to
+  std::array<int, kMaxMachines> arbiter_cuts{};
+  std::array<int, kMaxMachines> cuts_to_clients{};
+  std::array<int, kMaxMachines> cuts_from_clients{};
+  int arbiter_troubles = 0;
+  int slow_links = 0;
+  // From now on the clients' network is perfect, and the clients finish what they have begun.
+  bool winding_down = false;
+
+  std::unique_ptr<Oracle> oracle;
+  std::unique_ptr<History> history;
+  std::unique_ptr<Arbiter> arbiter;
+  std::unique_ptr<Network> network;
+  std::unique_ptr<Faults> faults;
+  std::vector<std::unique_ptr<Host>> hosts;
+  std::vector<std::unique_ptr<Client>> clients;
+};
+
+}  // namespace abreast::sim
