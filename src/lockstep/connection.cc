@@ -46,19 +46,18 @@ void Connection::take(Side side, const Report& report, Bytes payload, Outlet& ou
 
   Position start = wire::unwrap(report.sequence, stream.data_end);
   bool empty = payload.empty() && !syn && !fin;
-  bool keepalive = empty && start + 1 == reach(side);
+  bool bare = empty && report.kind == Report::Kind::kSegment;
   stream.written_end = wire::unwrap(report.written_end, stream.data_end);
-  take_ack(side, report, empty && !keepalive && report.kind == Report::Kind::kSegment);
+  take_ack(side, report, bare);
   if (!empty && !syn) take_data(side, start, payload, fin);
 
   if (side == kBackup) return;
   next_hop_ = report.next_hop;
+  if (report.kind == Report::Kind::kSegment) bare_ack_start_ = bare ? start : UINT64_MAX;
   if (!released_.opened) return;
   if (syn) {
     options_ = report.options;
     send(wire::kSyn, start, {}, outlet);
-  } else if (keepalive) {
-    send(0, released_.data_end + released_.fin - 1, {}, outlet);
   } else if (!empty) {
     resend(start, payload, fin, outlet);
   }
@@ -193,7 +192,7 @@ void Connection::release(Outlet& outlet) {
     return;
   }
   int acks = (ack_owed ? 1 : 0) + (repeats_due() ? std::exchange(repeated_acks_, 0) : 0);
-  while (acks-- > 0) send(0, next, {}, outlet);
+  while (acks-- > 0) send(0, std::min(next, bare_ack_start_), {}, outlet);
 }
 
 void Connection::send(uint8_t flags, Position start, Bytes payload, Outlet& outlet) const {

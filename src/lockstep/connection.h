@@ -86,6 +86,9 @@ class Connection {
   Stream released_;
   // From released_.data_end to the further side's data_end. Once diverged, only the primary's.
   HeldBytes held_;
+  // A keepalive starts one short of the stream's end. So does any ACK after a probe of a shut
+  // window, or the client would ignore it. The primary's stack knows when.
+  Position bare_ack_start_ = UINT64_MAX;
   wire::Tuple tuple_;
   wire::MacAddress next_hop_{};
   uint16_t mss_ = 0;

@@ -31,10 +31,10 @@ struct Batch {
   // After this batch's Consumed, park: see Parked.
   static constexpr uint8_t kCut = 1;
   // The clients may have missed output, and the proxy may know no connection. Before taking this
-  // batch's packets the guest reports each connection with at least one packet. First, where there
-  // is one, the SYN-ACK or all that is unacknowledged, at once and whatever the congestion window
+  // batch's packets the guest reports each connection with a quiet ACK. After that, where there is
+  // one, come the SYN-ACK or all that is unacknowledged, at once and whatever the congestion window
   // or backoff; a probe if the client's window is shut; a plain ACK if its own window has reopened
-  // since the client last sent data. For all the others, a quiet ACK.
+  // since the client last sent data.
   static constexpr uint8_t kResend = 2;
 
   RecordKind kind = RecordKind::kBatch;
@@ -60,8 +60,9 @@ struct InPacket {
 // Followed by an IPv4 packet as lwIP made it. Its checksums are not looked at.
 // A RST that names an incarnation ends that connection, and Closed follows it.
 struct OutPacket {
-  // An empty ACK that only tells the proxy where the connection stands. The guest sends one before
-  // Consumed if `written_end` has moved since the connection's last packet.
+  // An empty ACK that only tells the proxy where the connection stands: its sequence number follows
+  // all that was ever sent. The guest sends one before Consumed if `written_end` has moved since
+  // the connection's last packet.
   static constexpr uint8_t kQuiet = 1;
 
   RecordKind kind = RecordKind::kOutPacket;

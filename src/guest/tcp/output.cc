@@ -69,7 +69,9 @@ void send_segment(Connection& connection, MutableBytes segment) {
 
 void send_empty_segment(Connection& connection, EmptySegment kind) {
   const tcp_pcb& pcb = connection.pcb;
-  uint32_t sequence = kind == EmptySegment::kKeepalive ? pcb.lastack - 1 : acceptable_sequence(pcb);
+  uint32_t sequence = kind == EmptySegment::kKeepalive  ? pcb.lastack - 1
+                      : kind == EmptySegment::kQuietAck ? pcb.snd_nxt
+                                                        : acceptable_sequence(pcb);
   tcp_hdr header = make_header(connection.tuple, sequence, pcb.rcv_nxt, TCP_ACK);
   header.wnd = htons(pcb.rcv_ann_wnd >> pcb.rcv_scale);
   send_on(connection, raw(header), kind == EmptySegment::kQuietAck ? wire::OutPacket::kQuiet : 0);

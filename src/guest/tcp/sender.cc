@@ -179,15 +179,19 @@ void flush() {
 }
 
 void resend_everything() {
-  // Clients are waiting for the first kind, so those go ahead of the many quiet reports.
-  for_each_connection([](Connection& connection) {
+  auto awaited = [](const Connection& connection) {
+    return connection.outstanding() > 0 || connection.window_was_narrow;
+  };
+  // Clients are waiting for the first kind, so those go ahead of the many idle ones.
+  for_each_connection([&](Connection& connection) {
+    if (!awaited(connection)) return;
+    send_empty_segment(connection, EmptySegment::kQuietAck);
     if (connection.outstanding() > 0) resend(connection);
     if (connection.window_was_narrow) send_empty_segment(connection, EmptySegment::kAck);
   });
   publish_records();
-  for_each_connection([](Connection& connection) {
-    if (connection.outstanding() > 0 || connection.window_was_narrow) return;
-    send_empty_segment(connection, EmptySegment::kQuietAck);
+  for_each_connection([&](Connection& connection) {
+    if (!awaited(connection)) send_empty_segment(connection, EmptySegment::kQuietAck);
   });
 }
 
