@@ -7,3 +7,5 @@ foreach(variant planted_never planted_by_name)
   add_library(${variant} OBJECT ${variant}.cc)
   target_link_libraries(${variant} PUBLIC base)
 endforeach()
+
+abreast_test(ring_test SOURCES ring_test.cc USES base rapidcheck)

@@ -1,3 +1,7 @@
 abreast_library(lockstep
   SOURCES comparator.cc connection.cc rewriter.cc stray_resets.cc
   USES wire Boost::headers)
+
+abreast_test(lockstep_test
+  SOURCES comparator_test.cc connection_test.cc rewriter_test.cc
+  USES scripted planted_by_name rapidcheck)

@@ -1,1 +1,3 @@
 abreast_library(wire SOURCES address.cc ethernet.cc tcp.cc USES base)
+
+abreast_test(wire_test SOURCES ethernet_test.cc sequence_test.cc tcp_test.cc USES wire rapidcheck)

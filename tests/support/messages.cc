@@ -1,0 +1,46 @@
+#include "support/messages.h"
+
+#include "support/scripted_machine.h"
+
+namespace abreast::support {
+
+using namespace replica;
+
+Buffer encode(const Message& message) {
+  struct Recorder : ScriptedMachine {
+    using ScriptedMachine::ScriptedMachine;
+    void send(Channel /*channel*/, std::initializer_list<Bytes> parts) override {
+      sent = joined(parts);
+    }
+    Buffer sent;
+  };
+  ScriptedArbiter arbiter;
+  Recorder recorder({.name = "A"}, 1, arbiter, {});
+  send_message(recorder, message);
+  return recorder.sent;
+}
+
+std::vector<Body> sample_bodies() {
+  static const wire::Tuple tuple{kClientAddress, 40000, kServicePort};
+  static const Buffer batch = [] {
+    wire::Segment syn = segment_from(tuple);
+    syn.flags = wire::kSyn;
+    return joined({bytes_of(wire::Batch{.packet_count = 1, .number = 1000}),
+                   bytes_of(wire::InPacket{.incarnation = 5}), packet_of(syn)});
+  }();
+  Record record{.lineage = 77, .epoch = 1, .primary = {"A", "A", UINT64_MAX}, .reason = "why"};
+  return {Welcome{record, 3, {1, 2, 3}, {{"programs", 1}}},
+          Heartbeat{.sent_ns = 1, .stamp_ns = 2, .enrolled = 1},
+          Input{batch},
+          Offsets{{{tuple, 5, 6}}},
+          Cut{7, 8},
+          Hello{{"B", "B", 9}},
+          Echo{10, 11, 1},
+          Output{{.incarnation = 5, .tuple = tuple, .flags = wire::kSyn | wire::kAck},
+                 as_bytes("text")},
+          wire::Consumed{.batch = 12, .next_timer_ns = 13},
+          Confirm{},
+          Withdraw{}};
+}
+
+}  // namespace abreast::support
