@@ -55,6 +55,7 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
   replica_.client_side.probe_witness();
   send(Echo{.heartbeat_sent_ns = heartbeat.sent_ns,
             .stale_bytes = replica_.machine.stale_image_bytes(),
+            .restoration_needed = replica_.seat->restoration_needed(),
             .reaches_clients = replica_.client_side.witness_answers()});
 }
 

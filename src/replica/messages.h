@@ -59,6 +59,9 @@ struct Hello {
 struct Echo {
   int64_t heartbeat_sent_ns = 0;
   uint64_t stale_bytes = 0;
+  // Once it has found the arbiter rolled back, it can't take over until the record has been
+  // restored this many times.
+  uint64_t restoration_needed = 0;
   uint8_t reaches_clients = 0;
   uint8_t unused[7] = {};
 };

@@ -71,6 +71,7 @@ void Primary::keep_joiner() {
 
 void Primary::keep_backup() {
   std::optional<std::string> fault = peer_fault();
+  if (!fault) seat_.on_restoration_needed(peer_->last_echo().restoration_needed);
   // A backup that still agreed after the rollback had won no later epoch, so our record is right.
   // An earlier vote shows that only by the clock.
   if (seat_.trust() == Seat::Trust::kRolledBack && replica_.client_side.has_vote() && !fault &&

@@ -109,6 +109,16 @@ void Seat::swap(Record next) {
   asked_at_ = Time::min();
 }
 
+uint64_t Seat::restoration_needed() const {
+  return trust_ == Trust::kRolledBack ? record_.restoration + 1 : 0;
+}
+
+void Seat::on_restoration_needed(uint64_t restoration) {
+  if (trust_ != Trust::kSound || restoration <= record_.restoration) return;
+  seen_ = encode_record(record_);
+  distrust(Trust::kRolledBack);
+}
+
 void Seat::restore() {
   if (trust_ == Trust::kSound) return;
   bool writing = std::ranges::any_of(unanswered_, [](auto& entry) { return entry.second.writes; });

@@ -49,6 +49,10 @@ class Seat {
   // Puts the record back into an arbiter that is not sound. The caller vouches that it is the
   // latest.
   void restore();
+  // A rollback may show to only one replica, if the other's last write survived it. These carry
+  // the news across.
+  uint64_t restoration_needed() const;
+  void on_restoration_needed(uint64_t restoration);
 
  private:
   struct Asked {
