@@ -44,6 +44,8 @@ bool Backup::on_message(const Message& message) {
   const auto* cut = std::get_if<Cut>(&message.body);
   if (cut == nullptr) return false;
   cut_ = *cut;
+  // A quick join and a takeover can both come before the first heartbeat.
+  replica_.service_clock.follow(cut->stamp_ns, replica_.clocks.now);
   install_if_whole();
   return true;
 }
@@ -81,7 +83,6 @@ void Backup::install_if_whole() {
     for (lockstep::Offset& offset : offsets_) offset.guest_minus_wire = 0;
   }
   guest_.restore(cut_->batch, std::exchange(offsets_, {}));
-  replica_.service_clock.not_before(cut_->stamp_ns);
   cut_.reset();
   image_arrived_ = false;
   installing_ = true;
