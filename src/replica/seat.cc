@@ -64,8 +64,11 @@ void Seat::judge(const std::optional<Record>& found, const ArbiterReply& reply,
   if (!reply.text) return distrust(Trust::kWiped);
   if (!found || found->lineage != record_.lineage) return distrust(Trust::kForeign);
   if (found->restoration > record_.restoration) return adopt(*found, reply.version);
+  // A backup leaves the record only with the epoch. The version may not tell, because a joiner that
+  // still holds the older record goes on writing it.
+  bool lost_backup = found->epoch == record_.epoch && record_.backup && !found->backup;
   bool went_back = found->restoration < record_.restoration || found->epoch < record_.epoch ||
-                   reply.version < asked.least_version;
+                   lost_backup || reply.version < asked.least_version;
   if (went_back || trust_ != Trust::kSound) {
     // Unless it is our own swap, a later epoch was won from a record that we no longer believe.
     bool forked =
