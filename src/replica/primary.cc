@@ -41,7 +41,11 @@ Time Primary::advance() {
   Time next = clocks.now + replica_.settings.heartbeat;
   Sickness sick = sickness();
   if (peer_) next = peer_->beat(checkpointer_ ? checkpointer_->last_cut() : 0, sick);
-  if (peer_ && clients.has_vote()) clients.probe_witness();
+  if (peer_ && clients.has_vote()) {
+    clients.probe_witness();
+  } else {
+    clients.excuse_witness();
+  }
   if (clocks.now >= next_look_for_stuck_) {
     next_look_for_stuck_ = clocks.now + kLookForStuckEvery;
     comparator_.look_for_stuck(clocks.awake);
