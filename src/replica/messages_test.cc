@@ -50,6 +50,11 @@ TEST(Record, ComesBackAsItWasWritten) {
   EXPECT_EQ(decode_record(encode_record(record)), record);
 }
 
+TEST(Record, NumberTooLargeToHoldIsRefused) {
+  std::string text = encode_record({.epoch = 12345});
+  EXPECT_FALSE(decode_record(text.replace(text.find("12345"), 5, "1e300")));
+}
+
 TEST(Record, OtherTextIsRefused) {
   for (const char* text : {"", "null", "[]", "{}", R"({"lineage":"1"})", "\xff"}) {
     EXPECT_FALSE(decode_record(text)) << text;

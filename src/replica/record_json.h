@@ -14,8 +14,16 @@ void from_json(const nlohmann::json& json, Record& record);
 
 template <typename T, typename Text>
 std::optional<T> parse_json(const Text& text) {
+  // We write only whole numbers, and the library would cast any other without looking at its size.
+  bool whole = true;
+  auto look = [&](int /*depth*/, nlohmann::json::parse_event_t /*event*/, nlohmann::json& value) {
+    whole &= !value.is_number_float();
+    return true;
+  };
   try {
-    return nlohmann::json::parse(text.begin(), text.end()).template get<T>();
+    nlohmann::json json = nlohmann::json::parse(text.begin(), text.end(), look);
+    return whole ? std::optional(json.get<T>()) : std::nullopt;
+
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;
   }
