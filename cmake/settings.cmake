@@ -13,8 +13,14 @@ add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initialize
 
 option(ABREAST_TESTS "Build the tests" ON)
 set(ABREAST_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
+option(ABREAST_FUZZ "Build the libFuzzer targets, which takes clang" OFF)
+if(ABREAST_FUZZ)
+  set(ABREAST_SANITIZE address,undefined)
+  add_compile_options(-fsanitize=fuzzer-no-link)
+endif()
 if(ABREAST_SANITIZE)
   add_compile_options(-fsanitize=${ABREAST_SANITIZE} -fno-sanitize-recover=all -g)
+  add_compile_definitions(_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=${ABREAST_SANITIZE})
 endif()
 

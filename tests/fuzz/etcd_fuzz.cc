@@ -1,0 +1,18 @@
+// The body of an answer from etcd, into each of its decoders. None may throw.
+#include <algorithm>
+
+#include "fuzz/entry.h"
+#include "net/etcd_messages.h"
+
+void abreast::fuzz(Bytes input) {
+  using Kind = net::EtcdRequest::Kind;
+  std::string_view body(reinterpret_cast<const char*>(input.data()), input.size());
+  for (Kind kind : {Kind::kRead, Kind::kSwap}) {
+    net::EtcdReply reply = net::decode_reply(kind, body);
+    // What it says goes into the next request.
+    net::encode_request({"key", Kind::kSwap, reply.value.value_or(""), reply.version});
+  }
+  net::decode_token(body);
+  ABREAST_CHECK(std::ranges::all_of(net::decode_error(body),
+                                    [](char letter) { return letter >= ' ' && letter <= '~'; }));
+}

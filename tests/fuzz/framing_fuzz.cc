@@ -1,0 +1,22 @@
+// The link's bytes, arriving in any pieces. Framed again, the messages must be those very bytes.
+#include "fuzz/entry.h"
+#include "fuzz/steps.h"
+#include "net/framing.h"
+
+void abreast::fuzz(Bytes input) {
+  net::ByteQueue stream;
+  net::ByteQueue again;
+  Buffer whole;
+  for (const Step& step : steps_of(input)) {
+    stream.append(step.bytes);
+    append(whole, step.bytes);
+    for (int i = 0; i < step.choices; ++i) {
+      net::TakenMessage taken = net::take_message(stream);
+      ABREAST_CHECK(!(taken.message && taken.too_long));
+      if (!taken.message) break;
+      net::put_message(again, {*taken.message});
+    }
+  }
+  again.append(stream.bytes());
+  ABREAST_CHECK(std::ranges::equal(again.bytes(), whole));
+}

@@ -1,0 +1,27 @@
+// A client's frame, into the bare parsers. What parses must mean the same when it is built again.
+#include <algorithm>
+
+#include "fuzz/entry.h"
+#include "support/packets.h"
+
+void abreast::fuzz(Bytes input) {
+  auto frame = wire::parse_frame(input);
+  if (!frame) return;
+  if (auto arp = wire::parse_arp(frame->payload)) {
+    Buffer built;
+    wire::append_arp(built, *arp);
+    ABREAST_CHECK(std::ranges::equal(built, frame->payload.first(built.size())));
+  }
+  bool other_protocol = wire::is_other_protocol(frame->payload);
+  auto packet = wire::parse_packet(frame->payload);
+  if (!packet) return;
+  ABREAST_CHECK(!other_protocol);
+  wire::ip_checksum_is_right(*packet);
+  wire::tcp_checksum_is_right(*packet);
+
+  Buffer built = support::packet_of(packet->segment);
+  wire::Packet again = wire::parse_packet(built).value();
+  ABREAST_CHECK(wire::ip_checksum_is_right(again) && wire::tcp_checksum_is_right(again));
+  ABREAST_CHECK(support::packet_of(again.segment) == built);
+  ABREAST_CHECK(std::ranges::equal(again.segment.payload, packet->segment.payload));
+}

@@ -1,0 +1,33 @@
+// Any reports at all, into the comparator. Whatever they were, closing and committing empties it.
+#include "fuzz/entry.h"
+#include "fuzz/steps.h"
+#include "support/twins.h"
+
+void abreast::fuzz(Bytes input) {
+  using lockstep::Report;
+  using Mode = lockstep::Comparator::Mode;
+  constexpr wire::Incarnation kIncarnations = 6;
+  support::Twins twins(1);
+  lockstep::Comparator& comparator = twins.comparator();
+  for (const Step& step : steps_of(input)) {
+    auto side = static_cast<lockstep::Side>(step.choices % 2);
+    Reader reader(step.bytes);
+    if (auto report = reader.take<Report>()) {
+      report->incarnation %= kIncarnations;
+      report->window_shift %= wire::kMaxWindowShift + 1;  // the rewriter and decoder see to this
+      comparator.take(side, *report, reader.rest());
+    }
+    int then = step.choices / 2 % 8;
+    if (then == 1) twins.end_batch(side);
+    if (then == 2) twins.release_segments();
+    if (then == 3) twins.wait(400ms);
+    if (then >= 5) twins.checkpoint(static_cast<Mode>(then - 5));
+    comparator.needs_checkpoint();
+  }
+  for (wire::Incarnation each = 1; each < kIncarnations; ++each) {
+    comparator.take(lockstep::kPrimary, {.incarnation = each, .kind = Report::Kind::kClosed}, {});
+  }
+  twins.checkpoint();
+  twins.release_segments();
+  ABREAST_CHECK(comparator.connections() == 0 && comparator.held_bytes() == 0);
+}

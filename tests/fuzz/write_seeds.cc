@@ -1,0 +1,161 @@
+// write_seeds FOLDER: puts well-formed inputs into FOLDER/NAME for each fuzzer, so that it starts
+// behind the parsers' first checks. They are made by the code itself, and so never go stale.
+#include <fmt/core.h>
+
+#include <fstream>
+
+#include "authorizer/iso8583.h"
+#include "config/text_file.h"
+#include "fuzz/serving_pair.h"
+#include "fuzz/steps.h"
+#include "memory/delta.h"
+#include "net/framing.h"
+#include "support/messages.h"
+
+namespace abreast {
+namespace {
+
+using namespace support;
+
+std::filesystem::path folder;
+
+void seed(const char* fuzzer, Bytes input) {
+  static int count = 0;
+  std::filesystem::create_directories(folder / fuzzer);
+  std::ofstream(folder / fuzzer / fmt::format("seed-{}", ++count)) << as_text(input);
+}
+
+void seed_frames() {
+  ServingPair pair;
+  std::deque<Buffer>& frames = pair.machine('A').frames_in;
+  pair.send(*pair.client, "same");
+  pair.send(*pair.client, "?A");
+  wire::Segment syn = segment_from({kClientAddress, 50000, kServicePort});
+  syn.flags = wire::kSyn;
+  syn.options = {1460, 7};
+  frames.push_back(client_frame(wire::kEtherTypeIpv4, packet_of(syn)));
+  Buffer arp;
+  wire::append_arp(arp, {false, kClientMac, kClientAddress, {}, kServiceAddress});
+  frames.push_back(client_frame(wire::kEtherTypeArp, arp));
+
+  std::vector<Step> steps;
+  for (const Buffer& frame : frames) {
+    seed("packet", frame);
+    steps.push_back({5, frame});
+  }
+  seed("client_frames", input_of(steps));
+}
+
+void seed_messages() {
+  for (const replica::Body& body : sample_bodies()) {
+    seed("message", encode({1, 1, body}));
+    for (uint8_t scene = 0; scene < 8; ++scene) {
+      for (uint64_t checkpoint = 0; checkpoint < 3; ++checkpoint) {
+        Buffer message = encode({scene < 4 ? 1U : 2U, checkpoint, body});
+        seed("peer_messages", joined({Buffer{scene}, input_of({{1, message}})}));
+      }
+    }
+  }
+}
+
+void seed_guest_records() {
+  for (uint8_t side : {0, 1}) {
+    ServingPair pair;
+    ScriptedMachine& host = pair.machine('A' + side);
+    host.guest_hung = true;
+    pair.send(*pair.client, "text");
+    pair.run(2ms);
+    host.guest().run();
+    const auto& [tuple, connection] = *host.guest().image.begin();
+    std::deque<Buffer> records = host.guest().outbox;
+    records.push_back(joined({bytes_of(wire::Parked{})}));
+    records.push_back(
+        joined({bytes_of(wire::Closed{.incarnation = connection.incarnation, .tuple = tuple})}));
+    for (const Buffer& record : records) {
+      for (uint8_t choices : {1, 18, 49}) {
+        seed("guest_ring", joined({Buffer{side}, input_of({{choices, record}, {2, record}})}));
+      }
+    }
+  }
+}
+
+void seed_reports() {
+  auto report = [](uint8_t flags, uint32_t at, std::string_view text) {
+    lockstep::Report header{.incarnation = 1, .flags = flags, .sequence = {at}, .written_end = {9}};
+    return joined({bytes_of(header), as_bytes(text)});
+  };
+  Buffer syn = report(wire::kSyn | wire::kAck, 0, "");
+  Buffer data = report(wire::kAck | wire::kFin, 1, "APPROVE");
+  seed("reports", input_of({{0, syn}, {5, syn}, {2, data}, {5, data}}));
+  seed("streams", Buffer{3, 6, 4, 9, 1, 0x17, 4, 5, 1, 0xd7, 4, 5, 0, 0x12, 0, 0, 0});
+}
+
+void seed_delta() {
+  Buffer live(2 * memory::kPageBytes);
+  Buffer shadow = live;
+  live[1] = live[200] = live.back() = 1;
+  Buffer delta;
+  memory::append_delta({live, shadow}, std::vector<memory::PageNumber>{0, 1}, delta);
+  seed("delta", delta);
+}
+
+void seed_link_and_arbiter() {
+  net::ByteQueue stream;
+  for (const char* text : {"one", "", "three"}) net::put_message(stream, {as_bytes(text)});
+  Buffer piece = joined({stream.bytes()});
+  seed("framing", input_of({{1, piece}, {9, piece}}));
+
+  seed("record", as_bytes(ServingPair().arbiter.text.value()));
+  std::string header = R"({"header":{"revision":"9"},)";
+  std::string kvs = R"("kvs":[{"key":"aw==","version":"3","value":"dGV4dA=="}])";
+  std::string range = R"({"response_range":{)" + kvs + "}}";
+  for (const std::string& body : {header + kvs + "}", header + R"("responses":[)" + range + "]}",
+                                  header + R"("succeeded":true,"responses":[{},)" + range + "]}",
+                                  header + R"("token":"t","error":"etcdserver: no leader"})"}) {
+    seed("etcd", as_bytes(body));
+  }
+}
+
+void seed_configuration() {
+  constexpr std::string_view kFence = "```toml\n";
+  std::string page = config::read_text_file(ABREAST_CONFIGURATION_PAGE, "the page");
+  std::string_view example = std::string_view(page).substr(page.find(kFence) + kFence.size());
+  seed("config", as_bytes(example.substr(0, example.find("```"))));
+}
+
+void seed_iso8583() {
+  using namespace authorizer;
+  for (const char* type : {"0100", "0300", "0800"}) {
+    for (const char* code : {"000000", "200000", "310000"}) {
+      Message request{.type = type};
+      for (auto [field, text] : {std::pair{kCardNumber, "4000000000000002"},
+                                 {kProcessingCode, code},
+                                 {kAmount, "000000001250"},
+                                 {kClock, "0102030405"},
+                                 {kTrace, "000001"},
+                                 {kTerminal, "TERMINAL"},
+                                 {kMerchant, "MERCHANT0000001"},
+                                 {kOptions, type[1] == '3' ? "0002" : "HW"},
+                                 {kCurrency, "840"},
+                                 {kNetworkCode, "301"}}) {
+        request.fields[field] = text;
+      }
+      std::string stream;
+      authorizer::encode(request, stream);
+      seed("iso8583", as_bytes(stream));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace abreast
+
+int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): any failure ends it
+  using namespace abreast;
+  ABREAST_CHECK(argc == 2);
+  folder = argv[1];
+  for (auto write : {seed_frames, seed_messages, seed_guest_records, seed_reports, seed_delta,
+                     seed_link_and_arbiter, seed_configuration, seed_iso8583}) {
+    write();
+  }
+}
