@@ -43,7 +43,8 @@ Duration Arbiter::delay() {
 }
 
 void Arbiter::ask(const Host& host, const ArbiterRequest& request, const Answer& answer) {
-  versions_known_[host.index()] = request.least_version;
+  if (request.least_version > 0)
+    last_seen_.at(host.index()) = {request.expected, request.least_version};
   std::optional<Step> step = step_of(request);
   auto give_up = [this, answer, id = request.id] {
     if (world_.random.percent(10)) return;
@@ -80,7 +81,7 @@ ArbiterReply Arbiter::apply(const Host& host, const ArbiterRequest& request) {
         world_.trace("arbiter: {} writes {}", host.name(), request.next);
         world_.oracle->on_new_record(replica::decode_record(request.next).value_or(Record{}));
       }
-      world_.oracle->on_arbiter_write(host);
+      world_.oracle->on_arbiter_write(host, !damaged_);
     }
   }
   return {request.id, done ? ArbiterReply::Outcome::kDone : ArbiterReply::Outcome::kRefused,
@@ -105,7 +106,11 @@ bool Arbiter::could_be_noticed(const State& old) const {
   return std::ranges::none_of(world_.hosts, [&](const auto& host) {
     bool named = record.epoch == 0 || host->is(record.primary) ||
                  (record.backup && host->is(*record.backup));
-    return named && host->state() != nullptr && versions_known_[host->index()] <= old.version;
+    const State& seen = last_seen_.at(host->index());
+    uint64_t restoration =
+        replica::decode_record(seen.text.value_or("")).value_or(Record{}).restoration;
+    return named && host->state() != nullptr &&
+           std::pair(restoration, seen.version) <= std::pair(record.restoration, old.version);
   });
 }
 
@@ -114,6 +119,7 @@ void Arbiter::restart_from(State state) {
   states_ = {std::move(state)};
   damaged_ = true;
   ++restarts_;
+  world_.oracle->on_arbiter_damaged();
 }
 
 }  // namespace abreast::sim

@@ -18,7 +18,6 @@ class Arbiter {
   void wipe();
   // To any earlier state that a replica could tell from the present one: see docs/simulator.md.
   void roll_back();
-  bool damaged() const { return damaged_; }
 
  private:
   struct State {
@@ -33,8 +32,8 @@ class Arbiter {
   Duration delay();
 
   World& world_;
-  std::vector<State> states_;  // the last is the present
-  std::array<int64_t, kMaxMachines> versions_known_{};
+  std::vector<State> states_;                  // the last is the present
+  std::array<State, kMaxMachines> last_seen_;  // as each machine's requests show
   uint64_t restarts_ = 0;
   bool damaged_ = false;
 };

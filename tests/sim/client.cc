@@ -49,6 +49,10 @@ void Client::deliver(Bytes bytes) {
     return;
   }
   habits_.now = world_.now();
+  // If the server's RST was lost and an old SYN has taken the tuple, only a timeout would end it.
+  bool supplanted = segment.has(wire::kSyn) && tcp_.state == Tcp::State::kEstablished &&
+                    segment.sequence != tcp_.peer_initial;
+  if (supplanted && may_be_reset_) return abandon();
   tcp_.receive(segment, habits_);
   alarm_.ring_by(world_.now());
 }
@@ -116,8 +120,7 @@ void Client::act() {
   if (requests_left_ > 0 && !world_.winding_down && world_.history->has_room()) {
     for (int burst = random_.one_of({1, 1, 2, 5}); burst > 0; --burst) add_request();
   } else if (!world_.winding_down && random_.percent(25)) {
-    tcp_.abort(habits_);
-    end(Session::Ending::kAbandoned);
+    abandon();
   } else {
     closing_ = true;
   }
@@ -212,8 +215,14 @@ void Client::notice_ending() {
   }
 }
 
+void Client::abandon() {
+  tcp_.abort(habits_);
+  end(Session::Ending::kAbandoned);
+}
+
 void Client::end(Session::Ending ending) {
   std::exchange(session_, nullptr)->ending = ending;
+  waiting_since_ = kNever;
   if (random_.percent(50)) act_at_ = world_.now();
 }
 

@@ -28,6 +28,7 @@ class Client {
   void read();
   void write();
   void notice_ending();
+  void abandon();
   void end(Session::Ending ending);
   void send(wire::Segment segment, uint16_t port);
   void take_arp(const wire::Arp& arp);

@@ -20,7 +20,7 @@ Faults::Faults(World& world)
       stalls_are_limited_(world.scenario.weather != Weather::kOverlapping &&
                           !world.scenario.clients_lose_packets() &&
                           !world.scenario.settings.pause_when_alone) {
-  if (world.scenario.weather != Weather::kCalm) left_ = 1 + random_.below(single_ ? 3 : 7);
+  if (world.scenario.weather != Weather::kCalm) left_ = 1 + random_.below(single_ ? 4 : 12);
 }
 
 bool Faults::ready_for_single_fault() const {
@@ -54,8 +54,10 @@ Faults::Aim Faults::choose_aim() {
   if (may_join && random_.percent(25)) {
     return {between(Step::kWelcomeSent, Step::kEnrolmentWritten), true, latest};
   }
-  if (random_.percent(60)) return {between(Step::kPreparing, Step::kInstalled), false, latest};
-  return {std::nullopt, false, world_.now() + random_.up_to(kWaitForStep)};
+  if (random_.percent(single_ ? 60 : 30))
+    return {between(Step::kPreparing, Step::kInstalled), false, latest};
+  return {std::nullopt, false,
+          world_.now() + random_.up_to(random_.one_of<Duration>({20ms, 200ms, kWaitForStep}))};
 }
 
 void Faults::on_step(Step step) {
@@ -78,6 +80,8 @@ void Faults::strike(const std::string& moment) {
                moment);
   ++world_.coverage.faults_by_step[moment][name];
   inflict(kind, victim, length);
+  // At once, because what a fault sets off may be over in a millisecond.
+  if (!single_ && left_ > 0) aim_ = choose_aim();
 }
 
 Faults::Kind Faults::choose_kind() {
@@ -126,7 +130,8 @@ void Faults::inflict(Kind kind, Host& victim, Duration length) {
       victim.reset_link();
       return heal_after(300ms, [] {});
     case Kind::kSlowLink:
-      return raise_for(world_.slow_links, length);
+      raise_for(world_.slow_links, length);
+      return heal_after(length + 300ms, [] {});  // what was slowed is still on its way
     case Kind::kCutClients: {
       stalls_are_limited_ &= settings.witness.has_value();
       uint32_t ways = 1 + random_.below(3);
@@ -158,7 +163,10 @@ void Faults::inflict(Kind kind, Host& victim, Duration length) {
     case Kind::kWipeArbiter:
     case Kind::kRollBackArbiter:
       kind == Kind::kWipeArbiter ? world_.arbiter->wipe() : world_.arbiter->roll_back();
-      operator_comes_at_ = world_.now() + length;
+      // A healthy pair mends a rollback by itself.
+      if (kind == Kind::kWipeArbiter || !single_ || settings.pause_without_arbiter) {
+        operator_comes_at_ = world_.now() + length;
+      }
       heal_after(length + 300ms, [] {});
       break;
   }
@@ -188,11 +196,20 @@ void Faults::heal_after(Duration length, Scheduler::Action heal) {
 
 // The operator knows which replica has the latest state, and runs `restore-record` there.
 void Faults::play_operator() {
-  if (!world_.arbiter->damaged() || world_.now() < operator_comes_at_) return;
+  if (world_.now() < operator_comes_at_) return;
   operator_comes_at_ = world_.now() + 200ms;
   Host* host = world_.oracle->primary();
   if (host == nullptr) host = world_.oracle->backup();
-  if (host != nullptr) host->restore_record();
+  if (host == nullptr) return;
+  host->restore_record();
+  // One that was left behind can't tell that it was, and keeps its state until it is restarted.
+  for (const auto& other : world_.hosts) {
+    bool asks_for_help = other->status().note.find("no longer has") != std::string::npos;
+    if (!asks_for_help || other.get() == host || other.get() == world_.oracle->backup()) continue;
+    world_.count("replicas restarted by the operator");
+    other->crash(true);
+    other->start();
+  }
 }
 
 }  // namespace abreast::sim

@@ -62,7 +62,7 @@ class Faults {
   int unhealed_ = 0;
   std::optional<Aim> aim_;
   bool stalls_are_limited_;
-  Time operator_comes_at_{};
+  Time operator_comes_at_ = kNever;
 };
 
 }  // namespace abreast::sim

@@ -25,6 +25,7 @@ class Host final : public replica::Machine {
   const GuestMemory* state() const;
   // Its guest has had that state, though it may have died since.
   bool has_caught_up() const { return process_->has_state; }
+  const Books& books() const { return process_->guest->memory().books; }
 
   // Faults. They may strike in the middle of any call from the node.
   void start();

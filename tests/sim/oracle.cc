@@ -35,7 +35,10 @@ Host* Oracle::holder(const replica::Member& member) const {
   return nullptr;
 }
 
-void Oracle::on_arbiter_write(const Host& host) { wrote_at_.at(host.index()) = world_.now(); }
+void Oracle::on_arbiter_write(const Host& host, bool of_latest_record) {
+  wrote_at_.at(host.index()) = world_.now();
+  backup_knows_its_place_ |= of_latest_record && backup() == &host;
+}
 
 void Oracle::on_new_record(const replica::Record& record) {
   bool follows = record.epoch >= record_.epoch &&
@@ -44,6 +47,7 @@ void Oracle::on_new_record(const replica::Record& record) {
   world_.require(follows, "P5: {} won epoch {} without being in the pair of epoch {}",
                  record.primary.name, record.epoch, record_.epoch);
   record_ = record;
+  backup_knows_its_place_ = backup_forgotten_ = false;
   for (const auto& host : world_.hosts) {
     bool named = host->is(record.primary) || (record.backup && host->is(*record.backup));
     world_.require(!named || host->has_caught_up(), "P6: the record names {}, which has no state",
@@ -52,13 +56,21 @@ void Oracle::on_new_record(const replica::Record& record) {
 }
 
 void Oracle::before_discarding_state(const Host& host) {
-  bool is_last =
-      (primary() == &host && backup() == nullptr) || (backup() == &host && primary() == nullptr);
+  // A joiner may have asked in vain just before a primary's last request put it in the record.
+
+  bool is_last = (primary() == &host && backup() == nullptr) ||
+                 (backup() == &host && primary() == nullptr && backup_knows_its_place_);
   world_.require(!is_last, "P6: {} threw away the only state there was", host.name());
 }
 
 void Oracle::on_frame(const Host& sender, Bytes bytes) {
   check_vote(sender);
+  if (sender.is(record_.primary)) last_epoch_heard_ = record_.epoch;
+  if (sender.is(record_.primary) || last_epoch_heard_ < record_.epoch) {
+    const Books& books = sender.books();
+    last_ledger_.assign(books.ledger.begin(),
+                        books.ledger.begin() + std::min<size_t>(books.entries, kMaxRequests));
+  }
   wire::Frame frame = wire::parse_frame(bytes).value_or(wire::Frame{});
   if (frame.type == wire::kEtherTypeArp) return;
   auto packet = wire::parse_packet(frame.payload);
@@ -83,41 +95,52 @@ void Oracle::check_vote(const Host& sender) {
   if (!sender.is(record_.primary)) world_.count("frames from a primary just replaced");
 }
 
-void Oracle::check_segment(const Host& sender, const wire::Segment& segment) {
+// The one whose numbers lie closest. A RST with no ACK number must name a place that has been sent.
+wire::Incarnation Oracle::identify(const wire::Segment& segment) const {
   wire::Tuple tuple{segment.destination, segment.destination_port, segment.source_port};
+  wire::Incarnation closest = 0;
+  uint32_t least = kLongestStreamBytes;
   for (auto [entry, end] = incarnations_.equal_range(tuple); entry != end; ++entry) {
-    Stream& stream = streams_.at(entry->second);
-    if (segment.sequence.distance_from(stream.initial) > stream.end) continue;
-    if (segment.has(wire::kAck) &&
-        segment.ack.distance_from(stream.client_initial) > kLongestStreamBytes) {
-      continue;
-    }
-    if (world_.tracing) {
-      world_.trace("{} releases: {:x} port {} {}", sender.name(), entry->second, tuple.client_port,
-                   describe(segment, stream.initial, stream.client_initial));
-    }
-    check_same_as_before(stream, segment);
-    for (const Host* host : {primary(), backup()}) {
-      if (host != nullptr) check_contained(*host, entry->second, stream, segment);
-    }
-    return;
+    const Stream& stream = streams_.at(entry->second);
+    uint32_t place = segment.sequence.distance_from(stream.initial);
+    bool fits = segment.has(wire::kAck)
+                    ? segment.ack.distance_from(stream.client_initial) < kLongestStreamBytes
+                    : place <= stream.bytes.size();
+    if (!fits || place >= least) continue;
+    closest = entry->second;
+    least = place;
   }
-  world_.trace("{} releases: a stray segment to port {}", sender.name(), tuple.client_port);
-  world_.require(segment.has(wire::kRst),
-                 "P2: {} sent port {} a segment of no stream, or after a gap", sender.name(),
-                 tuple.client_port);
+  return closest;
+}
+
+void Oracle::check_segment(const Host& sender, const wire::Segment& segment) {
+  wire::Incarnation incarnation = identify(segment);
+  if (incarnation == 0) {
+    world_.trace("{} releases: port {} stray", sender.name(), segment.destination_port);
+    return world_.require(segment.has(wire::kRst), "P2: {} sent port {} a segment of no stream",
+                          sender.name(), segment.destination_port);
+  }
+  Stream& stream = streams_.at(incarnation);
+  if (world_.tracing) {
+    world_.trace("{} releases: {:x} port {} {}", sender.name(), incarnation,
+                 segment.destination_port,
+                 describe(segment, stream.initial, stream.client_initial));
+  }
+  check_same_as_before(stream, segment);
+  for (const Host* host : {primary(), backup()}) {
+    if (host != nullptr) check_contained(*host, incarnation, stream, segment);
+  }
 }
 
 void Oracle::check_same_as_before(Stream& stream, const wire::Segment& segment) {
-  uint32_t place = segment.sequence.distance_from(stream.initial);
+  size_t place = segment.sequence.distance_from(stream.initial);
+  stream.bytes.resize(std::max(stream.bytes.size(), place + segment.payload.size() + 1));
   for (uint8_t byte : segment.payload) {
-    if (place > stream.bytes.size()) stream.bytes.push_back(byte);
-    world_.require(place - 1 < stream.bytes.size() && stream.bytes[place - 1] == byte,
+    world_.require(std::exchange(stream.bytes[place], byte).value_or(byte) == byte,
                    "P2: byte {} to port {} was sent twice, differently", place,
                    stream.tuple.client_port);
     ++place;
   }
-  stream.end = std::max(stream.end, place + (segment.has(wire::kSyn | wire::kFin) ? 1 : 0));
 }
 
 void Oracle::check_contained(const Host& host, wire::Incarnation incarnation, const Stream& stream,

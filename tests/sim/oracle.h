@@ -19,7 +19,8 @@ class Oracle {
 
   void on_frame(const Host& sender, Bytes frame);
   void on_echo(size_t to) { echoed_at_.at(to) = world_.now(); }
-  void on_arbiter_write(const Host& host);
+  void on_arbiter_write(const Host& host, bool of_latest_record);
+  void on_arbiter_damaged() { backup_forgotten_ |= !backup_knows_its_place_; }
   void on_new_record(const replica::Record& record);
   void before_discarding_state(const Host& host);
 
@@ -29,17 +30,24 @@ class Oracle {
   Host* primary() const { return holder(record_.primary); }
   Host* backup() const { return record_.backup ? holder(*record_.backup) : nullptr; }
 
+  // Some replica has the state, and a way to learn that it may serve it.
+  bool can_recover() const {
+    return primary() != nullptr || (backup() != nullptr && !backup_forgotten_);
+  }
+  // For when no inquiry is possible: the ledger of the last replica to speak.
+  const std::vector<LedgerEntry>& last_ledger() const { return last_ledger_; }
+
  private:
   // One incarnation, and what has been on the wire for it.
   struct Stream {
     wire::Tuple tuple;
     wire::Sequence initial;
     wire::Sequence client_initial;
-    Buffer bytes;
-    uint32_t end = 0;
+    std::vector<std::optional<uint8_t>> bytes;  // by place; after a takeover there may be gaps
   };
 
   Host* holder(const replica::Member& member) const;
+  wire::Incarnation identify(const wire::Segment& segment) const;
   void check_vote(const Host& sender);
   void check_segment(const Host& sender, const wire::Segment& segment);
   void check_same_as_before(Stream& stream, const wire::Segment& segment);
@@ -49,6 +57,10 @@ class Oracle {
   World& world_;
   replica::Secret secret_{};
   replica::Record record_;
+  bool backup_knows_its_place_ = false;
+  bool backup_forgotten_ = false;  // by the arbiter, before it knew
+  std::vector<LedgerEntry> last_ledger_;
+  uint64_t last_epoch_heard_ = 0;
   std::map<wire::Incarnation, Stream> streams_;
   std::multimap<wire::Tuple, wire::Incarnation> incarnations_;
   std::array<std::optional<Time>, kMaxMachines> echoed_at_;

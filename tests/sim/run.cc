@@ -70,13 +70,15 @@ class Director {
   // A lost service is watched a little longer, since nobody may bring it back from older state.
   bool state_is_lost() {
     const Oracle& oracle = *world_.oracle;
-    if (oracle.record().epoch == 0 || oracle.primary() != nullptr || oracle.backup() != nullptr) {
+    if (oracle.record().epoch == 0 || oracle.can_recover()) {
+      lost_at_ = kNever;
       return false;
     }
     world_.require(world_.scenario.weather == Weather::kOverlapping,
                    "P6: a single fault lost the service's state");
     lost_at_ = std::min(lost_at_, world_.now());
     if (world_.now() < lost_at_ + 3s) return false;
+    world_.history->judge(oracle.last_ledger());
     world_.count("runs in which overlapping faults took both replicas");
     return true;
   }
@@ -119,6 +121,20 @@ class Director {
   Time lost_at_ = kNever;
 };
 
+void trace_state(World& world, const Host& host) {
+  replica::Status status = host.status();
+  world.trace("{} ends as {}, with {} connections, {} offsets and {} bytes held. {}", host.name(),
+              status.role, status.connections, status.offsets, status.held_bytes, status.note);
+  if (host.state() == nullptr) return;
+  for (const GuestMemory::Connection& connection : host.state()->connections) {
+    if (connection.incarnation == 0) continue;
+    const Tcp& tcp = connection.tcp;
+    world.trace("  {:x} port {}: written to {}, sent to {}, acknowledged to {}; received to {}",
+                connection.incarnation, connection.tuple.client_port, tcp.written_end(),
+                tcp.highest, tcp.acked, tcp.received);
+  }
+}
+
 }  // namespace
 
 World::World(uint64_t seed, bool with_trace, Coverage& counts)
@@ -159,6 +175,7 @@ void Coverage::add(const Coverage& other) {
 Result run(uint64_t seed, bool trace, Coverage& coverage) {
   World world(seed, trace, coverage);
   Director(world).direct();
+  for (const auto& host : world.hosts) trace_state(world, *host);
   world.count("simulated seconds", (world.now().time_since_epoch() + 500ms) / 1s);
   return world.result;
 }

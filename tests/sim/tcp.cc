@@ -187,7 +187,8 @@ void Tcp::send_pending(TcpHabits& habits) {
   bool probing = std::exchange(probe_due, false) && peer_window_end <= acked;
   if (state != State::kEstablished) return;
   uint32_t limit = std::min(written + 1, probing ? acked + 1 : peer_window_end);
-  while (next < limit || (fin_written && next == written + 1)) {
+  bool fin_fits = fin_written && written + 1 <= peer_window_end;
+  while (next < limit || (fin_fits && next == written + 1)) {
     uint32_t count = std::min<uint32_t>(std::max(limit, next) - next, peer_options.mss);
     if (count > 1 && habits.cuts_at_random && habits.random.percent(40)) {
       count = 1 + habits.random.below(count);
@@ -199,7 +200,7 @@ void Tcp::send_pending(TcpHabits& habits) {
     segment.sequence = initial + next;
     segment.payload = Bytes(payload).first(count);
     next += count;
-    if (fin_written && next == written + 1 && (count == 0 || habits.random.percent(50))) {
+    if (fin_fits && next == written + 1 && (count == 0 || habits.random.percent(50))) {
       segment.flags |= kFin;
       ++next;
     }
