@@ -47,7 +47,13 @@ void seed_frames() {
 }
 
 void seed_messages() {
-  for (const replica::Body& body : sample_bodies()) {
+  std::vector<replica::Body> bodies = sample_bodies();
+  for (int64_t end : {INT64_MIN, INT64_MAX}) {
+    bodies.insert(bodies.end(),
+                  {replica::Heartbeat{end, end, replica::Sickness::kGuestStuck},
+                   replica::Cut{static_cast<uint64_t>(end), end}, replica::Echo{end}});
+  }
+  for (const replica::Body& body : bodies) {
     seed("message", encode({1, 1, body}));
     for (uint8_t scene = 0; scene < 8; ++scene) {
       for (uint64_t checkpoint = 0; checkpoint < 3; ++checkpoint) {
@@ -109,9 +115,11 @@ void seed_link_and_arbiter() {
   std::string header = R"({"header":{"revision":"9"},)";
   std::string kvs = R"("kvs":[{"key":"aw==","version":"3","value":"dGV4dA=="}])";
   std::string range = R"({"response_range":{)" + kvs + "}}";
-  for (const std::string& body : {header + kvs + "}", header + R"("responses":[)" + range + "]}",
-                                  header + R"("succeeded":true,"responses":[{},)" + range + "]}",
-                                  header + R"("token":"t","error":"etcdserver: no leader"})"}) {
+  for (const std::string& body :
+       {header + kvs + "}", header + R"("kvs":[{"version":"-9223372036854775808"}]})",
+        header + R"("responses":[)" + range + "]}",
+        header + R"("succeeded":true,"responses":[{},)" + range + "]}",
+        header + R"("token":"t","error":"etcdserver: no leader"})"}) {
     seed("etcd", as_bytes(body));
   }
 }
