@@ -57,6 +57,7 @@ EtcdReply decode_range(const Json& range, Outcome outcome) {
   const Json& entry = range.at("kvs").at(0);
   reply.value = from_base64(entry.value("value", ""));
   reply.version = std::stoll(entry.at("version").get<std::string>());
+  if (reply.version < 1) throw std::invalid_argument("a key that exists has been written");
   return reply;
 }
 
