@@ -34,7 +34,8 @@ inline on_heartbeat() {
   control_down[self] ? _, value;
   B.heard_enrolled = !enrolled;
   if
-  :: value -> send_up(control_up[self], Echo, 0)
+  :: value || S.trust == kRolledBack ->
+     send_up(control_up[self], Echo, (S.trust == kRolledBack) << 1 | value)
   :: else
   fi
 }

@@ -32,7 +32,7 @@ inline stop_hearing_primary() {
 inline forget_peer() {
   stop_hearing_backup();
   P.peer = 0; P.peer_epoch = 0; P.hello = 0; P.lost = 0; P.withdrawn = 0;
-  P.beat_since_distrust = 0; P.echo_since_distrust = 0;
+  P.beat_since_distrust = 0; P.echo_since_distrust = 0; P.restoration_needed = 0;
   P.last_cut = 0; P.last_confirmed = 0; P.theirs = 0; P.mode = kAlone
 }
 

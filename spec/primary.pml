@@ -96,10 +96,13 @@ inline primary_on_stream() {
 }
 
 inline primary_on_control() {
-  control_up[P.peer] ? kind, _;
+  control_up[P.peer] ? kind, value;
   makes_sense(P.hello);
   if
-  :: kind == Echo -> P.withdrawn = 0; P.echo_since_distrust = P.beat_since_distrust
+  :: kind == Echo ->
+     P.withdrawn = 0;
+     P.echo_since_distrust = P.echo_since_distrust || value & 1;
+     P.restoration_needed = value >> 1
   :: kind == Withdraw -> P.withdrawn = 1
   fi
 }
@@ -108,9 +111,13 @@ inline primary_on_control() {
 #define knows_of_enrolment(who) \
   (as_backup[who].heard_enrolled || backup_of(seat[who].record) || \
    primary_of(seat[who].record) == who || len(control_down[who]) > 0)
-#define heartbeat_has_news                                                        \
+#define echo_would_be_news                                           \
+  (S.trust == kRolledBack -> !P.beat_since_distrust :                \
+   seat[P.peer].trust == kRolledBack && !P.restoration_needed &&     \
+   len(control_down[P.peer]) + len(control_up[P.peer]) == 0)
+#define heartbeat_has_news                                                          \
   (P.hello && !P.lost && backup_of(S.record) == P.peer && backup_listens(P.peer) && \
-   (!knows_of_enrolment(P.peer) || (S.trust == kRolledBack && !P.beat_since_distrust)))
+   (!knows_of_enrolment(P.peer) || echo_would_be_news))
 
 inline beat() {
   value = S.trust == kRolledBack && !P.beat_since_distrust;
@@ -177,7 +184,7 @@ inline keep_backup(fault) {
 #endif
      :: else
      fi
-  :: else -> never_mind()
+  :: else -> on_restoration_needed(); never_mind()
   fi
 }
 

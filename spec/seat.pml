@@ -92,23 +92,35 @@ inline adopt() {
   never_mind()
 }
 
-inline distrust(why) { S.seen = reply[self].text; S.trust = why; S.vouched = 0; S.answered = 0 }
+inline distrust(why) { S.trust = why; S.vouched = 0; S.answered = 0 }
+
+/* The backup has seen a rollback that this seat may have missed. */
+inline on_restoration_needed() {
+  if
+  :: P.restoration_needed && S.trust == kSound && restoration_of(S.record) == 0 ->
+     S.seen = S.record; distrust(kRolledBack)
+  :: else
+  fi
+}
 
 #define found reply[self].text
+#define lost_backup \
+  (epoch_of(found) == epoch_of(S.record) && backup_of(S.record) && !backup_of(found))
 #define went_back                                                                              \
   (restoration_of(found) < restoration_of(S.record) || epoch_of(found) < epoch_of(S.record) || \
-   !at_least(reply[self].version, reply[self].least_version))
+   lost_backup || !at_least(reply[self].version, reply[self].least_version))
 #define forked                                                                          \
   (epoch_of(found) >= epoch_of(S.record) && primary_of(found) != primary_of(S.record) && \
    found != S.next)
 
 inline judge() {
   if
-  :: !found -> distrust(kWiped)
+  :: !found -> S.seen = found; distrust(kWiped)
   :: found && restoration_of(found) > restoration_of(S.record) -> adopt()
   :: else ->
      if
-     :: went_back || S.trust != kSound -> distrust((forked -> kForeign : kRolledBack))
+     :: went_back || S.trust != kSound ->
+        S.seen = found; distrust((forked -> kForeign : kRolledBack))
      :: !went_back && S.trust == kSound && found != S.record -> adopt()
      :: else
      fi

@@ -78,6 +78,7 @@ typedef Primary {
   bit withdrawn;
   bit beat_since_distrust;
   bit echo_since_distrust;
+  bit restoration_needed; /* by the last echo */
   unsigned last_cut : 2;
   unsigned last_confirmed : 2
 };
@@ -109,7 +110,7 @@ Reply reply[SLOTS];
 Swap late[SLOTS]; /* the last swap sent, which may yet be applied, even after its sender's death */
 
 chan control_down[SLOTS] = [2] of { mtype, byte };
-chan control_up[SLOTS] = [2] of { mtype, byte };
+chan control_up[SLOTS] = [3] of { mtype, byte };
 chan stream_down[SLOTS] = [STREAM_ROOM] of { mtype, byte };
 chan stream_up[SLOTS] = [STREAM_ROOM] of { mtype, byte };
 byte image[SLOTS]; /* the third channel, which holds one checkpoint at most */
