@@ -77,11 +77,11 @@ ArbiterReply Arbiter::apply(const Host& host, const ArbiterRequest& request) {
       bool changed = state.text != request.next;
       state = states_.emplace_back(State{request.next, state.version + 1});
       if (changed) {
-        damaged_ = false;
+        latest_ = request.next;
         world_.trace("arbiter: {} writes {}", host.name(), request.next);
         world_.oracle->on_new_record(replica::decode_record(request.next).value_or(Record{}));
       }
-      world_.oracle->on_arbiter_write(host, !damaged_);
+      world_.oracle->on_arbiter_write(host, request.next == latest_);
     }
   }
   return {request.id, done ? ArbiterReply::Outcome::kDone : ArbiterReply::Outcome::kRefused,
@@ -101,7 +101,7 @@ void Arbiter::roll_back() {
 }
 
 bool Arbiter::could_be_noticed(const State& old) const {
-  if (!old.text || (old.text == states_.back().text && !damaged_)) return true;
+  if (!old.text || old.text == latest_) return true;
   Record record = replica::decode_record(*old.text).value_or(Record{});
   return std::ranges::none_of(world_.hosts, [&](const auto& host) {
     bool named = record.epoch == 0 || host->is(record.primary) ||
@@ -116,10 +116,9 @@ bool Arbiter::could_be_noticed(const State& old) const {
 
 void Arbiter::restart_from(State state) {
   world_.trace("arbiter: now has version {} of {}", state.version, state.text.value_or("nothing"));
+  if (state.text != latest_) world_.oracle->on_record_lost();
   states_ = {std::move(state)};
-  damaged_ = true;
   ++restarts_;
-  world_.oracle->on_arbiter_damaged();
 }
 
 }  // namespace abreast::sim

@@ -35,7 +35,7 @@ class Arbiter {
   std::vector<State> states_;                  // the last is the present
   std::array<State, kMaxMachines> last_seen_;  // as each machine's requests show
   uint64_t restarts_ = 0;
-  bool damaged_ = false;
+  std::string latest_;  // the last record written, even if it has been lost
 };
 
 }  // namespace abreast::sim

@@ -8,9 +8,9 @@
 namespace abreast::sim {
 
 // In the order of Faults::Kind.
-constexpr std::array kKindNames = {"kill",    "power",    "pause",   "g-kill",  "g-hang",  "link",
-                                   "one-way", "reset",    "slow",    "clients", "arbiter", "flaky",
-                                   "wipe",    "rollback", "isolate", "all-cut"};
+constexpr std::array kKindNames = {"kill",    "power", "pause", "g-kill",   "g-hang",  "link",
+                                   "one-way", "reset", "slow",  "lane",     "g-slow",  "clients",
+                                   "arbiter", "flaky", "wipe",  "rollback", "isolate", "all-cut"};
 constexpr Duration kWaitForStep = 700ms;
 
 Faults::Faults(World& world)
@@ -23,21 +23,18 @@ Faults::Faults(World& world)
   if (world.scenario.weather != Weather::kCalm) left_ = 1 + random_.below(single_ ? 4 : 12);
 }
 
-bool Faults::ready_for_single_fault() const {
-  auto is_protected = [](const Host* host) {
-    return host != nullptr && host->status().is_protected;
-  };
-  return unhealed_ == 0 && is_protected(world_.oracle->primary()) &&
-         is_protected(world_.oracle->backup()) &&
-         std::ranges::all_of(world_.clients,
+bool Faults::clients_have_recovered() const {
+  return std::ranges::all_of(world_.clients,
                              [](const auto& client) { return client->stalled_for() < 100ms; });
 }
 
 void Faults::advance() {
   play_operator();
+  was_protected_ = world_.oracle->is_protected();
   if (aim_ && world_.now() >= aim_->at) strike("at random");
   if (left_ == 0 || aim_ || world_.oracle->record().epoch == 0) return;
-  if (!single_ || struck_ == 0 || ready_for_single_fault()) aim_ = choose_aim();
+  bool recovered = unhealed_ == 0 && was_protected_ && clients_have_recovered();
+  if (!single_ || struck_ == 0 || recovered) aim_ = choose_aim();
 }
 
 Faults::Aim Faults::choose_aim() {
@@ -86,8 +83,8 @@ void Faults::strike(const std::string& moment) {
 
 Faults::Kind Faults::choose_kind() {
   if (!single_) return static_cast<Kind>(random_.below(kKindNames.size()));
-  // A lone primary has used up its one failure, and needs the arbiter.
-  Kind last = world_.oracle->backup() != nullptr ? Kind::kIsolate : Kind::kCutClients;
+  // Until it has heard that its backup is in the record, a primary needs the arbiter.
+  Kind last = was_protected_ ? Kind::kIsolate : Kind::kCutClients;
   return static_cast<Kind>(random_.below(static_cast<int>(last) + 1));
 }
 
@@ -132,6 +129,11 @@ void Faults::inflict(Kind kind, Host& victim, Duration length) {
     case Kind::kSlowLink:
       raise_for(world_.slow_links, length);
       return heal_after(length + 300ms, [] {});  // what was slowed is still on its way
+    case Kind::kBlockLane:
+      return raise_for(world_.blocked_lanes.at(index).at(random_.below(kLanes.size())), length);
+    case Kind::kSlowGuest:
+      raise_for(world_.slow_guests.at(index), length);
+      return heal_after(length + 300ms, [] {});
     case Kind::kCutClients: {
       stalls_are_limited_ &= settings.witness.has_value();
       uint32_t ways = 1 + random_.below(3);

@@ -29,6 +29,8 @@ class Faults {
     kCutLinkOneWay,
     kResetLink,
     kSlowLink,
+    kBlockLane,
+    kSlowGuest,
     kCutClients,
     kCutArbiter,
     kTroubleArbiter,
@@ -43,7 +45,7 @@ class Faults {
     Time at;  // if the step doesn't come before
   };
 
-  bool ready_for_single_fault() const;
+  bool clients_have_recovered() const;
   Aim choose_aim();
   void strike(const std::string& moment);
   Kind choose_kind();
@@ -62,6 +64,7 @@ class Faults {
   int unhealed_ = 0;
   std::optional<Aim> aim_;
   bool stalls_are_limited_;
+  bool was_protected_ = false;  // at the last advance()
   Time operator_comes_at_ = kNever;
 };
 

@@ -6,6 +6,7 @@ namespace abreast::sim {
 
 constexpr size_t kMaxUnreadFrames = 256;
 constexpr Duration kLongestWakeUp = 40us;
+constexpr Duration kSlowestBatch = 20ms;
 
 Host::Host(World& world, size_t index)
     : world_(world),
@@ -118,6 +119,9 @@ void Host::step_guest() {
   Time due = std::max(process_->guest->next_step(), guest_paused_until_);
   if (due > world_.now()) return guest_alarm_.ring_by(due);
   process_->guest->step();
+  if (world_.slow_guests.at(index_) > 0) {
+    guest_paused_until_ = world_.now() + world_.random.up_to(kSlowestBatch);
+  }
   watch_guest();
   wake_by(world_.now() + world_.random.up_to(kLongestWakeUp));
 }

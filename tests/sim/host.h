@@ -59,7 +59,7 @@ class Host final : public replica::Machine {
   void start_receiving_image(uint64_t epoch) override;
   void review_image() override { process_->copier->review(); }
   void install_image() override;
-  size_t stale_image_bytes() override { return process_->copier->stale_bytes(); }
+  size_t stale_image_bytes() override;
   void ask_arbiter(const replica::ArbiterRequest& request) override;
   bool may_start_empty(uint64_t /*lineage*/) override { return may_start_empty_; }
   void started_empty() override { may_start_empty_ = false; }

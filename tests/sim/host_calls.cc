@@ -153,6 +153,10 @@ void Host::install_image() {
   world_.reached(Step::kInstalling, *this);
 }
 
+size_t Host::stale_image_bytes() {
+  return process_->copier->stale_bytes() * world_.scenario.drift_magnified;
+}
+
 void Host::ask_arbiter(const replica::ArbiterRequest& request) {
   auto answer = [this, post = mailbox()](const replica::ArbiterReply& reply) {
     post([this, reply] { process_->node->on_arbiter_reply(reply); });

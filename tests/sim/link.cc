@@ -39,7 +39,9 @@ void Link::lose_in_flight(size_t from) {
 
 Time Link::next_due(size_t to, Lane lane) const {
   const std::deque<Parcel>& queue = queues_[index(to, lane)];
-  return queue.empty() || world_.link_cuts[peer_of(to)][to] > 0 ? kNever : queue.front().due;
+  size_t from = peer_of(to);
+  int cuts = world_.link_cuts[from][to] + world_.blocked_lanes[from][static_cast<size_t>(lane)];
+  return queue.empty() || cuts > 0 ? kNever : queue.front().due;
 }
 
 Parcel Link::take(size_t to, Lane lane) {

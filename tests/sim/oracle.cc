@@ -35,6 +35,11 @@ Host* Oracle::holder(const replica::Member& member) const {
   return nullptr;
 }
 
+bool Oracle::is_protected() const {
+  auto says_so = [](const Host* host) { return host != nullptr && host->status().is_protected; };
+  return says_so(primary()) && says_so(backup());
+}
+
 void Oracle::on_arbiter_write(const Host& host, bool of_latest_record) {
   wrote_at_.at(host.index()) = world_.now();
   backup_knows_its_place_ |= of_latest_record && backup() == &host;
@@ -92,7 +97,9 @@ void Oracle::check_vote(const Host& sender) {
                         : by_backup && (by_arbiter || !settings.pause_without_arbiter);
   world_.require(has_vote, "P5: {} spoke without a second vote", sender.name());
   // What is left of its last vote lets it repeat what its successor has too, and nothing else.
-  if (!sender.is(record_.primary)) world_.count("frames from a primary just replaced");
+  if (!sender.is(record_.primary) && last_epoch_heard_ == record_.epoch) {
+    world_.count("frames from a primary whose successor had already spoken");
+  }
 }
 
 // The one whose numbers lie closest. A RST with no ACK number must name a place that has been sent.

@@ -1,6 +1,7 @@
 // Judges every frame that speaks for the service, and every change of the record, by P1, P5 and P6.
 //
-// It asks the replicas nothing. It looks into the guests' memory, and at what the arbiter has done.
+// It takes no replica's word for those. It looks into the guests' memory, and at what the arbiter
+// has done.
 #pragma once
 
 #include "replica/machine.h"
@@ -20,7 +21,7 @@ class Oracle {
   void on_frame(const Host& sender, Bytes frame);
   void on_echo(size_t to) { echoed_at_.at(to) = world_.now(); }
   void on_arbiter_write(const Host& host, bool of_latest_record);
-  void on_arbiter_damaged() { backup_forgotten_ |= !backup_knows_its_place_; }
+  void on_record_lost() { backup_forgotten_ |= !backup_knows_its_place_; }
   void on_new_record(const replica::Record& record);
   void before_discarding_state(const Host& host);
 
@@ -30,6 +31,8 @@ class Oracle {
   Host* primary() const { return holder(record_.primary); }
   Host* backup() const { return record_.backup ? holder(*record_.backup) : nullptr; }
 
+  // Both say that they are.
+  bool is_protected() const;
   // Some replica has the state, and a way to learn that it may serve it.
   bool can_recover() const {
     return primary() != nullptr || (backup() != nullptr && !backup_forgotten_);

@@ -83,12 +83,7 @@ class Director {
     return true;
   }
 
-  bool is_protected() const {
-    const Host* primary = world_.oracle->primary();
-    const Host* backup = world_.oracle->backup();
-    return primary != nullptr && backup != nullptr && primary->status().is_protected &&
-           backup->status().is_protected;
-  }
+  bool is_protected() const { return world_.oracle->is_protected(); }
 
   bool clients_finished() const {
     return std::ranges::all_of(world_.clients,

@@ -25,6 +25,8 @@ Scenario::Scenario(Random& random) {
   batch_time = random.one_of<Duration>({20us, 300us, 2ms});
   copy_time = random.one_of<Duration>({100us, 1ms, 8ms});
 
+  drift_magnified = random.percent(15) ? 50000 : 1;
+
   link_delay = random.one_of<Duration>({30us, 300us, 2ms});
   arbiter_delay = random.one_of<Duration>({100us, 1500us, 8ms});
   client_delay = random.one_of<Duration>({50us, 1ms, 20ms});
@@ -42,7 +44,7 @@ Scenario::Scenario(Random& random) {
 // different moments, so one that is nearly shut may be open on one side only.
 bool Scenario::must_agree() const {
   return weather == Weather::kCalm && !nondeterministic && !clients_lose_packets() &&
-         duplicate_percent == 0 && !hostile && guest_window_shift == 0;
+         duplicate_percent == 0 && !hostile && guest_window_shift == 0 && drift_magnified == 1;
 }
 
 std::string Scenario::text() const {

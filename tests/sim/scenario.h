@@ -44,6 +44,7 @@ struct Scenario {
   size_t ring_records;
   Duration batch_time;
   Duration copy_time;
+  size_t drift_magnified;  // these images are too small to drift far enough for a checkpoint
 
   // Delays are one way.
   Duration link_delay;

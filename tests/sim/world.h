@@ -60,6 +60,8 @@ struct World {
   std::array<int, kMaxMachines> arbiter_cuts{};
   std::array<int, kMaxMachines> cuts_to_clients{};
   std::array<int, kMaxMachines> cuts_from_clients{};
+  std::array<std::array<int, 3>, kMaxMachines> blocked_lanes{};  // from, lane
+  std::array<int, kMaxMachines> slow_guests{};
   int arbiter_troubles = 0;
   int slow_links = 0;
   // From now on the clients' network is perfect, and the clients finish what they have begun.
