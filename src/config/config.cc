@@ -55,7 +55,8 @@ void read_keys(Document& file, Config& config) {
 
   file.optional("checkpoint.spacing_ms").duration(checkpoint.spacing, 0ms, kLongestWait);
   file.optional("checkpoint.period_ms").duration(checkpoint.period, 1ms, kLongestWait);
-  file.optional("checkpoint.tracking").choice(checkpoint.tracking, {"auto", "scan", "compare"});
+  file.optional("checkpoint.tracking")
+      .choice(checkpoint.tracking, {"auto", "log", "scan", "compare"});
   file.optional("checkpoint.verify").flag(checkpoint.verify);
 
   file.optional("timing.heartbeat_ms").duration(timing.heartbeat, 1ms, kLongestWait);

@@ -23,7 +23,7 @@ inline constexpr size_t kMaxMachineNameBytes = 31;
 enum class Mode { kLockstep, kPeriodic, kSolo };
 enum class Reaction { kServe, kPause };
 enum class Inject { kNone, kStack, kAll };
-enum class Tracking { kAuto, kScan, kCompare };
+enum class Tracking { kAuto, kLog, kScan, kCompare };
 
 struct Machine {
   std::string name;

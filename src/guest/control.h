@@ -34,6 +34,16 @@ struct Region {
   bool operator==(const Region&) const = default;
 };
 
+// Pages that the host wants write-protected again. The guest does that to itself, between batches:
+// from another process each page would cost it an interrupt, which takes ten times as long.
+struct ProtectionQueue {
+  static constexpr size_t kCapacity = 1 << 16;
+
+  alignas(128) std::atomic<uint64_t> asked;  // by the host
+  alignas(128) std::atomic<uint64_t> done;   // by the guest
+  alignas(128) std::array<uint64_t, kCapacity> addresses;
+};
+
 // All zeros is the state at launch.
 struct Control {
   // From the host, before launch.
@@ -63,6 +73,7 @@ struct Control {
   // The host sets it before it sleeps, and the guest clears it when it rings.
   alignas(128) std::atomic<uint32_t> host_asleep;
 
+  ProtectionQueue protection;
   Ring<kRingBytes> input;
   Ring<kRingBytes> output;
 };

@@ -59,6 +59,8 @@ ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start() {
   long userfault_fd = kernel(SYS_userfaultfd, O_CLOEXEC | O_NONBLOCK | UFFD_USER_MODE_ONLY);
   control().userfault_fd = std::max(userfault_fd, -1L);
   or_die(kernel(SYS_prctl, PR_SET_DUMPABLE, 0), "forbid core dumps");
+  // The host learns of writes from faults, so no fault may map more than its own page.
+  or_die(kernel(SYS_prctl, PR_SET_THP_DISABLE, 1), "turn huge pages off");
   trap_system_calls();
   start_scheduler();
 }

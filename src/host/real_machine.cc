@@ -25,7 +25,8 @@ void RealMachine::start_guest() {
 }
 
 mirror::TrackedImage& RealMachine::image() {
-  if (!image_) image_.emplace(*guest_, config_.checkpoint.tracking);
+  if (!shadow_) shadow_.emplace(guest_->image_bytes());
+  if (!image_) image_.emplace(*guest_, shadow_->bytes(), config_.checkpoint.tracking);
   return *image_;
 }
 

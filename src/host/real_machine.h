@@ -66,6 +66,8 @@ class RealMachine final : public replica::Machine {
   net::PacketPort port_;
   net::EtcdWorker etcd_;
   std::optional<launch::GuestProcess> guest_;
+  // Outlives any one guest, so a replica that rejoins is sent only what has changed since.
+  std::optional<mirror::Mapping> shadow_;
   std::optional<mirror::TrackedImage> image_;  // made when first needed
   Link link_;                                  // last, because its thread uses the image
 };

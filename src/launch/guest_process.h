@@ -92,6 +92,8 @@ class GuestProcess {
   // Invalid if the kernel offers none.
   Descriptor userfault_fd() const;
   Fingerprint fingerprint() const;
+  // For the one thread that tracks the guest's writes.
+  guest::ProtectionQueue& protection_queue() const { return control_->protection; }
 
  private:
   struct Unmap {

@@ -4,13 +4,15 @@
 // of pages, each a PageHeader followed by the lines that it names.
 #pragma once
 
+#include <array>
+
 #include "memory/page.h"
 
 namespace abreast::memory {
 
 struct PageHeader {
   PageNumber page = 0;
-  uint32_t unused = 0;
+  uint32_t replaces = 0;  // if set, the lines that it doesn't name are zeros
   LineMask lines = 0;
 };
 
@@ -18,6 +20,22 @@ struct PageHeader {
 //
 // The guest may be running, provided that writes from now on are tracked: a line caught half
 // written is put right by a later delta, and the one made while the guest is parked is exact.
-void append_delta(const Image& image, Pages pages, Buffer& delta);
+//
+// If there is a list of `rewritten` pages, those that changed nearly all over go there instead. The
+// caller must then get them across some other way.
+void append_delta(const Image& image, Pages pages, Buffer& delta, PageList* rewritten = nullptr);
+
+// Appends the shadow's pages whole, for a backup whose shadow may hold anything.
+void append_replacements(const Image& image, Pages pages, Buffer& delta);
+
+// Stands in for a page that the backup may have already, having computed it too or kept it from an
+// earlier life. The seed is secret and drawn for each link, so nobody can aim at a collision.
+struct Offer {
+  uint64_t page = 0;
+  std::array<uint64_t, 2> hash{};
+
+  bool operator==(const Offer&) const = default;
+};
+Offer make_offer(PageNumber page, const uint8_t* contents, uint64_t seed);
 
 }  // namespace abreast::memory

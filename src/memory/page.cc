@@ -1,21 +1,33 @@
 #include "memory/page.h"
 
-#include <emmintrin.h>
+#include <immintrin.h>
 
 namespace abreast::memory {
+namespace {
+
+constexpr size_t kLinesInPage = kPageBytes / kLineBytes;
+
+__attribute__((target("avx2"))) LineMask differing_lines_avx2(const uint8_t* page,
+                                                              const uint8_t* other_page) {
+  const auto* ours = reinterpret_cast<const __m256i*>(page);
+  const auto* theirs = reinterpret_cast<const __m256i*>(other_page);
+  LineMask lines = 0;
+  for (size_t line = 0; line < kLinesInPage; ++line, ours += 2, theirs += 2) {
+    __m256i different = (_mm256_loadu_si256(ours) ^ _mm256_loadu_si256(theirs)) |
+                        (_mm256_loadu_si256(ours + 1) ^ _mm256_loadu_si256(theirs + 1));
+    lines |= LineMask{_mm256_testz_si256(different, different) == 0} << line;
+  }
+  return lines;
+}
+
+}  // namespace
 
 LineMask differing_lines(const uint8_t* page, const uint8_t* other_page) {
-  const auto* ours = reinterpret_cast<const __m128i*>(page);
-  const auto* theirs = reinterpret_cast<const __m128i*>(other_page);
-  auto same = [&](size_t i) {
-    return _mm_cmpeq_epi8(_mm_loadu_si128(ours + i), _mm_loadu_si128(theirs + i));
-  };
+  if (__builtin_cpu_supports("avx2")) return differing_lines_avx2(page, other_page);
   LineMask lines = 0;
-  for (size_t line = 0; line < kPageBytes / kLineBytes; ++line) {
-    size_t i = line * 4;
-    __m128i all =
-        _mm_and_si128(_mm_and_si128(same(i), same(i + 1)), _mm_and_si128(same(i + 2), same(i + 3)));
-    lines |= LineMask{_mm_movemask_epi8(all) != 0xffff} << line;
+  for (size_t line = 0; line < kLinesInPage; ++line) {
+    size_t offset = line * kLineBytes;
+    lines |= LineMask{std::memcmp(page + offset, other_page + offset, kLineBytes) != 0} << line;
   }
   return lines;
 }

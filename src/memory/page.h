@@ -14,6 +14,7 @@ inline constexpr size_t kLineBytes = 64;
 
 using PageNumber = uint32_t;  // within the image
 using Pages = std::span<const PageNumber>;
+using PageList = std::vector<PageNumber>;
 using LineMask = uint64_t;  // a bit for each line of a page
 
 // A guest's memory, and a copy of the same size that only `abreast` writes.
@@ -28,10 +29,33 @@ struct Image {
 
 LineMask differing_lines(const uint8_t* page, const uint8_t* other_page);
 
+// Calls `visit(page, lines)` for each of `pages`, with the lines in which guest and shadow differ.
+template <typename Visit>
+void compare_pages(const Image& image, Pages pages, Visit visit) {
+  // Pages are scattered, so the processor can't guess the next. Once started on one, it keeps
+  // going.
+  constexpr size_t kAhead = 2;
+  for (size_t index = 0; index < pages.size(); ++index) {
+    if (index + kAhead < pages.size()) {
+      for (size_t offset = 0; offset < 3 * kLineBytes; offset += kLineBytes) {
+        __builtin_prefetch(image.live_page(pages[index + kAhead]) + offset, 0, 2);
+        __builtin_prefetch(image.shadow_page(pages[index + kAhead]) + offset, 0, 2);
+      }
+    }
+    PageNumber page = pages[index];
+    visit(page, differing_lines(image.live_page(page), image.shadow_page(page)));
+  }
+}
+
 // Calls `visit` with the offset in the page of each line in `lines`.
 template <typename Visit>
 void for_each_line(LineMask lines, Visit visit) {
   for (; lines != 0; lines &= lines - 1) visit(std::countr_zero(lines) * kLineBytes);
+}
+
+inline void copy_lines(uint8_t* to_page, const uint8_t* from_page, LineMask lines) {
+  for_each_line(
+      lines, [&](size_t offset) { std::memcpy(to_page + offset, from_page + offset, kLineBytes); });
 }
 
 }  // namespace abreast::memory

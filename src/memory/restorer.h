@@ -9,7 +9,7 @@
 #include <utility>
 #include <vector>
 
-#include "memory/page.h"
+#include "memory/delta.h"
 
 namespace abreast::memory {
 
@@ -20,6 +20,10 @@ class Restorer {
 
   // Returns false if the delta is malformed, after which the shadow is of no use.
   [[nodiscard]] bool apply(Bytes delta);
+
+  // Puts the offered page into the shadow, if the guest or the shadow has it. Returns false if not,
+  // and then the page must be replaced before the next install(). The offer's page must exist.
+  [[nodiscard]] bool accept(const Offer& offer, uint64_t seed);
 
   // The backup's own guest has written `pages`. It may be running, provided that writes from now
   // on are tracked and will be reviewed.
@@ -32,6 +36,7 @@ class Restorer {
   size_t stale_bytes() const { return stale_lines_ * kLineBytes; }
 
  private:
+  void prefetch(PageNumber page, LineMask lines) const;
   void set_stale(PageNumber page, LineMask lines);
 
   Image image_;

@@ -11,9 +11,7 @@ namespace abreast::mirror {
 class Mapping {
  public:
   // Private zeros.
-  explicit Mapping(size_t bytes) : Mapping(bytes, MAP_PRIVATE | MAP_ANONYMOUS, -1) {
-    madvise(bytes_.data(), bytes, MADV_HUGEPAGE);
-  }
+  explicit Mapping(size_t bytes) : Mapping(bytes, MAP_PRIVATE | MAP_ANONYMOUS, -1) {}
   // The file itself.
   Mapping(size_t bytes, int fd) : Mapping(bytes, MAP_SHARED, fd) {}
   ~Mapping() { munmap(bytes_.data(), bytes_.size()); }
@@ -21,13 +19,11 @@ class Mapping {
   Mapping& operator=(const Mapping&) = delete;
 
   MutableBytes bytes() const { return bytes_; }
-  // Only for private memory.
-  void zero() { or_throw(madvise(bytes_.data(), bytes_.size(), MADV_DONTNEED), "clear memory"); }
 
  private:
   Mapping(size_t bytes, int flags, int fd) {
     void* start = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, flags | MAP_NORESERVE, fd, 0);
-    or_throw(start == MAP_FAILED ? -1 : 0, "map the guest's image");
+    or_throw(start == MAP_FAILED ? -1 : 0, "map memory");
     bytes_ = {static_cast<uint8_t*>(start), bytes};
     madvise(start, bytes, MADV_DONTDUMP);
   }

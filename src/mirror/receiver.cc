@@ -5,79 +5,129 @@
 
 namespace abreast::mirror {
 
-constexpr Duration kReviewEvery = 50ms;
+using Kind = BulkHeader::Kind;
+
+constexpr Duration kCutComesWithin = 3ms;
 
 Receiver::Receiver(Setup setup, Verdicts& verdicts)
-    : Worker(std::move(setup)), verdicts_(verdicts), restorer_(setup_.image.image()) {
+    : Worker(std::move(setup)),
+      verdicts_(verdicts),
+      restorer_(setup_.image.image()),
+      rhythm_(setup_.image) {
   if (setup_.verify) proof_.emplace(setup_.image.image().live.size());
   start([this] { run(); });
 }
 
 void Receiver::run() {
-  restorer_.review(setup_.image.restart());
+  own_extents_ = setup_.image.restart([this] { check_stopping(); });
   for (;;) {
     check_stopping();
     stale_bytes_.store(restorer_.stale_bytes(), std::memory_order_relaxed);
-    bool listening = !arrived_ && !failed_;
-    bool reviewing = setup_.image.tracks_writes() && !reviewed_while_parked_;
-    Time due = reviewing ? reviewed_at_ + kReviewEvery : Time::max();
+    Time due = reviewed_while_parked_ ? Time::max() : rhythm_.due();
     if (auto command = next_command()) {
-      if (!reviewed_while_parked_) review();
-      reviewed_while_parked_ = true;
+      if (!std::exchange(reviewed_while_parked_, true)) review(true);
       if (command->order == Order::kInstall) install();
     } else if (Clock::now() >= due) {
-      review();
-    } else if (!listening || !receive()) {
-      wait(due, listening && !failed_ ? POLLIN : 0);
+      review(false);
+    } else if (!listen()) {
+      bool listening = !arrived() && !failed_;
+      wait(due, listening ? POLLIN | (setup_.bulk.wants_write() ? POLLOUT : 0) : 0);
     }
   }
 }
 
 // A failure leaves the thread running, because an install that was ordered must still happen.
-bool Receiver::receive() {
-  auto message = setup_.bulk.receive();
-  if (message && take(*message)) return true;
-  failed_ = message || setup_.bulk.broken();
-  if (failed_) tell_failure(message ? "it sent a malformed delta" : setup_.bulk.broken_reason());
-  return false;
-}
-
-bool Receiver::take(Bytes message) {
-  Reader reader(message);
-  auto header = reader.take<BulkHeader>();
-  if (!header || header->epoch != setup_.epoch || header->checkpoint != checkpoint_) return false;
-  Bytes body = reader.rest();
-  switch (header->kind) {
-    case BulkHeader::Kind::kDelta:
-      if (!restorer_.apply(body)) return false;
-      // Before the first checkpoint the guest has never run, and there is nothing to keep whole.
-      if (checkpoint_ == 1) restorer_.install();
-      return true;
-    case BulkHeader::Kind::kProof:
-      if (!proof_) return true;
-      if (header->offset != proof_bytes_ || body.size() > proof_->bytes().size() - proof_bytes_) {
-        return false;
-      }
-      std::ranges::copy(body, &proof_->bytes()[proof_bytes_]);
-      proof_bytes_ += body.size();
-      return true;
-    case BulkHeader::Kind::kEnd:
-      arrived_ = true;
-      tell(replica::ImageEvent::kArrived, checkpoint_);
-      return true;
+bool Receiver::listen() {
+  if (arrived() || failed_) return false;
+  try {
+    setup_.bulk.flush();
+    auto message = receive();
+    if (!message) return false;
+    if (!take(message->first, message->second)) throw Error(kNonsense);
+    // Before the first checkpoint the guest has never run, and there is nothing to keep whole.
+    if (checkpoint_ == 1) restorer_.install();
+    if (arrived()) tell(replica::ImageEvent::kArrived, checkpoint_);
+  } catch (const Error& error) {
+    failed_ = true;
+    tell_failure(error.what());
   }
-  return false;
+  return true;
 }
 
-void Receiver::review() {
-  reviewed_at_ = Clock::now();
-  setup_.image.take_written(pages_);
+bool Receiver::take(const BulkHeader& header, Bytes body) {
+  if (!seed_) return header.kind == Kind::kExtents && take_extents(body, header.number);
+  if (header.kind == Kind::kFill) return fills_owed_-- > 0 && restorer_.apply(body);
+  if (ended_) return false;
+  switch (header.kind) {
+    case Kind::kDelta:
+      return restorer_.apply(body);
+    case Kind::kOffers:
+      return take_offers(body);
+    case Kind::kPrepare:
+      expect_more(kCutComesWithin);
+      if (setup_.image.follows_writes() && !reviewed_while_parked_) review(true);
+      return true;
+    case Kind::kProof:
+      return take_proof(body, header.number);
+    case Kind::kEnd:
+      ended_ = true;
+      return true;
+    default:
+      return false;
+  }
+}
+
+bool Receiver::take_extents(Bytes body, uint64_t seed) {
+  memory::Image image = setup_.image.image();
+  Extents extents;
+  for (Reader reader(body); !reader.done();) {
+    auto extent = reader.take<Extent>();
+    if (!extent || extent->first >= extent->end || extent->end > image.pages() ||
+        (!extents.empty() && extent->first < extents.back().end)) {
+      return false;
+    }
+    extents.push_back(*extent);
+  }
+  seed_ = seed;
+  // Each page within them will be offered or replaced. All the rest must become zeros.
+  setup_.image.keep_shadow_only_in(extents);
+  populator_.emplace(extents, std::initializer_list<MutableBytes>{image.shadow, image.live});
+  pages_.clear();
+  append_pages(own_extents_, pages_);
+  restorer_.review(pages_);
+  return true;
+}
+
+bool Receiver::take_offers(Bytes body) {
+  PageList wanted;
+  for (Reader reader(body); !reader.done();) {
+    auto offer = reader.take<memory::Offer>();
+    if (!offer || offer->page >= setup_.image.image().pages()) return false;
+    if (!restorer_.accept(*offer, seed_.value_or(0))) wanted.push_back(offer->page);
+  }
+  fills_owed_ += wanted.empty() ? 0 : 1;
+  send(Kind::kWants, bytes_of_all(wanted));
+  setup_.bulk.flush();
+  return true;
+}
+
+bool Receiver::take_proof(Bytes body, uint64_t offset) {
+  if (!proof_) return true;
+  if (offset != proof_bytes_ || body.size() > proof_->bytes().size() - offset) return false;
+  std::ranges::copy(body, proof_->bytes().subspan(offset).begin());
+  proof_bytes_ += body.size();
+  return true;
+}
+
+void Receiver::review(bool all) {
+  all ? setup_.image.take_all(pages_) : setup_.image.take_some(pages_);
+  rhythm_.took(pages_.size() + setup_.image.backlog());
   restorer_.review(pages_);
 }
 
 void Receiver::install() {
   restorer_.install();
-  if (size_t bytes = std::exchange(proof_bytes_, 0); bytes != 0) {
+  if (size_t bytes = std::exchange(proof_bytes_, 0); bytes != 0 && proof_) {
     Bytes live = setup_.image.image().live;
     size_t same = std::ranges::mismatch(live.first(bytes), proof_->bytes()).in1 - live.begin();
     ++(same == bytes ? verdicts_.equal : verdicts_.different);
@@ -86,8 +136,9 @@ void Receiver::install() {
     }
   }
   stale_bytes_.store(0, std::memory_order_relaxed);
-  arrived_ = reviewed_while_parked_ = false;
+  ended_ = reviewed_while_parked_ = false;
   tell(replica::ImageEvent::kInstalled, checkpoint_++);
+  expect_more({});
 }
 
 }  // namespace abreast::mirror

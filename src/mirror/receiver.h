@@ -2,6 +2,7 @@
 #pragma once
 
 #include "memory/restorer.h"
+#include "mirror/populator.h"
 #include "mirror/worker.h"
 
 namespace abreast::mirror {
@@ -21,21 +22,29 @@ class Receiver final : public Worker {
 
  private:
   void run();
-  bool receive();
-  bool take(Bytes message);
-  void review();
+  bool listen();
+  // These return false if the message makes no sense.
+  bool take(const BulkHeader& header, Bytes body);
+  bool take_extents(Bytes body, uint64_t seed);
+  bool take_offers(Bytes body);
+  bool take_proof(Bytes body, uint64_t offset);
+  void review(bool all);
   void install();
+  bool arrived() const { return ended_ && fills_owed_ == 0; }
 
   Verdicts& verdicts_;
   memory::Restorer restorer_;
+  Rhythm rhythm_;
+  Extents own_extents_;  // of the guest as it started
+  std::optional<uint64_t> seed_;
+  std::optional<Populator> populator_;
   std::optional<Mapping> proof_;
   size_t proof_bytes_ = 0;
   PageList pages_;
-  uint64_t checkpoint_ = 1;  // the one that deltas are now for
-  bool arrived_ = false;
+  size_t fills_owed_ = 0;
+  bool ended_ = false;
   bool failed_ = false;
   bool reviewed_while_parked_ = false;
-  Time reviewed_at_{};
   std::atomic<size_t> stale_bytes_ = 0;
 };
 

@@ -2,79 +2,195 @@
 
 #include <poll.h>
 
-#include "memory/delta.h"
+#include <random>
+
+#include "mirror/populator.h"
 
 namespace abreast::mirror {
 namespace {
 
+using Kind = BulkHeader::Kind;
+using memory::Pages;
+
 constexpr size_t kPagesInMessage = 256;
-constexpr size_t kMaxUnsentBytes = 2 << 20;
-constexpr Duration kCopyAheadEvery = 50ms;
-constexpr size_t kSmallRemainderBytes = 4 << 20;
-constexpr Duration kSmallRemainderTime = 100ms;
+constexpr size_t kMaxUnsentBytes = 1 << 20;
+constexpr size_t kMaxUnansweredOffers = 32;
+// While offers mostly fail, one is tried now and then to see whether that has changed.
+constexpr double kMaxWantedShare = 0.7;
+constexpr size_t kPagesBetweenTrials = 4096;
+constexpr double kPagesRemembered = 1024;
+
+// A cut waits until no more than this is on its way, and a round is no longer than this many
+// periods.
+constexpr size_t kMaxUndeliveredAtCut = 512 << 10;
+constexpr Duration kMaxRoundAtCut = 5ms;
+// Then it gives the guest a moment to close its pages, each of which would lengthen the pause.
+constexpr size_t kSmallBacklog = 24;
+constexpr Duration kMaxWaitForGuest = 600us;
+constexpr Duration kLookAgainAfter = 30us;
+constexpr Duration kCutComesWithin = 2ms;
+
+template <typename Visit>
+void for_each_part(Pages pages, Visit visit) {
+  for (size_t done = 0; done < pages.size(); done += kPagesInMessage) {
+    visit(pages.subspan(done, std::min(pages.size() - done, kPagesInMessage)));
+  }
+}
+
+uint64_t random_seed() {
+  std::random_device entropy;
+  return std::uniform_int_distribution<uint64_t>()(entropy);
+}
 
 }  // namespace
 
-Sender::Sender(Setup setup) : Worker(std::move(setup)) {
+Sender::Sender(Setup setup)
+    : Worker(std::move(setup)), rhythm_(setup_.image), seed_(random_seed()) {
   start([this] { run(); });
 }
 
 void Sender::run() {
-  send_pages(setup_.image.restart(), true);
-  bool at_cut = false;
-  for (;;) {
-    Time due = setup_.image.tracks_writes() && !at_cut ? taken_at_ + kCopyAheadEvery : Time::max();
+  copy_everything();
+  for (bool at_cut = false;;) {
+    Time due = at_cut ? Time::max() : rhythm_.due();
     if (auto command = next_command()) {
       at_cut = command->order == Order::kPrepare;
       at_cut ? prepare() : capture(command->checkpoint);
     } else if (Clock::now() >= due) {
       copy_ahead();
     } else {
-      wait(due, 0);
+      wait(due, unanswered_.empty() ? 0 : POLLIN);
+      drain_to(0, kMaxUnansweredOffers);
     }
   }
 }
 
+void Sender::copy_everything() {
+  memory::Image image = setup_.image.image();
+  Extents extents = setup_.image.restart([this] { check_stopping(); });
+  // A badly fragmented image is described with its smaller holes filled in.
+  for (memory::PageNumber hole = 1; bytes_of_all(extents).size() > net::kMaxMessageBytes / 2;
+       hole *= 2) {
+    Extents merged{extents.front()};
+    for (const Extent& extent : std::span(extents).subspan(1)) {
+      if (extent.first - merged.back().end > hole) merged.push_back(extent);
+      merged.back().end = extent.end;
+    }
+    extents = std::move(merged);
+  }
+  send(Kind::kExtents, bytes_of_all(extents), seed_);
+  setup_.image.keep_shadow_only_in(extents);
+  Populator populator(extents, {image.shadow});
+
+  PageList everything;
+  append_pages(extents, everything);
+  for_each_part(everything, [&](Pages part) {
+    for (memory::PageNumber page : part) {
+      std::memcpy(image.shadow_page(page), image.live_page(page), memory::kPageBytes);
+    }
+    send_whole(part);
+    drain_to(kMaxUnsentBytes, kMaxUnansweredOffers);
+    // Keeping up as we go leaves little to do at the end. It gets at most half of the time.
+    if (Clock::now() >= rhythm_.due() && Clock::now() > rhythm_.taken_at() + 2 * last_round_) {
+      copy_ahead();
+    }
+  });
+  wanted_share_ = 0;
+  if (setup_.image.period()) copy_ahead();
+}
+
+void Sender::copy_ahead() {
+  Time began = Clock::now();
+  setup_.image.take_some(pages_);
+  rhythm_.took(pages_.size() + setup_.image.backlog());
+  send_changes(pages_, true);
+  drain_to(0, kMaxUnansweredOffers);
+  last_round_ = Clock::now() - began;
+}
+
 void Sender::prepare() {
-  while (setup_.image.tracks_writes() &&
-         !(remainder_is_small_ && Clock::now() < taken_at_ + kSmallRemainderTime)) {
-    copy_ahead();
+  if (std::optional<Duration> period = setup_.image.period()) {
+    while (last_round_ > *period + kMaxRoundAtCut ||
+           setup_.bulk.undelivered_bytes() > kMaxUndeliveredAtCut) {
+      wait(Clock::now() + kLookAgainAfter, 0);
+      copy_ahead();
+    }
+  }
+  expect_more(kCutComesWithin);
+  if (setup_.image.follows_writes()) {
+    send(Kind::kPrepare, {});
+    Time give_up = Clock::now() + kMaxWaitForGuest;
+    // The busy pages too, so that the pause finds them in the cache and hardly changed.
+    setup_.image.take_all(pages_);
+    send_changes(pages_, false);
+    for (copy_ahead(); setup_.image.backlog() > kSmallBacklog && Clock::now() < give_up;
+         copy_ahead()) {
+      wait(Clock::now() + kLookAgainAfter, 0);
+    }
   }
   tell(replica::ImageEvent::kReadyToCut, checkpoint_);
 }
 
-void Sender::copy_ahead() {
-  taken_at_ = Clock::now();
-  setup_.image.take_written(pages_);
-  remainder_is_small_ = send_pages(pages_, true) < kSmallRemainderBytes;
-  drain_to(0);
-}
-
 void Sender::capture(uint64_t checkpoint) {
-  taken_at_ = Clock::now();
-  setup_.image.take_written(pages_);
-  remainder_is_small_ = send_pages(pages_, false) < kSmallRemainderBytes;
+  setup_.image.take_all(pages_);
+  rhythm_.took(pages_.size());
+  send_changes(pages_, false);
   if (setup_.verify) send_proof();
   tell(replica::ImageEvent::kCaptured, checkpoint);
-  send(BulkHeader::Kind::kEnd, {});
-  drain_to(0);
+  send(Kind::kEnd, {});
+  // The shadow must stay as it was at the cut, for as long as the backup may want a page of it.
+  drain_to(0, 0);
   checkpoint_ = checkpoint + 1;
+  expect_more({});
 }
 
-size_t Sender::send_pages(memory::Pages pages, bool paced) {
-  size_t total = 0;
-  while (!pages.empty()) {
+void Sender::send_changes(Pages pages, bool paced) {
+  for_each_part(pages, [&](Pages part) {
     check_stopping();
-    memory::Pages part = pages.first(std::min(pages.size(), kPagesInMessage));
-    pages = pages.subspan(part.size());
-    delta_.clear();
-    memory::append_delta(setup_.image.image(), part, delta_);
-    if (delta_.empty()) continue;
-    total += delta_.size();
-    send(BulkHeader::Kind::kDelta, delta_);
-    if (paced) drain_to(kMaxUnsentBytes);
+    body_.clear();
+    rewritten_.clear();
+    memory::append_delta(setup_.image.image(), part, body_, &rewritten_);
+    if (!body_.empty()) send(Kind::kDelta, body_);
+    if (!rewritten_.empty()) send_whole(rewritten_);
+    if (paced) drain_to(kMaxUnsentBytes, kMaxUnansweredOffers);
+  });
+}
+
+void Sender::send_whole(Pages pages) {
+  memory::Image image = setup_.image.image();
+  body_.clear();
+  pages_since_offer_ += pages.size();
+  if (wanted_share_ > kMaxWantedShare && pages_since_offer_ < kPagesBetweenTrials) {
+    memory::append_replacements(image, pages, body_);
+    return send(Kind::kDelta, body_);
   }
-  return total;
+  for (memory::PageNumber page : pages) {
+    append(body_, bytes_of(memory::make_offer(page, image.shadow_page(page), seed_)));
+  }
+  send(Kind::kOffers, body_);
+  unanswered_.push_back(pages.size());
+  pages_since_offer_ = 0;
+}
+
+void Sender::answer_wants() {
+  while (auto message = unanswered_.empty() ? std::nullopt : receive()) {
+    memory::Image image = setup_.image.image();
+    PageList wanted;
+    Reader reader(message->second);
+    while (auto page = reader.take<memory::PageNumber>()) wanted.push_back(*page);
+    auto offered = static_cast<double>(unanswered_.front());
+    if (message->first.kind != Kind::kWants || wanted.size() > unanswered_.front() ||
+        std::ranges::any_of(wanted, [&](size_t page) { return page >= image.pages(); })) {
+      throw Error(kNonsense);
+    }
+    unanswered_.pop_front();
+    wanted_share_ +=
+        (static_cast<double>(wanted.size()) - wanted_share_ * offered) / kPagesRemembered;
+    if (wanted.empty()) continue;
+    body_.clear();
+    memory::append_replacements(image, wanted, body_);
+    send(Kind::kFill, body_);
+  }
 }
 
 // Owes nothing to tracking or to the shadow, which are what it is there to check.
@@ -82,22 +198,20 @@ void Sender::send_proof() {
   Bytes used = setup_.image.image().live.first(setup_.image.used_bytes());
   constexpr size_t kStep = kPagesInMessage * memory::kPageBytes;
   for (size_t offset = 0; offset < used.size(); offset += kStep) {
-    send(BulkHeader::Kind::kProof, used.subspan(offset, std::min(kStep, used.size() - offset)),
-         offset);
-    drain_to(kMaxUnsentBytes);
+    send(Kind::kProof, used.subspan(offset, std::min(kStep, used.size() - offset)), offset);
+    drain_to(kMaxUnsentBytes, kMaxUnansweredOffers);
   }
 }
 
-void Sender::send(BulkHeader::Kind kind, Bytes body, uint64_t offset) {
-  setup_.bulk.send({bytes_of(BulkHeader{kind, setup_.epoch, checkpoint_, offset}), body});
-}
-
-void Sender::drain_to(size_t unsent_bytes) {
-  for (;; wait(Time::max(), POLLOUT)) {
+void Sender::drain_to(size_t unsent_bytes, size_t unanswered_offers) {
+  net::TlsStream& bulk = setup_.bulk;
+  for (;;) {
     check_stopping();
-    setup_.bulk.flush();
-    if (setup_.bulk.broken()) throw Error(setup_.bulk.broken_reason());
-    if (setup_.bulk.unsent_bytes() <= unsent_bytes) return;
+    answer_wants();
+    bulk.flush();
+    if (bulk.broken()) throw Error(bulk.broken_reason());
+    if (bulk.unsent_bytes() <= unsent_bytes && unanswered_.size() <= unanswered_offers) return;
+    wait(Time::max(), (bulk.wants_write() ? POLLOUT : 0) | (unanswered_.empty() ? 0 : POLLIN));
   }
 }
 

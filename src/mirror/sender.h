@@ -1,6 +1,10 @@
 // Keeps the backup's shadow following the primary's image, and captures checkpoints.
+//
+// Most changes go as the lines that differ. A page that is new throughout goes as a hash, for as
+// long as the backup tends to have such pages already, and is sent whole only if it asks.
 #pragma once
 
+#include "memory/delta.h"
 #include "mirror/worker.h"
 
 namespace abreast::mirror {
@@ -12,20 +16,27 @@ class Sender final : public Worker {
 
  private:
   void run();
+  void copy_everything();
+  void copy_ahead();
   void prepare();
   void capture(uint64_t checkpoint);
-  void copy_ahead();
-  // If `paced`, waits for the link as it goes. Returns the bytes of delta.
-  size_t send_pages(memory::Pages pages, bool paced);
+  // If `paced`, waits for the link as it goes.
+  void send_changes(memory::Pages pages, bool paced);
+  void send_whole(memory::Pages pages);
   void send_proof();
-  void send(BulkHeader::Kind kind, Bytes body, uint64_t offset = 0);
-  void drain_to(size_t unsent_bytes);
+  void answer_wants();
+  void drain_to(size_t unsent_bytes, size_t unanswered_offers);
 
-  uint64_t checkpoint_ = 1;  // the one that deltas are now for
+  Rhythm rhythm_;
+  const uint64_t seed_;
   PageList pages_;
-  Buffer delta_;
-  Time taken_at_{};
-  bool remainder_is_small_ = false;
+  PageList rewritten_;
+  Buffer body_;
+  Duration last_round_{};
+
+  std::deque<size_t> unanswered_;  // how many pages each kOffers named
+  double wanted_share_ = 0;        // of recent offers
+  size_t pages_since_offer_ = 0;
 };
 
 }  // namespace abreast::mirror

@@ -3,38 +3,86 @@
 #include <spdlog/spdlog.h>
 
 namespace abreast::mirror {
+namespace {
 
-TrackedImage::TrackedImage(const launch::GuestProcess& guest, config::Tracking tracking)
-    : guest_(guest), live_(guest.image_bytes(), guest.image_fd()), shadow_(guest.image_bytes()) {
-  if (tracking == config::Tracking::kCompare) return;
+using config::Tracking;
+using memory::kPageBytes;
+using memory::PageNumber;
+
+constexpr Duration kLogPeriod = 400us;
+constexpr Duration kScanPeriod = 50ms;
+
+}  // namespace
+
+TrackedImage::TrackedImage(const launch::GuestProcess& guest, MutableBytes shadow,
+                           Tracking tracking)
+    : guest_(guest), live_(guest.image_bytes(), guest.image_fd()), shadow_(shadow) {
   try {
-    protection_.emplace(guest);
+    if (tracking != Tracking::kCompare) protection_.emplace(guest);
+    if (tracking == Tracking::kAuto || tracking == Tracking::kLog)
+      log_.emplace(guest, *protection_);
   } catch (const Error& error) {
-    if (tracking != config::Tracking::kAuto) throw;
-    spdlog::warn("{} Each checkpoint will compare the whole image.", error.what());
+    if (tracking != Tracking::kAuto) throw;
+    spdlog::warn("{} Each checkpoint will {} the whole image.", error.what(),
+                 protection_ ? "scan" : "compare");
   }
 }
 
-PageList TrackedImage::restart() {
-  shadow_.zero();
-  if (protection_) protection_->protect_all();
-  PageList pages;
-  append_existing(pages);
-  return pages;
+Extents TrackedImage::restart(const std::function<void()>& between_steps) {
+  if (log_) log_->restart();
+  if (protection_) protection_->protect_all(between_steps);
+  return existing();
 }
 
-void TrackedImage::take_written(PageList& pages) {
+void TrackedImage::keep_shadow_only_in(const Extents& extents) {
+  auto clear = [&](Extent gap) {
+    MutableBytes bytes = gap.in(shadow_);
+    or_throw(madvise(bytes.data(), bytes.size(), MADV_DONTNEED), "clear the shadow");
+  };
+  constexpr size_t kHugeEnoughBytes = 32 << 20;
+  PageNumber kept_to = 0;
+  for (const Extent& extent : extents) {
+    clear({std::exchange(kept_to, extent.end), extent.first});
+    // Only where it is about to be filled. Elsewhere a huge page could be cleared during a pause.
+    MutableBytes bytes = extent.in(shadow_);
+    if (bytes.size() >= kHugeEnoughBytes) madvise(bytes.data(), bytes.size(), MADV_HUGEPAGE);
+  }
+  clear({kept_to, static_cast<PageNumber>(image().pages())});
+}
+
+void TrackedImage::take_all(PageList& pages) {
   pages.clear();
+  if (log_) return log_->take_all(pages);
   if (protection_) return protection_->take_written(pages);
-  append_existing(pages);
+  append_pages(existing(), pages);
+}
+
+void TrackedImage::take_some(PageList& pages) {
+  pages.clear();
+  if (log_) return log_->take_closed(pages);
+  if (protection_) protection_->take_written(pages);
+}
+
+std::optional<Duration> TrackedImage::period() const {
+  if (!protection_) return std::nullopt;
+  return log_ ? kLogPeriod : kScanPeriod;
 }
 
 // The guest never punches holes, so a hole has always been zeros. Reading one would fill it.
-void TrackedImage::append_existing(PageList& pages) const {
+Extents TrackedImage::existing() const {
+  Extents extents;
   int fd = guest_.image_fd();
   for (off_t start = 0, end = 0; (start = lseek(fd, end, SEEK_DATA)) >= 0;) {
     end = or_throw(lseek(fd, start, SEEK_HOLE), "find the pages of the guest's image");
-    for (; start < end; start += memory::kPageBytes) pages.push_back(start / memory::kPageBytes);
+    extents.push_back(
+        {static_cast<PageNumber>(start / kPageBytes), static_cast<PageNumber>(end / kPageBytes)});
+  }
+  return extents;
+}
+
+void append_pages(const Extents& extents, PageList& pages) {
+  for (const Extent& extent : extents) {
+    for (PageNumber page = extent.first; page < extent.end; ++page) pages.push_back(page);
   }
 }
 

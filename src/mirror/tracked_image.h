@@ -4,38 +4,77 @@
 #include <optional>
 
 #include "config/config.h"
-#include "mirror/mapping.h"
-#include "mirror/write_protection.h"
+#include "mirror/write_log.h"
 
 namespace abreast::mirror {
 
-using PageList = std::vector<memory::PageNumber>;
+using memory::PageList;
 
-// For one thread at a time. The guest must have parked once, and must outlive this.
+struct Extent {
+  memory::PageNumber first = 0;
+  memory::PageNumber end = 0;
+
+  MutableBytes in(MutableBytes image) const {
+    return image.subspan(first * memory::kPageBytes, (end - first) * memory::kPageBytes);
+  }
+};
+using Extents = std::vector<Extent>;  // in order, and apart
+
+// For one thread at a time. The guest must have parked once. It and the shadow must outlive this.
 class TrackedImage {
  public:
-  TrackedImage(const launch::GuestProcess& guest, config::Tracking tracking);
+  TrackedImage(const launch::GuestProcess& guest, MutableBytes shadow, config::Tracking tracking);
 
-  memory::Image image() const { return {live_.bytes(), shadow_.bytes()}; }
+  memory::Image image() const { return {live_.bytes(), shadow_}; }
   size_t used_bytes() const { return guest_.used_bytes(); }
 
-  // Starts over with a shadow of zeros, and gives every page that may differ from it.
-  PageList restart();
+  // Tracks writes from now on, and gives the pages that may not be zeros. It takes a while, and
+  // calls `between_steps` meanwhile.
+  Extents restart(const std::function<void()>& between_steps);
+  // Makes the shadow zeros everywhere else.
+  void keep_shadow_only_in(const Extents& extents);
 
-  // Gives at least the pages written since the last call. The guest may be running, and whatever it
-  // writes after this has begun is either there to be read on return, or is given next time.
-  void take_written(PageList& pages);
+  // Gives at least the pages written since they were last given. The guest may be running: whatever
+  // it writes is either there to be read on return, or leads to the page being given again.
+  void take_all(PageList& pages);
+  // The same, but leaves out those that are cheaper to take a little later.
+  void take_some(PageList& pages);
+  // Whether taking pages costs so little that it can be done at any time.
+  bool follows_writes() const { return log_.has_value(); }
+  // How many pages take_some() left out, not counting any that are written all the time.
+  size_t backlog() const { return log_ ? log_->backlog() : 0; }
 
-  // False if take_written() can only answer "all of them", so that copying ahead gains nothing.
-  bool tracks_writes() const { return protection_.has_value(); }
+  // How often take_some() is worth calling while the guest is busy. Nothing if it never is.
+  std::optional<Duration> period() const;
 
  private:
-  void append_existing(PageList& pages) const;
+  Extents existing() const;
 
   const launch::GuestProcess& guest_;
   Mapping live_;
-  Mapping shadow_;
+  MutableBytes shadow_;
   std::optional<WriteProtection> protection_;
+  std::optional<WriteLog> log_;
+};
+
+void append_pages(const Extents& extents, PageList& pages);
+
+// When to call take_some() next: at the tracker's period, and less often while it finds nothing.
+class Rhythm {
+ public:
+  explicit Rhythm(const TrackedImage& image) : period_(image.period()) {}
+
+  Time due() const { return period_ ? taken_at_ + std::max(*period_, rest_) : Time::max(); }
+  Time taken_at() const { return taken_at_; }
+  void took(size_t pages) {
+    taken_at_ = Clock::now();
+    rest_ = pages > 0 ? Duration{} : std::min<Duration>(2 * rest_ + 1ms, 8ms);
+  }
+
+ private:
+  std::optional<Duration> period_;
+  Duration rest_{};
+  Time taken_at_{};
 };
 
 }  // namespace abreast::mirror

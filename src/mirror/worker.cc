@@ -32,12 +32,31 @@ void Worker::wait(Time deadline, short events) {
   check_stopping();
   std::array<pollfd, 2> watched = {
       {{wakeup_.fd(), POLLIN}, {events != 0 ? setup_.bulk.fd() : -1, events}}};
-  Time spin_until = std::min(deadline, Clock::now() + setup_.spin);
-  while (!poll_until(watched, Clock::now() < spin_until ? Time{} : deadline)) {
+  while (!poll_until(watched, Clock::now() < spin_until_ ? Time{} : deadline)) {
     if (Clock::now() >= deadline) break;
   }
   if (watched[0].revents != 0) wakeup_.clear();
   check_stopping();
+}
+
+void Worker::expect_more(Duration within) {
+  if (setup_.spin > Duration{}) spin_until_ = Clock::now() + within;
+}
+
+void Worker::send(BulkHeader::Kind kind, Bytes body, uint64_t number) {
+  setup_.bulk.send({bytes_of(BulkHeader{kind, setup_.epoch, checkpoint_, number}), body});
+}
+
+std::optional<std::pair<BulkHeader, Bytes>> Worker::receive() {
+  auto message = setup_.bulk.receive();
+  if (!message && setup_.bulk.broken()) throw Error(setup_.bulk.broken_reason());
+  if (!message) return std::nullopt;
+  Reader reader(*message);
+  auto header = reader.take<BulkHeader>();
+  if (!header || header->epoch != setup_.epoch || header->checkpoint != checkpoint_) {
+    throw Error(kNonsense);
+  }
+  return std::pair(*header, reader.rest());
 }
 
 }  // namespace abreast::mirror

@@ -14,16 +14,23 @@ namespace abreast::mirror {
 
 struct BulkHeader {
   enum class Kind : uint64_t {
+    kExtents,  // the first message: the pages that exist. `number` is the seed of the offers
     kDelta,
-    kProof,  // when verifying: a stretch of the primary's live image, from `offset`
-    kEnd,    // the checkpoint is complete
+    kOffers,
+    kWants,    // from the backup, one for each kOffers: the pages that it doesn't have
+    kFill,     // one for each kWants that names any: a delta that replaces them
+    kPrepare,  // a hint: a cut is near
+    kProof,    // when verifying: a stretch of the primary's live image, from offset `number`
+    kEnd,      // the checkpoint is complete, but for any kFill that is still owed
   };
 
   Kind kind = Kind::kDelta;
   uint64_t epoch = 0;
   uint64_t checkpoint = 0;
-  uint64_t offset = 0;
+  uint64_t number = 0;
 };
+
+inline constexpr const char* kNonsense = "it sent part of an image that made no sense";
 
 struct News {
   replica::ImageEvent event{};
@@ -67,11 +74,17 @@ class Worker {
   void check_stopping() const;
   // Until `deadline`, a command, or `events` on the connection. May return early.
   void wait(Time deadline, short events);
+  // Something is about to happen, so for a while wait() polls instead of sleeping.
+  void expect_more(Duration within);
+  void send(BulkHeader::Kind kind, Bytes body, uint64_t number = 0);
+  // The next message of this checkpoint, if any. Throws Error if the link has failed.
+  std::optional<std::pair<BulkHeader, Bytes>> receive();
   std::optional<Command> next_command() { return commands_.take(); }
   void tell(replica::ImageEvent event, uint64_t checkpoint) { news_.post({event, checkpoint}); }
   void tell_failure(const std::string& reason) { news_.post({.failure = reason}); }
 
   Setup setup_;
+  uint64_t checkpoint_ = 1;  // the one that messages are now for
 
  private:
   // Each command waits for news of the last, so few are ever queued.
@@ -81,6 +94,7 @@ class Worker {
   Mailbox<Command> commands_{kMaxQueued, &wakeup_};
   Mailbox<News> news_;
   std::atomic<bool> stopping_ = false;
+  Time spin_until_{};
   std::thread thread_;
 };
 

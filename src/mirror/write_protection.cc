@@ -61,15 +61,21 @@ WriteProtection::WriteProtection(const launch::GuestProcess& guest)
   pagemap_ = Descriptor(or_throw(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path));
 }
 
-void WriteProtection::protect_all() {
+void WriteProtection::protect_all(const std::function<void()>& between_steps) {
+  constexpr uint64_t kStepBytes = 64 << 20;
   for (const launch::Region& region : regions_) {
-    uffdio_writeprotect request{.range = {region.guest_address, region.bytes},
-                                .mode = UFFDIO_WRITEPROTECT_MODE_WP};
-    or_throw(ioctl(userfault_.get(), UFFDIO_WRITEPROTECT, &request), "protect the guest's memory");
+    for (uint64_t done = 0; done < region.bytes; done += kStepBytes) {
+      uffdio_writeprotect request{
+          .range = {region.guest_address + done, std::min(kStepBytes, region.bytes - done)},
+          .mode = UFFDIO_WRITEPROTECT_MODE_WP};
+      or_throw(ioctl(userfault_.get(), UFFDIO_WRITEPROTECT, &request),
+               "protect the guest's memory");
+      between_steps();
+    }
   }
 }
 
-void WriteProtection::take_written(std::vector<memory::PageNumber>& pages) {
+void WriteProtection::take_written(memory::PageList& pages) {
   std::array<ScanRange, kRangesInScan> ranges;
   uint64_t used = guest_.used_bytes();
   for (const launch::Region& region : regions_) {

@@ -3,6 +3,7 @@
 // stopping the guest for longer than the fault takes.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "launch/guest_process.h"
@@ -15,9 +16,11 @@ class WriteProtection {
   // Throws Error if the kernel can't do it.
   explicit WriteProtection(const launch::GuestProcess& guest);
 
-  void protect_all();
-  // Appends the pages that are unprotected, and protects them. The guest may be running.
-  void take_written(std::vector<memory::PageNumber>& pages);
+  // Calls `between_steps` every millisecond or so.
+  void protect_all(const std::function<void()>& between_steps);
+  // Appends the pages that are unprotected, and protects them. The guest may be running, but is
+  // then interrupted for 15 us or so for each 2 MiB that it has written to.
+  void take_written(memory::PageList& pages);
 
  private:
   const launch::GuestProcess& guest_;

@@ -28,9 +28,7 @@ void send_body(Machine& machine, Bytes envelope, const T& body) {
   } else if constexpr (kIsOneOf<T, Input>) {
     machine.send(channel, {envelope, body.bytes});
   } else if constexpr (kIsOneOf<T, Offsets>) {
-    Buffer bytes;
-    for (const lockstep::Offset& offset : body.offsets) append(bytes, bytes_of(offset));
-    machine.send(channel, {envelope, bytes});
+    machine.send(channel, {envelope, bytes_of_all(body.offsets)});
   } else if constexpr (kIsOneOf<T, Output>) {
     machine.send(channel, {envelope, bytes_of(body.report), body.payload});
   } else if constexpr (std::is_empty_v<T>) {

@@ -1,6 +1,8 @@
 #include "guest/core/machine.h"
 
 #include <linux/futex.h>
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 
 #include <ctime>
@@ -14,6 +16,9 @@ namespace abreast::guest {
 namespace {
 
 constexpr int kPollsPerLookAtClock = 64;
+// Each page in the queue lengthens a checkpoint's pause, so beyond this many they come before
+// input.
+constexpr uint64_t kMaxPagesToProtect = 2048;
 constexpr timespec kFullRingPause = {.tv_sec = 0, .tv_nsec = 20'000};
 
 int64_t real_time_ns() {
@@ -44,6 +49,18 @@ void wait_until(Condition met) {
   }
 }
 
+uint64_t pages_to_protect() { return control().protection.asked - control().protection.done; }
+
+void protect_one_page() {
+  ProtectionQueue& queue = control().protection;
+  uint64_t done = queue.done.load(std::memory_order_relaxed);
+  uffdio_writeprotect request{.range = {queue.addresses[done % queue.addresses.size()], kPageBytes},
+                              .mode = UFFDIO_WRITEPROTECT_MODE_WP};
+  or_die(kernel(SYS_ioctl, control().userfault_fd, UFFDIO_WRITEPROTECT, &request),
+         "protect a page");
+  queue.done.store(done + 1, std::memory_order_release);
+}
+
 // Runs on the machine's stack, and writes nothing to the image.
 void stay_parked() {
   send_record({bytes_of(wire::Parked{})});
@@ -68,6 +85,15 @@ void map_machine() {
 
 void call_on_machine_stack(void (*function)()) {
   abreast_call_on_stack(function, machine().stack.data() + machine().stack.size());
+}
+
+void wait_for_input() {
+  while (pages_to_protect() > kMaxPagesToProtect) protect_one_page();
+  // The queue neither wakes the guest nor keeps it spinning, or an idle one would never rest.
+  wait_until([] {
+    while (machine().input.empty() && pages_to_protect() > 0) protect_one_page();
+    return !machine().input.empty();
+  });
 }
 
 MutableBytes receive_record() {

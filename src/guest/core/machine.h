@@ -39,6 +39,9 @@ inline Control& control() { return *reinterpret_cast<Control*>(kControlAddress);
 void map_machine();
 void call_on_machine_stack(void (*function)());
 
+// Works through the host's ProtectionQueue until there is input, and beyond if it has grown long.
+// Then waits for input.
+void wait_for_input();
 // Waits for the host's next record. It is valid until the next call.
 MutableBytes receive_record();
 // Waits if the ring is full. The host sees the record after publish_records().

@@ -32,6 +32,7 @@ void inject_delay() {
 }
 
 void take_batch() {
+  wait_for_input();
   Reader header(receive_record());
   batch = take_record<wire::Batch>(header);
   effort_left = kEffortPerBatch;

@@ -1,0 +1,57 @@
+#include "memory/open_pages.h"
+
+#include "base/check.h"
+
+namespace abreast::memory {
+namespace {
+
+constexpr Duration kTick = 100us;
+constexpr uint32_t kTickMask = (1 << 30) - 1;
+constexpr uint32_t kQuickReturnTicks = 1500us / kTick;
+// One quick return is usual: a request, and then the ACK of its answer.
+constexpr uint32_t kQuickReturnsOfBusyPage = 2;
+constexpr Duration kBusyPageStaysOpen = 25ms;
+
+uint32_t ticks_at(Time time) { return time.time_since_epoch() / kTick & kTickMask; }
+
+}  // namespace
+
+void OpenPages::opened(PageNumber page, Time now) {
+  History& history = history_[page];
+  if (((ticks_at(now) - history.closed_at) & kTickMask) > kQuickReturnTicks) {
+    history.quick_returns = 0;
+  } else if (history.quick_returns < kQuickReturnsOfBusyPage) {
+    ++history.quick_returns;
+  }
+  if (history.quick_returns == kQuickReturnsOfBusyPage) {
+    busy_.push_back({page, now + kBusyPageStaysOpen});
+  } else {
+    fresh_.push_back(page);
+  }
+}
+
+void OpenPages::start_closing(Time now, size_t most, PageList& pages) {
+  for (; !busy_.empty() && busy_.front().until <= now; busy_.pop_front()) {
+    fresh_.push_back(busy_.front().page);
+  }
+  for (; most > 0 && !fresh_.empty(); --most, fresh_.pop_front()) {
+    history_[fresh_.front()].closed_at = ticks_at(now);
+    closing_.push_back(fresh_.front());
+    pages.push_back(fresh_.front());
+  }
+}
+
+void OpenPages::closed(size_t count, PageList& pages) {
+  ABREAST_CHECK(count <= closing_.size());
+  auto end = closing_.begin() + static_cast<ptrdiff_t>(count);
+  pages.insert(pages.end(), closing_.begin(), end);
+  closing_.erase(closing_.begin(), end);
+}
+
+void OpenPages::append_open(PageList& pages) const {
+  pages.insert(pages.end(), closing_.begin(), closing_.end());
+  pages.insert(pages.end(), fresh_.begin(), fresh_.end());
+  for (const Busy& busy : busy_) pages.push_back(busy.page);
+}
+
+}  // namespace abreast::memory

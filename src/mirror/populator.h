@@ -1,0 +1,28 @@
+// Has the kernel find memory for whole stretches at once, on several threads.
+//
+// In a virtual machine the first touch of a page can cost ten times as much as copying it. Left to
+// the thread that copies, that is most of the time that a new backup takes to fill.
+#pragma once
+
+#include <atomic>
+#include <thread>
+#include <vector>
+
+#include "mirror/tracked_image.h"
+
+namespace abreast::mirror {
+
+// Works through the stretches in order, in the background, until it is done or destroyed.
+class Populator {
+ public:
+  // Takes `extents` in each of `mappings`.
+  Populator(const Extents& extents, std::initializer_list<MutableBytes> mappings);
+  ~Populator() { next_ = pieces_.size(); }
+
+ private:
+  std::vector<MutableBytes> pieces_;
+  std::atomic<size_t> next_ = 0;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace abreast::mirror

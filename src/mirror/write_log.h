@@ -1,0 +1,43 @@
+// Follows a guest's writes as they happen, so that a checkpoint need look only at the last few.
+//
+// Faults say which pages have been opened. The guest is asked to protect them again, and once it
+// has, they are given out to be copied.
+#pragma once
+
+#include "memory/open_pages.h"
+#include "mirror/fault_log.h"
+#include "mirror/write_protection.h"
+
+namespace abreast::mirror {
+
+class WriteLog {
+ public:
+  // Throws Error as FaultLog does. Both arguments must outlive it.
+  WriteLog(const launch::GuestProcess& guest, WriteProtection& protection);
+
+  // Forgets the past. The caller is about to protect everything.
+  void restart();
+
+  // Appends the pages that were written and have since been protected, and asks for more to be.
+  void take_closed(memory::PageList& pages);
+  // The same, and also those that are still open.
+  void take_all(memory::PageList& pages);
+
+  size_t backlog() const { return open_.backlog(); }
+
+ private:
+  void read_faults(memory::PageList& pages);
+  void ask_for_protection();
+
+  WriteProtection& protection_;
+  guest::ProtectionQueue& queue_;
+  std::vector<launch::Region> regions_;
+  FaultLog faults_;
+  memory::OpenPages open_;
+  size_t page_count_;
+  uint64_t asked_ = 0;
+  std::vector<uint64_t> addresses_;
+  memory::PageList to_close_;
+};
+
+}  // namespace abreast::mirror
