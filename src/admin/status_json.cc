@@ -20,6 +20,8 @@ std::string status_json(const replica::Status& status, const MachineStatus& mach
               {"guest_pid", machine.guest_pid},
               {"checkpoints_total", status.checkpoints},
               {"forced_checkpoints_total", status.forced_checkpoints},
+              {"checkpoint_pause_ms_total", to_milliseconds(status.checkpoints_paused)},
+              {"checkpoint_wait_ms_total", to_milliseconds(status.checkpoints_waited)},
               {"miscompares_total", status.miscompares},
               {"connections_tracked", status.connections},
               {"offsets_tracked", status.offsets},

@@ -13,6 +13,9 @@ namespace abreast::guest {
 inline constexpr size_t kRingBytes = size_t{8} << 20;
 inline constexpr size_t kPageBytes = 4096;
 inline constexpr size_t kMaxRegions = 256;
+// The start of the last region, in which the guest reports its own writes: see core/noted.h.
+inline constexpr size_t kNotedBytes = size_t{256} << 20;
+inline constexpr size_t kNotedPages = kNotedBytes / kPageBytes;
 inline constexpr size_t kStackBytes = size_t{8} << 20;
 
 // The real descriptors that a guest is launched with, beside standard input, output and error.
@@ -73,6 +76,8 @@ struct Control {
   // The host sets it before it sleeps, and the guest clears it when it rings.
   alignas(128) std::atomic<uint32_t> host_asleep;
 
+  // The guest sets a page's entry after writing to it, and the host clears it before reading.
+  alignas(128) std::array<std::atomic<uint8_t>, kNotedPages> noted;
   ProtectionQueue protection;
   Ring<kRingBytes> input;
   Ring<kRingBytes> output;

@@ -21,7 +21,7 @@ using guest::kPageBytes;
 
 // Room in the image beyond what the server may map: for its stack and static data, and for the
 // runtime's buffers at their worst. Like the rest, it costs nothing until it is touched.
-constexpr uint64_t kSpareImageBytes = uint64_t{1} << 30;
+constexpr uint64_t kSpareImageBytes = (uint64_t{1} << 30) + guest::kNotedBytes;
 constexpr uint64_t kImageBytesPerConnection = 16 << 10;
 constexpr uint64_t kUserAddressEnd = uint64_t{1} << 47;
 constexpr const char* kUnsoundLayout = "The guest reported an unsound memory layout.";
@@ -141,7 +141,8 @@ std::vector<Region> GuestProcess::layout() const {
     }
     covered += region.bytes;
   }
-  if (covered != image_bytes_) throw Error(kUnsoundLayout);
+  if (covered != image_bytes_ || regions.back().bytes < guest::kNotedBytes)
+    throw Error(kUnsoundLayout);
   return regions;
 }
 

@@ -94,6 +94,9 @@ class GuestProcess {
   Fingerprint fingerprint() const;
   // For the one thread that tracks the guest's writes.
   guest::ProtectionQueue& protection_queue() const { return control_->protection; }
+  std::span<std::atomic<uint8_t>, guest::kNotedPages> noted_pages() const {
+    return control_->noted;
+  }
 
  private:
   struct Unmap {

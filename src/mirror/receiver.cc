@@ -1,7 +1,6 @@
 #include "mirror/receiver.h"
 
 #include <poll.h>
-#include <spdlog/spdlog.h>
 
 namespace abreast::mirror {
 
@@ -10,11 +9,8 @@ using Kind = BulkHeader::Kind;
 constexpr Duration kCutComesWithin = 3ms;
 
 Receiver::Receiver(Setup setup, Verdicts& verdicts)
-    : Worker(std::move(setup)),
-      verdicts_(verdicts),
-      restorer_(setup_.image.image()),
-      rhythm_(setup_.image) {
-  if (setup_.verify) proof_.emplace(setup_.image.image().live.size());
+    : Worker(std::move(setup)), restorer_(setup_.image.image()), rhythm_(setup_.image) {
+  if (setup_.verify) verifier_.emplace(setup_.image, verdicts);
   start([this] { run(); });
 }
 
@@ -68,7 +64,7 @@ bool Receiver::take(const BulkHeader& header, Bytes body) {
       if (setup_.image.follows_writes() && !reviewed_while_parked_) review(true);
       return true;
     case Kind::kProof:
-      return take_proof(body, header.number);
+      return !verifier_ || verifier_->take(header.number, body);
     case Kind::kEnd:
       ended_ = true;
       return true;
@@ -111,14 +107,6 @@ bool Receiver::take_offers(Bytes body) {
   return true;
 }
 
-bool Receiver::take_proof(Bytes body, uint64_t offset) {
-  if (!proof_) return true;
-  if (offset != proof_bytes_ || body.size() > proof_->bytes().size() - offset) return false;
-  std::ranges::copy(body, proof_->bytes().subspan(offset).begin());
-  proof_bytes_ += body.size();
-  return true;
-}
-
 void Receiver::review(bool all) {
   all ? setup_.image.take_all(pages_) : setup_.image.take_some(pages_);
   rhythm_.took(pages_.size() + setup_.image.backlog());
@@ -127,14 +115,7 @@ void Receiver::review(bool all) {
 
 void Receiver::install() {
   restorer_.install();
-  if (size_t bytes = std::exchange(proof_bytes_, 0); bytes != 0 && proof_) {
-    Bytes live = setup_.image.image().live;
-    size_t same = std::ranges::mismatch(live.first(bytes), proof_->bytes()).in1 - live.begin();
-    ++(same == bytes ? verdicts_.equal : verdicts_.different);
-    if (same != bytes) {
-      spdlog::error("After checkpoint {} the images differ at offset {:#x}.", checkpoint_, same);
-    }
-  }
+  if (verifier_) verifier_->judge(checkpoint_);
   stale_bytes_.store(0, std::memory_order_relaxed);
   ended_ = reviewed_while_parked_ = false;
   tell(replica::ImageEvent::kInstalled, checkpoint_++);

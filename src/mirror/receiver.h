@@ -3,14 +3,10 @@
 
 #include "memory/restorer.h"
 #include "mirror/populator.h"
+#include "mirror/verifier.h"
 #include "mirror/worker.h"
 
 namespace abreast::mirror {
-
-struct Verdicts {
-  std::atomic<uint64_t> equal = 0;
-  std::atomic<uint64_t> different = 0;
-};
 
 class Receiver final : public Worker {
  public:
@@ -27,19 +23,16 @@ class Receiver final : public Worker {
   bool take(const BulkHeader& header, Bytes body);
   bool take_extents(Bytes body, uint64_t seed);
   bool take_offers(Bytes body);
-  bool take_proof(Bytes body, uint64_t offset);
   void review(bool all);
   void install();
   bool arrived() const { return ended_ && fills_owed_ == 0; }
 
-  Verdicts& verdicts_;
   memory::Restorer restorer_;
   Rhythm rhythm_;
   Extents own_extents_;  // of the guest as it started
   std::optional<uint64_t> seed_;
   std::optional<Populator> populator_;
-  std::optional<Mapping> proof_;
-  size_t proof_bytes_ = 0;
+  std::optional<Verifier> verifier_;
   PageList pages_;
   size_t fills_owed_ = 0;
   bool ended_ = false;

@@ -195,11 +195,12 @@ void Sender::answer_wants() {
 
 // Owes nothing to tracking or to the shadow, which are what it is there to check.
 void Sender::send_proof() {
-  Bytes used = setup_.image.image().live.first(setup_.image.used_bytes());
-  constexpr size_t kStep = kPagesInMessage * memory::kPageBytes;
-  for (size_t offset = 0; offset < used.size(); offset += kStep) {
-    send(Kind::kProof, used.subspan(offset, std::min(kStep, used.size() - offset)), offset);
-    drain_to(kMaxUnsentBytes, kMaxUnansweredOffers);
+  for (auto [first, end] : setup_.image.existing()) {
+    for (; first < end; first += kPagesInMessage) {
+      Extent part{first, std::min<memory::PageNumber>(first + kPagesInMessage, end)};
+      send(Kind::kProof, part.in(setup_.image.image().live), first);
+      drain_to(kMaxUnsentBytes, kMaxUnansweredOffers);
+    }
   }
 }
 

@@ -26,9 +26,10 @@ class TrackedImage {
   TrackedImage(const launch::GuestProcess& guest, MutableBytes shadow, config::Tracking tracking);
 
   memory::Image image() const { return {live_.bytes(), shadow_}; }
-  size_t used_bytes() const { return guest_.used_bytes(); }
+  // The pages that may not be zeros.
+  Extents existing() const;
 
-  // Tracks writes from now on, and gives the pages that may not be zeros. It takes a while, and
+  // Tracks writes from now on, and gives existing(). It takes a while, and
   // calls `between_steps` meanwhile.
   Extents restart(const std::function<void()>& between_steps);
   // Makes the shadow zeros everywhere else.
@@ -48,8 +49,6 @@ class TrackedImage {
   std::optional<Duration> period() const;
 
  private:
-  Extents existing() const;
-
   const launch::GuestProcess& guest_;
   Mapping live_;
   MutableBytes shadow_;

@@ -20,7 +20,7 @@ struct BulkHeader {
     kWants,    // from the backup, one for each kOffers: the pages that it doesn't have
     kFill,     // one for each kWants that names any: a delta that replaces them
     kPrepare,  // a hint: a cut is near
-    kProof,    // when verifying: a stretch of the primary's live image, from offset `number`
+    kProof,    // when verifying: a stretch of the primary's live image, from page `number`
     kEnd,      // the checkpoint is complete, but for any kFill that is still owed
   };
 

@@ -9,6 +9,7 @@ using memory::kPageBytes;
 WriteLog::WriteLog(const launch::GuestProcess& guest, WriteProtection& protection)
     : protection_(protection),
       queue_(guest.protection_queue()),
+      noted_(guest.noted_pages()),
       regions_(guest.layout()),
       faults_(guest.pid()),
       open_(guest.image_bytes() / kPageBytes),
@@ -27,6 +28,7 @@ void WriteLog::take_closed(memory::PageList& pages) {
   open_.closed(open_.closing() - waiting, pages);
   read_faults(pages);
   ask_for_protection();
+  read_notes(pages);
 }
 
 void WriteLog::take_all(memory::PageList& pages) {
@@ -46,6 +48,19 @@ void WriteLog::read_faults(memory::PageList& pages) {
   }
   // A page takes at most two faults to open, unless the guest is meddling with its own mappings.
   if (open_.size() > 4 * page_count_) throw Error("The guest does not protect its pages.");
+}
+
+void WriteLog::read_notes(memory::PageList& pages) {
+  const size_t first_page = regions_.front().image_offset / kPageBytes;
+  // Most entries are clear, so they are looked at and taken eight at a time.
+  auto* words = reinterpret_cast<std::atomic<uint64_t>*>(noted_.data());
+  for (size_t word = 0; word < noted_.size() / sizeof(uint64_t); ++word) {
+    if (words[word].load(std::memory_order_relaxed) == 0) continue;
+    uint64_t entries = words[word].exchange(0);
+    for (size_t page = word * sizeof(uint64_t); entries != 0; ++page, entries >>= 8) {
+      if ((entries & 0xff) != 0) pages.push_back(first_page + page);
+    }
+  }
 }
 
 void WriteLog::ask_for_protection() {

@@ -1,7 +1,7 @@
 // Follows a guest's writes as they happen, so that a checkpoint need look only at the last few.
 //
 // Faults say which pages have been opened. The guest is asked to protect them again, and once it
-// has, they are given out to be copied.
+// has, they are given out to be copied. The runtime reports the writes to its own busiest memory.
 #pragma once
 
 #include "memory/open_pages.h"
@@ -27,10 +27,12 @@ class WriteLog {
 
  private:
   void read_faults(memory::PageList& pages);
+  void read_notes(memory::PageList& pages);
   void ask_for_protection();
 
   WriteProtection& protection_;
   guest::ProtectionQueue& queue_;
+  std::span<std::atomic<uint8_t>> noted_;
   std::vector<launch::Region> regions_;
   FaultLog faults_;
   memory::OpenPages open_;

@@ -97,6 +97,7 @@ bool Checkpointer::on_confirm(uint64_t checkpoint) {
   if (step_ != Step::kConfirming || checkpoint != last_cut_) return false;
   last_confirmed_ = checkpoint;
   ++counts_.committed;
+  counts_.waited += replica_.clocks.now - cut_at_;
   counts_.forced += forced_ ? 1 : 0;
   policy_.committed(began_at_, cut_at_, replica_.clocks.now);
   commit(batcher_.mirroring() ? Comparator::Mode::kCompare : Comparator::Mode::kHold);
@@ -127,6 +128,7 @@ void Checkpointer::commit(Comparator::Mode mode) {
 
 void Checkpointer::resume_guest() {
   capturing_ = false;
+  counts_.paused += replica_.clocks.now - cut_at_;
   batcher_.guest_resumed();
   replica_.guest->resume();
 }

@@ -171,6 +171,8 @@ void Primary::describe(Status& status) const {
     status.note = started() ? "Waiting for a second vote." : "Starting the guest.";
   status.checkpoints = counts_.committed;
   status.forced_checkpoints = counts_.forced;
+  status.checkpoints_paused = counts_.paused;
+  status.checkpoints_waited = counts_.waited;
   status.miscompares = comparator_.miscompares();
   status.connections = comparator_.connections();
   status.held_bytes = held_bytes();

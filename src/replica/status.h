@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/time.h"
 #include "replica/record.h"
 
 namespace abreast::replica {
@@ -13,6 +14,8 @@ struct Status {
   std::string note;
   uint64_t checkpoints = 0;
   uint64_t forced_checkpoints = 0;
+  Duration checkpoints_paused{};
+  Duration checkpoints_waited{};
   uint64_t miscompares = 0;
   uint64_t connections = 0;
   uint64_t offsets = 0;

@@ -70,6 +70,9 @@ def _figures(lab, watcher, result, memory):
         name: sum(growth for _, growth in watcher.increases(f"{name}_total"))
         for name in ("checkpoints", "miscompares")
     }
+    for name in ("pause", "wait"):
+        total = sum(growth for _, growth in watcher.increases(f"checkpoint_{name}_ms_total"))
+        counts[f"mean_{name}_ms"] = round(total / max(counts["checkpoints"], 1), 3)
     statuses = [status for _, status in watcher.samples]
     counts["epoch_changes"] = statuses[-1]["epoch"] - statuses[0]["epoch"]
     counts["protected_share"] = round(statistics.mean(each["protected"] for each in statuses), 2)

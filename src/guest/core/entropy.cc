@@ -3,6 +3,8 @@
 #include <sodium/crypto_shorthash.h>
 #include <sodium/crypto_stream_chacha20.h>
 
+#include "guest/core/noted.h"
+
 namespace abreast::guest {
 namespace {
 
@@ -30,7 +32,7 @@ void draw_entropy(MutableBytes bytes) {
   std::ranges::fill(bytes, 0);
   crypto_stream_chacha20_xor_ic(bytes.data(), bytes.data(), bytes.size(),
                                 bytes_of(chosen->name).data(), chosen->blocks_drawn, key.data());
-  chosen->blocks_drawn += (bytes.size() + kBlockBytes - 1) / kBlockBytes;
+  noted(*chosen).blocks_drawn += (bytes.size() + kBlockBytes - 1) / kBlockBytes;
 }
 
 uint64_t keyed_hash(HashUse use, uint64_t value) {

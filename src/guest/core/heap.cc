@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "guest/core/noted.h"
 #include "guest/core/window.h"
 
 namespace abreast::guest::heap {
@@ -27,14 +28,17 @@ struct SizeClass {
   size_t fresh_bytes = 0;
 };
 
-std::array<SizeClass, 2 * std::bit_width(kMaxBlockBytes) + 2> classes;
+using SizeClasses = std::array<SizeClass, 2 * std::bit_width(kMaxBlockBytes) + 2>;
+SizeClasses plain_classes;
+SizeClasses noted_classes;
+size_t noted_bytes_taken = 0;
 Link* spare_chunks = nullptr;
 std::byte* next_run = nullptr;
 size_t runs_left = 0;
 size_t reserved = 0;
 size_t allocated = 0;
 
-SizeClass& class_of(size_t block) {
+SizeClass& class_of(SizeClasses& classes, size_t block) {
   return classes[2 * std::bit_width(block) + (std::has_single_bit(block) ? 0 : 1)];
 }
 
@@ -48,6 +52,27 @@ std::byte* take_run() {
   return std::exchange(next_run, next_run + kRunBytes);
 }
 
+std::byte* take_noted_run() {
+  if (noted_bytes_taken + kRunBytes > kNotedBytes) return nullptr;
+  return reinterpret_cast<std::byte*>(
+      kWindowAddress + std::exchange(noted_bytes_taken, noted_bytes_taken + kRunBytes));
+}
+
+void* take_block(SizeClasses& classes, size_t bytes, std::byte* (*take_fresh_run)()) {
+  ABREAST_CHECK(bytes <= kMaxBlockBytes);
+  size_t block = block_bytes(bytes);
+  SizeClass& blocks = class_of(classes, block);
+  if (blocks.free == nullptr && blocks.fresh_bytes < block) {
+    std::byte* run = take_fresh_run();
+    if (run == nullptr) return nullptr;
+    blocks = {.fresh = run, .fresh_bytes = kRunBytes};
+  }
+  allocated += block;
+  if (blocks.free != nullptr) return std::exchange(blocks.free, blocks.free->next);
+  blocks.fresh_bytes -= block;
+  return std::exchange(blocks.fresh, blocks.fresh + block);
+}
+
 }  // namespace
 
 // Blocks are a power of two in size, or three quarters of one.
@@ -57,20 +82,19 @@ size_t block_bytes(size_t bytes) {
   return bytes <= power / 4 * 3 ? power / 4 * 3 : power;
 }
 
-void* allocate(size_t bytes) {
-  ABREAST_CHECK(bytes <= kMaxBlockBytes);
-  size_t block = block_bytes(bytes);
-  SizeClass& blocks = class_of(block);
-  allocated += block;
-  if (blocks.free != nullptr) return std::exchange(blocks.free, blocks.free->next);
-  if (blocks.fresh_bytes < block) blocks = {.fresh = take_run(), .fresh_bytes = kRunBytes};
-  blocks.fresh_bytes -= block;
-  return std::exchange(blocks.fresh, blocks.fresh + block);
+void* allocate(size_t bytes) { return take_block(plain_classes, bytes, take_run); }
+
+void* allocate_noted(size_t bytes) {
+  void* block = take_block(noted_classes, bytes, take_noted_run);
+  note(block, bytes);
+  return block != nullptr ? block : allocate(bytes);
 }
 
 void release(void* block, size_t bytes) {
-  SizeClass& blocks = class_of(block_bytes(bytes));
+  bool from_noted = is_noted(reinterpret_cast<uintptr_t>(block));
+  SizeClass& blocks = class_of(from_noted ? noted_classes : plain_classes, block_bytes(bytes));
   allocated -= block_bytes(bytes);
+  note(block, bytes);
   blocks.free = new (block) Link{blocks.free};
 }
 

@@ -14,6 +14,8 @@ inline constexpr size_t kMaxBlockBytes = 96 << 10;
 size_t block_bytes(size_t bytes);
 // Never fails. A block whose size is a power of two, up to a page, is aligned to that size.
 void* allocate(size_t bytes);
+// The same, but from noted memory while that lasts. The caller must keep the rule of noted.h.
+void* allocate_noted(size_t bytes);
 void release(void* block, size_t bytes);
 size_t allocated_bytes();
 

@@ -9,6 +9,7 @@
 #include <new>
 
 #include "guest/core/kernel.h"
+#include "guest/core/noted.h"
 
 extern "C" void abreast_call_on_stack(void (*function)(), void* stack_top);
 
@@ -56,8 +57,10 @@ void protect_one_page() {
   uint64_t done = queue.done.load(std::memory_order_relaxed);
   uffdio_writeprotect request{.range = {queue.addresses[done % queue.addresses.size()], kPageBytes},
                               .mode = UFFDIO_WRITEPROTECT_MODE_WP};
-  or_die(kernel(SYS_ioctl, control().userfault_fd, UFFDIO_WRITEPROTECT, &request),
-         "protect a page");
+  if (!is_noted(request.range.start)) {
+    or_die(kernel(SYS_ioctl, control().userfault_fd, UFFDIO_WRITEPROTECT, &request),
+           "protect a page");
+  }
   queue.done.store(done + 1, std::memory_order_release);
 }
 

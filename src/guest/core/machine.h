@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <cstdint>
 
 #include "guest/control.h"
@@ -22,6 +23,13 @@ struct OpenedFile {
 };
 
 struct Machine {
+  // The pages noted in this batch.
+  struct Notes {
+    size_t count;
+    std::bitset<kNotedPages> listed;
+    std::array<uint32_t, kNotedPages> pages;
+  };
+
   alignas(64) std::array<uint8_t, 256 << 10> stack;  // for making the image, and for parking
   alignas(64) std::array<uint8_t, 64 << 10> signal_stack;
   alignas(64) std::array<uint8_t, wire::kMaxRecordBytes> record;
@@ -31,6 +39,7 @@ struct Machine {
   uint32_t resumes_seen;
   uint64_t injection_state;
   std::array<OpenedFile, 64> opened_files;
+  Notes notes;
 };
 
 inline Machine& machine() { return *reinterpret_cast<Machine*>(kMachineAddress); }

@@ -4,7 +4,7 @@
 #include "guest/core/entropy.h"
 #include "guest/core/heap.h"
 #include "guest/core/kernel.h"
-#include "guest/core/machine.h"
+#include "guest/core/noted.h"
 #include "guest/core/window.h"
 #include "guest/files/timer_file.h"
 #include "guest/tcp/stack.h"
@@ -54,7 +54,9 @@ void finish_batch(int64_t deadline_ns) {
   tcp::flush();
   int64_t next_ns = std::min({deadline_ns, tcp::next_timer_ns(), next_timer_file_ns()});
   send_record({bytes_of(wire::Consumed{.batch = batch.number, .next_timer_ns = next_ns})});
-  if ((batch.flags & wire::Batch::kCut) == 0) return publish_records();
+  publish_records();
+  publish_notes();
+  if ((batch.flags & wire::Batch::kCut) == 0) return;
   park();
   window::publish_mark();
 }

@@ -24,7 +24,8 @@ struct EndOfGap {
 };
 
 Region region;
-uintptr_t untouched = kWindowAddress;  // nothing from here up was ever handed out
+// Nothing from here up was ever handed out. The noted memory at the start is the heap's.
+uintptr_t untouched = kWindowAddress + kNotedBytes;
 // The free stretches below `untouched`. No two touch.
 Immortal<boost::intrusive::set<Gap, boost::intrusive::key_of_value<EndOfGap>>> gaps;
 

@@ -51,7 +51,11 @@ void set_status_flags(File& file, int mask, int flags) {
 
 }  // namespace
 
-File* find_file(int fd) { return fd >= 0 && fd < ceiling ? files[fd] : nullptr; }
+File* find_file(int fd) {
+  File* file = fd >= 0 && fd < ceiling ? files[fd] : nullptr;
+  note(file, sizeof(File));  // a connection never straddles a page
+  return file;
+}
 
 int descriptor_ceiling() { return ceiling; }
 

@@ -49,7 +49,7 @@ class Epoll final : public File {
   }
 
   uint32_t readiness() override {
-    return std::ranges::any_of(candidates_, pending_events) ? uint32_t{EPOLLIN} : 0;
+    return candidates_.find(pending_events) != nullptr ? uint32_t{EPOLLIN} : 0;
   }
 
   void consider(Watch& watch) {
@@ -91,7 +91,11 @@ class Epoll final : public File {
         still_ready.push_back(watch);
       }
     }
-    candidates_.splice(candidates_.end(), still_ready);
+    while (!still_ready.empty()) {
+      Watch& watch = still_ready.front();
+      still_ready.pop_front();
+      candidates_.push_back(watch);
+    }
     for (size_t left = injecting(Inject::kAll) ? count : 0; left > 1; --left) {
       std::swap(events[left - 1], events[injected_below(left)]);
     }

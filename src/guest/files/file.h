@@ -6,12 +6,12 @@
 #include <sys/stat.h>
 #include <sys/uio.h>
 
-#include <boost/intrusive/list.hpp>
 #include <cerrno>
 
 #include "base/bytes.h"
 #include "guest/core/byte_queue.h"
 #include "guest/core/heap.h"
+#include "guest/core/list.h"
 
 namespace abreast::guest {
 
@@ -35,13 +35,6 @@ class Buffers {
   MutableBytes piece_;
   size_t remaining_ = 0;
 };
-
-// A link in a List, which an object can leave without knowing the list.
-using ListLink =
-    boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
-template <typename T, ListLink T::*kLink>
-using List = boost::intrusive::list<T, boost::intrusive::member_hook<T, ListLink, kLink>,
-                                    boost::intrusive::constant_time_size<false>>;
 
 class Epoll;
 class File;

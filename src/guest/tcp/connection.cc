@@ -21,7 +21,7 @@ size_t send_limit() {
 size_t total_buffered_bytes() { return total_buffered; }
 
 long Connection::read(Buffers& buffers, int flags) {
-  choose_stream(entropy);
+  choose_stream(noted(*this).entropy);
   if (unread.empty()) {
     if (client_finished) return 0;
     if (error != 0) return -std::exchange(error, 0);
@@ -37,6 +37,7 @@ long Connection::read(Buffers& buffers, int flags) {
 }
 
 long Connection::write(Buffers& buffers) {
+  noted(*this);
   if (error != 0) return -std::exchange(error, 0);
   if (!has_pcb || server_finished) return -EPIPE;
   if (buffers.remaining() == 0) return 0;
@@ -65,7 +66,7 @@ uint32_t Connection::readiness() {
   if (input_ended) events |= EPOLLIN | EPOLLRDHUP;
   if (input_ended && server_finished) events |= EPOLLHUP;
   if (server_finished || writable()) return events | EPOLLOUT;
-  if (!awaits_room) awaits_room = true;  // looking must not dirty the page
+  if (!awaits_room) noted(*this).awaits_room = true;  // looking must not dirty the page
   return events;
 }
 

@@ -10,8 +10,7 @@ constexpr uint16_t kFirstChosenPort = 49152;
 Immortal<List<Listener, &Listener::bound_link>> reachable_listeners;
 
 Listener* bound_to(uint16_t port) {
-  auto found = std::ranges::find(*reachable_listeners, port, &Listener::port);
-  return found == reachable_listeners->end() ? nullptr : &*found;
+  return reachable_listeners->find([&](const Listener& each) { return each.port() == port; });
 }
 
 }  // namespace

@@ -36,6 +36,20 @@ err_t on_data(void*, tcp_pcb*, pbuf* data, err_t) {
   return ERR_OK;
 }
 
+// lwIP doesn't say how large a block is when it frees one, so each starts with its size.
+size_t* block_of(void* memory) { return static_cast<size_t*>(memory) - 1; }
+
+// lwIP may have written to any segment that it still has. The others were noted as they were freed.
+void note_segments(const tcp_pcb& pcb) {
+  for (tcp_seg* segment : {pcb.unsent, pcb.unacked, pcb.ooseq}) {
+    for (; segment != nullptr; segment = noted(*segment).next) {
+      for (pbuf* part = segment->p; part != nullptr; part = part->next) {
+        note(block_of(part), *block_of(part));
+      }
+    }
+  }
+}
+
 }  // namespace
 
 void start_lwip() {
@@ -54,13 +68,14 @@ void start_lwip() {
 
 Focus::Focus(Connection& connection) {
   ABREAST_CHECK(focused == nullptr);
-  focused = &connection;
+  focused = &noted(connection);
   tcp_ticks = now_ns() / kLwipTickNs;
   if (!connection.has_pcb) return;
   (connection.pcb.state == TIME_WAIT ? tcp_tw_pcbs : tcp_active_pcbs) = &connection.pcb;
 }
 
 Focus::~Focus() {
+  if (focused->has_pcb) note_segments(focused->pcb);
   tcp_active_pcbs = tcp_tw_pcbs = nullptr;
   std::exchange(focused, nullptr)->settle();
 }
@@ -94,7 +109,7 @@ ABREAST_EXPORT err_t ip4_output_if(pbuf* segment, const ip4_addr_t*, const ip4_a
 }
 
 ABREAST_EXPORT void* memp_malloc(memp_t type) {
-  if (type == MEMP_TCP_SEG) return heap::allocate(sizeof(tcp_seg));
+  if (type == MEMP_TCP_SEG) return heap::allocate_noted(sizeof(tcp_seg));
   ABREAST_CHECK(type == MEMP_TCP_PCB && !focused->has_pcb);
   focused->has_pcb = true;
   return &focused->pcb;
@@ -106,17 +121,13 @@ ABREAST_EXPORT void memp_free(memp_t type, void* block) {
   focused->has_pcb = false;
 }
 
-// lwIP doesn't say how large a block is when it frees one, so each starts with its size.
 ABREAST_EXPORT void* mem_malloc(mem_size_t bytes) {
-  auto* block = static_cast<size_t*>(heap::allocate(sizeof(size_t) + bytes));
+  auto* block = static_cast<size_t*>(heap::allocate_noted(sizeof(size_t) + bytes));
   *block = sizeof(size_t) + bytes;
   return block + 1;
 }
 
-ABREAST_EXPORT void mem_free(void* memory) {
-  size_t* block = static_cast<size_t*>(memory) - 1;
-  heap::release(block, *block);
-}
+ABREAST_EXPORT void mem_free(void* memory) { heap::release(block_of(memory), *block_of(memory)); }
 
 // The host checks and makes the checksums.
 ABREAST_EXPORT u16_t ip_chksum_pseudo(pbuf*, u8_t, u16_t, const ip_addr_t*, const ip_addr_t*) {

@@ -29,7 +29,7 @@ void send_packet(const wire::OutPacket& record, wire::Ipv4Address client, Bytes 
 void send_on(Connection& connection, Bytes segment, uint8_t flags) {
   // A report that changes nothing must not dirty the connection's page.
   if (connection.reported_end != connection.written_end) {
-    connection.reported_end = connection.written_end;
+    noted(connection).reported_end = connection.written_end;
   }
   send_packet({.flags = flags,
                .next_hop = connection.next_hop,

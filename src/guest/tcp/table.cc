@@ -28,14 +28,14 @@ Connection*& bucket_of(const wire::Tuple& tuple) {
 
 Connection& allocate() {
   if (free_connections == nullptr) {
-    auto* page = static_cast<Connection*>(heap::allocate(kPageBytes));
+    auto* page = static_cast<Connection*>(heap::allocate_noted(kPageBytes));
     for (size_t index = 0; index < kConnectionsPerPage; ++index) {
       recycle(*::new (page + index) Connection);
     }
   }
   Connection* connection = std::exchange(free_connections, free_connections->next);
   WheelTicks ticks = connection->wheel_ticks;
-  ::new (connection) Connection;
+  ::new (&noted(*connection)) Connection;
   connection->wheel_ticks = ticks;
   return *connection;
 }
@@ -64,6 +64,10 @@ size_t size() { return count; }
 
 Connection* find(const wire::Tuple& tuple) {
   Connection* connection = bucket_of(tuple);
+  // Nearly all of it is about to be needed, and none of it is likely to be in the cache.
+  for (size_t offset = 0; connection != nullptr && offset < sizeof(Connection); offset += 64) {
+    __builtin_prefetch(reinterpret_cast<char*>(connection) + offset);
+  }
   while (connection != nullptr && connection->tuple != tuple) connection = connection->next;
   return connection;
 }
@@ -92,7 +96,7 @@ void remove(Connection& connection) {
   if (!connection.held && connection.queue_link.is_linked()) leave_half_open(connection);
   Connection** link = &bucket_of(connection.tuple);
   while (*link != &connection) link = &(*link)->next;
-  *link = connection.next;
+  noted(*link) = connection.next;
   connection.in_table = false;
   --count;
   send_record(
@@ -100,7 +104,7 @@ void remove(Connection& connection) {
 }
 
 void recycle(Connection& connection) {
-  connection.next = std::exchange(free_connections, &connection);
+  noted(connection).next = std::exchange(free_connections, &connection);
 }
 
 }  // namespace abreast::guest::tcp::table

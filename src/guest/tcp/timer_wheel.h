@@ -25,7 +25,7 @@ class TimerWheel {
     int64_t tick = std::clamp((time_ns + kTickNs - 1) / kTickNs, tick_ + 1, tick_ + kSlots - 1);
     int64_t& pending = connection.wheel_ticks.*kPendingTick;
     if (pending > tick_ && pending <= tick) return;
-    pending = tick;
+    noted(pending) = tick;
     earliest_ = std::min(earliest_, tick);
     Block*& block = slots_[tick % kSlots];
     if (block == nullptr || block->count == block->connections.size()) {
