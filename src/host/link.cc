@@ -88,7 +88,9 @@ void Link::deliver_events(replica::Node& node) {
     }
   }
   while (auto news = worker() != nullptr ? worker()->poll() : std::nullopt) {
-    if (news->failure) {
+    if (news->guest_gone) {
+      node.on_guest_lost("died");
+    } else if (news->failure) {
       report_down(*news->failure, node);
     } else {
       node.on_image(news->event, news->checkpoint);

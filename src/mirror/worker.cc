@@ -12,6 +12,8 @@ void Worker::start(std::function<void()> body) {
     try {
       body();
     } catch (const Stopping&) {
+    } catch (const GuestGone&) {
+      news_.post({.guest_gone = true});
     } catch (const Error& error) {
       tell_failure(error.what());
     }

@@ -29,6 +29,7 @@ struct News {
   replica::ImageEvent event{};
   uint64_t checkpoint = 0;
   std::optional<std::string> failure;  // if set, the rest means nothing and the link is useless
+  bool guest_gone = false;             // likewise, but the fault is this machine's own
 };
 
 class Worker {

@@ -79,7 +79,9 @@ void WriteProtection::take_written(std::vector<memory::PageNumber>& pages) {
               .ranges = ranges.data(),
               .range_count = ranges.size()};
     for (; scan.start < scan.end; scan.start = scan.walk_end) {
-      int count = or_throw(ioctl(pagemap_.get(), kPagemapScan, &scan), "scan the guest's memory");
+      int count = ioctl(pagemap_.get(), kPagemapScan, &scan);
+      if (count < 0 && errno == ESRCH) throw GuestGone{};
+      or_throw(count, "scan the guest's memory");
       for (const ScanRange& range : std::span(ranges).first(count)) {
         for (uint64_t address = range.start; address < range.end; address += memory::kPageBytes) {
           pages.push_back((address - region.guest_address + region.image_offset) /
@@ -87,7 +89,7 @@ void WriteProtection::take_written(std::vector<memory::PageNumber>& pages) {
         }
       }
       // A scan of a process that has gone succeeds, having looked at nothing.
-      if (scan.walk_end <= scan.start) throw Error("The guest has gone.");
+      if (scan.walk_end <= scan.start) throw GuestGone{};
     }
   }
 }

@@ -10,6 +10,9 @@
 
 namespace abreast::mirror {
 
+// Thrown by a scan. A dying process loses its memory some time before its exit is announced.
+struct GuestGone {};
+
 class WriteProtection {
  public:
   // Throws Error if the kernel can't do it.
