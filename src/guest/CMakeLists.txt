@@ -16,7 +16,7 @@ add_library(abreast-guest SHARED
   core/image.cc core/kernel.cc core/machine.cc core/scheduler.cc core/window.cc
   files/channels.cc files/descriptors.cc files/disk_file.cc files/epoll.cc files/file.cc
   files/paths.cc files/select.cc files/timer_file.cc files/transfer.cc
-  tcp/connection.cc tcp/input.cc tcp/listener.cc tcp/lwip.cc tcp/output.cc tcp/sender.cc
+  tcp/connection.cc tcp/early_syn.cc tcp/input.cc tcp/listener.cc tcp/lwip.cc tcp/output.cc tcp/sender.cc
   tcp/socket.cc tcp/socket_options.cc tcp/table.cc tcp/timers.cc)
 target_include_directories(abreast-guest PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_compile_definitions(abreast-guest PRIVATE XXH_INLINE_ALL)

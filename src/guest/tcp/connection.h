@@ -79,6 +79,7 @@ class Connection final : public Socket {
 
   uint8_t retransmissions = 0;
   uint8_t unanswered_checks = 0;
+  uint16_t early_syn_place = 0;
   int64_t retransmit_at_ns = kNever;
   int64_t acknowledge_at_ns = kNever;
   int64_t quiet_since_ns = 0;

@@ -1,6 +1,7 @@
 // Checks each segment from a client (RFC 5961), trims it to what we can hold, and only then lets
 // lwIP see it. A segment that fails the checks changes nothing.
 #include "guest/core/machine.h"
+#include "guest/tcp/early_syn.h"
 #include "guest/tcp/listener.h"
 #include "guest/tcp/output.h"
 #include "guest/tcp/sender.h"
@@ -99,6 +100,10 @@ void receive_syn(const Segment& syn, wire::Incarnation incarnation, Connection* 
   if (incarnation != 0) open_connection(syn, incarnation);
 }
 
+bool is_new_attempt(const Connection& existing, const Segment& syn, const wire::InPacket& record) {
+  return record.incarnation != 0 && syn.payload.empty() && syn.end() != existing.pcb.rcv_nxt;
+}
+
 bool is_in_window(const tcp_pcb& pcb, const Segment& segment) {
   return pcb.rcv_nxt - segment.sequence <= segment.end() - segment.sequence ||
          segment.sequence - pcb.rcv_nxt <= pcb.rcv_wnd;
@@ -192,14 +197,23 @@ void accept_segment(Connection& connection, Segment& segment) {
   flush_later(connection);
 }
 
+void accept_reset(Connection& connection, const Segment& reset) {
+  // A client that is dialling answers a challenge without an ACK. One that is closing sends one.
+  const EarlySyn* syn = reset.has(TCP_ACK) ? nullptr : find_early_syn(connection);
+  {
+    Focus focus(connection);
+    connection.abort(connection.client_finished ? EPIPE : ECONNRESET, false);
+  }
+  if (syn != nullptr) open_connection(parse(syn->record, syn->headers), syn->record.incarnation);
+}
+
 void receive_on(Connection& connection, Segment& segment) {
   const tcp_pcb& pcb = connection.pcb;
   if (pcb.state == TIME_WAIT) {
     if (!segment.has(TCP_RST) && segment.end() != segment.sequence) challenge(connection);
   } else if (segment.has(TCP_RST)) {
     if (segment.sequence == pcb.rcv_nxt) {
-      Focus focus(connection);
-      connection.abort(connection.client_finished ? EPIPE : ECONNRESET, false);
+      accept_reset(connection, segment);
     } else if (segment.sequence - pcb.rcv_nxt <= pcb.rcv_wnd) {
       challenge(connection);
     }
@@ -223,6 +237,9 @@ void receive(const wire::InPacket& record, Bytes packet) {
   Connection* connection = table::find(segment.tuple);
   if (segment.has(TCP_SYN)) {
     if (!segment.has(TCP_ACK | TCP_RST | TCP_FIN)) {
+      if (connection != nullptr && is_new_attempt(*connection, segment, record)) {
+        keep_early_syn(*connection, record, packet.first(segment.payload.data() - packet.data()));
+      }
       receive_syn(segment, record.incarnation, connection);
     }
   } else if (connection == nullptr) {
