@@ -89,7 +89,7 @@ void Link::deliver_events(replica::Node& node) {
   }
   while (auto news = worker() != nullptr ? worker()->poll() : std::nullopt) {
     if (news->guest_gone) {
-      node.on_guest_lost("died");
+      node.on_guest_lost("died or was stopped");
     } else if (news->failure) {
       report_down(*news->failure, node);
     } else {

@@ -97,6 +97,11 @@ std::optional<std::string> GuestProcess::exit_reason() const {
   return "was killed by signal " + number + " (" + strsignal(status.si_status) + ")";
 }
 
+bool GuestProcess::is_stopped() const {
+  siginfo_t status{};
+  return waitid(P_PID, pid_, &status, WSTOPPED | WNOHANG | WNOWAIT) == 0 && status.si_pid != 0;
+}
+
 void GuestProcess::set_host_asleep(bool asleep) {
   control_->host_asleep = asleep ? 1 : 0;
   // Whatever the flag said: the guest clears it before it rings, so a ring may land late.

@@ -59,6 +59,8 @@ class GuestProcess {
   int exit_fd() const { return pidfd_.get(); }
   // Such as "exited with status 1" or "was killed by signal 9 (Killed)"; nothing while it lives.
   std::optional<std::string> exit_reason() const;
+  // By a signal. Any thread may ask.
+  bool is_stopped() const;
 
   // To sleep: set_host_asleep(true), check that output() is empty, poll wake_fd(), and then
   // set_host_asleep(false), which also clears wake_fd(), by a system call.

@@ -70,6 +70,8 @@ bool Receiver::take(Bytes message) {
 }
 
 void Receiver::review() {
+  // In periodic mode the guest stays parked, so nothing else would show that it can't take over.
+  if (setup_.image.guest_is_stopped()) throw GuestGone{};
   reviewed_at_ = Clock::now();
   setup_.image.take_written(pages_);
   restorer_.review(pages_);

@@ -28,6 +28,7 @@ class TrackedImage {
 
   // False if take_written() can only answer "all of them", so that copying ahead gains nothing.
   bool tracks_writes() const { return protection_.has_value(); }
+  bool guest_is_stopped() const { return guest_.is_stopped(); }
 
  private:
   void append_existing(PageList& pages) const;
