@@ -37,10 +37,6 @@ class MalformedPackets(SystemTest):
 class BadSetUps(SystemTest):
     cores = 3
 
-    def abreast(self, lab, command, machine="a", wrapper=()):
-        program = lab.state().nodes[machine].command[0]
-        return lab.run_on(machine, [*wrapper, program, command, lab.layout.configuration(machine)])
-
     def assert_refused(self, result, pattern):
         """The last thing said is one sentence that matches."""
         self.assertEqual(result.returncode, 1, result.stderr)
@@ -74,13 +70,13 @@ class BadSetUps(SystemTest):
             with self.subTest(f"{section}.{key} = {json.dumps(value)}"):
                 shutil.copy(path + ".good", path)
                 self.configure(lab, "a", section, key, lambda _: value)
-                self.assert_refused(self.abreast(lab, "run"), pattern)
+                self.assert_refused(lab.abreast("a", "run"), pattern)
 
     def test_a_configuration_that_is_not_toml(self):
         lab = self.start_lab(unstarted=True)
         with open(lab.layout.configuration("a"), "a") as file:
             file.write("[unclosed\n")
-        result = self.abreast(lab, "run")
+        result = lab.abreast("a", "run")
         self.assert_refused(result, "a.toml")
         self.assertEqual(len(result.stderr.splitlines()), 1)
 
@@ -88,15 +84,15 @@ class BadSetUps(SystemTest):
         lab = self.start_lab(unstarted=True)
         lab.fault("kill arbiter")
         for command in ("create", "run"):
-            self.assert_refused(self.abreast(lab, command), "etcd|arbiter")
+            self.assert_refused(lab.abreast("a", command), "etcd|arbiter")
 
     def test_a_record_that_exists_already(self):
         lab = self.start_lab(unstarted=True)
-        self.assert_refused(self.abreast(lab, "create"), "record")
+        self.assert_refused(lab.abreast("a", "create"), "record")
 
     def test_a_missing_privilege(self):
         lab = self.start_lab(unstarted=True)
-        result = self.abreast(lab, "run", wrapper=["setpriv", "--bounding-set=-net_raw"])
+        result = lab.abreast("a", "run", wrapper=["setpriv", "--bounding-set=-net_raw"])
         self.assert_refused(result, "CAP_NET_RAW|privilege|root")
 
     def refuse_twin(self, change_command):
@@ -107,7 +103,7 @@ class BadSetUps(SystemTest):
             lab.stop("b")
             lab.wait_new_epoch(before)
             self.configure(lab, "b", "guest", "command", change_command)
-            self.assert_refused(self.abreast(lab, "run", "b"), "match|differ|same")
+            self.assert_refused(lab.abreast("b", "run"), "match|differ|same")
             self.assertFalse(lab.status()["protected"])
 
     def test_twins_with_different_arguments(self):

@@ -101,6 +101,11 @@ class Lab:
         """A context in which new sockets belong to that node."""
         return entered(self.layout, node)
 
+    def abreast(self, machine, command, *options, wrapper=()):
+        """Runs one of an operator's commands on a machine, to its end."""
+        program, file = self.state().nodes[machine].command[0], self.layout.configuration(machine)
+        return self.run_on(machine, [*wrapper, program, command, file, *options])
+
     def run_on(self, node, command, timeout_s=60):
         """Runs a command on any node, "clients" and "switch" included, to its end."""
         words = self.layout.inside(node, command)

@@ -9,7 +9,8 @@
                 lab.wait_new_epoch(before)
 
 A client's block fails the test on a wrong answer, a reset, or a stall over 2 s. `Lab` is in
-tools/lab/driver.py, and the clients are in tools/lab/clients.py.
+tools/lab/driver.py, and the clients are in tools/lab/clients.py. Tests of faults start from
+support/faults.py.
 """
 
 import itertools

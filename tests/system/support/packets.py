@@ -1,5 +1,6 @@
 """Reads the guests' captures, and forges packets."""
 
+import contextlib
 import socket
 import struct
 from typing import NamedTuple
@@ -69,9 +70,21 @@ def forge(
     return _with_checksum(ip, 10, spoil=spoil_ip_checksum) + tcp[:tcp_bytes]
 
 
-def send_to_service(lab, packet):
-    """Sends an IPv4 packet as it stands. The clients must have talked to the service before."""
+@contextlib.contextmanager
+def sender(lab):
+    """A function that sends an IPv4 packet as it stands, to where the service is now.
+
+    The clients must have talked to the service before.
+    """
     with lab.inside("clients"), open("/proc/thread-self/net/arp") as neighbours:
         [mac] = (line.split()[3] for line in neighbours if line.split()[0] == SERVICE_ADDRESS)
-        with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM) as sender:
-            sender.sendto(packet, (FRONT, 0x0800, 0, 0, bytes.fromhex(mac.replace(":", ""))))
+        raw = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM)
+    destination = (FRONT, 0x0800, 0, 0, bytes.fromhex(mac.replace(":", "")))
+    with raw:
+        yield lambda packet: raw.sendto(packet, destination)
+
+
+def send_to_service(lab, *packets):
+    with sender(lab) as send:
+        for packet in packets:
+            send(packet)

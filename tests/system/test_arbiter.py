@@ -1,0 +1,146 @@
+"""An arbiter that falters, forgets or goes back in time never makes a second primary."""
+
+import time
+
+from lab import arbiter, faults
+from lab.layout import ARBITER
+from lab.single_faults import wait_steady
+from support.capture import Capture
+from support.faults import VOTE_RUNS_OUT_S, FaultTest
+
+# Longer than a replica goes without rewriting the record.
+REWRITE_S = 0.6
+
+
+class Members(FaultTest):
+    def test_failovers_need_only_two_members(self):
+        lab = self.start_lab()
+        with self.load(lab):
+            lab.fault("cut arbiter-member")
+            for role in ("primary", "backup", "primary"):
+                lab.kill(role)
+                time.sleep(1)
+                lab.restart()
+
+    def test_the_leader_dies_at_the_moment_of_a_takeover(self):
+        lab = self.start_lab()
+        with self.load(lab):
+            # The backup turns to the arbiter 120 ms after the primary has fallen silent.
+            for delay_s in (0, 0.06, 0.09, 0.10, 0.11, 0.12, 0.14):
+                before, leader = lab.status(), arbiter.find_member(lab.state(), leader=True)
+                faults.inject(lab.layout, "kill", before["primary"])
+                time.sleep(delay_s)
+                faults.inject(lab.layout, "kill", leader)
+                self.assertEqual(lab.wait_new_epoch(before)["primary"], before["backup"])
+                time.sleep(1)
+                lab.fault("restart")
+                wait_steady(lab)
+
+    def test_over_tls_the_record_is_neither_seen_nor_open_to_strangers(self):
+        lab = self.start_lab(arbiter_tls=True)
+        with self.load(lab), Capture(lab, "b", ARBITER) as capture:
+            lab.fault("kill arbiter-leader")
+            time.sleep(1)
+            lab.kill("primary")
+            lab.fault("restart")
+            self.fail_over(lab)
+        self.assertGreater(len(capture.frames), 20)
+        self.assertFalse([frame for frame in capture.frames if b"/v3/kv" in frame.data])
+
+        url, file = arbiter.client_url("etcd1", tls=True), lab.layout.file
+        server = [f"--endpoints={url}", f"--cacert={file('ca.pem')}"]
+        read = ["etcdctl", *server, "get", "--prefix", "/"]
+        identity = [f"--cert={file('a.pem')}", f"--key={file('a.key')}"]
+        self.assertIn("/abreast/", lab.run_on("a", read + identity).stdout)
+        self.assertEqual(lab.run_on("a", [*read, "--command-timeout=1s"]).stdout, "")
+
+
+class LostRecord(FaultTest):
+    def wait_until_noticed(self, lab, machine):
+        lab.wait_for("the note", lambda now: "restore-record" in now["machines"][machine]["note"])
+
+    def restore(self, lab, machine):
+        self.wait_until_noticed(lab, machine)
+        self.assert_succeeds(lab.abreast(machine, "restore-record"))
+
+    def snapshot(self, lab):
+        lab.fault("snapshot arbiter")
+        wait_steady(lab)
+        time.sleep(REWRITE_S)
+
+    def test_a_pair_serves_through_a_wipe_and_an_operator_restores_the_record(self):
+        lab = self.start_lab()
+        with self.load(lab):
+            lab.fault("wipe arbiter")
+            self.wait_until_noticed(lab, "a")
+            time.sleep(VOTE_RUNS_OUT_S)
+            self.assert_serving(lab)
+            self.assertFalse(lab.status()["protected"])
+            self.restore(lab, "a")
+            self.fail_over(lab)
+
+    def test_after_a_wipe_neither_side_of_a_cut_link_serves(self):
+        lab = self.start_lab()
+        with self.load_through_an_outage(lab):
+            lab.fault("wipe arbiter")
+            self.wait_until_noticed(lab, "b")
+            lab.fault("cut link")
+            self.assert_silent(lab)
+            self.restore(lab, "a")
+            lab.wait_for("service", lambda status: status["serving"])
+            lab.fault("heal")
+            self.fail_over(lab)
+
+    def test_after_a_wipe_a_lone_replica_pauses_and_an_empty_one_does_not_start(self):
+        lab = self.start_lab()
+        with self.load_through_an_outage(lab):
+            lab.kill("a")
+            lab.fault("wipe arbiter")
+            self.wait_until_noticed(lab, "b")
+            lab.fault("restart")
+            self.assert_silent(lab)
+            self.restore(lab, "b")
+            self.fail_over(lab)
+
+    def test_a_pair_that_is_in_touch_repairs_a_rollback_by_itself(self):
+        lab = self.start_lab()
+        with self.load(lab):
+            self.snapshot(lab)
+            self.fail_over(lab)
+            lab.fault("rollback arbiter")
+            lab.wait_for("the log to say so", lambda _: "rolled back" in lab.log("b"))
+            self.fail_over(lab)
+
+    def test_a_stale_backup_does_not_take_over_from_a_rolled_back_record(self):
+        lab = self.start_lab()
+        with self.load_through_an_outage(lab):
+            self.snapshot(lab)
+            before = lab.status()
+            lab.fault("cut b")
+            lab.wait_new_epoch(before)
+            self.assert_serving(lab)
+            # The record names b as the backup again, and its primary is nowhere to be heard.
+            for words in ("pause a", "rollback arbiter", "heal"):
+                lab.fault(words)
+            self.wait_until_noticed(lab, "b")
+            self.assert_silent(lab)
+            lab.fault("resume")
+            self.restore(lab, "a")
+            self.assertEqual(lab.wait_protected()["primary"], "a")
+            self.fail_over(lab)
+
+    def test_a_replaced_primary_does_not_return_with_a_rolled_back_record(self):
+        lab = self.start_lab()
+        with self.load_through_an_outage(lab):
+            self.snapshot(lab)
+            before = lab.status()
+            lab.fault("pause a")
+            lab.wait_new_epoch(before)
+            self.assert_serving(lab)
+            lab.fault("rollback arbiter")
+            lab.fault("resume")
+            self.wait_until_noticed(lab, "a")
+            self.assert_silent(lab)
+            self.restore(lab, "b")
+            self.assertEqual(lab.wait_protected()["primary"], "b")
+            self.fail_over(lab)

@@ -1,0 +1,146 @@
+"""Without a second vote a replica says nothing, and without the state it never serves."""
+
+import time
+
+from lab import switch
+from lab.layout import FRONT
+from support.capture import Capture
+from support.faults import VOTE_RUNS_OUT_S, FaultTest
+
+
+class Pausing(FaultTest):
+    def cut_all(self, **options):
+        lab = self.start_lab(**options)
+        with self.load_through_an_outage(lab):
+            self.assert_serving(lab)
+            lab.fault("cut all")
+            time.sleep(0.3)  # A backup's vote lasts 0.1 s.
+            self.assertEqual(self.heard_by_clients(lab, 4).frames[:3], [])
+            lab.fault("heal")
+            self.fail_over(lab)
+
+    def test_with_all_cut_clients_hear_nothing_and_then_carry_on(self):
+        self.cut_all()
+
+    def test_with_all_cut_in_periodic_mode(self):
+        self.cut_all(mode="periodic")
+
+    def test_a_lone_replica_pauses_without_the_arbiter(self):
+        lab = self.start_lab()
+        with self.load_through_an_outage(lab):
+            lab.kill("backup")
+            self.assert_serving(lab)
+            lab.fault("cut arbiter")
+            self.assert_silent(lab)
+            lab.fault("heal")
+            lab.wait_for("service", lambda status: status["serving"])
+
+    def test_a_pair_without_its_arbiter_pauses_when_it_loses_a_replica(self):
+        lab = self.start_lab()
+        with self.load_through_an_outage(lab):
+            for role in ("primary", "backup"):
+                lab.fault("cut arbiter")
+                time.sleep(VOTE_RUNS_OUT_S)
+                self.assert_serving(lab)
+                before = lab.status()
+                lab.fault(f"kill {role}")
+                self.assert_silent(lab)
+                lab.fault("heal")
+                lab.wait_new_epoch(before)
+                lab.restart()
+
+    def test_the_setting_that_pauses_when_alone(self):
+        lab = self.start_lab(set="service.when_alone=pause")
+        with self.load_through_an_outage(lab):
+            for role in ("backup", "primary"):
+                lab.fault(f"kill {role}")
+                self.assert_silent(lab)
+                lab.restart()
+
+    def test_the_setting_that_pauses_without_the_arbiter(self):
+        lab = self.start_lab(set="service.when_arbiter_lost=pause")
+        with self.load_through_an_outage(lab):
+            lab.fault("cut arbiter")
+            self.assert_silent(lab)
+            lab.fault("heal")
+            self.fail_over(lab)
+
+
+class OldPrimary(FaultTest):
+    def speech_on_waking(self, lab):
+        """It wakes with requests queued, hears clients ask for it, and can't learn the news."""
+        before = lab.status()
+        lab.fault("pause a")
+        lab.wait_new_epoch(before)
+        lab.fault("cut a")
+        with Capture(lab, "a") as capture:
+            lab.fault("resume")
+            for _ in range(3):
+                time.sleep(0.4)
+                lab.run_on("clients", ["ip", "neighbor", "flush", "dev", FRONT])
+            self.assertEqual(lab.status()["machines"]["a"]["role"], "primary")
+            lab.fault("heal")
+            self.assertEqual(lab.wait_protected()["backup"], "a")
+        return capture.speech()
+
+    def test_one_that_wakes_says_nothing(self):
+        lab = self.start_lab()
+        with self.load(lab):
+            self.assertEqual(self.speech_on_waking(lab)[:3], [])
+            self.fail_over(lab)
+
+    def test_without_the_fence_it_would_be_heard(self):
+        lab = self.start_lab(plant="missing_fence")
+        self.assertNotEqual(self.speech_on_waking(lab), [])
+
+    def test_one_that_still_reaches_clients_is_quiet_before_its_successor_speaks(self):
+        lab = self.start_lab()
+        with self.load(lab), Capture(lab, "a") as old, Capture(lab, "b") as new:
+            before = lab.status()
+            lab.fault("cut primary")
+            lab.wait_new_epoch(before)
+            time.sleep(1)
+        self.assertLess(old.speech()[-1].unix_s, new.speech()[0].unix_s)
+
+    def test_clients_find_its_successor_although_announcements_are_lost(self):
+        lab = self.start_lab()
+        with self.load(lab):
+            lab.fault("lose-arp")
+            lab.kill("primary")
+            time.sleep(2.5)
+            self.assertGreater(switch.arps_lost(lab.layout), 0)
+
+
+class LostState(FaultTest):
+    def assert_waits_for_an_operator(self, lab):
+        def says_so(status):
+            machine = status["machines"]["a"]
+            return machine and "--discard-state" in machine["note"]
+
+        lab.wait_for("a note for the operator", says_so)
+        self.assert_silent(lab)
+        self.assertRaises(OSError, self.connect, lab, 1)
+        self.assertEqual(lab.abreast("a", "create").returncode, 1)
+        self.assert_succeeds(lab.abreast("a", "create", "--discard-state"))
+        lab.wait_protected()
+        with self.load(lab):  # It expects fresh cards.
+            self.fail_over(lab)
+
+    def test_a_pair_that_lost_both_states_does_not_start_empty(self):
+        lab = self.start_lab()
+        with self.load(lab, duration=1):
+            pass
+        for words in ("pause arbiter", "kill a", "kill b", "resume", "restart"):
+            lab.fault(words)
+        self.assert_waits_for_an_operator(lab)
+
+    def test_a_dropped_backup_does_not_serve_its_old_state(self):
+        lab = self.start_lab()
+        with self.load(lab):
+            before = lab.status()
+            lab.fault("pause b")
+            lab.wait_new_epoch(before)
+            time.sleep(0.5)
+        for words in ("kill a", "resume", "restart"):
+            lab.fault(words)
+        self.assert_waits_for_an_operator(lab)
