@@ -15,6 +15,7 @@ class Benchmark:
     load: dict = field(default_factory=dict)  # options of abreast-load, over MAIN_LOAD
     faults: tuple = ()  # (share of the run that has passed, words of `./run lab fault`)
     seconds: float = 30
+    random_faults: int = 0  # if any, they take the place of `faults` and `seconds`
 
 
 BENCHMARKS = {
@@ -23,5 +24,11 @@ BENCHMARKS = {
         "the main job, with the primary killed and restarted",
         faults=((0.2, "kill primary"), (0.3, "restart")),
         seconds=40,
+    ),
+    "soak": Benchmark(
+        "random single faults, one after another, with the same connections open throughout",
+        lab={"cards": 1 << 20, "inject": "all"},
+        load={"connections": 2000, "rate": 5000, "trickle": 5},
+        random_faults=200,
     ),
 }

@@ -10,6 +10,7 @@ import time
 
 from bench.benchmarks import BENCHMARKS, MAIN_LAB, MAIN_LOAD
 from bench.plot import write_plot
+from bench.soak import Soak
 from bench.watcher import Watcher, memory_mib
 from lab.clients import Load
 from lab.driver import Lab
@@ -31,6 +32,8 @@ def _parse(arguments):
     )
     parser.add_argument("name", nargs="?", choices=BENCHMARKS, default="main")
     parser.add_argument("--seconds", type=float, help="the length of the measured part")
+    parser.add_argument("--faults", type=int, metavar="N", help="how many random faults")
+    parser.add_argument("--fault-seed", type=int, metavar="N", help="repeats their schedule")
     for name in LAB_OPTIONS + LOAD_OPTIONS:
         parser.add_argument("--" + name.replace("_", "-"), metavar="X")
     parser.add_argument("--set", action="append", metavar="SECTION.KEY=VALUE")
@@ -100,12 +103,18 @@ def main(arguments):
     title = f"{given.name}-{lab_options.get('mode', 'lockstep')}"
     folder = built(f"bench/{title}-{time.strftime('%Y%m%d-%H%M%S')}-{os.getpid()}")
     timeline, plot = f"{folder}/timeline.csv", f"{folder}/latency.svg"
+    soak = None
+    if count := given.faults or benchmark.random_faults:
+        soak, load_options["duration"] = Soak(count, given.fault_seed), 0
 
     print(f"{title}: {benchmark.about}\nStarting a lab in {folder}")
     with Lab(folder, **lab_options) as lab:
         with Load(lab, True, _progress, timeline=timeline, **load_options) as load:
             with Watcher(lab) as watcher:
-                _follow_schedule(lab, benchmark.faults, load_options["duration"])
+                if soak:
+                    soak.run(lab, load)
+                else:
+                    _follow_schedule(lab, benchmark.faults, load_options["duration"])
         lines = _figures(lab, watcher, load.result, memory_mib(lab))
 
     write_plot(plot, title, timeline, lab.faults, watcher.increases("checkpoints_total"))
@@ -114,7 +123,7 @@ def main(arguments):
         json.dump(record, file, indent=1)
     for problem in load.result["problems"]:
         print(f"problem {problem}")
-    print(f"plot {plot}")
+    print(f"plot {plot}", *(soak.table(timeline) if soak else ()), sep="\n")
     for line in lines:
         print(" ".join(f"{name}={json.dumps(value)}" for name, value in line.items()))
     return 0 if load.result["ok"] else 1

@@ -1,0 +1,61 @@
+"""`./run bench soak`: one random fault after another, with the same connections open throughout."""
+
+import collections
+import csv
+import random
+import time
+
+from lab import LabError
+from lab.single_faults import LASTING_S, endure, random_schedule
+
+ROW_MS = 100  # of the load's timeline
+
+
+class Soak:
+    def __init__(self, count, seed):
+        self._seed = random.getrandbits(32) if seed is None else seed
+        self._steps = list(random_schedule(random.Random(self._seed), count))
+        self._outcomes = []
+
+    def run(self, lab, load):
+        print(f"fault_seed={self._seed}")
+        time.sleep(1)
+        for number, step in enumerate(self._steps, 1):
+            print(f"fault {number} of {len(self._steps)}: {step.words} for {step.hold_s:.2f} s")
+            self._outcomes.append(endure(lab, step))
+            if not load.is_running():
+                raise LabError(f"The load ended early: {load.finish()}")
+
+    def _stalls_ms(self, timeline):
+        """For each fault, the longest wait of anything sent between it and the next."""
+        with open(timeline) as file:
+            rows = [
+                (int(row["unix_ms"]), max(float(row["max_ms"]), float(row["connect_max_ms"])))
+                for row in csv.DictReader(file)
+            ]
+        starts = [outcome.began_unix_ms - ROW_MS for outcome in self._outcomes]
+        for start, end in zip(starts, [*starts[1:], float("inf")]):
+            yield max(wait_ms for unix_ms, wait_ms in rows if start <= unix_ms < end)
+
+    def table(self, timeline):
+        """Lines that give the spread of the stalls, and of the time until protected, by kind."""
+        kinds = collections.defaultdict(list)
+        for step, outcome, stall_ms in zip(self._steps, self._outcomes, self._stalls_ms(timeline)):
+            kind = step.words if step.hold_s == LASTING_S else "any, undone at once"
+            kinds[kind].append((stall_ms, outcome.protected_after_s * 1000))
+        everything = [figures for each in kinds.values() for figures in each]
+        titles = _columns(["least", "median", "p90", "most"])
+        yield f"{'':28}{'stall, ms':>{len(titles)}}{'undone to protected, ms':>{len(titles)}}"
+        yield f"{'fault':22}{'count':>6}{titles}{titles}"
+        for kind, figures in [*sorted(kinds.items()), ("all", everything)]:
+            yield f"{kind:22}{len(figures):6}" + "".join(map(_spread, zip(*figures)))
+
+
+def _columns(values):
+    return "".join(f"{value:>8}" for value in values)
+
+
+def _spread(values):
+    ranked = sorted(values)
+    places = (min(int(share * len(ranked)), len(ranked) - 1) for share in (0, 0.5, 0.9, 1))
+    return _columns(round(ranked[place]) for place in places)
