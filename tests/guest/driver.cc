@@ -1,0 +1,157 @@
+#include "driver.h"
+
+#include <poll.h>
+#include <pwd.h>
+#include <sys/mman.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "base/check.h"
+
+namespace abreast::launch {
+namespace {
+
+constexpr int kPatienceMs = 60'000;
+
+GuestProcess::Options logging_to(const Descriptor& log, GuestProcess::Options options) {
+  options.log_fd = log.get();
+  return options;
+}
+
+template <typename Record>
+Record take(Reader& reader) {
+  auto record = reader.take<Record>();
+  ABREAST_CHECK(record.has_value());
+  return *record;
+}
+
+Sent take_packet(Reader& reader) {
+  auto record = take<wire::OutPacket>(reader);
+  auto packet = wire::parse_packet(reader.rest());
+  ABREAST_CHECK(packet.has_value());
+  Bytes payload = std::exchange(packet->segment.payload, {});
+  return {record, packet->segment, {payload.begin(), payload.end()}};
+}
+
+}  // namespace
+
+GuestProcess::Options options_for(std::vector<std::string> command, Inject inject) {
+  command.front().insert(0, BUILD_FOLDER "/tests/");
+  return {.command = std::move(command),
+          .user = geteuid() == 0 ? "nobody" : getpwuid(geteuid())->pw_name,
+          .memory_mib = 1024,
+          .inject = inject,
+          .runtime = BUILD_FOLDER "/libabreast-guest.so",
+          .service = kService};
+}
+
+Driver::Driver(GuestProcess::Options options)
+    : log_(memfd_create("log", MFD_CLOEXEC)), process_(logging_to(log_, std::move(options))) {
+  size_t bytes = process_.image_bytes();
+  void* image = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, process_.image_fd(), 0);
+  ABREAST_CHECK(image != MAP_FAILED);
+  image_.reset(static_cast<uint8_t*>(image), [bytes](void* mapped) { munmap(mapped, bytes); });
+  Output none;
+  read_until(wire::RecordKind::kParked, none);
+  process_.set_secret({1, 2, 3});
+}
+
+void Driver::queue(const wire::InPacket& record, const wire::Segment& segment) {
+  Buffer& bytes = queued_.emplace_back();
+  append(bytes, bytes_of(record));
+  wire::append_packet(bytes, segment);
+}
+
+Output Driver::run(uint8_t flags) {
+  if (std::exchange(parked_, false)) process_.resume();
+  wire::Batch batch{.flags = flags,
+                    .packet_count = static_cast<uint32_t>(queued_.size()),
+                    .number = ++batch_,
+                    .stamp_ns = now_ns_};
+  ABREAST_CHECK(process_.input().write({bytes_of(batch)}));
+  for (const Buffer& record : queued_) ABREAST_CHECK(process_.input().write({record}));
+  queued_.clear();
+  process_.publish();
+  Output output;
+  read_until(wire::RecordKind::kConsumed, output);
+  parked_ = (flags & wire::Batch::kCut) != 0;
+  if (parked_) read_until(wire::RecordKind::kParked, output);
+  return output;
+}
+
+void Driver::read_until(wire::RecordKind last, Output& output) {
+  while (true) {
+    auto record = process_.output().read(scratch_);
+    if (!record) {
+      if (auto reason = process_.exit_reason()) throw Error("The guest " + *reason + ": " + log());
+      std::array<pollfd, 2> watched = {
+          {{process_.wake_fd(), POLLIN}, {process_.exit_fd(), POLLIN}}};
+      process_.set_host_asleep(true);
+      ABREAST_CHECK(!process_.output().empty() || poll(watched.data(), 2, kPatienceMs) != 0);
+      process_.set_host_asleep(false);
+      continue;
+    }
+    Reader reader(*record);
+    auto kind = static_cast<wire::RecordKind>(record->front());
+    if (kind == wire::RecordKind::kOutPacket) {
+      output.packets.push_back(take_packet(reader));
+    } else if (kind == wire::RecordKind::kClosed) {
+      output.closed.push_back(take<wire::Closed>(reader).incarnation);
+    } else {
+      ABREAST_CHECK(kind == last);
+      if (kind == wire::RecordKind::kParked) return;
+      auto consumed = take<wire::Consumed>(reader);
+      ABREAST_CHECK(consumed.batch == batch_);
+      next_timer_ns_ = consumed.next_timer_ns;
+      return;
+    }
+  }
+}
+
+Output Driver::wait(Duration duration) {
+  Output all;
+  int64_t end_ns = now_ns_ + duration.count();
+  while (next_timer_ns_ <= end_ns && now_ns_ < end_ns) {
+    now_ns_ = std::min(end_ns, std::max(now_ns_ + 1'000'000, next_timer_ns_));
+    Output more = run();
+    all.packets.insert(all.packets.end(), more.packets.begin(), more.packets.end());
+    all.closed.insert(all.closed.end(), more.closed.begin(), more.closed.end());
+  }
+  now_ns_ = end_ns;
+  return all;
+}
+
+std::string Driver::run_to_exit() {
+  try {
+    wait(10s);
+  } catch (const Error&) {
+    return process_.exit_reason().value_or("");
+  }
+  return "is still running";
+}
+
+void Driver::for_each_extent(const std::function<void(uint64_t, Bytes)>& visit) const {
+  int fd = process_.image_fd();
+  for (off_t begin = 0, end = 0; (begin = lseek(fd, end, SEEK_DATA)) >= 0;) {
+    end = lseek(fd, begin, SEEK_HOLE);
+    ABREAST_CHECK(static_cast<uint64_t>(end) <= process_.used_bytes());
+    visit(begin, {image_.get() + begin, image_.get() + end});
+  }
+}
+
+void Driver::overwrite_with(const Driver& twin) {
+  ABREAST_CHECK(parked_ && twin.parked_);
+  for_each_extent([&](uint64_t at, Bytes bytes) { std::memset(&image_[at], 0, bytes.size()); });
+  twin.for_each_extent([&](uint64_t at, Bytes bytes) { std::ranges::copy(bytes, &image_[at]); });
+  now_ns_ = twin.now_ns_;
+  next_timer_ns_ = twin.next_timer_ns_;
+}
+
+std::string Driver::log() const {
+  std::ostringstream text;
+  text << std::ifstream("/proc/self/fd/" + std::to_string(log_.get())).rdbuf();
+  return text.str();
+}
+
+}  // namespace abreast::launch

@@ -1,0 +1,71 @@
+// Plays the host to one real guest process: makes up its time, and hands it packets batch by batch.
+#pragma once
+
+#include <functional>
+
+#include "launch/guest_process.h"
+#include "wire/guest_records.h"
+#include "wire/tcp.h"
+
+namespace abreast::launch {
+
+inline constexpr wire::Ipv4Address kService = {0xc612000a};
+inline constexpr int64_t kFirstStampNs = 1'000'000'000'000'000'000;
+
+// Options for one of the programs in this folder.
+GuestProcess::Options options_for(std::vector<std::string> command, Inject inject = Inject::kStack);
+
+struct Sent {
+  wire::OutPacket record;
+  wire::Segment segment;  // its payload is below
+  std::string payload;
+
+  bool quiet() const { return (record.flags & wire::OutPacket::kQuiet) != 0; }
+};
+
+struct Output {
+  std::vector<Sent> packets;
+  std::vector<wire::Incarnation> closed;
+};
+
+class Driver {
+ public:
+  // Leaves the guest in its first park.
+  explicit Driver(GuestProcess::Options options);
+
+  // Adds a packet to the next batch.
+  void queue(const wire::InPacket& record, const wire::Segment& segment);
+  // Runs one batch, resuming the guest first if it is parked. Throws Error if it has ended.
+  Output run(uint8_t flags = 0);
+  // Moves the clock without a batch, as an outage does.
+  void skip(Duration duration) { now_ns_ += duration.count(); }
+  // Moves the clock, running a batch whenever the guest has asked for one.
+  Output wait(Duration duration);
+  // Runs the guest's timers until it ends, and says how it did.
+  std::string run_to_exit();
+
+  // Both must be parked.
+  void overwrite_with(const Driver& twin);
+  // Calls `visit` with each stretch of the image that exists.
+  void for_each_extent(const std::function<void(uint64_t offset, Bytes bytes)>& visit) const;
+
+  GuestProcess& process() { return process_; }
+  int64_t now_ns() const { return now_ns_; }
+  int64_t next_timer_ns() const { return next_timer_ns_; }
+  std::string log() const;
+
+ private:
+  void read_until(wire::RecordKind last, Output& output);
+
+  Descriptor log_;
+  GuestProcess process_;
+  std::shared_ptr<uint8_t[]> image_;
+  Buffer scratch_ = Buffer(wire::kMaxRecordBytes);
+  std::vector<Buffer> queued_;
+  bool parked_ = true;
+  uint64_t batch_ = 0;
+  int64_t now_ns_ = kFirstStampNs;
+  int64_t next_timer_ns_ = kFirstStampNs;
+};
+
+}  // namespace abreast::launch

@@ -1,0 +1,101 @@
+// Measures what a request costs a guest that holds 40,000 connections: processor time, and pages
+// changed between checkpoints. The server is the authorizer, asked for echoes, which touch no card.
+#include <fstream>
+#include <iostream>
+#include <random>
+
+#include "client.h"
+
+using namespace abreast;
+using namespace abreast::launch;
+
+namespace {
+
+constexpr uint32_t kConnections = 40'000;
+constexpr int kRequestsPerBatch = 60;  // a millisecond's worth
+constexpr int kBatchesPerCheckpoint = 15;
+constexpr int kTimedBatches = 10'000;
+constexpr int kCheckpoints = 20;
+
+using namespace std::string_view_literals;
+constexpr auto kEcho =
+    "\x00\x2f"
+    "0800\x82\x20\0\0\0\x80\0\0\x04\0\0\0\0\0\0\0"
+    "0101000000000001TERMINAL301"sv;
+
+class Crowd {
+ public:
+  explicit Crowd(Driver& guest) : guest_(guest) {
+    for (uint32_t number = 1; number <= kConnections; ++number) {
+      clients_.emplace_back(guest, number).connect();
+    }
+  }
+
+  // Each answer is acknowledged in the next batch.
+  void run_batch(uint8_t flags = 0) {
+    for (int count = 0; count < kRequestsPerBatch; ++count) {
+      clients_[random_() % kConnections].send(kEcho);
+    }
+    guest_.skip(1ms);
+    for (const Sent& sent : guest_.run(flags).packets) {
+      Client& client = clients_[sent.record.incarnation - 1];
+      client.take(sent);
+      if (!sent.payload.empty()) client.acknowledge();
+    }
+  }
+
+ private:
+  Driver& guest_;
+  std::vector<Client> clients_;
+  std::mt19937 random_;
+};
+
+double processor_us(Driver& guest) {
+  double nanoseconds = 0;
+  std::ifstream("/proc/" + std::to_string(guest.process().pid()) + "/schedstat") >> nanoseconds;
+  return nanoseconds / 1000;
+}
+
+size_t count_changed_pages(const Driver& guest, std::map<uint64_t, Buffer>& shadow) {
+  size_t changed = 0;
+  guest.for_each_extent([&](uint64_t offset, Bytes bytes) {
+    for (size_t at = 0; at < bytes.size(); at += guest::kPageBytes) {
+      Bytes page = bytes.subspan(at, guest::kPageBytes);
+      if (std::ranges::equal(page, shadow[offset + at])) continue;
+      shadow[offset + at].assign(page.begin(), page.end());
+      ++changed;
+    }
+  });
+  return changed;
+}
+
+}  // namespace
+
+int main() {
+  Driver guest(options_for({"../authorizer", "--port", "7000", "--cards", "1000"}));
+  guest.run();
+  Crowd crowd(guest);
+  guest.wait(10s);
+
+  double before_us = processor_us(guest);
+  for (int batch = 0; batch < kTimedBatches; ++batch) crowd.run_batch();
+  double spent_us = processor_us(guest) - before_us;
+
+  std::map<uint64_t, Buffer> shadow;
+  count_changed_pages(guest, shadow);
+  double pages = 0;
+  for (int checkpoint = 0; checkpoint < kCheckpoints; ++checkpoint) {
+    for (int batch = 0; batch < kBatchesPerCheckpoint; ++batch) crowd.run_batch();
+    pages += count_changed_pages(guest, shadow);
+  }
+
+  guest.run();
+  guest.wait(1s);
+  count_changed_pages(guest, shadow);
+  for (int tick = 0; tick < 100; ++tick) guest.skip(10ms), guest.run();
+  std::cout << "us_per_request=" << spent_us / kTimedBatches / kRequestsPerBatch
+            << " pages_per_request="
+            << pages / kCheckpoints / kBatchesPerCheckpoint / kRequestsPerBatch
+            << " pages_per_idle_second=" << count_changed_pages(guest, shadow)
+            << " resident_mib=" << shadow.size() / 256 << "\n";
+}

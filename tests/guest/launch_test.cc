@@ -1,0 +1,78 @@
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "client.h"
+
+namespace abreast::launch {
+namespace {
+
+using testing::HasSubstr;
+
+GuestProcess::Options sample() { return options_for({"sample_server", "level"}); }
+
+void expect_refusal(const GuestProcess::Options& options, const std::string& reason) {
+  EXPECT_THAT([&] { GuestProcess guest(options); },
+              testing::ThrowsMessage<Error>(HasSubstr(reason)));
+}
+
+TEST(Launch, SaysWhatIsWrong) {
+  expect_refusal(options_for({"absent"}), "No such file");
+  expect_refusal(options_for({"static_program"}), "statically linked");
+  auto options = sample();
+  options.user = "no-such-user";
+  expect_refusal(options, "user no-such-user does not exist");
+  options = sample();
+  options.runtime = options.command.front();
+  expect_refusal(options, "is not Abreast's guest runtime");
+}
+
+TEST(Launch, FindsABareNameAndGivesOnlyTheConfiguredEnvironment) {
+  auto options = sample();
+  options.command = {"env"};
+  options.environment = {"COLOUR=green"};
+  Driver guest(options);
+  EXPECT_EQ(guest.log(), "");  // it is parked before any of its own code
+  EXPECT_EQ(guest.run_to_exit(), "exited with status 0");
+  EXPECT_THAT(guest.log(), HasSubstr("COLOUR=green\n"));
+  EXPECT_THAT(guest.log(), Not(HasSubstr("PATH=")));
+}
+
+TEST(Launch, TheGuestHasNoPrivileges) {
+  Driver guest(sample());
+  std::string status;
+  std::getline(std::ifstream("/proc/" + std::to_string(guest.process().pid()) + "/status"), status,
+               '\0');
+  EXPECT_THAT(status, Not(HasSubstr("Uid:\t0")));
+  EXPECT_THAT(status, HasSubstr("NoNewPrivs:\t1"));
+  EXPECT_THAT(status, HasSubstr("CapEff:\t0000000000000000"));
+}
+
+TEST(Launch, ReportsADeath) {
+  Driver guest(sample());
+  EXPECT_EQ(guest.process().exit_reason(), std::nullopt);
+  kill(guest.process().pid(), SIGKILL);
+  EXPECT_THAT(guest.run_to_exit(), HasSubstr("killed by signal 9"));
+}
+
+TEST(Launch, TwinsHaveOneFingerprintAndOthersDoNot) {
+  Driver guest(sample());
+  Driver twin(options_for({"sample_server", "level"}, Inject::kAll));
+  EXPECT_EQ(guest.process().fingerprint(), twin.process().fingerprint());
+  EXPECT_EQ(guest.process().layout(), twin.process().layout());
+
+  auto differs = [&](const GuestProcess::Options& options, const std::string& name) {
+    return Driver(options).process().fingerprint().at(name) !=
+           guest.process().fingerprint().at(name);
+  };
+  EXPECT_TRUE(differs(options_for({"posix_checks"}), "programs or libraries"));
+  EXPECT_TRUE(differs(options_for({"sample_server", "edge"}), "commands or environments"));
+  EXPECT_FALSE(differs(options_for({"sample_server", "edge"}), "programs or libraries"));
+  auto masked = sample();
+  masked.environment = {"GLIBC_TUNABLES=glibc.cpu.hwcaps=-SSE4_2"};
+  EXPECT_TRUE(differs(masked, "processor features"));
+}
+
+}  // namespace
+}  // namespace abreast::launch

@@ -1,0 +1,203 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "client.h"
+
+namespace abreast::launch {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+struct Tcp : testing::Test, Session {
+  Tcp() : Session(options_for({"sample_server", "level"}, Inject::kNone)) {}
+};
+
+// TCP believes in a smaller window only from a later segment, so the line takes two.
+void send_line_with_window(Client& client, std::string_view line, uint16_t window) {
+  client.send(line);
+  client.window = window;
+  client.send("\n");
+}
+
+TEST_F(Tcp, LwipFaultPoolBlocksAreTooSmall) {
+  for (size_t bytes : {1459, 1460, 9000, 65000}) {
+    std::string line = letters(bytes);
+    size_t before = client.received.size();
+    client.ask(line);
+    for (int round = 0; round < 5; ++round) client.acknowledge(), client.run();
+    EXPECT_TRUE(client.received.substr(before) == line + "\n") << bytes;
+  }
+}
+
+TEST_F(Tcp, LwipFaultUnsentIsOutOfOrderAfterLossAndAShutWindow) {
+  client.send("send 10000\n");
+  guest.run();  // all lost
+  client.window = 0;
+  for (int duplicate = 0; duplicate < 5; ++duplicate) client.acknowledge();
+  guest.run();  // a fast retransmission takes the first segment back, and can't send it
+  guest.wait(500ms);
+  client.window = 65535;
+  for (int round = 0; round < 10; ++round) client.acknowledge(), client.run();
+  EXPECT_EQ(client.received, letters(10000));
+}
+
+TEST_F(Tcp, LwipFaultOutOfOrderDataExpires) {
+  wire::Segment first = client.segment(wire::kAck, "hel");
+  client.next = client.next + 3;
+  client.send("lo\n");
+  client.run();
+  client.wait(2min);
+  client.queue(first);
+  client.run();
+  EXPECT_EQ(client.received, "hello\n");
+}
+
+TEST_F(Tcp, LwipFaultSynInTimeWaitHangs) {
+  client.ask("close");
+  client.send({}, wire::kAck | wire::kFin);
+  EXPECT_THAT(client.run().closed, IsEmpty());
+  Client again(guest, 2);
+  again.tuple = client.tuple;
+  again.send_syn();
+  EXPECT_THAT(again.run().closed, ElementsAre(1));
+  ASSERT_TRUE(again.opened);
+  EXPECT_EQ(again.ask("hello"), "hello\n");
+}
+
+TEST_F(Tcp, TimeWaitEndsWithinSeconds) {
+  client.ask("close");
+  client.send({}, wire::kAck | wire::kFin);
+  client.run();
+  EXPECT_THAT(client.wait(5s).closed, ElementsAre(1));
+  EXPECT_FALSE(client.reset);
+}
+
+TEST_F(Tcp, AnAckIsDelayedAtMost40Ms) {
+  client.send("no end of line");
+  client.run();
+  auto packets = client.wait(40ms).packets;
+  ASSERT_EQ(packets.size(), 1U);
+  EXPECT_EQ(packets[0].segment.ack, client.next);
+}
+
+TEST_F(Tcp, RetransmitsSoonThenEverySecondAndGivesUpAfter15Minutes) {
+  client.send("hello\n");
+  guest.run();
+  EXPECT_THAT(guest.wait(190ms).packets, IsEmpty());
+  EXPECT_EQ(guest.wait(30ms).packets.size(), 1U);
+  for (int second = 0; second < 30; ++second) EXPECT_FALSE(guest.wait(1s).packets.empty());
+  EXPECT_THAT(guest.wait(14min).closed, IsEmpty());
+  EXPECT_THAT(guest.wait(1min).closed, ElementsAre(1));
+}
+
+TEST_F(Tcp, AnOutageFiresTimersOnceAndKillsNothing) {
+  Client idle(guest, 2);
+  idle.connect();
+  client.send("hello\n");
+  guest.run();
+  guest.skip(5h);
+  Output output = client.run();
+  EXPECT_EQ(output.packets.size(), 2U);  // a retransmission and a keepalive
+  EXPECT_THAT(output.closed, IsEmpty());
+  EXPECT_EQ(client.received, "hello\n");
+  EXPECT_EQ(idle.ask("peers"), "2\n");
+}
+
+TEST_F(Tcp, AVanishedClientIsReclaimedAndAnIdleOneIsNot) {
+  Client vanished(guest, 2);
+  vanished.connect();
+  std::vector<wire::Incarnation> closed;
+  for (int minute = 0; minute < 60; ++minute) {
+    Output output = guest.wait(1min);
+    closed.insert(closed.end(), output.closed.begin(), output.closed.end());
+    for (const Sent& sent : output.packets) {
+      if (sent.record.incarnation == 1) client.acknowledge(), guest.run();
+    }
+  }
+  EXPECT_THAT(closed, ElementsAre(2));
+  EXPECT_EQ(client.ask("peers"), "1\n");
+}
+
+TEST_F(Tcp, AnOrphanIsReclaimed) {
+  client.ask("close");
+  EXPECT_THAT(client.wait(2min).closed, ElementsAre(1));
+}
+
+TEST_F(Tcp, ASmallWindowIsFilledAtOnceAndAShutOneIsProbed) {
+  send_line_with_window(client, "send 5000", 100);
+  client.run();
+  EXPECT_EQ(client.received.size(), 100U);
+  EXPECT_EQ(client.written(), 5000U);
+  client.window = 0;
+  client.acknowledge();
+  client.run();
+  for (int second = 0; second < 10; ++second) EXPECT_FALSE(guest.wait(1s).packets.empty());
+  client.window = 65535;
+  client.acknowledge();
+  client.run();
+  EXPECT_EQ(client.received, letters(5000));
+}
+
+TEST_F(Tcp, AWriteThatCannotBeSentIsReportedQuietly) {
+  send_line_with_window(client, "hello", 0);
+  auto packets = client.run().packets;
+  ASSERT_FALSE(packets.empty());
+  EXPECT_TRUE(packets.back().quiet());
+  EXPECT_EQ(client.received, "");
+  EXPECT_EQ(client.written(), 6U);
+}
+
+TEST_F(Tcp, ResendReportsEveryConnection) {
+  Client sending(guest, 2);
+  Client shut(guest, 3);
+  Client half_open(guest, 4);
+  sending.connect();
+  shut.connect();
+  sending.send("send 12000\n");
+  send_line_with_window(shut, "hello", 0);
+  half_open.send_syn();
+  guest.run();
+  guest.wait(3s);  // all is lost, and the congestion window collapses
+
+  Output output = guest.run(wire::Batch::kResend);
+  for (Client* each : {&sending, &shut, &half_open}) each->take(output);
+  EXPECT_EQ(sending.received, letters(12000));
+  EXPECT_EQ(shut.received, "h");
+  EXPECT_TRUE(half_open.opened);
+  EXPECT_EQ(std::ranges::count_if(output.packets, &Sent::quiet), 4);
+  EXPECT_TRUE(output.packets.back().quiet());
+  EXPECT_EQ(output.packets.back().record.incarnation, 1U);
+}
+
+TEST_F(Tcp, ResendRepeatsAWindowThatReopened) {
+  client.send(std::string(60000, 'x'));
+  client.run();
+  auto packets = guest.run(wire::Batch::kResend).packets;
+  ASSERT_EQ(packets.size(), 2U);
+  EXPECT_FALSE(packets[1].quiet());
+  EXPECT_GT(packets[1].segment.window << packets[1].record.window_shift, 60000);
+}
+
+TEST(TcpWithInjection, ADownloadIsExactThroughLossAndAWindowThatShrinks) {
+  Session session;
+  Client& client = session.client;
+  std::mt19937 random(1);
+  client.send("send 3000000\nclose\n");
+  Output output = session.guest.run();
+  for (int round = 0; round < 100'000 && !client.finished; ++round) {
+    if (random() % 8 == 0) client.window = std::array{0, 700, 9000, 65535}[random() % 4];
+    for (const Sent& sent : output.packets) {
+      if (random() % 20 == 0) continue;
+      if (client.window > 0) client.take(sent);
+      client.acknowledge();
+    }
+    output = output.packets.empty() ? session.guest.wait(50ms) : session.guest.run();
+  }
+  EXPECT_TRUE(client.finished);
+  EXPECT_TRUE(client.received == letters(3'000'000) + "close\n");
+}
+
+}  // namespace
+}  // namespace abreast::launch
