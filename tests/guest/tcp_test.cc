@@ -38,7 +38,7 @@ TEST_F(Tcp, LwipFaultUnsentIsOutOfOrderAfterLossAndAShutWindow) {
   for (int duplicate = 0; duplicate < 5; ++duplicate) client.acknowledge();
   guest.run();  // a fast retransmission takes the first segment back, and can't send it
   guest.wait(500ms);
-  client.window = 65535;
+  client.window = 3000;  // too small for the later segments to go first
   for (int round = 0; round < 10; ++round) client.acknowledge(), client.run();
   EXPECT_EQ(client.received, letters(10000));
 }
