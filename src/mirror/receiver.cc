@@ -7,6 +7,8 @@ namespace abreast::mirror {
 using Kind = BulkHeader::Kind;
 
 constexpr Duration kCutComesWithin = 3ms;
+constexpr Duration kCheckGuestEvery = 100ms;
+constexpr int kMaxStoppedChecks = 5;
 
 Receiver::Receiver(Setup setup, Verdicts& verdicts)
     : Worker(std::move(setup)), restorer_(setup_.image.image()), rhythm_(setup_.image) {
@@ -24,6 +26,7 @@ void Receiver::run() {
       if (!std::exchange(reviewed_while_parked_, true)) review(true);
       if (command->order == Order::kInstall) install();
     } else if (Clock::now() >= due) {
+      check_guest_can_run();
       review(false);
     } else if (!listen()) {
       bool listening = !arrived() && !failed_;
@@ -105,6 +108,15 @@ bool Receiver::take_offers(Bytes body) {
   send(Kind::kWants, bytes_of_all(wanted));
   setup_.bulk.flush();
   return true;
+}
+
+// In periodic mode the guest stays parked, so nothing else would show that it can't take over.
+void Receiver::check_guest_can_run() {
+  Time now = Clock::now();
+  if (now < guest_checked_at_ + kCheckGuestEvery) return;
+  guest_checked_at_ = now;
+  stopped_checks_ = setup_.image.guest_is_stopped() ? stopped_checks_ + 1 : 0;
+  if (stopped_checks_ > kMaxStoppedChecks) throw GuestGone{};
 }
 
 void Receiver::review(bool all) {

@@ -23,6 +23,7 @@ class Receiver final : public Worker {
   bool take(const BulkHeader& header, Bytes body);
   bool take_extents(Bytes body, uint64_t seed);
   bool take_offers(Bytes body);
+  void check_guest_can_run();
   void review(bool all);
   void install();
   bool arrived() const { return ended_ && fills_owed_ == 0; }
@@ -34,6 +35,8 @@ class Receiver final : public Worker {
   std::optional<Populator> populator_;
   std::optional<Verifier> verifier_;
   PageList pages_;
+  Time guest_checked_at_{};
+  int stopped_checks_ = 0;
   size_t fills_owed_ = 0;
   bool ended_ = false;
   bool failed_ = false;

@@ -47,7 +47,7 @@ void WriteLog::read_faults(memory::PageList& pages) {
     open_.opened((address - region->guest_address + region->image_offset) / kPageBytes, now);
   }
   // A page takes at most two faults to open, unless the guest is meddling with its own mappings.
-  if (open_.size() > 4 * page_count_) throw Error("The guest does not protect its pages.");
+  if (open_.size() > 4 * page_count_) throw GuestGone{};
 }
 
 void WriteLog::read_notes(memory::PageList& pages) {
