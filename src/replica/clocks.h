@@ -26,7 +26,7 @@ struct Clocks {
 class ServiceClock {
  public:
   void follow(int64_t stamp_ns, Time now) {
-        stamp_ns = std::clamp<int64_t>(stamp_ns, 0, kLatestStampNs);
+    stamp_ns = std::clamp<int64_t>(stamp_ns, 0, kLatestStampNs);
     offset_ns_ = stamp_ns - now.time_since_epoch().count();
     not_before(stamp_ns);
   }
@@ -44,10 +44,9 @@ class ServiceClock {
         Duration(std::clamp<int64_t>(stamp_ns, 0, std::max<int64_t>(limit_ns, 0)) - offset_ns_));
   }
 
-  private:
+ private:
   // In the year 2223. Whatever a peer says, decades are left before a sum here overflows.
   static constexpr int64_t kLatestStampNs = 8'000'000'000'000'000'000;
-
 
   int64_t offset_ns_ = 0;
   int64_t latest_ns_ = 0;

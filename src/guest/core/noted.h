@@ -29,7 +29,7 @@ inline void note(const void* object, size_t bytes) {
 
 template <typename T>
 T& noted(T& object) {
-  note(&object, sizeof object);
+  note(&object, sizeof(T));  // NOLINT(bugprone-sizeof-expression): T may well be a pointer
   return object;
 }
 
