@@ -9,6 +9,8 @@ from lab import LabError
 from lab.single_faults import LASTING_S, endure, random_schedule
 
 ROW_MS = 100  # of the load's timeline
+CARDS_IN_GIB = 1 << 22
+JOIN_LIMIT_S = 10  # for each GiB of guest, or less
 
 
 class Soak:
@@ -19,40 +21,42 @@ class Soak:
 
     def run(self, lab, load):
         print(f"fault_seed={self._seed}")
+        timeout_s = JOIN_LIMIT_S * max(1, int(lab.options["cards"]) / CARDS_IN_GIB)
         time.sleep(1)
         for number, step in enumerate(self._steps, 1):
             print(f"fault {number} of {len(self._steps)}: {step.words} for {step.hold_s:.2f} s")
-            self._outcomes.append(endure(lab, step))
+            self._outcomes.append(endure(lab, step, timeout_s))
             if not load.is_running():
                 raise LabError(f"The load ended early: {load.finish()}")
 
-    def _stalls_ms(self, timeline):
+    def _longest_waits_ms(self, timeline, column):
         """For each fault, the longest wait of anything sent between it and the next."""
         with open(timeline) as file:
-            rows = [
-                (int(row["unix_ms"]), max(float(row["max_ms"]), float(row["connect_max_ms"])))
-                for row in csv.DictReader(file)
-            ]
+            rows = [(int(row["unix_ms"]), float(row[column])) for row in csv.DictReader(file)]
         starts = [outcome.began_unix_ms - ROW_MS for outcome in self._outcomes]
         for start, end in zip(starts, [*starts[1:], float("inf")]):
             yield max(wait_ms for unix_ms, wait_ms in rows if start <= unix_ms < end)
 
     def table(self, timeline):
         """Lines that give the spread of the stalls, and of the time until protected, by kind."""
+        measures = {
+            "request's stall, ms": self._longest_waits_ms(timeline, "max_ms"),
+            "dial's stall, ms": self._longest_waits_ms(timeline, "connect_max_ms"),
+            "undone to protected, ms": (each.protected_after_s * 1000 for each in self._outcomes),
+        }
         kinds = collections.defaultdict(list)
-        for step, outcome, stall_ms in zip(self._steps, self._outcomes, self._stalls_ms(timeline)):
-            kind = step.words if step.hold_s == LASTING_S else "any, undone at once"
-            kinds[kind].append((stall_ms, outcome.protected_after_s * 1000))
+        for step, *figures in zip(self._steps, *measures.values()):
+            kinds[step.words if step.hold_s == LASTING_S else "any, soon undone"].append(figures)
         everything = [figures for each in kinds.values() for figures in each]
-        titles = _columns(["least", "median", "p90", "most"])
-        yield f"{'':28}{'stall, ms':>{len(titles)}}{'undone to protected, ms':>{len(titles)}}"
-        yield f"{'fault':22}{'count':>6}{titles}{titles}"
+        titles = _columns(["least", "p50", "p90", "most"])
+        yield " " * 26 + "".join(name.rjust(len(titles)) for name in measures)
+        yield f"{'fault':21}count{titles * len(measures)}"
         for kind, figures in [*sorted(kinds.items()), ("all", everything)]:
-            yield f"{kind:22}{len(figures):6}" + "".join(map(_spread, zip(*figures)))
+            yield f"{kind:21}{len(figures):5}" + "".join(map(_spread, zip(*figures)))
 
 
 def _columns(values):
-    return "".join(f"{value:>8}" for value in values)
+    return "  " + "".join(f"{value:>6}" for value in values)
 
 
 def _spread(values):

@@ -64,7 +64,7 @@ class Lab:
         deadline = time.monotonic() + timeout_s
         while not condition(status := self.status()):
             if time.monotonic() > deadline:
-                raise LabError(f"Waited {timeout_s} s in vain for {what}. The status is {status}")
+                raise LabError(f"Waited {timeout_s:.0f} s in vain for {what}. The status is {status}")
             time.sleep(0.05)
         return status
 

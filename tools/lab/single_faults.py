@@ -64,7 +64,7 @@ def wait_steady(lab, timeout_s=10):
             raise LabError(f"The pair did not stay protected. The status is {status}")
 
 
-def endure(lab, step):
+def endure(lab, step, timeout_s=10):
     """Injects a fault, undoes it, and waits for the pair to be protected again."""
     before, began_unix_ms = lab.wait_protected(), time.time() * 1000
     lab.fault(step.words)
@@ -72,4 +72,4 @@ def endure(lab, step):
     during = lab.status()
     lab.fault(UNDOING[step.words.split()[0].removesuffix("-guest")])
     undone_at = time.monotonic()
-    return Outcome(began_unix_ms, before, during, wait_steady(lab) - undone_at)
+    return Outcome(began_unix_ms, before, during, wait_steady(lab, timeout_s) - undone_at)
