@@ -8,6 +8,7 @@ constexpr int kLagDebtFadesSlower = 4;
 Peer::Peer(Replica& replica)
     : replica_(replica),
       epoch_(replica.seat->record().epoch),
+      linked_at_(replica.clocks.now),
       voted_at_(replica.clocks.awake),
       lag_noted_at_(replica.clocks.awake) {
   send(0, Welcome{replica.seat->record(), replica.seat->version(), replica.secret,
@@ -63,10 +64,13 @@ std::optional<std::string> Peer::fault() const {
   if (replica_.clocks.awake > voted_at_ + (member_ ? settings.peer_timeout : kHelloWithin)) {
     return "the backup was silent";
   }
-  if (lag_debt_ + settings.lag_limit > std::max(settings.hold_limit, 2 * settings.lag_limit)) {
-    return "the backup could not keep up";
-  }
+  if (lags()) return "the backup could not keep up";
   return std::nullopt;
+}
+
+bool Peer::lags() const {
+  const Settings& settings = replica_.settings;
+  return lag_debt_ + settings.lag_limit > std::max(settings.hold_limit, 2 * settings.lag_limit);
 }
 
 }  // namespace abreast::replica

@@ -32,10 +32,13 @@ class Peer {
   const Echo& last_echo() const { return echo_; }
   // Why it should be dropped, if it should.
   std::optional<std::string> fault() const;
+  bool lags() const;
+  Time linked_at() const { return linked_at_; }
 
  private:
   Replica& replica_;
   const uint64_t epoch_;
+  const Time linked_at_;
   std::optional<Member> member_;
   std::optional<std::string> lost_;
   Echo echo_;

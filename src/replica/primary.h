@@ -52,6 +52,7 @@ class Primary : public Role {
   bool founding_;
   bool first_batch_due_ = true;
   Time next_look_for_stuck_{};
+  Time next_join_at_{};
   std::string note_;
 };
 

@@ -9,6 +9,9 @@ namespace abreast::replica {
 // How long the arbiter's word lasts. No other replica can take over from a lone primary, so this
 // guards only against one that an operator has replaced.
 constexpr Duration kArbiterVoteLasts = 750ms;
+// A slow backup holds output until it is dropped. If each new one did so in turn, none would flow.
+constexpr Duration kRestAfterSlowNewcomer = 1s;
+constexpr Duration kNewcomerFor = 3s;
 
 Time Primary::vote_until() const {
   const Settings& settings = replica_.settings;
@@ -87,6 +90,9 @@ void Primary::keep_backup() {
 }
 
 void Primary::drop_peer() {
+  Time now = replica_.clocks.now;
+  bool slow = peer_->lags() || (checkpointer_ && checkpointer_->fault());
+  if (slow && now < peer_->linked_at() + kNewcomerFor) next_join_at_ = now + kRestAfterSlowNewcomer;
   replica_.machine.log(note_);
   replica_.machine.hang_up();
   if (checkpointer_) checkpointer_->abandon();
@@ -118,7 +124,8 @@ Sickness Primary::sickness() const {
 
 bool Primary::accepts_link() const {
   return replica_.settings.mode != Mode::kSolo && !peer_ && !founding_ && !seat_.swapping() &&
-         !seat_.record().backup && seat_.trust() == Seat::Trust::kSound && started();
+         !seat_.record().backup && seat_.trust() == Seat::Trust::kSound && started() &&
+         replica_.clocks.now >= next_join_at_;
 }
 
 void Primary::on_link_up() { peer_.emplace(replica_); }
