@@ -53,7 +53,10 @@ void Client::deliver(Bytes bytes) {
   bool supplanted = segment.has(wire::kSyn) && tcp_.state == Tcp::State::kEstablished &&
                     segment.sequence != tcp_.peer_initial;
   if (supplanted && may_be_reset_) return abandon();
+  uint32_t acked = tcp_.acked;
   tcp_.receive(segment, habits_);
+  // A long request takes many round trips through a small window, and that is no stall.
+  if (tcp_.acked != acked && tcp_.acked < tcp_.written_end()) waiting_since_ = kNever;
   alarm_.ring_by(world_.now());
 }
 
