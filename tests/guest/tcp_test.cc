@@ -66,6 +66,19 @@ TEST_F(Tcp, LwipFaultSynInTimeWaitHangs) {
   EXPECT_EQ(again.ask("hello"), "hello\n");
 }
 
+TEST_F(Tcp, AChallengedSynIsAnsweredOnceItsClientHasResetTheOldConnection) {
+  Client again(guest, 2);
+  again.tuple = client.tuple;
+  again.next = client.next + 1'000'000;
+  again.send_syn();
+  EXPECT_THAT(again.run().closed, IsEmpty());
+  ASSERT_FALSE(again.opened);
+  client.send({}, wire::kRst);
+  EXPECT_THAT(again.run().closed, ElementsAre(1));
+  ASSERT_TRUE(again.opened);
+  EXPECT_EQ(again.ask("hello"), "hello\n");
+}
+
 TEST_F(Tcp, TimeWaitEndsWithinSeconds) {
   client.ask("close");
   client.send({}, wire::kAck | wire::kFin);
