@@ -24,6 +24,7 @@ constexpr double kPagesRemembered = 1024;
 // periods.
 constexpr size_t kMaxUndeliveredAtCut = 512 << 10;
 constexpr Duration kMaxRoundAtCut = 5ms;
+constexpr Duration kOutrunAfter = 3s;
 // Then it gives the guest a moment to close its pages, each of which would lengthen the pause.
 constexpr size_t kSmallBacklog = 24;
 constexpr Duration kMaxWaitForGuest = 600us;
@@ -110,10 +111,14 @@ void Sender::copy_ahead() {
 
 void Sender::prepare() {
   if (std::optional<Duration> period = setup_.image.period()) {
+    Time complain_at = Clock::now() + kOutrunAfter;
     while (last_round_ > *period + kMaxRoundAtCut ||
            setup_.bulk.undelivered_bytes() > kMaxUndeliveredAtCut) {
       wait(Clock::now() + kLookAgainAfter, 0);
       copy_ahead();
+      if (Clock::now() < complain_at) continue;
+      tell(replica::ImageEvent::kOutrun, checkpoint_);
+      complain_at = Time::max();
     }
   }
   expect_more(kCutComesWithin);

@@ -90,6 +90,7 @@ bool Checkpointer::on_guest_parked() {
 
 void Checkpointer::on_image(ImageEvent event) {
   if (event == ImageEvent::kReadyToCut) step_ = Step::kReady;
+  if (event == ImageEvent::kOutrun) outrun_ = true;
   if (event == ImageEvent::kCaptured) resume_guest();
 }
 
@@ -138,14 +139,19 @@ Duration Checkpointer::parking_for() const {
   return at_cut ? replica_.clocks.awake - consumed_at_ : Duration{};
 }
 
+Duration Checkpointer::outrun_for() const {
+  if (step_ != Step::kPreparing || !holding_since_) return {};
+  return std::min<Duration>(replica_.clocks.awake - *holding_since_,
+                            replica_.clocks.now - began_at_);
+}
+
 std::optional<std::string> Checkpointer::fault() const {
   const Settings& settings = replica_.settings;
   if (step_ == Step::kParking || !holding_since_) return std::nullopt;
   if (replica_.clocks.awake < *holding_since_ + settings.checkpoint_spacing + settings.hold_limit) {
     return std::nullopt;
   }
-  return step_ == Step::kConfirming ? "a checkpoint took too long"
-                                    : "the guest changed its memory faster than it could be copied";
+  return step_ == Step::kConfirming ? "a checkpoint took too long" : kOutrun;
 }
 
 }  // namespace abreast::replica

@@ -16,6 +16,9 @@
 
 namespace abreast::replica {
 
+inline constexpr const char* kOutrun =
+    "the guest changes its memory faster than the link carries it";
+
 class Checkpointer {
  public:
   struct Counts {
@@ -48,6 +51,10 @@ class Checkpointer {
   uint64_t last_confirmed() const { return last_confirmed_; }
   // How long the guest has been at the cut without parking.
   Duration parking_for() const;
+  // For how long output has waited for a cut that can't be made, because the link is behind.
+  Duration outrun_for() const;
+  // The first copy is long over, and still the link hasn't caught up with the guest.
+  bool outruns_joiner() const { return outrun_ && last_confirmed_ == 0; }
   size_t held_bytes() const { return after_cut_.size(); }
   std::optional<std::string> fault() const;
 
@@ -67,6 +74,7 @@ class Checkpointer {
   Step step_ = Step::kPreparing;
   bool capturing_ = false;  // the confirmation can overtake the news that capturing is over
   bool forced_ = false;
+  bool outrun_ = false;
   uint64_t last_cut_ = 0;
   uint64_t last_confirmed_ = 0;
   Cut cut_;

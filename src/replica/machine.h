@@ -22,6 +22,7 @@ enum class Channel { kControl, kStream };
 
 enum class ImageEvent {
   kReadyToCut,  // on the primary: what is left to copy is small
+  kOutrun,      // it has not been getting smaller; kReadyToCut may still follow
   kCaptured,    // the guest may run again
   kArrived,     // on the backup: the whole checkpoint is in the shadow
   kInstalled,   // the guest is now the primary's twin

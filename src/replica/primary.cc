@@ -78,7 +78,13 @@ size_t Primary::held_bytes() const {
 // Without a vote the guest gets no batches, so its connections can't time out during an outage.
 bool Primary::takes_input() const {
   return replica_.client_side.has_vote() && !first_batch_due_ && batcher_.has_room() &&
-         held_bytes() < kMaxHeldBytes;
+         held_bytes() < kMaxHeldBytes && !throttled();
+}
+
+// A guest without input changes nothing, so the link can catch up with a burst. This counts as lag,
+// so if it is needed for long or often, the backup is dropped instead.
+bool Primary::throttled() const {
+  return checkpointer_ && checkpointer_->outrun_for() > replica_.settings.lag_limit;
 }
 
 bool Primary::wants_packets() {
@@ -158,7 +164,12 @@ bool Primary::on_message(const Message& message) {
 }
 
 void Primary::on_image(ImageEvent event, uint64_t /*checkpoint*/) {
-  if (checkpointer_) checkpointer_->on_image(event);
+  if (!checkpointer_) return;
+  checkpointer_->on_image(event);
+  if (event == ImageEvent::kOutrun && checkpointer_->outruns_joiner()) {
+    note_ = fmt::format("No backup can catch up: {}.", kOutrun);
+    replica_.machine.log(note_);
+  }
 }
 
 void Primary::describe(Status& status) const {

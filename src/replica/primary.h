@@ -27,6 +27,7 @@ class Primary : public Role {
 
  private:
   bool takes_input() const;
+  bool throttled() const;
   void issue_batch(uint8_t flags);
   size_t held_bytes() const;
 

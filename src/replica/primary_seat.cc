@@ -23,7 +23,7 @@ Time Primary::vote_until() const {
 }
 
 void Primary::keep_seat() {
-  if (peer_) peer_->note_lag(batcher_.backup_lag());
+  if (peer_) peer_->note_lag(throttled() ? checkpointer_->outrun_for() : batcher_.backup_lag());
   if (seat_.swapping()) return;
   const Record& record = seat_.record();
   if (record.epoch == 0) return claim_first_epoch();
@@ -102,6 +102,7 @@ void Primary::drop_peer() {
 
 std::optional<std::string> Primary::peer_fault() const {
   if (!peer_) return "the backup was gone";
+  if (throttled() && peer_->lags()) return kOutrun;
   if (auto fault = peer_->fault()) return fault;
   return checkpointer_ ? checkpointer_->fault() : std::nullopt;
 }

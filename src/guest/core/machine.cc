@@ -20,6 +20,7 @@ constexpr int kPollsPerLookAtClock = 64;
 // Each page in the queue lengthens a checkpoint's pause, so beyond this many they come before
 // input.
 constexpr uint64_t kMaxPagesToProtect = 2048;
+constexpr int kMaxProtectedBeforeBatch = 512;
 constexpr timespec kFullRingPause = {.tv_sec = 0, .tv_nsec = 20'000};
 
 int64_t real_time_ns() {
@@ -91,7 +92,9 @@ void call_on_machine_stack(void (*function)()) {
 }
 
 void wait_for_input() {
-  while (pages_to_protect() > kMaxPagesToProtect) protect_one_page();
+  for (int left = kMaxProtectedBeforeBatch; left > 0 && pages_to_protect() > kMaxPagesToProtect;
+       --left)
+    protect_one_page();
   // The queue neither wakes the guest nor keeps it spinning, or an idle one would never rest.
   wait_until([] {
     while (machine().input.empty() && pages_to_protect() > 0) protect_one_page();
