@@ -41,6 +41,10 @@ void OpenPages::start_closing(Time now, size_t most, PageList& pages) {
   }
 }
 
+void OpenPages::close_busy_pages_too() {
+  for (; !busy_.empty(); busy_.pop_front()) fresh_.push_back(busy_.front().page);
+}
+
 void OpenPages::closed(size_t count, PageList& pages) {
   ABREAST_CHECK(count <= closing_.size());
   auto end = closing_.begin() + static_cast<ptrdiff_t>(count);

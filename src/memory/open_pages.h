@@ -20,6 +20,8 @@ class OpenPages {
 
   // Appends at most `most` pages that should be closed now. They count as open until closed().
   void start_closing(Time now, size_t most, PageList& pages);
+  // Those of the busy pages that aren't busy any more can then be left out of a pause.
+  void close_busy_pages_too();
   // The first `count` that were being closed now are. Appends them.
   void closed(size_t count, PageList& pages);
 

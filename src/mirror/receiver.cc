@@ -21,13 +21,16 @@ void Receiver::run() {
   for (;;) {
     check_stopping();
     stale_bytes_.store(restorer_.stale_bytes(), std::memory_order_relaxed);
-    Time due = reviewed_while_parked_ ? Time::max() : rhythm_.due();
+    Time due = rhythm_.due();
+    if (rhythm_.taken_at() < hurry_until_) due = rhythm_.taken_at() + kHurriedPeriod;
+    if (reviewed_while_parked_) due = Time::max();
     if (auto command = next_command()) {
       if (!std::exchange(reviewed_while_parked_, true)) review(true);
       if (command->order == Order::kInstall) install();
     } else if (Clock::now() >= due) {
       check_guest_can_run();
       review(false);
+      listen();  // however long reviews take, they mustn't keep the deltas waiting
     } else if (!listen()) {
       bool listening = !arrived() && !failed_;
       wait(due, listening ? POLLIN | (setup_.bulk.wants_write() ? POLLOUT : 0) : 0);
@@ -39,6 +42,10 @@ void Receiver::run() {
 bool Receiver::listen() {
   if (arrived() || failed_) return false;
   try {
+    if (answer_owed_ && setup_.image.backlog() <= kSmallBacklog) {
+      answer_owed_ = false;
+      send(Kind::kCaughtUp, {});
+    }
     setup_.bulk.flush();
     auto message = receive();
     if (!message) return false;
@@ -64,7 +71,11 @@ bool Receiver::take(const BulkHeader& header, Bytes body) {
       return take_offers(body);
     case Kind::kPrepare:
       expect_more(kCutComesWithin);
-      if (setup_.image.follows_writes() && !reviewed_while_parked_) review(true);
+      setup_.image.prepare_for_cut();
+      if (setup_.image.follows_writes()) hurry_until_ = Clock::now() + kCutComesWithin;
+      return true;
+    case Kind::kCaughtUp:
+      answer_owed_ = true;
       return true;
     case Kind::kProof:
       return !verifier_ || verifier_->take(header.number, body);
@@ -129,7 +140,8 @@ void Receiver::install() {
   restorer_.install();
   if (verifier_) verifier_->judge(checkpoint_);
   stale_bytes_.store(0, std::memory_order_relaxed);
-  ended_ = reviewed_while_parked_ = false;
+  ended_ = reviewed_while_parked_ = answer_owed_ = false;
+  hurry_until_ = {};
   tell(replica::ImageEvent::kInstalled, checkpoint_++);
   expect_more({});
 }

@@ -38,6 +38,8 @@ class Receiver final : public Worker {
   Time guest_checked_at_{};
   int stopped_checks_ = 0;
   size_t fills_owed_ = 0;
+  Time hurry_until_{};
+  bool answer_owed_ = false;  // to kCaughtUp
   bool ended_ = false;
   bool failed_ = false;
   bool reviewed_while_parked_ = false;

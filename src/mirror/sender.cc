@@ -25,10 +25,8 @@ constexpr double kPagesRemembered = 1024;
 constexpr size_t kMaxUndeliveredAtCut = 512 << 10;
 constexpr Duration kMaxRoundAtCut = 5ms;
 constexpr Duration kOutrunAfter = 3s;
-// Then it gives the guest a moment to close its pages, each of which would lengthen the pause.
-constexpr size_t kSmallBacklog = 24;
-constexpr Duration kMaxWaitForGuest = 600us;
-constexpr Duration kLookAgainAfter = 30us;
+// Then it gives the guests a moment to close their pages, each of which would lengthen the pause.
+constexpr Duration kMaxWaitForGuests = 800us;
 constexpr Duration kCutComesWithin = 2ms;
 
 template <typename Visit>
@@ -114,7 +112,7 @@ void Sender::prepare() {
     Time complain_at = Clock::now() + kOutrunAfter;
     while (last_round_ > *period + kMaxRoundAtCut ||
            setup_.bulk.undelivered_bytes() > kMaxUndeliveredAtCut) {
-      wait(Clock::now() + kLookAgainAfter, 0);
+      wait(Clock::now() + kHurriedPeriod, 0);
       copy_ahead();
       if (Clock::now() < complain_at) continue;
       tell(replica::ImageEvent::kOutrun, checkpoint_);
@@ -123,17 +121,26 @@ void Sender::prepare() {
   }
   expect_more(kCutComesWithin);
   if (setup_.image.follows_writes()) {
-    send(Kind::kPrepare, {});
-    Time give_up = Clock::now() + kMaxWaitForGuest;
-    // The busy pages too, so that the pause finds them in the cache and hardly changed.
-    setup_.image.take_all(pages_);
-    send_changes(pages_, false);
-    for (copy_ahead(); setup_.image.backlog() > kSmallBacklog && Clock::now() < give_up;
-         copy_ahead()) {
-      wait(Clock::now() + kLookAgainAfter, 0);
-    }
+    shrink_remainder();
   }
   tell(replica::ImageEvent::kReadyToCut, checkpoint_);
+}
+
+// Only the connections that differ wait for this, and everyone waits for whatever it leaves.
+void Sender::shrink_remainder() {
+  Time give_up = Clock::now() + kMaxWaitForGuests;
+  auto copy_while = [&](auto condition) {
+    for (copy_ahead(); condition() && Clock::now() < give_up; copy_ahead()) {
+      wait(Clock::now() + kHurriedPeriod, awaits_answer() ? POLLIN : 0);
+    }
+  };
+  send(Kind::kPrepare, {});
+  setup_.bulk.flush();
+  setup_.image.prepare_for_cut();
+  copy_while([&] { return setup_.image.backlog() > kSmallBacklog; });
+  send(Kind::kCaughtUp, {});
+  backup_is_behind_ = true;
+  copy_while([&] { return backup_is_behind_; });
 }
 
 void Sender::capture(uint64_t checkpoint) {
@@ -146,6 +153,7 @@ void Sender::capture(uint64_t checkpoint) {
   // The shadow must stay as it was at the cut, for as long as the backup may want a page of it.
   drain_to(0, 0);
   checkpoint_ = checkpoint + 1;
+  backup_is_behind_ = false;
   expect_more({});
 }
 
@@ -178,7 +186,12 @@ void Sender::send_whole(Pages pages) {
 }
 
 void Sender::answer_wants() {
-  while (auto message = unanswered_.empty() ? std::nullopt : receive()) {
+  while (auto message = awaits_answer() ? receive() : std::nullopt) {
+    if (message->first.kind == Kind::kCaughtUp) {
+      if (message->first.checkpoint == checkpoint_) backup_is_behind_ = false;
+      continue;
+    }
+    if (unanswered_.empty()) throw Error(kNonsense);
     memory::Image image = setup_.image.image();
     PageList wanted;
     Reader reader(message->second);

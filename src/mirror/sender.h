@@ -19,12 +19,14 @@ class Sender final : public Worker {
   void copy_everything();
   void copy_ahead();
   void prepare();
+  void shrink_remainder();
   void capture(uint64_t checkpoint);
   // If `paced`, waits for the link as it goes.
   void send_changes(memory::Pages pages, bool paced);
   void send_whole(memory::Pages pages);
   void send_proof();
   void answer_wants();
+  bool awaits_answer() const { return !unanswered_.empty() || backup_is_behind_; }
   void drain_to(size_t unsent_bytes, size_t unanswered_offers);
 
   Rhythm rhythm_;
@@ -33,6 +35,7 @@ class Sender final : public Worker {
   PageList rewritten_;
   Buffer body_;
   Duration last_round_{};
+  bool backup_is_behind_ = false;
 
   std::deque<size_t> unanswered_;  // how many pages each kOffers named
   double wanted_share_ = 0;        // of recent offers

@@ -42,6 +42,10 @@ class TrackedImage {
   void take_some(PageList& pages);
   // Whether taking pages costs so little that it can be done at any time.
   bool follows_writes() const { return log_.has_value(); }
+  // A cut is near, so as few pages as possible should be left for its take_all().
+  void prepare_for_cut() {
+    if (log_) log_->close_busy_pages_too();
+  }
   // How many pages take_some() left out, not counting any that are written all the time.
   size_t backlog() const { return log_ ? log_->backlog() : 0; }
 

@@ -55,7 +55,9 @@ std::optional<std::pair<BulkHeader, Bytes>> Worker::receive() {
   if (!message) return std::nullopt;
   Reader reader(*message);
   auto header = reader.take<BulkHeader>();
-  if (!header || header->epoch != setup_.epoch || header->checkpoint != checkpoint_) {
+  // Nobody waits long for a hint, so one may be late.
+  if (!header || header->epoch != setup_.epoch ||
+      (header->checkpoint != checkpoint_ && header->kind != BulkHeader::Kind::kCaughtUp)) {
     throw Error(kNonsense);
   }
   return std::pair(*header, reader.rest());

@@ -17,11 +17,12 @@ struct BulkHeader {
     kExtents,  // the first message: the pages that exist. `number` is the seed of the offers
     kDelta,
     kOffers,
-    kWants,    // from the backup, one for each kOffers: the pages that it doesn't have
-    kFill,     // one for each kWants that names any: a delta that replaces them
-    kPrepare,  // a hint: a cut is near
-    kProof,    // when verifying: a stretch of the primary's live image, from page `number`
-    kEnd,      // the checkpoint is complete, but for any kFill that is still owed
+    kWants,     // from the backup, one for each kOffers: the pages that it doesn't have
+    kFill,      // one for each kWants that names any: a delta that replaces them
+    kPrepare,   // a hint: a cut is near
+    kCaughtUp,  // a hint: the primary has little left. The backup answers alike, once it has too
+    kProof,     // when verifying: a stretch of the primary's live image, from page `number`
+    kEnd,       // the checkpoint is complete, but for any kFill that is still owed
   };
 
   Kind kind = Kind::kDelta;
@@ -29,6 +30,10 @@ struct BulkHeader {
   uint64_t checkpoint = 0;
   uint64_t number = 0;
 };
+
+// Just before a cut, pages are taken this often, until no more than this many wait to be closed.
+inline constexpr Duration kHurriedPeriod = 40us;
+inline constexpr size_t kSmallBacklog = 16;
 
 inline constexpr const char* kNonsense = "it sent part of an image that made no sense";
 

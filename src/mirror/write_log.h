@@ -23,6 +23,7 @@ class WriteLog {
   // The same, and also those that are still open.
   void take_all(memory::PageList& pages);
 
+  void close_busy_pages_too() { open_.close_busy_pages_too(); }
   size_t backlog() const { return open_.backlog(); }
 
  private:
