@@ -15,7 +15,7 @@ to use the simulator, and what it checks, is in [docs/simulator.md](../docs/simu
 - **Steps are recognised from the node's calls,** so the cores carry no hooks. A pause inside a call
   puts off the rest of that round's effects, and a crash drops them.
 
-100,000 seeds take about 35 s on 12 threads of a shared 32-core VM, and are 89 simulated hours.
+100,000 seeds took 30 to 53 s on 12 threads of a shared 32-core VM, and are 89 simulated hours.
 
 ## Bugs in the protocol
 
@@ -37,7 +37,7 @@ The comparator, the rewriter and the restorer had no bug that it could find.
   the gap. Each byte is still checked against both replicas and against earlier copies.
 - *A named backup never gives up* (7611, 47426). One whose enrolment landed after it had asked, or
   was rolled back before it heard, can't know. The primary had died while still alone.
-- *Any rollback is safe* (3424). One that undoes an epoch and nothing that the loser saw is the
+- *Any rollback is safe* (3424, 2668838). One that undoes an epoch and nothing that the loser saw is the
   same, to the loser, as its peer dying.
 - *A pair begins at the enrolment's write* (408766). If the arbiter goes away before its reply
   arrives, the primary must settle that swap first, and is silent until then.

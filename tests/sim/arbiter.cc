@@ -109,7 +109,8 @@ bool Arbiter::could_be_noticed(const State& old) const {
     const State& seen = last_seen_.at(host->index());
     uint64_t restoration =
         replica::decode_record(seen.text.value_or("")).value_or(Record{}).restoration;
-    return named && host->state() != nullptr &&
+    // One whose guest has just died may not know it yet, and can still swap.
+    return named && host->running() && host->has_caught_up() &&
            std::pair(restoration, seen.version) <= std::pair(record.restoration, old.version);
   });
 }
