@@ -33,10 +33,10 @@ std::string_view view_of(const std::array<char, kSize>& text) {
   return {text.data(), kSize};
 }
 
-// What every request needs, whatever its type.
+// What every request needs. An echo comes from the network, and so may have no terminal.
 bool is_sound(const Message& request) {
-  return request.well_formed && request.has({kTerminal}) && parse_number(request[kClock]) &&
-         parse_number(request[kTrace]);
+  return request.well_formed && (request.has({kTerminal}) || request.type == "0800") &&
+         parse_number(request[kClock]) && parse_number(request[kTrace]);
 }
 
 bool start_download(const Message& request, Download& download) {

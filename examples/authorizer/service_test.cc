@@ -121,6 +121,12 @@ TEST_F(ServiceTest, Echoes) {
   EXPECT_EQ(ask(common(), "0800", "0810"), bare("30"));
 }
 
+TEST_F(ServiceTest, AnEchoNeedsNoTerminal) {
+  Fields echo{{kClock, "0101000000"}, {kTrace, "000003"}, {kNetworkCode, "301"}};
+  Fields accepted{{kResponseCode, "00"}};
+  EXPECT_EQ(ask(echo, "0800", "0810"), echo + accepted);
+}
+
 TEST_F(ServiceTest, ABadCountOfRecordsGets30) {
   for (const char* count : {"0000", "12", "00001", "00x1"}) {
     EXPECT_EQ(ask(common() + Fields{{kOptions, count}}, "0300", "0310"), bare("30"));
