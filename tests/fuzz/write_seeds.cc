@@ -115,12 +115,12 @@ void seed_link_and_arbiter() {
   std::string header = R"({"header":{"revision":"9"},)";
   std::string kvs = R"("kvs":[{"key":"aw==","version":"3","value":"dGV4dA=="}])";
   std::string range = R"({"response_range":{)" + kvs + "}}";
-  for (const std::string& body :
-       {header + kvs + "}", header + R"("kvs":[{"version":"-9223372036854775808"}]})",
-        header + R"("responses":[)" + range + "]}",
-        header + R"("succeeded":true,"responses":[{},)" + range + "]}",
-        header + R"("token":"t","error":"etcdserver: no leader"})"}) {
-    seed("etcd", as_bytes(body));
+  const std::vector<std::string> rests = {
+      kvs + "}", R"("kvs":[{"version":"-9223372036854775808"}]})",
+      R"("responses":[)" + range + "]}", R"("succeeded":true,"responses":[{},)" + range + "]}",
+      R"("token":"t","error":"etcdserver: no leader"})"};
+  for (const std::string& rest : rests) {
+    seed("etcd", as_bytes(header + rest));
   }
 }
 

@@ -19,6 +19,7 @@ def main(names):
         if not names:
             checks.lint(tally)
             checks.run_unit_tests(tally)
+            checks.run_instrumented(tally)
         # These measure stalls, so they have the machine to themselves.
         system.run_matching(tally, names)
     return tally.conclude()

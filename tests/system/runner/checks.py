@@ -1,4 +1,4 @@
-"""Everything before the system tests: format, build, lint and CTest."""
+"""Everything before the system tests: format, build, lint, CTest, sanitizers and fuzzers."""
 
 import contextlib
 import json
@@ -15,6 +15,7 @@ from runner.commands import CORES, as_root, run
 SOURCE_FOLDERS = ("src", "examples", "tools", "tests")
 CTEST_LINE = re.compile(r"Test +#\d+: (\S+) \.*[ *]*(\w.*?) +([\d.]+) sec$", re.MULTILINE)
 CTEST_TIMEOUT_S = 1200
+INSTRUMENTED = (("sanitize", "address,undefined"), ("sanitize", "thread"), ("fuzz", "10"))
 
 
 def _sources():
@@ -73,3 +74,15 @@ def run_unit_tests(tally):
         print(outcome.output)
         if all(verdict == "Passed" for _, verdict, _ in verdicts):
             tally.record("ctest", False, outcome.seconds)
+
+
+def run_instrumented(tally):
+    """Each has a build of its own and ends on a few cores, so they run side by side."""
+
+    def run_one(tool, argument):
+        tally.record(f"tools/{tool} {argument}", *run([Path(ROOT, "tools", tool), argument]))
+
+    print("Running the sanitizers and fuzzers")
+    with ThreadPoolExecutor(min(CORES, len(INSTRUMENTED))) as pool:
+        for future in [pool.submit(run_one, *each) for each in INSTRUMENTED]:
+            future.result()
