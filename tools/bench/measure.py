@@ -1,132 +1,130 @@
-"""`./run bench`: runs one benchmark in a lab of its own, and prints its figures last."""
+"""`./run bench`: runs benchmarks one after another, and prints their figures last."""
 
 import argparse
+import contextlib
+import dataclasses
 import json
 import os
-import resource
-import statistics
-import sys
+import subprocess
 import time
 
 from bench.benchmarks import BENCHMARKS, MAIN_LAB, MAIN_LOAD
-from bench.plot import write_plot
-from bench.soak import Soak
-from bench.watcher import Watcher, memory_mib
-from lab.clients import Load
-from lab.driver import Lab
+from bench.labs import Labs
+from bench.run import Run
+from lab import LabError
 from lab.layout import built
 
 LAB_OPTIONS = (
     "mode inject cards churn churn_from spares link_rtt link_mbit client_rtt client_loss client_rps"
 ).split()
 LOAD_OPTIONS = "connections rate hw_share card_skew connection_skew workers seed".split()
-LATENCIES = ("p50_ms", "p99_ms", "p999_ms", "longest_stall_ms")
+BRIEF_WIDTH = 149
 
 
 def _parse(arguments):
-    listing = "\n".join(f"  {name:12} {each.about}" for name, each in BENCHMARKS.items())
+    listing = "\n".join(f"  {name:24}{each.about}" for name, each in BENCHMARKS.items())
     parser = argparse.ArgumentParser(
         prog="./run bench",
         epilog=f"benchmarks:\n{listing}\n\nSee docs/lab.md and docs/load.md for the options.",
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
-    parser.add_argument("name", nargs="?", choices=BENCHMARKS, default="main")
+    parser.add_argument("names", nargs="*", default=["main"], metavar="NAME")
+    parser.add_argument("--brief", action="store_true", help="print one line for each, and no more")
     parser.add_argument("--seconds", type=float, help="the length of the measured part")
-    parser.add_argument("--faults", type=int, metavar="N", help="how many random faults")
+    parser.add_argument("--faults", type=int, metavar="N", help="how many random faults, for soak")
     parser.add_argument("--fault-seed", type=int, metavar="N", help="repeats their schedule")
+    parser.add_argument("--dials", type=int, metavar="N", help="how many connections, for redial")
     for name in LAB_OPTIONS + LOAD_OPTIONS:
         parser.add_argument("--" + name.replace("_", "-"), metavar="X")
     parser.add_argument("--set", action="append", metavar="SECTION.KEY=VALUE")
     parser.add_argument("--load", action="append", default=[], metavar="OPTION=VALUE")
-    return parser.parse_args(arguments)
+    given = parser.parse_intermixed_args(arguments)
+    if unknown := set(given.names) - set(BENCHMARKS):
+        parser.error(f"there is no benchmark {', '.join(unknown)}; see --help")
+    return given
 
 
-def _options(given, benchmark):
-    def overrides(names):
+def _settings(given, benchmark):
+    """The benchmark, with the main job under it and the command line over it."""
+
+    def overrides(*names):
         return {name: value for name in names if (value := getattr(given, name)) is not None}
 
-    lab = MAIN_LAB | benchmark.lab | overrides([*LAB_OPTIONS, "set"])
-    load = MAIN_LOAD | {"cards": lab["cards"]} | benchmark.load | overrides(LOAD_OPTIONS)
+    lab = MAIN_LAB | benchmark.lab | overrides(*LAB_OPTIONS, "set")
+    load = MAIN_LOAD | benchmark.load | overrides(*LOAD_OPTIONS)
     for name, _, value in (each.partition("=") for each in given.load):
         load[name.replace("-", "_")] = value or True
-    load["duration"] = given.seconds or benchmark.seconds
-    # Unlike a guest, a bare server needs a real descriptor for each connection.
-    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1] - 100
-    if lab.get("mode") == "kernel" and int(load["connections"]) > most:
-        print(f"The limit on open files allows a bare server only {most} connections.")
-        load["connections"] = most
-    return lab, load
+    others = overrides("seconds", "faults", "fault_seed", "dials")
+    return dataclasses.replace(benchmark, lab=lab, load=load, **others)
 
 
-def _follow_schedule(lab, faults, seconds):
-    start = time.monotonic()
-    for share, words in (*faults, (1, None)):
-        time.sleep(max(0, start + share * seconds - time.monotonic()))
-        if words:
-            lab.fault(words)
-            print(f"fault {words}")
+def _show(value):
+    if isinstance(value, list):
+        return "/".join(map(_show, value))
+    if isinstance(value, float):
+        return f"{value:.0f}" if abs(value) >= 100 else f"{round(value, 3):.3g}"
+    return json.dumps(value)
 
 
-def _figures(lab, watcher, result, memory):
-    """Lines of figures, the most important last."""
-    counts = {
-        name: sum(growth for _, growth in watcher.increases(f"{name}_total"))
-        for name in ("checkpoints", "miscompares")
+def _line(figures):
+    return " ".join(f"{name}={_show(value)}" for name, value in figures.items())
+
+
+def _brief(run, own):
+    if own is None:
+        return f"{run.name} FAILED {' '.join(run.problems[-1].split())}"[:BRIEF_WIDTH]
+    pair = run.figures["pair"]
+    figures = {
+        **dict(zip(("p50", "p99", "p999", "stall"), run.figures["latencies"].values())),
+        "epochs": pair["epoch_changes"],
+        "prot": round(pair["protected_share"], 2),
+        "link": round(pair["link_mb_s"]),
     }
-    for name in ("pause", "wait"):
-        total = sum(growth for _, growth in watcher.increases(f"checkpoint_{name}_ms_total"))
-        counts[f"mean_{name}_ms"] = round(total / max(counts["checkpoints"], 1), 3)
-    statuses = [status for _, status in watcher.samples]
-    counts["epoch_changes"] = statuses[-1]["epoch"] - statuses[0]["epoch"]
-    counts["protected_share"] = round(statistics.mean(each["protected"] for each in statuses), 2)
-    for unix_ms, words in lab.faults:
-        if words in ("restart", "resume", "heal"):
-            counts["protected_again_s"] = watcher.protected_after_s(unix_ms)
-    costs = {}
-    for machine, mib in memory.items():
-        costs[f"{machine}_cores"] = round(watcher.cores(machine), 2)
-        costs[f"{machine}_memory_mib"] = mib
-    checks = "ok answered wrong resets unanswered connections_opened rate send_lag_p99_ms seed"
-    return [
-        {name: result[name] for name in checks.split()},
-        costs,
-        counts,
-        {name: result[name] for name in LATENCIES},
-    ]
+    # The end of a long line is lost, so the reason for a failure comes before the rest.
+    why = {"why": run.problems[0][-40:]} if run.problems else {}
+    verdict = "FAILED" if run.problems else "ok"
+    return f"{run.name} {verdict} {_line(figures | why | own)}"[:BRIEF_WIDTH]
 
 
-def _progress(line):
-    print(line, file=sys.stderr, flush=True)
+def _perform(run):
+    """Returns the benchmark's own figures, or None if it could not be finished."""
+    print(f"\n{run.name}: {run.settings.about}")
+    try:
+        own = run.settings.scenario(run)
+    except (LabError, subprocess.TimeoutExpired) as error:
+        own = None
+        run.problems.append(str(error))
+    with open(f"{run.folder}/result.json", "w") as file:
+        record = {"problems": run.problems, "own": own, "details": run.details, "loads": run.records}
+        json.dump(record, file, indent=1)
+    print(f"plots in {run.folder}", *(f"problem {each}" for each in run.problems), sep="\n")
+    if own is not None:
+        print(*run.details, _line(own), *map(_line, run.figures.values()), sep="\n")
+    return own
+
+
+@contextlib.contextmanager
+def _printing_to(path):
+    with open(path, "a", buffering=1) as log:
+        with contextlib.redirect_stdout(log), contextlib.redirect_stderr(log):
+            yield
 
 
 def main(arguments):
     given = _parse(arguments)
-    benchmark = BENCHMARKS[given.name]
-    lab_options, load_options = _options(given, benchmark)
-    title = f"{given.name}-{lab_options.get('mode', 'lockstep')}"
-    folder = built(f"bench/{title}-{time.strftime('%Y%m%d-%H%M%S')}-{os.getpid()}")
-    timeline, plot = f"{folder}/timeline.csv", f"{folder}/latency.svg"
-    soak = None
-    if count := given.faults or benchmark.random_faults:
-        soak, load_options["duration"] = Soak(count, given.fault_seed), 0
-
-    print(f"{title}: {benchmark.about}\nStarting a lab in {folder}")
-    with Lab(folder, **lab_options) as lab:
-        with Load(lab, True, _progress, timeline=timeline, **load_options) as load:
-            with Watcher(lab) as watcher:
-                if soak:
-                    soak.run(lab, load)
-                else:
-                    _follow_schedule(lab, benchmark.faults, load_options["duration"])
-        lines = _figures(lab, watcher, load.result, memory_mib(lab))
-
-    write_plot(plot, title, timeline, lab.faults, watcher.increases("checkpoints_total"))
-    with open(f"{folder}/result.json", "w") as file:
-        record = {"lab": lab_options, "load": load_options, "result": load.result, "figures": lines}
-        json.dump(record, file, indent=1)
-    for problem in load.result["problems"]:
-        print(f"problem {problem}")
-    print(f"plot {plot}", *(soak.table(timeline) if soak else ()), sep="\n")
-    for line in lines:
-        print(" ".join(f"{name}={json.dumps(value)}" for name, value in line.items()))
-    return 0 if load.result["ok"] else 1
+    folder = built(f"bench/{time.strftime('%Y%m%d-%H%M%S')}-{os.getpid()}")
+    briefs, failed = [], False
+    with Labs(folder) as labs:
+        for number, name in enumerate(given.names, 1):
+            run = Run(name, labs, f"{folder}/{number}-{name}", _settings(given, BENCHMARKS[name]))
+            with _printing_to(f"{folder}/bench.log") if given.brief else contextlib.nullcontext():
+                briefs.append(_brief(run, _perform(run)))
+            if given.brief:
+                print(briefs[-1])
+            # After a failure the state of its cards is unknown.
+            if run.problems or not run.result["ok"]:
+                labs.close()
+            failed |= bool(run.problems)
+    if len(briefs) > 1 and not given.brief:
+        print("", *briefs, sep="\n")
+    return int(failed)

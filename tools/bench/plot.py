@@ -1,85 +1,119 @@
-"""Latency over time as an SVG, with the faults and checkpoints marked."""
+"""Plots as SVG: latency over time with the faults and checkpoints marked, and curves."""
 
-import csv
+import itertools
 import math
 from html import escape
 
-WIDTH, HEIGHT = 960, 460
-LEFT, RIGHT, TOP, BOTTOM = 70, 930, 60, 340
-STRIP_TOP, STRIP_BOTTOM = 360, 415
-LOWEST_DECADE, HIGHEST_DECADE = -2, 4
-SERIES = {"max_ms": "#b8b8b8", "p99_ms": "#d95f02", "p50_ms": "#1b6ca8"}
+WIDTH, HEIGHT = 960, 480
+LEFT, RIGHT, TOP, BOTTOM = 80, 930, 85, 355
+STRIP_TOP, STRIP_BOTTOM = 390, 445
+COLOURS = {"max": "#a8a8a8", "p99": "#d95f02", "p50": "#1b6ca8"}
+# A long run is drawn in columns of this width, each showing its worst, to keep the file small.
+COLUMN_WIDTH = 2
+MOST_LABELS, LABEL_LINES = 36, 3
 
 
 def _text(x, y, words, anchor="start", colour="#333"):
-    return f'<text x="{x:.1f}" y="{y:.1f}" text-anchor="{anchor}" fill="{colour}">{words}</text>'
+    place = f'x="{x:.0f}" y="{y:.0f}" text-anchor="{anchor}"'
+    return f'<text {place} fill="{colour}">{escape(words)}</text>'
 
 
-def _line(x1, y1, x2, y2, colour, width=1):
-    ends = f'x1="{x1:.1f}" y1="{y1:.1f}" x2="{x2:.1f}" y2="{y2:.1f}"'
-    return f'<line {ends} stroke="{colour}" stroke-width="{width}"/>'
+def _path(moves, colour, width=1):
+    return f'<path fill="none" stroke="{colour}" stroke-width="{width}" d="{"".join(moves)}"/>'
 
 
-def _y(latency_ms):
-    decade = min(math.log10(max(latency_ms, 10**LOWEST_DECADE)), HIGHEST_DECADE)
-    return BOTTOM - (decade - LOWEST_DECADE) / (HIGHEST_DECADE - LOWEST_DECADE) * (BOTTOM - TOP)
+def _latencies(series, width):
+    """Draws {name: [(x, ms)]} on a logarithmic scale that just holds it."""
+    values = [max(ms, 0.01) for points in series.values() for _, ms in points] or [1]
+    lowest = math.floor(math.log10(min(values)))
+    highest = max(math.ceil(math.log10(max(values))), lowest + 2)
+
+    def y(ms):
+        share = (math.log10(max(ms, 10**lowest)) - lowest) / (highest - lowest)
+        return BOTTOM - share * (BOTTOM - TOP)
+
+    for ms in [step * 10**decade for decade in range(lowest, highest) for step in (1, 2, 5)]:
+        yield _path([f"M{LEFT} {y(ms):.0f}H{RIGHT}"], "#eee")
+    for ms in (10**decade for decade in range(lowest, highest + 1)):
+        yield _path([f"M{LEFT} {y(ms):.0f}H{RIGHT}"], "#ccc")
+        yield _text(LEFT - 6, y(ms) + 4, f"{ms:g} ms", "end")
+    for index, (name, points) in enumerate(series.items()):
+        if points:
+            line = " ".join(f"{x:.0f},{y(ms):.0f}" for x, ms in points)
+            yield _path(["M", line], COLOURS[name], width)
+        yield _text(RIGHT - 45 * index, 22, name, "end", COLOURS[name])
 
 
-def _axes(seconds):
-    for decade in range(LOWEST_DECADE, HIGHEST_DECADE + 1):
-        y = _y(10**decade)
-        yield _line(LEFT, y, RIGHT, y, "#e8e8e8")
-        yield _text(LEFT - 6, y + 4, f"{10**decade:g} ms", "end")
-    for second in range(0, int(seconds) + 1, 5 * math.ceil(seconds / 60) if seconds > 10 else 1):
-        yield _text(LEFT + second / seconds * (RIGHT - LEFT), HEIGHT - 25, f"{second} s", "middle")
-
-
-def _latencies(rows, x):
-    for index, (column, colour) in enumerate(SERIES.items()):
-        points = (f"{x(float(row['unix_ms'])):.1f},{_y(float(row[column])):.1f}" for row in rows)
-        yield f'<polyline fill="none" stroke="{colour}" points="{" ".join(points)}"/>'
-        yield _text(RIGHT - 45 * index, 24, column.removesuffix("_ms"), "end", colour)
+def _columns(points):
+    """The greatest value of (x, value) in each column."""
+    for column, members in itertools.groupby(points, lambda point: point[0] // COLUMN_WIDTH):
+        yield column * COLUMN_WIDTH, max(value for _, value in members)
 
 
 def _checkpoints(increases, x):
     rates = [
-        (unix_ms, count * 1000 / (unix_ms - earlier_ms))
+        (x(unix_ms), count * 1000 / (unix_ms - earlier_ms))
         for (earlier_ms, _), (unix_ms, count) in zip(increases, increases[1:])
-        if count and x(unix_ms) <= RIGHT
+        if count and x(unix_ms) <= RIGHT and unix_ms - earlier_ms > 50
     ]
     most = max((rate for _, rate in rates), default=0)
-    yield _text(LEFT, STRIP_TOP - 3, f"checkpoints (the tallest bar is {most:.0f} a second)")
-    for unix_ms, rate in rates:
-        top = STRIP_BOTTOM - rate / most * (STRIP_BOTTOM - STRIP_TOP)
-        yield _line(x(unix_ms), STRIP_BOTTOM, x(unix_ms), top, "#1b9e77", 2)
+    yield _text(LEFT, STRIP_TOP - 8, "checkpoints a second", colour="#1b9e77")
+    yield _text(LEFT - 6, STRIP_TOP + 8, f"{most:.0f}", "end")
+    yield _path([f"M{LEFT} {STRIP_BOTTOM}H{RIGHT}"], "#ccc")
+    height = STRIP_BOTTOM - STRIP_TOP
+    bars = (f"M{at:.0f} {STRIP_BOTTOM}v-{rate / most * height:.0f}" for at, rate in _columns(rates))
+    yield _path(bars, "#1b9e77", COLUMN_WIDTH)
 
 
 def _faults(faults, x):
+    labelled, moves = len(faults) <= MOST_LABELS, []
     for index, (unix_ms, words) in enumerate(faults):
-        yield _line(x(unix_ms), TOP - 20, x(unix_ms), STRIP_BOTTOM, "#c00")
-        yield _text(x(unix_ms) + 4, TOP - 14 + 12 * (index % 2), escape(words), colour="#c00")
+        top = 32 + 14 * (index % LABEL_LINES) if labelled else TOP - 12
+        moves.append(f"M{x(unix_ms):.0f} {top}V{STRIP_BOTTOM if labelled else TOP}")
+        if labelled:
+            yield _text(x(unix_ms) + 3, top + 10, words, colour="#c00")
+    yield _path(moves, "#c00", 0.6)
 
 
-def write_plot(path, title, timeline_path, faults, checkpoint_increases):
-    """Draws abreast-load's timeline. The marks are lists of (Unix time in ms, what)."""
-    with open(timeline_path) as file:
-        rows = [row for row in csv.DictReader(file) if int(row["count"])]
-    start_ms = float(rows[0]["unix_ms"]) if rows else 0
-    span_ms = max(float(rows[-1]["unix_ms"]) - start_ms if rows else 0, 1000)
+def _write(path, title, shapes):
+    opening = (
+        f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {HEIGHT}" '
+        'font-family="sans-serif" font-size="13"><rect width="100%" height="100%" fill="white"/>'
+    )
+    with open(path, "w") as file:
+        file.write("\n".join([opening, _text(LEFT, 22, title), *shapes, "</svg>\n"]))
+
+
+def write_plot(path, title, rows, faults, checkpoint_increases):
+    """Draws a timeline's rows. The marks are lists of (Unix time in ms, what)."""
+    times = [row["unix_ms"] for row in rows] or [unix_ms for unix_ms, _ in checkpoint_increases]
+    start_ms, seconds = times[0], max((times[-1] - times[0]) / 1000, 1)
 
     def x(unix_ms):
-        return LEFT + (unix_ms - start_ms) / span_ms * (RIGHT - LEFT)
+        return LEFT + (unix_ms - start_ms) / 1000 / seconds * (RIGHT - LEFT)
 
-    shapes = [
-        f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {HEIGHT}" '
-        'font-family="sans-serif" font-size="12">',
-        '<rect width="100%" height="100%" fill="white"/>',
-        _text(LEFT, 24, escape(title)),
-        *_axes(span_ms / 1000),
-        *_latencies(rows, x),
-        *_checkpoints(checkpoint_increases, x),
-        *_faults(faults, x),
-        "</svg>\n",
-    ]
-    with open(path, "w") as file:
-        file.write("\n".join(shapes))
+    series = {
+        name: [*_columns((x(row["unix_ms"]), row[f"{name}_ms"]) for row in rows if row["count"])]
+        for name in COLOURS
+    }
+    tick_s = next((each for each in (1, 2, 5, 10, 20, 60, 120) if seconds / each <= 12), 300)
+    ticks = (
+        _text(x(start_ms + second * 1000), HEIGHT - 15, f"{second} s", "middle")
+        for second in range(0, int(seconds) + 1, tick_s)
+    )
+    marks = [*_checkpoints(checkpoint_increases, x), *_faults(faults, x)]
+    _write(path, title, [*_latencies(series, 1), *ticks, *marks])
+
+
+def write_curve(path, title, axis, points):
+    """Draws (x, p50, p99) evenly spaced, which suits steps of equal size or of equal ratio."""
+    places = [LEFT + (index + 0.5) / len(points) * (RIGHT - LEFT) for index in range(len(points))]
+    series = {
+        "p99": [(place, p99) for place, (_, _, p99) in zip(places, points)],
+        "p50": [(place, p50) for place, (_, p50, _) in zip(places, points)],
+    }
+    shapes = [*_latencies(series, 2), _text((LEFT + RIGHT) / 2, BOTTOM + 50, axis, "middle")]
+    for place, (value, _, p99) in zip(places, points):
+        shapes.append(_text(place, BOTTOM + 24, f"{value:g}", "middle"))
+        shapes.append(_text(place, TOP - 12, f"{p99:.3g}" if p99 < 100 else f"{p99:.0f}", "middle", COLOURS["p99"]))
+    _write(path, title, shapes)

@@ -1,11 +1,13 @@
 """Watches a lab during a benchmark: its status over time, and what each machine costs."""
 
 import contextlib
+import math
 import os
 import threading
 import time
 
 from lab import processes
+from lab.layout import LINK, port
 
 INTERVAL_S = 0.2
 
@@ -16,6 +18,7 @@ class Watcher:
     def __init__(self, lab):
         self.samples = []  # (Unix time in ms, the lab's status)
         self._lab = lab
+        self._link_bytes = []  # at each sample
         self._ticks = {}  # (machine, pid, start time) -> [first reading, last reading]
         self._stop = threading.Event()
         self._thread = threading.Thread(target=self._watch)
@@ -41,29 +44,44 @@ class Watcher:
                     ticks = int(fields[11]) + int(fields[12])
                     first = 0 if self.samples else ticks
                     self._ticks.setdefault((machine, *process), [first, ticks])[1] = ticks
+        self._link_bytes.append(_link_bytes(self._lab))
         self.samples.append((time.time() * 1000, self._lab.status()))
 
     def increases(self, counter):
         """(Unix time in ms, growth) for each sample. A new primary counts from nothing."""
         growth, last = [], None
         for unix_ms, status in self.samples:
-            if status["primary"]:
+            if status["primary"] and counter in status:
                 if last:
                     same = status["primary"] == last["primary"] and status[counter] >= last[counter]
                     growth.append((unix_ms, status[counter] - (last[counter] if same else 0)))
                 last = status
         return growth
 
-    def protected_after_s(self, unix_ms):
-        """How long after that moment the pair was first seen protected, or None."""
-        later = (when for when, status in self.samples if when > unix_ms and status["protected"])
-        return next((round((when - unix_ms) / 1000, 1) for when in later), None)
+    def total(self, counter):
+        return sum(growth for _, growth in self.increases(counter))
+
+    def seconds(self):
+        return (self.samples[-1][0] - self.samples[0][0]) / 1000
+
+    def link_mb(self, start_ms=0, end_ms=math.inf):
+        """Millions of bytes sent over the link, both ways, between the samples around that time."""
+        readings = [(unix_ms, sent) for (unix_ms, _), sent in zip(self.samples, self._link_bytes)]
+        before = [sent for unix_ms, sent in readings if unix_ms <= start_ms] or self._link_bytes[:1]
+        after = [sent for unix_ms, sent in readings if unix_ms >= end_ms] or self._link_bytes[-1:]
+        return (after[0] - before[-1]) / 1e6
 
     def cores(self, machine):
         """The mean number of cores that the machine's replica and guest kept busy."""
         ticks = sum(last - first for key, (first, last) in self._ticks.items() if key[0] == machine)
-        seconds = (self.samples[-1][0] - self.samples[0][0]) / 1000
-        return ticks / os.sysconf("SC_CLK_TCK") / seconds
+        return ticks / os.sysconf("SC_CLK_TCK") / self.seconds()
+
+
+def _link_bytes(lab):
+    """All that the switch has received from the machines on the link."""
+    with lab.inside("switch"), open("/proc/thread-self/net/dev") as file:
+        interfaces = [line.replace(":", " ").split() for line in file]
+    return sum(int(received) for name, received, *_ in interfaces if name.startswith(port("", LINK)))
 
 
 def _families(lab):

@@ -68,6 +68,11 @@ class Client:
                 return line
             raise LabError(f"{self.name} never said `{start}`. It last said {self._lines[-5:]}")
 
+    def said(self, start):
+        """The latest progress line that starts with `start`, or an empty one."""
+        with self._changed:
+            return next((line for line in reversed(self._lines) if line.startswith(start)), "")
+
     def is_running(self):
         return self._process.poll() is None
 
@@ -76,7 +81,7 @@ class Client:
         if self.result is None:
             if self._options.get("duration") == 0:
                 self._process.terminate()
-            status = self._process.wait(timeout_s + self._options.get("duration", 0))
+            status = self._process.wait(timeout_s + float(self._options.get("duration", 0)))
             self._output.seek(0)
             text = self._output.read()
             with open(self._log_path, "a") as log:

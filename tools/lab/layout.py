@@ -10,6 +10,9 @@ NAMESPACES = "/run/netns"
 MACHINE_NAMES = "abcdefghijklmnopqrstuvwxyz"
 MEMBERS = ("etcd1", "etcd2", "etcd3")
 
+# The modes in which the server runs on kernel TCP, without Abreast.
+BARE_MODES = ("kernel", "keepalived")
+
 SERVICE_ADDRESS = "198.18.0.10"
 SERVICE_PORT = 8583
 CLIENT_ADDRESSES = [f"198.18.0.{host}" for host in range(1, 9)]
@@ -24,10 +27,12 @@ def built(program):
 
 
 def address(node, network):
-    """A machine's or an etcd member's address on the link or the arbiter's network."""
+    """A machine's or an etcd member's address on a network. On the front, only VRRP uses it."""
     if node in MEMBERS:
         return f"198.18.2.{MEMBERS.index(node) + 1}"
     index = MACHINE_NAMES.index(node)
+    if network == FRONT:
+        return f"198.18.0.{index + 101}"
     return f"198.18.1.{index + 1}" if network == LINK else f"198.18.2.{index + 101}"
 
 

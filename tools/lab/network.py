@@ -34,9 +34,9 @@ def build_network(state, options):
     nodes = ["switch", "clients", *state.machines, *state.members]
     _ip(layout, None, [f"netns add {layout.namespace(node)}" for node in nodes])
     for node in nodes:
-        _tune(layout, node, NO_IPV6)
-    _tune(layout, "switch", NO_BRIDGE_NETFILTER)
-    _tune(layout, "clients", WIDE_PORT_RANGE)
+        tune(layout, node, NO_IPV6)
+    tune(layout, "switch", NO_BRIDGE_NETFILTER)
+    tune(layout, "clients", WIDE_PORT_RANGE)
 
     commands = {node: ["link set lo up"] for node in nodes}
     for network, attached in networks.items():
@@ -70,7 +70,7 @@ def _ip(layout, node, commands):
     processes.run(["ip", *where, "-batch", "-"], "\n".join(commands) + "\n")
 
 
-def _tune(layout, node, settings):
+def tune(layout, node, settings):
     with entered(layout, node):
         for name, value in settings.items():
             # A kernel without IPv6 or bridge netfilter has nothing to turn off.
@@ -86,8 +86,11 @@ def _mac(node, network):
 def _interface_commands(state, node, network, attached):
     up = f"link set dev {network} mtu {MTU[network]} up"
     if network == FRONT:
-        bare = [SERVICE_ADDRESS] if state.mode == "kernel" else []
-        addresses = CLIENT_ADDRESSES if node == "clients" else bare
+        if node == "clients":
+            addresses = CLIENT_ADDRESSES
+        else:
+            bare = {"kernel": [SERVICE_ADDRESS], "keepalived": [address(node, FRONT)]}
+            addresses = bare.get(state.mode, [])
         return [up, *(f"address add {each}/24 dev {network}" for each in addresses)]
     # Neighbours are static, so that a cut brings no "host unreachable" and a heal no wait for ARP.
     return [

@@ -3,7 +3,7 @@
 import argparse
 import tomllib
 
-from lab.layout import MACHINE_NAMES
+from lab.layout import BARE_MODES, MACHINE_NAMES
 
 
 def _number(kind, most):
@@ -34,7 +34,7 @@ def parse_options(arguments):
         prog="./run lab up", usage="%(prog)s DIR [options] [-- GUEST COMMAND]", allow_abbrev=False
     )
     add = parser.add_argument
-    add("--mode", choices=("lockstep", "periodic", "solo", "kernel"), default="lockstep")
+    add("--mode", choices=("lockstep", "periodic", "solo", *BARE_MODES), default="lockstep")
     add("--inject", choices=("none", "stack", "all"), default="stack")
     add("--spares", type=_number(int, len(MACHINE_NAMES) - 2), default=0, metavar="N")
     add("--link-rtt", type=_number(float, 10_000), default=0, metavar="MS")
@@ -50,6 +50,8 @@ def parse_options(arguments):
     add("--arbiter-tls", action="store_true", help="reach etcd by https, with client certificates")
     add("--plant", metavar="BUG", help="switch on a bug from src/base/planted.h")
     add("--unstarted", action="store_true", help="leave the machines off until `restart`")
+    add("--unprotected", action="store_true", help="return once it serves, protected or not")
+    add("--vrrp-interval", type=_number(float, 40), default=1, metavar="S", help="for keepalived")
     add("--set", type=_setting, action="append", default=[], metavar="[MACHINE:]SECTION.KEY=VALUE")
 
     end = arguments.index("--") if "--" in arguments else len(arguments)

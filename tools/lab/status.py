@@ -6,7 +6,7 @@ import select
 import socket
 import time
 
-from lab.layout import CLIENT_ADDRESSES, SERVICE_ADDRESS
+from lab.layout import BARE_MODES, CLIENT_ADDRESSES, SERVICE_ADDRESS
 from lab.namespaces import entered
 
 ANSWER_TIMEOUT_S = 0.5
@@ -17,7 +17,7 @@ def ask_machines(state, enough=lambda answers: False):
     """Each machine's own status, or None. Asks all at once, until it has `enough`."""
     answers = dict.fromkeys(state.machines)
     running = [machine for machine in state.machines if state.nodes[machine].is_running()]
-    if state.mode == "kernel":
+    if state.mode in BARE_MODES:
         return answers | {machine: _bare_server_status(state, machine) for machine in running}
 
     pending = {}
@@ -64,12 +64,23 @@ def _has_listener(table):
         return file.readline().split()[3:4] == ["0A"]
 
 
+def _has_service_address():
+    with socket.socket() as probe:
+        try:
+            probe.bind((SERVICE_ADDRESS, 0))
+        except OSError:
+            return False
+    return True
+
+
 def _bare_server_status(state, machine):
     with entered(state.layout, machine):
-        serving = _has_listener("tcp") or _has_listener("tcp6")
+        if not _has_listener("tcp") and not _has_listener("tcp6"):
+            return None
+        serving = _has_service_address()
     return {
         "machine": machine,
-        "role": "primary",
+        "role": "primary" if serving else "spare",
         "serving": serving,
         "protected": False,
         "epoch": 0,

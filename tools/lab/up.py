@@ -1,10 +1,11 @@
 """`./run lab up`."""
 
 import contextlib
+import functools
 import os
 import subprocess
 
-from lab import LabError, arbiter, machines, power
+from lab import LabError, arbiter, keepalived, machines, power
 from lab.down import down
 from lab.layout import MACHINE_NAMES, MEMBERS
 from lab.network import build_network
@@ -21,7 +22,7 @@ def up(layout, options):
         raise LabError(f"A lab is already up in {layout.folder}.")
     down(layout)
     os.makedirs(layout.folder, exist_ok=True)
-    count = 2 + options.spares if options.mode in ("lockstep", "periodic") else 1
+    count = 1 if options.mode in ("solo", "kernel") else 2 + options.spares
     State(layout, options.mode, list(MACHINE_NAMES[:count]), os.getcwd()).save()
     try:
         with State.edit(layout) as state:
@@ -33,7 +34,8 @@ def up(layout, options):
                 return
             for machine in state.machines:
                 power.start(state, machine)
-        wait_for(state, "the service", lambda: _is_ready(state), READY_TIMEOUT_S, state.machines)
+        is_ready = functools.partial(_is_ready, state, options)
+        wait_for(state, "the service", is_ready, READY_TIMEOUT_S, state.machines)
     except BaseException:
         down(layout)
         raise
@@ -46,6 +48,9 @@ def _prepare(state, options):
     guest = machines.guest_command(layout, options)
     if state.mode == "kernel":
         state.nodes["a"] = Node(guest)
+    elif state.mode == "keepalived":
+        for machine in state.machines:
+            state.nodes[machine] = keepalived.node(layout, machine, guest, options.vrrp_interval)
     else:
         members = MEMBERS if options.arbiter_tls else ()
         machines.make_certificates(layout, [*state.machines, *members])
@@ -77,7 +82,7 @@ def _create_record(state):
         raise LabError(f"`abreast create` failed: {result.stderr.strip()}")
 
 
-def _is_ready(state):
+def _is_ready(state, options):
     status = lab_status(state)
-    paired = status["protected"] or len(state.machines) == 1
+    paired = status["protected"] or options.unprotected or state.mode not in ("lockstep", "periodic")
     return status["serving"] and paired and all(status["machines"].values())

@@ -36,6 +36,14 @@ class Histogram {
     return max_;
   }
 
+  // Calls `visit(the longest duration that it stands for, count)` for each bucket that is in use.
+  template <typename Visit>
+  void for_each_bucket(Visit visit) const {
+    for (size_t bucket = 0; bucket < buckets_.size(); ++bucket) {
+      if (buckets_[bucket] > 0) visit(std::min(max_, top_of(bucket)), buckets_[bucket]);
+    }
+  }
+
  private:
   static constexpr int kPrecisionBits = 7;
 

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <istream>
+#include <ostream>
 #include <tuple>
 #include <utility>
 
@@ -76,6 +78,23 @@ void Ledger::finish() {
   if (cards_verified_ == cards_touched_) return;
   complain_({Failure::kUnanswered, fmt::format("{} cards were not confirmed by a closing inquiry",
                                                cards_touched_ - cards_verified_)});
+}
+
+void Ledger::save(std::ostream& output) const {
+  for (size_t index = 0; index < places_.size(); ++index) {
+    if (places_[index] == 0) continue;
+    const Card& state = cards_[places_[index] - 1];
+    output << fmt::format("{} {} {} {}\n", first_card_ + index, state.sequence, state.balance_cents,
+                          state.digest);
+  }
+}
+
+void Ledger::restore(std::istream& input) {
+  uint64_t number = 0;
+  Card state;
+  while (input >> number >> state.sequence >> state.balance_cents >> state.digest) {
+    if (number - first_card_ < places_.size()) card(number) = state;
+  }
 }
 
 void Ledger::apply(const Exchange& exchange) {

@@ -7,6 +7,7 @@
 
 #include <deque>
 #include <functional>
+#include <iosfwd>
 #include <optional>
 #include <vector>
 
@@ -29,6 +30,11 @@ class Ledger {
 
   // Every exchange has been added. Each card that was touched must have had a closing inquiry.
   void finish();
+
+  // Hands the cards' state on to a later run against the same server, which then need not ask for
+  // it. Save after `finish`, and restore before the first `add`. Cards out of range are forgotten.
+  void save(std::ostream& output) const;
+  void restore(std::istream& input);
 
   uint64_t cards_touched() const { return cards_touched_; }
   uint64_t cards_verified() const { return cards_verified_; }

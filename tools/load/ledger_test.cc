@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <sstream>
 
 namespace abreast::load {
 namespace {
@@ -62,6 +63,8 @@ class LedgerTest : public testing::Test {
   std::vector<std::string> problems() {
     std::vector<std::string> found;
     Ledger ledger(0, 2, [&](const Problem& problem) { found.push_back(problem.description); });
+    std::istringstream earlier(saved_);
+    ledger.restore(earlier);
     std::ranges::stable_sort(history_, {}, &Exchange::answered);
     for (auto next = history_.begin(); next != history_.end(); ++next) {
       ledger.settle(std::ranges::min_element(next, history_.end(), {}, &Exchange::sent)->sent);
@@ -69,11 +72,16 @@ class LedgerTest : public testing::Test {
       most_unsettled_ = std::max(most_unsettled_, ledger.unsettled());
     }
     ledger.finish();
+    std::ostringstream state;
+    ledger.save(state);
+    last_state_ = state.str();
     return found;
   }
 
   std::array<Account, 2> accounts_;
   std::vector<Exchange> history_;
+  std::string saved_;  // What the ledger starts from.
+  std::string last_state_;
   size_t most_unsettled_ = 0;
 };
 
@@ -87,6 +95,20 @@ TEST_F(LedgerTest, PassesOverlappingRequestsInBoundedMemory) {
   close(1);
   EXPECT_THAT(problems(), IsEmpty());
   EXPECT_LT(most_unsettled_, 100);
+}
+
+TEST_F(LedgerTest, HoldsALaterRunToWhatAnEarlierOneSaw) {
+  serve_a_day();
+  EXPECT_THAT(problems(), IsEmpty());
+  saved_ = last_state_;
+  history_.clear();
+  serve_a_day();
+  EXPECT_THAT(problems(), IsEmpty());
+
+  history_.clear();
+  accounts_ = {};
+  serve_a_day();
+  EXPECT_THAT(problems(), Contains(HasSubstr("a repeat")));
 }
 
 TEST_F(LedgerTest, CatchesARequestAppliedTwice) {

@@ -53,10 +53,16 @@ void add_traffic_options(CLI::App& app, Options& options) {
       ->check(CLI::Range(1U, UINT32_MAX - 1));
   app.add_option("--first-card", options.first_card, "The first of them");
   app.add_flag("--opening-inquiries", options.opening_inquiries, "The cards may have been used");
+  app.add_option("--ledger", options.ledger_path,
+                 "File that hands the cards' state from run to run");
   app.add_option("--connections", options.connections, "Connections opened before the load")
       ->check(CLI::Range(1, 10'000'000));
   app.add_option("--connect-rate", options.connects_per_second, "Connects a second")->check(rate);
   app.add_option("--rate", options.requests_per_second, "Requests a second")->check(rate);
+  app.add_option("--rate-step", options.rate_step, "Raise the rate by this much, again and again")
+      ->check(CLI::NonNegativeNumber);
+  add_seconds(app, "--step-every", options.step_period, "Seconds between those steps")
+      ->check(CLI::Range(0.001, kMaxSeconds));
   add_seconds(app, "--warm-up", options.warm_up, "Seconds of load that are not timed");
   add_seconds(app, "--duration", options.duration, "Seconds measured; 0: until a signal");
   app.add_option("--card-skew", options.card_skew, "Zipf exponent")->check(skew);
@@ -72,6 +78,7 @@ void add_traffic_options(CLI::App& app, Options& options) {
 
 void add_hardware_options(CLI::App& app, HardwareMix& mix) {
   add_share(app, "--hw-share", mix.share, "Share of requests with 48=HW");
+  add_share(app, "--hw-calm-share", mix.calm_share, "Their share outside the span and bursts");
   add_seconds(app, "--hw-from", mix.from, "Second at which they start");
   add_seconds(app, "--hw-until", mix.until, "Second at which they stop");
   auto* on = add_seconds(app, "--hw-on", mix.on, "Seconds that a burst lasts");
@@ -114,6 +121,7 @@ std::optional<Options> parse_options(int argc, const char* const* argv, uint64_t
   app.add_option("--max-stall-ms", options.max_stall_ms, "Fail if anything waits longer");
   add_seconds(app, "--clock-tolerance", options.clock_tolerance, "Seconds that field 7 may be off");
   app.add_option("--timeline", options.timeline_path, "CSV file of latency over time");
+  app.add_flag("--histograms", options.histograms, "Give each of its rows a histogram");
   try {
     app.parse(argc, argv);
   } catch (const CLI::Success& help) {

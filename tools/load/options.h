@@ -19,6 +19,7 @@ struct HardwareMix {
   Duration on{};
   Duration off{};
   uint64_t busiest_cards = 0;  // 0: any card.
+  double calm_share = 0;       // On any card, whenever the times above switch `share` off.
 };
 
 struct Options {
@@ -27,9 +28,12 @@ struct Options {
   uint64_t first_card = 0;
   uint32_t cards = 0;
   bool opening_inquiries = false;
+  std::string ledger_path;
   uint32_t connections = 100;
   double connects_per_second = 10'000;
   double requests_per_second = 1000;
+  double rate_step = 0;  // Added to the rate after each `step_period` of the measured part.
+  Duration step_period = 3s;
   Duration warm_up = 1s;
   Duration duration = 10s;  // 0: until a signal.
   double card_skew = 0.99;
@@ -47,6 +51,7 @@ struct Options {
   std::optional<double> max_stall_ms;
   Duration clock_tolerance = 2s;
   std::string timeline_path;
+  bool histograms = false;
 };
 
 // Gives nothing if only help was asked for. Throws Error on bad usage. `descriptor_limit` is how

@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
 #include <nlohmann/json.hpp>
 #include <utility>
+
+#include "base/error.h"
 
 namespace abreast::load {
 namespace {
@@ -17,7 +20,10 @@ Report::Report(const Options& options, WallClock clock, std::ostream& log, std::
       clock_(clock),
       log_(log),
       ledger_(options.first_card, options.cards, [this](const Problem& problem) { add(problem); }),
-      timeline_(timeline, clock) {}
+      timeline_(timeline, clock, options.histograms) {
+  std::ifstream earlier(options.ledger_path);  // Without one, the cards are fresh.
+  ledger_.restore(earlier);
+}
 
 void Report::add(const Exchange& exchange) {
   ledger_.add(exchange);
@@ -62,15 +68,21 @@ void Report::settle(Time horizon) {
 }
 
 std::string Report::take_progress() {
-  return fmt::format("answered={} connections={} wrong={} resets={} unanswered={} max_ms={:.3f}",
-                     answered_, connections_opened_, failures(Failure::kWrong),
-                     failures(Failure::kReset), failures(Failure::kUnanswered),
-                     to_milliseconds(std::exchange(longest_recent_wait_, 0s)));
+  return fmt::format(
+      "answered={} connections={} wrong={} resets={} unanswered={} max_ms={:.3f} redials={}",
+      answered_, connections_opened_, failures(Failure::kWrong), failures(Failure::kReset),
+      failures(Failure::kUnanswered), to_milliseconds(std::exchange(longest_recent_wait_, 0s)),
+      redials_);
 }
 
 nlohmann::ordered_json Report::finish(Time measured_from, Time measured_until) {
   settle(Time::max());
   ledger_.finish();
+  if (!options_.ledger_path.empty()) {
+    std::ofstream file(options_.ledger_path);
+    ledger_.save(file);
+    if (!file.flush()) or_throw(-1, "write " + options_.ledger_path);
+  }
   if (closing_echoes_ != connections_opened_) {
     add({Failure::kUnanswered, fmt::format("only {} of {} connections answered the closing echo",
                                            closing_echoes_, connections_opened_)});

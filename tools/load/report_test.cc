@@ -22,7 +22,7 @@ class ReportTest : public testing::Test {
   }
   nlohmann::ordered_json finish() { return report_.finish(Time{1s}, Time{2s}); }
 
-  Options options_{.cards = 1};
+  Options options_{.cards = 1, .histograms = true};
   std::ostringstream log_;
   std::ostringstream timeline_;
   Report report_{options_, WallClock{}, log_, timeline_};
@@ -42,10 +42,10 @@ TEST_F(ReportTest, TimesRequestsFromWhenTheyWereDueAndCountsConnectsAsStalls) {
   EXPECT_EQ(result["longest_stall_unix_ms"], 1299);
   EXPECT_EQ(result["longest_setup_stall_ms"], 900);
   EXPECT_EQ(timeline_.str(),
-            "unix_ms,count,p50_ms,p99_ms,max_ms,connect_max_ms\n"
-            "1000,1,3.000,3.000,3.000,0.000\n"
-            "1100,0,0.000,0.000,0.000,0.000\n"
-            "1200,0,0.000,0.000,0.000,700.000\n");
+            "unix_ms,count,p50_ms,p99_ms,max_ms,connect_max_ms,answers,histogram\n"
+            "1000,1,3.000,3.000,3.000,0.000,1,3.000:1 \n"
+            "1100,0,0.000,0.000,0.000,0.000,0,\n"
+            "1200,0,0.000,0.000,0.000,700.000,0,\n");
 }
 
 TEST_F(ReportTest, EveryConnectionMustAnswerTheClosingEcho) {

@@ -4,8 +4,9 @@
 
 namespace abreast::load {
 
-Timeline::Timeline(std::ostream& output, WallClock clock) : output_(output), clock_(clock) {
-  output_ << "unix_ms,count,p50_ms,p99_ms,max_ms,connect_max_ms\n";
+Timeline::Timeline(std::ostream& output, WallClock clock, bool with_histograms)
+    : output_(output), clock_(clock), with_histograms_(with_histograms) {
+  output_ << "unix_ms,count,p50_ms,p99_ms,max_ms,connect_max_ms,answers,histogram\n";
 }
 
 void Timeline::add(const Exchange& exchange) {
@@ -14,6 +15,9 @@ void Timeline::add(const Exchange& exchange) {
   Duration wait = exchange.answered - exchange.intended;
   if (exchange.is_message()) {
     row.latencies.add(wait);
+    if (exchange.outcome == Outcome::kAnswered) {
+      ++open_rows_[clock_.unix_ms(exchange.answered) / kRowMs].answers;
+    }
   } else {
     row.longest_connect = std::max(row.longest_connect, wait);
   }
@@ -32,11 +36,17 @@ void Timeline::settle(Time horizon) {
 }
 
 void Timeline::write_row(int64_t number, const Row& row) {
-  output_ << fmt::format("{},{},{:.3f},{:.3f},{:.3f},{:.3f}\n", number * kRowMs,
+  output_ << fmt::format("{},{},{:.3f},{:.3f},{:.3f},{:.3f},{},", number * kRowMs,
                          row.latencies.count(), to_milliseconds(row.latencies.percentile(0.5)),
                          to_milliseconds(row.latencies.percentile(0.99)),
-                         to_milliseconds(row.latencies.max()),
-                         to_milliseconds(row.longest_connect));
+                         to_milliseconds(row.latencies.max()), to_milliseconds(row.longest_connect),
+                         row.answers);
+  if (with_histograms_) {
+    row.latencies.for_each_bucket([&](Duration top, uint64_t count) {
+      output_ << fmt::format("{:.3f}:{} ", to_milliseconds(top), count);
+    });
+  }
+  output_ << '\n';
   last_written_row_ = number;
 }
 

@@ -22,7 +22,7 @@ struct WallClock {
 class Timeline {
  public:
   // `output` must outlive it.
-  Timeline(std::ostream& output, WallClock clock);
+  Timeline(std::ostream& output, WallClock clock, bool with_histograms);
 
   // Takes any finished exchange. One that was lost counts with the time that it had waited.
   void add(const Exchange& exchange);
@@ -36,12 +36,14 @@ class Timeline {
   struct Row {
     Histogram latencies;
     Duration longest_connect{};
+    uint64_t answers = 0;  // Those that came in this row, whenever they were due.
   };
 
   void write_row(int64_t number, const Row& row);
 
   std::ostream& output_;
   WallClock clock_;
+  bool with_histograms_;
   std::map<int64_t, Row> open_rows_;  // At most those of one `patience`.
   int64_t last_written_row_ = -1;
 };

@@ -86,7 +86,7 @@ void Worker::put_on_load() {
     bool stuck = false;
     for (int i = 0; i < kMaxSendsBetweenPolls && due <= now && due < until && !stuck; ++i) {
       stuck = !send_request(due, measured_from);
-      if (!stuck) due += workload_.draw_gap();
+      if (!stuck) due += workload_.draw_gap(due - measured_from);
     }
 
     connections_.set_phase(now < measured_from ? Phase::kWarmUp : Phase::kMeasured);

@@ -57,19 +57,21 @@ Workload::Workload(const Options& options, uint32_t worker)
   connection_picker_ = {own_weights.begin(), own_weights.end()};
 }
 
-Duration Workload::draw_gap() {
+Duration Workload::draw_gap(Duration elapsed) {
   constexpr double kMaxGapSeconds = 1e8;
-  double seconds = -std::log1p(-draw_fraction(random_)) / requests_per_second_;
+  auto steps = static_cast<double>(std::max(elapsed, 0ns) / options_.step_period);
+  double growth = 1 + steps * options_.rate_step / options_.requests_per_second;
+  double seconds = -std::log1p(-draw_fraction(random_)) / (requests_per_second_ * growth);
   return from_seconds(std::min(seconds, kMaxGapSeconds));
 }
 
 Exchange Workload::draw_request(Duration elapsed) {
   Exchange request = draw_purchase(random_);
-  if (hardware_is_on(elapsed) && draw_fraction(random_) < options_.hardware.share) {
+  const HardwareMix& mix = options_.hardware;
+  bool is_on = hardware_is_on(elapsed);
+  if (draw_fraction(random_) < (is_on ? mix.share : mix.calm_share)) {
     request.hardware_code = true;
-    if (uint64_t busiest = options_.hardware.busiest_cards; busiest > 0) {
-      request.card = card_of_rank(random_() % busiest);
-    }
+    if (is_on && mix.busiest_cards > 0) request.card = card_of_rank(random_() % mix.busiest_cards);
     return request;
   }
   double draw = draw_fraction(random_);

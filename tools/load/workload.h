@@ -15,7 +15,7 @@ class Workload {
 
   uint32_t connections() const { return connections_; }
 
-  Duration draw_gap();
+  Duration draw_gap(Duration elapsed = {});
   // `elapsed` counts from the start of the measured part, so it is negative in the warm-up.
   Exchange draw_request(Duration elapsed);
 

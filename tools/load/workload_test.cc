@@ -50,6 +50,25 @@ TEST(Workload, ReachesEveryCardOfItsRangeAndNoOther) {
   EXPECT_EQ(*cards.rbegin(), 409);
 }
 
+TEST(Workload, HardwareCodesFallBackToTheCalmShare) {
+  Options options{
+      .cards = 1000, .hardware = {.share = 1, .until = 5s, .calm_share = 0.1}, .workers = 1};
+  Workload workload(options, 0);
+  int count = 0;
+  for (int i = 0; i < 5000; ++i) count += workload.draw_request(5s).hardware_code ? 1 : 0;
+  EXPECT_NEAR(count, 500, 100);
+}
+
+TEST(Workload, TheRateRisesInSteps) {
+  Options options{.cards = 1, .requests_per_second = 1000, .rate_step = 500, .workers = 1};
+  Workload workload(options, 0);
+  for (auto [elapsed, rate] : {std::pair{-4s, 1000}, {2s, 1000}, {3s, 1500}, {7s, 2000}}) {
+    Duration total{};
+    for (int i = 0; i < kDraws; ++i) total += workload.draw_gap(elapsed);
+    EXPECT_NEAR(kDraws / to_seconds(total), rate, 0.05 * rate);
+  }
+}
+
 TEST(Workload, HardwareCodesKeepToTheirBurstsAndTheirCards) {
   Options options{.cards = 1000, .hardware = {0.1, 5s, 20s, 1s, 3s, 4}, .workers = 1};
   Workload workload(options, 0);

@@ -1,0 +1,121 @@
+"""Scenarios with faults. Each drives a Run, and returns the benchmark's own figures."""
+
+import contextlib
+import itertools
+import signal
+import time
+
+from bench.soak import Soak
+from bench.watcher import memory_mib
+from lab import LabError, processes
+from lab.single_faults import LASTING_S, UNDOING, Step, endure
+
+MACHINE_FAULTS = [f"{action} {role}" for action in UNDOING for role in ("primary", "backup")]
+REJOIN_LIMIT_S = 90
+FAULT_COMMAND_MS = 100  # how long before its return `lab fault` may have acted
+FREEZES, FREEZE_S = 5, 0.05
+THROTTLE_PERIOD_S, STOPPED_SHARE = 0.02, 0.9
+EMPTYING_LIMIT_S = 30
+
+
+def soak(run):
+    faults = Soak(run.settings.faults, run.settings.fault_seed)
+    with run.load(duration=0):
+        faults.run(run.lab, run.client)
+    run.details += faults.table(run.timeline_path)
+    return {"faults": run.settings.faults}
+
+
+def failover(run):
+    outcomes = []
+    with run.load(duration=0, histograms=True):
+        for words in MACHINE_FAULTS:
+            time.sleep(1)
+            outcome = endure(run.lab, Step(words, LASTING_S), REJOIN_LIMIT_S)
+            undone_ms = run.lab.faults[-1][0]
+            outcomes.append((words, outcome, undone_ms, time.time() * 1000))
+    rows = []
+    for words, outcome, undone_ms, ended_ms in outcomes:
+        copy = undone_ms - FAULT_COMMAND_MS, undone_ms + outcome.protected_after_s * 1000
+        row = {
+            "stall_ms": run.timeline.between(outcome.began_unix_ms, ended_ms).longest_stall_ms(),
+            "protected_after_s": round(outcome.protected_after_s, 1),
+            "copy_p99_ms": run.timeline.between(*copy).percentile_ms(0.99),
+            "rejoin_mb": round(run.watcher.link_mb(*copy)),
+        }
+        rows.append(row)
+        run.details.append(f"{words:14}" + " ".join(f"{name}={row[name]}" for name in row))
+    return {
+        "rejoin_s": max(row["protected_after_s"] for row in rows),
+        "copy_p99": max(row["copy_p99_ms"] for row in rows),
+        "rejoin_mb": [row["rejoin_mb"] for row in rows],
+    }
+
+
+def _backup_finder(lab):
+    """Gives a function that lists the present backup machine's processes, its replica first."""
+    replica = lab.state().nodes[lab.wait_protected()["backup"]].process
+    return lambda: processes.family(replica)
+
+
+def _stop_for(victims, seconds):
+    """Returns how long they really were stopped, in ms."""
+    processes.send(victims, signal.SIGSTOP)
+    start = time.monotonic()
+    time.sleep(seconds)
+    processes.send(victims[::-1], signal.SIGCONT)
+    return (time.monotonic() - start) * 1000
+
+
+def frozen_backup(run):
+    freezes_ms = []
+    with run.load():
+        family = _backup_finder(run.lab)
+        for number in range(FREEZES):
+            run.sleep_until(run.seconds * (number + 0.5) / FREEZES)
+            run.mark("freeze backup")
+            freezes_ms.append(_stop_for(family(), FREEZE_S))
+    return {"frozen_ms": freezes_ms}
+
+
+def slow_backup(run):
+    with run.load():
+        family = _backup_finder(run.lab)
+        run.sleep_until(run.seconds / 5)
+        run.mark("throttle backup")
+        while time.time() * 1000 < run.at(run.seconds):
+            _stop_for(family()[1:], THROTTLE_PERIOD_S * STOPPED_SHARE)
+            time.sleep(THROTTLE_PERIOD_S * (1 - STOPPED_SHARE))
+    since_ms = run.lab.faults[0][0]
+    alone = (when for when, each in run.watcher.samples if when > since_ms and not each["protected"])
+    return {"dropped_after_s": next(((when - since_ms) / 1000 for when in alone), None)}
+
+
+def _tracked(status):
+    tables = ("connections_tracked", "offsets_tracked")
+    return [each[table] for each in status["machines"].values() if each for table in tables]
+
+
+def redial(run):
+    """Fails over again and again, until `dials` connections have been made."""
+
+    def dials():
+        progress = dict(pair.split("=") for pair in run.client.said("progress").split()[1:])
+        return int(progress.get("connections", 0)) + int(progress.get("redials", 0))
+
+    memory, failovers = [], itertools.cycle(f"{action} primary" for action in UNDOING)
+    with run.load(duration=0):
+        while run.client.is_running():
+            time.sleep(run.seconds)
+            memory.append(sum(memory_mib(run.lab).values()))
+            if dials() >= run.settings.dials:
+                break
+            endure(run.lab, Step(next(failovers), LASTING_S), REJOIN_LIMIT_S)
+    with contextlib.suppress(LabError):
+        run.lab.wait_for("empty tables", lambda now: not any(_tracked(now)), EMPTYING_LIMIT_S)
+    if any(left := _tracked(run.lab.status())):
+        run.problems.append(f"the tables still hold {left} entries")
+    made = run.result["connections_opened"] + run.result["redials"]
+    run.details.append(f"same_port_redials={run.result['same_port_redials']} both_mib={memory}")
+    shown = memory[:: len(memory) // 3 + 1][:3] + memory[-1:]
+    return {"dials": made, "left": sum(left), "both_mib": shown}

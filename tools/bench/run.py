@@ -1,0 +1,120 @@
+"""One run of one benchmark: what a scenario drives, and the figures that every benchmark has."""
+
+import contextlib
+import os
+import resource
+import statistics
+import sys
+import time
+
+from bench.labs import ledger_path
+from bench.plot import write_plot
+from bench.timeline import Span
+from bench.watcher import Watcher, memory_mib
+from lab.clients import Load
+from lab.layout import BARE_MODES
+
+CARD_BYTES, CHURN_TABLE_MIB = 256, 1024  # of the authorizer
+CHECKS = "answered wrong resets unanswered connections_opened rate send_lag_p99_ms seed".split()
+LATENCIES = ("p50_ms", "p99_ms", "p999_ms", "longest_stall_ms")
+
+
+class Run:
+    """A scenario calls `load` once or more. The attributes below describe the latest call."""
+
+    lab = client = watcher = None
+    began_unix_ms = None  # when the measured part did
+    timeline_path = timeline = result = figures = None  # all but the path: once the load has ended
+
+    def __init__(self, name, labs, folder, settings):
+        self.name, self.folder, self.settings = name, folder, settings
+        self.seconds = settings.seconds
+        self.problems = []  # any of these fails the benchmark
+        self.details = []  # lines that are too long for --brief
+        self.records = []  # of each load, for result.json
+        self._labs = labs
+        os.makedirs(folder)
+
+    @contextlib.contextmanager
+    def load(self, lab_changes=None, **load_changes):
+        """The block is the measured part. The load lasts `seconds`, or with duration=0 the block."""
+        lab_options = self.settings.lab | (lab_changes or {})
+        self.lab = self._labs.get(lab_options, self.settings.join_s)
+        suffix = f"-{len(self.records) + 1}" if self.records else ""
+        self.timeline_path = f"{self.folder}/timeline{suffix}.csv"
+        options = self._load_options(lab_options, load_changes)
+        with Load(self.lab, True, _show_progress, **options) as self.client:
+            self.began_unix_ms = int(self.client.wait_for("measuring").partition("=")[2])
+            with Watcher(self.lab) as self.watcher:
+                yield
+                self.sleep_until(float(options["duration"]))
+        self.result, self.timeline = self.client.result, Span.read(self.timeline_path)
+        self.problems += self.result["problems"]
+        self.figures = {
+            "checks": {name: self.result[name] for name in CHECKS},
+            "costs": self._costs(),
+            "pair": self._pair(),
+            "latencies": {name: self.result[name] for name in LATENCIES},
+        }
+        self.records.append(
+            {"lab": lab_options, "load": options, "result": self.result, "figures": self.figures}
+        )
+        title = f"{self.name}, {lab_options.get('mode', 'lockstep')}"
+        checkpoints = self.watcher.increases("checkpoints_total")
+        plot = f"{self.folder}/latency{suffix}.svg"
+        write_plot(plot, title, self.timeline.rows, self.lab.faults, checkpoints)
+
+    def at(self, seconds):
+        """The Unix time in ms of that second of the measured part."""
+        return self.began_unix_ms + seconds * 1000
+
+    def sleep_until(self, seconds):
+        time.sleep(max(0, self.at(seconds) / 1000 - time.time()))
+
+    def mark(self, words, unix_ms=None):
+        """Puts something that is no `lab fault` on the plot."""
+        self.lab.faults.append((unix_ms or time.time() * 1000, words))
+
+    def _load_options(self, lab_options, changes):
+        options = {
+            "cards": lab_options["cards"],
+            "duration": self.seconds,
+            "ledger": ledger_path(self.lab),
+            "timeline": self.timeline_path,
+            **self.settings.load,
+            **changes,
+        }
+        # Unlike a guest, a bare server needs a real descriptor for each connection.
+        most = resource.getrlimit(resource.RLIMIT_NOFILE)[1] - 100
+        if lab_options.get("mode") in BARE_MODES and int(options["connections"]) > most:
+            print(f"The limit on open files allows a bare server only {most} connections.")
+            options["connections"] = most
+        return options
+
+    def _costs(self):
+        options, memory, costs = self.lab.options, memory_mib(self.lab), {}
+        for machine, mib in memory.items():
+            costs[f"{machine}_cores"] = round(self.watcher.cores(machine), 2)
+            costs[f"{machine}_memory_mib"] = mib
+        tables_mib = int(options["cards"]) * CARD_BYTES >> 20
+        tables_mib += CHURN_TABLE_MIB if int(options.get("churn", 0)) else 0
+        copies = 2 if options.get("mode", "lockstep") in ("lockstep", "periodic") else 1
+        return costs | {"extra_mib": max(memory.values()) - copies * tables_mib}
+
+    def _pair(self):
+        watcher, statuses = self.watcher, [status for _, status in self.watcher.samples]
+        counted = ("checkpoints", "forced_checkpoints", "miscompares")
+        pair = {name: watcher.total(f"{name}_total") for name in counted}
+        for name in ("pause", "wait"):
+            if (counter := f"checkpoint_{name}_ms_total") in statuses[0]:
+                pair[f"mean_{name}_ms"] = watcher.total(counter) / max(pair["checkpoints"], 1)
+        return pair | {
+            "epoch_changes": max(each["epoch"] for each in statuses) - statuses[0]["epoch"],
+            "protected_share": statistics.mean(each["protected"] for each in statuses),
+            "most_held_bytes": max(each["held_bytes"] for each in statuses),
+            "link_mb_s": watcher.link_mb() / watcher.seconds(),
+        }
+
+
+def _show_progress(line):
+    print(line, file=sys.stderr, flush=True)

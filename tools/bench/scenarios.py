@@ -1,0 +1,147 @@
+"""Scenarios without faults. Each drives a Run, and returns the benchmark's own figures."""
+
+import time
+
+from bench.plot import write_curve
+from bench.timeline import ROW_MS, Span
+from bench.watcher import memory_mib
+from lab import LabError
+
+P99_LIMIT_MS = 20
+CALM_SPAN_MS = 500
+BURSTS, BURST_GAP = 5, 4  # a gap lasts as long as this many bursts
+SIZES_MIB = (64, 256, 1024, 4096)
+CARDS_IN_MIB = 4096
+
+
+def steady(run):
+    with run.load():
+        pass
+    pair = run.figures["pair"]
+    means = {name: pair[f"mean_{name}_ms"] for name in ("pause", "wait") if f"mean_{name}_ms" in pair}
+    return {"checkpoints": pair["checkpoints"], **means}
+
+
+def agreement(run):
+    steady(run)
+    pair = run.figures["pair"]
+    return {
+        "responses": run.result["measured"],
+        "miscompares": pair["miscompares"],
+        "forced": pair["forced_checkpoints"],
+    }
+
+
+def costs(run):
+    steady(run)
+    cores = [value for name, value in run.figures["costs"].items() if name.endswith("_cores")]
+    return {"cores": cores, "extra_mib": run.figures["costs"]["extra_mib"]}
+
+
+def what_is_told(run):
+    """What the operator learns from the primary's status and log."""
+    figures = steady(run)
+    notes = list(dict.fromkeys(filter(None, (each.get("note") for _, each in run.watcher.samples))))
+    log = run.lab.log(run.watcher.samples[-1][1]["primary"]).splitlines()
+    run.details += [*(f"note {note}" for note in notes), *(f"log {line}" for line in log[-5:])]
+    if run.figures["pair"]["protected_share"] == 1:
+        return figures
+    return {"note": notes[-1].split(": ", 1)[-1] if notes else None}
+
+
+def storm(share, in_bursts=False, **load):
+    """The middle third of the run has this share of answers that truly differ."""
+
+    def scenario(run):
+        start_s, end_s = run.seconds / 3, run.seconds * 2 / 3
+        shape = {"hw_share": share, "hw_from": start_s, "hw_until": end_s, **load}
+        if in_bursts:  # The last one ends with the storm.
+            burst_s = (end_s - start_s) / (BURSTS + (BURSTS - 1) * BURST_GAP)
+            shape |= {"hw_on": burst_s, "hw_off": burst_s * BURST_GAP}
+        with run.load(hw_calm_share=run.settings.load["hw_share"], histograms=True, **shape):
+            run.mark("storm", run.at(start_s))
+            run.mark("calm", run.at(end_s))
+        before = run.timeline.within(run.at(0), run.at(start_s))
+        during = run.timeline.within(run.at(start_s), run.at(end_s))
+        return {
+            "storm_rate": during.served_rate(),
+            "storm_p99": during.percentile_ms(0.99),
+            "normal_after_s": _normal_after_s(run, end_s, before.percentile_ms(0.99)),
+        }
+
+    return scenario
+
+
+def _normal_after_s(run, end_s, normal_p99_ms):
+    limit_ms = max(2 * normal_p99_ms, normal_p99_ms + 1)
+    for row in run.timeline.within(run.at(end_s), run.at(run.seconds)).rows:
+        ahead = run.timeline.within(row["unix_ms"], row["unix_ms"] + CALM_SPAN_MS)
+        if max(row["p99_ms"], ahead.percentile_ms(0.99)) <= limit_ms:
+            return (row["unix_ms"] - run.at(end_s)) / 1000
+    return None
+
+
+def _climb(run, is_beyond):
+    """Raises the rate until `is_beyond(span)`, or for `seconds`. Returns each step's (rate, span)."""
+    load, steps = run.settings.load, []
+    step_s = float(load["step_every"])
+    with run.load(duration=0, histograms=True):
+        while len(steps) < max(1, run.seconds // step_s) and not (steps and is_beyond(*steps[-1])):
+            rate = round(float(load["rate"]) + len(steps) * float(load["rate_step"]))
+            start_s, end_s = len(steps) * step_s, (len(steps) + 1) * step_s
+            run.mark(f"{rate / 1000:g}k/s", run.at(start_s))
+            run.sleep_until(end_s)
+            while not (written := Span.read(run.timeline_path)).between(run.at(end_s), 1e99).rows:
+                if not run.client.is_running():
+                    raise LabError(f"The load ended early: {run.client.finish()['problems']}")
+                time.sleep(ROW_MS / 1000)
+            steps.append((rate, written.within(run.at(start_s), run.at(end_s))))
+    return steps
+
+
+def _draw(run, axis, points):
+    """`points` are (x, p50, p99)."""
+    write_curve(f"{run.folder}/curve.svg", run.name, axis, points)
+    run.details += [f"{x:g} {axis}: p50_ms={p50} p99_ms={p99}" for x, p50, p99 in points]
+    return [p99 for _, _, p99 in points]
+
+
+def rising_load(run):
+    steps = _climb(run, lambda _, span: span.percentile_ms(0.99) > P99_LIMIT_MS)
+    points = [(rate / 1000, *map(span.percentile_ms, (0.5, 0.99))) for rate, span in steps]
+    p99s = _draw(run, "thousand requests/s", points)
+    held = [rate for (rate, _), p99 in zip(steps, p99s) if p99 <= P99_LIMIT_MS]
+    return {"max_rate": max(held, default=None), "p99s": p99s}
+
+
+def rising_size(run):
+    points = []
+    for mib in SIZES_MIB:
+        if (cards := mib * CARDS_IN_MIB) <= int(run.settings.lab["cards"]):
+            with run.load({"cards": cards}):
+                pass
+            points.append((mib, run.result["p50_ms"], run.result["p99_ms"]))
+    return {"mib": [mib for mib, *_ in points], "p99s": _draw(run, "MiB of cards", points)}
+
+
+def overload(offer_s):
+    """Climbs until a tenth of the load is left waiting, and then offers twice the most served."""
+
+    def scenario(run):
+        steps = _climb(run, lambda rate, span: span.served_rate() < 0.9 * rate)
+        offered, most_mib = 2 * max(span.served_rate() for _, span in steps), 0
+        memory_before = max(memory_mib(run.lab).values())
+        with run.load(rate=offered, rate_step=0, warm_up=0, duration=offer_s):
+            # The backlog outlasts the offer.
+            while run.client.is_running() and not run.client.said("closing"):
+                most_mib = max(most_mib, *memory_mib(run.lab).values())
+                time.sleep(0.5)
+        return {
+            "offered": offered,
+            "served": run.timeline.within(run.at(0), run.at(offer_s)).served_rate(),
+            "held_mib": run.figures["pair"]["most_held_bytes"] / (1 << 20),
+            "grew_mib": most_mib - memory_before,
+            "send_lag": run.result["send_lag_p99_ms"],
+        }
+
+    return scenario
