@@ -8,7 +8,7 @@ include(cmake/targets.cmake)
 foreach(folder
     src/base src/wire src/lockstep src/memory src/replica src/guest src/launch
     src/config src/net src/mirror src/admin src/host src/cli
-    examples/authorizer tools/load tools/lab spec tests)
+    examples/authorizer tools/load tools/lab tools/audit spec tests)
   if(EXISTS ${PROJECT_SOURCE_DIR}/${folder}/CMakeLists.txt)
     add_subdirectory(${folder})
   endif()

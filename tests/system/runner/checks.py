@@ -33,7 +33,7 @@ def build(tally, only_for_labs):
     cmake = ["flock", BUILD, "cmake", "--build", BUILD]
     outcome = run([RUN, "build"] if only_for_labs else cmake)
     if only_for_labs and outcome.passed:
-        outcome = run([*cmake, "--target", "abreast-planted"])
+        outcome = run([*cmake, "--target", "abreast-planted", "chain_server"])
     return tally.record("build", *outcome)
 
 

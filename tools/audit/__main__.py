@@ -1,0 +1,81 @@
+"""./run audit [TRIAL...]: records clients while nodes fail, and gives a verdict on each promise."""
+
+import argparse
+import os
+import random
+import shutil
+import sys
+from concurrent.futures import ProcessPoolExecutor
+from typing import NamedTuple
+
+sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
+
+from audit import BUILD
+from audit.trial import OUTAGE, run_trial
+from audit.verdict import PROMISES, Verdict
+
+CORES_FOR_TRIAL = 4
+ACTIONS = ("kill", "pause", "cut", "kill-guest", "pause-guest")
+OF_PRIMARY = [f"{action} primary" for action in ACTIONS]
+OF_BACKUP = [f"{action} backup" for action in ACTIONS]
+OF_NETWORK = ["cut link", "cut one-way", "cut clients"]
+OF_ARBITER = [f"{action} arbiter" for action in ACTIONS[:3]]
+BRIEF = [f"{fault} briefly" for fault in OF_PRIMARY + OF_BACKUP + OF_NETWORK]
+FEW = OF_PRIMARY + ["kill backup", "cut link", "pause primary briefly", OUTAGE]
+
+
+class Trial(NamedTuple):
+    guest: str
+    faults: list
+    options: str = ""
+    must_break: str = None  # for a planted bug, the promise whose checks must catch it
+
+
+TRIALS = {
+    "lasting": Trial("authorizer", OF_PRIMARY + OF_BACKUP + OF_NETWORK + OF_ARBITER + [OUTAGE]),
+    "brief": Trial("authorizer", BRIEF * 2),
+    "far": Trial("authorizer", FEW, "--link-rtt 2 --link-mbit 1000 --client-rtt 10 --spares 1"),
+    "periodic": Trial("authorizer", FEW, "--mode periodic"),
+    **{style: Trial(style, FEW) for style in ("blocking", "poll", "select", "edge")},
+    **{
+        bug: Trial(guest, faults, f"--plant {bug} --link-rtt 10", promise)
+        for bug, guest, faults, promise in (
+            ("early_release", "authorizer", ["kill primary"] * 4, "P1"),
+            ("lost_page", "authorizer", ["kill primary"] * 4, "P4"),
+            ("stale_offset_after_failover", "authorizer", ["kill primary"] * 2, "P3"),
+            ("missing_fence", "authorizer", [OUTAGE], "P5"),
+        )
+    },
+}
+
+
+def run(name):
+    trial, verdict, folder = TRIALS[name], Verdict(), os.path.join(BUILD, "audit", name)
+    shutil.rmtree(folder, ignore_errors=True)
+    faults = random.sample(trial.faults, len(trial.faults))
+    run_trial(folder, trial.guest, trial.options.split(), faults, verdict)
+    print(f"\n{name}{' (planted)' if trial.must_break else ''}: {verdict}", flush=True)
+    return set(verdict.complaints)
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="./run audit", description=__doc__)
+    parser.add_argument("trials", nargs="*", metavar="TRIAL", help=" ".join(TRIALS))
+    names = parser.parse_args().trials or [*TRIALS]
+    if unknown := set(names) - set(TRIALS):
+        parser.error(f"no such trial: {' '.join(unknown)}")
+    with ProcessPoolExecutor(max(1, len(os.sched_getaffinity(0)) // CORES_FOR_TRIAL)) as pool:
+        broken = dict(zip(names, pool.map(run, names)))
+
+    print(f"\nThe records are in {os.path.join(BUILD, 'audit')}.")
+    planted = {name: TRIALS[name].must_break for name in names if TRIALS[name].must_break}
+    missed = [name for name, promise in planted.items() if promise not in broken[name]]
+    print(f"{len(planted) - len(missed)} of {len(planted)} planted bugs caught", *missed)
+    real = [name for name in names if name not in planted]
+    for promise, words in PROMISES.items() if real else ():
+        where = [name for name in real if promise in broken[name]]
+        print(f"{promise} {'BROKEN in ' + ', '.join(where) if where else 'held'}: {words}")
+    return 1 if missed or any(broken[name] for name in real) else 0
+
+
+sys.exit(main())

@@ -1,0 +1,79 @@
+"""Judges a capture taken on the clients' side. It sees what a client's kernel would hide."""
+
+import socket
+import struct
+
+SYN, RST, ACK = 0x02, 0x04, 0x10
+# No machine can rejoin and take over this soon after it was replaced.
+LEAST_TURN_S = 0.5
+# Beyond this, a sequence number belongs to an earlier connection from the same port.
+MOST_STREAM_BYTES = 1 << 27
+MOST_GAP_BYTES = 1 << 20
+
+
+def frames(path):
+    with open(path, "rb") as file:
+        file.read(24)
+        while len(header := file.read(16)) == 16:
+            seconds, microseconds, size, _ = struct.unpack("IIII", header)
+            yield seconds + microseconds / 1e6, file.read(size)
+
+
+class Stream:
+    """What the service sent on one connection."""
+
+    def __init__(self, sequence, acknowledgement):
+        self.first, self.client_first = sequence + 1, acknowledgement
+        self.data, self.known, self.acknowledged = bytearray(), bytearray(), 0
+
+    def add(self, at, payload):
+        """Says whether the bytes agree with any sent there before, and whether some are new."""
+        end = at + len(payload)
+        for array in (self.data, self.known):
+            array += bytes(max(0, end - len(array)))
+        old, known = self.data[at:end], self.known[at:end]
+        agrees = old == payload or 1 not in known
+        agrees = agrees or all(was == now for was, now, seen in zip(old, payload, known) if seen)
+        self.data[at:end], self.known[at:end] = payload, b"\1" * len(payload)
+        return agrees, 0 in known
+
+
+def judge(path, service_address, silences, verdict):
+    """`silences` are the spans in which no replica had a vote."""
+    service = socket.inet_aton(service_address)
+    streams, speaker, former, turn_began = {}, None, None, 0
+    for at, frame in frames(path):
+        is_arp = frame[12:14] == b"\x08\x06"
+        if (frame[28:32] if is_arp else frame[26:30]) != service:
+            continue
+        silent = any(start < at < end for start, end in silences)
+        verdict.check("P5", not silent, f"the service spoke without a vote at {at:.3f}")
+        late = frame[6:12] == former and at < turn_began + LEAST_TURN_S
+        if frame[6:12] != speaker and not late:
+            speaker, former, turn_began = frame[6:12], speaker, at
+            verdict.count("speakers in turn")
+        if is_arp:
+            continue
+
+        segment = frame[14 + (frame[14] & 15) * 4 : 14 + int.from_bytes(frame[16:18], "big")]
+        port, sequence, acknowledgement, length, flags = struct.unpack_from("!2xHIIBB", segment)
+        stream, payload = streams.get(port), segment[(length >> 4) * 4 :]
+        if flags & SYN:
+            if stream is None or stream.client_first != acknowledgement:
+                streams[port] = Stream(sequence, acknowledgement)
+            continue
+        if stream is None or flags & (RST | ACK) != ACK:
+            continue
+        position = (sequence - stream.first) % 2**32
+        acknowledged = (acknowledgement - stream.client_first) % 2**32
+        if position > len(stream.data) + MOST_GAP_BYTES or acknowledged > MOST_STREAM_BYTES:
+            continue
+        agrees, is_new = stream.add(position, payload)
+        where = f"to port {port} at {at:.3f}"
+        verdict.check("P1 P2", agrees, f"other bytes were sent in the same place, {where}")
+        verdict.check("P5", not (late and is_new), f"a replaced primary sent new bytes {where}")
+        if not late:
+            kept = acknowledged >= stream.acknowledged
+            verdict.check("P1", kept, f"an acknowledgement was taken back, {where}")
+        stream.acknowledged = max(stream.acknowledged, acknowledged)
+    verdict.check("P5", streams, "the capture shows no connection")

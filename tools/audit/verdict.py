@@ -1,0 +1,64 @@
+"""The tally of checks for each promise, and the checks that suit any guest."""
+
+import collections
+
+PROMISES = {
+    "P1": "no byte that the survivor lacks",
+    "P2": "each stream as one server would send it",
+    "P3": "no reset, and no stall over 2 s",
+    "P4": "what was answered stays so",
+    "P5": "never two speakers, and none without a vote",
+    "P6": "right answers and protection after every fault",
+}
+MOST_STALL_S = 2
+COMPLAINTS_SHOWN = 3
+
+
+class Verdict:
+    def __init__(self):
+        self.counts = collections.Counter()
+        self.complaints = collections.defaultdict(list)
+        self.longest_stall_s = 0
+
+    def count(self, what, number=1):
+        self.counts[what] += number
+
+    def check(self, promises, holds, complaint):
+        for promise in promises.split():
+            self.count(promise)
+            if not holds:
+                self.complaints[promise].append(complaint)
+        return holds
+
+    def check_order(self, exchanges):
+        """In the order in which they took effect, none was answered before an earlier was sent."""
+        latest_sent_at = 0
+        for exchange in exchanges:
+            latest_sent_at = max(latest_sent_at, exchange.sent_at)
+            in_order = (exchange.answered_at or latest_sent_at) >= latest_sent_at
+            self.check("P4", in_order, f"state went back at {latest_sent_at:.3f}")
+
+    def check_connections(self, records, outages):
+        """Stalls are excused if they overlap one of `outages`, which were no single failures."""
+        self.count("connections", len(records))
+        for record in records:
+            who = f"the {record.habit} from port {record.port}"
+            ending = f"{who}, dialled at {record.dialled_at:.3f}, ended with {record.end}"
+            self.check("P3" if record.established else "P6", record.end == record.expected_end, ending)
+            self.check("P2", all(each.answered_at for each in record.exchanges), ending)
+            self.count("requests", len(record.exchanges))
+            for began, ended in record.waits:
+                if not any(start < ended and began < end for start, end in outages):
+                    self.longest_stall_s = max(self.longest_stall_s, ended - began)
+                    stall = f"{who} waited {ended - began:.2f} s from {began:.3f}"
+                    self.check("P3", ended - began <= MOST_STALL_S, stall)
+
+    def __str__(self):
+        figures = [f"{count} {what}" for what, count in self.counts.items() if what not in PROMISES]
+        lines = [", ".join([*figures, f"longest stall {self.longest_stall_s * 1000:.0f} ms"])]
+        for promise, words in PROMISES.items():
+            complaints = self.complaints.get(promise, [])
+            outcome = f"BROKEN {len(complaints)} times" if complaints else "held"
+            lines.append(f"{promise} {outcome} in {self.counts[promise]} checks: {words}")
+            lines += [f"     {complaint[:400]}" for complaint in complaints[:COMPLAINTS_SHOWN]]
+        return "\n".join(lines)
