@@ -22,15 +22,17 @@ void Verifier::judge(uint64_t checkpoint) {
   // What exists in neither image is zeros in both.
   Extents extents = image_.existing();
   std::ranges::move(std::exchange(taken_, {}), std::back_inserter(extents));
-  MutableBytes live = image_.image().live;
-  for (const Extent& extent : extents) {
-    Bytes ours = extent.in(live);
-    Bytes theirs = extent.in(primary_.bytes());
-    if (std::memcmp(ours.data(), theirs.data(), ours.size()) == 0) continue;
-    spdlog::error("After checkpoint {} the images differ at offset {:#x}.", checkpoint,
-                  &*std::ranges::mismatch(ours, theirs).in1 - live.data());
-    ++verdicts_.different;
-    return;
+  // The shadow too: a write that tracking missed doesn't show in the guests if both have made it.
+  for (MutableBytes copy : {image_.image().live, image_.image().shadow}) {
+    for (const Extent& extent : extents) {
+      Bytes ours = extent.in(copy);
+      Bytes theirs = extent.in(primary_.bytes());
+      if (std::memcmp(ours.data(), theirs.data(), ours.size()) == 0) continue;
+      spdlog::error("After checkpoint {} the images differ at offset {:#x}.", checkpoint,
+                    &*std::ranges::mismatch(ours, theirs).in1 - copy.data());
+      ++verdicts_.different;
+      return;
+    }
   }
   ++verdicts_.equal;
 }

@@ -1,5 +1,5 @@
 // For `verify = true`: keeps a plain copy of the primary's image as it was at the cut, and compares
-// the restored guest with it byte for byte.
+// the restored guest and the shadow with it byte for byte.
 #pragma once
 
 #include "mirror/tracked_image.h"
