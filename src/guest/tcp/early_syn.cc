@@ -13,7 +13,7 @@ uint16_t latest_place = 0;
 }  // namespace
 
 void keep_early_syn(Connection& challenger, const wire::InPacket& record, Bytes headers) {
-  challenger.early_syn_place = latest_place = (latest_place + 1) % kMaxEarlySyns;
+  noted(challenger).early_syn_place = latest_place = (latest_place + 1) % kMaxEarlySyns;
   EarlySyn& syn = early_syns[latest_place];
   syn = {.record = record, .challenger = challenger.incarnation(), .arrived_at_ns = now_ns()};
   std::ranges::copy(headers, syn.headers.begin());
