@@ -27,7 +27,7 @@ class Benchmark:
     lab: dict = field(default_factory=dict)  # options of `./run lab up`, over MAIN_LAB
     load: dict = field(default_factory=dict)  # options of abreast-load, over MAIN_LOAD
     seconds: float = 30
-    join_s: float = 90  # after this long without protection, the load starts anyway
+    join_s: float = 45  # after this long without protection, the load starts anyway
     faults: int = 200  # for soak
     fault_seed: int | None = None
     dials: int = 1_000_000  # for redial
@@ -76,7 +76,7 @@ BENCHMARKS = {
     ),
     "curve-size": Benchmark("p99 against the guest's size", rising_size, seconds=10),
     "storm-races": Benchmark("10% differ, at --inject all", storm(0.1), {"inject": "all"}),
-    "late-backup": Benchmark("5 ms late, no real differences", agreement, {"link_rtt": 5}, AGREEING),
+    "late-backup": Benchmark("5 ms late, nothing differs", agreement, {"link_rtt": 5}, AGREEING),
     "churn-shared": Benchmark("500 MiB/s rewritten alike", what_is_told, SHARED),
     "churn-local": Benchmark("500 MiB/s rewritten differently", what_is_told, LOCAL),
     "thin-link": Benchmark("2000 Mbit/s between the machines", what_is_told, THIN),

@@ -12,7 +12,6 @@ from lab.single_faults import LASTING_S, UNDOING, Step, endure
 
 MACHINE_FAULTS = [f"{action} {role}" for action in UNDOING for role in ("primary", "backup")]
 REJOIN_LIMIT_S = 90
-FAULT_COMMAND_MS = 100  # how long before its return `lab fault` may have acted
 FREEZES, FREEZE_S = 5, 0.05
 THROTTLE_PERIOD_S, STOPPED_SHARE = 0.02, 0.9
 EMPTYING_LIMIT_S = 30
@@ -36,10 +35,10 @@ def failover(run):
             outcomes.append((words, outcome, undone_ms, time.time() * 1000))
     rows = []
     for words, outcome, undone_ms, ended_ms in outcomes:
-        copy = undone_ms - FAULT_COMMAND_MS, undone_ms + outcome.protected_after_s * 1000
+        copy = undone_ms, run.watcher.first_seen_ms(undone_ms, protected=True)
         row = {
             "stall_ms": run.timeline.between(outcome.began_unix_ms, ended_ms).longest_stall_ms(),
-            "protected_after_s": round(outcome.protected_after_s, 1),
+            "protected_after_s": round((copy[1] - undone_ms) / 1000, 1),
             "copy_p99_ms": run.timeline.between(*copy).percentile_ms(0.99),
             "rejoin_mb": round(run.watcher.link_mb(*copy)),
         }
@@ -87,8 +86,8 @@ def slow_backup(run):
             _stop_for(family()[1:], THROTTLE_PERIOD_S * STOPPED_SHARE)
             time.sleep(THROTTLE_PERIOD_S * (1 - STOPPED_SHARE))
     since_ms = run.lab.faults[0][0]
-    alone = (when for when, each in run.watcher.samples if when > since_ms and not each["protected"])
-    return {"dropped_after_s": next(((when - since_ms) / 1000 for when in alone), None)}
+    dropped_ms = run.watcher.first_seen_ms(since_ms, protected=False)
+    return {"dropped_after_s": dropped_ms and (dropped_ms - since_ms) / 1000}
 
 
 def _tracked(status):

@@ -7,6 +7,7 @@ import time
 
 from lab import LabError
 from lab.driver import Lab
+from lab.layout import PAIRED_MODES
 from lab.network import tune
 
 # Otherwise each close by FIN would keep one of the clients' ports for a minute.
@@ -32,7 +33,7 @@ class Labs(contextlib.ExitStack):
             self._lab = self.enter_context(Lab(folder, **options))
             self.callback(self._forget)
             tune(self._lab.layout, "clients", FEW_IN_TIME_WAIT)
-        if options.get("mode", "lockstep") in ("lockstep", "periodic"):
+        if options.get("mode", "lockstep") in PAIRED_MODES:
             start = time.monotonic()
             with contextlib.suppress(LabError):
                 self._lab.wait_protected(join_s)

@@ -34,6 +34,7 @@ def _parse(arguments):
     parser.add_argument("--faults", type=int, metavar="N", help="how many random faults, for soak")
     parser.add_argument("--fault-seed", type=int, metavar="N", help="repeats their schedule")
     parser.add_argument("--dials", type=int, metavar="N", help="how many connections, for redial")
+    parser.add_argument("--join-s", type=float, metavar="S", help="the longest wait for protection")
     for name in LAB_OPTIONS + LOAD_OPTIONS:
         parser.add_argument("--" + name.replace("_", "-"), metavar="X")
     parser.add_argument("--set", action="append", metavar="SECTION.KEY=VALUE")
@@ -54,7 +55,7 @@ def _settings(given, benchmark):
     load = MAIN_LOAD | benchmark.load | overrides(*LOAD_OPTIONS)
     for name, _, value in (each.partition("=") for each in given.load):
         load[name.replace("-", "_")] = value or True
-    others = overrides("seconds", "faults", "fault_seed", "dials")
+    others = overrides("seconds", "faults", "fault_seed", "dials", "join_s")
     return dataclasses.replace(benchmark, lab=lab, load=load, **others)
 
 
@@ -95,8 +96,8 @@ def _perform(run):
         own = None
         run.problems.append(str(error))
     with open(f"{run.folder}/result.json", "w") as file:
-        record = {"problems": run.problems, "own": own, "details": run.details, "loads": run.records}
-        json.dump(record, file, indent=1)
+        record = {"problems": run.problems, "own": own, "details": run.details}
+        json.dump(record | {"loads": run.records}, file, indent=1)
     print(f"plots in {run.folder}", *(f"problem {each}" for each in run.problems), sep="\n")
     if own is not None:
         print(*run.details, _line(own), *map(_line, run.figures.values()), sep="\n")

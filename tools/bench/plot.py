@@ -115,5 +115,5 @@ def write_curve(path, title, axis, points):
     shapes = [*_latencies(series, 2), _text((LEFT + RIGHT) / 2, BOTTOM + 50, axis, "middle")]
     for place, (value, _, p99) in zip(places, points):
         shapes.append(_text(place, BOTTOM + 24, f"{value:g}", "middle"))
-        shapes.append(_text(place, TOP - 12, f"{p99:.3g}" if p99 < 100 else f"{p99:.0f}", "middle", COLOURS["p99"]))
+        shapes.append(_text(place, TOP - 12, f"{round(p99, 2):g}", "middle", COLOURS["p99"]))
     _write(path, title, shapes)

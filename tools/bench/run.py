@@ -12,9 +12,9 @@ from bench.plot import write_plot
 from bench.timeline import Span
 from bench.watcher import Watcher, memory_mib
 from lab.clients import Load
-from lab.layout import BARE_MODES
+from lab.layout import BARE_MODES, PAIRED_MODES
 
-CARD_BYTES, CHURN_TABLE_MIB = 256, 1024  # of the authorizer
+CARD_BYTES, JOURNAL_MIB, CHURN_TABLE_MIB = 256, 64, 1024  # of the authorizer
 CHECKS = "answered wrong resets unanswered connections_opened rate send_lag_p99_ms seed".split()
 LATENCIES = ("p50_ms", "p99_ms", "p999_ms", "longest_stall_ms")
 
@@ -37,7 +37,7 @@ class Run:
 
     @contextlib.contextmanager
     def load(self, lab_changes=None, **load_changes):
-        """The block is the measured part. The load lasts `seconds`, or with duration=0 the block."""
+        """The block is the measured part. It lasts `seconds`, unless `duration` is 0."""
         lab_options = self.settings.lab | (lab_changes or {})
         self.lab = self._labs.get(lab_options, self.settings.join_s)
         suffix = f"-{len(self.records) + 1}" if self.records else ""
@@ -96,9 +96,9 @@ class Run:
         for machine, mib in memory.items():
             costs[f"{machine}_cores"] = round(self.watcher.cores(machine), 2)
             costs[f"{machine}_memory_mib"] = mib
-        tables_mib = int(options["cards"]) * CARD_BYTES >> 20
+        tables_mib = (int(options["cards"]) * CARD_BYTES >> 20) + JOURNAL_MIB
         tables_mib += CHURN_TABLE_MIB if int(options.get("churn", 0)) else 0
-        copies = 2 if options.get("mode", "lockstep") in ("lockstep", "periodic") else 1
+        copies = 2 if options.get("mode", "lockstep") in PAIRED_MODES else 1
         return costs | {"extra_mib": max(memory.values()) - copies * tables_mib}
 
     def _pair(self):

@@ -1,13 +1,14 @@
 """Scenarios without faults. Each drives a Run, and returns the benchmark's own figures."""
 
+import math
 import time
 
 from bench.plot import write_curve
 from bench.timeline import ROW_MS, Span
 from bench.watcher import memory_mib
-from lab import LabError
 
 P99_LIMIT_MS = 20
+STRAGGLERS_MS = 1000
 CALM_SPAN_MS = 500
 BURSTS, BURST_GAP = 5, 4  # a gap lasts as long as this many bursts
 SIZES_MIB = (64, 256, 1024, 4096)
@@ -18,8 +19,8 @@ def steady(run):
     with run.load():
         pass
     pair = run.figures["pair"]
-    means = {name: pair[f"mean_{name}_ms"] for name in ("pause", "wait") if f"mean_{name}_ms" in pair}
-    return {"checkpoints": pair["checkpoints"], **means}
+    shown = {"checkpoints": "checkpoints", "pause": "mean_pause_ms", "wait": "mean_wait_ms"}
+    return {short: pair[name] for short, name in shown.items() if name in pair}
 
 
 def agreement(run):
@@ -82,21 +83,29 @@ def _normal_after_s(run, end_s, normal_p99_ms):
 
 
 def _climb(run, is_beyond):
-    """Raises the rate until `is_beyond(span)`, or for `seconds`. Returns each step's (rate, span)."""
+    """Raises the rate until `is_beyond(rate, span)` of a step. Returns that pair for each step."""
     load, steps = run.settings.load, []
     step_s = float(load["step_every"])
     with run.load(duration=0, histograms=True):
-        while len(steps) < max(1, run.seconds // step_s) and not (steps and is_beyond(*steps[-1])):
-            rate = round(float(load["rate"]) + len(steps) * float(load["rate_step"]))
-            start_s, end_s = len(steps) * step_s, (len(steps) + 1) * step_s
-            run.mark(f"{rate / 1000:g}k/s", run.at(start_s))
-            run.sleep_until(end_s)
-            while not (written := Span.read(run.timeline_path)).between(run.at(end_s), 1e99).rows:
-                if not run.client.is_running():
-                    raise LabError(f"The load ended early: {run.client.finish()['problems']}")
-                time.sleep(ROW_MS / 1000)
-            steps.append((rate, written.within(run.at(start_s), run.at(end_s))))
-    return steps
+        for number in range(max(1, int(run.seconds / step_s))):
+            rate = round(float(load["rate"]) + number * float(load["rate_step"]))
+            start_ms, end_ms = run.at(number * step_s), run.at((number + 1) * step_s)
+            steps.append((rate, start_ms, end_ms))
+            run.mark(f"{rate / 1000:g}k/s", start_ms)
+            run.sleep_until((number + 1) * step_s)
+            written = _timeline_past(run, end_ms)
+            if not written or is_beyond(rate, written.within(start_ms, end_ms)):
+                break
+    return [(rate, run.timeline.within(*times)) for rate, *times in steps]
+
+
+def _timeline_past(run, unix_ms):
+    """None if the answers are so late that the rate would climb far while we waited."""
+    while time.time() * 1000 < unix_ms + STRAGGLERS_MS:
+        time.sleep(ROW_MS / 1000)
+        if (written := Span.read(run.timeline_path)).between(unix_ms, math.inf).rows:
+            return written
+    return None
 
 
 def _draw(run, axis, points):
@@ -139,9 +148,9 @@ def overload(offer_s):
         return {
             "offered": offered,
             "served": run.timeline.within(run.at(0), run.at(offer_s)).served_rate(),
-            "held_mib": run.figures["pair"]["most_held_bytes"] / (1 << 20),
+            "held_mib": round(run.figures["pair"]["most_held_bytes"] / (1 << 20), 1),
             "grew_mib": most_mib - memory_before,
-            "send_lag": run.result["send_lag_p99_ms"],
+            "lag": round(run.result["send_lag_p99_ms"]),
         }
 
     return scenario

@@ -61,6 +61,11 @@ class Watcher:
     def total(self, counter):
         return sum(growth for _, growth in self.increases(counter))
 
+    def first_seen_ms(self, after_ms, protected):
+        """When, after that Unix time, the pair was first seen protected or not. None if never."""
+        later = ((unix_ms, status) for unix_ms, status in self.samples if unix_ms > after_ms)
+        return next((when for when, status in later if status["protected"] == protected), None)
+
     def seconds(self):
         return (self.samples[-1][0] - self.samples[0][0]) / 1000
 
@@ -81,7 +86,7 @@ def _link_bytes(lab):
     """All that the switch has received from the machines on the link."""
     with lab.inside("switch"), open("/proc/thread-self/net/dev") as file:
         interfaces = [line.replace(":", " ").split() for line in file]
-    return sum(int(received) for name, received, *_ in interfaces if name.startswith(port("", LINK)))
+    return sum(int(count) for name, count, *_ in interfaces if name.startswith(port("", LINK)))
 
 
 def _families(lab):

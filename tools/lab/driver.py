@@ -31,7 +31,7 @@ class Lab:
         self.layout = Layout(folder)
         self.guest = list(guest)
         self.options = options
-        self.faults = []  # (Unix time in ms, words) of each, in order
+        self.faults = []  # (Unix time in ms, words) of each, from just before it acted
 
     def __enter__(self):
         self.command("up", *flags(self.options), *(["--", *self.guest] if self.guest else []))
@@ -50,8 +50,8 @@ class Lab:
 
     def fault(self, words):
         """Injects or undoes a fault, such as "kill primary" or "heal"."""
-        self.command("fault", *words.split())
         self.faults.append((time.time() * 1000, words))
+        self.command("fault", *words.split())
 
     def state(self):
         return State.read(self.layout)

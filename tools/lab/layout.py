@@ -10,6 +10,7 @@ NAMESPACES = "/run/netns"
 MACHINE_NAMES = "abcdefghijklmnopqrstuvwxyz"
 MEMBERS = ("etcd1", "etcd2", "etcd3")
 
+PAIRED_MODES = ("lockstep", "periodic")
 # The modes in which the server runs on kernel TCP, without Abreast.
 BARE_MODES = ("kernel", "keepalived")
 

@@ -3,7 +3,7 @@
 import argparse
 import tomllib
 
-from lab.layout import BARE_MODES, MACHINE_NAMES
+from lab.layout import BARE_MODES, MACHINE_NAMES, PAIRED_MODES
 
 
 def _number(kind, most):
@@ -34,7 +34,7 @@ def parse_options(arguments):
         prog="./run lab up", usage="%(prog)s DIR [options] [-- GUEST COMMAND]", allow_abbrev=False
     )
     add = parser.add_argument
-    add("--mode", choices=("lockstep", "periodic", "solo", *BARE_MODES), default="lockstep")
+    add("--mode", choices=(*PAIRED_MODES, "solo", *BARE_MODES), default="lockstep")
     add("--inject", choices=("none", "stack", "all"), default="stack")
     add("--spares", type=_number(int, len(MACHINE_NAMES) - 2), default=0, metavar="N")
     add("--link-rtt", type=_number(float, 10_000), default=0, metavar="MS")

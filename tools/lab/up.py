@@ -7,7 +7,7 @@ import subprocess
 
 from lab import LabError, arbiter, keepalived, machines, power
 from lab.down import down
-from lab.layout import MACHINE_NAMES, MEMBERS
+from lab.layout import MACHINE_NAMES, MEMBERS, PAIRED_MODES
 from lab.network import build_network
 from lab.state import Node, State
 from lab.status import lab_status
@@ -84,5 +84,5 @@ def _create_record(state):
 
 def _is_ready(state, options):
     status = lab_status(state)
-    paired = status["protected"] or options.unprotected or state.mode not in ("lockstep", "periodic")
+    paired = status["protected"] or options.unprotected or state.mode not in PAIRED_MODES
     return status["serving"] and paired and all(status["machines"].values())
