@@ -41,7 +41,7 @@ TRIALS = {
         bug: Trial(guest, faults, f"--plant {bug} --link-rtt 10", promise)
         for bug, guest, faults, promise in (
             ("early_release", "authorizer", ["kill primary"] * 4, "P1"),
-            ("lost_page", "authorizer", ["kill primary"] * 4, "P4"),
+            ("lost_page", "authorizer", ["kill primary"] * 4, "P6"),
             ("stale_offset_after_failover", "authorizer", ["kill primary"] * 2, "P3"),
             ("missing_fence", "authorizer", [OUTAGE], "P5"),
         )

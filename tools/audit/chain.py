@@ -8,7 +8,14 @@ from audit.recorder import Line
 MULTIPLIER = 1000003
 GREETING = ("greeting", 0)
 # Each letter's weight, and its greatest number.
-COMMANDS = {"t": (10, 1), "m": (2, 600), "b": (1, 700_000), "u": (1, 300_000), "w": (1, 5), "o": (2, 5)}
+COMMANDS = {
+    "t": (10, 1),
+    "m": (2, 600),
+    "b": (1, 700_000),
+    "u": (1, 300_000),
+    "w": (1, 5),
+    "o": (2, 5),
+}
 
 
 def any_command():

@@ -48,7 +48,8 @@ def recording(folder, guest, verdict, outages=()):
     """Clients of `guest` are at work inside the block, and are judged at its end."""
     status, path = status_of(folder), os.path.join(folder, "record.pickle")
     route = status["client_addresses"][-1], status["service_address"]
-    command = [sys.executable, "-I", os.path.join(ROOT, "tools/audit/clients.py"), guest, *route, path]
+    program = os.path.join(ROOT, "tools/audit/clients.py")
+    command = [sys.executable, "-I", program, guest, *route, path]
     with among_clients(folder, command, stdin=subprocess.PIPE) as clients:
         yield
         clients.stdin.close()
@@ -74,7 +75,8 @@ def capturing(folder, verdict, silences):
 @contextlib.contextmanager
 def background_load(folder, verdict):
     status = status_of(folder)
-    command = [os.path.join(BUILD, "abreast-load"), "--server", f"{status['service_address']}:{PORT}"]
+    server = f"{status['service_address']}:{PORT}"
+    command = [os.path.join(BUILD, "abreast-load"), "--server", server]
     command += ["--source", ",".join(status["client_addresses"][:2]), "--cards", "100000"]
     command += "--connections 500 --rate 3000 --hw-share 0.002 --duration 0".split()
     with among_clients(folder, command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as load:
@@ -119,7 +121,7 @@ def inflict(folder, faults, verdict, outages, silences):
 
 
 def run_trial(folder, guest, options, faults, verdict):
-    log = f"/tmp/abreast-audit-{os.getpid()}-{guest}.log"  # the guest's user must be able to make it
+    log = f"/tmp/abreast-audit-{os.getpid()}-{guest}.log"  # where the guest's user may write
     is_authorizer = guest == "authorizer"
     choice = ["--cards", "131072"] if is_authorizer else ["--", *chain_server(guest, log)]
     outages, silences = [], []

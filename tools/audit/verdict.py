@@ -44,7 +44,8 @@ class Verdict:
         for record in records:
             who = f"the {record.habit} from port {record.port}"
             ending = f"{who}, dialled at {record.dialled_at:.3f}, ended with {record.end}"
-            self.check("P3" if record.established else "P6", record.end == record.expected_end, ending)
+            promise = "P3" if record.established else "P6"
+            self.check(promise, record.end == record.expected_end, ending)
             self.check("P2", all(each.answered_at for each in record.exchanges), ending)
             self.count("requests", len(record.exchanges))
             for began, ended in record.waits:

@@ -1,0 +1,62 @@
+# An independent review
+
+Done by someone who wrote none of the system, with clients and judges of their own: `./run audit`. The figures are from
+16 cores shared with other work.
+
+## What is promised, and how it was checked
+
+| promise | check |
+|---|---|
+| P1, P4 | Every card's answers are replayed in order of sequence number against a model, digest included, and must also fit the order of real time. A second guest chains cycle counts, so every answer there truly differs. |
+| P2, rule 1 | Each answer is compared field by field, and each download letter by letter. In the capture, bytes sent twice must be the same. Every connection must end as its protocol says. |
+| P3 | No reset, and no wait for a byte over 2 s. Connections idle through every fault must still work. |
+| P5, rules 9, 10 | In the capture: nothing, not even ARP, from 1 s after everything is cut; and no new byte from a replaced primary. |
+| P6, rule 12 | After each undoing the pair must be protected again. Later faults promote the replica that rejoined. Dials during faults must succeed. |
+| Rule 2 | In the capture, no acknowledgement is ever taken back. Uploads of up to 300 kB cross failovers. Windows are not checked. |
+| Rules 3, 4 | Connections last through six failovers. Clients redial from one port, after a reset or after vanishing silently. |
+| Rules 5, 6, 7 | Mismatches force checkpoints throughout. `test_images.py` compares whole images, with each way of tracking. |
+| Rules 8, 11, 13 | The stalls below, with a paused guest on either side and a primary cut off from clients. |
+| Rule 14, [guests.md](../docs/guests.md) | Blocking, `poll`, `select` and edge-triggered guests that speak, close and reset first, set options, use timers, resize large blocks and write a log. |
+| [protocol.md](../docs/protocol.md) | A codec and a model written from the protocol alone. |
+
+Only read, not run: the claims about security, `when_alone`, `when_arbiter_lost`, wipes and rollbacks of etcd, and the
+limits on memory and connections. They have system tests of their own.
+
+The last run had 97 faults in 8 trials, 11,441 connections and 143,213 requests, and P1 to P6 held. Run once by hand,
+with 7 faults each, they also held for a Python server, for one that now and then computes at length, for a C server on
+`ucontext` and stdio with 320 MiB of static data, and with 1% loss (longest stall 1,498 ms).
+
+| fault | longest stall, ms |
+|---|---|
+| the primary killed, paused or cut off, or its guest killed | 208 to 211 |
+| the same of the backup, or the link cut | 59 to 114 |
+| the primary's guest paused | 318 |
+| the backup's guest paused | 571 |
+| the primary cut off from clients | 645 |
+
+The judges can fail: `early_release` breaks P1, `stale_offset_after_failover` P3 and `missing_fence` P5. `lost_page` was
+expected to break P4, but the backup keeps dropping out first, so it shows as a pair that won't stay protected: P6.
+
+## Findings
+
+1. **The authorizer declined every echo without field 41,** with code 30. The protocol's echo has only 7, 11 and 70. The
+   server, its documents and our other clients all shared the mistake. The audit's first run showed 916 of them in 17,705
+   requests. Fixed, with `AnEchoNeedsNoTerminal`.
+2. **A write to a connection was not noted.** `keep_early_syn` stored its place in a connection that nothing else touched,
+   so the write could be left out of checkpoints. With SYNs for an idle connection during a join, the images differed
+   after the first checkpoint. The harm was a redial that waits for its SYN to be repeated. Fixed, with
+   `test_syns_for_an_idle_connection_while_a_backup_joins`. No other write in `src/guest` was found to break the rule.
+3. **Verifying could not see a missed write that both guests had made.** The first test for finding 2 passed for that
+   reason. The backup now compares its shadow with the primary's image too.
+
+Nothing that could give a wrong answer was found by reading `src/mirror`, `src/memory`, `src/host`, `src/replica` or
+`src/lockstep`. No test makes the fault log overflow. In a build with its ring cut to one page, the four image tests that
+were tried still passed.
+
+## Promised, but not quite true
+
+- **Rule 11,** a takeover within 200 ms, holds when a machine falls silent or a guest dies. A hung guest is given 300 ms, and
+  a lost path to clients 250 ms, before one begins.
+- **`serving`, and so `./run lab up`,** means that the guest has blocked once, not that it listens. A server that slept for
+  2 s before `listen` refused the first client after `up` had returned.
+- **Payload stays off the disk** as far as `abreast` goes. The audit's own records hold its made-up cards in full.
