@@ -44,7 +44,7 @@ BENCHMARKS = {
     "storm-bursts": Benchmark("10% differ, in five bursts", storm(0.1, in_bursts=True)),
     "storm-busy-cards": Benchmark("10% differ, on the 4 busiest cards", storm(0.1, hw_cards=4)),
     "frozen-backup": Benchmark("frozen five times for 50 ms", faults.frozen_backup, seconds=10),
-    "slow-backup": Benchmark("its guest stopped 90% of the time, for good", faults.slow_backup),
+    "slow-backup": Benchmark("its guest gets a tenth of a core, for good", faults.slow_backup),
     "failover": Benchmark("each role killed, paused and cut in turn", faults.failover),
     "endurance": Benchmark("thirty minutes", seconds=1800),
     "redial": Benchmark(

@@ -2,8 +2,10 @@
 
 import contextlib
 import itertools
+import os
 import signal
 import time
+from subprocess import Popen
 
 from bench.soak import Soak
 from bench.watcher import memory_mib
@@ -13,7 +15,7 @@ from lab.single_faults import LASTING_S, UNDOING, Step, endure
 MACHINE_FAULTS = [f"{action} {role}" for action in UNDOING for role in ("primary", "backup")]
 REJOIN_LIMIT_S = 90
 FREEZES, FREEZE_S = 5, 0.05
-THROTTLE_PERIOD_S, STOPPED_SHARE = 0.02, 0.9
+RIVALS = 9  # busy loops on the slow guest's core
 EMPTYING_LIMIT_S = 30
 
 
@@ -77,14 +79,28 @@ def frozen_backup(run):
     return {"frozen_ms": freezes_ms}
 
 
+def _confine(members, cores):
+    for pid, _ in members:
+        with contextlib.suppress(OSError):  # It may end at any moment.
+            for thread in os.listdir(f"/proc/{pid}/task"):
+                os.sched_setaffinity(int(thread), cores)
+
+
 def slow_backup(run):
-    with run.load():
+    """Starves the guest of its core. Stopping it would not do: its replica sees that at once."""
+    cores = os.sched_getaffinity(0)
+    rival = ["taskset", "-c", str(max(cores)), "sh", "-c", "while :; do :; done"]
+    with run.load(), contextlib.ExitStack() as undoing:
         family = _backup_finder(run.lab)
+        undoing.callback(lambda: _confine(family(), cores))
+        for _ in range(RIVALS):
+            # A session each, since a kernel may share out a core by session.
+            undoing.callback(undoing.enter_context(Popen(rival, start_new_session=True)).kill)
         run.sleep_until(run.seconds / 5)
-        run.mark("throttle backup")
+        run.mark("starve backup")
         while time.time() * 1000 < run.at(run.seconds):
-            _stop_for(family()[1:], THROTTLE_PERIOD_S * STOPPED_SHARE)
-            time.sleep(THROTTLE_PERIOD_S * (1 - STOPPED_SHARE))
+            _confine(family()[1:], {max(cores)})
+            time.sleep(0.02)
     since_ms = run.lab.faults[0][0]
     dropped_ms = run.watcher.first_seen_ms(since_ms, protected=False)
     return {"dropped_after_s": dropped_ms and (dropped_ms - since_ms) / 1000}
