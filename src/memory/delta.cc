@@ -14,7 +14,9 @@ constexpr std::array<uint8_t, kPageBytes> kZeros{};
 void append_page(const Image& image, const PageHeader& header, Buffer& delta) {
   append(delta, bytes_of(header));
   const uint8_t* shadow = image.shadow_page(header.page);
-  for_each_line(header.lines, [&](size_t offset) { append(delta, {shadow + offset, kLineBytes}); });
+  for_each_run(header.lines, [&](size_t offset, size_t bytes) {
+    append(delta, {shadow + offset, bytes});
+  });
 }
 
 }  // namespace

@@ -32,7 +32,7 @@ bool Restorer::apply(Bytes delta) {
     uint8_t* shadow = image_.shadow_page(header->page);
     const uint8_t* line = lines->data();
     LineMask stale = stale_[header->page] & ~header->lines;
-    if (header->replaces != 0) std::memset(shadow, 0, kPageBytes);
+    if (header->replaces != 0 && ~header->lines != 0) std::memset(shadow, 0, kPageBytes);
     for_each_line(header->lines, [&](size_t offset) {
       std::memcpy(shadow + offset, line, kLineBytes);
       if (planted(Bug::kTornCheckpoint)) std::memcpy(live + offset, line, kLineBytes);
@@ -80,6 +80,8 @@ void Restorer::install() {
 }
 
 void Restorer::prefetch(PageNumber page, LineMask lines) const {
+  // The processor follows a long run by itself, once it has been started.
+  lines &= ~(lines << 1 & lines << 2 & lines << 3);
   for_each_line(lines, [&](size_t offset) {
     __builtin_prefetch(image_.live_page(page) + offset);
     __builtin_prefetch(image_.shadow_page(page) + offset);

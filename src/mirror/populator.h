@@ -15,12 +15,13 @@ namespace abreast::mirror {
 // Works through the stretches in order, in the background, until it is done or destroyed.
 class Populator {
  public:
-  // Takes `extents` in each of `mappings`.
-  Populator(const Extents& extents, std::initializer_list<MutableBytes> mappings);
+  // Calls `populate`, on any of its threads, for each small piece of `extents`.
+  Populator(const Extents& extents, std::function<void(Extent)> populate);
   ~Populator() { next_ = pieces_.size(); }
 
  private:
-  std::vector<MutableBytes> pieces_;
+  std::function<void(Extent)> populate_;
+  Extents pieces_;
   std::atomic<size_t> next_ = 0;
   std::vector<std::jthread> threads_;
 };

@@ -101,7 +101,10 @@ bool Receiver::take_extents(Bytes body, uint64_t seed) {
   seed_ = seed;
   // Each page within them will be offered or replaced. All the rest must become zeros.
   setup_.image.keep_shadow_only_in(extents);
-  populator_.emplace(extents, std::initializer_list<MutableBytes>{image.shadow, image.live});
+  populator_.emplace(extents, [this](Extent piece) {
+    setup_.image.populate_shadow(piece);
+    setup_.image.populate_guest(piece);
+  });
   pages_.clear();
   append_pages(own_extents_, pages_);
   restorer_.review(pages_);

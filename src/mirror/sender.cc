@@ -79,7 +79,7 @@ void Sender::copy_everything() {
   }
   send(Kind::kExtents, bytes_of_all(extents), seed_);
   setup_.image.keep_shadow_only_in(extents);
-  Populator populator(extents, {image.shadow});
+  Populator populator(extents, [this](Extent piece) { setup_.image.populate_shadow(piece); });
 
   PageList everything;
   append_pages(extents, everything);

@@ -1,6 +1,7 @@
 #include "mirror/tracked_image.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/uio.h>
 
 namespace abreast::mirror {
 namespace {
@@ -16,7 +17,10 @@ constexpr Duration kScanPeriod = 50ms;
 
 TrackedImage::TrackedImage(const launch::GuestProcess& guest, MutableBytes shadow,
                            Tracking tracking)
-    : guest_(guest), live_(guest.image_bytes(), guest.image_fd()), shadow_(shadow) {
+    : guest_(guest),
+      live_(guest.image_bytes(), guest.image_fd()),
+      shadow_(shadow),
+      window_(guest.layout().back()) {
   try {
     if (tracking != Tracking::kCompare) protection_.emplace(guest);
     if (tracking == Tracking::kAuto || tracking == Tracking::kLog)
@@ -48,6 +52,26 @@ void TrackedImage::keep_shadow_only_in(const Extents& extents) {
     if (bytes.size() >= kHugeEnoughBytes) madvise(bytes.data(), bytes.size(), MADV_HUGEPAGE);
   }
   clear({kept_to, static_cast<PageNumber>(image().pages())});
+}
+
+void TrackedImage::populate_shadow(Extent extent) const {
+  madvise(extent.in(shadow_).data(), extent.in(shadow_).size(), MADV_POPULATE_WRITE);
+}
+
+void TrackedImage::populate_guest(Extent extent) const {
+  MutableBytes live = extent.in(live_.bytes());
+  madvise(live.data(), live.size(), MADV_POPULATE_WRITE);
+  // Reading a byte of each page through the guest fills its own page tables, protection and all.
+  // Otherwise a new backup takes twice the primary's faults, until it has touched every page.
+  std::vector<iovec> theirs;
+  for (size_t page = extent.first; page < extent.end; ++page) {
+    if (page * kPageBytes < window_.image_offset) continue;
+    uint64_t address = page * kPageBytes - window_.image_offset + window_.guest_address;
+    theirs.push_back({reinterpret_cast<void*>(address), 1});
+  }
+  Buffer bytes(theirs.size());
+  iovec ours{bytes.data(), bytes.size()};
+  process_vm_readv(guest_.pid(), &ours, 1, theirs.data(), theirs.size(), 0);
 }
 
 void TrackedImage::take_all(PageList& pages) {

@@ -35,6 +35,10 @@ class TrackedImage {
   // Makes the shadow zeros everywhere else.
   void keep_shadow_only_in(const Extents& extents);
 
+  // These only save page faults later, and any thread may call them.
+  void populate_shadow(Extent extent) const;
+  void populate_guest(Extent extent) const;
+
   // Gives at least the pages written since they were last given. The guest may be running: whatever
   // it writes is either there to be read on return, or leads to the page being given again.
   void take_all(PageList& pages);
@@ -58,6 +62,7 @@ class TrackedImage {
   const launch::GuestProcess& guest_;
   Mapping live_;
   MutableBytes shadow_;
+  launch::Region window_;
   std::optional<WriteProtection> protection_;
   std::optional<WriteLog> log_;
 };

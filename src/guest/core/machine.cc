@@ -65,11 +65,20 @@ void protect_one_page() {
   queue.done.store(done + 1, std::memory_order_release);
 }
 
+// The queue neither wakes the guest nor keeps it spinning, or an idle one would never rest.
+template <typename Condition>
+void wait_while_protecting(Condition met) {
+  wait_until([&] {
+    while (!met() && pages_to_protect() > 0) protect_one_page();
+    return met();
+  });
+}
+
 // Runs on the machine's stack, and writes nothing to the image.
 void stay_parked() {
   send_record({bytes_of(wire::Parked{})});
   publish_records();
-  wait_until([] { return control().resumes != machine().resumes_seen; });
+  wait_while_protecting([] { return control().resumes != machine().resumes_seen; });
   ++machine().resumes_seen;
 }
 
@@ -95,16 +104,12 @@ void wait_for_input() {
   for (int left = kMaxProtectedBeforeBatch; left > 0 && pages_to_protect() > kMaxPagesToProtect;
        --left)
     protect_one_page();
-  // The queue neither wakes the guest nor keeps it spinning, or an idle one would never rest.
-  wait_until([] {
-    while (machine().input.empty() && pages_to_protect() > 0) protect_one_page();
-    return !machine().input.empty();
-  });
+  wait_while_protecting([] { return !machine().input.empty(); });
 }
 
-MutableBytes receive_record() {
+MutableBytes receive_record(MutableBytes room) {
   while (true) {
-    if (auto record = machine().input.read(machine().record)) return *record;
+    if (auto record = machine().input.read(room)) return *record;
     if (machine().input.broken()) die("The input ring is broken.");
     wait_until([] { return !machine().input.empty(); });
   }

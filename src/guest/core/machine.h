@@ -32,7 +32,7 @@ struct Machine {
 
   alignas(64) std::array<uint8_t, 256 << 10> stack;  // for making the image, and for parking
   alignas(64) std::array<uint8_t, 64 << 10> signal_stack;
-  alignas(64) std::array<uint8_t, wire::kMaxRecordBytes> record;
+  alignas(64) std::array<uint8_t, 2 * wire::kMaxRecordBytes> record;
   RingReader<kRingBytes> input;
   RingWriter<kRingBytes> output;
   bool unpublished;
@@ -51,8 +51,8 @@ void call_on_machine_stack(void (*function)());
 // Works through the host's ProtectionQueue until there is input, and beyond if it has grown long.
 // Then waits for input.
 void wait_for_input();
-// Waits for the host's next record. It is valid until the next call.
-MutableBytes receive_record();
+// Waits for the host's next record, and copies it to the start of `room`.
+MutableBytes receive_record(MutableBytes room);
 // Waits if the ring is full. The host sees the record after publish_records().
 void send_record(std::initializer_list<Bytes> parts);
 void publish_records();

@@ -31,20 +31,34 @@ void inject_delay() {
   for (uint32_t left = injected_below(kMaxInjectedPauses); left > 0; --left) __builtin_ia32_pause();
 }
 
+// Takes a few at once, so that their cache misses overlap. The further behind the guest is, the
+// larger its batches are, and so the quicker it gets. Returns how many it took.
+size_t take_packets(size_t most) {
+  std::array<wire::InPacket, tcp::kMaxPrefetched> records;
+  std::array<Bytes, tcp::kMaxPrefetched> packets;
+  MutableBytes room = machine().record;
+  size_t count = 0;
+  for (; count < std::min(most, packets.size()) && room.size() >= wire::kMaxRecordBytes; ++count) {
+    Reader record(receive_record(room));
+    room = room.subspan(record.rest().size());
+    records[count] = take_record<wire::InPacket>(record);
+    packets[count] = record.rest();
+  }
+  tcp::prefetch(std::span(packets).first(count));
+  for (size_t index = 0; index < count; ++index) tcp::receive(records[index], packets[index]);
+  return count;
+}
+
 void take_batch() {
   wait_for_input();
-  Reader header(receive_record());
+  Reader header(receive_record(machine().record));
   batch = take_record<wire::Batch>(header);
   effort_left = kEffortPerBatch;
   set_now(batch.stamp_ns);
   inject_delay();
   heap::reserve(tcp::memory_estimate_bytes());
   if ((batch.flags & wire::Batch::kResend) != 0) tcp::resend_everything();
-  for (uint32_t index = 0; index < batch.packet_count; ++index) {
-    Reader record(receive_record());
-    auto packet = take_record<wire::InPacket>(record);
-    tcp::receive(packet, record.rest());
-  }
+  for (size_t left = batch.packet_count; left > 0;) left -= take_packets(left);
   // After the packets, which may make a retransmission needless.
   tcp::fire_timers();
   fire_timer_files();

@@ -57,6 +57,8 @@ File* find_file(int fd) {
   return file;
 }
 
+void prefetch_file(int fd) { __builtin_prefetch(&files[fd]); }
+
 int descriptor_ceiling() { return ceiling; }
 
 long install(File* file, int flags, int lowest) {

@@ -11,6 +11,7 @@ inline constexpr int kMaxDescriptors = 1 << 20;
 
 // Null if `fd` is not open.
 File* find_file(int fd);
+void prefetch_file(int fd);
 // Null unless `fd` is open and a T.
 template <typename T>
 T* find_file_of(int fd) {

@@ -1,6 +1,7 @@
 // Checks each segment from a client (RFC 5961), trims it to what we can hold, and only then lets
 // lwIP see it. A segment that fails the checks changes nothing.
 #include "guest/core/machine.h"
+#include "guest/files/descriptors.h"
 #include "guest/tcp/early_syn.h"
 #include "guest/tcp/listener.h"
 #include "guest/tcp/output.h"
@@ -12,6 +13,7 @@
 namespace abreast::guest::tcp {
 namespace {
 
+constexpr size_t kLineBytes = 64;
 constexpr uint16_t kMinMssBytes = 48;
 constexpr uint32_t kMaxOutOfOrderBytes = 192 << 10;
 // What a segment that is out of order counts for beyond its payload. It also keeps lwIP's list
@@ -230,6 +232,43 @@ void receive_on(Connection& connection, Segment& segment) {
 void start() {
   start_lwip();
   table::start();
+}
+
+// Each step follows one more pointer for every packet, and so waits for memory only once.
+void prefetch(std::span<const Bytes> packets) {
+  auto fetch = [](const void* object, size_t bytes) {
+    for (size_t offset = 0; object != nullptr && offset < bytes + kLineBytes;
+         offset += kLineBytes) {
+      __builtin_prefetch(static_cast<const char*>(object) + offset);
+    }
+  };
+  std::array<wire::Tuple, kMaxPrefetched> tuples;
+  std::array<Connection**, kMaxPrefetched> buckets;
+  std::array<Connection*, kMaxPrefetched> found;
+  auto for_each = [&](auto step) {
+    for (size_t index = 0; index < packets.size(); ++index) step(index);
+  };
+  for_each([&](size_t index) {
+    tuples[index] = parse({}, packets[index]).tuple;
+    __builtin_prefetch(buckets[index] = &table::bucket_of(tuples[index]));
+  });
+  for_each([&](size_t index) { fetch(found[index] = *buckets[index], sizeof(Connection)); });
+  for_each([&](size_t index) {
+    Connection*& connection = found[index];
+    if (connection != nullptr && connection->tuple != tuples[index]) {
+      fetch(connection = connection->next, sizeof(Connection));
+    }
+  });
+  for_each([&](size_t index) {
+    if (found[index] == nullptr) return;
+    prefetch_file(found[index]->watches.fd);
+    fetch(found[index]->pcb.unacked, 0);
+  });
+  for_each([&](size_t index) {
+    if (found[index] != nullptr && found[index]->pcb.unacked != nullptr) {
+      fetch(found[index]->pcb.unacked->p, 0);
+    }
+  });
 }
 
 void receive(const wire::InPacket& record, Bytes packet) {

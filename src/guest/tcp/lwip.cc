@@ -21,6 +21,7 @@ netif interface;
 // Stands in for whichever of the server's listeners a SYN is for.
 tcp_pcb_listen listener;
 Connection* focused = nullptr;
+bool sent_in_focus = false;
 
 err_t on_established(void*, tcp_pcb*, err_t) { return ERR_OK; }
 
@@ -39,15 +40,18 @@ err_t on_data(void*, tcp_pcb*, pbuf* data, err_t) {
 // lwIP doesn't say how large a block is when it frees one, so each starts with its size.
 size_t* block_of(void* memory) { return static_cast<size_t*>(memory) - 1; }
 
-// lwIP may have written to any segment that it still has. The others were noted as they were freed.
+void note_buffer(pbuf* buffer) {
+  for (; buffer != nullptr; buffer = buffer->next) note(block_of(buffer), *block_of(buffer));
+}
+
+// Segments are noted as they are made, sent and freed. Beyond that, lwIP may write to any that is
+// waiting, and to the links of those in flight when it sends one or takes one back.
 void note_segments(const tcp_pcb& pcb) {
-  for (tcp_seg* segment : {pcb.unsent, pcb.unacked, pcb.ooseq}) {
-    for (; segment != nullptr; segment = noted(*segment).next) {
-      for (pbuf* part = segment->p; part != nullptr; part = part->next) {
-        note(block_of(part), *block_of(part));
-      }
-    }
+  for (tcp_seg* segment : {pcb.unsent, pcb.ooseq}) {
+    for (; segment != nullptr; segment = noted(*segment).next) note_buffer(segment->p);
   }
+  if (!sent_in_focus && pcb.unsent == nullptr) return;
+  for (tcp_seg* segment = pcb.unacked; segment != nullptr;) segment = noted(*segment).next;
 }
 
 }  // namespace
@@ -69,6 +73,7 @@ void start_lwip() {
 Focus::Focus(Connection& connection) {
   ABREAST_CHECK(focused == nullptr);
   focused = &noted(connection);
+  sent_in_focus = false;
   tcp_ticks = now_ns() / kLwipTickNs;
   if (!connection.has_pcb) return;
   (connection.pcb.state == TIME_WAIT ? tcp_tw_pcbs : tcp_active_pcbs) = &connection.pcb;
@@ -104,6 +109,8 @@ ABREAST_EXPORT u32_t tcp_next_iss(tcp_pcb* pcb) {
 ABREAST_EXPORT err_t ip4_output_if(pbuf* segment, const ip4_addr_t*, const ip4_addr_t*, u8_t, u8_t,
                                    u8_t, netif*) {
   ABREAST_CHECK(segment->next == nullptr);
+  note_buffer(segment);
+  sent_in_focus = true;
   send_segment(*focused, {static_cast<uint8_t*>(segment->payload), segment->len});
   return ERR_OK;
 }

@@ -22,10 +22,6 @@ Connection* free_connections = nullptr;
 Immortal<ConnectionQueue> half_open;  // oldest first
 size_t half_open_count = 0;
 
-Connection*& bucket_of(const wire::Tuple& tuple) {
-  return heads[keyed_hash(HashUse::kConnectionTable, tuple.packed()) & (heads.size() - 1)];
-}
-
 Connection& allocate() {
   if (free_connections == nullptr) {
     auto* page = static_cast<Connection*>(heap::allocate_noted(kPageBytes));
@@ -62,12 +58,12 @@ void start() {
 
 size_t size() { return count; }
 
+Connection*& bucket_of(const wire::Tuple& tuple) {
+  return heads[keyed_hash(HashUse::kConnectionTable, tuple.packed()) & (heads.size() - 1)];
+}
+
 Connection* find(const wire::Tuple& tuple) {
   Connection* connection = bucket_of(tuple);
-  // Nearly all of it is about to be needed, and none of it is likely to be in the cache.
-  for (size_t offset = 0; connection != nullptr && offset < sizeof(Connection); offset += 64) {
-    __builtin_prefetch(reinterpret_cast<char*>(connection) + offset);
-  }
   while (connection != nullptr && connection->tuple != tuple) connection = connection->next;
   return connection;
 }

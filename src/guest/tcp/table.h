@@ -9,6 +9,7 @@ inline constexpr size_t kMaxHalfOpen = 65536;
 
 void start();
 size_t size();
+Connection*& bucket_of(const wire::Tuple& tuple);
 Connection* find(const wire::Tuple& tuple);
 // The first connection of each bucket, or null. The others follow by `next`.
 std::span<Connection* const> buckets();
