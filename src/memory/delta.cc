@@ -1,8 +1,5 @@
 #include "memory/delta.h"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include "base/planted.h"
 
 namespace abreast::memory {
@@ -21,9 +18,11 @@ void append_page(const Image& image, const PageHeader& header, Buffer& delta) {
 
 }  // namespace
 
-void append_delta(const Image& image, Pages pages, Buffer& delta, PageList* rewritten) {
-  compare_pages(image, pages, [&](PageNumber page, LineMask lines) {
+void append_delta(const Image& image, Pages pages, Buffer& delta, PageList* rewritten,
+                  Share share) {
+  compare_pages(image, pages, share, [&](size_t index, LineMask lines) {
     if (lines == 0) return;
+    PageNumber page = pages[index];
     // A live line is read only once more, so what is sent is what the shadow has.
     copy_lines(image.shadow_page(page), image.live_page(page), lines);
     if (planted(Bug::kLostPage) && page == pages[pages.size() / 2] && pages.size() < 256) return;
@@ -41,9 +40,10 @@ void append_replacements(const Image& image, Pages pages, Buffer& delta) {
   }
 }
 
-Offer make_offer(PageNumber page, const uint8_t* contents, uint64_t seed) {
-  XXH128_hash_t hash = XXH3_128bits_withSeed(contents, kPageBytes, seed);
-  return {page, {hash.low64, hash.high64}};
+void append_offers(const Image& image, Pages pages, uint64_t seed, Buffer& offers) {
+  for (PageNumber page : pages) {
+    append(offers, bytes_of(Offer{page, hash_page(image.shadow_page(page), seed)}));
+  }
 }
 
 }  // namespace abreast::memory

@@ -4,9 +4,7 @@
 // of pages, each a PageHeader followed by the lines that it names.
 #pragma once
 
-#include <array>
-
-#include "memory/page.h"
+#include "memory/crew.h"
 
 namespace abreast::memory {
 
@@ -23,7 +21,8 @@ struct PageHeader {
 //
 // If there is a list of `rewritten` pages, those that changed nearly all over go there instead. The
 // caller must then get them across some other way.
-void append_delta(const Image& image, Pages pages, Buffer& delta, PageList* rewritten = nullptr);
+void append_delta(const Image& image, Pages pages, Buffer& delta, PageList* rewritten = nullptr,
+                  Share share = {});
 
 // Appends the shadow's pages whole, for a backup whose shadow may hold anything.
 void append_replacements(const Image& image, Pages pages, Buffer& delta);
@@ -32,10 +31,10 @@ void append_replacements(const Image& image, Pages pages, Buffer& delta);
 // earlier life. The seed is secret and drawn for each link, so nobody can aim at a collision.
 struct Offer {
   uint64_t page = 0;
-  std::array<uint64_t, 2> hash{};
-
-  bool operator==(const Offer&) const = default;
+  PageHash hash{};
 };
-Offer make_offer(PageNumber page, const uint8_t* contents, uint64_t seed);
+
+// Appends an Offer for each of the shadow's pages.
+void append_offers(const Image& image, Pages pages, uint64_t seed, Buffer& offers);
 
 }  // namespace abreast::memory

@@ -1,6 +1,7 @@
 #include "memory/page.h"
 
 #include <immintrin.h>
+#include <xxhash.h>
 
 namespace abreast::memory {
 namespace {
@@ -21,6 +22,18 @@ __attribute__((target("avx2"))) LineMask differing_lines_avx2(const uint8_t* pag
 }
 
 }  // namespace
+
+void hash_avx2(const uint8_t* bytes, size_t count, uint64_t seed, uint64_t* halves);
+
+PageHash hash_page(const uint8_t* page, uint64_t seed) {
+  if (!__builtin_cpu_supports("avx2")) {
+    XXH128_hash_t hash = XXH3_128bits_withSeed(page, kPageBytes, seed);
+    return {hash.low64, hash.high64};
+  }
+  PageHash hash;
+  hash_avx2(page, kPageBytes, seed, hash.data());
+  return hash;
+}
 
 LineMask differing_lines(const uint8_t* page, const uint8_t* other_page) {
   if (__builtin_cpu_supports("avx2")) return differing_lines_avx2(page, other_page);

@@ -1,6 +1,7 @@
 // Pages, and the 64-byte lines in which they are compared and copied.
 #pragma once
 
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <span>
@@ -29,23 +30,8 @@ struct Image {
 
 LineMask differing_lines(const uint8_t* page, const uint8_t* other_page);
 
-// Calls `visit(page, lines)` for each of `pages`, with the lines in which guest and shadow differ.
-template <typename Visit>
-void compare_pages(const Image& image, Pages pages, Visit visit) {
-  // Pages are scattered, so the processor can't guess the next. Once started on one, it keeps
-  // going.
-  constexpr size_t kAhead = 2;
-  for (size_t index = 0; index < pages.size(); ++index) {
-    if (index + kAhead < pages.size()) {
-      for (size_t offset = 0; offset < 3 * kLineBytes; offset += kLineBytes) {
-        __builtin_prefetch(image.live_page(pages[index + kAhead]) + offset, 0, 2);
-        __builtin_prefetch(image.shadow_page(pages[index + kAhead]) + offset, 0, 2);
-      }
-    }
-    PageNumber page = pages[index];
-    visit(page, differing_lines(image.live_page(page), image.shadow_page(page)));
-  }
-}
+using PageHash = std::array<uint64_t, 2>;
+PageHash hash_page(const uint8_t* page, uint64_t seed);
 
 // Calls `visit` with the offset in the page of each line in `lines`.
 template <typename Visit>

@@ -8,73 +8,119 @@ namespace abreast::memory {
 constexpr size_t kListSlack = 16384;
 // Nearly every line is a cache miss, so they are asked for this many pages early.
 constexpr size_t kPagesAhead = 6;
+constexpr size_t kLinesAsSlowAsPage = 24;
 
-Restorer::Restorer(const Image& image)
-    : image_(image), stale_(image.pages()), listed_(image.pages()) {}
+Restorer::Restorer(const Image& image, Crew& crew)
+    : image_(image), crew_(crew), stale_(image.pages()), listed_(image.pages()) {}
+
+// In each of these the crew touches only the pages, and the lists are brought up to date
+// afterwards.
 
 bool Restorer::apply(Bytes delta) {
-  Reader ahead(delta);
-  auto look_ahead = [&] {
-    auto header = ahead.take<PageHeader>();
-    if (!header || header->page >= image_.pages()) return;
-    prefetch(header->page, header->lines);
-    ahead.take_bytes(std::popcount(header->lines) * kLineBytes);
-  };
-  for (size_t count = 0; count < kPagesAhead; ++count) look_ahead();
-
-  for (Reader reader(delta); !reader.done(); look_ahead()) {
+  changes_.clear();
+  for (Reader reader(delta); !reader.done();) {
     auto header = reader.take<PageHeader>();
     if (!header || header->page >= image_.pages()) return false;
     auto lines = reader.take_bytes(std::popcount(header->lines) * kLineBytes);
     if (!lines) return false;
-
-    uint8_t* live = image_.live_page(header->page);
-    uint8_t* shadow = image_.shadow_page(header->page);
-    const uint8_t* line = lines->data();
-    LineMask stale = stale_[header->page] & ~header->lines;
-    if (header->replaces != 0 && ~header->lines != 0) std::memset(shadow, 0, kPageBytes);
-    for_each_line(header->lines, [&](size_t offset) {
-      std::memcpy(shadow + offset, line, kLineBytes);
-      if (planted(Bug::kTornCheckpoint)) std::memcpy(live + offset, line, kLineBytes);
-      // If the guest is writing this line just now, the page will be reviewed again.
-      if (std::memcmp(live + offset, line, kLineBytes) != 0) {
-        stale |= LineMask{1} << offset / kLineBytes;
+    changes_.push_back({*header, lines->data()});
+    __builtin_prefetch(&stale_[header->page]);
+  }
+  crew_.run(changes_.size(), [&](Share share) {
+    const size_t ahead = kPagesAhead * share.hands;
+    for (size_t index = 0; index < changes_.size() + ahead; ++index) {
+      if (index < changes_.size() && share.has(changes_[index].header.page)) {
+        prefetch(changes_[index].header.page, changes_[index].header.lines);
       }
-      line += kLineBytes;
-    });
-    set_stale(header->page, header->replaces != 0 ? differing_lines(live, shadow) : stale);
+      if (index >= ahead && share.has(changes_[index - ahead].header.page)) {
+        apply_change(changes_[index - ahead]);
+      }
+    }
+  });
+  for (const auto& [header, lines, differing] : changes_) {
+    LineMask untouched = header.replaces != 0 ? 0 : ~header.lines;
+    set_stale(header.page, (stale_[header.page] & untouched) | differing);
   }
   return true;
 }
 
-bool Restorer::accept(const Offer& offer, uint64_t seed) {
-  auto page = static_cast<PageNumber>(offer.page);
-  uint8_t* shadow = image_.shadow_page(page);
-  if (make_offer(page, shadow, seed) == offer) {
-    review({&page, 1});
-    return true;
+void Restorer::apply_change(Change& change) const {
+  const PageHeader& header = change.header;
+  uint8_t* live = image_.live_page(header.page);
+  uint8_t* shadow = image_.shadow_page(header.page);
+  const uint8_t* line = change.lines;
+  if (header.replaces != 0 && ~header.lines != 0) std::memset(shadow, 0, kPageBytes);
+  LineMask differing = 0;
+  for_each_line(header.lines, [&](size_t offset) {
+    std::memcpy(shadow + offset, line, kLineBytes);
+    if (planted(Bug::kTornCheckpoint)) std::memcpy(live + offset, line, kLineBytes);
+    // If the guest is writing this line just now, the page will be reviewed again.
+    if (header.replaces == 0 && std::memcmp(live + offset, line, kLineBytes) != 0) {
+      differing |= LineMask{1} << offset / kLineBytes;
+    }
+    line += kLineBytes;
+  });
+  change.differing = header.replaces != 0 ? differing_lines(live, shadow) : differing;
+}
+
+std::optional<PageList> Restorer::accept(Bytes offers, uint64_t seed) {
+  std::vector<Offer> parsed;
+  for (Reader reader(offers); !reader.done();) {
+    auto offer = reader.take<Offer>();
+    if (!offer || offer->page >= image_.pages()) return std::nullopt;
+    parsed.push_back(*offer);
   }
-  // The guest may be running, so it is the copy that must match. A wrong one is replaced anyway.
-  std::memcpy(shadow, image_.live_page(page), kPageBytes);
-  set_stale(page, 0);
-  return make_offer(page, shadow, seed) == offer;
+  std::vector<std::optional<LineMask>> differing(parsed.size());
+  crew_.run(parsed.size(), [&](Share share) {
+    for (size_t index = 0; index < parsed.size(); ++index) {
+      const auto& [page, hash] = parsed[index];
+      if (!share.has(page)) continue;
+      const uint8_t* live = image_.live_page(page);
+      uint8_t* shadow = image_.shadow_page(page);
+      if (hash_page(shadow, seed) == hash) {
+        differing[index] = differing_lines(live, shadow);
+        continue;
+      }
+      // The guest may be running, so it is the copy that must match. A wrong one gets replaced.
+      std::memcpy(shadow, live, kPageBytes);
+      if (hash_page(shadow, seed) == hash) differing[index] = 0;
+    }
+  });
+  PageList wanted;
+  for (size_t index = 0; index < parsed.size(); ++index) {
+    set_stale(parsed[index].page, differing[index].value_or(0));
+    if (!differing[index]) wanted.push_back(parsed[index].page);
+  }
+  return wanted;
 }
 
 void Restorer::review(Pages pages) {
-  compare_pages(image_, pages, [&](PageNumber page, LineMask lines) {
-    if (!planted(Bug::kBackupPageKept) || stale_[page] != 0) set_stale(page, lines);
+  reviewed_.resize(pages.size());
+  crew_.run(pages.size(), [&](Share share) {
+    compare_pages(image_, pages, share, [&](size_t index, LineMask lines) {
+      reviewed_[index] = lines;
+      __builtin_prefetch(&stale_[pages[index]]);
+    });
   });
+  for (size_t index = 0; index < pages.size(); ++index) {
+    if (planted(Bug::kBackupPageKept) && stale_[pages[index]] == 0) continue;
+    set_stale(pages[index], reviewed_[index]);
+  }
 }
 
 void Restorer::install() {
-  for (size_t index = 0; index < list_.size(); ++index) {
-    if (index + kPagesAhead < list_.size()) {
-      prefetch(list_[index + kPagesAhead], stale_[list_[index + kPagesAhead]]);
+  crew_.run(stale_lines_ / kLinesAsSlowAsPage, [&](Share share) {
+    // The list names no page twice, so any split of it will do.
+    const size_t end = list_.size() * (share.hand + 1) / share.hands;
+    for (size_t index = list_.size() * share.hand / share.hands; index < end; ++index) {
+      if (index + kPagesAhead < end) {
+        prefetch(list_[index + kPagesAhead], stale_[list_[index + kPagesAhead]]);
+      }
+      PageNumber page = list_[index];
+      copy_lines(image_.live_page(page), image_.shadow_page(page), std::exchange(stale_[page], 0));
     }
-    PageNumber page = list_[index];
-    copy_lines(image_.live_page(page), image_.shadow_page(page), std::exchange(stale_[page], 0));
-    listed_[page] = false;
-  }
+  });
+  for (PageNumber page : list_) listed_[page] = false;
   list_.clear();
   stale_pages_ = stale_lines_ = 0;
 }

@@ -16,14 +16,14 @@ namespace abreast::memory {
 class Restorer {
  public:
   // Until review() says otherwise, guest and shadow are taken to be equal.
-  explicit Restorer(const Image& image);
+  explicit Restorer(const Image& image, Crew& crew = Crew::alone());
 
   // Returns false if the delta is malformed, after which the shadow is of no use.
   [[nodiscard]] bool apply(Bytes delta);
 
-  // Puts the offered page into the shadow, if the guest or the shadow has it. Returns false if not,
-  // and then the page must be replaced before the next install(). The offer's page must exist.
-  [[nodiscard]] bool accept(const Offer& offer, uint64_t seed);
+  // Puts each offered page into the shadow, if the guest or the shadow has it. Gives those that
+  // neither has, which must be replaced before the next install(); or nothing if it is malformed.
+  std::optional<PageList> accept(Bytes offers, uint64_t seed);
 
   // The backup's own guest has written `pages`. It may be running, provided that writes from now
   // on are tracked and will be reviewed.
@@ -36,13 +36,23 @@ class Restorer {
   size_t stale_bytes() const { return stale_lines_ * kLineBytes; }
 
  private:
+  struct Change {
+    PageHeader header;
+    const uint8_t* lines = nullptr;
+    LineMask differing = 0;  // of its lines, or of the whole page if it replaces it
+  };
+
+  void apply_change(Change& change) const;
   void prefetch(PageNumber page, LineMask lines) const;
   void set_stale(PageNumber page, LineMask lines);
 
   Image image_;
+  Crew& crew_;
   std::vector<LineMask> stale_;
   std::vector<bool> listed_;
   std::vector<PageNumber> list_;  // has every page with stale lines, and some that had
+  std::vector<Change> changes_;
+  std::vector<LineMask> reviewed_;
   size_t stale_pages_ = 0;
   size_t stale_lines_ = 0;
 };

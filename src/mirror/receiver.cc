@@ -11,7 +11,7 @@ constexpr Duration kCheckGuestEvery = 100ms;
 constexpr int kMaxStoppedChecks = 5;
 
 Receiver::Receiver(Setup setup, Verdicts& verdicts)
-    : Worker(std::move(setup)), restorer_(setup_.image.image()), rhythm_(setup_.image) {
+    : Worker(std::move(setup)), restorer_(setup_.image.image(), crew_), rhythm_(setup_.image) {
   if (setup_.verify) verifier_.emplace(setup_.image, verdicts);
   start([this] { run(); });
 }
@@ -112,14 +112,10 @@ bool Receiver::take_extents(Bytes body, uint64_t seed) {
 }
 
 bool Receiver::take_offers(Bytes body) {
-  PageList wanted;
-  for (Reader reader(body); !reader.done();) {
-    auto offer = reader.take<memory::Offer>();
-    if (!offer || offer->page >= setup_.image.image().pages()) return false;
-    if (!restorer_.accept(*offer, seed_.value_or(0))) wanted.push_back(offer->page);
-  }
-  fills_owed_ += wanted.empty() ? 0 : 1;
-  send(Kind::kWants, bytes_of_all(wanted));
+  std::optional<PageList> wanted = restorer_.accept(body, seed_.value_or(0));
+  if (!wanted) return false;
+  fills_owed_ += wanted->empty() ? 0 : 1;
+  send(Kind::kWants, bytes_of_all(*wanted));
   setup_.bulk.flush();
   return true;
 }
@@ -135,7 +131,7 @@ void Receiver::check_guest_can_run() {
 
 void Receiver::review(bool all) {
   all ? setup_.image.take_all(pages_) : setup_.image.take_some(pages_);
-  rhythm_.took(pages_.size() + setup_.image.backlog());
+  rhythm_.took(pages_.size());
   restorer_.review(pages_);
 }
 

@@ -12,18 +12,18 @@ namespace {
 using Kind = BulkHeader::Kind;
 using memory::Pages;
 
-constexpr size_t kPagesInMessage = 256;
+constexpr size_t kPagesInMessage = 512;
 constexpr size_t kMaxUnsentBytes = 1 << 20;
-constexpr size_t kMaxUnansweredOffers = 32;
+constexpr size_t kMaxUnansweredOffers = 16;
 // While offers mostly fail, one is tried now and then to see whether that has changed.
 constexpr double kMaxWantedShare = 0.7;
 constexpr size_t kPagesBetweenTrials = 4096;
-constexpr double kPagesRemembered = 1024;
+constexpr double kPagesRemembered = 2048;
 
-// A cut waits until no more than this is on its way, and a round is no longer than this many
-// periods.
+// A cut waits until little is on its way, rounds of copying are short, and few pages are open.
 constexpr size_t kMaxUndeliveredAtCut = 512 << 10;
 constexpr Duration kMaxRoundAtCut = 5ms;
+constexpr size_t kMaxBacklogAtCut = 4096;
 constexpr Duration kOutrunAfter = 3s;
 // Then it gives the guests a moment to close their pages, each of which would lengthen the pause.
 constexpr Duration kMaxWaitForGuests = 800us;
@@ -84,10 +84,13 @@ void Sender::copy_everything() {
   PageList everything;
   append_pages(extents, everything);
   for_each_part(everything, [&](Pages part) {
-    for (memory::PageNumber page : part) {
-      std::memcpy(image.shadow_page(page), image.live_page(page), memory::kPageBytes);
-    }
-    send_whole(part);
+    send_part(part, [&](memory::Share share, Handful& handful) {
+      for (memory::PageNumber page : part) {
+        if (!share.has(page)) continue;
+        std::memcpy(image.shadow_page(page), image.live_page(page), memory::kPageBytes);
+        handful.whole.push_back(page);
+      }
+    });
     drain_to(kMaxUnsentBytes, kMaxUnansweredOffers);
     // Keeping up as we go leaves little to do at the end. It gets at most half of the time.
     if (Clock::now() >= rhythm_.due() && Clock::now() > rhythm_.taken_at() + 2 * last_round_) {
@@ -101,7 +104,7 @@ void Sender::copy_everything() {
 void Sender::copy_ahead() {
   Time began = Clock::now();
   setup_.image.take_some(pages_);
-  rhythm_.took(pages_.size() + setup_.image.backlog());
+  rhythm_.took(pages_.size());
   send_changes(pages_, true);
   drain_to(0, kMaxUnansweredOffers);
   last_round_ = Clock::now() - began;
@@ -110,7 +113,7 @@ void Sender::copy_ahead() {
 void Sender::prepare() {
   if (std::optional<Duration> period = setup_.image.period()) {
     Time complain_at = Clock::now() + kOutrunAfter;
-    while (last_round_ > *period + kMaxRoundAtCut ||
+    while (last_round_ > *period + kMaxRoundAtCut || setup_.image.backlog() > kMaxBacklogAtCut ||
            setup_.bulk.undelivered_bytes() > kMaxUndeliveredAtCut) {
       wait(Clock::now() + kHurriedPeriod, 0);
       copy_ahead();
@@ -160,28 +163,42 @@ void Sender::capture(uint64_t checkpoint) {
 void Sender::send_changes(Pages pages, bool paced) {
   for_each_part(pages, [&](Pages part) {
     check_stopping();
-    body_.clear();
-    rewritten_.clear();
-    memory::append_delta(setup_.image.image(), part, body_, &rewritten_);
-    if (!body_.empty()) send(Kind::kDelta, body_);
-    if (!rewritten_.empty()) send_whole(rewritten_);
+    send_part(part, [&](memory::Share share, Handful& handful) {
+      memory::append_delta(setup_.image.image(), part, handful.delta, &handful.whole, share);
+    });
     if (paced) drain_to(kMaxUnsentBytes, kMaxUnansweredOffers);
   });
 }
 
-void Sender::send_whole(Pages pages) {
+void Sender::send_part(Pages part, const std::function<void(memory::Share, Handful&)>& gather) {
   memory::Image image = setup_.image.image();
-  body_.clear();
-  pages_since_offer_ += pages.size();
-  if (wanted_share_ > kMaxWantedShare && pages_since_offer_ < kPagesBetweenTrials) {
-    memory::append_replacements(image, pages, body_);
-    return send(Kind::kDelta, body_);
+  const bool offering =
+      wanted_share_ <= kMaxWantedShare || pages_since_offer_ >= kPagesBetweenTrials;
+  crew_.run(part.size(), [&](memory::Share share) {
+    Handful& handful = handfuls_[share.hand];
+    gather(share, handful);
+    if (offering) return memory::append_offers(image, handful.whole, seed_, handful.offers);
+    memory::append_replacements(image, handful.whole, handful.delta);
+  });
+
+  static_assert(memory::Crew::kMaxHands == 4);
+  auto send_all = [&](Kind kind, Buffer Handful::*bytes) {
+    auto& [a, b, c, d] = handfuls_;
+    if (std::ranges::all_of(handfuls_, &Buffer::empty, bytes)) return;
+    setup_.bulk.send({bytes_of(header(kind)), a.*bytes, b.*bytes, c.*bytes, d.*bytes});
+  };
+  send_all(Kind::kDelta, &Handful::delta);
+  send_all(Kind::kOffers, &Handful::offers);
+  size_t whole_pages = 0;
+  for (Handful& handful : handfuls_) {
+    whole_pages += handful.whole.size();
+    handful.delta.clear();
+    handful.offers.clear();
+    handful.whole.clear();
   }
-  for (memory::PageNumber page : pages) {
-    append(body_, bytes_of(memory::make_offer(page, image.shadow_page(page), seed_)));
-  }
-  send(Kind::kOffers, body_);
-  unanswered_.push_back(pages.size());
+  pages_since_offer_ += whole_pages;
+  if (!offering || whole_pages == 0) return;
+  unanswered_.push_back(whole_pages);
   pages_since_offer_ = 0;
 }
 

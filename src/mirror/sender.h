@@ -15,6 +15,13 @@ class Sender final : public Worker {
   ~Sender() { stop(); }
 
  private:
+  // What one hand of the crew has gathered.
+  struct alignas(64) Handful {
+    Buffer delta;
+    PageList whole;  // up to date in the shadow, and still to be offered or sent
+    Buffer offers;
+  };
+
   void run();
   void copy_everything();
   void copy_ahead();
@@ -23,7 +30,7 @@ class Sender final : public Worker {
   void capture(uint64_t checkpoint);
   // If `paced`, waits for the link as it goes.
   void send_changes(memory::Pages pages, bool paced);
-  void send_whole(memory::Pages pages);
+  void send_part(memory::Pages part, const std::function<void(memory::Share, Handful&)>& gather);
   void send_proof();
   void answer_wants();
   bool awaits_answer() const { return !unanswered_.empty() || backup_is_behind_; }
@@ -32,7 +39,7 @@ class Sender final : public Worker {
   Rhythm rhythm_;
   const uint64_t seed_;
   PageList pages_;
-  PageList rewritten_;
+  std::array<Handful, memory::Crew::kMaxHands> handfuls_;
   Buffer body_;
   Duration last_round_{};
   bool backup_is_behind_ = false;

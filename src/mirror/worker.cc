@@ -46,7 +46,7 @@ void Worker::expect_more(Duration within) {
 }
 
 void Worker::send(BulkHeader::Kind kind, Bytes body, uint64_t number) {
-  setup_.bulk.send({bytes_of(BulkHeader{kind, setup_.epoch, checkpoint_, number}), body});
+  setup_.bulk.send({bytes_of(header(kind, number)), body});
 }
 
 std::optional<std::pair<BulkHeader, Bytes>> Worker::receive() {

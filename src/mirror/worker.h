@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/mailbox.h"
+#include "mirror/thread_crew.h"
 #include "mirror/tracked_image.h"
 #include "net/tls_stream.h"
 #include "replica/machine.h"
@@ -82,6 +83,9 @@ class Worker {
   void wait(Time deadline, short events);
   // Something is about to happen, so for a while wait() polls instead of sleeping.
   void expect_more(Duration within);
+  BulkHeader header(BulkHeader::Kind kind, uint64_t number = 0) const {
+    return {kind, setup_.epoch, checkpoint_, number};
+  }
   void send(BulkHeader::Kind kind, Bytes body, uint64_t number = 0);
   // The next message of this checkpoint, if any. Throws Error if the link has failed.
   std::optional<std::pair<BulkHeader, Bytes>> receive();
@@ -90,6 +94,7 @@ class Worker {
   void tell_failure(const std::string& reason) { news_.post({.failure = reason}); }
 
   Setup setup_;
+  ThreadCrew crew_{setup_.spin};
   uint64_t checkpoint_ = 1;  // the one that messages are now for
 
  private:

@@ -52,6 +52,7 @@ void Checkpointer::cut(const wire::Batch& batch) {
   cut_awake_ = replica_.clocks.awake;
   if (!holding_since_) holding_since_ = replica_.clocks.awake;
   if (++last_cut_ > 1) return;
+  first_cut_at_ = cut_at_;
   comparator_.commit(Comparator::Mode::kHold);  // a new backup: stop releasing alone
   if (replica_.settings.mode == Mode::kLockstep) batcher_.start_mirroring();
 }

@@ -48,6 +48,7 @@ class Checkpointer {
   void abandon();
 
   uint64_t last_cut() const { return last_cut_; }
+  Time first_cut_at() const { return first_cut_at_; }
   uint64_t last_confirmed() const { return last_confirmed_; }
   // How long the guest has been at the cut without parking.
   Duration parking_for() const;
@@ -78,6 +79,7 @@ class Checkpointer {
   uint64_t last_cut_ = 0;
   uint64_t last_confirmed_ = 0;
   Cut cut_;
+  Time first_cut_at_{};
   Time began_at_{};
   Time cut_at_{};
   std::optional<Time> holding_since_;  // by the awake clock

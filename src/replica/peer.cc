@@ -8,7 +8,6 @@ constexpr int kLagDebtFadesSlower = 4;
 Peer::Peer(Replica& replica)
     : replica_(replica),
       epoch_(replica.seat->record().epoch),
-      linked_at_(replica.clocks.now),
       voted_at_(replica.clocks.awake),
       lag_noted_at_(replica.clocks.awake) {
   send(0, Welcome{replica.seat->record(), replica.seat->version(), replica.secret,

@@ -33,12 +33,10 @@ class Peer {
   // Why it should be dropped, if it should.
   std::optional<std::string> fault() const;
   bool lags() const;
-  Time linked_at() const { return linked_at_; }
 
  private:
   Replica& replica_;
   const uint64_t epoch_;
-  const Time linked_at_;
   std::optional<Member> member_;
   std::optional<std::string> lost_;
   Echo echo_;

@@ -53,6 +53,7 @@ class Primary : public Role {
   bool founding_;
   bool first_batch_due_ = true;
   Time next_look_for_stuck_{};
+  Duration rest_{};
   Time next_join_at_{};
   std::string note_;
 };

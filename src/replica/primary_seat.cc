@@ -10,7 +10,8 @@ namespace abreast::replica {
 // guards only against one that an operator has replaced.
 constexpr Duration kArbiterVoteLasts = 750ms;
 // A slow backup holds output until it is dropped. If each new one did so in turn, none would flow.
-constexpr Duration kRestAfterSlowNewcomer = 1s;
+constexpr Duration kFirstRest = 1s;
+constexpr Duration kLongestRest = 4s;
 constexpr Duration kNewcomerFor = 3s;
 
 Time Primary::vote_until() const {
@@ -92,7 +93,9 @@ void Primary::keep_backup() {
 void Primary::drop_peer() {
   Time now = replica_.clocks.now;
   bool slow = peer_->lags() || (checkpointer_ && checkpointer_->fault());
-  if (slow && now < peer_->linked_at() + kNewcomerFor) next_join_at_ = now + kRestAfterSlowNewcomer;
+  bool newcomer = checkpointer_ && now < checkpointer_->first_cut_at() + kNewcomerFor;
+  rest_ = slow && newcomer ? std::clamp(2 * rest_, kFirstRest, kLongestRest) : Duration{};
+  next_join_at_ = now + rest_;
   replica_.machine.log(note_);
   replica_.machine.hang_up();
   if (checkpointer_) checkpointer_->abandon();

@@ -19,8 +19,9 @@ namespace {
 constexpr int kPollsPerLookAtClock = 64;
 // Each page in the queue lengthens a checkpoint's pause, so beyond this many they come before
 // input.
-constexpr uint64_t kMaxPagesToProtect = 2048;
-constexpr int kMaxProtectedBeforeBatch = 512;
+constexpr uint64_t kMaxPagesToProtect = 1024;
+// But not all at once: for less than half of the time that the batches cover.
+constexpr int64_t kNanosecondsForEachForcedPage = 4000;
 constexpr timespec kFullRingPause = {.tv_sec = 0, .tv_nsec = 20'000};
 
 int64_t real_time_ns() {
@@ -100,10 +101,11 @@ void call_on_machine_stack(void (*function)()) {
   abreast_call_on_stack(function, machine().stack.data() + machine().stack.size());
 }
 
-void wait_for_input() {
-  for (int left = kMaxProtectedBeforeBatch; left > 0 && pages_to_protect() > kMaxPagesToProtect;
-       --left)
+void wait_for_input(int64_t last_batch_ns) {
+  for (int64_t left = last_batch_ns / kNanosecondsForEachForcedPage;
+       left > 0 && pages_to_protect() > kMaxPagesToProtect; --left) {
     protect_one_page();
+  }
   wait_while_protecting([] { return !machine().input.empty(); });
 }
 

@@ -1,5 +1,7 @@
 #include "guest/core/scheduler.h"
 
+#include <utility>
+
 #include "guest/core/clock.h"
 #include "guest/core/entropy.h"
 #include "guest/core/heap.h"
@@ -12,11 +14,13 @@
 namespace abreast::guest {
 namespace {
 
+constexpr int64_t kLongestBatchStepNs = 4 * kMillisecond;
 constexpr int kEffortPerBatch = 1 << 16;
 constexpr uint32_t kBatchesPerInjectedDelay = 64;
 constexpr uint32_t kMaxInjectedPauses = 128;  // a few microseconds
 
 wire::Batch batch;
+int64_t batch_step_ns = 0;  // how far it moved the clock
 int effort_left = 0;
 
 template <typename Record>
@@ -50,9 +54,10 @@ size_t take_packets(size_t most) {
 }
 
 void take_batch() {
-  wait_for_input();
+  wait_for_input(std::min(batch_step_ns, kLongestBatchStepNs));
   Reader header(receive_record(machine().record));
-  batch = take_record<wire::Batch>(header);
+  int64_t last_stamp_ns = std::exchange(batch, take_record<wire::Batch>(header)).stamp_ns;
+  batch_step_ns = batch.stamp_ns - last_stamp_ns;
   effort_left = kEffortPerBatch;
   set_now(batch.stamp_ns);
   inject_delay();

@@ -1,0 +1,34 @@
+// Shares large jobs among a few threads, which sleep while the jobs are small.
+//
+// One thread keeps up with the main load. It takes a guest that rewrites hundreds of megabytes a
+// second, or a first copy, to need more.
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "base/time.h"
+#include "memory/crew.h"
+
+namespace abreast::mirror {
+
+// For one caller, which takes a share itself.
+class ThreadCrew final : public memory::Crew {
+ public:
+  // Helpers poll for `spin` after a job. With none there are no helpers: cores must be scarce.
+  explicit ThreadCrew(Duration spin);
+  ~ThreadCrew() override;
+
+  void run(size_t pages, const std::function<void(memory::Share)>& job) override;
+
+ private:
+  void help(size_t hand);
+
+  const Duration spin_;
+  const std::function<void(memory::Share)>* job_ = nullptr;  // null tells the helpers to end
+  std::atomic<uint32_t> jobs_ = 0;
+  std::atomic<uint32_t> busy_ = 0;
+  std::vector<std::jthread> helpers_;
+};
+
+}  // namespace abreast::mirror
