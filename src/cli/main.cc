@@ -1,6 +1,8 @@
 // The `abreast` command.
+#include <malloc.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/sysinfo.h>
@@ -25,10 +27,28 @@ void keep_card_data_off_disks() {
   }
 }
 
+// With many connections each lookup misses the TLB, which in a virtual machine costs more than the
+// cache miss itself. So the heap is grown once, in huge pages, and the first of them filled now.
+void put_heap_in_huge_pages() {
+  constexpr size_t kHugePageBytes = 2 << 20;
+  constexpr size_t kHeapBytes = 256 << 20;
+  constexpr size_t kFilledBytes = 32 << 20;
+  mallopt(M_MMAP_MAX, 0);
+  mallopt(M_TRIM_THRESHOLD, 2 * kHeapBytes);
+  void* heap = std::aligned_alloc(kHugePageBytes, kHeapBytes);
+  madvise(heap, kHeapBytes, MADV_HUGEPAGE);
+  madvise(heap, kFilledBytes, MADV_POPULATE_WRITE);
+  std::free(heap);
+  // Other threads' large buffers should still go back to the system when they are done with.
+  constexpr int kUsualMappings = 65536;
+  mallopt(M_MMAP_MAX, kUsualMappings);
+}
+
 void run(const config::Config& config) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt(config.machine.name));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e %n %v");
   keep_card_data_off_disks();
+  put_heap_in_huge_pages();
   std::signal(SIGPIPE, SIG_IGN);
   prctl(PR_SET_TIMERSLACK, 1000);
   host::Loop loop(config);

@@ -40,7 +40,7 @@ void Loop::run() {
     link.deliver_messages(Channel::kControl, ready(kControl), node_);
     traffic |= link.deliver_messages(Channel::kStream, ready(kStream), node_);
     read_mailboxes();
-    traffic |= read_frames();
+    traffic |= read_frames(now);
     next = node_.advance();
 
     machine_.port().flush();
@@ -86,7 +86,10 @@ bool Loop::read_guest() {
   return count > 0;
 }
 
-bool Loop::read_frames() {
+bool Loop::read_frames(Time now) {
+  // ACKs are never shed: they are cheap, and each one that is lost leads to more output.
+  constexpr size_t kBareAckFrameBytes = 60;
+  const Duration wall_clock(machine_.wall_clock_ns());
   constexpr size_t kArpFrameBytes = 42;
   bool traffic = false;
   for (size_t count = 0; count < kMaxFramesAtOnce && node_.wants_frames(); ++count) {
@@ -96,6 +99,9 @@ bool Loop::read_frames() {
         frame->bytes.size() != kArpFrameBytes;  // the witness alone is not worth spinning for
     if (frame->vlan_tagged) {
       ++tagged_frames_;
+    } else if (!shedder_.admits(wall_clock - frame->arrived_at, now) &&
+               frame->bytes.size() > kBareAckFrameBytes) {
+      ++shed_frames_;
     } else {
       node_.on_frame(frame->bytes, frame->checksum_trusted);
     }
@@ -133,7 +139,7 @@ std::string Loop::answer(const std::string& command) {
                                      .guest_pid = machine_.guest().pid(),
                                      .images_equal = verdicts.equal,
                                      .images_different = verdicts.different,
-                                     .frames_not_received = frames.receive_drops,
+                                     .frames_not_received = frames.receive_drops + shed_frames_,
                                      .frames_not_sent = frames.overflowed + frames.failed});
 }
 

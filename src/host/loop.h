@@ -6,6 +6,7 @@
 
 #include "admin/admin_socket.h"
 #include "host/real_machine.h"
+#include "lockstep/shedder.h"
 #include "net/pcap_writer.h"
 
 namespace abreast::host {
@@ -29,7 +30,7 @@ class Loop {
   bool ready(Watched watched) const { return (watched_[watched].revents & ~POLLOUT) != 0; }
   // These say whether they found traffic.
   bool read_guest();
-  bool read_frames();
+  bool read_frames(Time now);
   void read_mailboxes();
   std::string ask_loop(std::string_view command);
   std::string answer(const std::string& command);
@@ -40,6 +41,8 @@ class Loop {
   std::array<pollfd, kWatchedCount> watched_{};
   Buffer record_;
   std::optional<net::PcapWriter> capture_;
+  lockstep::Shedder shedder_;
+  uint64_t shed_frames_ = 0;
   uint64_t tagged_frames_ = 0;
   Mailbox<Question> questions_;
   admin::AdminServer admin_;

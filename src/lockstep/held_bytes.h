@@ -18,13 +18,11 @@ class HeldBytes {
     if (front_ < storage_.size() / 2 + storage_.size() % 2) return;
     storage_.erase(storage_.begin(), storage_.begin() + static_cast<ptrdiff_t>(front_));
     front_ = 0;
-    if (storage_.empty() && storage_.capacity() > kKeptBytes) storage_ = Buffer();
+    // Kept, it would be cold by the next response. The allocator hands out one that is still warm.
+    if (storage_.empty()) storage_ = Buffer();
   }
 
  private:
-  // Enough that ordinary responses allocate nothing, little enough to keep for every connection.
-  static constexpr size_t kKeptBytes = 512;
-
   Buffer storage_;
   size_t front_ = 0;
 };

@@ -105,6 +105,7 @@ std::optional<Frame> FrameReceiver::receive() {
       return Frame{
           .bytes = *bytes,
           .checksum_trusted = (status & (TP_STATUS_CSUMNOTREADY | TP_STATUS_CSUM_VALID)) != 0,
+          .arrived_at = std::chrono::seconds(header->tp_sec) + Duration(header->tp_nsec),
           .vlan_tagged = (status & TP_STATUS_VLAN_VALID) != 0};
     }
     ++drops_;

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/time.h"
 #include "net/interface.h"
 
 struct tpacket2_hdr;
@@ -17,6 +18,7 @@ struct Frame {
   // The TCP checksum is not to be checked: the device has done so, or it was never filled in
   // because the frame never left this machine.
   bool checksum_trusted = false;
+  Duration arrived_at{};     // since 1970, by the wall clock
   bool vlan_tagged = false;  // the kernel has taken the tag out of `bytes`
 };
 

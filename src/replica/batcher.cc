@@ -8,6 +8,8 @@ namespace {
 constexpr uint32_t kMaxBatchPackets = 128;
 constexpr size_t kMaxBatchBytes = 128 << 10;
 constexpr size_t kMaxPacketsInFlight = 16384;
+// Enough to keep the guest busy. Any more would only wait there, where it can't be shed.
+constexpr size_t kMaxPacketsBeforeGuest = 2048;
 constexpr size_t kMaxBytesInFlight = 4 << 20;
 // Even an idle guest gets batches, or nobody would notice that it had hung.
 constexpr Duration kIdleTick = 50ms;
@@ -48,6 +50,7 @@ Batcher::Issued Batcher::issue(uint8_t flags) {
   ABREAST_CHECK(guest.feed(issued_));
   in_flight_.push_back({header.number, header.packet_count, issued_.size(), clocks.awake});
   packets_in_flight_ += header.packet_count;
+  packets_before_guest_ += header.packet_count;
   bytes_in_flight_ += issued_.size();
   issued_at_ = clocks.now;
   return {header, issued_};
@@ -57,7 +60,8 @@ bool Batcher::has_room() const {
   if (in_flight_.empty()) return true;
   // Beyond the lag limit, so that pushing back can't hide a backup that is too slow.
   Duration oldest_allowed = replica_.settings.lag_limit * 2;
-  return packets_in_flight_ < kMaxPacketsInFlight && bytes_in_flight_ < kMaxBytesInFlight &&
+  return packets_before_guest_ < kMaxPacketsBeforeGuest &&
+         packets_in_flight_ < kMaxPacketsInFlight && bytes_in_flight_ < kMaxBytesInFlight &&
          replica_.clocks.awake < in_flight_.front().issued_at + oldest_allowed;
 }
 
@@ -72,7 +76,9 @@ Time Batcher::next_tick() const {
 void Batcher::primary_consumed(uint64_t batch) {
   progress_at_ = replica_.clocks.awake;
   if (!in_flight_.empty() && batch >= in_flight_.front().number) {
-    in_flight_[batch - in_flight_.front().number].consumed_at = progress_at_;
+    InFlight& consumed = in_flight_[batch - in_flight_.front().number];
+    consumed.consumed_at = progress_at_;
+    packets_before_guest_ -= consumed.packets;
   }
   retire();
 }

@@ -64,6 +64,7 @@ class Batcher {
 
   std::deque<InFlight> in_flight_;  // numbered without gaps
   size_t packets_in_flight_ = 0;
+  size_t packets_before_guest_ = 0;  // those of them that the primary's guest has yet to take
   size_t bytes_in_flight_ = 0;
   Time progress_at_;
   std::optional<uint64_t> backup_consumed_;
