@@ -24,6 +24,7 @@ class Link {
   void start_receiving(mirror::TrackedImage& image, uint64_t epoch);
   void command_image(mirror::Worker::Command command) { worker()->command(command); }
   size_t stale_bytes() const { return receiver_ ? receiver_->stale_bytes() : 0; }
+  uint64_t guest_faults() const { return sender_ ? sender_->guest_faults() : 0; }
   const mirror::Verdicts& verdicts() const { return verdicts_; }
 
   // What to poll, and whether there is more to deliver even if nothing is ready.

@@ -12,7 +12,6 @@ using replica::Channel;
 
 // So that no one source can keep the loop from the others.
 constexpr size_t kMaxRecordsAtOnce = 1024;
-constexpr size_t kMaxFramesAtOnce = 1024;
 constexpr size_t kMaxQuestions = 16;
 constexpr Duration kAnswerWithin = 2s;
 
@@ -40,7 +39,7 @@ void Loop::run() {
     link.deliver_messages(Channel::kControl, ready(kControl), node_);
     traffic |= link.deliver_messages(Channel::kStream, ready(kStream), node_);
     read_mailboxes();
-    traffic |= read_frames(now);
+    traffic |= intake_.read(now, Duration(machine_.wall_clock_ns()));
     next = node_.advance();
 
     machine_.port().flush();
@@ -86,29 +85,6 @@ bool Loop::read_guest() {
   return count > 0;
 }
 
-bool Loop::read_frames(Time now) {
-  // ACKs are never shed: they are cheap, and each one that is lost leads to more output.
-  constexpr size_t kBareAckFrameBytes = 60;
-  const Duration wall_clock(machine_.wall_clock_ns());
-  constexpr size_t kArpFrameBytes = 42;
-  bool traffic = false;
-  for (size_t count = 0; count < kMaxFramesAtOnce && node_.wants_frames(); ++count) {
-    auto frame = machine_.port().receive();
-    if (!frame) break;
-    traffic |=
-        frame->bytes.size() != kArpFrameBytes;  // the witness alone is not worth spinning for
-    if (frame->vlan_tagged) {
-      ++tagged_frames_;
-    } else if (!shedder_.admits(wall_clock - frame->arrived_at, now) &&
-               frame->bytes.size() > kBareAckFrameBytes) {
-      ++shed_frames_;
-    } else {
-      node_.on_frame(frame->bytes, frame->checksum_trusted);
-    }
-  }
-  return traffic;
-}
-
 void Loop::read_mailboxes() {
   machine_.link().deliver_events(node_);
   while (auto reply = machine_.etcd().poll()) {
@@ -132,15 +108,16 @@ std::string Loop::answer(const std::string& command) {
   if (command == "restore-record") return admin::restoring_json(node_.restore_record());
   if (command != "status") return admin::error_json("There is no such command.");
   replica::Status status = node_.status();
-  status.malformed_packets += tagged_frames_;
+  status.malformed_packets += intake_.tagged_frames();
   const mirror::Verdicts& verdicts = machine_.link().verdicts();
   net::PacketPort::Counters frames = machine_.port().counters();
-  return admin::status_json(status, {.name = config_.machine.name,
-                                     .guest_pid = machine_.guest().pid(),
-                                     .images_equal = verdicts.equal,
-                                     .images_different = verdicts.different,
-                                     .frames_not_received = frames.receive_drops + shed_frames_,
-                                     .frames_not_sent = frames.overflowed + frames.failed});
+  return admin::status_json(status,
+                            {.name = config_.machine.name,
+                             .guest_pid = machine_.guest().pid(),
+                             .images_equal = verdicts.equal,
+                             .images_different = verdicts.different,
+                             .frames_not_received = frames.receive_drops + intake_.shed_frames(),
+                             .frames_not_sent = frames.overflowed + frames.failed});
 }
 
 }  // namespace abreast::host

@@ -5,8 +5,8 @@
 #include <future>
 
 #include "admin/admin_socket.h"
+#include "host/intake.h"
 #include "host/real_machine.h"
-#include "lockstep/shedder.h"
 #include "net/pcap_writer.h"
 
 namespace abreast::host {
@@ -28,9 +28,8 @@ class Loop {
 
   void look(Time deadline);
   bool ready(Watched watched) const { return (watched_[watched].revents & ~POLLOUT) != 0; }
-  // These say whether they found traffic.
+  // Says whether it found traffic.
   bool read_guest();
-  bool read_frames(Time now);
   void read_mailboxes();
   std::string ask_loop(std::string_view command);
   std::string answer(const std::string& command);
@@ -38,12 +37,10 @@ class Loop {
   const config::Config& config_;
   RealMachine machine_;
   replica::Node node_;
+  Intake intake_{machine_.port(), machine_.link(), node_};
   std::array<pollfd, kWatchedCount> watched_{};
   Buffer record_;
   std::optional<net::PcapWriter> capture_;
-  lockstep::Shedder shedder_;
-  uint64_t shed_frames_ = 0;
-  uint64_t tagged_frames_ = 0;
   Mailbox<Question> questions_;
   admin::AdminServer admin_;
 };

@@ -14,6 +14,9 @@ class Sender final : public Worker {
   explicit Sender(Setup setup);
   ~Sender() { stop(); }
 
+  // How many the guest has taken so far, where they are logged. For any thread.
+  uint64_t guest_faults() const { return setup_.image.faults(); }
+
  private:
   // What one hand of the crew has gathered.
   struct alignas(64) Handful {

@@ -24,6 +24,7 @@ class WriteLog {
   void take_all(memory::PageList& pages);
 
   void close_busy_pages_too() { open_.close_busy_pages_too(); }
+  uint64_t faults() const { return fault_count_.load(std::memory_order_relaxed); }
   size_t backlog() const { return open_.backlog(); }
 
  private:
@@ -39,6 +40,7 @@ class WriteLog {
   memory::OpenPages open_;
   size_t page_count_;
   uint64_t asked_ = 0;
+  std::atomic<uint64_t> fault_count_ = 0;
   std::vector<uint64_t> addresses_;
   memory::PageList to_close_;
 };

@@ -72,6 +72,7 @@ void Backup::on_image(ImageEvent event, uint64_t checkpoint) {
     image_arrived_ = true;
     return install_if_whole();
   }
+  if (event != ImageEvent::kInstalled) return;
   installing_ = false;
   // In periodic mode the guest only ever runs as the primary.
   if (replica_.settings.mode == Mode::kLockstep) guest_.resume();

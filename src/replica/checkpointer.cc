@@ -92,6 +92,7 @@ bool Checkpointer::on_guest_parked() {
 void Checkpointer::on_image(ImageEvent event) {
   if (event == ImageEvent::kReadyToCut) step_ = Step::kReady;
   if (event == ImageEvent::kOutrun) outrun_ = true;
+  if (event == ImageEvent::kCrowdsOutInput) crowds_out_input_ = true;
   if (event == ImageEvent::kCaptured) resume_guest();
 }
 
@@ -148,6 +149,8 @@ Duration Checkpointer::outrun_for() const {
 
 std::optional<std::string> Checkpointer::fault() const {
   const Settings& settings = replica_.settings;
+  if (crowds_out_input_)
+    return "the guest changes its memory too fast to be tracked and still serve";
   if (step_ == Step::kParking || !holding_since_) return std::nullopt;
   if (replica_.clocks.awake < *holding_since_ + settings.checkpoint_spacing + settings.hold_limit) {
     return std::nullopt;

@@ -48,7 +48,10 @@ class Checkpointer {
   void abandon();
 
   uint64_t last_cut() const { return last_cut_; }
-  Time first_cut_at() const { return first_cut_at_; }
+  // For how long the backup has been running beside the primary.
+  Duration paired_for() const {
+    return last_cut_ > 0 ? replica_.clocks.now - first_cut_at_ : Duration{};
+  }
   uint64_t last_confirmed() const { return last_confirmed_; }
   // How long the guest has been at the cut without parking.
   Duration parking_for() const;
@@ -76,6 +79,7 @@ class Checkpointer {
   bool capturing_ = false;  // the confirmation can overtake the news that capturing is over
   bool forced_ = false;
   bool outrun_ = false;
+  bool crowds_out_input_ = false;
   uint64_t last_cut_ = 0;
   uint64_t last_confirmed_ = 0;
   Cut cut_;

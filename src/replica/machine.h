@@ -21,11 +21,12 @@ using Fingerprint = std::map<std::string, uint64_t>;
 enum class Channel { kControl, kStream };
 
 enum class ImageEvent {
-  kReadyToCut,  // on the primary: what is left to copy is small
-  kOutrun,      // it has not been getting smaller; kReadyToCut may still follow
-  kCaptured,    // the guest may run again
-  kArrived,     // on the backup: the whole checkpoint is in the shadow
-  kInstalled,   // the guest is now the primary's twin
+  kReadyToCut,      // on the primary: what is left to copy is small
+  kOutrun,          // it has not been getting smaller; kReadyToCut may still follow
+  kCrowdsOutInput,  // tracking it leaves the guest too little time for its clients
+  kCaptured,        // the guest may run again
+  kArrived,         // on the backup: the whole checkpoint is in the shadow
+  kInstalled,       // the guest is now the primary's twin
 };
 
 class Machine {

@@ -93,7 +93,7 @@ void Primary::keep_backup() {
 void Primary::drop_peer() {
   Time now = replica_.clocks.now;
   bool slow = peer_->lags() || (checkpointer_ && checkpointer_->fault());
-  bool newcomer = checkpointer_ && now < checkpointer_->first_cut_at() + kNewcomerFor;
+  bool newcomer = checkpointer_ && checkpointer_->paired_for() < kNewcomerFor;
   rest_ = slow && newcomer ? std::clamp(2 * rest_, kFirstRest, kLongestRest) : Duration{};
   next_join_at_ = now + rest_;
   replica_.machine.log(note_);

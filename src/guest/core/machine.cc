@@ -19,7 +19,7 @@ namespace {
 constexpr int kPollsPerLookAtClock = 64;
 // Each page in the queue lengthens a checkpoint's pause, so beyond this many they come before
 // input.
-constexpr uint64_t kMaxPagesToProtect = 1024;
+constexpr uint64_t kMaxPagesToProtect = 128;
 // But not all at once: for less than half of the time that the batches cover.
 constexpr int64_t kNanosecondsForEachForcedPage = 4000;
 constexpr timespec kFullRingPause = {.tv_sec = 0, .tv_nsec = 20'000};
