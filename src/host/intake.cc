@@ -6,10 +6,9 @@ namespace {
 // So that the port can't keep the loop from everything else.
 constexpr size_t kMaxFramesAtOnce = 1024;
 constexpr size_t kArpFrameBytes = 42;
-// ACKs are never shed: they are cheap, and each one that is lost leads to more output.
-constexpr size_t kBareAckFrameBytes = 60;
 
 constexpr Duration kLookEvery = 200ms;
+constexpr Duration kLongWait = 100ms;
 constexpr int kMaxCrowdedLooks = 2;
 
 }  // namespace
@@ -22,12 +21,10 @@ bool Intake::read(Time now, Duration wall_clock) {
     traffic |= frame->bytes.size() != kArpFrameBytes;  // the witness is not worth spinning for
     if (frame->vlan_tagged) {
       ++tagged_;
-    } else if (!shedder_.admits(wall_clock - frame->arrived_at, now) &&
-               frame->bytes.size() > kBareAckFrameBytes) {
-      ++shed_;
     } else {
       ++admitted_;
-      node_.on_frame(frame->bytes, frame->checksum_trusted);
+      waited_ = wall_clock - frame->arrived_at;
+      node_.on_frame(frame->bytes, frame->checksum_trusted, waited_);
     }
   }
   if (now >= last_look_.at + kLookEvery) look_for_crowding(now);
@@ -38,8 +35,9 @@ bool Intake::read(Time now, Duration wall_clock) {
 // guest that takes more faults than packets is another matter: it would serve them all if its
 // writes weren't tracked.
 void Intake::look_for_crowding(Time now) {
-  Counts last = std::exchange(last_look_, {now, admitted_, shed_, link_.guest_faults()});
-  bool crowded = shed_ > last.shed && last_look_.faults > last.faults + (admitted_ - last.admitted);
+  Counts last = std::exchange(last_look_, {now, admitted_, waited_, link_.guest_faults()});
+  bool falling_behind = waited_ > kLongWait && waited_ > last.waited * 9 / 10;
+  bool crowded = falling_behind && last_look_.faults > last.faults + (admitted_ - last.admitted);
   crowded_looks_ = crowded ? crowded_looks_ + 1 : 0;
   if (crowded_looks_ >= kMaxCrowdedLooks) node_.on_image(replica::ImageEvent::kCrowdsOutInput, 0);
 }

@@ -1,8 +1,7 @@
-// Reads the packet port for the node, and decides what to do when it can't keep up.
+// Reads the packet port for the node, and notices when tracking is why it can't keep up.
 #pragma once
 
 #include "host/link.h"
-#include "lockstep/shedder.h"
 #include "net/packet_port.h"
 
 namespace abreast::host {
@@ -16,13 +15,12 @@ class Intake {
   bool read(Time now, Duration wall_clock);
 
   uint64_t tagged_frames() const { return tagged_; }
-  uint64_t shed_frames() const { return shed_; }
 
  private:
   struct Counts {
     Time at{};
     uint64_t admitted = 0;
-    uint64_t shed = 0;
+    Duration waited{};
     uint64_t faults = 0;
   };
 
@@ -31,10 +29,9 @@ class Intake {
   net::PacketPort& port_;
   Link& link_;
   replica::Node& node_;
-  lockstep::Shedder shedder_;
   uint64_t tagged_ = 0;
   uint64_t admitted_ = 0;
-  uint64_t shed_ = 0;
+  Duration waited_{};  // by the latest frame
   Counts last_look_;
   int crowded_looks_ = 0;
 };

@@ -111,13 +111,12 @@ std::string Loop::answer(const std::string& command) {
   status.malformed_packets += intake_.tagged_frames();
   const mirror::Verdicts& verdicts = machine_.link().verdicts();
   net::PacketPort::Counters frames = machine_.port().counters();
-  return admin::status_json(status,
-                            {.name = config_.machine.name,
-                             .guest_pid = machine_.guest().pid(),
-                             .images_equal = verdicts.equal,
-                             .images_different = verdicts.different,
-                             .frames_not_received = frames.receive_drops + intake_.shed_frames(),
-                             .frames_not_sent = frames.overflowed + frames.failed});
+  return admin::status_json(status, {.name = config_.machine.name,
+                                     .guest_pid = machine_.guest().pid(),
+                                     .images_equal = verdicts.equal,
+                                     .images_different = verdicts.different,
+                                     .frames_not_received = frames.receive_drops,
+                                     .frames_not_sent = frames.overflowed + frames.failed});
 }
 
 }  // namespace abreast::host

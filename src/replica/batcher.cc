@@ -8,9 +8,10 @@ namespace {
 constexpr uint32_t kMaxBatchPackets = 128;
 constexpr size_t kMaxBatchBytes = 128 << 10;
 constexpr size_t kMaxPacketsInFlight = 16384;
-// Enough to keep the guest busy. Any more would only wait there, where it can't be shed.
+// Enough to keep the guest busy. Any more would only delay a cut.
 constexpr size_t kMaxPacketsBeforeGuest = 2048;
 constexpr size_t kMaxBytesInFlight = 4 << 20;
+constexpr Duration kBacklogWait = 40ms;
 // Even an idle guest gets batches, or nobody would notice that it had hung.
 constexpr Duration kIdleTick = 50ms;
 // Incarnations count up within an epoch, and only one replica is ever an epoch's primary.
@@ -21,7 +22,11 @@ constexpr int kSynCountBits = 40;
 Batcher::Batcher(Replica& replica)
     : replica_(replica), filling_(sizeof(wire::Batch)), progress_at_(replica.clocks.awake) {}
 
-void Batcher::add(const wire::MacAddress& next_hop, const wire::Packet& packet) {
+void Batcher::add(const wire::MacAddress& next_hop, const wire::Packet& packet, Duration waited) {
+  if (waited > kBacklogWait) {
+    backlog_until_ = replica_.clocks.now + kBacklogWait;
+    if (repeats_.is_repeat(packet.segment)) return;
+  }
   wire::InPacket header{.next_hop = next_hop};
   if (packet.segment.has(wire::kSyn)) {
     header.incarnation = replica_.seat->record().epoch << kSynCountBits | ++syn_count_;
@@ -38,6 +43,7 @@ bool Batcher::full() const {
 Batcher::Issued Batcher::issue(uint8_t flags) {
   Guest& guest = *replica_.guest;
   const Clocks& clocks = replica_.clocks;
+  if (clocks.now < backlog_until_) flags |= wire::Batch::kBacklog;
   wire::Batch header{.flags = flags,
                      .packet_count = std::exchange(packet_count_, 0),
                      .number = guest.last_fed() + 1,

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "lockstep/repeat_filter.h"
 #include "replica/role.h"
 
 namespace abreast::replica {
@@ -12,7 +13,7 @@ class Batcher {
  public:
   explicit Batcher(Replica& replica);
 
-  void add(const wire::MacAddress& next_hop, const wire::Packet& packet);
+  void add(const wire::MacAddress& next_hop, const wire::Packet& packet, Duration waited);
   bool empty() const { return packet_count_ == 0; }
   bool full() const;
 
@@ -59,6 +60,8 @@ class Batcher {
   Buffer filling_;
   Buffer issued_;
   uint32_t packet_count_ = 0;
+  lockstep::RepeatFilter repeats_;
+  Time backlog_until_{};
   uint64_t syn_count_ = 0;
   Time issued_at_{};
 

@@ -42,7 +42,7 @@ void Node::change_role() {
   }
 }
 
-void Node::on_frame(Bytes bytes, bool checksum_trusted) {
+void Node::on_frame(Bytes bytes, bool checksum_trusted, Duration waited) {
   auto frame = wire::parse_frame(bytes);
   if (frame && frame->type == wire::kEtherTypeArp) {
     if (auto arp = wire::parse_arp(frame->payload)) return replica_.client_side.on_arp(*arp);
@@ -52,7 +52,7 @@ void Node::on_frame(Bytes bytes, bool checksum_trusted) {
     if (packet && wire::ip_checksum_is_right(*packet) &&
         (checksum_trusted || wire::tcp_checksum_is_right(*packet))) {
       if (packet->segment.destination != replica_.settings.service_address) return;
-      return role_->on_packet(frame->source, *packet);
+      return role_->on_packet(frame->source, *packet, waited);
     }
   }
   ++malformed_packets_;

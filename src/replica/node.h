@@ -21,7 +21,8 @@ class Node {
 
   // While this is false, frames should be left unread: that is how input is pushed back.
   bool wants_frames() { return role_->wants_packets(); }
-  void on_frame(Bytes frame, bool checksum_trusted);
+  // `waited` is how long ago it reached this machine.
+  void on_frame(Bytes frame, bool checksum_trusted, Duration waited = {});
 
   void on_guest_record(Bytes record);
   // `how` completes "The guest ...".

@@ -93,8 +93,9 @@ bool Primary::wants_packets() {
   return wants;
 }
 
-void Primary::on_packet(const wire::MacAddress& next_hop, const wire::Packet& packet) {
-  batcher_.add(next_hop, packet);
+void Primary::on_packet(const wire::MacAddress& next_hop, const wire::Packet& packet,
+                        Duration waited) {
+  batcher_.add(next_hop, packet, waited);
 }
 
 void Primary::issue_batch(uint8_t flags) {

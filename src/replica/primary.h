@@ -13,7 +13,8 @@ class Primary : public Role {
 
   Time advance() override;
   bool wants_packets() override;
-  void on_packet(const wire::MacAddress& next_hop, const wire::Packet& packet) override;
+  void on_packet(const wire::MacAddress& next_hop, const wire::Packet& packet,
+                 Duration waited) override;
   void on_guest_output(const Output& output) override;
   void on_guest_consumed(const wire::Consumed& consumed) override;
   void on_guest_parked() override;

@@ -37,7 +37,8 @@ class Role {
   virtual Time advance() = 0;
 
   virtual bool wants_packets() { return true; }
-  virtual void on_packet(const wire::MacAddress& /*next_hop*/, const wire::Packet& /*packet*/) {}
+  virtual void on_packet(const wire::MacAddress& /*next_hop*/, const wire::Packet& /*packet*/,
+                         Duration /*waited*/) {}
 
   virtual void on_guest_output(const Output& /*output*/) {}
   virtual void on_guest_consumed(const wire::Consumed& /*consumed*/) {}

@@ -36,6 +36,8 @@ struct Batch {
   // or backoff; a probe if the client's window is shut; a plain ACK if its own window has reopened
   // since the client last sent data.
   static constexpr uint8_t kResend = 2;
+  // Input is queueing, so ACKs that seem overdue are probably in the queue.
+  static constexpr uint8_t kBacklog = 4;
 
   RecordKind kind = RecordKind::kBatch;
   uint8_t flags = 0;

@@ -65,7 +65,7 @@ void take_batch() {
   if ((batch.flags & wire::Batch::kResend) != 0) tcp::resend_everything();
   for (size_t left = batch.packet_count; left > 0;) left -= take_packets(left);
   // After the packets, which may make a retransmission needless.
-  tcp::fire_timers();
+  tcp::fire_timers((batch.flags & wire::Batch::kBacklog) != 0);
   fire_timer_files();
 }
 

@@ -19,7 +19,8 @@ void flush();
 // See wire::Batch::kResend.
 void resend_everything();
 
-void fire_timers();
+// See wire::Batch::kBacklog.
+void fire_timers(bool backlog);
 int64_t next_timer_ns();
 
 // More than TCP is likely to need of the heap during the next batch. The same in both twins.

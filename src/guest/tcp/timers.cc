@@ -11,6 +11,7 @@ namespace {
 
 constexpr int64_t kTransmissionTickNs = 10 * kMillisecond;
 constexpr int64_t kMinTimeoutNs = 200 * kMillisecond;
+constexpr int64_t kBacklogGraceNs = 600 * kMillisecond;
 constexpr int64_t kAckDelayNs = 20 * kMillisecond;
 // A stall of 2 s breaks a promise, so backoff stays short until the client is probably gone.
 constexpr int64_t kEagerTimeoutNs = kSecond - 2 * kTransmissionTickNs;
@@ -44,8 +45,12 @@ int64_t retransmission_timeout_ns(const Connection& connection) {
   return std::min(timeout_ns << std::min<int>(connection.retransmissions, 3), kEagerTimeoutNs);
 }
 
-void check_transmission(Connection& connection) {
-  int64_t due_ns = std::min(connection.retransmit_at_ns, connection.acknowledge_at_ns);
+void check_transmission(Connection& connection, bool backlog) {
+  int64_t retransmit_at_ns = connection.retransmit_at_ns;
+  if (backlog && retransmit_at_ns <= now_ns() && now_ns() < retransmit_at_ns + kBacklogGraceNs) {
+    retransmit_at_ns = after(kMinTimeoutNs / 2);
+  }
+  int64_t due_ns = std::min(retransmit_at_ns, connection.acknowledge_at_ns);
   if (due_ns > now_ns()) return transmission_wheel.remind_by(connection, due_ns);
   Focus focus(connection);
   if (connection.retransmit_at_ns <= now_ns()) {
@@ -122,8 +127,8 @@ void schedule_lifetime_check(Connection& connection) {
   lifetime_wheel.remind_by(connection, next_check_ns(connection));
 }
 
-void fire_timers() {
-  transmission_wheel.advance(check_transmission);
+void fire_timers(bool backlog) {
+  transmission_wheel.advance([&](Connection& each) { check_transmission(each, backlog); });
   lifetime_wheel.advance(check_lifetime);
 }
 
