@@ -8,6 +8,7 @@ constexpr size_t kMaxFramesAtOnce = 1024;
 constexpr size_t kArpFrameBytes = 42;
 
 constexpr Duration kLookEvery = 200ms;
+constexpr size_t kBytesLikeAnotherFrame = 256;  // a backlog makes clients pack requests together
 constexpr Duration kLongWait = 100ms;
 constexpr int kMaxCrowdedLooks = 2;
 
@@ -22,7 +23,7 @@ bool Intake::read(Time now, Duration wall_clock) {
     if (frame->vlan_tagged) {
       ++tagged_;
     } else {
-      ++admitted_;
+      admitted_ += 1 + frame->bytes.size() / kBytesLikeAnotherFrame;
       waited_ = wall_clock - frame->arrived_at;
       node_.on_frame(frame->bytes, frame->checksum_trusted, waited_);
     }

@@ -54,6 +54,18 @@ TEST_F(Tcp, LwipFaultOutOfOrderDataExpires) {
   EXPECT_EQ(client.received, "hello\n");
 }
 
+TEST_F(Tcp, RepeatsOfOutOfOrderDataDoNotUseUpItsRoom) {
+  wire::Segment first = client.segment(wire::kAck, "he");
+  client.next = client.next + 2;
+  wire::Segment second = client.segment(wire::kAck, "l");
+  client.next = client.next + 1;
+  for (int repeat = 0; repeat < 2000; ++repeat) client.queue(second), guest.run();
+  client.send("lo\n");
+  client.queue(first);
+  client.run();
+  EXPECT_EQ(client.received, "hello\n");
+}
+
 TEST_F(Tcp, LwipFaultSynInTimeWaitHangs) {
   client.ask("close");
   client.send({}, wire::kAck | wire::kFin);

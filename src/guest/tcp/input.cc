@@ -18,7 +18,7 @@ constexpr uint16_t kMinMssBytes = 48;
 constexpr uint32_t kMaxOutOfOrderBytes = 192 << 10;
 // What a segment that is out of order counts for beyond its payload. It also keeps lwIP's list
 // short.
-constexpr uint32_t kOutOfOrderOverheadBytes = 1024;
+constexpr uint32_t kOutOfOrderOverheadBytes = 256;
 constexpr uint32_t kMaxTimedTicks = kSecond / kLwipTickNs;
 constexpr uint32_t kSegmentsPerInjectedAck = 16;
 
@@ -135,7 +135,6 @@ bool trim(Connection& connection, Segment& segment) {
   uint32_t window_left = pcb.rcv_nxt + pcb.rcv_wnd - segment.sequence;
   segment.truncate(fits ? std::min<size_t>(window_left, segment.payload.size()) : 0);
   if (segment.payload.empty()) return true;
-  connection.out_of_order_bytes += segment.payload.size() + kOutOfOrderOverheadBytes;
   return false;  // lwIP answers it with a duplicate ACK
 }
 
@@ -190,7 +189,10 @@ void accept_segment(Connection& connection, Segment& segment) {
 
   bool progressed = pcb.lastack != acknowledged;
   bool reopened = was_shut && pcb.snd_wnd > 0;
-  if (pcb.ooseq == nullptr) connection.out_of_order_bytes = 0;
+  connection.out_of_order_bytes = 0;
+  for (const tcp_seg* kept = pcb.ooseq; kept != nullptr; kept = kept->next) {
+    connection.out_of_order_bytes += allocated_bytes(*kept) + kOutOfOrderOverheadBytes;
+  }
   if (progressed || !connection.orphaned() || pcb.state == TIME_WAIT) note_sign_of_life(connection);
   if (progressed || reopened) restart_retransmission_timer(connection);
   if (progressed) connection.take_acknowledgement();

@@ -85,6 +85,8 @@ Focus::~Focus() {
   std::exchange(focused, nullptr)->settle();
 }
 
+size_t allocated_bytes(const tcp_seg& segment) { return *block_of(segment.p); }
+
 void give_to_lwip(Bytes header, Bytes payload) {
   pbuf* segment = pbuf_alloc(PBUF_RAW, header.size() + payload.size(), PBUF_RAM);
   std::ranges::copy(payload,
