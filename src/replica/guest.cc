@@ -71,6 +71,8 @@ bool Guest::try_write(Bytes batch) {
 Guest::Event Guest::on_record(Bytes record) {
   Reader reader(record);
   if (record.empty() || parked_) return Broken{};
+  // Holding back input must be enough to stop its output.
+  if (consumed_ == last_fed_ && !must_park()) return Broken{};
   switch (static_cast<wire::RecordKind>(record[0])) {
     case wire::RecordKind::kOutPacket: {
       auto header = reader.take<wire::OutPacket>();

@@ -22,7 +22,8 @@ Primary::Primary(Replica& replica)
       batcher_(replica),
       comparator_(replica.client_side, replica.settings.max_connections),
       first_batch_(guest_.last_fed() + 1),
-      founding_(seat_.record().epoch == 0) {
+      founding_(seat_.record().epoch == 0),
+      has_listened_(!founding_) {
   replica.machine.hang_up();
   guest_.set_waits_at_cuts(false);
   if (guest_.parked()) guest_.resume();
@@ -112,6 +113,7 @@ void Primary::on_guest_output(const Output& output) {
 }
 
 void Primary::on_guest_consumed(const wire::Consumed& consumed) {
+  has_listened_ |= consumed.not_listening == 0;
   batcher_.primary_consumed(consumed.batch);
   if (checkpointer_) return checkpointer_->on_guest_consumed(consumed.batch);
   comparator_.consumed(lockstep::kPrimary, consumed.batch);
@@ -175,12 +177,14 @@ void Primary::on_image(ImageEvent event, uint64_t /*checkpoint*/) {
 
 void Primary::describe(Status& status) const {
   status.role = "primary";
-  status.serving = replica_.client_side.has_vote() && started();
+  status.serving = replica_.client_side.has_vote() && started() && has_listened_;
   status.is_protected = status.serving && seat_.record().backup && !seat_.swapping() &&
                         !peer_fault() && sickness() == Sickness::kNone;
   status.note = seat_.record().backup ? "" : note_;
-  if (!status.serving)
-    status.note = started() ? "Waiting for a second vote." : "Starting the guest.";
+  if (!status.serving) {
+    status.note =
+        has_listened_ ? "Waiting for a second vote." : "Waiting for the server to listen.";
+  }
   status.checkpoints = counts_.committed;
   status.forced_checkpoints = counts_.forced;
   status.checkpoints_paused = counts_.paused;

@@ -52,6 +52,7 @@ class Primary : public Role {
 
   const uint64_t first_batch_;
   bool founding_;
+  bool has_listened_;
   bool first_batch_due_ = true;
   Time next_look_for_stuck_{};
   Duration rest_{};

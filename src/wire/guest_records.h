@@ -90,7 +90,8 @@ struct Closed {
 // All that the batch caused is in the ring before this.
 struct Consumed {
   RecordKind kind = RecordKind::kConsumed;
-  uint8_t unused[7] = {};
+  uint8_t not_listening = 0;  // the server has no port that clients could reach
+  uint8_t unused[6] = {};
   uint64_t batch = 0;
   int64_t next_timer_ns = 0;  // the stamp at which it next wants a batch; INT64_MAX for never
 };

@@ -17,6 +17,7 @@ foreach(name packet client_frames message peer_messages guest_ring streams repor
   abreast_fuzzer(${name} ${name}_fuzz.cc scripted)
 endforeach()
 abreast_fuzzer(delta delta_fuzz.cc memory)
+abreast_fuzzer(offers offers_fuzz.cc memory)
 abreast_fuzzer(etcd etcd_fuzz.cc net)
 abreast_fuzzer(framing framing_fuzz.cc net)
 abreast_fuzzer(config config_fuzz.cc config)

@@ -103,6 +103,9 @@ void seed_delta() {
   Buffer delta;
   memory::append_delta({live, shadow}, std::vector<memory::PageNumber>{0, 1}, delta);
   seed("delta", delta);
+  Buffer offers;
+  memory::append_offers({live, shadow}, std::vector<memory::PageNumber>{0, 1}, 0, offers);
+  seed("offers", offers);
 }
 
 void seed_link_and_arbiter() {

@@ -72,7 +72,8 @@ void take_batch() {
 void finish_batch(int64_t deadline_ns) {
   tcp::flush();
   int64_t next_ns = std::min({deadline_ns, tcp::next_timer_ns(), next_timer_file_ns()});
-  send_record({bytes_of(wire::Consumed{.batch = batch.number, .next_timer_ns = next_ns})});
+  send_record({bytes_of(wire::Consumed{
+      .not_listening = !tcp::is_listening(), .batch = batch.number, .next_timer_ns = next_ns})});
   publish_records();
   publish_notes();
   if ((batch.flags & wire::Batch::kCut) == 0) return;

@@ -1,6 +1,7 @@
 #include "guest/tcp/listener.h"
 
 #include "guest/core/immortal.h"
+#include "guest/tcp/stack.h"
 
 namespace abreast::guest::tcp {
 namespace {
@@ -14,6 +15,11 @@ Listener* bound_to(uint16_t port) {
 }
 
 }  // namespace
+
+bool is_listening() {
+  return reachable_listeners->find([](const Listener& each) { return each.listening(); }) !=
+         nullptr;
+}
 
 Listener* Listener::find(uint16_t port) {
   Listener* listener = bound_to(port);

@@ -10,6 +10,8 @@ namespace abreast::guest::tcp {
 // Call once entropy has been seeded.
 void start();
 
+bool is_listening();
+
 // Only a hint: these packets are about to be received.
 inline constexpr size_t kMaxPrefetched = 16;
 void prefetch(std::span<const Bytes> packets);

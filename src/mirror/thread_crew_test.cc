@@ -1,0 +1,102 @@
+// Deltas, offers and the restorer, shared among real threads, with whole images as the oracle.
+#include "mirror/thread_crew.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "memory/restorer.h"
+
+namespace abreast::mirror {
+namespace {
+
+using namespace memory;
+
+constexpr size_t kPages = 512;
+constexpr uint64_t kSeed = 7;
+
+struct Side {
+  Image image() { return {live, shadow}; }
+
+  Buffer live = Buffer(kPages * kPageBytes);
+  Buffer shadow = live;
+};
+
+struct CrewTest : testing::Test {
+  void scribble(uint8_t* bytes, size_t count) {
+    std::generate_n(bytes, count, [&] { return static_cast<uint8_t>(random()); });
+  }
+  // Offers the primary's shadow of `pages`, sends those that are wanted, and says how many were.
+  size_t offer(const PageList& pages) {
+    Buffer offers;
+    append_offers(primary.image(), pages, kSeed, offers);
+    PageList wanted = restorer.accept(offers, kSeed).value_or(pages);
+    Buffer fill;
+    append_replacements(primary.image(), wanted, fill);
+    EXPECT_TRUE(restorer.apply(fill));
+    return wanted.size();
+  }
+
+  std::mt19937 random{1};
+  ThreadCrew crew{10us};
+  Side primary;
+  Side backup;
+  Restorer restorer{backup.image(), crew};
+};
+
+TEST_F(CrewTest, AnOldShadowIsSentOnlyThePagesThatDiffer) {
+  scribble(primary.live.data(), primary.live.size() / 2);
+  primary.shadow = primary.live;
+  std::ranges::copy(primary.live, backup.shadow.begin());
+  backup.shadow[5] ^= 1;
+  backup.shadow.back() ^= 1;
+  backup.live.back() = 9;  // or its own zeros would do
+  PageList all(kPages);
+  std::iota(all.begin(), all.end(), 0);
+  EXPECT_EQ(offer(all), 2);
+  restorer.install();
+  EXPECT_EQ(backup.live, primary.live);
+}
+
+TEST_F(CrewTest, TwinsComeOutEqualWhateverEitherWrote) {
+  size_t offered = 0;
+  size_t wanted = 0;
+  for (int round = 0; round < 20; ++round) {
+    PageList primary_wrote;  // some more than once
+    PageList backup_wrote;
+    for (size_t count = 0; count < kPages; ++count) {
+      PageNumber page = random() % kPages;
+      size_t bytes = random() % 2 == 0 ? kPageBytes : random() % kPageBytes;
+      auto who = random() % 3;
+      if (who != 0) scribble(primary.image().live_page(primary_wrote.emplace_back(page)), bytes);
+      if (who != 1) backup_wrote.push_back(page);
+      if (who == 0) scribble(backup.image().live_page(page), bytes);
+      if (who == 2)
+        std::copy_n(primary.image().live_page(page), bytes, backup.image().live_page(page));
+    }
+    Buffer live_before = backup.live;
+    std::array<Buffer, Crew::kMaxHands> deltas;
+    std::array<PageList, Crew::kMaxHands> rewritten;
+    crew.run(primary_wrote.size(), [&](Share share) {
+      append_delta(primary.image(), primary_wrote, deltas[share.hand], &rewritten[share.hand],
+                   share);
+    });
+    if (round % 2 == 0) restorer.review(backup_wrote);
+    Buffer delta;
+    PageList whole;
+    for (const Buffer& part : deltas) append(delta, part);
+    for (const PageList& part : rewritten) whole.insert(whole.end(), part.begin(), part.end());
+    ASSERT_TRUE(restorer.apply(delta));
+    offered += whole.size();
+    wanted += offer(whole);
+    if (round % 2 != 0) restorer.review(backup_wrote);
+    ASSERT_EQ(backup.live, live_before);
+    restorer.install();
+    ASSERT_EQ(backup.live, primary.live);
+  }
+  EXPECT_GT(wanted, 0);
+  EXPECT_LT(wanted, offered);
+}
+
+}  // namespace
+}  // namespace abreast::mirror
