@@ -47,3 +47,22 @@ fire afterwards. And the runtime's self-reported memory must be a fixed range: h
 restored backup would have had pages left open that its new image thought were ordinary.
 
 If the ring overflows, one scan makes up for it.
+
+## Shortening the wait further
+
+A trace of each step showed that the backup was what everyone waited for. Just before a cut the primary
+compared all its open pages once, to warm the cache, and the backup did likewise. That backfired: at the cut
+the backup was still busy with this burst, and began its real work 0.1 ms late.
+
+Now both sides close even their busy pages first, so that only those that are really busy are open at the cut,
+and the primary cuts only when the backup says that it has caught up, or after 0.8 ms. Only the connections that
+differ wait for any of that.
+
+| main load, alternating, EPYC | p99 ms | cut to confirmation, ms |
+|---|---|---|
+| warming, `b86b4c4` | 1.97 (the host was contended), 0.56, 0.50 | 0.56, 0.31, 0.29 |
+| closing and catching up, `5b3f2c9` | 0.29, 0.38, 0.39 | 0.15, 0.17, 0.16 |
+
+Also tried: looking at the runtime's own pages only every 3 ms, to leave them in the guest's cache. One run each
+gave a p99 of 0.32 against 0.41 ms, which is within the noise, for a quarter of a core more on each machine. It
+did not raise the highest rate, and was not kept.

@@ -1,0 +1,40 @@
+# Overload, and why it fed on itself
+
+**Problem.** With 100,000 connections the pair collapsed well below the rate that its parts could carry. On a
+Xeon virtual machine 100,000 requests/s gave a p99 of 2.4 s and lost the backup. All figures here are single
+runs on that machine.
+
+**What the profiles showed.** The guest and the main loop were both waiting for memory: with so many connections
+every lookup misses the cache and the TLB. And a backlog made work of its own. Once a request has waited 200 ms
+its client sends it again, and the guest sends its answer again.
+
+**Cheaper requests.**
+
+- The guest takes up to 16 packets at once and prefetches their connections in stages, so a backlog makes it quicker.
+- The runtime noted every segment in flight at each packet, which was 14% of the guest. Now only those it may have written.
+- A new backup took two faults for each page it touched. Its page tables are now filled during the copy.
+- The proxy's tables are in huge pages, and a connection's buffer is freed when empty, so the next is still warm.
+
+After the first three, 110,000 requests/s still collapsed (p99 3.3 s). With the fourth, and a shorter queue in front
+of the guest, it gave a p99 of 0.6 ms. They went in together with option 1 below, which that run had no cause to use.
+125,000 still loses the backup on that machine.
+
+**What to drop.**
+
+| option | at 150,000 requests/s | with 500 MiB/s of churn, during a join |
+|---|---|---|
+| 1. Drop requests that have waited 80 ms, while the backlog isn't shrinking (`8fddbc7`) | p50 148 ms, p99 16 s | p99 1.8 s, longest 4.1 s |
+| 2. Drop only what a client has sent twice, and have the guest wait longer for ACKs | p50 1,057 ms, p99 14 s | p99 0.31 s, longest 0.47 s |
+
+Option 1 keeps the median low, but a client that is unlucky twice backs off for seconds, even when the overload is
+brief. Option 2 loses no first copy until the port's ring is full, so a brief overload is only a queue. Chosen: 2.
+
+**A bug that this turned up.** Under both options some requests went unanswered for 30 s, long after the load had
+ended. I put it down to backoff. A capture showed otherwise: the guest was dropping segments while idle. It charged
+out-of-order data to a connection each time that it *arrived*, so repeats used up the allowance, and each later gap
+cost the client another doubled timeout. It now counts what it holds.
+
+**The backup is not given up for clients' sake,** or anyone could strip the pair of it with a flood. The exception is
+a guest that falls behind while taking more faults than packets: then tracking itself is the overload. Before that
+rule, such a pair stayed protected while clients waited 28 s. A backup that falls behind the primary is still dropped,
+and in a long overload it usually does.
