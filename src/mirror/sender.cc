@@ -25,6 +25,7 @@ constexpr size_t kMaxUndeliveredAtCut = 512 << 10;
 constexpr Duration kMaxRoundAtCut = 5ms;
 constexpr size_t kMaxBacklogAtCut = 4096;
 constexpr Duration kOutrunAfter = 3s;
+constexpr Duration kRoundOfOutrunLink = 500ms;
 // Then it gives the guests a moment to close their pages, each of which would lengthen the pause.
 constexpr Duration kMaxWaitForGuests = 800us;
 constexpr Duration kCutComesWithin = 2ms;
@@ -95,9 +96,9 @@ void Sender::copy_everything() {
     // Keeping up as we go leaves little to do at the end. It gets at most half of the time.
     if (Clock::now() >= rhythm_.due() && Clock::now() > rhythm_.taken_at() + 2 * last_round_) {
       copy_ahead();
+      if (last_round_ > kRoundOfOutrunLink) tell(replica::ImageEvent::kOutrun, checkpoint_);
     }
   });
-  wanted_share_ = 0;
   if (setup_.image.period()) copy_ahead();
 }
 
@@ -157,6 +158,7 @@ void Sender::capture(uint64_t checkpoint) {
   drain_to(0, 0);
   checkpoint_ = checkpoint + 1;
   backup_is_behind_ = false;
+  if (checkpoint == 1) wanted_share_ = 0;  // only now does the backup's guest start to compute
   expect_more({});
 }
 

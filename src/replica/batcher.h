@@ -28,6 +28,7 @@ class Batcher {
   bool has_room() const;
   // When the guests next need a batch, if only to learn the time.
   Time next_tick() const;
+  Time issued_at() const { return issued_at_; }
 
   void primary_consumed(uint64_t batch);
   // The backup runs every batch from the next one on, or none.

@@ -57,7 +57,7 @@ class Checkpointer {
   Duration parking_for() const;
   // For how long output has waited for a cut that can't be made, because the link is behind.
   Duration outrun_for() const;
-  // The first copy is long over, and still the link hasn't caught up with the guest.
+  // The link is not keeping up with the guest, and the backup has yet to get its first checkpoint.
   bool outruns_joiner() const { return outrun_ && last_confirmed_ == 0; }
   size_t held_bytes() const { return after_cut_.size(); }
   std::optional<std::string> fault() const;

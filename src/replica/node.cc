@@ -117,7 +117,7 @@ Status Node::status() const {
     status.is_protected = false;
     status.note =
         "The arbiter no longer has this pair's record, so no failover is possible. If this replica "
-        "has the latest state, run `abreast restore-record`.";
+        "has the latest state, run `abreast restore-record`; if not, restart it.";
   }
   return status;
 }

@@ -9,6 +9,7 @@ namespace {
 // Beyond this much held output, input is pushed back.
 constexpr size_t kMaxHeldBytes = 64 << 20;
 constexpr Duration kLookForStuckEvery = 50ms;
+constexpr Duration kSlowedTick = 500ms;
 constexpr Duration kRetrySendingAfter = 100us;
 constexpr Duration kTouchEveryAlone = 100ms;
 constexpr Duration kTouchEveryPaired = 250ms;
@@ -60,10 +61,10 @@ Time Primary::advance() {
     if (!first_batch_due_) issue_batch(wire::Batch::kResend);
   } else if (may_checkpoint && checkpointer_->wants_cut()) {
     issue_batch(wire::Batch::kCut);
-  } else if (!batcher_.empty() || (takes_input() && clocks.now >= batcher_.next_tick())) {
+  } else if (!batcher_.empty() || (takes_input() && clocks.now >= next_tick())) {
     issue_batch(0);
   }
-  if (takes_input()) next = std::min(next, batcher_.next_tick());
+  if (takes_input()) next = std::min(next, next_tick());
 
   if (clients.has_vote()) {
     comparator_.release();
@@ -86,6 +87,13 @@ bool Primary::takes_input() const {
 // so if it is needed for long or often, the backup is dropped instead.
 bool Primary::throttled() const {
   return checkpointer_ && checkpointer_->outrun_for() > replica_.settings.lag_limit;
+}
+
+// A joiner can't compute pages for itself as a running backup can, so it may never catch up with
+// work that the server's timers drive. Those can wait a little; clients' packets still don't.
+Time Primary::next_tick() const {
+  bool slowed = checkpointer_ && checkpointer_->outruns_joiner();
+  return slowed ? batcher_.issued_at() + kSlowedTick : batcher_.next_tick();
 }
 
 bool Primary::wants_packets() {
@@ -168,9 +176,10 @@ bool Primary::on_message(const Message& message) {
 
 void Primary::on_image(ImageEvent event, uint64_t /*checkpoint*/) {
   if (!checkpointer_) return;
+  bool knew = checkpointer_->outruns_joiner();
   checkpointer_->on_image(event);
-  if (event == ImageEvent::kOutrun && checkpointer_->outruns_joiner()) {
-    note_ = fmt::format("No backup can catch up: {}.", kOutrun);
+  if (!knew && checkpointer_->outruns_joiner()) {
+    note_ = fmt::format("The backup is not catching up: {}.", kOutrun);
     replica_.machine.log(note_);
   }
 }

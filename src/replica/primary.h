@@ -29,6 +29,7 @@ class Primary : public Role {
  private:
   bool takes_input() const;
   bool throttled() const;
+  Time next_tick() const;
   void issue_batch(uint8_t flags);
   size_t held_bytes() const;
 
