@@ -22,11 +22,11 @@ enum class Channel { kControl, kStream };
 
 enum class ImageEvent {
   kReadyToCut,      // on the primary: what is left to copy is small
-  kOutrun,          // it has not been getting smaller; kReadyToCut may still follow
-  kCrowdsOutInput,  // tracking it leaves the guest too little time for its clients
   kCaptured,        // the guest may run again
   kArrived,         // on the backup: the whole checkpoint is in the shadow
   kInstalled,       // the guest is now the primary's twin
+  kOutrun,          // on the primary: what is left is not getting smaller, though it may yet
+  kCrowdsOutInput,  // tracking its writes leaves the guest too little time for its clients
 };
 
 class Machine {

@@ -1,4 +1,6 @@
 // Offers, into the restorer. They may not touch the guest, whatever they name.
+#include <algorithm>
+
 #include "fuzz/entry.h"
 #include "memory/restorer.h"
 
