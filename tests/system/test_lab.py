@@ -153,6 +153,9 @@ class DelayLine(SystemTest):
     def test_it_delays_loses_and_keeps_order(self):
         lab = self.start_lab(mode="kernel", client_rtt=40, client_loss=20)
         probe = Probe(self, lab, "a", "clients", CLIENT_ADDRESSES[0])
+        # Datagrams that the sender's kernel holds for an ARP answer can be overtaken by later ones.
+        probe.sender.send(b"resolve")
+        probe.receive()
         sent_at, arrivals = [], []
         for _ in range(4):
             for _ in range(50):
