@@ -34,7 +34,7 @@ with 7 faults each, they also held for a Python server, for one that now and the
 | the backup's guest paused | 571 |
 | the primary cut off from clients | 645 |
 
-The judges can fail: `early_release` breaks P1, `stale_offset_after_failover` P3 and `missing_fence` P5. `lost_page` was
+The judges can fail: `early_release` breaks P1 and P4, `stale_offset_after_failover` P3 and `missing_fence` P5. `lost_page` was
 expected to break P4, but the backup keeps dropping out first, so it shows as a pair that won't stay protected: P6.
 
 ## Findings
@@ -60,3 +60,24 @@ were tried still passed.
 - **`serving`, and so `./run lab up`,** means that the guest has blocked once, not that it listens. A server that slept for
   2 s before `listen` refused the first client after `up` had returned.
 - **Payload stays off the disk** as far as `abreast` goes. The audit's own records hold its made-up cards in full.
+
+## Tests that were changed after they failed
+
+Checked by someone who wrote neither the tests nor the changes. With the simulator tightened as below, seeds 1 to 60,000
+pass, and the longest stall under a single fault is 819 ms. None of the changes was found to hide a broken promise.
+
+| change | was the old check wrong? | is the new one as strict? |
+|---|---|---|
+| Simulator: gaps on the wire | Yes. | It allowed any gap. Now only in a stream that has been through a takeover, or was open when the fence dropped a frame. (Allowing only takeovers failed 5 seeds in 30,000, and the fence explains them.) |
+| Simulator: a named backup gives up | Yes, for one that can't know that it is named. | It was excused until its own first write. Now the excuse also ends once both report protection. |
+| Simulator: rollbacks | Yes. The loser can't tell one from a dead peer. | Yes. It is a real limit of P5, and `promises.md` says so. |
+| Simulator: when a pair begins | Yes. The promises start at `protected`. | Yes. The primary is still killed from the enrolment's write on. |
+| Simulator: a slow link's end | Yes. Delayed messages made two faults of one. | Yes. Stalls are still limited in the extra 300 ms. |
+| Simulator: ACKs as progress | Yes. | No: ACKs of later requests could hide a withheld answer. Now they count only while the first request that is owed an answer is still arriving. |
+| Simulator: the operator | Yes. A replica that was left behind needs a restart. | No: after one wipe the operator stayed, and would have mended later rollbacks that the pair must mend itself. Now, under single faults, that help ends once it has recovered. |
+| Cards in logs | Yes. Verifying stalls with no fault at all, and `promises.md` excludes it. | Yes. Failovers keep the 2 s limit, and the search now covers the verifier's complaint. That test no longer fails over while verifying. |
+| The soak's 10 s for each GiB | Yes. No time is promised for a join, and a copy grows with the guest. | Yes. Up to 1 GiB nothing changed, nor did any limit on stalls. |
+| Audit: `lost_page` as P6 | Yes. The pair is never steady, so no fault is injected. | No: nothing then showed that the judge of P4 can fail. Now `early_release` must break P4 too, and did 39 times. |
+
+The rest of the history of the system tests, model, audit and fault benchmarks loosens no limit, timing, workload or seed.
+The `slow-backup` benchmark now starves the guest instead of stopping it, because a stopped guest is dropped for another reason.

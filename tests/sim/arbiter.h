@@ -18,6 +18,7 @@ class Arbiter {
   void wipe();
   // To any earlier state that a replica could tell from the present one: see docs/simulator.md.
   void roll_back();
+  bool is_empty() const { return !states_.back().text; }
 
  private:
   struct State {

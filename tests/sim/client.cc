@@ -56,8 +56,20 @@ void Client::deliver(Bytes bytes) {
   uint32_t acked = tcp_.acked;
   tcp_.receive(segment, habits_);
   // A long request takes many round trips through a small window, and that is no stall.
-  if (tcp_.acked != acked && tcp_.acked < tcp_.written_end()) waiting_since_ = kNever;
+  if (tcp_.acked != acked && is_still_asking()) waiting_since_ = kNever;
   alarm_.ring_by(world_.now());
+}
+
+// The server has yet to acknowledge all of the first request that it must answer.
+bool Client::is_still_asking() const {
+  size_t later_bytes = 0;
+  bool owed = false;
+  for (uint16_t id : unanswered_) {
+    const Request& request = world_.history->request(id);
+    if (owed) later_bytes += sizeof request + request.padding_bytes;
+    owed |= request.kind != Kind::kMaybeAnswer;
+  }
+  return tcp_.acked + later_bytes < tcp_.written_end() + unsent_.size();
 }
 
 // As in Linux, an announcement changes an entry but doesn't make one.

@@ -21,6 +21,7 @@ class Client {
  private:
   static constexpr size_t kMaxUnanswered = 8;
 
+  bool is_still_asking() const;
   void go_round();
   void connect();
   void act();

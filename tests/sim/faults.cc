@@ -31,9 +31,11 @@ bool Faults::clients_have_recovered() const {
 void Faults::advance() {
   play_operator();
   was_protected_ = world_.oracle->is_protected();
+  if (was_protected_) world_.oracle->on_protected();
   if (aim_ && world_.now() >= aim_->at) strike("at random");
   if (left_ == 0 || aim_ || world_.oracle->record().epoch == 0) return;
   bool recovered = unhealed_ == 0 && was_protected_ && clients_have_recovered();
+  if (single_ && recovered) operator_comes_at_ = kNever;  // or the next fault would get help too
   if (!single_ || struck_ == 0 || recovered) aim_ = choose_aim();
 }
 
@@ -165,8 +167,9 @@ void Faults::inflict(Kind kind, Host& victim, Duration length) {
     case Kind::kWipeArbiter:
     case Kind::kRollBackArbiter:
       kind == Kind::kWipeArbiter ? world_.arbiter->wipe() : world_.arbiter->roll_back();
-      // A healthy pair mends a rollback by itself.
-      if (kind == Kind::kWipeArbiter || !single_ || settings.pause_without_arbiter) {
+      // A healthy pair mends a rollback by itself, unless it went back to before there was a
+      // record.
+      if (world_.arbiter->is_empty() || !single_ || settings.pause_without_arbiter) {
         operator_comes_at_ = world_.now() + length;
       }
       heal_after(length + 300ms, [] {});

@@ -205,9 +205,11 @@ void Host::run_copier() {
 
 void Host::report(const std::optional<Copier::Event>& event) {
   if (!event) return;
-  constexpr std::array kSteps = {Step::kReadyToCut, Step::kCaptured, Step::kArrived,
-                                 Step::kInstalled};
-  world_.reached(kSteps.at(static_cast<size_t>(event->what)), *this);
+  using replica::ImageEvent;
+  if (event->what == ImageEvent::kReadyToCut) world_.reached(Step::kReadyToCut, *this);
+  if (event->what == ImageEvent::kCaptured) world_.reached(Step::kCaptured, *this);
+  if (event->what == ImageEvent::kArrived) world_.reached(Step::kArrived, *this);
+  if (event->what == ImageEvent::kInstalled) world_.reached(Step::kInstalled, *this);
   process_->node->on_image(event->what, event->checkpoint);
 }
 

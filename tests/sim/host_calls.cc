@@ -47,7 +47,8 @@ void Host::publish_to_guest() {
 
 void Host::send_frame(Bytes frame, uint32_t /*flow*/) {
   act([this, bytes = Buffer(frame.begin(), frame.end()), deadline = process_->speaks_until] {
-    if (clock() >= std::min(deadline, process_->speaks_until)) return;
+    if (clock() >= std::min(deadline, process_->speaks_until))
+      return world_.oracle->on_frame_fenced();
     world_.oracle->on_frame(*this, bytes);
     world_.network->from_host(*this, bytes);
   });

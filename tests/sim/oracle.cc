@@ -7,6 +7,7 @@ namespace abreast::sim {
 
 constexpr Duration kArbiterVoteLasts = 750ms;
 constexpr uint32_t kLongestStreamBytes = 1 << 19;
+constexpr int kBitsBelowEpoch = 40;  // of an incarnation
 
 void Oracle::on_accept(wire::Incarnation incarnation, const wire::Tuple& tuple,
                        wire::Sequence initial) {
@@ -51,6 +52,7 @@ void Oracle::on_new_record(const replica::Record& record) {
                   (record.primary == record_.backup && record.epoch > record_.epoch));
   world_.require(follows, "P5: {} won epoch {} without being in the pair of epoch {}",
                  record.primary.name, record.epoch, record_.epoch);
+  if (record.primary != record_.primary) primary_since_epoch_ = record.epoch;
   record_ = record;
   backup_knows_its_place_ = backup_forgotten_ = false;
   for (const auto& host : world_.hosts) {
@@ -62,7 +64,6 @@ void Oracle::on_new_record(const replica::Record& record) {
 
 void Oracle::before_discarding_state(const Host& host) {
   // A joiner may have asked in vain just before a primary's last request put it in the record.
-
   bool is_last = (primary() == &host && backup() == nullptr) ||
                  (backup() == &host && primary() == nullptr && backup_knows_its_place_);
   world_.require(!is_last, "P6: {} threw away the only state there was", host.name());
@@ -83,6 +84,10 @@ void Oracle::on_frame(const Host& sender, Bytes bytes) {
       packet && wire::ip_checksum_is_right(*packet) && wire::tcp_checksum_is_right(*packet);
   world_.require(sound, "contract: {} sent a malformed frame", sender.name());
   if (sound) check_segment(sender, packet->segment);
+}
+
+void Oracle::on_frame_fenced() {
+  for (auto& [incarnation, stream] : streams_) stream.lost_frames = true;
 }
 
 void Oracle::check_vote(const Host& sender) {
@@ -133,6 +138,12 @@ void Oracle::check_segment(const Host& sender, const wire::Segment& segment) {
                  segment.destination_port,
                  describe(segment, stream.initial, stream.client_initial));
   }
+  // Only a takeover or the fence keeps bytes that a guest has sent from leaving.
+  bool inherited = incarnation >> kBitsBelowEpoch < primary_since_epoch_;
+  world_.require(inherited || stream.lost_frames ||
+                     segment.sequence.distance_from(stream.initial) <= stream.bytes.size(),
+                 "P2: {} left a gap before port {}'s bytes", sender.name(),
+                 segment.destination_port);
   check_same_as_before(stream, segment);
   for (const Host* host : {primary(), backup()}) {
     if (host != nullptr) check_contained(*host, incarnation, stream, segment);

@@ -19,8 +19,10 @@ class Oracle {
   wire::Sequence wire_initial(const replica::Secret& secret, wire::Incarnation incarnation) const;
 
   void on_frame(const Host& sender, Bytes frame);
+  void on_frame_fenced();  // dropped, because its sender's vote ran out first
   void on_echo(size_t to) { echoed_at_.at(to) = world_.now(); }
   void on_arbiter_write(const Host& host, bool of_latest_record);
+  void on_protected() { backup_knows_its_place_ = true; }
   void on_record_lost() { backup_forgotten_ |= !backup_knows_its_place_; }
   void on_new_record(const replica::Record& record);
   void before_discarding_state(const Host& host);
@@ -46,7 +48,8 @@ class Oracle {
     wire::Tuple tuple;
     wire::Sequence initial;
     wire::Sequence client_initial;
-    std::vector<std::optional<uint8_t>> bytes;  // by place; after a takeover there may be gaps
+    std::vector<std::optional<uint8_t>> bytes;  // by place; there may be gaps
+    bool lost_frames = false;
   };
 
   Host* holder(const replica::Member& member) const;
@@ -64,6 +67,7 @@ class Oracle {
   bool backup_forgotten_ = false;  // by the arbiter, before it knew
   std::vector<LedgerEntry> last_ledger_;
   uint64_t last_epoch_heard_ = 0;
+  uint64_t primary_since_epoch_ = 0;
   std::map<wire::Incarnation, Stream> streams_;
   std::multimap<wire::Tuple, wire::Incarnation> incarnations_;
   std::array<std::optional<Time>, kMaxMachines> echoed_at_;

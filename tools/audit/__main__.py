@@ -28,7 +28,7 @@ class Trial(NamedTuple):
     guest: str
     faults: list
     options: str = ""
-    must_break: str = None  # for a planted bug, the promise whose checks must catch it
+    must_break: str = None  # for a planted bug, the promises whose checks must each catch it
 
 
 TRIALS = {
@@ -40,7 +40,7 @@ TRIALS = {
     **{
         bug: Trial(guest, faults, f"--plant {bug} --link-rtt 10", promise)
         for bug, guest, faults, promise in (
-            ("early_release", "authorizer", ["kill primary"] * 4, "P1"),
+            ("early_release", "authorizer", ["kill primary"] * 4, "P1 P4"),
             ("lost_page", "authorizer", ["kill primary"] * 4, "P6"),
             ("stale_offset_after_failover", "authorizer", ["kill primary"] * 2, "P3"),
             ("missing_fence", "authorizer", [OUTAGE], "P5"),
@@ -69,7 +69,7 @@ def main():
 
     print(f"\nThe records are in {os.path.join(BUILD, 'audit')}.")
     planted = {name: TRIALS[name].must_break for name in names if TRIALS[name].must_break}
-    missed = [name for name, promise in planted.items() if promise not in broken[name]]
+    missed = [name for name, promises in planted.items() if set(promises.split()) - broken[name]]
     print(f"{len(planted) - len(missed)} of {len(planted)} planted bugs caught", *missed)
     real = [name for name in names if name not in planted]
     for promise, words in PROMISES.items() if real else ():
