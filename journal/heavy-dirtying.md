@@ -26,9 +26,10 @@ docs/performance.md has the figures for a faster machine.
 **Not built.** Half of that cost is protecting. Scanning in bulk when the backlog is long, by the guest or by
 `abreast` while the guest sleeps at a cut, would on paper save 12 to 15% of the core after the longer pauses are paid
 for. That is not enough on this machine, but is the next thing to try. Shared churn also can't be offered to a backup
-that is still joining, since its guest isn't running. So when the link can't keep up with a join, the guest's timers
-are slowed to two ticks a second. That lets a quiet pair become protected on a link slower than its churn. A busy one
-can only stay so.
+that is still joining, since its guest isn't running. So when the link can't keep up with a join and no client has
+spoken for 3 s, the guest's timers are slowed to two ticks a second. That lets a quiet pair become protected on a link
+slower than its churn. A busy one can only stay so. With 500 MiB/s of shared churn on a link of 2 Gbit/s, the join took
+12 s, and then 20,000 requests/s had a p99 of 0.64 ms and put 37 MB/s on the link (one run).
 
 **The first copy** took 6 to 28 s in the baseline, mostly in the hypervisor: the first touch of a page costs 2.5 to
 3 s a GiB from one thread, and 0.6 to 0.9 s from four or eight. With threads that touch ahead of the copy it takes 3 s.

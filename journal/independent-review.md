@@ -81,3 +81,15 @@ pass, and the longest stall under a single fault is 819 ms. None of the changes 
 
 The rest of the history of the system tests, model, audit and fault benchmarks loosens no limit, timing, workload or seed.
 The `slow-backup` benchmark now starves the guest instead of stopping it, because a stopped guest is dropped for another reason.
+
+## Findings from reading the work on speed
+
+None loses data. All were fixed, or are now stated.
+
+| found | fix |
+|---|---|
+| The wait of the last frame was remembered while the port was idle, so a healthy backup could be dropped as crowding out input. | An empty port means no wait. |
+| Slowed ticks during a join could keep a request that sleeps waiting for over 2 s. | Ticks are slowed only while no client has spoken for 3 s. |
+| A throttled guest slept, and so never protected the pages that the cut was waiting for. | A long queue wakes it. |
+| A segment sent again with more data or a FIN counted as a repeat. | Its length and FIN count. |
+| Overload can cost the pair its backup if each request dirties several pages. | Stated in [overload](overload.md). |

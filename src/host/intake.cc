@@ -18,7 +18,10 @@ bool Intake::read(Time now, Duration wall_clock) {
   bool traffic = false;
   for (size_t count = 0; count < kMaxFramesAtOnce && node_.wants_frames(); ++count) {
     auto frame = port_.receive();
-    if (!frame) break;
+    if (!frame) {
+      waited_ = {};
+      break;
+    }
     traffic |= frame->bytes.size() != kArpFrameBytes;  // the witness is not worth spinning for
     if (frame->vlan_tagged) {
       ++tagged_;
@@ -32,9 +35,9 @@ bool Intake::read(Time now, Duration wall_clock) {
   return traffic;
 }
 
-// Too many clients are no reason to give up the backup, or anyone could strip the pair of it. A
-// guest that takes more faults than packets is another matter: it would serve them all if its
-// writes weren't tracked.
+// A flood of packets is no reason to give up the backup, or anyone could strip the pair of it. A
+// guest that falls behind while taking more faults than packets is another matter: tracking its
+// writes is then much of its load.
 void Intake::look_for_crowding(Time now) {
   Counts last = std::exchange(last_look_, {now, admitted_, waited_, link_.guest_faults()});
   bool falling_behind = waited_ > kLongWait && waited_ > last.waited * 9 / 10;

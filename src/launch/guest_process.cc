@@ -108,7 +108,7 @@ void GuestProcess::set_host_asleep(bool asleep) {
   if (!asleep) wake_.clear();
 }
 
-void GuestProcess::wake_guest() {
+void GuestProcess::wake_guest() const {
   if (control_->guest_asleep != 0 && control_->guest_asleep.exchange(0) != 0) {
     syscall(SYS_futex, &control_->guest_asleep, FUTEX_WAKE, 1);
   }

@@ -96,6 +96,7 @@ class GuestProcess {
   Fingerprint fingerprint() const;
   // For the one thread that tracks the guest's writes.
   guest::ProtectionQueue& protection_queue() const { return control_->protection; }
+  void wake_guest() const;
   std::span<std::atomic<uint8_t>, guest::kNotedPages> noted_pages() const {
     return control_->noted;
   }
@@ -104,8 +105,6 @@ class GuestProcess {
   struct Unmap {
     void operator()(guest::Control* control) const;
   };
-
-  void wake_guest();
 
   uint64_t image_bytes_;
   Descriptor image_;

@@ -23,7 +23,9 @@ TEST(RepeatFilter, PassesOtherBytesOtherClientsAndAllAcks) {
   ++neighbour.source_port;
   wire::Segment ack = kRequest;
   ack.payload = {};
-  for (const auto& segment : {kRequest, next, neighbour, ack, ack}) {
+  wire::Segment shorter = kRequest;
+  shorter.payload = shorter.payload.first(1);
+  for (const auto& segment : {kRequest, shorter, next, neighbour, ack, ack}) {
     EXPECT_FALSE(filter.is_repeat(segment));
   }
 }

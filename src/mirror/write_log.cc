@@ -6,8 +6,12 @@ namespace abreast::mirror {
 
 using memory::kPageBytes;
 
+// A few can wait until the guest has input. Many would hold up a cut.
+constexpr size_t kPagesWorthWaking = 1024;
+
 WriteLog::WriteLog(const launch::GuestProcess& guest, WriteProtection& protection)
-    : protection_(protection),
+    : guest_(guest),
+      protection_(protection),
       queue_(guest.protection_queue()),
       noted_(guest.noted_pages()),
       regions_(guest.layout()),
@@ -75,6 +79,7 @@ void WriteLog::ask_for_protection() {
         offset - region->image_offset + region->guest_address;
   }
   if (!to_close_.empty()) queue_.asked.store(asked_);
+  if (open_.closing() > kPagesWorthWaking) guest_.wake_guest();
 }
 
 }  // namespace abreast::mirror

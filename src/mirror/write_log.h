@@ -32,6 +32,7 @@ class WriteLog {
   void read_notes(memory::PageList& pages);
   void ask_for_protection();
 
+  const launch::GuestProcess& guest_;
   WriteProtection& protection_;
   guest::ProtectionQueue& queue_;
   std::span<std::atomic<uint8_t>> noted_;

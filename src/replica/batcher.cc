@@ -23,6 +23,7 @@ Batcher::Batcher(Replica& replica)
     : replica_(replica), filling_(sizeof(wire::Batch)), progress_at_(replica.clocks.awake) {}
 
 void Batcher::add(const wire::MacAddress& next_hop, const wire::Packet& packet, Duration waited) {
+  last_packet_at_ = replica_.clocks.now;
   if (waited > kBacklogWait) {
     backlog_until_ = replica_.clocks.now + kBacklogWait;
     if (repeats_.is_repeat(packet.segment)) return;

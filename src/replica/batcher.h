@@ -29,6 +29,7 @@ class Batcher {
   // When the guests next need a batch, if only to learn the time.
   Time next_tick() const;
   Time issued_at() const { return issued_at_; }
+  Time last_packet_at() const { return last_packet_at_; }
 
   void primary_consumed(uint64_t batch);
   // The backup runs every batch from the next one on, or none.
@@ -65,6 +66,7 @@ class Batcher {
   Time backlog_until_{};
   uint64_t syn_count_ = 0;
   Time issued_at_{};
+  Time last_packet_at_ = Time::min();
 
   std::deque<InFlight> in_flight_;  // numbered without gaps
   size_t packets_in_flight_ = 0;

@@ -9,6 +9,7 @@ namespace {
 // Beyond this much held output, input is pushed back.
 constexpr size_t kMaxHeldBytes = 64 << 20;
 constexpr Duration kLookForStuckEvery = 50ms;
+constexpr Duration kClientsQuietAfter = 3s;
 constexpr Duration kSlowedTick = 500ms;
 constexpr Duration kRetrySendingAfter = 100us;
 constexpr Duration kTouchEveryAlone = 100ms;
@@ -90,9 +91,11 @@ bool Primary::throttled() const {
 }
 
 // A joiner can't compute pages for itself as a running backup can, so it may never catch up with
-// work that the server's timers drive. Those can wait a little; clients' packets still don't.
+// work that the server's timers drive. Those can wait a little, as long as no client is waiting
+// too.
 Time Primary::next_tick() const {
-  bool slowed = checkpointer_ && checkpointer_->outruns_joiner();
+  bool slowed = checkpointer_ && checkpointer_->outruns_joiner() &&
+                replica_.clocks.now > batcher_.last_packet_at() + kClientsQuietAfter;
   return slowed ? batcher_.issued_at() + kSlowedTick : batcher_.next_tick();
 }
 
