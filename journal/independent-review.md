@@ -93,3 +93,38 @@ None loses data. All were fixed, or are now stated.
 | A throttled guest slept, and so never protected the pages that the cut was waiting for. | A long queue wakes it. |
 | A segment sent again with more data or a FIN counted as a repeat. | Its length and FIN count. |
 | Overload can cost the pair its backup if each request dirties several pages. | Stated in [overload](overload.md). |
+
+## Repeated after the last fixes
+
+By a second reviewer, who wrote none of the code, in a clean clone of e46c1d5, on 20 cores shared with other work.
+**P1 to P6 held in every run,** and the audit caught all four planted bugs.
+
+| run | faults | the audit's connections, requests | longest stall under a single fault |
+|---|---|---|---|
+| `./run audit` | 97 | 11,749, 143,792 | 886 ms (periodic mode), otherwise 658 ms |
+| the main job, 16 kinds of single fault | 16 | 7,432, 79,668 | 713 ms |
+| the main job, the primary killed and everything cut twice | 3 | 1,477, 15,837 | 360 ms |
+
+For the main job, a throwaway script ran the audit's trial with 4 GiB of cards at `--inject all`, a background load of
+40,000 connections and 60,000 requests/s, and 40 s allowed for a join (they took 2.3 to 5.9 s). That load checked 10.6
+million answers: none wrong or missing, and no reset. A first attempt doesn't count: the script asked for cards that
+don't exist, and the load rightly complained of code 14.
+
+Cutting everything for 2.4 s, which is no single failure, kept some of that load's clients waiting 6.6 s. That fits
+Linux's fifth retry, so some of those at 3 s were probably lost in the rush. This was not looked into.
+
+The audit doesn't judge offered windows, how long a dial takes short of 15 s, or the background load's packets.
+
+**New promises** are in `architecture.md`. Its layers, its 120 ms and its order of joining match the code. But:
+
+- A sick primary is silenced by the backup's withdrawal, not by its vote having run out before the failover begins.
+- Its count of threads leaves out up to six that touch pages ahead of a first copy.
+- The README links to `docs/performance.md`, which that commit doesn't have.
+
+`serving` now does wait for `listen`: a server that slept for 2 s first answered the first client after `up`. That change,
+and losing a guest that writes between batches, came without tests of their own.
+
+| changed test | was the old one wrong? | is the new one as strict? |
+|---|---|---|
+| The delay line's order (d14aa69) | Yes. With the neighbour unresolved, 115 of 600 bursts arrived out of order, and a capture showed each of them already so on entering the line. With it resolved, none of 600 did. | Yes. The same 200 datagrams meet the same assertions. |
+| Case 12 (65a9f27) | Yes. Its guest spoke with no batch, which now loses the guest. Without that rule the old test passes. | Yes. The assertion is the same, and fails when the proxy is made to pass "SACK permitted" on. |
