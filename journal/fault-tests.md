@@ -77,6 +77,19 @@ all                    200       3   112  1019  1661       0     7  1018  1034  
 A first run with 4 GiB stopped at its ninth fault, when a join took over the 10 s that the soak then allowed any guest.
 Joins of that size took 6.5 to 17.6 s on the busy machine. It now allows 10 s for each GiB.
 
+### Again, after the work on speed
+
+At e46c1d5, with the fuzzers and the audit running beside it: 200 faults and 3,182,520 answers, none wrong, and no reset.
+
+| ms | least | median | p90 | longest |
+|---|---|---|---|---|
+| stall | 1 | 109 | 1,024 | 1,644 |
+| from undoing the fault until protected | 0 | 368 | 785 | 1,447 |
+
+Losing the backup cost 99 to 130 ms, or up to 621 ms if only its guest hung. Losing the primary cost from 215 ms, but
+about 1,020 ms whenever one of the five new connections a second was caught dialling. The longest was among the
+faults that were undone again almost at once.
+
 ## Not tested here
 
 Faults at the full 40,000 connections and 60,000 requests/s, other than `./run bench failover`. Real machines, whose

@@ -28,6 +28,9 @@ cores of a busy machine, so each had less than a core. Edges are libFuzzer's cou
 | `config` | a configuration | a refusal names the file | 5,190,849 | 730 |
 | `iso8583` | a client's stream | every response is well formed | 11,580,883 | 261 |
 
+They were run again at e46c1d5, after deltas had changed, with a fourteenth for offers of pages (11,129,321 runs, 186
+edges). Again none found anything in ten minutes.
+
 ## Findings, all before that run
 
 | found by | what was wrong | fix |

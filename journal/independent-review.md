@@ -58,7 +58,7 @@ were tried still passed.
 - **Rule 11,** a takeover within 200 ms, holds when a machine falls silent or a guest dies. A hung guest is given 300 ms, and
   a lost path to clients 250 ms, before one begins.
 - **`serving`, and so `./run lab up`,** means that the guest has blocked once, not that it listens. A server that slept for
-  2 s before `listen` refused the first client after `up` had returned.
+  2 s before `listen` refused the first client after `up` had returned. (Since fixed.)
 - **Payload stays off the disk** as far as `abreast` goes. The audit's own records hold its made-up cards in full.
 
 ## Tests that were changed after they failed

@@ -87,6 +87,14 @@ TEST_F(GuestTest, SaysNothingWhileParked) {
   EXPECT_TRUE(breaks(syn_ack(1)));
 }
 
+TEST_F(GuestTest, SaysNothingBetweenBatches) {
+  run_to_the_cut();
+  ASSERT_FALSE(breaks(parked()));
+  guest.resume();
+  ASSERT_FALSE(breaks(syn_ack(1)) || breaks(consumed(3)));
+  EXPECT_TRUE(breaks(syn_ack(2)));
+}
+
 TEST_F(GuestTest, KeepsToTheLimitOnConnections) {
   EXPECT_FALSE(breaks(syn_ack(1)) || breaks(syn_ack(2)));
   EXPECT_TRUE(breaks(syn_ack(3)));

@@ -20,6 +20,10 @@ class Modes(SystemTest):
         self.assertGreater(status["miscompares_total"], 0)
         self.assertGreater(status["forced_checkpoints_total"], 0)
 
+    def test_the_lab_is_up_only_once_the_server_listens(self):
+        server = "import socket, time; time.sleep(2); s = socket.create_server(('', 8583)); time.sleep(99)"
+        self.connect(self.start_lab(guest=["/usr/bin/python3", "-I", "-c", server], cards=None))
+
     def test_periodic_checkpoints_without_comparing_and_fails_over(self):
         lab = self.start_lab(mode="periodic")
         with Load(lab, hw_share=0.01, **LOAD):
