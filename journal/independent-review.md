@@ -122,7 +122,7 @@ The audit doesn't judge offered windows, how long a dial takes short of 15 s, or
 - The README links to `docs/performance.md`, which that commit doesn't have.
 
 `serving` now does wait for `listen`: a server that slept for 2 s first answered the first client after `up`. That change,
-and losing a guest that writes between batches, came without tests of their own.
+and losing a guest that writes between batches, came without tests of their own. (Both have one now.)
 
 | changed test | was the old one wrong? | is the new one as strict? |
 |---|---|---|
