@@ -70,7 +70,7 @@ struct Guest {
 
 struct Checkpoint {
   Duration spacing = 5ms;
-  Duration period = 10ms;
+  Duration period = 2ms;
   Tracking tracking = Tracking::kAuto;
   bool verify = false;
 };
