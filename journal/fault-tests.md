@@ -90,6 +90,14 @@ Losing the backup cost 99 to 130 ms, or up to 621 ms if only its guest hung. Los
 about 1,020 ms whenever one of the five new connections a second was caught dialling. The longest was among the
 faults that were undone again almost at once.
 
+### A dial that two faults hit
+
+A random schedule (seed 3900336154) once failed with a stall of 2,046 ms. The primary was killed, and 1.05 s later its
+successor was cut from the clients. The stall is two of Linux's SYN timeouts: a new connection lost its SYN to the first
+fault and the repeat to the second. Each takeover was prompt. The schedule means to wait until a fault has worked itself
+out, but waited only 0.7 s after protection, which is less than that timeout. It now waits 1.1 s. The 2 s limit, the load
+and the faults are unchanged. The soaks above ran with 0.7 s.
+
 ## Not tested here
 
 Faults at the full 40,000 connections and 60,000 requests/s, other than `./run bench failover`. Real machines, whose

@@ -26,8 +26,9 @@ SINGLE_FAULTS = [*REPLICA_FAULTS, *ARBITER_FAULTS]
 LASTING_S = 2.2
 # One that ends within this races with the timeouts that it has started.
 BRIEF_S = 0.35
-# Longer than any timeout, so that no earlier fault is still working itself out.
-STEADY_S = 0.7
+# Longer than any timeout, so that no earlier fault is still working itself out. The longest is a
+# client's: Linux repeats a lost SYN after 1.02 s.
+STEADY_S = 1.1
 
 
 class Step(NamedTuple):
