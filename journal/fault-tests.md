@@ -98,6 +98,10 @@ fault and the repeat to the second. Each takeover was prompt. The schedule means
 out, but waited only 0.7 s after protection, which is less than that timeout. It now waits 1.1 s. The 2 s limit, the load
 and the faults are unchanged. The soaks above ran with 0.7 s.
 
+That diagnosis is inferred from the logs' times; there was no capture. Someone who didn't make the change agreed with it,
+and found the test as strict about P3, though it no longer tries faults 0.7 to 1.1 s after protection returns. The same
+schedule then ran with a longest stall of 1,028 ms.
+
 ## Not tested here
 
 Faults at the full 40,000 connections and 60,000 requests/s, other than `./run bench failover`. Real machines, whose
