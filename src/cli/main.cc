@@ -70,6 +70,15 @@ void restore_record(const config::Config& config) {
   }
 }
 
+void checkpoint(const config::Config& config) {
+  auto total = [&](const char* command) { return ask(config, command)["checkpoints_total"]; };
+  auto before = total("checkpoint");
+  for (Time deadline = Clock::now() + 5s; total("status") <= before;
+       std::this_thread::sleep_for(5ms)) {
+    if (Clock::now() > deadline) throw Error("The backup did not confirm a checkpoint.");
+  }
+}
+
 int run_command(int argc, char** argv) {
   CLI::App app("Runs a TCP server on two machines, so that its connections outlive either.");
   app.require_subcommand(1);
@@ -86,6 +95,7 @@ int run_command(int argc, char** argv) {
   add("run", "Runs this machine's replica", run);
   add("status", "Prints this machine's status as JSON",
       [](const config::Config& config) { std::puts(ask(config, "status").dump().c_str()); });
+  add("checkpoint", "Has this primary copy its guest's state over the backup's", checkpoint);
   add("restore-record", "Writes this replica's record back into an etcd that has lost it",
       restore_record);
   CLI11_PARSE(app, argc, argv);

@@ -106,7 +106,12 @@ std::string Loop::ask_loop(std::string_view command) {
 
 std::string Loop::answer(const std::string& command) {
   if (command == "restore-record") return admin::restoring_json(node_.restore_record());
-  if (command != "status") return admin::error_json("There is no such command.");
+  if (command != "status" && command != "checkpoint") {
+    return admin::error_json("There is no such command.");
+  }
+  if (command == "checkpoint" && !node_.request_checkpoint()) {
+    return admin::error_json("Only a primary with a backup can make a checkpoint.");
+  }
   replica::Status status = node_.status();
   status.malformed_packets += intake_.tagged_frames();
   const mirror::Verdicts& verdicts = machine_.link().verdicts();

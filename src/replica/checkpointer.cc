@@ -36,7 +36,7 @@ Time Checkpointer::advance() {
   // An echo from before the last install tells of drift that is gone.
   bool drifted = peer_.last_echo().stale_bytes > kMaxStaleBytes &&
                  Time(Duration(peer_.last_echo().heartbeat_sent_ns)) > policy_.earliest();
-  if (step_ != Step::kIdle || capturing_ || !(needed || drifted)) return Time::max();
+  if (step_ != Step::kIdle || capturing_ || !(needed || drifted || requested_)) return Time::max();
   if (clocks.now < policy_.earliest()) return policy_.earliest();
   step_ = Step::kPreparing;
   began_at_ = clocks.now;
@@ -47,6 +47,7 @@ Time Checkpointer::advance() {
 
 void Checkpointer::cut(const wire::Batch& batch) {
   step_ = Step::kParking;
+  requested_ = false;
   cut_ = {batch.number, batch.stamp_ns};
   cut_at_ = replica_.clocks.now;
   cut_awake_ = replica_.clocks.awake;

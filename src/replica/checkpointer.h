@@ -34,6 +34,8 @@ class Checkpointer {
 
   // Begins a checkpoint if one is needed and allowed. Says when to call again at the latest.
   Time advance();
+  // An operator wants one more checkpoint, whose cut is yet to be made.
+  void request() { requested_ = true; }
   bool wants_cut() const { return step_ == Step::kReady; }
   void cut(const wire::Batch& batch);
 
@@ -78,6 +80,7 @@ class Checkpointer {
   Step step_ = Step::kPreparing;
   bool capturing_ = false;  // the confirmation can overtake the news that capturing is over
   bool forced_ = false;
+  bool requested_ = false;
   bool outrun_ = false;
   bool crowds_out_input_ = false;
   uint64_t last_cut_ = 0;

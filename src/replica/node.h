@@ -40,6 +40,8 @@ class Node {
 
   // An operator vouches that this replica's record is the latest. False if there is nothing to do.
   bool restore_record();
+  // An operator wants a checkpoint. False unless this is a primary that has a peer to send it to.
+  bool request_checkpoint() { return role_->request_checkpoint(); }
   Status status() const;
 
  private:

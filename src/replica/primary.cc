@@ -187,6 +187,11 @@ void Primary::on_image(ImageEvent event, uint64_t /*checkpoint*/) {
   }
 }
 
+bool Primary::request_checkpoint() {
+  if (checkpointer_) checkpointer_->request();
+  return checkpointer_.has_value();
+}
+
 void Primary::describe(Status& status) const {
   status.role = "primary";
   status.serving = replica_.client_side.has_vote() && started() && has_listened_;

@@ -24,6 +24,7 @@ class Primary : public Role {
   void on_link_down(const std::string& reason) override;
   bool on_message(const Message& message) override;
   void on_image(ImageEvent event, uint64_t checkpoint) override;
+  bool request_checkpoint() override;
   void describe(Status& status) const override;
 
  private:

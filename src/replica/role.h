@@ -54,6 +54,7 @@ class Role {
 
   virtual void on_arbiter_reply(const ArbiterReply& reply) { replica_.seat->on_reply(reply); }
 
+  virtual bool request_checkpoint() { return false; }
   virtual void describe(Status& status) const = 0;
 
   // The role that this one has asked to be replaced by. It then gets no more events.

@@ -88,6 +88,12 @@ class Lab:
         self.fault("restart")
         return self.wait_protected(timeout_s)
 
+    def checkpoint(self):
+        """Forces a checkpoint, and returns once the backup has confirmed it."""
+        result = self.abreast(self.wait_protected()["primary"], "checkpoint")
+        if result.returncode:
+            raise LabError(f"`abreast checkpoint` failed: {result.stderr.strip()}")
+
     def stop(self, machine):
         """Ends a machine's processes but leaves its network up, for use with `run_on`."""
         processes.exterminate([], [self.layout.namespace_path(machine)])

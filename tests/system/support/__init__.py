@@ -48,8 +48,8 @@ class SystemTest(unittest.TestCase):
         folder = os.path.join(self.folder, f"lab{next(self._lab_numbers)}")
         return self.enterContext(Lab(folder, **{"cards": CARDS} | options))
 
-    def connect(self, lab, timeout_s=5):
+    def connect(self, lab, timeout_s=5, port=SERVICE_PORT):
         """A client's socket, connected to the service until the test's end."""
         with lab.inside("clients"):
-            connection = socket.create_connection((SERVICE_ADDRESS, SERVICE_PORT), timeout_s)
+            connection = socket.create_connection((SERVICE_ADDRESS, port), timeout_s)
         return self.enterContext(connection)
