@@ -9,9 +9,11 @@ using Json = nlohmann::ordered_json;
 std::string status_json(const replica::Status& status, const MachineStatus& machine) {
   const std::optional<replica::Record>& record = status.record;
   return Json{{"machine", machine.name},
+              {"service", machine.service.empty() ? Json() : Json(machine.service)},
               {"role", status.role},
               {"serving", status.serving},
               {"protected", status.is_protected},
+              {"wants_backup", status.wants_backup},
               {"epoch", record ? record->epoch : 0},
               {"primary", record ? Json(record->primary.name) : Json()},
               {"backup", record && record->backup ? Json(record->backup->name) : Json()},

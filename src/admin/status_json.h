@@ -8,6 +8,7 @@ namespace abreast::admin {
 // What the protocol itself doesn't know.
 struct MachineStatus {
   std::string name;
+  std::string service;  // empty while it is in a fleet's pool
   int guest_pid = 0;
   uint64_t images_equal = 0;
   uint64_t images_different = 0;

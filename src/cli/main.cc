@@ -12,7 +12,9 @@
 #include <nlohmann/json.hpp>
 
 #include "host/arbiter.h"
+#include "host/fleet_status.h"
 #include "host/loop.h"
+#include "host/steward_loop.h"
 
 namespace abreast {
 namespace {
@@ -44,16 +46,28 @@ void put_heap_in_huge_pages() {
   mallopt(M_MMAP_MAX, kUsualMappings);
 }
 
-void run(const config::Config& config) {
+void begin_running(const config::Config& config) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt(config.machine.name));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e %n %v");
+  std::signal(SIGPIPE, SIG_IGN);
+}
+
+void run_replica(const config::Config& config) {
+  begin_running(config);
   keep_card_data_off_disks();
   put_heap_in_huge_pages();
-  std::signal(SIGPIPE, SIG_IGN);
   prctl(PR_SET_TIMERSLACK, 1000);
   host::Loop loop(config);
-  host::wait_for_arbiter(config);
+  // A fleet's steward has just heard from it.
+  if (!config.in_fleet()) host::wait_for_arbiter(config);
   loop.run();
+}
+
+void run(const config::Config& config, const config::Path& file) {
+  if (!config.in_fleet()) return run_replica(config);
+  config::check_services(file);
+  begin_running(config);
+  host::StewardLoop(config, file).run();
 }
 
 nlohmann::json ask(const config::Config& config, const std::string& command) {
@@ -79,22 +93,75 @@ void checkpoint(const config::Config& config) {
   }
 }
 
+// A fleet's machine starts a service only when it is free, which one with a role may never be.
+void refuse_if_busy(const config::Config& config) {
+  nlohmann::json status;
+  try {
+    status = ask(config, "status");
+  } catch (const Error&) {
+    return;  // It isn't running yet.
+  }
+  if (status["role"] == "spare") return;
+  throw Error(fmt::format("This machine works for {}: start the service on a spare.",
+                          status["service"].get<std::string>()));
+}
+
+void create(const config::Config& config, const config::Path& file, bool discard_state) {
+  if (config.in_fleet()) {
+    if (config.service.name.empty()) throw Error("In a fleet, say which service with --service.");
+    config::check_services(file);
+    refuse_if_busy(config);
+  }
+  host::create_record(config, discard_state);
+}
+
+void print_status(const config::Config& config, bool as_json, bool machine_only) {
+  if (!config.in_fleet() || machine_only) {
+    std::puts(ask(config, "status").dump().c_str());
+    return;
+  }
+  fleet::Overview overview = host::survey_fleet(config);
+  std::puts((as_json ? overview.json() : overview.table()).c_str());
+}
+
 int run_command(int argc, char** argv) {
   CLI::App app("Runs a TCP server on two machines, so that its connections outlive either.");
   app.require_subcommand(1);
   std::string file;
+  std::string service;
   auto add = [&](const char* name, const char* help, auto action) {
     CLI::App* command = app.add_subcommand(name, help);
     command->add_option("FILE", file, "This machine's configuration")->required();
-    return command->callback([&file, action] { action(config::load_config(file)); });
+    return command->callback([&, action] { action(config::load_config(file, service)); });
   };
+
   bool discard_state = false;
-  add("create", "Creates the pair's record, allowing this machine to start the service empty",
-      [&](const config::Config& config) { host::create_record(config, discard_state); })
-      ->add_flag("--discard-state", discard_state, "Replaces a record whose replicas are lost");
-  add("run", "Runs this machine's replica", run);
-  add("status", "Prints this machine's status as JSON",
-      [](const config::Config& config) { std::puts(ask(config, "status").dump().c_str()); });
+  CLI::App* creating =
+      add("create", "Creates the pair's record, allowing this machine to start the service empty",
+          [&](const config::Config& config) { create(config, file, discard_state); });
+  creating->add_flag("--discard-state", discard_state, "Replaces a record whose replicas are lost");
+  creating->add_option("--service", service, "Which of a fleet's services");
+
+  add("run", "Runs this machine: as a pair's replica, or for whichever pair of a fleet needs it",
+      [&](const config::Config& config) { run(config, file); });
+
+  pid_t steward = 0;
+  CLI::App* replica = app.add_subcommand("replica", "What a fleet's steward runs")->group("");
+  replica->add_option("FILE", file)->required();
+  replica->add_option("SERVICE", service)->required();
+  replica->add_option("STEWARD", steward)->required();
+  replica->callback([&] {
+    host::be_replica_process(steward, [&] { run_replica(config::load_config(file, service)); });
+  });
+
+  bool as_json = false;
+  bool machine_only = false;
+  CLI::App* status =
+      add("status", "Prints a pair's machine's status as JSON, or a whole fleet's as a table",
+          [&](const config::Config& config) { print_status(config, as_json, machine_only); });
+  status->add_flag("--json", as_json, "Prints the fleet's as JSON");
+  status->add_flag("--machine", machine_only, "Prints only this machine's, as JSON");
+
   add("checkpoint", "Has this primary copy its guest's state over the backup's", checkpoint);
   add("restore-record", "Writes this replica's record back into an etcd that has lost it",
       restore_record);

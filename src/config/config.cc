@@ -3,7 +3,12 @@
 #include <fmt/format.h>
 #include <net/if.h>
 #include <sched.h>
+#include <unistd.h>
 
+#include <climits>
+#include <map>
+
+#include "base/error.h"
 #include "config/document.h"
 #include "config/text_file.h"
 
@@ -17,17 +22,30 @@ constexpr auto kLongestWait = 700ms;
 constexpr auto kLongestDetection = 1100ms;
 constexpr int kLeastHeartbeatsPerTimeout = 3;
 constexpr int kLeastCoresForSpinning = 8;
+constexpr size_t kMaxNameBytes = 128;
+constexpr Duration kTouchIntervalInFleet = 2s;
 
 void read_keys(Document& file, Config& config) {
-  auto& [machine, service, link, arbiter, guest, checkpoint, timing, debug] = config;
+  auto& [machine, fleet, service, link, arbiter, guest, checkpoint, timing, debug] = config;
 
   file.required("machine.name").name(machine.name, kMaxMachineNameBytes);
+  file.optional("machine.host").name(machine.host, HOST_NAME_MAX);
   file.required("machine.admin_socket").path(machine.admin_socket);
   file.optional("machine.spin_us").duration(machine.spin, 0us, 1'000'000us);
 
-  file.required("service.name").name(service.name, 128);
-  file.required("service.address").address(service.address);
-  file.required("service.interface").text(service.interface, IFNAMSIZ - 1);
+  bool in_fleet = file.has_section("fleet");
+  file.required_if(in_fleet, "fleet.name").name(fleet.name, kMaxNameBytes);
+  file.required_if(in_fleet, "fleet.services").path(fleet.services);
+  file.optional("fleet.grace_ms").duration(fleet.grace, 0ms, 600'000ms);
+  file.optional("fleet.claim_timeout_ms").duration(fleet.claim_timeout, 1000ms, 600'000ms);
+  if (in_fleet) arbiter.touch_interval = kTouchIntervalInFleet;
+
+  bool has_service = !in_fleet || !service.name.empty();
+  Key name = file.required_if(!in_fleet, "service.name");
+  name.must(!in_fleet || !name.present(), "be left out in a fleet, where its file names a service");
+  name.name(service.name, kMaxNameBytes);
+  file.required_if(has_service, "service.address").address(service.address);
+  file.required_if(has_service, "service.interface").text(service.interface, IFNAMSIZ - 1);
   file.optional("service.witness").address(service.witness);
   file.optional("service.mode").choice(service.mode, {"lockstep", "periodic", "solo"});
   file.optional("service.max_connections").number(service.max_connections, 1, 1 << 24);
@@ -45,8 +63,9 @@ void read_keys(Document& file, Config& config) {
   file.optional("arbiter.key").path(arbiter.key);
   file.optional("arbiter.user").text(arbiter.user);
   file.optional("arbiter.password_file").path(arbiter.password_file);
+  file.optional("arbiter.touch_ms").duration(arbiter.touch_interval, 50ms, 60'000ms);
 
-  file.required("guest.command").texts(guest.command);
+  file.required_if(has_service, "guest.command").command(guest.command);
   file.optional("guest.environment").texts(guest.environment);
   file.optional("guest.user").text(guest.user);
   file.optional("guest.memory_mib").number(guest.memory_mib, 16, 1 << 20);
@@ -100,8 +119,6 @@ void check_arbiter(Document& file, const Arbiter& arbiter) {
 }
 
 void check_guest(Document& file, const Guest& guest) {
-  file.optional("guest.command")
-      .must(!guest.command.empty() && !guest.command[0].empty(), "start with a program");
   for (const std::string& variable : guest.environment) {
     size_t equals = variable.find('=');
     file.optional("guest.environment")
@@ -129,30 +146,69 @@ bool has_cores_for_spinning() {
          CPU_COUNT(&cores) >= kLeastCoresForSpinning;
 }
 
+std::string host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  or_throw(gethostname(name.data(), name.size()), "read this machine's host name");
+  return name.data();
+}
+
 }  // namespace
 
-Config parse_config(std::string_view text, const Path& folder, const Path& file_name,
-                    Config defaults) {
-  Document file(text, folder / file_name);
+Config parse_config(const Source& machine, const std::optional<Source>& service, Config defaults) {
+  Document file(machine);
   Config config = std::move(defaults);
+  if (service) {
+    file.lay_over(*service, {"service", "guest", "checkpoint", "timing"});
+    config.service.name = service->file.stem();
+  }
   read_keys(file, config);
   file.check_keys();
   check_service(file, config);
   check_arbiter(file, config.arbiter);
   check_guest(file, config.guest);
   check_timing(file, config.timing);
-
-  std::string& program = config.guest.command[0];
-  if (program.find('/') != std::string::npos) program = (folder / program).string();
   return config;
 }
 
-Config load_config(const Path& file) {
+Config load_config(const Path& file, const std::string& service) {
   std::string text = read_text_file(file, "the configuration");
+  Source machine{text, std::filesystem::absolute(file)};
   Config defaults;
   if (!has_cores_for_spinning()) defaults.machine.spin = 0us;
-  return parse_config(text, std::filesystem::absolute(file).parent_path(), file.filename(),
-                      defaults);
+  Config config = parse_config(machine, {}, defaults);
+  if (!service.empty()) {
+    if (!config.in_fleet()) throw Error("Only a fleet's machine can be given a service's name.");
+    Path path = config.fleet.services / (service + ".toml");
+    config = parse_config(machine, Source{read_text_file(path, "the service"), path}, defaults);
+  }
+  if (config.in_fleet() && config.machine.host.empty()) config.machine.host = host_name();
+  return config;
+}
+
+std::set<std::string> list_services(const Fleet& fleet) {
+  std::set<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fleet.services, error), end;
+       !error && entry != end; entry.increment(error)) {
+    std::string name = entry->path().stem();
+    if (entry->path().extension() == ".toml" && is_name(name) && name[0] != '.') names.insert(name);
+  }
+  return names;
+}
+
+void check_services(const Path& file) {
+  Fleet fleet = load_config(file).fleet;
+  std::map<uint32_t, std::string> by_address;
+  for (const std::string& name : list_services(fleet)) {
+    wire::Ipv4Address address = load_config(file, name).service.address;
+    if (auto [other, is_new] = by_address.emplace(address.value, name); !is_new) {
+      throw Error(fmt::format("The services {} and {} have the same address, {}.", other->second,
+                              name, address.text()));
+    }
+  }
+  if (by_address.empty()) {
+    throw Error(fmt::format("The folder {} has no service's file.", fleet.services.string()));
+  }
 }
 
 }  // namespace abreast::config

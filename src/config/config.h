@@ -7,6 +7,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -27,8 +28,16 @@ enum class Tracking { kAuto, kLog, kScan, kCompare };
 
 struct Machine {
   std::string name;
+  std::string host;  // empty if it is not known
   Path admin_socket;
   Duration spin = 200us;
+};
+
+struct Fleet {
+  std::string name;  // empty for a pair on its own
+  Path services;
+  Duration grace = 500ms;
+  Duration claim_timeout = 2s;
 };
 
 struct Service {
@@ -56,6 +65,7 @@ struct Arbiter {
   Path key;
   std::string user;
   Path password_file;
+  Duration touch_interval = 250ms;
 };
 
 struct Guest {
@@ -88,6 +98,7 @@ struct Debug {
 
 struct Config {
   Machine machine;
+  Fleet fleet;
   Service service;
   Link link;
   Arbiter arbiter;
@@ -95,14 +106,30 @@ struct Config {
   Checkpoint checkpoint;
   Timing timing;
   Debug debug;
+
+  bool in_fleet() const { return !fleet.name.empty(); }
 };
 
-// Does no I/O. Throws Error at the first mistake, naming `folder / file_name` and the line.
-// Whatever the text leaves out is taken from `defaults`.
-Config parse_config(std::string_view text, const Path& folder,
-                    const Path& file_name = "abreast.toml", Config defaults = {});
+// The text of a file, and where it is.
+struct Source {
+  std::string_view text;
+  Path file;
+};
 
-// Reads and parses a file, with the defaults that suit this machine. All paths come out absolute.
-Config load_config(const Path& file);
+// Does no I/O. Throws Error at the first mistake, naming the file and the line. Whatever the text
+// leaves out is taken from `defaults`.
+//
+// A fleet's machine is given a `service` to lay over its own file. Without one, the service's name
+// comes out empty, and only the machine's own sections are of use.
+Config parse_config(const Source& machine, const std::optional<Source>& service = {},
+                    Config defaults = {});
+
+// Reads and parses the files, with the defaults that suit this machine. Paths come out absolute.
+Config load_config(const Path& file, const std::string& service = {});
+
+// The services that the fleet's folder has files for now. None if it can't be read.
+std::set<std::string> list_services(const Fleet& fleet);
+// Throws Error unless a fleet's machine could run each of its services.
+void check_services(const Path& file);
 
 }  // namespace abreast::config

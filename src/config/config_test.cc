@@ -39,11 +39,11 @@ std::string changed(std::string_view old_text, std::string_view new_text) {
 std::string with(std::string_view more) { return std::string(kLeast) + std::string(more); }
 
 std::string mistake_in(const std::string& text) {
-  return error_from([&] { parse_config(text, "/etc", "a.toml"); });
+  return error_from([&] { parse_config({text, "/etc/a.toml"}); });
 }
 
 TEST(Config, ResolvesPathsAndFillsInDefaults) {
-  Config config = parse_config(kLeast, "/etc");
+  Config config = parse_config({kLeast, "/etc/a.toml"});
   EXPECT_EQ(config.machine.admin_socket, "/etc/admin.sock");
   EXPECT_EQ(config.link.key, "/keys/a.key");
   EXPECT_EQ(config.link.address.text(), "198.18.1.1:7400");
@@ -54,9 +54,9 @@ TEST(Config, ResolvesPathsAndFillsInDefaults) {
 }
 
 TEST(Config, ReadsChoicesAndUnits) {
-  Config config = parse_config(changed("[service]", "spin_us = 7\n[service]\nmode = 'solo'") +
-                                   "inject = 'all'\n[checkpoint]\nperiod_ms = 25\nverify = true",
-                               "/etc");
+  Config config = parse_config({changed("[service]", "spin_us = 7\n[service]\nmode = 'solo'") +
+                                    "inject = 'all'\n[checkpoint]\nperiod_ms = 25\nverify = true",
+                                "/etc/a.toml"});
   EXPECT_EQ(config.machine.spin, 7us);
   EXPECT_EQ(config.service.mode, Mode::kSolo);
   EXPECT_EQ(config.guest.inject, Inject::kAll);
@@ -106,6 +106,53 @@ TEST(Config, EachMistakeGetsOneSentenceWithItsLine) {
   for (const auto& [text, sentence] : cases) {
     EXPECT_THAT(mistake_in(text), StartsWith("/etc/a.toml:" + sentence));
   }
+}
+
+constexpr std::string_view kServiceFile = R"([service]
+address = "198.18.0.11"
+[guest]
+command = ["bin/own"]
+)";
+
+std::string fleet_machine() {
+  return changed("name = \"tollbridge\"\naddress = \"198.18.0.10\"\n", "") +
+         "user = 'cards'\n[fleet]\nname = 'stores'\nservices = 'services'\n";
+}
+
+TEST(Config, AServicesFileIsLaidOverTheMachines) {
+  Config config = parse_config({fleet_machine(), "/etc/a.toml"},
+                               Source{kServiceFile, "/etc/services/north.toml"});
+  EXPECT_EQ(config.service.name, "north");
+  EXPECT_EQ(config.service.interface, "eth0");
+  EXPECT_THAT(config.guest.command, ElementsAre("/etc/services/bin/own"));
+  EXPECT_EQ(config.guest.user, "cards");
+  EXPECT_EQ(config.link.authority, "/etc/ca.pem");
+}
+
+TEST(Config, AServicesMistakesAreItsOwnFiles) {
+  const std::pair<std::string, std::string> cases[] = {
+      {"", "1: service.address must be given."},
+      {"[service]\nname = 'x'", "2: service.name must be left out in a fleet"},
+      {"[link]", "1: this file may have only the sections [service], [guest]"},
+      {std::string(kServiceFile) + "usr = 'x'", "5: there is no key called guest.usr."},
+  };
+  for (const auto& each : cases) {
+    auto parse = [&] { parse_config({fleet_machine(), "/a.toml"}, Source{each.first, "/n.toml"}); };
+    EXPECT_THAT(error_from(parse), StartsWith("/n.toml:" + each.second));
+  }
+}
+
+TEST(Config, TwoServicesMayNotShareAnAddress) {
+  TemporaryFolder folder;
+  Path file = folder.path() / "a.toml";
+  std::ofstream(file) << fleet_machine();
+  std::filesystem::create_directory(folder.path() / "services");
+  std::ofstream(folder.path() / "services/north.toml") << kServiceFile;
+  EXPECT_EQ(error_from([&] { check_services(file); }), "");
+  EXPECT_NE(load_config(file).machine.host, "");
+  std::ofstream(folder.path() / "services/south.toml") << kServiceFile;
+  EXPECT_EQ(error_from([&] { check_services(file); }),
+            "The services north and south have the same address, 198.18.0.11.");
 }
 
 TEST(Config, LoadsAFileOrSaysWhyNot) {

@@ -23,6 +23,8 @@ bool is_name_letter(unsigned char letter) {
 
 }  // namespace
 
+bool is_name(std::string_view text) { return std::ranges::all_of(text, is_name_letter); }
+
 void Key::must(bool holds, std::string_view demand) const {
   if (!holds) complain(place_, fmt::format("{} must {}", name_, demand));
 }
@@ -56,7 +58,7 @@ void Key::text(std::string& target, size_t max_bytes) const {
 
 void Key::name(std::string& target, size_t max_bytes) const {
   text(target, max_bytes);
-  must(std::ranges::all_of(target, is_name_letter), "be made of letters, digits, '.', '_' and '-'");
+  must(is_name(target), "be made of letters, digits, '.', '_' and '-'");
 }
 
 void Key::texts(std::vector<std::string>& target) const {
@@ -68,6 +70,13 @@ void Key::texts(std::vector<std::string>& target) const {
     target.push_back(item.as_string()->get());
     must(target.back().find('\0') == std::string::npos, "not contain a zero byte");
   }
+}
+
+void Key::command(std::vector<std::string>& target) const {
+  if (!present()) return;
+  texts(target);
+  must(!target.empty() && !target[0].empty(), "start with a program");
+  if (target[0].find('/') != std::string::npos) target[0] = (folder_ / target[0]).string();
 }
 
 void Key::path(Path& target) const {
@@ -104,16 +113,31 @@ void Key::address(SocketAddress& target) const {
   target = *parsed;
 }
 
-Document::Document(std::string_view text, Path file) : file_(std::move(file)) {
+Document::Layer::Layer(const Source& source) : file(source.file) {
   try {
-    root_ = toml::parse(text);
+    root = toml::parse(source.text);
   } catch (const toml::parse_error& error) {
     complain(place(error.source()), fmt::format("this is not TOML ({})", error.description()));
   }
 }
 
-std::string Document::place(const toml::source_region& source) const {
-  return fmt::format("{}:{}", file_.string(), std::max<size_t>(source.begin.line, 1));
+std::string Document::Layer::place(const toml::source_region& source) const {
+  return fmt::format("{}:{}", file.string(), std::max<size_t>(source.begin.line, 1));
+}
+
+Document::Document(const Source& source) { layers_.emplace_front(source); }
+
+void Document::lay_over(const Source& source, std::initializer_list<std::string_view> sections) {
+  const Layer& layer = layers_.emplace_front(source);
+  for (const auto& [name, section] : layer.root) {
+    if (std::ranges::find(sections, name.str()) != sections.end()) continue;
+    complain(layer.place(name.source()),
+             fmt::format("this file may have only the sections [{}]", fmt::join(sections, "], [")));
+  }
+}
+
+bool Document::has_section(const std::string& name) const {
+  return std::ranges::any_of(layers_, [&](auto& layer) { return layer.root.contains(name); });
 }
 
 Key Document::optional(const std::string& name) {
@@ -121,35 +145,43 @@ Key Document::optional(const std::string& name) {
   known_sections_.insert(section_name);
   known_keys_.insert(name);
 
-  const toml::node* section = root_.get(section_name);
-  if (section != nullptr && !section->is_table()) {
-    complain(place(section->source()), fmt::format("{0} must be a section, [{0}]", section_name));
-  }
   Key key;
-  key.node_ = root_.at_path(name).node();
   key.name_ = name;
-  key.folder_ = file_.parent_path();
-  const toml::node* nearest = key.present() ? key.node_ : section;
-  key.place_ = place(nearest != nullptr ? nearest->source() : root_.source());
+  for (const Layer& layer : layers_) {
+    const toml::node* section = layer.root.get(section_name);
+    if (section != nullptr && !section->is_table()) {
+      complain(layer.place(section->source()),
+               fmt::format("{0} must be a section, [{0}]", section_name));
+    }
+    const toml::node* node = layer.root.at_path(name).node();
+    // A key that is nowhere is missed in the uppermost file.
+    if (key.present() || (node == nullptr && !key.place_.empty())) continue;
+    key.node_ = node;
+    key.folder_ = layer.file.parent_path();
+    const toml::node* nearest = key.present() ? node : section;
+    key.place_ = layer.place(nearest != nullptr ? nearest->source() : layer.root.source());
+  }
   return key;
 }
 
-Key Document::required(const std::string& name) {
+Key Document::required_if(bool needed, const std::string& name) {
   Key key = optional(name);
-  if (!key.present() && !first_missing_) first_missing_ = key;
+  if (needed && !key.present() && !first_missing_) first_missing_ = key;
   return key;
 }
 
 void Document::check_keys() const {
-  for (const auto& [section_name, section] : root_) {
-    if (!known_sections_.contains(std::string(section_name.str()))) {
-      complain(place(section_name.source()),
-               fmt::format("there is no section called [{}]", section_name.str()));
-    }
-    for (const auto& [key, value] : *section.as_table()) {
-      std::string name = fmt::format("{}.{}", section_name.str(), key.str());
-      if (!known_keys_.contains(name)) {
-        complain(place(key.source()), "there is no key called " + name);
+  for (const Layer& layer : layers_) {
+    for (const auto& [section_name, section] : layer.root) {
+      if (!known_sections_.contains(std::string(section_name.str()))) {
+        complain(layer.place(section_name.source()),
+                 fmt::format("there is no section called [{}]", section_name.str()));
+      }
+      for (const auto& [key, value] : *section.as_table()) {
+        std::string name = fmt::format("{}.{}", section_name.str(), key.str());
+        if (!known_keys_.contains(name)) {
+          complain(layer.place(key.source()), "there is no key called " + name);
+        }
       }
     }
   }

@@ -4,19 +4,25 @@
 #include <toml++/toml.h>
 
 #include <functional>
+#include <list>
 #include <set>
 
 #include "config/config.h"
 
 namespace abreast::config {
 
+// Whether it is made of letters, digits and ._- alone.
+bool is_name(std::string_view text);
+
 // One key's value. Each reading leaves its target alone if the key is absent, and throws Error if
 // the value doesn't suit.
 class Key {
  public:
   void text(std::string& target, size_t max_bytes = SIZE_MAX) const;
-  void name(std::string& target, size_t max_bytes) const;  // letters, digits and ._-
+  void name(std::string& target, size_t max_bytes) const;
   void texts(std::vector<std::string>& target) const;
+  // A program, which is resolved like a path if it has a slash in it, and its arguments.
+  void command(std::vector<std::string>& target) const;
   void path(Path& target) const;
   void flag(bool& target) const;
   void number(size_t& target, size_t least, size_t most) const;
@@ -55,21 +61,30 @@ class Key {
 
 class Document {
  public:
-  Document(std::string_view text, Path file);
+  explicit Document(const Source& source);
+  // Adds a file that may have only these sections, and whose keys win over those given so far.
+  void lay_over(const Source& source, std::initializer_list<std::string_view> sections);
 
+  bool has_section(const std::string& name) const;
   // Keys are named as "section.key".
   Key optional(const std::string& name);
-  Key required(const std::string& name);
+  Key required(const std::string& name) { return required_if(true, name); }
+  Key required_if(bool needed, const std::string& name);
 
   // Once all keys have been asked for: refuses any others, and then the lack of a required one. In
   // that order, so that a misspelt key is reported where it stands.
   void check_keys() const;
 
  private:
-  std::string place(const toml::source_region& source) const;
+  struct Layer {
+    explicit Layer(const Source& source);
+    std::string place(const toml::source_region& source) const;
 
-  const Path file_;
-  toml::table root_;
+    Path file;
+    toml::table root;
+  };
+
+  std::list<Layer> layers_;  // the uppermost first
   std::set<std::string> known_sections_;
   std::set<std::string> known_keys_;
   std::optional<Key> first_missing_;

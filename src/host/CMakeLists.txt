@@ -1,3 +1,4 @@
 abreast_library(host
-  SOURCES arbiter.cc intake.cc link.cc loop.cc real_machine.cc settings.cc
-  USES admin mirror OpenSSL::Crypto)
+  SOURCES arbiter.cc fleet_status.cc intake.cc link.cc loop.cc real_machine.cc replica_process.cc
+          settings.cc steward_loop.cc
+  USES admin fleet mirror OpenSSL::Crypto)

@@ -3,10 +3,11 @@
 #include <fmt/core.h>
 
 #include <fstream>
-#include <random>
 #include <thread>
 
 #include "base/error.h"
+#include "base/random.h"
+#include "fleet/overview.h"
 #include "net/etcd.h"
 
 namespace abreast::host {
@@ -18,23 +19,29 @@ using Outcome = net::EtcdReply::Outcome;
 constexpr Duration kWaitForArbiter = 5s;
 constexpr Duration kRetryAfter = 100ms;
 
-std::string key(const config::Config& config) { return "/abreast/pairs/" + config.service.name; }
+std::string key(const config::Config& config) {
+  return etcd_folder(config) + fleet::kRecordsFolder + config.service.name;
+}
 
 config::Path permit_path(const config::Config& config) {
   return config::Path(config.machine.admin_socket).concat(".start-empty");
 }
 
-// Only for requests that may be repeated.
-net::EtcdReply insist(const config::Config& config, const net::EtcdRequest& request) {
-  net::Etcd etcd(config.arbiter, kArbiterTimeout);
+}  // namespace
+
+std::string etcd_folder(const config::Config& config) {
+  return config.in_fleet() ? "/abreast/fleets/" + config.fleet.name + "/" : "/abreast/";
+}
+
+net::EtcdReply insist(const config::Config& config, const net::EtcdRequest& request,
+                      Duration timeout) {
+  net::Etcd etcd(config.arbiter, timeout);
   for (Time deadline = Clock::now() + kWaitForArbiter;; std::this_thread::sleep_for(kRetryAfter)) {
     net::EtcdReply reply = etcd.execute(request);
     if (reply.outcome != Outcome::kUnknown) return reply;
     if (Clock::now() > deadline) throw Error(fmt::format("Cannot reach etcd: {}.", reply.error));
   }
 }
-
-}  // namespace
 
 net::EtcdRequest to_etcd(const config::Config& config, const replica::ArbiterRequest& request) {
   using Asked = replica::ArbiterRequest::Kind;
@@ -61,15 +68,19 @@ void create_record(const config::Config& config, bool discard_state) {
         "The service {} has a record already; only --discard-state replaces it, with all it holds.",
         config.service.name));
   }
-  std::random_device entropy;
-  replica::Record record{.lineage = std::uniform_int_distribution<uint64_t>()(entropy),
+  if (auto other = read_permit(config);
+      config.in_fleet() && other && other->service != config.service.name) {
+    throw Error(fmt::format("This machine is to start {}. If that is no longer so, remove {}.",
+                            other->service, permit_path(config).string()));
+  }
+  replica::Record record{.lineage = random_number(),
                          .primary = {config.machine.name, config.link.address.text()},
                          .reason = "an operator created the record"};
 
   config::Path permit = permit_path(config);
   std::error_code ignored;
   std::filesystem::create_directories(permit.parent_path(), ignored);
-  if (!(std::ofstream(permit) << record.lineage << std::endl)) {
+  if (!(std::ofstream(permit) << record.lineage << ' ' << config.service.name << std::endl)) {
     throw Error(fmt::format("Cannot write {}.", permit.string()));
   }
   // Conditional, so that a late copy of this request can't undo what has happened since.
@@ -81,12 +92,14 @@ void create_record(const config::Config& config, bool discard_state) {
   }
 }
 
-bool may_start_empty(const config::Config& config, uint64_t lineage) {
-  uint64_t permitted = 0;
-  return (std::ifstream(permit_path(config)) >> permitted) && permitted == lineage;
+std::optional<Permit> read_permit(const config::Config& config) {
+  Permit permit;
+  if (!(std::ifstream(permit_path(config)) >> permit.lineage >> permit.service))
+    return std::nullopt;
+  return permit;
 }
 
-void forget_may_start_empty(const config::Config& config) {
+void forget_permit(const config::Config& config) {
   config::Path permit = permit_path(config);
   if (unlink(permit.c_str()) != 0 && errno != ENOENT) or_throw(-1, "remove " + permit.string());
 }

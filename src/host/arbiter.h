@@ -9,10 +9,15 @@ namespace abreast::host {
 
 inline constexpr Duration kArbiterTimeout = 300ms;
 
+// What all keys start with: a fleet's own folder, or the one that lone pairs share.
+std::string etcd_folder(const config::Config& config);
+
 net::EtcdRequest to_etcd(const config::Config& config, const replica::ArbiterRequest& request);
 replica::ArbiterReply from_etcd(uint64_t id, net::EtcdReply reply);
 
-// Throws Error unless etcd answers within a few seconds.
+// These throw Error unless etcd answers within a few seconds. The request may be repeated.
+net::EtcdReply insist(const config::Config& config, const net::EtcdRequest& request,
+                      Duration timeout = kArbiterTimeout);
 void wait_for_arbiter(const config::Config& config);
 
 // Starts a new history, which this machine may begin with an empty guest. Throws Error if there is
@@ -21,7 +26,11 @@ void create_record(const config::Config& config, bool discard_state);
 
 // The operator's word is also kept in a file on this machine, and is used up by starting. Otherwise
 // an etcd that was rolled back to a new record would let the machine start empty a second time.
-bool may_start_empty(const config::Config& config, uint64_t lineage);
-void forget_may_start_empty(const config::Config& config);
+struct Permit {
+  uint64_t lineage = 0;
+  std::string service;
+};
+std::optional<Permit> read_permit(const config::Config& config);
+void forget_permit(const config::Config& config);
 
 }  // namespace abreast::host

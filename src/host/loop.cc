@@ -3,6 +3,7 @@
 #include "admin/status_json.h"
 #include "base/poll.h"
 #include "host/arbiter.h"
+#include "host/replica_process.h"
 #include "host/settings.h"
 
 namespace abreast::host {
@@ -23,7 +24,8 @@ Loop::Loop(const config::Config& config)
       node_(machine_, replica_settings(config), Clock::now()),
       record_(wire::kMaxRecordBytes),
       questions_(kMaxQuestions, &machine_.doorbell()),
-      admin_(config.machine.admin_socket, [this](auto command) { return ask_loop(command); }) {
+      admin_(replica_socket(config), [this](auto command) { return ask_loop(command); }) {
+  if (config.in_fleet()) node_.join_only_in(0);
   if (!config.debug.capture.empty()) capture_.emplace(config.debug.capture);
 }
 
@@ -39,6 +41,7 @@ void Loop::run() {
     link.deliver_messages(Channel::kControl, ready(kControl), node_);
     traffic |= link.deliver_messages(Channel::kStream, ready(kStream), node_);
     read_mailboxes();
+    if (leaving_) return;
     traffic |= intake_.read(now, Duration(machine_.wall_clock_ns()));
     next = node_.advance();
 
@@ -106,7 +109,11 @@ std::string Loop::ask_loop(std::string_view command) {
 
 std::string Loop::answer(const std::string& command) {
   if (command == "restore-record") return admin::restoring_json(node_.restore_record());
-  if (command != "status" && command != "checkpoint") {
+  if (auto order = config_.in_fleet() ? decode_order(command) : std::nullopt) {
+    // Decided here, between events, so that a replica with any state never leaves.
+    leaving_ = order->leave && node_.status().role == "spare";
+    node_.join_only_in(order->join_epoch);
+  } else if (command != "status" && command != "checkpoint") {
     return admin::error_json("There is no such command.");
   }
   if (command == "checkpoint" && !node_.request_checkpoint()) {
@@ -117,6 +124,7 @@ std::string Loop::answer(const std::string& command) {
   const mirror::Verdicts& verdicts = machine_.link().verdicts();
   net::PacketPort::Counters frames = machine_.port().counters();
   return admin::status_json(status, {.name = config_.machine.name,
+                                     .service = config_.service.name,
                                      .guest_pid = machine_.guest().pid(),
                                      .images_equal = verdicts.equal,
                                      .images_different = verdicts.different,

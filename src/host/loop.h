@@ -16,8 +16,8 @@ class Loop {
   // Throws Error if the replica can't be set up. `config` must outlive it.
   explicit Loop(const config::Config& config);
 
-  // Ends only by throwing Error.
-  [[noreturn]] void run();
+  // Ends by throwing Error, or when a spare is told by its fleet's steward to leave.
+  void run();
 
  private:
   struct Question {
@@ -41,6 +41,7 @@ class Loop {
   std::array<pollfd, kWatchedCount> watched_{};
   Buffer record_;
   std::optional<net::PcapWriter> capture_;
+  bool leaving_ = false;
   Mailbox<Question> questions_;
   admin::AdminServer admin_;
 };

@@ -46,10 +46,11 @@ void RealMachine::ask_arbiter(const replica::ArbiterRequest& request) {
 }
 
 bool RealMachine::may_start_empty(uint64_t lineage) {
-  return host::may_start_empty(config_, lineage);
+  std::optional<Permit> permit = read_permit(config_);
+  return permit && permit->lineage == lineage;
 }
 
-void RealMachine::started_empty() { forget_may_start_empty(config_); }
+void RealMachine::started_empty() { forget_permit(config_); }
 
 void RealMachine::random_bytes(MutableBytes out) {
   ABREAST_CHECK(RAND_bytes(out.data(), static_cast<int>(out.size())) == 1);

@@ -26,6 +26,7 @@ replica::Settings replica_settings(const config::Config& config) {
   bool periodic = service.mode == config::Mode::kPeriodic;
   replica::Settings settings{
       .name = config.machine.name,
+      .host = config.machine.host,
       .link_address = config.link.address.text(),
       .service_address = service.address,
       .mac = own_mac(config),
@@ -41,6 +42,10 @@ replica::Settings replica_settings(const config::Config& config) {
       .peer_timeout = config.timing.peer_timeout,
       .guest_timeout = config.timing.guest_timeout,
       .lag_limit = config.timing.lag_limit};
+  // A pair that pauses without the arbiter needs its word before the last has run out.
+  settings.touch_interval = settings.pause_without_arbiter
+                                ? std::min(config.arbiter.touch_interval, settings.touch_interval)
+                                : config.arbiter.touch_interval;
   if (config.checkpoint.verify) settings.hold_limit = kHoldLimitWhenVerifying;
   return settings;
 }

@@ -2,8 +2,7 @@
 
 #include <poll.h>
 
-#include <random>
-
+#include "base/random.h"
 #include "mirror/populator.h"
 
 namespace abreast::mirror {
@@ -37,15 +36,10 @@ void for_each_part(Pages pages, Visit visit) {
   }
 }
 
-uint64_t random_seed() {
-  std::random_device entropy;
-  return std::uniform_int_distribution<uint64_t>()(entropy);
-}
-
 }  // namespace
 
 Sender::Sender(Setup setup)
-    : Worker(std::move(setup)), rhythm_(setup_.image), seed_(random_seed()) {
+    : Worker(std::move(setup)), rhythm_(setup_.image), seed_(random_number()) {
   start([this] { run(); });
 }
 

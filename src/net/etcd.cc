@@ -98,7 +98,7 @@ void Etcd::ask(CallPosition call) {
   http_.start(post, [this, call, token = token_](const HttpClient::Response& response) {
     if (login_ && token_was_refused(response)) {
       if (token_ == token) token_.clear();
-      if (call->request.kind == Request::Kind::kRead && !call->logged_in) return log_in(call);
+      if (call->request.only_reads() && !call->logged_in) return log_in(call);
     }
     if (response.status != kSuccess) return fail(call, response);
     finish(call, decode_reply(call->request.kind, response.body));

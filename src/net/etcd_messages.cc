@@ -43,7 +43,7 @@ Json conditions(const EtcdRequest& request) {
   };
   Json all = Json::array();
   if (request.kind == Kind::kCreate) all.push_back(condition("VERSION", "EQUAL", "version", 0));
-  if (request.kind == Kind::kSwap) {
+  if (request.kind == Kind::kSwap || request.kind == Kind::kRemove) {
     all.push_back(condition("VALUE", "EQUAL", "value", to_base64(request.expected_value)));
     all.push_back(condition("VERSION", "GREATER", "version", request.least_version - 1));
   }
@@ -61,6 +61,14 @@ EtcdReply decode_range(const Json& range, Outcome outcome) {
   return reply;
 }
 
+EtcdReply decode_listing(const Json& range) {
+  EtcdReply reply{.outcome = Outcome::kDone};
+  for (const Json& entry : range.value("kvs", Json::array())) {
+    reply.listing[from_base64(entry.at("key"))] = from_base64(entry.value("value", ""));
+  }
+  return reply;
+}
+
 std::optional<std::string> text_field(std::string_view body, const char* name) {
   Json answer = Json::parse(body, nullptr, /*allow_exceptions=*/false);
   if (!answer.contains(name) || !answer[name].is_string()) return std::nullopt;
@@ -71,13 +79,18 @@ std::optional<std::string> text_field(std::string_view body, const char* name) {
 
 GatewayCall encode_request(const EtcdRequest& request) {
   Json key = {{"key", to_base64(request.key)}};
-  if (request.kind == Kind::kRead) return {"/v3/kv/range", key.dump()};
+  // '0' is the letter after '/'.
+  if (request.kind == Kind::kList) {
+    key["range_end"] = to_base64(request.key.substr(0, request.key.size() - 1) + '0');
+  }
+  if (request.only_reads()) return {"/v3/kv/range", key.dump()};
 
   Json get = {{"request_range", key}};
-  Json put = {{"request_put", key}};
-  put["request_put"]["value"] = to_base64(request.new_value);
+  Json write = {{"request_put", key}};
+  write["request_put"]["value"] = to_base64(request.new_value);
+  if (request.kind == Kind::kRemove) write = {{"request_delete_range", key}};
   Json transaction = {{"compare", conditions(request)},
-                      {"success", Json::array({put, get})},
+                      {"success", Json::array({write, get})},
                       {"failure", Json::array({get})}};
   return {"/v3/kv/txn", transaction.dump()};
 }
@@ -88,6 +101,7 @@ EtcdReply decode_reply(Kind kind, std::string_view body) {
     // Without this, any web server's "{}" would say that there is no record.
     if (answer.at("header").contains("revision")) {
       if (kind == Kind::kRead) return decode_range(answer, Outcome::kDone);
+      if (kind == Kind::kList) return decode_listing(answer);
       bool written = answer.value("succeeded", false);
       return decode_range(answer.at("responses").at(written ? 1 : 0).at("response_range"),
                           written ? Outcome::kDone : Outcome::kRefused);

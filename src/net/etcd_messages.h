@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -14,6 +15,8 @@ struct EtcdRequest {
     kSwap,       // writes if the value is `expected_value` and the version at least `least_version`
     kCreate,     // writes if there is no such key
     kOverwrite,  // writes
+    kRemove,     // deletes the key on the conditions of a swap
+    kList,       // reads every key that starts with `key`, which ends in '/'; linearizable
   };
 
   std::string key;
@@ -21,6 +24,8 @@ struct EtcdRequest {
   std::string expected_value;
   int64_t least_version = 0;
   std::string new_value;
+
+  bool only_reads() const { return kind == Kind::kRead || kind == Kind::kList; }
 };
 
 struct EtcdReply {
@@ -35,7 +40,8 @@ struct EtcdReply {
   // it, and is 0 if it is absent.
   std::optional<std::string> value;
   int64_t version = 0;
-  std::string error;  // a phrase, if the outcome is unknown
+  std::map<std::string, std::string> listing;  // for a list, instead: values by their whole keys
+  std::string error;                           // a phrase, if the outcome is unknown
 };
 
 struct GatewayCall {

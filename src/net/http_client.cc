@@ -10,7 +10,7 @@
 namespace abreast::net {
 namespace {
 
-constexpr size_t kMaxResponseBytes = 4 << 20;
+constexpr size_t kMaxResponseBytes = 16 << 20;  // a fleet's listing takes 2 KiB a pair
 constexpr long kMaxIdleConnections = 16;
 constexpr int kLongestSleepMs = 60'000;  // libcurl shortens it to its next deadline
 

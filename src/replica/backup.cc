@@ -6,8 +6,6 @@
 
 namespace abreast::replica {
 
-constexpr Duration kTouchEvery = 250ms;
-
 Backup::Backup(Replica& replica)
     : Role(replica),
       guest_(*replica.guest),
@@ -153,7 +151,7 @@ void Backup::keep_seat() {
 Time Backup::advance() {
   guest_.pump();
   keep_seat();
-  replica_.seat->advance(kTouchEvery);
+  replica_.seat->advance(replica_.settings.touch_interval);
   return replica_.clocks.now + replica_.settings.heartbeat * 3 / 2;
 }
 

@@ -38,6 +38,9 @@ class Node {
 
   void on_arbiter_reply(const ArbiterReply& reply);
 
+  // From now on a spare dials no primary but this epoch's. A fleet shares out its places so.
+  void join_only_in(uint64_t epoch) { replica_.join_epoch = epoch; }
+
   // An operator vouches that this replica's record is the latest. False if there is nothing to do.
   bool restore_record();
   // An operator wants a checkpoint. False unless this is a primary that has a peer to send it to.

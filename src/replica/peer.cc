@@ -19,7 +19,9 @@ void Peer::send(uint64_t checkpoint, Body body) const {
 }
 
 bool Peer::on_hello(const Hello& hello) {
-  if (member_ || hello.member.name == replica_.self.name) return false;
+  if (member_ || hello.member.name == replica_.self.name ||
+      hello.member.shares_host_with(replica_.self))
+    return false;
   member_ = hello.member;
   voted_at_ = replica_.clocks.awake;
   return true;

@@ -13,7 +13,6 @@ constexpr Duration kClientsQuietAfter = 3s;
 constexpr Duration kSlowedTick = 500ms;
 constexpr Duration kRetrySendingAfter = 100us;
 constexpr Duration kTouchEveryAlone = 100ms;
-constexpr Duration kTouchEveryPaired = 250ms;
 
 }  // namespace
 
@@ -37,7 +36,7 @@ Time Primary::advance() {
   guest_.pump();
   keep_seat();
   if (successor()) return clocks.now;
-  seat_.advance(seat_.record().backup ? kTouchEveryPaired : kTouchEveryAlone);
+  seat_.advance(seat_.record().backup ? replica_.settings.touch_interval : kTouchEveryAlone);
   clients.set_vote(vote_until());
   clients.announce();
 
@@ -197,6 +196,8 @@ void Primary::describe(Status& status) const {
   status.serving = replica_.client_side.has_vote() && started() && has_listened_;
   status.is_protected = status.serving && seat_.record().backup && !seat_.swapping() &&
                         !peer_fault() && sickness() == Sickness::kNone;
+  status.wants_backup = replica_.settings.mode != Mode::kSolo && !founding_ &&
+                        !seat_.record().backup && seat_.trust() == Seat::Trust::kSound;
   status.note = seat_.record().backup ? "" : note_;
   if (!status.serving) {
     status.note =

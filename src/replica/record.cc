@@ -4,6 +4,18 @@
 
 namespace abreast::replica {
 
+void to_json(nlohmann::json& json, const Member& member) {
+  json = {{"name", member.name}, {"address", member.address}, {"incarnation", member.incarnation}};
+  if (!member.host.empty()) json["host"] = member.host;
+}
+
+void from_json(const nlohmann::json& json, Member& member) {
+  json.at("name").get_to(member.name);
+  json.at("address").get_to(member.address);
+  json.at("incarnation").get_to(member.incarnation);
+  member.host = json.value("host", "");
+}
+
 void to_json(nlohmann::json& json, const Record& record) {
   json = {{"lineage", record.lineage}, {"restoration", record.restoration},
           {"epoch", record.epoch},     {"primary", record.primary},

@@ -12,7 +12,9 @@ struct Member {
   std::string name;
   std::string address;  // of its link
   uint64_t incarnation = 0;
+  std::string host;  // the hardware that it runs on, or empty if that was not said
 
+  bool shares_host_with(const Member& other) const { return !host.empty() && host == other.host; }
   bool operator==(const Member&) const = default;
 };
 

@@ -1,4 +1,4 @@
-// For the two files that put records into JSON.
+// For the files that put records into JSON.
 #pragma once
 
 #include <nlohmann/json.hpp>
@@ -7,8 +7,8 @@
 
 namespace abreast::replica {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, name, address, incarnation)
-
+void to_json(nlohmann::json& json, const Member& member);
+void from_json(const nlohmann::json& json, Member& member);
 void to_json(nlohmann::json& json, const Record& record);
 void from_json(const nlohmann::json& json, Record& record);
 

@@ -17,6 +17,7 @@ struct Replica {
   Clocks clocks;
   ClientSide client_side{machine, settings, clocks};
   uint64_t last_request_id = 0;
+  std::optional<uint64_t> join_epoch;  // see Node::join_only_in()
 
   // These are all made afresh on becoming a spare. A spare has no seat, and at first no guest.
   Member self;

@@ -13,6 +13,7 @@ enum class Mode : uint8_t { kLockstep, kPeriodic, kSolo };
 // docs/configuration.md says what each means.
 struct Settings {
   std::string name;
+  std::string host;
   std::string link_address;
   wire::Ipv4Address service_address;
   wire::MacAddress mac{};
@@ -27,6 +28,7 @@ struct Settings {
   Duration peer_timeout = 100ms;
   Duration guest_timeout = 300ms;
   Duration lag_limit = 80ms;
+  Duration touch_interval = 250ms;  // how often each replica of a pair rewrites the record
   // How long output may wait for a backup that still answers heartbeats, before it is dropped.
   Duration hold_limit = 600ms;
 };

@@ -26,7 +26,7 @@ Spare::Spare(Replica& replica) : Role(replica), first_request_id_(replica.last_r
   replica.secret = {};
   replica.service_clock = {};
   replica.self = {replica.settings.name, replica.settings.link_address,
-                  random_number(replica.machine)};
+                  random_number(replica.machine), replica.settings.host};
   replica.machine.start_guest();
 }
 
@@ -67,6 +67,10 @@ void Spare::look_for_place(const Record& record, int64_t version) {
         "The record names {} and {}. If both have lost their state, only `abreast create "
         "--discard-state` starts the service again, empty.",
         record.primary.name, record.backup->name));
+  } else if (record.primary.shares_host_with(replica_.self)) {
+    set_note(fmt::format("The primary is on this host too, {}.", replica_.self.host));
+  } else if (replica_.join_epoch.value_or(record.epoch) != record.epoch) {
+    set_note("The empty place is not this machine's to fill.");
   } else if (replica_.settings.mode != Mode::kSolo) {
     dialled_at_ = replica_.clocks.now;
     replica_.machine.dial(record.primary.address);

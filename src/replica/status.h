@@ -10,6 +10,7 @@ struct Status {
   std::string role;
   bool serving = false;
   bool is_protected = false;
+  bool wants_backup = false;
   std::optional<Record> record;
   std::string note;
   uint64_t checkpoints = 0;

@@ -7,7 +7,7 @@
 void abreast::fuzz(Bytes input) {
   using Kind = net::EtcdRequest::Kind;
   std::string_view body(reinterpret_cast<const char*>(input.data()), input.size());
-  for (Kind kind : {Kind::kRead, Kind::kSwap}) {
+  for (Kind kind : {Kind::kRead, Kind::kSwap, Kind::kList}) {
     net::EtcdReply reply = net::decode_reply(kind, body);
     // What it says goes into the next request.
     net::encode_request({"key", Kind::kSwap, reply.value.value_or(""), reply.version});

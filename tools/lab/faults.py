@@ -6,12 +6,17 @@ import signal
 from lab import LabError, power, processes, switch
 from lab.layout import ARBITER, FRONT, LINK, port
 from lab.state import State
-from lab.status import ask_machines, is_protected, newest
+from lab.status import ask_machines, is_protected, newest, of_service
 
 
-def _roles(state):
+def _roles(state, service=None):
     """Who is primary and who is backup (or joining), each a machine's name or None."""
-    answers = ask_machines(state, enough=is_protected)
+    service = service or next(iter(state.services), None)
+
+    def of_pair(answers):
+        return of_service(answers, service) if service else answers
+
+    answers = of_pair(ask_machines(state, enough=lambda so_far: is_protected(of_pair(so_far))))
     # Until a takeover, the record still names a primary that is dead or frozen.
     record = newest(answers, "primary") or newest(answers)
     backup = record.get("backup") or newest(answers, "joining").get("machine")
@@ -25,8 +30,11 @@ def _require(roles, role):
 
 
 def _nodes(state, target):
-    if target in ("primary", "backup"):
-        return [_require(_roles(state), target)]
+    if "," in target:
+        return [node for each in target.split(",") for node in _nodes(state, each)]
+    service, _, role = target.rpartition(":")
+    if role in ("primary", "backup") and service in ("", *state.services):
+        return [_require(_roles(state, service), role)]
     if target in state.machines + state.members:
         return [target]
     if target == "arbiter" and state.members:

@@ -8,6 +8,8 @@ BUILD = os.path.abspath(os.environ.get("ABREAST_BUILD") or os.path.join(ROOT, "b
 NAMESPACES = "/run/netns"
 
 MACHINE_NAMES = "abcdefghijklmnopqrstuvwxyz"
+# A fleet's machines are m1, m2 and so on. These are as many as the networks have addresses for.
+MOST_PAIRS, MOST_FLEET_MACHINES = 64, 154
 MEMBERS = ("etcd1", "etcd2", "etcd3")
 
 PAIRED_MODES = ("lockstep", "periodic")
@@ -31,10 +33,16 @@ def address(node, network):
     """A machine's or an etcd member's address on a network. On the front, only VRRP uses it."""
     if node in MEMBERS:
         return f"198.18.2.{MEMBERS.index(node) + 1}"
-    index = MACHINE_NAMES.index(node)
+    index = int(node[1:]) - 1 if node[1:] else MACHINE_NAMES.index(node)
     if network == FRONT:
         return f"198.18.0.{index + 101}"
     return f"198.18.1.{index + 1}" if network == LINK else f"198.18.2.{index + 101}"
+
+
+def service_addresses(pairs):
+    """A fleet's services by name. The first has the address of a lone pair's."""
+    network, _, first = SERVICE_ADDRESS.rpartition(".")
+    return {f"pair{index + 1}": f"{network}.{int(first) + index}" for index in range(pairs)}
 
 
 def port(node, network):

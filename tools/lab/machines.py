@@ -11,6 +11,8 @@ from lab.layout import ARBITER, BUILD, CLIENT_ADDRESSES, FRONT, LINK, LINK_PORT,
 from lab.layout import SERVICE_ADDRESS, SERVICE_PORT, address, built
 from lab.state import Node
 
+SERVICES_FOLDER = "services"
+
 
 def _stage(layout, path):
     """Copies a program to where the guest's user can read it, and no rebuild can change it."""
@@ -63,7 +65,8 @@ def make_certificates(layout, nodes):
         _make_certificate(layout, node, extensions, signer)
 
 
-def _settings(layout, options, machine, guest):
+def _settings(state, options, machine, guest):
+    layout = state.layout
     identity = {"certificate": f"{machine}.pem", "key": f"{machine}.key", "authority": "ca.pem"}
     settings = {
         "machine": {"name": machine, "admin_socket": layout.admin_socket(machine)},
@@ -81,6 +84,11 @@ def _settings(layout, options, machine, guest):
         },
         "guest": {"command": guest, "inject": options.inject},
     }
+    if state.services:
+        # All these machines have the same host name, which would keep any two from pairing.
+        settings["machine"]["host"] = machine
+        settings["fleet"] = {"name": "lab", "services": SERVICES_FOLDER}
+        del settings["service"]["name"], settings["service"]["address"]
     if options.verify:
         settings["checkpoint"] = {"verify": True}
     if options.capture:
@@ -101,12 +109,23 @@ def write_toml(path, settings):
             file.write("\n")
 
 
-def replica_nodes(layout, options, machines, guest):
+def _write_services(state):
+    folder = state.layout.file(SERVICES_FOLDER)
+    shutil.rmtree(folder, ignore_errors=True)
+    os.mkdir(folder)
+    for name, service_address in state.services.items():
+        write_toml(f"{folder}/{name}.toml", {"service": {"address": service_address}})
+
+
+def replica_nodes(state, options, guest):
+    layout = state.layout
+    if state.services:
+        _write_services(state)
     program = _stage(layout, built("abreast-planted" if options.plant else "abreast"))
     _stage(layout, built("libabreast-guest.so"))
     environment = {"ABREAST_PLANT": options.plant} if options.plant else {}
     nodes = {}
-    for machine in machines:
-        write_toml(layout.configuration(machine), _settings(layout, options, machine, guest))
+    for machine in state.machines:
+        write_toml(layout.configuration(machine), _settings(state, options, machine, guest))
         nodes[machine] = Node([program, "run", layout.configuration(machine)], environment)
     return nodes

@@ -3,7 +3,7 @@
 import argparse
 import tomllib
 
-from lab.layout import BARE_MODES, MACHINE_NAMES, PAIRED_MODES
+from lab.layout import BARE_MODES, MACHINE_NAMES, MOST_FLEET_MACHINES, MOST_PAIRS, PAIRED_MODES
 
 
 def _number(kind, most):
@@ -36,7 +36,8 @@ def parse_options(arguments):
     add = parser.add_argument
     add("--mode", choices=(*PAIRED_MODES, "solo", *BARE_MODES), default="lockstep")
     add("--inject", choices=("none", "stack", "all"), default="stack")
-    add("--spares", type=_number(int, len(MACHINE_NAMES) - 2), default=0, metavar="N")
+    add("--pairs", type=_number(int, MOST_PAIRS), default=0, metavar="N", help="makes it a fleet")
+    add("--spares", type=_number(int, MOST_FLEET_MACHINES), default=0, metavar="N")
     add("--link-rtt", type=_number(float, 10_000), default=0, metavar="MS")
     add("--link-mbit", type=_number(float, 1_000_000), default=0, metavar="N")
     add("--client-rtt", type=_number(float, 10_000), default=0, metavar="MS")
@@ -56,5 +57,10 @@ def parse_options(arguments):
 
     end = arguments.index("--") if "--" in arguments else len(arguments)
     options = parser.parse_args(arguments[:end])
+    most = MOST_FLEET_MACHINES - 2 * options.pairs if options.pairs else len(MACHINE_NAMES) - 2
+    if options.spares > most:
+        parser.error(f"argument --spares: must be from 0 to {most}")
+    if options.pairs and options.mode not in PAIRED_MODES:
+        parser.error(f"argument --pairs: needs --mode {' or '.join(PAIRED_MODES)}")
     options.guest = arguments[end + 1 :]
     return options

@@ -32,6 +32,7 @@ class State:
         self.machines = machines
         self.directory = directory  # where `up` was run, which a guest's arguments may rely on
         self.nodes = {name: Node(**fields) for name, fields in saved.get("nodes", {}).items()}
+        self.services = saved.get("services", {})  # a fleet's addresses, by name
         self.cuts = saved.get("cuts", [])  # [from, to] pairs of the switch's ports
         self.frozen_guests = saved.get("frozen_guests", [])
         self.killed_guests = saved.get("killed_guests", [])

@@ -107,21 +107,41 @@ def is_protected(answers):
     )
 
 
+def of_service(answers, service):
+    """The answers of the machines that work for one of a fleet's services."""
+    return {name: each for name, each in answers.items() if each and each["service"] == service}
+
+
 def lab_status(state):
     answers = ask_machines(state)
+    pairs = {
+        service: _pair_status(state, of_service(answers, service), address)
+        for service, address in state.services.items()
+    }
+    status = _fleet_status(pairs, answers) if pairs else _pair_status(state, answers, SERVICE_ADDRESS)
+    return status | {"client_addresses": CLIENT_ADDRESSES, "mode": state.mode, "machines": answers}
+
+
+def _fleet_status(pairs, answers):
+    return {
+        **next(iter(pairs.values())),
+        **{what: all(pair[what] for pair in pairs.values()) for what in ("serving", "protected")},
+        "pairs": pairs,
+        "spares": [name for name, each in answers.items() if each and each["role"] == "spare"],
+    }
+
+
+def _pair_status(state, answers, address):
     primary = newest(answers, "primary")
     return {
         "serving": False,
         **dict.fromkeys(COUNTERS, 0),
         **primary,
-        "service_address": SERVICE_ADDRESS,
-        "client_addresses": CLIENT_ADDRESSES,
-        "mode": state.mode,
+        "service_address": address,
         "protected": is_protected(answers) and not _lost_a_process(state, answers),
         "epoch": (primary or newest(answers)).get("epoch") or 0,
         "primary": primary.get("machine"),
         "backup": primary["backup"] if primary else newest(answers, "backup").get("machine"),
-        "machines": answers,
     }
 
 

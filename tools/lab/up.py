@@ -7,7 +7,7 @@ import subprocess
 
 from lab import LabError, arbiter, keepalived, machines, power
 from lab.down import down
-from lab.layout import MACHINE_NAMES, MEMBERS, PAIRED_MODES
+from lab.layout import MACHINE_NAMES, MEMBERS, PAIRED_MODES, service_addresses
 from lab.network import build_network
 from lab.state import Node, State
 from lab.status import lab_status
@@ -22,8 +22,8 @@ def up(layout, options):
         raise LabError(f"A lab is already up in {layout.folder}.")
     down(layout)
     os.makedirs(layout.folder, exist_ok=True)
-    count = 1 if options.mode in ("solo", "kernel") else 2 + options.spares
-    State(layout, options.mode, list(MACHINE_NAMES[:count]), os.getcwd()).save()
+    services = service_addresses(options.pairs)
+    State(layout, options.mode, _machine_names(options), os.getcwd(), services=services).save()
     try:
         with State.edit(layout) as state:
             _prepare(state, options)
@@ -41,6 +41,12 @@ def up(layout, options):
         raise
 
 
+def _machine_names(options):
+    if options.pairs:
+        return [f"m{index + 1}" for index in range(2 * options.pairs + options.spares)]
+    return list(MACHINE_NAMES[: 1 if options.mode in ("solo", "kernel") else 2 + options.spares])
+
+
 def _prepare(state, options):
     layout = state.layout
     os.mkdir(layout.scratch)
@@ -54,7 +60,7 @@ def _prepare(state, options):
     else:
         members = MEMBERS if options.arbiter_tls else ()
         machines.make_certificates(layout, [*state.machines, *members])
-        state.nodes |= machines.replica_nodes(layout, options, state.machines, guest)
+        state.nodes |= machines.replica_nodes(state, options, guest)
         for member in MEMBERS:
             state.nodes[member] = arbiter.member_node(layout, member, options.arbiter_tls)
     for name in state.nodes:
@@ -66,14 +72,17 @@ def _start_arbiter(state):
     for member in state.members:
         power.start(state, member)
     wait_for(state, "etcd", lambda: arbiter.is_healthy(state), 60, state.members)
-    _create_record(state)
+    if not state.services:
+        _create_record(state, "a")
+    for service, machine in zip(state.services, state.machines):
+        _create_record(state, machine, "--service", service)
 
 
-def _create_record(state):
-    first = state.nodes["a"]
-    command = [first.command[0], "create", state.layout.configuration("a")]
+def _create_record(state, machine, *options):
+    first = state.nodes[machine]
+    command = [first.command[0], "create", state.layout.configuration(machine), *options]
     result = subprocess.run(
-        state.layout.inside("a", command),
+        state.layout.inside(machine, command),
         env=power.environment(first),
         capture_output=True,
         text=True,

@@ -1,0 +1,41 @@
+// The part of etcd where a fleet's empty places are offered and claimed. A place is the backup's
+// seat in one epoch of one service. While every pair is protected, the board is empty.
+//
+// Each notice is rewritten with a new `beat` for as long as it is meant, so no text is ever written
+// twice, and one that stops changing has lost its author.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+
+namespace abreast::fleet {
+
+// An offer, by a lone primary's steward; or a claim, by a spare's.
+struct Notice {
+  std::string machine;
+  std::string host;
+  uint64_t incarnation = 0;  // of the steward
+  uint64_t epoch = 0;
+  uint64_t beat = 0;
+};
+
+std::string encode_notice(const Notice& notice);
+std::optional<Notice> decode_notice(const std::string& text);
+
+// Texts by key, from one reading.
+using Board = std::map<std::string, std::string>;
+
+std::string offer_key(const std::string& service);
+std::string claim_key(const std::string& service);
+std::string service_of(const std::string& key);
+
+// One compare-and-swap. Nothing stands for an absent key.
+struct Change {
+  std::string key;
+  std::optional<std::string> from;
+  std::optional<std::string> to;
+};
+
+}  // namespace abreast::fleet

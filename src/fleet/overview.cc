@@ -1,0 +1,199 @@
+#include "fleet/overview.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "replica/record_json.h"
+
+namespace abreast::fleet {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Presence, host, service, role, serving, is_protected, epoch,
+                                   note, connections, interval_ms, written_unix_ms)
+
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr int64_t kLongestIntervalMs = 60'000;
+
+Json or_null(const std::string& name) { return name.empty() ? Json() : Json(name); }
+
+std::optional<replica::Record> find_record(const Listing& records, const std::string& service) {
+  auto text = records.find(service);
+  return text == records.end() ? std::nullopt : replica::decode_record(text->second);
+}
+
+// It says that it has a role which the record has since taken from it: most likely it has died.
+bool was_dropped(const std::string& name, const Presence& presence, const Listing& records) {
+  if (presence.role != "primary" && presence.role != "backup") return false;
+  auto record = find_record(records, presence.service);
+  return record && record->primary.name != name &&
+         (!record->backup || record->backup->name != name);
+}
+
+// One line for each of `rows`, with its name and then these fields, in columns.
+std::string columns(const Json& rows, std::vector<std::string> fields) {
+  std::vector<std::vector<std::string>> lines{fields};
+  for (std::string& heading : lines[0]) std::ranges::transform(heading, heading.begin(), toupper);
+  for (const auto& [name, row] : rows.items()) {
+    lines.push_back({name});
+    for (size_t column = 1; column < fields.size(); ++column) {
+      const Json& cell = row[fields[column]];
+      lines.back().push_back(cell.is_string() ? cell.get<std::string>()
+                             : cell.is_null() ? "-"
+                                              : cell.dump());
+    }
+  }
+  std::vector<size_t> widths(fields.size());
+  for (const auto& line : lines) {
+    for (size_t column = 0; column < line.size(); ++column) {
+      widths[column] = std::max(widths[column], line[column].size());
+    }
+  }
+  std::string text;
+  for (const auto& line : lines) {
+    for (size_t column = 0; column < line.size(); ++column) {
+      text += fmt::format("{:{}}  ", line[column], widths[column]);
+    }
+    text.replace(text.find_last_not_of(' ') + 1, std::string::npos, "\n");
+  }
+  return text + '\n';
+}
+
+}  // namespace
+
+void Presence::take_status(const std::string& status) {
+  Json fields = Json::parse(status);
+  service = fields["service"].is_null() ? "" : fields["service"];
+  role = fields["role"];
+  serving = fields["serving"];
+  is_protected = fields["protected"];
+  epoch = fields["epoch"];
+  note = fields["note"];
+  connections = fields["connections_tracked"];
+}
+
+bool Presence::is_like(const Presence& other) const {
+  auto gist = [](const Presence& of) {
+    return std::tie(of.service, of.role, of.serving, of.is_protected, of.epoch, of.note);
+  };
+  return gist(*this) == gist(other);
+}
+
+std::string encode_presence(const Presence& presence) { return nlohmann::json(presence).dump(); }
+
+Overview::Overview(std::string fleet, std::set<std::string> services)
+    : fleet_(std::move(fleet)), services_(std::move(services)) {}
+
+void Overview::read(Reading reading, Time now, int64_t unix_ms) {
+  for (const auto& [service, text] : reading.records) services_.insert(service);
+  for (const auto& [name, text] : reading.machines) {
+    auto presence = replica::parse_json<Presence>(text);
+    if (!presence) continue;
+    int64_t allowed_ms = std::clamp<int64_t>(presence->interval_ms, 0, kLongestIntervalMs) * 3 / 2;
+    auto [entry, is_new] = machines_.try_emplace(name);
+    Machine& machine = entry->second;
+    int64_t written_ms = presence->written_unix_ms;
+    if (is_new) {
+      machine.alive = written_ms > unix_ms - allowed_ms && written_ms < unix_ms + allowed_ms &&
+                      !was_dropped(name, *presence, reading.records);
+      machine.doubted_until = now + allowed_ms * 1ms;
+    } else {
+      machine.alive |= written_ms != machine.presence.written_unix_ms;
+    }
+    machine.presence = *presence;
+  }
+  reading_ = std::move(reading);
+  read_at_ = now;
+}
+
+bool Overview::is_settled() const {
+  return std::ranges::all_of(machines_, [&](const auto& entry) {
+    return entry.second.alive || read_at_ >= entry.second.doubted_until;
+  });
+}
+
+const Presence* Overview::working_for(const std::string& service,
+                                      const std::string& machine) const {
+  auto found = machines_.find(machine);
+  if (found == machines_.end() || !found->second.alive) return nullptr;
+  return found->second.presence.service == service ? &found->second.presence : nullptr;
+}
+
+Json Overview::describe_pair(const std::string& service) const {
+  Json pair = {{"state", "down"},     {"epoch", 0},       {"primary", nullptr}, {"backup", nullptr},
+               {"claimant", nullptr}, {"connections", 0}, {"note", ""}};
+  auto record = find_record(reading_.records, service);
+  if (!record) {
+    pair["state"] = "unrecorded";
+    pair["note"] = "There is no record: see `abreast create` and `abreast restore-record`.";
+    return pair;
+  }
+  pair["epoch"] = record->epoch;
+  pair["primary"] = record->primary.name;
+  if (record->backup) pair["backup"] = record->backup->name;
+
+  const Presence* primary = working_for(service, record->primary.name);
+  if (primary == nullptr || primary->role != "primary") {
+    pair["note"] = record->epoch == 0
+                       ? fmt::format("Waiting for {} to start it.", record->primary.name)
+                       : "Its primary is gone.";
+    return pair;
+  }
+  const Presence* backup = record->backup ? working_for(service, record->backup->name) : nullptr;
+  bool is_protected = primary->is_protected && backup != nullptr && backup->is_protected &&
+                      primary->epoch == record->epoch && backup->epoch == record->epoch;
+  pair["state"] = is_protected ? "protected" : primary->serving ? "unprotected" : "paused";
+  pair["connections"] = primary->connections;
+  pair["note"] = primary->note;
+  auto claim = reading_.board.find(claim_key(service));
+  if (auto notice = claim == reading_.board.end() ? std::nullopt : decode_notice(claim->second)) {
+    if (!record->backup && notice->epoch == record->epoch) pair["claimant"] = notice->machine;
+  }
+  return pair;
+}
+
+Json Overview::describe() const {
+  Json pairs = Json::object();
+  size_t protected_pairs = 0;
+  for (const std::string& service : services_) {
+    const Json& pair = pairs[service] = describe_pair(service);
+    protected_pairs += pair["state"] == "protected" ? 1 : 0;
+  }
+  Json machines = Json::object();
+  size_t spares = 0;
+  size_t silent = 0;
+  for (const auto& [name, machine] : machines_) {
+    const Presence& presence = machine.presence;
+    spares += machine.alive && presence.role == "spare" ? 1 : 0;
+    silent += machine.alive ? 0 : 1;
+    machines[name] = {{"host", presence.host},
+                      {"role", machine.alive ? presence.role : "silent"},
+                      {"service", or_null(machine.alive ? presence.service : "")},
+                      {"note", machine.alive ? presence.note : ""}};
+  }
+  return {{"fleet", fleet_},
+          {"protected", protected_pairs == services_.size()},
+          {"pairs_protected", protected_pairs},
+          {"spares", spares},
+          {"machines_silent", silent},
+          {"pairs", pairs},
+          {"machines", machines}};
+}
+
+std::string Overview::json() const {
+  return describe().dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+std::string Overview::table() const {
+  Json all = describe();
+  return columns(all["pairs"], {"service", "state", "epoch", "primary", "backup", "claimant",
+                                "connections", "note"}) +
+         columns(all["machines"], {"machine", "host", "role", "service", "note"}) +
+         fmt::format("{}: {} of {} pairs protected. Spares: {}. Silent machines: {}.", fleet_,
+                     all["pairs_protected"].dump(), services_.size(), all["spares"].dump(),
+                     all["machines_silent"].dump());
+}
+
+}  // namespace abreast::fleet

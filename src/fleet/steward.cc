@@ -1,0 +1,260 @@
+#include "fleet/steward.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace abreast::fleet {
+namespace {
+
+using Role = Report::Role;
+
+constexpr Duration kPauseAfterChange = 5ms;
+constexpr Duration kPauseWhileBusy = 50ms;
+constexpr Duration kPauseAsMember = 100ms;
+constexpr Duration kPauseInPool = 200ms;
+constexpr Duration kLongestStep = 2 * kPauseInPool;
+
+constexpr int kBeatsPerTimeout = 8;
+constexpr int kTimeoutsOfPatience = 2;
+// A spare that has failed at a place leaves it to any other, for longer each time.
+constexpr Duration kFirstDeference = 1s;
+constexpr int kMostDoublings = 3;
+constexpr Duration kFoundAgainAfter = 10s;
+constexpr Duration kOftenWithin = 30s;
+
+bool is(const std::optional<Report>& replica, Role role) {
+  return replica && replica->role == role;
+}
+
+// Nothing would be lost by giving this machine other work.
+bool is_free(const Sight& sight) { return !sight.replica || is(sight.replica, Role::kSpare); }
+
+bool runs(const Sight& sight, const std::string& service) {
+  return sight.replica && sight.replica->service == service;
+}
+
+}  // namespace
+
+Steward::Steward(Settings settings, uint64_t incarnation)
+    : settings_(std::move(settings)), incarnation_(incarnation), lots_(incarnation) {}
+
+bool Steward::wants_board(const std::optional<Report>& replica) const {
+  return !is(replica, Role::kMember) || replica->wants_backup || may_have_notices_;
+}
+
+Plan Steward::step(Time now, const Sight& sight) {
+  now_ = now;
+  plan_ = {.order = plan_.order};
+  follow_replica(sight);
+  if (sight.board) {
+    Duration elapsed = std::min<Duration>(now - std::exchange(read_at_, now), kLongestStep);
+    read_board(*sight.board, elapsed);
+    keep_offer(sight.replica);
+    review_claim(sight, elapsed);
+    keep_claims(sight);
+    look_for_place(sight);
+    give_order(sight);
+  }
+  bool settled = !wants_board(sight.replica);
+  if (settled) {
+    read_at_ = now;
+    board_.clear();
+    places_.clear();
+  }
+  plan_.pause = !plan_.changes.empty()    ? kPauseAfterChange
+                : settled                 ? kPauseAsMember
+                : claim_ || sight.replica ? kPauseWhileBusy
+                                          : kPauseInPool;
+  return plan_;
+}
+
+void Steward::follow_replica(const Sight& sight) {
+  if (sight.replica_failed) {
+    give_up("its replica ended");
+    plan_.order = {};
+  }
+  if (is(sight.replica, Role::kMember)) {
+    was_member_ = true;
+    claim_.reset();
+    fruitless_for_ = {};
+    plan_.order = {sight.replica->service};
+  } else if (is_free(sight) && std::exchange(was_member_, false)) {
+    dropped_often_ = dropped_at_ && now_ < *dropped_at_ + kOftenWithin;
+    dropped_at_ = now_;
+  }
+}
+
+void Steward::read_board(const Board& board, Duration elapsed) {
+  std::erase_if(board_, [&](const auto& entry) { return !board.contains(entry.first); });
+  may_have_notices_ = false;
+  for (const auto& [key, text] : board) {
+    Seen& seen = board_[key];
+    seen.unchanged_for += elapsed;
+    if (seen.text != text) seen = {text, decode_notice(text)};
+    may_have_notices_ |= is_ours(seen.notice);
+  }
+
+  std::map<std::string, Place> before = std::exchange(places_, {});
+  for (const auto& [key, seen] : board_) {
+    std::string service = service_of(key);
+    if (key != offer_key(service) || live(key) == nullptr) continue;
+    Place& place = places_[service] = before[service];
+    place.open_for += elapsed;
+    if (place.epoch != seen.notice->epoch) place = {.epoch = seen.notice->epoch, .lot = lots_()};
+    const Notice* claim = live(claim_key(service));
+    if (claim != nullptr && claim->epoch >= place.epoch) {
+      place.unclaimed_for.reset();
+    } else {
+      place.unclaimed_for = place.unclaimed_for ? *place.unclaimed_for + elapsed : Duration{};
+    }
+  }
+}
+
+void Steward::keep_offer(const std::optional<Report>& replica) {
+  std::string wanted = replica && replica->wants_backup ? offer_key(replica->service) : "";
+  for (const auto& [key, seen] : board_) {
+    if (is_ours(seen.notice) && key == offer_key(service_of(key)) && key != wanted) remove(key);
+  }
+  if (!wanted.empty()) post(wanted, replica->epoch);
+}
+
+void Steward::review_claim(const Sight& sight, Duration elapsed) {
+  if (is_free(sight) || is(sight.replica, Role::kSilent)) fruitless_for_ += elapsed;
+  bool impatient = fruitless_for_ > kTimeoutsOfPatience * settings_.claim_timeout;
+  if (!claim_) {
+    if (impatient && founds(sight) && plan_.order.service == sight.permit) {
+      give_up("it could not be started");
+    }
+    return;
+  }
+  const std::string& service = claim_->service;
+  auto seen = board_.find(claim_key(service));
+  if (seen == board_.end() || !is_ours(seen->second.notice)) {
+    plan_.news.push_back(fmt::format("Lost the claim to {}.", service));
+    claim_.reset();
+  } else if (!may_fill(service, sight) || places_[service].epoch != claim_->join_epoch) {
+    claim_.reset();
+  } else if (impatient) {
+    give_up("its replica did not get to join");
+  }
+}
+
+// Takes up a claim that the board shows to be ours, renews it, and removes any other of ours.
+void Steward::keep_claims(const Sight& sight) {
+  for (const auto& [key, seen] : board_) {
+    std::string service = service_of(key);
+    if (key != claim_key(service) || !is_ours(seen.notice)) continue;
+    if (!claim_ && seen.notice->beat > given_up_at_beat_ && may_fill(service, sight) &&
+        places_[service].epoch == seen.notice->epoch) {
+      claim_ = {service, seen.notice->epoch};
+      plan_.news.push_back(
+          fmt::format("Claimed the empty place of {} in epoch {}.", service, seen.notice->epoch));
+    }
+    claim_ && claim_->service == service ? post(key, claim_->join_epoch) : remove(key);
+  }
+}
+
+// The place that has been open longest, of those at which this machine has failed least.
+void Steward::look_for_place(const Sight& sight) {
+  if (claim_) return;
+  std::vector<std::string> choices;
+  for (const auto& [service, place] : places_) {
+    if (may_fill(service, sight) && has_waited_for(service, sight)) choices.push_back(service);
+  }
+  if (choices.empty()) return;
+  std::string best = std::ranges::min(choices, {}, [&](const std::string& service) {
+    const Place& place = places_[service];
+    return std::tuple(place.failures, !runs(sight, service), -place.open_for, place.lot);
+  });
+  post(claim_key(best), places_[best].epoch);
+}
+
+bool Steward::may_fill(const std::string& service, const Sight& sight) const {
+  if (!places_.contains(service) || !sight.services.contains(service)) return false;
+  if (live(offer_key(service))->host == settings_.host) return false;
+  if (is_free(sight)) return !founds(sight);
+  // A stalled replica keeps a claim until patience runs out, but makes no new one.
+  return runs(sight, service) &&
+         (is(sight.replica, Role::kJoining) || (is(sight.replica, Role::kSilent) && claim_));
+}
+
+bool Steward::has_waited_for(const std::string& service, const Sight& sight) const {
+  const Place& place = places_.at(service);
+  if (!place.unclaimed_for) return false;
+  if (place.failures > 0) {
+    Duration deference = kFirstDeference * (1 << std::min(place.failures - 1, kMostDoublings));
+    return *place.unclaimed_for >= settings_.grace + deference;
+  }
+  // It still has its image, and needs only the differences. But if it keeps being dropped, it may
+  // be the machine that is at fault.
+  if (runs(sight, service)) {
+    return !dropped_often_ || place.open_for >= settings_.grace + kFirstDeference;
+  }
+  return place.open_for >= settings_.grace;
+}
+
+void Steward::give_order(const Sight& sight) {
+  Order order;
+  if (claim_) {
+    order = *claim_;
+  } else if (!is_free(sight)) {
+    order = {sight.replica->service};
+  } else if (founds(sight)) {
+    order = {*sight.permit};
+  } else if (sight.replica) {
+    // A dropped replica keeps its image for as long as its place may still be had.
+    const std::string& service = sight.replica->service;
+    if (places_.contains(service) || fruitless_for_ < settings_.claim_timeout) order = {service};
+  }
+  bool new_work = !order.service.empty() && order != plan_.order;
+  if (new_work) fruitless_for_ = {};
+  plan_.order = order;
+}
+
+bool Steward::founds(const Sight& sight) const {
+  return sight.permit && sight.services.contains(*sight.permit) && now_ >= found_after_;
+}
+
+void Steward::give_up(const std::string& why) {
+  if (plan_.order.service.empty()) return;
+  plan_.news.push_back(fmt::format("Gave up {}, because {}.", plan_.order.service, why));
+  if (auto place = places_.find(plan_.order.service); place != places_.end()) {
+    ++place->second.failures;
+  }
+  if (!claim_) found_after_ = now_ + kFoundAgainAfter;
+  claim_.reset();
+  given_up_at_beat_ = beat_;
+}
+
+const Notice* Steward::live(const std::string& key) const {
+  auto found = board_.find(key);
+  if (found == board_.end()) return nullptr;
+  const Seen& seen = found->second;
+  return seen.notice && seen.unchanged_for <= settings_.claim_timeout ? &*seen.notice : nullptr;
+}
+
+bool Steward::is_ours(const std::optional<Notice>& notice) const {
+  return notice && notice->incarnation == incarnation_;
+}
+
+// Replaces whatever was read at `key`, unless that is this very notice and is still fresh.
+void Steward::post(const std::string& key, uint64_t epoch) {
+  Change change{key};
+  if (auto found = board_.find(key); found != board_.end()) {
+    const Seen& seen = found->second;
+    if (is_ours(seen.notice) && seen.notice->epoch == epoch &&
+        seen.unchanged_for < settings_.claim_timeout / kBeatsPerTimeout) {
+      return;
+    }
+    change.from = seen.text;
+  }
+  change.to = encode_notice({settings_.machine, settings_.host, incarnation_, epoch, ++beat_});
+  plan_.changes.push_back(std::move(change));
+  may_have_notices_ = true;
+}
+
+void Steward::remove(const std::string& key) { plan_.changes.push_back({key, board_[key].text}); }
+
+}  // namespace abreast::fleet

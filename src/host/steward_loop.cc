@@ -1,0 +1,147 @@
+#include "host/steward_loop.h"
+
+#include <spdlog/spdlog.h>
+
+#include "admin/status_json.h"
+#include "base/random.h"
+#include "host/arbiter.h"
+#include "host/fleet_status.h"
+
+namespace abreast::host {
+namespace {
+
+using Kind = net::EtcdRequest::Kind;
+using Outcome = net::EtcdReply::Outcome;
+using Role = fleet::Report::Role;
+
+constexpr Duration kReplicaAnswersWithin = 300ms;
+constexpr int kRetriesPerInterval = 4;
+
+Role role_named(const std::string& name) {
+  return name == "spare"     ? Role::kSpare
+         : name == "joining" ? Role::kJoining
+         : name == "waiting" ? Role::kSilent
+                             : Role::kMember;
+}
+
+}  // namespace
+
+StewardLoop::StewardLoop(const config::Config& config, const config::Path& file)
+    : config_(config),
+      file_(std::filesystem::absolute(file)),
+      program_(std::filesystem::read_symlink("/proc/self/exe")),
+      board_folder_(etcd_folder(config) + fleet::kBoardFolder),
+      etcd_(config.arbiter, kArbiterTimeout),
+      steward_({config.machine.name, config.machine.host, config.fleet.grace,
+                config.fleet.claim_timeout},
+               random_number()),
+      status_(own_status("spare", "")),
+      admin_(config.machine.admin_socket, [this](auto command) { return answer(command); }) {}
+
+void StewardLoop::run() {
+  wait_for_arbiter(config_);
+  spdlog::info("In the pool of {}, on the host {}.", config_.fleet.name, config_.machine.host);
+  while (true) {
+    fleet::Sight sight;
+    look_at_replica(sight);
+    if (steward_.wants_board(sight.replica)) look_at_board(sight);
+    fleet::Plan plan = steward_.step(Clock::now(), sight);
+    for (const std::string& sentence : plan.news) spdlog::info(sentence);
+    for (const fleet::Change& change : plan.changes) apply(change);
+    bool same_order = std::exchange(order_, plan.order) == plan.order;
+    if (!replica_ && !order_.service.empty()) start_replica();
+    publish();
+    if (same_order) std::this_thread::sleep_for(plan.pause);
+  }
+}
+
+// Asking how it is also gives it the latest order.
+void StewardLoop::look_at_replica(fleet::Sight& sight) {
+  sight.replica_failed = std::exchange(start_failed_, false);
+  if (auto ending = replica_ ? replica_->ending() : std::nullopt) {
+    sight.replica_failed = !ending->empty() && replica_->service() == order_.service;
+    note_ = ending->empty() ? "" : fmt::format("For {}: {}", replica_->service(), *ending);
+    spdlog::info(ending->empty() ? fmt::format("Left {}.", replica_->service()) : note_);
+    replica_.reset();
+  }
+  Json status = own_status(replica_ ? "waiting" : "spare", replica_ ? replica_->service() : "");
+  if (replica_) {
+    bool stays = replica_->service() == order_.service;
+    std::string order = encode_order({stays ? order_.join_epoch : 0, !stays});
+    try {
+      Json told = Json::parse(admin::ask(replica_socket(config_), order, kReplicaAnswersWithin));
+      if (told.contains("role")) status = std::move(told);
+    } catch (const std::exception&) {
+      // It is starting, ending or stalled.
+    }
+    sight.replica = {replica_->service(), role_named(status["role"]), status["epoch"],
+                     status["wants_backup"]};
+  }
+  std::lock_guard lock(mutex_);
+  status_ = std::move(status);
+}
+
+void StewardLoop::look_at_board(fleet::Sight& sight) {
+  net::EtcdReply reply = etcd_.execute({board_folder_, Kind::kList});
+  arbiter_is_silent_ = reply.outcome != Outcome::kDone;
+  if (arbiter_is_silent_) return;
+  sight.board = within(board_folder_, reply.listing);
+  if (auto permit = read_permit(config_)) sight.permit = permit->service;
+  if (sight.permit || !sight.board->empty()) sight.services = config::list_services(config_.fleet);
+}
+
+void StewardLoop::apply(const fleet::Change& change) {
+  Kind kind = !change.to ? Kind::kRemove : change.from ? Kind::kSwap : Kind::kCreate;
+  etcd_.execute(
+      {board_folder_ + change.key, kind, change.from.value_or(""), 0, change.to.value_or("")});
+}
+
+void StewardLoop::start_replica() {
+  try {
+    replica_.emplace(program_, file_, order_.service);
+  } catch (const Error& error) {
+    spdlog::info(note_ = error.what());
+    start_failed_ = true;
+  }
+}
+
+void StewardLoop::publish() {
+  fleet::Presence presence{.host = config_.machine.host};
+  {
+    std::lock_guard lock(mutex_);
+    presence.take_status(status_.dump(-1, ' ', false, Json::error_handler_t::replace));
+  }
+  if (presence.is_like(published_) && Clock::now() < publish_at_) return;
+  presence.interval_ms = config_.arbiter.touch_interval / 1ms;
+  presence.written_unix_ms = unix_ms();
+  std::string key = etcd_folder(config_) + fleet::kMachinesFolder + config_.machine.name;
+  net::EtcdReply reply =
+      etcd_.execute({.key = key, .kind = Kind::kOverwrite, .new_value = encode_presence(presence)});
+  published_ = presence;
+  publish_at_ =
+      Clock::now() + config_.arbiter.touch_interval / (reply.value ? 1 : kRetriesPerInterval);
+}
+
+StewardLoop::Json StewardLoop::own_status(const std::string& role,
+                                          const std::string& service) const {
+  Json status = Json::parse(
+      admin::status_json({.role = role}, {.name = config_.machine.name, .service = service}));
+  status["note"] = !service.empty()     ? "The replica is starting, or has stalled."
+                   : arbiter_is_silent_ ? "The arbiter is silent."
+                                        : note_;
+  return status;
+}
+
+// On the admin server's thread. A replica that answers speaks for the machine.
+std::string StewardLoop::answer(std::string_view command) {
+  if (decode_order(std::string(command))) throw Error("Only the steward gives orders.");
+  try {
+    return admin::ask(replica_socket(config_), command, kReplicaAnswersWithin);
+  } catch (const Error&) {
+    if (command != "status") throw Error("This machine has no replica that answers.");
+  }
+  std::lock_guard lock(mutex_);
+  return status_.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+}  // namespace abreast::host

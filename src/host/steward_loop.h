@@ -1,0 +1,56 @@
+// Drives a fleet::Steward on a real machine: asks its replica how it is, reads and changes the
+// board in etcd, and says there what the machine is doing. No request waits for any of this, so the
+// calls here simply block.
+#pragma once
+
+#include <mutex>
+#include <nlohmann/json.hpp>
+
+#include "admin/admin_socket.h"
+#include "fleet/overview.h"
+#include "fleet/steward.h"
+#include "host/replica_process.h"
+#include "net/etcd.h"
+
+namespace abreast::host {
+
+class StewardLoop {
+ public:
+  // Throws Error if the machine can't be set up. `config` was read from `file`, and must outlive
+  // it.
+  StewardLoop(const config::Config& config, const config::Path& file);
+
+  // Throws Error only before it has started a replica, which would die with it.
+  [[noreturn]] void run();
+
+ private:
+  using Json = nlohmann::ordered_json;
+
+  void look_at_replica(fleet::Sight& sight);
+  void look_at_board(fleet::Sight& sight);
+  void apply(const fleet::Change& change);
+  void start_replica();
+  void publish();
+  Json own_status(const std::string& role, const std::string& service) const;
+  std::string answer(std::string_view command);
+
+  const config::Config& config_;
+  const config::Path file_;
+  const config::Path program_;
+  const std::string board_folder_;
+  net::Etcd etcd_;
+  fleet::Steward steward_;
+  fleet::Order order_;
+  std::optional<ReplicaProcess> replica_;
+  bool start_failed_ = false;
+  bool arbiter_is_silent_ = false;
+  std::string note_;  // the last thing that went wrong
+  fleet::Presence published_;
+  Time publish_at_{};
+
+  std::mutex mutex_;  // for status_, which the admin server's thread reads
+  Json status_;
+  admin::AdminServer admin_;
+};
+
+}  // namespace abreast::host
