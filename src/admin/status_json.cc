@@ -8,6 +8,10 @@ using Json = nlohmann::ordered_json;
 
 std::string status_json(const replica::Status& status, const MachineStatus& machine) {
   const std::optional<replica::Record>& record = status.record;
+  Json refused = Json::array();
+  for (const auto& [call, reason] : machine.remarks.refusals) {
+    refused.push_back({{"call", call}, {"reason", reason}});
+  }
   return Json{{"machine", machine.name},
               {"service", machine.service.empty() ? Json() : Json(machine.service)},
               {"role", status.role},
@@ -20,6 +24,8 @@ std::string status_json(const replica::Status& status, const MachineStatus& mach
               {"reason", record ? record->reason : ""},
               {"note", status.note},
               {"guest_pid", machine.guest_pid},
+              {"refused_calls", refused},
+              {"advice", machine.remarks.advice},
               {"checkpoints_total", status.checkpoints},
               {"forced_checkpoints_total", status.forced_checkpoints},
               {"checkpoint_pause_ms_total", to_milliseconds(status.checkpoints_paused)},

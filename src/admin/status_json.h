@@ -1,6 +1,7 @@
 // The admin socket's answers. docs/configuration.md lists the fields.
 #pragma once
 
+#include "launch/guest_process.h"
 #include "replica/status.h"
 
 namespace abreast::admin {
@@ -10,6 +11,7 @@ struct MachineStatus {
   std::string name;
   std::string service;  // empty while it is in a fleet's pool
   int guest_pid = 0;
+  launch::Remarks remarks;
   uint64_t images_equal = 0;
   uint64_t images_different = 0;
   uint64_t frames_not_received = 0;

@@ -69,6 +69,9 @@ void read_keys(Document& file, Config& config) {
   file.optional("guest.environment").texts(guest.environment);
   file.optional("guest.user").text(guest.user);
   file.optional("guest.memory_mib").number(guest.memory_mib, 16, 1 << 20);
+  file.optional("guest.folder").path(guest.folder);
+  file.optional("guest.files_mib").number(guest.files_mib, 1, 1 << 16);
+  file.optional("guest.logs").paths(guest.logs);
   file.optional("guest.inject").choice(guest.inject, {"none", "stack", "all"});
   file.optional("guest.runtime").path(guest.runtime);
 

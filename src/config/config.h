@@ -73,7 +73,10 @@ struct Guest {
   std::vector<std::string> command;
   std::vector<std::string> environment;
   std::string user = "nobody";
+  Path folder;  // empty for the one that abreast is started in
   size_t memory_mib = 8192;
+  size_t files_mib = 256;
+  std::vector<Path> logs;
   Inject inject = Inject::kNone;
   Path runtime;  // empty for the one beside the program
 };

@@ -83,6 +83,15 @@ void Key::path(Path& target) const {
   if (present()) target = folder_ / string();
 }
 
+void Key::paths(std::vector<Path>& target) const {
+  std::vector<std::string> names;
+  texts(names);
+  for (const std::string& name : names) {
+    must(!name.empty(), "hold no empty path");
+    target.push_back(folder_ / name);
+  }
+}
+
 void Key::flag(bool& target) const {
   if (!present()) return;
   must(node_->is_boolean(), "be true or false");

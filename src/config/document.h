@@ -24,6 +24,7 @@ class Key {
   // A program, which is resolved like a path if it has a slash in it, and its arguments.
   void command(std::vector<std::string>& target) const;
   void path(Path& target) const;
+  void paths(std::vector<Path>& target) const;
   void flag(bool& target) const;
   void number(size_t& target, size_t least, size_t most) const;
   void address(wire::Ipv4Address& target) const;

@@ -14,8 +14,12 @@ add_library(abreast-guest SHARED
   calls/dispatch.cc calls/interposed.cc calls/memory.cc calls/process.cc calls/signals.cc
   core/byte_queue.cc core/clock.cc core/entropy.cc core/entry.S core/fingerprint.cc core/heap.cc
   core/image.cc core/kernel.cc core/machine.cc core/scheduler.cc core/window.cc
-  files/channels.cc files/descriptors.cc files/disk_file.cc files/epoll.cc files/file.cc
-  files/paths.cc files/select.cc files/timer_file.cc files/transfer.cc
+  calls/filesystem.cc core/code.cc core/refusals.cc
+  files/channels.cc files/descriptors.cc files/epoll.cc files/file.cc files/pipe_end.cc
+  files/select.cc files/timer_file.cc files/transfer.cc
+  filesystem/changes.cc filesystem/contents.cc filesystem/devices.cc filesystem/disk_file.cc
+  filesystem/folder.cc filesystem/image_file.cc filesystem/paths.cc filesystem/place.cc
+  filesystem/stored_file.cc filesystem/tree.cc filesystem/unix_sockets.cc
   tcp/connection.cc tcp/early_syn.cc tcp/input.cc tcp/listener.cc tcp/lwip.cc tcp/output.cc tcp/sender.cc
   tcp/socket.cc tcp/socket_options.cc tcp/table.cc tcp/timers.cc)
 target_include_directories(abreast-guest PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

@@ -47,11 +47,32 @@ struct ProtectionQueue {
   alignas(128) std::array<uint64_t, kCapacity> addresses;
 };
 
+inline constexpr size_t kMaxRemarks = 128;
+inline constexpr size_t kMaxLogNameBytes = 8192;
+
+using Sentence = std::array<char, 384>;  // ends with a zero
+
+// A refused call and the reason, or advice if there is no call.
+struct Remark {
+  std::array<char, 32> call{};
+  Sentence text{};
+
+  bool operator==(const Remark&) const = default;
+};
+
+struct Verdict {
+  std::atomic<uint32_t> given;
+  Sentence reason;
+};
+
 // All zeros is the state at launch.
 struct Control {
   // From the host, before launch.
   uint64_t image_bytes;
   uint64_t memory_bytes;  // the most that the server may map
+  uint64_t file_bytes;    // the most that its files may hold
+  // The paths of logs and of their folders, each ending with a zero, and then another zero.
+  std::array<char, kMaxLogNameBytes> logs;
   uint64_t injection_seed;
   int64_t spin_ns;
   uint32_t service_address;
@@ -68,6 +89,13 @@ struct Control {
   uint64_t binaries_hash;
   uint64_t addresses_hash;
   uint64_t processor_hash;
+
+  // From the guest, at any time: see core/refusals.h.
+  Verdict unprotectable;  // the server can't be a guest, and the guest has ended
+  Verdict unlike_twin;    // this machine can't be the backup
+  std::atomic<uint32_t> remark_count;
+  std::array<Remark, kMaxRemarks> remarks;
+  std::atomic<uint16_t> listening_port;  // the last that clients could reach
 
   alignas(128) std::atomic<uint64_t> used_bytes;
   alignas(128) std::atomic<uint32_t> resumes;

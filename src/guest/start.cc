@@ -10,7 +10,7 @@
 #include "guest/core/machine.h"
 #include "guest/core/scheduler.h"
 #include "guest/core/window.h"
-#include "guest/files/paths.h"
+#include "guest/filesystem/paths.h"
 
 extern "C" {
 extern const char abreast_untrapped_begin[];
@@ -55,7 +55,7 @@ ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start() {
   move_into_image();
   take_fingerprint();
   window::start();
-  open_standard_streams();
+  start_filesystem();
   long userfault_fd = kernel(SYS_userfaultfd, O_CLOEXEC | O_NONBLOCK | UFFD_USER_MODE_ONLY);
   control().userfault_fd = std::max(userfault_fd, -1L);
   or_die(kernel(SYS_prctl, PR_SET_DUMPABLE, 0), "forbid core dumps");

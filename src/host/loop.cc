@@ -72,8 +72,12 @@ void Loop::look(Time deadline) {
 bool Loop::read_guest() {
   // Whatever a dead guest left in its ring is dropped with it.
   if (auto how = ready(kGuestExit) ? machine_.guest().exit_reason() : std::nullopt) {
+    if (auto why = machine_.guest().unprotectable()) {
+      throw Error("The server cannot be protected: " + *why + ".");
+    }
     node_.on_guest_lost(*how);
   }
+  if (auto why = machine_.guest().unlike_twin()) node_.on_guest_unlike_twin(*why);
   size_t count = 0;
   for (; count < kMaxRecordsAtOnce; ++count) {
     auto record = machine_.guest().output().read(record_);
@@ -126,6 +130,7 @@ std::string Loop::answer(const std::string& command) {
   return admin::status_json(status, {.name = config_.machine.name,
                                      .service = config_.service.name,
                                      .guest_pid = machine_.guest().pid(),
+                                     .remarks = machine_.guest().remarks(),
                                      .images_equal = verdicts.equal,
                                      .images_different = verdicts.different,
                                      .frames_not_received = frames.receive_drops,

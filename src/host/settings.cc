@@ -59,7 +59,10 @@ launch::GuestProcess::Options guest_options(const config::Config& config) {
   return {.command = guest.command,
           .environment = guest.environment,
           .user = guest.user,
+          .folder = guest.folder,
           .memory_mib = guest.memory_mib,
+          .files_mib = guest.files_mib,
+          .logs = guest.logs,
           .inject = guest.inject == config::Inject::kAll     ? launch::Inject::kAll
                     : guest.inject == config::Inject::kStack ? launch::Inject::kStack
                                                              : launch::Inject::kNone,

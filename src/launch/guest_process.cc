@@ -23,6 +23,7 @@ using guest::kPageBytes;
 // runtime's buffers at their worst. Like the rest, it costs nothing until it is touched.
 constexpr uint64_t kSpareImageBytes = (uint64_t{1} << 30) + guest::kNotedBytes;
 constexpr uint64_t kImageBytesPerConnection = 16 << 10;
+constexpr uint64_t kImageBytesPerFileByte = 2;  // a file's last piece may be half of its room
 constexpr uint64_t kUserAddressEnd = uint64_t{1} << 47;
 constexpr const char* kUnsoundLayout = "The guest reported an unsound memory layout.";
 
@@ -50,13 +51,35 @@ uint64_t hash_of(const std::vector<std::string>& strings, uint64_t hash) {
   return hash + strings.size();
 }
 
+// As the guest will see them: without dots or symbolic links.
+std::string log_names(const std::vector<std::filesystem::path>& logs) {
+  std::string names;
+  for (const std::filesystem::path& log : logs) {
+    std::string name = weakly_canonical(absolute(log));
+    if (name.ends_with('/')) name.pop_back();
+    if (name.empty()) throw Error("The root folder can't be one of guest.logs.");
+    names.append(name).push_back(0);
+  }
+  if (names.size() >= guest::kMaxLogNameBytes) throw Error("The list guest.logs is too long.");
+  return names;
+}
+
+// The guest may have written anything there.
+std::string printable(std::span<const char> text) {
+  std::string copy(text.begin(), text.end());
+  copy.resize(std::strlen(copy.c_str()));
+  std::ranges::replace_if(
+      copy, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
+  return copy;
+}
+
 }  // namespace
 
 void GuestProcess::Unmap::operator()(Control* control) const { munmap(control, sizeof(Control)); }
 
 GuestProcess::GuestProcess(const Options& options)
-    : image_bytes_((options.memory_mib << 20) + kSpareImageBytes +
-                   options.max_connections * kImageBytesPerConnection),
+    : image_bytes_(((options.memory_mib + kImageBytesPerFileByte * options.files_mib) << 20) +
+                   kSpareImageBytes + options.max_connections * kImageBytesPerConnection),
       image_(make_memory("abreast-image", image_bytes_)),
       control_fd_(make_memory("abreast-control", sizeof(Control))),
       control_(map_control(control_fd_)),
@@ -68,6 +91,10 @@ GuestProcess::GuestProcess(const Options& options)
                              0)) {
   control_->image_bytes = image_bytes_;
   control_->memory_bytes = options.memory_mib << 20;
+  control_->file_bytes = options.files_mib << 20;
+  std::string logs = log_names(options.logs);
+  std::ranges::copy(logs, control_->logs.begin());
+  files_hash_ = hash_of({logs}, options.files_mib);
   control_->spin_ns = options.spin.count();
   control_->service_address = options.service.value;
   control_->max_connections = options.max_connections;
@@ -100,6 +127,24 @@ std::optional<std::string> GuestProcess::exit_reason() const {
 bool GuestProcess::is_stopped() const {
   siginfo_t status{};
   return waitid(P_PID, pid_, &status, WSTOPPED | WNOHANG | WNOWAIT) == 0 && status.si_pid != 0;
+}
+
+Remarks GuestProcess::remarks() const {
+  Remarks remarks;
+  size_t count = std::min<size_t>(control_->remark_count, guest::kMaxRemarks);
+  for (const guest::Remark& remark : std::span(control_->remarks).first(count)) {
+    if (std::string call = printable(remark.call); call.empty()) {
+      remarks.advice.push_back(printable(remark.text));
+    } else {
+      remarks.refusals.push_back({call, printable(remark.text)});
+    }
+  }
+  return remarks;
+}
+
+std::optional<std::string> GuestProcess::reason_of(const guest::Verdict& verdict) {
+  if (verdict.given == 0) return std::nullopt;
+  return printable(verdict.reason);
 }
 
 void GuestProcess::set_host_asleep(bool asleep) {
@@ -162,6 +207,7 @@ Fingerprint GuestProcess::fingerprint() const {
   return {{"programs or libraries", control_->binaries_hash},
           {"commands or environments", command_hash_},
           {"service addresses, memory_mib or max_connections", settings_hash_},
+          {"logs or files_mib", files_hash_},
           {"address layouts", control_->addresses_hash},
           {"processor features", control_->processor_hash}};
 }

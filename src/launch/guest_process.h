@@ -7,6 +7,7 @@
 
 #include <sys/types.h>
 
+#include <filesystem>
 #include <map>
 #include <memory>
 #include <optional>
@@ -31,13 +32,27 @@ using OutputRing = RingReader<guest::kRingBytes>;
 // "The two guests' ... differ."
 using Fingerprint = std::map<std::string, uint64_t>;
 
+// What the runtime has had to say about the server, in printable text.
+struct Remarks {
+  struct Refusal {
+    std::string call;
+    std::string reason;
+  };
+
+  std::vector<Refusal> refusals;
+  std::vector<std::string> advice;
+};
+
 class GuestProcess {
  public:
   struct Options {
     std::vector<std::string> command;      // a bare name is looked for in PATH
     std::vector<std::string> environment;  // "NAME=value"; nothing is inherited
     std::string user = "nobody";
+    std::string folder;  // to start in; empty for the current one
     uint64_t memory_mib = 8192;
+    uint64_t files_mib = 256;
+    std::vector<std::filesystem::path> logs;  // files, or folders of them
     Inject inject = Inject::kNone;
     std::string runtime;  // the path of libabreast-guest.so
     wire::Ipv4Address service;
@@ -61,6 +76,14 @@ class GuestProcess {
   std::optional<std::string> exit_reason() const;
   // By a signal. Any thread may ask.
   bool is_stopped() const;
+
+  Remarks remarks() const;
+  // Why the server can't be protected, if that is why the guest has ended.
+  std::optional<std::string> unprotectable() const { return reason_of(control_->unprotectable); }
+  // Why this guest couldn't take its twin's place.
+  std::optional<std::string> unlike_twin() const { return reason_of(control_->unlike_twin); }
+  // The last port on which the server began to listen for clients, or 0.
+  uint16_t listening_port() const { return control_->listening_port; }
 
   // To sleep: set_host_asleep(true), check that output() is empty, poll wake_fd(), and then
   // set_host_asleep(false), which also clears wake_fd(), by a system call.
@@ -106,6 +129,8 @@ class GuestProcess {
     void operator()(guest::Control* control) const;
   };
 
+  static std::optional<std::string> reason_of(const guest::Verdict& verdict);
+
   uint64_t image_bytes_;
   Descriptor image_;
   Descriptor control_fd_;
@@ -115,6 +140,7 @@ class GuestProcess {
   OutputRing output_;
   uint64_t command_hash_ = 0;
   uint64_t settings_hash_ = 0;
+  uint64_t files_hash_ = 0;
   mutable std::atomic<uint64_t> used_bytes_ = 0;
   pid_t pid_ = -1;
   Descriptor pidfd_;

@@ -26,6 +26,7 @@ struct Plan {
   uid_t user;
   gid_t group;
   pid_t parent;
+  const char* folder;
   const char* runtime_path;
   char* const* arguments;
   char* const* environment;
@@ -92,6 +93,7 @@ std::vector<char*> pointers_to(std::vector<std::string>& strings) {
   check(personality(ADDR_NO_RANDOMIZE), "turn off the guest's address randomization");
   setsid();  // a terminal's Ctrl-C is for the host
   umask(077);
+  if (*plan.folder != 0) check(chdir(plan.folder), "enter the guest's folder");
 
   if (plan.user != geteuid()) {
     const char* action = "run the guest as its user (that needs CAP_SETUID and CAP_SETGID)";
@@ -156,6 +158,7 @@ pid_t spawn(const GuestProcess::Options& options, const SharedDescriptors& share
                    .user = user.pw_uid,
                    .group = user.pw_gid,
                    .parent = getpid(),
+                   .folder = options.folder.c_str(),
                    .runtime_path = runtime_path.c_str(),
                    .arguments = pointers_to(arguments).data(),
                    .environment = pointers_to(environment).data(),

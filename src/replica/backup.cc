@@ -49,6 +49,11 @@ bool Backup::on_message(const Message& message) {
 }
 
 void Backup::on_heartbeat(const Heartbeat& heartbeat) {
+  // Only on hearing from a healthy primary: otherwise this may be the last copy of the state.
+  if (unlike_twin_ && heartbeat.sickness == Sickness::kNone) {
+    return replica_.machine.fail(
+        fmt::format("This machine cannot be the twin of {}: {}.", primary_.name, *unlike_twin_));
+  }
   heard_at_ = replica_.clocks.awake;
   heartbeat_ = heartbeat;
   replica_.service_clock.follow(heartbeat.stamp_ns, replica_.clocks.now);

@@ -16,6 +16,7 @@ class Backup : public Role {
   void on_guest_consumed(const wire::Consumed& consumed) override { send(consumed); }
   void on_guest_parked() override;
   void on_guest_lost(const std::string& how) override;
+  void on_guest_unlike_twin(const std::string& why) override { unlike_twin_ = why; }
   void on_link_down(const std::string& reason) override;
   bool on_message(const Message& message) override;
   void on_image(ImageEvent event, uint64_t checkpoint) override;
@@ -36,6 +37,7 @@ class Backup : public Role {
   Time heard_at_;
   Heartbeat heartbeat_;
   std::optional<std::string> link_lost_;
+  std::optional<std::string> unlike_twin_;
   // Once false, nothing more goes to the primary, and nothing more is taken from it.
   bool agreeing_ = true;
 

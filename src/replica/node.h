@@ -27,6 +27,8 @@ class Node {
   void on_guest_record(Bytes record);
   // `how` completes "The guest ...".
   void on_guest_lost(const std::string& how);
+  // The guest couldn't do all that its twin can. A backup then fails. A primary carries on.
+  void on_guest_unlike_twin(const std::string& why) { role_->on_guest_unlike_twin(why); }
 
   // Whether a link that another machine has dialled may be given to on_link_up() now.
   bool accepts_link() const { return role_->accepts_link(); }

@@ -45,6 +45,7 @@ class Role {
   virtual void on_guest_consumed(const wire::Consumed& /*consumed*/) {}
   virtual void on_guest_parked() {}
   virtual void on_guest_lost(const std::string& how) = 0;
+  virtual void on_guest_unlike_twin(const std::string& /*why*/) {}
 
   virtual bool accepts_link() const { return false; }
   virtual void on_link_up() {}

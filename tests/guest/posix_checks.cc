@@ -172,9 +172,9 @@ void check_files() {
 
 void try_to_escape() {
   ABREAST_CHECK(socket(AF_INET, SOCK_DGRAM, 0) == -1);
-  ABREAST_CHECK(fork() == -1);
-  ABREAST_CHECK(mkdir("/tmp/made-by-a-guest", 0700) == -1);
-  ABREAST_CHECK(open("/tmp/made-by-a-guest", O_RDWR | O_CREAT, 0600) == -1);
+  ABREAST_CHECK(syscall(SYS_shmget, 0, kPage, 0600) == -1);
+  ABREAST_CHECK(mkfifo("/tmp/made-by-a-guest", 0600) == -1);
+  ABREAST_CHECK(open("/dev/ptmx", O_RDWR) == -1);
 }
 
 }  // namespace

@@ -1,15 +1,17 @@
 // Every system call that the server makes comes here, unless interposed.cc took a short cut.
-#include <utility>
+#include <sched.h>
 
+#include "guest/calls/call.h"
+#include "guest/calls/filesystem.h"
 #include "guest/calls/memory.h"
 #include "guest/calls/process.h"
 #include "guest/calls/signals.h"
 #include "guest/core/entropy.h"
 #include "guest/core/kernel.h"
+#include "guest/core/refusals.h"
 #include "guest/files/channels.h"
 #include "guest/files/descriptors.h"
 #include "guest/files/epoll.h"
-#include "guest/files/paths.h"
 #include "guest/files/timer_file.h"
 #include "guest/files/transfer.h"
 #include "guest/tcp/socket.h"
@@ -18,15 +20,6 @@ namespace abreast::guest {
 namespace {
 
 using namespace tcp;
-
-// Calls `function` with as many of the registers as it takes.
-template <typename... Parameters>
-long call(long (*function)(Parameters...), const long* arguments) {
-  return [&]<size_t... kIndex>(std::index_sequence<kIndex...>) {
-    return function((Parameters)arguments[kIndex]...);
-  }
-  (std::index_sequence_for<Parameters...>());
-}
 
 const char* name_of(long number) {
   switch (number) {
@@ -43,6 +36,11 @@ long refuse_call(long number) {
       return -ENOSYS;
     case SYS_clone:
       return refuse("clone", "a guest can neither fork nor start a thread", ENOSYS);
+    case SYS_fork:
+    case SYS_vfork:
+    case SYS_execve:
+    case SYS_execveat:
+      return refuse_process(name_of(number));
     case SYS_connect:
       return refuse("connect", "a guest only accepts connections", ENETUNREACH);
     default:
@@ -52,11 +50,8 @@ long refuse_call(long number) {
 
 }  // namespace
 
-#define ABREAST_SERVE(name) \
-  case SYS_##name:          \
-    return call(sys_##name, arguments)
-
 extern "C" long abreast_dispatch(long number, const long* arguments) {
+  if (auto result = serve_filesystem_call(number, arguments)) return *result;
   switch (number) {
     ABREAST_SERVE(read);
     ABREAST_SERVE(readv);
@@ -91,19 +86,10 @@ extern "C" long abreast_dispatch(long number, const long* arguments) {
     ABREAST_SERVE(eventfd2);
     ABREAST_SERVE(pipe);
     ABREAST_SERVE(pipe2);
-    ABREAST_SERVE(socketpair);
     ABREAST_SERVE(signalfd4);
     ABREAST_SERVE(timerfd_create);
     ABREAST_SERVE(timerfd_settime);
     ABREAST_SERVE(timerfd_gettime);
-
-    ABREAST_SERVE(open);
-    ABREAST_SERVE(creat);
-    ABREAST_SERVE(openat);
-    ABREAST_SERVE(newfstatat);
-    ABREAST_SERVE(lseek);
-    ABREAST_SERVE(pread64);
-    ABREAST_SERVE(getdents64);
 
     ABREAST_SERVE(mmap);
     ABREAST_SERVE(munmap);
@@ -134,7 +120,6 @@ extern "C" long abreast_dispatch(long number, const long* arguments) {
     ABREAST_SERVE(prlimit64);
     ABREAST_SERVE(getrusage);
     ABREAST_SERVE(times);
-    ABREAST_SERVE(umask);
     ABREAST_SERVE(prctl);
     ABREAST_SERVE(sched_getaffinity);
     ABREAST_SERVE(getcpu);
@@ -172,12 +157,6 @@ extern "C" long abreast_dispatch(long number, const long* arguments) {
       return -ECHILD;
 
     // These only look.
-    case SYS_stat:
-    case SYS_lstat:
-    case SYS_statfs:
-    case SYS_access:
-    case SYS_readlink:
-    case SYS_getcwd:
     case SYS_getuid:
     case SYS_geteuid:
     case SYS_getgid:
@@ -186,17 +165,8 @@ extern "C" long abreast_dispatch(long number, const long* arguments) {
     case SYS_getresgid:
     case SYS_getgroups:
       return kernel(number, arguments[0], arguments[1], arguments[2]);
-    case SYS_statx:
-    case SYS_faccessat:
-    case SYS_faccessat2:
-    case SYS_readlinkat:
-      return look_at_path(number, arguments);
 
     // These would change nothing that the server can see.
-    case SYS_fsync:
-    case SYS_fdatasync:
-    case SYS_fadvise64:
-      return call(succeed_if_open, arguments);
     case SYS_setrlimit:
     case SYS_setpriority:
     case SYS_sched_setaffinity:
@@ -206,6 +176,10 @@ extern "C" long abreast_dispatch(long number, const long* arguments) {
     case SYS_munlockall:
     case SYS_msync:
       return 0;
+
+    case SYS_clone:
+      if ((arguments[0] & CLONE_THREAD) == 0) return refuse_process("fork");
+      return refuse_call(number);
 
     default:
       return refuse_call(number);

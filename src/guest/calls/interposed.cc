@@ -5,6 +5,7 @@
 #include "guest/files/descriptors.h"
 #include "guest/files/epoll.h"
 #include "guest/files/transfer.h"
+#include "guest/filesystem/unix_sockets.h"
 #include "guest/tcp/socket.h"
 
 extern "C" [[noreturn]] void __chk_fail();
@@ -30,6 +31,7 @@ size_t checked(size_t count, size_t capacity) {
 #define ABREAST_INTERPOSE(name, parameters, result)            \
   ABREAST_EXPORT long interposed_##name parameters asm(#name); \
   long interposed_##name parameters { return with_errno(result); }
+#define ABREAST_OF_SOCKET(function) (local::is_socket(fd) ? local::function : tcp::function)
 
 // clang-format off
 ABREAST_INTERPOSE(read, (int fd, void* buffer, size_t count), sys_read(fd, buffer, count))
@@ -50,11 +52,11 @@ ABREAST_INTERPOSE(sendmsg, (int fd, const msghdr* message, int flags),
                   sys_sendmsg(fd, message, flags))
 
 ABREAST_INTERPOSE(accept, (int fd, sockaddr* address, socklen_t* length),
-                  tcp::sys_accept(fd, address, length))
+                  ABREAST_OF_SOCKET(sys_accept)(fd, address, length))
 ABREAST_INTERPOSE(accept4, (int fd, sockaddr* address, socklen_t* length, int flags),
-                  tcp::sys_accept4(fd, address, length, flags))
+                  ABREAST_OF_SOCKET(sys_accept4)(fd, address, length, flags))
 ABREAST_INTERPOSE(setsockopt, (int fd, int level, int name, const void* value, socklen_t length),
-                  tcp::sys_setsockopt(fd, level, name, value, length))
+                  ABREAST_OF_SOCKET(sys_setsockopt)(fd, level, name, value, length))
 ABREAST_INTERPOSE(close, (int fd), sys_close(fd))
 
 ABREAST_INTERPOSE(epoll_ctl, (int epoll_fd, int operation, int fd, const epoll_event* event),

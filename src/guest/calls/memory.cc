@@ -2,11 +2,12 @@
 
 #include <sys/mman.h>
 
+#include "guest/core/code.h"
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
 #include "guest/core/window.h"
 #include "guest/files/descriptors.h"
-#include "guest/files/disk_file.h"
+#include "guest/filesystem/image_file.h"
 
 namespace abreast::guest {
 namespace {
@@ -15,7 +16,6 @@ using window::whole_pages;
 
 // When the break can go no further, malloc carries on with mmap.
 constexpr size_t kMaxBreakBytes = 32 << 20;
-constexpr const char* kNoNewCode = "code can't be loaded or generated after the start";
 
 size_t mapped_bytes = 0;
 uintptr_t break_start = 0;
@@ -38,11 +38,12 @@ long map_at(uintptr_t address, size_t bytes, bool replace) {
     return refuse("mmap", "a fixed address must lie in an earlier mapping", ENOMEM);
   }
   if (!replace && !window::is_free(address, bytes)) return -EEXIST;
+  if (long failure = unshare_files(address, bytes)) return failure;
   mapped_bytes += window::take_at(address, bytes);
   return address;
 }
 
-long copy_file(DiskFile& file, int64_t offset, MutableBytes destination) {
+long copy_file(StoredFile& file, int64_t offset, MutableBytes destination) {
   while (!destination.empty()) {
     long count = file.read_at(destination, offset);
     if (count <= 0) return count;
@@ -52,32 +53,45 @@ long copy_file(DiskFile& file, int64_t offset, MutableBytes destination) {
   return 0;
 }
 
+long map_file(StoredFile& file, int64_t offset, MutableBytes mapping, bool shared) {
+  if (long failure = copy_file(file, offset, mapping)) return failure;
+  return shared && file.node() != nullptr ? share_file(*file.node(), mapping, offset) : 0;
+}
+
 }  // namespace
 
 long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, int64_t offset) {
   bytes = whole_pages(bytes);
   if (bytes == 0) return -EINVAL;
-  if ((protection & PROT_EXEC) != 0) return refuse("mmap", kNoNewCode, EPERM);
-  DiskFile* file = nullptr;
+  bool shared = (flags & MAP_SHARED) != 0;
+  StoredFile* file = nullptr;
   if ((flags & MAP_ANONYMOUS) == 0) {
-    file = find_file_of<DiskFile>(fd);
+    file = find_file_of<StoredFile>(fd);
     if (file == nullptr) return wrong_file(fd, ENODEV);
-    if ((flags & MAP_SHARED) != 0 && (protection & PROT_WRITE) != 0) return -EACCES;
+    if (offset < 0 || offset % kPageBytes != 0) return -EINVAL;
+    bool writes = shared && (protection & PROT_WRITE) != 0;
+    if (!file->readable() || (writes && !file->writable())) return -EACCES;
   }
   long mapped = (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0
                     ? map_at(address, bytes, (flags & MAP_FIXED_NOREPLACE) == 0)
                     : map_anywhere(bytes);
-  if (mapped < 0 || file == nullptr) return mapped;
-  long copied = copy_file(*file, offset, {reinterpret_cast<uint8_t*>(mapped), bytes});
-  if (copied == 0) return mapped;
+  if (mapped < 0) return mapped;
+  long failure = set_executable(mapped, bytes, (protection & PROT_EXEC) != 0);
+  if (failure == 0 && file != nullptr) {
+    failure = map_file(*file, offset, {reinterpret_cast<uint8_t*>(mapped), bytes}, shared);
+  }
+  if (failure == 0) return mapped;
   sys_munmap(mapped, bytes);
-  return copied;
+  return failure;
 }
 
 long sys_munmap(uintptr_t address, size_t bytes) {
   bytes = whole_pages(bytes);
   if (address % kPageBytes != 0 || bytes == 0) return -EINVAL;
-  if (window::contains(address, bytes)) mapped_bytes -= window::give_back(address, bytes);
+  if (!window::contains(address, bytes)) return 0;
+  if (long failure = unshare_files(address, bytes)) return failure;
+  set_executable(address, bytes, false);
+  mapped_bytes -= window::give_back(address, bytes);
   return 0;
 }
 
@@ -89,6 +103,9 @@ long sys_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags) {
   }
   if (address % kPageBytes != 0 || bytes == 0 || new_bytes == 0) return -EINVAL;
   if (!window::contains(address, bytes)) return -EFAULT;
+  if (holds_shared_file(address, bytes)) {
+    return refuse("mremap", "a shared mapping of a file can't be resized", EINVAL);
+  }
   if (new_bytes < bytes) sys_munmap(address + new_bytes, bytes - new_bytes);
   if (new_bytes <= bytes) return address;
   size_t growth = new_bytes - bytes;
@@ -103,8 +120,14 @@ long sys_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags) {
   return moved;
 }
 
-long sys_mprotect(uintptr_t, size_t, int protection) {
-  return (protection & PROT_EXEC) != 0 ? refuse("mprotect", kNoNewCode, EPERM) : 0;
+long sys_mprotect(uintptr_t address, size_t bytes, int protection) {
+  bytes = whole_pages(bytes);
+  bool executable = (protection & PROT_EXEC) != 0;
+  if (address % kPageBytes != 0) return -EINVAL;
+  if (bytes != 0 && window::contains(address, bytes))
+    return set_executable(address, bytes, executable);
+  return executable ? refuse("mprotect", "only what the server has mapped can become code", EACCES)
+                    : 0;
 }
 
 long sys_madvise(uintptr_t address, size_t bytes, int advice) {
@@ -112,7 +135,7 @@ long sys_madvise(uintptr_t address, size_t bytes, int advice) {
   if (address % kPageBytes != 0) return -EINVAL;
   if (advice != MADV_DONTNEED && advice != MADV_REMOVE) return 0;
   if (!window::contains(address, bytes)) return -EINVAL;
-  window::zero(address, bytes);
+  if (!holds_shared_file(address, bytes)) window::zero(address, bytes);
   return 0;
 }
 

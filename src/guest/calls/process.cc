@@ -17,7 +17,6 @@ namespace {
 
 constexpr int64_t kClockTickNs = 10 * kMillisecond;
 
-mode_t creation_mask = 022;
 std::array<char, 16> thread_name = {"guest"};
 
 int64_t uptime_ns() { return now_ns() - when_clock_shows(CLOCK_BOOTTIME, 0); }
@@ -70,8 +69,6 @@ long sys_times(tms* usage) {
   if (usage != nullptr) *usage = {};
   return uptime_ns() / kClockTickNs;
 }
-
-long sys_umask(mode_t mask) { return std::exchange(creation_mask, mask & 0777); }
 
 long sys_prctl(int operation, char* name) {
   switch (operation) {

@@ -23,7 +23,6 @@ long sys_getrlimit(int resource, rlimit* limit);
 long sys_prlimit64(pid_t process, int resource, const rlimit* limit, rlimit* previous);
 long sys_getrusage(int who, rusage* usage);
 long sys_times(tms* usage);
-long sys_umask(mode_t mask);
 long sys_prctl(int operation, char* name);
 long sys_sched_getaffinity(pid_t process, size_t bytes, uint64_t* processors);
 long sys_getcpu(unsigned* processor, unsigned* node);

@@ -9,8 +9,6 @@
 namespace abreast::guest {
 namespace {
 
-constexpr size_t kMaxRefusalsTold = 128;
-
 template <typename... Values>
 void say(const char* format, Values... values) {
   std::array<char, 512> line;
@@ -36,18 +34,6 @@ void warn(const char* sentence) { say("abreast guest: %s\n", sentence); }
 void die(const char* sentence) {
   warn(sentence);
   exit_with_failure();
-}
-
-long refuse(const char* call, const char* reason, int error) {
-  static std::array<std::pair<const char*, const char*>, kMaxRefusalsTold> told;
-  for (auto& entry : told) {
-    if (entry == std::pair(call, reason)) break;
-    if (entry.first != nullptr) continue;
-    entry = {call, reason};
-    say("abreast guest: The system call %s was refused: %s.\n", call, reason);
-    break;
-  }
-  return -error;
 }
 
 }  // namespace abreast::guest

@@ -22,6 +22,29 @@ struct OpenedFile {
   int fd = 0;
 };
 
+// The signature of one version of a file on this machine's disk.
+struct SignedFile {
+  uint64_t key = 0;
+  uint64_t signature = 0;
+};
+
+inline constexpr size_t kMaxCodeRanges = 1024;
+
+// The parts of the window that can be executed. No two overlap.
+struct CodeRanges {
+  struct Range {
+    uintptr_t begin;
+    uintptr_t end;
+
+    bool operator==(const Range&) const = default;
+  };
+
+  std::span<const Range> used() const { return {ranges.data(), count}; }
+
+  size_t count;
+  std::array<Range, kMaxCodeRanges> ranges;
+};
+
 struct Machine {
   // The pages noted in this batch.
   struct Notes {
@@ -33,12 +56,17 @@ struct Machine {
   alignas(64) std::array<uint8_t, 256 << 10> stack;  // for making the image, and for parking
   alignas(64) std::array<uint8_t, 64 << 10> signal_stack;
   alignas(64) std::array<uint8_t, 2 * wire::kMaxRecordBytes> record;
+  alignas(64) std::array<uint8_t, 64 << 10> file_block;
   RingReader<kRingBytes> input;
   RingWriter<kRingBytes> output;
   bool unpublished;
   uint32_t resumes_seen;
   uint64_t injection_state;
-  std::array<OpenedFile, 64> opened_files;
+  std::array<OpenedFile, 512> opened_files;
+  std::array<SignedFile, 16384> signed_files;
+  bool files_checked;
+  CodeRanges code_ranges;
+  uint64_t published_remarks_hash;
   Notes notes;
 };
 

@@ -3,12 +3,15 @@
 #include <utility>
 
 #include "guest/core/clock.h"
+#include "guest/core/code.h"
 #include "guest/core/entropy.h"
 #include "guest/core/heap.h"
 #include "guest/core/kernel.h"
 #include "guest/core/noted.h"
+#include "guest/core/refusals.h"
 #include "guest/core/window.h"
 #include "guest/files/timer_file.h"
+#include "guest/filesystem/disk_file.h"
 #include "guest/tcp/stack.h"
 
 namespace abreast::guest {
@@ -79,6 +82,9 @@ void finish_batch(int64_t deadline_ns) {
   if ((batch.flags & wire::Batch::kCut) == 0) return;
   park();
   window::publish_mark();
+  apply_code_ranges();
+  publish_remarks();
+  check_open_files();
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 
 #include "guest/core/kernel.h"
 #include "guest/files/epoll.h"
+#include "guest/files/pipe_end.h"
 
 namespace abreast::guest {
 namespace {
@@ -120,8 +121,18 @@ long sys_fcntl(int fd, int command, long argument) {
     case F_SETFL:
       set_status_flags(*file, kChangeableFlags, value);
       return 0;
+    case F_GETPIPE_SZ:
+    case F_SETPIPE_SZ:
+      return file->kind == File::Kind::kPipe ? long{PipeEnd::kMaxUnreadBytes} : -EBADF;
+    // There is no other process to lock out.
+    case F_GETLK:
+      reinterpret_cast<struct flock*>(argument)->l_type = F_UNLCK;
+      return 0;
+    case F_SETLK:
+    case F_SETLKW:
+      return 0;
     default:
-      return refuse("fcntl", "only duplicating and the flags are supported", EINVAL);
+      return refuse("fcntl", "only duplicating, the flags and locks are supported", EINVAL);
   }
 }
 

@@ -169,7 +169,7 @@ long sys_epoll_ctl(int epoll_fd, int operation, int fd, const epoll_event* event
   if (file == nullptr) return -EBADF;
   if (epoll == nullptr || epoll == file) return wrong_file(epoll_fd, EINVAL);
   if (operation < EPOLL_CTL_ADD || operation > EPOLL_CTL_MOD) return -EINVAL;
-  if (file->kind == File::Kind::kDisk) return -EPERM;
+  if (file->kind == File::Kind::kStored) return -EPERM;
   if (operation != EPOLL_CTL_DEL && event == nullptr) return -EFAULT;
   return epoll->change(operation, fd, *file, event);
 }

@@ -7,7 +7,7 @@
 #include "guest/calls/signals.h"
 #include "guest/core/kernel.h"
 #include "guest/files/descriptors.h"
-#include "guest/files/disk_file.h"
+#include "guest/filesystem/stored_file.h"
 
 namespace abreast::guest {
 namespace {
@@ -92,8 +92,10 @@ long sys_sendmsg(int fd, const msghdr* message, int flags) {
 }
 
 long sys_sendfile(int fd, int source_fd, int64_t* offset, size_t count) {
-  auto* source = find_file_of<DiskFile>(source_fd);
+  auto* source = find_file_of<StoredFile>(source_fd);
   if (source == nullptr) return wrong_file(source_fd, EINVAL);
+  if (!source->readable()) return -EBADF;
+  if (offset != nullptr && *offset < 0) return -EINVAL;
   int64_t start = offset != nullptr ? *offset : source->seek(0, SEEK_CUR);
   std::array<uint8_t, 16 << 10> block;
   size_t total = 0;

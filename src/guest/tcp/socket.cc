@@ -4,6 +4,7 @@
 
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
+#include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
 #include "guest/files/transfer.h"
 #include "guest/tcp/listener.h"
@@ -26,7 +27,7 @@ long bind_ipv4(Listener& listener, wire::Ipv4Address address, uint16_t port) {
   if (address.value >> 24 != kLoopbackNetwork) {
     return refuse("bind", "a guest has only the service's address", EADDRNOTAVAIL);
   }
-  warn("The server listens on a loopback address, where no client can reach it.");
+  remark_at_start("The server listens on a loopback address, where no client can reach it.");
   return listener.bind(address, port, false);
 }
 
@@ -95,6 +96,7 @@ long sys_listen(int fd) {
   auto* listener = find_file_of<Listener>(fd);
   if (listener == nullptr) return not_a_listener(fd);
   listener->listen();
+  if (Listener::find(listener->port()) == listener) control().listening_port = listener->port();
   return 0;
 }
 
@@ -108,6 +110,7 @@ long sys_accept4(int fd, sockaddr* address, socklen_t* length, int flags) {
   return retry_while_blocked(*listener, false, 0, [&]() -> long {
     Connection* connection = listener->dequeue();
     if (connection == nullptr) return -EAGAIN;
+    begin_serving();
     connection->report_address(connection->tuple.client, connection->tuple.client_port, address,
                                length);
     return install(connection, flags);

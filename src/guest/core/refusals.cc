@@ -1,0 +1,91 @@
+#include "guest/core/refusals.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cstdio>
+
+#include "guest/core/kernel.h"
+#include "guest/core/machine.h"
+
+namespace abreast::guest {
+namespace {
+
+// So that advice about many files leaves room for the refusals.
+constexpr size_t kMaxAdvice = 16;
+
+bool serving = false;
+std::array<Remark, kMaxRemarks> remarks;
+size_t remark_count = 0;
+size_t advice_count = 0;
+uint64_t remarks_hash = 0;
+
+template <typename... Values>
+Sentence sentence_of(const char* format, Values... values) {
+  Sentence sentence{};
+  std::snprintf(sentence.data(), sentence.size(), format, values...);
+  return sentence;
+}
+
+// Says whether it is new.
+bool add(const Remark& remark) {
+  auto* end = remarks.begin() + remark_count;
+  if (end == remarks.end() || std::find(remarks.begin(), end, remark) != end) return false;
+  remarks[remark_count++] = remark;
+  remarks_hash = XXH3_64bits_withSeed(&remark, sizeof remark, remarks_hash);
+  publish_remarks();
+  return true;
+}
+
+void give(Verdict& verdict, const Sentence& sentence) {
+  if (verdict.given != 0) return;
+  verdict.reason = sentence;
+  verdict.given = 1;
+}
+
+}  // namespace
+
+void begin_serving() {
+  if (!serving) serving = true;  // a store would dirty the page each time
+}
+
+long refuse(const char* call, const char* reason, int error) {
+  Remark remark{.text = sentence_of("%s", reason)};
+  std::snprintf(remark.call.data(), remark.call.size(), "%s", call);
+  if (add(remark)) warn(sentence_of("The system call %s was refused: %s.", call, reason).data());
+  return -error;
+}
+
+long refuse_process(const char* call) {
+  long result = refuse(call, "a guest is one process, and can't start another", ENOSYS);
+  if (serving) return result;
+  give(control().unprotectable,
+       sentence_of("it called %s as it started. Set it to stay in the foreground, in one process, "
+                   "without workers or helper programs",
+                   call));
+  die("The server can't be protected.");
+}
+
+void remark_at_start(const char* format, const char* text) {
+  if (serving || advice_count == kMaxAdvice) return;
+  Remark remark{.text = sentence_of(format, text)};
+  if (!add(remark)) return;
+  ++advice_count;
+  warn(remark.text.data());
+}
+
+long report_unlike_file(const char* path) {
+  give(control().unlike_twin, sentence_of("the server has %s open, and this machine's copy is "
+                                          "missing or different",
+                                          path));
+  return refuse("read", "an open file is missing or different on this machine", EIO);
+}
+
+void publish_remarks() {
+  if (machine().published_remarks_hash == remarks_hash) return;
+  machine().published_remarks_hash = remarks_hash;
+  std::copy_n(remarks.begin(), remark_count, control().remarks.begin());
+  control().remark_count = remark_count;
+}
+
+}  // namespace abreast::guest

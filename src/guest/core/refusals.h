@@ -1,0 +1,25 @@
+// What the runtime tells the operator about the server: once on standard error, and in the status.
+// The list is in the image, so it outlives a failover. refuse(), in kernel.h, adds to it too.
+//
+// None of it may hold anything that a client has sent.
+#pragma once
+
+namespace abreast::guest {
+
+// From the server's first accepted connection on. Until then it holds nothing that could be lost.
+void begin_serving();
+
+// For a call that would make or become another process. A server that does that as it starts is
+// built around it, so the guest ends, and its host with it. Later it is only refused.
+long refuse_process(const char* call);
+
+// Advice. `format` takes one string, so it is given only before any client has been served.
+void remark_at_start(const char* format, const char* text = "");
+
+// This machine's copy of a file that the server has open is not the twin's. Returns -EIO.
+long report_unlike_file(const char* path);
+
+// Call after a park, when the image may be the twin's.
+void publish_remarks();
+
+}  // namespace abreast::guest

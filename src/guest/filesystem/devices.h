@@ -1,0 +1,21 @@
+// The parts of /dev and /proc that the runtime plays itself.
+#pragma once
+
+#include <string_view>
+
+#include "guest/files/file.h"
+#include "guest/filesystem/contents.h"
+
+namespace abreast::guest {
+
+bool is_device(std::string_view path);
+File* open_device(std::string_view path);
+
+// Descriptor 0 is empty; 1 and 2 go to the host's log.
+void open_standard_streams();
+
+// If `path` is one of the kernel's files whose truth would make twins differ or mislead the server,
+// writes what a guest is told instead.
+bool make_up_report(std::string_view path, Contents& contents);
+
+}  // namespace abreast::guest

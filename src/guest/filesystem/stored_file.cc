@@ -1,0 +1,110 @@
+#include "guest/filesystem/stored_file.h"
+
+#include <unistd.h>
+
+#include "guest/files/descriptors.h"
+
+namespace abreast::guest {
+namespace {
+
+// Calls `move(piece, offset)` for each piece, until one falls short.
+template <typename Move>
+long transfer(Buffers& buffers, int64_t offset, Move move) {
+  long total = 0;
+  while (buffers.remaining() > 0) {
+    MutableBytes piece = buffers.take();
+    long count = move(piece, offset + total);
+    if (count < 0) return total > 0 ? total : count;
+    total += count;
+    if (static_cast<size_t>(count) < piece.size()) break;
+  }
+  return total;
+}
+
+long transfer_at(StoredFile& file, bool writing, Buffers& buffers, int64_t offset) {
+  return transfer(buffers, offset, [&](MutableBytes piece, int64_t at) {
+    return writing ? file.write_at(piece, at) : file.read_at(piece, at);
+  });
+}
+
+long transfer_at(int fd, bool writing, const iovec* vectors, int count, int64_t offset) {
+  auto* file = find_file_of<StoredFile>(fd);
+  if (file == nullptr) return wrong_file(fd, ESPIPE);
+  if (writing ? !file->writable() : !file->readable()) return -EBADF;
+  if (offset < 0 || count < 0 || count > IOV_MAX) return -EINVAL;
+  Buffers buffers(vectors, count);
+  return transfer_at(*file, writing, buffers, offset);
+}
+
+}  // namespace
+
+long StoredFile::read(Buffers& buffers, int) {
+  long count = transfer_at(*this, false, buffers, position_);
+  position_ += std::max(count, 0L);
+  return count;
+}
+
+long StoredFile::write(Buffers& buffers) {
+  if ((status_flags & O_APPEND) != 0) position_ = size();
+  long count = transfer_at(*this, true, buffers, position_);
+  position_ += std::max(count, 0L);
+  return count;
+}
+
+long StoredFile::seek(int64_t offset, int whence) {
+  if (whence == SEEK_DATA || whence == SEEK_HOLE) {
+    if (offset < 0 || offset >= size()) return -ENXIO;
+    return position_ = whence == SEEK_DATA ? offset : size();
+  }
+  if (whence != SEEK_SET && whence != SEEK_CUR && whence != SEEK_END) return -EINVAL;
+  int64_t start = whence == SEEK_SET ? 0 : whence == SEEK_CUR ? position_ : size();
+  return __builtin_add_overflow(start, offset, &offset) || offset < 0 ? -EINVAL
+                                                                      : position_ = offset;
+}
+
+long sys_lseek(int fd, int64_t offset, int whence) {
+  auto* file = find_file_of<StoredFile>(fd);
+  return file == nullptr ? wrong_file(fd, ESPIPE) : file->seek(offset, whence);
+}
+
+long sys_pread64(int fd, void* buffer, size_t count, int64_t offset) {
+  iovec vector{buffer, count};
+  return sys_preadv(fd, &vector, 1, offset);
+}
+
+long sys_preadv(int fd, const iovec* vectors, int count, int64_t offset) {
+  return transfer_at(fd, false, vectors, count, offset);
+}
+
+long sys_pwrite64(int fd, void* buffer, size_t count, int64_t offset) {
+  iovec vector{buffer, count};
+  return sys_pwritev(fd, &vector, 1, offset);
+}
+
+long sys_pwritev(int fd, const iovec* vectors, int count, int64_t offset) {
+  return transfer_at(fd, true, vectors, count, offset);
+}
+
+long sys_ftruncate(int fd, int64_t bytes) {
+  auto* file = find_file_of<StoredFile>(fd);
+  if (file == nullptr || !file->writable() || bytes < 0) return wrong_file(fd, EINVAL);
+  return file->resize(bytes);
+}
+
+long sys_fallocate(int fd, int mode, int64_t offset, int64_t bytes) {
+  auto* file = find_file_of<StoredFile>(fd);
+  if (file == nullptr || !file->writable()) return -EBADF;
+  if (mode != 0) return -EOPNOTSUPP;
+  int64_t end = 0;
+  if (offset < 0 || bytes <= 0 || __builtin_add_overflow(offset, bytes, &end)) return -EINVAL;
+  return end > file->size() ? file->resize(end) : 0;
+}
+
+long sys_getdents64(int fd, uint8_t* entries, size_t bytes) {
+  auto* file = find_file_of<StoredFile>(fd);
+  return file == nullptr ? wrong_file(fd, ENOTDIR) : file->list({entries, bytes});
+}
+
+long succeed_if_open(int fd) { return find_file(fd) == nullptr ? -EBADF : 0; }
+
+}  // namespace abreast::guest

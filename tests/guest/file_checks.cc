@@ -1,0 +1,171 @@
+// Changes the files in its working folder, and exits with 0 if they behave as on Linux, where it
+// passes too. The folder must hold old.txt ("old"), shelf/book ("book") and a link to the shelf.
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstring>
+#include <filesystem>
+#include <fstream>
+#include <random>
+#include <set>
+#include <sstream>
+
+#include "base/check.h"
+
+namespace {
+
+namespace fs = std::filesystem;
+using Names = std::set<std::string>;
+constexpr size_t kPage = 4096;
+
+std::string text_of(const fs::path& path) {
+  std::ostringstream text;
+  text << std::ifstream(path).rdbuf();
+  return text.str();
+}
+
+Names names_in(const fs::path& folder) {
+  Names names;
+  for (const auto& entry : fs::directory_iterator(folder)) {
+    ABREAST_CHECK(names.insert(entry.path().filename()).second);
+  }
+  return names;
+}
+
+bool fails(long result, int error) { return result == -1 && errno == error; }
+
+// A string goes through the same changes as the file.
+void check_contents() {
+  std::mt19937 random(1);
+  std::string model;
+  int fd = open("data", O_RDWR | O_CREAT | O_EXCL, 0600);
+  for (int step = 0; step < 2000; ++step) {
+    size_t offset = random() % (1 << random() % 19);
+    std::string bytes(1 + random() % 20'000, 'a' + step % 26);
+    if (int choice = random() % 8; choice == 0) {
+      ABREAST_CHECK(ftruncate(fd, offset) == 0);
+      model.resize(offset);
+    } else if (choice < 4) {
+      ABREAST_CHECK(pwrite(fd, bytes.data(), bytes.size(), offset) == std::ssize(bytes));
+      model.resize(std::max(model.size(), offset + bytes.size()));
+      model.replace(offset, bytes.size(), bytes);
+    } else {
+      bytes.resize(pread(fd, bytes.data(), bytes.size(), offset));
+      ABREAST_CHECK(bytes == model.substr(std::min(offset, model.size()), bytes.size()));
+    }
+    ABREAST_CHECK(lseek(fd, 0, SEEK_END) == std::ssize(model));
+  }
+  ABREAST_CHECK(fsync(fd) == 0 && text_of("data") == model);
+  ABREAST_CHECK(fails(open("data", O_RDWR | O_CREAT | O_EXCL, 0600), EEXIST));
+  std::string kept(model.size(), 0);
+  ABREAST_CHECK(unlink("data") == 0 && !fs::exists("data"));
+  ABREAST_CHECK(pread(fd, kept.data(), kept.size(), 0) == std::ssize(kept) && kept == model);
+  close(fd);
+}
+
+void check_changes_to_what_was_there() {
+  std::ofstream("old.txt", std::ios::app) << "er";
+  ABREAST_CHECK(text_of("old.txt") == "older" && fs::file_size("link/../old.txt") == 5);
+  std::ofstream("link/new") << "new";
+  ABREAST_CHECK(text_of("shelf/new") == "new" && names_in("shelf") == Names({"book", "new"}));
+  fs::rename("shelf/book", "shelf/new");
+  ABREAST_CHECK(text_of("link/new") == "book" && names_in("link") == Names({"new"}));
+  ABREAST_CHECK(fails(rmdir("shelf"), ENOTEMPTY) && fails(unlink("shelf"), EISDIR));
+  fs::remove_all("shelf");
+  ABREAST_CHECK(!fs::exists("link") && fs::is_symlink("link"));
+  ABREAST_CHECK(fails(open("shelf/book", O_WRONLY | O_CREAT, 0600), ENOENT));
+  fs::create_directory("shelf");
+  ABREAST_CHECK(names_in("link").empty() && !fs::exists("shelf/book"));
+}
+
+void check_folders() {
+  fs::create_directories("a/b/c");
+  Names many;
+  for (int number = 0; number < 3000; ++number) {
+    std::ofstream("a/b/c/" + *many.insert("file-" + std::to_string(number)).first) << number;
+  }
+  std::ofstream("a-sibling") << "x";
+  ABREAST_CHECK(fails(rename("a", "a/b/d"), EINVAL) && fails(rename("a", "old.txt"), ENOTDIR));
+  fs::rename("a", "shelf");
+  ABREAST_CHECK(names_in("shelf/b/c") == many && text_of("shelf/b/c/file-7") == "7");
+  ABREAST_CHECK(names_in(".") == Names({"a-sibling", "link", "old.txt", "shelf"}));
+  ABREAST_CHECK(fails(mkdir("shelf", 0700), EEXIST) && fails(chdir("old.txt"), ENOTDIR));
+
+  fs::path start = fs::current_path();
+  fs::current_path("link/b");
+  ABREAST_CHECK(fs::current_path() == start / "shelf/b");
+  fs::create_symlink("c/file-8", "eight");
+  fs::create_hard_link("c/file-8", "same");
+  std::ofstream("same") << "eight";
+  ABREAST_CHECK(text_of("eight") == "eight" && fs::hard_link_count("eight") == 2);
+  fs::create_symlink("loop", "loop");
+  ABREAST_CHECK(fails(open("loop", O_RDONLY), ELOOP));
+  fs::permissions("same", fs::perms::owner_read);
+  ABREAST_CHECK(fs::status("eight").permissions() == fs::perms::owner_read);
+  fs::current_path("../..");
+  ABREAST_CHECK(fs::remove_all("shelf") == 3006);
+}
+
+void check_mappings() {
+  int fd = memfd_create("shared", 0);
+  ABREAST_CHECK(ftruncate(fd, 3 * kPage) == 0 && pwrite(fd, "ab", 2, kPage - 1) == 2);
+  auto map = [&](int flags) {
+    return static_cast<char*>(mmap(nullptr, kPage, PROT_READ | PROT_WRITE, flags, fd, kPage));
+  };
+  char* shared = map(MAP_SHARED);
+  shared[1] = 'c';
+  ABREAST_CHECK(pwrite(fd, "d", 1, kPage + 2) == 1 && shared == std::string("bcd"));
+  map(MAP_PRIVATE)[0] = 'x';
+  for (int round = 0; round < 2; ++round) {
+    std::array<char, 5> seen{};
+    ABREAST_CHECK(pread(fd, seen.data(), 4, kPage - 1) == 4 && seen.data() == std::string("abcd"));
+    ABREAST_CHECK(munmap(shared, kPage) == 0);
+  }
+}
+
+void check_unix_sockets() {
+  sockaddr_un name{.sun_family = AF_UNIX, .sun_path = "socket"};
+  auto* address = reinterpret_cast<sockaddr*>(&name);
+  int listener = socket(AF_UNIX, SOCK_STREAM, 0);
+  int client = socket(AF_UNIX, SOCK_STREAM, 0);
+  ABREAST_CHECK(fails(connect(client, address, sizeof name), ENOENT));
+  ABREAST_CHECK(bind(listener, address, sizeof name) == 0 && fs::is_socket("socket"));
+  ABREAST_CHECK(fails(connect(client, address, sizeof name), ECONNREFUSED));
+  ABREAST_CHECK(listen(listener, 1) == 0 && connect(client, address, sizeof name) == 0);
+  ABREAST_CHECK(write(client, "hi", 2) == 2 && shutdown(client, SHUT_WR) == 0);
+  pollfd waiting{listener, POLLIN};
+  ABREAST_CHECK(poll(&waiting, 1, 0) == 1);
+  int served = accept(listener, nullptr, nullptr);
+  std::array<char, 4> heard{};
+  ABREAST_CHECK(read(served, heard.data(), 4) == 2 && read(served, heard.data(), 4) == 0);
+  ABREAST_CHECK(write(served, "bye", 3) == 3 && read(client, heard.data(), 4) == 3);
+  ABREAST_CHECK(fails(bind(socket(AF_UNIX, SOCK_STREAM, 0), address, sizeof name), EADDRINUSE));
+}
+
+void check_loading_code() {
+  for (int round = 0; round < 3; ++round) {
+    void* library = dlopen("libz.so.1", RTLD_NOW);
+    ABREAST_CHECK(library != nullptr);
+    auto* crc = reinterpret_cast<long (*)(long, const char*, int)>(dlsym(library, "crc32"));
+    ABREAST_CHECK(crc(0, "123456789", 9) == 0xcbf43926 && dlclose(library) == 0);
+  }
+}
+
+}  // namespace
+
+int main() {
+  check_contents();
+  check_changes_to_what_was_there();
+  check_folders();
+  check_mappings();
+  check_unix_sockets();
+  check_loading_code();
+  std::puts("all is well");
+}

@@ -1,0 +1,72 @@
+// Serves one client at a time on port 7000, doing to files what each line says. It answers with the
+// result, or the name of the error. Its argument may be "daemon", or "forking" for a fork after
+// each connection is accepted.
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <sstream>
+#include <string>
+
+#include "base/check.h"
+
+namespace {
+
+int file = -1;
+
+std::string outcome(long result) { return result < 0 ? strerrorname_np(errno) : "ok"; }
+
+std::string answer(const std::string& line) {
+  std::string verb;
+  std::string word;
+  std::istringstream(line) >> verb >> word;
+  if (verb == "open") return outcome(file = open(word.c_str(), O_RDONLY));
+  if (verb == "append")
+    return outcome(file = open(word.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644));
+  if (verb == "write") return outcome(write(file, word.data(), word.size()));
+  if (verb == "resize") return outcome(ftruncate(file, std::stol(word)));
+  if (verb == "fork") return outcome(fork());
+  if (verb == "crc") {
+    static void* function = dlsym(dlopen("libz.so.1", RTLD_NOW), "crc32");
+    auto* crc = reinterpret_cast<long (*)(long, const char*, size_t)>(function);
+    return std::to_string(crc(0, word.data(), word.size()));
+  }
+  ABREAST_CHECK(verb == "read");
+  std::string bytes(std::stoul(word), 0);
+  ssize_t count = read(file, bytes.data(), bytes.size());
+  return count < 0 ? outcome(count) : bytes.substr(0, count);
+}
+
+void converse(int fd) {
+  std::string line;
+  for (char letter = 0; read(fd, &letter, 1) == 1;) {
+    line += letter;
+    if (letter != '\n') continue;
+    line = answer(line) + "\n";
+    ABREAST_CHECK(write(fd, line.data(), line.size()) == std::ssize(line));
+    line.clear();
+  }
+  close(fd);
+}
+
+}  // namespace
+
+int main(int count, char** arguments) {
+  std::string habit = count > 1 ? arguments[1] : "";
+  int listener = socket(AF_INET, SOCK_STREAM, 0);
+  sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(7000)};
+  ABREAST_CHECK(bind(listener, reinterpret_cast<sockaddr*>(&address), sizeof address) == 0);
+  ABREAST_CHECK(listen(listener, 16) == 0);
+  // Like many servers, it would carry on without the fork.
+  if (habit == "daemon" && fork() > 0) return 0;
+  while (true) {
+    int fd = accept(listener, nullptr, nullptr);
+    if (habit == "forking" && fork() != 0) {
+      close(fd);
+    } else {
+      converse(fd);
+    }
+  }
+}
