@@ -26,7 +26,8 @@ constexpr size_t kMaxNameBytes = 128;
 constexpr Duration kTouchIntervalInFleet = 2s;
 
 void read_keys(Document& file, Config& config) {
-  auto& [machine, fleet, service, link, arbiter, guest, checkpoint, timing, debug] = config;
+  auto& [machine, fleet, service, outbound, link, arbiter, guest, checkpoint, timing, debug] =
+      config;
 
   file.required("machine.name").name(machine.name, kMaxMachineNameBytes);
   file.optional("machine.host").name(machine.host, HOST_NAME_MAX);
@@ -51,6 +52,10 @@ void read_keys(Document& file, Config& config) {
   file.optional("service.max_connections").number(service.max_connections, 1, 1 << 24);
   file.optional("service.when_alone").choice(service.when_alone, {"serve", "pause"});
   file.optional("service.when_arbiter_lost").choice(service.when_arbiter_lost, {"serve", "pause"});
+
+  file.optional("outbound.allow").destinations(outbound.allow);
+  file.optional("outbound.gateway").address(outbound.gateway);
+  file.optional("outbound.subnet").subnet(outbound.subnet);
 
   file.required("link.address").address(link.address);
   file.required("link.certificate").path(link.certificate);
@@ -95,6 +100,8 @@ void check_service(Document& file, const Config& config) {
       .must(service.witness != service.address, "differ from service.address");
   file.optional("link.address")
       .must(config.link.address.host != service.address, "differ from service.address");
+  file.optional("outbound.gateway")
+      .must(config.outbound.gateway != service.address, "differ from service.address");
   file.optional("service.when_alone")
       .must(service.mode != Mode::kSolo || service.when_alone == Reaction::kServe,
             "be \"serve\" in solo mode, which is always alone");
@@ -161,7 +168,7 @@ Config parse_config(const Source& machine, const std::optional<Source>& service,
   Document file(machine);
   Config config = std::move(defaults);
   if (service) {
-    file.lay_over(*service, {"service", "guest", "checkpoint", "timing"});
+    file.lay_over(*service, {"service", "guest", "checkpoint", "timing", "outbound"});
     config.service.name = service->file.stem();
   }
   read_keys(file, config);

@@ -14,6 +14,7 @@
 
 #include "base/time.h"
 #include "config/socket_address.h"
+#include "wire/destination.h"
 
 namespace abreast::config {
 
@@ -49,6 +50,12 @@ struct Service {
   size_t max_connections = 262144;
   Reaction when_alone = Reaction::kServe;
   Reaction when_arbiter_lost = Reaction::kServe;
+};
+
+struct Outbound {
+  std::vector<wire::Destination> allow;
+  std::optional<wire::Ipv4Address> gateway;
+  std::optional<wire::Subnet> subnet;
 };
 
 struct Link {
@@ -103,6 +110,7 @@ struct Config {
   Machine machine;
   Fleet fleet;
   Service service;
+  Outbound outbound;
   Link link;
   Arbiter arbiter;
   Guest guest;

@@ -42,6 +42,15 @@ std::string mistake_in(const std::string& text) {
   return error_from([&] { parse_config({text, "/etc/a.toml"}); });
 }
 
+TEST(Config, AGuestMayConnectOnlyWhereItIsToldThatItMay) {
+  EXPECT_TRUE(parse_config({kLeast, "/etc/a.toml"}).outbound.allow.empty());
+  Config config =
+      parse_config({with("[outbound]\nallow = ['198.19.0.0/16:443']\n"), "/etc/a.toml"});
+  EXPECT_TRUE(wire::is_among(config.outbound.allow, {0xc6130001}, 443));
+  EXPECT_THAT(mistake_in(with("[outbound]\nallow = ['issuer:443']\n")),
+              testing::HasSubstr("outbound.allow must hold only items like"));
+}
+
 TEST(Config, ResolvesPathsAndFillsInDefaults) {
   Config config = parse_config({kLeast, "/etc/a.toml"});
   EXPECT_EQ(config.machine.admin_socket, "/etc/admin.sock");

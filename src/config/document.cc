@@ -25,6 +25,27 @@ bool is_name_letter(unsigned char letter) {
 
 bool is_name(std::string_view text) { return std::ranges::all_of(text, is_name_letter); }
 
+void Key::subnet(std::optional<wire::Subnet>& target) const {
+  if (node_ == nullptr) return;
+  target = wire::Subnet::parse(string());
+  must(target.has_value(), "be a subnet like \"198.18.0.0/24\"");
+}
+
+void Key::destinations(std::vector<wire::Destination>& target) const {
+  if (node_ == nullptr) return;
+  std::vector<std::string> items;
+  texts(items);
+  must(items.size() <= wire::kMaxDestinations,
+       fmt::format("have at most {} items", wire::kMaxDestinations));
+  target.clear();
+  for (const std::string& item : items) {
+    auto destination = wire::Destination::parse(item);
+    must(destination.has_value(),
+         "hold only items like \"198.18.0.7:8583\", \"198.18.4.0/24:443\" or \"198.18.4.0/24\"");
+    if (destination) target.push_back(*destination);
+  }
+}
+
 void Key::must(bool holds, std::string_view demand) const {
   if (!holds) complain(place_, fmt::format("{} must {}", name_, demand));
 }

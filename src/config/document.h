@@ -30,6 +30,8 @@ class Key {
   void address(wire::Ipv4Address& target) const;
   void address(std::optional<wire::Ipv4Address>& target) const;
   void address(SocketAddress& target) const;
+  void subnet(std::optional<wire::Subnet>& target) const;
+  void destinations(std::vector<wire::Destination>& target) const;
 
   // A whole number of the unit that `least` and `most` are given in.
   template <typename Unit>

@@ -20,7 +20,8 @@ add_library(abreast-guest SHARED
   filesystem/changes.cc filesystem/contents.cc filesystem/devices.cc filesystem/disk_file.cc
   filesystem/folder.cc filesystem/image_file.cc filesystem/paths.cc filesystem/place.cc
   filesystem/stored_file.cc filesystem/tree.cc filesystem/unix_sockets.cc
-  tcp/connection.cc tcp/early_syn.cc tcp/input.cc tcp/listener.cc tcp/lwip.cc tcp/output.cc tcp/sender.cc
+  tcp/connect.cc tcp/connection.cc tcp/dial.cc tcp/early_syn.cc tcp/input.cc
+  tcp/listener.cc tcp/lwip.cc tcp/output.cc tcp/sender.cc
   tcp/socket.cc tcp/socket_options.cc tcp/table.cc tcp/timers.cc)
 target_include_directories(abreast-guest PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_compile_definitions(abreast-guest PRIVATE XXH_INLINE_ALL)

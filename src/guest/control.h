@@ -7,6 +7,7 @@
 #include <cstdint>
 
 #include "base/ring.h"
+#include "wire/destination.h"
 
 namespace abreast::guest {
 
@@ -78,6 +79,8 @@ struct Control {
   uint32_t service_address;
   uint32_t max_connections;
   Inject inject;
+  uint32_t destination_count;
+  std::array<wire::Destination, wire::kMaxDestinations> destinations;
 
   // From the host, before the first resume. The guest takes it and leaves zeros.
   Secret secret;

@@ -31,6 +31,9 @@ replica::Settings replica_settings(const config::Config& config) {
       .service_address = service.address,
       .mac = own_mac(config),
       .witness = service.witness,
+      .destinations = config.outbound.allow,
+      .gateway = config.outbound.gateway,
+      .subnet = config.outbound.subnet,
       .mode = periodic                              ? replica::Mode::kPeriodic
               : service.mode == config::Mode::kSolo ? replica::Mode::kSolo
                                                     : replica::Mode::kLockstep,
@@ -68,6 +71,7 @@ launch::GuestProcess::Options guest_options(const config::Config& config) {
                                                              : launch::Inject::kNone,
           .runtime = runtime,
           .service = config.service.address,
+          .destinations = config.outbound.allow,
           .max_connections = static_cast<uint32_t>(config.service.max_connections),
           .spin = config.machine.spin};
 }

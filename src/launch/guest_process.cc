@@ -11,6 +11,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/check.h"
 #include "launch/spawn.h"
 
 namespace abreast::launch {
@@ -98,6 +99,9 @@ GuestProcess::GuestProcess(const Options& options)
   control_->spin_ns = options.spin.count();
   control_->service_address = options.service.value;
   control_->max_connections = options.max_connections;
+  ABREAST_CHECK(options.destinations.size() <= wire::kMaxDestinations);
+  control_->destination_count = options.destinations.size();
+  std::ranges::copy(options.destinations, control_->destinations.begin());
   control_->inject = options.inject;
   or_throw(getrandom(&control_->injection_seed, sizeof control_->injection_seed, 0), "draw a seed");
   pid_ = spawn(options, {.control = control_fd_.get(), .image = image_.get(), .wake = wake_.fd()});

@@ -56,6 +56,7 @@ class GuestProcess {
     Inject inject = Inject::kNone;
     std::string runtime;  // the path of libabreast-guest.so
     wire::Ipv4Address service;
+    std::vector<wire::Destination> destinations;  // at most wire::kMaxDestinations
     uint32_t max_connections = 262144;
     Duration spin{};  // how long the guest polls for input, or for resume(), before it sleeps
     int log_fd = 2;   // where its standard output and error go

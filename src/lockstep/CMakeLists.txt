@@ -3,5 +3,6 @@ abreast_library(lockstep
   USES wire Boost::headers)
 
 abreast_test(lockstep_test
-  SOURCES comparator_test.cc connection_test.cc repeat_filter_test.cc rewriter_test.cc
+  SOURCES comparator_test.cc connection_test.cc dialled_test.cc
+          repeat_filter_test.cc rewriter_test.cc
   USES scripted planted_by_name rapidcheck)

@@ -19,11 +19,12 @@ Connection::Connection(const Report& first)
       next_hop_(first.next_hop),
       mss_(std::clamp(first.client_mss, kLeastMss, kMostMss)),
       options_(first.options),
-      window_shift_(first.window_shift) {
+      window_shift_(first.window_shift),
+      dialled_(wire::is_dialled(first.incarnation)) {
   bool under_way = !first.has(wire::kSyn);
   released_.opened = under_way;
   released_.data_end = wire::first_position(first.sequence) + (under_way ? 0 : 1);
-  released_.ack = wire::first_position(first.ack);
+  released_.ack = first.has(wire::kAck) ? wire::first_position(first.ack) : 0;
   released_.window_end = released_.ack + (under_way ? first.window_bytes : 0);
   sides_ = {released_, released_};
 }
@@ -43,6 +44,10 @@ void Connection::take(Side side, const Report& report, Bytes payload, Outlet& ou
   bool fin = report.has(wire::kFin);
   if (syn) take_syn(side, report);
   if (!stream.opened) return;
+  if (stream.ack == 0 && report.has(wire::kAck)) [[unlikely]] {
+    take_answer(side, report);
+    if (stream.ack == 0) return;
+  }
 
   Position start = wire::unwrap(report.sequence, stream.data_end);
   bool empty = payload.empty() && !syn && !fin;
@@ -73,9 +78,22 @@ void Connection::take_syn(Side side, const Report& report) {
   if (!same) diverge();
 }
 
+// A guest acknowledges a SYN-ACK at once, so twins that took the same one give the same number.
+void Connection::take_answer(Side side, const Report& report) {
+  sides_[side].ack = wire::first_position(report.ack);
+  if (side == kPrimary) {
+    mss_ = std::clamp(report.client_mss, kLeastMss, kMostMss);
+    window_shift_ = report.window_shift;
+  }
+  Position theirs = sides_[other(side)].ack;
+  if (theirs == 0 || theirs == sides_[side].ack) return;
+  sides_[kBackup] = released_;
+  diverge();
+}
+
 void Connection::take_ack(Side side, const Report& report, bool bare) {
   Stream& stream = sides_[side];
-  Position ack = wire::unwrap(report.ack, stream.ack);
+  Position ack = report.has(wire::kAck) ? wire::unwrap(report.ack, stream.ack) : 0;
   Position window_end = ack + report.window_bytes;
   if (side == kPrimary && bare && ack == stream.ack && window_end <= stream.window_end) {
     repeated_acks_ = std::min<uint8_t>(repeated_acks_ + 1, kMostRepeatedAcks);
@@ -166,6 +184,8 @@ void Connection::release(Outlet& outlet) {
       agreed_ack() > released_.ack || lesser(&Stream::window_end) > released_.window_end;
   released_.ack = std::max(released_.ack, agreed_ack());
   released_.window_end = std::max(released_.window_end, lesser(&Stream::window_end));
+  // A promoted guest may get the answer to its predecessor's SYN before its own has left.
+  if (dialled_ && released_.ack != 0) released_.opened = true;
   if (!released_.opened) {
     released_.opened = true;
     send(wire::kSyn, released_.data_end - 1, {}, outlet);
@@ -201,7 +221,7 @@ void Connection::send(uint8_t flags, Position start, Bytes payload, Outlet& outl
   wire::Segment segment = segment_to(tuple_);
   segment.sequence = wire::sequence_at(start);
   segment.ack = wire::sequence_at(released_.ack);
-  segment.flags = flags | wire::kAck;
+  segment.flags = flags | (released_.ack != 0 ? wire::kAck : 0);
   segment.window = static_cast<uint16_t>(std::min<uint64_t>(window, UINT16_MAX));
   segment.options = options_;
   segment.payload = payload;

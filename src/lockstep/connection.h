@@ -3,6 +3,9 @@
 // A stream is a SYN, bytes, and then perhaps a FIN or a RST. Segments are only how it arrives: they
 // are taken apart here, and what leaves is cut afresh. The ACK and the window that leave are the
 // lesser of the two sides'.
+//
+// A connection that the guests dial is the same, but its SYN acknowledges nothing. A side's ACK
+// stays at 0, below every position, until that side has had the peer's answer.
 #pragma once
 
 #include <array>
@@ -22,7 +25,7 @@ class Connection {
   static constexpr Position kReset = UINT64_MAX;
 
   Connection() = default;
-  // `first` is a SYN-ACK, or the first that a promoted replica hears of a connection in full swing.
+  // `first` has a SYN, or is the first that a promoted replica hears of a connection in full swing.
   explicit Connection(const Report& first);
 
   // If the primary sends released bytes again, they go straight to `outlet`.
@@ -61,11 +64,12 @@ class Connection {
     bool closed = false;
   };
 
-  // All that a SYN-ACK decides, for as long as none has been released.
+  // All that a SYN decides, for as long as none has been released.
   auto opening() const {
     return std::tuple(tuple_, mss_, options_, window_shift_, released_.data_end, released_.ack);
   }
   void take_syn(Side side, const Report& report);
+  void take_answer(Side side, const Report& report);
   void take_ack(Side side, const Report& report, bool bare);
   void take_data(Side side, Position start, Bytes payload, bool fin);
   void resend(Position start, Bytes payload, bool fin, Outlet& outlet) const;
@@ -95,6 +99,7 @@ class Connection {
   wire::SynOptions options_;
   uint8_t window_shift_ = 0;
   uint8_t repeated_acks_ = 0;  // the primary's duplicate ACKs, which tell the client of a loss
+  bool dialled_ = false;
   bool diverged_ = false;
 };
 

@@ -25,18 +25,21 @@ std::optional<Report> Rewriter::outbound(const wire::OutPacket& header,
                                          const wire::Segment& segment) {
   wire::Tuple tuple{segment.destination, segment.destination_port, segment.source_port};
   Offset offset;
-  if (header.incarnation == 0) {
-    if (!segment.has(wire::kRst)) return std::nullopt;
-  } else if (offset = find(tuple); offset.incarnation != header.incarnation) {
-    // Only clients open connections.
-    if (!segment.has(wire::kSyn) || !segment.has(wire::kAck)) return std::nullopt;
+  bool stray = header.incarnation == 0 || (header.flags & wire::OutPacket::kStray) != 0;
+  if (stray && !segment.has(wire::kRst)) return std::nullopt;
+  if (segment.has(wire::kSyn) && segment.dials() != wire::is_dialled(header.incarnation)) {
+    return std::nullopt;
+  }
+  if (header.incarnation != 0) offset = find(tuple);
+  if (offset.incarnation != header.incarnation) {
+    if (!segment.has(wire::kSyn)) return std::nullopt;
     offset = {tuple, header.incarnation,
               segment.sequence.distance_from(initial_sequence_(header.incarnation))};
     change(offset);
   }
   uint8_t shift = std::min(header.window_shift, wire::kMaxWindowShift);
   bool quiet = (header.flags & wire::OutPacket::kQuiet) != 0;
-  return Report{.incarnation = header.incarnation,
+  return Report{.incarnation = stray ? 0 : header.incarnation,
                 .tuple = tuple,
                 .next_hop = header.next_hop,
                 .kind = quiet ? Report::Kind::kQuiet : Report::Kind::kSegment,

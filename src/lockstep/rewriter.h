@@ -2,8 +2,8 @@
 //
 // The number that a client sees first is a keyed function of the connection's incarnation, so both
 // replicas know it without asking each other. Each learns its own offset from its own guest's
-// SYN-ACK, and from nothing else: no packet from a client can set or move one. The table has an
-// entry for exactly the connections that the guest has, so it is part of every checkpoint.
+// SYN or SYN-ACK, and from nothing else: no packet from a client can set or move one. The table has
+// an entry for exactly the connections that the guest has, so it is part of every checkpoint.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>

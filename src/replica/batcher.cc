@@ -29,7 +29,7 @@ void Batcher::add(const wire::MacAddress& next_hop, const wire::Packet& packet, 
     if (repeats_.is_repeat(packet.segment)) return;
   }
   wire::InPacket header{.next_hop = next_hop};
-  if (packet.segment.has(wire::kSyn)) {
+  if (packet.segment.dials()) {
     header.incarnation = replica_.seat->record().epoch << kSynCountBits | ++syn_count_;
   }
   append(filling_, bytes_of(header));

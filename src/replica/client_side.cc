@@ -13,6 +13,11 @@ constexpr Duration kProbeEvery = 15ms;
 constexpr Duration kAnswerCountsFor = 100ms;
 constexpr Duration kLostAfter = 250ms;
 
+// Connections that the guest dials to one place differ only in their own port.
+uint32_t flow_of(const wire::Segment& segment) {
+  return segment.destination.value ^ segment.destination_port ^ segment.source_port;
+}
+
 }  // namespace
 
 ClientSide::ClientSide(Machine& machine, const Settings& settings, const Clocks& clocks)
@@ -33,6 +38,7 @@ void ClientSide::set_vote(Time until) {
 void ClientSide::silence() {
   vote_until_ = Time::min();
   machine_.speak_until(vote_until_);
+  neighbours_ = {};
 }
 
 void ClientSide::release(const wire::MacAddress& next_hop, const wire::Segment& segment) {
@@ -43,10 +49,41 @@ void ClientSide::release(const wire::MacAddress& next_hop, const wire::Segment& 
   frame_.clear();
   wire::append_frame(frame_, {next_hop, settings_.mac, wire::kEtherTypeIpv4});
   wire::append_packet(frame_, ours);
-  machine_.send_frame(frame_, segment.destination.value ^ segment.destination_port);
+  if (next_hop == wire::MacAddress{}) [[unlikely]] {
+    return route(segment);
+  }
+  machine_.send_frame(frame_, flow_of(segment));
+}
+
+// `frame_` holds the segment.
+void ClientSide::route(const wire::Segment& segment) {
+  if (!wire::is_among(settings_.destinations, segment.destination, segment.destination_port)) {
+    return;
+  }
+  bool direct = settings_.subnet && settings_.subnet->contains(segment.destination);
+  wire::Ipv4Address hop =
+      direct ? segment.destination : settings_.gateway.value_or(segment.destination);
+  auto [mac, ask] = neighbours_.look_up(hop, clocks_.now);
+  if (mac) {
+    send_to(*mac, frame_);
+  } else {
+    neighbours_.keep(hop, frame_);
+  }
+  if (!ask) return;
+  wire::Arp request{false, settings_.mac, settings_.service_address, {}, hop};
+  machine_.send_frame(arp_frame(wire::kBroadcastMac, request), 0);
+}
+
+void ClientSide::send_to(const wire::MacAddress& next_hop, MutableBytes frame) {
+  std::ranges::copy(next_hop, frame.begin());
+  auto packet = wire::parse_packet(frame.subspan(wire::kEthernetHeaderBytes));
+  if (packet && has_vote()) machine_.send_frame(frame, flow_of(packet->segment));
 }
 
 void ClientSide::on_arp(const wire::Arp& arp) {
+  for (Buffer& frame : neighbours_.learn(arp.sender, arp.sender_mac, clocks_.now)) {
+    send_to(arp.sender_mac, frame);
+  }
   if (arp.is_reply) {
     if (arp.sender == settings_.witness) answered_at_ = doubted_since_ = clocks_.awake;
     return;

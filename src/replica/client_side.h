@@ -4,6 +4,7 @@
 #include "lockstep/report.h"
 #include "replica/clocks.h"
 #include "replica/machine.h"
+#include "replica/neighbours.h"
 #include "replica/settings.h"
 #include "wire/ethernet.h"
 
@@ -19,6 +20,7 @@ class ClientSide : public lockstep::Outlet {
   void silence();
   bool has_vote() const { return clocks_.now < vote_until_; }
 
+  // A next hop of all zeros is found by ARP, if the guest may connect to that destination.
   void release(const wire::MacAddress& next_hop, const wire::Segment& segment) override;
   bool has_room() const override { return machine_.has_room_for_frames(); }
 
@@ -35,12 +37,15 @@ class ClientSide : public lockstep::Outlet {
   bool witness_is_lost() const;
 
  private:
+  void route(const wire::Segment& segment);
+  void send_to(const wire::MacAddress& next_hop, MutableBytes frame);
   Bytes arp_frame(const wire::MacAddress& destination, const wire::Arp& arp);
 
   Machine& machine_;
   const Settings& settings_;
   const Clocks& clocks_;
   Buffer frame_;
+  Neighbours neighbours_;
   Time vote_until_ = Time::min();
   Time voted_since_{};
   Time announced_at_ = Time::min();

@@ -53,8 +53,7 @@ bool Guest::try_write(Bytes batch) {
 
   machine_.write_to_guest({bytes_of(header)});
   for_each_packet(reader, header.packet_count, [&](wire::InPacket in, const wire::Packet& packet) {
-    if (packet.segment.has(wire::kSyn))
-      return machine_.write_to_guest({bytes_of(in), packet.bytes});
+    if (packet.segment.dials()) return machine_.write_to_guest({bytes_of(in), packet.bytes});
     auto [incarnation, ack] = rewriter_.inbound(packet.segment);
     in.incarnation = incarnation;
     Bytes headers = packet.bytes.first(packet.bytes.size() - packet.segment.payload.size());

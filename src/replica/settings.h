@@ -2,9 +2,10 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/time.h"
-#include "wire/address.h"
+#include "wire/destination.h"
 
 namespace abreast::replica {
 
@@ -18,6 +19,9 @@ struct Settings {
   wire::Ipv4Address service_address;
   wire::MacAddress mac{};
   std::optional<wire::Ipv4Address> witness;
+  std::vector<wire::Destination> destinations;
+  std::optional<wire::Ipv4Address> gateway;
+  std::optional<wire::Subnet> subnet;
   Mode mode = Mode::kLockstep;
   size_t max_connections = 262144;
   bool pause_when_alone = false;

@@ -21,6 +21,7 @@ struct Ipv4Address {
 };
 
 // Names a connection at one moment. The service's own address is the same for all, so is left out.
+// The other end is called the client, even if it was the guest that dialled.
 struct Tuple {
   Ipv4Address client;
   uint16_t client_port = 0;

@@ -13,6 +13,11 @@ namespace abreast::wire {
 
 // Names one life of a connection, for ever: unlike a tuple, it is never used twice. 0 is none.
 using Incarnation = uint64_t;
+// The proxy names the connections that clients open. A guest names those that it dials, with this
+// bit set, from counts in its image. Twins that have drifted apart may give one name to different
+// connections, but at most one of those is ever released.
+inline constexpr Incarnation kDialled = Incarnation{1} << 63;
+inline bool is_dialled(Incarnation incarnation) { return (incarnation & kDialled) != 0; }
 
 enum class RecordKind : uint8_t {
   kBatch = 1,     // to the guest
@@ -34,7 +39,8 @@ struct Batch {
   // batch's packets the guest reports each connection with a quiet ACK. After that, where there is
   // one, come the SYN-ACK or all that is unacknowledged, at once and whatever the congestion window
   // or backoff; a probe if the client's window is shut; a plain ACK if its own window has reopened
-  // since the client last sent data.
+  // since the client last sent data, or if it has dialled and been sent no data yet. A connection
+  // that is still dialling is reported only by its SYN.
   static constexpr uint8_t kResend = 2;
   // Input is queueing, so ACKs that seem overdue are probably in the queue.
   static constexpr uint8_t kBacklog = 4;
@@ -53,7 +59,7 @@ struct InPacket {
   RecordKind kind = RecordKind::kInPacket;
   uint8_t unused = 0;
   MacAddress next_hop{};  // where it came from, and so where replies go
-  // On a SYN: the name of the connection if this SYN creates one. Otherwise: the connection whose
+  // On a SYN with no ACK: the name of the connection if it creates one. Otherwise: the one whose
   // offset was applied to the ACK number, or 0. The guest drops the packet unless that is the
   // connection which it has for the tuple, or both are none (which it answers with a RST).
   Incarnation incarnation = 0;
@@ -66,10 +72,13 @@ struct OutPacket {
   // all that was ever sent. The guest sends one before Consumed if `written_end` has moved since
   // the connection's last packet.
   static constexpr uint8_t kQuiet = 1;
+  // A RST for some earlier connection that the peer still has on this tuple. It only borrows the
+  // offset of the one that it names, which is dialling and carries on.
+  static constexpr uint8_t kStray = 2;
 
   RecordKind kind = RecordKind::kOutPacket;
   uint8_t flags = 0;
-  MacAddress next_hop{};
+  MacAddress next_hop{};        // all zeros to have the host find one
   Incarnation incarnation = 0;  // 0 only for a RST in answer to a packet for no connection
   // The sequence number after all that the server has written, whether or not TCP has sent it yet.
   // The SYN counts, and so does the FIN once the server has closed or shut down.

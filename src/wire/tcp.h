@@ -43,6 +43,8 @@ struct Segment {
   Bytes payload;
 
   bool has(uint8_t flag) const { return (flags & flag) != 0; }
+  // A SYN that answers no other.
+  bool dials() const { return (flags & (kSyn | kAck)) == kSyn; }
 };
 
 struct Packet {

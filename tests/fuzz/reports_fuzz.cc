@@ -13,7 +13,8 @@ void abreast::fuzz(Bytes input) {
     auto side = static_cast<lockstep::Side>(step.choices % 2);
     Reader reader(step.bytes);
     if (auto report = reader.take<Report>()) {
-      report->incarnation %= kIncarnations;
+      report->incarnation =
+          report->incarnation % kIncarnations | (report->incarnation & wire::kDialled);
       report->window_shift %= wire::kMaxWindowShift + 1;  // the rewriter and decoder see to this
       comparator.take(side, *report, reader.rest());
     }
@@ -24,8 +25,11 @@ void abreast::fuzz(Bytes input) {
     if (then >= 5) twins.checkpoint(static_cast<Mode>(then - 5));
     comparator.needs_checkpoint();
   }
-  for (wire::Incarnation each = 1; each < kIncarnations; ++each) {
-    comparator.take(lockstep::kPrimary, {.incarnation = each, .kind = Report::Kind::kClosed}, {});
+  for (wire::Incarnation each = 0; each < kIncarnations; ++each) {
+    for (wire::Incarnation name : {each, each | wire::kDialled}) {
+      if (name == 0) continue;
+      comparator.take(lockstep::kPrimary, {.incarnation = name, .kind = Report::Kind::kClosed}, {});
+    }
   }
   twins.checkpoint();
   twins.release_segments();

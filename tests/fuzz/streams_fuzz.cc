@@ -25,9 +25,16 @@ struct Stream {
 
 class Oracle {
  public:
+  // Half the time the guests have dialled, and a side's first segment shows that it was answered.
   explicit Oracle(uint32_t start)
-      : flow_(
-            twins_.open({.client = {start}, .on_wire = {start}, .guest = {{{~start}, {start}}}})) {}
+      : flow_{.incarnation = 1 | (start % 2 == 0 ? 0 : wire::kDialled),
+              .client = {start},
+              .on_wire = {start},
+              .guest = {{{~start}, {start}}}} {
+    twins_.both_send(flow_, wire::is_dialled(flow_.incarnation) ? kDial : kSynAck);
+    twins_.end_batch();
+    twins_.release();
+  }
 
   void make(const Move& move) {
     auto side = static_cast<Side>(move.what % 2);
@@ -58,6 +65,7 @@ class Oracle {
       };
       // A checkpoint makes the backup's stream the primary's, so this covers both cases.
       ABREAST_CHECK(made(streams_[kPrimary]) && made(streams_[kBackup]));
+      if ((segment.flags & wire::kAck) == 0) continue;  // a RST, before any answer
       ABREAST_CHECK(segment.acked <= std::min(streams_[kPrimary].acked, streams_[kBackup].acked));
     }
   }

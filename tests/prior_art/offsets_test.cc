@@ -153,7 +153,7 @@ TEST(Case12, SackAndTimestampsAreNeverNegotiated) {
   pair.machine('A').frames_out.clear();
   for (char name : {'A', 'B'}) {
     pair.machine(name).node().on_guest_record(
-        joined({bytes_of(wire::OutPacket{.incarnation = 9}), packet}));
+        joined({bytes_of(wire::OutPacket{.next_hop = kClientMac, .incarnation = 9}), packet}));
   }
   pair.run(5ms);
 

@@ -184,6 +184,9 @@ void Client::add_request() {
     request.kind =
         random_.one_of({Kind::kPayAnyAmount, Kind::kAnswerAnyLength, Kind::kMaybeAnswer});
   }
+  if (world_.scenario.dialling_ports != 0 && random_.percent(30)) {
+    request.kind = chancy && random_.percent(40) ? Kind::kMaybeAdvise : Kind::kAdvise;
+  }
   if (--requests_left_ == 0 && random_.percent(60)) {
     request.kind = chancy && random_.percent(60)
                        ? random_.one_of({Kind::kMaybeClose, Kind::kMaybeReset})

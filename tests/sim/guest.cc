@@ -5,6 +5,10 @@
 
 namespace abreast::sim {
 
+constexpr Duration kLinkKeptFor = 700ms;
+constexpr size_t kMaxLinks = 3;
+constexpr uint16_t kFirstDiallingPort = 40000;
+
 Guest::Guest(World& world, std::string name)
     : world_(world),
       name_(std::move(name)),
@@ -72,7 +76,11 @@ void Guest::run_batch(const wire::Batch& batch) {
   for (Connection& connection : memory.connections) {
     if (connection.incarnation == 0 || (batch.flags & wire::Batch::kResend) == 0) continue;
     turn_to(connection);
-    emit(connection, connection.tcp.plain_ack(), wire::OutPacket::kQuiet);
+    if (connection.tcp.state == Tcp::State::kSynSent) {
+      world_.count("dials that a takeover caught in their handshake");
+    } else {
+      emit(connection, connection.tcp.plain_ack(), wire::OutPacket::kQuiet);
+    }
     connection.tcp.resend_everything();
     connection.tcp.advance(habits_);
   }
@@ -83,6 +91,9 @@ void Guest::run_batch(const wire::Batch& batch) {
   Time next_timer = kNever;
   for (Connection& connection : memory.connections) {
     if (connection.incarnation != 0) finish_batch_for(connection);
+  }
+  send_advices();
+  for (Connection& connection : memory.connections) {
     if (connection.incarnation != 0) next_timer = std::min(next_timer, connection.tcp.next_timer());
   }
   tell(wire::Consumed{.batch = batch.number,
@@ -100,8 +111,7 @@ void Guest::take_packet(Bytes record) {
   });
   bool known = found != connections.end();
 
-  if (segment.has(wire::kSyn)) {
-    if (segment.has(wire::kAck)) return;
+  if (segment.dials()) {
     if (known && found->tcp.state == Tcp::State::kTimeWait) forget(*found);
     if (!known || found->incarnation == 0) return accept(header, tuple, segment);
   } else if (!known || found->incarnation != header.incarnation) {
@@ -112,34 +122,92 @@ void Guest::take_packet(Bytes record) {
     return;
   }
   turn_to(*found);
+  bool dialling = found->tcp.state == Tcp::State::kSynSent;
   found->tcp.receive(segment, habits_);
+  if (dialling && found->tcp.state == Tcp::State::kEstablished) {
+    found->next_hop = header.next_hop;
+    found->tcp.advance(habits_);
+  }
   // Those that are put off race with the others for the accounts.
   if (!world_.scenario.nondeterministic || !random_.percent(20)) serve(*found);
   if (found->tcp.state == Tcp::State::kClosed) forget(*found);
 }
 
-void Guest::accept(const wire::InPacket& header, const wire::Tuple& tuple,
-                   const wire::Segment& syn) {
+Guest::Connection* Guest::vacate_slot() {
   auto worth = [](const Connection& connection) {
-    if (connection.incarnation == 0) return 0;
-    return connection.tcp.state == Tcp::State::kTimeWait ? 1 : 2;
+    if (connection.incarnation == 0) return Time::min();
+    return connection.tcp.state == Tcp::State::kTimeWait ? connection.tcp.idle_at : kNever;
   };
   Connection& connection = *std::ranges::min_element(memory_->connections, {}, worth);
-  if (worth(connection) == 2) return world_.count("SYNs refused by a full guest");
+  if (worth(connection) == kNever) return nullptr;
   if (connection.incarnation != 0) forget(connection);
-
   turn_to(connection);
-  connection = {header.incarnation, tuple, header.next_hop};
+  return &connection;
+}
+
+Tcp::Opening Guest::opening() {
   const Scenario& scenario = world_.scenario;
-  connection.tcp.accept({initial_sequence(random_, scenario.wrap_percent),
-                         scenario.guest_window_bytes,
-                         {.mss = 300, .window_shift = scenario.guest_window_shift}},
-                        syn);
+  return {initial_sequence(random_, scenario.wrap_percent),
+          scenario.guest_window_bytes,
+          {.mss = 300, .window_shift = scenario.guest_window_shift}};
+}
+
+void Guest::accept(const wire::InPacket& header, const wire::Tuple& tuple,
+                   const wire::Segment& syn) {
+  Connection* connection = vacate_slot();
+  if (connection == nullptr) return world_.count("SYNs refused by a full guest");
+  *connection = {header.incarnation, tuple, header.next_hop};
+  connection->tcp.accept(opening(), syn);
   world_.oracle->on_accept(header.incarnation, tuple, syn.sequence);
-  connection.tcp.advance(habits_);
+  connection->tcp.advance(habits_);
+}
+
+// In order, so one that finds no link holds up the rest.
+void Guest::send_advices() {
+  GuestMemory& memory = *memory_;
+  for (; memory.advices_sent < memory.books.advice_count; ++dirty(memory.advices_sent)) {
+    const Advice& advice = memory.books.advices[memory.advices_sent];
+    uint16_t port = kFirstIssuerPort + advice.port_index;
+    Connection* link = std::ranges::find_if(memory.connections, [&](const Connection& each) {
+      return wire::is_dialled(each.incarnation) && each.tuple.client_port == port &&
+             !each.tcp.fin_written;
+    });
+    if (link == memory.connections.end()) link = dial(port);
+    if (link == nullptr || link->tcp.writable() < sizeof advice) return;
+    turn_to(*link);
+    for (uint8_t byte : bytes_of(advice)) link->tcp.write(byte);
+    link->tcp.fin_written = advice.closes;
+    link->close_at = habits_.now + kLinkKeptFor;
+    finish_batch_for(*link);
+  }
+}
+
+// One count names them all, so twins that disagree give one name to different tuples.
+Guest::Connection* Guest::dial(uint16_t issuer_port) {
+  GuestMemory& memory = *memory_;
+  uint16_t port = kFirstDiallingPort + memory.dials % world_.scenario.dialling_ports;
+  wire::Tuple tuple{kIssuerAddress, issuer_port, port};
+  size_t links = 0;
+  for (Connection& other : memory.connections) {
+    if (!wire::is_dialled(other.incarnation)) continue;
+    bool over = other.tcp.state == Tcp::State::kTimeWait;
+    if (!over && (++links == kMaxLinks || other.tuple == tuple)) return nullptr;
+    if (other.tuple == tuple) forget(other);
+  }
+  Connection* link = vacate_slot();
+  if (link == nullptr) return nullptr;
+  *link = {wire::kDialled | dirty(memory.dials)++, tuple};
+  link->tcp.connect(opening());
+  world_.oracle->on_dial(link->incarnation, tuple);
+  return link;
 }
 
 void Guest::serve(Connection& connection) {
+  if (wire::is_dialled(connection.incarnation)) {
+    while (connection.tcp.readable() > 0) connection.tcp.read();
+    connection.tcp.fin_written |= habits_.now >= connection.close_at;
+    return;
+  }
   Books& books = memory_->books;
   uint32_t entries = books.entries;
   connection.conversation.serve(connection.tcp, books, habits_);
@@ -155,6 +223,7 @@ void Guest::finish_batch_for(Connection& connection) {
   if (connection.tuple.client == kAbsentAddress && tcp.backoff == 2)
     tcp.state = Tcp::State::kClosed;
   if (tcp.state == Tcp::State::kClosed) return forget(connection);
+  if (tcp.state == Tcp::State::kSynSent) return;
   if (std::exchange(connection.reported_end, tcp.written_end()) != tcp.written_end()) {
     emit(connection, tcp.plain_ack(), wire::OutPacket::kQuiet);
   }
@@ -163,7 +232,8 @@ void Guest::finish_batch_for(Connection& connection) {
 void Guest::forget(Connection& connection) {
   auto& ended = memory_->ended;
   dirty(ended[dirty(memory_->ended_count)++ % ended.size()]) = {
-      connection.incarnation, connection.tcp.written_end(), connection.tcp.received};
+      connection.incarnation, connection.tcp.written_end(), connection.tcp.received,
+      connection.tcp.peer_initial};
   world_.trace("{} guest: forgets {:x}", name_, connection.incarnation);
   tell(wire::Closed{.incarnation = connection.incarnation, .tuple = connection.tuple});
   dirty(connection.incarnation) = 0;
@@ -173,6 +243,10 @@ void Guest::turn_to(Connection& connection) { current_ = &dirty(connection); }
 
 void Guest::emit(const Connection& connection, const wire::Segment& segment, uint8_t flags) {
   const Tcp& tcp = connection.tcp;
+  if (tcp.state == Tcp::State::kSynSent && segment.has(wire::kRst)) {
+    world_.count("resets of a dialled tuple's earlier life");
+    flags = wire::OutPacket::kStray;
+  }
   bool scaled = tcp.options.window_shift != wire::SynOptions::kNoScaling;
   if (world_.tracing) {
     world_.trace("{} guest: {:x} port {} {}{}", name_, connection.incarnation,

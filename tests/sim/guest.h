@@ -18,6 +18,7 @@ struct alignas(memory::kPageBytes) GuestMemory {
     wire::MacAddress next_hop;
     uint32_t reported_end;
     Conversation conversation;
+    Time close_at;  // if it was dialled
     Tcp tcp;
   };
   // How far a connection had got when it ended. Only the oracle reads these.
@@ -25,11 +26,14 @@ struct alignas(memory::kPageBytes) GuestMemory {
     wire::Incarnation incarnation;
     uint32_t written_end;
     uint32_t received;
+    wire::Sequence peer_initial;
   };
 
   Time now;
   uint32_t ended_count;
   std::array<Ended, 128> ended;
+  uint32_t advices_sent;
+  uint32_t dials;
   Books books;
   std::array<Connection, kMaxConnections> connections;
   // Written now and then for no reason, so that each twin dirties pages that the other doesn't.
@@ -67,6 +71,11 @@ class Guest {
   void run_batch(const wire::Batch& batch);
   void take_packet(Bytes record);
   void accept(const wire::InPacket& header, const wire::Tuple& tuple, const wire::Segment& syn);
+  // A free slot, or that of the oldest in TIME_WAIT. Null if there is neither.
+  Connection* vacate_slot();
+  Tcp::Opening opening();
+  void send_advices();
+  Connection* dial(uint16_t issuer_port);
   void serve(Connection& connection);
   void finish_batch_for(Connection& connection);
   void forget(Connection& connection);

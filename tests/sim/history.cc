@@ -11,6 +11,13 @@ Request History::add(Session& session, Request request) {
   return request;
 }
 
+void History::on_advice(const Advice& advice) {
+  world_.require(advices_.emplace(advice.request_id, advice).second,
+                 "P2: the issuer heard of request {} twice", advice.request_id);
+  world_.count("advices to the issuer");
+  if (replayed_books_) compare(advice, *replayed_books_);
+}
+
 void History::judge_by_inquiry() {
   Reader reader(sessions_.back().received);
   reader.take<Outcome::Head>();
@@ -43,8 +50,19 @@ void History::judge(std::span<const LedgerEntry> ledger) {
     replayed.reset |= outcome.resets;
   }
   for (const Session& session : sessions_) compare(session, replays[session.number]);
+  for (const auto& [id, advice] : advices_) compare(advice, books);
+  replayed_books_ = books;
   world_.count("connections", sessions_.size());
   world_.count("requests", ledger.size());
+}
+
+void History::compare(const Advice& advice, const Books& books) {
+  auto same = [&](const Advice& due) {
+    return std::ranges::equal(bytes_of(due), bytes_of(advice));
+  };
+  world_.require(std::ranges::any_of(std::span(books.advices).first(books.advice_count), same),
+                 "P2: the issuer was told of request {} what a single server would not have said",
+                 advice.request_id);
 }
 
 void History::compare(const Session& session, const Replayed& replayed) {

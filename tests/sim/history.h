@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "sim/server.h"
 #include "sim/world.h"
@@ -29,6 +30,12 @@ class History {
   Request add(Session& session, Request request);
   const Request& request(uint16_t id) const { return requests_.at(id).request; }
 
+  void on_advice(const Advice& advice);
+  // Whether the issuer has all that the judged ledger says it should.
+  bool advices_are_complete() const {
+    return replayed_books_ && advices_.size() == replayed_books_->advice_count;
+  }
+
   // Replays the ledger on a single server, and compares what that sends with what clients got.
   void judge(std::span<const LedgerEntry> ledger);
   // The same, with the ledger that the last session was sent as its one answer.
@@ -46,11 +53,14 @@ class History {
     bool reset = false;
   };
 
+  void compare(const Advice& advice, const Books& books);
   void compare(const Session& session, const Replayed& replayed);
 
   World& world_;
   std::deque<Session> sessions_;
   std::vector<Sent> requests_;
+  std::map<uint16_t, Advice> advices_;  // that the issuer got, by request
+  std::optional<Books> replayed_books_;
 };
 
 }  // namespace abreast::sim

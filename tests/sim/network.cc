@@ -2,6 +2,7 @@
 
 #include "sim/client.h"
 #include "sim/host.h"
+#include "sim/issuer.h"
 
 namespace abreast::sim {
 
@@ -17,6 +18,7 @@ void Network::from_host(const Host& host, const Buffer& frame) {
   if (arp && arp->target == kWitnessAddress) return answer_probe(*world_.hosts[host.index()], *arp);
   carry(frame, 0, [this](const Buffer& arrived) {
     for (auto& client : world_.clients) client->deliver(arrived);
+    world_.issuer->deliver(arrived);
   });
 }
 

@@ -11,7 +11,8 @@ constexpr int kBitsBelowEpoch = 40;  // of an incarnation
 
 void Oracle::on_accept(wire::Incarnation incarnation, const wire::Tuple& tuple,
                        wire::Sequence initial) {
-  auto [entry, fresh] = streams_.try_emplace(incarnation, Stream{tuple, {}, initial});
+  auto [entry, fresh] =
+      streams_.try_emplace(incarnation, Stream{tuple, {}, initial, incarnation >> kBitsBelowEpoch});
   Stream& stream = entry->second;
   world_.require(stream.tuple == tuple && stream.client_initial == initial,
                  "contract: incarnation {:x} names two connections", incarnation);
@@ -19,6 +20,15 @@ void Oracle::on_accept(wire::Incarnation incarnation, const wire::Tuple& tuple,
   // Two lives of a tuple with nearly the same numbers would confuse any TCP.
   uint32_t wrap_percent = incarnations_.contains(tuple) ? 0 : world_.scenario.wrap_percent;
   stream.initial = initial_sequence(world_.random, wrap_percent);
+  incarnations_.emplace(tuple, incarnation);
+}
+
+// Until something has been released under the name, it may yet be given to another tuple.
+void Oracle::on_dial(wire::Incarnation incarnation, const wire::Tuple& tuple) {
+  auto [entry, fresh] = streams_.try_emplace(incarnation, Stream{tuple, {}, {}, record_.epoch});
+  uint32_t wrap_percent = incarnation == wire::kDialled ? world_.scenario.wrap_percent : 0;
+  if (fresh) entry->second.initial = initial_sequence(world_.random, wrap_percent);
+  if (entry->second.tuple != tuple) world_.count("names that twins gave to different dials");
   incarnations_.emplace(tuple, incarnation);
 }
 
@@ -116,7 +126,8 @@ wire::Incarnation Oracle::identify(const wire::Segment& segment) const {
     const Stream& stream = streams_.at(entry->second);
     uint32_t place = segment.sequence.distance_from(stream.initial);
     bool fits = segment.has(wire::kAck)
-                    ? segment.ack.distance_from(stream.client_initial) < kLongestStreamBytes
+                    ? wire::is_dialled(entry->second) ||
+                          segment.ack.distance_from(stream.client_initial) < kLongestStreamBytes
                     : place <= stream.bytes.size();
     if (!fits || place >= least) continue;
     closest = entry->second;
@@ -133,13 +144,16 @@ void Oracle::check_segment(const Host& sender, const wire::Segment& segment) {
                           sender.name(), segment.destination_port);
   }
   Stream& stream = streams_.at(incarnation);
+  wire::Tuple tuple{segment.destination, segment.destination_port, segment.source_port};
+  if (stream.bytes.empty()) stream.tuple = tuple;
+  world_.require(stream.tuple == tuple, "contract: {:x} was released on two tuples", incarnation);
   if (world_.tracing) {
     world_.trace("{} releases: {:x} port {} {}", sender.name(), incarnation,
                  segment.destination_port,
                  describe(segment, stream.initial, stream.client_initial));
   }
   // Only a takeover or the fence keeps bytes that a guest has sent from leaving.
-  bool inherited = incarnation >> kBitsBelowEpoch < primary_since_epoch_;
+  bool inherited = stream.epoch < primary_since_epoch_;
   world_.require(inherited || stream.lost_frames ||
                      segment.sequence.distance_from(stream.initial) <= stream.bytes.size(),
                  "P2: {} left a gap before port {}'s bytes", sender.name(),
@@ -170,19 +184,23 @@ void Oracle::check_contained(const Host& host, wire::Incarnation incarnation, co
   const GuestMemory& memory = *host.state();
   uint32_t start = segment.sequence.distance_from(stream.initial);
   auto end = static_cast<uint32_t>(start + segment.payload.size());
-  uint32_t ack = segment.has(wire::kAck) ? segment.ack.distance_from(stream.client_initial) : 0;
+  auto ack_from = [&](wire::Sequence peer_initial) {
+    return segment.has(wire::kAck) ? segment.ack.distance_from(peer_initial) : 0;
+  };
 
   const auto* live =
       std::ranges::find(memory.connections, incarnation, &GuestMemory::Connection::incarnation);
   if (live == memory.connections.end()) {
-    if (ack == 0) return;  // a RST for what is indeed no connection
+    if (segment.flags == wire::kRst) return;  // a RST for what is indeed no connection
     const auto* ended =
         std::ranges::find(memory.ended, incarnation, &GuestMemory::Ended::incarnation);
-    return require(
-        ended != memory.ended.end() && end <= ended->written_end && ack <= ended->received,
-        "part of a connection");
+    return require(ended != memory.ended.end() && end <= ended->written_end &&
+                       ack_from(ended->peer_initial) <= ended->received,
+                   "part of a connection");
   }
   const Tcp& tcp = live->tcp;
+  uint32_t ack = ack_from(tcp.peer_initial);
+  require(live->tuple == stream.tuple, "part of a connection");
   // In TIME_WAIT both streams are over, and twins forget them at different moments.
   require(!segment.has(wire::kRst) || tcp.state == Tcp::State::kTimeWait, "a RST");
   require(ack <= tcp.received, "an ACK");

@@ -15,6 +15,7 @@ class Oracle {
 
   void on_founding(const replica::Secret& secret) { secret_ = secret; }
   void on_accept(wire::Incarnation incarnation, const wire::Tuple& tuple, wire::Sequence initial);
+  void on_dial(wire::Incarnation incarnation, const wire::Tuple& tuple);
   // Stands for the keyed hash, and chooses numbers that are about to wrap.
   wire::Sequence wire_initial(const replica::Secret& secret, wire::Incarnation incarnation) const;
 
@@ -47,7 +48,8 @@ class Oracle {
   struct Stream {
     wire::Tuple tuple;
     wire::Sequence initial;
-    wire::Sequence client_initial;
+    wire::Sequence client_initial;              // unless it was dialled: then only the guests know
+    uint64_t epoch = 0;                         // in which it began
     std::vector<std::optional<uint8_t>> bytes;  // by place; there may be gaps
     bool lost_frames = false;
   };

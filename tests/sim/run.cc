@@ -4,6 +4,7 @@
 #include "sim/client.h"
 #include "sim/faults.h"
 #include "sim/host.h"
+#include "sim/issuer.h"
 #include "sim/network.h"
 #include "sim/oracle.h"
 
@@ -32,6 +33,8 @@ class Director {
     world_.clients[0]->inquire();
     if (!go_until("the inquiry was answered", [&] { return clients_finished(); })) return;
     world_.history->judge_by_inquiry();
+    auto advised = [&] { return world_.history->advices_are_complete(); };
+    if (!go_until("the issuer had heard of every request", advised)) return;
     if (!go_until("the tables had drained", [&] { return is_protected() && drained(); })) return;
     judge_counts();
   }
@@ -140,6 +143,7 @@ World::World(uint64_t seed, bool with_trace, Coverage& counts)
   arbiter = std::make_unique<Arbiter>(*this);
   network = std::make_unique<Network>(*this);
   faults = std::make_unique<Faults>(*this);
+  issuer = std::make_unique<Issuer>(*this);
   for (size_t index = 0; index < scenario.machines; ++index) {
     Host* host = hosts.emplace_back(std::make_unique<Host>(*this, index)).get();
     scheduler.after(index == 0 ? 0ms : random.up_to(600ms), [host] { host->start(); });

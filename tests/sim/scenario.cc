@@ -38,6 +38,10 @@ Scenario::Scenario(Random& random) {
   }
   hostile = random.percent(30);
   wrap_percent = random.one_of({0, 50, 100});
+
+  if (random.percent(60)) dialling_ports = random.one_of({1, 3, 10000});
+  settings.destinations = {{.subnet = {kIssuerAddress}}};
+  if (random.percent(50)) settings.gateway = kGatewayAddress;
 }
 
 // Loss and old packets meet each TCP at another phase of its timers. Scaled windows are rounded at
@@ -52,13 +56,14 @@ std::string Scenario::text() const {
   return fmt::format(
       "{}; {} machines, {} clients; periodic {}, witness {}, pause alone {}, pause without arbiter "
       "{}; nondeterministic {}; window {} shift {}; ms: batch {}, copy {}, link {}, arbiter {}, "
-      "clients {}; loss {}%, duplicates {}%, reordering {}%, hostile {}",
+      "clients {}; loss {}%, duplicates {}%, reordering {}%, hostile {}; dialling ports {}",
       kWeathers.at(static_cast<size_t>(weather)), machines, clients,
       settings.mode == replica::Mode::kPeriodic, settings.witness.has_value(),
       settings.pause_when_alone, settings.pause_without_arbiter, nondeterministic,
       guest_window_bytes, guest_window_shift, to_milliseconds(batch_time),
       to_milliseconds(copy_time), to_milliseconds(link_delay), to_milliseconds(arbiter_delay),
-      to_milliseconds(client_delay), loss_percent, duplicate_percent, reorder_percent, hostile);
+      to_milliseconds(client_delay), loss_percent, duplicate_percent, reorder_percent, hostile,
+      dialling_ports);
 }
 
 }  // namespace abreast::sim

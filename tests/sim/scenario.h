@@ -12,7 +12,10 @@ inline constexpr wire::Ipv4Address kServiceAddress{0xc612000a};
 inline constexpr wire::Ipv4Address kWitnessAddress{0xc6120001};
 // Nobody has it, so what is sent there is never answered.
 inline constexpr wire::Ipv4Address kAbsentAddress{0xc61200fe};
+inline constexpr wire::Ipv4Address kGatewayAddress{0xc61200fd};
+inline constexpr wire::Ipv4Address kIssuerAddress{0xc6130001};
 inline constexpr uint16_t kServicePort = 8583;
+inline constexpr uint16_t kFirstIssuerPort = 700;  // and the next
 inline constexpr size_t kMaxMachines = 3;
 inline constexpr size_t kMaxConnections = 8;
 // A machine's clock runs at most this much fast or slow.
@@ -38,7 +41,8 @@ struct Scenario {
   size_t clients;
 
   // The guests.
-  bool nondeterministic;  // the server's answers, and not just its TCP
+  bool nondeterministic;        // the server's answers, and not just its TCP
+  uint16_t dialling_ports = 0;  // how many the server dials the issuer from; 0 if it never does
   uint32_t guest_window_bytes;
   uint8_t guest_window_shift;
   size_t ring_records;

@@ -23,6 +23,12 @@ Outcome Books::execute(const Request& request, uint16_t chance) {
   if (outcome.resets || (request.kind == Kind::kMaybeAnswer && heads)) {
     outcome.head.answer_bytes = 0;
   }
+  bool advises = request.kind == Kind::kAdvise || (request.kind == Kind::kMaybeAdvise && heads);
+  if (advises && advice_count < kMaxAdvices) {
+    uint32_t choice = request.kind == Kind::kAdvise ? request.account : chance / 2;
+    advices[advice_count++] = {request.id, static_cast<uint8_t>(choice % 2), choice % 3 != 0,
+                               outcome.tail};
+  }
   // Only what mattered is recorded, or the closing inquiry would differ between twins that agree.
   if (request.kind < Kind::kPayAnyAmount) chance = 0;
   ledger[entries++ % kMaxRequests] = {request.id, chance};

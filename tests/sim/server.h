@@ -10,6 +10,7 @@ namespace abreast::sim {
 
 inline constexpr size_t kMaxRequests = 2048;
 inline constexpr size_t kAccounts = 4;
+inline constexpr size_t kMaxAdvices = 128;
 
 // Followed by `padding_bytes`.
 struct Request {
@@ -18,12 +19,14 @@ struct Request {
     kClose,  // after answering
     kReset,
     kInquire,  // is answered with the ledger
+    kAdvise,   // tells the issuer too
     // The outcome of these depends on the random number.
     kPayAnyAmount,
     kAnswerAnyLength,
     kMaybeAnswer,
     kMaybeClose,
     kMaybeReset,
+    kMaybeAdvise,
   };
 
   uint16_t id;
@@ -56,12 +59,22 @@ struct Outcome {
   bool resets;
 };
 
+// What the server tells the issuer of a request, over a connection that it dials.
+struct Advice {
+  uint16_t request_id;
+  uint8_t port_index;
+  bool closes;  // or else the link is kept for the next one
+  Outcome::Tail tail;
+};
+
 struct Books {
   Outcome execute(const Request& request, uint16_t chance);
   uint8_t answer_byte(const Outcome& outcome, size_t index) const;
 
   uint32_t entries;
   std::array<uint32_t, kAccounts> balances;
+  uint32_t advice_count;
+  std::array<Advice, kMaxAdvices> advices;
   std::array<LedgerEntry, kMaxRequests> ledger;
 };
 

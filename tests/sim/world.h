@@ -19,6 +19,7 @@ class Client;
 class Faults;
 class History;
 class Host;
+class Issuer;
 class Network;
 class Oracle;
 
@@ -72,6 +73,7 @@ struct World {
   std::unique_ptr<Arbiter> arbiter;
   std::unique_ptr<Network> network;
   std::unique_ptr<Faults> faults;
+  std::unique_ptr<Issuer> issuer;
   std::vector<std::unique_ptr<Host>> hosts;
   std::vector<std::unique_ptr<Client>> clients;
 };

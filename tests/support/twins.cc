@@ -34,8 +34,8 @@ void Twins::send(Side side, const Flow& flow, const Sent& sent) {
   if (flows_.try_emplace(flow.incarnation, flow).second) latest_[flow.tuple] = flow;
   wire::Segment segment = lockstep::segment_to(flow.tuple);
   segment.sequence = first_of(side, flow) + static_cast<uint32_t>(sent.at);
-  segment.ack = flow.client + 1 + sent.acked;
-  segment.flags = sent.flags | wire::kAck;
+  if (!sent.dials) segment.ack = flow.client + 1 + sent.acked;
+  segment.flags = sent.flags | (sent.dials ? 0 : wire::kAck);
   segment.window = sent.window;
   segment.options.mss = sent.mss;
   segment.payload = as_bytes(sent.text);

@@ -41,7 +41,9 @@ struct Sent {
   uint32_t unsent = 0;  // written by the server, and to follow this
   bool quiet = false;
   uint16_t mss = 1460;
+  bool dials = false;  // so has no ACK
 };
+inline const Sent kDial{.at = -1, .flags = wire::kSyn, .dials = true};
 inline const Sent kSynAck{.at = -1, .flags = wire::kSyn};
 
 class Twins : private lockstep::Outlet {

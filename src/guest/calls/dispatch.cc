@@ -41,8 +41,6 @@ long refuse_call(long number) {
     case SYS_execve:
     case SYS_execveat:
       return refuse_process(name_of(number));
-    case SYS_connect:
-      return refuse("connect", "a guest only accepts connections", ENETUNREACH);
     default:
       return refuse(name_of(number), "the runtime does not support it", ENOSYS);
   }
@@ -130,6 +128,7 @@ extern "C" long abreast_dispatch(long number, const long* arguments) {
     ABREAST_SERVE(socket);
     ABREAST_SERVE(bind);
     ABREAST_SERVE(listen);
+    ABREAST_SERVE(connect);
     ABREAST_SERVE(accept);
     ABREAST_SERVE(accept4);
     ABREAST_SERVE(shutdown);

@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kBlockBytes = 64;
 
 Secret key;
-std::array<std::array<uint8_t, crypto_shorthash_KEYBYTES>, 2> hash_keys;
+std::array<std::array<uint8_t, crypto_shorthash_KEYBYTES>, 3> hash_keys;
 EntropyStream common_stream;  // named 0, which is no connection's incarnation
 EntropyStream* chosen = &common_stream;
 

@@ -23,7 +23,7 @@ void retire_stream(const EntropyStream& stream);
 void draw_entropy(MutableBytes bytes);
 
 // Hashes that a client can't predict.
-enum class HashUse : uint8_t { kConnectionTable, kInitialSequence };
+enum class HashUse : uint8_t { kConnectionTable, kInitialSequence, kPorts };
 uint64_t keyed_hash(HashUse use, uint64_t value);
 
 long sys_getrandom(uint8_t* buffer, size_t count);

@@ -7,6 +7,7 @@
 #include <array>
 #include <bit>
 #include <bitset>
+#include <utility>
 
 #include "guest/core/kernel.h"
 #include "guest/files/epoll.h"
@@ -68,6 +69,18 @@ long install(File* file, int flags, int lowest) {
   if (fd < kMaxDescriptors) return install_at(fd, file, flags);
   if (file->descriptor_count == 0) file->release();
   return -EMFILE;
+}
+
+void replace_file(int fd, File& successor) {
+  File* old = find_file(fd);
+  successor.status_flags = old->status_flags;
+  successor.descriptor_count = std::exchange(old->descriptor_count, 0);
+  files[fd] = &successor;
+  if (successor.descriptor_count > 1) {
+    std::replace(files.begin(), files.begin() + ceiling, old, &successor);
+  }
+  move_watches(*old, successor);
+  old->release();
 }
 
 long sys_close(int fd) {

@@ -27,6 +27,10 @@ int descriptor_ceiling();
 // `flags`. If there is none, a file that has no other descriptor is released.
 long install(File* file, int flags, int lowest = 0);
 
+// Puts a new file in the place of that of `fd`, under all its descriptors and in all its epolls,
+// and releases the old one.
+void replace_file(int fd, File& successor);
+
 long sys_close(int fd);
 long sys_close_range(unsigned first, unsigned last, unsigned flags);
 long sys_dup(int fd);

@@ -133,6 +133,14 @@ void remove_watches(File& file, const Epoll* only) {
                     [&](const Watch& watch) { return only == nullptr || watch.epoll == only; });
 }
 
+void move_watches(File& from, File& to) {
+  for (const Watch* watch = &from.watches; watch != nullptr; watch = watch->next) {
+    epoll_event event{.events = watch->events, .data = {.u64 = watch->data}};
+    if (watch->epoll != nullptr) watch->epoll->change(EPOLL_CTL_ADD, watch->fd, to, &event);
+  }
+  remove_watches(from);
+}
+
 namespace {
 
 long wait_for_events(int epoll_fd, epoll_event* events, int capacity, int64_t deadline_ns) {

@@ -14,6 +14,8 @@ namespace abreast::guest {
 
 // Takes `file` out of every epoll, or out of just one.
 void remove_watches(File& file, const Epoll* only = nullptr);
+// `to` is in no epoll yet.
+void move_watches(File& from, File& to);
 
 // Calls `count_ready` once a batch until it gives anything but 0, or the deadline comes.
 template <typename CountReady>

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "guest/core/kernel.h"
+#include "guest/files/transfer.h"
 #include "guest/tcp/sender.h"
 #include "guest/tcp/table.h"
 #include "guest/tcp/timers.h"
@@ -40,6 +41,7 @@ long Connection::write(Buffers& buffers) {
   noted(*this);
   if (error != 0) return -std::exchange(error, 0);
   if (!has_pcb || server_finished) return -EPIPE;
+  if (dialling()) return -EAGAIN;
   if (buffers.remaining() == 0) return 0;
   // The client's time to answer starts now, however long it has been idle.
   if (outstanding() == 0) note_sign_of_life(*this);
@@ -61,6 +63,7 @@ bool Connection::writable() const { return send_room() >= send_limit() / 3; }
 uint32_t Connection::readiness() {
   uint32_t events = error != 0 ? uint32_t{EPOLLERR} : 0;
   if (!has_pcb) return events | EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLHUP;
+  if (dialling()) return events;
   bool input_ended = client_finished || reading_shut;
   if (!unread.empty()) events |= EPOLLIN;
   if (input_ended) events |= EPOLLIN | EPOLLRDHUP;
@@ -81,19 +84,38 @@ void Connection::finish_writing() {
 long Connection::shutdown(int how) {
   if (how != SHUT_RD && how != SHUT_WR && how != SHUT_RDWR) return -EINVAL;
   if (!has_pcb) return -ENOTCONN;
+  if (dialling()) {
+    Focus focus(*this);
+    abort(ECONNRESET, false);
+    return 0;
+  }
   if (how != SHUT_WR) reading_shut = true;
   if (how != SHUT_RD) finish_writing();
   notify(readiness());
   return 0;
 }
 
+// As in Linux, even if the socket doesn't block. Once the time is up, TCP carries on by itself.
+void Connection::linger() {
+  if (!has_pcb || dialling() || !unread.empty() || options.reset_on_close) return;
+  finish_writing();
+  status_flags &= ~O_NONBLOCK;
+  options.send_timeout_ms = options.linger_s * 1000U;
+  retry_while_blocked(*this, true, 0, [&]() -> long {
+    noted(*this).awaits_room = true;
+    return has_pcb && outstanding() > 0 ? -EAGAIN : 0;
+  });
+}
+
 void Connection::release() {
+  if (options.linger_s != 0) linger();
   retire_stream(entropy);
   Focus focus(*this);
   held = false;
   bool reset = !unread.empty() || options.reset_on_close;
   unread.clear();
   if (!has_pcb) return;
+  if (dialling()) return abort(0, false);
   note_sign_of_life(*this);
   if (!reset) return finish_writing();
   transmit(*this);
@@ -102,7 +124,7 @@ void Connection::release() {
 
 void Connection::take_data(Bytes data) {
   unread.append(data);
-  window_was_narrow = pcb.rcv_wnd < TCP_WND / 2;
+  peer_awaits_ack = pcb.rcv_wnd < TCP_WND / 2;
   notify(EPOLLIN);
 }
 

@@ -43,6 +43,8 @@ class Connection final : public Socket {
   wire::Incarnation incarnation() const { return entropy.name; }
   // Written by the server and not yet acknowledged, counting the SYN and the FIN.
   uint32_t outstanding() const { return written_end - pcb.lastack; }
+  // The server has called connect(), and the peer has not answered yet.
+  bool dialling() const { return !answered && has_pcb; }
   // The server has closed it, but TCP has not finished.
   bool orphaned() const { return !held && pcb.state != SYN_RCVD; }
 
@@ -63,13 +65,15 @@ class Connection final : public Socket {
 
   bool in_table = false;
   bool has_pcb = false;
-  bool held = false;  // by the server or by a listener's queue
+  bool held = false;     // by the server or by a listener's queue
+  bool answered = true;  // unless it was dialled, and has had no SYN-ACK
   bool client_finished = false;
   bool server_finished = false;
   bool server_finished_first = false;
   bool reading_shut = false;
   bool awaits_room = false;
-  bool window_was_narrow = false;  // when the client last sent data
+  // Our window was narrow when the client last sent data, or we dialled and it has sent none.
+  bool peer_awaits_ack = false;
 
   uint32_t written_end = 0;   // see wire::OutPacket
   uint32_t reported_end = 0;  // the written_end that the host last heard of
@@ -93,6 +97,7 @@ class Connection final : public Socket {
   size_t send_room() const;
   bool writable() const;
   void finish_writing();
+  void linger();
   void count_buffered_bytes();
 };
 

@@ -2,6 +2,7 @@
 // lwIP see it. A segment that fails the checks changes nothing.
 #include "guest/core/machine.h"
 #include "guest/files/descriptors.h"
+#include "guest/tcp/dial.h"
 #include "guest/tcp/early_syn.h"
 #include "guest/tcp/listener.h"
 #include "guest/tcp/output.h"
@@ -14,7 +15,6 @@ namespace abreast::guest::tcp {
 namespace {
 
 constexpr size_t kLineBytes = 64;
-constexpr uint16_t kMinMssBytes = 48;
 constexpr uint32_t kMaxOutOfOrderBytes = 192 << 10;
 // What a segment that is out of order counts for beyond its payload. It also keeps lwIP's list
 // short.
@@ -81,12 +81,7 @@ void open_connection(const Segment& syn, wire::Incarnation incarnation) {
   Focus focus(*connection);
   give_to_lwip(syn.header_and_options, {});
   if (!connection->has_pcb) return;
-  tcp_pcb& pcb = connection->pcb;
-  tcp_nagle_disable(&pcb);
-  pcb.mss = std::max(pcb.mss, kMinMssBytes);
-  pcb.sv = 0;  // lwIP starts from a timeout of seconds
-  pcb.ssthresh = kSendBufferBytes;
-  connection->recovery_end = pcb.lastack;
+  tune_new_pcb(*connection);
   arm_transmission_timers(*connection);
 }
 
@@ -215,6 +210,11 @@ void receive_on(Connection& connection, Segment& segment) {
   const tcp_pcb& pcb = connection.pcb;
   if (pcb.state == TIME_WAIT) {
     if (!segment.has(TCP_RST) && segment.end() != segment.sequence) challenge(connection);
+  } else if (pcb.state == SYN_SENT) {
+    if (segment.has(TCP_ACK))
+      receive_answer(connection, segment.next_hop, segment.header_and_options);
+  } else if (segment.has(TCP_SYN)) {
+    challenge(connection);  // a SYN-ACK again, so our ACK was lost
   } else if (segment.has(TCP_RST)) {
     if (segment.sequence == pcb.rcv_nxt) {
       accept_reset(connection, segment);
@@ -276,8 +276,8 @@ void prefetch(std::span<const Bytes> packets) {
 void receive(const wire::InPacket& record, Bytes packet) {
   Segment segment = parse(record, packet);
   Connection* connection = table::find(segment.tuple);
-  if (segment.has(TCP_SYN)) {
-    if (!segment.has(TCP_ACK | TCP_RST | TCP_FIN)) {
+  if (segment.has(TCP_SYN) && !segment.has(TCP_ACK)) {
+    if (!segment.has(TCP_RST | TCP_FIN)) {
       if (connection != nullptr && is_new_attempt(*connection, segment, record)) {
         keep_early_syn(*connection, record, packet.first(segment.payload.data() - packet.data()));
       }

@@ -6,8 +6,7 @@
 namespace abreast::guest::tcp {
 namespace {
 
-constexpr uint16_t kFirstChosenPort = 49152;
-
+uint32_t ports_chosen = 0;
 Immortal<List<Listener, &Listener::bound_link>> reachable_listeners;
 
 Listener* bound_to(uint16_t port) {
@@ -26,6 +25,8 @@ Listener* Listener::find(uint16_t port) {
   return listener != nullptr && listener->listening_ ? listener : nullptr;
 }
 
+bool Listener::is_bound(uint16_t port) { return bound_to(port) != nullptr; }
+
 Listener::Listener(int family) : Socket(kKind) { options.family = family; }
 
 Listener::~Listener() {
@@ -37,8 +38,10 @@ Listener::~Listener() {
 
 long Listener::bind(wire::Ipv4Address address, uint16_t port, bool reachable) {
   if (port_ != 0) return -EINVAL;
-  if (port == 0) {
-    for (port = kFirstChosenPort; bound_to(port) != nullptr;) ++port;
+  chose_port_ = port == 0;
+  for (uint32_t tries = 0; chose_port_ && tries < kChosenPorts; ++tries) {
+    port = kFirstChosenPort + ports_chosen++ % kChosenPorts;
+    if (!is_bound(port)) break;
   }
   if (reachable && bound_to(port) != nullptr) return -EADDRINUSE;
   address_ = address;

@@ -4,7 +4,11 @@
 
 namespace abreast::guest::tcp {
 
-// What socket() makes. A guest only accepts connections, so this is all that it can become.
+// The ports that a socket gets if the server names none.
+inline constexpr uint16_t kFirstChosenPort = 32768;
+inline constexpr uint32_t kChosenPorts = 32768;
+
+// What socket() makes. connect() puts a Connection in its place.
 class Listener final : public Socket {
  public:
   static constexpr Kind kKind = Kind::kListener;
@@ -14,6 +18,7 @@ class Listener final : public Socket {
 
   // The listener that clients reach on `port`, or null.
   static Listener* find(uint16_t port);
+  static bool is_bound(uint16_t port);
 
   explicit Listener(int family);
   ~Listener() override;
@@ -28,6 +33,7 @@ class Listener final : public Socket {
 
   wire::Ipv4Address address() const { return address_; }
   uint16_t port() const { return port_; }
+  bool chose_port() const { return chose_port_; }
   bool listening() const { return listening_; }
   bool full() const { return queued_ >= kMaxQueued; }
 
@@ -39,6 +45,7 @@ class Listener final : public Socket {
  private:
   wire::Ipv4Address address_;
   uint16_t port_ = 0;
+  bool chose_port_ = false;
   bool listening_ = false;
   ConnectionQueue queue_;
   size_t queued_ = 0;

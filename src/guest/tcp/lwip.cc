@@ -98,14 +98,14 @@ void give_to_lwip(Bytes header, Bytes payload) {
 
 // liblwip reaches its own functions through the dynamic linker, so these take their places.
 
-// Called as lwIP sets up the pcb for a SYN.
+// Called as lwIP sets up the pcb for a SYN. When it dials, it sends one less than it is given.
 ABREAST_EXPORT u32_t tcp_next_iss(tcp_pcb* pcb) {
   pcb->recv = on_data;
   uint32_t initial = injecting(Inject::kStack)
                          ? injected_below(UINT32_MAX)
                          : keyed_hash(HashUse::kInitialSequence, focused->incarnation());
   focused->written_end = initial + 1;
-  return initial;
+  return initial + (wire::is_dialled(focused->incarnation()) ? 1 : 0);
 }
 
 ABREAST_EXPORT err_t ip4_output_if(pbuf* segment, const ip4_addr_t*, const ip4_addr_t*, u8_t, u8_t,

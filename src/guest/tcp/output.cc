@@ -68,6 +68,7 @@ void send_segment(Connection& connection, MutableBytes segment) {
 }
 
 void send_empty_segment(Connection& connection, EmptySegment kind) {
+  if (connection.dialling()) return;
   const tcp_pcb& pcb = connection.pcb;
   uint32_t sequence = kind == EmptySegment::kKeepalive  ? pcb.lastack - 1
                       : kind == EmptySegment::kQuietAck ? pcb.snd_nxt
@@ -82,6 +83,15 @@ void send_stray_reset(const wire::Tuple& tuple, const wire::MacAddress& next_hop
   tcp_hdr header = make_header(tuple, sequence, acknowledgement.value_or(0),
                                acknowledgement ? TCP_RST | TCP_ACK : TCP_RST);
   send_packet({.next_hop = next_hop, .written_end = sequence}, tuple.client, raw(header));
+}
+
+void send_reset_beside(const Connection& dialling, const wire::MacAddress& next_hop,
+                       uint32_t sequence) {
+  tcp_hdr header = make_header(dialling.tuple, sequence, 0, TCP_RST);
+  send_packet({.flags = wire::OutPacket::kStray,
+               .next_hop = next_hop,
+               .incarnation = dialling.incarnation()},
+              dialling.tuple.client, raw(header));
 }
 
 }  // namespace abreast::guest::tcp

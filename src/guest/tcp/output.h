@@ -8,12 +8,16 @@ namespace abreast::guest::tcp {
 // A whole segment, as lwIP made it.
 void send_segment(Connection& connection, MutableBytes segment);
 
-// An empty segment that lwIP doesn't hear of, and that changes nothing in the connection.
+// An empty segment that lwIP doesn't hear of, and that changes nothing in the connection. One that
+// is dialling has nothing to acknowledge, and sends none.
 enum class EmptySegment { kAck, kQuietAck, kKeepalive };
 void send_empty_segment(Connection& connection, EmptySegment kind);
 
 // Answers a segment for no connection. Without `acknowledgement`, the RST has no ACK flag.
 void send_stray_reset(const wire::Tuple& tuple, const wire::MacAddress& next_hop, uint32_t sequence,
                       std::optional<uint32_t> acknowledgement);
+// See wire::OutPacket::kStray.
+void send_reset_beside(const Connection& dialling, const wire::MacAddress& next_hop,
+                       uint32_t sequence);
 
 }  // namespace abreast::guest::tcp

@@ -13,6 +13,7 @@
 namespace abreast::guest::tcp {
 namespace {
 
+constexpr uint16_t kMinMssBytes = 48;
 // Short of lwIP's own limit, since one write may become three segments.
 constexpr uint16_t kMaxSegmentsInFlight = TCP_SND_QUEUELEN - 4;
 // Tiny segments cost far more memory than the bytes that they count for.
@@ -20,6 +21,8 @@ constexpr uint16_t kMaxSegmentsInFlightWhenShort = 16;
 constexpr uint32_t kSegmentsPerInjectedCut = 16;
 
 Immortal<List<Connection, &Connection::flush_link>> changed;
+
+bool in_handshake(const tcp_pcb& pcb) { return pcb.state == SYN_SENT || pcb.state == SYN_RCVD; }
 
 uint32_t sequence_of(const tcp_seg* segment) { return ntohl(segment->tcphdr->seqno); }
 
@@ -91,7 +94,7 @@ void resend(Connection& connection) {
   Focus focus(connection);
   tcp_pcb& pcb = connection.pcb;
   rewind(connection);
-  if (pcb.snd_wnd == 0 || pcb.state == SYN_RCVD) {
+  if (pcb.snd_wnd == 0 || in_handshake(pcb)) {
     probe(connection);
   } else {
     pcb.cwnd = std::max(pcb.cwnd, kInitialWindowSegments * pcb.mss);
@@ -114,6 +117,15 @@ void for_each_connection(Visit visit) {
 
 void flush_later(Connection& connection) {
   if (!connection.flush_link.is_linked()) changed->push_back(connection);
+}
+
+void tune_new_pcb(Connection& connection) {
+  tcp_pcb& pcb = connection.pcb;
+  tcp_nagle_disable(&pcb);
+  pcb.mss = std::max(pcb.mss, kMinMssBytes);
+  pcb.sv = 0;  // lwIP starts from a timeout of seconds
+  pcb.ssthresh = kSendBufferBytes;
+  connection.recovery_end = pcb.lastack;
 }
 
 void transmit(Connection& connection) {
@@ -156,7 +168,7 @@ void rewind(Connection& connection) {
 void retransmit(Connection& connection) {
   tcp_pcb& pcb = connection.pcb;
   rewind(connection);
-  if (pcb.snd_wnd == 0 || pcb.state == SYN_RCVD) return probe(connection);
+  if (pcb.snd_wnd == 0 || in_handshake(pcb)) return probe(connection);
   if (connection.retransmissions == 0) {
     pcb.ssthresh = std::max<uint32_t>((pcb.snd_nxt - pcb.lastack) / 2, 2 * pcb.mss);
   }
@@ -180,14 +192,14 @@ void flush() {
 
 void resend_everything() {
   auto awaited = [](const Connection& connection) {
-    return connection.outstanding() > 0 || connection.window_was_narrow;
+    return connection.outstanding() > 0 || connection.peer_awaits_ack;
   };
   // Clients are waiting for the first kind, so those go ahead of the many idle ones.
   for_each_connection([&](Connection& connection) {
     if (!awaited(connection)) return;
     send_empty_segment(connection, EmptySegment::kQuietAck);
     if (connection.outstanding() > 0) resend(connection);
-    if (connection.window_was_narrow) send_empty_segment(connection, EmptySegment::kAck);
+    if (connection.peer_awaits_ack) send_empty_segment(connection, EmptySegment::kAck);
   });
   publish_records();
   for_each_connection([&](Connection& connection) {

@@ -13,6 +13,8 @@ void flush_later(Connection& connection);
 
 // The rest need the connection in focus.
 
+// Replaces lwIP's defaults, whenever it has sent or taken a SYN.
+void tune_new_pcb(Connection& connection);
 // Sends all that the client's window and the congestion window allow.
 void transmit(Connection& connection);
 // Takes everything in flight for lost, so that it is sent again.

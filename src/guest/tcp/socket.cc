@@ -136,7 +136,9 @@ long sys_getsockname(int fd, sockaddr* address, socklen_t* length) {
 
 long sys_getpeername(int fd, sockaddr* address, socklen_t* length) {
   auto* connection = find_file_of<Connection>(fd);
-  if (connection == nullptr || !connection->has_pcb) return not_a_connection(fd);
+  if (connection == nullptr || !connection->has_pcb || connection->dialling()) {
+    return not_a_connection(fd);
+  }
   connection->report_address(connection->tuple.client, connection->tuple.client_port, address,
                              length);
   return 0;

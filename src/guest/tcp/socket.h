@@ -18,9 +18,10 @@ struct SocketOptions {
   bool reset_on_close = false;  // SO_LINGER with no time
   bool ipv6_only = false;
   uint32_t idle_switches = 0;  // options that are only remembered
-  int keepalive_idle_s = 600;
-  int keepalive_interval_s = 30;
-  int keepalive_count = 10;
+  uint16_t linger_s = 0;
+  uint16_t keepalive_idle_s = 600;
+  uint16_t keepalive_interval_s = 30;
+  uint16_t keepalive_count = 10;
   uint32_t receive_timeout_ms = 0;
   uint32_t send_timeout_ms = 0;
 };
@@ -46,6 +47,7 @@ Socket* find_socket(int fd);
 long sys_socket(int family, int type, int protocol);
 long sys_bind(int fd, const sockaddr* address, socklen_t length);
 long sys_listen(int fd);
+long sys_connect(int fd, const sockaddr* address, socklen_t length);
 long sys_accept(int fd, sockaddr* address, socklen_t* length);
 long sys_accept4(int fd, sockaddr* address, socklen_t* length, int flags);
 long sys_shutdown(int fd, int how);

@@ -18,6 +18,7 @@ enum TcpOption {
   kKeepIdle = 4,
   kKeepInterval = 5,
   kKeepCount = 6,
+  kSynCount = 7,
   kDeferAccept = 9,
   kQuickAck = 12,
   kCongestion = 13,
@@ -41,7 +42,8 @@ constexpr std::array kIdleOptions = {
     option(IPPROTO_TCP, kMaxSegment),  option(IPPROTO_TCP, kCork),
     option(IPPROTO_TCP, kDeferAccept), option(IPPROTO_TCP, kQuickAck),
     option(IPPROTO_TCP, kCongestion),  option(IPPROTO_TCP, kUserTimeout),
-    option(IPPROTO_TCP, kFastOpen),    option(IPPROTO_TCP, kNotSentLowWater)};
+    option(IPPROTO_TCP, kFastOpen),    option(IPPROTO_TCP, kNotSentLowWater),
+    option(IPPROTO_TCP, kSynCount),    option(IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT)};
 
 // 0 if it is not one of them.
 uint32_t idle_switch(int key) {
@@ -49,7 +51,7 @@ uint32_t idle_switch(int key) {
   return found == kIdleOptions.end() ? 0 : 1U << (found - kIdleOptions.begin());
 }
 
-long set_in_range(int& setting, int value, int most) {
+long set_in_range(uint16_t& setting, int value, int most) {
   if (value < 1 || value > most) return -EINVAL;
   setting = value;
   return 0;
@@ -76,7 +78,10 @@ long set_option(SocketOptions& options, int key, const void* value, socklen_t le
       return 0;
     case option(SOL_SOCKET, SO_LINGER):
       if (length < sizeof(linger)) return -EINVAL;
-      options.reset_on_close = number != 0 && static_cast<const linger*>(value)->l_linger == 0;
+      options.linger_s =
+          number == 0 ? 0
+                      : std::min<unsigned>(static_cast<const linger*>(value)->l_linger, UINT16_MAX);
+      options.reset_on_close = number != 0 && options.linger_s == 0;
       return 0;
     case option(SOL_SOCKET, SO_RCVTIMEO):
       return set_timeout(options.receive_timeout_ms, value, length);
@@ -151,8 +156,10 @@ long sys_getsockopt(int fd, int level, int name, void* value, socklen_t* length)
     return 0L;
   };
   int key = option(level, name);
-  if (key == option(SOL_SOCKET, SO_LINGER))
-    return report(linger{socket->options.reset_on_close, 0});
+  if (key == option(SOL_SOCKET, SO_LINGER)) {
+    int seconds = socket->options.linger_s;
+    return report(linger{socket->options.reset_on_close || seconds != 0, seconds});
+  }
   if (key == option(SOL_SOCKET, SO_RCVTIMEO) || key == option(SOL_SOCKET, SO_SNDTIMEO)) {
     return report(to_timeval(socket->timeout_ns(name == SO_SNDTIMEO)));
   }

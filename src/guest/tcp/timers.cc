@@ -18,6 +18,7 @@ constexpr int64_t kEagerTimeoutNs = kSecond - 2 * kTransmissionTickNs;
 constexpr int kEagerRetransmissions = 36;
 constexpr int64_t kPatientTimeoutNs = 5 * kSecond;
 constexpr int kMaxSynAckRetransmissions = 5;
+constexpr int kRetransmissionsBeforeRouting = 2;
 
 // How long a silent client is borne with. This counts checks rather than time, so that a jump of
 // the clock after an outage counts only once.
@@ -54,6 +55,11 @@ void check_transmission(Connection& connection, bool backlog) {
   if (due_ns > now_ns()) return transmission_wheel.remind_by(connection, due_ns);
   Focus focus(connection);
   if (connection.retransmit_at_ns <= now_ns()) {
+    // Its router may have been replaced, and a peer that only answers would never tell us.
+    if (connection.retransmissions == kRetransmissionsBeforeRouting &&
+        wire::is_dialled(connection.incarnation())) {
+      connection.next_hop = {};
+    }
     retransmit(connection);
     if (connection.retransmissions < kEagerRetransmissions) ++connection.retransmissions;
     connection.retransmit_at_ns = kNever;
@@ -65,7 +71,7 @@ void check_transmission(Connection& connection, bool backlog) {
 }
 
 Patience patience_with(const Connection& connection) {
-  if (connection.pcb.state == SYN_RCVD) return kHalfOpen;
+  if (connection.pcb.state == SYN_RCVD || connection.dialling()) return kHalfOpen;
   if (connection.pcb.state == TIME_WAIT) return kTimeWait;
   bool sending = connection.outstanding() > 0;
   if (connection.orphaned()) return sending ? kOrphanSending : kOrphanAwaitingFin;
@@ -86,7 +92,8 @@ void check_lifetime(Connection& connection) {
   if (next_check_ns(connection) > now_ns()) return;
   connection.quiet_since_ns = now_ns();
   if (connection.unanswered_checks++ >= patience_with(connection).checks) {
-    connection.abort(connection.pcb.state == TIME_WAIT ? 0 : ETIMEDOUT, connection.held);
+    connection.abort(connection.pcb.state == TIME_WAIT ? 0 : ETIMEDOUT,
+                     connection.held && !connection.dialling());
   } else if (connection.held && connection.outstanding() == 0) {
     send_empty_segment(connection, EmptySegment::kKeepalive);
   }

@@ -1,0 +1,237 @@
+// Connections that the server opens. The test is both its client and the issuer that it dials.
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "client.h"
+
+namespace abreast::launch {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+const std::string kConnect = "connect 8583 198.19.0.1";
+
+GuestProcess::Options dialler() {
+  GuestProcess::Options options = options_for({"sample_dialler"});
+  options.destinations = {{{{0xc6130000}, 0xffffff00}, 8583}};
+  return options;
+}
+
+struct Dial : testing::Test, Session {
+  Dial() : Session(dialler()) { call("socket"); }
+
+  // Gives what the server has answered since the last look, and keeps what it sent the issuer.
+  std::string look(const Output& output) {
+    for (const Sent& sent : output.packets) {
+      client.take(sent);
+      if (sent.record.incarnation == client.record.incarnation || sent.quiet()) continue;
+      if (sent.segment.dials() && sent.record.incarnation != issuer.record.incarnation) {
+        issuer = Client(guest, 2);
+        issuer.record.incarnation = sent.record.incarnation;
+        issuer.tuple = {sent.segment.destination, 8583, sent.segment.source_port};
+      }
+      to_issuer.push_back(sent);
+      issuer.take(sent);
+    }
+    client.acknowledge();
+    return client.received.substr(std::exchange(seen_, client.received.size()));
+  }
+  std::string run(uint8_t flags = 0) { return look(guest.run(flags)); }
+  std::string wait(Duration duration) {
+    std::string first = run();
+    return first + look(guest.wait(duration));
+  }
+  std::string call(const std::string& line) {
+    client.send(line + "\n");
+    return run();
+  }
+  std::string answer(uint8_t flags = wire::kSyn) {
+    issuer.send({}, flags | wire::kAck);
+    return run();
+  }
+  void establish() {
+    ASSERT_EQ(call(kConnect), "");
+    ASSERT_EQ(answer(), "0");
+    to_issuer.clear();
+  }
+
+  Client issuer{guest, 2};
+  std::vector<Sent> to_issuer;
+
+ private:
+  size_t seen_ = 0;
+};
+
+TEST_F(Dial, BlocksUntilAnsweredAndThenCarriesBytesBothWays) {
+  EXPECT_EQ(call(kConnect), "");
+  EXPECT_TRUE(wire::is_dialled(issuer.record.incarnation));
+  EXPECT_EQ(to_issuer.back().record.next_hop, wire::MacAddress{});
+  EXPECT_EQ(issuer.written(), 0U);
+  EXPECT_EQ(answer(), "0");
+  EXPECT_EQ(to_issuer.back().segment.ack, issuer.next);
+  EXPECT_EQ(to_issuer.back().record.next_hop, issuer.record.next_hop);
+  EXPECT_EQ(to_issuer.back().record.client_mss, 1460);
+  EXPECT_EQ(call("write 0 PAY"), "3");
+  EXPECT_EQ(issuer.received, "PAY");
+  issuer.send("YES");
+  EXPECT_EQ(call("read"), "YES");
+  EXPECT_EQ(call(kConnect), "EISCONN");
+  EXPECT_EQ(call("close"), "0");
+  EXPECT_TRUE(issuer.finished);
+}
+
+TEST_F(Dial, WithoutBlockingWakesTheEpollThatWatchedItBeforeAndKeepsItsDuplicates) {
+  for (const char* line : {"nonblocking", "watch", "dup 40"}) call(line);
+  EXPECT_EQ(call(kConnect), "EINPROGRESS");
+  call("use 40");
+  EXPECT_EQ(call(kConnect), "EALREADY");
+  EXPECT_EQ(call("write 0 PAY"), "EAGAIN");
+  EXPECT_EQ(call("peer"), "ENOTCONN");
+  EXPECT_EQ(call("wait"), "");
+  EXPECT_EQ(answer(), "writable");
+  EXPECT_EQ(call("error"), "0");
+  EXPECT_EQ(call("write 0 PAY"), "3");
+}
+
+TEST_F(Dial, ARefusalIsReportedOnceAndTheSocketMayTryAgain) {
+  call(kConnect);
+  EXPECT_EQ(answer(wire::kRst), "ECONNREFUSED");
+  for (const char* line : {"nonblocking", "watch"}) call(line);
+  EXPECT_EQ(call(kConnect), "EINPROGRESS");
+  call("wait");
+  EXPECT_EQ(answer(wire::kRst), "failed");
+  EXPECT_EQ(call("error"), "ECONNREFUSED");
+  EXPECT_EQ(call("error"), "0");
+}
+
+TEST_F(Dial, RepeatsItsSynSoonAndGivesUpAfterAMinute) {
+  call(kConnect);
+  EXPECT_EQ(wait(250ms), "");
+  EXPECT_EQ(to_issuer.size(), 2U);
+  EXPECT_EQ(wait(55s), "");
+  EXPECT_THAT(wait(20s), "ETIMEDOUT");
+  for (const Sent& sent : to_issuer) EXPECT_TRUE(sent.segment.dials());
+}
+
+TEST_F(Dial, ASendTimeoutEndsTheWaitAndClosingEndsTheDial) {
+  call("timeout 2");
+  call(kConnect);
+  EXPECT_EQ(wait(2100ms), "EINPROGRESS");
+  client.send("close\n");
+  EXPECT_THAT(guest.run().closed, Contains(issuer.record.incarnation));
+}
+
+TEST_F(Dial, GoesOnlyWhereItIsAllowed) {
+  for (const char* line : {"connect 22 198.19.0.1", "connect 8583 198.19.1.1"}) {
+    EXPECT_EQ(call(line), "ENETUNREACH");
+  }
+  EXPECT_TRUE(to_issuer.empty());
+  EXPECT_THAT(guest.log(), HasSubstr("not in outbound.allow"));
+}
+
+TEST_F(Dial, KeepsAPortThatItWasBoundToUnlessTheTupleIsTaken) {
+  call("bind 5555");
+  establish();
+  EXPECT_EQ(issuer.tuple.service_port, 5555);
+  for (const char* line : {"socket", "bind 5555"}) call(line);
+  EXPECT_EQ(call(kConnect), "EADDRNOTAVAIL");
+}
+
+TEST_F(Dial, TwinsChooseTheSamePortsAndNamesInEitherOrderAndDoNotRepeatThem) {
+  auto dial_all = [](const std::vector<int>& hosts) {
+    Session twin(dialler());
+    for (int host : hosts) {
+      twin.client.send("socket\nnonblocking\nconnect 8583 198.19.0." + std::to_string(host) +
+                       "\nclose\n");
+    }
+    std::map<wire::Tuple, wire::Incarnation> dials;
+    for (const Sent& sent : twin.guest.run().packets) {
+      if (!sent.segment.dials()) continue;
+      dials[{sent.segment.destination, 8583, sent.segment.source_port}] = sent.record.incarnation;
+    }
+    return dials;
+  };
+  auto dials = dial_all({1, 1, 2, 1, 2});
+  EXPECT_EQ(dials, dial_all({2, 2, 1, 1, 1}));
+  std::set<wire::Incarnation> names;
+  for (const auto& [tuple, name] : dials) names.insert(name);
+  EXPECT_EQ(names.size(), 5U);
+}
+
+TEST_F(Dial, ResetsAnEarlierLifeOfItsTupleAndTriesAgainAtOnce) {
+  call(kConnect);
+  wire::Segment stale = issuer.segment();
+  stale.ack = stale.ack + 12345;
+  issuer.queue(stale);
+  run();
+  EXPECT_EQ(to_issuer.back().record.flags, wire::OutPacket::kStray);
+  EXPECT_EQ(to_issuer.back().segment.sequence, stale.ack);
+  wait(30ms);
+  EXPECT_TRUE(to_issuer.back().segment.dials());
+  EXPECT_EQ(answer(), "0");
+}
+
+TEST_F(Dial, IgnoresABlindResetAndASynOfThePeersOwn) {
+  call(kConnect);
+  wire::Segment blind = issuer.segment(wire::kRst | wire::kAck);
+  blind.ack = blind.ack + 1;
+  issuer.queue(blind);
+  issuer.queue(issuer.segment(wire::kRst));
+  issuer.queue(issuer.segment(wire::kSyn));
+  EXPECT_EQ(run(), "");
+  EXPECT_EQ(to_issuer.size(), 1U);
+  EXPECT_EQ(answer(), "0");
+}
+
+TEST_F(Dial, ATakeoverRepeatsWhicheverStepOfTheHandshakeWasLast) {
+  call(kConnect);
+  run(wire::Batch::kResend);
+  ASSERT_EQ(to_issuer.size(), 2U);
+  EXPECT_TRUE(to_issuer.back().segment.dials());
+  wire::Segment syn_ack = issuer.segment(wire::kSyn | wire::kAck);
+  answer();
+  to_issuer.clear();
+  run(wire::Batch::kResend);
+  issuer.queue(syn_ack);
+  run();
+  ASSERT_EQ(to_issuer.size(), 2U);
+  for (const Sent& sent : to_issuer) EXPECT_EQ(sent.segment.ack, issuer.next);
+}
+
+TEST_F(Dial, AsksForANewNextHopWhenThePeerFallsSilent) {
+  establish();
+  call("write 0 PAY");
+  wait(2s);
+  EXPECT_EQ(to_issuer.back().record.next_hop, wire::MacAddress{});
+}
+
+TEST_F(Dial, KeepaliveFindsADeadPeerAndSparesALiveOne) {
+  call("keepalive 5");
+  establish();
+  call("read");
+  for (int second = 0; second < 20; ++second) {
+    EXPECT_EQ(wait(1s), "");
+    if (!std::exchange(to_issuer, {}).empty()) issuer.acknowledge();
+  }
+  EXPECT_EQ(wait(15s), "ETIMEDOUT");
+  EXPECT_EQ(to_issuer.size(), 4U);  // three probes and a RST
+}
+
+TEST_F(Dial, LingeringWaitsForTheLastAckButNoLongerThanItsTime) {
+  for (bool acknowledged : {true, false}) {
+    for (const char* line : {"socket", "linger 3"}) call(line);
+    establish();
+    call("write 0 PAY");
+    EXPECT_EQ(call("close"), "");
+    EXPECT_EQ(wait(2s), "");
+    EXPECT_TRUE(issuer.finished);
+    if (acknowledged) issuer.acknowledge();
+    EXPECT_EQ(acknowledged ? run() : wait(1100ms), "0");
+    EXPECT_FALSE(issuer.reset);
+  }
+}
+
+}  // namespace
+}  // namespace abreast::launch

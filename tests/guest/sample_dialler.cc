@@ -1,0 +1,92 @@
+// An ordinary server on port 7000. Its one client's lines of text are calls to make on another
+// socket, and each is answered with the result, or with the name of the error.
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <netinet/tcp.h>
+#include <sys/epoll.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstring>
+#include <sstream>
+
+#include "base/check.h"
+
+namespace {
+
+int link_fd = -1;
+int epoll = -1;
+
+std::string outcome(long result) {
+  return result < 0 ? strerrorname_np(errno) : std::to_string(result);
+}
+
+template <typename Value>
+long set(int level, int name, Value value) {
+  return setsockopt(link_fd, level, name, &value, sizeof value);
+}
+
+std::string await_events() {
+  epoll_event event{};
+  ABREAST_CHECK(epoll_wait(epoll, &event, 1, -1) == 1);
+  return (event.events & EPOLLERR) != 0 ? "failed" : event.events == EPOLLOUT ? "writable" : "?";
+}
+
+std::string obey(const std::string& line) {
+  std::string call;
+  int number = 0;
+  std::string text;
+  std::istringstream(line) >> call >> number >> text;
+  sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(number)};
+  inet_pton(AF_INET, text.c_str(), &address.sin_addr);
+  auto* generic = reinterpret_cast<sockaddr*>(&address);
+  socklen_t length = sizeof address;
+
+  if (call == "socket") return outcome(link_fd = socket(AF_INET, SOCK_STREAM, 0));
+  if (call == "use") return outcome(link_fd = number);
+  if (call == "dup") return outcome(dup2(link_fd, number));
+  if (call == "nonblocking") return outcome(fcntl(link_fd, F_SETFL, O_NONBLOCK));
+  if (call == "bind") return outcome(bind(link_fd, generic, length));
+  if (call == "connect") return outcome(connect(link_fd, generic, length));
+  if (call == "peer") return outcome(getpeername(link_fd, generic, &length));
+  if (call == "write") return outcome(send(link_fd, text.data(), text.size(), MSG_NOSIGNAL));
+  if (call == "close") return outcome(close(link_fd));
+  if (call == "linger") return outcome(set(SOL_SOCKET, SO_LINGER, linger{1, number}));
+  if (call == "timeout") return outcome(set(SOL_SOCKET, SO_SNDTIMEO, timeval{number, 0}));
+  if (call == "wait") return await_events();
+  if (call == "keepalive") {
+    return outcome(set(SOL_SOCKET, SO_KEEPALIVE, 1) | set(IPPROTO_TCP, TCP_KEEPIDLE, number) |
+                   set(IPPROTO_TCP, TCP_KEEPINTVL, 1) | set(IPPROTO_TCP, TCP_KEEPCNT, 3));
+  }
+  if (call == "watch") {
+    epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLET};
+    return outcome(epoll_ctl(epoll, EPOLL_CTL_ADD, link_fd, &event));
+  }
+  if (call == "error") {
+    ABREAST_CHECK(getsockopt(link_fd, SOL_SOCKET, SO_ERROR, &number, &length) == 0);
+    return number == 0 ? "0" : strerrorname_np(number);
+  }
+  ABREAST_CHECK(call == "read");
+  std::array<char, 256> block;
+  long count = read(link_fd, block.data(), block.size());
+  return count > 0 ? std::string(block.data(), count) : outcome(count);
+}
+
+}  // namespace
+
+int main() {
+  int listener = socket(AF_INET, SOCK_STREAM, 0);
+  sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(7000)};
+  ABREAST_CHECK(bind(listener, reinterpret_cast<sockaddr*>(&address), sizeof address) == 0);
+  ABREAST_CHECK(listen(listener, 1) == 0);
+  epoll = epoll_create1(0);
+  int client = accept(listener, nullptr, nullptr);
+  std::string line;
+  for (char letter = 0; read(client, &letter, 1) == 1;) {
+    line += letter;
+    if (letter != '\n') continue;
+    std::string answer = obey(line);
+    ABREAST_CHECK(write(client, answer.data(), answer.size()) > 0);
+    line.clear();
+  }
+}
