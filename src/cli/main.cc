@@ -11,6 +11,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "cli/doctor_command.h"
 #include "host/arbiter.h"
 #include "host/fleet_status.h"
 #include "host/loop.h"
@@ -165,6 +166,7 @@ int run_command(int argc, char** argv) {
   add("checkpoint", "Has this primary copy its guest's state over the backup's", checkpoint);
   add("restore-record", "Writes this replica's record back into an etcd that has lost it",
       restore_record);
+  add_doctor_command(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

@@ -51,6 +51,8 @@ struct ProtectionQueue {
 inline constexpr size_t kMaxRemarks = 128;
 inline constexpr size_t kMaxLogNameBytes = 8192;
 
+inline constexpr const char* kOneProcessOnly = "a guest is one process, and can't start another";
+
 using Sentence = std::array<char, 384>;  // ends with a zero
 
 // A refused call and the reason, or advice if there is no call.
@@ -99,6 +101,7 @@ struct Control {
   std::atomic<uint32_t> remark_count;
   std::array<Remark, kMaxRemarks> remarks;
   std::atomic<uint16_t> listening_port;  // the last that clients could reach
+  std::atomic<uint16_t> has_accepted;
 
   alignas(128) std::atomic<uint64_t> used_bytes;
   alignas(128) std::atomic<uint32_t> resumes;

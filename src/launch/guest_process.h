@@ -35,6 +35,8 @@ using Fingerprint = std::map<std::string, uint64_t>;
 // What the runtime has had to say about the server, in printable text.
 struct Remarks {
   struct Refusal {
+    bool makes_process() const { return reason == guest::kOneProcessOnly; }
+
     std::string call;
     std::string reason;
   };
@@ -85,6 +87,7 @@ class GuestProcess {
   std::optional<std::string> unlike_twin() const { return reason_of(control_->unlike_twin); }
   // The last port on which the server began to listen for clients, or 0.
   uint16_t listening_port() const { return control_->listening_port; }
+  bool has_accepted() const { return control_->has_accepted != 0; }
 
   // To sleep: set_host_asleep(true), check that output() is empty, poll wake_fd(), and then
   // set_host_asleep(false), which also clears wake_fd(), by a system call.

@@ -46,7 +46,9 @@ void give(Verdict& verdict, const Sentence& sentence) {
 }  // namespace
 
 void begin_serving() {
-  if (!serving) serving = true;  // a store would dirty the page each time
+  if (serving) return;
+  serving = true;
+  control().has_accepted = 1;
 }
 
 long refuse(const char* call, const char* reason, int error) {
@@ -57,7 +59,7 @@ long refuse(const char* call, const char* reason, int error) {
 }
 
 long refuse_process(const char* call) {
-  long result = refuse(call, "a guest is one process, and can't start another", ENOSYS);
+  long result = refuse(call, kOneProcessOnly, ENOSYS);
   if (serving) return result;
   give(control().unprotectable,
        sentence_of("it called %s as it started. Set it to stay in the foreground, in one process, "

@@ -1,0 +1,65 @@
+#include "cli/doctor_command.h"
+
+#include "doctor/checks.h"
+#include "host/settings.h"
+
+namespace abreast {
+namespace {
+
+constexpr wire::Ipv4Address kAnyService = {0xc000020a};  // 192.0.2.10, which is kept for examples
+
+struct Arguments {
+  config::Guest guest;
+  std::string file;
+  std::string service;
+  int seconds = 10;
+  bool as_json = false;
+};
+
+void examine(const Arguments& arguments) {
+  config::Config config{.service = {.address = kAnyService}, .guest = arguments.guest};
+  if (!arguments.file.empty()) config = config::load_config(arguments.file, arguments.service);
+  if (config.guest.command.empty()) throw Error("Give the server's command after --, or --config.");
+  doctor::Plan plan{.guest = host::guest_options(config),
+                    .patience = std::chrono::seconds(arguments.seconds),
+                    .guest_timeout = config.timing.guest_timeout};
+  doctor::Report report;
+  doctor::check_machine(plan, report);
+  doctor::check_server(plan, report);
+  std::fputs((arguments.as_json ? as_json(report) : as_text(report)).c_str(), stdout);
+  if (!report.can_protect()) throw CLI::RuntimeError(1);
+}
+
+}  // namespace
+
+void add_doctor_command(CLI::App& app) {
+  auto arguments = std::make_shared<Arguments>();
+  config::Guest& guest = arguments->guest;
+  CLI::App* doctor = app.add_subcommand(
+      "doctor", "Runs a server briefly, and says whether this machine can protect it");
+  doctor->footer(
+      "For example: abreast doctor -- redis-server --save ''\n"
+      "The server runs as a guest without a network, and is given one silent connection. It "
+      "writes\n"
+      "to nothing but its logs. The exit status is 1 if there is an obstacle.");
+  CLI::Option* file = doctor->add_option("--config", arguments->file,
+                                         "Takes the guest and its settings from this file");
+  doctor->add_option("--service", arguments->service, "Which of a fleet's services")->needs(file);
+  for (CLI::Option* setting :
+       {doctor->add_option("COMMAND", guest.command, "The server and its arguments, after --"),
+        doctor->add_option("--user", guest.user, "As guest.user")->capture_default_str(),
+        doctor->add_option("--folder", guest.folder, "As guest.folder"),
+        doctor->add_option("--environment", guest.environment, "One more NAME=value")
+            ->allow_extra_args(false),
+        doctor->add_option("--log", guest.logs, "One more of guest.logs")
+            ->allow_extra_args(false)}) {
+    setting->excludes(file);
+  }
+  doctor->add_option("--seconds", arguments->seconds, "How long the server may take to listen")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 3600));
+  doctor->add_flag("--json", arguments->as_json, "Prints one JSON object");
+  doctor->callback([arguments] { examine(*arguments); });
+}
+
+}  // namespace abreast

@@ -1,0 +1,105 @@
+"""`abreast doctor`, and `abreast run` with servers and files that can't be protected."""
+
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+from lab.layout import built
+from support import Lab, LabError, SystemTest
+
+FILE_SERVER = built("tests/file_server")
+
+
+class Doctor(SystemTest):
+    cores = 1
+
+    def run_doctor(self, *words, wrapper=()):
+        command = [*wrapper, built("abreast"), "doctor", *words]
+        return subprocess.run(command, capture_output=True, text=True, timeout=60)
+
+    def examine(self, *words, wrapper=()):
+        """The report, and the text of each obstacle by the name of its check."""
+        result = self.run_doctor("--json", *words, wrapper=wrapper)
+        report = json.loads(result.stdout)
+        findings = report["machine"]["findings"] + report["server"]["findings"]
+        obstacles = {one["check"]: one["text"] for one in findings if one["grade"] == "obstacle"}
+        self.assertEqual(report["can_protect"], not obstacles)
+        self.assertEqual(result.returncode, 1 if obstacles else 0)
+        return report, obstacles
+
+    def calls_in_the_way(self, report):
+        return [refused["call"] for refused in report["refused_calls"] if refused["in_the_way"]]
+
+    def test_a_good_server(self):
+        report, obstacles = self.examine("--", built("authorizer"), "--port", "1", "--cards", "9")
+        self.assertEqual((obstacles, report["refused_calls"]), ({}, []))
+        text = self.run_doctor("--", FILE_SERVER).stdout
+        self.assertIn("accepted a connection on port 7000", text)
+        self.assertTrue(text.endswith("This server can be protected on this machine.\n"), text)
+        self.assertIn("--json", self.run_doctor("--help").stdout)
+
+    def test_servers_that_fork(self):
+        for habit, words in (("daemon", "as it started"), ("forking", "when a client connected")):
+            report, obstacles = self.examine("--", FILE_SERVER, habit)
+            self.assertIn(words, obstacles["processes"])
+            self.assertEqual(self.calls_in_the_way(report), ["fork"])
+
+    def test_programs_that_are_no_guests(self):
+        report, obstacles = self.examine("--", built("tests/static_program"))
+        self.assertIn("statically linked", obstacles["program"])
+        self.assertTrue(report["machine"]["ok"])
+        self.assertIn("listening", self.examine("--seconds", "1", "--", "sleep", "100")[1])
+        report, obstacles = self.examine("--", "mkfifo", "/tmp/made-by-a-guest")
+        self.assertIn("exited with status 1", obstacles["running"])
+        self.assertIn("mknodat", self.calls_in_the_way(report))
+        self.assertIn("cannot create fifo", report["server_output"])
+
+    def test_missing_privileges(self):
+        wrapper = ["setpriv", "--bounding-set=-net_raw,-perfmon,-sys_admin,-sys_ptrace"]
+        report, obstacles = self.examine("--", FILE_SERVER, wrapper=wrapper)
+        self.assertEqual(list(obstacles), ["packets"])
+        grades = {one["check"]: one["grade"] for one in report["machine"]["findings"]}
+        self.assertEqual((grades["write tracking"], grades["fault log"]), ("warning", "warning"))
+
+
+class Refusal(SystemTest):
+    cores = 3
+
+    def ask(self, connection, line):
+        connection.sendall(f"{line}\n".encode())
+        return connection.recv(1000).decode().strip()
+
+    def test_a_server_that_forks_as_it_starts_is_not_run(self):
+        lab = Lab(self.folder, guest=[FILE_SERVER, "daemon"])
+        with self.assertRaisesRegex(LabError, "cannot be protected: it called fork"), lab:
+            pass
+
+    def test_a_later_fork_only_fails_and_shows_in_the_status_after_a_failover(self):
+        lab = self.start_lab(guest=[FILE_SERVER])
+        connection = self.connect(lab, port=7000)
+        self.assertEqual(self.ask(connection, "fork"), "ENOSYS")
+        for status in (lab.status(), lab.kill("primary")):
+            self.assertEqual([refused["call"] for refused in status["refused_calls"]], ["fork"])
+        self.assertEqual(self.ask(connection, "crc 123456789"), "3421780262")
+
+    def test_a_machine_with_another_copy_of_an_open_file_is_no_twin(self):
+        folder = tempfile.mkdtemp()
+        self.addCleanup(shutil.rmtree, folder)
+        os.chmod(folder, 0o755)
+        prices = Path(folder, "prices")
+        prices.write_text("abcdef")
+        lab = self.start_lab(guest=[FILE_SERVER], set=[f"guest.folder={folder}"])
+        connection = self.connect(lab, port=7000)
+        self.assertEqual(self.ask(connection, "open prices"), "ok")
+        self.assertEqual(self.ask(connection, "read 2"), "ab")
+        backup = lab.status()["backup"]
+        lab.kill("backup")
+        prices.unlink()  # The primary keeps the old one open.
+        prices.write_text("abXXXX")
+        lab.fault("restart")
+        reason = f"the server has {prices} open, and this machine's copy is missing or different"
+        lab.wait_for("its refusal", lambda now: reason in lab.log(backup) and not now["backup"])
+        self.assertEqual(self.ask(connection, "read 4"), "cdef")
