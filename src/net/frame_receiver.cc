@@ -3,10 +3,12 @@
 #include <linux/filter.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
+#include <net/if_arp.h>
 #include <sys/mman.h>
 
 #include <algorithm>
 #include <atomic>
+#include <bit>
 
 #include "base/error.h"
 #include "net/sockets.h"
@@ -14,30 +16,38 @@
 namespace abreast::net {
 namespace {
 
-// A third of a second at 200,000 frames a second, in 128 MiB.
-constexpr unsigned kSlots = 65536;
+// The most is a third of a second at 200,000 frames a second, in 128 MiB. A service that allows
+// few connections gets fewer, so that many small ones fit on a machine.
+constexpr size_t kMostSlots = 65536;
+constexpr size_t kLeastSlots = 8192;
 constexpr unsigned kSlotBytes = 2048;
 constexpr unsigned kBlockBytes = 64 << 10;
-constexpr size_t kRingBytes = size_t{kSlots} * kSlotBytes;
 
 // A frame that is too long for its slot is also put whole on the socket's ordinary queue.
 constexpr int kLongFrameQueueBytes = 32 << 20;
 constexpr size_t kMaxFrameBytes = ETH_HLEN + 65536;
 
-// Passes frames to `mac`, and broadcast ARP. Jumps count the instructions to skip.
-void attach_filter(int fd, const wire::MacAddress& mac) {
+// Passes frames to `mac`, and broadcast ARP unless it asks after another address: in a fleet each
+// pair's announcements would wake every replica. Jumps count the instructions to skip.
+void attach_filter(int fd, const wire::MacAddress& mac, wire::Ipv4Address address) {
+  constexpr uint32_t kArpOperationAt = ETH_HLEN + 6;
+  constexpr uint32_t kArpTargetAt = ETH_HLEN + 24;
   uint32_t front = uint32_t{mac[0]} << 24 | mac[1] << 16 | mac[2] << 8 | mac[3];
   uint32_t back = mac[4] << 8 | mac[5];
   sock_filter instructions[] = {
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, front, 0, 2),
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 4),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, back, 5, 6),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0xffffffff, 0, 5),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, back, 9, 10),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0xffffffff, 0, 9),
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 4),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0xffff, 0, 3),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0xffff, 0, 7),
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 12),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ETH_P_ARP, 0, 1),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ETH_P_ARP, 0, 5),
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, kArpOperationAt),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ARPOP_REQUEST, 0, 2),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kArpTargetAt),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, address.value, 0, 1),
       BPF_STMT(BPF_RET | BPF_K, 0xffffffff),
       BPF_STMT(BPF_RET | BPF_K, 0),
   };
@@ -53,7 +63,7 @@ void add_mac(int fd, const Interface& interface, const wire::MacAddress& mac) {
            "add a MAC address to the network interface " + interface.name);
 }
 
-void create_ring(int fd) {
+void create_ring(int fd, unsigned slots) {
   const std::string action = "create the receive ring";
   or_throw(set_option(fd, SOL_PACKET, PACKET_VERSION, int{TPACKET_V2}), action);
   or_throw(set_option(fd, SOL_PACKET, PACKET_IGNORE_OUTGOING, 1), action);
@@ -63,30 +73,33 @@ void create_ring(int fd) {
     set_option(fd, SOL_SOCKET, SO_RCVBUF, kLongFrameQueueBytes);
   }
   tpacket_req shape{.tp_block_size = kBlockBytes,
-                    .tp_block_nr = kRingBytes / kBlockBytes,
+                    .tp_block_nr = slots * kSlotBytes / kBlockBytes,
                     .tp_frame_size = kSlotBytes,
-                    .tp_frame_nr = kSlots};
+                    .tp_frame_nr = slots};
   or_throw(set_option(fd, SOL_PACKET, PACKET_RX_RING, shape), action);
 }
 
 }  // namespace
 
-FrameReceiver::FrameReceiver(const Interface& interface, const wire::MacAddress& mac)
-    : socket_(open_packet_socket()), long_frame_(kMaxFrameBytes) {
-  attach_filter(fd(), mac);
-  create_ring(fd());
+FrameReceiver::FrameReceiver(const Interface& interface, const wire::MacAddress& mac,
+                             const config::Service& service)
+    : socket_(open_packet_socket()),
+      slots_(std::clamp(std::bit_ceil(service.max_connections), kLeastSlots, kMostSlots)),
+      long_frame_(kMaxFrameBytes) {
+  attach_filter(fd(), mac, service.address);
+  create_ring(fd(), slots_);
   add_mac(fd(), interface, mac);
   bind_packet_socket(socket_, interface, ETH_P_ALL);
-  void* ring = mmap(nullptr, kRingBytes, PROT_READ | PROT_WRITE, MAP_SHARED, fd(), 0);
+  void* ring = mmap(nullptr, slots_ * kSlotBytes, PROT_READ | PROT_WRITE, MAP_SHARED, fd(), 0);
   or_throw(ring == MAP_FAILED ? -1 : 0, "map the receive ring");
-  madvise(ring, kRingBytes, MADV_DONTDUMP);
+  madvise(ring, slots_ * kSlotBytes, MADV_DONTDUMP);
   ring_ = static_cast<uint8_t*>(ring);
 }
 
-FrameReceiver::~FrameReceiver() { munmap(ring_, kRingBytes); }
+FrameReceiver::~FrameReceiver() { munmap(ring_, slots_ * kSlotBytes); }
 
 tpacket2_hdr* FrameReceiver::slot(size_t index) const {
-  return reinterpret_cast<tpacket2_hdr*>(ring_ + index % kSlots * kSlotBytes);
+  return reinterpret_cast<tpacket2_hdr*>(ring_ + (index & (slots_ - 1)) * kSlotBytes);
 }
 
 std::optional<Frame> FrameReceiver::receive() {

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "config/config.h"
 #include "net/interface.h"
 
 struct tpacket2_hdr;
@@ -24,7 +25,8 @@ struct Frame {
 
 class FrameReceiver {
  public:
-  FrameReceiver(const Interface& interface, const wire::MacAddress& mac);
+  FrameReceiver(const Interface& interface, const wire::MacAddress& mac,
+                const config::Service& service);
   FrameReceiver(const FrameReceiver&) = delete;
   FrameReceiver& operator=(const FrameReceiver&) = delete;
   ~FrameReceiver();
@@ -39,6 +41,7 @@ class FrameReceiver {
   std::optional<Bytes> whole_frame(const tpacket2_hdr& header);
 
   Descriptor socket_;
+  const size_t slots_;  // a power of two
   uint8_t* ring_ = nullptr;
   size_t next_slot_ = 0;
   tpacket2_hdr* lent_ = nullptr;  // the slot that the caller is looking at

@@ -5,7 +5,8 @@
 namespace abreast::net {
 
 PacketPort::PacketPort(const config::Service& service, const Options& options)
-    : interface_(find_ethernet_interface(service.interface)), receiver_(interface_, options.mac) {
+    : interface_(find_ethernet_interface(service.interface)),
+      receiver_(interface_, options.mac, service) {
   refuse_if_kernel_owns(service.address);
   std::optional<Duration> thread_spin;
   if (options.sender_threads > 0) thread_spin = options.sender_spin;

@@ -36,7 +36,8 @@ class PacketPort {
   // service's address.
   PacketPort(const config::Service& service, const Options& options);
 
-  // The next frame for our MAC address, or broadcast ARP. Makes no system call if there is none.
+  // The next frame for our MAC address, or broadcast ARP that concerns the service. Makes no system
+  // call if there is none.
   std::optional<Frame> receive() { return receiver_.receive(); }
 
   // To sleep, poll this for POLLIN once receive() has given nothing. POLLERR means that the

@@ -4,6 +4,7 @@
 #include <linux/if_ether.h>
 
 #include "net/test_network.h"
+#include "wire/ethernet.h"
 
 namespace abreast::net {
 namespace {
@@ -69,8 +70,15 @@ TEST_P(Ports, LongAndShortFramesArriveWholeAndInOrder) {
   eventually([&] { return is_ready(far_->fd(), POLLIN); });
 }
 
-TEST_P(Ports, HearsOnlyItsOwnAddressAndBroadcastArp) {
-  Buffer arp = frame_to(wire::kBroadcastMac, 1, 60, ETH_P_ARP);
+TEST_P(Ports, HearsOnlyItsOwnAddressAndArpForTheService) {
+  auto asking_after = [](const char* address) {
+    Buffer frame;
+    wire::append_frame(frame, {wire::kBroadcastMac, kNear, wire::kEtherTypeArp});
+    wire::append_arp(frame, {false, kNear, {}, {}, *wire::Ipv4Address::parse(address)});
+    return frame;
+  };
+  Buffer arp = asking_after("198.18.0.10");
+  send(asking_after("198.18.0.11"));
   send(frame_to(kNear, 2));
   send(frame_to({0x02, 0, 0, 0, 0x80, 2}, 3, 60, ETH_P_ARP));
   send(frame_to(wire::kBroadcastMac, 4));

@@ -10,6 +10,7 @@ constexpr Duration kEagerAnnouncing = 20ms;
 constexpr Duration kSteadyAnnouncing = 200ms;
 
 constexpr Duration kProbeEvery = 15ms;
+constexpr Duration kBroadcastAfter = 50ms;
 constexpr Duration kAnswerCountsFor = 100ms;
 constexpr Duration kLostAfter = 250ms;
 
@@ -85,7 +86,9 @@ void ClientSide::on_arp(const wire::Arp& arp) {
     send_to(arp.sender_mac, frame);
   }
   if (arp.is_reply) {
-    if (arp.sender == settings_.witness) answered_at_ = doubted_since_ = clocks_.awake;
+    if (arp.sender != settings_.witness) return;
+    answered_at_ = doubted_since_ = clocks_.awake;
+    witness_mac_ = arp.sender_mac;
     return;
   }
   bool announcement = arp.sender == arp.target;
@@ -107,9 +110,11 @@ void ClientSide::probe_witness() {
   if (!settings_.witness || clocks_.awake < probed_at_ + kProbeEvery) return;
   if (clocks_.awake > probed_at_ + kAnswerCountsFor) excuse_witness();  // we weren't asking
   probed_at_ = clocks_.awake;
-  // From no address, so that nobody's cache learns anything from it.
-  machine_.send_probe(
-      arp_frame(wire::kBroadcastMac, {false, settings_.mac, {}, {}, *settings_.witness}));
+  // From no address, so that nobody's cache learns anything from it. And to all only if the witness
+  // may have moved, since broadcasts cost a fleet the square of its size.
+  bool known = clocks_.awake < answered_at_ + kBroadcastAfter;
+  machine_.send_probe(arp_frame(known ? witness_mac_ : wire::kBroadcastMac,
+                                {false, settings_.mac, {}, {}, *settings_.witness}));
 }
 
 bool ClientSide::witness_answers() const { return clocks_.awake < answered_at_ + kAnswerCountsFor; }

@@ -52,6 +52,7 @@ class ClientSide : public lockstep::Outlet {
   Time probed_at_ = Time::min();
   Time answered_at_ = Time::min();
   Time doubted_since_{};
+  wire::MacAddress witness_mac_{};
   uint16_t ip_id_ = 0;
 };
 

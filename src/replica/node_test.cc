@@ -82,6 +82,24 @@ TEST_F(NodeTest, TwinThatDiffersStopsWithASentence) {
   EXPECT_EQ(b().failure, "This machine cannot be the twin of A: the two guests' programs differ.");
 }
 
+TEST_F(NodeTest, SpareDialsOnlyInTheEpochThatItIsGiven) {
+  pair.restart('B');
+  b().node().join_only_in(1);
+  pair.run(1s);
+  EXPECT_EQ(b().status().role, "spare");
+  EXPECT_TRUE(a().status().wants_backup);
+  b().node().join_only_in(2);
+  EXPECT_TRUE(pair.run_until_protected());
+  EXPECT_FALSE(a().status().wants_backup);
+}
+
+TEST(Hosts, TwoReplicasOnOneNeverPair) {
+  support::ScriptedPair pair({.host = "shared"});
+  EXPECT_FALSE(pair.run_until_protected());
+  EXPECT_TRUE(pair.machine('A').status().serving);
+  EXPECT_EQ(pair.machine('B').status().note, "The primary is on this host too, shared.");
+}
+
 TEST_F(NodeTest, SpareThatReachesAnotherServiceJustHangsUp) {
   pair.restart('B');
   b().stream_held = true;

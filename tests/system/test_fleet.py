@@ -1,0 +1,217 @@
+"""Many pairs that share spares and an arbiter. Every answer is checked, and every stall."""
+
+import random
+import signal
+import time
+
+from lab import processes
+from lab.fleet import SMALL_PAIRS, changed_pairs, loads, overview
+from lab.single_faults import LASTING_S
+from support import SystemTest
+
+CARDS = 4096
+LOAD = {"connections": 50, "rate": 300, "hw_share": 0.01, "trickle": 5, "warm_up": 0.3, "workers": 1}
+
+
+class FleetTest(SystemTest):
+    cores = 4
+
+    def start_lab(self, settings=(), **options):
+        return super().start_lab(**{"cards": CARDS} | options, set=[*SMALL_PAIRS, *settings])
+
+    def loads(self, lab, services=None, may_pause=()):
+        def options_for(name):
+            return LOAD | {"cards": CARDS} | ({"max_stall_ms": None} if name in may_pause else {})
+
+        return loads(lab, services or lab.state().services, options_for)
+
+    def kill(self, lab, *targets):
+        """Kills one replica of each of some pairs at once, and waits for the others to serve."""
+        before = lab.status()
+        lab.fault("kill " + ",".join(targets))
+        struck = {target.partition(":")[0] for target in targets}
+        return lab.wait_for(
+            "the survivors", lambda now: now["serving"] and changed_pairs(before, now) >= struck
+        )
+
+    def prove_backup(self, lab, service="pair1"):
+        """Makes the backup serve, so that the load's checks judge the state that it was given."""
+        backup = lab.wait_protected(30)["pairs"][service]["backup"]
+        self.assertEqual(self.kill(lab, f"{service}:primary")["pairs"][service]["primary"], backup)
+        return backup
+
+    def wait_in_pool(self, lab, machine):
+        lab.wait_for(
+            f"{machine} to be in the pool",
+            lambda now: machine in now["spares"] and now["machines"][machine]["service"] is None,
+        )
+
+    def wait_overview(self, lab, machine, condition):
+        lab.wait_for("`abreast status` to agree", lambda _: condition(overview(lab, machine)))
+
+
+class TenPairs(FleetTest):
+    cores = 12
+
+    def test_a_machine_is_destroyed_and_only_its_own_clients_notice(self):
+        lab = self.start_lab(pairs=10, spares=2)
+        with self.loads(lab):
+            first = lab.wait_protected()
+            self.kill(lab, "pair3:primary")
+            self.assertIn(self.prove_backup(lab, "pair3"), first["spares"])
+            last = lab.wait_protected()
+        self.assertEqual(changed_pairs(first, lab.status()), {"pair3"})
+        self.assertEqual(last["spares"], [])
+
+        self.wait_overview(lab, "m1", lambda now: now["protected"] and now["machines_silent"] == 2)
+        rows = [line.split()[:5] for line in lab.abreast("m1", "status").stdout.splitlines()]
+        for name, pair in last["pairs"].items():
+            row = [name, "protected", str(pair["epoch"]), pair["primary"], pair["backup"]]
+            self.assertIn(row, rows)
+
+
+class FiftyPairs(FleetTest):
+    cores = 1024  # so that it runs alone
+    timeout_s = 600  # and first
+
+    def test_they_lose_a_tenth_of_their_replicas_and_end_protected(self):
+        lab = self.start_lab(pairs=50, spares=10)
+        struck = random.sample(list(lab.state().services), 10)
+        with self.loads(lab, struck):
+            first = lab.wait_protected()
+            roles = ["primary", "backup"] * 5
+            self.kill(lab, *(f"{name}:{role}" for name, role in zip(struck, roles)))
+            last = lab.wait_protected(30)
+        replicas = [pair[role] for pair in last["pairs"].values() for role in roles[:2]]
+        self.assertEqual(len(set(replicas)), 100)
+        self.assertLessEqual(set(first["spares"]), set(replicas))
+        self.wait_overview(lab, replicas[0], lambda now: now["pairs_protected"] == 50)
+
+
+class Claimants(FleetTest):
+    def strike_claimant(self, fault, undoing, while_filling):
+        """The first claimant is held where it is: by a thin link, or by a cut one."""
+        lab = self.start_lab(pairs=1, spares=2, cards=1 << 18, link_mbit=40)
+        stage = "joining" if while_filling else "spare"
+
+        def claimants(status):
+            machines = status["machines"].items()
+            return [name for name, it in machines if it and it["service"] and it["role"] == stage]
+
+        with self.loads(lab):
+            if not while_filling:
+                lab.fault(f"cut {','.join(lab.status()['spares'])}")
+            self.kill(lab, "pair1:backup")
+            if not while_filling:
+                lab.fault("heal")
+                lab.fault("cut link")
+            [claimant] = claimants(lab.wait_for("a claim", claimants))
+            lab.fault(f"{fault} {claimant}")
+            self.assertIsNone(lab.status()["backup"])
+            lab.fault("heal")
+            self.assertNotEqual(lab.wait_protected(30)["backup"], claimant)
+            lab.fault(undoing)
+            self.wait_in_pool(lab, claimant)
+            self.prove_backup(lab)
+
+    def test_one_is_killed_while_claiming(self):
+        self.strike_claimant("kill", "restart", while_filling=False)
+
+    def test_one_is_paused_while_claiming(self):
+        self.strike_claimant("pause", "resume", while_filling=False)
+
+    def test_one_is_killed_while_filling(self):
+        self.strike_claimant("kill", "restart", while_filling=True)
+
+    def test_one_is_paused_while_filling(self):
+        self.strike_claimant("pause", "resume", while_filling=True)
+
+    def test_one_that_is_no_twin_says_why_and_blocks_nothing(self):
+        lab = self.start_lab(pairs=1, spares=1, settings=['m3:guest.environment=["OTHER=1"]'])
+        with self.loads(lab):
+            self.kill(lab, "pair1:backup")
+            self.wait_overview(lab, "m1", lambda now: "twin" in now["machines"]["m3"]["note"])
+            self.assertEqual(lab.restart()["backup"], "m2")
+            self.prove_backup(lab)
+
+    def test_none_comes_from_the_primarys_own_host(self):
+        lab = self.start_lab(pairs=1, spares=1, settings=["m3:machine.host=m1"])
+        with self.loads(lab):
+            self.kill(lab, "pair1:backup")
+            time.sleep(LASTING_S)
+            self.assertNotIn("Claimed", lab.log("m3"))
+            lab.restart()
+            self.assertEqual(self.prove_backup(lab), "m2")
+            self.assertEqual(self.prove_backup(lab), "m3")
+
+
+class Pool(FleetTest):
+    def test_places_wait_for_machines_that_come_back_under_their_old_names(self):
+        lab = self.start_lab(pairs=3, spares=1)
+        with self.loads(lab):
+            self.kill(lab, "pair1:primary", "pair2:backup", "pair3:primary")
+            survivor = lab.status()["primary"]
+            self.wait_overview(lab, survivor, lambda now: now["pairs_protected"] == 1)
+            states = [pair["state"] for pair in overview(lab, survivor)["pairs"].values()]
+            self.assertEqual(sorted(states), ["protected", "unprotected", "unprotected"])
+            self.assertEqual(len(lab.restart()["spares"]), 1)
+            self.kill(lab, "pair1:primary", "pair2:primary", "pair3:primary")
+
+    def test_a_place_that_is_empty_while_etcd_is_down_is_filled_afterwards(self):
+        lab = self.start_lab(pairs=2, spares=1, settings=["fleet.grace_ms=2000"])
+        with self.loads(lab, may_pause=["pair1"]):
+            first = lab.status()
+            self.kill(lab, "pair1:backup")
+            lab.fault("kill arbiter")
+            time.sleep(2 * LASTING_S)
+            during = lab.status()
+            self.assertEqual([pair["serving"] for pair in during["pairs"].values()], [False, True])
+            self.assertEqual(changed_pairs(first, lab.restart(30)), {"pair1"})
+            self.prove_backup(lab)
+
+    def test_a_dropped_backup_keeps_its_image_until_its_place_is_filled(self):
+        lab = self.start_lab(pairs=1, spares=1, settings=["fleet.grace_ms=3000"])
+        with self.loads(lab):
+            first = lab.status()
+            backup, [spare] = first["backup"], first["spares"]
+
+            def replica_process():
+                return processes.family(lab.state().nodes[backup].process)[1]
+
+            holder_of_image = replica_process()
+            lab.fault("pause backup")
+            lab.wait_new_epoch(first)
+            lab.fault("resume")
+            self.assertEqual(lab.wait_protected()["backup"], backup)
+            self.assertEqual(replica_process(), holder_of_image)
+
+            lab.fault("pause backup")
+            lab.wait_for("the spare", lambda now: now["protected"] and now["backup"] == spare)
+            lab.fault("resume")
+            self.wait_in_pool(lab, backup)
+            self.assertFalse(processes.is_alive(holder_of_image))
+            self.assertEqual(self.prove_backup(lab), spare)
+            self.assertEqual(self.prove_backup(lab), backup)
+
+    def test_a_steward_or_its_replica_dies_alone(self):
+        lab = self.start_lab(pairs=1, spares=1)
+        with self.loads(lab):
+            for generation in (1, 0):
+                before = lab.wait_protected()
+                family = processes.family(lab.state().nodes[before["primary"]].process)
+                processes.send([family[generation]], signal.SIGKILL)
+                self.assertEqual(lab.wait_new_epoch(before)["primary"], before["backup"])
+                processes.wait_until_gone(family[generation:], 10)
+            self.prove_backup(lab)
+
+    def test_a_service_that_lost_both_replicas_waits_for_an_operator(self):
+        lab = self.start_lab(pairs=2, spares=2)
+        with self.loads(lab, ["pair2"]):
+            spare = lab.status()["spares"][0]
+            lab.fault("kill pair1:primary,pair1:backup")
+            self.wait_overview(lab, "m2", lambda now: now["pairs"]["pair1"]["state"] == "down")
+            self.assertEqual(len(lab.status()["spares"]), 2)
+            anew = ["--service", "pair1", "--discard-state"]
+            self.assertIn("start the service on a spare", lab.abreast("m2", "create", *anew).stderr)
+            self.assertEqual(lab.abreast(spare, "create", *anew).returncode, 0)
+            self.assertEqual(lab.wait_protected()["primary"], spare)
