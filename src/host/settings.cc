@@ -12,8 +12,9 @@ constexpr size_t kSenderThreads = 2;
 
 // Locally administered, and the same after a restart, but different for each machine and service.
 wire::MacAddress own_mac(const config::Config& config) {
-  const std::string& name = config.machine.name;
-  uint64_t hash = XXH3_64bits_withSeed(name.data(), name.size(), config.service.address.value);
+  // The address can't be the hash's seed, which a short name's last letter would cancel.
+  std::string identity = config.machine.name + ' ' + config.service.address.text();
+  uint64_t hash = XXH3_64bits(identity.data(), identity.size());
   wire::MacAddress mac{0x02};
   std::memcpy(&mac[1], &hash, mac.size() - 1);
   return mac;

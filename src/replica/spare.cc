@@ -70,7 +70,7 @@ void Spare::look_for_place(const Record& record, int64_t version) {
   } else if (record.primary.shares_host_with(replica_.self)) {
     set_note(fmt::format("The primary is on this host too, {}.", replica_.self.host));
   } else if (replica_.join_epoch.value_or(record.epoch) != record.epoch) {
-    set_note("The empty place is not this machine's to fill.");
+    note_ = "Waiting for a claim to the empty place.";
   } else if (replica_.settings.mode != Mode::kSolo) {
     dialled_at_ = replica_.clocks.now;
     replica_.machine.dial(record.primary.address);
