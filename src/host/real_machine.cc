@@ -52,6 +52,13 @@ bool RealMachine::may_start_empty(uint64_t lineage) {
 
 void RealMachine::started_empty() { forget_permit(config_); }
 
+void RealMachine::seed_guest() {
+  launch::Secret seed;
+  random_bytes(seed);
+  guest_->set_secret(seed);
+  explicit_bzero(seed.data(), seed.size());
+}
+
 void RealMachine::random_bytes(MutableBytes out) {
   ABREAST_CHECK(RAND_bytes(out.data(), static_cast<int>(out.size())) == 1);
 }

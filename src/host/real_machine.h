@@ -21,7 +21,7 @@ class RealMachine final : public replica::Machine {
 
   void start_guest() override;
   replica::Fingerprint guest_fingerprint() override { return guest_->fingerprint(); }
-  void seed_guest(const replica::Secret& secret) override { guest_->set_secret(secret); }
+  void seed_guest() override;
   void resume_guest() override { guest_->resume(); }
   bool guest_has_room(size_t records, size_t bytes) override;
   void write_to_guest(std::initializer_list<Bytes> record) override;

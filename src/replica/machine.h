@@ -13,6 +13,7 @@
 
 namespace abreast::replica {
 
+// The key of the initial sequence numbers that clients see. The guest's entropy has its own.
 using Secret = std::array<uint8_t, 32>;
 // Hashes of all that twins must have in common, by a plural phrase that names each.
 using Fingerprint = std::map<std::string, uint64_t>;
@@ -36,7 +37,8 @@ class Machine {
   // The guest. A new one soon parks. Starting one ends the last, of which nothing more is heard.
   virtual void start_guest() = 0;
   virtual Fingerprint guest_fingerprint() = 0;
-  virtual void seed_guest(const Secret& secret) = 0;
+  // For a guest that starts empty: gives it fresh entropy, and keeps no copy.
+  virtual void seed_guest() = 0;
   virtual void resume_guest() = 0;
   virtual bool guest_has_room(size_t records, size_t bytes) = 0;
   virtual void write_to_guest(std::initializer_list<Bytes> record) = 0;

@@ -80,7 +80,7 @@ void Spare::look_for_place(const Record& record, int64_t version) {
 void Spare::start_empty(const Record& record, int64_t version) {
   Machine& machine = replica_.machine;
   machine.random_bytes(replica_.secret);
-  machine.seed_guest(replica_.secret);
+  machine.seed_guest();
   replica_.service_clock.follow(machine.wall_clock_ns(), replica_.clocks.now);
   replica_.seat.emplace(machine, replica_.clocks, replica_.last_request_id, record, version);
   become(RoleName::kPrimary, "Starting the service empty, as the operator has allowed.");

@@ -13,7 +13,7 @@ target_compile_definitions(guest_driver PUBLIC BUILD_FOLDER="${PROJECT_BINARY_DI
 add_dependencies(guest_driver file_checks file_server sample_dialler sample_server posix_checks static_program)
 
 abreast_test(guest_test
-  SOURCES dial_test.cc files_test.cc hostile_test.cc launch_test.cc servers_test.cc tcp_test.cc twins_test.cc
+  SOURCES dial_test.cc entropy_test.cc files_test.cc hostile_test.cc launch_test.cc servers_test.cc tcp_test.cc twins_test.cc
   USES guest_driver)
 
 add_executable(guest_cost guest_cost.cc)

@@ -41,7 +41,7 @@ class Host final : public replica::Machine {
 
   void start_guest() override;
   replica::Fingerprint guest_fingerprint() override { return {{"programs", 1}}; }
-  void seed_guest(const replica::Secret& secret) override;
+  void seed_guest() override;
   void resume_guest() override;
   bool guest_has_room(size_t records, size_t bytes) override;
   void write_to_guest(std::initializer_list<Bytes> record) override;
@@ -119,6 +119,7 @@ class Host final : public replica::Machine {
   Duration clock_offset_{};
   double clock_rate_ = 1;
   bool may_start_empty_;
+  replica::Secret last_secret_{};
   uint64_t last_random_ = 0;
   Time guest_paused_until_{};
   std::shared_ptr<Process> process_;

@@ -18,9 +18,9 @@ void Host::start_guest() {
   watch_guest();
 }
 
-void Host::seed_guest(const replica::Secret& secret) {
+void Host::seed_guest() {
   process_->has_state = true;
-  world_.oracle->on_founding(secret);
+  world_.oracle->on_founding(last_secret_);
 }
 
 void Host::resume_guest() {
@@ -167,6 +167,7 @@ void Host::ask_arbiter(const replica::ArbiterRequest& request) {
 
 void Host::random_bytes(MutableBytes out) {
   for (uint8_t& byte : out) byte = static_cast<uint8_t>(world_.random.next());
+  last_secret_ = Reader(out).take<replica::Secret>().value_or(last_secret_);
   last_random_ = Reader(out).take<uint64_t>().value_or(0);
 }
 

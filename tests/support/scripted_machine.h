@@ -45,7 +45,7 @@ class ScriptedMachine : public replica::Machine {
 
   void start_guest() override;
   replica::Fingerprint guest_fingerprint() override { return fingerprint; }
-  void seed_guest(const replica::Secret& /*secret*/) override {}
+  void seed_guest() override {}
   void resume_guest() override { guest_->parked = false; }
   bool guest_has_room(size_t /*records*/, size_t /*bytes*/) override { return !guest_ring_full; }
   void write_to_guest(std::initializer_list<Bytes> record) override;

@@ -44,7 +44,7 @@ def guest_command(layout, options):
     return [path, *arguments]
 
 
-def _make_certificate(layout, name, extensions, signer=()):
+def make_certificate(layout, name, extensions, signer=()):
     command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -days 365"
     files = ["-keyout", layout.file(f"{name}.key"), "-out", layout.file(f"{name}.pem")]
     added = [word for extension in extensions for word in ("-addext", extension)]
@@ -54,7 +54,7 @@ def _make_certificate(layout, name, extensions, signer=()):
 
 def make_certificates(layout, nodes):
     authority = ["basicConstraints=critical,CA:TRUE", "keyUsage=critical,keyCertSign"]
-    _make_certificate(layout, "ca", authority)
+    make_certificate(layout, "ca", authority)
     for node in nodes:
         extensions = [
             "basicConstraints=critical,CA:FALSE",
@@ -62,7 +62,7 @@ def make_certificates(layout, nodes):
             f"subjectAltName=DNS:{node},IP:{address(node, ARBITER if node in MEMBERS else LINK)}",
         ]
         signer = ["-CA", layout.file("ca.pem"), "-CAkey", layout.file("ca.key")]
-        _make_certificate(layout, node, extensions, signer)
+        make_certificate(layout, node, extensions, signer)
 
 
 def _settings(state, options, machine, guest):

@@ -1,16 +1,20 @@
 #include "guest/core/entropy.h"
 
+#include <sodium/crypto_generichash.h>
 #include <sodium/crypto_shorthash.h>
 #include <sodium/crypto_stream_chacha20.h>
 
+#include "guest/core/clock.h"
 #include "guest/core/noted.h"
 
 namespace abreast::guest {
 namespace {
 
 constexpr size_t kBlockBytes = 64;
+constexpr int64_t kKeyLastsNs = 10 * kSecond;
 
 Secret key;
+int64_t renew_at_ns = 0;
 std::array<std::array<uint8_t, crypto_shorthash_KEYBYTES>, 3> hash_keys;
 EntropyStream common_stream;  // named 0, which is no connection's incarnation
 EntropyStream* chosen = &common_stream;
@@ -20,6 +24,13 @@ EntropyStream* chosen = &common_stream;
 void seed_entropy(const Secret& secret) {
   key = secret;
   for (auto& hash_key : hash_keys) draw_entropy(hash_key);
+}
+
+void renew_entropy(int64_t stamp_ns, bool taking_over) {
+  if (stamp_ns < renew_at_ns && !taking_over) return;
+  renew_at_ns = stamp_ns + kKeyLastsNs;
+  crypto_generichash(key.data(), key.size(), bytes_of(stamp_ns).data(), sizeof stamp_ns, key.data(),
+                     key.size());
 }
 
 void choose_stream(EntropyStream& stream) { chosen = &stream; }

@@ -1,4 +1,5 @@
-// Entropy that both twins agree on, all derived from the service's secret.
+// Entropy that both twins agree on. It all comes from one key, which is only ever in the image.
+// journal/entropy-that-never-repeats.md has the argument.
 #pragma once
 
 #include <cstdint>
@@ -15,6 +16,10 @@ struct EntropyStream {
 };
 
 void seed_entropy(const Secret& secret);
+// Call as each batch begins. Every few seconds the key is replaced by a hash of itself and the
+// stamp, so that whoever reads the image later can't work out what was drawn before. So it is at a
+// takeover, in case an operator has revived a state from which another replica had already gone on.
+void renew_entropy(int64_t stamp_ns, bool taking_over);
 
 // Each connection has its own stream, so that serving two of them in another order changes no
 // draw. Draws come from the stream last chosen, until it is retired.

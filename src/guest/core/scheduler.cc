@@ -63,6 +63,7 @@ void take_batch() {
   batch_step_ns = batch.stamp_ns - last_stamp_ns;
   effort_left = kEffortPerBatch;
   set_now(batch.stamp_ns);
+  renew_entropy(batch.stamp_ns, (batch.flags & wire::Batch::kResend) != 0);
   inject_delay();
   heap::reserve(tcp::memory_estimate_bytes());
   if ((batch.flags & wire::Batch::kResend) != 0) tcp::resend_everything();
