@@ -1,4 +1,5 @@
-abreast_library(cli SOURCES doctor_command.cc main.cc USES doctor host CLI11::CLI11)
+abreast_library(cli SOURCES doctor_command.cc main.cc overlay_command.cc
+  USES doctor host CLI11::CLI11)
 
 add_executable(abreast $<TARGET_OBJECTS:planted_never>)
 target_link_libraries(abreast PRIVATE cli)

@@ -12,10 +12,12 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/doctor_command.h"
+#include "cli/overlay_command.h"
 #include "host/arbiter.h"
 #include "host/fleet_status.h"
 #include "host/loop.h"
 #include "host/steward_loop.h"
+#include "net/overlay.h"
 
 namespace abreast {
 namespace {
@@ -58,6 +60,7 @@ void run_replica(const config::Config& config) {
   keep_card_data_off_disks();
   put_heap_in_huge_pages();
   prctl(PR_SET_TIMERSLACK, 1000);
+  if (!config.overlay.routers.empty()) net::join_overlay(config.service.interface, config.overlay);
   host::Loop loop(config);
   // A fleet's steward has just heard from it.
   if (!config.in_fleet()) host::wait_for_arbiter(config);
@@ -167,6 +170,7 @@ int run_command(int argc, char** argv) {
   add("restore-record", "Writes this replica's record back into an etcd that has lost it",
       restore_record);
   add_doctor_command(app);
+  add_overlay_command(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

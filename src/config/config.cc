@@ -26,8 +26,8 @@ constexpr size_t kMaxNameBytes = 128;
 constexpr Duration kTouchIntervalInFleet = 2s;
 
 void read_keys(Document& file, Config& config) {
-  auto& [machine, fleet, service, outbound, link, arbiter, guest, checkpoint, timing, debug] =
-      config;
+  auto& [machine, fleet, service, outbound, link, arbiter, guest, checkpoint, timing, debug,
+         overlay] = config;
 
   file.required("machine.name").name(machine.name, kMaxMachineNameBytes);
   file.optional("machine.host").name(machine.host, HOST_NAME_MAX);
@@ -78,6 +78,8 @@ void read_keys(Document& file, Config& config) {
   file.optional("guest.files_mib").number(guest.files_mib, 1, 1 << 16);
   file.optional("guest.logs").paths(guest.logs);
   file.optional("guest.inject").choice(guest.inject, {"none", "stack", "all"});
+  file.optional("guest.processor").choice(guest.processor, {"portable", "native"});
+  file.optional("guest.hidden_features").texts(guest.hidden_features);
   file.optional("guest.runtime").path(guest.runtime);
 
   file.optional("checkpoint.spacing_ms").duration(checkpoint.spacing, 0ms, kLongestWait);
@@ -92,6 +94,11 @@ void read_keys(Document& file, Config& config) {
   file.optional("timing.lag_limit_ms").duration(timing.lag_limit, 1ms, kLongestWait);
 
   file.optional("debug.capture").path(debug.capture);
+
+  file.optional("overlay.routers").addresses(overlay.routers);
+  file.optional("overlay.id").number(overlay.id, 1, kMaxOverlayId);
+  file.optional("overlay.port").number(overlay.port, 1, UINT16_MAX);
+  file.optional("overlay.path_mtu").number(overlay.path_mtu, kLeastPathMtu, UINT16_MAX);
 }
 
 void check_service(Document& file, const Config& config) {

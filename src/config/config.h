@@ -21,10 +21,13 @@ namespace abreast::config {
 using Path = std::filesystem::path;
 
 inline constexpr size_t kMaxMachineNameBytes = 31;
+inline constexpr size_t kMaxOverlayId = (1 << 24) - 1;
+inline constexpr size_t kLeastPathMtu = 626;  // leaves the 576 bytes that every host must take
 
 enum class Mode { kLockstep, kPeriodic, kSolo };
 enum class Reaction { kServe, kPause };
 enum class Inject { kNone, kStack, kAll };
+enum class Processor { kPortable, kNative };
 enum class Tracking { kAuto, kLog, kScan, kCompare };
 
 struct Machine {
@@ -58,6 +61,13 @@ struct Outbound {
   std::optional<wire::Subnet> subnet;
 };
 
+struct Overlay {
+  std::vector<wire::Ipv4Address> routers;  // empty on a flat network
+  size_t id = 1;
+  size_t port = 4789;
+  size_t path_mtu = 1500;
+};
+
 struct Link {
   SocketAddress address;
   Path certificate;
@@ -85,6 +95,8 @@ struct Guest {
   size_t files_mib = 256;
   std::vector<Path> logs;
   Inject inject = Inject::kNone;
+  Processor processor = Processor::kPortable;
+  std::vector<std::string> hidden_features;
   Path runtime;  // empty for the one beside the program
 };
 
@@ -117,6 +129,7 @@ struct Config {
   Checkpoint checkpoint;
   Timing timing;
   Debug debug;
+  Overlay overlay;
 
   bool in_fleet() const { return !fleet.name.empty(); }
 };

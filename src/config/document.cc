@@ -135,6 +135,16 @@ void Key::address(wire::Ipv4Address& target) const {
   target = parsed.value_or(target);
 }
 
+void Key::addresses(std::vector<wire::Ipv4Address>& target) const {
+  std::vector<std::string> items;
+  texts(items);
+  for (const std::string& item : items) {
+    std::optional<wire::Ipv4Address> parsed = wire::Ipv4Address::parse(item);
+    must(parsed && parsed->value != 0, "be a list of IPv4 addresses");
+    target.push_back(*parsed);
+  }
+}
+
 void Key::address(SocketAddress& target) const {
   if (!present()) return;
   std::optional<SocketAddress> parsed = SocketAddress::parse(string());

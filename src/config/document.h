@@ -32,6 +32,7 @@ class Key {
   void address(SocketAddress& target) const;
   void subnet(std::optional<wire::Subnet>& target) const;
   void destinations(std::vector<wire::Destination>& target) const;
+  void addresses(std::vector<wire::Ipv4Address>& target) const;
 
   // A whole number of the unit that `least` and `most` are given in.
   template <typename Unit>

@@ -63,10 +63,8 @@ Finding judge_batches(Duration longest, const Plan& plan) {
 // Two launches on one machine must at least agree.
 Finding judge_twin(const launch::GuestProcess& guest, const Plan& plan) {
   Trial twin(plan.guest, plan.patience);
-  launch::Fingerprint theirs = twin.process().fingerprint();
-  for (const auto& [what, hash] : guest.fingerprint()) {
-    if (theirs[what] == hash) continue;
-    return {"twins", Grade::kObstacle, fmt::format("Two guests' {} differ.", what),
+  if (auto obstacle = obstacle_to_joining(twin.process().fingerprint(), guest.fingerprint())) {
+    return {"twins", Grade::kObstacle, fmt::format("On this one machine {}.", *obstacle),
             "Nothing may randomize the guest's addresses, as some containers' rules do."};
   }
   return {"twins", Grade::kGood, "A second guest starts as the first one's twin."};

@@ -7,6 +7,7 @@
 #include <cstdint>
 
 #include "base/ring.h"
+#include "guest/features.h"
 #include "wire/destination.h"
 
 namespace abreast::guest {
@@ -14,6 +15,7 @@ namespace abreast::guest {
 inline constexpr size_t kRingBytes = size_t{8} << 20;
 inline constexpr size_t kPageBytes = 4096;
 inline constexpr size_t kMaxRegions = 256;
+inline constexpr size_t kMaxBinaries = 128;
 // The start of the last region, in which the guest reports its own writes: see core/noted.h.
 inline constexpr size_t kNotedBytes = size_t{256} << 20;
 inline constexpr size_t kNotedPages = kNotedBytes / kPageBytes;
@@ -36,6 +38,12 @@ struct Region {
   uint64_t bytes = 0;
 
   bool operator==(const Region&) const = default;
+};
+
+// The program or one of its libraries.
+struct Binary {
+  std::array<char, 56> name;  // padded with zeros, if there is room
+  uint64_t hash;
 };
 
 // Pages that the host wants write-protected again. The guest does that to itself, between batches:
@@ -83,6 +91,9 @@ struct Control {
   Inject inject;
   uint32_t destination_count;
   std::array<wire::Destination, wire::kMaxDestinations> destinations;
+  uint32_t mtu_bytes;
+  Features features_offered;  // see launch/processor.h
+  Features features_shown;
 
   // From the host, before the first resume. The guest takes it and leaves zeros.
   Secret secret;
@@ -91,9 +102,11 @@ struct Control {
   int32_t userfault_fd;  // the guest's own number for it, or -1
   uint32_t region_count;
   std::array<Region, kMaxRegions> regions;
-  uint64_t binaries_hash;
+  std::array<Binary, kMaxBinaries> binaries;  // up to the first without a name
   uint64_t addresses_hash;
-  uint64_t processor_hash;
+
+  // From the guest, also whenever it is resumed.
+  std::atomic<Features> features_used;
 
   // From the guest, at any time: see core/refusals.h.
   Verdict unprotectable;  // the server can't be a guest, and the guest has ended

@@ -8,6 +8,7 @@
 #include "guest/core/image.h"
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
+#include "guest/core/processor.h"
 #include "guest/core/scheduler.h"
 #include "guest/core/window.h"
 #include "guest/filesystem/paths.h"
@@ -34,6 +35,14 @@ void on_trapped_call(int, siginfo_t* signal, void* context) {
   registers[REG_RIP] = reinterpret_cast<greg_t>(abreast_trapped_call);
 }
 
+void on_fault(int number, siginfo_t* signal, void* context) {
+  if (signal->si_code == SI_KERNEL && emulate_cpuid(static_cast<ucontext_t*>(context)->uc_mcontext))
+    return;
+  SignalAction by_default;
+  kernel(SYS_rt_sigaction, number, &by_default, nullptr, sizeof by_default.mask);
+  kernel(SYS_kill, kernel(SYS_getpid), number);
+}
+
 void trap_system_calls() {
   stack_t stack{.ss_sp = machine().signal_stack.data(), .ss_size = machine().signal_stack.size()};
   or_die(kernel(SYS_sigaltstack, &stack, nullptr), "set a signal stack");
@@ -41,6 +50,9 @@ void trap_system_calls() {
                       .flags = SA_SIGINFO | SA_ONSTACK | kHasRestorer,
                       .restorer = abreast_return_from_signal};
   or_die(kernel(SYS_rt_sigaction, SIGSYS, &action, nullptr, sizeof action.mask), "catch SIGSYS");
+  action.handler = on_fault;
+  or_die(kernel(SYS_rt_sigaction, SIGSEGV, &action, nullptr, sizeof action.mask), "catch SIGSEGV");
+  mask_processor();
   or_die(kernel(SYS_prctl, PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON,
                 abreast_untrapped_begin, abreast_untrapped_end - abreast_untrapped_begin, nullptr),
          "trap system calls (Linux 5.11 or later is needed)");

@@ -21,7 +21,7 @@ RealMachine::RealMachine(const config::Config& config)
 
 void RealMachine::start_guest() {
   image_.reset();
-  guest_.emplace(guest_options(config_));
+  guest_.emplace(guest_options(config_, port_.mtu()));
 }
 
 mirror::TrackedImage& RealMachine::image() {

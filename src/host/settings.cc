@@ -54,7 +54,7 @@ replica::Settings replica_settings(const config::Config& config) {
   return settings;
 }
 
-launch::GuestProcess::Options guest_options(const config::Config& config) {
+launch::GuestProcess::Options guest_options(const config::Config& config, size_t mtu_bytes) {
   const config::Guest& guest = config.guest;
   config::Path runtime = guest.runtime;
   if (runtime.empty()) {
@@ -74,6 +74,9 @@ launch::GuestProcess::Options guest_options(const config::Config& config) {
           .service = config.service.address,
           .destinations = config.outbound.allow,
           .max_connections = static_cast<uint32_t>(config.service.max_connections),
+          .mtu_bytes = static_cast<uint32_t>(std::min(mtu_bytes, kMostMtuBytes)),
+          .portable = guest.processor == config::Processor::kPortable,
+          .hidden_features = guest.hidden_features,
           .spin = config.machine.spin};
 }
 

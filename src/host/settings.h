@@ -8,8 +8,11 @@
 
 namespace abreast::host {
 
+inline constexpr size_t kMostMtuBytes = 1500;
+
 replica::Settings replica_settings(const config::Config& config);
-launch::GuestProcess::Options guest_options(const config::Config& config);
+launch::GuestProcess::Options guest_options(const config::Config& config,
+                                            size_t mtu_bytes = kMostMtuBytes);
 net::PacketPort::Options port_options(const config::Config& config);
 
 }  // namespace abreast::host

@@ -8,6 +8,7 @@
 #include <sys/wait.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <csignal>
 #include <thread>
 
@@ -89,7 +90,9 @@ GuestProcess::GuestProcess(const Options& options)
       command_hash_(hash_of(options.environment, hash_of(options.command, 0))),
       settings_hash_(hash_of({options.service.text(), std::to_string(options.memory_mib),
                               std::to_string(options.max_connections)},
-                             0)) {
+                             0)),
+      mtu_bytes_(options.mtu_bytes),
+      processor_(options.portable, options.hidden_features) {
   control_->image_bytes = image_bytes_;
   control_->memory_bytes = options.memory_mib << 20;
   control_->file_bytes = options.files_mib << 20;
@@ -103,8 +106,12 @@ GuestProcess::GuestProcess(const Options& options)
   control_->destination_count = options.destinations.size();
   std::ranges::copy(options.destinations, control_->destinations.begin());
   control_->inject = options.inject;
+  control_->mtu_bytes = mtu_bytes_;
+  control_->features_offered = processor_.offered;
+  control_->features_shown = processor_.shown;
   or_throw(getrandom(&control_->injection_seed, sizeof control_->injection_seed, 0), "draw a seed");
-  pid_ = spawn(options, {.control = control_fd_.get(), .image = image_.get(), .wake = wake_.fd()});
+  pid_ = spawn(options, processor_,
+               {.control = control_fd_.get(), .image = image_.get(), .wake = wake_.fd()});
   pidfd_ = Descriptor(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
   if (!pidfd_) kill(pid_, SIGKILL);
   or_throw(pidfd_.get(), "watch the guest's process");
@@ -208,12 +215,21 @@ Descriptor GuestProcess::userfault_fd() const {
 }
 
 Fingerprint GuestProcess::fingerprint() const {
-  return {{"programs or libraries", control_->binaries_hash},
-          {"commands or environments", command_hash_},
-          {"service addresses, memory_mib or max_connections", settings_hash_},
-          {"logs or files_mib", files_hash_},
-          {"address layouts", control_->addresses_hash},
-          {"processor features", control_->processor_hash}};
+  Fingerprint print{.hashes = {{"commands or environments", command_hash_},
+                               {"service addresses, memory_mib or max_connections", settings_hash_},
+                               {"logs or files_mib", files_hash_},
+                               {"interfaces' MTUs", mtu_bytes_},
+                               {"address layouts", control_->addresses_hash}},
+                    .features_used = names_of(control_->features_used),
+                    .features_offered = names_of(processor_.offered)};
+  for (guest::Binary binary : control_->binaries) {
+    std::string name(binary.name.begin(), std::ranges::find(binary.name, '\0'));
+    if (name.empty()) break;
+    std::ranges::replace_if(
+        name, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
+    print.hashes["copies of " + name] ^= binary.hash;
+  }
+  return print;
 }
 
 }  // namespace abreast::launch

@@ -8,7 +8,6 @@
 #include <sys/types.h>
 
 #include <filesystem>
-#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -18,6 +17,8 @@
 #include "base/doorbell.h"
 #include "base/time.h"
 #include "guest/control.h"
+#include "launch/processor.h"
+#include "replica/fingerprint.h"
 #include "wire/address.h"
 
 namespace abreast::launch {
@@ -25,12 +26,9 @@ namespace abreast::launch {
 using guest::Inject;
 using guest::Region;
 using guest::Secret;
+using replica::Fingerprint;
 using InputRing = RingWriter<guest::kRingBytes>;
 using OutputRing = RingReader<guest::kRingBytes>;
-
-// Hashes of all that twins must have in common. Each is named by a plural phrase that completes
-// "The two guests' ... differ."
-using Fingerprint = std::map<std::string, uint64_t>;
 
 // What the runtime has had to say about the server, in printable text.
 struct Remarks {
@@ -60,6 +58,9 @@ class GuestProcess {
     wire::Ipv4Address service;
     std::vector<wire::Destination> destinations;  // at most wire::kMaxDestinations
     uint32_t max_connections = 262144;
+    uint32_t mtu_bytes = 1500;
+    bool portable = true;  // see ProcessorMask
+    std::vector<std::string> hidden_features;
     Duration spin{};  // how long the guest polls for input, or for resume(), before it sleeps
     int log_fd = 2;   // where its standard output and error go
   };
@@ -145,6 +146,8 @@ class GuestProcess {
   uint64_t command_hash_ = 0;
   uint64_t settings_hash_ = 0;
   uint64_t files_hash_ = 0;
+  uint32_t mtu_bytes_;
+  ProcessorMask processor_;
   mutable std::atomic<uint64_t> used_bytes_ = 0;
   pid_t pid_ = -1;
   Descriptor pidfd_;

@@ -133,7 +133,8 @@ pid_t start_child(const Plan& plan) {
 
 }  // namespace
 
-pid_t spawn(const GuestProcess::Options& options, const SharedDescriptors& shared) {
+pid_t spawn(const GuestProcess::Options& options, const ProcessorMask& processor,
+            const SharedDescriptors& shared) {
   if (options.command.empty()) throw Error("The guest's command is empty.");
   Descriptor program = open_program(options.command.front());
   Descriptor runtime = open_runtime(options.runtime);
@@ -147,6 +148,8 @@ pid_t spawn(const GuestProcess::Options& options, const SharedDescriptors& share
   prepend(environment, "LD_BIND_NOW", "1");
   // With rseq the kernel would write this machine's processor number into the image.
   prepend(environment, "GLIBC_TUNABLES", "glibc.pthread.rseq=0");
+  prepend(environment, "GLIBC_TUNABLES", "glibc.cpu.hwcaps=" + processor.glibc_hwcaps());
+  environment.push_back("OPENSSL_ia32cap=" + processor.openssl_capabilities());
 
   std::array<int, 2> ends{};
   or_throw(pipe2(ends.data(), O_CLOEXEC), "create a pipe");

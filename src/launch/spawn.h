@@ -13,6 +13,7 @@ struct SharedDescriptors {
 };
 
 // Returns once the program has been executed. Throws Error if it could not be.
-pid_t spawn(const GuestProcess::Options& options, const SharedDescriptors& shared);
+pid_t spawn(const GuestProcess::Options& options, const ProcessorMask& processor,
+            const SharedDescriptors& shared);
 
 }  // namespace abreast::launch

@@ -5,18 +5,16 @@
 
 #include <array>
 #include <initializer_list>
-#include <map>
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "replica/fingerprint.h"
 #include "replica/record.h"
 
 namespace abreast::replica {
 
 // The key of the initial sequence numbers that clients see. The guest's entropy has its own.
 using Secret = std::array<uint8_t, 32>;
-// Hashes of all that twins must have in common, by a plural phrase that names each.
-using Fingerprint = std::map<std::string, uint64_t>;
 
 // Each keeps its own order, and there is none between them. The image travels by a third.
 enum class Channel { kControl, kStream };

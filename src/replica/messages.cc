@@ -4,6 +4,7 @@
 
 namespace abreast::replica {
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fingerprint, hashes, features_used, features_offered)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Welcome, record, version, secret, fingerprint, mode)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Hello, member)
 

@@ -77,7 +77,7 @@ TEST_F(NodeTest, JoinerWithoutACheckpointIsNeverInTheRecord) {
 
 TEST_F(NodeTest, TwinThatDiffersStopsWithASentence) {
   pair.restart('B');
-  b().fingerprint["programs"] = 2;
+  b().fingerprint.hashes["programs"] = 2;
   pair.run(1s);
   EXPECT_EQ(b().failure, "This machine cannot be the twin of A: the two guests' programs differ.");
 }

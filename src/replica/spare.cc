@@ -8,14 +8,6 @@ namespace {
 constexpr Duration kReadEvery = 100ms;
 constexpr Duration kWelcomeWithin = 4s;
 
-std::optional<std::string> difference(const Fingerprint& ours, const Fingerprint& theirs) {
-  for (const auto& [what, hash] : ours) {
-    auto found = theirs.find(what);
-    if (found == theirs.end() || found->second != hash) return what;
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 Spare::Spare(Replica& replica) : Role(replica), first_request_id_(replica.last_request_id + 1) {
@@ -101,11 +93,10 @@ bool Spare::on_message(const Message& message) {
   if (!record_ || welcome->record.lineage != record_->lineage) return false;
   Machine& machine = replica_.machine;
   const std::string& primary = welcome->record.primary.name;
-  auto differing = difference(machine.guest_fingerprint(), welcome->fingerprint);
-  if (welcome->mode != replica_.settings.mode) differing = "modes";
-  if (differing) {
-    machine.fail(fmt::format("This machine cannot be the twin of {}: the two guests' {} differ.",
-                             primary, *differing));
+  auto obstacle = obstacle_to_joining(machine.guest_fingerprint(), welcome->fingerprint);
+  if (welcome->mode != replica_.settings.mode) obstacle = "the two guests' modes differ";
+  if (obstacle) {
+    machine.fail(fmt::format("This machine cannot be the twin of {}: {}.", primary, *obstacle));
     return true;
   }
   replica_.secret = welcome->secret;

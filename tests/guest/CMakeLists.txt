@@ -1,5 +1,7 @@
 # Programs that run as guests, where no sanitizer can.
-foreach(program file_checks file_server sample_dialler sample_server posix_checks static_program)
+set(programs cloned_program
+    file_checks file_server sample_dialler sample_server posix_checks static_program)
+foreach(program ${programs})
   add_executable(${program} ${program}.cc)
   target_link_libraries(${program} PRIVATE base)
   target_compile_options(${program} PRIVATE -fno-sanitize=all)
@@ -10,10 +12,11 @@ target_link_options(static_program PRIVATE -static)
 
 abreast_library(guest_driver SOURCES client.cc driver.cc USES launch)
 target_compile_definitions(guest_driver PUBLIC BUILD_FOLDER="${PROJECT_BINARY_DIR}")
-add_dependencies(guest_driver file_checks file_server sample_dialler sample_server posix_checks static_program)
+add_dependencies(guest_driver ${programs})
 
 abreast_test(guest_test
-  SOURCES dial_test.cc entropy_test.cc files_test.cc hostile_test.cc launch_test.cc servers_test.cc tcp_test.cc twins_test.cc
+  SOURCES dial_test.cc entropy_test.cc files_test.cc hostile_test.cc launch_test.cc
+          processor_test.cc servers_test.cc tcp_test.cc twins_test.cc
   USES guest_driver)
 
 add_executable(guest_cost guest_cost.cc)

@@ -63,15 +63,16 @@ TEST(Launch, TwinsHaveOneFingerprintAndOthersDoNot) {
   EXPECT_EQ(guest.process().layout(), twin.process().layout());
 
   auto differs = [&](const GuestProcess::Options& options, const std::string& name) {
-    return Driver(options).process().fingerprint().at(name) !=
-           guest.process().fingerprint().at(name);
+    return Driver(options).process().fingerprint().hashes.at(name) !=
+           guest.process().fingerprint().hashes.at(name);
   };
-  EXPECT_TRUE(differs(options_for({"posix_checks"}), "programs or libraries"));
+  EXPECT_TRUE(differs(options_for({"posix_checks"}), "copies of the program"));
   EXPECT_TRUE(differs(options_for({"sample_server", "edge"}), "commands or environments"));
-  EXPECT_FALSE(differs(options_for({"sample_server", "edge"}), "programs or libraries"));
-  auto masked = sample();
-  masked.environment = {"GLIBC_TUNABLES=glibc.cpu.hwcaps=-SSE4_2"};
-  EXPECT_TRUE(differs(masked, "processor features"));
+  EXPECT_FALSE(differs(options_for({"sample_server", "edge"}), "copies of the program"));
+  EXPECT_FALSE(differs(options_for({"posix_checks"}), "copies of libc.so.6"));
+  auto narrow = sample();
+  narrow.mtu_bytes = 1450;
+  EXPECT_TRUE(differs(narrow, "interfaces' MTUs"));
 }
 
 }  // namespace

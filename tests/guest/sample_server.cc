@@ -1,5 +1,6 @@
 // An ordinary server on port 7000 that obeys lines of text. Its argument says how it waits: level,
 // edge, oneshot, busy, poll, select or blocking. It listens on IPv6 with IPv4 mapped.
+#include <cpuid.h>
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <poll.h>
@@ -43,6 +44,11 @@ std::string answer(Peer& peer, const std::string& command) {
     uint64_t value = 0;
     ABREAST_CHECK(getrandom(&value, sizeof value, 0) == sizeof value);
     return std::to_string(value) + "\n";
+  }
+  if (command == "sse4_2") {
+    std::array<unsigned, 4> words{};
+    __get_cpuid(1, words.data(), &words[1], &words[2], &words[3]);
+    return (words[2] & bit_SSE4_2) != 0 ? "yes\n" : "no\n";
   }
   if (command == "address") {
     std::vector<char> mapped(1 << 20);

@@ -40,7 +40,7 @@ class Host final : public replica::Machine {
   void deliver(Buffer frame);
 
   void start_guest() override;
-  replica::Fingerprint guest_fingerprint() override { return {{"programs", 1}}; }
+  replica::Fingerprint guest_fingerprint() override { return {.hashes = {{"programs", 1}}}; }
   void seed_guest() override;
   void resume_guest() override;
   bool guest_has_room(size_t records, size_t bytes) override;

@@ -29,7 +29,7 @@ std::vector<Body> sample_bodies() {
                    bytes_of(wire::InPacket{.incarnation = 5}), packet_of(syn)});
   }();
   Record record{.lineage = 77, .epoch = 1, .primary = {"A", "A", UINT64_MAX}, .reason = "why"};
-  return {Welcome{record, 3, {1, 2, 3}, {{"programs", 1}}},
+  return {Welcome{record, 3, {1, 2, 3}, {.hashes = {{"programs", 1}}}},
           Heartbeat{.sent_ns = 1, .stamp_ns = 2, .enrolled = 1},
           Input{batch},
           Offsets{{{tuple, 5, 6}}},

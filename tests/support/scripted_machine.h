@@ -33,7 +33,7 @@ class ScriptedMachine : public replica::Machine {
   bool image_held = false;
   bool install_held = false;
   bool arbiter_cut = false;
-  replica::Fingerprint fingerprint{{"programs", 1}};
+  replica::Fingerprint fingerprint{.hashes = {{"programs", 1}}};
 
   std::deque<Buffer> frames_in;
   std::vector<Buffer> frames_out;

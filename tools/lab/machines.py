@@ -5,7 +5,7 @@ import os
 import shutil
 import stat
 
-from lab import LabError, processes
+from lab import LabError, processes, routed
 from lab.arbiter import client_url
 from lab.layout import ARBITER, BUILD, CLIENT_ADDRESSES, FRONT, LINK, LINK_PORT, MEMBERS, ROOT
 from lab.layout import SERVICE_ADDRESS, SERVICE_PORT, address, built
@@ -89,6 +89,8 @@ def _settings(state, options, machine, guest):
         settings["machine"]["host"] = machine
         settings["fleet"] = {"name": "lab", "services": SERVICES_FOLDER}
         del settings["service"]["name"], settings["service"]["address"]
+    if options.routed:
+        routed.configure(settings)
     if options.verify:
         settings["checkpoint"] = {"verify": True}
     if options.capture:

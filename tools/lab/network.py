@@ -32,7 +32,7 @@ def build_network(state, options):
         ARBITER: state.machines + state.members,
     }
     nodes = ["switch", "clients", *state.machines, *state.members]
-    _ip(layout, None, [f"netns add {layout.namespace(node)}" for node in nodes])
+    run_ip(layout, None, [f"netns add {layout.namespace(node)}" for node in nodes])
     for node in nodes:
         tune(layout, node, NO_IPV6)
     tune(layout, "switch", NO_BRIDGE_NETFILTER)
@@ -54,7 +54,7 @@ def build_network(state, options):
             )
             commands[node] += _interface_commands(state, node, network, attached)
     for node in nodes:
-        _ip(layout, node, commands[node])
+        run_ip(layout, node, commands[node])
 
     if options.link_mbit:
         for machine in state.machines:
@@ -65,7 +65,7 @@ def build_network(state, options):
     wait_for(state, "the switch's ports", lambda: _forwarding_ports(layout) == ports)
 
 
-def _ip(layout, node, commands):
+def run_ip(layout, node, commands):
     where = ["-netns", layout.namespace(node)] if node else []
     processes.run(["ip", *where, "-batch", "-"], "\n".join(commands) + "\n")
 
@@ -131,8 +131,8 @@ def _start_delay_line(state, node, network, impairment):
 
     wait_for(state, "a delay line", has_made_its_last_tap)
     # A tap drops what its reader has not fetched, and a takeover sends a burst.
-    _ip(layout, node, [f"link set dev {network} txqueuelen 30000"])
-    _ip(layout, "switch", [f"link set dev {port(node, network)} txqueuelen 30000"])
+    run_ip(layout, node, [f"link set dev {network} txqueuelen 30000"])
+    run_ip(layout, "switch", [f"link set dev {port(node, network)} txqueuelen 30000"])
 
 
 def _shape(layout, machine, mbit):

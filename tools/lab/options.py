@@ -43,6 +43,7 @@ def parse_options(arguments):
     add("--client-rtt", type=_number(float, 10_000), default=0, metavar="MS")
     add("--client-loss", type=_number(float, 100), default=0, metavar="PERCENT")
     add("--client-rps", type=int, default=0, metavar="CORES", help="receive packet steering")
+    add("--routed", action="store_true", help="clients behind a router, over a VXLAN")
     add("--cards", type=int, default=1 << 20, metavar="N", help="for the default guest")
     add("--churn", type=int, default=0, metavar="MIB_PER_S", help="for the default guest")
     add("--churn-from", choices=("shared", "local"), default="shared")

@@ -5,7 +5,7 @@ import functools
 import os
 import subprocess
 
-from lab import LabError, arbiter, keepalived, machines, power
+from lab import LabError, arbiter, keepalived, machines, power, routed
 from lab.down import down
 from lab.layout import MACHINE_NAMES, MEMBERS, PAIRED_MODES, service_addresses
 from lab.network import build_network
@@ -28,6 +28,8 @@ def up(layout, options):
         with State.edit(layout) as state:
             _prepare(state, options)
             build_network(state, options)
+            if options.routed:
+                routed.add_router(state)
             if state.members:
                 _start_arbiter(state)
             if options.unstarted:

@@ -54,8 +54,8 @@ function abreast_call_on_stack
 // Stands in for a `syscall` instruction, on the server's own stack, with the address to return to
 // in rcx. Like the instruction, it may change only rax, rcx and r11.
 .set RED_ZONE_BYTES, 128
-.set VECTOR_STATE, 0xe7  // x87, SSE, AVX and AVX-512
-.set VECTOR_STATE_BYTES, 2752
+.set VECTOR_STATE_BYTES, 2752  // x87, SSE, AVX and AVX-512
+.set AVX512_STATE, 0xe0
 function abreast_trapped_call
   lea -RED_ZONE_BYTES(%rsp), %rsp
   pushf
@@ -69,14 +69,22 @@ function abreast_trapped_call
   .irp offset, 512, 520, 528, 536, 544, 552, 560, 568  // xrstor wants a clean header
   movq $0, \offset(%rsp)
   .endr
-  mov $VECTOR_STATE, %eax
+  // Another machine may restore this: see processor.cc. Makers of processors agree on where AVX-512
+  // goes only in the compact form, which all that have it can write.
+  mov abreast_vector_state(%rip), %eax
   xor %edx, %edx
+  test $AVX512_STATE, %eax
+  jz 1f
+  xsavec (%rsp)
+  jmp 2f
+1:
   xsave (%rsp)
+2:
   cld
   mov %rbp, %rsi
   call abreast_dispatch
   mov %rax, %rbx
-  mov $VECTOR_STATE, %eax
+  mov abreast_vector_state(%rip), %eax
   xor %edx, %edx
   xrstor (%rsp)
   mov %rbx, %rax

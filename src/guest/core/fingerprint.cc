@@ -1,25 +1,17 @@
-#include <cpuid.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <unistd.h>
 #include <xxhash.h>
 
+#include <algorithm>
+#include <string_view>
+
 #include "guest/core/image.h"
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
 
-// libc's header for this function, <sys/platform/x86.h>, is not valid C++.
-struct ProcessorLeaf {
-  std::array<uint32_t, 4> present;
-  std::array<uint32_t, 4> active;
-};
-extern "C" const ProcessorLeaf* __x86_get_cpuid_feature_leaf(unsigned leaf);
-
 namespace abreast::guest {
 namespace {
-
-constexpr unsigned kProcessorLeaves = 9;
-constexpr unsigned kVectorStateLeaf = 0xd;
 
 void mix(uint64_t& hash, Bytes bytes) {
   hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), hash);
@@ -35,28 +27,26 @@ void mix_file(uint64_t& hash, const char* path) {
   kernel(SYS_close, fd);
 }
 
-// The image holds libc's choice of routines, so the twin must be able to run the same ones.
-void mix_processor(uint64_t& hash) {
-  for (unsigned leaf = 0; leaf < kProcessorLeaves; ++leaf) {
-    mix(hash, bytes_of(__x86_get_cpuid_feature_leaf(leaf)->active));
-  }
-  unsigned unused = 0;
-  unsigned state_bytes = 0;
-  __get_cpuid_count(kVectorStateLeaf, 0, &unused, &state_bytes, &unused, &unused);
-  if (state_bytes == 0) die("This processor lacks XSAVE.");
-}
-
 }  // namespace
 
 void take_fingerprint() {
   Control& shared = control();
+  size_t count = 0;
   for_each_loaded_object([&](const dl_phdr_info& object, auto) {
     mix(shared.addresses_hash, bytes_of(object.dlpi_addr));
     if (is_vdso(object)) return;
-    mix_file(shared.binaries_hash, *object.dlpi_name == 0 ? "/proc/self/exe" : object.dlpi_name);
+    if (count == kMaxBinaries) die("The server loads too many libraries.");
+    Binary& binary = shared.binaries[count++];
+    std::string_view path = object.dlpi_name;
+    mix_file(binary.hash, path.empty() ? "/proc/self/exe" : object.dlpi_name);
+    path.remove_prefix(path.rfind('/') + 1);
+    if (path.empty()) path = "the program";
+    if (std::string_view(object.dlpi_name).starts_with("/proc/self/fd/"))
+      path = "Abreast's runtime";
+    std::ranges::copy_n(path.begin(), std::min(path.size(), binary.name.size()),
+                        binary.name.begin());
   });
   mix(shared.addresses_hash, bytes_of(shared.regions));
-  mix_processor(shared.processor_hash);
 }
 
 }  // namespace abreast::guest

@@ -10,6 +10,7 @@
 
 #include "guest/core/kernel.h"
 #include "guest/core/noted.h"
+#include "guest/core/processor.h"
 
 extern "C" void abreast_call_on_stack(void (*function)(), void* stack_top);
 
@@ -135,7 +136,10 @@ void publish_records() {
   }
 }
 
-void park() { call_on_machine_stack(stay_parked); }
+void park() {
+  call_on_machine_stack(stay_parked);
+  report_features();
+}
 
 uint32_t injected_below(uint32_t bound, Inject level) {
   if (!injecting(level)) return 0;

@@ -60,6 +60,7 @@ struct Machine {
   RingReader<kRingBytes> input;
   RingWriter<kRingBytes> output;
   bool unpublished;
+  bool traps_cpuid;
   uint32_t resumes_seen;
   uint64_t injection_state;
   std::array<OpenedFile, 512> opened_files;

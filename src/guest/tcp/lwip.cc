@@ -15,8 +15,6 @@
 namespace abreast::guest::tcp {
 namespace {
 
-constexpr uint16_t kMtuBytes = 1500;
-
 netif interface;
 // Stands in for whichever of the server's listeners a SYN is for.
 tcp_pcb_listen listener;
@@ -59,7 +57,7 @@ void note_segments(const tcp_pcb& pcb) {
 void start_lwip() {
   ip_addr_set_ip4_u32_val(interface.ip_addr, htonl(control().service_address));
   ip_addr_set_ip4_u32_val(interface.netmask, IPADDR_BROADCAST);
-  interface.mtu = kMtuBytes;
+  interface.mtu = control().mtu_bytes;
   interface.flags = NETIF_FLAG_UP | NETIF_FLAG_LINK_UP;
   netif_list = netif_default = &interface;
   ip_data.current_netif = ip_data.current_input_netif = &interface;

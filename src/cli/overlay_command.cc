@@ -1,0 +1,50 @@
+#include "cli/overlay_command.h"
+
+#include <CLI/CLI.hpp>
+#include <charconv>
+
+#include "base/error.h"
+#include "net/overlay.h"
+
+namespace abreast {
+namespace {
+
+struct Arguments {
+  std::string interface;
+  std::string subnet;
+  config::Overlay overlay;
+};
+
+void route(const Arguments& arguments) {
+  std::string_view subnet = arguments.subnet;
+  size_t slash = std::min(subnet.find('/'), subnet.size());
+  auto address = wire::Ipv4Address::parse(arguments.subnet.substr(0, slash));
+  std::string_view digits = subnet.substr(std::min(slash + 1, subnet.size()));
+  uint8_t prefix_bits = 0;
+  bool whole = std::from_chars(digits.begin(), digits.end(), prefix_bits).ptr == digits.end();
+  if (!address || !whole || prefix_bits == 0 || prefix_bits > 31) {
+    throw Error("The router's address must be given with its prefix, such as 198.18.0.1/24.");
+  }
+  net::route_to_overlay(arguments.interface, arguments.overlay, *address, prefix_bits);
+}
+
+}  // namespace
+
+void add_overlay_command(CLI::App& app) {
+  auto arguments = std::make_shared<Arguments>();
+  config::Overlay& overlay = arguments->overlay;
+  CLI::App* command = app.add_subcommand("overlay", "On the clients' router: joins the VXLAN");
+  command->option_defaults()->always_capture_default();
+  command->add_option("INTERFACE", arguments->interface, "The interface to create")->required();
+  command
+      ->add_option("ADDRESS", arguments->subnet, "Its own, with the prefix of the services' subnet")
+      ->required();
+  command->add_option("--id", overlay.id, "As overlay.id on the machines")
+      ->check(CLI::Range(size_t{1}, config::kMaxOverlayId));
+  command->add_option("--port", overlay.port, "As overlay.port")->check(CLI::Range(1, UINT16_MAX));
+  command->add_option("--path-mtu", overlay.path_mtu, "As overlay.path_mtu")
+      ->check(CLI::Range(config::kLeastPathMtu, size_t{UINT16_MAX}));
+  command->callback([arguments] { route(*arguments); });
+}
+
+}  // namespace abreast

@@ -1,0 +1,138 @@
+#include "guest/core/processor.h"
+
+#include <asm/prctl.h>
+
+#include <algorithm>
+
+#include "guest/core/image.h"
+#include "guest/core/kernel.h"
+#include "guest/core/machine.h"
+
+// For entry.S: the parts of the vector state that may be saved into the image, as XSAVE's mask.
+extern "C" {
+uint32_t abreast_vector_state = 0;
+}
+
+namespace abreast::guest {
+namespace {
+
+// Later leaves only describe features that are never shown.
+constexpr uint32_t kLastBasicLeaf = 0xd;
+constexpr uint32_t kFirstExtendedLeaf = 0x8000'0000;
+constexpr uint32_t kLastExtendedLeaf = 0x8000'0008;
+constexpr uint32_t kSubleaves = 8;
+constexpr uint32_t kVectorStateLeaf = 0xd;
+// XSAVE writes what the machine in hand has, which no trap hides. This is more than any has.
+constexpr uint32_t kVectorStateBytes = 16 << 10;
+constexpr uint32_t kX87AndSseState = 0x03;
+constexpr uint32_t kAvxState = 0x04;
+constexpr uint32_t kAvx512State = 0xe0;
+constexpr std::array<uint8_t, 2> kCpuidInstruction = {0x0f, 0xa2};
+
+using Leaf = std::array<CpuidAnswer, kSubleaves>;
+std::array<Leaf, kLastBasicLeaf + 1> basic_leaves;
+std::array<Leaf, kLastExtendedLeaf - kFirstExtendedLeaf + 1> extended_leaves;
+Features features_used = 0;
+
+CpuidAnswer* find_answer(uint32_t leaf, uint32_t subleaf) {
+  if (leaf >= kFirstExtendedLeaf && leaf <= kLastExtendedLeaf) {
+    return extended_leaves[leaf - kFirstExtendedLeaf].data();
+  }
+  if (leaf != 4 && leaf != 7 && leaf != 0xb && leaf != kVectorStateLeaf) subleaf = 0;
+  return leaf <= kLastBasicLeaf && subleaf < kSubleaves ? &basic_leaves[leaf][subleaf] : nullptr;
+}
+
+void record_answers() {
+  for (auto [first, last] :
+       {std::pair{0U, kLastBasicLeaf}, std::pair{kFirstExtendedLeaf, kLastExtendedLeaf}}) {
+    for (uint32_t leaf = first; leaf <= last; ++leaf) {
+      for (uint32_t subleaf = kSubleaves; subleaf-- > 0;) {
+        *find_answer(leaf, subleaf) = ask_processor(leaf, subleaf);
+      }
+    }
+    uint32_t& highest = find_answer(first, 0)->front();
+    highest = std::min(highest, last);
+  }
+  if (basic_leaves[kVectorStateLeaf][0][1] == 0) die("This processor lacks XSAVE.");
+}
+
+void hide_all_but(Features shown) {
+  for (const FeatureWord& word : kFeatureWords) {
+    uint32_t kept = word.harmless;
+    for_each_feature(shown, [&](const Feature& feature) {
+      if (feature.word == word) kept |= 1U << feature.bit;
+    });
+    (*find_answer(word.leaf, word.subleaf))[word.index] &= kept;
+  }
+  Leaf& state = basic_leaves[kVectorStateLeaf];
+  state[0][1] = state[0][2] = state[1][1] = kVectorStateBytes;
+}
+
+bool is_glibc(std::string_view path) {
+  constexpr std::array<std::string_view, 4> kParts = {"/libc.so.6", "/libm.so.6", "/libmvec.so.1",
+                                                      "/ld-linux-x86-64.so.2"};
+  return std::ranges::any_of(kParts, [&](std::string_view part) { return path.ends_with(part); });
+}
+
+// The loader ran such a library's resolvers before CPUID could be trapped. Only glibc's were told,
+// through its tunables, what to hide.
+bool resolves_by_processor(const dl_phdr_info& object, std::span<const Elf64_Phdr> segments) {
+  auto dynamic = std::ranges::find(segments, Elf64_Word{PT_DYNAMIC}, &Elf64_Phdr::p_type);
+  if (dynamic == segments.end() || is_vdso(object) || is_glibc(object.dlpi_name)) return false;
+  std::array<uintptr_t, DT_JMPREL + 1> values{};
+  const auto* entry = reinterpret_cast<const Elf64_Dyn*>(object.dlpi_addr + dynamic->p_vaddr);
+  for (; entry->d_tag != DT_NULL; ++entry) {
+    if (entry->d_tag <= DT_JMPREL) values[entry->d_tag] = entry->d_un.d_val;
+  }
+  for (auto [table, size] : {std::pair{DT_RELA, DT_RELASZ}, std::pair{DT_JMPREL, DT_PLTRELSZ}}) {
+    std::span relocations(reinterpret_cast<const Elf64_Rela*>(values[table]),
+                          values[size] / sizeof(Elf64_Rela));
+    for (const Elf64_Rela& relocation : relocations) {
+      if (ELF64_R_TYPE(relocation.r_info) == R_X86_64_IRELATIVE) return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+void mask_processor() {
+  Control& shared = control();
+  record_answers();
+  hide_all_but(shared.features_shown);
+  machine().traps_cpuid = kernel(SYS_arch_prctl, ARCH_SET_CPUID, 0) == 0;
+  features_used = shared.features_shown;
+  for_each_loaded_object([&](const dl_phdr_info& object, auto segments) {
+    if (resolves_by_processor(object, segments)) features_used = shared.features_offered;
+  });
+  report_features();
+}
+
+void report_features() {
+  if (!machine().traps_cpuid) features_used |= control().features_offered;
+  constexpr Features kAvx = feature_named("avx");
+  constexpr Features kAvx512 = feature_named("avx512f");
+  abreast_vector_state = kX87AndSseState | ((features_used & kAvx) != 0 ? kAvxState : 0) |
+                         ((features_used & kAvx512) != 0 ? kAvx512State : 0);
+  control().features_used = features_used;
+}
+
+bool emulate_cpuid(mcontext_t& context) {
+  greg_t* registers = context.gregs;
+  constexpr greg_t kGeneralProtectionFault = 13;
+  const auto* instruction = reinterpret_cast<const uint8_t*>(registers[REG_RIP]);
+  if (registers[REG_TRAPNO] != kGeneralProtectionFault || instruction[0] != kCpuidInstruction[0] ||
+      instruction[1] != kCpuidInstruction[1]) {
+    return false;
+  }
+  const CpuidAnswer* found = find_answer(registers[REG_RAX], registers[REG_RCX]);
+  CpuidAnswer answer = found != nullptr ? *found : CpuidAnswer{};
+  registers[REG_RAX] = answer[0];
+  registers[REG_RBX] = answer[1];
+  registers[REG_RCX] = answer[2];
+  registers[REG_RDX] = answer[3];
+  registers[REG_RIP] += kCpuidInstruction.size();
+  return true;
+}
+
+}  // namespace abreast::guest

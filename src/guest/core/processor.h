@@ -1,0 +1,21 @@
+// What the server knows of its processor. Libraries choose their routines once, and the choice is
+// in the image, so every machine that the image reaches must have each feature that was shown.
+//
+// Where the processor can trap CPUID, the answers come from the image. They are then the same on
+// every machine, whatever more it has.
+#pragma once
+
+#include <ucontext.h>
+
+namespace abreast::guest {
+
+// Call once, when SIGSEGV is caught and before any library's initializer has run.
+void mask_processor();
+
+// Call whenever the image may have been replaced. Reports in Control which features it depends on.
+void report_features();
+
+// For SIGSEGV's handler. If the fault was a CPUID instruction, carries it out and returns true.
+bool emulate_cpuid(mcontext_t& context);
+
+}  // namespace abreast::guest

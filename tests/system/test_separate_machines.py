@@ -1,0 +1,37 @@
+"""What machines of their own bring: a routed network, and processors that are not alike."""
+
+from support import Download, Load, SystemTest
+
+
+class RoutedNetwork(SystemTest):
+    def test_connections_and_full_packets_outlive_the_primary(self):
+        lab = self.start_lab(routed=True, spares=1)
+        with Load(lab, connections=100, hw_share=0.01), Download(lab, rate_kb=4000):
+            before = lab.status()
+            lab.fault("kill primary")
+            lab.wait_new_epoch(before)
+            before = lab.wait_protected()
+            lab.fault("cut clients")
+            self.assertNotEqual(lab.wait_new_epoch(before)["primary"], before["primary"])
+        self.assertEqual(lab.status()["frames_not_sent_total"], 0)
+
+    def test_an_interface_of_the_operator_is_never_replaced(self):
+        lab = self.start_lab(routed=True, unstarted=True, set=["service.interface=link0"])
+        result = lab.abreast("a", "run")
+        self.assertEqual(result.returncode, 1)
+        self.assertIn("link0 exists", result.stderr)
+
+
+class UnlikeProcessors(SystemTest):
+    def test_a_richer_machine_joins_and_takes_over(self):
+        lab = self.start_lab(set=['a:guest.hidden_features=["avx", "aes"]'])
+        with Load(lab, connections=20, hw_share=0.01):
+            before = lab.status()
+            lab.fault("kill primary")
+            lab.wait_new_epoch(before)
+
+    def test_a_poorer_machine_is_told_what_it_lacks(self):
+        lab = self.start_lab(unstarted=True, set=['b:guest.hidden_features=["aes"]'])
+        lab.fault("restart")
+        lab.wait_for("the refusal", lambda _: 'hidden_features = ["aes"]' in lab.log("b"))
+        self.assertFalse(lab.status()["protected"])
