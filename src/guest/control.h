@@ -76,6 +76,13 @@ struct Verdict {
   Sentence reason;
 };
 
+// The guest must not finish this cut with more troubles (see wire::Consumed) than these. So a
+// server that has hung is never copied over a twin that hasn't, and the host sees it stuck.
+struct CutGuard {
+  uint64_t batch : 56;
+  uint64_t troubles : 8;
+};
+
 // All zeros is the state at launch.
 struct Control {
   // From the host, before launch.
@@ -118,6 +125,7 @@ struct Control {
 
   alignas(128) std::atomic<uint64_t> used_bytes;
   alignas(128) std::atomic<uint32_t> resumes;
+  std::atomic<CutGuard> cut_guard;  // from the host
   // A futex. The guest sets it before it sleeps, and whoever wakes the guest clears it.
   alignas(128) std::atomic<uint32_t> guest_asleep;
   // The host sets it before it sleeps, and the guest clears it when it rings.

@@ -105,6 +105,8 @@ class GuestProcess {
   void set_secret(const Secret& secret);
   // Ends a park. Call it once for each Parked record.
   void resume();
+  // See guest::CutGuard.
+  void guard_cut(uint64_t batch, uint8_t troubles) { control_->cut_guard = {batch, troubles}; }
 
   // The image: a sealed memfd of a fixed size. Fixed regions come first, the mmap window last.
   int image_fd() const { return image_.get(); }

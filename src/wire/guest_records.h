@@ -1,7 +1,8 @@
 // The records that pass between `abreast` and its guest. Each starts with its kind.
 //
 // The guest is a function of its batches. It takes one batch, runs the server until every thread is
-// blocked, says so, and only then takes the next. Its clock moves only from batch to batch.
+// blocked or has run too long, says so, and only then takes the next. Its clock moves only from
+// batch to batch.
 #pragma once
 
 #include <cstddef>
@@ -100,7 +101,10 @@ struct Closed {
 struct Consumed {
   RecordKind kind = RecordKind::kConsumed;
   uint8_t not_listening = 0;  // the server has no port that clients could reach
-  uint8_t unused[6] = {};
+  // Threads that were preempted in mid-computation, and one more if a fault is being handled. A
+  // guest with more of these than its twin may have hung or be crashing.
+  uint8_t troubles = 0;
+  uint8_t unused[5] = {};
   uint64_t batch = 0;
   int64_t next_timer_ns = 0;  // the stamp at which it next wants a batch; INT64_MAX for never
 };

@@ -1,5 +1,5 @@
 # Programs that run as guests, where no sanitizer can.
-set(programs cloned_program
+set(programs cloned_program signal_checks thread_checks threaded_server
     file_checks file_server sample_dialler sample_server posix_checks static_program)
 foreach(program ${programs})
   add_executable(${program} ${program}.cc)
@@ -16,7 +16,7 @@ add_dependencies(guest_driver ${programs})
 
 abreast_test(guest_test
   SOURCES dial_test.cc entropy_test.cc files_test.cc hostile_test.cc launch_test.cc
-          processor_test.cc servers_test.cc tcp_test.cc twins_test.cc
+          processor_test.cc servers_test.cc tcp_test.cc threads_test.cc twins_test.cc
   USES guest_driver)
 
 add_executable(guest_cost guest_cost.cc)

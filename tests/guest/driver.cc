@@ -104,6 +104,7 @@ void Driver::read_until(wire::RecordKind last, Output& output) {
       auto consumed = take<wire::Consumed>(reader);
       ABREAST_CHECK(consumed.batch == batch_);
       next_timer_ns_ = consumed.next_timer_ns;
+      troubles_ = consumed.troubles;
       return;
     }
   }

@@ -52,6 +52,8 @@ class Driver {
   GuestProcess& process() { return process_; }
   int64_t now_ns() const { return now_ns_; }
   int64_t next_timer_ns() const { return next_timer_ns_; }
+  uint64_t last_batch() const { return batch_; }
+  int troubles() const { return troubles_; }
   std::string log() const;
 
  private:
@@ -64,6 +66,7 @@ class Driver {
   std::vector<Buffer> queued_;
   bool parked_ = true;
   uint64_t batch_ = 0;
+  int troubles_ = 0;
   int64_t now_ns_ = kFirstStampNs;
   int64_t next_timer_ns_ = kFirstStampNs;
 };

@@ -1,11 +1,8 @@
 // Every system call that the server makes comes here, unless interposed.cc took a short cut.
-#include <sched.h>
-
 #include "guest/calls/call.h"
 #include "guest/calls/filesystem.h"
 #include "guest/calls/memory.h"
 #include "guest/calls/process.h"
-#include "guest/calls/signals.h"
 #include "guest/core/entropy.h"
 #include "guest/core/kernel.h"
 #include "guest/core/refusals.h"
@@ -14,7 +11,12 @@
 #include "guest/files/epoll.h"
 #include "guest/files/timer_file.h"
 #include "guest/files/transfer.h"
+#include "guest/signals/alarms.h"
+#include "guest/signals/delivery.h"
+#include "guest/signals/signal_file.h"
+#include "guest/signals/signals.h"
 #include "guest/tcp/socket.h"
+#include "guest/threads/futex.h"
 
 namespace abreast::guest {
 namespace {
@@ -34,8 +36,6 @@ long refuse_call(long number) {
     case SYS_clone3:  // libc then tries clone
     case SYS_rseq:
       return -ENOSYS;
-    case SYS_clone:
-      return refuse("clone", "a guest can neither fork nor start a thread", ENOSYS);
     case SYS_fork:
     case SYS_vfork:
     case SYS_execve:
@@ -46,9 +46,11 @@ long refuse_call(long number) {
   }
 }
 
-}  // namespace
-
-extern "C" long abreast_dispatch(long number, const long* arguments) {
+long dispatch(const Frame& frame) {
+  const auto& at = frame.registers;
+  long number = at[REG_RAX];
+  const long arguments[] = {at[REG_RDI], at[REG_RSI], at[REG_RDX],
+                            at[REG_R10], at[REG_R8],  at[REG_R9]};
   if (auto result = serve_filesystem_call(number, arguments)) return *result;
   switch (number) {
     ABREAST_SERVE(read);
@@ -74,6 +76,7 @@ extern "C" long abreast_dispatch(long number, const long* arguments) {
     ABREAST_SERVE(epoll_create1);
     ABREAST_SERVE(epoll_ctl);
     ABREAST_SERVE(epoll_wait);
+    ABREAST_SERVE(epoll_pwait);
     ABREAST_SERVE(epoll_pwait2);
     ABREAST_SERVE(poll);
     ABREAST_SERVE(ppoll);
@@ -84,6 +87,7 @@ extern "C" long abreast_dispatch(long number, const long* arguments) {
     ABREAST_SERVE(eventfd2);
     ABREAST_SERVE(pipe);
     ABREAST_SERVE(pipe2);
+    ABREAST_SERVE(signalfd);
     ABREAST_SERVE(signalfd4);
     ABREAST_SERVE(timerfd_create);
     ABREAST_SERVE(timerfd_settime);
@@ -107,9 +111,22 @@ extern "C" long abreast_dispatch(long number, const long* arguments) {
     ABREAST_SERVE(rt_sigaction);
     ABREAST_SERVE(rt_sigprocmask);
     ABREAST_SERVE(rt_sigpending);
+    ABREAST_SERVE(rt_sigsuspend);
+    ABREAST_SERVE(rt_sigtimedwait);
     ABREAST_SERVE(sigaltstack);
     ABREAST_SERVE(kill);
     ABREAST_SERVE(tgkill);
+    ABREAST_SERVE(tkill);
+    ABREAST_SERVE(rt_sigqueueinfo);
+    ABREAST_SERVE(rt_tgsigqueueinfo);
+    ABREAST_SERVE(alarm);
+    ABREAST_SERVE(setitimer);
+    ABREAST_SERVE(getitimer);
+    ABREAST_SERVE(timer_create);
+    ABREAST_SERVE(timer_settime);
+    ABREAST_SERVE(timer_gettime);
+    ABREAST_SERVE(timer_getoverrun);
+    ABREAST_SERVE(timer_delete);
 
     ABREAST_SERVE(exit_group);
     ABREAST_SERVE(uname);
@@ -120,10 +137,14 @@ extern "C" long abreast_dispatch(long number, const long* arguments) {
     ABREAST_SERVE(times);
     ABREAST_SERVE(prctl);
     ABREAST_SERVE(sched_getaffinity);
+    ABREAST_SERVE(sched_getparam);
     ABREAST_SERVE(getcpu);
     ABREAST_SERVE(sched_yield);
     ABREAST_SERVE(pause);
     ABREAST_SERVE(futex);
+    ABREAST_SERVE(exit);
+    ABREAST_SERVE(set_tid_address);
+    ABREAST_SERVE(set_robust_list);
 
     ABREAST_SERVE(socket);
     ABREAST_SERVE(bind);
@@ -137,14 +158,12 @@ extern "C" long abreast_dispatch(long number, const long* arguments) {
     ABREAST_SERVE(setsockopt);
     ABREAST_SERVE(getsockopt);
 
-    case SYS_epoll_pwait:
-      return call(sys_epoll_wait, arguments);
-    case SYS_exit:
-      return call(sys_exit_group, arguments);
-    case SYS_rt_sigsuspend:
-      return sys_pause();
-    case SYS_getpid:
+    case SYS_clone:
+      return sys_clone(frame, arguments[0], arguments[1], reinterpret_cast<int*>(arguments[2]),
+                       reinterpret_cast<int*>(arguments[3]), arguments[4]);
     case SYS_gettid:
+      return running_thread->id;
+    case SYS_getpid:
     case SYS_getpgrp:
     case SYS_getpgid:
     case SYS_getsid:
@@ -169,6 +188,11 @@ extern "C" long abreast_dispatch(long number, const long* arguments) {
     case SYS_setrlimit:
     case SYS_setpriority:
     case SYS_sched_setaffinity:
+    case SYS_sched_setscheduler:
+    case SYS_sched_getscheduler:
+    case SYS_sched_setparam:
+    case SYS_sched_get_priority_min:
+    case SYS_sched_get_priority_max:
     case SYS_mlock:
     case SYS_munlock:
     case SYS_mlockall:
@@ -176,13 +200,21 @@ extern "C" long abreast_dispatch(long number, const long* arguments) {
     case SYS_msync:
       return 0;
 
-    case SYS_clone:
-      if ((arguments[0] & CLONE_THREAD) == 0) return refuse_process("fork");
-      return refuse_call(number);
-
     default:
       return refuse_call(number);
   }
+}
+
+}  // namespace
+
+extern "C" void abreast_serve_frame(Frame& frame) {
+  long result = serve(
+      [&] {
+        if (frame.cause == Frame::Cause::kFault) handle_fault(frame);
+        return frame.cause == Frame::Cause::kCall ? dispatch(frame) : 0;
+      },
+      &frame);
+  if (frame.cause == Frame::Cause::kCall) frame.registers[REG_RAX] = result;
 }
 
 }  // namespace abreast::guest

@@ -2,9 +2,9 @@
 
 #include <sys/mman.h>
 
-#include "guest/core/code.h"
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
+#include "guest/core/protection.h"
 #include "guest/core/window.h"
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/image_file.h"
@@ -16,6 +16,7 @@ using window::whole_pages;
 
 // When the break can go no further, malloc carries on with mmap.
 constexpr size_t kMaxBreakBytes = 32 << 20;
+constexpr int kWritable = PROT_READ | PROT_WRITE;
 
 size_t mapped_bytes = 0;
 uintptr_t break_start = 0;
@@ -39,6 +40,7 @@ long map_at(uintptr_t address, size_t bytes, bool replace) {
   }
   if (!replace && !window::is_free(address, bytes)) return -EEXIST;
   if (long failure = unshare_files(address, bytes)) return failure;
+  if (long failure = set_protection(address, bytes, kWritable)) return failure;
   mapped_bytes += window::take_at(address, bytes);
   return address;
 }
@@ -76,10 +78,9 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
                     ? map_at(address, bytes, (flags & MAP_FIXED_NOREPLACE) == 0)
                     : map_anywhere(bytes);
   if (mapped < 0) return mapped;
-  long failure = set_executable(mapped, bytes, (protection & PROT_EXEC) != 0);
-  if (failure == 0 && file != nullptr) {
-    failure = map_file(*file, offset, {reinterpret_cast<uint8_t*>(mapped), bytes}, shared);
-  }
+  MutableBytes mapping(reinterpret_cast<uint8_t*>(mapped), bytes);
+  long failure = file != nullptr ? map_file(*file, offset, mapping, shared) : 0;
+  if (failure == 0) failure = sys_mprotect(mapped, bytes, protection);
   if (failure == 0) return mapped;
   sys_munmap(mapped, bytes);
   return failure;
@@ -90,7 +91,7 @@ long sys_munmap(uintptr_t address, size_t bytes) {
   if (address % kPageBytes != 0 || bytes == 0) return -EINVAL;
   if (!window::contains(address, bytes)) return 0;
   if (long failure = unshare_files(address, bytes)) return failure;
-  set_executable(address, bytes, false);
+  if (long failure = set_protection(address, bytes, kWritable)) return failure;
   mapped_bytes -= window::give_back(address, bytes);
   return 0;
 }
@@ -109,14 +110,18 @@ long sys_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags) {
   if (new_bytes < bytes) sys_munmap(address + new_bytes, bytes - new_bytes);
   if (new_bytes <= bytes) return address;
   size_t growth = new_bytes - bytes;
+  int protection = protection_at(address);
   if (within_limit(growth) && window::is_free(address + bytes, growth)) {
     mapped_bytes += window::take_at(address + bytes, growth);
+    set_protection(address, new_bytes, protection);
     return address;
   }
   long moved = flags == MREMAP_MAYMOVE ? map_anywhere(new_bytes) : -ENOMEM;
   if (moved < 0) return moved;
+  set_protection(address, bytes, kWritable);
   std::memcpy(reinterpret_cast<void*>(moved), reinterpret_cast<void*>(address), bytes);
   sys_munmap(address, bytes);
+  set_protection(moved, new_bytes, protection);
   return moved;
 }
 
@@ -124,8 +129,11 @@ long sys_mprotect(uintptr_t address, size_t bytes, int protection) {
   bytes = whole_pages(bytes);
   bool executable = (protection & PROT_EXEC) != 0;
   if (address % kPageBytes != 0) return -EINVAL;
-  if (bytes != 0 && window::contains(address, bytes))
-    return set_executable(address, bytes, executable);
+  if (bytes != 0 && window::contains(address, bytes)) {
+    // The runtime reads and writes a shared mapping whenever the file is used.
+    if (holds_shared_file(address, bytes)) protection |= kWritable;
+    return set_protection(address, bytes, protection);
+  }
   return executable ? refuse("mprotect", "only what the server has mapped can become code", EACCES)
                     : 0;
 }
@@ -135,7 +143,7 @@ long sys_madvise(uintptr_t address, size_t bytes, int advice) {
   if (address % kPageBytes != 0) return -EINVAL;
   if (advice != MADV_DONTNEED && advice != MADV_REMOVE) return 0;
   if (!window::contains(address, bytes)) return -EINVAL;
-  if (!holds_shared_file(address, bytes)) window::zero(address, bytes);
+  if (!holds_shared_file(address, bytes)) zero_protected(address, bytes);
   return 0;
 }
 

@@ -1,6 +1,5 @@
 #include "guest/calls/process.h"
 
-#include <linux/futex.h>
 #include <sys/prctl.h>
 
 #include <cstdio>
@@ -11,13 +10,12 @@
 #include "guest/core/machine.h"
 #include "guest/core/scheduler.h"
 #include "guest/files/descriptors.h"
+#include "guest/threads/turns.h"
 
 namespace abreast::guest {
 namespace {
 
 constexpr int64_t kClockTickNs = 10 * kMillisecond;
-
-std::array<char, 16> thread_name = {"guest"};
 
 int64_t uptime_ns() { return now_ns() - when_clock_shows(CLOCK_BOOTTIME, 0); }
 
@@ -41,7 +39,7 @@ long sys_sysinfo(struct sysinfo* details) {
   std::memset(details, 0, sizeof *details);
   details->uptime = uptime_ns() / kSecond;
   details->totalram = details->freeram = control().memory_bytes;
-  details->procs = 1;
+  details->procs = thread_count;
   details->mem_unit = 1;
   return 0;
 }
@@ -73,10 +71,10 @@ long sys_times(tms* usage) {
 long sys_prctl(int operation, char* name) {
   switch (operation) {
     case PR_SET_NAME:
-      std::snprintf(thread_name.data(), thread_name.size(), "%s", name);
+      std::snprintf(running_thread->name.data(), running_thread->name.size(), "%s", name);
       return 0;
     case PR_GET_NAME:
-      std::ranges::copy(thread_name, name);
+      std::ranges::copy(running_thread->name, name);
       return 0;
     // A guest stays as it was started: without core dumps or new privileges, tied to its host.
     case PR_SET_DUMPABLE:
@@ -97,6 +95,8 @@ long sys_sched_getaffinity(pid_t, size_t bytes, uint64_t* processors) {
   return sizeof *processors;
 }
 
+long sys_sched_getparam(pid_t, int* priority) { return *priority = 0; }
+
 long sys_getcpu(unsigned* processor, unsigned* node) {
   if (processor != nullptr) *processor = 0;
   if (node != nullptr) *node = 0;
@@ -106,25 +106,6 @@ long sys_getcpu(unsigned* processor, unsigned* node) {
 long sys_sched_yield() {
   spend(Effort::kFruitless);
   return 0;
-}
-
-long sys_pause() {
-  sleep_until(kNever);
-  return -EINTR;
-}
-
-// With one thread there is nobody to wake, and nobody to be woken by.
-long sys_futex(const uint32_t* word, int operation, uint32_t expected, const timespec* timeout) {
-  int command = operation & FUTEX_CMD_MASK;
-  if (command == FUTEX_WAKE || command == FUTEX_WAKE_BITSET) return 0;
-  if (command != FUTEX_WAIT && command != FUTEX_WAIT_BITSET) {
-    return refuse("futex", "only waiting and waking are supported", ENOSYS);
-  }
-  if (*word != expected) return -EAGAIN;
-  if (timeout == nullptr) return sys_pause();
-  clockid_t clock = (operation & FUTEX_CLOCK_REALTIME) != 0 ? CLOCK_REALTIME : CLOCK_MONOTONIC;
-  long result = sys_clock_nanosleep(clock, command == FUTEX_WAIT ? 0 : TIMER_ABSTIME, timeout);
-  return result < 0 ? result : -ETIMEDOUT;
 }
 
 }  // namespace abreast::guest

@@ -12,7 +12,6 @@
 
 namespace abreast::guest {
 
-inline constexpr int kProcessId = 2;
 inline constexpr int kParentProcessId = 1;
 
 long sys_exit_group(int status);
@@ -25,9 +24,8 @@ long sys_getrusage(int who, rusage* usage);
 long sys_times(tms* usage);
 long sys_prctl(int operation, char* name);
 long sys_sched_getaffinity(pid_t process, size_t bytes, uint64_t* processors);
+long sys_sched_getparam(pid_t thread, int* priority);
 long sys_getcpu(unsigned* processor, unsigned* node);
 long sys_sched_yield();
-long sys_pause();
-long sys_futex(const uint32_t* word, int operation, uint32_t expected, const timespec* timeout);
 
 }  // namespace abreast::guest

@@ -6,7 +6,8 @@
 
 #include "guest/calls/process.h"
 #include "guest/core/image.h"
-#include "guest/core/scheduler.h"
+#include "guest/signals/delivery.h"
+#include "guest/threads/turns.h"
 
 namespace abreast::guest {
 namespace {
@@ -43,12 +44,22 @@ int64_t read_clock(clockid_t clock) {
   return current_ns - origin_of(clock);
 }
 
+template <auto kCall, typename... Parameters>
+uintptr_t entry_for(long (*)(Parameters...)) {
+  return reinterpret_cast<uintptr_t>(
+      +[](Parameters... arguments) { return serve([&] { return kCall(arguments...); }); });
+}
+template <auto kCall>
+uintptr_t entry_for() {
+  return entry_for<kCall>(kCall);
+}
+
 uintptr_t replacement_for(std::string_view vdso_function) {
-  if (vdso_function == "clock_gettime") return reinterpret_cast<uintptr_t>(sys_clock_gettime);
-  if (vdso_function == "clock_getres") return reinterpret_cast<uintptr_t>(sys_clock_getres);
-  if (vdso_function == "gettimeofday") return reinterpret_cast<uintptr_t>(sys_gettimeofday);
-  if (vdso_function == "time") return reinterpret_cast<uintptr_t>(sys_time);
-  if (vdso_function == "getcpu") return reinterpret_cast<uintptr_t>(sys_getcpu);
+  if (vdso_function == "clock_gettime") return entry_for<sys_clock_gettime>();
+  if (vdso_function == "clock_getres") return entry_for<sys_clock_getres>();
+  if (vdso_function == "gettimeofday") return entry_for<sys_gettimeofday>();
+  if (vdso_function == "time") return entry_for<sys_time>();
+  if (vdso_function == "getcpu") return entry_for<sys_getcpu>();
   return 0;
 }
 
@@ -134,15 +145,21 @@ long sys_time(time_t* reading) {
   return seconds;
 }
 
-long sys_nanosleep(const timespec* duration) {
-  return sys_clock_nanosleep(CLOCK_MONOTONIC, 0, duration);
+long sys_nanosleep(const timespec* duration, timespec* left) {
+  return sys_clock_nanosleep(CLOCK_MONOTONIC, 0, duration, left);
 }
 
-long sys_clock_nanosleep(clockid_t clock, int flags, const timespec* time) {
+long sys_clock_nanosleep(clockid_t clock, int flags, const timespec* time, timespec* left) {
   if (!is_valid(*time)) return -EINVAL;
-  int64_t nanoseconds = to_nanoseconds(*time);
-  sleep_until((flags & TIMER_ABSTIME) != 0 ? when_clock_shows(clock, nanoseconds)
-                                           : after(nanoseconds));
+  bool absolute = (flags & TIMER_ABSTIME) != 0;
+  int64_t deadline_ns =
+      absolute ? when_clock_shows(clock, to_nanoseconds(*time)) : deadline_of(time);
+  if (current_ns >= deadline_ns) {
+    spend(Effort::kFruitless);
+  } else if (suspend_until(deadline_ns) == Woken::kBySignal && current_ns < deadline_ns) {
+    if (left != nullptr && !absolute) *left = to_timespec(deadline_ns - current_ns);
+    return -EINTR;
+  }
   return 0;
 }
 

@@ -1,5 +1,5 @@
 // The few things that C++ can't say: real system calls, changes of stack, and the way in from a
-// trapped call.
+// real signal.
   .text
 
 .macro function name
@@ -28,21 +28,17 @@ function abreast_return_from_signal
 
 function abreast_untrapped_end
 
-// void abreast_call_on_stack(void (*function)(), void* stack_top)
-//
-// Everything that the caller needs later is on its own stack or in `suspended_stack`, and both are
-// in the image. If `function` finds the image replaced, this returns into the twin's caller.
-function abreast_call_on_stack
+// Leaves a SuspendedStack on top of the stack.
+.macro suspend
   .irp register, rbp, rbx, r12, r13, r14, r15
   push %\register
   .endr
   sub $8, %rsp
   stmxcsr (%rsp)
   fnstcw 4(%rsp)
-  mov %rsp, suspended_stack(%rip)
-  mov %rsi, %rsp
-  call *%rdi
-  mov suspended_stack(%rip), %rsp
+.endm
+
+.macro resume
   ldmxcsr (%rsp)
   fldcw 4(%rsp)
   add $8, %rsp
@@ -50,20 +46,77 @@ function abreast_call_on_stack
   pop %\register
   .endr
   ret
+.endm
 
-// Stands in for a `syscall` instruction, on the server's own stack, with the address to return to
-// in rcx. Like the instruction, it may change only rax, rcx and r11.
-.set RED_ZONE_BYTES, 128
+// void abreast_call_on_stack(void (*function)(), void* stack_top)
+//
+// For a stack that is not in the image. Everything that the caller needs later is on its own stack
+// or in `suspended_stack`, which are. If `function` finds the image replaced, this returns into the
+// twin's caller.
+function abreast_call_on_stack
+  suspend
+  mov %rsp, suspended_stack(%rip)
+  mov %rsi, %rsp
+  call *%rdi
+  mov suspended_stack(%rip), %rsp
+  resume
+
+// void abreast_switch_stack(SuspendedStack** from, SuspendedStack* to)
+function abreast_switch_stack
+  suspend
+  mov %rsp, (%rdi)
+  mov %rsi, %rsp
+  resume
+
+// void abreast_run_on_stack(void* argument, void (*function)(void*), void* stack_top)
+//
+// For a stack that is in the image.
+function abreast_run_on_stack
+  .cfi_startproc
+  push %rbp
+  mov %rsp, %rbp
+  .cfi_def_cfa %rbp, 16
+  .cfi_offset %rbp, -16
+  and $-16, %rdx
+  mov %rdx, %rsp
+  call *%rsi
+  leave
+  .cfi_def_cfa %rsp, 8
+  ret
+  .cfi_endproc
+
+// Applies `operation` to each register of a Frame that iretq doesn't restore, and to its offset.
+.macro for_each_register operation
+  .set offset, 0
+  .irp register, r8, r9, r10, r11, r12, r13, r14, r15, rdi, rsi, rbp, rbx, rdx, rax, rcx
+  \operation \register, offset
+  .set offset, offset + 8
+  .endr
+.endm
+.set FRAME_RSP, 120
+.set FRAME_RIP, 128
+.set FRAME_FLAGS, 136
+.set IRET_BYTES, 40
+
+.macro describe_register register, offset
+  .cfi_offset %\register, \offset
+.endm
+.macro restore_register register, offset
+  mov IRET_BYTES + \offset(%rsp), %\register
+.endm
+
+// Entered with rbp and rsp pointing to a Frame on the server's own stack. Saves the vector state
+// below it, calls abreast_serve_frame(), and goes back to whatever the frame then says. The
+// unwinder is told the same, for backtraces and for cancelling threads.
 .set VECTOR_STATE_BYTES, 2752  // x87, SSE, AVX and AVX-512
 .set AVX512_STATE, 0xe0
-function abreast_trapped_call
-  lea -RED_ZONE_BYTES(%rsp), %rsp
-  pushf
-  .irp register, rcx, rbp, rbx, r9, r8, r10, rdx, rsi, rdi
-  push %\register
-  .endr
-  mov %rsp, %rbp
-  mov %rax, %rdi
+function abreast_enter_with_frame
+  .cfi_startproc simple
+  .cfi_signal_frame
+  .cfi_def_cfa %rbp, 0
+  for_each_register describe_register
+  .cfi_offset %rsp, FRAME_RSP
+  .cfi_offset %rip, FRAME_RIP
   sub $VECTOR_STATE_BYTES, %rsp
   and $-64, %rsp
   .irp offset, 512, 520, 528, 536, 544, 552, 560, 568  // xrstor wants a clean header
@@ -75,26 +128,30 @@ function abreast_trapped_call
   xor %edx, %edx
   test $AVX512_STATE, %eax
   jz 1f
-  xsavec (%rsp)
+  xsavec64 (%rsp)
   jmp 2f
 1:
-  xsave (%rsp)
+  xsave64 (%rsp)
 2:
-  cld
-  mov %rbp, %rsi
-  call abreast_dispatch
-  mov %rax, %rbx
+  cld   // the server may have been anywhere, but a function expects these two
+  emms
+  mov %rbp, %rdi
+  call abreast_serve_frame
   mov abreast_vector_state(%rip), %eax
   xor %edx, %edx
-  xrstor (%rsp)
-  mov %rbx, %rax
+  xrstor64 (%rsp)
   mov %rbp, %rsp
-  .irp register, rdi, rsi, rdx, r10, r8, r9, rbx, rbp, rcx
-  pop %\register
-  .endr
-  popf
-  lea RED_ZONE_BYTES(%rsp), %rsp
-  jmp *%rcx
+  mov %ss, %eax
+  push %rax
+  push FRAME_RSP(%rbp)
+  push FRAME_FLAGS(%rbp)
+  mov %cs, %eax
+  push %rax
+  push FRAME_RIP(%rbp)
+  .cfi_def_cfa %rsp, IRET_BYTES
+  for_each_register restore_register
+  iretq
+  .cfi_endproc
 
   .bss
   .balign 8

@@ -11,7 +11,7 @@ template <typename T>
 class Immortal {
  public:
   T& operator*() {
-    if (value_ == nullptr) value_ = new (storage_) T;
+    if (value_ == nullptr) value_ = ::new (storage_) T;
     return *value_;
   }
   T* operator->() { return &**this; }

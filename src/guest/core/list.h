@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/intrusive/parent_from_member.hpp>
+#include <utility>
 
 #include "guest/core/noted.h"
 
@@ -49,6 +50,15 @@ class List {
   T& front() { return noted(owner(head_.next())); }
   void pop_front() { head_.next()->unlink(); }
   void push_back(T& item) { (item.*kLink).link_before(head_); }
+  void push_front(T& item) { (item.*kLink).link_before(*head_.next()); }
+
+  // Until `visit` returns false. It may unlink the item that it is given.
+  template <typename Visit>
+  void visit_while(Visit visit) {
+    for (ListLink* link = head_.next(); link != &head_;) {
+      if (!visit(noted(owner(std::exchange(link, link->next()))))) return;
+    }
+  }
 
   template <typename Predicate>
   T* find(Predicate wanted) {

@@ -2,6 +2,7 @@
 
 #include <linux/futex.h>
 #include <linux/userfaultfd.h>
+#include <sys/auxv.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 
@@ -23,13 +24,7 @@ constexpr int kPollsPerLookAtClock = 64;
 constexpr uint64_t kMaxPagesToProtect = 128;
 // But not all at once: for less than half of the time that the batches cover.
 constexpr int64_t kNanosecondsForEachForcedPage = 4000;
-constexpr timespec kFullRingPause = {.tv_sec = 0, .tv_nsec = 20'000};
-
-int64_t real_time_ns() {
-  timespec now{};
-  kernel(SYS_clock_gettime, CLOCK_MONOTONIC, &now);
-  return now.tv_sec * 1'000'000'000 + now.tv_nsec;
-}
+constexpr timespec kBriefPause = {.tv_sec = 0, .tv_nsec = 20'000};
 
 template <typename Condition>
 bool spin_until(Condition met) {
@@ -95,12 +90,22 @@ void map_machine() {
          "map the runtime's own memory");
   new (&machine()) Machine{.input = RingReader(&control().input),
                            .output = RingWriter(&control().output),
+                           .in_runtime = true,
+                           .hardware_capabilities = getauxval(AT_HWCAP2),
                            .injection_state = control().injection_seed};
 }
 
 void call_on_machine_stack(void (*function)()) {
   abreast_call_on_stack(function, machine().stack.data() + machine().stack.size());
 }
+
+int64_t real_time_ns() {
+  timespec now{};
+  kernel(SYS_clock_gettime, CLOCK_MONOTONIC, &now);
+  return now.tv_sec * 1'000'000'000 + now.tv_nsec;
+}
+
+void pause_briefly() { kernel(SYS_nanosleep, &kBriefPause, nullptr); }
 
 void wait_for_input(int64_t last_batch_ns) {
   for (int64_t left = last_batch_ns / kNanosecondsForEachForcedPage;
@@ -121,7 +126,7 @@ MutableBytes receive_record(MutableBytes room) {
 void send_record(std::initializer_list<Bytes> parts) {
   while (!machine().output.write(parts)) {
     publish_records();
-    kernel(SYS_nanosleep, &kFullRingPause, nullptr);
+    pause_briefly();
   }
   machine().unpublished = true;
 }

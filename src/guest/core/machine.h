@@ -7,6 +7,7 @@
 #include <cstdint>
 
 #include "guest/control.h"
+#include "guest/core/protection.h"
 #include "wire/guest_records.h"
 
 namespace abreast::guest {
@@ -28,29 +29,22 @@ struct SignedFile {
   uint64_t signature = 0;
 };
 
-inline constexpr size_t kMaxCodeRanges = 1024;
-
-// The parts of the window that can be executed. No two overlap.
-struct CodeRanges {
-  struct Range {
-    uintptr_t begin;
-    uintptr_t end;
-
-    bool operator==(const Range&) const = default;
-  };
-
-  std::span<const Range> used() const { return {ranges.data(), count}; }
-
-  size_t count;
-  std::array<Range, kMaxCodeRanges> ranges;
-};
-
 struct Machine {
   // The pages noted in this batch.
   struct Notes {
     size_t count;
     std::bitset<kNotedPages> listed;
     std::array<uint32_t, kNotedPages> pages;
+  };
+
+  // See threads/watchdog.h. What is volatile is shared with a real signal's handler.
+  struct Watchdog {
+    volatile bool wants_turn;
+    volatile uint32_t ticks;  // in this batch
+    int batch_timer;
+    int turn_timer;
+    int64_t wound_at_ns;        // by the agreed clock
+    int64_t turns_ended_at_ns;  // by the real one
   };
 
   alignas(64) std::array<uint8_t, 256 << 10> stack;  // for making the image, and for parking
@@ -61,12 +55,16 @@ struct Machine {
   RingWriter<kRingBytes> output;
   bool unpublished;
   bool traps_cpuid;
+  volatile bool in_runtime;
+  Watchdog watchdog;
+  uintptr_t local_storage;  // as last given to the processor
+  uint64_t hardware_capabilities;
   uint32_t resumes_seen;
   uint64_t injection_state;
   std::array<OpenedFile, 512> opened_files;
   std::array<SignedFile, 16384> signed_files;
   bool files_checked;
-  CodeRanges code_ranges;
+  ProtectedRanges protected_ranges;  // as last given to the kernel
   uint64_t published_remarks_hash;
   Notes notes;
 };
@@ -76,6 +74,10 @@ inline Control& control() { return *reinterpret_cast<Control*>(kControlAddress);
 
 void map_machine();
 void call_on_machine_stack(void (*function)());
+
+// This machine's monotonic clock. Nothing that the server can see should depend on it.
+int64_t real_time_ns();
+void pause_briefly();
 
 // Works through the host's ProtectionQueue until there is input, and beyond if it has grown long.
 // Then waits for input.

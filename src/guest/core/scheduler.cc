@@ -3,14 +3,14 @@
 #include <utility>
 
 #include "guest/core/clock.h"
-#include "guest/core/code.h"
 #include "guest/core/entropy.h"
 #include "guest/core/heap.h"
 #include "guest/core/kernel.h"
 #include "guest/core/noted.h"
+#include "guest/core/protection.h"
 #include "guest/core/refusals.h"
+#include "guest/core/timer.h"
 #include "guest/core/window.h"
-#include "guest/files/timer_file.h"
 #include "guest/filesystem/disk_file.h"
 #include "guest/tcp/stack.h"
 
@@ -18,13 +18,11 @@ namespace abreast::guest {
 namespace {
 
 constexpr int64_t kLongestBatchStepNs = 4 * kMillisecond;
-constexpr int kEffortPerBatch = 1 << 16;
 constexpr uint32_t kBatchesPerInjectedDelay = 64;
 constexpr uint32_t kMaxInjectedPauses = 128;  // a few microseconds
 
 wire::Batch batch;
 int64_t batch_step_ns = 0;  // how far it moved the clock
-int effort_left = 0;
 
 template <typename Record>
 Record take_record(Reader& reader) {
@@ -56,12 +54,15 @@ size_t take_packets(size_t most) {
   return count;
 }
 
+uint8_t as_reported(size_t troubles) { return std::min<size_t>(troubles, UINT8_MAX); }
+
+}  // namespace
+
 void take_batch() {
   wait_for_input(std::min(batch_step_ns, kLongestBatchStepNs));
   Reader header(receive_record(machine().record));
   int64_t last_stamp_ns = std::exchange(batch, take_record<wire::Batch>(header)).stamp_ns;
   batch_step_ns = batch.stamp_ns - last_stamp_ns;
-  effort_left = kEffortPerBatch;
   set_now(batch.stamp_ns);
   renew_entropy(batch.stamp_ns, (batch.flags & wire::Batch::kResend) != 0);
   inject_delay();
@@ -70,25 +71,33 @@ void take_batch() {
   for (size_t left = batch.packet_count; left > 0;) left -= take_packets(left);
   // After the packets, which may make a retransmission needless.
   tcp::fire_timers((batch.flags & wire::Batch::kBacklog) != 0);
-  fire_timer_files();
+  fire_timers();
 }
 
-void finish_batch(int64_t deadline_ns) {
+bool at_cut() { return (batch.flags & wire::Batch::kCut) != 0; }
+
+bool may_finish_batch(size_t troubles) {
+  if (troubles == 0) return true;
+  CutGuard guard = control().cut_guard;
+  return guard.batch != batch.number || as_reported(troubles) <= guard.troubles;
+}
+
+void finish_batch(int64_t deadline_ns, size_t troubles) {
   tcp::flush();
-  int64_t next_ns = std::min({deadline_ns, tcp::next_timer_ns(), next_timer_file_ns()});
-  send_record({bytes_of(wire::Consumed{
-      .not_listening = !tcp::is_listening(), .batch = batch.number, .next_timer_ns = next_ns})});
+  int64_t next_ns = std::min({deadline_ns, tcp::next_timer_ns(), next_timer_ns()});
+  send_record({bytes_of(wire::Consumed{.not_listening = !tcp::is_listening(),
+                                       .troubles = as_reported(troubles),
+                                       .batch = batch.number,
+                                       .next_timer_ns = next_ns})});
   publish_records();
   publish_notes();
-  if ((batch.flags & wire::Batch::kCut) == 0) return;
+  if (!at_cut()) return;
   park();
   window::publish_mark();
-  apply_code_ranges();
+  apply_protections();
   publish_remarks();
   check_open_files();
 }
-
-}  // namespace
 
 void start_scheduler() {
   park();
@@ -99,24 +108,9 @@ void start_scheduler() {
   take_batch();
 }
 
-void block_until(int64_t deadline_ns) {
-  finish_batch(deadline_ns);
-  take_batch();
-}
-
-void sleep_until(int64_t deadline_ns) {
-  if (now_ns() >= deadline_ns) return spend(Effort::kFruitless);
-  while (now_ns() < deadline_ns) block_until(deadline_ns);
-}
-
 void flush_output() {
   tcp::flush();
   publish_records();
-}
-
-void spend(Effort effort) {
-  effort_left -= static_cast<int>(effort);
-  if (effort_left < 0) block_until(now_ns());
 }
 
 }  // namespace abreast::guest

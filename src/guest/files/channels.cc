@@ -46,11 +46,6 @@ class EventFile final : public File {
   bool semaphore_;
 };
 
-struct SignalFile final : File {
-  long read(Buffers&, int) override { return -EAGAIN; }
-  uint32_t readiness() override { return 0; }
-};
-
 }  // namespace
 
 long sys_eventfd(unsigned count) { return sys_eventfd2(count, 0); }
@@ -64,10 +59,6 @@ long sys_pipe(int* fds) { return sys_pipe2(fds, 0); }
 long sys_pipe2(int* fds, int flags) {
   return install_ends(new PipeEnd(File::Kind::kPipe, O_RDONLY),
                       new PipeEnd(File::Kind::kPipe, O_WRONLY), flags, fds);
-}
-
-long sys_signalfd4(int fd, const void*, unsigned long, int flags) {
-  return fd >= 0 ? fd : install(new SignalFile, flags);
 }
 
 }  // namespace abreast::guest

@@ -7,7 +7,5 @@ long sys_eventfd(unsigned count);
 long sys_eventfd2(unsigned count, int flags);
 long sys_pipe(int* fds);
 long sys_pipe2(int* fds, int flags);
-// Never becomes readable, since no signal arrives from outside.
-long sys_signalfd4(int fd, const void* mask, unsigned long mask_bytes, int flags);
 
 }  // namespace abreast::guest

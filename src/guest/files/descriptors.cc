@@ -39,11 +39,13 @@ int first_free(int fd) {
 long install_at(int fd, File* file, int flags) {
   ++file->descriptor_count;
   file->status_flags |= flags & O_NONBLOCK;
-  sys_close(fd);
+  File* replaced = find_file(fd);
   files[fd] = file;
   open_bits[fd / kWordBits] |= bit_of(fd);
   close_on_exec[fd] = (flags & O_CLOEXEC) != 0;
   ceiling = std::max(ceiling, fd + 1);
+  // Last, since other threads may run while it lingers.
+  if (replaced != nullptr) let_go_of(*replaced);
   return fd;
 }
 
@@ -83,16 +85,20 @@ void replace_file(int fd, File& successor) {
   old->release();
 }
 
+bool let_go_of(File& file) {
+  if (--file.descriptor_count > 0) return true;
+  remove_watches(file);
+  file.release();
+  return false;
+}
+
 long sys_close(int fd) {
   File* file = find_file(fd);
   if (file == nullptr) return -EBADF;
   files[fd] = nullptr;
   open_bits[fd / kWordBits] &= ~bit_of(fd);
   all_open_below = std::min(all_open_below, fd);
-  if (--file->descriptor_count == 0) {
-    remove_watches(*file);
-    file->release();
-  }
+  let_go_of(*file);
   return 0;
 }
 

@@ -31,6 +31,9 @@ long install(File* file, int flags, int lowest = 0);
 // and releases the old one.
 void replace_file(int fd, File& successor);
 
+// Undoes one descriptor's count. Returns false if that was the last, and the file is released.
+bool let_go_of(File& file);
+
 long sys_close(int fd);
 long sys_close_range(unsigned first, unsigned last, unsigned flags);
 long sys_dup(int fd);

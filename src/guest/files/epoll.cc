@@ -4,6 +4,7 @@
 
 #include "guest/core/machine.h"
 #include "guest/files/descriptors.h"
+#include "guest/signals/signals.h"
 
 namespace abreast::guest {
 namespace {
@@ -123,6 +124,10 @@ class Epoll final : public File {
 };
 
 void File::notify(uint32_t events) {
+  if (awaited) {
+    wake_interested(this, with_synonyms(events));
+    noted(*this).awaited = anyone_is_interested(this);
+  }
   for (Watch* watch = &watches; watch != nullptr; watch = watch->next) {
     if ((watch->events & with_synonyms(events)) != 0) watch->epoll->consider(*watch);
   }
@@ -144,14 +149,18 @@ void move_watches(File& from, File& to) {
 namespace {
 
 long wait_for_events(int epoll_fd, epoll_event* events, int capacity, int64_t deadline_ns) {
-  auto* epoll = find_file_of<Epoll>(epoll_fd);
-  if (epoll == nullptr) return wrong_file(epoll_fd, EINVAL);
   if (capacity <= 0) return -EINVAL;
-  return poll_until(deadline_ns, [&] { return epoll->collect(std::span(events, capacity)); });
+  Epoll* epoll = nullptr;
+  auto collect = [&] {
+    epoll = find_file_of<Epoll>(epoll_fd);
+    return epoll != nullptr ? epoll->collect(std::span(events, capacity))
+                            : wrong_file(epoll_fd, EINVAL);
+  };
+  return poll_until(deadline_ns, collect, [&](Interests& all) { await(all, *epoll, EPOLLIN); });
 }
 
 long wait_for_entries(std::span<pollfd> entries, int64_t deadline_ns) {
-  return poll_until(deadline_ns, [&] {
+  auto count_ready = [&] {
     long ready = 0;
     for (pollfd& entry : entries) {
       File* file = find_file(entry.fd);
@@ -162,6 +171,11 @@ long wait_for_entries(std::span<pollfd> entries, int64_t deadline_ns) {
       if (entry.revents != 0) ++ready;
     }
     return ready;
+  };
+  return poll_until(deadline_ns, count_ready, [&](Interests& all) {
+    for (const pollfd& entry : entries) {
+      if (File* file = find_file(entry.fd)) await(all, *file, static_cast<uint16_t>(entry.events));
+    }
   });
 }
 
@@ -186,7 +200,15 @@ long sys_epoll_wait(int epoll_fd, epoll_event* events, int capacity, int timeout
   return wait_for_events(epoll_fd, events, capacity, deadline_of(timeout_ms));
 }
 
-long sys_epoll_pwait2(int epoll_fd, epoll_event* events, int capacity, const timespec* timeout) {
+long sys_epoll_pwait(int epoll_fd, epoll_event* events, int capacity, int timeout_ms,
+                     const uint64_t* signal_mask) {
+  block_signals_for_call(signal_mask);
+  return sys_epoll_wait(epoll_fd, events, capacity, timeout_ms);
+}
+
+long sys_epoll_pwait2(int epoll_fd, epoll_event* events, int capacity, const timespec* timeout,
+                      const uint64_t* signal_mask) {
+  block_signals_for_call(signal_mask);
   return wait_for_events(epoll_fd, events, capacity, deadline_of(timeout));
 }
 
@@ -194,7 +216,9 @@ long sys_poll(pollfd* entries, nfds_t count, int timeout_ms) {
   return wait_for_entries({entries, count}, deadline_of(timeout_ms));
 }
 
-long sys_ppoll(pollfd* entries, nfds_t count, const timespec* timeout) {
+long sys_ppoll(pollfd* entries, nfds_t count, const timespec* timeout,
+               const uint64_t* signal_mask) {
+  block_signals_for_call(signal_mask);
   return wait_for_entries({entries, count}, deadline_of(timeout));
 }
 

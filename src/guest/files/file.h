@@ -57,6 +57,7 @@ class File : public heap::Allocated {
     kOther,
     kEpoll,
     kTimer,
+    kSignal,
     kStored,
     kPipe,
     kUnixSocket,
@@ -81,12 +82,13 @@ class File : public heap::Allocated {
   virtual void release() { delete this; }
 
   bool blocking() const { return (status_flags & O_NONBLOCK) == 0; }
-  // Tells the epolls that watch for any of `events` to look again.
+  // Tells the epolls and the threads that wait for any of `events` to look again.
   void notify(uint32_t events);
 
   const Kind kind;
+  bool awaited = false;  // false only if no thread is waiting for it
   uint16_t status_flags;
-  uint32_t descriptor_count = 0;
+  uint32_t descriptor_count = 0;  // a thread that is blocked on it counts as one
   // The head of the list is held inline: nearly every file has one watch, and then it shares a page
   // with the rest of the file's state.
   Watch watches;

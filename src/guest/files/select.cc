@@ -3,6 +3,7 @@
 
 #include "guest/files/descriptors.h"
 #include "guest/files/epoll.h"
+#include "guest/signals/signals.h"
 
 namespace abreast::guest {
 namespace {
@@ -14,43 +15,56 @@ struct DescriptorSet {
   uint32_t events;  // any of these makes a member ready
 };
 
+// Calls `visit(file, set, fd)` for each member. Returns false if one of them is not open.
+template <typename Visit>
+bool for_each_member(std::span<const DescriptorSet> sets, int count, Visit visit) {
+  for (const DescriptorSet& set : sets) {
+    for (int fd = 0; set.words != nullptr && fd < count; ++fd) {
+      if ((set.words[fd / kWordBits] >> (fd % kWordBits) & 1) == 0) continue;
+      File* file = find_file(fd);
+      if (file == nullptr) return false;
+      visit(*file, set, fd);
+    }
+  }
+  return true;
+}
+
 // Counts the ready members. With `narrow`, also removes the others.
 long count_ready(std::span<const DescriptorSet> sets, int count, bool narrow) {
   long ready = 0;
-  for (const DescriptorSet& set : sets) {
-    for (int fd = 0; set.words != nullptr && fd < count; ++fd) {
-      uint64_t bit = uint64_t{1} << (fd % kWordBits);
-      if ((set.words[fd / kWordBits] & bit) == 0) continue;
-      File* file = find_file(fd);
-      if (file == nullptr) return -EBADF;
-      if ((file->readiness() & set.events) != 0) {
-        ++ready;
-      } else if (narrow) {
-        set.words[fd / kWordBits] &= ~bit;
-      }
+  bool all_open = for_each_member(sets, count, [&](File& file, const DescriptorSet& set, int fd) {
+    if ((file.readiness() & set.events) != 0) {
+      ++ready;
+    } else if (narrow) {
+      set.words[fd / kWordBits] &= ~(uint64_t{1} << (fd % kWordBits));
     }
-  }
-  return ready;
+  });
+  return all_open ? ready : -EBADF;
 }
 
 }  // namespace
 
 long sys_pselect6(int count, uint64_t* reads, uint64_t* writes, uint64_t* errors,
-                  const timespec* timeout) {
+                  const timespec* timeout, const uint64_t* const* signal_mask) {
   if (count < 0 || (timeout != nullptr && !is_valid(*timeout))) return -EINVAL;
   // Some servers pass their descriptor limit, which is far more than their sets hold.
   count = std::min(count, std::max(descriptor_ceiling(), FD_SETSIZE));
   std::array<DescriptorSet, 3> sets = {
       {{reads, EPOLLIN | EPOLLHUP | EPOLLERR}, {writes, EPOLLOUT | EPOLLERR}, {errors, EPOLLPRI}}};
-  long ready = poll_until(deadline_of(timeout), [&] { return count_ready(sets, count, false); });
+  if (signal_mask != nullptr) block_signals_for_call(*signal_mask);
+  auto await_all = [&](Interests& all) {
+    for_each_member(sets, count, [&](File& file, auto& set, int) { await(all, file, set.events); });
+  };
+  long ready = poll_until(
+      deadline_of(timeout), [&] { return count_ready(sets, count, false); }, await_all);
   return ready < 0 ? ready : count_ready(sets, count, true);
 }
 
 long sys_select(int count, uint64_t* reads, uint64_t* writes, uint64_t* errors, timeval* timeout) {
-  if (timeout == nullptr) return sys_pselect6(count, reads, writes, errors, nullptr);
+  if (timeout == nullptr) return sys_pselect6(count, reads, writes, errors, nullptr, nullptr);
   timespec duration = to_timespec(to_nanoseconds(*timeout));
   int64_t deadline_ns = deadline_of(&duration);
-  long ready = sys_pselect6(count, reads, writes, errors, &duration);
+  long ready = sys_pselect6(count, reads, writes, errors, &duration, nullptr);
   *timeout = to_timeval(std::max<int64_t>(deadline_ns - now_ns(), 0));
   return ready;
 }

@@ -6,9 +6,6 @@
 
 namespace abreast::guest {
 
-void fire_timer_files();
-int64_t next_timer_file_ns();
-
 long sys_timerfd_create(clockid_t clock, int flags);
 long sys_timerfd_settime(int fd, int flags, const itimerspec* setting, itimerspec* previous);
 long sys_timerfd_gettime(int fd, itimerspec* setting);

@@ -4,10 +4,10 @@
 
 #include <climits>
 
-#include "guest/calls/signals.h"
 #include "guest/core/kernel.h"
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/stored_file.h"
+#include "guest/signals/signals.h"
 
 namespace abreast::guest {
 namespace {

@@ -3,29 +3,9 @@
 
 #include <sys/socket.h>
 
-#include "guest/core/clock.h"
-#include "guest/core/scheduler.h"
-#include "guest/files/file.h"
+#include "guest/files/waiting.h"
 
 namespace abreast::guest {
-
-// Calls `attempt` once a batch for as long as it gives -EAGAIN and the file may block.
-template <typename Attempt>
-long retry_while_blocked(File& file, bool writing, int message_flags, Attempt attempt) {
-  long result = attempt();
-  if (result != -EAGAIN) return result;
-  if (!file.blocking() || (message_flags & MSG_DONTWAIT) != 0) {
-    spend(Effort::kGlance);
-    return result;
-  }
-  int64_t timeout_ns = file.timeout_ns(writing);
-  int64_t deadline_ns = timeout_ns == 0 ? kNever : after(timeout_ns);
-  while (result == -EAGAIN && now_ns() < deadline_ns) {
-    block_until(deadline_ns);
-    result = attempt();
-  }
-  return result;
-}
 
 long sys_read(int fd, void* buffer, size_t count);
 long sys_readv(int fd, const iovec* vectors, int count);

@@ -2,7 +2,6 @@
 
 #include <sys/un.h>
 
-#include "guest/calls/process.h"
 #include "guest/core/immortal.h"
 #include "guest/core/kernel.h"
 #include "guest/core/refusals.h"
@@ -11,6 +10,7 @@
 #include "guest/files/transfer.h"
 #include "guest/filesystem/changes.h"
 #include "guest/filesystem/paths.h"
+#include "guest/threads/thread.h"
 
 namespace abreast::guest::local {
 namespace {

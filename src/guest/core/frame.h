@@ -1,0 +1,47 @@
+// The server's registers, where something has taken it into the runtime unawares: a trapped call, a
+// fault, or the end of its turn. The format is ours, so the twin can resume from it.
+#pragma once
+
+#include <ucontext.h>
+
+#include <array>
+#include <cstdint>
+
+namespace abreast::guest {
+
+struct Frame {
+  enum class Cause : uint8_t { kNone, kCall, kFault };
+
+  std::array<greg_t, NGREG> registers;  // by REG_RAX and so on. entry.S relies on their place
+  Cause cause = Cause::kNone;
+  int signal = 0;  // these three describe a fault
+  int code = 0;
+  void* address = nullptr;
+
+  // Puts a copy on a stack whose bytes from `stack_pointer` up are in use.
+  Frame* push_below(uintptr_t stack_pointer) const {
+    constexpr uintptr_t kRedZoneBytes = 128;
+    auto* copy = reinterpret_cast<Frame*>((stack_pointer - kRedZoneBytes) & ~uintptr_t{15}) - 1;
+    *copy = *this;
+    return copy;
+  }
+};
+
+// What abreast_switch_stack() and abreast_call_on_stack() leave on top of a stack.
+struct SuspendedStack {
+  uint32_t vector_control;
+  uint16_t x87_control;
+  uint64_t r15, r14, r13, r12, rbx;
+  Frame* rbp;
+  void (*resume_at)();
+};
+
+}  // namespace abreast::guest
+
+// entry.S describes these.
+extern "C" {
+void abreast_enter_with_frame();
+void abreast_switch_stack(abreast::guest::SuspendedStack** from,
+                          abreast::guest::SuspendedStack* to);
+void abreast_run_on_stack(void* argument, void (*function)(void*), void* stack_top);
+}

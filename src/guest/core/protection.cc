@@ -1,0 +1,103 @@
+#include "guest/core/protection.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+
+#include "guest/core/kernel.h"
+#include "guest/core/machine.h"
+#include "guest/core/window.h"
+
+namespace abreast::guest {
+namespace {
+
+using Range = ProtectedRanges::Range;
+
+constexpr int kUsual = PROT_READ | PROT_WRITE;
+
+ProtectedRanges wanted;
+
+void protect(const Range& range, int protection) {
+  or_die(kernel(SYS_mprotect, range.begin, range.end - range.begin, protection), "protect memory");
+}
+
+std::span<Range> overlapping(uintptr_t begin, uintptr_t end) {
+  std::span all = wanted.used();
+  auto first = std::ranges::upper_bound(all, begin, {}, &Range::end);
+  return {first, std::ranges::lower_bound(first, all.end(), end, {}, &Range::begin)};
+}
+
+bool holds(ProtectedRanges& list, const Range& range) {
+  auto found = std::ranges::lower_bound(list.used(), range.begin, {}, &Range::begin);
+  return found != list.used().end() && *found == range;
+}
+
+void splice(ProtectedRanges& list, size_t at, size_t removed, std::span<const Range> added) {
+  Range* place = list.ranges.data() + at;
+  if (removed != added.size()) {
+    std::memmove(place + added.size(), place + removed,
+                 (list.count - at - removed) * sizeof(Range));
+  }
+  std::ranges::copy(added, place);
+  list.count += added.size() - removed;
+}
+
+}  // namespace
+
+long set_protection(uintptr_t address, size_t bytes, int protection) {
+  Range changed{address, address + bytes, protection & (kUsual | PROT_EXEC)};
+  if (changed.protection == kUsual && overlapping(changed.begin, changed.end).empty()) return 0;
+
+  // Ranges that only touch it are taken too, so that like ones are joined.
+  std::span old = overlapping(changed.begin - 1, changed.end + 1);
+  std::array<Range, 3> pieces;
+  size_t count = 0;
+  auto add = [&](const Range& piece) {
+    if (piece.begin >= piece.end || piece.protection == kUsual) return;
+    if (count > 0 && pieces[count - 1].end == piece.begin &&
+        pieces[count - 1].protection == piece.protection) {
+      pieces[count - 1].end = piece.end;
+    } else {
+      pieces[count++] = piece;
+    }
+  };
+  if (!old.empty()) add({old.front().begin, changed.begin, old.front().protection});
+  add(changed);
+  if (!old.empty()) add({changed.end, old.back().end, old.back().protection});
+  if (wanted.count - old.size() + count > kMaxProtectedRanges) {
+    return refuse("mprotect", "too many stretches of memory are protected", ENOMEM);
+  }
+
+  size_t at = old.data() - wanted.ranges.data();
+  for (ProtectedRanges* list : {&wanted, &machine().protected_ranges}) {
+    splice(*list, at, old.size(), std::span(pieces).first(count));
+  }
+  protect(changed, changed.protection);
+  return 0;
+}
+
+int protection_at(uintptr_t address) {
+  std::span found = overlapping(address, address + 1);
+  return found.empty() ? kUsual : found.front().protection;
+}
+
+void zero_protected(uintptr_t address, size_t bytes) {
+  std::span ranges = overlapping(address, address + bytes);
+  for (const Range& range : ranges) protect(range, kUsual);
+  window::zero(address, bytes);
+  for (const Range& range : ranges) protect(range, range.protection);
+}
+
+void apply_protections() {
+  ProtectedRanges& applied = machine().protected_ranges;
+  if (std::ranges::equal(applied.used(), wanted.used())) return;
+  for (const Range& range : applied.used()) {
+    if (!holds(wanted, range)) protect(range, kUsual);
+  }
+  for (const Range& range : wanted.used()) {
+    if (!holds(applied, range)) protect(range, range.protection);
+  }
+  splice(applied, 0, applied.count, wanted.used());
+}
+
+}  // namespace abreast::guest

@@ -1,0 +1,39 @@
+// Whatever must happen at some time of the agreed clock. TCP has a wheel of its own.
+#pragma once
+
+#include <boost/intrusive/set_hook.hpp>
+
+#include "guest/core/clock.h"
+
+namespace abreast::guest {
+
+// Timers that are due at the same time fire in the order in which they were set.
+class Timer : public boost::intrusive::set_base_hook<
+                  boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+ public:
+  void set(int64_t due_ns, int64_t interval_ns = 0);  // kNever cancels it
+  void cancel() { unlink(); }
+
+  // As timer_settime() and timer_gettime() do.
+  long set(clockid_t clock, bool absolute, itimerspec setting, itimerspec* previous);
+  itimerspec setting() const;
+
+  bool operator<(const Timer& other) const { return due_ns_ < other.due_ns_; }
+
+ protected:
+  ~Timer() = default;
+  // `expirations` is more than 1 if whole intervals have passed unseen.
+  virtual void fire(uint64_t expirations) = 0;
+
+ private:
+  friend void fire_timers();
+  friend int64_t next_timer_ns();
+
+  int64_t due_ns_ = 0;  // meaningful while linked
+  int64_t interval_ns_ = 0;
+};
+
+void fire_timers();
+int64_t next_timer_ns();
+
+}  // namespace abreast::guest

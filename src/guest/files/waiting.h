@@ -1,0 +1,61 @@
+// How a thread waits for files.
+#pragma once
+
+#include <sys/socket.h>
+
+#include "guest/core/scheduler.h"
+#include "guest/files/file.h"
+#include "guest/threads/interest.h"
+
+namespace abreast::guest {
+
+// The running thread wants to be woken when `file` has any of `events`, or fails.
+inline void await(Interests& interests, File& file, uint32_t events) {
+  noted(file).awaited = true;
+  interests.add(&file, events | EPOLLERR | EPOLLHUP);
+}
+
+// Returns 0 once `file` may have `events`, or at the deadline. Any other result is for the server:
+// there is a signal to handle, or another thread has closed the file, which is then gone.
+long wait_for_file(File& file, uint32_t events, int64_t deadline_ns);
+
+// Calls `attempt` for as long as it gives -EAGAIN and the file may block.
+template <typename Attempt>
+long retry_while_blocked(File& file, bool writing, int message_flags, Attempt attempt) {
+  long result = attempt();
+  if (result != -EAGAIN) return result;
+  if (!file.blocking() || (message_flags & MSG_DONTWAIT) != 0) {
+    spend(Effort::kGlance);
+    return result;
+  }
+  int64_t timeout_ns = file.timeout_ns(writing);
+  int64_t deadline_ns = timeout_ns == 0 ? kNever : after(timeout_ns);
+  while (result == -EAGAIN && now_ns() < deadline_ns) {
+    result = wait_for_file(file, writing ? EPOLLOUT : EPOLLIN | EPOLLRDHUP, deadline_ns);
+    if (result == 0) result = attempt();
+  }
+  return result;
+}
+
+// Calls `count_ready` until it gives anything but 0, or the deadline comes. In between, it waits
+// for what `await_all` adds to its argument. Other threads may close files meanwhile, so both must
+// look theirs up afresh.
+template <typename CountReady, typename AwaitAll>
+long poll_until(int64_t deadline_ns, CountReady count_ready, AwaitAll await_all) {
+  flush_output();
+  spend(Effort::kPoll);
+  if (now_ns() >= deadline_ns) {
+    if (long ready = count_ready()) return ready;
+    spend(Effort::kFruitless);
+  }
+  for (Woken woken = Woken::kByEvent;;) {
+    if (long ready = count_ready()) return ready;
+    if (woken == Woken::kBySignal) return -EINTR;
+    if (now_ns() >= deadline_ns) return 0;
+    Interests interests;
+    await_all(interests);
+    woken = suspend_until(deadline_ns);
+  }
+}
+
+}  // namespace abreast::guest

@@ -1,0 +1,115 @@
+#include "guest/signals/alarms.h"
+
+#include <climits>
+
+#include "guest/core/immortal.h"
+#include "guest/signals/signals.h"
+
+namespace abreast::guest {
+namespace {
+
+constexpr size_t kMaxAlarms = 4096;
+
+struct Alarm final : Timer, heap::Allocated {
+  void fire(uint64_t expirations) override {
+    Thread* thread = thread_id == 0 ? nullptr : find_thread(thread_id);
+    if (details.si_signo == 0 || (thread_id != 0 && thread == nullptr)) return;
+    bool counts = details.si_code == SI_TIMER;
+    if (counts) details.si_overrun = std::min<uint64_t>(expirations - 1, INT_MAX / 2);
+    const siginfo_t* sent = send_signal(details, thread);
+    if (counts) overrun = sent->si_overrun;
+  }
+
+  clockid_t clock = CLOCK_MONOTONIC;
+  siginfo_t details{};  // no signal is sent if its number is 0
+  int thread_id = 0;    // 0 for the process
+  int overrun = 0;
+};
+
+Immortal<std::array<Alarm, ITIMER_PROF + 1>> interval_timers;
+std::array<Alarm*, kMaxAlarms> created;
+
+Alarm* interval_timer(int which) {
+  constexpr std::array kSignals = {SIGALRM, SIGVTALRM, SIGPROF};
+  if (which < ITIMER_REAL || which > ITIMER_PROF) return nullptr;
+  Alarm& alarm = (*interval_timers)[which];
+  alarm.details = {.si_signo = kSignals[which], .si_code = SI_KERNEL};
+  return &alarm;
+}
+
+Alarm* find_created(int id) { return static_cast<size_t>(id) < kMaxAlarms ? created[id] : nullptr; }
+
+timespec widen(const timeval& value) { return {value.tv_sec, value.tv_usec * 1000}; }
+
+}  // namespace
+
+long sys_alarm(unsigned seconds) {
+  itimerval setting{.it_value = {.tv_sec = seconds}};
+  itimerval previous{};
+  sys_setitimer(ITIMER_REAL, &setting, &previous);
+  int64_t left_ns = to_nanoseconds(previous.it_value);
+  return left_ns == 0 ? 0 : std::max<int64_t>((left_ns + kSecond / 2) / kSecond, 1);
+}
+
+long sys_setitimer(int which, const itimerval* setting, itimerval* previous) {
+  Alarm* alarm = interval_timer(which);
+  if (alarm == nullptr) return -EINVAL;
+  itimerval wanted = setting != nullptr ? *setting : itimerval{};
+  if (previous != nullptr) sys_getitimer(which, previous);
+  return alarm->set(alarm->clock, false, {widen(wanted.it_interval), widen(wanted.it_value)},
+                    nullptr);
+}
+
+long sys_getitimer(int which, itimerval* setting) {
+  Alarm* alarm = interval_timer(which);
+  if (alarm == nullptr) return -EINVAL;
+  *setting = {.it_interval = to_timeval(to_nanoseconds(alarm->setting().it_interval)),
+              .it_value = to_timeval(to_nanoseconds(alarm->setting().it_value))};
+  return 0;
+}
+
+long sys_timer_create(clockid_t clock, const sigevent* event, int* id) {
+  auto* slot = std::ranges::find(created, nullptr);
+  if (slot == created.end()) return -EAGAIN;
+  int number = slot - created.begin();
+  sigevent usual{.sigev_value = {.sival_int = number}, .sigev_signo = SIGALRM};
+  if (event == nullptr) event = &usual;
+  bool silent = event->sigev_notify == SIGEV_NONE;
+  int thread_id = event->sigev_notify == SIGEV_THREAD_ID ? event->_sigev_un._tid : 0;
+  if (!silent && (event->sigev_signo < 1 || event->sigev_signo > kLastSignal)) return -EINVAL;
+  if (event->sigev_notify == SIGEV_THREAD_ID && find_thread(thread_id) == nullptr) return -EINVAL;
+
+  Alarm& alarm = *(*slot = new Alarm);
+  alarm.clock = clock;
+  alarm.thread_id = thread_id;
+  alarm.details = {.si_signo = silent ? 0 : event->sigev_signo, .si_code = SI_TIMER};
+  alarm.details.si_timerid = *id = number;
+  alarm.details.si_value = event->sigev_value;
+  return 0;
+}
+
+long sys_timer_settime(int id, int flags, const itimerspec* setting, itimerspec* previous) {
+  Alarm* alarm = find_created(id);
+  if (alarm == nullptr) return -EINVAL;
+  return alarm->set(alarm->clock, (flags & TIMER_ABSTIME) != 0, *setting, previous);
+}
+
+long sys_timer_gettime(int id, itimerspec* setting) {
+  Alarm* alarm = find_created(id);
+  if (alarm == nullptr) return -EINVAL;
+  *setting = alarm->setting();
+  return 0;
+}
+
+long sys_timer_getoverrun(int id) {
+  Alarm* alarm = find_created(id);
+  return alarm == nullptr ? -EINVAL : alarm->overrun;
+}
+
+long sys_timer_delete(int id) {
+  if (find_created(id) == nullptr) return -EINVAL;
+  delete std::exchange(created[id], nullptr);
+  return 0;
+}
+
+}  // namespace abreast::guest

@@ -1,0 +1,47 @@
+// The way into the runtime and out of it. Only on the way out is a thread preempted or a signal
+// handled, so the runtime itself needs no locks, and a handler is free to jump away.
+#pragma once
+
+#include <atomic>
+
+#include "guest/core/machine.h"
+#include "guest/threads/thread.h"
+
+namespace abreast::guest {
+
+inline void set_in_runtime(bool inside) {
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  machine().in_runtime = inside;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+}
+
+// Gives up the turn if that is wanted, and runs handlers. Returns whether all have SA_RESTART.
+bool attend_before_leaving(Frame* frame);
+
+// Every way from the server's code into the runtime goes through this. An interrupted `call` gives
+// -EINTR, or -ERESTART if it may be made again.
+template <typename Call>
+long serve(Call call, Frame* frame = nullptr) {
+  set_in_runtime(true);
+  long result = 0;
+  do {
+    result = call();
+    if (!running_thread->signals.need_attention && !machine().watchdog.wants_turn) [[likely]] {
+      break;
+    }
+    if (!attend_before_leaving(frame) && result == -ERESTART) result = -EINTR;
+  } while (result == -ERESTART);
+  set_in_runtime(false);
+  return result;
+}
+
+// Where on the running thread's stacks a handler for `signal` should run.
+uintptr_t stack_for_handler(int signal, uintptr_t stack_pointer);
+// Runs the handler that the running thread has for its fault.
+void handle_fault(Frame& frame);
+// A handler for a fault began lately and has not returned, so the server is probably crashing.
+bool is_handling_fault();
+// Has the real kernel end the process.
+[[noreturn]] void die_of_signal(int signal);
+
+}  // namespace abreast::guest

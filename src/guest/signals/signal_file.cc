@@ -1,0 +1,74 @@
+#include "guest/signals/signal_file.h"
+
+#include <sys/signalfd.h>
+
+#include "guest/core/immortal.h"
+#include "guest/files/descriptors.h"
+#include "guest/signals/signals.h"
+
+namespace abreast::guest {
+namespace {
+
+signalfd_siginfo as_record(const siginfo_t& details) {
+  signalfd_siginfo record{.ssi_signo = static_cast<uint32_t>(details.si_signo),
+                          .ssi_code = details.si_code,
+                          .ssi_int = details.si_int,
+                          .ssi_ptr = reinterpret_cast<uintptr_t>(details.si_ptr)};
+  if (details.si_code == SI_TIMER) {
+    record.ssi_tid = details.si_timerid;
+    record.ssi_overrun = details.si_overrun;
+  } else {
+    record.ssi_pid = details.si_pid;
+    record.ssi_uid = details.si_uid;
+  }
+  return record;
+}
+
+struct SignalFile final : File {
+  static constexpr Kind kKind = Kind::kSignal;
+
+  SignalFile() : File(kKind) {}
+
+  long read(Buffers& buffers, int) override {
+    if (buffers.remaining() < sizeof(signalfd_siginfo)) return -EINVAL;
+    long total = 0;
+    while (buffers.remaining() >= sizeof(signalfd_siginfo)) {
+      auto details = take_signal(wanted);
+      if (!details) break;
+      total += buffers.fill_from(bytes_of(as_record(*details)));
+    }
+    return total > 0 ? total : -EAGAIN;
+  }
+
+  uint32_t readiness() override {
+    return (pending_signals(*running_thread) & wanted) != 0 ? uint32_t{EPOLLIN} : 0;
+  }
+
+  ListLink link;
+  uint64_t wanted = 0;
+};
+
+Immortal<List<SignalFile, &SignalFile::link>> signal_files;
+
+}  // namespace
+
+void notify_signal_files() {
+  signal_files->visit_while([](SignalFile& file) {
+    file.notify(EPOLLIN);
+    return true;
+  });
+}
+
+long sys_signalfd(int fd, const uint64_t* mask) { return sys_signalfd4(fd, mask, sizeof *mask, 0); }
+
+long sys_signalfd4(int fd, const uint64_t* mask, size_t, int flags) {
+  auto* file = fd == -1 ? new SignalFile : find_file_of<SignalFile>(fd);
+  if (file == nullptr) return wrong_file(fd, EINVAL);
+  file->wanted = *mask & ~bit_of_signal(SIGKILL);
+  file->notify(EPOLLIN);
+  if (fd != -1) return fd;
+  signal_files->push_back(*file);
+  return install(file, flags);
+}
+
+}  // namespace abreast::guest

@@ -1,0 +1,188 @@
+#include "guest/signals/signals.h"
+
+#include "guest/core/immortal.h"
+#include "guest/core/kernel.h"
+#include "guest/signals/signal_file.h"
+#include "guest/threads/interest.h"
+
+namespace abreast::guest {
+namespace {
+
+constexpr uint64_t kUncatchable = bit_of_signal(SIGKILL) | bit_of_signal(SIGSTOP);
+// A guest that stopped itself could never be continued.
+constexpr uint64_t kIgnoredByDefault = bit_of_signal(SIGCHLD) | bit_of_signal(SIGURG) |
+                                       bit_of_signal(SIGWINCH) | bit_of_signal(SIGCONT) |
+                                       bit_of_signal(SIGSTOP) | bit_of_signal(SIGTSTP) |
+                                       bit_of_signal(SIGTTIN) | bit_of_signal(SIGTTOU);
+constexpr size_t kMinAlternateStackBytes = 2048;
+
+std::array<SignalAction, kLastSignal + 1> actions;
+Immortal<SignalQueue> process_pending;  // those that every thread was blocking
+
+siginfo_t from_server(int signal, int code) {
+  siginfo_t details{.si_signo = signal, .si_code = code};
+  details.si_pid = kProcessId;
+  details.si_uid = kernel(SYS_getuid);
+  return details;
+}
+
+long send_checked(pid_t process, std::optional<pid_t> thread_id, int signal, siginfo_t details) {
+  if (process != kProcessId && process != 0 && process != -kProcessId) {
+    return refuse("kill", "a guest can signal only itself", EPERM);
+  }
+  if (signal < 0 || signal > kLastSignal) return -EINVAL;
+  Thread* thread = thread_id ? find_thread(*thread_id) : nullptr;
+  if (thread_id && thread == nullptr) return -ESRCH;
+  details.si_signo = signal;
+  return signal == 0 || send_signal(details, thread) != nullptr ? 0 : -EAGAIN;
+}
+
+}  // namespace
+
+SignalAction& action_for(int signal) { return actions[signal]; }
+
+bool is_ignored(int signal) {
+  return actions[signal].is_default() ? (bit_of_signal(signal) & kIgnoredByDefault) != 0
+                                      : !actions[signal].has_handler();
+}
+
+const siginfo_t* send_signal(const siginfo_t& details, Thread* thread) {
+  auto accepts = [&](const Thread& candidate) {
+    return (candidate.signals.blocked & bit_of_signal(details.si_signo)) == 0;
+  };
+  if (thread == nullptr) thread = all_threads().find(accepts);
+  bool accepted = thread != nullptr && accepts(*thread);
+  if (accepted && is_ignored(details.si_signo)) return &details;
+  SignalQueue& queue = thread != nullptr ? thread->signals.pending : *process_pending;
+  const siginfo_t* queued = queue.add(details);
+  if (queued == nullptr) return nullptr;
+  if (accepted) {
+    thread->signals.need_attention = true;
+    wake_thread(*thread, Woken::kBySignal);
+  } else {
+    wake_interested(&process_pending, UINT32_MAX);
+    notify_signal_files();
+  }
+  return queued;
+}
+
+void raise_signal(int signal) { send_signal(from_server(signal, SI_USER), running_thread); }
+
+uint64_t pending_signals(const Thread& thread) {
+  return thread.signals.pending.signals() | process_pending->signals();
+}
+
+std::optional<siginfo_t> take_signal(uint64_t wanted) {
+  auto details = running_thread->signals.pending.take(wanted);
+  return details ? details : process_pending->take(wanted);
+}
+
+void set_blocked_signals(uint64_t mask) {
+  running_thread->signals.blocked = mask & ~kUncatchable;
+  running_thread->signals.need_attention = true;
+}
+
+void block_signals_for_call(const uint64_t* mask) {
+  if (mask == nullptr) return;
+  running_thread->signals.blocked_after_call = running_thread->signals.blocked;
+  set_blocked_signals(*mask);
+}
+
+bool is_on_alternate_stack(uintptr_t stack_pointer) {
+  const stack_t& stack = running_thread->signals.alternate_stack;
+  return stack_pointer - reinterpret_cast<uintptr_t>(stack.ss_sp) < stack.ss_size;
+}
+
+long sys_rt_sigaction(int signal, const SignalAction* action, SignalAction* previous) {
+  if (signal < 1 || signal > kLastSignal) return -EINVAL;
+  if (action != nullptr && (bit_of_signal(signal) & kUncatchable) != 0) return -EINVAL;
+  SignalAction before = actions[signal];
+  if (action != nullptr) actions[signal] = *action;
+  if (previous != nullptr) *previous = before;
+  if (action == nullptr || !is_ignored(signal)) return 0;
+  process_pending->discard(bit_of_signal(signal));
+  all_threads().visit_while([&](Thread& thread) {
+    thread.signals.pending.discard(bit_of_signal(signal));
+    return true;
+  });
+  return 0;
+}
+
+long sys_rt_sigprocmask(int how, const uint64_t* mask, uint64_t* previous) {
+  uint64_t before = running_thread->signals.blocked;
+  if (mask != nullptr) {
+    if (how != SIG_BLOCK && how != SIG_UNBLOCK && how != SIG_SETMASK) return -EINVAL;
+    set_blocked_signals(how == SIG_BLOCK     ? before | *mask
+                        : how == SIG_UNBLOCK ? before & ~*mask
+                                             : *mask);
+  }
+  if (previous != nullptr) *previous = before;
+  return 0;
+}
+
+long sys_rt_sigpending(uint64_t* signals) {
+  spend(Effort::kGlance);
+  *signals = pending_signals(*running_thread) & running_thread->signals.blocked;
+  return 0;
+}
+
+long sys_rt_sigsuspend(const uint64_t* mask) {
+  block_signals_for_call(mask);
+  return sys_pause();
+}
+
+long sys_rt_sigtimedwait(const uint64_t* wanted, siginfo_t* details, const timespec* timeout) {
+  if (timeout != nullptr && !is_valid(*timeout)) return -EINVAL;
+  int64_t deadline_ns = deadline_of(timeout);
+  if (now_ns() >= deadline_ns) spend(Effort::kFruitless);
+  for (Woken woken = Woken::kByEvent;;) {
+    if (auto taken = take_signal(*wanted & ~kUncatchable)) {
+      if (details != nullptr) *details = *taken;
+      return taken->si_signo;
+    }
+    if (woken == Woken::kBySignal) return -EINTR;
+    if (now_ns() >= deadline_ns) return -EAGAIN;
+    Interest interest;
+    interest.start(&process_pending, UINT32_MAX);
+    woken = suspend_until(deadline_ns);
+  }
+}
+
+long sys_sigaltstack(const stack_t* stack, stack_t* previous) {
+  stack_t& current = running_thread->signals.alternate_stack;
+  stack_t before = current;
+  if (is_on_alternate_stack(reinterpret_cast<uintptr_t>(&before))) before.ss_flags = SS_ONSTACK;
+  if (stack != nullptr) {
+    bool disables = (stack->ss_flags & SS_DISABLE) != 0;
+    if (before.ss_flags == SS_ONSTACK) return -EPERM;
+    if (!disables && stack->ss_size < kMinAlternateStackBytes) return -ENOMEM;
+    current = disables ? stack_t{.ss_flags = SS_DISABLE} : stack_t{stack->ss_sp, 0, stack->ss_size};
+  }
+  if (previous != nullptr) *previous = before;
+  return 0;
+}
+
+long sys_pause() {
+  suspend_until(kNever);
+  return -EINTR;
+}
+
+long sys_kill(pid_t process, int signal) {
+  return send_checked(process, std::nullopt, signal, from_server(signal, SI_USER));
+}
+
+long sys_tkill(pid_t thread, int signal) { return sys_tgkill(kProcessId, thread, signal); }
+
+long sys_tgkill(pid_t process, pid_t thread, int signal) {
+  return send_checked(process, thread, signal, from_server(signal, SI_TKILL));
+}
+
+long sys_rt_sigqueueinfo(pid_t process, int signal, const siginfo_t* details) {
+  return send_checked(process, std::nullopt, signal, *details);
+}
+
+long sys_rt_tgsigqueueinfo(pid_t process, pid_t thread, int signal, const siginfo_t* details) {
+  return send_checked(process, thread, signal, *details);
+}
+
+}  // namespace abreast::guest

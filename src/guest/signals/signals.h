@@ -1,0 +1,57 @@
+// The server's signals. Its handlers, masks and queues are only recorded, in the image, and the
+// real kernel knows nothing of them. A handler runs as its thread leaves the runtime: see
+// delivery.h.
+//
+// A signal from outside reaches one twin alone, so the server never sees it. It has its default
+// effect on the process.
+#pragma once
+
+#include "guest/threads/thread.h"
+
+namespace abreast::guest {
+
+// The kernel's struct sigaction, which differs from libc's.
+struct SignalAction {
+  void (*handler)(int, siginfo_t*, void*) = nullptr;
+  unsigned long flags = 0;
+  void (*restorer)() = nullptr;
+  uint64_t mask = 0;
+
+  bool is_default() const { return handler == nullptr; }
+  bool has_handler() const { return reinterpret_cast<uintptr_t>(handler) > 1; }  // 1 is SIG_IGN
+};
+
+SignalAction& action_for(int signal);
+bool is_ignored(int signal);
+
+// To one thread, or with null to any that will take it. Returns what SignalQueue::add() does.
+const siginfo_t* send_signal(const siginfo_t& details, Thread* thread);
+// To the running thread.
+void raise_signal(int signal);
+
+// Among those for the thread and those for the whole process.
+uint64_t pending_signals(const Thread& thread);
+std::optional<siginfo_t> take_signal(uint64_t wanted);
+inline bool has_signal_to_handle(const Thread& thread) {
+  return (pending_signals(thread) & ~thread.signals.blocked) != 0;
+}
+
+void set_blocked_signals(uint64_t mask);
+// Until the call in hand returns. Null changes nothing.
+void block_signals_for_call(const uint64_t* mask);
+bool is_on_alternate_stack(uintptr_t stack_pointer);
+
+long sys_rt_sigaction(int signal, const SignalAction* action, SignalAction* previous);
+long sys_rt_sigprocmask(int how, const uint64_t* mask, uint64_t* previous);
+long sys_rt_sigpending(uint64_t* signals);
+long sys_rt_sigsuspend(const uint64_t* mask);
+long sys_rt_sigtimedwait(const uint64_t* wanted, siginfo_t* details, const timespec* timeout);
+long sys_sigaltstack(const stack_t* stack, stack_t* previous);
+long sys_pause();
+long sys_kill(pid_t process, int signal);
+long sys_tkill(pid_t thread, int signal);
+long sys_tgkill(pid_t process, pid_t thread, int signal);
+long sys_rt_sigqueueinfo(pid_t process, int signal, const siginfo_t* details);
+long sys_rt_tgsigqueueinfo(pid_t process, pid_t thread, int signal, const siginfo_t* details);
+
+}  // namespace abreast::guest

@@ -1,0 +1,82 @@
+#include "guest/threads/futex.h"
+
+#include "guest/core/kernel.h"
+#include "guest/threads/interest.h"
+
+namespace abreast::guest {
+namespace {
+
+long wait(const uint32_t* word, int operation, uint32_t expected, const timespec* timeout,
+          uint32_t bits) {
+  if (bits == 0 || (timeout != nullptr && !is_valid(*timeout))) return -EINVAL;
+  if (*word != expected) return -EAGAIN;
+  int64_t deadline_ns = kNever;
+  if (timeout != nullptr) {
+    clockid_t clock = (operation & FUTEX_CLOCK_REALTIME) != 0 ? CLOCK_REALTIME : CLOCK_MONOTONIC;
+    deadline_ns = (operation & FUTEX_CMD_MASK) == FUTEX_WAIT
+                      ? after(to_nanoseconds(*timeout))
+                      : when_clock_shows(clock, to_nanoseconds(*timeout));
+  }
+  if (deadline_ns <= now_ns()) {
+    spend(Effort::kFruitless);
+    return -ETIMEDOUT;
+  }
+  Interest interest;
+  interest.start(word, bits);
+  Woken woken = suspend_until(deadline_ns);
+  // Whatever came first: its waker has counted it, and won't wake another in its place.
+  if (interest.has_happened()) return 0;
+  if (woken == Woken::kByDeadline) return -ETIMEDOUT;
+  return timeout == nullptr ? -ERESTART : -EINTR;
+}
+
+void release_if_held(const Thread& thread, const robust_list* entry) {
+  // The lowest bit marks priority inheritance.
+  auto* word = reinterpret_cast<uint32_t*>((reinterpret_cast<uintptr_t>(entry) & ~uintptr_t{1}) +
+                                           thread.robust_list->futex_offset);
+  if ((*word & FUTEX_TID_MASK) != static_cast<uint32_t>(thread.id)) return;
+  *word = (*word & FUTEX_WAITERS) | FUTEX_OWNER_DIED;
+  wake_futex(word, 1);
+}
+
+}  // namespace
+
+long wake_futex(const uint32_t* word, int most, uint32_t bits) {
+  return bits == 0 ? -EINVAL : wake_interested(word, bits, std::max(most, 1));
+}
+
+void release_robust_mutexes(const Thread& thread) {
+  const robust_list_head* head = thread.robust_list;
+  if (head == nullptr) return;
+  const robust_list* entry = head->list.next;
+  for (int left = ROBUST_LIST_LIMIT; left > 0 && entry != &head->list; --left) {
+    release_if_held(thread, std::exchange(entry, entry->next));
+  }
+  if (head->list_op_pending != nullptr) release_if_held(thread, head->list_op_pending);
+}
+
+long sys_futex(const uint32_t* word, int operation, uint32_t value, uintptr_t timeout_or_count,
+               const uint32_t* other_word, uint32_t other_value) {
+  const auto* timeout = reinterpret_cast<const timespec*>(timeout_or_count);
+  switch (operation & FUTEX_CMD_MASK) {
+    case FUTEX_WAIT:
+      return wait(word, operation, value, timeout, FUTEX_BITSET_MATCH_ANY);
+    case FUTEX_WAIT_BITSET:
+      return wait(word, operation, value, timeout, other_value);
+    case FUTEX_WAKE:
+      return wake_futex(word, value);
+    case FUTEX_WAKE_BITSET:
+      return wake_futex(word, value, other_value);
+    case FUTEX_CMP_REQUEUE:
+      if (*word != other_value) return -EAGAIN;
+      [[fallthrough]];
+    case FUTEX_REQUEUE: {
+      size_t woken = wake_interested(word, FUTEX_BITSET_MATCH_ANY, value);
+      return woken + move_interests(word, other_word, static_cast<uint32_t>(timeout_or_count));
+    }
+    default:
+      return refuse("futex", "only waiting, waking and requeueing are supported", ENOSYS);
+  }
+}
+
+}  // namespace abreast::guest

@@ -1,0 +1,57 @@
+// The server's threads. They take turns on the one real thread, and all that they are is in the
+// image.
+#pragma once
+
+#include <linux/futex.h>
+
+#include <array>
+
+#include "guest/core/frame.h"
+#include "guest/core/heap.h"
+#include "guest/core/list.h"
+#include "guest/core/timer.h"
+#include "guest/signals/signal_queue.h"
+
+namespace abreast::guest {
+
+inline constexpr int kProcessId = 2;  // and so the first thread's
+inline constexpr size_t kMaxThreads = 16384;
+
+enum class Woken : uint8_t { kByEvent, kByDeadline, kBySignal };
+
+struct Thread final : Timer, heap::Allocated {
+  void fire(uint64_t) override;  // the deadline of its wait
+
+  ListLink turn_link;  // in one of the queues of turns.cc, unless it runs or waits
+  SuspendedStack* stack = nullptr;
+  uintptr_t local_storage = 0;  // the base of the FS segment
+  uint64_t effort_batch = 0;    // the batch to which `effort_left` belongs
+  int effort_left = 0;
+  bool waiting = false;
+  Woken woken = Woken::kByEvent;
+  ThreadSignals signals;
+
+  ListLink all_link;
+  int id = 0;
+  uint32_t* cleared_at_exit = nullptr;
+  robust_list_head* robust_list = nullptr;
+  std::array<char, 16> name = {"guest"};
+};
+
+inline Thread* running_thread = nullptr;
+inline size_t thread_count = 0;
+
+// Makes the caller the first thread.
+void start_threads();
+
+// Oldest first.
+List<Thread, &Thread::all_link>& all_threads();
+Thread* find_thread(int id);
+
+long sys_clone(const Frame& caller, uint64_t flags, uintptr_t stack, int* parent_id, int* child_id,
+               uintptr_t local_storage);
+long sys_exit(int status);
+long sys_set_tid_address(uint32_t* address);
+long sys_set_robust_list(robust_list_head* list);
+
+}  // namespace abreast::guest

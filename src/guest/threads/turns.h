@@ -1,0 +1,45 @@
+// Decides which thread runs, and when a batch is over.
+//
+// A thread runs until it waits, and then the one that has been ready longest does. The batch ends
+// when none is ready. That depends only on the batches, so twins take the same turns.
+//
+// The exception is a thread that computes for too long. A timer takes its turn away, which twins
+// can't agree on. It is then "busy", and gets short turns when nothing else is to be done.
+#pragma once
+
+#include "guest/threads/thread.h"
+
+namespace abreast::guest {
+
+// Lets others run until this thread is woken, or the deadline comes, or it has a signal to handle.
+// Batches may end meanwhile, and the image may be replaced.
+Woken suspend_until(int64_t deadline_ns);
+// Does nothing unless the thread is waiting.
+void wake_thread(Thread& thread, Woken reason);
+
+// For a thread that is in no queue.
+void give_turn(Thread& thread);
+[[noreturn]] void end_running_thread();
+
+// A thread may wait by asking again and again, while nothing can change until its batch ends. So
+// asking uses up a budget, and without any it waits for the next batch: at the same call in both
+// twins. Others may run during this call.
+enum class Effort {
+  kGlance = 1,        // reading a clock, or an EAGAIN
+  kPoll = 64,         // polling, whatever the result, or waiting
+  kFruitless = 4096,  // polling in vain, yielding, or sleeping for no time
+};
+void yield_turn();
+inline void spend(Effort effort) {
+  running_thread->effort_left -= static_cast<int>(effort);
+  if (running_thread->effort_left < 0 || effort == Effort::kFruitless) yield_turn();
+}
+
+// After how many ticks of the watchdog in one batch the running thread should be preempted.
+uint32_t patience_ticks();
+void preempt_running_thread();
+
+// The first thread calls this once. It returns in the first batch, unless the image is replaced.
+void take_first_turn();
+
+}  // namespace abreast::guest

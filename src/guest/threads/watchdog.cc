@@ -1,0 +1,48 @@
+#include "guest/threads/watchdog.h"
+
+#include "guest/core/kernel.h"
+
+namespace abreast::guest::watchdog {
+namespace {
+
+constexpr int64_t kShortTurnNs = kMillisecond;
+
+void create_timer(clockid_t clock, int& timer) {
+  sigevent event{.sigev_signo = kSignal, .sigev_notify = SIGEV_SIGNAL};
+  or_die(kernel(SYS_timer_create, clock, &event, &timer), "create a timer");
+}
+
+void set_timer(int timer, int64_t first_ns, int64_t interval_ns) {
+  itimerspec setting{.it_interval = to_timespec(interval_ns), .it_value = to_timespec(first_ns)};
+  or_die(kernel(SYS_timer_settime, timer, 0, &setting, nullptr), "set a timer");
+}
+
+}  // namespace
+
+void create() {
+  create_timer(CLOCK_THREAD_CPUTIME_ID, machine().watchdog.batch_timer);
+  // A timer of processor time is only as fine as the kernel's tick.
+  create_timer(CLOCK_MONOTONIC, machine().watchdog.turn_timer);
+}
+
+void wind_up() {
+  machine().watchdog.wound_at_ns = now_ns();
+  set_timer(machine().watchdog.batch_timer, 2 * kTickNs, kTickNs);
+}
+
+bool short_turn_is_due() {
+  return machine().input.empty() ||
+         real_time_ns() >= machine().watchdog.turns_ended_at_ns + kShortTurnNs;
+}
+
+void begin_short_turn() {
+  set_timer(machine().watchdog.turn_timer, kShortTurnNs, kShortTurnNs);
+  machine().watchdog.wants_turn = false;
+}
+
+void end_short_turns() {
+  set_timer(machine().watchdog.turn_timer, 0, 0);
+  machine().watchdog.turns_ended_at_ns = real_time_ns();
+}
+
+}  // namespace abreast::guest::watchdog

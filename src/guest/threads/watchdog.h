@@ -1,0 +1,34 @@
+// The real timers that take a thread's turn away. All their state is this machine's.
+//
+// The watchdog counts the processor time that the guest uses, and is wound up again every so often.
+// So while batches flow it never ticks, and costs one system call in each 10 ms.
+#pragma once
+
+#include <csignal>
+
+#include "guest/core/clock.h"
+#include "guest/core/machine.h"
+
+namespace abreast::guest::watchdog {
+
+// Ignored by default, so one from outside still is.
+inline constexpr int kSignal = SIGURG;
+inline constexpr int64_t kTickNs = 10 * kMillisecond;
+
+void create();
+void wind_up();
+
+inline void begin_batch() {
+  Machine::Watchdog& state = machine().watchdog;
+  // A restore can take the clock back.
+  if (static_cast<uint64_t>(now_ns() - state.wound_at_ns) >= kTickNs) wind_up();
+  state.ticks = 0;
+  state.wants_turn = false;
+}
+
+// False while input is waiting, unless that has kept the busy threads waiting for long enough.
+bool short_turn_is_due();
+void begin_short_turn();
+void end_short_turns();
+
+}  // namespace abreast::guest::watchdog

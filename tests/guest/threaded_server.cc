@@ -1,0 +1,82 @@
+// An ordinary server on port 7000, with a thread for each connection, that obeys lines of text.
+#include <netinet/in.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <cstdio>
+#include <mutex>
+#include <string>
+#include <thread>
+
+#include "base/check.h"
+
+namespace {
+
+constexpr size_t kPageBytes = 4096;
+
+std::mutex mutex;
+uint64_t total = 0;
+thread_local uint64_t own_total = 0;
+std::atomic<uint64_t> spins = 0;
+std::atomic<bool> spinning = false;
+char* guarded_page = nullptr;
+
+// Keeps counts in each kind of register, and never makes a call.
+__attribute__((target_clones("avx512f", "avx2", "default"))) void spin(uint64_t start) {
+  using Lanes = uint64_t __attribute__((vector_size(64)));
+  Lanes lanes = Lanes{0, 1, 2, 3, 4, 5, 6, 7} + start;
+  long double real = start;
+  uint64_t count = start;
+  while (spinning.load(std::memory_order_relaxed)) {
+    lanes += 1;
+    real += 1;
+    ++count;
+    asm volatile("" : "+r"(count));
+    ABREAST_CHECK(lanes[0] == count && lanes[3] == count + 3 && lanes[7] == count + 7);
+    ABREAST_CHECK(real == count);
+    spins.fetch_add(1, std::memory_order_relaxed);
+  }
+}
+
+std::string answer(const std::string& command) {
+  if (command == "count") {
+    std::lock_guard lock(mutex);
+    uint64_t seen = total;
+    sched_yield();
+    total = seen + 1;
+    return std::to_string(total) + " " + std::to_string(++own_total);
+  }
+  if (command == "spins") return std::to_string(spins);
+  if (command == "touch") return std::to_string(++*guarded_page);
+  if (command == "spin") {
+    spinning = true;
+    std::thread(spin, spins + gettid()).detach();
+  }
+  if (command == "stop") spinning = false;
+  if (command == "guard") mprotect(guarded_page, kPageBytes, PROT_NONE);
+  if (command == "unguard") mprotect(guarded_page, kPageBytes, PROT_READ | PROT_WRITE);
+  return command;
+}
+
+void converse(int fd) {
+  FILE* input = fdopen(fd, "r");
+  for (std::array<char, 256> line; std::fscanf(input, "%255[^\n]%*c", line.data()) == 1;) {
+    std::string reply = answer(line.data()) + "\n";
+    if (send(fd, reply.data(), reply.size(), MSG_NOSIGNAL) < 0) break;
+  }
+  std::fclose(input);
+}
+
+}  // namespace
+
+int main() {
+  guarded_page = static_cast<char*>(
+      mmap(nullptr, kPageBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  int listener = socket(AF_INET, SOCK_STREAM, 0);
+  sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(7000)};
+  ABREAST_CHECK(bind(listener, reinterpret_cast<sockaddr*>(&address), sizeof address) == 0);
+  ABREAST_CHECK(listen(listener, 16) == 0);
+  while (true) std::thread(converse, accept(listener, nullptr, nullptr)).detach();
+}

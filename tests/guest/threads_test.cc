@@ -1,0 +1,157 @@
+// Threads, signals and protected memory: as on Linux, alike in twins, and carried by a checkpoint.
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <thread>
+
+#include "client.h"
+
+namespace abreast::launch {
+namespace {
+
+using testing::HasSubstr;
+using wire::Batch;
+
+class Checks : public testing::TestWithParam<const char*> {};
+
+TEST_P(Checks, PassAsTheyDoOnLinux) {
+  auto options = options_for({GetParam()}, Inject::kAll);
+  options.memory_mib = 4096;  // for stacks
+  ASSERT_EQ(std::system(("'" + options.command.front() + "' >/dev/null").c_str()), 0);
+  Driver guest(options);
+  EXPECT_EQ(guest.run_to_exit(), "exited with status 0");
+  EXPECT_EQ(guest.log(), "all is well\n");
+}
+
+INSTANTIATE_TEST_SUITE_P(Every, Checks, testing::Values("thread_checks", "signal_checks"),
+                         [](const auto& program) { return program.param; });
+
+struct Threaded {
+  explicit Threaded(Inject inject = Inject::kStack)
+      : guest(options_for({"threaded_server"}, inject)) {
+    guest.run();
+    for (uint32_t number = 1; number <= 6; ++number) clients.emplace_back(guest, number).connect();
+  }
+
+  // Every client sends it in the same batch.
+  std::string ask_all(const std::string& command) {
+    for (Client& client : clients) client.send(command + "\n");
+    Output output = guest.run();
+    std::string answers;
+    for (Client& client : clients) {
+      size_t before = client.received.size();
+      client.take(output);
+      answers += client.received.substr(before);
+    }
+    return answers;
+  }
+
+  std::string ask(const std::string& command) { return clients[0].ask(command); }
+
+  void become(Threaded& other) {
+    guest.run(Batch::kCut);
+    other.guest.run(Batch::kCut);
+    guest.overwrite_with(other.guest);
+    clients = other.clients;
+    for (Client& client : clients) client.guest = &guest;
+  }
+
+  Driver guest;
+  std::vector<Client> clients;
+};
+
+TEST(Threads, TakeTheSameTurnsInTwinsUnlessInjectionIsAll) {
+  auto history = [](Inject inject) {
+    Threaded server(inject);
+    std::string answers;
+    for (int round = 0; round < 20; ++round) answers += server.ask_all("count");
+    EXPECT_THAT(answers, HasSubstr("120 20\n"));
+    return answers;
+  };
+  EXPECT_EQ(history(Inject::kStack), history(Inject::kStack));
+  EXPECT_NE(history(Inject::kAll), history(Inject::kAll));
+}
+
+TEST(Threads, CarryOnInATwinThatHadOthers) {
+  std::array<Threaded, 2> twins;
+  for (int round = 1; round <= 30; ++round) {
+    Threaded& kept = twins[round % 2];
+    Threaded& lost = twins[1 - round % 2];
+    Client stranger(lost.guest, 100);
+    stranger.connect();
+    stranger.ask("count");
+    lost.become(kept);
+    std::string answers = kept.ask_all("count");
+    ASSERT_THAT(answers, HasSubstr(std::to_string(6 * round) + " " + std::to_string(round) + "\n"));
+    ASSERT_EQ(lost.ask_all("count"), answers);
+  }
+}
+
+TEST(Threads, ThatSpinHoldUpNeitherOthersNorACutAndKeepTheirRegistersInTheTwin) {
+  std::array<Threaded, 2> twins;
+  twins[0].ask("spin");
+  twins[0].ask("spin");
+  uint64_t spins = 0;
+  for (int round = 0; round < 30; ++round) {
+    Threaded& restored = twins[1 - round % 2];
+    restored.become(twins[round % 2]);
+    // A busy machine may give a short turn no time at all.
+    for (uint64_t before = spins; spins == before; restored.guest.wait(3ms)) {
+      spins = std::stoull(restored.ask("spins"));
+      ASSERT_GE(spins, before);
+    }
+    ASSERT_EQ(restored.guest.troubles(), 2);
+  }
+  twins[0].ask("stop");
+  while (twins[0].guest.troubles() > 0) twins[0].guest.run();
+  EXPECT_GT(twins[0].guest.next_timer_ns(), twins[0].guest.now_ns());
+}
+
+TEST(Threads, AGuardedCutWaitsUntilTheHostAllowsForOneThatSpins) {
+  Threaded server;
+  server.ask("spin");
+  GuestProcess& process = server.guest.process();
+  process.guard_cut(server.guest.last_batch() + 1, 0);
+  std::atomic<bool> allowed = false;
+  std::jthread host([&, cut = server.guest.last_batch() + 1] {
+    std::this_thread::sleep_for(200ms);
+    allowed = true;
+    process.guard_cut(cut, 1);
+  });
+  server.guest.run(Batch::kCut);
+  EXPECT_TRUE(allowed);
+}
+
+TEST(GuardPages, ComeAndGoWithACheckpoint) {
+  Threaded guarded;
+  Threaded open;
+  Threaded spare;
+  EXPECT_EQ(guarded.ask("touch"), "1\n");
+  guarded.ask("guard");
+  spare.become(guarded);
+  guarded.become(open);
+  EXPECT_EQ(guarded.ask("touch"), "1\n");
+
+  open.become(spare);
+  open.ask("unguard");
+  EXPECT_EQ(open.ask("touch"), "2\n");
+  EXPECT_THAT([&] { spare.ask("touch"); }, testing::ThrowsMessage<Error>(HasSubstr("signal 11")));
+}
+
+TEST(GuardPages, EndAThreadThatOverflowsItsStack) {
+  Driver guest(options_for({"signal_checks", "overflow"}));
+  EXPECT_THAT(guest.run_to_exit(), HasSubstr("killed by signal 11"));
+}
+
+TEST(Signals, FromOutsideHaveTheirDefaultEffect) {
+  for (int fatal : {SIGTERM, SIGSEGV}) {
+    Threaded server;
+    kill(server.guest.process().pid(), SIGURG);
+    EXPECT_EQ(server.ask("hello"), "hello\n");
+    kill(server.guest.process().pid(), fatal);
+    EXPECT_THAT(server.guest.run_to_exit(), HasSubstr("signal " + std::to_string(fatal)));
+  }
+}
+
+}  // namespace
+}  // namespace abreast::launch
