@@ -47,9 +47,10 @@ void on_tick(int, siginfo_t* details, void* context) {
 }
 
 void on_fault(int signal, siginfo_t* details, void* context) {
-  if (details->si_code == SI_KERNEL && emulate_cpuid(static_cast<ucontext_t*>(context)->uc_mcontext)) {
- return;
-}
+  if (details->si_code == SI_KERNEL &&
+      emulate_cpuid(static_cast<ucontext_t*>(context)->uc_mcontext)) {
+    return;
+  }
   bool from_outside = details->si_code <= 0;
   if (from_outside || machine().in_runtime || !action_for(signal).has_handler() ||
       (running_thread->signals.blocked & bit_of_signal(signal)) != 0) {
