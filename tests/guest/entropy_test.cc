@@ -63,7 +63,8 @@ TEST(Entropy, TheImageForgetsItsSeed) {
   guest.for_each_extent([&](uint64_t offset, Bytes bytes) {
     // Ciphers keep a key in halves.
     for (Bytes half : {Bytes(seed).first(16), Bytes(seed).last(16)}) {
-      EXPECT_TRUE(std::ranges::search(bytes, half).empty()) << "after offset " << offset;
+      EXPECT_EQ(memmem(bytes.data(), bytes.size(), half.data(), half.size()), nullptr)
+          << "after offset " << offset;
     }
   });
 }

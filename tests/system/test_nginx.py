@@ -21,9 +21,9 @@ CONNECTIONS = 32
 
 
 class NginxTest(ServerTest):
-    def start_site(self, **options):
+    def start_site(self, *settings):
         self.site = self.enterContext(Site())
-        return self.start_server(self.site.command, set=self.site.settings, **options)
+        return self.start_server(self.site.command, set=[*self.site.settings, *settings])
 
 
 class Https(NginxTest):
@@ -81,6 +81,14 @@ class Keys(NginxTest):
 
     PORTS = range(20000, 20008)
 
+    def setUp(self):
+        super().setUp()
+        self.hello, self.drawn = client_hello(), collections.Counter()
+
+    def assert_all_differ(self):
+        self.assertEqual([value.hex() for value, count in self.drawn.items() if count > 1], [])
+        print(len(self.drawn), "randoms and key shares")
+
     def shake_hands(self, lab):
         """The same hello from the same ports, all at once so that the twins race."""
         connections = []
@@ -114,9 +122,7 @@ class Keys(NginxTest):
                     self.fail(f"Byte {place} was sent as both {stream[place]} and {byte}.")
         self.assertGreater(sum(map(len, streams.values())), 100_000)
 
-    def test_no_random_key_or_nonce_comes_twice(self):
-        lab = self.start_site()
-        self.hello, self.drawn = client_hello(), collections.Counter()
+    def assert_nothing_comes_twice(self, lab):
         with Capture(lab, "clients", received=True) as capture:
             self.shake_hands(lab)
             with Repeating(lambda _: self.shake_hands(lab), pause_s=0.02) as client:
@@ -130,5 +136,14 @@ class Keys(NginxTest):
         lab.wait_protected()
         for _ in range(5):
             self.shake_hands(lab)
-        self.assertEqual([value.hex() for value, count in self.drawn.items() if count > 1], [])
-        print(len(self.drawn), "randoms and key shares")
+        self.assert_all_differ()
+
+    def test_no_random_key_or_nonce_comes_twice_from_openssls_own_generator(self):
+        self.assert_nothing_comes_twice(self.start_site("guest.environment=[]"))
+
+    def test_nor_from_the_provider_with_which_racing_twins_agree(self):
+        lab = self.start_site()
+        for _ in range(20):
+            self.shake_hands(lab)
+        self.assertEqual(lab.status()["miscompares_total"], 0)
+        self.assert_nothing_comes_twice(lab)

@@ -62,6 +62,7 @@ class Site(Example):
         super().__enter__()
         make_certificate(Layout(self.path), "server", [f"subjectAltName=IP:{SERVICE_ADDRESS}"])
         os.chmod(self.file("server.key"), 0o644)
+        shutil.copy(built("libabreast-openssl.so"), self.path)
         os.mkdir(self.file("html"))
         self.publish("index.html", self.page)
         return self
