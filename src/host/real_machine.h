@@ -23,6 +23,7 @@ class RealMachine final : public replica::Machine {
   replica::Fingerprint guest_fingerprint() override { return guest_->fingerprint(); }
   void seed_guest() override;
   void resume_guest() override { guest_->resume(); }
+  void guard_cut(uint64_t batch, uint8_t troubles) override { guest_->guard_cut(batch, troubles); }
   bool guest_has_room(size_t records, size_t bytes) override;
   void write_to_guest(std::initializer_list<Bytes> record) override;
   void publish_to_guest() override { guest_->publish(); }

@@ -38,6 +38,8 @@ class Machine {
   // For a guest that starts empty: gives it fresh entropy, and keeps no copy.
   virtual void seed_guest() = 0;
   virtual void resume_guest() = 0;
+  // The guest must not finish that cut with more troubles than these: see trouble_guard.h.
+  virtual void guard_cut(uint64_t batch, uint8_t troubles) = 0;
   virtual bool guest_has_room(size_t records, size_t bytes) = 0;
   virtual void write_to_guest(std::initializer_list<Bytes> record) = 0;
   virtual void publish_to_guest() = 0;

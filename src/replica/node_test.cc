@@ -27,6 +27,36 @@ TEST_F(NodeTest, PrimaryWhoseGuestHangsYields) {
   EXPECT_TRUE(receives_within("B", 500ms));
 }
 
+TEST_F(NodeTest, PrimaryWithAThreadThatHangsIsNotCopied) {
+  a().guest().troubles = 1;
+  EXPECT_EQ(ask("x"), "x");
+  send("?");
+  EXPECT_TRUE(receives_within("xB", 600ms));
+}
+
+TEST_F(NodeTest, PrimaryThatFinishesItsWorkALittleLaterIsCopied) {
+  a().guest().troubles = 1;
+  send("?");
+  pair.run(250ms);
+  a().guest().troubles = 0;
+  EXPECT_TRUE(receives_within("A", 20ms));
+}
+
+TEST_F(NodeTest, ThreadsThatSpinInBothTwinsDelayNothing) {
+  a().guest().troubles = b().guest().troubles = 2;
+  send("?");
+  EXPECT_TRUE(receives_within("A", 20ms));
+}
+
+TEST_F(NodeTest, PrimaryWithAThreadThatSpinsStillDropsABackupThatHangsAtTheCut) {
+  a().guest().troubles = b().guest().troubles = 1;
+  pair.run(100ms);
+  b().guest_hung = true;
+  ASSERT_TRUE(a().node().request_checkpoint());
+  send("?");
+  EXPECT_TRUE(receives_within("A", 1s));
+}
+
 TEST_F(NodeTest, LoneReplicaThatLosesItsGuestStopsAndDoesNotStartEmpty) {
   pair.kill('B');
   pair.run(300ms);

@@ -53,13 +53,16 @@ Time Primary::advance() {
     comparator_.look_for_stuck(clocks.awake);
   }
 
+  troubles_.advance(has_twin());
   bool may_checkpoint = checkpointer_ && sick == Sickness::kNone && !seat_.swapping();
   if (may_checkpoint) next = std::min(next, checkpointer_->advance());
   if (first_batch_due_) {
     // What a promoted guest sends again must not fall into the moment before the vote is in.
     first_batch_due_ = !founding_ && !clients.has_vote() && !replica_.settings.pause_when_alone;
     if (!first_batch_due_) issue_batch(wire::Batch::kResend);
-  } else if (may_checkpoint && checkpointer_->wants_cut()) {
+  } else if (may_checkpoint && checkpointer_->wants_cut() &&
+             !(has_twin() && troubles_.delays_cut())) {
+    if (has_twin()) troubles_.guard(guest_.last_fed() + 1);
     issue_batch(wire::Batch::kCut);
   } else if (!batcher_.empty() || (takes_input() && clocks.now >= next_tick())) {
     issue_batch(0);
@@ -124,6 +127,7 @@ void Primary::on_guest_output(const Output& output) {
 
 void Primary::on_guest_consumed(const wire::Consumed& consumed) {
   has_listened_ |= consumed.not_listening == 0;
+  troubles_.primary_consumed(consumed);
   batcher_.primary_consumed(consumed.batch);
   if (checkpointer_) return checkpointer_->on_guest_consumed(consumed.batch);
   comparator_.consumed(lockstep::kPrimary, consumed.batch);
@@ -172,6 +176,7 @@ bool Primary::on_message(const Message& message) {
   }
   const auto* consumed = std::get_if<wire::Consumed>(&message.body);
   if (consumed == nullptr || !batcher_.backup_consumed(*consumed)) return false;
+  troubles_.backup_consumed(*consumed);
   comparator_.consumed(lockstep::kBackup, consumed->batch);
   return true;
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "replica/checkpointer.h"
+#include "replica/trouble_guard.h"
 
 namespace abreast::replica {
 
@@ -42,6 +43,8 @@ class Primary : public Role {
   std::optional<std::string> peer_fault() const;
   Sickness sickness() const;
   Time vote_until() const;
+  // A backup runs the same batches, and could take over.
+  bool has_twin() const { return batcher_.mirroring() && seat_.record().backup; }
   bool started() const { return guest_.consumed() >= first_batch_; }
 
   Guest& guest_;
@@ -51,6 +54,7 @@ class Primary : public Role {
   std::optional<Peer> peer_;
   std::optional<Checkpointer> checkpointer_;  // once the peer has said hello
   Checkpointer::Counts counts_;
+  TroubleGuard troubles_{replica_};
 
   const uint64_t first_batch_;
   bool founding_;

@@ -22,6 +22,7 @@ thread_local uint64_t own_total = 0;
 std::atomic<uint64_t> spins = 0;
 std::atomic<bool> spinning = false;
 char* guarded_page = nullptr;
+volatile bool fuse = false;  // only a test can set it, from outside
 
 // Keeps counts in each kind of register, and never makes a call.
 __attribute__((target_clones("avx512f", "avx2", "default"))) void spin(uint64_t start) {
@@ -53,6 +54,11 @@ std::string answer(const std::string& command) {
   if (command == "spin") {
     spinning = true;
     std::thread(spin, spins + gettid()).detach();
+  }
+  if (command == "fuse") return std::to_string(reinterpret_cast<uintptr_t>(&fuse));
+  if (command == "wait" || (command == "risk" && fuse)) {
+    spinning = true;
+    spin(0);
   }
   if (command == "stop") spinning = false;
   if (command == "guard") mprotect(guarded_page, kPageBytes, PROT_NONE);

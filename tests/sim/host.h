@@ -43,6 +43,7 @@ class Host final : public replica::Machine {
   replica::Fingerprint guest_fingerprint() override { return {.hashes = {{"programs", 1}}}; }
   void seed_guest() override;
   void resume_guest() override;
+  void guard_cut(uint64_t /*batch*/, uint8_t /*troubles*/) override {}  // its guest has none
   bool guest_has_room(size_t records, size_t bytes) override;
   void write_to_guest(std::initializer_list<Bytes> record) override;
   void publish_to_guest() override;

@@ -19,7 +19,9 @@ Buffer EchoGuest::take_record() {
 
 void EchoGuest::run() {
   while (!parked && !inbox.empty()) {
-    wire::Batch batch = Reader(take_record()).take<wire::Batch>().value();
+    wire::Batch batch = Reader(inbox.front()).take<wire::Batch>().value();
+    if (batch.number == cut_guard.first && troubles > cut_guard.second) return;
+    inbox.pop_front();
     if ((batch.flags & wire::Batch::kResend) != 0) {
       for (const auto& [tuple, connection] : image) {
         send(tuple, 0, connection.sent.size(), wire::OutPacket::kQuiet);
@@ -32,8 +34,8 @@ void EchoGuest::run() {
       wire::InPacket header = reader.take<wire::InPacket>().value();
       take_packet(header, wire::parse_packet(reader.rest()).value().segment);
     }
-    outbox.push_back(
-        joined({bytes_of(wire::Consumed{.batch = batch.number, .next_timer_ns = INT64_MAX})}));
+    outbox.push_back(joined({bytes_of(
+        wire::Consumed{.troubles = troubles, .batch = batch.number, .next_timer_ns = INT64_MAX})}));
     parked = (batch.flags & wire::Batch::kCut) != 0;
     if (parked) outbox.push_back(joined({bytes_of(wire::Parked{})}));
   }

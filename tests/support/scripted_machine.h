@@ -47,6 +47,9 @@ class ScriptedMachine : public replica::Machine {
   replica::Fingerprint guest_fingerprint() override { return fingerprint; }
   void seed_guest() override {}
   void resume_guest() override { guest_->parked = false; }
+  void guard_cut(uint64_t batch, uint8_t troubles) override {
+    guest_->cut_guard = {batch, troubles};
+  }
   bool guest_has_room(size_t /*records*/, size_t /*bytes*/) override { return !guest_ring_full; }
   void write_to_guest(std::initializer_list<Bytes> record) override;
   void publish_to_guest() override {}

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Callable
 
-from bench import faults, vrrp
+from bench import faults, servers, vrrp
 from bench.scenarios import agreement, costs, overload, rising_load, rising_size, steady, storm
 from bench.scenarios import what_is_told
 
@@ -96,4 +96,8 @@ BENCHMARKS = {
         lab={"cards": 1 << 20, "inject": "all"},
         load={"connections": 2000, "rate": 5000, "trickle": 5},
     ),
+}
+BENCHMARKS |= {
+    name: Benchmark(about, servers.compare(prepare), seconds=10)
+    for name, (about, prepare) in servers.SERVERS.items()
 }

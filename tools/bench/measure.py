@@ -74,17 +74,22 @@ def _line(figures):
 def _brief(run, own):
     if own is None:
         return f"{run.name} FAILED {' '.join(run.problems[-1].split())}"[:BRIEF_WIDTH]
+    # The end of a long line is lost, so the reason for a failure comes before the rest.
+    why = {"why": run.problems[0][-40:]} if run.problems else {}
+    verdict = "FAILED" if run.problems else "ok"
+    return f"{run.name} {verdict} {_line(_usual(run) | why | own)}"[:BRIEF_WIDTH]
+
+
+def _usual(run):
+    if not run.figures:
+        return {}
     pair = run.figures["pair"]
-    figures = {
+    return {
         **dict(zip(("p50", "p99", "p999", "stall"), run.figures["latencies"].values())),
         "epochs": pair["epoch_changes"],
         "prot": round(pair["protected_share"], 2),
         "link": round(pair["link_mb_s"]),
     }
-    # The end of a long line is lost, so the reason for a failure comes before the rest.
-    why = {"why": run.problems[0][-40:]} if run.problems else {}
-    verdict = "FAILED" if run.problems else "ok"
-    return f"{run.name} {verdict} {_line(figures | why | own)}"[:BRIEF_WIDTH]
 
 
 def _perform(run):
@@ -100,7 +105,7 @@ def _perform(run):
         json.dump(record | {"loads": run.records}, file, indent=1)
     print(f"plots in {run.folder}", *(f"problem {each}" for each in run.problems), sep="\n")
     if own is not None:
-        print(*run.details, _line(own), *map(_line, run.figures.values()), sep="\n")
+        print(*run.details, _line(own), *map(_line, (run.figures or {}).values()), sep="\n")
     return own
 
 
@@ -123,7 +128,7 @@ def main(arguments):
             if given.brief:
                 print(briefs[-1])
             # After a failure the state of its cards is unknown.
-            if run.problems or not run.result["ok"]:
+            if run.problems or (run.result and not run.result["ok"]):
                 labs.close()
             failed |= bool(run.problems)
     if len(briefs) > 1 and not given.brief:

@@ -64,6 +64,10 @@ class Run:
         plot = f"{self.folder}/latency{suffix}.svg"
         write_plot(plot, title, self.timeline.rows, self.lab.faults, checkpoints)
 
+    def close_lab(self):
+        """For a scenario that starts labs of its own, and never calls `load`."""
+        self._labs.close()
+
     def at(self, seconds):
         """The Unix time in ms of that second of the measured part."""
         return self.began_unix_ms + seconds * 1000

@@ -5,6 +5,8 @@ target_include_directories(load_core PUBLIC ${PROJECT_SOURCE_DIR}/tools)
 
 add_executable(abreast-load connections.cc dialer.cc main.cc supervisor.cc worker.cc)
 target_link_libraries(abreast-load PRIVATE load_core)
+add_executable(cas-chains cas_chains.cc)
+target_link_libraries(cas-chains PRIVATE load_core)
 
 abreast_test(load_test
   SOURCES codec_test.cc histogram_test.cc ledger_test.cc report_test.cc workload_test.cc

@@ -1,0 +1,39 @@
+// Keeps a primary whose server has hung, or is crashing, from being copied over a healthy twin.
+//
+// A guest finishes batches even while its threads compute without end, so that alone shows nothing.
+// But it reports how many do (wire::Consumed::troubles). If the primary has more than the backup at
+// a cut, its guest stays in that batch until they are done. Should that take too long, it is a
+// guest that is stuck while its twin is ahead, and the primary yields.
+#pragma once
+
+#include "replica/role.h"
+
+namespace abreast::replica {
+
+class TroubleGuard {
+ public:
+  explicit TroubleGuard(Replica& replica) : replica_(replica) {}
+
+  void primary_consumed(const wire::Consumed& consumed);
+  void backup_consumed(const wire::Consumed& consumed);
+
+  // Time stands still in a batch, so a thread that spins until some moment needs a few more first.
+  bool delays_cut() const;
+  // Call before the guest is fed a cut that the backup will run too.
+  void guard(uint64_t cut);
+  // Lets the guest finish the cut as it is, if the backup is gone or too slow to say how it fared.
+  void advance(bool has_twin);
+
+ private:
+  void compare();
+  void allow(uint8_t troubles);
+
+  Replica& replica_;
+  uint8_t primary_troubles_ = 0;
+  uint8_t backup_troubles_ = 0;
+  std::optional<Time> worse_since_;    // by the awake clock
+  uint64_t cut_ = 0;                   // 0 once the guest has finished it
+  std::optional<Time> unheard_since_;  // until the backup has finished it
+};
+
+}  // namespace abreast::replica
