@@ -58,6 +58,9 @@ void read_keys(Document& file, Config& config) {
   file.optional("outbound.subnet").subnet(outbound.subnet);
 
   file.required("link.address").address(link.address);
+  if (Key gather = file.optional("link.gather_us"); gather.present()) {
+    gather.duration(link.gather.emplace(), 0us, 10'000us);
+  }
   file.required("link.certificate").path(link.certificate);
   file.required("link.key").path(link.key);
   file.required("link.authority").path(link.authority);

@@ -70,6 +70,7 @@ struct Overlay {
 
 struct Link {
   SocketAddress address;
+  std::optional<Duration> gather;  // by default it follows the round trip
   Path certificate;
   Path key;
   Path authority;

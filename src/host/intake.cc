@@ -15,11 +15,13 @@ constexpr int kMaxCrowdedLooks = 2;
 }  // namespace
 
 bool Intake::read(Time now, Duration wall_clock) {
+  if (now < resting_until_) return false;
   bool traffic = false;
   for (size_t count = 0; count < kMaxFramesAtOnce && node_.wants_frames(); ++count) {
     auto frame = port_.receive();
     if (!frame) {
       waited_ = {};
+      if (traffic) resting_until_ = now + link_.gather();
       break;
     }
     traffic |= frame->bytes.size() != kArpFrameBytes;  // the witness is not worth spinning for

@@ -14,6 +14,9 @@ class Intake {
   // Says whether there was any traffic. `wall_clock` is since 1970, as frames are stamped.
   bool read(Time now, Duration wall_clock);
 
+  // Until then frames are left to gather. The first after a lull never waits.
+  Time resting_until() const { return resting_until_; }
+
   uint64_t tagged_frames() const { return tagged_; }
 
  private:
@@ -32,6 +35,7 @@ class Intake {
   uint64_t tagged_ = 0;
   uint64_t admitted_ = 0;
   Duration waited_{};  // by the latest frame
+  Time resting_until_{};
   Counts last_look_;
   int crowded_looks_ = 0;
 };

@@ -2,6 +2,8 @@
 
 #include <sys/socket.h>
 
+#include "net/sockets.h"
+
 namespace abreast::host {
 namespace {
 
@@ -10,6 +12,11 @@ using replica::Channel;
 // So that a flood on the link can't keep the loop from its heartbeats.
 constexpr size_t kMaxMessagesAtOnce = 1024;
 constexpr size_t kMaxFlushBytes = 1 << 20;
+
+// Each answer waits for a round trip anyway, and each packet on a slow network costs more than its
+// bytes do: see journal/gathering-input.md.
+constexpr int kGathersInRoundTrip = 2;
+constexpr Duration kLongestGather = 500us;
 
 }  // namespace
 
@@ -25,6 +32,7 @@ void Link::hang_up() {
   sender_.reset();
   receiver_.reset();
   more_ = {};
+  gather_ = {};
   down_ = false;
   if (!peer_) return;
   // The other side should hear of it now, even if we are about to spend a while tidying up.
@@ -100,6 +108,8 @@ void Link::deliver_events(replica::Node& node) {
 
 void Link::connect(net::PeerLink peer, replica::Node& node) {
   peer_ = std::move(peer);
+  gather_ = config_.link.gather.value_or(
+      std::min(net::least_round_trip(peer_->control.fd()) / kGathersInRoundTrip, kLongestGather));
   more_ = {true, true};
   node.on_link_up();
 }

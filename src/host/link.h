@@ -27,6 +27,9 @@ class Link {
   uint64_t guest_faults() const { return sender_ ? sender_->guest_faults() : 0; }
   const mirror::Verdicts& verdicts() const { return verdicts_; }
 
+  // How long clients' packets should gather, so that they cross the link together.
+  Duration gather() const { return gather_; }
+
   // What to poll, and whether there is more to deliver even if nothing is ready.
   pollfd watch(replica::Channel channel) const;
   bool has_more() const { return more_[0] || more_[1]; }
@@ -49,6 +52,7 @@ class Link {
   uint64_t attempt_ = 0;  // the dial whose outcome is wanted
   std::optional<net::PeerLink> peer_;
   std::optional<net::PeerLink> hung_up_;  // kept until the node has done with its last message
+  Duration gather_{};
   bool down_ = false;
   std::array<bool, 2> more_{};
   mirror::Verdicts verdicts_;

@@ -58,7 +58,10 @@ void Loop::look(Time deadline) {
   watched_[kDoorbell] = {machine_.doorbell().fd(), POLLIN};
   watched_[kGuestWake] = {sleeps ? guest.wake_fd() : -1, POLLIN};
   watched_[kGuestExit] = {guest.exit_fd(), POLLIN};
-  watched_[kPort] = {sleeps && node_.wants_frames() ? machine_.port().fd() : -1, POLLIN};
+  bool resting = sleeps && Clock::now() < intake_.resting_until();
+  if (resting) deadline = std::min(deadline, intake_.resting_until());
+  watched_[kPort] = {sleeps && !resting && node_.wants_frames() ? machine_.port().fd() : -1,
+                     POLLIN};
   watched_[kControl] = machine_.link().watch(Channel::kControl);
   watched_[kStream] = machine_.link().watch(Channel::kStream);
 

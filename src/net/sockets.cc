@@ -1,8 +1,8 @@
 #include "net/sockets.h"
 
+#include <linux/tcp.h>
 #include <netinet/in.h>
 #include <netinet/ip.h>
-#include <netinet/tcp.h>
 
 #include "base/error.h"
 
@@ -80,6 +80,13 @@ Descriptor accept_connection(const Descriptor& listener, wire::Ipv4Address& from
   if (connection) tune_for_link(connection.get());
   from = {ntohl(remote.sin_addr.s_addr)};
   return connection;
+}
+
+Duration least_round_trip(int fd) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::microseconds(info.tcpi_min_rtt == UINT32_MAX ? 0 : info.tcpi_min_rtt);
 }
 
 void give_priority(int fd) {

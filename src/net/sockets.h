@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include "base/descriptor.h"
+#include "base/time.h"
 #include "config/socket_address.h"
 
 namespace abreast::net {
@@ -23,6 +24,9 @@ config::SocketAddress local_address(const Descriptor& socket);
 // These two give no descriptor, and set errno, if they fail.
 Descriptor start_connecting(config::SocketAddress address);
 Descriptor accept_connection(const Descriptor& listener, wire::Ipv4Address& from);
+
+// The shortest that the kernel has measured on a TCP connection. Zero if it has not.
+Duration least_round_trip(int fd);
 
 // Lets its packets pass others in this machine's queues, and in those of switches that care.
 void give_priority(int fd);
