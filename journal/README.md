@@ -9,3 +9,4 @@ One file for each key decision: the problem, what was tried, the numbers, and wh
 | **I/O and tools** | [link, port and etcd](link-packet-port-and-etcd-client.md), [the lab's network](the-labs-network.md), [checking every answer](checking-every-answer-as-it-comes.md) |
 | **Evidence** | [simulator](simulator.md), [model](spin-model.md), [fault tests](fault-tests.md), [fuzzing](fuzzing.md), [independent review](independent-review.md) |
 | **Speed** | [the baseline](baseline.md), [finding dirty pages](finding-dirty-pages.md), [checkpoint spacing](checkpoint-spacing.md), [heavy dirtying](heavy-dirtying.md), [overload](overload.md) |
+| **Separate machines** | [an overlay](an-overlay-for-routed-networks.md), [unlike processors](unlike-processors.md), [gathering input](gathering-input.md), [sending words](sending-words-not-lines.md) |

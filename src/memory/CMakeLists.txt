@@ -1,5 +1,5 @@
 abreast_library(memory
-  SOURCES delta.cc open_pages.cc page.cc page_hash_avx2.cc restorer.cc
+  SOURCES delta.cc open_pages.cc packed_line.cc page.cc page_hash_avx2.cc restorer.cc
   USES base)
 target_compile_definitions(memory PRIVATE XXH_INLINE_ALL)
 set_source_files_properties(page_hash_avx2.cc PROPERTIES COMPILE_OPTIONS -mavx2)

@@ -1,6 +1,7 @@
 #include "memory/delta.h"
 
 #include "base/planted.h"
+#include "memory/packed_line.h"
 
 namespace abreast::memory {
 namespace {
@@ -8,12 +9,14 @@ namespace {
 constexpr int kLinesOfRewrittenPage = 60;
 constexpr std::array<uint8_t, kPageBytes> kZeros{};
 
-void append_page(const Image& image, const PageHeader& header, Buffer& delta) {
+// `pack(offset of a line, where to put it)` returns the end of what it put there.
+template <typename Pack>
+void append_page(const PageHeader& header, Buffer& delta, Pack pack) {
+  std::array<uint8_t, kPageBytes / kLineBytes * kMaxPackedLineBytes> packed;
+  uint8_t* end = packed.data();
+  for_each_line(header.lines, [&](size_t offset) { end = pack(offset, end); });
   append(delta, bytes_of(header));
-  const uint8_t* shadow = image.shadow_page(header.page);
-  for_each_run(header.lines, [&](size_t offset, size_t bytes) {
-    append(delta, {shadow + offset, bytes});
-  });
+  append(delta, {packed.data(), end});
 }
 
 }  // namespace
@@ -23,20 +26,33 @@ void append_delta(const Image& image, Pages pages, Buffer& delta, PageList* rewr
   compare_pages(image, pages, share, [&](size_t index, LineMask lines) {
     if (lines == 0) return;
     PageNumber page = pages[index];
-    // A live line is read only once more, so what is sent is what the shadow has.
-    copy_lines(image.shadow_page(page), image.live_page(page), lines);
-    if (planted(Bug::kLostPage) && page == pages[pages.size() / 2] && pages.size() < 256) return;
-    if (rewritten != nullptr && std::popcount(lines) >= kLinesOfRewrittenPage) {
-      rewritten->push_back(page);
-    } else {
-      append_page(image, {.page = page, .lines = lines}, delta);
+    uint8_t* shadow = image.shadow_page(page);
+    const uint8_t* live = image.live_page(page);
+    if (planted(Bug::kLostPage) && page == pages[pages.size() / 2] && pages.size() < 256) {
+      return copy_lines(shadow, live, lines);
     }
+    if (rewritten != nullptr && std::popcount(lines) >= kLinesOfRewrittenPage) {
+      copy_lines(shadow, live, lines);
+      return rewritten->push_back(page);
+    }
+    append_page({.page = page, .lines = lines}, delta, [&](size_t offset, uint8_t* packed) {
+      // The line is packed from the shadow, so what is sent is what that has, whatever the guest
+      // writes meanwhile.
+      std::array<uint8_t, kLineBytes> old;
+      std::memcpy(old.data(), shadow + offset, kLineBytes);
+      std::memcpy(shadow + offset, live + offset, kLineBytes);
+      return pack_line(shadow + offset, old.data(), packed);
+    });
   });
 }
 
 void append_replacements(const Image& image, Pages pages, Buffer& delta) {
   for (PageNumber page : pages) {
-    append_page(image, {page, 1, differing_lines(image.shadow_page(page), kZeros.data())}, delta);
+    const uint8_t* shadow = image.shadow_page(page);
+    append_page({page, 1, differing_lines(shadow, kZeros.data())}, delta,
+                [&](size_t offset, uint8_t* packed) {
+                  return pack_line(shadow + offset, kZeros.data(), packed);
+                });
   }
 }
 

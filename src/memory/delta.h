@@ -1,7 +1,7 @@
 // The primary's half of a checkpoint: what has changed in its image.
 //
 // Both replicas keep a shadow, and the two are equal once every delta has arrived. A delta is a run
-// of pages, each a PageHeader followed by the lines that it names.
+// of pages, each a PageHeader followed by the lines that it names, as in packed_line.h.
 #pragma once
 
 #include "memory/crew.h"
@@ -10,7 +10,7 @@ namespace abreast::memory {
 
 struct PageHeader {
   PageNumber page = 0;
-  uint32_t replaces = 0;  // if set, the lines that it doesn't name are zeros
+  uint32_t replaces = 0;  // if set, its lines change a page of zeros
   LineMask lines = 0;
 };
 

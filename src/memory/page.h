@@ -39,16 +39,6 @@ void for_each_line(LineMask lines, Visit visit) {
   for (; lines != 0; lines &= lines - 1) visit(std::countr_zero(lines) * kLineBytes);
 }
 
-// The same for each run of neighbouring lines, with its length in bytes as well.
-template <typename Visit>
-void for_each_run(LineMask lines, Visit visit) {
-  while (lines != 0) {
-    int first = std::countr_zero(lines);
-    visit(first * kLineBytes, std::countr_one(lines >> first) * kLineBytes);
-    lines &= lines + (LineMask{1} << first);
-  }
-}
-
 inline void copy_lines(uint8_t* to_page, const uint8_t* from_page, LineMask lines) {
   for_each_line(
       lines, [&](size_t offset) { std::memcpy(to_page + offset, from_page + offset, kLineBytes); });

@@ -1,6 +1,7 @@
 #include "memory/restorer.h"
 
 #include "base/planted.h"
+#include "memory/packed_line.h"
 
 namespace abreast::memory {
 
@@ -21,7 +22,8 @@ bool Restorer::apply(Bytes delta) {
   for (Reader reader(delta); !reader.done();) {
     auto header = reader.take<PageHeader>();
     if (!header || header->page >= image_.pages()) return false;
-    auto lines = reader.take_bytes(std::popcount(header->lines) * kLineBytes);
+    auto bytes = measure_packed_lines(reader.rest(), std::popcount(header->lines));
+    auto lines = bytes ? reader.take_bytes(*bytes) : std::nullopt;
     if (!lines) return false;
     changes_.push_back({*header, lines->data()});
     __builtin_prefetch(&stale_[header->page]);
@@ -48,17 +50,17 @@ void Restorer::apply_change(Change& change) const {
   const PageHeader& header = change.header;
   uint8_t* live = image_.live_page(header.page);
   uint8_t* shadow = image_.shadow_page(header.page);
-  const uint8_t* line = change.lines;
-  if (header.replaces != 0 && ~header.lines != 0) std::memset(shadow, 0, kPageBytes);
+  const uint8_t* packed = change.lines;
+  if (header.replaces != 0) std::memset(shadow, 0, kPageBytes);
   LineMask differing = 0;
   for_each_line(header.lines, [&](size_t offset) {
-    std::memcpy(shadow + offset, line, kLineBytes);
+    packed = unpack_line(packed, shadow + offset);
+    const uint8_t* line = shadow + offset;
     if (planted(Bug::kTornCheckpoint)) std::memcpy(live + offset, line, kLineBytes);
     // If the guest is writing this line just now, the page will be reviewed again.
     if (header.replaces == 0 && std::memcmp(live + offset, line, kLineBytes) != 0) {
       differing |= LineMask{1} << offset / kLineBytes;
     }
-    line += kLineBytes;
   });
   change.differing = header.replaces != 0 ? differing_lines(live, shadow) : differing;
 }

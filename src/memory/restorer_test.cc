@@ -7,6 +7,7 @@
 #include <set>
 
 #include "memory/delta.h"
+#include "memory/packed_line.h"
 
 namespace abreast::memory {
 namespace {
@@ -63,12 +64,12 @@ TEST(Page, EveryByteBelongsToItsLine) {
   }
 }
 
-TEST(Delta, HoldsOnlyTheLinesThatChanged) {
+TEST(Delta, HoldsOnlyTheWordsThatChanged) {
   Memory memory(8);
   memory.write(5, 1);
   memory.write(kPageBytes - 1, 1);
   memory.write(kPageBytes, 0);
-  EXPECT_EQ(memory.take_delta().size(), sizeof(PageHeader) + 2 * kLineBytes);
+  EXPECT_EQ(memory.take_delta().size(), sizeof(PageHeader) + 2 * (sizeof(WordMask) + kWordBytes));
   memory.write(5, 1);
   EXPECT_EQ(memory.take_delta(), Buffer{});
 }

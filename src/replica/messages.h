@@ -87,7 +87,7 @@ struct Message {
 };
 
 // Rises whenever any message changes, those of the image included.
-inline constexpr uint32_t kLinkVersion = 4;
+inline constexpr uint32_t kLinkVersion = 5;
 inline constexpr size_t kMaxOffsetsInMessage = 32768;
 
 void send_message(Machine& machine, const Message& message);
