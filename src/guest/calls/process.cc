@@ -1,5 +1,6 @@
 #include "guest/calls/process.h"
 
+#include <linux/capability.h>
 #include <sys/prctl.h>
 
 #include <cstdio>
@@ -76,6 +77,8 @@ long sys_prctl(int operation, char* name) {
     case PR_GET_NAME:
       std::ranges::copy(running_thread->name, name);
       return 0;
+    case PR_CAPBSET_READ:  // libcap counts the capabilities this way, as it is loaded
+      return reinterpret_cast<uintptr_t>(name) <= CAP_LAST_CAP ? 0 : -EINVAL;
     // A guest stays as it was started: without core dumps or new privileges, tied to its host.
     case PR_SET_DUMPABLE:
     case PR_GET_DUMPABLE:
