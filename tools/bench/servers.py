@@ -8,7 +8,7 @@ import contextlib
 from typing import Callable, NamedTuple
 
 from bench.watcher import Watcher
-from lab import memcached
+from lab import memcached, redis_server
 from lab.driver import Lab
 
 MODES = {"kernel": "bare", "solo": "solo", "lockstep": "protected"}
@@ -33,7 +33,13 @@ def _memcached():
         yield Server(example.command, example.settings, measure)
 
 
+@contextlib.contextmanager
+def _redis():
+    yield Server(redis_server.command(), [], redis_server.measure)
+
+
 SERVERS = {
+    "redis": ("redis-benchmark's INCR of 10,000 keys on 50 connections", _redis),
     "memcached": ("four workers; gets and cas on 50 connections", _memcached),
 }
 

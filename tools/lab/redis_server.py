@@ -1,11 +1,17 @@
 """Debian's Redis as a lab's guest, and its own clients."""
 
+import csv
 import os
 
+from lab import LabError
 from lab.layout import ROOT, SERVICE_ADDRESS
 
 PORT = 6379
 WHERE = ["-h", SERVICE_ADDRESS, "-p", str(PORT)]
+TRIAL_REQUESTS = 50_000
+SUM_OF_ALL = """local sum = 0
+for _, key in ipairs(redis.call('KEYS', '*')) do sum = sum + redis.call('GET', key) end
+return sum"""
 
 
 def command(*more):
@@ -14,3 +20,28 @@ def command(*more):
         settings = [line.split() for line in file if line.strip() and not line.startswith("#")]
     words = [word for name, value in settings for word in (f"--{name}", value.strip('"'))]
     return ["/usr/bin/redis-server", *words, "--dir", "/", *more]
+
+
+def _run(lab, program, *words, timeout_s=60):
+    result = lab.run_on("clients", [program, *WHERE, *map(str, words)], timeout_s)
+    if result.returncode:
+        raise LabError(f"{program} failed: {result.stderr.strip()}")
+    return result.stdout
+
+
+def measure(lab, seconds):
+    """Requests a second and p99 in ms. The counters must add up to the requests that were sent."""
+
+    def count_up(requests):
+        words = f"--csv -c 50 -r 10000 -n {requests} INCR key:__rand_int__".split()
+        output = _run(lab, "redis-benchmark", *words, timeout_s=60 + 10 * seconds)
+        (row,) = csv.DictReader(output.splitlines())
+        return float(row["rps"]), float(row["p99_latency_ms"])
+
+    # redis-benchmark can only be told how many requests to send, not for how long.
+    requests = round(count_up(TRIAL_REQUESTS)[0] * seconds)
+    figures = count_up(requests)
+    counted = int(_run(lab, "redis-cli", "EVAL", SUM_OF_ALL, 0))
+    if counted != TRIAL_REQUESTS + requests:
+        raise LabError(f"Redis counted {counted} of {TRIAL_REQUESTS + requests} requests.")
+    return figures
