@@ -53,6 +53,7 @@ TEST_F(NodeTest, PrimaryWithAThreadThatSpinsStillDropsABackupThatHangsAtTheCut) 
   pair.run(100ms);
   b().guest_hung = true;
   ASSERT_TRUE(a().node().request_checkpoint());
+  pair.run(5ms);
   send("?");
   EXPECT_TRUE(receives_within("A", 1s));
 }
@@ -144,6 +145,15 @@ class PeriodicNodeTest : public support::PairFixture {
  protected:
   PeriodicNodeTest() : PairFixture({.mode = Mode::kPeriodic}) {}
 };
+
+TEST_F(PeriodicNodeTest, PrimaryYieldsForAThreadThatHangsUnlessTheBackupJoinedWithIt) {
+  a().guest().troubles = b().guest().troubles = 1;
+  send("?");
+  ASSERT_TRUE(serves_within('B', 600ms));
+  ASSERT_TRUE(pair.run_until_protected());
+  EXPECT_EQ(pair.ask(pair.connect(), "?"), "B");
+  EXPECT_TRUE(b().status().is_protected);
+}
 
 TEST_F(PeriodicNodeTest, ReleasesOnlyWhatACheckpointHolds) {
   EXPECT_EQ(ask("?"), "A");

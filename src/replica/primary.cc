@@ -53,16 +53,15 @@ Time Primary::advance() {
     comparator_.look_for_stuck(clocks.awake);
   }
 
-  troubles_.advance(has_twin());
+  troubles_.advance();
   bool may_checkpoint = checkpointer_ && sick == Sickness::kNone && !seat_.swapping();
   if (may_checkpoint) next = std::min(next, checkpointer_->advance());
   if (first_batch_due_) {
     // What a promoted guest sends again must not fall into the moment before the vote is in.
     first_batch_due_ = !founding_ && !clients.has_vote() && !replica_.settings.pause_when_alone;
     if (!first_batch_due_) issue_batch(wire::Batch::kResend);
-  } else if (may_checkpoint && checkpointer_->wants_cut() &&
-             !(has_twin() && troubles_.delays_cut())) {
-    if (has_twin()) troubles_.guard(guest_.last_fed() + 1);
+  } else if (may_checkpoint && checkpointer_->wants_cut() && !troubles_.delays_cut()) {
+    troubles_.guard(guest_.last_fed() + 1);
     issue_batch(wire::Batch::kCut);
   } else if (!batcher_.empty() || (takes_input() && clocks.now >= next_tick())) {
     issue_batch(0);

@@ -43,8 +43,6 @@ class Primary : public Role {
   std::optional<std::string> peer_fault() const;
   Sickness sickness() const;
   Time vote_until() const;
-  // A backup runs the same batches, and could take over.
-  bool has_twin() const { return batcher_.mirroring() && seat_.record().backup; }
   bool started() const { return guest_.consumed() >= first_batch_; }
 
   Guest& guest_;

@@ -7,7 +7,11 @@ constexpr Duration kLongestWaitForBackup = 200ms;
 
 void TroubleGuard::primary_consumed(const wire::Consumed& consumed) {
   primary_troubles_ = consumed.troubles;
-  if (consumed.batch >= cut_) cut_ = 0;
+  if (consumed.batch == cut_) {
+    backup_troubles_ = consumed.troubles;
+    cut_ = 0;
+    unheard_since_.reset();
+  }
   compare();
 }
 
@@ -26,21 +30,21 @@ void TroubleGuard::compare() {
 }
 
 bool TroubleGuard::delays_cut() const {
-  return worse_since_ && replica_.clocks.awake < *worse_since_ + kLongestCutDelay;
+  return worse_since_ && has_backup() && replica_.clocks.awake < *worse_since_ + kLongestCutDelay;
 }
 
 void TroubleGuard::guard(uint64_t cut) {
   cut_ = cut;
+  if (!has_backup()) return allow(UINT8_MAX);
+  if (replica_.settings.mode == Mode::kPeriodic) return allow(backup_troubles_);
   allow(0);
   unheard_since_ = replica_.clocks.awake;
 }
 
-void TroubleGuard::advance(bool has_twin) {
+void TroubleGuard::advance() {
   if (cut_ == 0) return;
   bool too_slow = unheard_since_ && replica_.clocks.awake > *unheard_since_ + kLongestWaitForBackup;
-  if (has_twin && !too_slow) return;
-  allow(UINT8_MAX);
-  cut_ = 0;
+  if (too_slow || !has_backup()) allow(UINT8_MAX);
 }
 
 void TroubleGuard::allow(uint8_t troubles) {

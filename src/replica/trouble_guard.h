@@ -3,7 +3,8 @@
 // A guest finishes batches even while its threads compute without end, so that alone shows nothing.
 // But it reports how many do (wire::Consumed::troubles). If the primary has more than the backup at
 // a cut, its guest stays in that batch until they are done. Should that take too long, it is a
-// guest that is stuck while its twin is ahead, and the primary yields.
+// guest that is stuck while its twin is ahead, and the primary yields. In periodic mode the backup
+// doesn't run, so it has as many as the primary had at the last cut.
 #pragma once
 
 #include "replica/role.h"
@@ -19,12 +20,14 @@ class TroubleGuard {
 
   // Time stands still in a batch, so a thread that spins until some moment needs a few more first.
   bool delays_cut() const;
-  // Call before the guest is fed a cut that the backup will run too.
+  // Call before the guest is fed a cut.
   void guard(uint64_t cut);
-  // Lets the guest finish the cut as it is, if the backup is gone or too slow to say how it fared.
-  void advance(bool has_twin);
+  // Lets the guest finish the cut as it is, if there is no backup to take over, or it is too slow
+  // to say how it fared.
+  void advance();
 
  private:
+  bool has_backup() const { return replica_.seat->record().backup.has_value(); }
   void compare();
   void allow(uint8_t troubles);
 

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <atomic>
+#include <csignal>
 #include <cstdio>
 #include <mutex>
 #include <string>
@@ -41,6 +42,10 @@ __attribute__((target_clones("avx512f", "avx2", "default"))) void spin(uint64_t 
   }
 }
 
+void watch_the_clock() {
+  for (timespec now; spinning && clock_gettime(CLOCK_MONOTONIC, &now) == 0;) ++spins;
+}
+
 std::string answer(const std::string& command) {
   if (command == "count") {
     std::lock_guard lock(mutex);
@@ -55,6 +60,11 @@ std::string answer(const std::string& command) {
     spinning = true;
     std::thread(spin, spins + gettid()).detach();
   }
+  if (command == "watch") {
+    spinning = true;
+    std::thread(watch_the_clock).detach();
+  }
+  if (command == "linger") std::signal(SIGSEGV, [](int) { sleep(60); });
   if (command == "fuse") return std::to_string(reinterpret_cast<uintptr_t>(&fuse));
   if (command == "wait" || (command == "risk" && fuse)) {
     spinning = true;

@@ -122,6 +122,31 @@ TEST(Threads, AGuardedCutWaitsUntilTheHostAllowsForOneThatSpins) {
   EXPECT_TRUE(allowed);
 }
 
+TEST(Threads, ThatWatchTheClockStopAtTheSameReadingInTwins) {
+  auto history = [] {
+    Threaded server;
+    server.ask("watch");
+    // Its first turn is long, and on a busy machine a timer may end that.
+    do {
+      server.guest.run();
+    } while (server.guest.troubles() > 0);
+    uint64_t before = std::stoull(server.ask("spins"));
+    for (int round = 0; round < 10; ++round) server.guest.run();
+    return std::stoull(server.ask("spins")) - before;
+  };
+  uint64_t readings = history();
+  EXPECT_EQ(history(), readings);
+  EXPECT_THAT(readings, testing::AllOf(testing::Gt(10U), testing::Lt(10'000U)));
+}
+
+TEST(Threads, OneThatIsHandlingAFaultCountsAsATrouble) {
+  Threaded server;
+  for (const char* command : {"linger", "guard"}) server.ask(command);
+  EXPECT_EQ(server.guest.troubles(), 0);
+  EXPECT_EQ(server.ask("touch"), "");
+  EXPECT_EQ(server.guest.troubles(), 1);
+}
+
 TEST(GuardPages, ComeAndGoWithACheckpoint) {
   Threaded guarded;
   Threaded open;

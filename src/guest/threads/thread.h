@@ -16,6 +16,7 @@ namespace abreast::guest {
 
 inline constexpr int kProcessId = 2;  // and so the first thread's
 inline constexpr size_t kMaxThreads = 16384;
+inline constexpr int kGlancesBetweenPolls = 1 << 16;  // see spend()
 
 enum class Woken : uint8_t { kByEvent, kByDeadline, kBySignal };
 
@@ -27,6 +28,7 @@ struct Thread final : Timer, heap::Allocated {
   uintptr_t local_storage = 0;  // the base of the FS segment
   uint64_t effort_batch = 0;    // the batch to which `effort_left` belongs
   int effort_left = 0;
+  int glances_left = kGlancesBetweenPolls;
   bool waiting = false;
   Woken woken = Woken::kByEvent;
   ThreadSignals signals;

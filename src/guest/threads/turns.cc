@@ -18,6 +18,8 @@ namespace {
 using Queue = List<Thread, &Thread::turn_link>;
 
 constexpr int kEffortPerBatch = 1 << 16;
+// For a thread that keeps on glancing. Each batch waits for that, however many are queueing.
+constexpr int kGlancesPerBatch = 512;
 constexpr uint32_t kPatienceTicks = 2;
 // Preempting a lone thread lets no other run, and usually costs a checkpoint.
 constexpr uint32_t kLonePatienceTicks = 10;
@@ -120,6 +122,7 @@ Woken suspend_until(int64_t deadline_ns) {
   if (thread.signals.need_attention && has_signal_to_handle(thread)) return Woken::kBySignal;
   if (deadline_ns != kNever) thread.set(deadline_ns);
   thread.waiting = true;
+  thread.glances_left = kGlancesBetweenPolls;
   thread.effort_left -= static_cast<int>(Effort::kPoll);
   run_others();
   return thread.woken;
@@ -148,6 +151,12 @@ void end_running_thread() {
 
 void yield_turn() {
   queue_for(*running_thread).push_back(*running_thread);
+  run_others();
+}
+
+void pause_glancing() {
+  running_thread->glances_left = kGlancesPerBatch;
+  deferred->push_back(*running_thread);
   run_others();
 }
 

@@ -25,14 +25,21 @@ void give_turn(Thread& thread);
 // asking uses up a budget, and without any it waits for the next batch: at the same call in both
 // twins. Others may run during this call.
 enum class Effort {
-  kGlance = 1,        // reading a clock, or an EAGAIN
+  kGlance = 0,        // reading a clock, or an EAGAIN; these have a budget of their own
   kPoll = 64,         // polling, whatever the result, or waiting
   kFruitless = 4096,  // polling in vain, yielding, or sleeping for no time
 };
 void yield_turn();
+void pause_glancing();
 inline void spend(Effort effort) {
-  running_thread->effort_left -= static_cast<int>(effort);
-  if (running_thread->effort_left < 0 || effort == Effort::kFruitless) yield_turn();
+  Thread& thread = *running_thread;
+  if (effort == Effort::kGlance) {
+    if (--thread.glances_left < 0) pause_glancing();
+    return;
+  }
+  thread.glances_left = kGlancesBetweenPolls;
+  thread.effort_left -= static_cast<int>(effort);
+  if (thread.effort_left < 0 || effort == Effort::kFruitless) yield_turn();
 }
 
 // After how many ticks of the watchdog in one batch the running thread should be preempted.
