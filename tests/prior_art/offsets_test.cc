@@ -82,14 +82,14 @@ TEST(Case10, ClientsAckCannotBeatTheBackupsSynAck) {
   expect_working(twins, flow);
 }
 
-// Outbound connections don't exist yet. Until they do, none can be opened without an offset.
-TEST(Case10, OutboundConnectionsAreNotOpened) {
+TEST(Case10, OutboundConnectionGetsAnOffsetBeforeItsSynLeaves) {
   Twins twins;
-  wire::Segment syn = lockstep::segment_to(Flow{}.tuple);
-  syn.flags = wire::kSyn;
-  for (Side side : {kPrimary, kBackup}) twins.send_packet(side, {.incarnation = 1}, packet_of(syn));
+  Flow link{.incarnation = wire::kDialled | 1};
+  twins.send(kPrimary, link, kDial);
   EXPECT_EQ(twins.release(), Lines{});
-  expect_empty(twins);
+  twins.send(kBackup, link, kDial);
+  EXPECT_EQ(twins.release(), Lines{"SYN"});
+  expect_working(twins, link);
 }
 
 void expect_forgotten_after(uint8_t flag) {

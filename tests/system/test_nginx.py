@@ -40,12 +40,12 @@ class Https(NginxTest):
             assert piece, "The download ended before the ordeal did."
             digest.update(piece)
 
-        with subprocess.Popen(command, stdout=subprocess.PIPE) as curl:
-            self.addCleanup(curl.kill)
-            with Wrk(lab, self.site, CONNECTIONS, pause_ms=10) as wrk:
-                with Repeating(read_a_little, pause_s=0.01) as download:
-                    self.ordeal(lab, wrk.progress, download.progress)
-            digest.update(curl.stdout.read())
+        curl = self.enterContext(subprocess.Popen(command, stdout=subprocess.PIPE, bufsize=0))
+        self.addCleanup(curl.kill)
+        with Wrk(lab, self.site, CONNECTIONS, pause_ms=10) as wrk:
+            with Repeating(read_a_little, pause_s=0.01) as download:
+                self.ordeal(lab, wrk.progress, download.progress)
+        digest.update(curl.communicate(timeout=120)[0])
         self.assertEqual(curl.returncode, 0)
         self.assertEqual(digest.hexdigest(), hashlib.sha256(content).hexdigest())
         # curl has one, and wrk makes one more to see that the address works.

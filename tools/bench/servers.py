@@ -1,17 +1,22 @@
 """Debian's own servers under a client of their own: bare, solo and protected.
 
 To add one, write a context manager that prepares it and yields a `Server`, and give it a row in
-SERVERS. Its clients are closed loops, so the p99 is that at the highest throughput.
+SERVERS. Most clients are closed loops, so the p99 is that at the highest throughput.
 """
 
 import contextlib
+import functools
 from typing import Callable, NamedTuple
 
+from bench.scenarios import P99_LIMIT_MS
 from bench.watcher import Watcher
-from lab import memcached, redis_server
+from lab import gateways, memcached, redis_server
+from lab.clients import Load
 from lab.driver import Lab
+from lab.wrk import Wrk
 
 MODES = {"kernel": "bare", "solo": "solo", "lockstep": "protected"}
+GATEWAY_CARDS, GATEWAY_RATE_STEP = 100_000, 10_000
 
 
 class Server(NamedTuple):
@@ -38,8 +43,49 @@ def _redis():
     yield Server(redis_server.command(), [], redis_server.measure)
 
 
+@contextlib.contextmanager
+def _nginx(*options):
+    def measure(lab, seconds):
+        with Wrk(lab, site, 64, seconds=round(seconds), threads=2, options=options) as wrk:
+            pass
+        return wrk.result["rate"], wrk.result["p99_ms"]
+
+    with gateways.Site() as site:
+        yield Server(site.command, site.settings, measure)
+
+
+@contextlib.contextmanager
+def _gateway(server):
+    """The load is open loop, so this gives the highest of some rising rates that p99 bore."""
+
+    def measure(lab, seconds):
+        shape = {"connections": 1000, "duration": seconds / 5, "warm_up": 0.5, "max_stall_ms": None}
+        steps = []
+        # One bad step may be chance.
+        while len(steps) < 2 or min(p99_ms for _, p99_ms in steps[-2:]) <= P99_LIMIT_MS:
+            rate = GATEWAY_RATE_STEP * (len(steps) + 1)
+            with gateways.issuer(lab, GATEWAY_CARDS):
+                with Load(lab, cards=GATEWAY_CARDS, rate=rate, **shape) as load:
+                    pass
+            steps.append((load.result["rate"], load.result["p99_ms"]))
+        return steps[max(0, len(steps) - 3)]
+
+    with gateways.Example(server, "gateway") as example:
+        yield Server(example.command, example.settings, measure)
+
+
 SERVERS = {
     "redis": ("redis-benchmark's INCR of 10,000 keys on 50 connections", _redis),
+    "nginx": ("HTTPS, a page of 1 KiB to wrk on 64 keep-alive connections", _nginx),
+    "nginx-handshakes": (
+        "the same with a new connection for each request",
+        functools.partial(_nginx, "-H", "Connection: close"),
+    ),
+    "nginx-gateway": (
+        "1,000 clients, each with a link to an unreplicated authorizer",
+        functools.partial(_gateway, "nginx"),
+    ),
+    "haproxy-gateway": ("the same through HAProxy", functools.partial(_gateway, "haproxy")),
     "memcached": ("four workers; gets and cas on 50 connections", _memcached),
 }
 
