@@ -12,7 +12,7 @@ SCRIPT = os.path.join(os.path.dirname(__file__), "wrk.lua")
 
 
 class Wrk:
-    """Asks for a `Site`'s page inside `with`, or for `seconds`. Afterwards `result` has its figures.
+    """Asks for a `Site`'s page inside `with`, or for `seconds`. Then `result` has its figures.
 
     Leaving the block raises LabError if an answer was wrong or took 2 s, or a connection broke.
     """
