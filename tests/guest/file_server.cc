@@ -27,6 +27,7 @@ std::string answer(const std::string& line) {
     return outcome(file = open(word.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644));
   if (verb == "write") return outcome(write(file, word.data(), word.size()));
   if (verb == "resize") return outcome(ftruncate(file, std::stol(word)));
+  if (verb == "touch") return outcome(close(open(word.c_str(), O_RDONLY)));
   if (verb == "fork") return outcome(fork());
   if (verb == "crc") {
     static void* function = dlsym(dlopen("libz.so.1", RTLD_NOW), "crc32");

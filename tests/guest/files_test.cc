@@ -144,6 +144,20 @@ TEST_F(Files, AnOpenFileIsReadOnOnlyFromAnEqualCopy) {
   EXPECT_EQ(before.ask("read 2"), "EIO\n");
 }
 
+TEST_F(Files, AnOpenFileThatIsReplacedCanBeReadToItsEnd) {
+  put("prices", "abcdef");
+  Session session(in_folder());
+  session.client.ask("open prices");
+  put("new", "uvwxyz");
+  fs::rename(folder_ / "new", folder_ / "prices");
+  // Far more than a machine keeps open.
+  for (int number = 0; number < 4000; ++number) {
+    put(std::to_string(number), "");
+    ASSERT_EQ(session.client.ask("touch " + std::to_string(number)), "ok\n");
+  }
+  EXPECT_EQ(session.client.ask("read 9"), "abcdef\n");
+}
+
 TEST_F(Files, AServerThatForksAsItStartsIsEndedWithTheReason) {
   Driver guest(in_folder({"file_server", "daemon"}));
   EXPECT_EQ(guest.run_to_exit(), "exited with status 1");

@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "guest/core/immortal.h"
@@ -16,6 +17,7 @@ namespace {
 
 // Reading more of a cold file could keep the guest from its batches for too long.
 constexpr int64_t kMaxSignedBytes = 4 << 20;
+constexpr size_t kSlotsPerKey = 8;
 constexpr int kAlways = O_NONBLOCK | O_NOCTTY;
 
 uint64_t hash_of(Bytes bytes, uint64_t seed) {
@@ -26,13 +28,29 @@ uint64_t key_for(std::string_view path, uint64_t signature) {
   return hash_of({reinterpret_cast<const uint8_t*>(path.data()), path.size()}, signature);
 }
 
-OpenedFile& slot_for(uint64_t key) {
-  return machine().opened_files[key % machine().opened_files.size()];
+// How many of the server's open files have keys in each class. It is in the image, and so is right
+// after a restore too.
+std::array<uint32_t, 1024> users;
+
+uint32_t& users_like(uint64_t key) { return users[(key >> 32) % users.size()]; }
+
+std::span<OpenedFile> slots_for(uint64_t key) {
+  auto& slots = machine().opened_files;
+  return std::span(slots).subspan(key % (slots.size() / kSlotsPerKey) * kSlotsPerKey, kSlotsPerKey);
 }
 
+// This machine's descriptor, or -1.
+long find_open(uint64_t key) {
+  auto slot = std::ranges::find(slots_for(key), key, &OpenedFile::key);
+  return slot == slots_for(key).end() ? -1 : slot->fd;
+}
+
+// Spares the files that the server has open: one that has been replaced can't be opened again.
 long keep_open(uint64_t key, long fd) {
   if (fd < 0) return fd;
-  OpenedFile& slot = slot_for(key);
+  OpenedFile& slot = *std::ranges::min_element(slots_for(key), {}, [&](const OpenedFile& other) {
+    return other.key == key ? -2L : other.key == 0 ? -1L : long{users_like(other.key)};
+  });
   if (slot.key != 0) kernel(SYS_close, slot.fd);
   slot = {key, static_cast<int>(fd)};
   return fd;
@@ -63,7 +81,7 @@ uint64_t signature_of(long fd, const struct stat& status) {
   return signature;
 }
 
-// Leaves the file open in the slot for its path and signature, and gives that key.
+// Leaves the file open in a slot for its path and signature, and gives that key.
 long open_and_sign(const char* path, struct stat& status, uint64_t& key) {
   long fd = kernel(SYS_open, path, O_RDONLY | kAlways);
   if (fd < 0) return fd;
@@ -72,50 +90,56 @@ long open_and_sign(const char* path, struct stat& status, uint64_t& key) {
   return keep_open(key, fd);
 }
 
-class DiskFile final : public StoredFile {
+// What a file that is read has in common with a log.
+class OnDisk : public StoredFile {
  public:
-  DiskFile(std::string_view path, const struct stat& status, uint64_t key)
-      : StoredFile(O_RDONLY), path_(path), status_(status), key_(key) {}
-
-  long ensure_open() const {
-    if (slot_for(key_).key == key_) return 0;
-    struct stat status {};
-    uint64_t found = 0;
-    open_and_sign(path_.for_kernel(), status, found);
-    return found == key_ ? 0 : report_unlike_file(path_.for_kernel());
+  OnDisk(int flags, std::string_view path, const struct stat& status, uint64_t key)
+      : StoredFile(flags), path_(path), status_(status), key_(key) {
+    ++users_like(key_);
   }
+  ~OnDisk() override { --users_like(key_); }
 
-  long read_at(MutableBytes destination, int64_t offset) override {
-    if (long failure = ensure_open()) return failure;
-    // Whatever has been added since it was signed may be on this machine alone.
-    size_t count = std::min<size_t>(destination.size(), std::max(size() - offset, 0L));
-    if (count == 0) return 0;
-    return kernel(SYS_pread64, slot_for(key_).fd, destination.data(), count, offset);
-  }
   int64_t size() const override { return status_.st_size; }
   long describe(struct stat& status) override {
     status = status_;
     return 0;
   }
 
-  ListLink link;
-
- private:
+ protected:
   KeptPath path_;
   struct stat status_;
   uint64_t key_;
 };
 
+class DiskFile final : public OnDisk {
+ public:
+  using OnDisk::OnDisk;
+
+  long real_fd() const {
+    if (long fd = find_open(key_); fd >= 0) return fd;
+    struct stat status {};
+    uint64_t found = 0;
+    long fd = open_and_sign(path_.for_kernel(), status, found);
+    return found == key_ ? fd : report_unlike_file(path_.for_kernel());
+  }
+
+  long read_at(MutableBytes destination, int64_t offset) override {
+    long fd = real_fd();
+    // Whatever has been added since it was signed may be on this machine alone.
+    size_t count = std::min<size_t>(destination.size(), std::max(size() - offset, 0L));
+    return fd < 0 ? fd : kernel(SYS_pread64, fd, destination.data(), count, offset);
+  }
+
+  ListLink link;
+};
+
 Immortal<List<DiskFile, &DiskFile::link>> disk_files;
 
-class Log final : public StoredFile {
+class Log final : public OnDisk {
  public:
   Log(const Place& place, mode_t mode)
-      : StoredFile(O_WRONLY | O_APPEND),
-        path_(place.path.view()),
-        status_(place.status),
-        mode_(mode),
-        key_(key_for(path_.view(), 0)) {}
+      : OnDisk(O_WRONLY | O_APPEND, place.path.view(), place.status, key_for(place.path.view(), 0)),
+        mode_(mode) {}
 
   // Also on a machine where only the twin has made the file.
   long open() {
@@ -125,21 +149,15 @@ class Log final : public StoredFile {
 
   // A full disk on one machine must not make the twins differ, so this always seems to succeed.
   long write_at(Bytes source, int64_t) override {
-    long fd = slot_for(key_).key == key_ ? slot_for(key_).fd : open();
+    long fd = find_open(key_);
+    if (fd < 0) fd = open();
     if (fd >= 0) kernel(SYS_write, fd, source.data(), source.size());
     return source.size();
   }
   long resize(int64_t) override { return 0; }
-  long describe(struct stat& status) override {
-    status = status_;
-    return 0;
-  }
 
  private:
-  KeptPath path_;
-  struct stat status_;
   mode_t mode_;
-  uint64_t key_;
 };
 
 }  // namespace
@@ -149,14 +167,14 @@ long open_disk_file(const Place& place, int flags) {
   uint64_t key = 0;
   long result = open_and_sign(place.path.for_kernel(), status, key);
   if (result < 0) return result;
-  auto* file = new DiskFile(place.path.view(), status, key);
+  auto* file = new DiskFile(O_RDONLY, place.path.view(), status, key);
   disk_files->push_back(*file);
   return install(file, flags);
 }
 
 void check_open_files() {
   if (std::exchange(machine().files_checked, true)) return;
-  disk_files->find([](const DiskFile& file) { return file.ensure_open() != 0; });
+  disk_files->find([](const DiskFile& file) { return file.real_fd() < 0; });
 }
 
 long open_log(const Place& place, int flags, mode_t mode) {
