@@ -3,6 +3,7 @@
 #include <elf.h>
 #include <fcntl.h>
 
+#include <array>
 #include <cstdlib>
 #include <cstring>
 #include <fstream>
@@ -39,6 +40,22 @@ Elf64_Ehdr read_header(const Descriptor& file, const std::string& description) {
   return header;
 }
 
+// A trapped call runs on the caller's stack. A goroutine's is tiny, and has no guard page.
+bool is_written_in_go(const Descriptor& file, const Elf64_Ehdr& header) {
+  constexpr auto kMark = std::to_array(".go.buildinfo");
+  auto section = [&](size_t index) {
+    Elf64_Shdr found{};
+    read_at(file, header.e_shoff + index * sizeof found, found);
+    return found;
+  };
+  uint64_t names = section(header.e_shstrndx).sh_offset;
+  for (size_t index = 0; index < header.e_shnum; ++index) {
+    auto name = kMark;
+    if (read_at(file, names + section(index).sh_name, name) && name == kMark) return true;
+  }
+  return false;
+}
+
 Descriptor open_file(const std::string& path, const std::string& description) {
   return Descriptor(or_throw(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open the " + description));
 }
@@ -50,6 +67,10 @@ Descriptor open_program(const std::string& name) {
   std::string description = "guest's program " + path;
   Descriptor file = open_file(path, description);
   Elf64_Ehdr header = read_header(file, description);
+  if (is_written_in_go(file, header)) {
+    throw Error("The " + description +
+                " is written in Go, whose stacks are too small for the runtime.");
+  }
   Elf64_Phdr segment{};
   for (size_t index = 0; index < header.e_phnum; ++index) {
     if (!read_at(file, header.e_phoff + index * sizeof segment, segment)) break;

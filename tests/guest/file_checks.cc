@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <poll.h>
+#include <pthread.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -160,11 +161,22 @@ void check_loading_code() {
 
 }  // namespace
 
-int main() {
+void* check_all(void*) {
   check_contents();
   check_changes_to_what_was_there();
   check_folders();
   check_mappings();
+  return nullptr;
+}
+
+int main() {
+  // Paths must not need much of a thread's stack.
+  pthread_attr_t small;
+  pthread_attr_init(&small);
+  pthread_attr_setstacksize(&small, 24 << 10);
+  pthread_t thread{};
+  ABREAST_CHECK(pthread_create(&thread, &small, check_all, nullptr) == 0);
+  pthread_join(thread, nullptr);
   check_unix_sockets();
   check_loading_code();
   std::puts("all is well");

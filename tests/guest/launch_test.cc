@@ -21,6 +21,9 @@ TEST(Launch, SaysWhatIsWrong) {
   expect_refusal(options_for({"absent"}), "No such file");
   expect_refusal(options_for({"static_program"}), "statically linked");
   auto options = sample();
+  options.command = {"etcd"};
+  expect_refusal(options, "written in Go");
+  options = sample();
   options.user = "no-such-user";
   expect_refusal(options, "user no-such-user does not exist");
   options = sample();

@@ -173,6 +173,7 @@ void check_files() {
 void try_to_escape() {
   ABREAST_CHECK(socket(AF_INET, SOCK_DGRAM, 0) == -1);
   ABREAST_CHECK(syscall(SYS_shmget, 0, kPage, 0600) == -1);
+  ABREAST_CHECK(setuid(getuid() + 1) == -1);
   ABREAST_CHECK(mkfifo("/tmp/made-by-a-guest", 0600) == -1);
   ABREAST_CHECK(open("/dev/ptmx", O_RDWR) == -1);
 }
@@ -189,5 +190,6 @@ int main(int count, char**) {
   check_epoll();
   check_pipes_and_signals();
   check_files();
+  ABREAST_CHECK(setuid(getuid()) == 0 && setegid(getgid()) == 0);
   std::puts("all is well");
 }

@@ -174,7 +174,15 @@ long dispatch(const Frame& frame) {
     case SYS_wait4:
       return -ECHILD;
 
+    case SYS_setuid:
+    case SYS_setresuid:
+      return keep_identity(kernel(SYS_getuid), {arguments, number == SYS_setuid ? 1U : 3U});
+    case SYS_setgid:
+    case SYS_setresgid:
+      return keep_identity(kernel(SYS_getgid), {arguments, number == SYS_setgid ? 1U : 3U});
+
     // These only look.
+    case SYS_capget:
     case SYS_getuid:
     case SYS_geteuid:
     case SYS_getgid:

@@ -1,6 +1,7 @@
 #include "guest/calls/filesystem.h"
 
 #include "guest/calls/call.h"
+#include "guest/core/frame.h"
 #include "guest/core/kernel.h"
 #include "guest/filesystem/changes.h"
 #include "guest/filesystem/paths.h"
@@ -67,13 +68,12 @@ std::optional<long> serve_older_call(long number, const long* arguments) {
     case SYS_lchown:
       return as(sys_fchownat, AT_FDCWD, first);
     default:
-      return serve_unix_socket_call(number, arguments);
+      return std::nullopt;
   }
 }
 
-}  // namespace
-
-std::optional<long> serve_filesystem_call(long number, const long* arguments) {
+// None of these waits, or lets another thread run.
+std::optional<long> serve_file_call(long number, const long* arguments) {
   switch (number) {
     ABREAST_SERVE(openat);
     ABREAST_SERVE(creat);
@@ -113,6 +113,14 @@ std::optional<long> serve_filesystem_call(long number, const long* arguments) {
     case SYS_statx:  // libc then uses newfstatat
       return -ENOSYS;
 
+    case SYS_getxattr:
+    case SYS_lgetxattr:
+    case SYS_fgetxattr:
+    case SYS_listxattr:
+    case SYS_llistxattr:
+    case SYS_flistxattr:  // as on any file system that has no extended attributes
+      return -EOPNOTSUPP;
+
     // These would change nothing that the server can see.
     case SYS_fsync:
     case SYS_fdatasync:
@@ -135,6 +143,29 @@ std::optional<long> serve_filesystem_call(long number, const long* arguments) {
     default:
       return serve_older_call(number, arguments);
   }
+}
+
+// Paths take more room than a small thread's stack may have left.
+alignas(64) std::array<uint8_t, 64 << 10> path_stack;
+
+struct Request {
+  long number;
+  const long* arguments;
+  std::optional<long> result;
+};
+
+void serve_request(void* argument) {
+  auto& [number, arguments, result] = *static_cast<Request*>(argument);
+  result = serve_file_call(number, arguments);
+}
+
+}  // namespace
+
+std::optional<long> serve_filesystem_call(long number, const long* arguments) {
+  if (auto result = serve_unix_socket_call(number, arguments)) return result;
+  Request request{number, arguments};
+  abreast_run_on_stack(&request, serve_request, path_stack.data() + path_stack.size());
+  return request.result;
 }
 
 }  // namespace abreast::guest

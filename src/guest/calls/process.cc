@@ -69,6 +69,14 @@ long sys_times(tms* usage) {
   return uptime_ns() / kClockTickNs;
 }
 
+long keep_identity(long current, std::span<const long> ids) {
+  auto keeps = [&](long id) {
+    return static_cast<int>(id) == -1 || static_cast<uid_t>(id) == current;
+  };
+  if (std::ranges::all_of(ids, keeps)) return 0;
+  return refuse("setuid or setgid", "a guest stays the user that guest.user names", EPERM);
+}
+
 long sys_prctl(int operation, char* name) {
   switch (operation) {
     case PR_SET_NAME:

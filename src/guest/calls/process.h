@@ -9,6 +9,7 @@
 
 #include <cstdint>
 #include <ctime>
+#include <span>
 
 namespace abreast::guest {
 
@@ -22,6 +23,8 @@ long sys_getrlimit(int resource, rlimit* limit);
 long sys_prlimit64(pid_t process, int resource, const rlimit* limit, rlimit* previous);
 long sys_getrusage(int who, rusage* usage);
 long sys_times(tms* usage);
+// For setuid, setresgid and the like: succeeds if none of `ids` is a change from `current`.
+long keep_identity(long current, std::span<const long> ids);
 long sys_prctl(int operation, char* name);
 long sys_sched_getaffinity(pid_t process, size_t bytes, uint64_t* processors);
 long sys_sched_getparam(pid_t thread, int* priority);

@@ -145,10 +145,13 @@ long sys_fcntl(int fd, int command, long argument) {
       return file->kind == File::Kind::kPipe ? long{PipeEnd::kMaxUnreadBytes} : -EBADF;
     // There is no other process to lock out.
     case F_GETLK:
+    case F_OFD_GETLK:
       reinterpret_cast<struct flock*>(argument)->l_type = F_UNLCK;
       return 0;
     case F_SETLK:
     case F_SETLKW:
+    case F_OFD_SETLK:
+    case F_OFD_SETLKW:
       return 0;
     default:
       return refuse("fcntl", "only duplicating, the flags and locks are supported", EINVAL);
