@@ -55,6 +55,9 @@ class Schedules(SingleFaultTest):
     def test_random_faults_with_a_spare(self):
         self.endure_all(random_schedule(self.generator(), 12), spares=1)
 
+    def test_random_faults_in_a_fleet(self):
+        self.endure_all(random_schedule(self.generator(), 12), pairs=1, spares=1)
+
     def test_a_guest_dies_while_its_memory_is_being_scanned(self):
         """Its replica must not take the failed scan for the other's fault, and go on alone."""
         steps = [Step(f"kill-guest {role}", 0) for role in ("primary", "backup")]

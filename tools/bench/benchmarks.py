@@ -3,9 +3,10 @@
 from dataclasses import dataclass, field
 from typing import Callable
 
-from bench import faults, servers, vrrp
+from bench import faults, fleet, servers, vrrp
 from bench.scenarios import agreement, costs, overload, rising_load, rising_size, steady, storm
 from bench.scenarios import what_is_told
+from lab.fleet import SMALL_PAIRS
 
 MAIN_LAB = {"cards": 16_777_216, "inject": "stack"}
 MAIN_LOAD = {"connections": 40_000, "rate": 60_000, "hw_share": 0.001, "warm_up": 3}
@@ -89,6 +90,13 @@ BENCHMARKS = {
     ),
     "keepalived-fast": Benchmark(
         "the same at VRRP's fastest", vrrp.takeover, {"mode": "keepalived", "vrrp_interval": 0.01}
+    ),
+    "fleet": Benchmark(
+        "ten small pairs and two spares, and one machine destroyed",
+        fleet.lost_machine,
+        lab={"pairs": 10, "spares": 2, "cards": 1 << 18, "set": SMALL_PAIRS},
+        load={"connections": 1000, "rate": 2000, "workers": 1},
+        seconds=10,
     ),
     "soak": Benchmark(
         "random single faults, one after another, with the same connections open throughout",

@@ -15,7 +15,8 @@ from lab import LabError
 from lab.layout import built
 
 LAB_OPTIONS = (
-    "mode inject cards churn churn_from spares link_rtt link_mbit client_rtt client_loss client_rps"
+    "mode inject cards churn churn_from pairs spares "
+    "link_rtt link_mbit client_rtt client_loss client_rps"
 ).split()
 LOAD_OPTIONS = "connections rate hw_share card_skew connection_skew workers seed".split()
 BRIEF_WIDTH = 149

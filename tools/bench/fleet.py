@@ -1,0 +1,41 @@
+"""A fleet under load loses a machine. The run's own load is on the pair that it belonged to."""
+
+import time
+
+from bench.timeline import Span
+from lab.fleet import changed_pairs, loads
+
+PROTECTION_LIMIT_S = 90
+
+
+def lost_machine(run):
+    def timeline_of(service):
+        return f"{run.folder}/timeline-{service}.csv"
+
+    def options_for(service):
+        own = {"cards": run.lab.options["cards"], "timeline": timeline_of(service)}
+        return run.settings.load | own | {"histograms": True}
+
+    with run.load(duration=0):
+        others = list(run.lab.state().services)[1:]
+        with loads(run.lab, others, options_for):
+            calm_ms = time.time() * 1000
+            time.sleep(run.seconds / 2)
+            before = run.lab.status()
+            run.lab.kill("primary")
+            killed_ms = run.lab.faults[-1][0]
+            run.lab.wait_protected(PROTECTION_LIMIT_S)
+            protected_ms = time.time() * 1000
+            time.sleep(run.seconds / 2)
+            ended_ms = time.time() * 1000
+            if disturbed := changed_pairs(before, run.lab.status()) & set(others):
+                run.problems.append(f"other pairs had failovers: {', '.join(sorted(disturbed))}")
+
+    rest = Span([row for service in others for row in Span.read(timeline_of(service)).rows])
+    return {
+        "protected_after_s": (protected_ms - killed_ms) / 1000,
+        "others_p99_before": rest.within(calm_ms, killed_ms).percentile_ms(0.99),
+        "during": rest.between(killed_ms, protected_ms).percentile_ms(0.99),
+        "after": rest.within(protected_ms, ended_ms).percentile_ms(0.99),
+        "others_stall": rest.between(killed_ms, protected_ms).longest_stall_ms(),
+    }
