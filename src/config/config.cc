@@ -201,7 +201,12 @@ Config load_config(const Path& file, const std::string& service) {
     Path path = config.fleet.services / (service + ".toml");
     config = parse_config(machine, Source{read_text_file(path, "the service"), path}, defaults);
   }
-  if (config.in_fleet() && config.machine.host.empty()) config.machine.host = host_name();
+  if (!config.in_fleet()) return config;
+  if (config.machine.host.empty()) config.machine.host = host_name();
+  // A client stays with the first member that answers, which would then carry the whole fleet.
+  std::vector<std::string>& members = config.arbiter.endpoints;
+  size_t first = std::hash<std::string>()(config.machine.name) % members.size();
+  std::ranges::rotate(members, members.begin() + static_cast<ptrdiff_t>(first));
   return config;
 }
 

@@ -15,6 +15,7 @@ using Outcome = net::EtcdReply::Outcome;
 using Role = fleet::Report::Role;
 
 constexpr Duration kReplicaAnswersWithin = 300ms;
+constexpr Duration kPauseAfterError = 1s;
 constexpr int kRetriesPerInterval = 4;
 
 Role role_named(const std::string& name) {
@@ -42,17 +43,26 @@ void StewardLoop::run() {
   wait_for_arbiter(config_);
   spdlog::info("In the pool of {}, on the host {}.", config_.fleet.name, config_.machine.host);
   while (true) {
-    fleet::Sight sight;
-    look_at_replica(sight);
-    if (steward_.wants_board(sight.replica)) look_at_board(sight);
-    fleet::Plan plan = steward_.step(Clock::now(), sight);
-    for (const std::string& sentence : plan.news) spdlog::info(sentence);
-    for (const fleet::Change& change : plan.changes) apply(change);
-    bool same_order = std::exchange(order_, plan.order) == plan.order;
-    if (!replica_ && !order_.service.empty()) start_replica();
-    publish();
-    if (same_order) std::this_thread::sleep_for(plan.pause);
+    try {
+      std::this_thread::sleep_for(step());
+    } catch (const std::exception& error) {
+      spdlog::error("The steward carries on after this: {}", error.what());
+      std::this_thread::sleep_for(kPauseAfterError);
+    }
   }
+}
+
+Duration StewardLoop::step() {
+  fleet::Sight sight;
+  look_at_replica(sight);
+  if (steward_.wants_board(sight.replica)) look_at_board(sight);
+  fleet::Plan plan = steward_.step(Clock::now(), sight);
+  for (const std::string& sentence : plan.news) spdlog::info(sentence);
+  for (const fleet::Change& change : plan.changes) apply(change);
+  bool same_order = std::exchange(order_, plan.order) == plan.order;
+  if (!replica_ && !order_.service.empty()) start_replica();
+  publish();
+  return same_order ? plan.pause : Duration{};
 }
 
 // Asking how it is also gives it the latest order.

@@ -26,6 +26,7 @@ class StewardLoop {
  private:
   using Json = nlohmann::ordered_json;
 
+  Duration step();  // says how long to pause
   void look_at_replica(fleet::Sight& sight);
   void look_at_board(fleet::Sight& sight);
   void apply(const fleet::Change& change);

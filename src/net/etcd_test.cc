@@ -64,8 +64,21 @@ TEST_F(Arbiter, WritesOnlyWhenTheConditionHoldsAndAlwaysSaysWhatIsThere) {
       {write(Kind::kOverwrite, ""), "done  4"},
       {swap("", 4, binary), "done " + binary + " 5"},
       {read(), "done " + binary + " 5"},
+      {{"pair", Kind::kRemove, "x"}, "refused " + binary + " 5"},
+      {{"pair", Kind::kRemove, binary}, "done (absent) 0"},
   };
   for (const auto& [request, reply] : transcript) EXPECT_EQ(describe(etcd.execute(request)), reply);
+}
+
+TEST_F(Arbiter, ListsOneFolderAndNotItsNeighbours) {
+  TestEtcd member;
+  Etcd etcd({.endpoints = {member.url()}}, kPatient);
+  await_answer(etcd);
+  for (const char* key : {"a.", "a/1", "a/2/x", "a0", "ab/1"}) {
+    etcd.execute({.key = key, .kind = Kind::kOverwrite, .new_value = "v"});
+  }
+  std::map<std::string, std::string> expected{{"a/1", "v"}, {"a/2/x", "v"}};
+  EXPECT_EQ(etcd.execute({"a/", Kind::kList}).listing, expected);
 }
 
 TEST_F(Arbiter, AWriteThatTimesOutIsUnknown) {

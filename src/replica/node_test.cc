@@ -129,6 +129,13 @@ TEST(Hosts, TwoReplicasOnOneNeverPair) {
   EXPECT_FALSE(pair.run_until_protected());
   EXPECT_TRUE(pair.machine('A').status().serving);
   EXPECT_EQ(pair.machine('B').status().note, "The primary is on this host too, shared.");
+
+  // A spare that read an older record would dial all the same.
+  Node& primary = pair.machine('A').node();
+  primary.on_link_up();
+  primary.on_message(support::encode({1, 0, Hello{{"C", "C", 1, "shared"}}}));
+  primary.advance();
+  EXPECT_TRUE(primary.accepts_link());
 }
 
 TEST_F(NodeTest, SpareThatReachesAnotherServiceJustHangsUp) {

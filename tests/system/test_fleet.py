@@ -1,7 +1,9 @@
 """Many pairs that share spares and an arbiter. Every answer is checked, and every stall."""
 
+import json
 import random
 import signal
+import socket
 import time
 
 from lab import processes
@@ -10,7 +12,7 @@ from lab.single_faults import LASTING_S
 from support import SystemTest
 
 CARDS = 4096
-LOAD = {"connections": 50, "rate": 300, "hw_share": 0.01, "trickle": 5, "warm_up": 0.3, "workers": 1}
+LOAD = {"connections": 50, "rate": 300, "hw_share": 0.01, "trickle": 5, "warm_up": 0.3}
 
 
 class FleetTest(SystemTest):
@@ -21,7 +23,8 @@ class FleetTest(SystemTest):
 
     def loads(self, lab, services=None, may_pause=()):
         def options_for(name):
-            return LOAD | {"cards": CARDS} | ({"max_stall_ms": None} if name in may_pause else {})
+            patience = {"max_stall_ms": None} if name in may_pause else {}
+            return LOAD | {"cards": CARDS, "workers": 1} | patience
 
         return loads(lab, services or lab.state().services, options_for)
 
@@ -192,6 +195,32 @@ class Pool(FleetTest):
             self.assertFalse(processes.is_alive(holder_of_image))
             self.assertEqual(self.prove_backup(lab), spare)
             self.assertEqual(self.prove_backup(lab), backup)
+
+    def test_a_host_with_several_machines_takes_no_pair_with_it(self):
+        hosts = {"east": ["m1", "m3", "m5"], "west": ["m2", "m4", "m6"]}
+        settings = [f"{each}:machine.host={host}" for host in hosts for each in hosts[host]]
+        lab = self.start_lab(pairs=2, spares=2, settings=settings)
+        with self.loads(lab):
+            for machines in hosts.values():
+                before = lab.status()
+                lab.fault("kill " + ",".join(machines))
+                time.sleep(LASTING_S)
+                during = lab.status()
+                self.assertEqual(changed_pairs(before, during), {"pair1", "pair2"})
+                self.assertEqual([pair["backup"] for pair in during["pairs"].values()], [None] * 2)
+                lab.restart()
+
+    def test_a_replica_with_state_ignores_an_order_to_leave(self):
+        lab = self.start_lab(pairs=1)
+        with self.loads(lab):
+            first = lab.status()
+            for role in ("primary", "backup"):
+                with socket.socket(socket.AF_UNIX) as replica:
+                    replica.connect(lab.layout.admin_socket(first[role]) + ".replica")
+                    replica.sendall(b"order 0 1\n")
+                    self.assertEqual(json.loads(replica.makefile().read())["role"], role)
+            time.sleep(0.5)
+            self.assertEqual(changed_pairs(first, lab.wait_protected()), set())
 
     def test_a_steward_or_its_replica_dies_alone(self):
         lab = self.start_lab(pairs=1, spares=1)
