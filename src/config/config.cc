@@ -206,7 +206,7 @@ Config load_config(const Path& file, const std::string& service) {
   // A client stays with the first member that answers, which would then carry the whole fleet.
   std::vector<std::string>& members = config.arbiter.endpoints;
   size_t first = std::hash<std::string>()(config.machine.name) % members.size();
-  std::ranges::rotate(members, members.begin() + static_cast<ptrdiff_t>(first));
+  std::rotate(members.begin(), members.begin() + static_cast<ptrdiff_t>(first), members.end());
   return config;
 }
 

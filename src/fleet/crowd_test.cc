@@ -105,6 +105,9 @@ class Crowd {
     Sight sight{machine.replica, std::exchange(machine.failed, false), {}, services_};
     if (machine.steward->wants_board(sight.replica) && now_ >= arbiter_down_until_) {
       sight.board = board_;
+      std::string part = Steward::board_part(sight.replica);
+      std::erase_if(*sight.board,
+                    [&](const auto& entry) { return !entry.first.starts_with(part); });
     }
     Plan plan = machine.steward->step(now_, sight);
     machine.order = plan.order;

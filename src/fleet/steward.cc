@@ -12,7 +12,7 @@ using Role = Report::Role;
 
 constexpr Duration kPauseAfterChange = 5ms;
 constexpr Duration kPauseWhileBusy = 50ms;
-constexpr Duration kPauseAsMember = 100ms;
+constexpr Duration kPauseWhenPlaced = 100ms;
 constexpr Duration kPauseInPool = 200ms;
 constexpr Duration kLongestStep = 2 * kPauseInPool;
 
@@ -26,6 +26,10 @@ constexpr Duration kOftenWithin = 30s;
 
 bool is(const std::optional<Report>& replica, Role role) {
   return replica && replica->role == role;
+}
+
+bool is_placed(const std::optional<Report>& replica) {
+  return is(replica, Role::kJoining) || is(replica, Role::kMember);
 }
 
 // Nothing would be lost by giving this machine other work.
@@ -44,6 +48,10 @@ bool Steward::wants_board(const std::optional<Report>& replica) const {
   return !is(replica, Role::kMember) || replica->wants_backup || may_have_notices_;
 }
 
+std::string Steward::board_part(const std::optional<Report>& replica) {
+  return is_placed(replica) ? replica->service + "/" : "";
+}
+
 Plan Steward::step(Time now, const Sight& sight) {
   now_ = now;
   plan_ = {.order = plan_.order};
@@ -57,16 +65,15 @@ Plan Steward::step(Time now, const Sight& sight) {
     look_for_place(sight);
     give_order(sight);
   }
-  bool settled = !wants_board(sight.replica);
-  if (settled) {
+  if (!wants_board(sight.replica)) {
     read_at_ = now;
     board_.clear();
     places_.clear();
   }
-  plan_.pause = !plan_.changes.empty()    ? kPauseAfterChange
-                : settled                 ? kPauseAsMember
-                : claim_ || sight.replica ? kPauseWhileBusy
-                                          : kPauseInPool;
+  plan_.pause = !plan_.changes.empty()     ? kPauseAfterChange
+                : is_placed(sight.replica) ? kPauseWhenPlaced
+                : claim_ || sight.replica  ? kPauseWhileBusy
+                                           : kPauseInPool;
   return plan_;
 }
 
@@ -121,7 +128,7 @@ void Steward::keep_offer(const std::optional<Report>& replica) {
 }
 
 void Steward::review_claim(const Sight& sight, Duration elapsed) {
-  if (is_free(sight) || is(sight.replica, Role::kSilent)) fruitless_for_ += elapsed;
+  if (!is_placed(sight.replica)) fruitless_for_ += elapsed;
   bool impatient = fruitless_for_ > kTimeoutsOfPatience * settings_.claim_timeout;
   if (!claim_) {
     if (impatient && founds(sight) && plan_.order.service == sight.permit) {

@@ -71,6 +71,9 @@ class Steward {
 
   // A member of a protected pair has no use for the board, and so costs etcd no reads.
   bool wants_board(const std::optional<Report>& replica) const;
+  // What the keys that it needs start with. If every lone primary and joiner read the whole board,
+  // the loss of many machines would cost etcd the square of their number.
+  static std::string board_part(const std::optional<Report>& replica);
   Plan step(Time now, const Sight& sight);
 
  private:

@@ -92,7 +92,8 @@ void StewardLoop::look_at_replica(fleet::Sight& sight) {
 }
 
 void StewardLoop::look_at_board(fleet::Sight& sight) {
-  net::EtcdReply reply = etcd_.execute({board_folder_, Kind::kList});
+  net::EtcdReply reply =
+      etcd_.execute({board_folder_ + fleet::Steward::board_part(sight.replica), Kind::kList});
   arbiter_is_silent_ = reply.outcome != Outcome::kDone;
   if (arbiter_is_silent_) return;
   sight.board = within(board_folder_, reply.listing);

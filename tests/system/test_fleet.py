@@ -8,7 +8,7 @@ import time
 
 from lab import processes
 from lab.fleet import SMALL_PAIRS, changed_pairs, loads, overview
-from lab.single_faults import LASTING_S
+from lab.single_faults import LASTING_S, wait_steady
 from support import SystemTest
 
 CARDS = 4096
@@ -39,7 +39,8 @@ class FleetTest(SystemTest):
 
     def prove_backup(self, lab, service="pair1"):
         """Makes the backup serve, so that the load's checks judge the state that it was given."""
-        backup = lab.wait_protected(30)["pairs"][service]["backup"]
+        wait_steady(lab, 30)
+        backup = lab.wait_protected()["pairs"][service]["backup"]
         self.assertEqual(self.kill(lab, f"{service}:primary")["pairs"][service]["primary"], backup)
         return backup
 
@@ -94,7 +95,9 @@ class FiftyPairs(FleetTest):
 class Claimants(FleetTest):
     def strike_claimant(self, fault, undoing, while_filling):
         """The first claimant is held where it is: by a thin link, or by a cut one."""
-        lab = self.start_lab(pairs=1, spares=2, cards=1 << 18, link_mbit=40)
+        # The grace leaves time to cut the link before anyone claims.
+        grace = [] if while_filling else ["fleet.grace_ms=1500"]
+        lab = self.start_lab(grace, pairs=1, spares=2, cards=1 << 18, link_mbit=40)
         stage = "joining" if while_filling else "spare"
 
         def claimants(status):
@@ -102,11 +105,8 @@ class Claimants(FleetTest):
             return [name for name, it in machines if it and it["service"] and it["role"] == stage]
 
         with self.loads(lab):
-            if not while_filling:
-                lab.fault(f"cut {','.join(lab.status()['spares'])}")
             self.kill(lab, "pair1:backup")
             if not while_filling:
-                lab.fault("heal")
                 lab.fault("cut link")
             [claimant] = claimants(lab.wait_for("a claim", claimants))
             lab.fault(f"{fault} {claimant}")
@@ -158,6 +158,7 @@ class Pool(FleetTest):
             states = [pair["state"] for pair in overview(lab, survivor)["pairs"].values()]
             self.assertEqual(sorted(states), ["protected", "unprotected", "unprotected"])
             self.assertEqual(len(lab.restart()["spares"]), 1)
+            wait_steady(lab)
             self.kill(lab, "pair1:primary", "pair2:primary", "pair3:primary")
 
     def test_a_place_that_is_empty_while_etcd_is_down_is_filled_afterwards(self):
@@ -226,7 +227,8 @@ class Pool(FleetTest):
         lab = self.start_lab(pairs=1, spares=1)
         with self.loads(lab):
             for generation in (1, 0):
-                before = lab.wait_protected()
+                wait_steady(lab)
+                before = lab.status()
                 family = processes.family(lab.state().nodes[before["primary"]].process)
                 processes.send([family[generation]], signal.SIGKILL)
                 self.assertEqual(lab.wait_new_epoch(before)["primary"], before["backup"])

@@ -32,10 +32,10 @@ def lost_machine(run):
                 run.problems.append(f"other pairs had failovers: {', '.join(sorted(disturbed))}")
 
     rest = Span([row for service in others for row in Span.read(timeline_of(service)).rows])
+    refilling = rest.between(killed_ms, protected_ms)
+    spans = rest.within(calm_ms, killed_ms), refilling, rest.within(protected_ms, ended_ms)
     return {
-        "protected_after_s": (protected_ms - killed_ms) / 1000,
-        "others_p99_before": rest.within(calm_ms, killed_ms).percentile_ms(0.99),
-        "during": rest.between(killed_ms, protected_ms).percentile_ms(0.99),
-        "after": rest.within(protected_ms, ended_ms).percentile_ms(0.99),
-        "others_stall": rest.between(killed_ms, protected_ms).longest_stall_ms(),
+        "refill_s": (protected_ms - killed_ms) / 1000,
+        "others_p99": [span.percentile_ms(0.99) for span in spans],
+        "others_stall": refilling.longest_stall_ms(),
     }

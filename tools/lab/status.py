@@ -118,7 +118,10 @@ def lab_status(state):
         service: _pair_status(state, of_service(answers, service), address)
         for service, address in state.services.items()
     }
-    status = _fleet_status(pairs, answers) if pairs else _pair_status(state, answers, SERVICE_ADDRESS)
+    if pairs:
+        status = _fleet_status(pairs, answers)
+    else:
+        status = _pair_status(state, answers, SERVICE_ADDRESS)
     return status | {"client_addresses": CLIENT_ADDRESSES, "mode": state.mode, "machines": answers}
 
 
