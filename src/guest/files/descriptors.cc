@@ -7,7 +7,7 @@
 #include <array>
 #include <bit>
 #include <bitset>
-#include <utility>
+#include <span>
 
 #include "guest/core/kernel.h"
 #include "guest/files/epoll.h"
@@ -74,15 +74,19 @@ long install(File* file, int flags, int lowest) {
 }
 
 void replace_file(int fd, File& successor) {
-  File* old = find_file(fd);
-  successor.status_flags = old->status_flags;
-  successor.descriptor_count = std::exchange(old->descriptor_count, 0);
-  files[fd] = &successor;
-  if (successor.descriptor_count > 1) {
-    std::replace(files.begin(), files.begin() + ceiling, old, &successor);
+  File& old = *find_file(fd);
+  successor.status_flags = old.status_flags;
+  move_watches(old, successor);
+  old.notify(EPOLLHUP);  // threads that poll it must look it up again
+  // The count includes threads that wait in it, and they let go by themselves.
+  bool shared = old.descriptor_count > 1;
+  for (File*& entry : std::span(files).subspan(shared ? 0 : fd, shared ? ceiling : 1)) {
+    if (entry != &old) continue;
+    entry = &successor;
+    ++successor.descriptor_count;
   }
-  move_watches(*old, successor);
-  old->release();
+  old.descriptor_count -= successor.descriptor_count - 1;
+  let_go_of(old);
 }
 
 bool let_go_of(File& file) {

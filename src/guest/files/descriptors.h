@@ -28,7 +28,7 @@ int descriptor_ceiling();
 long install(File* file, int flags, int lowest = 0);
 
 // Puts a new file in the place of that of `fd`, under all its descriptors and in all its epolls,
-// and releases the old one.
+// and lets go of the old one.
 void replace_file(int fd, File& successor);
 
 // Undoes one descriptor's count. Returns false if that was the last, and the file is released.
