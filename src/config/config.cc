@@ -178,7 +178,7 @@ Config parse_config(const Source& machine, const std::optional<Source>& service,
   Document file(machine);
   Config config = std::move(defaults);
   if (service) {
-    file.lay_over(*service, {"service", "guest", "checkpoint", "timing", "outbound"});
+    file.lay_over(*service, {"service", "overlay", "guest", "checkpoint", "timing", "outbound"});
     config.service.name = service->file.stem();
   }
   read_keys(file, config);
