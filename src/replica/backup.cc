@@ -54,7 +54,10 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
     return replica_.machine.fail(
         fmt::format("This machine cannot be the twin of {}: {}.", primary_.name, *unlike_twin_));
   }
-  heard_at_ = replica_.clocks.awake;
+  // A primary that hears nothing can neither serve nor go alone, however long it can still be
+  // heard. So its heartbeats count only from when it last heard us, give or take a few.
+  Duration deaf_for = heartbeat.unheard_ms * 1ms - 2 * replica_.settings.heartbeat;
+  heard_at_ = std::max(heard_at_, replica_.clocks.awake - std::max(deaf_for, Duration{}));
   heartbeat_ = heartbeat;
   replica_.service_clock.follow(heartbeat.stamp_ns, replica_.clocks.now);
   replica_.client_side.probe_witness();

@@ -30,8 +30,9 @@ struct Heartbeat {
   int64_t sent_ns = 0;   // by the primary's own clock, which only the primary ever reads
   int64_t stamp_ns = 0;  // the service's clock
   Sickness sickness = Sickness::kNone;
-  uint8_t enrolled = 0;  // the record names the backup
-  uint8_t unused[6] = {};
+  uint8_t enrolled = 0;     // the record names the backup
+  uint16_t unheard_ms = 0;  // since the primary last had a vote from the backup
+  uint8_t unused[4] = {};
 };
 
 // A wire::Batch, and then for each packet a wire::InPacket and the packet.

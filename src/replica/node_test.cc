@@ -27,6 +27,17 @@ TEST_F(NodeTest, PrimaryWhoseGuestHangsYields) {
   EXPECT_TRUE(receives_within("B", 500ms));
 }
 
+TEST_F(NodeTest, PrimaryThatIsHeardButHearsNothingIsReplacedInTime) {
+  a().control_held = a().stream_held = a().arbiter_cut = true;
+  EXPECT_TRUE(serves_within('B', 170ms));
+}
+
+TEST_F(NodeTest, PrimaryThatHearsOnlyTheArbiterStays) {
+  a().control_held = a().stream_held = true;
+  pair.run(300ms);
+  EXPECT_EQ(pair.arbiter.record().primary.name, "A");
+}
+
 TEST_F(NodeTest, PrimaryWithAThreadThatHangsIsNotCopied) {
   a().guest().troubles = 1;
   EXPECT_EQ(ask("x"), "x");

@@ -45,10 +45,12 @@ Time Peer::beat(uint64_t checkpoint, Sickness sickness) {
   next_beat_ = now + replica_.settings.heartbeat;
   told_sickness_ = sickness;
   if (member_) {
+    Duration unheard = std::min<Duration>(replica_.clocks.awake - voted_at_, 1min);
     send(checkpoint, Heartbeat{.sent_ns = now.time_since_epoch().count(),
                                .stamp_ns = replica_.service_clock.stamp(now),
                                .sickness = sickness,
-                               .enrolled = replica_.seat->record().backup == member_});
+                               .enrolled = replica_.seat->record().backup == member_,
+                               .unheard_ms = static_cast<uint16_t>(unheard / 1ms)});
   }
   return next_beat_;
 }

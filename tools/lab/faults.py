@@ -91,6 +91,8 @@ def _paths(state, target):
         return _both_ways(state.machines, everyone, (LINK, ARBITER))
     if target == "clients":
         return _both_ways(_nodes(state, "primary"), ["clients"], [FRONT])
+    if target == "inbound":
+        return _one_way(everyone, _nodes(state, "primary"), (LINK, ARBITER))
     if target in ("link", "one-way"):
         roles = _roles(state)
         others = [roles["backup"]] if roles["backup"] else state.machines

@@ -12,6 +12,7 @@ REPLICA_FAULTS = {
     **{f"{action} primary": "backup" for action in (*UNDOING, "kill-guest", "pause-guest")},
     **{f"{action} backup": "primary" for action in (*UNDOING, "kill-guest", "pause-guest")},
     "cut clients": "backup",
+    "cut inbound": "backup",
     "cut link": None,
     "cut one-way": None,
 }
