@@ -10,7 +10,7 @@ from typing import Callable, NamedTuple
 
 from bench.scenarios import P99_LIMIT_MS
 from bench.watcher import Watcher
-from lab import gateways, memcached, redis_server
+from lab import LabError, gateways, memcached, redis_server
 from lab.clients import Load
 from lab.driver import Lab
 from lab.wrk import Wrk
@@ -25,6 +25,8 @@ class Server(NamedTuple):
     # measure(lab, seconds) returns (requests a second, p99 in ms). It raises LabError for a wrong
     # answer, a reset or an error.
     measure: Callable
+    # It ends by overloading the pair, so it must itself see that its figures were protected.
+    overloads: bool = False
 
 
 @contextlib.contextmanager
@@ -58,20 +60,29 @@ def _nginx(*options):
 def _gateway(server):
     """The load is open loop, so this gives the highest of some rising rates that p99 bore."""
 
+    def step(lab, rate, seconds):
+        """The figures, or None if the pair was not protected throughout."""
+        shape = {"connections": 1000, "duration": seconds, "warm_up": 0.5, "max_stall_ms": None}
+        with gateways.issuer(lab, GATEWAY_CARDS), Watcher(lab) as watcher:
+            with Load(lab, cards=GATEWAY_CARDS, rate=rate, **shape) as load:
+                pass
+        states = {(status["protected"], status["epoch"]) for _, status in watcher.samples}
+        if lab.options["mode"] == "lockstep" and states != {(True, lab.status()["epoch"])}:
+            return None
+        return load.result["rate"], load.result["p99_ms"]
+
     def measure(lab, seconds):
-        shape = {"connections": 1000, "duration": seconds / 5, "warm_up": 0.5, "max_stall_ms": None}
-        steps = []
+        steps, held = [], []
         # One bad step may be chance.
-        while len(steps) < 2 or min(p99_ms for _, p99_ms in steps[-2:]) <= P99_LIMIT_MS:
-            rate = GATEWAY_RATE_STEP * (len(steps) + 1)
-            with gateways.issuer(lab, GATEWAY_CARDS):
-                with Load(lab, cards=GATEWAY_CARDS, rate=rate, **shape) as load:
-                    pass
-            steps.append((load.result["rate"], load.result["p99_ms"]))
-        return steps[max(0, len(steps) - 3)]
+        while len(steps) < 2 or any(held[-2:]):
+            steps.append(step(lab, GATEWAY_RATE_STEP * (len(steps) + 1), seconds / 5))
+            held.append(steps[-1] and steps[-1][1] <= P99_LIMIT_MS)
+        if figures := steps[max(0, len(steps) - 3)]:
+            return figures
+        raise LabError("The pair did not stay protected even at the lowest rate.")
 
     with gateways.Example(server, "gateway") as example:
-        yield Server(example.command, example.settings, measure)
+        yield Server(example.command, example.settings, measure, overloads=True)
 
 
 SERVERS = {
@@ -105,8 +116,9 @@ def compare(prepare):
                     rate, p99_ms = server.measure(lab, run.seconds)
                 own[MODES.get(mode, mode)] = [round(rate), float(p99_ms)]
                 if mode == "lockstep":
-                    own["miscompares_per_s"] = watcher.total("miscompares_total") / run.seconds
-                    if not all(status["protected"] for _, status in watcher.samples):
+                    own["miscompares_per_s"] = watcher.total("miscompares_total") / watcher.seconds()
+                    protected = all(status["protected"] for _, status in watcher.samples)
+                    if not protected and not server.overloads:
                         run.problems.append("The pair did not stay protected.")
         return own
 
