@@ -38,3 +38,7 @@ the position was the kernel's cookie, which means nothing on another disk. It is
 **Loaded code** needed no check at all. `mmap` of a file already copied it into the image, so `dlopen` lacked
 only the right to execute. The image lists the executable ranges, and a restored guest applies the list.
 Making the whole window executable would have been one line, and would have made the heap executable too.
+
+**Guessed wrongly.** A machine kept its real descriptors in a table with one slot for each hash, and reopened by path after
+an eviction. With signatures, a file that was replaced during a download then gave `EIO` and stopped the backup, where Linux
+would have carried on. The table now spares the files that the server has open.

@@ -19,3 +19,8 @@ shows in the status. `abreast doctor` catches it beforehand, and that is why it 
 
 The list of refusals is in the image. In the machine's own memory it would have been empty on every machine but
 the one that ran the server's start.
+
+**What this missed.** The worst case made no refused call at all. Pointed at etcd, the doctor showed a Go panic with one of
+the runtime's own addresses as a slice index. A trapped call runs on the caller's stack, and a goroutine's is a few KiB with no
+guard page, so the runtime had silently overwritten its neighbour. Go programs are now refused at launch, by their
+`.go.buildinfo` section. The calls that work on paths, which hold several 4 KiB buffers, moved to a stack of their own.
