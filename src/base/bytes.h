@@ -33,6 +33,12 @@ inline void append(Buffer& buffer, Bytes bytes) {
   buffer.insert(buffer.end(), bytes.begin(), bytes.end());
 }
 
+// Returns the end of the copy. GCC 12 turns std::ranges::copy into a loop over single bytes.
+inline uint8_t* copy_bytes(Bytes bytes, void* destination) {
+  if (!bytes.empty()) std::memcpy(destination, bytes.data(), bytes.size());
+  return static_cast<uint8_t*>(destination) + bytes.size();
+}
+
 // Takes values off the front of untrusted bytes. A read past the end gives nothing.
 class Reader {
  public:

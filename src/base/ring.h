@@ -10,6 +10,7 @@
 #include <initializer_list>
 
 #include "base/bytes.h"
+#include "base/prefetch.h"
 
 namespace abreast {
 
@@ -24,6 +25,7 @@ struct Ring {
 
 // What a record costs in a ring beyond its own bytes.
 inline constexpr size_t kRingRecordOverhead = sizeof(uint32_t);
+inline constexpr size_t kRingBytesAhead = 1024;  // that each end prefetches
 
 template <size_t kCapacity>
 class RingWriter {
@@ -42,6 +44,8 @@ class RingWriter {
     uint32_t length = 0;
     for (Bytes part : parts) length += static_cast<uint32_t>(part.size());
     if (!has_room(kRingRecordOverhead + length)) return false;
+    prefetch_to_write(ring_->storage + (position_ + kRingBytesAhead) % kCapacity,
+                      std::min<size_t>(length, kRingBytesAhead));
     put(bytes_of(length));
     for (Bytes part : parts) put(part);
     return true;
@@ -82,6 +86,7 @@ class RingReader {
     if (known_written_ == position_) known_written_ = ring_->written.load();
     uint64_t available = known_written_ - position_;
     if (available == 0) return std::nullopt;
+    prefetch_to(position_ + std::min<uint64_t>(available, kRingBytesAhead));
     uint32_t length = 0;
     get({reinterpret_cast<uint8_t*>(&length), sizeof length});
     broken_ = available > kCapacity || length > scratch.size() ||
@@ -93,6 +98,13 @@ class RingReader {
   }
 
  private:
+  // Every line comes from the writer's cache, and they can all be on their way at once.
+  void prefetch_to(uint64_t end) {
+    for (fetched_ = std::max(fetched_, position_); fetched_ < end; fetched_ += kCacheLineBytes) {
+      __builtin_prefetch(ring_->storage + fetched_ % kCapacity);
+    }
+  }
+
   void get(MutableBytes bytes) {
     if (bytes.empty()) return;
     size_t offset = position_ % kCapacity;
@@ -107,6 +119,7 @@ class RingReader {
   Ring<kCapacity>* ring_;
   uint64_t position_ = 0;
   uint64_t known_written_ = 0;
+  uint64_t fetched_ = 0;
   bool broken_ = false;
 };
 

@@ -14,7 +14,7 @@ add_library(abreast-guest SHARED
   calls/dispatch.cc calls/interposed.cc calls/memory.cc calls/process.cc
   core/byte_queue.cc core/clock.cc core/entropy.cc core/entry.S core/fingerprint.cc core/heap.cc
   core/image.cc core/kernel.cc core/machine.cc core/processor.cc core/scheduler.cc core/window.cc
-  calls/filesystem.cc core/protection.cc core/refusals.cc core/timer.cc
+  calls/filesystem.cc core/protection.cc core/refusals.cc core/timer.cc core/tracking.cc
   files/channels.cc files/descriptors.cc files/epoll.cc files/file.cc files/pipe_end.cc
   files/select.cc files/timer_file.cc files/transfer.cc files/waiting.cc
   filesystem/changes.cc filesystem/contents.cc filesystem/devices.cc filesystem/disk_file.cc

@@ -8,17 +8,22 @@
 
 #include "base/ring.h"
 #include "guest/features.h"
+#include "memory/page.h"
 #include "wire/destination.h"
 
 namespace abreast::guest {
 
+using memory::kPageBytes;
+
 inline constexpr size_t kRingBytes = size_t{8} << 20;
-inline constexpr size_t kPageBytes = 4096;
 inline constexpr size_t kMaxRegions = 256;
 inline constexpr size_t kMaxBinaries = 128;
 // The start of the last region, in which the guest reports its own writes: see core/noted.h.
 inline constexpr size_t kNotedBytes = size_t{256} << 20;
 inline constexpr size_t kNotedPages = kNotedBytes / kPageBytes;
+// That memory alone has huge pages, so the last region starts at a multiple of this in the image.
+inline constexpr size_t kHugePageBytes = size_t{2} << 20;
+inline constexpr int kAdviseCollapse = 25;  // MADV_COLLAPSE, which Debian 12's libc lacks
 inline constexpr size_t kStackBytes = size_t{8} << 20;
 
 // The real descriptors that a guest is launched with, beside standard input, output and error.
@@ -49,11 +54,17 @@ struct Binary {
 // Pages that the host wants write-protected again. The guest does that to itself, between batches:
 // from another process each page would cost it an interrupt, which takes ten times as long.
 struct ProtectionQueue {
-  static constexpr size_t kCapacity = 1 << 16;
+  static constexpr size_t kCapacity = 1 << 14;
 
-  alignas(128) std::atomic<uint64_t> asked;  // by the host
-  alignas(128) std::atomic<uint64_t> done;   // by the guest
-  alignas(128) std::array<uint64_t, kCapacity> addresses;
+  struct Entry {
+    uint64_t address;
+    uint64_t bytes;
+  };
+
+  alignas(128) std::atomic<uint64_t> asked;   // by the host
+  alignas(128) std::atomic<uint64_t> urgent;  // up to here they come before input, and not when idle
+  alignas(128) std::atomic<uint64_t> done;    // by the guest
+  alignas(128) std::array<Entry, kCapacity> entries;
 };
 
 inline constexpr size_t kMaxRemarks = 128;
@@ -107,6 +118,7 @@ struct Control {
 
   // From the guest, before it first parks.
   int32_t userfault_fd;  // the guest's own number for it, or -1
+  int32_t pagemap_fd;    // likewise. Without it, entries of the ProtectionQueue are single pages
   uint32_t region_count;
   std::array<Region, kMaxRegions> regions;
   std::array<Binary, kMaxBinaries> binaries;  // up to the first without a name

@@ -195,12 +195,13 @@ std::vector<Region> GuestProcess::layout() const {
   std::vector<Region> regions(control_->regions.begin(), control_->regions.begin() + count);
   uint64_t covered = 0;
   for (const Region& region : regions) {
-    if (region.image_offset != covered || region.bytes > image_bytes_ - covered ||
-        region.bytes == 0 || (region.guest_address | region.bytes) % kPageBytes != 0 ||
+    if (region.image_offset < covered || region.image_offset > image_bytes_ ||
+        region.bytes > image_bytes_ - region.image_offset ||
+        region.bytes == 0 || (region.guest_address | region.image_offset | region.bytes) % kPageBytes != 0 ||
         region.guest_address > kUserAddressEnd - region.bytes) {
       throw Error(kUnsoundLayout);
     }
-    covered += region.bytes;
+    covered = region.image_offset + region.bytes;
   }
   if (covered != image_bytes_ || regions.back().bytes < guest::kNotedBytes)
     throw Error(kUnsoundLayout);

@@ -123,6 +123,8 @@ class GuestProcess {
   // A userfaultfd for the guest's address space, fresh from the system call: no UFFDIO_API yet.
   // Invalid if the kernel offers none.
   Descriptor userfault_fd() const;
+  // Whether it takes entries of more than one page from its ProtectionQueue.
+  bool can_sweep() const { return control_->pagemap_fd >= 0; }
   Fingerprint fingerprint() const;
   // For the one thread that tracks the guest's writes.
   guest::ProtectionQueue& protection_queue() const { return control_->protection; }

@@ -3,6 +3,9 @@
 // A write fault opens a page. Closing it costs the guest a system call, and then another fault at
 // its next write. Leaving it open costs a comparison in every checkpoint's pause. So most pages are
 // closed at once, and those that keep coming straight back are left open for a while.
+//
+// A guest with no time to spare lets them pile up instead, and then closes them in a sweep: one
+// call for a whole stretch of memory, which costs about as much as one page in every 4 MiB of it.
 #pragma once
 
 #include <deque>
@@ -12,24 +15,38 @@
 
 namespace abreast::memory {
 
+// What the guest is asked to close in one call. It may take in pages that weren't due, which then
+// only fault once more.
+struct Stretch {
+  PageNumber first = 0;
+  PageNumber end = 0;
+
+  bool operator==(const Stretch&) const = default;
+};
+using Stretches = std::vector<Stretch>;
+
 class OpenPages {
  public:
-  explicit OpenPages(size_t page_count) : history_(page_count) {}
+  // Pages before `first_swept` are only ever closed singly.
+  OpenPages(size_t page_count, PageNumber first_swept)
+      : history_(page_count), first_swept_(first_swept) {}
 
   void opened(PageNumber page, Time now);
 
-  // Appends at most `most` pages that should be closed now. They count as open until closed().
-  void start_closing(Time now, size_t most, PageList& pages);
+  // Both append at most `most` stretches, whose pages count as open until closed(). The first gives
+  // single pages, the oldest first. The second gives the cheapest way to close all that are due.
+  void start_closing(Time now, size_t most, Stretches& stretches);
+  void start_sweep(Time now, size_t most, Stretches& stretches);
   // Those of the busy pages that aren't busy any more can then be left out of a pause.
   void close_busy_pages_too();
-  // The first `count` that were being closed now are. Appends them.
+  // The first `count` stretches that were being closed now are. Appends their pages.
   void closed(size_t count, PageList& pages);
 
   void append_open(PageList& pages) const;
-  // Those that are not being left open on purpose.
+  // The pages that are not being left open on purpose.
   size_t backlog() const { return fresh_.size() + closing_.size(); }
-  size_t closing() const { return closing_.size(); }
   size_t size() const { return backlog() + busy_.size(); }
+  size_t stretches_closing() const { return pages_in_stretch_.size(); }
 
  private:
   struct History {
@@ -41,11 +58,16 @@ class OpenPages {
     Time until;
   };
 
+  void end_busy_spells(Time now);
+  void close_first(size_t count, Time now, Stretches& stretches);
+
   std::vector<History> history_;
+  PageNumber first_swept_;
   // A page can be in more than one of these: its fault may be heard of before its closing is.
   std::deque<PageNumber> fresh_;
   std::deque<Busy> busy_;
   std::deque<PageNumber> closing_;
+  std::deque<size_t> pages_in_stretch_;  // divides up `closing_`
 };
 
 }  // namespace abreast::memory

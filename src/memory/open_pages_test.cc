@@ -10,13 +10,21 @@ using testing::IsEmpty;
 
 struct OpenPagesTest : testing::Test {
   PageList ask(size_t most = SIZE_MAX) {
+    Stretches stretches;
+    pages.start_closing(now, most, stretches);
     PageList asked;
-    pages.start_closing(now, most, asked);
+    for (Stretch stretch : stretches) asked.push_back(stretch.first);
     return asked;
+  }
+  Stretches sweep(const PageList& written, size_t most = SIZE_MAX) {
+    for (PageNumber page : written) pages.opened(page, now);
+    Stretches stretches;
+    pages.start_sweep(now, most, stretches);
+    return stretches;
   }
   PageList close_all() {
     PageList closed;
-    pages.closed(pages.closing(), closed);
+    pages.closed(pages.stretches_closing(), closed);
     return closed;
   }
   PageList open() const {
@@ -28,7 +36,7 @@ struct OpenPagesTest : testing::Test {
     for (; times > 0; --times, now += step) pages.opened(3, now), ask(), close_all();
   }
 
-  OpenPages pages{8};
+  OpenPages pages{10'000, 100};
   Time now{1h};
 };
 
@@ -66,6 +74,27 @@ TEST_F(OpenPagesTest, BusyPagesAreClosedBeforeACut) {
   write_every(500us, 3);
   pages.close_busy_pages_too();
   EXPECT_THAT(ask(), ElementsAre(3));
+}
+
+TEST_F(OpenPagesTest, ASweepTakesNeighboursTogetherAndOthersSingly) {
+  EXPECT_THAT(sweep({900, 9000, 200, 5000, 500, 5001}),
+              ElementsAre(Stretch{200, 901}, Stretch{5000, 5001}, Stretch{5001, 5002},
+                          Stretch{9000, 9001}));
+  PageList closed;
+  pages.closed(2, closed);
+  EXPECT_THAT(closed, ElementsAre(200, 500, 900, 5000));
+  EXPECT_THAT(open(), ElementsAre(5001, 9000));
+}
+
+TEST_F(OpenPagesTest, ASweepKeepsOutOfThePagesThatItMayNotCover) {
+  EXPECT_THAT(sweep({98, 99, 100, 101, 102}),
+              ElementsAre(Stretch{98, 99}, Stretch{99, 100}, Stretch{100, 103}));
+}
+
+TEST_F(OpenPagesTest, WhatASweepHasNoRoomForStaysOpen) {
+  sweep({1000, 3000, 5000}, 2);
+  EXPECT_THAT(close_all(), ElementsAre(1000, 3000));
+  EXPECT_THAT(open(), ElementsAre(5000));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "guest/control.h"
 
 namespace abreast::mirror {
 
@@ -22,10 +23,21 @@ class Mapping {
 
  private:
   Mapping(size_t bytes, int flags, int fd) {
-    void* start = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, flags | MAP_NORESERVE, fd, 0);
-    or_throw(start == MAP_FAILED ? -1 : 0, "map memory");
-    bytes_ = {static_cast<uint8_t*>(start), bytes};
+    // At a multiple of the size of a huge page, or it could have none.
+    constexpr size_t kAlignment = guest::kHugePageBytes;
+    uint8_t* room = map(nullptr, bytes + kAlignment, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1);
+    size_t before = -reinterpret_cast<uintptr_t>(room) % kAlignment;
+    uint8_t* start = map(room + before, bytes, PROT_READ | PROT_WRITE, flags | MAP_FIXED, fd);
+    munmap(room, before);
+    munmap(start + bytes, kAlignment - before);
+    bytes_ = {start, bytes};
     madvise(start, bytes, MADV_DONTDUMP);
+  }
+
+  static uint8_t* map(void* address, size_t bytes, int protection, int flags, int fd) {
+    void* start = mmap(address, bytes, protection, flags | MAP_NORESERVE, fd, 0);
+    or_throw(start == MAP_FAILED ? -1 : 0, "map memory");
+    return static_cast<uint8_t*>(start);
   }
 
   MutableBytes bytes_;

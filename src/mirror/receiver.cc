@@ -24,16 +24,16 @@ void Receiver::run() {
     Time due = rhythm_.due();
     if (rhythm_.taken_at() < hurry_until_) due = rhythm_.taken_at() + kHurriedPeriod;
     if (reviewed_while_parked_) due = Time::max();
+    check_guest_can_run();
     if (auto command = next_command()) {
       if (!std::exchange(reviewed_while_parked_, true)) review(true);
       if (command->order == Order::kInstall) install();
     } else if (Clock::now() >= due) {
-      check_guest_can_run();
       review(false);
       listen();  // however long reviews take, they mustn't keep the deltas waiting
     } else if (!listen()) {
       bool listening = !arrived() && !failed_;
-      wait(due, listening ? POLLIN | (setup_.bulk.wants_write() ? POLLOUT : 0) : 0);
+      wait(std::min(due, guest_checked_at_ + kCheckGuestEvery), listening ? POLLIN | (setup_.bulk.wants_write() ? POLLOUT : 0) : 0);
     }
   }
 }
@@ -131,6 +131,7 @@ void Receiver::check_guest_can_run() {
 
 void Receiver::review(bool all) {
   all ? setup_.image.take_all(pages_) : setup_.image.take_some(pages_);
+  if (all) setup_.image.sweep();  // the guest is parked, and has nothing better to do
   rhythm_.took(pages_.size());
   restorer_.review(pages_);
 }

@@ -22,7 +22,7 @@ constexpr double kPagesRemembered = 2048;
 // A cut waits until little is on its way, rounds of copying are short, and few pages are open.
 constexpr size_t kMaxUndeliveredAtCut = 512 << 10;
 constexpr Duration kMaxRoundAtCut = 5ms;
-constexpr size_t kMaxBacklogAtCut = 4096;
+static const size_t kMaxBacklogAtCut = atoi(getenv("BACKLOG") ?: "1024");
 constexpr Duration kOutrunAfter = 3s;
 constexpr Duration kRoundOfOutrunLink = 500ms;
 // Then it gives the guests a moment to close their pages, each of which would lengthen the pause.
@@ -106,10 +106,18 @@ void Sender::copy_ahead() {
 }
 
 void Sender::prepare() {
-  if (std::optional<Duration> period = setup_.image.period()) {
+  TrackedImage& image = setup_.image;
+  // A guest that is behind can't afford a sweep for each mismatch, so the cut waits for its next.
+  const uint64_t sweeps = image.sweeps();
+  while (image.is_behind() && image.sweeps() == sweeps) {
+    wait(rhythm_.due(), 0);
+    copy_ahead();
+  }
+  if (std::optional<Duration> period = image.period()) {
     Time complain_at = Clock::now() + kOutrunAfter;
-    while (last_round_ > *period + kMaxRoundAtCut || setup_.image.backlog() > kMaxBacklogAtCut ||
+    while (last_round_ > *period + kMaxRoundAtCut || image.backlog() > kMaxBacklogAtCut ||
            setup_.bulk.undelivered_bytes() > kMaxUndeliveredAtCut) {
+      if (image.backlog() > kMaxBacklogAtCut) image.sweep();
       wait(Clock::now() + kHurriedPeriod, 0);
       copy_ahead();
       if (Clock::now() < complain_at) continue;
@@ -118,9 +126,7 @@ void Sender::prepare() {
     }
   }
   expect_more(kCutComesWithin);
-  if (setup_.image.follows_writes()) {
-    shrink_remainder();
-  }
+  if (image.follows_writes() && image.sweeps() == sweeps) shrink_remainder();
   tell(replica::ImageEvent::kReadyToCut, checkpoint_);
 }
 

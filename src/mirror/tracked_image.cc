@@ -61,6 +61,11 @@ void TrackedImage::populate_shadow(Extent extent) const {
 void TrackedImage::populate_guest(Extent extent) const {
   MutableBytes live = extent.in(live_.bytes());
   madvise(live.data(), live.size(), MADV_POPULATE_WRITE);
+  // As the primary's runtime did when it came to use them.
+  size_t stretch = (extent.end * kPageBytes - 1) & -guest::kHugePageBytes;
+  if (stretch > window_.image_offset && stretch < window_.image_offset + guest::kNotedBytes) {
+    madvise(&live_.bytes()[stretch], guest::kHugePageBytes, guest::kAdviseCollapse);
+  }
   // Reading a byte of each page through the guest fills its own page tables, protection and all.
   // Otherwise a new backup takes twice the primary's faults, until it has touched every page.
   std::vector<iovec> theirs;

@@ -50,6 +50,12 @@ class TrackedImage {
   void prepare_for_cut() {
     if (log_) log_->close_busy_pages_too();
   }
+  // See WriteLog.
+  void sweep() {
+    if (log_) log_->sweep();
+  }
+  uint64_t sweeps() const { return log_ ? log_->sweeps() : 0; }
+  bool is_behind() const { return log_ && log_->is_behind(); }
   // How many pages take_some() left out, not counting any that are written all the time.
   size_t backlog() const { return log_ ? log_->backlog() : 0; }
 

@@ -13,7 +13,7 @@ bool Verifier::take(uint64_t first_page, Bytes pages) {
     return false;
   taken_.push_back({static_cast<memory::PageNumber>(first_page),
                     static_cast<memory::PageNumber>(first_page + count)});
-  std::ranges::copy(pages, taken_.back().in(primary_.bytes()).begin());
+  copy_bytes(pages, taken_.back().in(primary_.bytes()).data());
   return true;
 }
 

@@ -6,8 +6,20 @@ namespace abreast::mirror {
 
 using memory::kPageBytes;
 
-// A few can wait until the guest has input. Many would hold up a cut.
-constexpr size_t kPagesWorthWaking = 1024;
+namespace {
+
+// The guest is given only a few single pages at a time, so that the rest are left for a sweep.
+constexpr size_t kMaxSinglePagesAsked = 128;
+constexpr size_t kBacklogWorthSweeping = 320;
+static const Duration kSweepAfter = std::chrono::milliseconds(atoi(getenv("SWEEP") ?: "25"));
+
+// Only the last region is all in one piece, and its noted pages must stay unprotected.
+memory::PageNumber first_swept_page(const launch::GuestProcess& guest) {
+  uint64_t offset = guest.layout().back().image_offset + guest::kNotedBytes;
+  return (guest.can_sweep() ? offset : guest.image_bytes()) / kPageBytes;
+}
+
+}  // namespace
 
 WriteLog::WriteLog(const launch::GuestProcess& guest, WriteProtection& protection)
     : guest_(guest),
@@ -16,9 +28,10 @@ WriteLog::WriteLog(const launch::GuestProcess& guest, WriteProtection& protectio
       noted_(guest.noted_pages()),
       regions_(guest.layout()),
       faults_(guest.pid()),
-      open_(guest.image_bytes() / kPageBytes),
+      open_(guest.image_bytes() / kPageBytes, first_swept_page(guest)),
       page_count_(guest.image_bytes() / kPageBytes) {
   std::ranges::reverse(regions_);  // nearly everything is in the last
+  protection_.leave_out_noted_pages();
 }
 
 void WriteLog::restart() {
@@ -28,8 +41,8 @@ void WriteLog::restart() {
 
 void WriteLog::take_closed(memory::PageList& pages) {
   // A guest that lies about this spoils only its own checkpoints.
-  uint64_t waiting = std::min<uint64_t>(asked_ - queue_.done.load(), open_.closing());
-  open_.closed(open_.closing() - waiting, pages);
+  uint64_t waiting = std::min<uint64_t>(asked_ - queue_.done.load(), open_.stretches_closing());
+  open_.closed(open_.stretches_closing() - waiting, pages);
   read_faults(pages);
   ask_for_protection();
   read_notes(pages);
@@ -68,18 +81,40 @@ void WriteLog::read_notes(memory::PageList& pages) {
   }
 }
 
+bool WriteLog::is_behind() const { return open_.backlog() > kBacklogWorthSweeping; }
+
 void WriteLog::ask_for_protection() {
-  to_close_.clear();
-  open_.start_closing(Clock::now(), queue_.addresses.size() - open_.closing(), to_close_);
-  for (memory::PageNumber page : to_close_) {
-    uint64_t offset = page * kPageBytes;
+  Time now = Clock::now();
+  if (!is_behind()) kept_up_at_ = now;
+  if (now > kept_up_at_ + kSweepAfter) sweep();
+  size_t asked = std::min(open_.stretches_closing(), kMaxSinglePagesAsked);
+  open_.start_closing(now, kMaxSinglePagesAsked - asked, to_close_);
+  post_stretches();
+  // A few pages can wait until the guest has input. More would hold up a cut.
+  if (is_behind()) guest_.wake_guest();
+}
+
+void WriteLog::sweep() {
+  if (!is_behind() || asked_ - open_.stretches_closing() < urgent_) return;
+  kept_up_at_ = Clock::now();
+  ++sweeps_;
+  open_.start_sweep(kept_up_at_, queue_.entries.size() - open_.stretches_closing(), to_close_);
+  post_stretches();
+  queue_.urgent.store(urgent_ = asked_);
+  guest_.wake_guest();
+}
+
+void WriteLog::post_stretches() {
+  if (to_close_.empty()) return;
+  for (auto [first, end] : to_close_) {
+    uint64_t offset = first * kPageBytes;
     auto region = std::ranges::find_if(
         regions_, [&](const auto& each) { return offset >= each.image_offset; });
-    queue_.addresses[asked_++ % queue_.addresses.size()] =
-        offset - region->image_offset + region->guest_address;
+    queue_.entries[asked_++ % queue_.entries.size()] = {
+        offset - region->image_offset + region->guest_address, (end - first) * kPageBytes};
   }
-  if (!to_close_.empty()) queue_.asked.store(asked_);
-  if (open_.closing() > kPagesWorthWaking) guest_.wake_guest();
+  to_close_.clear();
+  queue_.asked.store(asked_);
 }
 
 }  // namespace abreast::mirror

@@ -23,6 +23,13 @@ class WriteLog {
   // The same, and also those that are still open.
   void take_all(memory::PageList& pages);
 
+  // Has the guest close its whole backlog before it takes more input, unless that is small or the
+  // last sweep isn't over. This also happens by itself, once the guest has been behind for a while.
+  void sweep();
+  uint64_t sweeps() const { return sweeps_; }
+  // Whether the guest's idle moments have been too few to close its pages in.
+  bool is_behind() const;
+
   void close_busy_pages_too() { open_.close_busy_pages_too(); }
   uint64_t faults() const { return fault_count_.load(std::memory_order_relaxed); }
   size_t backlog() const { return open_.backlog(); }
@@ -31,6 +38,7 @@ class WriteLog {
   void read_faults(memory::PageList& pages);
   void read_notes(memory::PageList& pages);
   void ask_for_protection();
+  void post_stretches();
 
   const launch::GuestProcess& guest_;
   WriteProtection& protection_;
@@ -43,7 +51,10 @@ class WriteLog {
   uint64_t asked_ = 0;
   std::atomic<uint64_t> fault_count_ = 0;
   std::vector<uint64_t> addresses_;
-  memory::PageList to_close_;
+  memory::Stretches to_close_;
+  uint64_t urgent_ = 0;
+  uint64_t sweeps_ = 0;
+  Time kept_up_at_{};
 };
 
 }  // namespace abreast::mirror

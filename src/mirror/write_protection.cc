@@ -5,42 +5,18 @@
 #include <sys/ioctl.h>
 
 #include "base/error.h"
+#include "guest/pagemap_scan.h"
 
 namespace abreast::mirror {
 namespace {
+
+using guest::PagemapScan;
 
 // Debian 12's headers are older than all of these.
 constexpr uint64_t kProtectSharedMemory = 1 << 12;
 constexpr uint64_t kProtectUnpopulated = 1 << 13;
 constexpr uint64_t kProtectAsynchronously = 1 << 15;
 
-struct ScanRange {
-  uint64_t start;
-  uint64_t end;
-  uint64_t categories;
-};
-
-struct Scan {
-  static constexpr uint64_t kProtectMatching = 1;
-  static constexpr uint64_t kFailUnlessTracked = 2;
-  static constexpr uint64_t kWritten = 1 << 1;
-
-  uint64_t size = sizeof(Scan);
-  uint64_t flags = kProtectMatching | kFailUnlessTracked;
-  uint64_t start = 0;
-  uint64_t end = 0;
-  uint64_t walk_end = 0;
-  ScanRange* ranges = nullptr;
-  uint64_t range_count = 0;
-  uint64_t max_pages = 0;
-  uint64_t category_inverted = 0;
-  // Asking for this category alone takes the kernel's fast path.
-  uint64_t category_mask = kWritten;
-  uint64_t category_anyof_mask = 0;
-  uint64_t return_mask = kWritten;
-};
-
-constexpr unsigned long kPagemapScan = _IOWR('f', 16, Scan);
 // The kernel gathers this many at a time.
 constexpr size_t kRangesInScan = 512;
 
@@ -61,6 +37,13 @@ WriteProtection::WriteProtection(const launch::GuestProcess& guest)
   pagemap_ = Descriptor(or_throw(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path));
 }
 
+void WriteProtection::leave_out_noted_pages() {
+  launch::Region& window = regions_.back();
+  uffdio_range noted{window.guest_address, guest::kNotedBytes};
+  or_throw(ioctl(userfault_.get(), UFFDIO_UNREGISTER, &noted), "stop tracking the guest's writes");
+  window = {noted.start + noted.len, window.image_offset + noted.len, window.bytes - noted.len};
+}
+
 void WriteProtection::protect_all(const std::function<void()>& between_steps) {
   constexpr uint64_t kStepBytes = 64 << 20;
   for (const launch::Region& region : regions_) {
@@ -76,19 +59,19 @@ void WriteProtection::protect_all(const std::function<void()>& between_steps) {
 }
 
 void WriteProtection::take_written(memory::PageList& pages) {
-  std::array<ScanRange, kRangesInScan> ranges;
+  std::array<PagemapScan::Range, kRangesInScan> ranges;
   uint64_t used = guest_.used_bytes();
   for (const launch::Region& region : regions_) {
     if (region.image_offset >= used) break;
-    Scan scan{.start = region.guest_address,
+    PagemapScan scan{.start = region.guest_address,
               .end = region.guest_address + std::min(region.bytes, used - region.image_offset),
               .ranges = ranges.data(),
               .range_count = ranges.size()};
     for (; scan.start < scan.end; scan.start = scan.walk_end) {
-      int count = ioctl(pagemap_.get(), kPagemapScan, &scan);
+      int count = ioctl(pagemap_.get(), guest::kPagemapScan, &scan);
       if (count < 0 && errno == ESRCH) throw GuestGone{};
       or_throw(count, "scan the guest's memory");
-      for (const ScanRange& range : std::span(ranges).first(count)) {
+      for (const PagemapScan::Range& range : std::span(ranges).first(count)) {
         for (uint64_t address = range.start; address < range.end; address += memory::kPageBytes) {
           pages.push_back((address - region.guest_address + region.image_offset) /
                           memory::kPageBytes);

@@ -19,6 +19,9 @@ class WriteProtection {
   // Throws Error if the kernel can't do it.
   explicit WriteProtection(const launch::GuestProcess& guest);
 
+  // From now on the pages that the runtime reports by itself are neither protected nor given.
+  void leave_out_noted_pages();
+
   // Calls `between_steps` every millisecond or so.
   void protect_all(const std::function<void()>& between_steps);
   // Appends the pages that are unprotected, and protects them. The guest may be running, but is

@@ -25,25 +25,20 @@ class ByteQueue {
   void commit(size_t count) { end_ += count; }
 
   void append(Bytes added) {
-    copy(added, room(added.size()).data());
+    copy_bytes(added, room(added.size()).data());
     commit(added.size());
   }
 
  private:
-  // Not std::ranges::copy, which GCC 12 turns into a loop over single bytes here.
-  static void copy(Bytes from, uint8_t* to) {
-    if (!from.empty()) std::memcpy(to, from.data(), from.size());
-  }
-
   // Sliding only when as much has been taken as is left keeps the cost of a byte constant.
   void make_room(size_t count) {
     Bytes kept = bytes();
     if (begin_ >= kept.size() && kept.size() + count <= capacity_) {
-      copy(kept, storage_.get());
+      copy_bytes(kept, storage_.get());
     } else {
       capacity_ = std::max(capacity_, 2 * (kept.size() + count));
       auto larger = std::make_unique_for_overwrite<uint8_t[]>(capacity_);
-      copy(kept, larger.get());
+      copy_bytes(kept, larger.get());
       storage_ = std::move(larger);
     }
     begin_ = 0;

@@ -1,5 +1,7 @@
 #include "guest/core/heap.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -7,6 +9,8 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/prefetch.h"
+#include "guest/core/kernel.h"
 #include "guest/core/noted.h"
 #include "guest/core/window.h"
 
@@ -15,6 +19,7 @@ namespace {
 
 constexpr size_t kMinBlockBytes = 32;
 constexpr size_t kRunBytes = 192 << 10;  // a multiple of every block size
+constexpr size_t kPrefetchedBytes = 384;
 constexpr size_t kRunsPerChunk = 32;
 constexpr size_t kChunkBytes = kRunsPerChunk * kRunBytes;
 
@@ -54,8 +59,15 @@ std::byte* take_run() {
 
 std::byte* take_noted_run() {
   if (noted_bytes_taken + kRunBytes > kNotedBytes) return nullptr;
-  return reinterpret_cast<std::byte*>(
-      kWindowAddress + std::exchange(noted_bytes_taken, noted_bytes_taken + kRunBytes));
+  uintptr_t run = kWindowAddress + std::exchange(noted_bytes_taken, noted_bytes_taken + kRunBytes);
+  // Connections are touched at random, and with small pages each touch also misses the TLB. The
+  // first stretch stays small, for the sake of small servers. Failure costs only speed.
+  uintptr_t stretch = (run + kRunBytes - 1) & -kHugePageBytes;
+  if (stretch >= run && stretch != kWindowAddress) {
+    kernel(SYS_madvise, stretch, kPageBytes, MADV_POPULATE_WRITE);
+    kernel(SYS_madvise, stretch, kHugePageBytes, kAdviseCollapse);
+  }
+  return reinterpret_cast<std::byte*>(run);
 }
 
 void* take_block(SizeClasses& classes, size_t bytes, std::byte* (*take_fresh_run)()) {
@@ -68,7 +80,11 @@ void* take_block(SizeClasses& classes, size_t bytes, std::byte* (*take_fresh_run
     blocks = {.fresh = run, .fresh_bytes = kRunBytes};
   }
   allocated += block;
-  if (blocks.free != nullptr) return std::exchange(blocks.free, blocks.free->next);
+  if (Link* taken = blocks.free) {
+    blocks.free = taken->next;
+    if (blocks.free != nullptr) prefetch_to_write(blocks.free, std::min(block, kPrefetchedBytes));
+    return taken;
+  }
   blocks.fresh_bytes -= block;
   return std::exchange(blocks.fresh, blocks.fresh + block);
 }

@@ -40,12 +40,12 @@ std::string_view read_memory_map() {
 }
 
 // Gives the next `bytes` of the image to `address`, and returns their offset.
-uint64_t add_region(uintptr_t address, uint64_t bytes) {
+uint64_t add_region(uintptr_t address, uint64_t bytes, uint64_t skipped_bytes = 0) {
   Control& shared = control();
   uint64_t offset = 0;
   if (shared.region_count > 0) {
     Region& last = shared.regions[shared.region_count - 1];
-    offset = last.image_offset + last.bytes;
+    offset = last.image_offset + last.bytes + skipped_bytes;
     if (offset + bytes > shared.image_bytes) die("The server's static data exceeds memory_mib.");
     if (last.guest_address + last.bytes == address) {
       last.bytes += bytes;
@@ -55,6 +55,12 @@ uint64_t add_region(uintptr_t address, uint64_t bytes) {
   if (shared.region_count == kMaxRegions) die("The server loads too many libraries.");
   shared.regions[shared.region_count++] = {address, offset, bytes};
   return offset;
+}
+
+// The host learns of writes from faults, so no fault may map more than its own page. This fails
+// only where there are no huge pages anyway.
+void keep_pages_small(uintptr_t address, size_t bytes) {
+  kernel(SYS_madvise, address, bytes, MADV_NOHUGEPAGE);
 }
 
 // Replaces [begin, end) with a part of the image that holds what is now in [first_used, end).
@@ -68,6 +74,7 @@ void move_mapping(uintptr_t begin, uintptr_t first_used, uintptr_t end, int prot
   }
   or_die(kernel(SYS_mmap, begin, end - begin, protection, MAP_SHARED | MAP_FIXED, kImageFd, offset),
          "map the image");
+  keep_pages_small(begin, end - begin);
 }
 
 // A line is such as "7ffff7fc0000-7ffff7fc2000 rw-p 00000000 00:00 0   [name]".
@@ -98,11 +105,13 @@ void move_everything() {
     map.remove_prefix(line_bytes + 1);
   }
   const Region& last = control().regions[control().region_count - 1];
-  uint64_t window_bytes = control().image_bytes - last.image_offset - last.bytes;
-  or_die(
-      kernel(SYS_mmap, kWindowAddress, window_bytes, PROT_READ | PROT_WRITE,
-             MAP_SHARED | MAP_FIXED_NOREPLACE, kImageFd, add_region(kWindowAddress, window_bytes)),
-      "map the window");
+  uint64_t skipped_bytes = -(last.image_offset + last.bytes) % kHugePageBytes;
+  uint64_t window_bytes = control().image_bytes - last.image_offset - last.bytes - skipped_bytes;
+  or_die(kernel(SYS_mmap, kWindowAddress, window_bytes, PROT_READ | PROT_WRITE,
+                MAP_SHARED | MAP_FIXED_NOREPLACE, kImageFd,
+                add_region(kWindowAddress, window_bytes, skipped_bytes)),
+         "map the window");
+  keep_pages_small(kWindowAddress + kNotedBytes, window_bytes - kNotedBytes);
 }
 
 }  // namespace

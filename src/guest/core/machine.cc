@@ -1,17 +1,15 @@
 #include "guest/core/machine.h"
 
 #include <linux/futex.h>
-#include <linux/userfaultfd.h>
 #include <sys/auxv.h>
-#include <sys/ioctl.h>
 #include <sys/mman.h>
 
 #include <ctime>
 #include <new>
 
 #include "guest/core/kernel.h"
-#include "guest/core/noted.h"
 #include "guest/core/processor.h"
+#include "guest/core/tracking.h"
 
 extern "C" void abreast_call_on_stack(void (*function)(), void* stack_top);
 
@@ -19,11 +17,6 @@ namespace abreast::guest {
 namespace {
 
 constexpr int kPollsPerLookAtClock = 64;
-// Each page in the queue lengthens a checkpoint's pause, so beyond this many they come before
-// input.
-constexpr uint64_t kMaxPagesToProtect = 128;
-// But not all at once: for less than half of the time that the batches cover.
-constexpr int64_t kNanosecondsForEachForcedPage = 4000;
 constexpr timespec kBriefPause = {.tv_sec = 0, .tv_nsec = 20'000};
 
 template <typename Condition>
@@ -48,25 +41,11 @@ void wait_until(Condition met) {
   }
 }
 
-uint64_t pages_to_protect() { return control().protection.asked - control().protection.done; }
-
-void protect_one_page() {
-  ProtectionQueue& queue = control().protection;
-  uint64_t done = queue.done.load(std::memory_order_relaxed);
-  uffdio_writeprotect request{.range = {queue.addresses[done % queue.addresses.size()], kPageBytes},
-                              .mode = UFFDIO_WRITEPROTECT_MODE_WP};
-  if (!is_noted(request.range.start)) {
-    or_die(kernel(SYS_ioctl, control().userfault_fd, UFFDIO_WRITEPROTECT, &request),
-           "protect a page");
-  }
-  queue.done.store(done + 1, std::memory_order_release);
-}
-
-// The queue neither wakes the guest nor keeps it spinning, or an idle one would never rest.
+// The queue doesn't keep the guest spinning, or an idle one would never rest.
 template <typename Condition>
 void wait_while_protecting(Condition met) {
   wait_until([&] {
-    while (!met() && pages_to_protect() > 0) protect_one_page();
+    while (!met() && protect_next()) continue;
     return met();
   });
 }
@@ -107,11 +86,8 @@ int64_t real_time_ns() {
 
 void pause_briefly() { kernel(SYS_nanosleep, &kBriefPause, nullptr); }
 
-void wait_for_input(int64_t last_batch_ns) {
-  for (int64_t left = last_batch_ns / kNanosecondsForEachForcedPage;
-       left > 0 && pages_to_protect() > kMaxPagesToProtect; --left) {
-    protect_one_page();
-  }
+void wait_for_input() {
+  protect_urgent();
   wait_while_protecting([] { return !machine().input.empty(); });
 }
 

@@ -79,9 +79,8 @@ void call_on_machine_stack(void (*function)());
 int64_t real_time_ns();
 void pause_briefly();
 
-// Works through the host's ProtectionQueue until there is input, and beyond if it has grown long.
-// Then waits for input.
-void wait_for_input(int64_t last_batch_ns);
+// Works through the host's ProtectionQueue: its urgent part, and the rest until there is input.
+void wait_for_input();
 // Waits for the host's next record, and copies it to the start of `room`.
 MutableBytes receive_record(MutableBytes room);
 // Waits if the ring is full. The host sees the record after publish_records().

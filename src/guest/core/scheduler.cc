@@ -1,7 +1,5 @@
 #include "guest/core/scheduler.h"
 
-#include <utility>
-
 #include "guest/core/clock.h"
 #include "guest/core/entropy.h"
 #include "guest/core/heap.h"
@@ -17,12 +15,10 @@
 namespace abreast::guest {
 namespace {
 
-constexpr int64_t kLongestBatchStepNs = 4 * kMillisecond;
 constexpr uint32_t kBatchesPerInjectedDelay = 64;
 constexpr uint32_t kMaxInjectedPauses = 128;  // a few microseconds
 
 wire::Batch batch;
-int64_t batch_step_ns = 0;  // how far it moved the clock
 
 template <typename Record>
 Record take_record(Reader& reader) {
@@ -59,10 +55,9 @@ uint8_t as_reported(size_t troubles) { return std::min<size_t>(troubles, UINT8_M
 }  // namespace
 
 void take_batch() {
-  wait_for_input(std::min(batch_step_ns, kLongestBatchStepNs));
+  wait_for_input();
   Reader header(receive_record(machine().record));
-  int64_t last_stamp_ns = std::exchange(batch, take_record<wire::Batch>(header)).stamp_ns;
-  batch_step_ns = batch.stamp_ns - last_stamp_ns;
+  batch = take_record<wire::Batch>(header);
   set_now(batch.stamp_ns);
   renew_entropy(batch.stamp_ns, (batch.flags & wire::Batch::kResend) != 0);
   inject_delay();

@@ -48,6 +48,13 @@ class Connection final : public Socket {
   // The server has closed it, but TCP has not finished.
   bool orphaned() const { return !held && pcb.state != SYN_RCVD; }
 
+  // All that a reminder looks at if it turns out to be needless.
+  void prefetch_timers() const {
+    __builtin_prefetch(&has_pcb);
+    __builtin_prefetch(&retransmit_at_ns);
+    __builtin_prefetch(&wheel_ticks.lifetime);
+  }
+
   // These are called while the connection is in focus.
   void take_data(Bytes data);
   void take_fin();
@@ -57,6 +64,7 @@ class Connection final : public Socket {
   void settle();
 
   tcp_pcb pcb{};
+  tcp_seg* newest_sent = nullptr;  // if set, and nothing is waiting, the last of `pcb.unacked`
   ByteQueue unread;
   ByteQueue unsent;  // what lwIP has not been given yet
   EntropyStream entropy;

@@ -1,5 +1,6 @@
 // Checks each segment from a client (RFC 5961), trims it to what we can hold, and only then lets
 // lwIP see it. A segment that fails the checks changes nothing.
+#include "base/prefetch.h"
 #include "guest/core/machine.h"
 #include "guest/files/descriptors.h"
 #include "guest/tcp/dial.h"
@@ -14,7 +15,8 @@
 namespace abreast::guest::tcp {
 namespace {
 
-constexpr size_t kLineBytes = 64;
+// What lwIP puts between the start of a buffer and the end of the TCP header in it.
+constexpr size_t kBufferHeadBytes = 128;
 constexpr uint32_t kMaxOutOfOrderBytes = 192 << 10;
 // What a segment that is out of order counts for beyond its payload. It also keeps lwIP's list
 // short.
@@ -238,11 +240,8 @@ void start() {
 
 // Each step follows one more pointer for every packet, and so waits for memory only once.
 void prefetch(std::span<const Bytes> packets) {
-  auto fetch = [](const void* object, size_t bytes) {
-    for (size_t offset = 0; object != nullptr && offset < bytes + kLineBytes;
-         offset += kLineBytes) {
-      __builtin_prefetch(static_cast<const char*>(object) + offset);
-    }
+  auto fetch = [](const Connection* connection) {
+    if (connection != nullptr) prefetch_to_write(connection, sizeof(Connection));
   };
   std::array<wire::Tuple, kMaxPrefetched> tuples;
   std::array<Connection**, kMaxPrefetched> buckets;
@@ -254,21 +253,21 @@ void prefetch(std::span<const Bytes> packets) {
     tuples[index] = parse({}, packets[index]).tuple;
     __builtin_prefetch(buckets[index] = &table::bucket_of(tuples[index]));
   });
-  for_each([&](size_t index) { fetch(found[index] = *buckets[index], sizeof(Connection)); });
+  for_each([&](size_t index) { fetch(found[index] = *buckets[index]); });
   for_each([&](size_t index) {
     Connection*& connection = found[index];
     if (connection != nullptr && connection->tuple != tuples[index]) {
-      fetch(connection = connection->next, sizeof(Connection));
+      fetch(connection = connection->next);
     }
   });
   for_each([&](size_t index) {
     if (found[index] == nullptr) return;
     prefetch_file(found[index]->watches.fd);
-    fetch(found[index]->pcb.unacked, 0);
+    if (tcp_seg* oldest = found[index]->pcb.unacked) prefetch_to_write(oldest, sizeof *oldest);
   });
   for_each([&](size_t index) {
     if (found[index] != nullptr && found[index]->pcb.unacked != nullptr) {
-      fetch(found[index]->pcb.unacked->p, 0);
+      prefetch_to_write(reinterpret_cast<size_t*>(found[index]->pcb.unacked->p) - 1, kBufferHeadBytes);
     }
   });
 }

@@ -87,11 +87,27 @@ size_t allocated_bytes(const tcp_seg& segment) { return *block_of(segment.p); }
 
 void give_to_lwip(Bytes header, Bytes payload) {
   pbuf* segment = pbuf_alloc(PBUF_RAW, header.size() + payload.size(), PBUF_RAM);
-  std::ranges::copy(payload,
-                    std::ranges::copy(header, static_cast<uint8_t*>(segment->payload)).out);
+  copy_bytes(payload, copy_bytes(header, segment->payload));
   ip_addr_set_ip4_u32_val(ip_data.current_iphdr_src, htonl(focused->tuple.client.value));
   listener.local_port = focused->tuple.service_port;
   tcp_input(segment, &interface);
+}
+
+// lwIP would walk through all the segments in flight to find their end, so the longer a backlog grew
+// the slower it would drain. It is shown only the last.
+void send_new_segment() {
+  tcp_pcb& pcb = focused->pcb;
+  tcp_seg* fresh = pcb.unsent;
+  if (pcb.unacked == nullptr || focused->newest_sent == nullptr) {
+    tcp_output(&pcb);
+  } else {
+    bool had_sent = sent_in_focus;
+    tcp_seg* oldest = std::exchange(pcb.unacked, &noted(*focused->newest_sent));
+    tcp_output(&pcb);
+    pcb.unacked = oldest;
+    sent_in_focus = had_sent;  // only the last link and the new segment have changed
+  }
+  focused->newest_sent = pcb.unsent == nullptr && fresh->next == nullptr ? fresh : nullptr;
 }
 
 // liblwip reaches its own functions through the dynamic linker, so these take their places.
@@ -110,7 +126,10 @@ ABREAST_EXPORT err_t ip4_output_if(pbuf* segment, const ip4_addr_t*, const ip4_a
                                    u8_t, netif*) {
   ABREAST_CHECK(segment->next == nullptr);
   note_buffer(segment);
-  sent_in_focus = true;
+  if (focused->pcb.unsent != nullptr) {  // or else it is only an ACK
+    sent_in_focus = true;
+    focused->newest_sent = nullptr;
+  }
   send_segment(*focused, {static_cast<uint8_t*>(segment->payload), segment->len});
   return ERR_OK;
 }
@@ -123,7 +142,10 @@ ABREAST_EXPORT void* memp_malloc(memp_t type) {
 }
 
 ABREAST_EXPORT void memp_free(memp_t type, void* block) {
-  if (type == MEMP_TCP_SEG) return heap::release(block, sizeof(tcp_seg));
+  if (type == MEMP_TCP_SEG) {
+    if (block == focused->newest_sent) focused->newest_sent = nullptr;
+    return heap::release(block, sizeof(tcp_seg));
+  }
   ABREAST_CHECK(block == &focused->pcb);
   focused->has_pcb = false;
 }

@@ -39,5 +39,7 @@ size_t allocated_bytes(const tcp_seg& segment);
 
 // Gives lwIP a segment for the connection in focus. If that has no pcb yet, the segment is a SYN.
 void give_to_lwip(Bytes header, Bytes payload);
+// Has lwIP send what the connection in focus has just queued, when nothing else was waiting.
+void send_new_segment();
 
 }  // namespace abreast::guest::tcp

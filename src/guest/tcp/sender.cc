@@ -139,7 +139,7 @@ void transmit(Connection& connection) {
     if (bytes == 0) break;
     if (injected_one_in(kSegmentsPerInjectedCut)) bytes -= injected_below(bytes);
     queue_segment(connection, bytes);
-    tcp_output(&pcb);
+    send_new_segment();
   }
   if (connection.server_finished && connection.unsent.empty() && (pcb.flags & TF_FIN) == 0) {
     queue_fin(connection);

@@ -41,7 +41,9 @@ class TimerWheel {
   template <typename Look>
   void advance(Look look) {
     for (Block* block = take_due(); block != nullptr; delete std::exchange(block, block->next)) {
-      for (Connection* connection : std::span(block->connections).first(block->count)) {
+      std::span due = std::span(block->connections).first(block->count);
+      for (const Connection* connection : due) connection->prefetch_timers();
+      for (Connection* connection : due) {
         bool superseded = connection->wheel_ticks.*kPendingTick > tick_;
         if (connection->has_pcb && !superseded) look(*connection);
       }

@@ -1,0 +1,16 @@
+// The guest's part in tracking its own writes: it works through the host's ProtectionQueue.
+#pragma once
+
+#include "guest/core/machine.h"
+
+namespace abreast::guest {
+
+// Opens what the host and the functions below need. The process must still be dumpable.
+void prepare_for_tracking();
+
+// Takes one entry from the queue, and says whether there was any.
+bool protect_next();
+// Takes those that come before input.
+void protect_urgent();
+
+}  // namespace abreast::guest
