@@ -37,3 +37,8 @@ target_compile_options(abreast-guest PRIVATE
 target_link_options(abreast-guest PRIVATE
   -fno-sanitize=all -static-libstdc++ -static-libgcc
   LINKER:-z,initfirst,-z,now,-z,defs,--exclude-libs,ALL)
+# A packet passes through many small functions in many small files.
+if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+  target_compile_options(abreast-guest PRIVATE "$<$<COMPILE_LANGUAGE:CXX>:-flto=auto;-fno-plt>")
+  target_link_options(abreast-guest PRIVATE -flto=auto)
+endif()

@@ -50,7 +50,7 @@ class Connection final : public Socket {
 
   // All that a reminder looks at if it turns out to be needless.
   void prefetch_timers() const {
-    __builtin_prefetch(&has_pcb);
+    __builtin_prefetch(&written_end);  // the flags are beside it
     __builtin_prefetch(&retransmit_at_ns);
     __builtin_prefetch(&wheel_ticks.lifetime);
   }
@@ -71,17 +71,17 @@ class Connection final : public Socket {
   wire::Tuple tuple;
   wire::MacAddress next_hop{};
 
-  bool in_table = false;
-  bool has_pcb = false;
-  bool held = false;     // by the server or by a listener's queue
-  bool answered = true;  // unless it was dialled, and has had no SYN-ACK
-  bool client_finished = false;
-  bool server_finished = false;
-  bool server_finished_first = false;
-  bool reading_shut = false;
-  bool awaits_room = false;
+  bool in_table : 1 = false;
+  bool has_pcb : 1 = false;
+  bool held : 1 = false;     // by the server or by a listener's queue
+  bool answered : 1 = true;  // unless it was dialled, and has had no SYN-ACK
+  bool client_finished : 1 = false;
+  bool server_finished : 1 = false;
+  bool server_finished_first : 1 = false;
+  bool reading_shut : 1 = false;
+  bool awaits_room : 1 = false;
   // Our window was narrow when the client last sent data, or we dialled and it has sent none.
-  bool peer_awaits_ack = false;
+  bool peer_awaits_ack : 1 = false;
 
   uint32_t written_end = 0;   // see wire::OutPacket
   uint32_t reported_end = 0;  // the written_end that the host last heard of
