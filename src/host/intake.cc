@@ -9,7 +9,7 @@ constexpr size_t kArpFrameBytes = 42;
 
 constexpr Duration kLookEvery = 200ms;
 constexpr size_t kBytesLikeAnotherFrame = 256;  // a backlog makes clients pack requests together
-constexpr Duration kLongWait = 100ms;
+constexpr Duration kLongWait = 250ms;
 constexpr int kMaxCrowdedLooks = 2;
 
 }  // namespace

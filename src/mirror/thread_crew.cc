@@ -1,14 +1,16 @@
 #include "mirror/thread_crew.h"
 
+#include "base/spin.h"
+
 namespace abreast::mirror {
 namespace {
 
 // Waking the helpers takes about as long as this many pages do.
-constexpr size_t kPagesWorthSharing = 160;
+const size_t kPagesWorthSharing = atoi(getenv("SHARE") ?: "160");
 
 // Returns the new value.
 uint32_t await_change(const std::atomic<uint32_t>& word, uint32_t old, Duration spin) {
-  for (Time end = Clock::now() + spin; word == old && Clock::now() < end;) __builtin_ia32_pause();
+  spin_until([&] { return word != old; }, spin);
   word.wait(old);
   return word;
 }
@@ -40,7 +42,7 @@ void ThreadCrew::run(size_t pages, const std::function<void(memory::Share)>& job
 void ThreadCrew::help(size_t hand) {
   pthread_setname_np(pthread_self(), "image-helper");
   for (uint32_t seen = 0;;) {
-    seen = await_change(jobs_, seen, spin_);
+    seen = await_change(jobs_, seen, getenv("NOSPIN") ? 10us : spin_);
     if (job_ == nullptr) return;
     (*job_)({hand, kMaxHands});
     --busy_;

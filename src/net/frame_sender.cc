@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <pthread.h>
 
+#include "base/spin.h"
 #include "net/sockets.h"
 
 namespace abreast::net {
@@ -74,9 +75,7 @@ void FrameSender::run(Duration spin) {
   pthread_setname_np(pthread_self(), "abreast-send");
   while (!stopping_) {
     if (send_batch(/*may_wait=*/true)) continue;
-    Time sleep_at = Clock::now() + spin;
-    while (reader_.empty() && !stopping_ && Clock::now() < sleep_at) __builtin_ia32_pause();
-    if (reader_.empty()) sleep();
+    if (!spin_until([this] { return !reader_.empty() || stopping_; }, spin)) sleep();
   }
 }
 

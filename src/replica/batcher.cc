@@ -123,6 +123,10 @@ Duration Batcher::guest_stuck_for() const {
   return has_work ? replica_.clocks.awake - progress_at_ : Duration{};
 }
 
+Duration Batcher::oldest_input_age() const {
+  return in_flight_.empty() ? Duration{} : replica_.clocks.awake - in_flight_.front().issued_at;
+}
+
 Duration Batcher::backup_lag() const {
   if (!backup_consumed_ || *backup_consumed_ >= replica_.guest->consumed()) return {};
   return replica_.clocks.awake - in_flight_.front().consumed_at;

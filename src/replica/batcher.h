@@ -44,6 +44,8 @@ class Batcher {
   // How long the primary's guest has had input and got no further.
   Duration guest_stuck_for() const;
   bool backup_is_ahead() const { return backup_consumed_ > replica_.guest->consumed(); }
+  // How long ago the first batch was issued that either guest has yet to finish.
+  Duration oldest_input_age() const;
   // How long ago the primary finished the first batch that the backup hasn't.
   Duration backup_lag() const;
 

@@ -37,7 +37,11 @@ Time Checkpointer::advance() {
   bool drifted = peer_.last_echo().stale_bytes > kMaxStaleBytes &&
                  Time(Duration(peer_.last_echo().heartbeat_sent_ns)) > policy_.earliest();
   if (step_ != Step::kIdle || capturing_ || !(needed || drifted || requested_)) return Time::max();
-  if (clocks.now < policy_.earliest()) return policy_.earliest();
+  // In periodic mode all output waits for the checkpoint, so putting it off helps nobody.
+  Time earliest = batcher_.mirroring()
+                      ? policy_.earliest_with(batcher_.oldest_input_age() - peer_.round_trip())
+                      : policy_.earliest();
+  if (clocks.now < earliest) return earliest;
   step_ = Step::kPreparing;
   began_at_ = clocks.now;
   forced_ = replica_.settings.mode == Mode::kLockstep;

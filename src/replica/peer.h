@@ -30,6 +30,7 @@ class Peer {
   // Counted from when a heartbeat left here, so an echo that lay in a queue is worth nothing.
   Time vote_until() const { return vote_until_; }
   const Echo& last_echo() const { return echo_; }
+  Duration round_trip() const { return round_trip_; }  // of that echo
   // Why it should be dropped, if it should.
   std::optional<std::string> fault() const;
   bool lags() const;
@@ -40,6 +41,7 @@ class Peer {
   std::optional<Member> member_;
   std::optional<std::string> lost_;
   Echo echo_;
+  Duration round_trip_{};
   Time vote_until_ = Time::min();
   Time voted_at_;
   Time next_beat_{};
