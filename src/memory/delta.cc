@@ -11,10 +11,11 @@ constexpr std::array<uint8_t, kPageBytes> kZeros{};
 
 // `pack(offset of a line, where to put it)` returns the end of what it put there.
 template <typename Pack>
-void append_page(const PageHeader& header, Buffer& delta, Pack pack) {
+void append_page(PageHeader header, Buffer& delta, Pack pack) {
   std::array<uint8_t, kPageBytes / kLineBytes * kMaxPackedLineBytes> packed;
   uint8_t* end = packed.data();
   for_each_line(header.lines, [&](size_t offset) { end = pack(offset, end); });
+  header.packed_bytes = end - packed.data();
   append(delta, bytes_of(header));
   append(delta, {packed.data(), end});
 }
@@ -49,7 +50,7 @@ void append_delta(const Image& image, Pages pages, Buffer& delta, PageList* rewr
 void append_replacements(const Image& image, Pages pages, Buffer& delta) {
   for (PageNumber page : pages) {
     const uint8_t* shadow = image.shadow_page(page);
-    append_page({page, 1, differing_lines(shadow, kZeros.data())}, delta,
+    append_page({.page = page, .replaces = 1, .lines = differing_lines(shadow, kZeros.data())}, delta,
                 [&](size_t offset, uint8_t* packed) {
                   return pack_line(shadow + offset, kZeros.data(), packed);
                 });

@@ -10,7 +10,8 @@ namespace abreast::memory {
 
 struct PageHeader {
   PageNumber page = 0;
-  uint32_t replaces = 0;  // if set, its lines change a page of zeros
+  uint16_t replaces = 0;  // if set, its lines change a page of zeros
+  uint16_t packed_bytes = 0;
   LineMask lines = 0;
 };
 

@@ -1,5 +1,7 @@
 #include "memory/restorer.h"
 
+#include <algorithm>
+
 #include "base/planted.h"
 #include "memory/packed_line.h"
 
@@ -17,16 +19,16 @@ Restorer::Restorer(const Image& image, Crew& crew)
 // In each of these the crew touches only the pages, and the lists are brought up to date
 // afterwards.
 
-bool Restorer::apply(Bytes delta) {
+bool Restorer::apply(const std::vector<Bytes>& deltas) {
   changes_.clear();
-  for (Reader reader(delta); !reader.done();) {
-    auto header = reader.take<PageHeader>();
-    if (!header || header->page >= image_.pages()) return false;
-    auto bytes = measure_packed_lines(reader.rest(), std::popcount(header->lines));
-    auto lines = bytes ? reader.take_bytes(*bytes) : std::nullopt;
-    if (!lines) return false;
-    changes_.push_back({*header, lines->data()});
-    __builtin_prefetch(&stale_[header->page]);
+  for (Bytes delta : deltas) {
+    for (Reader reader(delta); !reader.done();) {
+      auto header = reader.take<PageHeader>();
+      auto lines = header ? reader.take_bytes(header->packed_bytes) : std::nullopt;
+      if (!header || !lines || header->page >= image_.pages()) return false;
+      changes_.push_back({*header, *lines});
+      __builtin_prefetch(&stale_[header->page]);
+    }
   }
   crew_.run(changes_.size(), [&](Share share) {
     const size_t ahead = kPagesAhead * share.hands;
@@ -39,18 +41,21 @@ bool Restorer::apply(Bytes delta) {
       }
     }
   });
-  for (const auto& [header, lines, differing] : changes_) {
+  for (const auto& [header, lines, applied, differing] : changes_) {
     LineMask untouched = header.replaces != 0 ? 0 : ~header.lines;
     set_stale(header.page, (stale_[header.page] & untouched) | differing);
   }
-  return true;
+  return std::ranges::all_of(changes_, &Change::applied);
 }
 
 void Restorer::apply_change(Change& change) const {
   const PageHeader& header = change.header;
+  change.applied =
+      measure_packed_lines(change.lines, std::popcount(header.lines)) == change.lines.size();
+  if (!change.applied) return;
   uint8_t* live = image_.live_page(header.page);
   uint8_t* shadow = image_.shadow_page(header.page);
-  const uint8_t* packed = change.lines;
+  const uint8_t* packed = change.lines.data();
   if (header.replaces != 0) std::memset(shadow, 0, kPageBytes);
   LineMask differing = 0;
   for_each_line(header.lines, [&](size_t offset) {

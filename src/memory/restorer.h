@@ -18,8 +18,8 @@ class Restorer {
   // Until review() says otherwise, guest and shadow are taken to be equal.
   explicit Restorer(const Image& image, Crew& crew = Crew::alone());
 
-  // Returns false if the delta is malformed, after which the shadow is of no use.
-  [[nodiscard]] bool apply(Bytes delta);
+  // Returns false if one of the deltas is malformed, after which the shadow is of no use.
+  [[nodiscard]] bool apply(const std::vector<Bytes>& deltas);
 
   // Puts each offered page into the shadow, if the guest or the shadow has it. Gives those that
   // neither has, which must be replaced before the next install(); or nothing if it is malformed.
@@ -38,7 +38,8 @@ class Restorer {
  private:
   struct Change {
     PageHeader header;
-    const uint8_t* lines = nullptr;
+    Bytes lines;
+    bool applied = false;
     LineMask differing = 0;  // of its lines, or of the whole page if it replaces it
   };
 

@@ -41,7 +41,7 @@ class Memory {
 struct Pair {
   explicit Pair(size_t pages = 8) : primary(pages), backup(pages), restorer(backup.image()) {}
 
-  bool copy() { return restorer.apply(primary.take_delta()); }
+  bool copy() { return restorer.apply({primary.take_delta()}); }
   void review() { restorer.review(backup.take_written()); }
   bool checkpoint_makes_twins() {
     if (!copy()) return false;
@@ -101,11 +101,11 @@ TEST(Restorer, HasNothingToCopyWhereBothWroteTheSame) {
 TEST(Restorer, RefusesMalformedDeltas) {
   Memory larger(9);
   larger.write(8 * kPageBytes, 1);
-  EXPECT_FALSE(Pair().restorer.apply(larger.take_delta()));
+  EXPECT_FALSE(Pair().restorer.apply({larger.take_delta()}));
   larger.write(0, 1);
   Buffer delta = larger.take_delta();
   for (size_t size = 1; size < delta.size(); ++size) {
-    EXPECT_FALSE(Pair().restorer.apply(Bytes(delta).first(size))) << size;
+    EXPECT_FALSE(Pair().restorer.apply({Bytes(delta).first(size)})) << size;
   }
 }
 

@@ -1,5 +1,5 @@
 abreast_library(mirror
-  SOURCES fault_log.cc populator.cc receiver.cc sender.cc thread_crew.cc tracked_image.cc verifier.cc worker.cc write_log.cc
+  SOURCES fault_log.cc lanes.cc populator.cc receiver.cc sender.cc thread_crew.cc tracked_image.cc verifier.cc worker.cc write_log.cc
           write_protection.cc
   USES config launch memory net replica spdlog::spdlog)
 

@@ -32,7 +32,7 @@ void Receiver::run() {
       review(false);
       listen();  // however long reviews take, they mustn't keep the deltas waiting
     } else if (!listen()) {
-      bool listening = !arrived() && !failed_;
+      bool listening = !arrived() && !failed_ && !delta_start_;
       wait(std::min(due, guest_checked_at_ + kCheckGuestEvery), listening ? POLLIN | (setup_.bulk.wants_write() ? POLLOUT : 0) : 0);
     }
   }
@@ -47,14 +47,18 @@ bool Receiver::listen() {
       send(Kind::kCaughtUp, {});
     }
     setup_.bulk.flush();
-    auto message = receive();
-    if (!message) return false;
-    if (!take(message->first, message->second)) throw Error(kNonsense);
+    if (!delta_start_) {
+      auto message = receive();
+      if (!message) return false;
+      if (!take(message->first, message->second)) throw Error(kNonsense);
+    }
+    if (delta_start_ && !finish_delta()) return false;
     // Before the first checkpoint the guest has never run, and there is nothing to keep whole.
     if (checkpoint_ == 1) restorer_.install();
     if (arrived()) tell(replica::ImageEvent::kArrived, checkpoint_);
   } catch (const Error& error) {
     failed_ = true;
+    lanes_.await({});
     tell_failure(error.what());
   }
   return true;
@@ -62,11 +66,13 @@ bool Receiver::listen() {
 
 bool Receiver::take(const BulkHeader& header, Bytes body) {
   if (!seed_) return header.kind == Kind::kExtents && take_extents(body, header.number);
-  if (header.kind == Kind::kFill) return fills_owed_-- > 0 && restorer_.apply(body);
+  if (header.kind == Kind::kFill) return fills_owed_-- > 0 && restorer_.apply({body});
   if (ended_) return false;
   switch (header.kind) {
     case Kind::kDelta:
-      return restorer_.apply(body);
+      lanes_.await(header.number);
+      delta_start_ = body;
+      return true;
     case Kind::kOffers:
       return take_offers(body);
     case Kind::kPrepare:
@@ -85,6 +91,14 @@ bool Receiver::take(const BulkHeader& header, Bytes body) {
     default:
       return false;
   }
+}
+
+bool Receiver::finish_delta() {
+  std::optional<std::vector<Bytes>> parts = lanes_.receive();
+  if (!parts) return false;
+  parts->push_back(std::exchange(delta_start_, std::nullopt).value_or(Bytes{}));
+  if (!restorer_.apply(*parts)) throw Error(kNonsense);
+  return true;
 }
 
 bool Receiver::take_extents(Bytes body, uint64_t seed) {

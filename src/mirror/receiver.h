@@ -21,6 +21,8 @@ class Receiver final : public Worker {
   bool listen();
   // These return false if the message makes no sense.
   bool take(const BulkHeader& header, Bytes body);
+  // Returns false while some of it is still in the lanes.
+  bool finish_delta();
   bool take_extents(Bytes body, uint64_t seed);
   bool take_offers(Bytes body);
   void check_guest_can_run();
@@ -31,6 +33,7 @@ class Receiver final : public Worker {
   memory::Restorer restorer_;
   Rhythm rhythm_;
   Extents own_extents_;  // of the guest as it started
+  std::optional<Bytes> delta_start_;  // came on the bulk connection, which is not read meanwhile
   std::optional<uint64_t> seed_;
   std::optional<Populator> populator_;
   std::optional<Verifier> verifier_;

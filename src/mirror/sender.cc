@@ -13,6 +13,7 @@ using memory::Pages;
 
 constexpr size_t kPagesInMessage = 512;
 constexpr size_t kMaxUnsentBytes = 1 << 20;
+constexpr size_t kBytesWorthALane = 32 << 10;
 constexpr size_t kMaxUnansweredOffers = 16;
 // While offers mostly fail, one is tried now and then to see whether that has changed.
 constexpr double kMaxWantedShare = 0.7;
@@ -105,6 +106,12 @@ void Sender::copy_ahead() {
   last_round_ = Clock::now() - began;
 }
 
+size_t Sender::undelivered_bytes() {
+  size_t in_lanes = lanes_in_use_ ? lanes_.undelivered_bytes() : 0;
+  lanes_in_use_ = in_lanes > 0;
+  return setup_.bulk.undelivered_bytes() + in_lanes;
+}
+
 void Sender::prepare() {
   TrackedImage& image = setup_.image;
   // A guest that is behind can't afford a sweep for each mismatch, so the cut waits for its next.
@@ -116,7 +123,7 @@ void Sender::prepare() {
   if (std::optional<Duration> period = image.period()) {
     Time complain_at = Clock::now() + kOutrunAfter;
     while (last_round_ > *period + kMaxRoundAtCut || image.backlog() > kMaxBacklogAtCut ||
-           setup_.bulk.undelivered_bytes() > kMaxUndeliveredAtCut) {
+           undelivered_bytes() > kMaxUndeliveredAtCut) {
       if (image.backlog() > kMaxBacklogAtCut) image.sweep();
       wait(Clock::now() + kHurriedPeriod, 0);
       copy_ahead();
@@ -179,18 +186,27 @@ void Sender::send_part(Pages part, const std::function<void(memory::Share, Handf
   crew_.run(part.size(), [&](memory::Share share) {
     Handful& handful = handfuls_[share.hand];
     gather(share, handful);
-    if (offering) return memory::append_offers(image, handful.whole, seed_, handful.offers);
-    memory::append_replacements(image, handful.whole, handful.delta);
+    offering ? memory::append_offers(image, handful.whole, seed_, handful.offers)
+             : memory::append_replacements(image, handful.whole, handful.delta);
+    handful.in_lane = share.hands > 1 && handful.delta.size() >= kBytesWorthALane;
+    if (!handful.in_lane) return;
+    lanes_.queue(share.hand, handful.delta);
+    handful.delta.clear();
   });
 
+  LaneSet lanes;
+  for (size_t hand = 0; hand < handfuls_.size(); ++hand) {
+    lanes[hand] = std::exchange(handfuls_[hand].in_lane, false);
+  }
+  lanes_in_use_ |= lanes.any();
   static_assert(memory::Crew::kMaxHands == 4);
-  auto send_all = [&](Kind kind, Buffer Handful::*bytes) {
+  auto send_all = [&](Kind kind, Buffer Handful::*bytes, uint64_t number) {
     auto& [a, b, c, d] = handfuls_;
-    if (std::ranges::all_of(handfuls_, &Buffer::empty, bytes)) return;
-    setup_.bulk.send({bytes_of(header(kind)), a.*bytes, b.*bytes, c.*bytes, d.*bytes});
+    if (number == 0 && std::ranges::all_of(handfuls_, &Buffer::empty, bytes)) return;
+    setup_.bulk.send({bytes_of(header(kind, number)), a.*bytes, b.*bytes, c.*bytes, d.*bytes});
   };
-  send_all(Kind::kDelta, &Handful::delta);
-  send_all(Kind::kOffers, &Handful::offers);
+  send_all(Kind::kDelta, &Handful::delta, lanes.to_ulong());
+  send_all(Kind::kOffers, &Handful::offers, 0);
   size_t whole_pages = 0;
   for (Handful& handful : handfuls_) {
     whole_pages += handful.whole.size();
@@ -248,7 +264,9 @@ void Sender::drain_to(size_t unsent_bytes, size_t unanswered_offers) {
     answer_wants();
     bulk.flush();
     if (bulk.broken()) throw Error(bulk.broken_reason());
-    if (bulk.unsent_bytes() <= unsent_bytes && unanswered_.size() <= unanswered_offers) return;
+    lanes_.flush();
+    size_t unsent = bulk.unsent_bytes() + lanes_.unsent_bytes();
+    if (unsent <= unsent_bytes && unanswered_.size() <= unanswered_offers) return;
     wait(Time::max(), (bulk.wants_write() ? POLLOUT : 0) | (unanswered_.empty() ? 0 : POLLIN));
   }
 }

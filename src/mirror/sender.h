@@ -23,11 +23,13 @@ class Sender final : public Worker {
     Buffer delta;
     PageList whole;  // up to date in the shadow, and still to be offered or sent
     Buffer offers;
+    bool in_lane = false;  // the delta has gone there
   };
 
   void run();
   void copy_everything();
   void copy_ahead();
+  size_t undelivered_bytes();
   void prepare();
   void shrink_remainder();
   void capture(uint64_t checkpoint);
@@ -46,6 +48,7 @@ class Sender final : public Worker {
   Buffer body_;
   Duration last_round_{};
   bool backup_is_behind_ = false;
+  bool lanes_in_use_ = false;  // saves asking the kernel about each
 
   std::deque<size_t> unanswered_;  // how many pages each kOffers named
   double wanted_share_ = 0;        // of recent offers

@@ -32,12 +32,12 @@ void Worker::check_stopping() const {
 
 void Worker::wait(Time deadline, short events) {
   check_stopping();
-  std::array<pollfd, 2> watched = {
-      {{wakeup_.fd(), POLLIN}, {events != 0 ? setup_.bulk.fd() : -1, events}}};
-  while (!poll_until(watched, Clock::now() < spin_until_ ? Time{} : deadline)) {
+  watched_ = {{wakeup_.fd(), POLLIN}, {events != 0 ? setup_.bulk.fd() : -1, events}};
+  lanes_.add_waits(watched_);
+  while (!poll_until(watched_, Clock::now() < spin_until_ ? Time{} : deadline)) {
     if (Clock::now() >= deadline) break;
   }
-  if (watched[0].revents != 0) wakeup_.clear();
+  if (watched_[0].revents != 0) wakeup_.clear();
   check_stopping();
 }
 

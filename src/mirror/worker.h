@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/mailbox.h"
+#include "mirror/lanes.h"
 #include "mirror/thread_crew.h"
 #include "mirror/tracked_image.h"
 #include "net/tls_stream.h"
@@ -16,7 +17,7 @@ namespace abreast::mirror {
 struct BulkHeader {
   enum class Kind : uint64_t {
     kExtents,  // the first message: the pages that exist. `number` is the seed of the offers
-    kDelta,
+    kDelta,    // `number` is the LaneSet that holds the rest of it
     kOffers,
     kWants,     // from the backup, one for each kOffers: the pages that it doesn't have
     kFill,      // one for each kWants that names any: a delta that replaces them
@@ -50,6 +51,7 @@ class Worker {
   struct Setup {
     TrackedImage& image;  // the worker's alone, until it is destroyed
     net::TlsStream bulk;
+    std::vector<net::TlsStream> lanes;
     uint64_t epoch;
     bool verify;
     Duration spin;
@@ -79,7 +81,7 @@ class Worker {
 
   // Long jobs call this every millisecond or so, since the main loop waits in stop().
   void check_stopping() const;
-  // Until `deadline`, a command, or `events` on the connection. May return early.
+  // Until `deadline`, a command, `events` on the connection, or what the lanes are waiting for. May return early.
   void wait(Time deadline, short events);
   // Something is about to happen, so for a while wait() polls instead of sleeping.
   void expect_more(Duration within);
@@ -95,6 +97,7 @@ class Worker {
 
   Setup setup_;
   ThreadCrew crew_{setup_.spin};
+  Lanes lanes_{std::move(setup_.lanes), crew_};
   uint64_t checkpoint_ = 1;  // the one that messages are now for
 
  private:
@@ -106,6 +109,7 @@ class Worker {
   Mailbox<News> news_;
   std::atomic<bool> stopping_ = false;
   Time spin_until_{};
+  std::vector<pollfd> watched_;
   std::thread thread_;
 };
 

@@ -65,6 +65,9 @@ TEST_F(Links, SimultaneousDialsEachGetTheirOwnThreeChannels) {
     PeerLink& other = dialled.at(as_text(*eventually([&] { return link.control.receive(); })));
     EXPECT_EQ(pass(other.stream, link.stream, "stream"), "stream");
     EXPECT_EQ(pass(link.bulk, other.bulk, "bulk"), "bulk");
+    for (size_t lane = 0; lane < kLanes; ++lane) {
+      EXPECT_EQ(pass(link.lanes[lane], other.lanes[lane], "lane"), "lane");
+    }
   }
 }
 
@@ -97,6 +100,8 @@ TEST_F(Links, ASessionCannotBeCompletedWithAnotherCertificate) {
   TlsContext d(authority_.issue("d"));
   TlsStream control = greet_b(c, 0);
   TlsStream stream = greet_b(c, 1);
+  std::vector<TlsStream> lanes;
+  for (size_t lane = 3; lane < kChannels; ++lane) lanes.push_back(greet_b(c, lane));
   TlsStream intruder = greet_b(d, 2);
   TlsStream bulk = greet_b(c, 2);
   EXPECT_EQ(next<Accepted>(b_).link.bulk.peer_name(), "c");

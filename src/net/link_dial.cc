@@ -30,9 +30,9 @@ std::optional<LinkEvent> LinkDial::advance(Time now) {
     if (channel.stream && !channel.welcomed) advance_greeting(channel, index);
   }
   if (std::ranges::all_of(channels_, &Channel::welcomed)) {
-    auto& [control, stream, bulk] = channels_;
-    return Dialled{attempt_id_, join_channels(std::move(*control.stream), std::move(*stream.stream),
-                                              std::move(*bulk.stream))};
+    std::vector<TlsStream> streams;
+    for (Channel& channel : channels_) streams.push_back(std::move(*channel.stream));
+    return Dialled{attempt_id_, join_channels(std::move(streams))};
   }
   if (failure_.empty() && now - started_at_ >= kSetUpTimeout) failure_ = "the handshake timed out";
   if (!failure_.empty()) return DialFailed{attempt_id_, failure_};

@@ -1,7 +1,7 @@
-// How three connections become one link.
+// How several connections become one link.
 //
 // Once TLS is up on a connection, the dialler sends a Greeting on it. When the listener has all
-// three of a session, from one certificate, it answers each with an empty message. In TLS 1.3 that
+// those of a session, from one certificate, it answers each with an empty message. In TLS 1.3 that
 // is also how the dialler learns that its own certificate was accepted.
 #pragma once
 
@@ -13,7 +13,7 @@
 
 namespace abreast::net {
 
-inline constexpr size_t kChannels = 3;  // in the order of PeerLink's members
+inline constexpr size_t kChannels = 3 + kLanes;  // in the order of PeerLink's members
 inline constexpr Duration kSetUpTimeout = 3s;
 
 struct Greeting {
@@ -24,10 +24,12 @@ struct Greeting {
   std::array<uint8_t, 16> session{};  // random
 };
 
-inline PeerLink join_channels(TlsStream control, TlsStream stream, TlsStream bulk) {
-  give_priority(control.fd());
-  std::string peer_name = control.peer_name();
-  return {std::move(control), std::move(stream), std::move(bulk), std::move(peer_name)};
+inline PeerLink join_channels(std::vector<TlsStream> streams) {
+  PeerLink link{std::move(streams[0]), std::move(streams[1]), std::move(streams[2])};
+  std::move(streams.end() - kLanes, streams.end(), std::back_inserter(link.lanes));
+  give_priority(link.control.fd());
+  link.peer_name = link.control.peer_name();
+  return link;
 }
 
 }  // namespace abreast::net

@@ -67,14 +67,14 @@ std::optional<PeerLink> LinkReception::take_link() {
     }
     if (found.size() < kChannels) continue;
 
+    std::vector<TlsStream> streams;
     for (Position caller : found) {
       caller->stream.send({});
       caller->stream.flush();
+      streams.push_back(std::move(caller->stream));
+      callers_.erase(caller);
     }
-    PeerLink link = join_channels(std::move(found[0]->stream), std::move(found[1]->stream),
-                                  std::move(found[2]->stream));
-    for (Position caller : found) callers_.erase(caller);
-    return link;
+    return join_channels(std::move(streams));
   }
   return std::nullopt;
 }

@@ -7,7 +7,7 @@ void abreast::fuzz(Bytes input) {
   Buffer live = zeros;
   Buffer shadow = zeros;
   memory::Restorer restorer({live, shadow});
-  bool sound = restorer.apply(input);
+  bool sound = restorer.apply({input});
   ABREAST_CHECK(live == zeros);
   if (!sound) return;
   ABREAST_CHECK((restorer.stale_bytes() == 0) == (shadow == zeros));

@@ -80,7 +80,7 @@ void Copier::send_dirty_pages() {
 }
 
 std::optional<Copier::Event> Copier::take(const Parcel& parcel) {
-  world_.require(restorer_.apply(parcel.bytes), "contract: a delta was malformed");
+  world_.require(restorer_.apply({parcel.bytes}), "contract: a delta was malformed");
   if (parcel.ends_checkpoint == 0) return std::nullopt;
   checkpoint_ = parcel.ends_checkpoint;
   image_at_cut_ = parcel.image_at_cut;

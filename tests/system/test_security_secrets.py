@@ -48,7 +48,7 @@ class Link(FaultTest):
             context.load_cert_chain(f"{identity}.pem", f"{identity}.key")
         session, channels, told = os.urandom(16), [], b""
         with contextlib.ExitStack() as stack:
-            for number in range(3):
+            for number in range(LINK_CONNECTIONS):
                 with lab.inside("b"):
                     channel = socket.create_connection((address("a", LINK), LINK_PORT), 0.5)
                 stack.enter_context(channel)

@@ -1,0 +1,50 @@
+// Connections beside the bulk one, so that each hand of a crew can encrypt and send a part of a
+// large delta, or receive and decrypt it. One thread can't do that for much over 500 MB/s.
+//
+// A lane has no meaning of its own. A message on the bulk connection says which lanes hold its parts.
+#pragma once
+
+#include <poll.h>
+
+#include <bitset>
+
+#include "memory/crew.h"
+#include "net/peer_link.h"
+
+namespace abreast::mirror {
+
+using LaneSet = std::bitset<net::kLanes>;
+
+class Lanes {
+ public:
+  // The crew must outlive it.
+  Lanes(std::vector<net::TlsStream> streams, memory::Crew& crew)
+      : streams_(std::move(streams)), crew_(crew) {}
+
+  // Different threads may do this at once, each for its own lane.
+  void queue(size_t lane, Bytes part) { streams_[lane].send({part}); }
+  // As TlsStream's, for all the lanes. Throws Error if one is broken, as does receive().
+  void flush();
+  size_t unsent_bytes() const;
+  size_t undelivered_bytes() const;
+
+  // The next part is on its way in each of these.
+  void await(LaneSet lanes);
+  // Gives those parts, once they have all come. They are valid until the next await().
+  std::optional<std::vector<Bytes>> receive();
+
+  // What flush() or receive() is waiting for.
+  void add_waits(std::vector<pollfd>& waits) const;
+
+ private:
+  template <typename Job>
+  void on_each_lane(size_t bytes, Job job);
+  bool lacks(size_t lane) const { return awaited_[lane] && !parts_[lane]; }
+
+  std::vector<net::TlsStream> streams_;
+  memory::Crew& crew_;
+  LaneSet awaited_;
+  std::array<std::optional<Bytes>, net::kLanes> parts_;
+};
+
+}  // namespace abreast::mirror
