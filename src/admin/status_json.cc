@@ -30,6 +30,7 @@ std::string status_json(const replica::Status& status, const MachineStatus& mach
               {"forced_checkpoints_total", status.forced_checkpoints},
               {"checkpoint_pause_ms_total", to_milliseconds(status.checkpoints_paused)},
               {"checkpoint_wait_ms_total", to_milliseconds(status.checkpoints_waited)},
+              {"sweeps_total", machine.sweeps},
               {"miscompares_total", status.miscompares},
               {"connections_tracked", status.connections},
               {"offsets_tracked", status.offsets},

@@ -12,6 +12,7 @@ struct MachineStatus {
   std::string service;  // empty while it is in a fleet's pool
   int guest_pid = 0;
   launch::Remarks remarks;
+  uint64_t sweeps = 0;
   uint64_t images_equal = 0;
   uint64_t images_different = 0;
   uint64_t frames_not_received = 0;

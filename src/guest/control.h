@@ -61,9 +61,10 @@ struct ProtectionQueue {
     uint64_t bytes;
   };
 
-  alignas(128) std::atomic<uint64_t> asked;   // by the host
-  alignas(128) std::atomic<uint64_t> urgent;  // up to here they come before input, and not when idle
-  alignas(128) std::atomic<uint64_t> done;    // by the guest
+  alignas(128) std::atomic<uint64_t> asked;  // by the host
+  alignas(
+      128) std::atomic<uint64_t> urgent;    // up to here they come before input, and not when idle
+  alignas(128) std::atomic<uint64_t> done;  // by the guest
   alignas(128) std::array<Entry, kCapacity> entries;
 };
 

@@ -49,7 +49,8 @@ net::TlsStream& Link::connection(Channel channel) {
 }
 
 mirror::Worker::Setup Link::worker_setup(mirror::TrackedImage& image, uint64_t epoch) {
-  return {image,    std::move(peer_->bulk), std::move(peer_->lanes), epoch, config_.checkpoint.verify, config_.machine.spin,
+  return {image,    std::move(peer_->bulk),    std::move(peer_->lanes),
+          epoch,    config_.checkpoint.verify, config_.machine.spin,
           doorbell_};
 }
 

@@ -25,6 +25,7 @@ class Link {
   void command_image(mirror::Worker::Command command) { worker()->command(command); }
   size_t stale_bytes() const { return receiver_ ? receiver_->stale_bytes() : 0; }
   uint64_t guest_faults() const { return sender_ ? sender_->guest_faults() : 0; }
+  uint64_t guest_sweeps() const { return sender_ ? sender_->guest_sweeps() : 0; }
   const mirror::Verdicts& verdicts() const { return verdicts_; }
 
   // How long clients' packets should gather, so that they cross the link together.

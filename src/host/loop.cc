@@ -134,6 +134,7 @@ std::string Loop::answer(const std::string& command) {
                                      .service = config_.service.name,
                                      .guest_pid = machine_.guest().pid(),
                                      .remarks = machine_.guest().remarks(),
+                                     .sweeps = machine_.link().guest_sweeps(),
                                      .images_equal = verdicts.equal,
                                      .images_different = verdicts.different,
                                      .frames_not_received = frames.receive_drops,

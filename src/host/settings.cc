@@ -8,7 +8,7 @@ namespace {
 
 // Sending a whole image at each checkpoint takes far longer than any promise allows.
 constexpr Duration kHoldLimitWhenVerifying = 60s;
-const size_t kSenderThreads = atoi(getenv("SENDERS") ?: "2");
+constexpr size_t kSenderThreads = 2;
 
 // Locally administered, and the same after a restart, but different for each machine and service.
 wire::MacAddress own_mac(const config::Config& config) {

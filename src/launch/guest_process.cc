@@ -196,8 +196,8 @@ std::vector<Region> GuestProcess::layout() const {
   uint64_t covered = 0;
   for (const Region& region : regions) {
     if (region.image_offset < covered || region.image_offset > image_bytes_ ||
-        region.bytes > image_bytes_ - region.image_offset ||
-        region.bytes == 0 || (region.guest_address | region.image_offset | region.bytes) % kPageBytes != 0 ||
+        region.bytes > image_bytes_ - region.image_offset || region.bytes == 0 ||
+        (region.guest_address | region.image_offset | region.bytes) % kPageBytes != 0 ||
         region.guest_address > kUserAddressEnd - region.bytes) {
       throw Error(kUnsoundLayout);
     }

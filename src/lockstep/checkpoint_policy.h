@@ -10,8 +10,8 @@ namespace abreast::lockstep {
 //
 // A mismatch after a quiet spell gets its checkpoint at once. In a storm checkpoints follow each
 // other at a fixed spacing, and so the pair behaves as if it were periodic until the storm passes.
-// A guest that is nearly saturated takes long to make up for a pause, so the next one waits for that.
-// Nothing is remembered beyond the last checkpoint, so there is no throttle that could grow.
+// A guest that is nearly saturated takes long to make up for a pause, so the next one waits for
+// that. Nothing is remembered beyond the last checkpoint, so there is no throttle that could grow.
 class CheckpointPolicy {
  public:
   explicit CheckpointPolicy(Duration spacing) : spacing_(spacing) {}

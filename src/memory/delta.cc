@@ -50,8 +50,8 @@ void append_delta(const Image& image, Pages pages, Buffer& delta, PageList* rewr
 void append_replacements(const Image& image, Pages pages, Buffer& delta) {
   for (PageNumber page : pages) {
     const uint8_t* shadow = image.shadow_page(page);
-    append_page({.page = page, .replaces = 1, .lines = differing_lines(shadow, kZeros.data())}, delta,
-                [&](size_t offset, uint8_t* packed) {
+    append_page({.page = page, .replaces = 1, .lines = differing_lines(shadow, kZeros.data())},
+                delta, [&](size_t offset, uint8_t* packed) {
                   return pack_line(shadow + offset, kZeros.data(), packed);
                 });
   }

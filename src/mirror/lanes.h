@@ -1,7 +1,8 @@
 // Connections beside the bulk one, so that each hand of a crew can encrypt and send a part of a
 // large delta, or receive and decrypt it. One thread can't do that for much over 500 MB/s.
 //
-// A lane has no meaning of its own. A message on the bulk connection says which lanes hold its parts.
+// A lane has no meaning of its own. A message on the bulk connection says which lanes hold its
+// parts.
 #pragma once
 
 #include <poll.h>

@@ -33,7 +33,8 @@ void Receiver::run() {
       listen();  // however long reviews take, they mustn't keep the deltas waiting
     } else if (!listen()) {
       bool listening = !arrived() && !failed_ && !delta_start_;
-      wait(std::min(due, guest_checked_at_ + kCheckGuestEvery), listening ? POLLIN | (setup_.bulk.wants_write() ? POLLOUT : 0) : 0);
+      wait(std::min(due, guest_checked_at_ + kCheckGuestEvery),
+           listening ? POLLIN | (setup_.bulk.wants_write() ? POLLOUT : 0) : 0);
     }
   }
 }

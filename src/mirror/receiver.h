@@ -32,7 +32,7 @@ class Receiver final : public Worker {
 
   memory::Restorer restorer_;
   Rhythm rhythm_;
-  Extents own_extents_;  // of the guest as it started
+  Extents own_extents_;               // of the guest as it started
   std::optional<Bytes> delta_start_;  // came on the bulk connection, which is not read meanwhile
   std::optional<uint64_t> seed_;
   std::optional<Populator> populator_;

@@ -23,7 +23,7 @@ constexpr double kPagesRemembered = 2048;
 // A cut waits until little is on its way, rounds of copying are short, and few pages are open.
 constexpr size_t kMaxUndeliveredAtCut = 512 << 10;
 constexpr Duration kMaxRoundAtCut = 5ms;
-static const size_t kMaxBacklogAtCut = atoi(getenv("BACKLOG") ?: "1024");
+constexpr size_t kMaxBacklogAtCut = 1024;
 constexpr Duration kOutrunAfter = 3s;
 constexpr Duration kRoundOfOutrunLink = 500ms;
 // Then it gives the guests a moment to close their pages, each of which would lengthen the pause.

@@ -16,6 +16,7 @@ class Sender final : public Worker {
 
   // How many the guest has taken so far, where they are logged. For any thread.
   uint64_t guest_faults() const { return setup_.image.faults(); }
+  uint64_t guest_sweeps() const { return setup_.image.sweeps(); }
 
  private:
   // What one hand of the crew has gathered.

@@ -6,7 +6,7 @@ namespace abreast::mirror {
 namespace {
 
 // Waking the helpers takes about as long as this many pages do.
-const size_t kPagesWorthSharing = atoi(getenv("SHARE") ?: "160");
+constexpr size_t kPagesWorthSharing = 160;
 
 // Returns the new value.
 uint32_t await_change(const std::atomic<uint32_t>& word, uint32_t old, Duration spin) {
@@ -42,7 +42,7 @@ void ThreadCrew::run(size_t pages, const std::function<void(memory::Share)>& job
 void ThreadCrew::help(size_t hand) {
   pthread_setname_np(pthread_self(), "image-helper");
   for (uint32_t seen = 0;;) {
-    seen = await_change(jobs_, seen, getenv("NOSPIN") ? 10us : spin_);
+    seen = await_change(jobs_, seen, spin_);
     if (job_ == nullptr) return;
     (*job_)({hand, kMaxHands});
     --busy_;

@@ -33,7 +33,7 @@ struct CrewTest : testing::Test {
     PageList wanted = restorer.accept(offers, kSeed).value_or(pages);
     Buffer fill;
     append_replacements(primary.image(), wanted, fill);
-    EXPECT_TRUE(restorer.apply(fill));
+    EXPECT_TRUE(restorer.apply({fill}));
     return wanted.size();
   }
 
@@ -86,7 +86,7 @@ TEST_F(CrewTest, TwinsComeOutEqualWhateverEitherWrote) {
     PageList whole;
     for (const Buffer& part : deltas) append(delta, part);
     for (const PageList& part : rewritten) whole.insert(whole.end(), part.begin(), part.end());
-    ASSERT_TRUE(restorer.apply(delta));
+    ASSERT_TRUE(restorer.apply({delta}));
     offered += whole.size();
     wanted += offer(whole);
     if (round % 2 != 0) restorer.review(backup_wrote);

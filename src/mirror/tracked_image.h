@@ -54,7 +54,7 @@ class TrackedImage {
   void sweep() {
     if (log_) log_->sweep();
   }
-  uint64_t sweeps() const { return log_ ? log_->sweeps() : 0; }
+  uint64_t sweeps() const { return log_ ? log_->sweeps() : 0; }  // for any thread
   bool is_behind() const { return log_ && log_->is_behind(); }
   // How many pages take_some() left out, not counting any that are written all the time.
   size_t backlog() const { return log_ ? log_->backlog() : 0; }

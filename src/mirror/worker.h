@@ -81,7 +81,8 @@ class Worker {
 
   // Long jobs call this every millisecond or so, since the main loop waits in stop().
   void check_stopping() const;
-  // Until `deadline`, a command, `events` on the connection, or what the lanes are waiting for. May return early.
+  // Until `deadline`, a command, `events` on the connection, or what the lanes are waiting for. May
+  // return early.
   void wait(Time deadline, short events);
   // Something is about to happen, so for a while wait() polls instead of sleeping.
   void expect_more(Duration within);

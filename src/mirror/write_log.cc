@@ -11,7 +11,7 @@ namespace {
 // The guest is given only a few single pages at a time, so that the rest are left for a sweep.
 constexpr size_t kMaxSinglePagesAsked = 128;
 constexpr size_t kBacklogWorthSweeping = 320;
-static const Duration kSweepAfter = std::chrono::milliseconds(atoi(getenv("SWEEP") ?: "25"));
+constexpr Duration kSweepAfter = 25ms;
 
 // Only the last region is all in one piece, and its noted pages must stay unprotected.
 memory::PageNumber first_swept_page(const launch::GuestProcess& guest) {

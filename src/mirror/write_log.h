@@ -26,7 +26,7 @@ class WriteLog {
   // Has the guest close its whole backlog before it takes more input, unless that is small or the
   // last sweep isn't over. This also happens by itself, once the guest has been behind for a while.
   void sweep();
-  uint64_t sweeps() const { return sweeps_; }
+  uint64_t sweeps() const { return sweeps_.load(std::memory_order_relaxed); }
   // Whether the guest's idle moments have been too few to close its pages in.
   bool is_behind() const;
 
@@ -53,7 +53,7 @@ class WriteLog {
   std::vector<uint64_t> addresses_;
   memory::Stretches to_close_;
   uint64_t urgent_ = 0;
-  uint64_t sweeps_ = 0;
+  std::atomic<uint64_t> sweeps_ = 0;
   Time kept_up_at_{};
 };
 

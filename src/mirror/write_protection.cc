@@ -63,10 +63,11 @@ void WriteProtection::take_written(memory::PageList& pages) {
   uint64_t used = guest_.used_bytes();
   for (const launch::Region& region : regions_) {
     if (region.image_offset >= used) break;
-    PagemapScan scan{.start = region.guest_address,
-              .end = region.guest_address + std::min(region.bytes, used - region.image_offset),
-              .ranges = ranges.data(),
-              .range_count = ranges.size()};
+    PagemapScan scan{
+        .start = region.guest_address,
+        .end = region.guest_address + std::min(region.bytes, used - region.image_offset),
+        .ranges = ranges.data(),
+        .range_count = ranges.size()};
     for (; scan.start < scan.end; scan.start = scan.walk_end) {
       int count = ioctl(pagemap_.get(), guest::kPagemapScan, &scan);
       if (count < 0 && errno == ESRCH) throw GuestGone{};

@@ -10,14 +10,14 @@ namespace abreast::net {
 
 inline constexpr size_t kLanes = 4;
 
-// Several connections to one authenticated peer, so that nothing urgent queues behind bulk. There is
-// no order between them. Any may hold messages already, so receive() before polling.
+// Several connections to one authenticated peer, so that nothing urgent queues behind bulk. There
+// is no order between them. Any may hold messages already, so receive() before polling.
 struct PeerLink {
   TlsStream control;  // its packets have a high priority
   TlsStream stream;
   TlsStream bulk;
   std::vector<TlsStream> lanes;  // for what is too much for one thread to send
-  std::string peer_name;  // its certificate's common name
+  std::string peer_name;         // its certificate's common name
 };
 
 struct Accepted {

@@ -4,7 +4,6 @@
 #include <netinet/in.h>
 #include <netinet/ip.h>
 
-#include <cstring>
 #include "base/error.h"
 
 namespace abreast::net {
@@ -27,7 +26,6 @@ sockaddr_in to_kernel(config::SocketAddress address) {
 // By default one lost packet costs 200 ms, which is longer than a peer waits for a heartbeat. A
 // kernel that lacks an option merely recovers more slowly.
 void tune_for_link(int fd) {
-  if (char* cc = getenv("LCC")) setsockopt(fd, IPPROTO_TCP, TCP_CONGESTION, cc, strlen(cc));
   set_option(fd, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(fd, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   // The least that is allowed is two ticks of the kernel's clock, whose rate we can't see.

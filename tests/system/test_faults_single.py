@@ -66,5 +66,10 @@ class Schedules(SingleFaultTest):
     def test_every_fault_in_periodic_mode(self):
         self.endure_all([Step(words, LASTING_S) for words in SINGLE_FAULTS], mode="periodic")
 
+    def test_a_stopped_backup_guest_in_periodic_mode_without_tracking(self):
+        """It never runs and is never asked for its pages, so only a look at the process tells."""
+        steps = [Step("pause-guest backup", LASTING_S)]
+        self.endure_all(steps, mode="periodic", set="checkpoint.tracking=compare")
+
     def test_random_faults_in_periodic_mode(self):
         self.endure_all(random_schedule(self.generator(), 12), mode="periodic")

@@ -110,6 +110,13 @@ class Churn(ImageTest):
     def test_pages_that_it_must_ask_for(self):
         self.verify_churn("local")
 
+    def test_pages_that_a_guest_without_spare_time_protects_in_sweeps(self):
+        lab = self.start_lab(churn=300, churn_from="local")
+        with self.load(lab, rate=20, connections=5, patience=90, clock_tolerance=90):
+            self.verify_more(lab, 3)
+            status = lab.status()
+            self.assertGreater(status["machines"][status["primary"]]["sweeps_total"], 0)
+
 
 class OldShadows(ImageTest):
     def test_a_replica_that_rejoins_with_one_after_each_kind_of_fault(self):

@@ -21,6 +21,7 @@ from support.capture import Capture
 from support.faults import FaultTest
 
 CARD_NUMBER = re.compile(rb"4000000000\d{6}")  # any of the load's
+LINK_CONNECTIONS = 7
 
 
 def shows_a_card(capture):

@@ -27,7 +27,8 @@ void protect(const ProtectionQueue::Entry& entry) {
 void prepare_for_tracking() {
   control().userfault_fd =
       std::max(kernel(SYS_userfaultfd, O_CLOEXEC | O_NONBLOCK | UFFD_USER_MODE_ONLY), -1L);
-  control().pagemap_fd = std::max(kernel(SYS_open, "/proc/self/pagemap", O_RDONLY | O_CLOEXEC), -1L);
+  control().pagemap_fd =
+      std::max(kernel(SYS_open, "/proc/self/pagemap", O_RDONLY | O_CLOEXEC), -1L);
 }
 
 bool protect_next() {

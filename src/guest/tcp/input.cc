@@ -267,7 +267,8 @@ void prefetch(std::span<const Bytes> packets) {
   });
   for_each([&](size_t index) {
     if (found[index] != nullptr && found[index]->pcb.unacked != nullptr) {
-      prefetch_to_write(reinterpret_cast<size_t*>(found[index]->pcb.unacked->p) - 1, kBufferHeadBytes);
+      prefetch_to_write(reinterpret_cast<size_t*>(found[index]->pcb.unacked->p) - 1,
+                        kBufferHeadBytes);
     }
   });
 }

@@ -93,8 +93,8 @@ void give_to_lwip(Bytes header, Bytes payload) {
   tcp_input(segment, &interface);
 }
 
-// lwIP would walk through all the segments in flight to find their end, so the longer a backlog grew
-// the slower it would drain. It is shown only the last.
+// lwIP would walk through all the segments in flight to find their end, so the longer a backlog
+// grew the slower it would drain. It is shown only the last.
 void send_new_segment() {
   tcp_pcb& pcb = focused->pcb;
   tcp_seg* fresh = pcb.unsent;
