@@ -1,4 +1,14 @@
-abreast_library(cli SOURCES doctor_command.cc main.cc overlay_command.cc
+abreast_library(cli
+  SOURCES
+    checkpoint_command.cc
+    command.cc
+    create_command.cc
+    doctor_command.cc
+    main.cc
+    overlay_command.cc
+    restore_record_command.cc
+    run_command.cc
+    status_command.cc
   USES doctor host CLI11::CLI11)
 
 add_executable(abreast $<TARGET_OBJECTS:planted_never>)

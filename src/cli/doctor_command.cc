@@ -1,9 +1,8 @@
-#include "cli/doctor_command.h"
-
+#include "cli/command.h"
 #include "doctor/checks.h"
 #include "host/settings.h"
 
-namespace abreast {
+namespace abreast::cli {
 namespace {
 
 constexpr wire::Ipv4Address kAnyService = {0xc000020a};  // 192.0.2.10, which is kept for examples
@@ -62,4 +61,4 @@ void add_doctor_command(CLI::App& app) {
   doctor->callback([arguments] { examine(*arguments); });
 }
 
-}  // namespace abreast
+}  // namespace abreast::cli

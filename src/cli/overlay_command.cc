@@ -1,12 +1,9 @@
-#include "cli/overlay_command.h"
-
-#include <CLI/CLI.hpp>
 #include <charconv>
 
-#include "base/error.h"
+#include "cli/command.h"
 #include "net/overlay.h"
 
-namespace abreast {
+namespace abreast::cli {
 namespace {
 
 struct Arguments {
@@ -47,4 +44,4 @@ void add_overlay_command(CLI::App& app) {
   command->callback([arguments] { route(*arguments); });
 }
 
-}  // namespace abreast
+}  // namespace abreast::cli

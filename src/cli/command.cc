@@ -1,0 +1,35 @@
+#include "cli/command.h"
+
+#include "admin/admin_socket.h"
+
+namespace abreast::cli {
+namespace {
+
+CLI::App* add(CLI::App& app, const char* name, const char* help, const Action& action,
+              const std::shared_ptr<Target>& target) {
+  CLI::App* command = app.add_subcommand(name, help);
+  command->add_option("FILE", target->file, "This machine's configuration")->capture_default_str();
+  return command->callback([=] { action(*target); });
+}
+
+}  // namespace
+
+CLI::App* add_command(CLI::App& app, const char* name, const char* help, const Action& action) {
+  return add(app, name, help, action, std::make_shared<Target>());
+}
+
+CLI::App* add_service_command(CLI::App& app, const char* name, const char* help,
+                              const Action& action) {
+  auto target = std::make_shared<Target>();
+  CLI::App* command = add(app, name, help, action, target);
+  command->add_option("--service", target->service, "Which of a fleet's services");
+  return command;
+}
+
+nlohmann::json ask(const config::Config& config, const std::string& command) {
+  auto answer = nlohmann::json::parse(admin::ask(config.machine.admin_socket, command));
+  if (answer.contains("error")) throw Error(answer["error"].get<std::string>());
+  return answer;
+}
+
+}  // namespace abreast::cli

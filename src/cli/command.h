@@ -1,0 +1,42 @@
+// What the subcommands of `abreast` share. Each is in a file of its own, and is listed here and in
+// main.cc. One fails by throwing Error, whose sentence is printed before exit status 1.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "config/config.h"
+
+namespace abreast::cli {
+
+inline constexpr const char* kDefaultFile = "/etc/abreast/abreast.toml";
+
+// What a command line says about which configuration is meant.
+struct Target {
+  std::string file = kDefaultFile;
+  std::string service;  // one of a fleet's, or empty
+
+  config::Config load() const { return config::load_config(file, service); }
+};
+
+using Action = std::function<void(const Target&)>;
+
+// Adds a subcommand that takes the machine's FILE. The caller may add options to what is returned.
+CLI::App* add_command(CLI::App& app, const char* name, const char* help, const Action& action);
+// The same, and takes --service.
+CLI::App* add_service_command(CLI::App& app, const char* name, const char* help,
+                              const Action& action);
+
+// Asks this machine's running `abreast`. Throws Error if it refuses or doesn't answer.
+nlohmann::json ask(const config::Config& config, const std::string& command);
+
+void add_checkpoint_command(CLI::App& app);
+void add_create_command(CLI::App& app);
+void add_doctor_command(CLI::App& app);
+void add_overlay_command(CLI::App& app);
+void add_restore_record_command(CLI::App& app);
+void add_run_command(CLI::App& app);
+void add_status_command(CLI::App& app);
+
+}  // namespace abreast::cli

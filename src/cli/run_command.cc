@@ -1,0 +1,93 @@
+#include <malloc.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/sysinfo.h>
+
+#include <csignal>
+
+#include "cli/command.h"
+#include "host/arbiter.h"
+#include "host/loop.h"
+#include "host/steward_loop.h"
+#include "net/overlay.h"
+
+namespace abreast::cli {
+namespace {
+
+void keep_card_data_off_disks() {
+  rlimit no_core{0, 0};
+  or_throw(setrlimit(RLIMIT_CORE, &no_core), "forbid core dumps");
+  or_throw(prctl(PR_SET_DUMPABLE, 0), "forbid core dumps");
+  struct sysinfo system {};
+  if (sysinfo(&system) == 0 && system.totalswap != 0) {
+    spdlog::warn("This machine has swap, so the guest's memory may reach a disk.");
+  }
+}
+
+// With many connections each lookup misses the TLB, which in a virtual machine costs more than the
+// cache miss itself. So the heap is grown once, in huge pages, and the first of them filled now.
+void put_heap_in_huge_pages() {
+  constexpr size_t kHugePageBytes = 2 << 20;
+  constexpr size_t kHeapBytes = 256 << 20;
+  constexpr size_t kFilledBytes = 32 << 20;
+  mallopt(M_MMAP_MAX, 0);
+  mallopt(M_TRIM_THRESHOLD, 2 * kHeapBytes);
+  void* heap = std::aligned_alloc(kHugePageBytes, kHeapBytes);
+  madvise(heap, kHeapBytes, MADV_HUGEPAGE);
+  madvise(heap, kFilledBytes, MADV_POPULATE_WRITE);
+  std::free(heap);
+  // Other threads' large buffers should still go back to the system when they are done with.
+  constexpr int kUsualMappings = 65536;
+  mallopt(M_MMAP_MAX, kUsualMappings);
+}
+
+void begin_running(const config::Config& config) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(config.machine.name));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e %n %v");
+  std::signal(SIGPIPE, SIG_IGN);
+}
+
+void run_replica(const config::Config& config) {
+  begin_running(config);
+  keep_card_data_off_disks();
+  put_heap_in_huge_pages();
+  prctl(PR_SET_TIMERSLACK, 1000);
+  if (!config.overlay.routers.empty()) net::join_overlay(config.service.interface, config.overlay);
+  host::Loop loop(config);
+  // A fleet's steward has just heard from it.
+  if (!config.in_fleet()) host::wait_for_arbiter(config);
+  loop.run();
+}
+
+void run(const config::Config& config, const config::Path& file) {
+  if (!config.in_fleet()) return run_replica(config);
+  config::check_services(file);
+  begin_running(config);
+  host::StewardLoop(config, file).run();
+}
+
+}  // namespace
+
+void add_run_command(CLI::App& app) {
+  add_command(app, "run",
+              "Runs this machine: as a pair's replica, or for whichever pair of a fleet needs it",
+              [](const Target& target) { run(target.load(), target.file); });
+
+  struct Arguments {
+    Target target;
+    pid_t steward = 0;
+  };
+  auto given = std::make_shared<Arguments>();
+  CLI::App* replica = app.add_subcommand("replica", "What a fleet's steward runs")->group("");
+  replica->add_option("FILE", given->target.file)->required();
+  replica->add_option("SERVICE", given->target.service)->required();
+  replica->add_option("STEWARD", given->steward)->required();
+  replica->callback([given] {
+    host::be_replica_process(given->steward, [&] { run_replica(given->target.load()); });
+  });
+}
+
+}  // namespace abreast::cli
