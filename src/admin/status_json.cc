@@ -23,6 +23,8 @@ std::string status_json(const replica::Status& status, const MachineStatus& mach
               {"backup", record && record->backup ? Json(record->backup->name) : Json()},
               {"reason", record ? record->reason : ""},
               {"note", status.note},
+              {"fill_done_bytes", machine.fill_done_bytes},
+              {"fill_total_bytes", machine.fill_total_bytes},
               {"guest_pid", machine.guest_pid},
               {"refused_calls", refused},
               {"advice", machine.remarks.advice},

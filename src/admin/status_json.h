@@ -13,6 +13,8 @@ struct MachineStatus {
   int guest_pid = 0;
   launch::Remarks remarks;
   uint64_t sweeps = 0;
+  uint64_t fill_done_bytes = 0;
+  uint64_t fill_total_bytes = 0;
   uint64_t images_equal = 0;
   uint64_t images_different = 0;
   uint64_t frames_not_received = 0;

@@ -26,6 +26,9 @@ class Link {
   size_t stale_bytes() const { return receiver_ ? receiver_->stale_bytes() : 0; }
   uint64_t guest_faults() const { return sender_ ? sender_->guest_faults() : 0; }
   uint64_t guest_sweeps() const { return sender_ ? sender_->guest_sweeps() : 0; }
+  mirror::Fill fill() const {
+    return sender_ ? sender_->fill() : receiver_ ? receiver_->fill() : mirror::Fill{};
+  }
   const mirror::Verdicts& verdicts() const { return verdicts_; }
 
   // How long clients' packets should gather, so that they cross the link together.

@@ -129,12 +129,15 @@ std::string Loop::answer(const std::string& command) {
   replica::Status status = node_.status();
   status.malformed_packets += intake_.tagged_frames();
   const mirror::Verdicts& verdicts = machine_.link().verdicts();
+  mirror::Fill fill = machine_.link().fill();
   net::PacketPort::Counters frames = machine_.port().counters();
   return admin::status_json(status, {.name = config_.machine.name,
                                      .service = config_.service.name,
                                      .guest_pid = machine_.guest().pid(),
                                      .remarks = machine_.guest().remarks(),
                                      .sweeps = machine_.link().guest_sweeps(),
+                                     .fill_done_bytes = fill.done_bytes,
+                                     .fill_total_bytes = fill.total_bytes,
                                      .images_equal = verdicts.equal,
                                      .images_different = verdicts.different,
                                      .frames_not_received = frames.receive_drops,

@@ -52,6 +52,7 @@ bool Receiver::listen() {
       auto message = receive();
       if (!message) return false;
       if (!take(message->first, message->second)) throw Error(kNonsense);
+      if (checkpoint_ == 1) fill_done_bytes_ = message->first.fill_done_bytes;
     }
     if (delta_start_ && !finish_delta()) return false;
     // Before the first checkpoint the guest has never run, and there is nothing to keep whole.
@@ -112,6 +113,7 @@ bool Receiver::take_extents(Bytes body, uint64_t seed) {
       return false;
     }
     extents.push_back(*extent);
+    fill_total_bytes_ += uint64_t{extent->end - extent->first} * memory::kPageBytes;
   }
   seed_ = seed;
   // Each page within them will be offered or replaced. All the rest must become zeros.
@@ -157,6 +159,7 @@ void Receiver::install() {
   stale_bytes_.store(0, std::memory_order_relaxed);
   ended_ = reviewed_while_parked_ = answer_owed_ = false;
   hurry_until_ = {};
+  if (checkpoint_ == 1) fill_total_bytes_ = 0;
   tell(replica::ImageEvent::kInstalled, checkpoint_++);
   expect_more({});
 }

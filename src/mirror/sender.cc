@@ -79,7 +79,9 @@ void Sender::copy_everything() {
 
   PageList everything;
   append_pages(extents, everything);
+  fill_total_bytes_ = everything.size() * memory::kPageBytes;
   for_each_part(everything, [&](Pages part) {
+    fill_done_bytes_ += part.size() * memory::kPageBytes;
     send_part(part, [&](memory::Share share, Handful& handful) {
       for (memory::PageNumber page : part) {
         if (!share.has(page)) continue;
@@ -165,7 +167,10 @@ void Sender::capture(uint64_t checkpoint) {
   drain_to(0, 0);
   checkpoint_ = checkpoint + 1;
   backup_is_behind_ = false;
-  if (checkpoint == 1) wanted_share_ = 0;  // only now does the backup's guest start to compute
+  if (checkpoint == 1) {
+    wanted_share_ = 0;  // only now does the backup's guest start to compute
+    fill_total_bytes_ = 0;
+  }
   expect_more({});
 }
 

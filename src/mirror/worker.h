@@ -31,6 +31,7 @@ struct BulkHeader {
   uint64_t epoch = 0;
   uint64_t checkpoint = 0;
   uint64_t number = 0;
+  uint64_t fill_done_bytes = 0;  // only for the status
 };
 
 // Just before a cut, pages are taken this often, until no more than this many wait to be closed.
@@ -44,6 +45,12 @@ struct News {
   uint64_t checkpoint = 0;
   std::optional<std::string> failure;  // if set, the rest means nothing and the link is useless
   bool guest_gone = false;             // likewise, but the fault is this machine's own
+};
+
+// How far the first copy of the image has come. Both are 0 before it and from its checkpoint on.
+struct Fill {
+  uint64_t done_bytes = 0;
+  uint64_t total_bytes = 0;
 };
 
 class Worker {
@@ -67,6 +74,11 @@ class Worker {
   // These two are for the main loop.
   void command(Command command) { commands_.post(command); }
   std::optional<News> poll() { return news_.take(); }
+  // For any thread.
+  Fill fill() const {
+    uint64_t total_bytes = fill_total_bytes_;
+    return {std::min<uint64_t>(fill_done_bytes_, total_bytes), total_bytes};
+  }
 
  protected:
   struct Stopping {};  // thrown to unwind the thread
@@ -87,7 +99,7 @@ class Worker {
   // Something is about to happen, so for a while wait() polls instead of sleeping.
   void expect_more(Duration within);
   BulkHeader header(BulkHeader::Kind kind, uint64_t number = 0) const {
-    return {kind, setup_.epoch, checkpoint_, number};
+    return {kind, setup_.epoch, checkpoint_, number, fill_done_bytes_};
   }
   void send(BulkHeader::Kind kind, Bytes body, uint64_t number = 0);
   // The next message of this checkpoint, if any. Throws Error if the link has failed.
@@ -100,6 +112,8 @@ class Worker {
   ThreadCrew crew_{setup_.spin};
   Lanes lanes_{std::move(setup_.lanes), crew_};
   uint64_t checkpoint_ = 1;  // the one that messages are now for
+  std::atomic<uint64_t> fill_done_bytes_ = 0;
+  std::atomic<uint64_t> fill_total_bytes_ = 0;
 
  private:
   // Each command waits for news of the last, so few are ever queued.

@@ -14,6 +14,7 @@ from runner.commands import CORES, as_root, run
 
 SOURCE_FOLDERS = ("src", "examples", "tools", "tests")
 CTEST_LINE = re.compile(r"Test +#\d+: (\S+) \.*[ *]*(\w.*?) +([\d.]+) sec$", re.MULTILINE)
+TEST_PROGRAMS = ("abreast-planted", "chain_server", "file_server", "static_program")
 CTEST_TIMEOUT_S = 1200
 INSTRUMENTED = (("sanitize", "address,undefined"), ("sanitize", "thread"), ("fuzz", "10"))
 
@@ -33,7 +34,7 @@ def build(tally, only_for_labs):
     cmake = ["flock", BUILD, "cmake", "--build", BUILD]
     outcome = run([RUN, "build"] if only_for_labs else cmake)
     if only_for_labs and outcome.passed:
-        outcome = run([*cmake, "--target", "abreast-planted", "chain_server"])
+        outcome = run([*cmake, "--target", *TEST_PROGRAMS])
     return tally.record("build", *outcome)
 
 
