@@ -1,5 +1,6 @@
 #include "host/loop.h"
 
+#include "admin/history_json.h"
 #include "admin/status_json.h"
 #include "base/poll.h"
 #include "host/arbiter.h"
@@ -116,6 +117,8 @@ std::string Loop::ask_loop(std::string_view command) {
 
 std::string Loop::answer(const std::string& command) {
   if (command == "restore-record") return admin::restoring_json(node_.restore_record());
+  if (command == "history") return admin::history_json(node_.history());
+  if (command == "miscompares") return admin::miscompares_json(node_.miscompares());
   if (auto order = config_.in_fleet() ? decode_order(command) : std::nullopt) {
     // Decided here, between events, so that a replica with any state never leaves.
     leaving_ = order->leave && node_.status().role == "spare";

@@ -24,6 +24,9 @@ void Comparator::update(Slot& slot, Change change) {
 
   if (connection.diverged() && !had_diverged) {
     ++miscompares_;
+    if (divergences_.size() < kMaxDivergences) {
+      divergences_.push_back(connection.divergence(slot.incarnation));
+    }
     needs_checkpoint_ = true;
   }
   set_unsettled(slot, !connection.settled());

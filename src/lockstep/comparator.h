@@ -46,9 +46,12 @@ class Comparator {
   size_t connections() const { return index_.size(); }
   size_t held_bytes() const { return held_bytes_; }
   uint64_t miscompares() const { return miscompares_; }
+  // Those found since the caller last emptied it, up to a limit.
+  std::vector<Divergence>& divergences() { return divergences_; }
 
  private:
   static constexpr Duration kStuckAfter = 300ms;
+  static constexpr size_t kMaxDivergences = 256;
   static constexpr uint32_t kNowhere = UINT32_MAX;
 
   struct Slot {
@@ -89,6 +92,7 @@ class Comparator {
   std::array<std::deque<Expectation>, 2> expected_of_;
   std::array<uint64_t, 2> consumed_{};
   StrayResets stray_resets_;
+  std::vector<Divergence> divergences_;
   uint64_t commits_ = 0;
   uint64_t miscompares_ = 0;
   size_t held_bytes_ = 0;

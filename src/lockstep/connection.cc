@@ -75,7 +75,7 @@ void Connection::take_syn(Side side, const Report& report) {
   // A checkpoint will make the primary's word stand, so nothing of the backup's may be left.
   if (!same && side == kPrimary) *this = std::move(theirs);
   sides_[side].opened = true;
-  if (!same) diverge();
+  if (!same) diverge(Cause::kOpening);
 }
 
 // A guest acknowledges a SYN-ACK at once, so twins that took the same one give the same number.
@@ -88,7 +88,7 @@ void Connection::take_answer(Side side, const Report& report) {
   Position theirs = sides_[other(side)].ack;
   if (theirs == 0 || theirs == sides_[side].ack) return;
   sides_[kBackup] = released_;
-  diverge();
+  diverge(Cause::kOpening);
 }
 
 void Connection::take_ack(Side side, const Report& report, bool bare) {
@@ -118,9 +118,11 @@ void Connection::take_data(Side side, Position start, Bytes payload, bool fin) {
     }
     stream.data_end += same;
     fresh = fresh.subspan(same);
-    if (same < overlap || (fin && twin.data_end > stream.data_end)) diverge();
+    if (same < overlap || (fin && twin.data_end > stream.data_end)) {
+      diverge(same < overlap ? Cause::kBytes : Cause::kClosing);
+    }
   }
-  if (!diverged_ && twin.fin && !fresh.empty()) diverge();
+  if (!diverged_ && twin.fin && !fresh.empty()) diverge(Cause::kClosing);
   if (diverged_ && side == kBackup) return;
   held_.push(fresh);
   stream.data_end += fresh.size();
@@ -135,8 +137,9 @@ void Connection::resend(Position start, Bytes payload, bool fin, Outlet& outlet)
   send(wire::kPush | (with_fin ? wire::kFin : 0), start, payload.first(end - start), outlet);
 }
 
-void Connection::diverge() {
+void Connection::diverge(Cause cause) {
   diverged_ = true;
+  cause_ = cause;
   Stream& backup = sides_[kBackup];
   backup.data_end = lesser(&Stream::data_end);
   backup.fin = released_.fin;
@@ -150,7 +153,9 @@ Position Connection::reach(Side side) const {
 }
 
 void Connection::expect(Side side, Position position) {
-  if (!diverged_ && std::max(sides_[side].written_end, reach(side)) < position) diverge();
+  if (diverged_ || std::max(sides_[side].written_end, reach(side)) >= position) return;
+  Cause cause = side == kBackup ? Cause::kOnlyPrimaryWrote : Cause::kOnlyBackupWrote;
+  diverge(position == kReset ? Cause::kResetting : cause);
 }
 
 void Connection::follow_primary() {

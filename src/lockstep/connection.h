@@ -11,8 +11,8 @@
 #include <array>
 #include <tuple>
 
+#include "lockstep/divergence.h"
 #include "lockstep/held_bytes.h"
-#include "lockstep/report.h"
 
 namespace abreast::lockstep {
 
@@ -45,6 +45,9 @@ class Connection {
 
   // The streams differ. Nothing more is agreed until follow_primary().
   bool diverged() const { return diverged_; }
+  Divergence divergence(Incarnation name) const {
+    return {name, tuple_, wire::sequence_at(agreed_end()), cause_};
+  }
   // Neither side waits for the other.
   bool settled() const;
   // Changes whenever an unsettled connection gets nearer to being settled.
@@ -73,7 +76,7 @@ class Connection {
   void take_ack(Side side, const Report& report, bool bare);
   void take_data(Side side, Position start, Bytes payload, bool fin);
   void resend(Position start, Bytes payload, bool fin, Outlet& outlet) const;
-  void diverge();
+  void diverge(Cause cause);
   void send(uint8_t flags, Position start, Bytes payload, Outlet& outlet) const;
 
   bool both(bool Stream::*event) const { return sides_[0].*event && sides_[1].*event; }
@@ -101,6 +104,7 @@ class Connection {
   uint8_t repeated_acks_ = 0;  // the primary's duplicate ACKs, which tell the client of a loss
   bool dialled_ = false;
   bool diverged_ = false;
+  Cause cause_ = Cause::kBytes;
 };
 
 }  // namespace abreast::lockstep

@@ -49,6 +49,7 @@ class Rewriter {
   // On the backup: forgets what its own guest did since the last cut, and takes the primary's.
   void restore(const std::vector<Offset>& changes);
 
+  Sequence initial_sequence(Incarnation name) const { return initial_sequence_(name); }
   size_t size() const { return offsets_.size(); }
 
  private:

@@ -83,6 +83,8 @@ class Machine {
   virtual void fail(const std::string& sentence) = 0;
 };
 
+inline int64_t unix_ms(Machine& machine) { return Duration(machine.wall_clock_ns()) / 1ms; }
+
 inline uint64_t random_number(Machine& machine) {
   uint64_t number = 0;
   machine.random_bytes({reinterpret_cast<uint8_t*>(&number), sizeof number});

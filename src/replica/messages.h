@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "lockstep/rewriter.h"
+#include "replica/history.h"
 #include "replica/machine.h"
 #include "replica/settings.h"
 
@@ -21,6 +22,7 @@ struct Welcome {
   Secret secret{};
   Fingerprint fingerprint;
   Mode mode = Mode::kLockstep;
+  History history;
 };
 
 enum class Sickness : uint8_t { kNone, kGuestStuck, kClientsUnreachable };
@@ -88,7 +90,7 @@ struct Message {
 };
 
 // Rises whenever any message changes, those of the image included.
-inline constexpr uint32_t kLinkVersion = 5;
+inline constexpr uint32_t kLinkVersion = 6;
 inline constexpr size_t kMaxOffsetsInMessage = 32768;
 
 void send_message(Machine& machine, const Message& message);

@@ -99,6 +99,8 @@ void Node::on_image(ImageEvent event, uint64_t checkpoint) { role_->on_image(eve
 
 void Node::on_arbiter_reply(const ArbiterReply& reply) {
   role_->on_arbiter_reply(reply);
+  if (replica_.seat)
+    note_record(replica_.history, replica_.seat->record(), unix_ms(replica_.machine));
   change_role();
 }
 

@@ -48,6 +48,8 @@ class Node {
   // An operator wants a checkpoint. False unless this is a primary that has a peer to send it to.
   bool request_checkpoint() { return role_->request_checkpoint(); }
   Status status() const;
+  const History& history() const { return replica_.history; }
+  const Miscompares& miscompares() const { return replica_.miscompares; }
 
  private:
   void change_role();

@@ -11,7 +11,7 @@ Peer::Peer(Replica& replica)
       voted_at_(replica.clocks.awake),
       lag_noted_at_(replica.clocks.awake) {
   send(0, Welcome{replica.seat->record(), replica.seat->version(), replica.secret,
-                  replica.machine.guest_fingerprint(), replica.settings.mode});
+                  replica.machine.guest_fingerprint(), replica.settings.mode, replica.history});
 }
 
 void Peer::send(uint64_t checkpoint, Body body) const {

@@ -53,6 +53,7 @@ Time Primary::advance() {
     comparator_.look_for_stuck(clocks.awake);
   }
 
+  if (!comparator_.divergences().empty()) note_miscompares();
   troubles_.advance();
   bool may_checkpoint = checkpointer_ && sick == Sickness::kNone && !seat_.swapping();
   if (may_checkpoint) next = std::min(next, checkpointer_->advance());
@@ -77,6 +78,18 @@ Time Primary::advance() {
 
 size_t Primary::held_bytes() const {
   return comparator_.held_bytes() + (checkpointer_ ? checkpointer_->held_bytes() : 0);
+}
+
+void Primary::note_miscompares() {
+  Miscompares& latest = replica_.miscompares;
+  int64_t now_ms = unix_ms(replica_.machine);
+  for (const lockstep::Divergence& found : comparator_.divergences()) {
+    wire::Sequence first_byte = guest_.rewriter().initial_sequence(found.incarnation) + 1;
+    latest.push_back({now_ms, seat_.record().epoch, found.tuple,
+                      found.agreed_until.distance_from(first_byte), found.cause});
+    if (latest.size() > kMaxMiscompares) latest.pop_front();
+  }
+  comparator_.divergences().clear();
 }
 
 // Without a vote the guest gets no batches, so its connections can't time out during an outage.

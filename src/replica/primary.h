@@ -34,6 +34,7 @@ class Primary : public Role {
   Time next_tick() const;
   void issue_batch(uint8_t flags);
   size_t held_bytes() const;
+  void note_miscompares();
 
   void keep_seat();
   void claim_first_epoch();

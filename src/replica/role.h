@@ -3,6 +3,7 @@
 
 #include "replica/client_side.h"
 #include "replica/guest.h"
+#include "replica/miscompares.h"
 #include "replica/seat.h"
 #include "replica/status.h"
 
@@ -18,6 +19,8 @@ struct Replica {
   ClientSide client_side{machine, settings, clocks};
   uint64_t last_request_id = 0;
   std::optional<uint64_t> join_epoch;  // see Node::join_only_in()
+  History history;
+  Miscompares miscompares;
 
   // These are all made afresh on becoming a spare. A spare has no seat, and at first no guest.
   Member self;

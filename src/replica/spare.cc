@@ -73,6 +73,7 @@ void Spare::start_empty(const Record& record, int64_t version) {
   Machine& machine = replica_.machine;
   machine.random_bytes(replica_.secret);
   machine.seed_guest();
+  replica_.history.clear();
   replica_.service_clock.follow(machine.wall_clock_ns(), replica_.clocks.now);
   replica_.seat.emplace(machine, replica_.clocks, replica_.last_request_id, record, version);
   become(RoleName::kPrimary, "Starting the service empty, as the operator has allowed.");
@@ -100,6 +101,7 @@ bool Spare::on_message(const Message& message) {
     return true;
   }
   replica_.secret = welcome->secret;
+  replica_.history = welcome->history;
   replica_.seat.emplace(machine, replica_.clocks, replica_.last_request_id, welcome->record,
                         welcome->version);
   become(RoleName::kBackup, fmt::format("Joining {} in epoch {}.", primary, message.epoch));
