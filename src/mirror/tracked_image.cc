@@ -97,22 +97,4 @@ std::optional<Duration> TrackedImage::period() const {
   return log_ ? kLogPeriod : kScanPeriod;
 }
 
-// The guest never punches holes, so a hole has always been zeros. Reading one would fill it.
-Extents TrackedImage::existing() const {
-  Extents extents;
-  int fd = guest_.image_fd();
-  for (off_t start = 0, end = 0; (start = lseek(fd, end, SEEK_DATA)) >= 0;) {
-    end = or_throw(lseek(fd, start, SEEK_HOLE), "find the pages of the guest's image");
-    extents.push_back(
-        {static_cast<PageNumber>(start / kPageBytes), static_cast<PageNumber>(end / kPageBytes)});
-  }
-  return extents;
-}
-
-void append_pages(const Extents& extents, PageList& pages) {
-  for (const Extent& extent : extents) {
-    for (PageNumber page = extent.first; page < extent.end; ++page) pages.push_back(page);
-  }
-}
-
 }  // namespace abreast::mirror

@@ -8,18 +8,6 @@
 
 namespace abreast::mirror {
 
-using memory::PageList;
-
-struct Extent {
-  memory::PageNumber first = 0;
-  memory::PageNumber end = 0;
-
-  MutableBytes in(MutableBytes image) const {
-    return image.subspan(first * memory::kPageBytes, (end - first) * memory::kPageBytes);
-  }
-};
-using Extents = std::vector<Extent>;  // in order, and apart
-
 // For one thread at a time. The guest must have parked once. It and the shadow must outlive this.
 class TrackedImage {
  public:
@@ -27,7 +15,7 @@ class TrackedImage {
 
   memory::Image image() const { return {live_.bytes(), shadow_}; }
   // The pages that may not be zeros.
-  Extents existing() const;
+  Extents existing() const { return existing_extents(guest_.image_fd()); }
 
   // Tracks writes from now on, and gives existing(). It takes a while, and
   // calls `between_steps` meanwhile.
@@ -73,8 +61,6 @@ class TrackedImage {
   std::optional<WriteProtection> protection_;
   std::optional<WriteLog> log_;
 };
-
-void append_pages(const Extents& extents, PageList& pages);
 
 // When to call take_some() next: at the tracker's period, and less often while it finds nothing.
 class Rhythm {

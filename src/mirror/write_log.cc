@@ -44,6 +44,7 @@ void WriteLog::take_closed(memory::PageList& pages) {
   uint64_t waiting = std::min<uint64_t>(asked_ - queue_.done.load(), open_.stretches_closing());
   open_.closed(open_.stretches_closing() - waiting, pages);
   read_faults(pages);
+  if (!is_sweeping()) swept_.clear();
   ask_for_protection();
   read_notes(pages);
 }
@@ -55,7 +56,7 @@ void WriteLog::take_all(memory::PageList& pages) {
 
 void WriteLog::read_faults(memory::PageList& pages) {
   addresses_.clear();
-  if (!faults_.take(addresses_)) return protection_.take_written(pages);
+  if (!faults_.take(addresses_)) return make_up_for_lost_faults(pages);
   fault_count_.fetch_add(addresses_.size(), std::memory_order_relaxed);
   Time now = Clock::now();
   for (uint64_t address : addresses_) {
@@ -66,6 +67,20 @@ void WriteLog::read_faults(memory::PageList& pages) {
   }
   // A page takes at most two faults to open, unless the guest is meddling with its own mappings.
   if (open_.size() > 4 * page_count_) throw GuestGone{};
+}
+
+// A scan finds the pages that are open. It can't find one that was written and then taken in by a
+// sweep, whose fault was the only sign of it.
+void WriteLog::make_up_for_lost_faults(memory::PageList& pages) {
+  protection_.take_written(pages);
+  if (swept_.empty()) return;
+  const Extents existing = existing_extents(guest_.image_fd());
+  for (auto [first, end] : swept_) {
+    auto extent = std::ranges::upper_bound(existing, first, {}, &Extent::end);
+    for (; extent != existing.end() && extent->first < end; ++extent) {
+      append_pages({{std::max(first, extent->first), std::min(end, extent->end)}}, pages);
+    }
+  }
 }
 
 void WriteLog::read_notes(memory::PageList& pages) {
@@ -95,10 +110,11 @@ void WriteLog::ask_for_protection() {
 }
 
 void WriteLog::sweep() {
-  if (!is_behind() || asked_ - open_.stretches_closing() < urgent_) return;
+  if (!is_behind() || is_sweeping()) return;
   kept_up_at_ = Clock::now();
   ++sweeps_;
   open_.start_sweep(kept_up_at_, queue_.entries.size() - open_.stretches_closing(), to_close_);
+  swept_ = to_close_;
   post_stretches();
   queue_.urgent.store(urgent_ = asked_);
   guest_.wake_guest();

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "memory/open_pages.h"
+#include "mirror/extent.h"
 #include "mirror/fault_log.h"
 #include "mirror/write_protection.h"
 
@@ -36,6 +37,8 @@ class WriteLog {
 
  private:
   void read_faults(memory::PageList& pages);
+  void make_up_for_lost_faults(memory::PageList& pages);
+  bool is_sweeping() const { return asked_ - open_.stretches_closing() < urgent_; }
   void read_notes(memory::PageList& pages);
   void ask_for_protection();
   void post_stretches();
@@ -53,6 +56,7 @@ class WriteLog {
   std::vector<uint64_t> addresses_;
   memory::Stretches to_close_;
   uint64_t urgent_ = 0;
+  memory::Stretches swept_;  // by the last sweep, until all faults from before its end are read
   std::atomic<uint64_t> sweeps_ = 0;
   Time kept_up_at_{};
 };

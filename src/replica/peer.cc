@@ -29,7 +29,7 @@ bool Peer::on_hello(const Hello& hello) {
 
 void Peer::on_echo(const Echo& echo) {
   echo_ = echo;
-  Time sent = std::min(Time(Duration(echo.heartbeat_sent_ns)), replica_.clocks.now);
+  Time sent = std::clamp(Time(Duration(echo.heartbeat_sent_ns)), Time{}, replica_.clocks.now);
   round_trip_ = replica_.clocks.now - sent;
   vote_until_ = sent + replica_.settings.peer_timeout;
   if (vote_until_ > replica_.clocks.now) voted_at_ = replica_.clocks.awake;

@@ -18,13 +18,14 @@ foreach(name packet client_frames message peer_messages guest_ring streams repor
 endforeach()
 abreast_fuzzer(delta delta_fuzz.cc memory)
 abreast_fuzzer(offers offers_fuzz.cc memory)
+abreast_fuzzer(board board_fuzz.cc fleet scripted)
 abreast_fuzzer(etcd etcd_fuzz.cc net)
 abreast_fuzzer(framing framing_fuzz.cc net)
 abreast_fuzzer(config config_fuzz.cc config)
 abreast_fuzzer(iso8583 ${PROJECT_SOURCE_DIR}/examples/authorizer/service_fuzz.cc authorizer_core)
 
 add_executable(write_seeds write_seeds.cc)
-target_link_libraries(write_seeds PRIVATE scripted memory net authorizer_core planted_never)
+target_link_libraries(write_seeds PRIVATE scripted fleet memory net authorizer_core planted_never)
 target_compile_definitions(write_seeds PRIVATE
   ABREAST_CONFIGURATION_PAGE="${PROJECT_SOURCE_DIR}/docs/configuration.md")
 add_dependencies(fuzzers write_seeds)

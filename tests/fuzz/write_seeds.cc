@@ -6,6 +6,7 @@
 
 #include "authorizer/iso8583.h"
 #include "config/text_file.h"
+#include "fleet/overview.h"
 #include "fuzz/serving_pair.h"
 #include "fuzz/steps.h"
 #include "memory/delta.h"
@@ -127,6 +128,15 @@ void seed_link_and_arbiter() {
   }
 }
 
+void seed_board() {
+  auto notice = [](const char* host) { return fleet::encode_notice({"m", host, 1, 2, 3}); };
+  std::string presence = fleet::encode_presence({"h", "s", "primary", true, true, 2, "", 1, 9, 0});
+  std::string record = replica::encode_record({.epoch = 2, .primary = {"m"}});
+  std::string input = fmt::format("Rs {}\nMm {}\nBs/offer {}\n", record, presence, notice("there"));
+  seed("board", as_bytes(input + "0\n0\n0\n0\n"));
+  seed("board", as_bytes(input + "Bs/claim " + notice("here") + "\n1\n2\n3\n4\n5\n"));
+}
+
 void seed_configuration() {
   constexpr std::string_view kFence = "```toml\n";
   std::string page = config::read_text_file(ABREAST_CONFIGURATION_PAGE, "the page");
@@ -166,7 +176,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): any fai
   ABREAST_CHECK(argc == 2);
   folder = argv[1];
   for (auto write : {seed_frames, seed_messages, seed_guest_records, seed_reports, seed_delta,
-                     seed_link_and_arbiter, seed_configuration, seed_iso8583}) {
+                     seed_link_and_arbiter, seed_board, seed_configuration, seed_iso8583}) {
     write();
   }
 }

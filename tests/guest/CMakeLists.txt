@@ -1,6 +1,6 @@
 # Programs that run as guests, where no sanitizer can.
 set(programs cloned_program signal_checks thread_checks threaded_server
-    file_checks file_server sample_dialler sample_server posix_checks static_program)
+    file_checks file_server page_writer sample_dialler sample_server posix_checks static_program)
 foreach(program ${programs})
   add_executable(${program} ${program}.cc)
   target_link_libraries(${program} PRIVATE base)
@@ -18,6 +18,8 @@ abreast_test(guest_test
   SOURCES dial_test.cc entropy_test.cc files_test.cc hostile_test.cc launch_test.cc
           processor_test.cc servers_test.cc tcp_test.cc threads_test.cc twins_test.cc
   USES guest_driver)
+
+abreast_test(tracking_test SOURCES tracking_test.cc USES guest_driver mirror planted_never)
 
 add_executable(guest_cost guest_cost.cc)
 target_link_libraries(guest_cost PRIVATE guest_driver)

@@ -15,6 +15,7 @@ def main(names):
     tally = Tally()
     if not names:
         checks.check_format(tally)
+        checks.check_layers(tally)
     if checks.build(tally, only_for_labs=bool(names)):
         if not names:
             checks.lint(tally)

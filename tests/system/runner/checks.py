@@ -1,4 +1,4 @@
-"""Everything before the system tests: format, build, lint, CTest, sanitizers and fuzzers."""
+"""Everything before the system tests: format, layers, build, lint, CTest, sanitizers and fuzzers."""
 
 import contextlib
 import json
@@ -10,6 +10,7 @@ from pathlib import Path
 
 from lab.driver import RUN
 from lab.layout import BUILD, ROOT, built
+from runner import layers
 from runner.commands import CORES, as_root, run
 
 SOURCE_FOLDERS = ("src", "examples", "tools", "tests")
@@ -27,6 +28,11 @@ def _sources():
 
 def check_format(tally):
     tally.record("clang-format", *run(["clang-format", "--dry-run", "--Werror", *_sources()]))
+
+
+def check_layers(tally):
+    complaints = "\n".join(layers.complaints())
+    tally.record("layers", not complaints, 0, complaints)
 
 
 def build(tally, only_for_labs):
