@@ -142,7 +142,7 @@ TEST(Config, AServicesMistakesAreItsOwnFiles) {
   const std::pair<std::string, std::string> cases[] = {
       {"", "1: service.address must be given."},
       {"[service]\nname = 'x'", "2: service.name must be left out in a fleet"},
-      {"[link]", "1: this file may have only the sections [service], [guest]"},
+      {"[link]", "1: this file may have only the sections [service], [overlay], [guest]"},
       {std::string(kServiceFile) + "usr = 'x'", "5: there is no key called guest.usr."},
   };
   for (const auto& each : cases) {
