@@ -36,7 +36,8 @@ TEST(History, KeepsOnlyTheLatest) {
 }
 
 TEST_F(HistoryTest, MiscompareSaysWhereAndWhy) {
-  EXPECT_EQ(ask("xy?"), "xyA");
+  send("xy?");
+  ASSERT_TRUE(receives_within("xyA", 50ms));
   ASSERT_EQ(a().node().miscompares().size(), 1U);
   const Miscompare& found = a().node().miscompares().front();
   EXPECT_EQ(found.position, client->received.size() - 1);
