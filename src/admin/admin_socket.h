@@ -2,13 +2,8 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
-#include <string>
-#include <string_view>
-#include <thread>
 
-#include "base/doorbell.h"
-#include "base/time.h"
+#include "admin/request_server.h"
 
 namespace abreast::admin {
 
@@ -18,7 +13,7 @@ class AdminServer {
   // Gets a command without its line ending, and returns the answer. It runs on the server's thread,
   // one call at a time, and the destructor waits for it. If it throws, the answer is
   // {"error": what it threw}.
-  using Handler = std::function<std::string(std::string_view)>;
+  using Handler = RequestServer::Handler;
 
   // Creates the socket, for its owner alone, and its folder if need be. Replaces one that a dead
   // process left. Throws Error if another process is serving there.
@@ -26,13 +21,8 @@ class AdminServer {
   ~AdminServer();  // removes the socket
 
  private:
-  void run();
-
   const std::filesystem::path path_;
-  const Handler handler_;
-  const Descriptor listener_;
-  const Doorbell stop_;
-  std::thread thread_;
+  RequestServer server_;
 };
 
 // Sends a command and returns the whole answer. Throws Error if there is none within `timeout`.

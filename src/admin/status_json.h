@@ -22,6 +22,8 @@ struct MachineStatus {
 };
 
 std::string status_json(const replica::Status& status, const MachineStatus& machine);
+// The status, and the distributions that are too long for a person to read there.
+std::string measures_json(const replica::Status& status, const MachineStatus& machine);
 std::string restoring_json(bool restoring);
 std::string error_json(const std::string& sentence);
 

@@ -27,7 +27,7 @@ constexpr Duration kTouchIntervalInFleet = 2s;
 
 void read_keys(Document& file, Config& config) {
   auto& [machine, fleet, service, outbound, link, arbiter, guest, checkpoint, timing, debug,
-         overlay] = config;
+         overlay, http] = config;
 
   file.required("machine.name").name(machine.name, kMaxMachineNameBytes);
   file.optional("machine.host").name(machine.host, HOST_NAME_MAX);
@@ -95,6 +95,11 @@ void read_keys(Document& file, Config& config) {
   file.optional("timing.peer_timeout_ms").duration(timing.peer_timeout, 1ms, kLongestWait);
   file.optional("timing.guest_timeout_ms").duration(timing.guest_timeout, 1ms, kLongestDetection);
   file.optional("timing.lag_limit_ms").duration(timing.lag_limit, 1ms, kLongestWait);
+
+  file.optional("http.enabled").flag(http.enabled);
+  if (Key address = file.optional("http.address"); address.present()) {
+    address.address(http.address.emplace());
+  }
 
   file.optional("debug.capture").path(debug.capture);
 

@@ -115,6 +115,11 @@ struct Timing {
   Duration lag_limit = 80ms;
 };
 
+struct Http {
+  bool enabled = true;
+  std::optional<SocketAddress> address;  // by default, the first free of a few ports on loopback
+};
+
 struct Debug {
   Path capture;
 };
@@ -131,6 +136,7 @@ struct Config {
   Timing timing;
   Debug debug;
   Overlay overlay;
+  Http http;
 
   bool in_fleet() const { return !fleet.name.empty(); }
 };

@@ -26,6 +26,9 @@ Loop::Loop(const config::Config& config)
       record_(wire::kMaxRecordBytes),
       questions_(kMaxQuestions, &machine_.doorbell()),
       admin_(replica_socket(config), [this](auto command) { return ask_loop(command); }) {
+  // A fleet's steward serves HTTP for the machine.
+  if (!config.in_fleet())
+    web_ = admin::serve_web(config.http, [this](auto command) { return ask_loop(command); });
   if (config.in_fleet()) node_.join_only_in(0);
   if (!config.debug.capture.empty()) capture_.emplace(config.debug.capture);
 }
@@ -104,7 +107,7 @@ void Loop::read_mailboxes() {
   while (auto question = questions_.take()) question->answer.set_value(answer(question->command));
 }
 
-// On the admin server's thread.
+// On the admin and web threads.
 std::string Loop::ask_loop(std::string_view command) {
   Question question{std::string(command)};
   std::future<std::string> future = question.answer.get_future();
@@ -123,7 +126,7 @@ std::string Loop::answer(const std::string& command) {
     // Decided here, between events, so that a replica with any state never leaves.
     leaving_ = order->leave && node_.status().role == "spare";
     node_.join_only_in(order->join_epoch);
-  } else if (command != "status" && command != "checkpoint") {
+  } else if (command != "status" && command != "measures" && command != "checkpoint") {
     return admin::error_json("There is no such command.");
   }
   if (command == "checkpoint" && !node_.request_checkpoint()) {
@@ -134,17 +137,18 @@ std::string Loop::answer(const std::string& command) {
   const mirror::Verdicts& verdicts = machine_.link().verdicts();
   mirror::Fill fill = machine_.link().fill();
   net::PacketPort::Counters frames = machine_.port().counters();
-  return admin::status_json(status, {.name = config_.machine.name,
-                                     .service = config_.service.name,
-                                     .guest_pid = machine_.guest().pid(),
-                                     .remarks = machine_.guest().remarks(),
-                                     .sweeps = machine_.link().guest_sweeps(),
-                                     .fill_done_bytes = fill.done_bytes,
-                                     .fill_total_bytes = fill.total_bytes,
-                                     .images_equal = verdicts.equal,
-                                     .images_different = verdicts.different,
-                                     .frames_not_received = frames.receive_drops,
-                                     .frames_not_sent = frames.overflowed + frames.failed});
+  auto to_json = command == "measures" ? admin::measures_json : admin::status_json;
+  return to_json(status, {.name = config_.machine.name,
+                          .service = config_.service.name,
+                          .guest_pid = machine_.guest().pid(),
+                          .remarks = machine_.guest().remarks(),
+                          .sweeps = machine_.link().guest_sweeps(),
+                          .fill_done_bytes = fill.done_bytes,
+                          .fill_total_bytes = fill.total_bytes,
+                          .images_equal = verdicts.equal,
+                          .images_different = verdicts.different,
+                          .frames_not_received = frames.receive_drops,
+                          .frames_not_sent = frames.overflowed + frames.failed});
 }
 
 }  // namespace abreast::host

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "admin/admin_socket.h"
+#include "admin/web.h"
 #include "host/intake.h"
 #include "host/real_machine.h"
 #include "net/pcap_writer.h"
@@ -44,6 +45,7 @@ class Loop {
   bool leaving_ = false;
   Mailbox<Question> questions_;
   admin::AdminServer admin_;
+  std::shared_ptr<admin::Web> web_;
 };
 
 }  // namespace abreast::host

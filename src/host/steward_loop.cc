@@ -37,7 +37,8 @@ StewardLoop::StewardLoop(const config::Config& config, const config::Path& file)
                 config.fleet.claim_timeout},
                random_number()),
       status_(own_status("spare", "")),
-      admin_(config.machine.admin_socket, [this](auto command) { return answer(command); }) {}
+      admin_(config.machine.admin_socket, [this](auto command) { return answer(command); }),
+      web_(admin::serve_web(config.http, [this](auto command) { return answer(command); })) {}
 
 void StewardLoop::run() {
   wait_for_arbiter(config_);
@@ -143,13 +144,14 @@ StewardLoop::Json StewardLoop::own_status(const std::string& role,
   return status;
 }
 
-// On the admin server's thread. A replica that answers speaks for the machine.
+// On the admin and web threads. A replica that answers speaks for the machine.
 std::string StewardLoop::answer(std::string_view command) {
   if (decode_order(std::string(command))) throw Error("Only the steward gives orders.");
   try {
     return admin::ask(replica_socket(config_), command, kReplicaAnswersWithin);
   } catch (const Error&) {
-    if (command != "status") throw Error("This machine has no replica that answers.");
+    if (command != "status" && command != "measures")
+      throw Error("This machine has no replica that answers.");
   }
   std::lock_guard lock(mutex_);
   return status_.dump(-1, ' ', false, Json::error_handler_t::replace);

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/admin_socket.h"
+#include "admin/web.h"
 #include "fleet/overview.h"
 #include "fleet/steward.h"
 #include "host/replica_process.h"
@@ -49,9 +50,10 @@ class StewardLoop {
   fleet::Presence published_;
   Time publish_at_{};
 
-  std::mutex mutex_;  // for status_, which the admin server's thread reads
+  std::mutex mutex_;  // for status_, which the admin and web threads read
   Json status_;
   admin::AdminServer admin_;
+  std::shared_ptr<admin::Web> web_;
 };
 
 }  // namespace abreast::host

@@ -42,7 +42,7 @@ void Comparator::update(Slot& slot, Change change) {
   }
 }
 
-void Comparator::take(Side side, const Report& report, Bytes payload) {
+void Comparator::take(Side side, const Report& report, Bytes payload, Time made_at) {
   uint64_t batch = consumed_[side] + 1;
   if (report.incarnation == 0) {
     stray_resets_.take(side, batch, report);
@@ -55,6 +55,10 @@ void Comparator::take(Side side, const Report& report, Bytes payload) {
     Position before = connection.reach(side);
     connection.take(side, report, payload, outlet_);
     Position reach = connection.reach(side);
+    if (made_at != Time{} && slot->timed_end == 0 && !payload.empty() && reach > before) {
+      slot->timed_end = reach - (report.has(wire::kFin) ? 1 : 0);
+      slot->timed_from = made_at;
+    }
     if (mode_ != Mode::kCompare || reach <= std::max(before, connection.reach(other(side)))) return;
     if (consumed_[other(side)] >= batch) {
       connection.expect(other(side), reach);
@@ -86,14 +90,28 @@ void Comparator::commit(Mode from_now_on) {
   mode_ = from_now_on;
 }
 
-void Comparator::release() {
+void Comparator::release(Time now) {
   while (!ready_.empty() && outlet_.has_room()) {
     Slot& slot = *ready_.front();
     ready_.pop_front();
     slot.ready = false;
-    update(slot, [&](Connection& connection) { connection.release(outlet_); });
+    update(slot, [&](Connection&) { release_one(slot, now); });
   }
   stray_resets_.release(outlet_);
+}
+
+void Comparator::release_one(Slot& slot, Time now) {
+  Connection& connection = slot.connection;
+  Position ack = connection.released_ack();
+  connection.release(outlet_);
+  if (slot.timed_end != 0 && connection.released_end() >= slot.timed_end) {
+    slot.timed_end = 0;
+    measures_.held.add(now - slot.timed_from);
+  }
+  if (slot.unheard && connection.released_ack() > ack) [[unlikely]] {
+    slot.unheard = false;
+    ++measures_.inherited_heard;
+  }
 }
 
 void Comparator::look_for_stuck(Time now) {
@@ -127,6 +145,8 @@ Comparator::Slot* Comparator::find_or_open(Side side, const Report& report) {
   Slot* slot = free_.back();
   free_.pop_back();
   *slot = {report.incarnation, Connection(report), commits_};
+  slot->unheard = !report.has(wire::kSyn);
+  measures_.inherited += slot->unheard ? 1 : 0;
   index_.emplace(report.incarnation, slot);
   return slot;
 }

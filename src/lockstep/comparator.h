@@ -8,7 +8,7 @@
 #include <deque>
 #include <vector>
 
-#include "base/time.h"
+#include "base/histogram.h"
 #include "lockstep/connection.h"
 #include "lockstep/stray_resets.h"
 
@@ -25,7 +25,8 @@ class Comparator {
   // Starts alone. `outlet` must outlive it.
   Comparator(Outlet& outlet, size_t max_connections);
 
-  void take(Side side, const Report& report, Bytes payload);
+  // A primary's payload that comes with the time when it was made is timed until its release.
+  void take(Side side, const Report& report, Bytes payload, Time made_at = {});
   void consumed(Side side, uint64_t batch);
 
   // The backup is now a copy of the primary as it last reported, or has been dropped. Everything
@@ -33,7 +34,7 @@ class Comparator {
   void commit(Mode from_now_on);
 
   // Sends what has been agreed, as far as the outlet has room. Only call it with a second vote.
-  void release();
+  void release(Time now = {});
   bool has_output() const { return !ready_.empty(); }
 
   // Looks for connections that wait although neither replica is behind or wrong: one side's TCP
@@ -42,6 +43,13 @@ class Comparator {
 
   // Some output can leave only after a checkpoint.
   bool needs_checkpoint() const;
+
+  struct Measures {
+    Histogram held;
+    uint64_t inherited = 0;        // connections that were under way before this comparator was
+    uint64_t inherited_heard = 0;  // those of them on which the client has sent more since
+  };
+  const Measures& measures() const { return measures_; }
 
   size_t connections() const { return index_.size(); }
   size_t held_bytes() const { return held_bytes_; }
@@ -60,6 +68,9 @@ class Comparator {
     uint64_t commit_seen = 0;
     uint32_t place_in_unsettled = kNowhere;
     bool ready = false;
+    bool unheard = false;    // inherited, and its client has sent nothing new
+    Position timed_end = 0;  // of the output that is being timed, or 0
+    Time timed_from{};
   };
   // One side has got to `position`; the other must have too, once it has consumed `batch`.
   struct Expectation {
@@ -79,6 +90,7 @@ class Comparator {
   // Runs `change` on a connection, and brings the counts and lists up to date with it.
   template <typename Change>
   void update(Slot& slot, Change change);
+  void release_one(Slot& slot, Time now);
   void set_unsettled(Slot& slot, bool unsettled);
 
   Outlet& outlet_;
@@ -95,6 +107,7 @@ class Comparator {
   std::vector<Divergence> divergences_;
   uint64_t commits_ = 0;
   uint64_t miscompares_ = 0;
+  Measures measures_;
   size_t held_bytes_ = 0;
   bool needs_checkpoint_ = false;
 };

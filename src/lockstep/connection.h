@@ -33,6 +33,9 @@ class Connection {
 
   // How far this side's TCP has sent.
   Position reach(Side side) const;
+  // How far what has left has got: in the server's stream, and in acknowledging the client's.
+  Position released_end() const { return released_.data_end; }
+  Position released_ack() const { return released_.ack; }
   // Called once `side` has consumed the input at which the other side reached `position`. If its
   // server hasn't written that far, it never will.
   void expect(Side side, Position position);

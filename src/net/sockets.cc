@@ -45,8 +45,8 @@ int take_socket_error(int fd) {
   return getsockopt(fd, SOL_SOCKET, SO_ERROR, &error, &size) == 0 ? error : errno;
 }
 
-Descriptor listen_on(config::SocketAddress address) {
-  std::string action = "listen for other replicas on " + address.text();
+Descriptor listen_on(config::SocketAddress address, const std::string& whom) {
+  std::string action = "listen for " + whom + " on " + address.text();
   Descriptor listener(or_throw(socket(AF_INET, kTcpSocketType, 0), action));
   set_option(listener.get(), SOL_SOCKET, SO_REUSEADDR, 1);
   sockaddr_in local = to_kernel(address);

@@ -18,7 +18,8 @@ int set_option(int fd, int level, int option, const Value& value) {
 int take_socket_error(int fd);
 
 // All of these sockets are non-blocking.
-Descriptor listen_on(config::SocketAddress address);  // throws Error
+// Throws Error, which says whom it could not listen for.
+Descriptor listen_on(config::SocketAddress address, const std::string& whom = "other replicas");
 config::SocketAddress local_address(const Descriptor& socket);
 
 // These two give no descriptor, and set errno, if they fail.

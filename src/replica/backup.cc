@@ -126,6 +126,7 @@ void Backup::keep_seat() {
   if (seat.swapping()) return;
   if (record.primary == replica_.self) {
     if (installing_) return;
+    replica_.primary_heard_at = replica_.clocks.now - (replica_.clocks.awake - heard_at_);
     return become(RoleName::kPrimary,
                   fmt::format("Taking over in epoch {}: {}.", record.epoch, record.reason));
   }

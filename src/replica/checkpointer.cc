@@ -13,6 +13,7 @@ constexpr uint64_t kMaxStaleBytes = 48 << 20;
 struct Kept {
   uint64_t consumed = 0;  // 0 for a report
   uint64_t payload_bytes = 0;
+  int64_t made_at_ns = 0;
 };
 
 }  // namespace
@@ -63,8 +64,11 @@ void Checkpointer::cut(const wire::Batch& batch) {
 }
 
 void Checkpointer::on_guest_output(const Output& output) {
-  if (step_ != Step::kConfirming) return comparator_.take(kPrimary, output.report, output.payload);
-  append(after_cut_, bytes_of(Kept{.payload_bytes = output.payload.size()}));
+  Time now = replica_.clocks.now;
+  if (step_ != Step::kConfirming) {
+    return comparator_.take(kPrimary, output.report, output.payload, now);
+  }
+  append(after_cut_, bytes_of(Kept{0, output.payload.size(), now.time_since_epoch().count()}));
   append(after_cut_, bytes_of(output.report));
   append(after_cut_, output.payload);
 }
@@ -105,7 +109,7 @@ bool Checkpointer::on_confirm(uint64_t checkpoint) {
   if (step_ != Step::kConfirming || checkpoint != last_cut_) return false;
   last_confirmed_ = checkpoint;
   ++counts_.committed;
-  counts_.waited += replica_.clocks.now - cut_at_;
+  counts_.waited.add(replica_.clocks.now - cut_at_);
   counts_.forced += forced_ ? 1 : 0;
   policy_.committed(began_at_, cut_at_, replica_.clocks.now);
   commit(batcher_.mirroring() ? Comparator::Mode::kCompare : Comparator::Mode::kHold);
@@ -129,14 +133,15 @@ void Checkpointer::commit(Comparator::Mode mode) {
       continue;
     }
     auto report = reader.take<lockstep::Report>();
-    comparator_.take(kPrimary, *report, *reader.take_bytes(kept->payload_bytes));
+    comparator_.take(kPrimary, *report, *reader.take_bytes(kept->payload_bytes),
+                     Time(Duration(kept->made_at_ns)));
   }
   after_cut_.clear();
 }
 
 void Checkpointer::resume_guest() {
   capturing_ = false;
-  counts_.paused += replica_.clocks.now - cut_at_;
+  counts_.paused.add(replica_.clocks.now - cut_at_);
   batcher_.guest_resumed();
   replica_.guest->resume();
 }

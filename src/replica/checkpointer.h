@@ -24,8 +24,8 @@ class Checkpointer {
   struct Counts {
     uint64_t committed = 0;
     uint64_t forced = 0;
-    Duration paused{};  // from cuts until the guest ran again
-    Duration waited{};  // from cuts until their confirmations
+    Histogram paused;  // from cuts until the guest ran again
+    Histogram waited;  // from cuts until their confirmations
   };
 
   // Starts to copy the image to `peer`. All of these must outlive it.

@@ -44,6 +44,7 @@ void ClientSide::silence() {
 
 void ClientSide::release(const wire::MacAddress& next_hop, const wire::Segment& segment) {
   if (!has_vote()) return;
+  if ((segment.flags & wire::kRst) != 0) ++resets_sent_;
   wire::Segment ours = segment;
   ours.source = settings_.service_address;
   ours.ip_id = ++ip_id_;

@@ -24,6 +24,8 @@ class ClientSide : public lockstep::Outlet {
   void release(const wire::MacAddress& next_hop, const wire::Segment& segment) override;
   bool has_room() const override { return machine_.has_room_for_frames(); }
 
+  uint64_t resets_sent() const { return resets_sent_; }
+
   void on_arp(const wire::Arp& arp);
   // Keeps telling the network where the address is: often at first, in case some are lost.
   void announce();
@@ -53,6 +55,7 @@ class ClientSide : public lockstep::Outlet {
   Time answered_at_ = Time::min();
   Time doubted_since_{};
   wire::MacAddress witness_mac_{};
+  uint64_t resets_sent_ = 0;
   uint16_t ip_id_ = 0;
 };
 

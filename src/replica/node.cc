@@ -113,10 +113,16 @@ bool Node::restore_record() {
 Status Node::status() const {
   Status status{.malformed_packets = malformed_packets_};
   if (replica_.guest) status.offsets = replica_.guest->offsets();
+  status.max_connections = replica_.settings.max_connections;
+  status.resets_sent = replica_.client_side.resets_sent();
   if (replica_.seat) status.record = replica_.seat->record();
+  if (replica_.seat && replica_.seat->vouched_at() != Time::min()) {
+    status.arbiter_silent_for = replica_.clocks.now - replica_.seat->vouched_at();
+  }
   role_->describe(status);
   if (replica_.seat && replica_.seat->trust() != Seat::Trust::kSound) {
     status.is_protected = false;
+    status.record_lost = true;
     status.note =
         "The arbiter no longer has this pair's record, so no failover is possible. If this replica "
         "has the latest state, run `abreast restore-record`; if not, restart it.";

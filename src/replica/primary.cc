@@ -28,6 +28,10 @@ Primary::Primary(Replica& replica)
   replica.machine.hang_up();
   guest_.set_waits_at_cuts(false);
   if (guest_.parked()) guest_.resume();
+  if (!founding_) {
+    takeover_.emplace(seat_.record().epoch, replica.primary_heard_at,
+                      replica.client_side.resets_sent());
+  }
 }
 
 Time Primary::advance() {
@@ -70,7 +74,8 @@ Time Primary::advance() {
   if (takes_input()) next = std::min(next, next_tick());
 
   if (clients.has_vote()) {
-    comparator_.release();
+    comparator_.release(clocks.now);
+    if (takeover_ && started()) takeover_->serving(clocks.now, clients.resets_sent());
     if (comparator_.has_output()) next = std::min(next, clocks.now + kRetrySendingAfter);
   }
   return next;
@@ -134,7 +139,7 @@ void Primary::on_guest_output(const Output& output) {
   // A promoted guest first finishes the old primary's batches. It will report all that again.
   if (guest_.consumed() + 1 < first_batch_) return;
   if (checkpointer_) return checkpointer_->on_guest_output(output);
-  comparator_.take(lockstep::kPrimary, output.report, output.payload);
+  comparator_.take(lockstep::kPrimary, output.report, output.payload, replica_.clocks.now);
 }
 
 void Primary::on_guest_consumed(const wire::Consumed& consumed) {
@@ -187,7 +192,9 @@ bool Primary::on_message(const Message& message) {
     return true;
   }
   const auto* consumed = std::get_if<wire::Consumed>(&message.body);
+  Duration lag = batcher_.backup_lag();
   if (consumed == nullptr || !batcher_.backup_consumed(*consumed)) return false;
+  backup_lag_.add(lag);
   troubles_.backup_consumed(*consumed);
   comparator_.consumed(lockstep::kBackup, consumed->batch);
   return true;
@@ -225,6 +232,10 @@ void Primary::describe(Status& status) const {
   status.checkpoints_paused = counts_.paused;
   status.checkpoints_waited = counts_.waited;
   status.miscompares = comparator_.miscompares();
+  const lockstep::Comparator::Measures& measures = comparator_.measures();
+  status.output_held = measures.held;
+  status.backup_lag = backup_lag_;
+  if (takeover_) status.takeover = takeover_->result(measures.inherited, measures.inherited_heard);
   status.connections = comparator_.connections();
   status.held_bytes = held_bytes();
 }

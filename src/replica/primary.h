@@ -53,6 +53,8 @@ class Primary : public Role {
   std::optional<Peer> peer_;
   std::optional<Checkpointer> checkpointer_;  // once the peer has said hello
   Checkpointer::Counts counts_;
+  Histogram backup_lag_;
+  std::optional<TakeoverWatch> takeover_;
   TroubleGuard troubles_{replica_};
 
   const uint64_t first_batch_;

@@ -1,7 +1,8 @@
 #pragma once
 
-#include "base/time.h"
+#include "base/histogram.h"
 #include "replica/record.h"
+#include "replica/takeover.h"
 
 namespace abreast::replica {
 
@@ -13,12 +14,19 @@ struct Status {
   bool wants_backup = false;
   std::optional<Record> record;
   std::string note;
+  bool record_lost = false;
+  Duration arbiter_silent_for{};
   uint64_t checkpoints = 0;
   uint64_t forced_checkpoints = 0;
-  Duration checkpoints_paused{};
-  Duration checkpoints_waited{};
+  Histogram checkpoints_paused;
+  Histogram checkpoints_waited;
+  Histogram output_held;
+  Histogram backup_lag;
+  std::optional<Takeover> takeover;
   uint64_t miscompares = 0;
   uint64_t connections = 0;
+  uint64_t max_connections = 0;
+  uint64_t resets_sent = 0;
   uint64_t offsets = 0;
   uint64_t held_bytes = 0;
   uint64_t malformed_packets = 0;

@@ -57,7 +57,8 @@ void Twins::send_packet(Side side, const wire::OutPacket& header, Bytes packet) 
   auto parsed = wire::parse_packet(packet);
   if (!parsed) return;
   auto report = rewriters_[side].outbound(header, parsed->segment);
-  if (report) comparator_.take(side, *report, parsed->segment.payload);
+  if (report)
+    comparator_.take(side, *report, parsed->segment.payload, side == kPrimary ? now_ : Time{});
 }
 
 void Twins::close(Side side, const Flow& flow) {
@@ -106,7 +107,7 @@ void Twins::release(const wire::MacAddress& /*next_hop*/, const wire::Segment& s
 }
 
 std::vector<Twins::Released> Twins::release_segments() {
-  comparator_.release();
+  comparator_.release(now_);
   return std::exchange(released_, {});
 }
 

@@ -101,7 +101,7 @@ class Twins : private lockstep::Outlet {
   std::array<uint64_t, 2> batches_{};
   std::vector<Released> released_;
   Released last_;
-  Time now_{};
+  Time now_{1s};
   bool room_ = true;
 };
 

@@ -1,14 +1,16 @@
 """`./run demo`: both machines die in turn under load, and no connection notices."""
 
+import argparse
 import os
+import sys
 import time
 
 from lab.clients import Load
 from lab.driver import Lab
 from lab.layout import built
+from lab.relay import Relay
 
 CONNECTIONS, RATE, HW_SHARE = 2000, 5000, 0.001
-ACT_S = 3
 
 
 def _show_progress(line):
@@ -29,8 +31,12 @@ def _kill_primary(lab):
         f"==> Cutting the power to the primary, machine {status['primary']}. So far: "
         f"{status['miscompares_total']} mismatches, {status['checkpoints_total']} checkpoints."
     )
-    print(f"==> Machine {lab.kill('primary')['primary']} has taken over.")
-    time.sleep(ACT_S)
+    lab.kill("primary")
+    status = lab.wait_for("the takeover's figures", lambda now: now.get("takeover"))
+    print(
+        f"==> Machine {status['primary']} took over after {status['takeover']['gap_ms']:.0f} ms, "
+        f"with {status['takeover']['connections']:,} connections in mid-stream."
+    )
 
 
 def _restart(lab):
@@ -38,7 +44,6 @@ def _restart(lab):
     start = time.monotonic()
     backup = lab.restart(timeout_s=60)["backup"]
     print(f"==> Protected again after {time.monotonic() - start:.1f} s, with {backup} as backup.")
-    time.sleep(ACT_S)
 
 
 def _summarise(result):
@@ -55,17 +60,31 @@ def _summarise(result):
         print("The demo FAILED:", *result["problems"], sep="\n  ")
 
 
-def main(_arguments):
+def _parse(arguments):
+    parser = argparse.ArgumentParser(prog="./run demo", description=__doc__)
+    parser.add_argument(
+        "--pause",
+        type=float,
+        default=10 if sys.stdout.isatty() else 3,  # A person needs time to open the page.
+        metavar="SECONDS",
+        help="between the acts (default: %(default)s)",
+    )
+    return parser.parse_args(arguments)
+
+
+def main(arguments):
+    pause_s = _parse(arguments).pause
     folder = built(f"demo/{os.getpid()}")
     print(f"==> Starting two replicas of a card authorizer, and etcd. Logs are in {folder}")
-    with Lab(folder) as lab:
+    with Lab(folder) as lab, Relay(lab) as page:
+        print(f"\n    Watch it live at {page.url}\n")
         print(f"==> Opening {CONNECTIONS:,} connections, and sending {RATE:,} requests a second.")
         options = {"connections": CONNECTIONS, "rate": RATE, "hw_share": HW_SHARE}
         with Load(lab, may_fail=True, on_progress=_show_progress, **options) as load:
-            time.sleep(ACT_S)
-            _kill_primary(lab)
-            _restart(lab)
-            _kill_primary(lab)
+            time.sleep(pause_s)
+            for act in (_kill_primary, _restart, _kill_primary):
+                act(lab)
+                time.sleep(pause_s)
             print("==> Asking the survivor to prove that it holds every approval a client saw.")
     _summarise(load.result)
     return 0 if load.result["ok"] else 1
