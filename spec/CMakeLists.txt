@@ -5,7 +5,7 @@ endif()
 # spin_test(NAME ARGUMENT...): one run of ./check. README.md describes each.
 function(spin_test name)
   add_test(NAME spin_${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check ${ARGN})
-  set_tests_properties(spin_${name} PROPERTIES LABELS spin)
+  set_tests_properties(spin_${name} PROPERTIES LABELS spin COST 20)  # so that they start first
 endfunction()
 
 set(little_data -DINPUTS=1 -DCHECKPOINTS=1)

@@ -124,7 +124,7 @@ void Connection::take_data(Side side, Position start, Bytes payload, bool fin) {
   }
   if (!diverged_ && twin.fin && !fresh.empty()) diverge(Cause::kClosing);
   if (diverged_ && side == kBackup) return;
-  held_.push(fresh);
+  held_.append(fresh);
   stream.data_end += fresh.size();
   stream.fin = fin;
 }
@@ -204,7 +204,9 @@ void Connection::release(Outlet& outlet) {
     bool last = released_.data_end + count == end;
     send((last ? wire::kPush : 0) | (last && fin ? wire::kFin : 0), released_.data_end,
          held_.bytes().first(count), outlet);
-    held_.pop(count);
+    held_.consume(count);
+    // Kept, it would be cold by the next response. The allocator hands out one that is still warm.
+    if (held_.empty()) held_ = {};
     released_.data_end += count;
     released_.fin |= last && fin;
     ack_owed = false;

@@ -11,8 +11,8 @@
 #include <array>
 #include <tuple>
 
+#include "base/byte_queue.h"
 #include "lockstep/divergence.h"
-#include "lockstep/held_bytes.h"
 
 namespace abreast::lockstep {
 
@@ -95,7 +95,7 @@ class Connection {
   std::array<Stream, 2> sides_;
   Stream released_;
   // From released_.data_end to the further side's data_end. Once diverged, only the primary's.
-  HeldBytes held_;
+  ByteQueue held_;  // between the first replica making it and its release
   // A keepalive starts one short of the stream's end. So does any ACK after a probe of a shut
   // window, or the client would ignore it. The primary's stack knows when.
   Position bare_ack_start_ = UINT64_MAX;

@@ -4,7 +4,7 @@
 #include <initializer_list>
 #include <optional>
 
-#include "net/byte_queue.h"
+#include "base/byte_queue.h"
 
 namespace abreast::net {
 

@@ -3,7 +3,7 @@
 // OpenSSL would otherwise make a system call for each record, and two to read one.
 #pragma once
 
-#include "net/byte_queue.h"
+#include "base/byte_queue.h"
 #include "net/tls_context.h"
 
 namespace abreast::net {

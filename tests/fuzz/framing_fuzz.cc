@@ -4,8 +4,8 @@
 #include "net/framing.h"
 
 void abreast::fuzz(Bytes input) {
-  net::ByteQueue stream;
-  net::ByteQueue again;
+  ByteQueue stream;
+  ByteQueue again;
   Buffer whole;
   for (const Step& step : steps_of(input)) {
     stream.append(step.bytes);

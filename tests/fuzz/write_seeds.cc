@@ -110,7 +110,7 @@ void seed_delta() {
 }
 
 void seed_link_and_arbiter() {
-  net::ByteQueue stream;
+  ByteQueue stream;
   for (const char* text : {"one", "", "three"}) net::put_message(stream, {as_bytes(text)});
   Buffer piece = joined({stream.bytes()});
   seed("framing", input_of({{1, piece}, {9, piece}}));

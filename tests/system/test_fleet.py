@@ -75,12 +75,13 @@ class TenPairs(FleetTest):
 
 
 class FiftyPairs(FleetTest):
-    cores = 1024  # so that it runs alone
-    timeout_s = 600  # and first
+    cores = 1024  # so that it runs first, and alone
+    timeout_s = 600
 
     def test_they_lose_a_tenth_of_their_replicas_and_end_protected(self):
         lab = self.start_lab(pairs=50, spares=10)
         struck = random.sample(list(lab.state().services), 10)
+        print("Striking", *struck)
         with self.loads(lab, struck):
             first = lab.wait_protected()
             roles = ["primary", "backup"] * 5

@@ -85,6 +85,7 @@ class Spoofing(ClientTest):
 
 class Hogs(ClientTest):
     timeout_s = 280
+    usual_s = 100
 
     def flood(self, lab, wave):
         """More SYNs than may be half open, 20,000 a second, each from a tuple of its own."""

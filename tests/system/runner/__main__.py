@@ -18,9 +18,8 @@ def main(names):
         checks.check_layers(tally)
     if checks.build(tally, only_for_labs=bool(names)):
         if not names:
-            checks.lint(tally)
             checks.run_unit_tests(tally)
-            checks.run_instrumented(tally)
+            checks.lint_and_run_instrumented(tally)
         # These measure stalls, so they have the machine to themselves.
         system.run_matching(tally, names)
     return tally.conclude()

@@ -1,4 +1,4 @@
-"""Everything before the system tests: format, layers, build, lint, CTest, sanitizers and fuzzers."""
+"""Everything before the system tests: format, layers, build, CTest, lint, sanitizers and fuzzers."""
 
 import contextlib
 import json
@@ -60,7 +60,7 @@ def _lint_one(entry):
     return ""
 
 
-def lint(tally):
+def _lint(tally):
     start = time.monotonic()
     with open(built("compile_commands.json")) as file:
         entries = {os.path.realpath(entry["file"]): entry for entry in json.load(file)}
@@ -83,13 +83,14 @@ def run_unit_tests(tally):
             tally.record("ctest", False, outcome.seconds)
 
 
-def run_instrumented(tally):
-    """Each has a build of its own and ends on a few cores, so they run side by side."""
+def lint_and_run_instrumented(tally):
+    """Each ends on a few cores, and none uses another's build, so they run side by side."""
 
     def run_one(tool, argument):
         tally.record(f"tools/{tool} {argument}", *run([Path(ROOT, "tools", tool), argument]))
 
     print("Running the sanitizers and fuzzers")
-    with ThreadPoolExecutor(min(CORES, len(INSTRUMENTED))) as pool:
-        for future in [pool.submit(run_one, *each) for each in INSTRUMENTED]:
+    with ThreadPoolExecutor(min(CORES, len(INSTRUMENTED) + 1)) as pool:
+        runs = [pool.submit(run_one, *each) for each in INSTRUMENTED]
+        for future in [*runs, pool.submit(_lint, tally)]:
             future.result()

@@ -56,13 +56,17 @@ def run_matching(tally, names):
     chosen = [test for test in tests if not names or any(name in test.id() for name in names)]
 
     print(f"Running {len(chosen)} system tests")
+    waiting = sorted(chosen, key=lambda test: -test.cores * test.usual_s)
     running = {}  # future -> the cores that its test needs
     with ThreadPoolExecutor(CORES) as pool:
-        for test in sorted(chosen, key=lambda test: -test.timeout_s):
-            while running and sum(running.values()) + test.cores > CORES:
-                for future in wait(running, return_when=FIRST_COMPLETED).done:
-                    future.result()
-                    del running[future]
-            running[pool.submit(_run_apart, tally, test)] = test.cores
+        while waiting:
+            free = CORES - sum(running.values())
+            if fitting := [test for test in waiting if test.cores <= free or not running]:
+                waiting.remove(test := fitting[0])
+                running[pool.submit(_run_apart, tally, test)] = test.cores
+                continue
+            for future in wait(running, return_when=FIRST_COMPLETED).done:
+                future.result()
+                del running[future]
         for future in running:
             future.result()

@@ -37,6 +37,7 @@ def folder_of(test_id):
 class SystemTest(unittest.TestCase):
     cores = 6  # how many the runner sets aside for each test of the class
     timeout_s = 240
+    usual_s = 10  # roughly, so that the runner can start the long ones first
 
     def setUp(self):
         self.folder = folder_of(self.id())

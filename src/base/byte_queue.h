@@ -4,8 +4,9 @@
 #include <memory>
 
 #include "base/bytes.h"
+#include "base/check.h"
 
-namespace abreast::net {
+namespace abreast {
 
 // Bytes in one piece, added at the back and taken from the front. It allocates only to grow, and
 // its owner bounds it. Only room() and append() move bytes, taken ones included.
@@ -15,6 +16,10 @@ class ByteQueue {
   size_t size() const { return end_ - begin_; }
   bool empty() const { return begin_ == end_; }
   void consume(size_t count) { begin_ += count; }
+  void keep_first(size_t count) {
+    ABREAST_CHECK(count <= size());
+    end_ = begin_ + count;
+  }
 
   // Space for `count` bytes at the back, of which commit() then keeps those that were filled.
   MutableBytes room(size_t count) {
@@ -51,4 +56,4 @@ class ByteQueue {
   size_t end_ = 0;
 };
 
-}  // namespace abreast::net
+}  // namespace abreast
