@@ -7,7 +7,7 @@ process, etcd and Linux's own TCP. [docs/promises.md](../docs/promises.md) says 
 
 A fault is held for 2.2 s before it is undone, or a pair that recovered only because of the undoing would pass. The
 test also says which replica must be serving by then. One random fault in three is undone within 0.35 s, to race with
-the timeouts that it started. The next comes once the pair has been protected for 0.7 s, and etcd is healthy.
+the timeouts that it started. The next comes once the pair has been protected for 1.1 s, and etcd is healthy.
 
 Silence is judged by a capture at the switch, while clients ask for the address by ARP. The capture of an old primary
 has a twin test with the fence taken out, which must hear it.

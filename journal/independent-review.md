@@ -61,6 +61,30 @@ were tried still passed.
   2 s before `listen` refused the first client after `up` had returned. (Since fixed.)
 - **Payload stays off the disk** as far as `abreast` goes. The audit's own records hold its made-up cards in full.
 
+## A reading of the mirror, the fleet and the host
+
+By a third reviewer, after sweeps, lanes, packed words, fleets and overlays had been added.
+
+| found | how it was shown | fix |
+|---|---|---|
+| **A write could be left out of every checkpoint.** A sweep also protects the pages between those that it is for, so their faults are the only sign of them. When the fault log overflowed, a scan stood in for it, and a scan doesn't find a protected page. It takes about 260,000 faults unread during a sweep: a guest that rewrites a GiB while the link holds the sender up. | `tracking_test` does that to a real guest: 999 pages were wrong. An overflow without a sweep lost none. | After an overflow, all existing pages of an unfinished sweep are given again. |
+| An echo with an absurd time overflowed the round trip. | `tools/fuzz`, on its seeds | The time is clamped. |
+| `tools/sanitize thread` no longer built, and `config_test` failed. | | Both mended. |
+
+Lanes have a test of their own now, and the fleet's board a fuzzer. Packed lines were already under the `delta` fuzzer.
+`./run test` holds `src/` to the order of folders, and the "no I/O", of [the architecture's table](../docs/architecture.md).
+
+| bug put in for one run | test that failed |
+|---|---|
+| One page of each swept stretch is forgotten. | the sweeps in `test_images.py` |
+| The backup never asks whether its guest is stopped. | the stopped backup guest without tracking |
+| Spares claim no place after the first epoch. | ten pairs, and fifty |
+
+**The audit waits 0.8 s between faults, and the lab's schedules 1.1 s.** The audit is not wrong, and is left as it is. The
+longer wait keeps one dial from meeting two faults, which P3 excepts. But the audit doesn't time dials: only sends and
+receives count towards its 2 s, and its background load opens no connection after the start. So it can't fail for that
+reason, and it is now the only test of faults 0.8 to 1.1 s apart. How long a dial takes is judged by the lab's tests alone.
+
 ## Tests that were changed after they failed
 
 Checked by someone who wrote neither the tests nor the changes. With the simulator tightened as below, seeds 1 to 60,000
