@@ -40,7 +40,7 @@ Elf64_Ehdr read_header(const Descriptor& file, const std::string& description) {
   return header;
 }
 
-// A trapped call runs on the caller's stack. A goroutine's is tiny, and has no guard page.
+// Go finds the vDSO by itself, and so would keep this machine's time in the image.
 bool is_written_in_go(const Descriptor& file, const Elf64_Ehdr& header) {
   constexpr auto kMark = std::to_array(".go.buildinfo");
   auto section = [&](size_t index) {
@@ -69,7 +69,7 @@ Descriptor open_program(const std::string& name) {
   Elf64_Ehdr header = read_header(file, description);
   if (is_written_in_go(file, header)) {
     throw Error("The " + description +
-                " is written in Go, whose stacks are too small for the runtime.");
+                " is written in Go, which reads this machine's clocks behind the runtime's back.");
   }
   Elf64_Phdr segment{};
   for (size_t index = 0; index < header.e_phnum; ++index) {

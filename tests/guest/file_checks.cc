@@ -131,6 +131,25 @@ void check_mappings() {
   }
 }
 
+// Only what is private and anonymous is lost when a server says that it doesn't need it now.
+void check_advice() {
+  std::ofstream("table") << std::string(2 * kPage, 't');
+  int fd = open("table", O_RDONLY);
+  auto map = [](void* at, size_t pages, int flags, int file) {
+    int protection = PROT_READ | (file < 0 ? PROT_WRITE : 0);
+    flags |= (at != nullptr ? MAP_FIXED : 0) | (file < 0 ? MAP_ANONYMOUS : 0);
+    return static_cast<char*>(mmap(at, pages * kPage, protection, flags, file, 0));
+  };
+  char* pages = map(nullptr, 4, MAP_PRIVATE, -1);
+  map(pages + kPage, 2, MAP_PRIVATE, fd);
+  map(pages + 2 * kPage, 1, MAP_PRIVATE, -1);
+  map(pages + 3 * kPage, 1, MAP_SHARED, -1);
+  pages[0] = pages[2 * kPage] = pages[3 * kPage] = 's';
+  ABREAST_CHECK(madvise(pages, 4 * kPage, MADV_DONTNEED) == 0);
+  ABREAST_CHECK(pages[0] == 0 && pages[2 * kPage] == 0);
+  ABREAST_CHECK(pages[kPage] == 't' && pages[3 * kPage] == 's');
+}
+
 void check_unix_sockets() {
   sockaddr_un name{.sun_family = AF_UNIX, .sun_path = "socket"};
   auto* address = reinterpret_cast<sockaddr*>(&name);
@@ -166,6 +185,7 @@ void* check_all(void*) {
   check_changes_to_what_was_there();
   check_folders();
   check_mappings();
+  check_advice();
   return nullptr;
 }
 

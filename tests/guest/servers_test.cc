@@ -43,7 +43,7 @@ TEST(Servers, PosixChecksPassAsTheyDoOnLinux) {
 TEST(Servers, AnUnsupportedCallIsRefusedByName) {
   Driver guest(options_for({"posix_checks", "escape"}));
   EXPECT_EQ(guest.run_to_exit(), "exited with status 0");
-  for (std::string call : {"socket", "shmget", "mknodat", "open"}) {
+  for (std::string call : {"socket", "shmget", "setuid or setgid", "mknodat", "open", "mremap"}) {
     EXPECT_THAT(guest.log(), HasSubstr("The system call " + call + " was refused: "));
   }
 }

@@ -5,6 +5,8 @@
 #include <pthread.h>
 #include <sys/epoll.h>
 #include <sys/syscall.h>
+#include <sys/socket.h>
+#include <ucontext.h>
 #include <unistd.h>
 
 #include <array>
@@ -162,6 +164,38 @@ void check_spinning() {
   turn = 0;
 }
 
+// A coroutine's stack may be tiny, with no guard page. On Linux neither a call nor the end of a turn
+// takes any of it.
+void check_small_stacks() {
+  static constexpr size_t kUsableBytes = 1024;
+  static std::atomic<int> turn;
+  static auto work = [] {
+    poll(nullptr, 0, 1);
+    usleep(1000);
+    syscall(SYS_access, "/etc/passwd", R_OK);
+    close(static_cast<int>(syscall(SYS_socket, AF_UNIX, SOCK_STREAM, 0)));
+    for (++turn; turn % 2 == 1;) {
+    }
+  };
+  std::thread other([] {
+    for (int awaited : {1, 3}) {
+      while (turn != awaited) usleep(1000);
+      ++turn;
+    }
+  });
+  work();  // binding its functions takes more
+  std::string memory(64 << 10, 'x');
+  ucontext_t caller;
+  ucontext_t coroutine;
+  getcontext(&coroutine);
+  coroutine.uc_stack = {.ss_sp = memory.data(), .ss_size = memory.size()};
+  coroutine.uc_link = &caller;
+  makecontext(&coroutine, +work, 0);
+  swapcontext(&caller, &coroutine);
+  other.join();
+  ABREAST_CHECK(turn == 4 && memory.find_first_not_of('x') >= memory.size() - kUsableBytes);
+}
+
 }  // namespace
 
 int main() {
@@ -171,6 +205,7 @@ int main() {
   check_robust_mutex();
   check_blocking_calls();
   check_spinning();
+  check_small_stacks();
   // The process lasts as long as any of its threads.
   std::thread([first = pthread_self()] {
     pthread_join(first, nullptr);

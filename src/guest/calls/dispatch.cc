@@ -113,7 +113,6 @@ long dispatch(const Frame& frame) {
     ABREAST_SERVE(rt_sigpending);
     ABREAST_SERVE(rt_sigsuspend);
     ABREAST_SERVE(rt_sigtimedwait);
-    ABREAST_SERVE(sigaltstack);
     ABREAST_SERVE(kill);
     ABREAST_SERVE(tgkill);
     ABREAST_SERVE(tkill);
@@ -161,6 +160,9 @@ long dispatch(const Frame& frame) {
     case SYS_clone:
       return sys_clone(frame, arguments[0], arguments[1], reinterpret_cast<int*>(arguments[2]),
                        reinterpret_cast<int*>(arguments[3]), arguments[4]);
+    case SYS_sigaltstack:
+      return sys_sigaltstack(at[REG_RSP], reinterpret_cast<const stack_t*>(arguments[0]),
+                             reinterpret_cast<stack_t*>(arguments[1]));
     case SYS_gettid:
       return running_thread->id;
     case SYS_getpid:
@@ -215,14 +217,8 @@ long dispatch(const Frame& frame) {
 
 }  // namespace
 
-extern "C" void abreast_serve_frame(Frame& frame) {
-  long result = serve(
-      [&] {
-        if (frame.cause == Frame::Cause::kFault) handle_fault(frame);
-        return frame.cause == Frame::Cause::kCall ? dispatch(frame) : 0;
-      },
-      &frame);
-  if (frame.cause == Frame::Cause::kCall) frame.registers[REG_RAX] = result;
+extern "C" Frame* abreast_serve_frame(Frame& frame) {
+  return leave_frame(frame, frame.cause == Frame::Cause::kCall ? dispatch(frame) : 0);
 }
 
 }  // namespace abreast::guest

@@ -1,7 +1,6 @@
 #include "guest/calls/filesystem.h"
 
 #include "guest/calls/call.h"
-#include "guest/core/frame.h"
 #include "guest/core/kernel.h"
 #include "guest/filesystem/changes.h"
 #include "guest/filesystem/paths.h"
@@ -72,7 +71,6 @@ std::optional<long> serve_older_call(long number, const long* arguments) {
   }
 }
 
-// None of these waits, or lets another thread run.
 std::optional<long> serve_file_call(long number, const long* arguments) {
   switch (number) {
     ABREAST_SERVE(openat);
@@ -145,27 +143,11 @@ std::optional<long> serve_file_call(long number, const long* arguments) {
   }
 }
 
-// Paths take more room than a small thread's stack may have left.
-alignas(64) std::array<uint8_t, 64 << 10> path_stack;
-
-struct Request {
-  long number;
-  const long* arguments;
-  std::optional<long> result;
-};
-
-void serve_request(void* argument) {
-  auto& [number, arguments, result] = *static_cast<Request*>(argument);
-  result = serve_file_call(number, arguments);
-}
-
 }  // namespace
 
 std::optional<long> serve_filesystem_call(long number, const long* arguments) {
   if (auto result = serve_unix_socket_call(number, arguments)) return result;
-  Request request{number, arguments};
-  abreast_run_on_stack(&request, serve_request, path_stack.data() + path_stack.size());
-  return request.result;
+  return serve_file_call(number, arguments);
 }
 
 }  // namespace abreast::guest

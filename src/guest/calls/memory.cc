@@ -2,6 +2,9 @@
 
 #include <sys/mman.h>
 
+#include <boost/icl/interval_set.hpp>
+
+#include "guest/core/immortal.h"
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
 #include "guest/core/protection.h"
@@ -18,6 +21,11 @@ using window::whole_pages;
 constexpr size_t kMaxBreakBytes = 32 << 20;
 constexpr int kWritable = PROT_READ | PROT_WRITE;
 
+using Stretch = boost::icl::right_open_interval<uintptr_t>;
+using Stretches = boost::icl::interval_set<uintptr_t, std::less, Stretch, heap::Allocator>;
+
+// Mappings of files, and shared ones. Linux would find their contents again after MADV_DONTNEED.
+Immortal<Stretches> backed;
 size_t mapped_bytes = 0;
 uintptr_t break_start = 0;
 uintptr_t program_break = 0;
@@ -41,6 +49,7 @@ long map_at(uintptr_t address, size_t bytes, bool replace) {
   if (!replace && !window::is_free(address, bytes)) return -EEXIST;
   if (long failure = unshare_files(address, bytes)) return failure;
   if (long failure = set_protection(address, bytes, kWritable)) return failure;
+  *backed -= Stretch(address, address + bytes);
   mapped_bytes += window::take_at(address, bytes);
   return address;
 }
@@ -78,6 +87,7 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
                     ? map_at(address, bytes, (flags & MAP_FIXED_NOREPLACE) == 0)
                     : map_anywhere(bytes);
   if (mapped < 0) return mapped;
+  if (shared || file != nullptr) *backed += Stretch(mapped, mapped + bytes);
   MutableBytes mapping(reinterpret_cast<uint8_t*>(mapped), bytes);
   long failure = file != nullptr ? map_file(*file, offset, mapping, shared) : 0;
   if (failure == 0) failure = sys_mprotect(mapped, bytes, protection);
@@ -92,6 +102,7 @@ long sys_munmap(uintptr_t address, size_t bytes) {
   if (!window::contains(address, bytes)) return 0;
   if (long failure = unshare_files(address, bytes)) return failure;
   if (long failure = set_protection(address, bytes, kWritable)) return failure;
+  *backed -= Stretch(address, address + bytes);
   mapped_bytes -= window::give_back(address, bytes);
   return 0;
 }
@@ -109,6 +120,9 @@ long sys_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags) {
   }
   if (new_bytes < bytes) sys_munmap(address + new_bytes, bytes - new_bytes);
   if (new_bytes <= bytes) return address;
+  if (intersects(*backed, Stretch(address, address + bytes))) {
+    return refuse("mremap", "only a private mapping of no file can grow", ENOMEM);
+  }
   size_t growth = new_bytes - bytes;
   int protection = protection_at(address);
   if (within_limit(growth) && window::is_free(address + bytes, growth)) {
@@ -143,7 +157,9 @@ long sys_madvise(uintptr_t address, size_t bytes, int advice) {
   if (address % kPageBytes != 0) return -EINVAL;
   if (advice != MADV_DONTNEED && advice != MADV_REMOVE) return 0;
   if (!window::contains(address, bytes)) return -EINVAL;
-  if (!holds_shared_file(address, bytes)) zero_protected(address, bytes);
+  Stretches lost(Stretch(address, address + bytes));
+  if (advice == MADV_DONTNEED) lost -= *backed;
+  for (const Stretch& part : lost) zero_protected(part.lower(), part.upper() - part.lower());
   return 0;
 }
 

@@ -1,5 +1,4 @@
-// The server's mappings, carved from the window. All of it is readable and writable, whatever
-// protection was asked for.
+// The server's mappings, carved from the window. One of a file is a copy, made at once.
 #pragma once
 
 #include <cstddef>

@@ -9,7 +9,6 @@
 #include "guest/core/clock.h"
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
-#include "guest/core/scheduler.h"
 #include "guest/files/descriptors.h"
 #include "guest/threads/turns.h"
 
@@ -21,11 +20,6 @@ constexpr int64_t kClockTickNs = 10 * kMillisecond;
 int64_t uptime_ns() { return now_ns() - when_clock_shows(CLOCK_BOOTTIME, 0); }
 
 }  // namespace
-
-long sys_exit_group(int status) {
-  flush_output();
-  return kernel(SYS_exit_group, status);
-}
 
 long sys_uname(utsname* names) {
   *names = {.sysname = "Linux",

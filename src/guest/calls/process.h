@@ -15,7 +15,6 @@ namespace abreast::guest {
 
 inline constexpr int kParentProcessId = 1;
 
-long sys_exit_group(int status);
 long sys_uname(utsname* names);
 long sys_sysinfo(struct sysinfo* details);
 long sys_getrlimit(int resource, rlimit* limit);

@@ -68,7 +68,7 @@ function abreast_switch_stack
   mov %rsi, %rsp
   resume
 
-// void abreast_run_on_stack(void* argument, void (*function)(void*), void* stack_top)
+// void abreast_run_on_stack(void* argument, void (*function)(void*), uintptr_t stack_top)
 //
 // For a stack that is in the image.
 function abreast_run_on_stack
@@ -105,9 +105,9 @@ function abreast_run_on_stack
   mov IRET_BYTES + \offset(%rsp), %\register
 .endm
 
-// Entered with rbp and rsp pointing to a Frame on the server's own stack. Saves the vector state
-// below it, calls abreast_serve_frame(), and goes back to whatever the frame then says. The
-// unwinder is told the same, for backtraces and for cancelling threads.
+// Entered with rbp and rsp pointing to a Frame. Saves the vector state below it, and calls
+// abreast_serve_frame(). If that returns another frame, starts again there. Otherwise goes back to
+// whatever this one then says. The unwinder is told the same, for backtraces and for cancelling.
 .set VECTOR_STATE_BYTES, 2752  // x87, SSE, AVX and AVX-512
 .set AVX512_STATE, 0xe0
 function abreast_enter_with_frame
@@ -137,10 +137,14 @@ function abreast_enter_with_frame
   emms
   mov %rbp, %rdi
   call abreast_serve_frame
+  mov %rax, %rbx
   mov abreast_vector_state(%rip), %eax
   xor %edx, %edx
   xrstor64 (%rsp)
+  cmp %rbx, %rbp
+  mov %rbx, %rbp
   mov %rbp, %rsp
+  jne abreast_enter_with_frame
   mov %ss, %eax
   push %rax
   push FRAME_RSP(%rbp)

@@ -10,7 +10,7 @@
 namespace abreast::guest {
 
 struct Frame {
-  enum class Cause : uint8_t { kNone, kCall, kFault };
+  enum class Cause : uint8_t { kNone, kCall, kFault, kSignal };
 
   std::array<greg_t, NGREG> registers;  // by REG_RAX and so on. entry.S relies on their place
   Cause cause = Cause::kNone;
@@ -43,5 +43,16 @@ extern "C" {
 void abreast_enter_with_frame();
 void abreast_switch_stack(abreast::guest::SuspendedStack** from,
                           abreast::guest::SuspendedStack* to);
-void abreast_run_on_stack(void* argument, void (*function)(void*), void* stack_top);
+void abreast_run_on_stack(void* argument, void (*function)(void*), uintptr_t stack_top);
 }
+
+namespace abreast::guest {
+
+// The stack must be in the image.
+template <typename Function>
+void run_on_stack(uintptr_t stack_top, Function function) {
+  abreast_run_on_stack(
+      &function, [](void* erased) { (*static_cast<Function*>(erased))(); }, stack_top);
+}
+
+}  // namespace abreast::guest

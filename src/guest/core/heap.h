@@ -29,4 +29,16 @@ struct Allocated {
   static void operator delete(void* block, size_t bytes) { release(block, bytes); }
 };
 
+// The same for a library's containers.
+template <typename T>
+struct Allocator {
+  using value_type = T;
+  Allocator() = default;
+  template <typename Other>
+  explicit Allocator(const Allocator<Other>&) {}
+  T* allocate(size_t count) { return static_cast<T*>(heap::allocate(count * sizeof(T))); }
+  void deallocate(T* block, size_t count) { release(block, count * sizeof(T)); }
+  bool operator==(const Allocator&) const = default;
+};
+
 }  // namespace abreast::guest::heap

@@ -1,5 +1,6 @@
 #include "guest/signals/delivery.h"
 
+#include <bit>
 #include <utility>
 
 #include "guest/core/kernel.h"
@@ -11,6 +12,7 @@ namespace {
 
 // A handler that jumps away never returns, so it is given the benefit of the doubt in the end.
 constexpr int64_t kLongestCrashNs = kSecond;
+constexpr int kSyscallInstructionBytes = 2;
 
 int64_t crashing_until_ns = 0;
 
@@ -22,8 +24,7 @@ struct Delivery {
 };
 
 // Not inlined, so that the large context is on the handler's stack.
-__attribute__((noinline)) void call_handler(void* argument) {
-  auto& delivery = *static_cast<Delivery*>(argument);
+__attribute__((noinline)) void call_handler(Delivery& delivery) {
   ucontext_t context{.uc_stack = running_thread->signals.alternate_stack};
   context.uc_mcontext.fpregs = &context.__fpregs_mem;
   context.uc_sigmask.__val[0] = delivery.blocked_afterwards;
@@ -36,10 +37,13 @@ __attribute__((noinline)) void call_handler(void* argument) {
   set_blocked_signals(context.uc_sigmask.__val[0]);
 }
 
-// Returns whether an interrupted call may be made again.
-bool deliver(const siginfo_t& details, Frame* frame) {
+bool restarts_calls(int signal) {
+  return is_ignored(signal) || (action_for(signal).flags & SA_RESTART) != 0;
+}
+
+void deliver(const siginfo_t& details, Frame* frame) {
   int signal = details.si_signo;
-  if (is_ignored(signal)) return true;
+  if (is_ignored(signal)) return;
   if (action_for(signal).is_default()) die_of_signal(signal);
 
   ThreadSignals& signals = running_thread->signals;
@@ -52,36 +56,10 @@ bool deliver(const siginfo_t& details, Frame* frame) {
   set_blocked_signals(signals.blocked | delivery.action.mask |
                       (has(SA_NODEFER) ? 0 : bit_of_signal(signal)));
   if (stack == here) {
-    call_handler(&delivery);
+    call_handler(delivery);
   } else {
-    abreast_run_on_stack(&delivery, call_handler, reinterpret_cast<void*>(stack));
+    run_on_stack(stack, [&] { call_handler(delivery); });
   }
-  return has(SA_RESTART);
-}
-
-}  // namespace
-
-bool attend_before_leaving(Frame* frame) {
-  bool restarts = true;
-  while (true) {
-    ThreadSignals& signals = running_thread->signals;
-    if (machine().watchdog.wants_turn) preempt_running_thread();
-    if (auto details = take_signal(~signals.blocked)) {
-      restarts &= deliver(*details, frame);
-    } else if (auto mask = std::exchange(signals.blocked_after_call, {})) {
-      signals.blocked = *mask;
-    } else {
-      signals.need_attention = false;
-      return restarts;
-    }
-  }
-}
-
-uintptr_t stack_for_handler(int signal, uintptr_t stack_pointer) {
-  const stack_t& stack = running_thread->signals.alternate_stack;
-  bool moves = (action_for(signal).flags & SA_ONSTACK) != 0 && stack.ss_size > 0 &&
-               !is_on_alternate_stack(stack_pointer);
-  return moves ? reinterpret_cast<uintptr_t>(stack.ss_sp) + stack.ss_size : stack_pointer;
 }
 
 void handle_fault(Frame& frame) {
@@ -90,6 +68,63 @@ void handle_fault(Frame& frame) {
   crashing_until_ns = after(kLongestCrashNs);
   deliver(details, &frame);
   crashing_until_ns = 0;
+}
+
+// Gives up the turn if that is wanted. Returns the signal to be handled next, or 0.
+int next_signal() {
+  if (machine().watchdog.wants_turn) preempt_running_thread();
+  ThreadSignals& signals = running_thread->signals;
+  if (!has_signal_to_handle(*running_thread)) {
+    signals.blocked = std::exchange(signals.blocked_after_call, {}).value_or(signals.blocked);
+  }
+  uint64_t due = pending_signals(*running_thread) & ~signals.blocked;
+  signals.need_attention = due != 0;
+  return due == 0 ? 0 : std::countr_zero(due) + 1;
+}
+
+// As in Linux, a handler sees the call as finished, or as not yet made.
+void finish_call(Frame& frame, long result, int signal) {
+  if (result != -ERESTART) {
+    frame.registers[REG_RAX] = result;
+  } else if (signal == 0 || restarts_calls(signal)) {
+    frame.registers[REG_RIP] -= kSyscallInstructionBytes;
+  } else {
+    frame.registers[REG_RAX] = -EINTR;
+  }
+}
+
+}  // namespace
+
+bool attend_before_leaving(Frame* frame) {
+  bool restarts = true;
+  while (int signal = next_signal()) {
+    restarts &= restarts_calls(signal);
+    if (auto details = take_signal(bit_of_signal(signal))) deliver(*details, frame);
+  }
+  return restarts;
+}
+
+Frame* leave_frame(Frame& frame, long result) {
+  if (frame.cause == Frame::Cause::kFault || frame.cause == Frame::Cause::kSignal) {
+    if (frame.cause == Frame::Cause::kFault) handle_fault(frame);
+    attend_before_leaving(&frame);
+  } else {
+    int signal = needs_attention() ? next_signal() : 0;
+    if (frame.cause == Frame::Cause::kCall) finish_call(frame, result, signal);
+    if (signal != 0) {
+      frame.cause = Frame::Cause::kSignal;
+      return frame.push_below(stack_for_handler(signal, frame.registers[REG_RSP]));
+    }
+  }
+  set_in_runtime(false);
+  return &frame;
+}
+
+uintptr_t stack_for_handler(int signal, uintptr_t stack_pointer) {
+  const stack_t& stack = running_thread->signals.alternate_stack;
+  bool moves = (action_for(signal).flags & SA_ONSTACK) != 0 && stack.ss_size > 0 &&
+               !is_on_alternate_stack(stack_pointer);
+  return moves ? reinterpret_cast<uintptr_t>(stack.ss_sp) + stack.ss_size : stack_pointer;
 }
 
 bool is_handling_fault() { return now_ns() < crashing_until_ns; }

@@ -15,30 +15,37 @@ inline void set_in_runtime(bool inside) {
   std::atomic_signal_fence(std::memory_order_seq_cst);
 }
 
-// Gives up the turn if that is wanted, and runs handlers. Returns whether all have SA_RESTART.
-bool attend_before_leaving(Frame* frame);
+inline bool needs_attention() {
+  return running_thread->signals.need_attention || machine().watchdog.wants_turn;
+}
 
-// Every way from the server's code into the runtime goes through this. An interrupted `call` gives
-// -EINTR, or -ERESTART if it may be made again.
+// Gives up the turn if that is wanted, and runs handlers. Returns whether all have SA_RESTART.
+// Call it on one of the server's stacks.
+bool attend_before_leaving(Frame* frame = nullptr);
+
+// For a function that the server calls. An interrupted `call` gives -EINTR, or -ERESTART if it may
+// be made again.
 template <typename Call>
-long serve(Call call, Frame* frame = nullptr) {
+long serve(Call call) {
   set_in_runtime(true);
   long result = 0;
   do {
-    result = call();
-    if (!running_thread->signals.need_attention && !machine().watchdog.wants_turn) [[likely]] {
+    run_on_stack(running_thread->call_stack_top(), [&] { result = call(); });
+    if (!needs_attention()) [[likely]] {
       break;
     }
-    if (!attend_before_leaving(frame) && result == -ERESTART) result = -EINTR;
+    if (!attend_before_leaving() && result == -ERESTART) result = -EINTR;
   } while (result == -ERESTART);
   set_in_runtime(false);
   return result;
 }
 
+// The way out for a frame, with the result if it is a call's. Returns the frame; or, if it is on
+// the call stack and a handler must run, a copy on that handler's stack, to be entered afresh.
+Frame* leave_frame(Frame& frame, long result);
+
 // Where on the running thread's stacks a handler for `signal` should run.
 uintptr_t stack_for_handler(int signal, uintptr_t stack_pointer);
-// Runs the handler that the running thread has for its fault.
-void handle_fault(Frame& frame);
 // A handler for a fault began lately and has not returned, so the server is probably crashing.
 bool is_handling_fault();
 // Has the real kernel end the process.

@@ -148,10 +148,10 @@ long sys_rt_sigtimedwait(const uint64_t* wanted, siginfo_t* details, const times
   }
 }
 
-long sys_sigaltstack(const stack_t* stack, stack_t* previous) {
+long sys_sigaltstack(uintptr_t stack_pointer, const stack_t* stack, stack_t* previous) {
   stack_t& current = running_thread->signals.alternate_stack;
   stack_t before = current;
-  if (is_on_alternate_stack(reinterpret_cast<uintptr_t>(&before))) before.ss_flags = SS_ONSTACK;
+  if (is_on_alternate_stack(stack_pointer)) before.ss_flags = SS_ONSTACK;
   if (stack != nullptr) {
     bool disables = (stack->ss_flags & SS_DISABLE) != 0;
     if (before.ss_flags == SS_ONSTACK) return -EPERM;

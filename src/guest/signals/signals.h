@@ -46,7 +46,7 @@ long sys_rt_sigprocmask(int how, const uint64_t* mask, uint64_t* previous);
 long sys_rt_sigpending(uint64_t* signals);
 long sys_rt_sigsuspend(const uint64_t* mask);
 long sys_rt_sigtimedwait(const uint64_t* wanted, siginfo_t* details, const timespec* timeout);
-long sys_sigaltstack(const stack_t* stack, stack_t* previous);
+long sys_sigaltstack(uintptr_t stack_pointer, const stack_t* stack, stack_t* previous);
 long sys_pause();
 long sys_kill(pid_t process, int signal);
 long sys_tkill(pid_t thread, int signal);

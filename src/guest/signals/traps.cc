@@ -27,7 +27,11 @@ void divert(void* context, Frame frame) {
   greg_t* registers = registers_of(context);
   std::copy_n(registers, NGREG, frame.registers.begin());
   uintptr_t stack = registers[REG_RSP];
-  if (frame.cause == Frame::Cause::kFault) stack = stack_for_handler(frame.signal, stack);
+  if (frame.cause == Frame::Cause::kFault) {
+    stack = stack_for_handler(frame.signal, stack);
+  } else if (!running_thread->is_on_call_stack(stack)) {  // as it is when one of our checks fails
+    stack = running_thread->call_stack_top();
+  }
   registers[REG_RSP] = registers[REG_RBP] = reinterpret_cast<greg_t>(frame.push_below(stack));
   registers[REG_RIP] = reinterpret_cast<greg_t>(abreast_enter_with_frame);
   set_in_runtime(true);
@@ -43,7 +47,9 @@ void on_tick(int, siginfo_t* details, void* context) {
   state.ticks = state.ticks + 1;
   if (state.ticks < patience_ticks()) return;
   state.wants_turn = true;
-  if (!machine().in_runtime) divert(context, {});
+  // A frame's last few instructions are still on the call stack. The next tick will do.
+  bool inside = machine().in_runtime || running_thread->is_on_call_stack(registers_of(context)[REG_RSP]);
+  if (!inside) divert(context, {});
 }
 
 void on_fault(int signal, siginfo_t* details, void* context) {

@@ -3,10 +3,11 @@
 #include <asm/prctl.h>
 #include <sched.h>
 
-#include "guest/calls/process.h"
 #include "guest/core/immortal.h"
 #include "guest/core/kernel.h"
 #include "guest/core/refusals.h"
+#include "guest/core/scheduler.h"
+#include "guest/core/window.h"
 #include "guest/threads/futex.h"
 #include "guest/threads/turns.h"
 
@@ -19,13 +20,14 @@ Immortal<List<Thread, &Thread::all_link>> threads;
 int last_id = kProcessId - 1;
 bool ids_have_wrapped = false;
 
-Thread& add_thread() {
+Thread& add_thread(uintptr_t call_stack) {
   do {
     ids_have_wrapped |= last_id == FUTEX_TID_MASK;
     last_id = last_id == FUTEX_TID_MASK ? kProcessId + 1 : last_id + 1;
   } while (ids_have_wrapped && find_thread(last_id) != nullptr);
   auto* thread = new Thread;
   thread->id = last_id;
+  thread->call_stack = call_stack;
   threads->push_back(*thread);
   ++thread_count;
   return *thread;
@@ -42,10 +44,14 @@ uint32_t* where_libc_keeps_id(robust_list_head* list) {
 
 }  // namespace
 
+Thread::~Thread() {
+  if (call_stack != 0) window::give_back(call_stack, kCallStackBytes);
+}
+
 void Thread::fire(uint64_t) { wake_thread(*this, Woken::kByDeadline); }
 
 void start_threads() {
-  Thread& first = add_thread();
+  Thread& first = add_thread(reinterpret_cast<uintptr_t>(window::take_for_runtime(kCallStackBytes)));
   running_thread = &first;
   size_t unused = 0;
   kernel(SYS_arch_prctl, ARCH_GET_FS, &first.local_storage);
@@ -65,8 +71,9 @@ long sys_clone(const Frame& caller, uint64_t flags, uintptr_t stack, int* parent
   if ((flags & kThreadFlags) != kThreadFlags || stack == 0) {
     return refuse_process("fork");
   }
-  if (thread_count == kMaxThreads) return refuse("clone", "there are too many threads", EAGAIN);
-  Thread& child = add_thread();
+  uintptr_t call_stack = thread_count < kMaxThreads ? window::take(kCallStackBytes) : 0;
+  if (call_stack == 0) return refuse("clone", "there are too many threads", EAGAIN);
+  Thread& child = add_thread(call_stack);
   child.name = running_thread->name;
   child.signals.blocked = running_thread->signals.blocked;
   child.local_storage = (flags & CLONE_SETTLS) != 0 ? local_storage : running_thread->local_storage;
@@ -77,7 +84,7 @@ long sys_clone(const Frame& caller, uint64_t flags, uintptr_t stack, int* parent
   }
 
   // It starts as if it had been interrupted just after the call.
-  Frame* frame = caller.push_below(stack);
+  Frame* frame = caller.push_below(child.call_stack_top());
   frame->cause = Frame::Cause::kNone;
   frame->registers[REG_RAX] = 0;
   frame->registers[REG_RSP] = stack;
@@ -88,6 +95,11 @@ long sys_clone(const Frame& caller, uint64_t flags, uintptr_t stack, int* parent
   asm("fnstcw %0" : "=m"(child.stack->x87_control));
   give_turn(child);
   return child.id;
+}
+
+long sys_exit_group(int status) {
+  flush_output();
+  return kernel(SYS_exit_group, status);
 }
 
 long sys_exit(int status) {

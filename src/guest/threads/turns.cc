@@ -33,7 +33,7 @@ uint64_t batch_count = 0;
 bool overdue = false;
 
 Immortal<Thread> ended;  // stands for a thread that has exited, until another runs
-// Threads' stacks may be small, and it is better that TCP's work dirties only one.
+// So that TCP's work dirties one stack, and not every thread's.
 alignas(64) std::array<uint8_t, 256 << 10> batch_stack;
 
 void load_local_storage(uintptr_t base) {
@@ -90,7 +90,7 @@ void next_batch() {
 }
 
 // Runs on the batch stack.
-void run_until_ready(void*) {
+void run_until_ready() {
   while (ready->empty()) {
     if (busy_count > 0 && !overdue && !at_cut() && watchdog::short_turn_is_due()) {
       ready_one_busy();
@@ -106,7 +106,7 @@ void run_until_ready(void*) {
 
 // Returns when the running thread has its next turn.
 void run_others() {
-  if (ready->empty()) abreast_run_on_stack(nullptr, run_until_ready, batch_stack.end());
+  if (ready->empty()) run_on_stack(reinterpret_cast<uintptr_t>(batch_stack.end()), run_until_ready);
   Thread& next = ready->front();
   ready->pop_front();
   if (overdue) watchdog::begin_short_turn();
@@ -142,8 +142,9 @@ void give_turn(Thread& thread) {
 }
 
 void end_running_thread() {
-  // Its stack and its local storage stay as they are until some other thread has run.
+  // Its stacks and its local storage stay as they are until some other thread has run.
   ended->local_storage = running_thread->local_storage;
+  std::swap(ended->call_stack, running_thread->call_stack);
   delete std::exchange(running_thread, &*ended);
   run_others();
   __builtin_unreachable();
