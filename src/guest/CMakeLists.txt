@@ -10,22 +10,23 @@ list(JOIN names ";\n" names)
 file(CONFIGURE OUTPUT system_call_names.inc CONTENT "${names};\n")
 
 add_library(abreast-guest SHARED
-  start.cc
-  calls/dispatch.cc calls/interposed.cc calls/memory.cc calls/process.cc
+  start.cc scheduler.cc
   core/byte_queue.cc core/clock.cc core/entropy.cc core/entry.S core/fingerprint.cc core/heap.cc
-  core/image.cc core/kernel.cc core/machine.cc core/processor.cc core/scheduler.cc core/window.cc
-  calls/filesystem.cc core/protection.cc core/refusals.cc core/timer.cc core/tracking.cc
+  core/image.cc core/kernel.cc core/machine.cc core/processor.cc core/protection.cc core/refusals.cc
+  core/timer.cc core/tracking.cc core/window.cc
+  threads/futex.cc threads/interest.cc threads/signal_queue.cc threads/thread.cc threads/turns.cc
+  threads/watchdog.cc
+  signals/alarms.cc signals/delivery.cc signals/signals.cc signals/traps.cc
   files/channels.cc files/descriptors.cc files/epoll.cc files/file.cc files/pipe_end.cc
-  files/select.cc files/timer_file.cc files/transfer.cc files/waiting.cc
+  files/select.cc files/signal_file.cc files/timer_file.cc files/transfer.cc files/waiting.cc
   filesystem/changes.cc filesystem/contents.cc filesystem/devices.cc filesystem/disk_file.cc
   filesystem/folder.cc filesystem/image_file.cc filesystem/paths.cc filesystem/place.cc
   filesystem/stored_file.cc filesystem/tree.cc filesystem/unix_sockets.cc
-  signals/alarms.cc signals/delivery.cc signals/signal_file.cc signals/signal_queue.cc
-  signals/signals.cc signals/traps.cc
-  threads/futex.cc threads/interest.cc threads/thread.cc threads/turns.cc threads/watchdog.cc
-  tcp/connect.cc tcp/connection.cc tcp/dial.cc tcp/early_syn.cc tcp/input.cc
-  tcp/listener.cc tcp/lwip.cc tcp/output.cc tcp/sender.cc
-  tcp/socket.cc tcp/socket_options.cc tcp/table.cc tcp/timers.cc)
+  tcp/connect.cc tcp/connection.cc tcp/dial.cc tcp/early_syn.cc tcp/input.cc tcp/listener.cc
+  tcp/lwip.cc tcp/output.cc tcp/sender.cc tcp/socket.cc tcp/socket_options.cc tcp/table.cc
+  tcp/timers.cc
+  calls/dispatch.cc calls/filesystem.cc calls/interposed.cc calls/memory.cc calls/process.cc
+  calls/time.cc)
 target_include_directories(abreast-guest PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_compile_definitions(abreast-guest PRIVATE XXH_INLINE_ALL)
 target_link_libraries(abreast-guest PRIVATE base PkgConfig::LWIP PkgConfig::SODIUM)

@@ -1,6 +1,7 @@
 // Turns a process that the loader has just linked into a guest.
 #include <sys/prctl.h>
 
+#include "guest/calls/time.h"
 #include "guest/core/image.h"
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
@@ -18,7 +19,7 @@ namespace abreast::guest {
 // The host knows the runtime by this name.
 ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start() {
   map_machine();
-  move_into_image();
+  move_into_image(redirect_vdso_pointers);
   take_fingerprint();
   window::start();
   start_filesystem();

@@ -224,10 +224,8 @@ Fingerprint GuestProcess::fingerprint() const {
                     .features_used = names_of(control_->features_used),
                     .features_offered = names_of(processor_.offered)};
   for (guest::Binary binary : control_->binaries) {
-    std::string name(binary.name.begin(), std::ranges::find(binary.name, '\0'));
+    std::string name = printable(binary.name);
     if (name.empty()) break;
-    std::ranges::replace_if(
-        name, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
     print.hashes["copies of " + name] ^= binary.hash;
   }
   return print;

@@ -117,7 +117,7 @@ class GuestProcess {
 
   // The rest may be called only after the first Parked record.
 
-  // In the order of the image, which the regions cover without gaps.
+  // In the order of the image, which the regions cover but for a gap before the last.
   // Throws Error if what the guest reported is unsound.
   std::vector<Region> layout() const;
   // A userfaultfd for the guest's address space, fresh from the system call: no UFFDIO_API yet.

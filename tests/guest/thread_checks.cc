@@ -4,8 +4,8 @@
 #include <poll.h>
 #include <pthread.h>
 #include <sys/epoll.h>
-#include <sys/syscall.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <ucontext.h>
 #include <unistd.h>
 
@@ -164,8 +164,8 @@ void check_spinning() {
   turn = 0;
 }
 
-// A coroutine's stack may be tiny, with no guard page. On Linux neither a call nor the end of a turn
-// takes any of it.
+// A coroutine's stack may be tiny, with no guard page. On Linux neither a call nor the end of a
+// turn takes any of it.
 void check_small_stacks() {
   static constexpr size_t kUsableBytes = 1024;
   static std::atomic<int> turn;

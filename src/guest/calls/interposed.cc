@@ -2,6 +2,7 @@
 // microsecond; these cost nanoseconds.
 #include <pthread.h>
 
+#include "guest/calls/time.h"
 #include "guest/core/entropy.h"
 #include "guest/core/kernel.h"
 #include "guest/files/descriptors.h"

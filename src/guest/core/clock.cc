@@ -1,13 +1,6 @@
 #include "guest/core/clock.h"
 
 #include <algorithm>
-#include <cerrno>
-#include <string_view>
-
-#include "guest/calls/process.h"
-#include "guest/core/image.h"
-#include "guest/signals/delivery.h"
-#include "guest/threads/turns.h"
 
 namespace abreast::guest {
 namespace {
@@ -37,37 +30,6 @@ int64_t origin_of(clockid_t clock) {
     default:
       return started_ns - kUptimeAtStart;
   }
-}
-
-int64_t read_clock(clockid_t clock) {
-  spend(Effort::kGlance);
-  return current_ns - origin_of(clock);
-}
-
-template <auto kCall, typename... Parameters>
-uintptr_t entry_for(long (*)(Parameters...)) {
-  return reinterpret_cast<uintptr_t>(
-      +[](Parameters... arguments) { return serve([&] { return kCall(arguments...); }); });
-}
-template <auto kCall>
-uintptr_t entry_for() {
-  return entry_for<kCall>(kCall);
-}
-
-uintptr_t replacement_for(std::string_view vdso_function) {
-  if (vdso_function == "clock_gettime") return entry_for<sys_clock_gettime>();
-  if (vdso_function == "clock_getres") return entry_for<sys_clock_getres>();
-  if (vdso_function == "gettimeofday") return entry_for<sys_gettimeofday>();
-  if (vdso_function == "time") return entry_for<sys_time>();
-  if (vdso_function == "getcpu") return entry_for<sys_getcpu>();
-  return 0;
-}
-
-template <typename T>
-const T* dynamic_table(const dl_phdr_info& object, const Elf64_Phdr& dynamic, int64_t tag) {
-  const auto* entry = reinterpret_cast<const Elf64_Dyn*>(object.dlpi_addr + dynamic.p_vaddr);
-  while (entry->d_tag != tag) ++entry;
-  return reinterpret_cast<const T*>(object.dlpi_addr + entry->d_un.d_ptr);
 }
 
 }  // namespace
@@ -101,66 +63,6 @@ timespec to_timespec(int64_t nanoseconds) { return {nanoseconds / kSecond, nanos
 
 timeval to_timeval(int64_t nanoseconds) {
   return {nanoseconds / kSecond, nanoseconds % kSecond / 1000};
-}
-
-void redirect_vdso_pointers(uintptr_t begin, uintptr_t end) {
-  // The pointers are in tables that the loader filled, which come before any large .bss.
-  constexpr uintptr_t kMostSearchedBytes = 4 << 20;
-  auto* first = reinterpret_cast<uintptr_t*>(begin);
-  auto* last = reinterpret_cast<uintptr_t*>(std::min(end, begin + kMostSearchedBytes));
-  for_each_loaded_object([&](const dl_phdr_info& object, auto segments) {
-    if (!is_vdso(object)) return;
-    const Elf64_Phdr& dynamic = *std::ranges::find(segments, PT_DYNAMIC, &Elf64_Phdr::p_type);
-    uint32_t symbol_count = dynamic_table<uint32_t>(object, dynamic, DT_HASH)[1];
-    const char* names = dynamic_table<char>(object, dynamic, DT_STRTAB);
-    for (const Elf64_Sym& symbol :
-         std::span(dynamic_table<Elf64_Sym>(object, dynamic, DT_SYMTAB), symbol_count)) {
-      if (uintptr_t ours = replacement_for(names + symbol.st_name)) {
-        std::replace(first, last, object.dlpi_addr + symbol.st_value, ours);
-      }
-    }
-  });
-}
-
-long sys_clock_gettime(clockid_t clock, timespec* reading) {
-  if (clock > CLOCK_TAI) return -EINVAL;
-  *reading = to_timespec(read_clock(clock));
-  return 0;
-}
-
-long sys_clock_getres(clockid_t, timespec* resolution) {
-  if (resolution != nullptr) *resolution = to_timespec(1);
-  return 0;
-}
-
-long sys_gettimeofday(timeval* reading, struct timezone* zone) {
-  if (reading != nullptr) *reading = to_timeval(read_clock(CLOCK_REALTIME));
-  if (zone != nullptr) *zone = {};
-  return 0;
-}
-
-long sys_time(time_t* reading) {
-  time_t seconds = read_clock(CLOCK_REALTIME) / kSecond;
-  if (reading != nullptr) *reading = seconds;
-  return seconds;
-}
-
-long sys_nanosleep(const timespec* duration, timespec* left) {
-  return sys_clock_nanosleep(CLOCK_MONOTONIC, 0, duration, left);
-}
-
-long sys_clock_nanosleep(clockid_t clock, int flags, const timespec* time, timespec* left) {
-  if (!is_valid(*time)) return -EINVAL;
-  bool absolute = (flags & TIMER_ABSTIME) != 0;
-  int64_t deadline_ns =
-      absolute ? when_clock_shows(clock, to_nanoseconds(*time)) : deadline_of(time);
-  if (current_ns >= deadline_ns) {
-    spend(Effort::kFruitless);
-  } else if (suspend_until(deadline_ns) == Woken::kBySignal && current_ns < deadline_ns) {
-    if (left != nullptr && !absolute) *left = to_timespec(deadline_ns - current_ns);
-    return -EINTR;
-  }
-  return 0;
 }
 
 }  // namespace abreast::guest

@@ -7,12 +7,13 @@
 #include <charconv>
 #include <string_view>
 
-#include "guest/core/clock.h"
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
 
 namespace abreast::guest {
 namespace {
+
+AdjustMapping adjust_mapping = nullptr;
 
 // RELRO is read-only by now, but the loader wrote secrets and choices of this process into it.
 bool is_relro(uintptr_t address) {
@@ -88,11 +89,11 @@ void move_if_state(std::string_view line) {
   if (line.ends_with("[stack]")) {
     move_mapping(end - kStackBytes, begin, end, protection);
   } else if (permissions[1] == 'w') {
-    redirect_vdso_pointers(begin, end);
+    adjust_mapping(begin, end);
     move_mapping(begin, begin, end, protection);
   } else if (is_relro(begin)) {
     or_die(kernel(SYS_mprotect, begin, end - begin, protection), "unprotect relocations");
-    redirect_vdso_pointers(begin, end);
+    adjust_mapping(begin, end);
     move_mapping(begin, begin, end, PROT_READ);
   }
 }
@@ -120,6 +121,9 @@ bool is_vdso(const dl_phdr_info& object) {
   return reinterpret_cast<uintptr_t>(object.dlpi_phdr) - getauxval(AT_SYSINFO_EHDR) < kPageBytes;
 }
 
-void move_into_image() { call_on_machine_stack(move_everything); }
+void move_into_image(AdjustMapping adjust) {
+  adjust_mapping = adjust;
+  call_on_machine_stack(move_everything);
+}
 
 }  // namespace abreast::guest

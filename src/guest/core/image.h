@@ -8,8 +8,9 @@
 namespace abreast::guest {
 
 // Call once, before any of the server's code has run. Reports the layout in Control. The real
-// mappings never change afterwards.
-void move_into_image();
+// mappings never change afterwards. Each may be adjusted first, even if it is read-only.
+using AdjustMapping = void (*)(uintptr_t begin, uintptr_t end);
+void move_into_image(AdjustMapping adjust);
 
 // Reports in Control what twins must have in common.
 void take_fingerprint();

@@ -6,7 +6,6 @@
 
 #include "guest/core/kernel.h"
 #include "guest/files/descriptors.h"
-#include "guest/filesystem/stored_file.h"
 #include "guest/signals/signals.h"
 
 namespace abreast::guest {
@@ -89,32 +88,6 @@ long sys_sendmsg(int fd, const msghdr* message, int flags) {
     return refuse("sendmsg", "control messages are not supported", EOPNOTSUPP);
   }
   return send(fd, message->msg_iov, message->msg_iovlen, flags);
-}
-
-long sys_sendfile(int fd, int source_fd, int64_t* offset, size_t count) {
-  auto* source = find_file_of<StoredFile>(source_fd);
-  if (source == nullptr) return wrong_file(source_fd, EINVAL);
-  if (!source->readable()) return -EBADF;
-  if (offset != nullptr && *offset < 0) return -EINVAL;
-  int64_t start = offset != nullptr ? *offset : source->seek(0, SEEK_CUR);
-  constexpr size_t kBlockBytes = 16 << 10;
-  auto* block = static_cast<uint8_t*>(heap::allocate(kBlockBytes));
-  size_t total = 0;
-  long moved = 0;
-  while (total < count && source != nullptr) {
-    long got = source->read_at({block, std::min(kBlockBytes, count - total)}, start + total);
-    moved = got <= 0 ? got : sys_write(fd, block, got);
-    source = find_file_of<StoredFile>(source_fd);  // another thread may have closed it meanwhile
-    if (moved > 0) total += moved;
-    if (moved <= 0 || moved < got) break;
-  }
-  heap::release(block, kBlockBytes);
-  if (offset != nullptr) {
-    *offset = start + total;
-  } else if (source != nullptr) {
-    source->seek(start + total, SEEK_SET);
-  }
-  return total > 0 ? static_cast<long>(total) : moved;
 }
 
 }  // namespace abreast::guest

@@ -17,6 +17,5 @@ long sys_write(int fd, const void* buffer, size_t count);
 long sys_writev(int fd, const iovec* vectors, int count);
 long sys_sendto(int fd, const void* buffer, size_t count, int flags);
 long sys_sendmsg(int fd, const msghdr* message, int flags);
-long sys_sendfile(int fd, int source_fd, int64_t* offset, size_t count);
 
 }  // namespace abreast::guest

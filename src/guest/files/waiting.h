@@ -3,9 +3,9 @@
 
 #include <sys/socket.h>
 
-#include "guest/core/scheduler.h"
 #include "guest/files/file.h"
 #include "guest/threads/interest.h"
+#include "guest/threads/scheduler.h"
 
 namespace abreast::guest {
 

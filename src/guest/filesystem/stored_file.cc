@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "guest/files/descriptors.h"
+#include "guest/files/transfer.h"
 
 namespace abreast::guest {
 namespace {
@@ -98,6 +99,32 @@ long sys_fallocate(int fd, int mode, int64_t offset, int64_t bytes) {
   int64_t end = 0;
   if (offset < 0 || bytes <= 0 || __builtin_add_overflow(offset, bytes, &end)) return -EINVAL;
   return end > file->size() ? file->resize(end) : 0;
+}
+
+long sys_sendfile(int fd, int source_fd, int64_t* offset, size_t count) {
+  auto* source = find_file_of<StoredFile>(source_fd);
+  if (source == nullptr) return wrong_file(source_fd, EINVAL);
+  if (!source->readable()) return -EBADF;
+  if (offset != nullptr && *offset < 0) return -EINVAL;
+  int64_t start = offset != nullptr ? *offset : source->seek(0, SEEK_CUR);
+  constexpr size_t kBlockBytes = 16 << 10;
+  auto* block = static_cast<uint8_t*>(heap::allocate(kBlockBytes));
+  size_t total = 0;
+  long moved = 0;
+  while (total < count && source != nullptr) {
+    long got = source->read_at({block, std::min(kBlockBytes, count - total)}, start + total);
+    moved = got <= 0 ? got : sys_write(fd, block, got);
+    source = find_file_of<StoredFile>(source_fd);  // another thread may have closed it meanwhile
+    if (moved > 0) total += moved;
+    if (moved <= 0 || moved < got) break;
+  }
+  heap::release(block, kBlockBytes);
+  if (offset != nullptr) {
+    *offset = start + total;
+  } else if (source != nullptr) {
+    source->seek(start + total, SEEK_SET);
+  }
+  return total > 0 ? static_cast<long>(total) : moved;
 }
 
 long sys_getdents64(int fd, uint8_t* entries, size_t bytes) {

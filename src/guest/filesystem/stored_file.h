@@ -42,6 +42,7 @@ long sys_pwrite64(int fd, void* buffer, size_t count, int64_t offset);
 long sys_pwritev(int fd, const iovec* vectors, int count, int64_t offset);
 long sys_ftruncate(int fd, int64_t bytes);
 long sys_fallocate(int fd, int mode, int64_t offset, int64_t bytes);
+long sys_sendfile(int fd, int source_fd, int64_t* offset, size_t count);
 long sys_getdents64(int fd, uint8_t* entries, size_t bytes);
 // For fsync, flock and the like. A file in the image is as safe as it will ever be, and there is no
 // other process to lock out.

@@ -14,8 +14,6 @@ namespace {
 constexpr int64_t kLongestCrashNs = kSecond;
 constexpr int kSyscallInstructionBytes = 2;
 
-int64_t crashing_until_ns = 0;
-
 struct Delivery {
   SignalAction action;
   siginfo_t details;
@@ -65,19 +63,19 @@ void deliver(const siginfo_t& details, Frame* frame) {
 void handle_fault(Frame& frame) {
   siginfo_t details{.si_signo = frame.signal, .si_code = frame.code};
   details.si_addr = frame.address;
-  crashing_until_ns = after(kLongestCrashNs);
+  suspect_crash_until(after(kLongestCrashNs));
   deliver(details, &frame);
-  crashing_until_ns = 0;
+  suspect_crash_until(0);
 }
 
 // Gives up the turn if that is wanted. Returns the signal to be handled next, or 0.
 int next_signal() {
   if (machine().watchdog.wants_turn) preempt_running_thread();
   ThreadSignals& signals = running_thread->signals;
-  if (!has_signal_to_handle(*running_thread)) {
+  if (signals.due() == 0) {
     signals.blocked = std::exchange(signals.blocked_after_call, {}).value_or(signals.blocked);
   }
-  uint64_t due = pending_signals(*running_thread) & ~signals.blocked;
+  uint64_t due = signals.due();
   signals.need_attention = due != 0;
   return due == 0 ? 0 : std::countr_zero(due) + 1;
 }
@@ -126,8 +124,6 @@ uintptr_t stack_for_handler(int signal, uintptr_t stack_pointer) {
                !is_on_alternate_stack(stack_pointer);
   return moves ? reinterpret_cast<uintptr_t>(stack.ss_sp) + stack.ss_size : stack_pointer;
 }
-
-bool is_handling_fault() { return now_ns() < crashing_until_ns; }
 
 void die_of_signal(int signal) {
   SignalAction by_default;

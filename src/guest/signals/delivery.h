@@ -46,8 +46,6 @@ Frame* leave_frame(Frame& frame, long result);
 
 // Where on the running thread's stacks a handler for `signal` should run.
 uintptr_t stack_for_handler(int signal, uintptr_t stack_pointer);
-// A handler for a fault began lately and has not returned, so the server is probably crashing.
-bool is_handling_fault();
 // Has the real kernel end the process.
 [[noreturn]] void die_of_signal(int signal);
 

@@ -1,8 +1,6 @@
 #include "guest/signals/signals.h"
 
-#include "guest/core/immortal.h"
 #include "guest/core/kernel.h"
-#include "guest/signals/signal_file.h"
 #include "guest/threads/interest.h"
 
 namespace abreast::guest {
@@ -17,7 +15,6 @@ constexpr uint64_t kIgnoredByDefault = bit_of_signal(SIGCHLD) | bit_of_signal(SI
 constexpr size_t kMinAlternateStackBytes = 2048;
 
 std::array<SignalAction, kLastSignal + 1> actions;
-Immortal<SignalQueue> process_pending;  // those that every thread was blocking
 
 siginfo_t from_server(int signal, int code) {
   siginfo_t details{.si_signo = signal, .si_code = code};
@@ -61,16 +58,12 @@ const siginfo_t* send_signal(const siginfo_t& details, Thread* thread) {
     wake_thread(*thread, Woken::kBySignal);
   } else {
     wake_interested(&process_pending, UINT32_MAX);
-    notify_signal_files();
+    if (on_blocked_signal != nullptr) on_blocked_signal();
   }
   return queued;
 }
 
 void raise_signal(int signal) { send_signal(from_server(signal, SI_USER), running_thread); }
-
-uint64_t pending_signals(const Thread& thread) {
-  return thread.signals.pending.signals() | process_pending->signals();
-}
 
 std::optional<siginfo_t> take_signal(uint64_t wanted) {
   auto details = running_thread->signals.pending.take(wanted);
@@ -122,7 +115,7 @@ long sys_rt_sigprocmask(int how, const uint64_t* mask, uint64_t* previous) {
 
 long sys_rt_sigpending(uint64_t* signals) {
   spend(Effort::kGlance);
-  *signals = pending_signals(*running_thread) & running_thread->signals.blocked;
+  *signals = running_thread->signals.waiting() & running_thread->signals.blocked;
   return 0;
 }
 

@@ -30,11 +30,9 @@ const siginfo_t* send_signal(const siginfo_t& details, Thread* thread);
 void raise_signal(int signal);
 
 // Among those for the thread and those for the whole process.
-uint64_t pending_signals(const Thread& thread);
 std::optional<siginfo_t> take_signal(uint64_t wanted);
-inline bool has_signal_to_handle(const Thread& thread) {
-  return (pending_signals(thread) & ~thread.signals.blocked) != 0;
-}
+// Called when a signal has been queued that nobody will handle.
+inline void (*on_blocked_signal)() = nullptr;
 
 void set_blocked_signals(uint64_t mask);
 // Until the call in hand returns. Null changes nothing.

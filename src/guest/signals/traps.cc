@@ -48,7 +48,8 @@ void on_tick(int, siginfo_t* details, void* context) {
   if (state.ticks < patience_ticks()) return;
   state.wants_turn = true;
   // A frame's last few instructions are still on the call stack. The next tick will do.
-  bool inside = machine().in_runtime || running_thread->is_on_call_stack(registers_of(context)[REG_RSP]);
+  bool inside =
+      machine().in_runtime || running_thread->is_on_call_stack(registers_of(context)[REG_RSP]);
   if (!inside) divert(context, {});
 }
 

@@ -6,9 +6,9 @@
 #include "guest/core/immortal.h"
 #include "guest/core/kernel.h"
 #include "guest/core/refusals.h"
-#include "guest/core/scheduler.h"
 #include "guest/core/window.h"
 #include "guest/threads/futex.h"
+#include "guest/threads/scheduler.h"
 #include "guest/threads/turns.h"
 
 namespace abreast::guest {
@@ -51,7 +51,8 @@ Thread::~Thread() {
 void Thread::fire(uint64_t) { wake_thread(*this, Woken::kByDeadline); }
 
 void start_threads() {
-  Thread& first = add_thread(reinterpret_cast<uintptr_t>(window::take_for_runtime(kCallStackBytes)));
+  Thread& first =
+      add_thread(reinterpret_cast<uintptr_t>(window::take_for_runtime(kCallStackBytes)));
   running_thread = &first;
   size_t unused = 0;
   kernel(SYS_arch_prctl, ARCH_GET_FS, &first.local_storage);

@@ -10,7 +10,7 @@
 #include "guest/core/heap.h"
 #include "guest/core/list.h"
 #include "guest/core/timer.h"
-#include "guest/signals/signal_queue.h"
+#include "guest/threads/signal_queue.h"
 
 namespace abreast::guest {
 

@@ -7,9 +7,7 @@
 
 #include "guest/core/immortal.h"
 #include "guest/core/kernel.h"
-#include "guest/core/scheduler.h"
-#include "guest/signals/delivery.h"
-#include "guest/signals/signals.h"
+#include "guest/threads/scheduler.h"
 #include "guest/threads/watchdog.h"
 
 namespace abreast::guest {
@@ -29,6 +27,7 @@ Immortal<Queue> deferred;  // ready in the next batch
 Immortal<Queue> busy;
 size_t busy_count = 0;
 uint64_t batch_count = 0;
+int64_t crashing_until_ns = 0;
 // The batch should be over. Turns are now short, and nobody new becomes ready in it.
 bool overdue = false;
 
@@ -77,7 +76,7 @@ void ready_one_busy() {
 }
 
 // What would make this guest a bad one to copy, unless its twin has as many.
-size_t troubles() { return busy_count + (is_handling_fault() ? 1 : 0); }
+size_t troubles() { return busy_count + (now_ns() < crashing_until_ns ? 1 : 0); }
 
 void next_batch() {
   if (std::exchange(overdue, false)) watchdog::end_short_turns();
@@ -119,7 +118,7 @@ void run_others() {
 
 Woken suspend_until(int64_t deadline_ns) {
   Thread& thread = *running_thread;
-  if (thread.signals.need_attention && has_signal_to_handle(thread)) return Woken::kBySignal;
+  if (thread.signals.need_attention && thread.signals.due() != 0) return Woken::kBySignal;
   if (deadline_ns != kNever) thread.set(deadline_ns);
   thread.waiting = true;
   thread.glances_left = kGlancesBetweenPolls;
@@ -174,6 +173,8 @@ void preempt_running_thread() {
   ++busy_count;
   run_others();
 }
+
+void suspect_crash_until(int64_t time_ns) { crashing_until_ns = time_ns; }
 
 void take_first_turn() {
   running_thread->effort_left = kEffortPerBatch;

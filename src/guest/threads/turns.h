@@ -45,6 +45,8 @@ inline void spend(Effort effort) {
 // After how many ticks of the watchdog in one batch the running thread should be preempted.
 uint32_t patience_ticks();
 void preempt_running_thread();
+// While a handler for a fault runs, the server is probably crashing. That counts as a trouble.
+void suspect_crash_until(int64_t time_ns);
 
 // The first thread calls this once. It returns in the first batch, unless the image is replaced.
 void take_first_turn();

@@ -1,4 +1,4 @@
-#include "guest/signals/signal_queue.h"
+#include "guest/threads/signal_queue.h"
 
 #include <bit>
 

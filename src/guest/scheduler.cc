@@ -1,4 +1,4 @@
-#include "guest/core/scheduler.h"
+#include "guest/threads/scheduler.h"
 
 #include "guest/core/clock.h"
 #include "guest/core/entropy.h"

@@ -1,4 +1,6 @@
-// Takes batches from the host. When each one ends is decided in threads/turns.h.
+// What threads need of the scheduler, which takes batches from the host. When each one ends is
+// decided in turns.h. A batch concerns every other part, so guest/scheduler.cc stands above them
+// all.
 #pragma once
 
 #include <cstddef>

@@ -6,9 +6,6 @@
 
 namespace abreast::guest {
 
-// A blocked signal has been queued.
-void notify_signal_files();
-
 long sys_signalfd(int fd, const uint64_t* mask);
 long sys_signalfd4(int fd, const uint64_t* mask, size_t mask_bytes, int flags);
 

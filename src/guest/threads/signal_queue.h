@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "guest/core/heap.h"
+#include "guest/core/immortal.h"
 #include "guest/core/list.h"
 
 namespace abreast::guest {
@@ -36,7 +37,14 @@ class SignalQueue {
   List<Entry, &Entry::link> entries_;
 };
 
+// Those that every thread was blocking when they were sent.
+inline Immortal<SignalQueue> process_pending;
+
 struct ThreadSignals {
+  // Among its own and the whole process's.
+  uint64_t waiting() const { return pending.signals() | process_pending->signals(); }
+  uint64_t due() const { return waiting() & ~blocked; }
+
   // Set whenever it may have something to do before it goes back to the server's code.
   bool need_attention = false;
   uint64_t blocked = 0;

@@ -1,4 +1,4 @@
-#include "guest/signals/signal_file.h"
+#include "guest/files/signal_file.h"
 
 #include <sys/signalfd.h>
 
@@ -41,7 +41,7 @@ struct SignalFile final : File {
   }
 
   uint32_t readiness() override {
-    return (pending_signals(*running_thread) & wanted) != 0 ? uint32_t{EPOLLIN} : 0;
+    return (running_thread->signals.waiting() & wanted) != 0 ? uint32_t{EPOLLIN} : 0;
   }
 
   ListLink link;
@@ -50,14 +50,14 @@ struct SignalFile final : File {
 
 Immortal<List<SignalFile, &SignalFile::link>> signal_files;
 
-}  // namespace
-
 void notify_signal_files() {
   signal_files->visit_while([](SignalFile& file) {
     file.notify(EPOLLIN);
     return true;
   });
 }
+
+}  // namespace
 
 long sys_signalfd(int fd, const uint64_t* mask) { return sys_signalfd4(fd, mask, sizeof *mask, 0); }
 
@@ -67,6 +67,7 @@ long sys_signalfd4(int fd, const uint64_t* mask, size_t, int flags) {
   file->wanted = *mask & ~bit_of_signal(SIGKILL);
   file->notify(EPOLLIN);
   if (fd != -1) return fd;
+  on_blocked_signal = notify_signal_files;
   signal_files->push_back(*file);
   return install(file, flags);
 }
