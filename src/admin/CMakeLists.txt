@@ -1,4 +1,4 @@
-abreast_library(admin SOURCES admin_socket.cc history_json.cc request_server.cc status_json.cc
+abreast_library(admin SOURCES admin_socket.cc history_json.cc request_server.cc status_json.cc status_text.cc
   USES base launch nlohmann_json::nlohmann_json)
 
 # uPlot draws the page's charts. Debian has no package of it.
@@ -20,5 +20,5 @@ pkg_check_modules(WEB REQUIRED IMPORTED_TARGET cpp-httplib prometheus-cpp-core)
 abreast_library(web SOURCES metrics.cc page_files.cc sampler.cc trend.cc web.cc
   USES admin net PkgConfig::WEB spdlog::spdlog)
 
-abreast_test(admin_test SOURCES admin_socket_test.cc USES admin)
+abreast_test(admin_test SOURCES admin_socket_test.cc status_text_test.cc USES admin)
 abreast_test(web_test SOURCES web_test.cc USES web)

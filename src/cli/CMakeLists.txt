@@ -1,15 +1,22 @@
 abreast_library(cli
   SOURCES
+    certificates.cc
+    check_command.cc
     checkpoint_command.cc
     command.cc
     create_command.cc
+    describe_command.cc
     doctor_command.cc
+    first_config.cc
+    init_command.cc
     main.cc
     overlay_command.cc
     restore_record_command.cc
     run_command.cc
     status_command.cc
+    wait_command.cc
   USES doctor host CLI11::CLI11)
+set_property(SOURCE main.cc PROPERTY COMPILE_DEFINITIONS ABREAST_VERSION="${PROJECT_VERSION}")
 
 add_executable(abreast $<TARGET_OBJECTS:planted_never>)
 target_link_libraries(abreast PRIVATE cli)

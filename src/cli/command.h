@@ -31,12 +31,16 @@ CLI::App* add_service_command(CLI::App& app, const char* name, const char* help,
 // Asks this machine's running `abreast`. Throws Error if it refuses or doesn't answer.
 nlohmann::json ask(const config::Config& config, const std::string& command);
 
+void add_check_command(CLI::App& app);
 void add_checkpoint_command(CLI::App& app);
 void add_create_command(CLI::App& app);
+void add_describe_command(CLI::App& app);
 void add_doctor_command(CLI::App& app);
+void add_init_command(CLI::App& app);
 void add_overlay_command(CLI::App& app);
 void add_restore_record_command(CLI::App& app);
 void add_run_command(CLI::App& app);
 void add_status_command(CLI::App& app);
+void add_wait_command(CLI::App& app);
 
 }  // namespace abreast::cli

@@ -1,10 +1,18 @@
 #include <fmt/core.h>
 
+#include <iostream>
+
 #include "cli/command.h"
 #include "host/arbiter.h"
+#include "host/signs_of_life.h"
 
 namespace abreast::cli {
 namespace {
+
+struct Options {
+  bool discard_state = false;
+  bool confirmed = false;
+};
 
 // A fleet's machine starts a service only when it is free, which one with a role may never be.
 void refuse_if_busy(const config::Config& config) {
@@ -19,23 +27,55 @@ void refuse_if_busy(const config::Config& config) {
                           status["service"].get<std::string>()));
 }
 
-void create(const config::Config& config, const config::Path& file, bool discard_state) {
+void refuse_if_state_lives(const config::Config& config) {
+  if (auto sign = host::sign_of_life(config)) {
+    throw Error(fmt::format("The state of {} is not lost: {}. To discard it, stop its replicas.",
+                            config.service.name, *sign));
+  }
+}
+
+void confirm(const config::Config& config) {
+  fmt::print(stderr,
+             "This starts {} empty, on this machine. All that it held will be gone for good.\n"
+             "No replica gives a sign of life, but a paused or cut-off one wouldn't: make sure.\n"
+             "Type the service's name to go on: ",
+             config.service.name);
+  std::string typed;
+  if (!std::getline(std::cin, typed) || typed != config.service.name) {
+    throw Error("That is not the service's name, so nothing was changed.");
+  }
+}
+
+void create(const Target& target, const Options& options) {
+  config::Config config = target.load();
   if (config.in_fleet()) {
     if (config.service.name.empty()) throw Error("In a fleet, say which service with --service.");
-    config::check_services(file);
+    config::check_services(target.file);
     refuse_if_busy(config);
   }
-  host::create_record(config, discard_state);
+  if (options.discard_state && !options.confirmed) {
+    refuse_if_state_lives(config);
+    confirm(config);
+  }
+  // Last of all, since a replica may have woken while the operator was thinking.
+  if (options.discard_state) refuse_if_state_lives(config);
+  host::create_record(config, options.discard_state);
+  fmt::print("Created the record of {}. `abreast run` on {} starts it, empty.\n",
+             config.service.name, config.machine.name);
 }
 
 }  // namespace
 
 void add_create_command(CLI::App& app) {
-  auto discard_state = std::make_shared<bool>();
-  add_service_command(
+  auto options = std::make_shared<Options>();
+  CLI::App* command = add_service_command(
       app, "create", "Creates the pair's record, allowing this machine to start the service empty",
-      [=](const Target& target) { create(target.load(), target.file, *discard_state); })
-      ->add_flag("--discard-state", *discard_state, "Replaces a record whose replicas are lost");
+      [=](const Target& target) { create(target, *options); });
+  CLI::Option* discard =
+      command->add_flag("--discard-state", options->discard_state,
+                        "Starts afresh after both replicas are lost. Refused while one lives");
+  command->add_flag("--yes", options->confirmed, "Doesn't ask for the service's name")
+      ->needs(discard);
 }
 
 }  // namespace abreast::cli

@@ -12,6 +12,7 @@
 #include "host/arbiter.h"
 #include "host/loop.h"
 #include "host/steward_loop.h"
+#include "host/supervisor.h"
 #include "net/overlay.h"
 
 namespace abreast::cli {
@@ -57,8 +58,12 @@ void run_replica(const config::Config& config) {
   prctl(PR_SET_TIMERSLACK, 1000);
   if (!config.overlay.routers.empty()) net::join_overlay(config.service.interface, config.overlay);
   host::Loop loop(config);
-  // A fleet's steward has just heard from it.
-  if (!config.in_fleet()) host::wait_for_arbiter(config);
+  std::optional<host::Supervisor> supervisor;
+  // In a fleet the steward has just heard from etcd, and is the one that systemd listens to.
+  if (!config.in_fleet()) {
+    host::wait_for_arbiter(config);
+    supervisor.emplace(config.machine.admin_socket);
+  }
   loop.run();
 }
 
@@ -66,7 +71,9 @@ void run(const config::Config& config, const config::Path& file) {
   if (!config.in_fleet()) return run_replica(config);
   config::check_services(file);
   begin_running(config);
-  host::StewardLoop(config, file).run();
+  host::StewardLoop steward(config, file);
+  host::Supervisor supervisor(config.machine.admin_socket);
+  steward.run();
 }
 
 }  // namespace

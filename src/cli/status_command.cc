@@ -1,28 +1,85 @@
+#include <fmt/chrono.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "admin/status_text.h"
 #include "cli/command.h"
+#include "host/arbiter.h"
 #include "host/fleet_status.h"
 
 namespace abreast::cli {
 namespace {
 
-void print_status(const config::Config& config, bool as_json, bool machine_only) {
-  if (!config.in_fleet() || machine_only) {
-    std::puts(ask(config, "status").dump().c_str());
-    return;
+constexpr Duration kWatchEvery = 500ms;
+constexpr const char* kClearScreen = "\033[H\033[J";
+
+struct Options {
+  bool as_json = false;
+  bool machine_only = false;
+  bool watch = false;
+};
+
+// Where to look next, when this machine can't say.
+std::string hint_from_record(const config::Config& config) {
+  try {
+    auto record = host::read_record(config, host::kTryEachMember).record;
+    if (!record) return " etcd has no record of the service.";
+    return fmt::format(" etcd's record names {} as the primary and {} as the backup.",
+                       record->primary.name, record->backup ? record->backup->name : "nobody");
+  } catch (const Error& error) {
+    return fmt::format(" {}", error.what());
   }
-  fleet::Overview overview = host::survey_fleet(config);
-  std::puts((as_json ? overview.json() : overview.table()).c_str());
+}
+
+std::string describe(const config::Config& config, const Options& options) {
+  if (config.in_fleet() && !options.machine_only) {
+    fleet::Overview overview = host::survey_fleet(config);
+    return (options.as_json ? overview.json() : overview.table()) + "\n";
+  }
+  try {
+    nlohmann::json status = ask(config, "status");
+    return options.as_json ? status.dump() + "\n" : admin::status_text(status);
+  } catch (const Error& error) {
+    if (config.in_fleet() || options.as_json) throw;
+    throw Error(error.what() + hint_from_record(config));
+  }
+}
+
+// It outlasts the replica, since that is when it is being watched.
+[[noreturn]] void watch(const config::Config& config, const Options& options) {
+  const bool redraws = !options.as_json && isatty(STDOUT_FILENO) != 0;
+  for (std::string last;; std::this_thread::sleep_for(kWatchEvery)) {
+    std::string text;
+    try {
+      text = describe(config, options);
+    } catch (const Error& error) {
+      text =
+          (options.as_json ? nlohmann::json{{"error", error.what()}}.dump() : error.what()) + "\n";
+    }
+    if (std::exchange(last, text) == text && !redraws) continue;
+    if (!options.as_json) {
+      fmt::print("{}{:%F %T}\n", redraws ? kClearScreen : "\n", fmt::localtime(time(nullptr)));
+    }
+    fmt::print("{}", text);
+    std::fflush(stdout);
+  }
 }
 
 }  // namespace
 
 void add_status_command(CLI::App& app) {
-  auto as_json = std::make_shared<bool>();
-  auto machine_only = std::make_shared<bool>();
-  CLI::App* status = add_command(
-      app, "status", "Prints a pair's machine's status as JSON, or a whole fleet's as a table",
-      [=](const Target& target) { print_status(target.load(), *as_json, *machine_only); });
-  status->add_flag("--json", *as_json, "Prints the fleet's as JSON");
-  status->add_flag("--machine", *machine_only, "Prints only this machine's, as JSON");
+  auto options = std::make_shared<Options>();
+  CLI::App* status =
+      add_command(app, "status", "Shows the pair as this machine sees it, or a whole fleet",
+                  [=](const Target& target) {
+                    if (options->watch) watch(target.load(), *options);
+                    fmt::print("{}", describe(target.load(), *options));
+                  });
+  status->add_flag("--json", options->as_json,
+                   "Prints one JSON object, or one a line with --watch");
+  status->add_flag("-w,--watch", options->watch, "Keeps it up to date until interrupted");
+  status->add_flag("--machine", options->machine_only, "In a fleet, shows only this machine");
 }
 
 }  // namespace abreast::cli

@@ -16,7 +16,6 @@ namespace {
 using Kind = net::EtcdRequest::Kind;
 using Outcome = net::EtcdReply::Outcome;
 
-constexpr Duration kWaitForArbiter = 5s;
 constexpr Duration kRetryAfter = 100ms;
 
 std::string key(const config::Config& config) {
@@ -34,9 +33,9 @@ std::string etcd_folder(const config::Config& config) {
 }
 
 net::EtcdReply insist(const config::Config& config, const net::EtcdRequest& request,
-                      Duration timeout) {
+                      Duration timeout, Duration patience) {
   net::Etcd etcd(config.arbiter, timeout);
-  for (Time deadline = Clock::now() + kWaitForArbiter;; std::this_thread::sleep_for(kRetryAfter)) {
+  for (Time deadline = Clock::now() + patience;; std::this_thread::sleep_for(kRetryAfter)) {
     net::EtcdReply reply = etcd.execute(request);
     if (reply.outcome != Outcome::kUnknown) return reply;
     if (Clock::now() > deadline) throw Error(fmt::format("Cannot reach etcd: {}.", reply.error));
@@ -59,7 +58,12 @@ replica::ArbiterReply from_etcd(uint64_t id, net::EtcdReply reply) {
   return {id, outcome, std::move(reply.value), reply.version};
 }
 
-void wait_for_arbiter(const config::Config& config) { insist(config, {.key = key(config)}); }
+StoredRecord read_record(const config::Config& config, Duration patience) {
+  net::EtcdReply reply = insist(config, {.key = key(config)}, kArbiterTimeout, patience);
+  return {replica::decode_record(reply.value.value_or("")), reply.version};
+}
+
+void wait_for_arbiter(const config::Config& config) { read_record(config); }
 
 void create_record(const config::Config& config, bool discard_state) {
   std::optional<std::string> old = insist(config, {.key = key(config)}).value;

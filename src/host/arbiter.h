@@ -8,6 +8,8 @@
 namespace abreast::host {
 
 inline constexpr Duration kArbiterTimeout = 300ms;
+inline constexpr Duration kWaitForArbiter = 5s;
+inline constexpr Duration kTryEachMember = 1s;  // the patience of one who can do without
 
 // What all keys start with: a fleet's own folder, or the one that lone pairs share.
 std::string etcd_folder(const config::Config& config);
@@ -15,9 +17,15 @@ std::string etcd_folder(const config::Config& config);
 net::EtcdRequest to_etcd(const config::Config& config, const replica::ArbiterRequest& request);
 replica::ArbiterReply from_etcd(uint64_t id, net::EtcdReply reply);
 
-// These throw Error unless etcd answers within a few seconds. The request may be repeated.
+struct StoredRecord {
+  std::optional<replica::Record> record;
+  int64_t version = 0;  // rises whenever a replica writes the record, even unchanged
+};
+
+// These throw Error unless etcd answers within `patience`. The request may be repeated.
 net::EtcdReply insist(const config::Config& config, const net::EtcdRequest& request,
-                      Duration timeout = kArbiterTimeout);
+                      Duration timeout = kArbiterTimeout, Duration patience = kWaitForArbiter);
+StoredRecord read_record(const config::Config& config, Duration patience = kWaitForArbiter);
 void wait_for_arbiter(const config::Config& config);
 
 // Starts a new history, which this machine may begin with an empty guest. Throws Error if there is

@@ -121,7 +121,7 @@ class LostState(FaultTest):
         self.assert_silent(lab)
         self.assertRaises(OSError, self.connect, lab, 1)
         self.assertEqual(lab.abreast("a", "create").returncode, 1)
-        self.assert_succeeds(lab.abreast("a", "create", "--discard-state"))
+        self.assert_succeeds(lab.abreast("a", "create", "--discard-state", "--yes"))
         lab.wait_protected()
         with self.load(lab):  # It expects fresh cards.
             self.fail_over(lab)

@@ -243,7 +243,7 @@ class Pool(FleetTest):
             lab.fault("kill pair1:primary,pair1:backup")
             self.wait_overview(lab, "m2", lambda now: now["pairs"]["pair1"]["state"] == "down")
             self.assertEqual(len(lab.status()["spares"]), 2)
-            anew = ["--service", "pair1", "--discard-state"]
+            anew = ["--service", "pair1", "--discard-state", "--yes"]
             self.assertIn("start the service on a spare", lab.abreast("m2", "create", *anew).stderr)
             self.assertEqual(lab.abreast(spare, "create", *anew).returncode, 0)
             self.assertEqual(lab.wait_protected()["primary"], spare)

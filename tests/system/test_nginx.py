@@ -132,7 +132,7 @@ class Keys(NginxTest):
         for words in ("kill primary", "restart"):
             lab.fault(words)
         lab.wait_for("machine a", lambda status: status["machines"]["a"])
-        lab.abreast("a", "create", "--discard-state").check_returncode()
+        lab.abreast("a", "create", "--discard-state", "--yes").check_returncode()
         lab.wait_protected()
         for _ in range(5):
             self.shake_hands(lab)

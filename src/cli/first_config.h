@@ -1,0 +1,24 @@
+// The commented configuration that `abreast init` writes.
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace abreast::cli {
+
+// As the operator gave them. Nothing is checked here: parse the result.
+struct Blanks {
+  std::string service;
+  std::string address;
+  std::string interface;
+  std::string witness;               // may be empty
+  std::vector<std::string> routers;  // empty on a flat network
+  std::vector<std::string> endpoints;
+  std::vector<std::string> command;
+  std::string user;
+};
+
+std::string first_config(const Blanks& blanks, const std::string& machine,
+                         const std::string& link_address);
+
+}  // namespace abreast::cli

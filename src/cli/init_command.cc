@@ -1,0 +1,128 @@
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <pwd.h>
+#include <sys/stat.h>
+
+#include "base/descriptor.h"
+#include "cli/certificates.h"
+#include "cli/command.h"
+#include "cli/first_config.h"
+#include "config/text_file.h"
+
+namespace abreast::cli {
+namespace {
+
+using config::Path;
+
+constexpr const char* kLinkPort = ":7400";
+constexpr const char* kPackagedUser = "abreast-guest";
+constexpr mode_t kPublic = 0644;
+constexpr mode_t kSecret = 0600;
+
+struct Arguments {
+  std::string folder = "abreast-machines";
+  std::vector<std::string> machines;
+  Blanks blanks;
+  int days = 3650;
+};
+
+void write_new(const Path& path, const std::string& text, mode_t mode) {
+  std::string action = "write " + path.string();
+  Descriptor file(
+      or_throw(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode), action));
+  for (std::string_view left = text; !left.empty();) {
+    left.remove_prefix(or_throw(write(file.get(), left.data(), left.size()), action));
+  }
+}
+
+// The text of each machine's file, by its name. Every mistake is found before anything is written.
+std::map<std::string, std::string> make_configs(const Arguments& arguments) {
+  std::map<std::string, std::string> texts;
+  std::set<std::string> addresses;
+  for (const std::string& machine : arguments.machines) {
+    size_t equals = machine.find('=');
+    if (equals == std::string::npos) throw Error("Give each --machine like a=198.18.1.1.");
+    std::string name = machine.substr(0, equals);
+    std::string address = machine.substr(equals + 1);
+    if (address.find(':') == std::string::npos) address += kLinkPort;
+    std::string text = first_config(arguments.blanks, name, address);
+    Path folder = Path(arguments.folder) / name;
+    config::parse_config({text, folder / "abreast.toml"});
+    if (!texts.emplace(name, text).second || !addresses.insert(address).second) {
+      throw Error("Each machine needs a name and an address of its own.");
+    }
+    if (exists(symlink_status(folder))) {
+      throw Error(fmt::format("{} exists already, so nothing was written.", folder.string()));
+    }
+  }
+  return texts;
+}
+
+Identity find_or_make_authority(const Arguments& arguments) {
+  Path folder = arguments.folder;
+  if (exists(folder / "ca.pem") || exists(folder / "ca.key")) {
+    return {config::read_text_file(folder / "ca.pem", "the authority"),
+            config::read_text_file(folder / "ca.key", "the authority's key")};
+  }
+  Identity authority = make_authority(arguments.blanks.service, arguments.days);
+  write_new(folder / "ca.key", authority.key, kSecret);
+  write_new(folder / "ca.pem", authority.certificate, kPublic);
+  return authority;
+}
+
+void init(const Arguments& arguments) {
+  auto texts = make_configs(arguments);
+  Path top = arguments.folder;
+  if (!exists(top)) or_throw(mkdir(top.c_str(), S_IRWXU), "create " + top.string());
+  Identity authority = find_or_make_authority(arguments);
+  for (const auto& [name, text] : texts) {
+    Identity identity = make_machine_identity(authority, name, arguments.days);
+    Path folder = top / name;
+    or_throw(mkdir(folder.c_str(), S_IRWXU), "create " + folder.string());
+    write_new(folder / "abreast.toml", text, kPublic);
+    write_new(folder / "ca.pem", authority.certificate, kPublic);
+    write_new(folder / "link.pem", identity.certificate, kPublic);
+    write_new(folder / "link.key", identity.key, kSecret);
+    fmt::print("Copy {}/* to /etc/abreast on {}.\n", folder.string(), name);
+  }
+  fmt::print("Keep {} safe and off the machines. It is needed only to add one.\n",
+             (top / "ca.key").string());
+}
+
+}  // namespace
+
+void add_init_command(CLI::App& app) {
+  auto arguments = std::make_shared<Arguments>();
+  Blanks& blanks = arguments->blanks;
+  blanks.user = getpwnam(kPackagedUser) != nullptr ? kPackagedUser : config::Guest().user;
+  CLI::App* command = app.add_subcommand(
+      "init", "Writes a commented configuration and a certificate for each machine");
+  command->footer(
+      "For example:\n"
+      "  abreast init --service cards --address 198.18.0.10 --interface eth0 \\\n"
+      "      --machine a=198.18.0.2 --machine b=198.18.0.3 --etcd http://198.18.0.4:2379 \\\n"
+      "      -- /usr/bin/memcached -U 0\n"
+      "Nothing is ever overwritten. To add a machine, run it again with only that one.");
+  auto add = [&](const char* name, auto& target, const char* type, const char* help) {
+    return command->add_option(name, target, help)->type_name(type)->allow_extra_args(false);
+  };
+  command->add_option("COMMAND", blanks.command, "The server and its arguments, after --")
+      ->required();
+  add("--service", blanks.service, "NAME", "The service's name")->required();
+  add("--address", blanks.address, "IP", "What clients connect to: an unused one")->required();
+  add("--interface", blanks.interface, "NAME", "The one that faces the clients")->required();
+  add("--machine", arguments->machines, "NAME=IP", "A machine, and its own address: one for each")
+      ->required();
+  add("--etcd", blanks.endpoints, "URL", "A member of etcd: one for each")->required();
+  add("--witness", blanks.witness, "IP", "The clients' router, on that interface");
+  add("--router", blanks.routers, "IP", "On a routed network: the other end of the overlay");
+  add("--user", blanks.user, "NAME", "Who the server runs as");
+  add("--days", arguments->days, "DAYS", "How long the certificates last")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 36500).description(""));
+  add("--out", arguments->folder, "FOLDER", "Gets the authority, and a folder for each machine")
+      ->capture_default_str();
+  command->callback([arguments] { init(*arguments); });
+}
+
+}  // namespace abreast::cli

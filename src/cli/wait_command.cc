@@ -1,0 +1,110 @@
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "admin/status_text.h"
+#include "cli/command.h"
+#include "host/arbiter.h"
+#include "host/fleet_status.h"
+
+namespace abreast::cli {
+namespace {
+
+constexpr Duration kLookEvery = 100ms;
+constexpr Duration kLogAtMostEvery = 1s;
+constexpr size_t kMaxRedrawnColumns = 79;
+
+// One line that is redrawn on a terminal, and elsewhere a line now and then.
+class Progress {
+ public:
+  ~Progress() { redraw(""); }
+
+  void show(const std::string& line) {
+    redraw(line.substr(0, kMaxRedrawnColumns));
+    if (on_terminal_ || line == logged_ || Clock::now() < log_at_) return;
+    std::fprintf(stderr, "%s\n", line.c_str());
+    logged_ = line;
+    log_at_ = Clock::now() + kLogAtMostEvery;
+  }
+
+ private:
+  void redraw(const std::string& line) const {
+    if (on_terminal_) std::fprintf(stderr, "\r\033[K%s", line.c_str());
+  }
+
+  const bool on_terminal_ = isatty(STDERR_FILENO) != 0;
+  std::string logged_;
+  Time log_at_{};
+};
+
+// Each of these says what protection is still waiting for, if anything.
+using Obstacle = std::optional<std::string>;
+
+Obstacle look_at_fleet(const config::Config& config) {
+  auto overview = nlohmann::json::parse(host::survey_fleet(config).json());
+  std::vector<std::string> behind;
+  for (const auto& [name, pair] : overview["pairs"].items()) {
+    if (pair["state"] == "protected") continue;
+    if (!config.service.name.empty() && name != config.service.name) continue;
+    behind.push_back(fmt::format("{} is {}", name, pair["state"].get<std::string>()));
+  }
+  if (behind.empty()) return std::nullopt;
+  return fmt::format("{}", fmt::join(behind, ", "));
+}
+
+// A spare knows only the record, which outlives its replicas. But a survivor would have changed it
+// by the end of this watch, and the dead would not have written it.
+bool others_are_protected(const config::Config& config) {
+  host::StoredRecord before = host::read_record(config, host::kTryEachMember);
+  if (!before.record || !before.record->backup) return false;
+  const config::Timing& timing = config.timing;
+  std::this_thread::sleep_for(timing.peer_timeout + timing.guest_timeout + host::kArbiterTimeout +
+                              config.arbiter.touch_interval);
+  host::StoredRecord after = host::read_record(config, host::kTryEachMember);
+  return after.record == before.record && after.version > before.version;
+}
+
+Obstacle look_at_pair(const config::Config& config) {
+  nlohmann::json status = ask(config, "status");
+  if (status["protected"]) return std::nullopt;
+  if (status["role"] == "spare" && others_are_protected(config)) return std::nullopt;
+  return admin::status_line(status);
+}
+
+void wait_until_protected(const config::Config& config, double timeout_s) {
+  Progress progress;
+  for (Time began = Clock::now();; std::this_thread::sleep_for(kLookEvery)) {
+    Obstacle obstacle;
+    try {
+      obstacle = config.in_fleet() ? look_at_fleet(config) : look_at_pair(config);
+    } catch (const Error& error) {
+      obstacle = error.what();  // It may be about to start.
+    }
+    if (!obstacle) return;
+    if (Clock::now() - began >= timeout_s * 1s) {
+      throw Error(fmt::format("Not protected after {} s ({}).", timeout_s, *obstacle));
+    }
+    progress.show(*obstacle);
+  }
+}
+
+}  // namespace
+
+void add_wait_command(CLI::App& app) {
+  auto timeout_s = std::make_shared<double>(std::numeric_limits<double>::infinity());
+  CLI::App* wait = add_service_command(
+      app, "wait", "Waits until the service has a backup in step, and shows the copy's progress",
+      [=](const Target& target) {
+        wait_until_protected(target.load(), *timeout_s);
+        std::puts("Protected.");
+      });
+  wait->add_flag("--protected")
+      ->description("What to wait for. In a fleet: every service, or --service")
+      ->required();
+  wait->add_option("--timeout", *timeout_s, "Gives up after this long, with exit status 1")
+      ->check(CLI::NonNegativeNumber.description(""))
+      ->type_name("SECONDS");
+}
+
+}  // namespace abreast::cli

@@ -1,0 +1,171 @@
+"""An operator's commands: init, check, status, wait, and starting afresh."""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+import time
+import tomllib
+from pathlib import Path
+
+from lab.arbiter import client_url
+from lab.layout import ARBITER, FRONT, LINK, MEMBERS, SERVICE_ADDRESS, address, built
+from support import Load, SystemTest
+
+
+def abreast(*words):
+    return subprocess.run([built("abreast"), *map(str, words)], capture_output=True, text=True)
+
+
+def spare_in(status):
+    return next(name for name, each in status["machines"].items() if each["role"] == "spare")
+
+
+class CommandTest(SystemTest):
+    def assert_says(self, result, status, pattern):
+        self.assertEqual(result.returncode, status, result.stderr)
+        self.assertRegex(result.stderr if status else result.stdout, pattern)
+
+
+class Files(CommandTest):
+    cores = 3
+
+    def setUp(self):
+        super().setUp()
+        self.out = Path(self.folder, "machines")
+        shutil.rmtree(self.out, ignore_errors=True)
+
+    def init(self, *machines, options=(), command=("/bin/sleep", 'a "word"')):
+        words = ["--service", "lab", "--address", SERVICE_ADDRESS, "--interface", FRONT, *options]
+        for machine in machines:
+            words += ["--machine", f"{machine}={address(machine, LINK)}"]
+        for member in MEMBERS:
+            words += ["--etcd", client_url(member, False)]
+        return abreast("init", "--out", self.out, *words, "--", *command)
+
+    def contents(self):
+        return {path: path.read_bytes() for path in self.out.rglob("*") if path.is_file()}
+
+    def test_every_command_has_help(self):
+        for command in json.loads(abreast("describe").stdout)["commands"]:
+            self.assert_says(abreast(command["name"], "--help"), 0, re.escape(command["help"]))
+        self.assertIn("/etc/abreast/abreast.toml", abreast("status", "--help").stdout)
+
+    def test_init_keeps_keys_private_and_overwrites_nothing(self):
+        self.assert_says(self.init("a", options=["--witness", "nonsense"]), 1, "service.witness")
+        self.assertFalse(self.out.exists())
+        self.assert_says(self.init("a", "b"), 0, "/etc/abreast on b")
+        for path in (self.out, self.out / "ca.key", self.out / "b/link.key"):
+            self.assertEqual(path.stat().st_mode & 0o077, 0, path)
+        settings = tomllib.loads((self.out / "a/abreast.toml").read_text())
+        self.assertEqual(settings["guest"]["command"], ["/bin/sleep", 'a "word"'])
+        before = self.contents()
+        self.assert_says(self.init("c", "b"), 1, "exists already")
+        self.assertEqual(self.contents(), before)
+
+    def test_what_init_writes_makes_a_pair_even_with_a_machine_added_later(self):
+        lab = self.start_lab(unstarted=True)
+        for machine in "ab":
+            target = Path(lab.layout.configuration(machine))
+            command = tomllib.loads(target.read_text())["guest"]["command"]
+            self.assert_says(self.init(machine, command=command), 0, machine)
+            text = (self.out / machine / "abreast.toml").read_text()
+            text = text.replace("/run/abreast/admin.sock", lab.layout.admin_socket(machine))
+            target.write_text(re.sub(r'"(\w+\.(pem|key))"', rf'"{self.out / machine}/\1"', text))
+            self.assert_says(lab.abreast(machine, "check"), 0, "^[^\n]* is valid.\n$")
+        lab.fault("restart")
+        self.assert_says(lab.abreast("b", "wait", "--protected", "--timeout", "20"), 0, "Protected")
+
+    def test_check_names_the_line_and_refuses_timeouts_that_break_the_promise(self):
+        self.init("a", options=["--days", "3"])
+        path = self.out / "a/abreast.toml"
+        os.chmod(self.out / "a/link.key", 0o644)
+        self.assert_says(abreast("check", path), 0, "(?s)expires in.*Anyone can read.*is valid")
+        good = path.read_text()
+        line = good.splitlines().index("# guest_timeout_ms = 300") + 1
+        path.write_text(good.replace("# guest_timeout_ms = 300", "guest_timeout_ms = 1050"))
+        self.assert_says(abreast("check", path), 1, f"abreast.toml:{line}: .*over 2 s")
+        result = abreast("check", path, "--json")
+        report = json.loads(result.stdout)
+        self.assertEqual((result.returncode, report["ok"], report["error"]["line"]), (1, False, line))
+        path.write_text(good.replace('key = "link.key"', 'key = "../ca.key"'))
+        self.assert_says(abreast("check", path), 1, "ca.key")
+
+
+class Watching(CommandTest):
+    def test_status_and_wait_follow_a_failover_and_the_next_fill(self):
+        lab = self.start_lab(cards=1 << 20, link_mbit=600)  # so that a fill lasts for seconds
+        for machine in "ab":
+            both = r"(?s)lab: protected.*\na .*primary +serving\nb .*backup +in step"
+            self.assert_says(lab.abreast(machine, "status"), 0, both)
+        self.assertTrue(json.loads(lab.abreast("b", "status", "--json").stdout)["protected"])
+
+        command = [built("abreast"), "status", lab.layout.configuration("b"), "--watch"]
+        watch = self.enterContext(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
+        self.addCleanup(watch.kill)
+
+        def watch_until(pattern):
+            self.assertTrue(any(re.search(pattern, line) for line in watch.stdout))
+
+        watch_until("lab: protected")
+        lab.kill("primary")
+        watch_until("NOT PROTECTED")
+        stopped = lab.run_on("b", [built("abreast"), "status", lab.layout.configuration("a")])
+        self.assert_says(stopped, 1, "Cannot get an answer.*names b as the primary")
+        self.assert_says(lab.abreast("b", "wait", "--protected", "--timeout", "0.3"), 1, "Not prot")
+
+        lab.fault("restart")
+        bar = r"\[#+\.+\] \d+%, \d+ of \d+ MiB"
+        result = lab.abreast("a", "wait", "--protected", "--timeout", "60")
+        self.assert_says(result, 0, "Protected")
+        self.assertRegex(result.stderr, "joining, NOT PROTECTED: filling " + bar)
+        watch_until("being filled " + bar)
+        watch_until("lab: protected")
+        self.assertEqual([each["fill_total_bytes"] for each in lab.status()["machines"].values()], [0, 0])
+
+    def test_a_spare_does_not_take_the_record_of_a_dead_pair_for_protection(self):
+        lab = self.start_lab(spares=1)
+        spare = spare_in(lab.status())
+        self.assert_says(lab.abreast(spare, "wait", "--protected", "--timeout", "10"), 0, "Protected")
+        for words in ("pause arbiter", "kill primary,backup", "resume"):
+            lab.fault(words)
+        self.assert_says(lab.abreast(spare, "wait", "--protected", "--timeout", "3"), 1, "Not prot")
+
+    def test_wait_in_a_fleet(self):
+        lab = self.start_lab(pairs=2, spares=0)
+        wait = ["wait", "--protected", "--timeout"]
+        self.assert_says(lab.abreast("m2", *wait, "10"), 0, "Protected")
+        lab.kill("backup")
+        self.assert_says(lab.abreast("m2", *wait, "0"), 1, r"\(pair1 is \w+\)")
+        self.assert_says(lab.abreast("m2", *wait, "10", "--service", "pair2"), 0, "Protected")
+
+
+class StartingAfresh(CommandTest):
+    def test_it_is_refused_while_a_replica_lives(self):
+        lab = self.start_lab(spares=1)
+        before = lab.status()
+        spare, afresh = spare_in(before), ["create", "--discard-state", "--yes"]
+        with Load(lab, connections=20):
+            self.assert_says(lab.abreast(before["backup"], *afresh), 1, "this machine holds it")
+            self.assert_says(lab.abreast(spare, *afresh), 1, "still writing")
+            for role in ("primary", "backup"):
+                lab.run_on(before[role], ["ip", "link", "set", ARBITER, "down"]).check_returncode()
+            time.sleep(0.5)
+            self.assert_says(lab.abreast(spare, *afresh), 1, "something answers")
+        self.assertEqual(lab.status()["epoch"], before["epoch"])
+
+    def test_it_asks_for_the_name(self):
+        lab = self.start_lab()
+        for words in ("pause arbiter", "kill a", "kill b", "resume", "restart"):
+            lab.fault(words)
+
+        def answer(text):
+            typing = ["sh", "-c", f'printf "{text}" | "$@"', "sh"]
+            return lab.abreast("a", "create", "--discard-state", wrapper=typing)
+
+        for text in ("", r"yes\n"):
+            self.assert_says(answer(text), 1, "(?s)Type the service's name.*nothing was changed")
+        self.assertFalse(lab.status()["serving"])
+        self.assert_says(answer(r"lab\n"), 0, "Created")
+        lab.wait_protected()

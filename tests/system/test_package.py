@@ -1,0 +1,94 @@
+"""The .deb, and what its unit allows and expects. No systemd is run: the test takes its part."""
+
+import os
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import tempfile
+from pathlib import Path
+
+from lab import processes
+from lab.driver import RUN
+from lab.layout import ROOT, built
+from lab.state import State
+from support import Load, SystemTest
+
+UNIT = Path(ROOT, "packaging/debian/abreast.service")
+OTHER_USER = "daemon"  # stands in for the package's own
+
+
+def output_of(*command):
+    result = subprocess.run(list(map(str, command)), capture_output=True, text=True)
+    if result.returncode:
+        raise AssertionError(f"{command} failed: {result.stdout}{result.stderr}")
+    return result.stdout + result.stderr
+
+
+class Package(SystemTest):
+    cores = 2
+
+    def test_it_is_whole_and_passes_debians_checks(self):
+        root = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        package = re.search(r"^/.*\.deb$", output_of(RUN, "package", root), re.MULTILINE)[0]
+        output_of("lintian", "--allow-root", "--fail-on", "error,warning", package)
+        output_of("dpkg-deb", "--extract", package, root)
+
+        server = [root / "usr/lib/abreast/authorizer", "--port", "1", "--cards", "9"]
+        output_of(root / "usr/bin/abreast", "doctor", "--", *server)
+        manual = output_of("man", root / "usr/share/man/man8/abreast.8.gz")
+        self.assertRegex(manual, "(?s)abreast wait\n.*--timeout SECONDS")
+        completions = root / "usr/share/bash-completion/completions/abreast"
+        typed = "COMP_WORDS=(abreast create --di) COMP_CWORD=2"
+        script = f"source {completions}; {typed}; _abreast; echo $COMPREPLY"
+        self.assertEqual(output_of("bash", "-c", script), "--discard-state\n")
+
+        unit = root / "abreast.service"
+        packed = (root / "lib/systemd/system/abreast.service").read_text()
+        unit.write_text(packed.replace("=/usr/bin/", f"={root}/usr/bin/"))
+        self.assertNotIn("abreast", output_of("systemd-analyze", "verify", "--man=no", unit))
+        output_of("systemd-analyze", "security", "--offline=true", "--threshold=35", unit)
+
+
+class Unit(SystemTest):
+    def confine(self, lab, machine, folder):
+        """Runs a machine as the unit does, and returns the socket on which it notifies."""
+        granted = re.search("^AmbientCapabilities=(.*)", UNIT.read_text(), re.MULTILINE)[1]
+        only = ",".join(["-all", *granted.lower().replace("cap_", "+").split()])
+        setpriv = ["setpriv", f"--reuid={OTHER_USER}", f"--regid={OTHER_USER}", "--clear-groups"]
+        setpriv += [f"--{kind}={only}" for kind in ("inh-caps", "ambient-caps", "bounding-set")]
+        listener = self.enterContext(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
+        listener.bind(f"{folder}/{machine}")
+        os.chmod(f"{folder}/{machine}", 0o666)
+        shutil.chown(os.path.dirname(lab.layout.admin_socket(machine)), OTHER_USER)
+        with State.edit(lab.layout) as state:
+            node = state.nodes[machine]
+            node.command = [*setpriv, "--no-new-privs", *node.command]
+            node.environment |= {"NOTIFY_SOCKET": f"{folder}/{machine}", "WATCHDOG_USEC": "400000"}
+        return listener
+
+    def hear(self, listener, words):
+        listener.settimeout(10)
+        while words not in listener.recv(4096).decode():
+            pass
+
+    def test_its_privileges_are_enough_and_systemd_is_kept_informed(self):
+        # "log" makes it an error, rather than a slower way, if a capability is missing.
+        lab = self.start_lab(unstarted=True, set=['checkpoint.tracking="log"'])
+        folder = self.enterContext(tempfile.TemporaryDirectory())
+        a, b = (self.confine(lab, machine, folder) for machine in "ab")
+        lab.fault("restart")
+        for words in ("READY=1", "WATCHDOG=1", "STATUS=primary, protected"):
+            self.hear(a, words)
+        a.close()
+        before = lab.wait_protected()
+        guest = before["machines"]["a"]["guest_pid"]
+        self.assertRegex(Path(f"/proc/{guest}/status").read_text(), r"CapPrm:\s0+\n")
+        process = processes.identify(guest)
+        with Load(lab, connections=20, hw_share=0.01):
+            output_of(built("abreast"), "checkpoint", lab.layout.configuration("a"))
+            os.kill(int(Path(f"/proc/{guest}/stat").read_text().split()[3]), signal.SIGKILL)
+            lab.wait_new_epoch(before)
+            self.hear(b, "STATUS=primary, NOT PROTECTED")
+        processes.wait_until_gone([process], 10)
