@@ -1,4 +1,6 @@
-"""What machines of their own bring: a routed network, and processors that are not alike."""
+"""What machines of their own bring: a routed network, a slow link, and processors that are not alike."""
+
+import time
 
 from support import Download, Load, SystemTest
 
@@ -20,6 +22,17 @@ class RoutedNetwork(SystemTest):
         result = lab.abreast("a", "run")
         self.assertEqual(result.returncode, 1)
         self.assertIn("link0 exists", result.stderr)
+
+
+class SlowLink(SystemTest):
+    def test_requests_share_its_packets(self):
+        lab = self.start_lab(set=["link.gather_us=10000"])
+        counter = ["cat", "/sys/class/net/link0/statistics/tx_packets"]
+        before = int(lab.run_on("b", counter).stdout)
+        with Load(lab, connections=200, rate=4000) as load:
+            time.sleep(2)
+        packets = int(lab.run_on("b", counter).stdout) - before
+        self.assertLess(packets, load.result["answered"] / 3)
 
 
 class UnlikeProcessors(SystemTest):
