@@ -42,6 +42,17 @@ std::string history_json(const replica::History& history) {
   return Json{{"events", events}}.dump();
 }
 
+std::string switchover_json(const replica::Switchover& switchover) {
+  using State = replica::Switchover::State;
+  if (switchover.state() == State::kDone) {
+    return Json{{"state", "done"}, {"stall_ms", to_milliseconds(switchover.stall())}}.dump();
+  }
+  if (switchover.state() == State::kFailed) {
+    return Json{{"state", "failed"}, {"reason", switchover.failure()}}.dump();
+  }
+  return Json{{"state", switchover.under_way() ? "under way" : "none"}}.dump();
+}
+
 std::string miscompares_json(const replica::Miscompares& miscompares) {
   Json list = Json::array();
   for (const replica::Miscompare& one : miscompares) {

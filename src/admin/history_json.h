@@ -3,10 +3,12 @@
 
 #include "replica/history.h"
 #include "replica/miscompares.h"
+#include "replica/switchover.h"
 
 namespace abreast::admin {
 
 std::string history_json(const replica::History& history);
 std::string miscompares_json(const replica::Miscompares& miscompares);
+std::string switchover_json(const replica::Switchover& switchover);
 
 }  // namespace abreast::admin

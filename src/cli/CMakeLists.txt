@@ -8,12 +8,14 @@ abreast_library(cli
     describe_command.cc
     doctor_command.cc
     first_config.cc
+    history_commands.cc
     init_command.cc
     main.cc
     overlay_command.cc
     restore_record_command.cc
     run_command.cc
     status_command.cc
+    switchover_command.cc
     wait_command.cc
   USES doctor host CLI11::CLI11)
 set_property(SOURCE main.cc PROPERTY COMPILE_DEFINITIONS ABREAST_VERSION="${PROJECT_VERSION}")

@@ -36,11 +36,14 @@ void add_checkpoint_command(CLI::App& app);
 void add_create_command(CLI::App& app);
 void add_describe_command(CLI::App& app);
 void add_doctor_command(CLI::App& app);
+void add_history_command(CLI::App& app);
 void add_init_command(CLI::App& app);
+void add_miscompares_command(CLI::App& app);
 void add_overlay_command(CLI::App& app);
 void add_restore_record_command(CLI::App& app);
 void add_run_command(CLI::App& app);
 void add_status_command(CLI::App& app);
+void add_switchover_command(CLI::App& app);
 void add_wait_command(CLI::App& app);
 
 }  // namespace abreast::cli

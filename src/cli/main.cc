@@ -17,6 +17,9 @@ int run_command(int argc, char** argv) {
   add_run_command(app);
   add_status_command(app);
   add_wait_command(app);
+  add_switchover_command(app);
+  add_history_command(app);
+  add_miscompares_command(app);
   add_checkpoint_command(app);
   add_restore_record_command(app);
   add_overlay_command(app);

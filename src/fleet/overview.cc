@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "fleet/columns.h"
 #include "replica/record_json.h"
 
 namespace abreast::fleet {
@@ -30,35 +31,6 @@ bool was_dropped(const std::string& name, const Presence& presence, const Listin
   auto record = find_record(records, presence.service);
   return record && record->primary.name != name &&
          (!record->backup || record->backup->name != name);
-}
-
-// One line for each of `rows`, with its name and then these fields, in columns.
-std::string columns(const Json& rows, std::vector<std::string> fields) {
-  std::vector<std::vector<std::string>> lines{fields};
-  for (std::string& heading : lines[0]) std::ranges::transform(heading, heading.begin(), toupper);
-  for (const auto& [name, row] : rows.items()) {
-    lines.push_back({name});
-    for (size_t column = 1; column < fields.size(); ++column) {
-      const Json& cell = row[fields[column]];
-      lines.back().push_back(cell.is_string() ? cell.get<std::string>()
-                             : cell.is_null() ? "-"
-                                              : cell.dump());
-    }
-  }
-  std::vector<size_t> widths(fields.size());
-  for (const auto& line : lines) {
-    for (size_t column = 0; column < line.size(); ++column) {
-      widths[column] = std::max(widths[column], line[column].size());
-    }
-  }
-  std::string text;
-  for (const auto& line : lines) {
-    for (size_t column = 0; column < line.size(); ++column) {
-      text += fmt::format("{:{}}  ", line[column], widths[column]);
-    }
-    text.replace(text.find_last_not_of(' ') + 1, std::string::npos, "\n");
-  }
-  return text + '\n';
 }
 
 }  // namespace

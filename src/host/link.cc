@@ -62,6 +62,17 @@ void Link::start_receiving(mirror::TrackedImage& image, uint64_t epoch) {
   receiver_.emplace(worker_setup(image, epoch), verdicts_);
 }
 
+void Link::turn(uint64_t epoch) {
+  mirror::Worker::Setup setup = worker()->turn(epoch);
+  if (sender_) {
+    sender_.reset();
+    receiver_.emplace(std::move(setup), verdicts_);
+  } else {
+    receiver_.reset();
+    sender_.emplace(std::move(setup));
+  }
+}
+
 mirror::Worker* Link::worker() {
   if (sender_) return &*sender_;
   return receiver_ ? &*receiver_ : nullptr;

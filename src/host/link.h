@@ -22,6 +22,7 @@ class Link {
   // `image` must last until hang_up().
   void start_sending(mirror::TrackedImage& image, uint64_t epoch);
   void start_receiving(mirror::TrackedImage& image, uint64_t epoch);
+  void turn(uint64_t epoch);
   void command_image(mirror::Worker::Command command) { worker()->command(command); }
   size_t stale_bytes() const { return receiver_ ? receiver_->stale_bytes() : 0; }
   uint64_t guest_faults() const { return sender_ ? sender_->guest_faults() : 0; }

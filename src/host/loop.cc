@@ -6,6 +6,7 @@
 #include "host/arbiter.h"
 #include "host/replica_process.h"
 #include "host/settings.h"
+#include "host/stop_signal.h"
 
 namespace abreast::host {
 namespace {
@@ -35,6 +36,7 @@ Loop::Loop(const config::Config& config)
 
 void Loop::run() {
   Link& link = machine_.link();
+  const StopSignal stop;
   Time spin_until{};
   for (Time next{};;) {
     look(Clock::now() < spin_until || link.has_more() ? Time{} : next);
@@ -45,7 +47,8 @@ void Loop::run() {
     link.deliver_messages(Channel::kControl, ready(kControl), node_);
     traffic |= link.deliver_messages(Channel::kStream, ready(kStream), node_);
     read_mailboxes();
-    if (leaving_) return;
+    if (stop.received()) node_.leave();
+    if (leaving_ || node_.may_end()) return;
     traffic |= intake_.read(now, Duration(machine_.wall_clock_ns()));
     next = node_.advance();
 
@@ -120,6 +123,12 @@ std::string Loop::ask_loop(std::string_view command) {
 
 std::string Loop::answer(const std::string& command) {
   if (command == "restore-record") return admin::restoring_json(node_.restore_record());
+  if (auto refusal = command == "switchover" ? node_.request_switchover() : std::nullopt) {
+    return admin::error_json(*refusal);
+  }
+  if (command == "switchover" || command == "last-switchover") {
+    return admin::switchover_json(node_.switchover());
+  }
   if (command == "history") return admin::history_json(node_.history());
   if (command == "miscompares") return admin::miscompares_json(node_.miscompares());
   if (auto order = config_.in_fleet() ? decode_order(command) : std::nullopt) {

@@ -17,7 +17,8 @@ class Loop {
   // Throws Error if the replica can't be set up. `config` must outlive it.
   explicit Loop(const config::Config& config);
 
-  // Ends by throwing Error, or when a spare is told by its fleet's steward to leave.
+  // Ends by throwing Error, when a spare is told by its fleet's steward to leave, or after SIGTERM
+  // once the service can do without this replica.
   void run();
 
  private:

@@ -31,6 +31,7 @@ class RealMachine final : public replica::Machine {
   void speak_until(Time deadline) override { port_.allow_until(deadline); }
   bool has_room_for_frames() override;
   void send_frame(Bytes frame, uint32_t flow) override { port_.send(frame, flow); }
+  bool frames_have_left() override { return port_.is_drained(); }
   void send_probe(Bytes frame) override { port_.send_unfenced(frame); }
 
   void dial(const std::string& address) override { link_.dial(address); }
@@ -46,6 +47,7 @@ class RealMachine final : public replica::Machine {
   void review_image() override { link_.command_image({Order::kReview}); }
   void install_image() override { link_.command_image({Order::kInstall}); }
   size_t stale_image_bytes() override { return link_.stale_bytes(); }
+  void turn_image(uint64_t epoch) override { link_.turn(epoch); }
 
   void ask_arbiter(const replica::ArbiterRequest& request) override;
   bool may_start_empty(uint64_t lineage) override;

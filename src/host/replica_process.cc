@@ -48,6 +48,8 @@ ReplicaProcess::ReplicaProcess(const config::Path& program, const config::Path& 
   or_throw(-error, "run " + program.string());
 }
 
+void ReplicaProcess::ask_to_stop() const { kill(pid_, SIGTERM); }
+
 std::optional<std::string> ReplicaProcess::ending() {
   int status = 0;
   if (waitpid(pid_, &status, WNOHANG) != pid_) return std::nullopt;

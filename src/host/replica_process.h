@@ -27,6 +27,7 @@ class ReplicaProcess {
   ReplicaProcess(const config::Path& program, const config::Path& file, std::string service);
 
   const std::string& service() const { return service_; }
+  void ask_to_stop() const;  // by SIGTERM; only until ending() has given something
   // Once it has ended: a sentence that says why, or an empty one if it left as it was told.
   std::optional<std::string> ending();
 

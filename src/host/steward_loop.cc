@@ -6,6 +6,7 @@
 #include "base/random.h"
 #include "host/arbiter.h"
 #include "host/fleet_status.h"
+#include "host/stop_signal.h"
 
 namespace abreast::host {
 namespace {
@@ -43,7 +44,10 @@ StewardLoop::StewardLoop(const config::Config& config, const config::Path& file)
 void StewardLoop::run() {
   wait_for_arbiter(config_);
   spdlog::info("In the pool of {}, on the host {}.", config_.fleet.name, config_.machine.host);
-  while (true) {
+  for (const StopSignal stop;;) {
+    stopping_ = stop.received();
+    if (stopping_ && !replica_) return;
+    if (stopping_) replica_->ask_to_stop();
     try {
       std::this_thread::sleep_for(step());
     } catch (const std::exception& error) {
@@ -56,6 +60,7 @@ void StewardLoop::run() {
 Duration StewardLoop::step() {
   fleet::Sight sight;
   look_at_replica(sight);
+  if (stopping_ && !replica_) return {};
   if (steward_.wants_board(sight.replica)) look_at_board(sight);
   fleet::Plan plan = steward_.step(Clock::now(), sight);
   for (const std::string& sentence : plan.news) spdlog::info(sentence);

@@ -21,8 +21,9 @@ class StewardLoop {
   // it.
   StewardLoop(const config::Config& config, const config::Path& file);
 
-  // Throws Error only before it has started a replica, which would die with it.
-  [[noreturn]] void run();
+  // Throws Error only before it has started a replica, which would die with it. SIGTERM is
+  // passed on to the replica, and this returns once that has ended.
+  void run();
 
  private:
   using Json = nlohmann::ordered_json;
@@ -44,6 +45,7 @@ class StewardLoop {
   fleet::Steward steward_;
   fleet::Order order_;
   std::optional<ReplicaProcess> replica_;
+  bool stopping_ = false;
   bool start_failed_ = false;
   bool arbiter_is_silent_ = false;
   std::string note_;  // the last thing that went wrong

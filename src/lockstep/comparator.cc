@@ -137,18 +137,41 @@ bool Comparator::needs_checkpoint() const {
 Comparator::Slot* Comparator::find_or_open(Side side, const Report& report) {
   if (auto found = index_.find(report.incarnation); found != index_.end()) return found->second;
   bool inherited = mode_ == Mode::kAlone && side == kPrimary;
-  if (report.kind == Report::Kind::kClosed || !(report.has(wire::kSyn) || inherited) ||
-      index_.size() >= kSlotsPerConnection * max_connections_) {
+  if (report.kind == Report::Kind::kClosed || !(report.has(wire::kSyn) || inherited))
     return nullptr;
+  Slot* slot = open(report.incarnation, Connection(report));
+  if (slot != nullptr && !report.has(wire::kSyn)) {
+    slot->unheard = true;
+    ++measures_.inherited;
   }
+  return slot;
+}
+
+Comparator::Slot* Comparator::open(Incarnation incarnation, Connection connection) {
+  if (index_.size() >= kSlotsPerConnection * max_connections_) return nullptr;
   if (free_.empty()) free_.push_back(&slots_.emplace_back());
   Slot* slot = free_.back();
   free_.pop_back();
-  *slot = {report.incarnation, Connection(report), commits_};
-  slot->unheard = !report.has(wire::kSyn);
-  measures_.inherited += slot->unheard ? 1 : 0;
-  index_.emplace(report.incarnation, slot);
+  *slot = {incarnation, std::move(connection), commits_};
+  index_.emplace(incarnation, slot);
   return slot;
+}
+
+void Comparator::summarise(size_t count,
+                           const std::function<void(const std::vector<Summary>&)>& take) const {
+  std::vector<Summary> part;
+  for (const Slot& slot : slots_) {
+    if (slot.incarnation != 0) part.push_back(slot.connection.summary(slot.incarnation));
+    if (part.size() < count) continue;
+    take(part);
+    part.clear();
+  }
+  if (!part.empty()) take(part);
+}
+
+bool Comparator::inherit(const Summary& summary) {
+  return summary.is_sound() && !index_.contains(summary.incarnation) &&
+         open(summary.incarnation, Connection(summary)) != nullptr;
 }
 
 void Comparator::set_unsettled(Slot& slot, bool unsettled) {

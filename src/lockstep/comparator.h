@@ -6,6 +6,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <functional>
 #include <vector>
 
 #include "base/histogram.h"
@@ -51,6 +52,12 @@ class Comparator {
   };
   const Measures& measures() const { return measures_; }
 
+  // For a switchover: gives every connection, at most `count` at a time. Only call it once all that
+  // the last commit() agreed has been released.
+  void summarise(size_t count, const std::function<void(const std::vector<Summary>&)>& take) const;
+  // Returns false if the summary makes no sense.
+  bool inherit(const Summary& summary);
+
   size_t connections() const { return index_.size(); }
   size_t held_bytes() const { return held_bytes_; }
   uint64_t miscompares() const { return miscompares_; }
@@ -87,6 +94,7 @@ class Comparator {
   };
 
   Slot* find_or_open(Side side, const Report& report);
+  Slot* open(Incarnation incarnation, Connection connection);  // null if there is no room
   // Runs `change` on a connection, and brings the counts and lists up to date with it.
   template <typename Change>
   void update(Slot& slot, Change change);

@@ -29,6 +29,34 @@ Connection::Connection(const Report& first)
   sides_ = {released_, released_};
 }
 
+Connection::Connection(const Summary& summary)
+    : released_{.data_end = summary.data_end,
+                .written_end = summary.written_end,
+                .ack = summary.ack,
+                .window_end = summary.window_end,
+                .opened = (summary.flags & wire::kSyn) != 0,
+                .fin = (summary.flags & wire::kFin) != 0,
+                .reset = (summary.flags & wire::kRst) != 0},
+      bare_ack_start_(summary.bare_ack_start),
+      tuple_(summary.tuple),
+      next_hop_(summary.next_hop),
+      mss_(std::clamp(summary.mss, kLeastMss, kMostMss)),
+      options_(summary.options),
+      window_shift_(summary.window_shift),
+      dialled_(wire::is_dialled(summary.incarnation)) {
+  sides_ = {released_, released_};
+}
+
+Summary Connection::summary(Incarnation name) const {
+  const Stream& stream = sides_[kPrimary];
+  int flags = (stream.opened ? wire::kSyn : 0) | (stream.fin ? wire::kFin : 0) |
+              (stream.reset ? wire::kRst : 0);
+  return {name,       stream.data_end,   stream.written_end,
+          stream.ack, stream.window_end, bare_ack_start_,
+          tuple_,     next_hop_,         mss_,
+          options_,   window_shift_,     static_cast<uint8_t>(flags)};
+}
+
 void Connection::take(Side side, const Report& report, Bytes payload, Outlet& outlet) {
   Stream& stream = sides_[side];
   if (stream.closed || (diverged_ && side == kBackup)) return;

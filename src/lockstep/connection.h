@@ -13,6 +13,7 @@
 
 #include "base/byte_queue.h"
 #include "lockstep/divergence.h"
+#include "lockstep/summary.h"
 
 namespace abreast::lockstep {
 
@@ -27,6 +28,9 @@ class Connection {
   Connection() = default;
   // `first` has a SYN, or is the first that a promoted replica hears of a connection in full swing.
   explicit Connection(const Report& first);
+  explicit Connection(const Summary& summary);
+  // Only if it is settled and has no output.
+  Summary summary(Incarnation name) const;
 
   // If the primary sends released bytes again, they go straight to `outlet`.
   void take(Side side, const Report& report, Bytes payload, Outlet& outlet);

@@ -34,6 +34,8 @@ class Lanes {
   // Gives those parts, once they have all come. They are valid until the next await().
   std::optional<std::vector<Bytes>> receive();
 
+  std::vector<net::TlsStream> release() { return std::move(streams_); }
+
   // What flush() or receive() is waiting for.
   void add_waits(std::vector<pollfd>& waits) const;
 

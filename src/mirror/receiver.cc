@@ -17,7 +17,7 @@ Receiver::Receiver(Setup setup, Verdicts& verdicts)
 }
 
 void Receiver::run() {
-  own_extents_ = setup_.image.restart([this] { check_stopping(); });
+  if (!setup_.turned) own_extents_ = setup_.image.restart([this] { check_stopping(); });
   for (;;) {
     check_stopping();
     stale_bytes_.store(restorer_.stale_bytes(), std::memory_order_relaxed);
@@ -116,6 +116,7 @@ bool Receiver::take_extents(Bytes body, uint64_t seed) {
     fill_total_bytes_ += uint64_t{extent->end - extent->first} * memory::kPageBytes;
   }
   seed_ = seed;
+  if (setup_.turned) return extents.empty();
   // Each page within them will be offered or replaced. All the rest must become zeros.
   setup_.image.keep_shadow_only_in(extents);
   populator_.emplace(extents, [this](Extent piece) {

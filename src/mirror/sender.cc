@@ -45,7 +45,7 @@ Sender::Sender(Setup setup)
 }
 
 void Sender::run() {
-  copy_everything();
+  setup_.turned ? send(Kind::kExtents, {}, seed_) : copy_everything();
   for (bool at_cut = false;;) {
     Time due = at_cut ? Time::max() : rhythm_.due();
     if (auto command = next_command()) {

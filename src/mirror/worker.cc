@@ -23,7 +23,15 @@ void Worker::start(std::function<void()> body) {
 void Worker::stop() {
   stopping_ = true;
   wakeup_.ring();
-  thread_.join();
+  if (thread_.joinable()) thread_.join();
+}
+
+Worker::Setup Worker::turn(uint64_t epoch) {
+  stop();
+  setup_.lanes = lanes_.release();
+  setup_.epoch = epoch;
+  setup_.turned = true;
+  return std::move(setup_);
 }
 
 void Worker::check_stopping() const {
@@ -55,6 +63,9 @@ std::optional<std::pair<BulkHeader, Bytes>> Worker::receive() {
   if (!message) return std::nullopt;
   Reader reader(*message);
   auto header = reader.take<BulkHeader>();
+  if (header && header->kind == BulkHeader::Kind::kCaughtUp && header->epoch < setup_.epoch) {
+    return receive();  // from before a turn
+  }
   // Nobody waits long for a hint, so one may be late.
   if (!header || header->epoch != setup_.epoch ||
       (header->checkpoint != checkpoint_ && header->kind != BulkHeader::Kind::kCaughtUp)) {

@@ -63,6 +63,8 @@ class Worker {
     bool verify;
     Duration spin;
     const Doorbell& doorbell;  // rung when there is news
+    // Guest and shadow are equal, on both machines. So checkpoint 1 counts as installed.
+    bool turned = false;
   };
 
   enum class Order { kPrepare, kCapture, kReview, kInstall };
@@ -74,6 +76,9 @@ class Worker {
   // These two are for the main loop.
   void command(Command command) { commands_.post(command); }
   std::optional<News> poll() { return news_.take(); }
+  // Stops it, and gives what a worker of the other kind needs to carry on from the last checkpoint.
+  // Neither guest may have run since that.
+  Setup turn(uint64_t epoch);
   // For any thread.
   Fill fill() const {
     uint64_t total_bytes = fill_total_bytes_;
@@ -111,7 +116,7 @@ class Worker {
   Setup setup_;
   ThreadCrew crew_{setup_.spin};
   Lanes lanes_{std::move(setup_.lanes), crew_};
-  uint64_t checkpoint_ = 1;  // the one that messages are now for
+  uint64_t checkpoint_ = setup_.turned ? 2 : 1;  // the one that messages are now for
   std::atomic<uint64_t> fill_done_bytes_ = 0;
   std::atomic<uint64_t> fill_total_bytes_ = 0;
 

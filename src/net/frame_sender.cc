@@ -53,6 +53,7 @@ bool FrameSender::send(Bytes frame) {
     return false;
   }
   unpublished_ = true;
+  ++queued_;
   return true;
 }
 
@@ -123,6 +124,7 @@ bool FrameSender::send_batch(bool may_wait) {
       ++done;
     }
   }
+  if (count > 0) finished_.fetch_add(count, std::memory_order_release);
   return count > 0;
 }
 

@@ -32,6 +32,7 @@ class FrameSender {
   bool has_room(size_t bytes);
   bool send(Bytes frame);
   void flush();
+  bool is_drained() const { return finished_.load(std::memory_order_acquire) == queued_; }
   void send_unfenced(Bytes frame);
   const Counters& counters() const { return counters_; }
 
@@ -52,6 +53,7 @@ class FrameSender {
 
   alignas(128) RingWriter<kQueueBytes> writer_;
   bool unpublished_ = false;
+  uint64_t queued_ = 0;
 
   alignas(128) std::atomic<bool> asleep_ = false;
   std::atomic<bool> stopping_ = false;
@@ -61,6 +63,7 @@ class FrameSender {
   std::array<iovec, kBatchFrames> batch_frames_{};
   std::array<mmsghdr, kBatchFrames> batch_{};
   Counters counters_{};
+  std::atomic<uint64_t> finished_ = 0;  // of those queued
   std::thread thread_;
 };
 

@@ -25,6 +25,10 @@ void PacketPort::flush() {
   for (auto& sender : senders_) sender->flush();
 }
 
+bool PacketPort::is_drained() const {
+  return std::ranges::all_of(senders_, [](auto& sender) { return sender->is_drained(); });
+}
+
 bool PacketPort::has_send_room(size_t bytes) {
   return std::ranges::all_of(senders_, [&](auto& sender) { return sender->has_room(bytes); });
 }

@@ -49,6 +49,8 @@ class PacketPort {
   // flush() at the latest. Returns false, and counts it, if the frame had to be dropped.
   bool send(Bytes frame, uint32_t flow);
   void flush();
+  // Every frame has been given to the kernel, or dropped.
+  bool is_drained() const;
 
   // Whether `bytes` of frames, however they are cut and whichever their flows, would be taken now.
   bool has_send_room(size_t bytes);

@@ -1,6 +1,6 @@
 abreast_library(replica
-  SOURCES backup.cc batcher.cc checkpointer.cc client_side.cc fingerprint.cc guest.cc history.cc
-          messages.cc neighbours.cc node.cc peer.cc primary.cc primary_seat.cc record.cc seat.cc
+  SOURCES backup.cc backup_switchover.cc batcher.cc checkpointer.cc client_side.cc fingerprint.cc guest.cc history.cc
+          messages.cc neighbours.cc node.cc peer.cc primary.cc primary_seat.cc primary_switchover.cc record.cc seat.cc
           spare.cc trouble_guard.cc
   USES lockstep fmt::fmt nlohmann_json::nlohmann_json)
 

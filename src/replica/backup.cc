@@ -6,12 +6,19 @@
 
 namespace abreast::replica {
 
+// So that it knows at any moment of a switchover that the arbiter is answering.
+constexpr Duration kTouchEveryBeforeTurn = 10ms;
+
 Backup::Backup(Replica& replica)
     : Role(replica),
       guest_(*replica.guest),
       epoch_(replica.seat->record().epoch),
       primary_(replica.seat->record().primary),
       heard_at_(replica.clocks.awake) {
+  if (replica.turn) {
+    carry_on(*replica.turn);
+    return;
+  }
   replica.machine.start_receiving_image(epoch_);
   send(Hello{replica.self});
 }
@@ -23,10 +30,13 @@ void Backup::send(Body body) {
 }
 
 bool Backup::on_message(const Message& message) {
+  // If the arbiter told it of the switchover first, the other's news of it are still to come.
+  bool old_news = message.epoch + 1 == epoch_ || std::holds_alternative<Turned>(message.body);
+  if (old_news) return turned_at_ != Time::min();
   if (message.epoch != epoch_) return false;
   if (!agreeing_ || link_lost_) return true;
   if (const auto* input = std::get_if<Input>(&message.body)) {
-    auto batch = guest_.feed(input->bytes);
+    auto batch = inherited_ ? std::nullopt : guest_.feed(input->bytes);
     if (batch) replica_.service_clock.not_before(batch->stamp_ns);
     return batch.has_value();
   }
@@ -34,6 +44,7 @@ bool Backup::on_message(const Message& message) {
     on_heartbeat(*heartbeat);
     return true;
   }
+  if (inherited_) return on_last_words(message);
   if (message.checkpoint != confirmed_ + 1 || cut_) return false;
   if (const auto* part = std::get_if<Offsets>(&message.body)) {
     offsets_.insert(offsets_.end(), part->offsets.begin(), part->offsets.end());
@@ -42,6 +53,10 @@ bool Backup::on_message(const Message& message) {
   const auto* cut = std::get_if<Cut>(&message.body);
   if (cut == nullptr) return false;
   cut_ = *cut;
+  if (cut->last != 0) {
+    inherited_.emplace(replica_.client_side, replica_.settings.max_connections);
+    replica_.switchover.pause(replica_.clocks.now);
+  }
   // A quick join and a takeover can both come before the first heartbeat.
   replica_.service_clock.follow(cut->stamp_ns, replica_.clocks.now);
   install_if_whole();
@@ -59,12 +74,23 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
   Duration deaf_for = heartbeat.unheard_ms * 1ms - 2 * replica_.settings.heartbeat;
   heard_at_ = std::max(heard_at_, replica_.clocks.awake - std::max(deaf_for, Duration{}));
   heartbeat_ = heartbeat;
+  if (!turn_is_wanted()) turn_unwanted_at_ = replica_.clocks.now;
+  // In periodic mode the guest doesn't run, so this is all the sign of a new primary there is.
+  if (replica_.settings.mode == Mode::kPeriodic) note_turn_is_over();
   replica_.service_clock.follow(heartbeat.stamp_ns, replica_.clocks.now);
   replica_.client_side.probe_witness();
   send(Echo{.heartbeat_sent_ns = heartbeat.sent_ns,
             .stale_bytes = replica_.machine.stale_image_bytes(),
             .restoration_needed = replica_.seat->restoration_needed(),
-            .reaches_clients = replica_.client_side.witness_answers()});
+            .reaches_clients = replica_.client_side.witness_answers(),
+            .asks_for_turn = replica_.switchover.asked(),
+            .ready_for_turn = ready_for_turn(),
+            .leaving = ready_to_leave()});
+}
+
+void Backup::on_guest_consumed(const wire::Consumed& consumed) {
+  note_turn_is_over();
+  send(consumed);
 }
 
 void Backup::on_guest_parked() {
@@ -80,6 +106,7 @@ void Backup::on_image(ImageEvent event, uint64_t checkpoint) {
   }
   if (event != ImageEvent::kInstalled) return;
   installing_ = false;
+  if (inherited_ && !cut_) return;
   // In periodic mode the guest only ever runs as the primary.
   if (replica_.settings.mode == Mode::kLockstep) guest_.resume();
 }
@@ -125,16 +152,19 @@ void Backup::keep_seat() {
   const Record& record = seat.record();
   if (seat.swapping()) return;
   if (record.primary == replica_.self) {
-    if (installing_) return;
-    replica_.primary_heard_at = replica_.clocks.now - (replica_.clocks.awake - heard_at_);
-    return become(RoleName::kPrimary,
-                  fmt::format("Taking over in epoch {}: {}.", record.epoch, record.reason));
+    if (!installing_) take_over();
+    return;
   }
   if (record.epoch != epoch_ || record.primary != primary_ || (record.backup && !enrolled())) {
     return become(RoleName::kSpare, fmt::format("Dropped from the pair: {}.", record.reason));
   }
 
   std::optional<std::string> why = doubt();
+  if (handed_over_ && !why && agreeing_ && ready_for_turn()) {
+    send(Withdraw{});
+    agreeing_ = false;
+    return seat.swap(seat.exchanged());
+  }
   if (!why && agreeing_) {
     // The primary's word that the record names us is only a reason to go and look.
     if (heartbeat_.enrolled != 0 && !enrolled()) {
@@ -157,10 +187,23 @@ void Backup::keep_seat() {
   seat.swap({record.lineage, record.restoration, epoch_ + 1, replica_.self, std::nullopt, reason});
 }
 
+void Backup::take_over() {
+  const Record& record = replica_.seat->record();
+  if (record.backup && handed_over_) {
+    replica_.turn.emplace(Turn{link_lost_, std::move(inherited_)});
+  } else {
+    replica_.switchover.fail(record.reason);
+    replica_.primary_heard_at = replica_.clocks.now - (replica_.clocks.awake - heard_at_);
+  }
+  become(RoleName::kPrimary,
+         fmt::format("Taking over in epoch {}: {}.", record.epoch, record.reason));
+}
+
 Time Backup::advance() {
   guest_.pump();
   keep_seat();
-  replica_.seat->advance(replica_.settings.touch_interval);
+  replica_.seat->advance(turn_is_wanted() ? kTouchEveryBeforeTurn
+                                          : replica_.settings.touch_interval);
   return replica_.clocks.now + replica_.settings.heartbeat * 3 / 2;
 }
 

@@ -8,12 +8,16 @@ namespace abreast::replica {
 
 class Backup : public Role {
  public:
-  // The link is up, the primary has sent its Welcome, and the guest is in its first park.
+  // The link is up, the primary has sent its Welcome, and the guest is in its first park. Or this
+  // replica has just handed over, and its guest is parked at the last cut.
   explicit Backup(Replica& replica);
 
   Time advance() override;
+  bool wants_packets() override { return !handed_over_; }
+  void on_packet(const wire::MacAddress& next_hop, const wire::Packet& packet,
+                 Duration waited) override;
   void on_guest_output(const Output& output) override { send(output); }
-  void on_guest_consumed(const wire::Consumed& consumed) override { send(consumed); }
+  void on_guest_consumed(const wire::Consumed& consumed) override;
   void on_guest_parked() override;
   void on_guest_lost(const std::string& how) override;
   void on_guest_unlike_twin(const std::string& why) override { unlike_twin_ = why; }
@@ -29,6 +33,17 @@ class Backup : public Role {
   void keep_seat();
   bool enrolled() const { return replica_.seat->record().backup == replica_.self; }
   std::optional<std::string> doubt() const;
+  void take_over();
+
+  // In backup_switchover.cc.
+  void carry_on(const Turn& turn);
+  void note_turn_is_over() {
+    if (!inherited_) replica_.switchover.finish(replica_.clocks.now);
+  }
+  bool turn_is_wanted() const;
+  bool ready_for_turn() const;
+  bool ready_to_leave() const;
+  bool on_last_words(const Message& message);
 
   Guest& guest_;
   const uint64_t epoch_;
@@ -48,6 +63,14 @@ class Backup : public Role {
 
   uint64_t confirmed_ = 0;
   bool installing_ = false;
+
+  Time turn_unwanted_at_{};
+  // From a switchover's last cut on: what it will be the primary with.
+  std::optional<lockstep::Comparator> inherited_;
+  bool handed_over_ = false;
+  // Clients' packets may come here for a while after this replica has handed over.
+  Time turned_at_ = Time::min();
+  Time relayed_at_ = Time::min();
 };
 
 }  // namespace abreast::replica

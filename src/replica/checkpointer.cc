@@ -19,15 +19,23 @@ struct Kept {
 }  // namespace
 
 Checkpointer::Checkpointer(Replica& replica, Batcher& batcher, Comparator& comparator, Peer& peer,
-                           Counts& counts)
+                           Counts& counts, Start start)
     : replica_(replica),
       batcher_(batcher),
       comparator_(comparator),
       peer_(peer),
       counts_(counts),
       policy_(replica.settings.checkpoint_spacing) {
-  replica.machine.start_sending_image(peer.epoch());
-  replica.machine.prepare_cut();
+  if (start == Start::kCopying) {
+    replica.machine.start_sending_image(peer.epoch());
+    replica.machine.prepare_cut();
+    return;
+  }
+  replica.machine.turn_image(peer.epoch());
+  last_cut_ = last_confirmed_ = 1;
+  if (replica.settings.mode == Mode::kLockstep) batcher.start_mirroring();
+  comparator.consumed(kPrimary, replica.guest->consumed());
+  commit(batcher.mirroring() ? Comparator::Mode::kCompare : Comparator::Mode::kHold);
 }
 
 Time Checkpointer::advance() {
@@ -50,10 +58,10 @@ Time Checkpointer::advance() {
   return Time::max();
 }
 
-void Checkpointer::cut(const wire::Batch& batch) {
+void Checkpointer::cut(const wire::Batch& batch, bool last) {
   step_ = Step::kParking;
   requested_ = false;
-  cut_ = {batch.number, batch.stamp_ns};
+  cut_ = {batch.number, batch.stamp_ns, last};
   cut_at_ = replica_.clocks.now;
   cut_awake_ = replica_.clocks.awake;
   if (!holding_since_) holding_since_ = replica_.clocks.awake;
@@ -102,7 +110,7 @@ void Checkpointer::on_image(ImageEvent event) {
   if (event == ImageEvent::kReadyToCut) step_ = Step::kReady;
   if (event == ImageEvent::kOutrun) outrun_ = true;
   if (event == ImageEvent::kCrowdsOutInput) crowds_out_input_ = true;
-  if (event == ImageEvent::kCaptured) resume_guest();
+  if (event == ImageEvent::kCaptured) on_captured();
 }
 
 bool Checkpointer::on_confirm(uint64_t checkpoint) {
@@ -119,7 +127,7 @@ bool Checkpointer::on_confirm(uint64_t checkpoint) {
 void Checkpointer::abandon() {
   batcher_.stop_mirroring();
   commit(Comparator::Mode::kAlone);
-  if (capturing_) resume_guest();
+  if (replica_.guest->parked()) resume_guest();
 }
 
 void Checkpointer::commit(Comparator::Mode mode) {
@@ -139,8 +147,12 @@ void Checkpointer::commit(Comparator::Mode mode) {
   after_cut_.clear();
 }
 
-void Checkpointer::resume_guest() {
+void Checkpointer::on_captured() {
   capturing_ = false;
+  if (cut_.last == 0) resume_guest();
+}
+
+void Checkpointer::resume_guest() {
   counts_.paused.add(replica_.clocks.now - cut_at_);
   batcher_.guest_resumed();
   replica_.guest->resume();

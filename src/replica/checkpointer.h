@@ -28,16 +28,28 @@ class Checkpointer {
     Histogram waited;  // from cuts until their confirmations
   };
 
-  // Starts to copy the image to `peer`. All of these must outlive it.
+  enum class Start {
+    kCopying,  // the whole image, to a joiner
+    kEqual,    // after a switchover: as if its last checkpoint had been the first
+  };
+
+  // All of these must outlive it.
   Checkpointer(Replica& replica, Batcher& batcher, lockstep::Comparator& comparator, Peer& peer,
-               Counts& counts);
+               Counts& counts, Start start);
 
   // Begins a checkpoint if one is needed and allowed. Says when to call again at the latest.
   Time advance();
   // An operator wants one more checkpoint, whose cut is yet to be made.
   void request() { requested_ = true; }
   bool wants_cut() const { return step_ == Step::kReady; }
-  void cut(const wire::Batch& batch);
+  // After the `last` one the guest stays parked, until abandon().
+  void cut(const wire::Batch& batch, bool last);
+  // The last one is confirmed, and neither guest will change again.
+  bool stands_still() const { return cut_.last != 0 && step_ == Step::kIdle && !capturing_; }
+  // For how long it has, counting from when the guest reached the cut.
+  Duration still_for() const {
+    return stands_still() ? replica_.clocks.awake - consumed_at_ : Duration{};
+  }
 
   void on_guest_output(const Output& output);
   void on_guest_consumed(uint64_t batch);
@@ -68,6 +80,7 @@ class Checkpointer {
   enum class Step { kIdle, kPreparing, kReady, kParking, kConfirming };
 
   void commit(lockstep::Comparator::Mode mode);
+  void on_captured();
   void resume_guest();
 
   Replica& replica_;

@@ -48,6 +48,7 @@ class Machine {
   virtual void speak_until(Time deadline) = 0;
   virtual bool has_room_for_frames() = 0;
   virtual void send_frame(Bytes frame, uint32_t flow) = 0;
+  virtual bool frames_have_left() = 0;  // or have been dropped
   // For frames that don't speak for the service, and so need no deadline.
   virtual void send_probe(Bytes frame) = 0;
 
@@ -66,6 +67,10 @@ class Machine {
   virtual void review_image() = 0;   // a hint: the guest has parked at a cut
   virtual void install_image() = 0;  // the guest is parked; leads to kInstalled
   virtual size_t stale_image_bytes() = 0;
+
+  // After a switchover's last checkpoint, with the guest still parked: the sender becomes the
+  // receiver, or the other way round, as if checkpoint 1 of `epoch` had just been installed.
+  virtual void turn_image(uint64_t epoch) = 0;
 
   // The arbiter. A reply may never come.
   virtual void ask_arbiter(const ArbiterRequest& request) = 0;

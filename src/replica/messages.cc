@@ -1,5 +1,7 @@
 #include "replica/messages.h"
 
+#include <fmt/core.h>
+
 #include "replica/record_json.h"
 
 namespace abreast::replica {
@@ -23,7 +25,8 @@ constexpr bool kIsOneOf = (std::is_same_v<T, Others> || ...);
 
 template <typename T>
 void send_body(Machine& machine, Bytes envelope, const T& body) {
-  Channel channel = kIsOneOf<T, Heartbeat, Echo, Withdraw> ? Channel::kControl : Channel::kStream;
+  Channel channel =
+      kIsOneOf<T, Heartbeat, Echo, Withdraw, Turned> ? Channel::kControl : Channel::kStream;
   if constexpr (kIsOneOf<T, Welcome, Hello>) {
     std::string text = nlohmann::json(body).dump();
     machine.send(channel, {envelope, Buffer(text.begin(), text.end())});
@@ -31,6 +34,10 @@ void send_body(Machine& machine, Bytes envelope, const T& body) {
     machine.send(channel, {envelope, body.bytes});
   } else if constexpr (kIsOneOf<T, Offsets>) {
     machine.send(channel, {envelope, bytes_of_all(body.offsets)});
+  } else if constexpr (kIsOneOf<T, Summaries>) {
+    machine.send(channel, {envelope, bytes_of_all(body.summaries)});
+  } else if constexpr (kIsOneOf<T, Relay>) {
+    machine.send(channel, {envelope, body.next_hop, body.packet});
   } else if constexpr (kIsOneOf<T, Output>) {
     machine.send(channel, {envelope, bytes_of(body.report), body.payload});
   } else if constexpr (std::is_empty_v<T>) {
@@ -40,6 +47,14 @@ void send_body(Machine& machine, Bytes envelope, const T& body) {
   }
 }
 
+template <typename T, typename Item>
+std::optional<T> decode_list(Reader reader) {
+  std::vector<Item> items;
+  items.reserve(reader.rest().size() / sizeof(Item));
+  while (auto item = reader.take<Item>()) items.push_back(*item);
+  return reader.done() ? std::optional(T{std::move(items)}) : std::nullopt;
+}
+
 template <typename T>
 std::optional<T> decode_body(Reader reader) {
   if constexpr (kIsOneOf<T, Welcome, Hello>) {
@@ -47,9 +62,12 @@ std::optional<T> decode_body(Reader reader) {
   } else if constexpr (kIsOneOf<T, Input>) {
     return Input{reader.rest()};
   } else if constexpr (kIsOneOf<T, Offsets>) {
-    Offsets body;
-    while (auto offset = reader.take<lockstep::Offset>()) body.offsets.push_back(*offset);
-    return reader.done() ? std::optional(std::move(body)) : std::nullopt;
+    return decode_list<T, lockstep::Offset>(reader);
+  } else if constexpr (kIsOneOf<T, Summaries>) {
+    return decode_list<T, lockstep::Summary>(reader);
+  } else if constexpr (kIsOneOf<T, Relay>) {
+    auto next_hop = reader.take<wire::MacAddress>();
+    return next_hop ? std::optional(Relay{*next_hop, reader.rest()}) : std::nullopt;
   } else if constexpr (kIsOneOf<T, Output>) {
     auto report = reader.take<lockstep::Report>();
     if (!report || report->window_shift > wire::kMaxWindowShift) return std::nullopt;
@@ -93,6 +111,14 @@ std::optional<Message> decode_message(Bytes bytes) {
   auto envelope = reader.take<Envelope>();
   if (!envelope || envelope->version != kLinkVersion) return std::nullopt;
   return decode_kind(*envelope, reader);
+}
+
+std::optional<std::string> version_mismatch(Bytes bytes) {
+  uint32_t version = Reader(bytes).take<uint32_t>().value_or(kLinkVersion);
+  if (version == kLinkVersion) return std::nullopt;
+  return fmt::format(
+      "its abreast speaks version {} of the link's messages, and this one version {}", version,
+      kLinkVersion);
 }
 
 }  // namespace abreast::replica

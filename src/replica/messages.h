@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "lockstep/rewriter.h"
+#include "lockstep/summary.h"
 #include "replica/history.h"
 #include "replica/machine.h"
 #include "replica/settings.h"
@@ -34,7 +35,8 @@ struct Heartbeat {
   Sickness sickness = Sickness::kNone;
   uint8_t enrolled = 0;     // the record names the backup
   uint16_t unheard_ms = 0;  // since the primary last had a vote from the backup
-  uint8_t unused[4] = {};
+  uint8_t hands_over = 0;   // a switchover is wanted, or under way
+  uint8_t unused[3] = {};
 };
 
 // A wire::Batch, and then for each packet a wire::InPacket and the packet.
@@ -50,6 +52,27 @@ struct Offsets {
 struct Cut {
   uint64_t batch = 0;
   int64_t stamp_ns = 0;
+  uint8_t last = 0;  // a switchover's: the guests stay parked
+  uint8_t unused[7] = {};
+};
+
+// These two follow the last checkpoint's confirmation.
+struct Summaries {
+  std::vector<lockstep::Summary> summaries;
+};
+
+// It has sent them all, and will neither take input nor speak again in this epoch.
+struct Yield {};
+
+// The new primary's first message: the record with the places exchanged has been written.
+struct Turned {
+  int64_t version = 0;
+};
+
+// From a replica that has yielded, and then as the backup: a client's packet, checked already.
+struct Relay {
+  wire::MacAddress next_hop{};
+  Bytes packet;
 };
 
 // From the backup.
@@ -66,7 +89,10 @@ struct Echo {
   // restored this many times.
   uint64_t restoration_needed = 0;
   uint8_t reaches_clients = 0;
-  uint8_t unused[7] = {};
+  uint8_t asks_for_turn = 0;   // its operator wants a switchover
+  uint8_t ready_for_turn = 0;  // one is wanted, and the arbiter has just answered it
+  uint8_t leaving = 0;         // it wants to be dropped
+  uint8_t unused[4] = {};
 };
 
 struct Output {
@@ -81,7 +107,7 @@ struct Confirm {};
 struct Withdraw {};
 
 using Body = std::variant<Welcome, Heartbeat, Input, Offsets, Cut, Hello, Echo, Output,
-                          wire::Consumed, Confirm, Withdraw>;
+                          wire::Consumed, Confirm, Withdraw, Summaries, Yield, Turned, Relay>;
 
 struct Message {
   uint64_t epoch = 0;
@@ -90,12 +116,15 @@ struct Message {
 };
 
 // Rises whenever any message changes, those of the image included.
-inline constexpr uint32_t kLinkVersion = 6;
+inline constexpr uint32_t kLinkVersion = 7;
 inline constexpr size_t kMaxOffsetsInMessage = 32768;
+inline constexpr size_t kMaxSummariesInMessage = 1024;
 
 void send_message(Machine& machine, const Message& message);
 
 // Gives nothing if it is malformed or of another version. Views in it point into `bytes`.
 std::optional<Message> decode_message(Bytes bytes);
+// Says so, if the message is of another version. That always comes first, and always will.
+std::optional<std::string> version_mismatch(Bytes bytes);
 
 }  // namespace abreast::replica

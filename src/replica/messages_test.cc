@@ -22,8 +22,11 @@ TEST(Messages, EveryKindComesBackAsItWasSent) {
 
 TEST(Messages, WrongLengthIsRefused) {
   for (const Body& body : support::sample_bodies()) {
-    // These two end in bytes of any length.
-    if (std::holds_alternative<Input>(body) || std::holds_alternative<Output>(body)) continue;
+    // These end in bytes of any length.
+    if (std::holds_alternative<Input>(body) || std::holds_alternative<Output>(body) ||
+        std::holds_alternative<Relay>(body)) {
+      continue;
+    }
     Buffer bytes = encode({4, 9, body});
     EXPECT_FALSE(decode_message(Bytes(bytes).first(bytes.size() - 1))) << body.index();
     bytes.push_back(1);
@@ -34,7 +37,7 @@ TEST(Messages, WrongLengthIsRefused) {
 TEST(Messages, AnotherVersionOrAnUnknownKindIsRefused) {
   for (size_t at : {0, 4}) {
     Buffer bytes = encode({4, 9, Withdraw{}});
-    ++bytes[at];
+    bytes[at] += std::variant_size_v<Body>;
     EXPECT_FALSE(decode_message(bytes));
   }
 }

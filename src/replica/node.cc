@@ -1,5 +1,7 @@
 #include "replica/node.h"
 
+#include <fmt/core.h>
+
 #include "replica/backup.h"
 #include "replica/primary.h"
 #include "replica/spare.h"
@@ -8,6 +10,10 @@ namespace abreast::replica {
 
 // A driver comes round at least every other heartbeat, unless it was kept from running.
 constexpr int kHeartbeatsInLongestStep = 2;
+constexpr Duration kSwitchoverBeginsWithin = 2s;
+constexpr const char* kWaitingToLeave =
+    "Asked to stop, but the service can't do without this replica yet: it will end once another "
+    "serves alone. SIGKILL ends it at once, with whatever state only it has.";
 
 Node::Node(Machine& machine, Settings settings, Time now) : replica_(machine, std::move(settings)) {
   replica_.clocks = {now, now};
@@ -19,7 +25,10 @@ void Node::set_time(Time now) {
 }
 
 Time Node::advance() {
+  if (!replica_.relayed.empty()) take_relayed();
+  if (replica_.leaving || replica_.switchover.asked()) keep_switchover();
   Time next = role_->advance();
+  if (!replica_.relayed.empty() && role_->wants_packets()) next = replica_.clocks.now;
   if (!role_->successor()) return next;
   change_role();
   return replica_.clocks.now;
@@ -28,6 +37,7 @@ Time Node::advance() {
 void Node::change_role() {
   std::optional<RoleName> successor = role_->successor();
   if (!successor) return;
+  note_history();
   role_.reset();
   switch (*successor) {
     case RoleName::kSpare:
@@ -40,6 +50,53 @@ void Node::change_role() {
       role_ = std::make_unique<Primary>(replica_);
       break;
   }
+  replica_.turn.reset();
+}
+
+void Node::note_history() {
+  if (!replica_.seat) return;
+  note_record(replica_.history, replica_.seat->record(), unix_ms(replica_.machine));
+}
+
+void Node::take_relayed() {
+  while (!replica_.relayed.empty() && role_->wants_packets()) {
+    auto [next_hop, bytes] = replica_.relayed.take();
+    auto packet = wire::parse_packet(bytes);
+    if (packet && packet->segment.destination == replica_.settings.service_address) {
+      role_->on_packet(next_hop, *packet, {});
+    }
+  }
+}
+
+void Node::keep_switchover() {
+  Switchover& switchover = replica_.switchover;
+  if (switchover.asked() &&
+      switchover.in_state_for(replica_.clocks.now) > kSwitchoverBeginsWithin) {
+    switchover.fail(
+        "the backup was not ready: it must be hearing from the arbiter, and from the witness");
+  }
+  if (!replica_.leaving || switchover.under_way() || !replica_.seat) return;
+  const Record& record = replica_.seat->record();
+  if (record.primary == replica_.self && record.backup) request_switchover();
+}
+
+std::optional<std::string> Node::request_switchover() {
+  if (replica_.switchover.under_way()) return "A switchover is under way already.";
+  Status now = status();
+  if (now.is_protected) {
+    replica_.switchover.ask(replica_.clocks.now);
+    return std::nullopt;
+  }
+  if (now.role == "spare") return "This machine is not in the pair.";
+  bool has_backup = now.record && now.record->backup;
+  return fmt::format("The pair is not protected{}.{}{}", has_backup ? "" : ": it has no backup",
+                     now.note.empty() ? "" : " ", now.note);
+}
+
+void Node::leave() {
+  if (std::exchange(replica_.leaving, true)) return;
+  bool at_once = role_->may_end() || status().is_protected;
+  replica_.machine.log(at_once ? "Asked to stop." : kWaitingToLeave);
 }
 
 void Node::on_frame(Bytes bytes, bool checksum_trusted, Duration waited) {
@@ -89,8 +146,17 @@ void Node::on_link_down(const std::string& reason) { role_->on_link_down(reason)
 
 void Node::on_message(Bytes bytes) {
   auto message = decode_message(bytes);
+  if (const auto* relay = message ? std::get_if<Relay>(&message->body) : nullptr) {
+    return replica_.relayed.push(relay->next_hop, relay->packet);
+  }
   if (!message || !role_->on_message(*message)) {
-    role_->on_link_down("it sent a message that made no sense");
+    std::optional<std::string> mismatch = version_mismatch(bytes);
+    // Only a replica without state may give up: any other is better off just dropping the link.
+    if (mismatch && !replica_.seat) {
+      return replica_.machine.fail(
+          fmt::format("This machine cannot join the primary: {}.", *mismatch));
+    }
+    role_->on_link_down(mismatch.value_or("it sent a message that made no sense"));
   }
   change_role();
 }
@@ -99,8 +165,7 @@ void Node::on_image(ImageEvent event, uint64_t checkpoint) { role_->on_image(eve
 
 void Node::on_arbiter_reply(const ArbiterReply& reply) {
   role_->on_arbiter_reply(reply);
-  if (replica_.seat)
-    note_record(replica_.history, replica_.seat->record(), unix_ms(replica_.machine));
+  note_history();
   change_role();
 }
 
@@ -120,6 +185,7 @@ Status Node::status() const {
     status.arbiter_silent_for = replica_.clocks.now - replica_.seat->vouched_at();
   }
   role_->describe(status);
+  if (replica_.leaving && !status.is_protected) status.note = kWaitingToLeave;
   if (replica_.seat && replica_.seat->trust() != Seat::Trust::kSound) {
     status.is_protected = false;
     status.record_lost = true;

@@ -20,7 +20,7 @@ class Node {
   Time advance();
 
   // While this is false, frames should be left unread: that is how input is pushed back.
-  bool wants_frames() { return role_->wants_packets(); }
+  bool wants_frames() { return role_->wants_packets() && replica_.relayed.empty(); }
   // `waited` is how long ago it reached this machine.
   void on_frame(Bytes frame, bool checksum_trusted, Duration waited = {});
 
@@ -47,12 +47,23 @@ class Node {
   bool restore_record();
   // An operator wants a checkpoint. False unless this is a primary that has a peer to send it to.
   bool request_checkpoint() { return role_->request_checkpoint(); }
+  // An operator wants primary and backup to exchange roles. Says why not, if they can't now.
+  std::optional<std::string> request_switchover();
+  const Switchover& switchover() const { return replica_.switchover; }
+  // An operator wants this process to end. A primary hands over, once it has a backup to hand over
+  // to. A backup has itself dropped. Until may_end(), the replica does all that it would have done.
+  void leave();
+  bool may_end() const { return replica_.leaving && role_->may_end(); }
+
   Status status() const;
   const History& history() const { return replica_.history; }
   const Miscompares& miscompares() const { return replica_.miscompares; }
 
  private:
   void change_role();
+  void note_history();
+  void take_relayed();
+  void keep_switchover();
 
   Replica replica_;
   std::unique_ptr<Role> role_;

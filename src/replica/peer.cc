@@ -14,6 +14,15 @@ Peer::Peer(Replica& replica)
                   replica.machine.guest_fingerprint(), replica.settings.mode, replica.history});
 }
 
+Peer::Peer(Replica& replica, Member member)
+    : replica_(replica),
+      epoch_(replica.seat->record().epoch),
+      member_(std::move(member)),
+      voted_at_(replica.clocks.awake),
+      lag_noted_at_(replica.clocks.awake) {
+  send(0, Turned{replica.seat->version()});
+}
+
 void Peer::send(uint64_t checkpoint, Body body) const {
   if (!lost_) send_message(replica_.machine, {epoch_, checkpoint, std::move(body)});
 }
@@ -40,7 +49,7 @@ void Peer::lose(const std::string& reason) {
   vote_until_ = Time::min();
 }
 
-Time Peer::beat(uint64_t checkpoint, Sickness sickness) {
+Time Peer::beat(uint64_t checkpoint, Sickness sickness, bool hands_over) {
   Time now = replica_.clocks.now;
   if (now < next_beat_ && sickness == told_sickness_) return next_beat_;
   next_beat_ = now + replica_.settings.heartbeat;
@@ -51,7 +60,8 @@ Time Peer::beat(uint64_t checkpoint, Sickness sickness) {
                                .stamp_ns = replica_.service_clock.stamp(now),
                                .sickness = sickness,
                                .enrolled = replica_.seat->record().backup == member_,
-                               .unheard_ms = static_cast<uint16_t>(unheard / 1ms)});
+                               .unheard_ms = static_cast<uint16_t>(unheard / 1ms),
+                               .hands_over = hands_over});
   }
   return next_beat_;
 }
@@ -64,7 +74,8 @@ void Peer::note_lag(Duration lag) {
 
 std::optional<std::string> Peer::fault() const {
   const Settings& settings = replica_.settings;
-  if (lost_) return lost_;
+  if (echo_.leaving != 0) return "the backup was asked to stop";
+  if (lost_) return "the link to the backup was lost: " + *lost_;
   if (replica_.clocks.awake > voted_at_ + (member_ ? settings.peer_timeout : kHelloWithin)) {
     return "the backup was silent";
   }

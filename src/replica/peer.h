@@ -9,6 +9,8 @@ class Peer {
  public:
   // Sends the Welcome.
   explicit Peer(Replica& replica);
+  // The old primary, after a switchover. Sends Turned.
+  Peer(Replica& replica, Member member);
 
   uint64_t epoch() const { return epoch_; }
   // Known once it has said hello.
@@ -21,10 +23,10 @@ class Peer {
   void withdraw() { vote_until_ = Time::min(); }
   // It has gone for good, though the record may name it still.
   void lose(const std::string& reason);
-  bool lost() const { return lost_.has_value(); }
+  const std::optional<std::string>& lost() const { return lost_; }
 
   // Sends a heartbeat if one is due, and says when the next is.
-  Time beat(uint64_t checkpoint, Sickness sickness);
+  Time beat(uint64_t checkpoint, Sickness sickness, bool hands_over);
   void note_lag(Duration lag);
 
   // Counted from when a heartbeat left here, so an echo that lay in a queue is worth nothing.

@@ -1,4 +1,5 @@
-// The primary's data path. Its dealings with the record and its backup are in primary_seat.cc.
+// The primary's data path. Its dealings with the record and its backup are in primary_seat.cc,
+// and its part in a switchover in primary_switchover.cc.
 #include "replica/primary.h"
 
 #include <fmt/core.h>
@@ -14,6 +15,11 @@ constexpr Duration kSlowedTick = 500ms;
 constexpr Duration kRetrySendingAfter = 100us;
 constexpr Duration kTouchEveryAlone = 100ms;
 
+lockstep::Comparator first_comparator(Replica& replica) {
+  if (replica.turn && replica.turn->comparator) return std::move(*replica.turn->comparator);
+  return {replica.client_side, replica.settings.max_connections};
+}
+
 }  // namespace
 
 Primary::Primary(Replica& replica)
@@ -21,11 +27,11 @@ Primary::Primary(Replica& replica)
       guest_(*replica.guest),
       seat_(*replica.seat),
       batcher_(replica),
-      comparator_(replica.client_side, replica.settings.max_connections),
+      comparator_(first_comparator(replica)),
       first_batch_(guest_.last_fed() + 1),
       founding_(seat_.record().epoch == 0),
       has_listened_(!founding_) {
-  replica.machine.hang_up();
+  replica.turn ? inherit(*replica.turn) : replica.machine.hang_up();
   guest_.set_waits_at_cuts(false);
   if (guest_.parked()) guest_.resume();
   if (!founding_) {
@@ -46,7 +52,11 @@ Time Primary::advance() {
 
   Time next = clocks.now + replica_.settings.heartbeat;
   Sickness sick = sickness();
-  if (peer_) next = peer_->beat(checkpointer_ ? checkpointer_->last_cut() : 0, sick);
+  bool paused = handover_ != Handover::kNone;
+  if (peer_) {
+    next = peer_->beat(checkpointer_ ? checkpointer_->last_cut() : 0, sick,
+                       paused || wants_to_hand_over());
+  }
   if (peer_ && clients.has_vote()) {
     clients.probe_witness();
   } else {
@@ -59,15 +69,17 @@ Time Primary::advance() {
 
   if (!comparator_.divergences().empty()) note_miscompares();
   troubles_.advance();
-  bool may_checkpoint = checkpointer_ && sick == Sickness::kNone && !seat_.swapping();
+  bool may_checkpoint = checkpointer_ && sick == Sickness::kNone && !seat_.swapping() && !paused;
+  if (may_checkpoint && may_hand_over()) checkpointer_->request();
   if (may_checkpoint) next = std::min(next, checkpointer_->advance());
   if (first_batch_due_) {
     // What a promoted guest sends again must not fall into the moment before the vote is in.
-    first_batch_due_ = !founding_ && !clients.has_vote() && !replica_.settings.pause_when_alone;
-    if (!first_batch_due_) issue_batch(wire::Batch::kResend);
+    // Nor may input reach an old primary before it knows that it is the backup.
+    bool needs_joiner = replica_.settings.pause_when_alone && !seat_.record().backup;
+    first_batch_due_ = !founding_ && !clients.has_vote() && !needs_joiner;
+    if (!first_batch_due_) issue_batch(first_batch_flags_);
   } else if (may_checkpoint && checkpointer_->wants_cut() && !troubles_.delays_cut()) {
-    troubles_.guard(guest_.last_fed() + 1);
-    issue_batch(wire::Batch::kCut);
+    cut();
   } else if (!batcher_.empty() || (takes_input() && clocks.now >= next_tick())) {
     issue_batch(0);
   }
@@ -77,6 +89,10 @@ Time Primary::advance() {
     comparator_.release(clocks.now);
     if (takeover_ && started()) takeover_->serving(clocks.now, clients.resets_sent());
     if (comparator_.has_output()) next = std::min(next, clocks.now + kRetrySendingAfter);
+  }
+  if (handover_ == Handover::kDraining) {
+    yield_if_drained();
+    next = std::min(next, clocks.now + kRetrySendingAfter);
   }
   return next;
 }
@@ -100,7 +116,7 @@ void Primary::note_miscompares() {
 // Without a vote the guest gets no batches, so its connections can't time out during an outage.
 bool Primary::takes_input() const {
   return replica_.client_side.has_vote() && !first_batch_due_ && batcher_.has_room() &&
-         held_bytes() < kMaxHeldBytes && !throttled();
+         held_bytes() < kMaxHeldBytes && !throttled() && handover_ == Handover::kNone;
 }
 
 // A guest without input changes nothing, so the link can catch up with a burst. This counts as lag,
@@ -119,20 +135,32 @@ Time Primary::next_tick() const {
 }
 
 bool Primary::wants_packets() {
-  bool wants = takes_input() && !batcher_.full();
+  bool wants = (takes_input() && !batcher_.full()) || handover_ == Handover::kYielded;
   if (!wants) replica_.client_side.excuse_witness();
   return wants;
 }
 
 void Primary::on_packet(const wire::MacAddress& next_hop, const wire::Packet& packet,
                         Duration waited) {
+  if (handover_ == Handover::kYielded) [[unlikely]] {
+    return peer_->send(0, Relay{next_hop, packet.bytes});
+  }
   batcher_.add(next_hop, packet, waited);
 }
 
 void Primary::issue_batch(uint8_t flags) {
   auto [header, bytes] = batcher_.issue(flags);
   if (batcher_.mirroring()) peer_->send(checkpointer_->last_cut(), Input{bytes});
-  if ((flags & wire::Batch::kCut) != 0) checkpointer_->cut(header);
+  if ((flags & wire::Batch::kCut) != 0) checkpointer_->cut(header, handover_ != Handover::kNone);
+}
+
+void Primary::cut() {
+  if (may_hand_over()) {
+    handover_ = Handover::kDraining;
+    replica_.switchover.pause(replica_.clocks.now);
+  }
+  troubles_.guard(guest_.last_fed() + 1);
+  issue_batch(wire::Batch::kCut);
 }
 
 void Primary::on_guest_output(const Output& output) {
@@ -144,6 +172,7 @@ void Primary::on_guest_output(const Output& output) {
 
 void Primary::on_guest_consumed(const wire::Consumed& consumed) {
   has_listened_ |= consumed.not_listening == 0;
+  if (consumed.batch == first_batch_) replica_.switchover.finish(replica_.clocks.now);
   troubles_.primary_consumed(consumed);
   batcher_.primary_consumed(consumed.batch);
   if (checkpointer_) return checkpointer_->on_guest_consumed(consumed.batch);
@@ -163,11 +192,17 @@ void Primary::on_guest_lost(const std::string& how) {
 }
 
 bool Primary::on_message(const Message& message) {
-  if (!peer_ || peer_->lost() || message.epoch != peer_->epoch()) return false;
+  if (!peer_ || peer_->lost()) return false;
+  if (message.epoch != peer_->epoch()) {
+    if (const auto* turned = std::get_if<Turned>(&message.body)) return on_turned(*turned);
+    // The old primary's heartbeats go on until it hears of the switchover.
+    return message.epoch + 1 == peer_->epoch() && std::holds_alternative<Heartbeat>(message.body);
+  }
   if (const auto* hello = std::get_if<Hello>(&message.body)) {
     if (!peer_->on_hello(*hello)) return false;
     replica_.machine.log(fmt::format("Copying the guest to {}.", hello->member.name));
-    checkpointer_.emplace(replica_, batcher_, comparator_, *peer_, counts_);
+    checkpointer_.emplace(replica_, batcher_, comparator_, *peer_, counts_,
+                          Checkpointer::Start::kCopying);
     return true;
   }
   if (!checkpointer_) return false;
@@ -215,11 +250,20 @@ bool Primary::request_checkpoint() {
   return checkpointer_.has_value();
 }
 
+bool Primary::is_protected() const {
+  return serving() && seat_.record().backup && !seat_.swapping() && !peer_fault() &&
+         sickness() == Sickness::kNone;
+}
+
+// Without a backup by design, it has nobody to wait for.
+bool Primary::may_end() const {
+  return replica_.settings.mode == Mode::kSolo || (seat_.record().epoch == 0 && !seat_.swapping());
+}
+
 void Primary::describe(Status& status) const {
   status.role = "primary";
-  status.serving = replica_.client_side.has_vote() && started() && has_listened_;
-  status.is_protected = status.serving && seat_.record().backup && !seat_.swapping() &&
-                        !peer_fault() && sickness() == Sickness::kNone;
+  status.serving = serving();
+  status.is_protected = is_protected();
   status.wants_backup = replica_.settings.mode != Mode::kSolo && !founding_ &&
                         !seat_.record().backup && seat_.trust() == Seat::Trust::kSound;
   status.note = seat_.record().backup ? "" : note_;

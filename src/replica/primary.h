@@ -26,13 +26,17 @@ class Primary : public Role {
   bool on_message(const Message& message) override;
   void on_image(ImageEvent event, uint64_t checkpoint) override;
   bool request_checkpoint() override;
+  bool may_end() const override;
   void describe(Status& status) const override;
 
  private:
+  enum class Handover { kNone, kDraining, kYielded };
+
   bool takes_input() const;
   bool throttled() const;
   Time next_tick() const;
   void issue_batch(uint8_t flags);
+  void cut();
   size_t held_bytes() const;
   void note_miscompares();
 
@@ -45,6 +49,15 @@ class Primary : public Role {
   Sickness sickness() const;
   Time vote_until() const;
   bool started() const { return guest_.consumed() >= first_batch_; }
+  bool serving() const { return replica_.client_side.has_vote() && started() && has_listened_; }
+  bool is_protected() const;
+
+  void inherit(const Turn& turn);
+  bool wants_to_hand_over() const;
+  bool may_hand_over() const;
+  void yield_if_drained();
+  bool on_turned(const Turned& turned);
+  void step_down();
 
   Guest& guest_;
   Seat& seat_;
@@ -61,6 +74,8 @@ class Primary : public Role {
   bool founding_;
   bool has_listened_;
   bool first_batch_due_ = true;
+  uint8_t first_batch_flags_ = wire::Batch::kResend;
+  Handover handover_ = Handover::kNone;
   Time next_look_for_stuck_{};
   Duration rest_{};
   Time next_join_at_{};

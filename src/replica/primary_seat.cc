@@ -16,7 +16,10 @@ constexpr Duration kNewcomerFor = 3s;
 
 Time Primary::vote_until() const {
   const Settings& settings = replica_.settings;
-  if (founding_ || seat_.swapping() || seat_.trust() == Seat::Trust::kForeign) return Time::min();
+  if (founding_ || seat_.swapping() || seat_.trust() == Seat::Trust::kForeign ||
+      handover_ == Handover::kYielded) {
+    return Time::min();
+  }
   Time by_arbiter = seat_.vouched_at() + kArbiterVoteLasts;
   if (!seat_.record().backup) return settings.pause_when_alone ? Time::min() : by_arbiter;
   Time by_backup = peer_ ? peer_->vote_until() : Time::min();
@@ -28,10 +31,7 @@ void Primary::keep_seat() {
   if (seat_.swapping()) return;
   const Record& record = seat_.record();
   if (record.epoch == 0) return claim_first_epoch();
-  if (record.primary != replica_.self) {
-    return become(RoleName::kSpare, fmt::format("{} is the primary in epoch {}: {}.",
-                                                record.primary.name, record.epoch, record.reason));
-  }
+  if (record.primary != replica_.self) return step_down();
   if (std::exchange(founding_, false)) {
     replica_.machine.started_empty();
     replica_.machine.log("The service has started.");
@@ -99,6 +99,8 @@ void Primary::drop_peer() {
   replica_.machine.log(note_);
   replica_.machine.hang_up();
   if (checkpointer_) checkpointer_->abandon();
+  handover_ = Handover::kNone;
+  replica_.switchover.fail(seat_.record().reason);
   checkpointer_.reset();
   peer_.reset();
 }
@@ -107,6 +109,9 @@ std::optional<std::string> Primary::peer_fault() const {
   if (!peer_) return "the backup was gone";
   if (throttled() && peer_->lags()) return kOutrun;
   if (auto fault = peer_->fault()) return fault;
+  if (handover_ != Handover::kNone && checkpointer_->still_for() > replica_.settings.hold_limit) {
+    return "a switchover took too long";
+  }
   return checkpointer_ ? checkpointer_->fault() : std::nullopt;
 }
 
@@ -135,7 +140,7 @@ bool Primary::accepts_link() const {
 void Primary::on_link_up() { peer_.emplace(replica_); }
 
 void Primary::on_link_down(const std::string& reason) {
-  if (peer_) peer_->lose("the link to the backup was lost: " + reason);
+  if (peer_) peer_->lose(reason);
 }
 
 }  // namespace abreast::replica

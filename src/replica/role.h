@@ -1,13 +1,22 @@
 // What the three roles have in common.
 #pragma once
 
+#include "lockstep/comparator.h"
 #include "replica/client_side.h"
 #include "replica/guest.h"
 #include "replica/miscompares.h"
+#include "replica/relayed_packets.h"
 #include "replica/seat.h"
 #include "replica/status.h"
+#include "replica/switchover.h"
 
 namespace abreast::replica {
+
+// What a role leaves to the next in a switchover.
+struct Turn {
+  std::optional<std::string> link_lost;
+  std::optional<lockstep::Comparator> comparator;  // for the primary
+};
 
 // All that outlives a change of role.
 struct Replica {
@@ -22,6 +31,10 @@ struct Replica {
   std::optional<uint64_t> join_epoch;  // see Node::join_only_in()
   History history;
   Miscompares miscompares;
+  Switchover switchover;
+  std::optional<Turn> turn;  // only while one role is replaced by the next
+  RelayedPackets relayed;
+  bool leaving = false;  // see Node::leave()
 
   // These are all made afresh on becoming a spare. A spare has no seat, and at first no guest.
   Member self;
@@ -61,6 +74,8 @@ class Role {
   virtual void on_arbiter_reply(const ArbiterReply& reply) { replica_.seat->on_reply(reply); }
 
   virtual bool request_checkpoint() { return false; }
+  // Whether the process could end now, and take nothing that the service needs.
+  virtual bool may_end() const { return false; }
   virtual void describe(Status& status) const = 0;
 
   // The role that this one has asked to be replaced by. It then gets no more events.

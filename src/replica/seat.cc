@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "replica/history.h"
 
 namespace abreast::replica {
 namespace {
@@ -110,6 +111,17 @@ void Seat::swap(Record next) {
   ABREAST_CHECK(!next_);
   next_ = std::move(next);
   asked_at_ = Time::min();
+}
+
+Record Seat::exchanged() const {
+  return {record_.lineage,   record_.restoration,
+          record_.epoch + 1, record_.backup.value_or(Member{}),
+          record_.primary,   kSwitchoverReason};
+}
+
+// A swap of our own is settled only by the arbiter.
+void Seat::on_exchanged(int64_t version) {
+  if (!next_ && trust_ == Trust::kSound) adopt(exchanged(), version);
 }
 
 uint64_t Seat::restoration_needed() const {

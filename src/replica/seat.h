@@ -46,6 +46,11 @@ class Seat {
   void swap(Record next);
   bool swapping() const { return next_.has_value(); }
 
+  // The backup says that it has written exchanged(), as the record's `version`.
+  void on_exchanged(int64_t version);
+  // The next epoch, with primary and backup in each other's places.
+  Record exchanged() const;
+
   // Puts the record back into an arbiter that is not sound. The caller vouches that it is the
   // latest.
   void restore();

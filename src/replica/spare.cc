@@ -13,6 +13,7 @@ constexpr Duration kWelcomeWithin = 4s;
 Spare::Spare(Replica& replica) : Role(replica), first_request_id_(replica.last_request_id + 1) {
   replica.client_side.silence();
   replica.machine.hang_up();
+  replica.switchover.fail("this replica lost its place in the pair");
   replica.seat.reset();
   replica.guest.reset();
   replica.secret = {};

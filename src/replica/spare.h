@@ -17,6 +17,7 @@ class Spare : public Role {
   void on_link_down(const std::string& reason) override;
   bool on_message(const Message& message) override;
   void on_arbiter_reply(const ArbiterReply& reply) override;
+  bool may_end() const override { return true; }
   void describe(Status& status) const override;
 
  private:

@@ -20,7 +20,7 @@ std::optional<Step> step_of(const ArbiterRequest& request) {
   auto from = replica::decode_record(request.expected);
   auto to = replica::decode_record(request.next);
   if (!from || !to || from->epoch == 0 || from->restoration != to->restoration) return std::nullopt;
-  if (to->backup) return Step::kEnrolmentAsked;
+  if (to->backup) return from->backup ? Step::kExchangeAsked : Step::kEnrolmentAsked;
   return to->primary == from->primary ? Step::kAloneAsked : Step::kTakeoverAsked;
 }
 

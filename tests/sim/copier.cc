@@ -24,6 +24,13 @@ Copier::Copier(World& world, Guest& guest, std::function<void(Parcel)> send)
   guest.mark_all_dirty();
 }
 
+void Copier::turn(std::function<void(Parcel)> send) {
+  world_.require(
+      task_ == Task::kNone && guest_.parked() && std::ranges::equal(image_.live, image_.shadow),
+      "contract: an image was turned while it was busy, or unlike its shadow");
+  send_ = send_ ? nullptr : std::move(send);
+}
+
 void Copier::plan(Task task) {
   world_.require(task_ == Task::kNone, "contract: the image was asked for two things at once");
   task_ = task;

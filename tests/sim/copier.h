@@ -24,7 +24,10 @@ class Copier {
   void prepare_cut() { plan(Task::kPrepare); }
   void capture(uint64_t checkpoint);
 
-  bool wants_parcels() const { return !image_at_cut_; }
+  // It becomes the other side's.
+  void turn(std::function<void(Parcel)> send);
+
+  bool wants_parcels() const { return !send_ && !image_at_cut_; }
   std::optional<Event> take(const Parcel& parcel);
   void review();
   void install();

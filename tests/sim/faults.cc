@@ -8,9 +8,10 @@
 namespace abreast::sim {
 
 // In the order of Faults::Kind.
-constexpr std::array kKindNames = {"kill",    "power", "pause", "g-kill",   "g-hang",  "link",
-                                   "one-way", "reset", "slow",  "lane",     "g-slow",  "clients",
-                                   "arbiter", "flaky", "wipe",  "rollback", "isolate", "all-cut"};
+constexpr std::array kKindNames = {"kill",   "power",    "stop",    "pause",   "g-kill",
+                                   "g-hang", "link",     "one-way", "reset",   "slow",
+                                   "lane",   "g-slow",   "clients", "arbiter", "flaky",
+                                   "wipe",   "rollback", "isolate", "all-cut"};
 constexpr Duration kWaitForStep = 700ms;
 
 Faults::Faults(World& world)
@@ -19,8 +20,27 @@ Faults::Faults(World& world)
       single_(world.scenario.weather == Weather::kSingleFaults),
       stalls_are_limited_(world.scenario.weather != Weather::kOverlapping &&
                           !world.scenario.clients_lose_packets() &&
-                          !world.scenario.settings.pause_when_alone) {
+                          !world.scenario.settings.pause_when_alone),
+      between_switchovers_(random_.one_of<Duration>({0s, 0s, 100ms, 1s})) {
   if (world.scenario.weather != Weather::kCalm) left_ = 1 + random_.below(single_ ? 4 : 12);
+}
+
+bool Faults::healed() const {
+  return unhealed_ == 0 && std::ranges::none_of(world_.hosts, &Host::stopping);
+}
+
+// They are no faults, so they come on top of those, and in calm runs too.
+void Faults::plan_switchovers() {
+  bool under_way = std::ranges::any_of(world_.hosts, &Host::paused_for_switchover);
+  if (under_way && world_.now() < arbiter_fails_until_) {
+    stalls_are_limited_ = false;
+    operator_comes_at_ = std::min(operator_comes_at_, arbiter_fails_until_);
+  }
+  bool awaited = aim_ && aim_->step >= Step::kTurnAsked;
+  bool due = between_switchovers_ != 0s && world_.now() >= next_switchover_;
+  if (world_.winding_down || !(awaited || due)) return;
+  next_switchover_ = world_.now() + random_.up_to(between_switchovers_);
+  world_.hosts[random_.below(world_.hosts.size())]->ask_for_switchover();
 }
 
 bool Faults::clients_have_recovered() const {
@@ -30,11 +50,12 @@ bool Faults::clients_have_recovered() const {
 
 void Faults::advance() {
   play_operator();
+  plan_switchovers();
   was_protected_ = world_.oracle->is_protected();
   if (was_protected_) world_.oracle->on_protected();
   if (aim_ && world_.now() >= aim_->at) strike("at random");
   if (left_ == 0 || aim_ || world_.oracle->record().epoch == 0) return;
-  bool recovered = unhealed_ == 0 && was_protected_ && clients_have_recovered();
+  bool recovered = healed() && was_protected_ && clients_have_recovered();
   if (single_ && recovered) operator_comes_at_ = kNever;  // or the next fault would get help too
   if (!single_ || struck_ == 0 || recovered) aim_ = choose_aim();
 }
@@ -52,6 +73,9 @@ Faults::Aim Faults::choose_aim() {
   }
   if (may_join && random_.percent(25)) {
     return {between(Step::kWelcomeSent, Step::kEnrolmentWritten), true, latest};
+  }
+  if (between_switchovers_ != 0s && random_.percent(50)) {
+    return {between(Step::kTurnAsked, Step::kRelayed), false, latest};
   }
   if (random_.percent(single_ ? 60 : 30))
     return {between(Step::kPreparing, Step::kInstalled), false, latest};
@@ -105,11 +129,15 @@ Host& Faults::choose_victim() {
 void Faults::inflict(Kind kind, Host& victim, Duration length) {
   const replica::Settings& settings = world_.scenario.settings;
   size_t index = victim.index();
+  bool for_all = true;
   switch (kind) {
     case Kind::kKill:
     case Kind::kPowerOff:
       victim.crash(kind == Kind::kKill);
       return heal_after(length, [&victim] { victim.start(); });
+    case Kind::kStop:
+      victim.stop();
+      return heal_after(10ms, [] {});
     case Kind::kPause:
       victim.pause(length, random_.percent(50));
       return heal_after(length, [] {});
@@ -155,7 +183,7 @@ void Faults::inflict(Kind kind, Host& victim, Duration length) {
       }
       return;
     case Kind::kCutArbiter: {
-      bool for_all = random_.percent(50);
+      for_all = random_.percent(50);
       for (size_t other = 0; other < kMaxMachines; ++other) {
         if (for_all || other == index) raise_for(world_.arbiter_cuts.at(other), length);
       }
@@ -176,6 +204,7 @@ void Faults::inflict(Kind kind, Host& victim, Duration length) {
       break;
   }
   stalls_are_limited_ &= !settings.pause_without_arbiter;
+  if (for_all) arbiter_fails_until_ = world_.now() + length + 300ms;
 }
 
 void Faults::cut_links(const Host& victim, bool outwards, bool inwards, Duration length) {

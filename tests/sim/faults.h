@@ -14,7 +14,7 @@ class Faults {
   void on_step(Step step);
 
   // All have struck, and been healed.
-  bool over() const { return left_ == 0 && unhealed_ == 0; }
+  bool over() const { return left_ == 0 && healed(); }
   // Whether P3's limit on stalls holds in this run, so far.
   bool stalls_are_limited() const { return stalls_are_limited_; }
 
@@ -22,6 +22,7 @@ class Faults {
   enum class Kind {
     kKill,
     kPowerOff,
+    kStop,
     kPause,
     kKillGuest,
     kHangGuest,
@@ -45,7 +46,9 @@ class Faults {
     Time at;  // if the step doesn't come before
   };
 
+  bool healed() const;
   bool clients_have_recovered() const;
+  void plan_switchovers();
   Aim choose_aim();
   void strike(const std::string& moment);
   Kind choose_kind();
@@ -66,6 +69,9 @@ class Faults {
   bool stalls_are_limited_;
   bool was_protected_ = false;  // at the last advance()
   Time operator_comes_at_ = kNever;
+  const Duration between_switchovers_;  // at most; 0 for none
+  Time next_switchover_{};
+  Time arbiter_fails_until_{};  // for everyone
 };
 
 }  // namespace abreast::sim

@@ -95,6 +95,19 @@ void Host::restore_record() {
   if (running()) mailbox()([this] { process_->node->restore_record(); });
 }
 
+void Host::ask_for_switchover() {
+  if (!running()) return;
+  mailbox()([this] {
+    if (!process_->node->request_switchover()) world_.reached(Step::kTurnAsked, *this);
+  });
+}
+
+void Host::stop() {
+  if (!running()) return;
+  process_->stopping = true;
+  mailbox()([this] { process_->node->leave(); });
+}
+
 void Host::deliver(Buffer frame) {
   if (!running() || process_->frames.size() >= kMaxUnreadFrames) return;
   process_->frames.push_back(std::move(frame));
@@ -148,6 +161,7 @@ void Host::go_round() {
     node.on_frame(process.frames.front(), false);
   }
   if (!running()) return;
+  if (node.may_end()) return fail("Stopped.");
   Time next = when_clock_shows(node.advance());
   if (!process.frames.empty() && node.wants_frames()) next = world_.now();
   next = std::min(next, next_work());

@@ -35,6 +35,13 @@ class Host final : public replica::Machine {
   void hang_guest_until(Time time);
   void reset_link();
   void restore_record();
+  void ask_for_switchover();
+  // SIGTERM. It starts again soon after it has ended.
+  void stop();
+  bool stopping() const { return running() && process_->stopping; }
+  bool paused_for_switchover() const {
+    return running() && process_->node->switchover().state() == replica::Switchover::State::kPaused;
+  }
 
   void wake_by(Time time) { alarm_.ring_by(time); }
   void deliver(Buffer frame);
@@ -50,6 +57,7 @@ class Host final : public replica::Machine {
   void speak_until(Time deadline) override { process_->speaks_until = deadline; }
   bool has_room_for_frames() override { return !world_.random.percent(3); }
   void send_frame(Bytes frame, uint32_t flow) override;
+  bool frames_have_left() override { return !world_.random.percent(20); }
   void send_probe(Bytes frame) override;
   void dial(const std::string& address) override;
   void hang_up() override;
@@ -61,6 +69,7 @@ class Host final : public replica::Machine {
   void review_image() override { process_->copier->review(); }
   void install_image() override;
   size_t stale_image_bytes() override;
+  void turn_image(uint64_t epoch) override;
   void ask_arbiter(const replica::ArbiterRequest& request) override;
   bool may_start_empty(uint64_t /*lineage*/) override { return may_start_empty_; }
   void started_empty() override { may_start_empty_ = false; }
@@ -79,6 +88,7 @@ class Host final : public replica::Machine {
     uint64_t incarnation = 0;
     bool has_state = false;
     bool guest_killed = false;
+    bool stopping = false;
     bool dead = false;
 
     std::shared_ptr<Link> link;

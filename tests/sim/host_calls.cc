@@ -119,6 +119,10 @@ void Host::send(replica::Channel channel, std::initializer_list<Bytes> message) 
   if (std::holds_alternative<replica::Hello>(body)) world_.reached(Step::kHelloSent, *this);
   if (std::holds_alternative<replica::Confirm>(body)) world_.reached(Step::kConfirmSent, *this);
   if (std::holds_alternative<replica::Withdraw>(body)) world_.reached(Step::kWithdrawn, *this);
+  if (std::holds_alternative<replica::Yield>(body)) world_.reached(Step::kYielded, *this);
+  if (std::holds_alternative<replica::Relay>(body)) world_.reached(Step::kRelayed, *this);
+  const auto* cut = std::get_if<replica::Cut>(&body);
+  if (cut != nullptr && cut->last != 0) world_.reached(Step::kLastCutSent, *this);
 }
 
 void Host::send_parcel(Lane lane, Parcel parcel) {
@@ -152,6 +156,11 @@ void Host::install_image() {
   process_->copier->install();
   process_->has_state = true;
   world_.reached(Step::kInstalling, *this);
+}
+
+void Host::turn_image(uint64_t /*epoch*/) {
+  process_->copier->turn([this](Parcel parcel) { send_parcel(Lane::kImage, std::move(parcel)); });
+  world_.reached(Step::kImageTurned, *this);
 }
 
 size_t Host::stale_image_bytes() {

@@ -60,11 +60,21 @@ void Oracle::on_new_record(const replica::Record& record) {
   bool follows = record.epoch >= record_.epoch &&
                  (record_.epoch == 0 || record.primary == record_.primary ||
                   (record.primary == record_.backup && record.epoch > record_.epoch));
-  world_.require(follows, "P5: {} won epoch {} without being in the pair of epoch {}",
-                 record.primary.name, record.epoch, record_.epoch);
-  if (record.primary != record_.primary) primary_since_epoch_ = record.epoch;
+  // An operator may restore the record of an old primary that never heard of its switchover. Then
+  // it never voted for its successor, which can't have spoken.
+  bool unheard_exchange = was_exchanged_ && last_epoch_heard_ < record_.epoch &&
+                          record.restoration > record_.restoration &&
+                          record.epoch + 1 == record_.epoch && record.primary == record_.backup;
+  world_.require(follows || unheard_exchange,
+                 "P5: {} won epoch {} without being in the pair of epoch {}", record.primary.name,
+                 record.epoch, record_.epoch);
+  bool exchanged = record.backup == record_.primary;
+  was_exchanged_ = exchanged;
+  if (record.primary != record_.primary && !exchanged) primary_since_epoch_ = record.epoch;
+  switchovers_ += exchanged ? 1 : 0;
   record_ = record;
-  backup_knows_its_place_ = backup_forgotten_ = false;
+  backup_knows_its_place_ = exchanged;
+  backup_forgotten_ = false;
   for (const auto& host : world_.hosts) {
     bool named = host->is(record.primary) || (record.backup && host->is(*record.backup));
     world_.require(!named || host->has_caught_up(), "P6: the record names {}, which has no state",

@@ -34,6 +34,8 @@ class Oracle {
   Host* primary() const { return holder(record_.primary); }
   Host* backup() const { return record_.backup ? holder(*record_.backup) : nullptr; }
 
+  uint64_t switchovers() const { return switchovers_; }
+
   // Both say that they are.
   bool is_protected() const;
   // Some replica has the state, and a way to learn that it may serve it.
@@ -68,6 +70,8 @@ class Oracle {
   bool backup_knows_its_place_ = false;
   bool backup_forgotten_ = false;  // by the arbiter, before it knew
   std::vector<LedgerEntry> last_ledger_;
+  uint64_t switchovers_ = 0;
+  bool was_exchanged_ = false;  // the record is a switchover's
   uint64_t last_epoch_heard_ = 0;
   uint64_t primary_since_epoch_ = 0;
   std::map<wire::Incarnation, Stream> streams_;

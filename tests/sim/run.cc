@@ -104,7 +104,7 @@ class Director {
     replica::Status status = world_.oracle->primary()->status();
     world_.count("checkpoints by the last primary", status.checkpoints);
     world_.count("miscompares at the last primary", status.miscompares);
-    world_.require(!calm() || world_.oracle->record().epoch == 1,
+    world_.require(!calm() || world_.oracle->record().epoch == 1 + world_.oracle->switchovers(),
                    "calm: the pair came apart for no reason");
     if (!world_.scenario.must_agree()) return;
     world_.count("runs in which the twins had to agree throughout");
@@ -160,6 +160,7 @@ void World::reached(Step step, const Host& host) {
   if (step == Step::kTakeoverWritten) count("takeovers");
   if (step == Step::kAloneWritten) count("primaries that went alone");
   if (step == Step::kEnrolmentWritten) count("joins");
+  if (step == Step::kExchangeWritten) count("switchovers");
   faults->on_step(step);
 }
 

@@ -33,14 +33,23 @@ enum class Step {
   kTakeoverAsked,
   kTakeoverWritten,
   kResending,
+  // A pair exchanges roles.
+  kTurnAsked,
+  kLastCutSent,
+  kYielded,
+  kExchangeAsked,
+  kExchangeWritten,
+  kImageTurned,
+  kRelayed,
 };
 
 inline constexpr std::array kStepNames = {
-    "welcome sent", "hello sent",    "preparing", "ready to cut",    "cut issued",
-    "capturing",    "delta applied", "captured",  "arrived",         "installing",
-    "confirm sent", "confirm heard", "installed", "enrolment asked", "enrolment written",
-    "alone asked",  "alone written", "withdrawn", "takeover asked",  "takeover written",
-    "resending"};
+    "welcome sent",     "hello sent",    "preparing",     "ready to cut",    "cut issued",
+    "capturing",        "delta applied", "captured",      "arrived",         "installing",
+    "confirm sent",     "confirm heard", "installed",     "enrolment asked", "enrolment written",
+    "alone asked",      "alone written", "withdrawn",     "takeover asked",  "takeover written",
+    "resending",        "turn asked",    "last cut sent", "yielded",         "exchange asked",
+    "exchange written", "image turned",  "relayed"};
 
 inline const char* name_of(Step step) { return kStepNames.at(static_cast<size_t>(step)); }
 

@@ -40,7 +40,12 @@ std::vector<Body> sample_bodies() {
                  as_bytes("text")},
           wire::Consumed{.batch = 12, .next_timer_ns = 13},
           Confirm{},
-          Withdraw{}};
+          Withdraw{},
+          Summaries{{{.incarnation = 5, .data_end = wire::first_position({}), .tuple = tuple}}},
+          Yield{},
+          Turned{14},
+          Relay{{2, 0, 0, 0, 0, 1},
+                Bytes(batch).subspan(sizeof(wire::Batch) + sizeof(wire::InPacket))}};
 }
 
 }  // namespace abreast::support

@@ -32,6 +32,7 @@ class ScriptedMachine : public replica::Machine {
   bool stream_held = false;
   bool image_held = false;
   bool install_held = false;
+  bool frames_held = false;  // only as far as the node can tell
   bool arbiter_cut = false;
   replica::Fingerprint fingerprint{.hashes = {{"programs", 1}}};
 
@@ -56,6 +57,7 @@ class ScriptedMachine : public replica::Machine {
   void speak_until(Time deadline) override { speak_until_ = deadline; }
   bool has_room_for_frames() override { return true; }
   void send_frame(Bytes frame, uint32_t flow) override;
+  bool frames_have_left() override { return !frames_held; }
   void send_probe(Bytes /*frame*/) override {}
   void dial(const std::string& /*address*/) override { dialling_ = true; }
   void hang_up() override;
@@ -67,6 +69,7 @@ class ScriptedMachine : public replica::Machine {
   void review_image() override {}
   void install_image() override { installing = true; }
   size_t stale_image_bytes() override { return 0; }
+  void turn_image(uint64_t /*epoch*/) override {}
   void ask_arbiter(const replica::ArbiterRequest& request) override { requests.push_back(request); }
   bool may_start_empty(uint64_t /*lineage*/) override { return true; }
   void started_empty() override {}

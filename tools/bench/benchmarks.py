@@ -29,7 +29,7 @@ class Benchmark:
     load: dict = field(default_factory=dict)  # options of abreast-load, over MAIN_LOAD
     seconds: float = 30
     join_s: float = 45  # after this long without protection, the load starts anyway
-    faults: int = 200  # for soak
+    faults: int = 200  # for soak and switchover
     fault_seed: int | None = None
     dials: int = 1_000_000  # for redial
 
@@ -47,6 +47,7 @@ BENCHMARKS = {
     "frozen-backup": Benchmark("frozen five times for 50 ms", faults.frozen_backup, seconds=10),
     "slow-backup": Benchmark("its guest gets a tenth of a core, for good", faults.slow_backup),
     "failover": Benchmark("each role killed, paused and cut in turn", faults.failover),
+    "switchover": Benchmark("twenty in a row", faults.switchover, faults=20),
     "endurance": Benchmark("thirty minutes", seconds=1800),
     "redial": Benchmark(
         "half the connections redial every 2 s, through failovers, a million times",

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 import signal
+import statistics
 import time
 from subprocess import Popen
 
@@ -17,6 +18,7 @@ REJOIN_LIMIT_S = 90
 FREEZES, FREEZE_S = 5, 0.05
 RIVALS = 9  # busy loops on the slow guest's core
 EMPTYING_LIMIT_S = 30
+SWITCHOVER_EVERY_S = 0.7
 
 
 def soak(run):
@@ -51,6 +53,24 @@ def failover(run):
         "copy_p99": max(row["copy_p99_ms"] for row in rows),
         "rejoin_mb": [row["rejoin_mb"] for row in rows],
     }
+
+
+def switchover(run):
+    """A stall is the longest wait of any request that was due from one switchover to the next."""
+    reports, times_ms = [], []
+    with run.load(duration=0):
+        time.sleep(SWITCHOVER_EVERY_S)
+        for _ in range(run.settings.faults):
+            times_ms.append(time.time() * 1000)
+            reports.append(run.lab.switch_over())
+            time.sleep(SWITCHOVER_EVERY_S)
+    times_ms.append(time.time() * 1000)
+    if (epochs := run.figures["pair"]["epoch_changes"]) != len(reports):
+        run.problems.append(f"{len(reports)} switchovers took {epochs} epochs")
+    stalls = [run.timeline.between(*span).longest_stall_ms() for span in itertools.pairwise(times_ms)]
+    printed = [report["stall_ms"] for report in reports]
+    run.details += [f"stall_ms={seen} printed_ms={own:.1f}" for seen, own in zip(stalls, printed)]
+    return {"worst": max(stalls), "median": statistics.median(stalls), "printed": max(printed)}
 
 
 def _backup_finder(lab):

@@ -1,5 +1,6 @@
 """A lab as a context manager, for the tests, the benchmarks and the demo."""
 
+import json
 import os
 import subprocess
 import time
@@ -93,6 +94,15 @@ class Lab:
         result = self.abreast(self.wait_protected()["primary"], "checkpoint")
         if result.returncode:
             raise LabError(f"`abreast checkpoint` failed: {result.stderr.strip()}")
+
+    def switch_over(self, role="primary"):
+        """Runs `abreast switchover` on the machine with that role, and returns its report."""
+        machine = self.wait_protected()[role]
+        self.faults.append((time.time() * 1000, "switchover"))
+        result = self.abreast(machine, "switchover", "--json")
+        if result.returncode:
+            raise LabError(f"`abreast switchover` failed: {result.stderr.strip()}")
+        return json.loads(result.stdout)
 
     def stop(self, machine):
         """Ends a machine's processes but leaves its network up, for use with `run_on`."""

@@ -1,0 +1,33 @@
+// A connection on which all output has been agreed and released, as one comparator passes it to
+// another in a switchover.
+#pragma once
+
+#include "lockstep/report.h"
+
+namespace abreast::lockstep {
+
+struct Summary {
+  Incarnation incarnation = 0;
+  Position data_end = 0;
+  Position written_end = 0;
+  Position ack = 0;
+  Position window_end = 0;
+  Position bare_ack_start = 0;
+  wire::Tuple tuple;
+  wire::MacAddress next_hop{};
+  uint16_t mss = 0;
+  wire::SynOptions options;
+  uint8_t window_shift = 0;
+  uint8_t flags = 0;  // which of SYN, FIN and RST have been sent
+  uint8_t unused[2] = {};
+
+  // Whether a Connection can be made from it.
+  bool is_sound() const {
+    constexpr Position kLatest = Position{1} << 62;
+    return incarnation != 0 && data_end >= wire::first_position({}) &&
+           (data_end | written_end | ack | window_end) < kLatest &&
+           window_shift <= wire::kMaxWindowShift;
+  }
+};
+
+}  // namespace abreast::lockstep

@@ -1,0 +1,54 @@
+// The backup's part in a switchover, at either end of it: see switchover.h.
+#include "replica/backup.h"
+
+namespace abreast::replica {
+
+// The new primary announces the address often for this long, in case some announcements are lost.
+constexpr Duration kRelayFor = 1s;
+constexpr Duration kQuietBeforeLeaving = 100ms;
+
+void Backup::carry_on(const Turn& turn) {
+  link_lost_ = turn.link_lost;
+  confirmed_ = 1;
+  turned_at_ = relayed_at_ = replica_.clocks.awake;
+  replica_.machine.turn_image(epoch_);
+  guest_.set_waits_at_cuts(true);
+  if (replica_.settings.mode == Mode::kLockstep) guest_.resume();
+}
+
+void Backup::on_packet(const wire::MacAddress& next_hop, const wire::Packet& packet,
+                       Duration /*waited*/) {
+  if (replica_.clocks.awake > turned_at_ + kRelayFor) return;
+  relayed_at_ = replica_.clocks.awake;
+  send(Relay{next_hop, packet.bytes});
+}
+
+bool Backup::turn_is_wanted() const {
+  return heartbeat_.hands_over != 0 || replica_.switchover.asked() || inherited_;
+}
+
+// Once the primary has paused, it is too late to say no.
+bool Backup::ready_for_turn() const {
+  Time answered_at = replica_.seat->vouched_at();
+  return turn_is_wanted() && enrolled() && (inherited_ || !replica_.leaving) &&
+         answered_at > turn_unwanted_at_ &&
+         replica_.clocks.now < answered_at + replica_.settings.peer_timeout;
+}
+
+bool Backup::ready_to_leave() const {
+  return replica_.leaving && !inherited_ &&
+         replica_.clocks.awake > relayed_at_ + kQuietBeforeLeaving;
+}
+
+bool Backup::on_last_words(const Message& message) {
+  if (cut_ || handed_over_) return false;
+  if (const auto* part = std::get_if<Summaries>(&message.body)) {
+    return std::ranges::all_of(part->summaries, [&](const lockstep::Summary& summary) {
+      return inherited_->inherit(summary);
+    });
+  }
+  handed_over_ = std::holds_alternative<Yield>(message.body);
+  return handed_over_;
+}
+
+}  // namespace abreast::replica
