@@ -74,7 +74,8 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
   Duration deaf_for = heartbeat.unheard_ms * 1ms - 2 * replica_.settings.heartbeat;
   heard_at_ = std::max(heard_at_, replica_.clocks.awake - std::max(deaf_for, Duration{}));
   heartbeat_ = heartbeat;
-  if (!turn_is_wanted()) turn_unwanted_at_ = replica_.clocks.now;
+  turn_wanted_since_ =
+      turn_is_wanted() ? std::min(turn_wanted_since_, replica_.clocks.now) : Time::max();
   // In periodic mode the guest doesn't run, so this is all the sign of a new primary there is.
   if (replica_.settings.mode == Mode::kPeriodic) note_turn_is_over();
   replica_.service_clock.follow(heartbeat.stamp_ns, replica_.clocks.now);

@@ -64,7 +64,7 @@ class Backup : public Role {
   uint64_t confirmed_ = 0;
   bool installing_ = false;
 
-  Time turn_unwanted_at_{};
+  Time turn_wanted_since_ = Time::max();
   // From a switchover's last cut on: what it will be the primary with.
   std::optional<lockstep::Comparator> inherited_;
   bool handed_over_ = false;

@@ -31,7 +31,7 @@ bool Backup::turn_is_wanted() const {
 bool Backup::ready_for_turn() const {
   Time answered_at = replica_.seat->vouched_at();
   return turn_is_wanted() && enrolled() && (inherited_ || !replica_.leaving) &&
-         answered_at > turn_unwanted_at_ &&
+         answered_at >= turn_wanted_since_ &&
          replica_.clocks.now < answered_at + replica_.settings.peer_timeout;
 }
 

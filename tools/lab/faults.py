@@ -73,6 +73,10 @@ def _pause_guest(state, target):
     state.frozen_guests += guests
 
 
+def _stop(state, target):
+    processes.send([state.nodes[name].process for name in _nodes(state, target)], signal.SIGTERM)
+
+
 def _one_way(sources, targets, networks):
     return [
         [port(source, network), port(target, network)]
@@ -127,6 +131,7 @@ WITH_TARGET = {
     "kill": lambda state, target: power.kill(state, _nodes(state, target)),
     "pause": lambda state, target: power.freeze(state, _nodes(state, target)),
     "cut": _cut,
+    "stop": _stop,
     "kill-guest": _kill_guest,
     "pause-guest": _pause_guest,
     **{action: _on_arbiter_data(action) for action in ("wipe", "snapshot", "rollback")},

@@ -1,0 +1,153 @@
+// tests/sim has switchovers among faults at random. These pin down each step's outcome.
+#include <gmock/gmock.h>
+
+#include "support/messages.h"
+#include "support/pair_fixture.h"
+
+namespace abreast::replica {
+namespace {
+
+using State = Switchover::State;
+using ::testing::HasSubstr;
+
+class SwitchoverTest : public support::PairFixture {
+ protected:
+  using PairFixture::PairFixture;
+
+  bool reaches(char name, State state) {
+    return pair.run_until([&] { return pair.machine(name).node().switchover().state() == state; },
+                          3s);
+  }
+  bool switch_over(char name) {
+    return !pair.machine(name).node().request_switchover() && reaches(name, State::kDone);
+  }
+  bool pause() { return !a().node().request_switchover() && reaches('A', State::kPaused); }
+  bool may_end(char name) {
+    return pair.run_until([&] { return pair.machine(name).node().may_end(); }, 1s);
+  }
+};
+
+TEST_F(SwitchoverTest, ExchangesTheRolesAndKeepsBothGuests) {
+  ASSERT_TRUE(switch_over('A'));
+  EXPECT_EQ(pair.arbiter.record().epoch, 2U);
+  EXPECT_EQ(pair.arbiter.record().backup.value_or(Member{}).name, "A");
+  EXPECT_EQ(a().guests_started + b().guests_started, 2);
+  EXPECT_EQ(ask("?"), "B");
+  EXPECT_EQ(a().node().history().back().kind, "switchover");
+}
+
+TEST_F(SwitchoverTest, BackupMayAskForItAndCanTakeOverAfterwards) {
+  ASSERT_TRUE(switch_over('B'));
+  EXPECT_EQ(ask("?"), "B");
+  pair.kill('B');
+  ASSERT_TRUE(serves_within('A', 200ms));
+  EXPECT_EQ(ask("?"), "A");
+}
+
+// The scripted client never sends anything again.
+TEST_F(SwitchoverTest, PacketsThatReachOnlyTheOldPrimaryAreRelayed) {
+  ASSERT_FALSE(a().node().request_switchover());
+  std::string sent;
+  for (int step = 0; step < 100; ++step) {
+    sent += static_cast<char>('a' + step % 26);
+    send(sent.substr(sent.size() - 1));
+    b().frames_in.clear();
+    pair.run(1ms);
+  }
+  EXPECT_TRUE(receives_within(sent, 20ms)) << received();
+  EXPECT_TRUE(b().status().serving);
+}
+
+TEST_F(SwitchoverTest, WaitsUntilTheLastOutputHasLeft) {
+  a().frames_held = true;
+  ASSERT_TRUE(pause());
+  pair.run(50ms);
+  EXPECT_EQ(pair.arbiter.record().epoch, 1U);
+  a().frames_held = false;
+  EXPECT_TRUE(reaches('A', State::kDone));
+}
+
+TEST_F(SwitchoverTest, IsRefusedWithoutABackup) {
+  pair.kill('B');
+  pair.run(300ms);
+  EXPECT_THAT(a().node().request_switchover().value_or(""), HasSubstr("it has no backup"));
+}
+
+TEST_F(SwitchoverTest, DoesNotPauseWhileTheBackupCannotReachTheArbiter) {
+  b().arbiter_cut = true;
+  ASSERT_FALSE(a().node().request_switchover());
+  pair.run(100ms);
+  send("?");
+  EXPECT_TRUE(receives_within("A", 20ms));
+  EXPECT_TRUE(reaches('A', State::kFailed));
+  EXPECT_TRUE(a().status().is_protected);
+}
+
+TEST_F(SwitchoverTest, PrimaryCarriesOnIfTheBackupNeverHearsThatItYielded) {
+  a().frames_held = true;
+  ASSERT_TRUE(pause());
+  pair.run(20ms);
+  b().stream_held = true;
+  a().frames_held = false;
+  ASSERT_TRUE(reaches('A', State::kFailed));
+  EXPECT_EQ(ask("?"), "A");
+}
+
+TEST_F(SwitchoverTest, OldPrimaryTakesOverIfTheNewOneDiesWithoutAWord) {
+  ASSERT_TRUE(pause());
+  ASSERT_TRUE(pair.run_until([&] { return pair.arbiter.record().epoch == 2; }));
+  a().control_held = true;
+  pair.kill('B');
+  ASSERT_TRUE(serves_within('A', 300ms));
+  EXPECT_EQ(ask("?"), "A");
+}
+
+TEST_F(SwitchoverTest, PrimaryThatIsLeavingHandsOverFirst) {
+  a().node().leave();
+  EXPECT_FALSE(a().node().may_end());
+  ASSERT_TRUE(may_end('A'));
+  EXPECT_EQ(pair.arbiter.record().primary.name, "B");
+  EXPECT_EQ(pair.arbiter.record().reason, "the backup was asked to stop");
+}
+
+TEST_F(SwitchoverTest, BackupThatIsLeavingStaysUntilItIsOutOfTheRecord) {
+  a().arbiter_cut = true;
+  b().node().leave();
+  EXPECT_FALSE(may_end('B'));
+  EXPECT_EQ(ask("?"), "A");
+  a().arbiter_cut = false;
+  EXPECT_TRUE(may_end('B'));
+}
+
+TEST_F(SwitchoverTest, LonePrimaryThatIsLeavingWaitsForABackup) {
+  pair.kill('B');
+  a().node().leave();
+  EXPECT_FALSE(may_end('A'));
+  EXPECT_THAT(a().status().note, HasSubstr("Asked to stop"));
+  pair.restart('B');
+  ASSERT_TRUE(may_end('A'));
+  EXPECT_EQ(ask("?"), "B");
+}
+
+TEST_F(SwitchoverTest, JoinerOfAnotherVersionSaysSo) {
+  pair.restart('B');
+  Buffer welcome = support::encode({1, 0, Welcome{}});
+  ++welcome[0];
+  b().node().on_message(welcome);
+  EXPECT_THAT(b().failure.value_or(""), HasSubstr("version " + std::to_string(kLinkVersion + 1)));
+}
+
+class PeriodicSwitchoverTest : public SwitchoverTest {
+ protected:
+  PeriodicSwitchoverTest() : SwitchoverTest({.mode = Mode::kPeriodic}) {}
+};
+
+TEST_F(PeriodicSwitchoverTest, GoesThereAndBack) {
+  ASSERT_TRUE(switch_over('A'));
+  EXPECT_EQ(ask("?"), "B");
+  ASSERT_TRUE(switch_over('A'));
+  EXPECT_EQ(ask("?"), "A");
+}
+
+}  // namespace
+}  // namespace abreast::replica
