@@ -56,8 +56,8 @@ class Families {
  public:
   explicit Families(const Json& measures) {
     for (const char* name : {"machine", "service"}) {
-      if (measures.contains(name) && measures[name].is_string()) {
-        labels_.push_back({name, measures[name]});
+      if (measures.contains(name) && measures.at(name).is_string()) {
+        labels_.push_back({name, measures.at(name)});
       }
     }
   }
@@ -87,7 +87,7 @@ void add_plain(Families& families, const Json& measures) {
   for (const auto& [name, field, help] : kPlain) {
     Json::json_pointer pointer{std::string(field)};
     if (!measures.contains(pointer)) continue;
-    const Json& value = measures[pointer];
+    const Json& value = measures.at(pointer);
     double number = value.is_boolean() ? value.get<bool>() : value.get<double>();
     families.add(name, help, field.ends_with("_ms") ? number / 1000 : number);
   }
@@ -97,8 +97,8 @@ void add_histograms(Families& families, const Json& histograms) {
   for (const auto& [name, help] : kHistograms) {
     auto& histogram =
         families.add(std::string(name) + "_seconds", help, MetricType::Histogram).histogram;
-    histogram.sample_sum = histograms[name]["sum_ms"].get<double>() / 1000;
-    for (uint64_t count : histograms[name]["counts"]) {
+    histogram.sample_sum = histograms.at(name).at("sum_ms").get<double>() / 1000;
+    for (uint64_t count : histograms.at(name).at("counts")) {
       size_t bucket = histogram.bucket.size();
       histogram.sample_count += count;
       histogram.bucket.push_back(
@@ -112,10 +112,10 @@ void add_histograms(Families& families, const Json& histograms) {
 
 void add_last_failover(Families& families, const Json& events) {
   auto last = std::find_if(events.rbegin(), events.rend(),
-                           [](const Json& event) { return event["kind"] == "failover"; });
+                           [](const Json& event) { return event.at("kind") == "failover"; });
   if (last == events.rend()) return;
   families.add("last_failover_timestamp_seconds", "When a backup last replaced a failed primary.",
-               (*last)["unix_ms"].get<double>() / 1000);
+               last->at("unix_ms").get<double>() / 1000);
 }
 
 }  // namespace
@@ -130,14 +130,14 @@ std::string metrics_text(const Sample& sample) {
   if (!live) return families.text();
 
   for (const char* role : {"primary", "backup", "joining", "spare", "waiting"}) {
-    families.add("role", "1 for the role that this machine has.", measures["role"] == role)
+    families.add("role", "1 for the role that this machine has.", measures.at("role") == role)
         .label.push_back({"role", role});
   }
   add_plain(families, measures);
   families.add("refused_calls", "Kinds of system call that the server has been refused.",
-               measures["refused_calls"].size());
+               measures.at("refused_calls").size());
   add_last_failover(families, *sample.events);
-  if (measures.contains("histograms")) add_histograms(families, measures["histograms"]);
+  if (measures.contains("histograms")) add_histograms(families, measures.at("histograms"));
   return families.text();
 }
 

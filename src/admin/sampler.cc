@@ -54,24 +54,25 @@ void Sampler::take() {
 
 // The history is long for a main loop to write out, so it is asked for only when it has changed.
 void Sampler::follow_history(const Json& measures) {
-  Json place{measures["service"], measures["role"], measures["epoch"], measures["backup"]};
+  bool has_replica = measures.contains("histograms");
+  Json place{has_replica, measures.at("service"), measures.at("role"), measures.at("epoch"),
+             measures.at("backup")};
   if (place != place_) {
-    bool has_replica = measures.contains("histograms");
     Json events =
         has_replica ? Json::parse(ask_("history")).value("events", Json::array()) : Json::array();
     // Only a primary tells of its takeover, so what it said is kept for when it no longer is one.
     for (Json& event : events) {
       for (const Json& old : events_) {
-        if (old["unix_ms"] == event["unix_ms"] && old["kind"] == event["kind"]) event = old;
+        if (old.at("unix_ms") == event["unix_ms"] && old.at("kind") == event["kind"]) event = old;
       }
     }
     events_ = std::move(events);
     place_ = std::move(place);
   }
-  const Json& takeover = measures["takeover"];
+  const Json& takeover = measures.at("takeover");
   if (takeover.is_null()) return;
   for (Json& event : events_) {
-    if (event["epoch"] == takeover["epoch"] && event["kind"] != "protected") {
+    if (event["epoch"] == takeover.at("epoch") && event["kind"] != "protected") {
       event["takeover"] = takeover;
     }
   }

@@ -21,8 +21,8 @@ uint64_t total(const Histogram::Counts& counts) {
 uint64_t growth(uint64_t before, uint64_t now) { return now >= before ? now - before : now; }
 
 Histogram::Counts growth(const Json& before, const Json& now, const std::string& name) {
-  Histogram::Counts counts = now["histograms"][name]["counts"];
-  Histogram::Counts old = before["histograms"][name]["counts"];
+  Histogram::Counts counts = now.at("histograms").at(name).at("counts");
+  Histogram::Counts old = before.at("histograms").at(name).at("counts");
   if (!std::ranges::equal(counts, old, std::greater_equal())) return counts;
   for (size_t bucket = 0; bucket < counts.size(); ++bucket) counts[bucket] -= old[bucket];
   return counts;
@@ -49,14 +49,14 @@ std::optional<double> quantile_ms(const Histogram::Counts& counts, double share)
 
 bool Trend::add(const Json& measures, Time now, std::chrono::system_clock::time_point wall) {
   if (!measures.contains("histograms")) return false;
-  bool is_primary = measures["role"] == "primary";
-  most_held_bytes_ = std::max<uint64_t>(most_held_bytes_, measures["held_bytes"]);
+  bool is_primary = measures.at("role") == "primary";
+  most_held_bytes_ = std::max<uint64_t>(most_held_bytes_, measures.at("held_bytes"));
   if (is_primary && now < before_at_ + kLeastBetweenPoints) return false;
   Json before = std::exchange(before_, measures);
   double seconds = to_milliseconds(now - std::exchange(before_at_, now)) / 1000;
   if (!is_primary || before.is_null()) return false;
 
-  uint64_t miscompares = growth(before["miscompares_total"], measures["miscompares_total"]);
+  uint64_t miscompares = growth(before.at("miscompares_total"), measures.at("miscompares_total"));
   Json point{
       {"unix_ms", wall.time_since_epoch() / 1ms},
       {"responses_per_s", std::round(total(growth(before, measures, "output_hold")) / seconds)},

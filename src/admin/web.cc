@@ -57,11 +57,11 @@ void check_health(const Sample& sample, const char* field, Response& response) {
     return response.set_content("The main loop is not answering.\n", kText);
   }
   const Json& status = sample.measures;
-  if (field == nullptr || status[field] == true) return response.set_content("ok\n", kText);
+  if (field == nullptr || status.at(field) == true) return response.set_content("ok\n", kText);
   response.status = 503;
   response.set_content(
       fmt::format("Not {}. This machine's role is {}. {}\n", field,
-                  status["role"].get<std::string>(), status["note"].get<std::string>()),
+                  status.at("role").get<std::string>(), status.at("note").get<std::string>()),
       kText);
 }
 

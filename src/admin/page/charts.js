@@ -23,7 +23,7 @@ const CHARTS = [
   { title: "Backup's lag", format: milliseconds, fields: quantiles("backup_lag") },
   { title: "Miscompares", format: rate, fields: { miscompares_per_s: "a second" } },
   { title: "Checkpoint pauses", format: milliseconds, fields: quantiles("checkpoint_pause") },
-  { title: "Held bytes", format: bytes, fields: { held_bytes: "waiting for the backup" } },
+  { title: "Held bytes", format: bytes, emptyTop: 1000, fields: { held_bytes: "waiting for the backup" } },
 ];
 const HEIGHT = 138;
 const LEAST_SPAN_S = 30;
@@ -77,7 +77,7 @@ function makeChart(chart) {
     padding: [8, 8, 0, 0],
     legend: { show: false },
     cursor: { y: false, drag: { x: false }, sync: { key: "all" } },
-    scales: { x: { range: () => span }, y: { range: (_, least, most) => [0, (most || 1) * 1.1] } },
+    scales: { x: { range: () => span }, y: { range: (_, least, most) => [0, (most || chart.emptyTop || 1) * 1.1] } },
     series: [{}, ...lines],
     axes: [
       { ...axis, size: 24, space: 75, grid: { show: false }, values: (_, all) => all.map((s) => clock(s * 1000)) },

@@ -80,7 +80,7 @@ function showClients(event) {
     write("noticed", "There has been no failover.");
     write("noticed-when", "After one, this shows how many connections were carried through it.");
   } else {
-    const resets = takeover?.resets ? `Resets sent: ${count(takeover.resets)}.` : "None was reset.";
+    const resets = takeover?.resets ? `Resets sent: ${count(takeover.resets)}.` : "None\u00a0was\u00a0reset.";
     write("noticed", takeover
       ? `${count(takeover.connections)} connections carried through the ${event.kind}. ${resets}`
       : `This machine did not measure the last ${event.kind}.`);
@@ -131,6 +131,9 @@ function show({ status, events, trend, unix_ms }) {
 function showSilence(what) {
   const since = answeredAt ? `It last answered at ${clock(answeredAt)}, and all below is from then. ` : "";
   write("source", "Not live");
+  write("noticed", "Not known here.");
+  write("noticed-when", "If the backup has taken over, its page says what clients noticed.");
+  showFigures("takeover-figures", {});
   showVerdict(["bad", `${machine ? `Machine ${machine}` : "This machine"} ${what}`,
     `${since}The service may be running on another machine. This page keeps trying.`]);
 }
