@@ -51,6 +51,8 @@ class Monitoring(SystemTest):
             heard = "abreast_takeover_connections_heard"
             lab.wait_for("all", lambda _: self.metrics(lab, "b").get(heard) == CONNECTIONS, 30)
             alone = self.metrics(lab, "b")
+        self.assertRaises(ConnectionRefusedError, self.connect, lab, port=1)
+        lab.wait_for("a reset to be counted", lambda status: status["resets_sent_total"] > 0)
 
         def mean_s(metrics, name):
             return metrics[f"abreast_{name}_seconds_sum"] / metrics[f"abreast_{name}_seconds_count"]
