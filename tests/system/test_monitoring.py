@@ -120,8 +120,18 @@ class Monitoring(SystemTest):
         self.expect_health(lab, spare, 200, 503, 503)
         self.assertEqual(self.metrics(lab, spare)["abreast_serving"], 0)
 
+    def test_the_page_shows_a_backup_being_filled(self):
+        # The thin link makes the filling last through several of the page's refreshes.
+        lab = self.start_lab(link_mbit=8, unstarted=True)
+        browser = self.enterContext(Browser())
+        browser.open(self.enterContext(relay.Relay(lab, "a")).url)
+        browser.wait_for("#headline", "^This machine is not answering$")
+        lab.fault("restart")
+        browser.wait_for("#pair", r"Filling the backup: [\d.]+ MB of [\d.]+ MB")
+        browser.screenshot(f"{self.folder}/filling.png", "dark")
+        browser.wait_for("#pair", "Primary a in step Backup b connections", 60)
+
     def test_the_page_shows_a_failover(self):
-        # The thin link makes the filling of a backup last long enough to be seen.
         lab = self.start_lab(link_mbit=100)
         browser = self.enterContext(Browser())
         doomed = browser.open(self.enterContext(relay.Relay(lab, "a")).url)
@@ -143,8 +153,6 @@ class Monitoring(SystemTest):
 
             browser.turn_to(follower)
             lab.fault("restart")
-            browser.wait_for("#pair", r"Filling the backup: [\d.]+ \w+ of [\d.]+ MB")
-            browser.screenshot(f"{self.folder}/filling.png", "dark")
             browser.wait_for("#pair", "Primary b in step Backup a", 60)
             browser.wait_for("#events", "Protected.*Failover to b.*Protected.*Started on a")
             browser.turn_to(doomed)
