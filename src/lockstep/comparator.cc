@@ -140,10 +140,13 @@ Comparator::Slot* Comparator::find_or_open(Side side, const Report& report) {
   if (report.kind == Report::Kind::kClosed || !(report.has(wire::kSyn) || inherited))
     return nullptr;
   Slot* slot = open(report.incarnation, Connection(report));
-  if (slot != nullptr && !report.has(wire::kSyn)) {
-    slot->unheard = true;
-    ++measures_.inherited;
-  }
+  return report.has(wire::kSyn) ? slot : count_as_inherited(slot);
+}
+
+Comparator::Slot* Comparator::count_as_inherited(Slot* slot) {
+  if (slot == nullptr) return nullptr;
+  slot->unheard = true;
+  ++measures_.inherited;
   return slot;
 }
 
@@ -171,7 +174,7 @@ void Comparator::summarise(size_t count,
 
 bool Comparator::inherit(const Summary& summary) {
   return summary.is_sound() && !index_.contains(summary.incarnation) &&
-         open(summary.incarnation, Connection(summary)) != nullptr;
+         count_as_inherited(open(summary.incarnation, Connection(summary))) != nullptr;
 }
 
 void Comparator::set_unsettled(Slot& slot, bool unsettled) {

@@ -95,6 +95,7 @@ class Comparator {
 
   Slot* find_or_open(Side side, const Report& report);
   Slot* open(Incarnation incarnation, Connection connection);  // null if there is no room
+  Slot* count_as_inherited(Slot* slot);
   // Runs `change` on a connection, and brings the counts and lists up to date with it.
   template <typename Change>
   void update(Slot& slot, Change change);

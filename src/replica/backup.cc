@@ -192,6 +192,8 @@ void Backup::take_over() {
   const Record& record = replica_.seat->record();
   if (record.backup && handed_over_) {
     replica_.turn.emplace(Turn{link_lost_, std::move(inherited_)});
+    replica_.primary_heard_at =
+        replica_.clocks.now - replica_.switchover.in_state_for(replica_.clocks.now);
   } else {
     replica_.switchover.fail(record.reason);
     replica_.primary_heard_at = replica_.clocks.now - (replica_.clocks.awake - heard_at_);

@@ -34,7 +34,7 @@ Primary::Primary(Replica& replica)
   replica.turn ? inherit(*replica.turn) : replica.machine.hang_up();
   guest_.set_waits_at_cuts(false);
   if (guest_.parked()) guest_.resume();
-  if (!founding_ && !replica.turn) {
+  if (!founding_) {
     takeover_.emplace(seat_.record().epoch, replica.primary_heard_at,
                       replica.client_side.resets_sent());
   }

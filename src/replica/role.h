@@ -27,7 +27,7 @@ struct Replica {
   Clocks clocks;
   ClientSide client_side{machine, settings, clocks};
   uint64_t last_request_id = 0;
-  Time primary_heard_at{};             // by the backup that last took over
+  Time primary_heard_at{};             // before the last takeover; in a switchover, its cut
   std::optional<uint64_t> join_epoch;  // see Node::join_only_in()
   History history;
   Miscompares miscompares;

@@ -122,10 +122,11 @@ class Monitoring(SystemTest):
 
     def test_the_page_shows_a_backup_being_filled(self):
         # The thin link makes the filling last through several of the page's refreshes.
-        lab = self.start_lab(link_mbit=8, unstarted=True)
+        lab = self.start_lab(link_mbit=8, unprotected=True)
+        lab.fault("kill b")
         browser = self.enterContext(Browser())
         browser.open(self.enterContext(relay.Relay(lab, "a")).url)
-        browser.wait_for("#headline", "^This machine is not answering$")
+        browser.wait_for("#headline", "^Serving, unprotected$")
         lab.fault("restart")
         browser.wait_for("#pair", r"Filling the backup: [\d.]+ MB of [\d.]+ MB")
         browser.screenshot(f"{self.folder}/filling.png", "dark")
@@ -157,4 +158,7 @@ class Monitoring(SystemTest):
             browser.wait_for("#events", "Protected.*Failover to b.*Protected.*Started on a")
             browser.turn_to(doomed)
             browser.wait_for("#explanation", "This is the backup")
+            self.assertEqual(lab.abreast("b", "switchover").returncode, 0)
+            browser.wait_for("#noticed", f"^{CONNECTIONS} connections carried through the switch")
+            browser.wait_for("#takeover-figures", r"resets sent 0 without a primary [\d.]+ ms")
         self.assertEqual(browser.complaints(), [])
