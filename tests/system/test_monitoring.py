@@ -121,8 +121,8 @@ class Monitoring(SystemTest):
         self.assertEqual(self.metrics(lab, spare)["abreast_serving"], 0)
 
     def test_the_page_shows_a_backup_being_filled(self):
-        # The thin link makes the filling last through several of the page's refreshes.
-        lab = self.start_lab(link_mbit=8, unprotected=True)
+        # Many cards and a thin link make the filling last through several of the page's refreshes.
+        lab = self.start_lab(link_mbit=100, cards=2_097_152, unprotected=True)
         lab.fault("kill b")
         browser = self.enterContext(Browser())
         browser.open(self.enterContext(relay.Relay(lab, "a")).url)

@@ -74,7 +74,7 @@ function makeChart(chart) {
   const plot = new uPlot({
     width: 200,
     height: HEIGHT,
-    padding: [8, 8, 0, 0],
+    padding: [8, 22, 0, 0],
     legend: { show: false },
     cursor: { y: false, drag: { x: false }, sync: { key: "all" } },
     scales: { x: { range: () => span }, y: { range: (_, least, most) => [0, (most || chart.emptyTop || 1) * 1.1] } },

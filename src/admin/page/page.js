@@ -45,7 +45,7 @@ function verdictOn({ role, serving, protected: safe, record_lost, arbiter_silent
     const where = role === "backup" ? ` This is the backup: the charts are measured on ${primary}.` : "";
     return ["good", "Protected", `Either machine can fail now, and no connection will be lost.${where}`];
   }
-  if (serving) return ["warn", "Serving, unprotected", `If ${machine} fails before it has a backup, the service's state is lost.`];
+  if (serving) return ["warn", "Serving, unprotected", "If this machine fails before it has a backup, the service's state is lost."];
   if (role === "primary") return ["bad", "Not serving", `${machine} is the primary, but is not answering clients.`];
   if (role === "backup") return ["warn", "Not protected", `${machine} is the backup, and doubts its primary.`];
   if (role === "joining") return ["warn", "Joining", `${machine} is being filled, and cannot take over yet.`];
