@@ -22,6 +22,7 @@ set_property(SOURCE main.cc PROPERTY COMPILE_DEFINITIONS ABREAST_VERSION="${PROJ
 
 add_executable(abreast $<TARGET_OBJECTS:planted_never>)
 target_link_libraries(abreast PRIVATE cli)
+target_link_options(abreast PRIVATE LINKER:-z,relro,-z,now)
 
 # The same program, but able to misbehave on request: see base/planted.h.
 if(ABREAST_TESTS)

@@ -38,9 +38,8 @@ void add_doctor_command(CLI::App& app) {
       "doctor", "Runs a server briefly, and says whether this machine can protect it");
   doctor->footer(
       "For example: abreast doctor -- redis-server --save ''\n"
-      "The server runs as a guest without a network, and is given one silent connection. It "
-      "writes\n"
-      "to nothing but its logs. The exit status is 1 if there is an obstacle.");
+      "The server runs as a guest without a network, and is given one silent connection.\n"
+      "It writes to nothing but its logs. The exit status is 1 if there is an obstacle.");
   CLI::Option* file = doctor->add_option("--config", arguments->file,
                                          "Takes the guest and its settings from this file");
   doctor->add_option("--service", arguments->service, "Which of a fleet's services")->needs(file);
