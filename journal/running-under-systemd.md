@@ -17,8 +17,8 @@ The package was installed in three fresh Debian 12 roots, booted with their own 
 | `PERFMON` | no fault log |
 
 The last three only make checkpoints slower, and quietly. So the unit's test asks for `tracking = "log"`, which makes
-their lack an error. `KILL` came from reading the code: the signal that a child gets when its parent dies is checked like any other, so
-without it the guest would outlive `abreast`. `NET_ADMIN` is for the overlay and the length of the receive queue.
+their lack an error. `KILL` is the least obvious: the signal that a child gets when its parent dies is checked like any other, and
+without it the guest outlived a killed `abreast` in that test. `NET_ADMIN` is for the overlay and the length of the receive queue.
 
 Running both as one user would do without five of the eight. But a server that was broken into could then read the link's key and give
 commands. `SETUID` is close to root, so it is the read-only sandbox that really confines `abreast`. `systemd-analyze security`
@@ -37,3 +37,6 @@ For the same reason an upgrade restarts nothing, and `needrestart` is told not t
 
 It packs the tested binaries rather than building again with Debian's flags, whose stack protector and fortified calls the
 guest's runtime has never been tested with. The man page and the completions are made from the command line's own definitions.
+
+The package's test passed on a developer's machine and failed in a fresh root, which had a compiler but not the `build-essential`
+that `dpkg-buildpackage` asks for.
