@@ -5,10 +5,10 @@ import csv
 import random
 import time
 
+from bench.timeline import ROW_MS
 from lab import LabError
 from lab.single_faults import LASTING_S, endure, random_schedule
 
-ROW_MS = 100  # of the load's timeline
 CARDS_IN_GIB = 1 << 22
 JOIN_LIMIT_S = 10  # for each GiB of guest, or less
 
