@@ -157,6 +157,7 @@ void Sender::shrink_remainder() {
 }
 
 void Sender::capture(uint64_t checkpoint) {
+  backup_is_behind_ = false;  // so nothing is read beyond the last kWants, which a turn may follow
   setup_.image.take_all(pages_);
   rhythm_.took(pages_.size());
   send_changes(pages_, false);
@@ -166,7 +167,6 @@ void Sender::capture(uint64_t checkpoint) {
   // The shadow must stay as it was at the cut, for as long as the backup may want a page of it.
   drain_to(0, 0);
   checkpoint_ = checkpoint + 1;
-  backup_is_behind_ = false;
   if (checkpoint == 1) {
     wanted_share_ = 0;  // only now does the backup's guest start to compute
     fill_total_bytes_ = 0;

@@ -63,9 +63,9 @@ std::optional<std::pair<BulkHeader, Bytes>> Worker::receive() {
   if (!message) return std::nullopt;
   Reader reader(*message);
   auto header = reader.take<BulkHeader>();
-  if (header && header->kind == BulkHeader::Kind::kCaughtUp && header->epoch < setup_.epoch) {
-    return receive();  // from before a turn
-  }
+  // An answer that the sender had yet to read when it was turned. No fill can have been owed for
+  // it.
+  if (header && setup_.turned && header->epoch < setup_.epoch) return receive();
   // Nobody waits long for a hint, so one may be late.
   if (!header || header->epoch != setup_.epoch ||
       (header->checkpoint != checkpoint_ && header->kind != BulkHeader::Kind::kCaughtUp)) {
