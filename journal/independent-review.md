@@ -63,11 +63,13 @@ were tried still passed.
 
 ## A reading of the mirror, the fleet and the host
 
-By a third reviewer, after sweeps, lanes, packed words, fleets and overlays had been added.
+By a third reviewer, after sweeps, lanes, packed words, fleets, overlays and switchovers had been added.
 
 | found | how it was shown | fix |
 |---|---|---|
 | **A write could be left out of every checkpoint.** A sweep also protects the pages between those that it is for, so their faults are the only sign of them. When the fault log overflowed, a scan stood in for it, and a scan doesn't find a protected page. It takes about 260,000 faults unread during a sweep: a guest that rewrites a GiB while the link holds the sender up. | `tracking_test` does that to a real guest: 999 pages were wrong. An overflow without a sweep lost none. | After an overflow, all existing pages of an unfinished sweep are given again. |
+| **`systemctl stop` could lose the state.** A lone primary waits for a backup before it ends, and the unit let systemd kill it after 90 s. | By reading. | No time limit on stopping. |
+| A switchover could split the pair, if the old sender had yet to read the answer to its last offers. The receiver that took its place found that answer to be nonsense. | With the sender made 30 ms late, under shared churn, 20 of 25 switchovers did. Without the delay, none of 80. No answer was wrong. | Answers from before a turn are skipped: 0 of 25. No test keeps the delay. |
 | An echo with an absurd time overflowed the round trip. | `tools/fuzz`, on its seeds | The time is clamped. |
 | `tools/sanitize thread` no longer built, and `config_test` failed. | | Both mended. |
 
