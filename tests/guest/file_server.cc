@@ -4,6 +4,7 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <netinet/in.h>
+#include <sys/sendfile.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -18,7 +19,7 @@ int file = -1;
 
 std::string outcome(long result) { return result < 0 ? strerrorname_np(errno) : "ok"; }
 
-std::string answer(const std::string& line) {
+std::string answer(int fd, const std::string& line) {
   std::string verb;
   std::string word;
   std::istringstream(line) >> verb >> word;
@@ -28,6 +29,7 @@ std::string answer(const std::string& line) {
   if (verb == "write") return outcome(write(file, word.data(), word.size()));
   if (verb == "resize") return outcome(ftruncate(file, std::stol(word)));
   if (verb == "touch") return outcome(close(open(word.c_str(), O_RDONLY)));
+  if (verb == "send") return outcome(sendfile(fd, file, nullptr, std::stoul(word)));
   if (verb == "fork") return outcome(fork());
   if (verb == "crc") {
     static void* function = dlsym(dlopen("libz.so.1", RTLD_NOW), "crc32");
@@ -45,7 +47,7 @@ void converse(int fd) {
   for (char letter = 0; read(fd, &letter, 1) == 1;) {
     line += letter;
     if (letter != '\n') continue;
-    line = answer(line) + "\n";
+    line = answer(fd, line) + "\n";
     ABREAST_CHECK(write(fd, line.data(), line.size()) == std::ssize(line));
     line.clear();
   }

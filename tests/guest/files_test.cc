@@ -144,6 +144,21 @@ TEST_F(Files, AnOpenFileIsReadOnOnlyFromAnEqualCopy) {
   EXPECT_EQ(before.ask("read 2"), "EIO\n");
 }
 
+TEST_F(Files, ASendfileThatIsBlockedGoesOnInTheTwin) {
+  std::string text = letters(1'000'000);
+  put("large", text + "rest");
+  Session session(in_folder());
+  Client& client = session.client;
+  client.ask("open large");
+  client.ask("send 1000000");
+  ASSERT_LT(client.written(), text.size());
+  Driver twin(in_folder());
+  fail_over(session, twin);
+  for (int round = 0; round < 1000; ++round) client.acknowledge(), client.run();
+  EXPECT_TRUE(client.received == "ok\n" + text + "ok\n");
+  EXPECT_EQ(client.ask("read 9"), "rest\n");
+}
+
 TEST_F(Files, AnOpenFileThatIsReplacedCanBeReadToItsEnd) {
   put("prices", "abcdef");
   Session session(in_folder());

@@ -184,7 +184,19 @@ void check_protection() {
 
 int descend(int depth) {
   std::array<volatile char, 512> used = {};
-  return depth < 0 ? 0 : descend(depth + 1) + used[depth % used.size()];
+  return depth == -1 ? 0 : descend(depth + 1) + used[depth % used.size()];
+}
+
+// Without a guard page this would return, having run over the memory beneath the stack.
+void overflow_a_stack() {
+  std::vector<char> beneath(4 << 20);
+  pthread_attr_t small;
+  pthread_attr_init(&small);
+  pthread_attr_setstacksize(&small, 64 << 10);
+  auto body = [](void*) -> void* { _exit(descend(-1000)); };
+  pthread_t thread{};
+  pthread_create(&thread, &small, body, nullptr);
+  pthread_join(thread, nullptr);
 }
 
 void check_stack_guards() {
@@ -205,7 +217,7 @@ void check_stack_guards() {
 }  // namespace
 
 int main(int argument_count, char**) {
-  if (argument_count > 1) std::jthread(descend, 0).join();
+  if (argument_count > 1) overflow_a_stack();
   check_threads_have_their_own_masks();
   check_waiting_for_signals();
   check_interruptions();

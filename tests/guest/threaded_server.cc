@@ -65,6 +65,9 @@ std::string answer(const std::string& command) {
     std::thread(watch_the_clock).detach();
   }
   if (command == "linger") std::signal(SIGSEGV, [](int) { sleep(60); });
+  if (command == "catch") {
+    for (int signal : {SIGURG, SIGTERM, SIGSEGV}) std::signal(signal, [](int) { _exit(1); });
+  }
   if (command == "fuse") return std::to_string(reinterpret_cast<uintptr_t>(&fuse));
   if (command == "wait" || (command == "risk" && fuse)) {
     spinning = true;

@@ -168,9 +168,10 @@ TEST(GuardPages, EndAThreadThatOverflowsItsStack) {
   EXPECT_THAT(guest.run_to_exit(), HasSubstr("killed by signal 11"));
 }
 
-TEST(Signals, FromOutsideHaveTheirDefaultEffect) {
+TEST(Signals, FromOutsideHaveTheirDefaultEffectWhateverTheServerCatches) {
   for (int fatal : {SIGTERM, SIGSEGV}) {
     Threaded server;
+    server.ask("catch");
     kill(server.guest.process().pid(), SIGURG);
     EXPECT_EQ(server.ask("hello"), "hello\n");
     kill(server.guest.process().pid(), fatal);

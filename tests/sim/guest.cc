@@ -134,9 +134,12 @@ void Guest::take_packet(Bytes record) {
 }
 
 Guest::Connection* Guest::vacate_slot() {
-  auto worth = [](const Connection& connection) {
+  // Twins that may differ do so here too, so that each forgets connections that the other has.
+  bool newest = world_.scenario.nondeterministic && random_.percent(50);
+  auto worth = [&](const Connection& connection) {
     if (connection.incarnation == 0) return Time::min();
-    return connection.tcp.state == Tcp::State::kTimeWait ? connection.tcp.idle_at : kNever;
+    if (connection.tcp.state != Tcp::State::kTimeWait) return kNever;
+    return newest ? Time{} - connection.tcp.idle_at.time_since_epoch() : connection.tcp.idle_at;
   };
   Connection& connection = *std::ranges::min_element(memory_->connections, {}, worth);
   if (worth(connection) == kNever) return nullptr;

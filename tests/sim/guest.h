@@ -71,7 +71,7 @@ class Guest {
   void run_batch(const wire::Batch& batch);
   void take_packet(Bytes record);
   void accept(const wire::InPacket& header, const wire::Tuple& tuple, const wire::Segment& syn);
-  // A free slot, or that of the oldest in TIME_WAIT. Null if there is neither.
+  // A free slot, or that of one in TIME_WAIT. Null if there is neither.
   Connection* vacate_slot();
   Tcp::Opening opening();
   void send_advices();

@@ -61,6 +61,8 @@ class Nginx(GatewayTest):
             connections.append(self.connect(lab))
             self.buy(connections[-1], len(connections) - 1)
             time.sleep(0.1)
+        half_open = lab.run_on("clients", ["ss", "-Htn", "state", "syn-recv"]).stdout
+        self.assertEqual(len(half_open.splitlines()), 2, "The walls caught other steps.")
         lab.kill("primary")
         lab.restart()
         lab.kill("primary")

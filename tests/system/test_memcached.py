@@ -26,3 +26,17 @@ class Memcached(ServerTest):
         self.assertEqual(int(stats["cas_badval"]), client.result["lost_races"])
         # getaddrinfo tries a kernel socket, and manages without.
         self.assertLessEqual(set(re.findall(r"call (\w+) was refused", lab.log("a"))), {"socket"})
+
+    def test_the_client_notices_a_counter_that_goes_back_or_jumps(self):
+        example = self.enterContext(memcached.example())
+        lab = self.start_server(example.command, set=example.settings, mode="kernel")
+        meddler = self.connect(lab, port=memcached.PORT)
+        for command, complaint in (
+            (b"set key0 0 0 1\r\n0", "went back"),
+            (b"incr key0 1000000", "has a value that nobody wrote"),
+        ):
+            with memcached.Chains(lab, may_fail=True, connections=4, keys=1) as client:
+                lab.wait_for("a chain", lambda _: client.progress() > 100)
+                meddler.sendall(command + b"\r\n")
+                lab.wait_for("a complaint", lambda _: not client.is_running())
+            self.assertRegex(client.result["problem"], complaint)

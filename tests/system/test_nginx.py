@@ -21,14 +21,14 @@ CONNECTIONS = 32
 
 
 class NginxTest(ServerTest):
-    def start_site(self, *settings):
+    def start_site(self, *settings, **options):
         self.site = self.enterContext(Site())
-        return self.start_server(self.site.command, set=[*self.site.settings, *settings])
+        return self.start_server(self.site.command, set=[*self.site.settings, *settings], **options)
 
 
 class Https(NginxTest):
     def test_wrk_and_a_large_download_carry_on(self):
-        lab = self.start_site()
+        lab = self.start_site(verify=True)  # Here the kernel writes to the image too, for pread.
         content = random.randbytes(FILE_BYTES)
         self.site.publish("large", content)
         trust = ["--cacert", self.site.file("server.pem")]

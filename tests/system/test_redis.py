@@ -57,7 +57,8 @@ class Redis(ServerTest):
         return int(dict(line.partition(":")[::2] for line in redis("INFO").split())[name])
 
     def test_counters_spop_pubsub_and_blocked_clients_carry_on(self):
-        lab = self.start_server(redis_server.command())
+        # Without a delay on the link, an answer that left too early would be caught only by luck.
+        lab = self.start_server(redis_server.command(), link_rtt=5)
         redis, popper, publisher, issuer = (self.open(lab) for _ in range(4))
         redis("SADD", "members", *range(MEMBERS))
 

@@ -33,7 +33,10 @@ class Wrk:
         with self._dots, self._process:
             if error or not self._seconds:
                 self._process.send_signal(signal.SIGKILL if error else signal.SIGINT)
-            output = self._process.stdout.read().decode()
+            try:
+                output = self._process.communicate(timeout=(self._seconds or 0) + 10)[0].decode()
+            finally:
+                self._process.kill()
         if error:
             return
         if self._process.returncode:
