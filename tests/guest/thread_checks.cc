@@ -13,6 +13,7 @@
 #include <atomic>
 #include <cfenv>
 #include <condition_variable>
+#include <csignal>
 #include <cstdio>
 #include <functional>
 #include <mutex>
@@ -150,6 +151,27 @@ void check_blocking_calls() {
   for (size_t left = sent.size(); left > 0;) left -= read(ends[0], block.data(), block.size());
 }
 
+// A reader keeps its pipe open, with no descriptor. The pipe must still forget an epoll that goes.
+void check_closing_under_a_reader() {
+  std::array<int, 2> ends{};
+  ABREAST_CHECK(pipe(ends.data()) == 0);
+  int epoll = epoll_create1(0);
+  epoll_event event{.events = EPOLLIN};
+  epoll_ctl(epoll, EPOLL_CTL_ADD, ends[0], &event);
+  std::thread reader([&] {
+    char byte = 0;
+    std::ignore = read(ends[0], &byte, 1);
+  });
+  std::this_thread::sleep_for(5ms);
+  dup2(ends[1], ends[0]);
+  close(epoll);
+  epoll = epoll_create1(0);
+  std::signal(SIGPIPE, SIG_IGN);  // in case the reader was late
+  std::ignore = write(ends[1], "x", 1);
+  ABREAST_CHECK(epoll_wait(epoll, &event, 1, 0) == 0);
+  reader.join();
+}
+
 // These make no call while they wait, for one another and for a thread that sleeps.
 void check_spinning() {
   std::atomic<int> turn = -1;
@@ -204,6 +226,7 @@ int main() {
   check_futexes();
   check_robust_mutex();
   check_blocking_calls();
+  check_closing_under_a_reader();
   check_spinning();
   check_small_stacks();
   // The process lasts as long as any of its threads.

@@ -143,7 +143,10 @@ Guest::Connection* Guest::vacate_slot() {
   };
   Connection& connection = *std::ranges::min_element(memory_->connections, {}, worth);
   if (worth(connection) == kNever) return nullptr;
-  if (connection.incarnation != 0) forget(connection);
+  if (connection.incarnation != 0) {
+    if (newest) world_.count("evictions from TIME_WAIT of the newest");
+    forget(connection);
+  }
   turn_to(connection);
   return &connection;
 }

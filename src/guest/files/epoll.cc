@@ -47,6 +47,10 @@ class Epoll final : public File {
     for (int fd = 0; fd < descriptor_ceiling(); ++fd) {
       if (File* file = find_file(fd)) remove_watches(*file, this);
     }
+    kept_open->visit_while([&](KeptOpen& kept) {
+      remove_watches(noted(kept.file), this);
+      return true;
+    });
   }
 
   uint32_t readiness() override {

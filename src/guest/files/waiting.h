@@ -19,6 +19,13 @@ inline void await(Interests& interests, File& file, uint32_t events) {
 // there is a signal to handle, or another thread has closed the file, which is then gone.
 long wait_for_file(File& file, uint32_t events, int64_t deadline_ns);
 
+// A file that such a wait keeps open, perhaps after its last descriptor has gone.
+struct KeptOpen {
+  File& file;
+  ListLink link;
+};
+inline Immortal<List<KeptOpen, &KeptOpen::link>> kept_open;
+
 // Calls `attempt` for as long as it gives -EAGAIN and the file may block.
 template <typename Attempt>
 long retry_while_blocked(File& file, bool writing, int message_flags, Attempt attempt) {

@@ -1,12 +1,11 @@
 // Checks each segment from a client (RFC 5961), trims it to what we can hold, and only then lets
 // lwIP see it. A segment that fails the checks changes nothing.
-#include "base/prefetch.h"
 #include "guest/core/machine.h"
-#include "guest/files/descriptors.h"
 #include "guest/tcp/dial.h"
 #include "guest/tcp/early_syn.h"
 #include "guest/tcp/listener.h"
 #include "guest/tcp/output.h"
+#include "guest/tcp/segment.h"
 #include "guest/tcp/sender.h"
 #include "guest/tcp/stack.h"
 #include "guest/tcp/table.h"
@@ -15,50 +14,12 @@
 namespace abreast::guest::tcp {
 namespace {
 
-// What lwIP puts between the start of a buffer and the end of the TCP header in it.
-constexpr size_t kBufferHeadBytes = 128;
 constexpr uint32_t kMaxOutOfOrderBytes = 192 << 10;
 // What a segment that is out of order counts for beyond its payload. It also keeps lwIP's list
 // short.
 constexpr uint32_t kOutOfOrderOverheadBytes = 256;
 constexpr uint32_t kMaxTimedTicks = kSecond / kLwipTickNs;
 constexpr uint32_t kSegmentsPerInjectedAck = 16;
-
-struct Segment {
-  wire::Tuple tuple;
-  wire::MacAddress next_hop;
-  tcp_hdr header;
-  Bytes header_and_options;
-  Bytes payload;
-  uint32_t sequence;
-  uint32_t acknowledgement;
-  uint8_t flags;
-
-  bool has(uint8_t flag) const { return (flags & flag) != 0; }
-  uint32_t end() const {
-    return sequence + payload.size() + (has(TCP_SYN) ? 1 : 0) + (has(TCP_FIN) ? 1 : 0);
-  }
-  void truncate(size_t bytes) {
-    if (bytes <= payload.size()) flags &= ~TCP_FIN;
-    payload = payload.first(std::min(bytes, payload.size()));
-  }
-};
-
-Segment parse(const wire::InPacket& record, Bytes packet) {
-  ip_hdr ip{};
-  std::memcpy(&ip, packet.data(), sizeof ip);
-  Bytes bytes = packet.first(ntohs(IPH_LEN(&ip))).subspan(IPH_HL_BYTES(&ip));
-  tcp_hdr header{};
-  std::memcpy(&header, bytes.data(), sizeof header);
-  return {.tuple = {{ntohl(ip.src.addr)}, ntohs(header.src), ntohs(header.dest)},
-          .next_hop = record.next_hop,
-          .header = header,
-          .header_and_options = bytes.first(TCPH_HDRLEN_BYTES(&header)),
-          .payload = bytes.subspan(TCPH_HDRLEN_BYTES(&header)),
-          .sequence = ntohl(header.seqno),
-          .acknowledgement = ntohl(header.ackno),
-          .flags = TCPH_FLAGS(&header)};
-}
 
 void reset_stray(const Segment& segment) {
   if (segment.has(TCP_RST)) return;
@@ -236,41 +197,6 @@ void receive_on(Connection& connection, Segment& segment) {
 void start() {
   start_lwip();
   table::start();
-}
-
-// Each step follows one more pointer for every packet, and so waits for memory only once.
-void prefetch(std::span<const Bytes> packets) {
-  auto fetch = [](const Connection* connection) {
-    if (connection != nullptr) prefetch_to_write(connection, sizeof(Connection));
-  };
-  std::array<wire::Tuple, kMaxPrefetched> tuples;
-  std::array<Connection**, kMaxPrefetched> buckets;
-  std::array<Connection*, kMaxPrefetched> found;
-  auto for_each = [&](auto step) {
-    for (size_t index = 0; index < packets.size(); ++index) step(index);
-  };
-  for_each([&](size_t index) {
-    tuples[index] = parse({}, packets[index]).tuple;
-    __builtin_prefetch(buckets[index] = &table::bucket_of(tuples[index]));
-  });
-  for_each([&](size_t index) { fetch(found[index] = *buckets[index]); });
-  for_each([&](size_t index) {
-    Connection*& connection = found[index];
-    if (connection != nullptr && connection->tuple != tuples[index]) {
-      fetch(connection = connection->next);
-    }
-  });
-  for_each([&](size_t index) {
-    if (found[index] == nullptr) return;
-    prefetch_file(found[index]->watches.fd);
-    if (tcp_seg* oldest = found[index]->pcb.unacked) prefetch_to_write(oldest, sizeof *oldest);
-  });
-  for_each([&](size_t index) {
-    if (found[index] != nullptr && found[index]->pcb.unacked != nullptr) {
-      prefetch_to_write(reinterpret_cast<size_t*>(found[index]->pcb.unacked->p) - 1,
-                        kBufferHeadBytes);
-    }
-  });
 }
 
 void receive(const wire::InPacket& record, Bytes packet) {

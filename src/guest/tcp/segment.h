@@ -1,0 +1,48 @@
+// A client's segment, as the host has handed it over.
+#pragma once
+
+#include <algorithm>
+#include <cstring>
+
+#include "guest/tcp/lwip.h"
+#include "wire/guest_records.h"
+
+namespace abreast::guest::tcp {
+
+struct Segment {
+  wire::Tuple tuple;
+  wire::MacAddress next_hop;
+  tcp_hdr header;
+  Bytes header_and_options;
+  Bytes payload;
+  uint32_t sequence;
+  uint32_t acknowledgement;
+  uint8_t flags;
+
+  bool has(uint8_t flag) const { return (flags & flag) != 0; }
+  uint32_t end() const {
+    return sequence + payload.size() + (has(TCP_SYN) ? 1 : 0) + (has(TCP_FIN) ? 1 : 0);
+  }
+  void truncate(size_t bytes) {
+    if (bytes <= payload.size()) flags &= ~TCP_FIN;
+    payload = payload.first(std::min(bytes, payload.size()));
+  }
+};
+
+inline Segment parse(const wire::InPacket& record, Bytes packet) {
+  ip_hdr ip{};
+  std::memcpy(&ip, packet.data(), sizeof ip);
+  Bytes bytes = packet.first(ntohs(IPH_LEN(&ip))).subspan(IPH_HL_BYTES(&ip));
+  tcp_hdr header{};
+  std::memcpy(&header, bytes.data(), sizeof header);
+  return {.tuple = {{ntohl(ip.src.addr)}, ntohs(header.src), ntohs(header.dest)},
+          .next_hop = record.next_hop,
+          .header = header,
+          .header_and_options = bytes.first(TCPH_HDRLEN_BYTES(&header)),
+          .payload = bytes.subspan(TCPH_HDRLEN_BYTES(&header)),
+          .sequence = ntohl(header.seqno),
+          .acknowledgement = ntohl(header.ackno),
+          .flags = TCPH_FLAGS(&header)};
+}
+
+}  // namespace abreast::guest::tcp
