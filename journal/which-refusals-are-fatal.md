@@ -23,4 +23,5 @@ the one that ran the server's start.
 **What this missed.** The worst case made no refused call at all. Pointed at etcd, the doctor showed a Go panic with one of
 the runtime's own addresses as a slice index. A trapped call runs on the caller's stack, and a goroutine's is a few KiB with no
 guard page, so the runtime had silently overwritten its neighbour. Go programs are now refused at launch, by their
-`.go.buildinfo` section. The calls that work on paths, which hold several 4 KiB buffers, moved to a stack of their own.
+`.go.buildinfo` section. The calls that work on paths, which hold several 4 KiB buffers, moved to a stack of their own. Since then the
+[whole runtime has](a-stack-for-each-threads-calls.md), and Go is refused only for its clock.

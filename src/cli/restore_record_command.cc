@@ -17,7 +17,8 @@ void restore_record(const config::Config& config) {
 
 void add_restore_record_command(CLI::App& app) {
   add_command(app, "restore-record",
-              "Writes this replica's record back into an etcd that has lost it",
+              "Writes this replica's record back into an etcd that has lost it. On a stale replica "
+              "that loses answers, and a TLS server may then repeat its keys",
               [](const Target& target) { restore_record(target.load()); });
 }
 
