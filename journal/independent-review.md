@@ -154,3 +154,54 @@ and losing a guest that writes between batches, came without tests of their own.
 |---|---|---|
 | The delay line's order (d14aa69) | Yes. With the neighbour unresolved, 115 of 600 bursts arrived out of order, and a capture showed each of them already so on entering the line. With it resolved, none of 600 did. | Yes. The same 200 datagrams meet the same assertions. |
 | Case 12 (65a9f27) | Yes. Its guest spoke with no batch, which now loses the guest. Without that rule the old test passes. | Yes. The assertion is the same, and fails when the proxy is made to pass "SACK permitted" on. |
+
+## Servers that nobody here wrote
+
+The runtime, the launcher, the doctor and the comparator were read whole, by someone who wrote none of them. Each fix has a
+test that failed first.
+
+| found | fix |
+|---|---|
+| A call or a preemption could overrun a coroutine's small stack, silently. | [The runtime has its own stacks.](a-stack-for-each-threads-calls.md) |
+| `MADV_DONTNEED` zeroed a mapped file, and shared anonymous memory. A server that only meant to drop a cache then read zeros. | Those keep their contents. |
+| `mremap` grew a file's mapping with zeros. | It is refused. |
+| A file that only a blocked reader kept open kept its watch of a closed epoll, and then wrote to freed memory. | Such files are searched too. |
+| The runtime's folders included one another in circles. | They are layers now, and `./run test` checks that. |
+
+Nothing was found that leaks a machine's state across a restore, or repeats a draw. Three limits were not written down, and now
+are: a library that finds the vDSO by itself, a single call that takes very long, and file locks between threads.
+
+**Things that looked odd.**
+
+- *Stalls of over 2 s through HAProxy, with 0.5% loss* and 200 dials a second: 8 runs of 14. Three were traced, and each was the
+  client's own timer. Twice a SYN was lost in the failover and the next one on the wire. Once, for 4.2 s, a dial that had needed a
+  second SYN lost its first request: Linux then has no round trip to go by, and waits 3 s. [The promises](../docs/promises.md) now say so.
+- *memcached's miscompares* with 600,000 keys seem to be preemptions, and not only of the hash table's growth. There were 213, and 100
+  with a table that never grew. With 250 ms of patience there were none, though on a busier machine and at a quarter of the rate.
+- *nginx's slow handshakes* are Debian's OpenSSL. Bare nginx fills a core, nearly all in libcrypto, at 383 a second, and
+  `openssl s_time` against `s_server` itself managed 252 for each second of processor time.
+
+**Can the checks fail?**
+
+| test | what was wrong | now seen to fail with |
+|---|---|---|
+| `sendfile` | It had no test. Now one is blocked across a failover. | an offset that doesn't move |
+| A stack's overflow | Endless recursion ends in a fault with or without a guard. Now it is bounded. | no guard pages |
+| Signals from outside | The server had no handler for them to reach. Now it has. | an outside `SIGSEGV` passed on |
+| memcached's chains | Under `early_release` the wait for a miscompare fails first. A second test now meddles with a counter. | that, and `early_release` without the wait |
+| Redis | It caught `early_release` only with a delay on the link, so it now has 5 ms. | `early_release` |
+| wrk and curl | wrk's end had no time limit. Images are now verified too. | `stale_offset_after_failover` |
+| Spinners; both gateways | | `early_release` |
+| The doctor's good server, and missing privileges | | an inverted check of accepting |
+
+wrk and curl still pass under `early_release`. nginx's twins never differ there, so this seems to leave nothing wrong to see.
+
+| changed test | was the old one wrong? | is the new one as strict? |
+|---|---|---|
+| The simulated guest evicts the oldest in TIME_WAIT | Yes. Twins that had to agree chose by a table that their own timers had ordered. The real guest evicts none, and ends TIME_WAIT by the agreed clock. | No: twins no longer forgot different connections. Where they may differ, each now takes the oldest or the newest by chance. 10,000 seeds passed, with 5,937 evictions of the newest. |
+| SYN-ACKs dropped in the switch | Yes. With no Abreast at all, Linux forgot a handshake within 1.6 s when its output hook dropped the SYN-ACK, and kept it when that was lost later. | Yes. It now also checks that two links are half open. |
+| Case 10 | Yes. It held that nothing can dial. | Yes. Its old assertion is in `GuestCannotDialUnderAClientsNameNorAnswerUnderItsOwn`. |
+| Case 12 | Yes. No next hop now means a dial. | Yes. The assertion is the same. |
+| `posix_checks escape` | Yes. Files may now be made, and an early fork is fatal. | Yes. `files_test.cc` checks the disk and both forks. `setuid` is now checked by name too. |
+| The port's filter for ARP | Yes. It now hears less. | Stricter: one more frame must not be heard. |
+| Seven connections for a link | Yes. A link has seven. | Yes. With too few, the dial that must succeed would fail. |
