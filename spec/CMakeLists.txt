@@ -18,6 +18,8 @@ spin_test(three_checkpoints holds -DINPUTS=3 -DCHECKPOINTS=3 ${coarse})
 spin_test(two_joins holds -DJOINS=2 ${little_data} ${coarse})
 spin_test(rollback holds ${rollback})
 spin_test(rollback_slow_replies holds -DARBITER_FAULTS ${little_data} -DSTALLS_ONLY -DPERIODIC)
+spin_test(switchover holds -DSWITCHOVER ${coarse})
+spin_test(switchover_slow_replies holds -DSWITCHOVER -DINPUTS=1)
 
 # A wrong protocol must break a promise, not merely trip over the model.
 set(safety "released_output_survives|history_does_not_fork|only_one_side_decides|promoted_is_up_to")
@@ -30,6 +32,7 @@ spin_test(catches_leave_on_old_answer breaks survivor_serves -DLEAVE_ON_OLD_ANSW
 spin_test(catches_takeover_while_agreeing breaks ${safety} -DTAKEOVER_WHILE_AGREEING ${rollback})
 spin_test(catches_no_version_guard breaks ${safety} -DNO_VERSION_GUARD ${rollback})
 spin_test(catches_restore_on_old_vote breaks ${safety} -DRESTORE_ON_OLD_VOTE ${rollback})
+spin_test(catches_input_after_last_cut breaks ${safety} -DSWITCHOVER -DINPUT_AFTER_LAST_CUT ${coarse})
 
 # What is not promised.
 spin_test(limit_any_snapshot breaks ${safety} -DANY_SNAPSHOT ${rollback})

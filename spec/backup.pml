@@ -26,15 +26,17 @@ inline backup_on_stream() {
   if
   :: kind == Input -> B.last_fed = value
   :: kind == Cut -> makes_sense(!B.cut); B.cut = value; install_if_whole()
+  :: kind == Yield -> makes_sense(!B.cut); B.handed_over = 1
   fi
 }
 
 /* It says that the backup is enrolled. Its value is whether it was sent since a rollback was seen. */
 inline on_heartbeat() {
-  control_down[self] ? _, value;
+  control_down[self] ? kind, value;
+  value = value && kind == Heartbeat;
   B.heard_enrolled = !enrolled;
   if
-  :: value || S.trust == kRolledBack ->
+  :: kind == Turned || value || S.trust == kRolledBack ->
      send_up(control_up[self], Echo, (S.trust == kRolledBack) << 1 | value)
   :: else
   fi
@@ -46,6 +48,10 @@ inline backup_on_link_down() { B.link_lost = 1; stop_hearing_primary() }
 
 inline become_primary() {
   assert(promoted_is_up_to_date);
+  if
+  :: backup_of(S.record) && B.handed_over -> inherit()
+  :: else
+  fi;
   forget_backup();
   role[self] = kPrimary; P.ours = guest[self]; P.agreed = guest[self]
 }
@@ -111,6 +117,11 @@ inline backup_keep_seat(suspects) {
      :: else ->
         if
         :: doubt(suspects) -> take_over_or_leave()
+        :: !doubt(suspects) && B.handed_over && enrolled ->
+           send_up(control_up[self], Withdraw, 0);
+           B.agreeing = 0;
+           stop_hearing_primary();
+           swap(exchanged(S.record))
         :: !doubt(suspects) && B.heard_enrolled -> want_answer()
         :: else -> never_mind()
         fi

@@ -33,13 +33,13 @@ inline forget_peer() {
   stop_hearing_backup();
   P.peer = 0; P.peer_epoch = 0; P.hello = 0; P.lost = 0; P.withdrawn = 0;
   P.beat_since_distrust = 0; P.echo_since_distrust = 0; P.restoration_needed = 0;
-  P.last_cut = 0; P.last_confirmed = 0; P.theirs = 0; P.mode = kAlone
+  P.last_cut = 0; P.last_confirmed = 0; P.theirs = 0; P.mode = kAlone; P.handover = 0
 }
 
 inline forget_backup() {
   stop_hearing_primary();
   B.cut = 0; B.installing = 0; B.epoch = 0; B.primary = 0; B.last_fed = 0; B.confirmed = 0;
-  B.agreeing = 0; B.link_lost = 0; B.heard_enrolled = 0; B.leaving = 0
+  B.agreeing = 0; B.link_lost = 0; B.heard_enrolled = 0; B.leaving = 0; B.handed_over = 0
 }
 
 /* A crash is the same: the machine comes back, if at all, as a new member. */

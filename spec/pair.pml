@@ -4,6 +4,7 @@
 #include "state.pml"
 #include "seat.pml"
 #include "link.pml"
+#include "switchover.pml"
 #include "backup.pml"
 #include "primary.pml"
 
@@ -12,7 +13,16 @@
 
 /* The first guest always answers 0 and the others answer as they like, so any two can differ. */
 #define may_differ (self > 1)
-#define takes_input (is_primary && has_vote && length(guest[self]) < INPUTS)
+#ifdef INPUT_AFTER_LAST_CUT
+#define paused false
+#else
+#define paused P.handover
+#endif
+#define takes_input (is_primary && has_vote && !paused && length(guest[self]) < INPUTS)
+/* A new primary's first batch waits for the old one's vote. */
+#define may_cut                                                                     \
+  (P.hello && !S.next && !confirming && !P.handover && P.last_cut < CHECKPOINTS &&  \
+   !(switchover_began && P.withdrawn))
 
 /* When `abreast restore-record` may be run. */
 #ifdef CARELESS_OPERATOR
@@ -37,6 +47,7 @@ inline crash() {
   if
   :: pair_is_protected && self == primary_of(arbiter) -> survivor = backup_of(arbiter)
   :: pair_is_protected && self == backup_of(arbiter) -> survivor = primary_of(arbiter)
+  :: !pair_is_protected && switchover_is_protected -> survivor = 3 - self
   :: else
   fi;
   become_spare()
@@ -123,7 +134,7 @@ end:
   :: d_step { takes_input -> issue_batch(0); release() }
   :: d_step { takes_input && may_differ -> issue_batch(1); release() }
   :: d_step { is_primary && accepts_link && members <= JOINS && !survivor -> on_link_up() }
-  :: d_step { P.hello && !S.next && !confirming && P.last_cut < CHECKPOINTS -> cut_and_capture() }
+  :: d_step { may_cut -> cut_and_capture() }
   :: d_step { heartbeat_has_news -> beat() }
   :: d_step { len(control_up[P.peer]) > 0 -> primary_on_control() }
   :: d_step { len(stream_up[P.peer]) > 0 -> primary_on_stream(); release() }
@@ -132,10 +143,19 @@ end:
   :: d_step { is_backup -> backup_keep_seat(true) }
   :: d_step { is_backup && guest_has_work -> backup_guest_runs(0) }
   :: d_step { is_backup && guest_has_work -> backup_guest_runs(1) }
-  :: d_step { len(control_down[self]) > 0 -> on_heartbeat() }
+  :: d_step { is_backup && len(control_down[self]) > 0 -> on_heartbeat() }
   :: d_step { len(stream_down[self]) > 0 -> backup_on_stream() }
   :: d_step { image[self] && !B.installing -> on_image_arrived() }
   :: d_step { B.installing -> on_image_installed() }
+
+#ifdef SWITCHOVER
+  :: d_step {
+       may_cut && backup_of(S.record) && backup_of(seat[P.peer].record) && !switchover_began ->
+       switchover_began = 1; P.handover = kDraining; cut_and_capture()
+     }
+  :: d_step { P.handover == kDraining && !confirming -> yield() }
+  :: d_step { P.handover == kYielded && !P.lost && len(control_down[self]) > 0 -> on_turned() }
+#endif
 
 #ifndef STALLS_ONLY
   :: d_step { P.peer && !P.lost -> primary_on_link_down() }

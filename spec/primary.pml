@@ -9,7 +9,7 @@
 #define accepts_link (!P.peer && !S.next && !backup_of(S.record) && S.trust == kSound)
 
 /* Primary::vote_until(), with votes that last for ever unless they are taken back. */
-#define by_backup (P.peer && !P.lost && !P.withdrawn)
+#define by_backup (P.peer && !P.lost && !P.withdrawn && P.handover != kYielded)
 #ifdef RELEASE_WHILE_SWAPPING
 #define has_vote (P.mode == kAlone || by_backup)
 #else
@@ -192,7 +192,7 @@ inline keep_backup(fault) {
 inline primary_keep_seat(suspects) {
   if
   :: S.next
-  :: !S.next && primary_of(S.record) != self -> become_spare()
+  :: !S.next && primary_of(S.record) != self -> step_down()
   :: else ->
      if
      :: P.peer && P.peer_epoch != epoch_of(S.record) -> drop_peer()

@@ -27,12 +27,15 @@
   make_record(restoration_of(record), epoch_of(record) + 1, member, 0)
 
 mtype:RoleName = { kBackup, kPrimary }; /* 0 before an incarnation's life, and after it */
-mtype = { Heartbeat, Hello, Echo, Withdraw, Input, Cut, Output, Confirm };
+mtype = { Heartbeat, Hello, Echo, Withdraw, Input, Cut, Output, Confirm, Yield, Turned };
 
 #define kSound 0
 #define kRolledBack 1
 #define kWiped 2
 #define kForeign 3
+
+#define kDraining 1
+#define kYielded 2
 
 #define kAlone 0
 #define kHold 1
@@ -79,6 +82,7 @@ typedef Primary {
   bit beat_since_distrust;
   bit echo_since_distrust;
   bit restoration_needed; /* by the last echo */
+  unsigned handover : 2;
   unsigned last_cut : 2;
   unsigned last_confirmed : 2
 };
@@ -94,12 +98,13 @@ typedef Backup {
   bit agreeing;
   bit link_lost;
   bit heard_enrolled;
+  bit handed_over;
   bit leaving /* it has doubts, and doesn't know that it is enrolled */
 };
 
 /* Everything is indexed by member. A link has the index of the member that dialled it. */
 #define SLOTS (JOINS + 2)
-#define STREAM_ROOM (INPUTS + CHECKPOINTS)
+#define STREAM_ROOM (INPUTS + CHECKPOINTS + 1)
 
 mtype:RoleName role[SLOTS];
 byte guest[SLOTS];
@@ -120,6 +125,7 @@ bit arbiter_version;
 byte snapshot;
 bit arbiter_went_back;
 byte members = 1;
+bit switchover_began;
 
 /* What only the checks know. */
 byte released = EMPTY; /* all that clients have been sent */
@@ -149,9 +155,11 @@ hidden byte value, round, member, common;
 #define history_does_not_fork (contains(P.agreed, released) || contains(released, P.agreed))
 #define only_one_side_decides (P.mode != kAlone || primary_of(latest) == self)
 
-/* P6, of a backup that is being promoted. */
+/* P6, of a backup that is being promoted. After a switchover the old primary may have taken over
+ * again already. Then this one will get no vote, as the checks on each release show. */
+#define is_overtaken (backup_of(S.record) && epoch_of(latest) > epoch_of(S.record))
 #define promoted_is_up_to_date \
-  (B.confirmed > 0 && !(dropped & 1 << self) && contains(guest[self], released))
+  (B.confirmed > 0 && !(dropped & 1 << self) && (contains(guest[self], released) || is_overtaken))
 
 /* The record names two living replicas, and neither has begun to give up on the other. */
 #define pair_is_protected                                                                 \
@@ -159,6 +167,11 @@ hidden byte value, round, member, common;
    role[primary_of(arbiter)] == kPrimary && role[backup_of(arbiter)] == kBackup &&        \
    epoch_of(seat[primary_of(arbiter)].next) <= epoch_of(arbiter) &&                       \
    as_backup[backup_of(arbiter)].agreeing && !as_backup[backup_of(arbiter)].leaving)
+
+/* So it is throughout a switchover between the first two members, whatever roles they have. */
+#define keeps_both(member) (role[member] && (!seat[member].next || backup_of(seat[member].next)))
+#define switchover_is_protected \
+  (switchover_began && !arbiter_went_back && backup_of(arbiter) && keeps_both(1) && keeps_both(2))
 
 /* Between honest replicas, on_message never has a reason to end the link. */
 #define makes_sense(condition) assert(condition)

@@ -1,8 +1,9 @@
-// Reads the packet port for the node, and notices when tracking is why it can't keep up.
+// Reads the packet port for the node.
 #pragma once
 
 #include "host/link.h"
 #include "net/packet_port.h"
+#include "replica/crowding.h"
 
 namespace abreast::host {
 
@@ -20,24 +21,12 @@ class Intake {
   uint64_t tagged_frames() const { return tagged_; }
 
  private:
-  struct Counts {
-    Time at{};
-    uint64_t admitted = 0;
-    Duration waited{};
-    uint64_t faults = 0;
-  };
-
-  void look_for_crowding(Time now);
-
   net::PacketPort& port_;
   Link& link_;
   replica::Node& node_;
   uint64_t tagged_ = 0;
-  uint64_t admitted_ = 0;
-  Duration waited_{};  // by the latest frame
   Time resting_until_{};
-  Counts last_look_;
-  int crowded_looks_ = 0;
+  replica::Crowding crowding_;
 };
 
 }  // namespace abreast::host

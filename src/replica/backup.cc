@@ -55,6 +55,7 @@ bool Backup::on_message(const Message& message) {
   cut_ = *cut;
   if (cut->last != 0) {
     inherited_.emplace(replica_.client_side, replica_.settings.max_connections);
+    inherited_->reserve(guest_.offsets());
     replica_.switchover.pause(replica_.clocks.now);
   }
   // A quick join and a takeover can both come before the first heartbeat.

@@ -1,0 +1,51 @@
+# Switching over without giving up the backup
+
+**Problem.** A planned switchover may stall clients for 50 ms at the main load. One lost packet costs its client 200 ms, so none may
+be lost. And a failure in the middle must be no worse than at any other time.
+
+| option | verdict |
+|---|---|
+| A failover that is announced: the backup takes over alone, and the old primary joins again | Not built. A failover that loses packets stalls for 264 ms, so it would need all the relaying below. The guest would report 40,000 connections while clients wait. Worst, each switchover would leave the pair alone for the 2.1 s of a rejoin, and a crash of the new primary just after its swap would lose the state, with a whole copy being thrown away beside it. |
+| Exchange the roles, at a checkpoint at which both guests stand still | Chosen. |
+| The same, but swap the record afterwards, since it names the same two either way | Would take etcd out of the stall, and so its loss at that moment too. But output would leave while a swap's outcome is unknown, which rule 9 forbids. |
+
+**Standing still is what makes it cheap.** After the last checkpoint both guests and both shadows are equal, so the threads that
+carry the image only change ends. All output has left, so nothing is sent again, and a connection is 72 bytes for the other
+comparator. The guest takes no part. SIGTERM needs nothing more: it is a switchover, and then a backup that asks to be dropped.
+
+**The link stays up,** so the old primary relays whatever still reaches it, for a second. With the first 300 ms of announcements
+lost, clients noticed nothing.
+
+## Where the time goes
+
+At the main load, on a machine with a load average of 60 on 32 cores. So these are the main threads' CPU times, in ms, in four switchovers.
+
+| step | CPU | |
+|---|---|---|
+| Listing 40,000 connections | 2.0 to 2.4 | |
+| Taking them in | 9 to 13, with the rest of that thread's work | The index is now sized beforehand. |
+| Freeing the old comparator | 2.0 to 2.7 | |
+| Making the receiver | 3.7 to 5.7 | A table with a word for each page. It is now made on the receiver's own thread. |
+| Stopping one worker and starting the other, apart from that | under 0.5 | |
+
+| `./run bench switchover` | load average | the command printed | clients' longest wait |
+|---|---|---|---|
+| As first written, ten | 54 | 35 to 164 | 130 to 390, with p50 at 24 throughout |
+| With those two changes, twenty | 47, and falling | 23 to 83 | 243 in the first, 31 in the last |
+
+Nothing was reset, and no answer was wrong. The two rows differ in the machine's load too, so they don't show what the changes are worth.
+If more is needed, the table could be taken in while the swap is on its way.
+
+## What went wrong
+
+The simulator found the first three within seconds.
+
+- With `when_alone = "pause"` a promoted primary runs its first batch without a vote. That input could overtake the news of the
+  switchover, and the old primary hung up on it. Leaving the batch out was wrong too: a new primary that lost its backup at once then never started.
+- Switchovers in quick succession kept handing the service to a machine that was cut off from the clients, and kept restarting the time that it
+  takes to notice. Now the backup must hear the witness, if the primary does.
+- An operator can restore the record of an old primary that never heard of its switchover. The epoch then goes back by one. That is safe, because its
+  successor never had a vote, and the oracle now allows just that case.
+- The backup counted an answer that etcd had given before the switchover was asked for. A unit test caught it pausing clients for a swap that could not succeed.
+- In the model, the old primary can take over again before the new one has even read its own reply. So a promoted replica may be out of date after
+  all. It then needs a vote that never comes.
