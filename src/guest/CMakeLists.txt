@@ -23,7 +23,7 @@ add_library(abreast-guest SHARED
   filesystem/folder.cc filesystem/image_file.cc filesystem/paths.cc filesystem/place.cc
   filesystem/stored_file.cc filesystem/tree.cc filesystem/unix_sockets.cc
   tcp/connect.cc tcp/connection.cc tcp/dial.cc tcp/early_syn.cc tcp/input.cc tcp/listener.cc
-  tcp/lwip.cc tcp/output.cc tcp/prefetch.cc tcp/sender.cc tcp/socket.cc tcp/socket_options.cc tcp/table.cc
+  tcp/lookahead.cc tcp/lwip.cc tcp/output.cc tcp/sender.cc tcp/socket.cc tcp/socket_options.cc tcp/table.cc
   tcp/timers.cc
   calls/dispatch.cc calls/filesystem.cc calls/interposed.cc calls/memory.cc calls/process.cc
   calls/time.cc)

@@ -10,6 +10,7 @@
 #include "guest/core/timer.h"
 #include "guest/core/window.h"
 #include "guest/filesystem/disk_file.h"
+#include "guest/tcp/lookahead.h"
 #include "guest/tcp/stack.h"
 
 namespace abreast::guest {
@@ -32,11 +33,11 @@ void inject_delay() {
   for (uint32_t left = injected_below(kMaxInjectedPauses); left > 0; --left) __builtin_ia32_pause();
 }
 
-// Takes a few at once, so that their cache misses overlap. The further behind the guest is, the
+// Takes many at once, so that their cache misses overlap. The further behind the guest is, the
 // larger its batches are, and so the quicker it gets. Returns how many it took.
 size_t take_packets(size_t most) {
-  std::array<wire::InPacket, tcp::kMaxPrefetched> records;
-  std::array<Bytes, tcp::kMaxPrefetched> packets;
+  std::array<wire::InPacket, tcp::Lookahead::kMaxPackets> records;
+  std::array<Bytes, tcp::Lookahead::kMaxPackets> packets;
   MutableBytes room = machine().record;
   size_t count = 0;
   for (; count < std::min(most, packets.size()) && room.size() >= wire::kMaxRecordBytes; ++count) {
@@ -45,8 +46,11 @@ size_t take_packets(size_t most) {
     records[count] = take_record<wire::InPacket>(record);
     packets[count] = record.rest();
   }
-  tcp::prefetch(std::span(packets).first(count));
-  for (size_t index = 0; index < count; ++index) tcp::receive(records[index], packets[index]);
+  tcp::Lookahead lookahead({packets.data(), count});
+  for (size_t index = 0; index < count; ++index) {
+    lookahead.advance();
+    tcp::receive(records[index], packets[index]);
+  }
   return count;
 }
 

@@ -8,6 +8,7 @@
 // looked up, focused, linked or entered by a method, whether or not it is then written.
 #pragma once
 
+#include "base/prefetch.h"
 #include "guest/core/machine.h"
 
 namespace abreast::guest {
@@ -24,6 +25,7 @@ inline void note(const void* object, size_t bytes) {
     if (notes.listed[page]) continue;
     notes.listed[page] = true;
     notes.pages[notes.count++] = page;
+    prefetch_to_write(&control().noted[page]);  // the host has been looking at it
   }
 }
 

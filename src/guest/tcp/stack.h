@@ -12,9 +12,6 @@ void start();
 
 bool is_listening();
 
-// Only a hint: these packets are about to be received.
-inline constexpr size_t kMaxPrefetched = 16;
-void prefetch(std::span<const Bytes> packets);
 void receive(const wire::InPacket& record, Bytes packet);
 // Sends what can be sent on every connection that has changed since the last call.
 void flush();

@@ -1,0 +1,63 @@
+#include "guest/tcp/lookahead.h"
+
+#include "base/prefetch.h"
+#include "guest/files/descriptors.h"
+#include "guest/tcp/segment.h"
+#include "guest/tcp/table.h"
+
+namespace abreast::guest::tcp {
+namespace {
+
+constexpr size_t kSteps = 5;
+constexpr size_t kPacketsBetweenSteps = 2;
+// From the size that precedes a buffer to the end of the TCP header in it.
+constexpr size_t kBufferHeadBytes = 128;
+
+const Connection* fetched(const Connection* connection) {
+  if (connection != nullptr) prefetch_to_write(connection, sizeof(Connection));
+  return connection;
+}
+
+const tcp_seg* oldest_in_flight(const Connection* connection) {
+  return connection != nullptr && connection->has_pcb ? connection->pcb.unacked : nullptr;
+}
+
+}  // namespace
+
+Lookahead::Lookahead(std::span<const Bytes> packets) : packets_(packets) {
+  static_assert(kSteps * kPacketsBetweenSteps <= kTrails);
+  while (time_ + 1 < kSteps * kPacketsBetweenSteps) advance();
+}
+
+template <typename Step>
+void Lookahead::take_step(size_t step, Step on_trail) {
+  size_t index = time_ - step * kPacketsBetweenSteps;  // wraps until the first has got this far
+  if (index < packets_.size()) on_trail(trails_[index % kTrails]);
+}
+
+void Lookahead::advance() {
+  take_step(0, [&](Trail& trail) {
+    trail.tuple = parse({}, packets_[time_]).tuple;
+    __builtin_prefetch(trail.bucket = &table::bucket_of(trail.tuple));
+  });
+  take_step(1, [](Trail& trail) { trail.connection = fetched(*trail.bucket); });
+  take_step(2, [](Trail& trail) {
+    if (trail.connection != nullptr && trail.connection->tuple != trail.tuple) {
+      trail.connection = fetched(trail.connection->next);
+    }
+  });
+  take_step(3, [](Trail& trail) {
+    if (trail.connection != nullptr) prefetch_file(trail.connection->watches.fd);
+    if (const tcp_seg* oldest = oldest_in_flight(trail.connection)) {
+      prefetch_to_write(oldest, sizeof *oldest);
+    }
+  });
+  take_step(4, [](Trail& trail) {
+    if (const tcp_seg* oldest = oldest_in_flight(trail.connection)) {
+      prefetch_to_write(reinterpret_cast<const size_t*>(oldest->p) - 1, kBufferHeadBytes);
+    }
+  });
+  ++time_;
+}
+
+}  // namespace abreast::guest::tcp

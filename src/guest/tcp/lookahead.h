@@ -1,0 +1,43 @@
+// Fetches what packets will need into the cache, while earlier ones are being received.
+//
+// A packet leads through five objects, each found in the last and each likely to be far from the
+// processor. So it passes five steps, a couple of packets apart, and none of them has to wait.
+#pragma once
+
+#include <array>
+
+#include "base/bytes.h"
+#include "wire/address.h"
+
+namespace abreast::guest::tcp {
+
+class Connection;
+
+class Lookahead {
+ public:
+  static constexpr size_t kMaxPackets = 64;
+
+  // The packets must outlive it.
+  explicit Lookahead(std::span<const Bytes> packets);
+
+  // Call before receiving each packet.
+  void advance();
+
+ private:
+  // Only ever a hint. The connection may have ended by the next step, but stays readable.
+  struct Trail {
+    wire::Tuple tuple;
+    Connection** bucket;
+    const Connection* connection;
+  };
+  static constexpr size_t kTrails = 16;
+
+  template <typename Step>
+  void take_step(size_t step, Step on_trail);
+
+  std::span<const Bytes> packets_;
+  std::array<Trail, kTrails> trails_;
+  size_t time_ = 0;
+};
+
+}  // namespace abreast::guest::tcp
