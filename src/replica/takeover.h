@@ -1,6 +1,7 @@
 // What clients could have noticed when this replica took over. Nothing in the protocol uses it.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/time.h"
@@ -23,14 +24,14 @@ class TakeoverWatch {
 
   // Call it for as long as this replica serves.
   void serving(Time now, uint64_t resets_sent) {
-    if (!serving_since_) serving_since_ = now;
-    if (now < *serving_since_ + kResetsCountFor) resets_ = resets_sent - resets_before_;
+    serving_since_ = std::min(serving_since_, now);
+    if (now < serving_since_ + kResetsCountFor) resets_ = resets_sent - resets_before_;
   }
 
   // Nothing until it has served.
   std::optional<Takeover> result(uint64_t connections, uint64_t connections_heard) const {
-    if (!serving_since_) return std::nullopt;
-    return Takeover{epoch_, *serving_since_ - primary_heard_at_, connections, connections_heard,
+    if (serving_since_ == Time::max()) return std::nullopt;
+    return Takeover{epoch_, serving_since_ - primary_heard_at_, connections, connections_heard,
                     resets_};
   }
 
@@ -42,7 +43,7 @@ class TakeoverWatch {
   Time primary_heard_at_;
   uint64_t resets_before_;
   uint64_t resets_ = 0;
-  std::optional<Time> serving_since_;
+  Time serving_since_ = Time::max();
 };
 
 }  // namespace abreast::replica
