@@ -102,6 +102,9 @@ That diagnosis is inferred from the logs' times; there was no capture. Someone w
 and found the test as strict about P3, though it no longer tries faults 0.7 to 1.1 s after protection returns. The same
 schedule then ran with a longest stall of 1,028 ms.
 
+The test of core dumps later failed in the same way, with 2,049 ms. It crashed replicas without waiting for that timeout, and two
+takeovers came 1.032 s apart, one second after the dial began and one before it ended. It now waits as the schedules do.
+
 ## Not tested here
 
 Faults at the full 40,000 connections and 60,000 requests/s, other than `./run bench failover`. Real machines, whose

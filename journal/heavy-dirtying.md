@@ -18,14 +18,12 @@ too: the primary's guest resumes at once, and only its shadow must stand still u
 | four hands for jobs of 160 pages or more, and AVX2 for the hash | The image threads fell to 36% and 52%. Now the guest was the limit. |
 | the guest protects 512 pages before each batch when behind | Stalls of 100 ms, since batches can be tiny. Now it is a share of the time that has passed. |
 
-**Where it stands.** A fault and the call to protect the page again cost the guest about 3.9 µs under load, against
+**Where that left it.** A fault and the call to protect the page again cost the guest about 3.9 µs under load, against
 2.4 µs alone in a loop. With 128,000 churned pages a second, on top of 45,000 cards and the requests themselves, that
-is about 120% of its one core. At 300 MiB/s it is on the edge: p99 66 ms, and the backup was dropped once.
-docs/performance.md has the figures for a faster machine.
+was about 120% of its one core. At 300 MiB/s it was on the edge: p99 66 ms, and the backup was dropped once.
+[Sweeps](sweeps.md) and [lanes](lanes.md) came later, and closed the gap.
 
-**Not built.** Half of that cost is protecting. Scanning in bulk when the backlog is long, by the guest or by
-`abreast` while the guest sleeps at a cut, would on paper save 12 to 15% of the core after the longer pauses are paid
-for. That is not enough on this machine, but is the next thing to try. Shared churn also can't be offered to a backup
+**Joining.** Shared churn can't be offered to a backup
 that is still joining, since its guest isn't running. So when the link can't keep up with a join and no client has
 spoken for 3 s, the guest's timers are slowed to two ticks a second. That lets a quiet pair become protected on a link
 slower than its churn. A busy one can only stay so. With 500 MiB/s of shared churn on a link of 2 Gbit/s, the join took

@@ -16,7 +16,7 @@ from pathlib import Path
 
 from lab.layout import LINK, LINK_PORT, Layout, address
 from lab.machines import make_certificates
-from lab.single_faults import Step, endure
+from lab.single_faults import Step, endure, wait_steady
 from support.capture import Capture
 from support.faults import FaultTest
 
@@ -126,6 +126,7 @@ class Machine(FaultTest):
         with self.load(lab):
             for crash in (signal.SIGSEGV, signal.SIGABRT):
                 for whole_machine in (False, True):
+                    wait_steady(lab)
                     before = lab.status()
                     replica = lab.state().nodes[before["primary"]].process[0]
                     guest = before["guest_pid"]
