@@ -59,7 +59,7 @@ bool others_are_protected(const config::Config& config) {
   host::StoredRecord before = host::read_record(config, host::kTryEachMember);
   if (!before.record || !before.record->backup) return false;
   const config::Timing& timing = config.timing;
-  std::this_thread::sleep_for(timing.peer_timeout + timing.guest_timeout + host::kArbiterTimeout +
+  std::this_thread::sleep_for(timing.peer_timeout + timing.guest_timeout + config.arbiter.timeout +
                               config.arbiter.touch_interval);
   host::StoredRecord after = host::read_record(config, host::kTryEachMember);
   return after.record == before.record && after.version > before.version;

@@ -15,11 +15,17 @@
 namespace abreast::config {
 namespace {
 
-// Output may be held for 1 s, and that has to include a call to the arbiter that times out.
-constexpr auto kLongestWait = 700ms;
+// Output may be held for this long, which has to include a call to the arbiter that times out.
+constexpr auto kLongestHold = 1000ms;
 // Linux clients resend after about 0.2, 0.6, 1.4 and 3 s. Noticing a fault, with that same call to
 // the arbiter on top, has to beat the third or the stall is 3 s.
-constexpr auto kLongestDetection = 1100ms;
+constexpr auto kLongestTakeover = 1400ms;
+// A longer call leaves that much less for the rest. Beyond the most, the vote that a lone primary
+// has from one call would run out during the next.
+constexpr auto kUsualArbiterTimeout = 300ms;
+constexpr auto kLongestArbiterTimeout = 600ms;
+constexpr auto kLongestWait = kLongestHold - kUsualArbiterTimeout;
+constexpr auto kLongestDetection = kLongestTakeover - kUsualArbiterTimeout;
 constexpr int kLeastHeartbeatsPerTimeout = 3;
 constexpr int kLeastCoresForSpinning = 8;
 constexpr size_t kMaxNameBytes = 128;
@@ -61,6 +67,7 @@ void read_keys(Document& file, Config& config) {
   if (Key gather = file.optional("link.gather_us"); gather.present()) {
     gather.duration(link.gather.emplace(), 0us, 10'000us);
   }
+  file.optional("link.dial_timeout_ms").duration(link.dial_timeout, 10ms, 3000ms);
   file.required("link.certificate").path(link.certificate);
   file.required("link.key").path(link.key);
   file.required("link.authority").path(link.authority);
@@ -72,6 +79,7 @@ void read_keys(Document& file, Config& config) {
   file.optional("arbiter.user").text(arbiter.user);
   file.optional("arbiter.password_file").path(arbiter.password_file);
   file.optional("arbiter.touch_ms").duration(arbiter.touch_interval, 50ms, 60'000ms);
+  file.optional("arbiter.timeout_ms").duration(arbiter.timeout, 10ms, kLongestArbiterTimeout);
 
   file.required_if(has_service, "guest.command").command(guest.command);
   file.optional("guest.environment").texts(guest.environment);
@@ -95,6 +103,7 @@ void read_keys(Document& file, Config& config) {
   file.optional("timing.peer_timeout_ms").duration(timing.peer_timeout, 1ms, kLongestWait);
   file.optional("timing.guest_timeout_ms").duration(timing.guest_timeout, 1ms, kLongestDetection);
   file.optional("timing.lag_limit_ms").duration(timing.lag_limit, 1ms, kLongestWait);
+  file.optional("timing.hold_limit_ms").duration(timing.hold_limit, 1ms, kLongestWait);
 
   file.optional("http.enabled").flag(http.enabled);
   if (Key address = file.optional("http.address"); address.present()) {
@@ -151,7 +160,8 @@ void check_guest(Document& file, const Guest& guest) {
   }
 }
 
-void check_timing(Document& file, const Timing& timing) {
+void check_timing(Document& file, const Config& config) {
+  const Timing& timing = config.timing;
   for (auto [name, timeout] : {std::pair{"timing.peer_timeout_ms", timing.peer_timeout},
                                std::pair{"timing.guest_timeout_ms", timing.guest_timeout}}) {
     file.optional(name).must(
@@ -163,6 +173,16 @@ void check_timing(Document& file, const Timing& timing) {
             fmt::format("come to at most {} with timing.peer_timeout_ms, or a failover could stall "
                         "clients for over 2 s",
                         kLongestDetection.count()));
+  Duration longest_wait = std::max({timing.peer_timeout, timing.lag_limit, timing.hold_limit,
+                                    config.checkpoint.spacing, config.checkpoint.period});
+  file.optional("arbiter.timeout_ms")
+      .must(
+          config.arbiter.timeout + longest_wait <= kLongestHold &&
+              config.arbiter.timeout + timing.guest_timeout + timing.peer_timeout <=
+                  kLongestTakeover,
+          fmt::format("come to at most {} with each of the other waits, and {} with the peer's and "
+                      "the guest's timeouts, or a fault could stall clients for over 2 s",
+                      kLongestHold.count(), kLongestTakeover.count()));
 }
 
 bool has_cores_for_spinning() {
@@ -191,7 +211,7 @@ Config parse_config(const Source& machine, const std::optional<Source>& service,
   check_service(file, config);
   check_arbiter(file, config.arbiter);
   check_guest(file, config.guest);
-  check_timing(file, config.timing);
+  check_timing(file, config);
   return config;
 }
 

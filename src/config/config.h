@@ -71,6 +71,7 @@ struct Overlay {
 struct Link {
   SocketAddress address;
   std::optional<Duration> gather;  // by default it follows the round trip
+  Duration dial_timeout = 300ms;
   Path certificate;
   Path key;
   Path authority;
@@ -84,6 +85,7 @@ struct Arbiter {
   std::string user;
   Path password_file;
   Duration touch_interval = 250ms;
+  Duration timeout = 300ms;
 };
 
 struct Guest {
@@ -113,6 +115,7 @@ struct Timing {
   Duration peer_timeout = 100ms;
   Duration guest_timeout = 300ms;
   Duration lag_limit = 80ms;
+  Duration hold_limit = 600ms;
 };
 
 struct Http {

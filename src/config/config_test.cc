@@ -110,6 +110,9 @@ TEST(Config, EachMistakeGetsOneSentenceWithItsLine) {
       {with("[timing]\nheartbeat_ms = 50"), "17: timing.peer_timeout_ms must be at least 3 times"},
       {with("[timing]\npeer_timeout_ms = 600\nguest_timeout_ms = 600"),
        "19: timing.guest_timeout_ms must come to at most 1100"},
+      {with("[timing]\nhold_limit_ms = 701"), "18: timing.hold_limit_ms must be a whole number"},
+      {changed("[guest]", "timeout_ms = 401\n[guest]"),
+       "15: arbiter.timeout_ms must come to at most 1000"},
       {with("user = "), "17: this is not TOML"},
   };
   for (const auto& [text, sentence] : cases) {

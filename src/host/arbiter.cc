@@ -33,8 +33,8 @@ std::string etcd_folder(const config::Config& config) {
 }
 
 net::EtcdReply insist(const config::Config& config, const net::EtcdRequest& request,
-                      Duration timeout, Duration patience) {
-  net::Etcd etcd(config.arbiter, timeout);
+                      std::optional<Duration> timeout, Duration patience) {
+  net::Etcd etcd(config.arbiter, timeout.value_or(config.arbiter.timeout));
   for (Time deadline = Clock::now() + patience;; std::this_thread::sleep_for(kRetryAfter)) {
     net::EtcdReply reply = etcd.execute(request);
     if (reply.outcome != Outcome::kUnknown) return reply;
@@ -59,7 +59,7 @@ replica::ArbiterReply from_etcd(uint64_t id, net::EtcdReply reply) {
 }
 
 StoredRecord read_record(const config::Config& config, Duration patience) {
-  net::EtcdReply reply = insist(config, {.key = key(config)}, kArbiterTimeout, patience);
+  net::EtcdReply reply = insist(config, {.key = key(config)}, {}, patience);
   return {replica::decode_record(reply.value.value_or("")), reply.version};
 }
 

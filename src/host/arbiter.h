@@ -7,7 +7,6 @@
 
 namespace abreast::host {
 
-inline constexpr Duration kArbiterTimeout = 300ms;
 inline constexpr Duration kWaitForArbiter = 5s;
 inline constexpr Duration kTryEachMember = 1s;  // the patience of one who can do without
 
@@ -23,8 +22,9 @@ struct StoredRecord {
 };
 
 // These throw Error unless etcd answers within `patience`. The request may be repeated.
+// Each try has `timeout`, or else the configured one.
 net::EtcdReply insist(const config::Config& config, const net::EtcdRequest& request,
-                      Duration timeout = kArbiterTimeout, Duration patience = kWaitForArbiter);
+                      std::optional<Duration> timeout = {}, Duration patience = kWaitForArbiter);
 StoredRecord read_record(const config::Config& config, Duration patience = kWaitForArbiter);
 void wait_for_arbiter(const config::Config& config);
 

@@ -16,7 +16,7 @@ constexpr size_t kSendRoomBytes = 512 << 10;
 RealMachine::RealMachine(const config::Config& config)
     : config_(config),
       port_(config.service, port_options(config)),
-      etcd_(config.arbiter, kArbiterTimeout, &doorbell_),
+      etcd_(config.arbiter, config.arbiter.timeout, &doorbell_),
       link_(config, doorbell_) {}
 
 void RealMachine::start_guest() {

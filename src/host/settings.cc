@@ -45,7 +45,8 @@ replica::Settings replica_settings(const config::Config& config) {
       .heartbeat = config.timing.heartbeat,
       .peer_timeout = config.timing.peer_timeout,
       .guest_timeout = config.timing.guest_timeout,
-      .lag_limit = config.timing.lag_limit};
+      .lag_limit = config.timing.lag_limit,
+      .hold_limit = config.timing.hold_limit};
   // A pair that pauses without the arbiter needs its word before the last has run out.
   settings.touch_interval = settings.pause_without_arbiter
                                 ? std::min(config.arbiter.touch_interval, settings.touch_interval)

@@ -33,7 +33,7 @@ StewardLoop::StewardLoop(const config::Config& config, const config::Path& file)
       file_(std::filesystem::absolute(file)),
       program_(std::filesystem::read_symlink("/proc/self/exe")),
       board_folder_(etcd_folder(config) + fleet::kBoardFolder),
-      etcd_(config.arbiter, kArbiterTimeout),
+      etcd_(config.arbiter, config.arbiter.timeout),
       steward_({config.machine.name, config.machine.host, config.fleet.grace,
                 config.fleet.claim_timeout},
                random_number()),

@@ -18,6 +18,7 @@ DialFailed too_many(uint64_t attempt_id) { return {attempt_id, "too many dials a
 
 LinkBroker::LinkBroker(const config::Link& link, const Doorbell* doorbell)
     : context_(link),
+      dial_timeout_(link.dial_timeout),
       listener_(listen_on(link.address)),
       events_(kMaxEvents, doorbell),
       thread_(&LinkBroker::run, this) {}
@@ -42,7 +43,7 @@ void LinkBroker::run() {
     Time now = Clock::now();
     while (std::optional<DialRequest> request = requests_.take()) {
       if (dials.size() < kMaxDials) {
-        dials.emplace_back(&context_, request->address, request->attempt_id, now);
+        dials.emplace_back(&context_, request->address, request->attempt_id, now, dial_timeout_);
       } else {
         events_.post(too_many(request->attempt_id));
       }

@@ -38,6 +38,7 @@ class LinkBroker {
   void run();
 
   const TlsContext context_;
+  const Duration dial_timeout_;
   const Descriptor listener_;
   const Doorbell wakeup_;
   Mailbox<DialRequest> requests_{kMaxWaitingDials, &wakeup_};

@@ -7,15 +7,13 @@
 #include "base/check.h"
 
 namespace abreast::net {
-namespace {
-
-constexpr Duration kConnectTimeout = 300ms;
-
-}  // namespace
 
 LinkDial::LinkDial(const TlsContext* context, config::SocketAddress address, uint64_t attempt_id,
-                   Time now)
-    : context_(context), attempt_id_(attempt_id), started_at_(now) {
+                   Time now, Duration connect_timeout)
+    : context_(context),
+      attempt_id_(attempt_id),
+      started_at_(now),
+      connect_timeout_(connect_timeout) {
   ABREAST_CHECK(RAND_bytes(greeting_.session.data(), greeting_.session.size()) == 1);
   for (Channel& channel : channels_) {
     channel.connecting = start_connecting(address);
@@ -42,7 +40,7 @@ std::optional<LinkEvent> LinkDial::advance(Time now) {
 void LinkDial::advance_connecting(Channel& channel, Time now) {
   pollfd connected{.fd = channel.connecting.get(), .events = POLLOUT};
   if (poll(&connected, 1, 0) != 1) {
-    if (now - started_at_ >= kConnectTimeout) failure_ = "there was no answer";
+    if (now - started_at_ >= connect_timeout_) failure_ = "there was no answer";
   } else if (int error = take_socket_error(connected.fd); error != 0) {
     failure_ = std::generic_category().message(error);
   } else {

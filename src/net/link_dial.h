@@ -11,7 +11,8 @@ namespace abreast::net {
 
 class LinkDial {
  public:
-  LinkDial(const TlsContext* context, config::SocketAddress address, uint64_t attempt_id, Time now);
+  LinkDial(const TlsContext* context, config::SocketAddress address, uint64_t attempt_id, Time now,
+           Duration connect_timeout);
 
   // Does what can be done without waiting. Once it has given an event, the attempt is over.
   std::optional<LinkEvent> advance(Time now);
@@ -31,6 +32,7 @@ class LinkDial {
   const TlsContext* context_;
   uint64_t attempt_id_;
   Time started_at_;
+  Duration connect_timeout_;
   Greeting greeting_;
   std::array<Channel, kChannels> channels_;
   std::string failure_;
