@@ -23,17 +23,20 @@ At the main load, on a machine with a load average of 60 on 32 cores. So these a
 | step | CPU | |
 |---|---|---|
 | Listing 40,000 connections | 2.0 to 2.4 | |
-| Taking them in | 9 to 13, with the rest of that thread's work | The index is now sized beforehand. |
-| Freeing the old comparator | 2.0 to 2.7 | |
+| Taking them in | 9 to 13, with the rest of that thread's work | The room for them is now made before the pause. |
+| Freeing the old comparator | 2.0 to 2.7 | Now done 300 ms later. |
 | Making the receiver | 3.7 to 5.7 | A table with a word for each page. It is now made on the receiver's own thread. |
 | Stopping one worker and starting the other, apart from that | under 0.5 | |
 
 | `./run bench switchover` | load average | the command printed | clients' longest wait |
 |---|---|---|---|
 | As first written, ten | 54 | 35 to 164 | 130 to 390, with p50 at 24 throughout |
-| With those two changes, twenty | 47, and falling | 23 to 83 | 243 in the first, 31 in the last |
+| With the receiver's change and a sized index, twenty | 47, and falling | 23 to 83 | 243 in the first, 31 in the last |
+| The same again | 16 to 24 | 18 to 45 | 32 to 109, with p50 at 6 |
+| With the table made before the pause, and freed after it | 78 | 14 to 38 | 23 to 117, median 45, with p50 at 0.1 |
 
-Nothing was reset, and no answer was wrong. The two rows differ in the machine's load too, so they don't show what the changes are worth.
+Nothing was reset, and no answer was wrong. The rows differ in the machine's load too, so they don't show what the changes are worth.
+The longest wait is well over the printed stall. That seems to be a request that also differs, and whose checkpoint is put off until the backlog is served.
 If more is needed, the table could be taken in while the swap is on its way.
 
 ## What went wrong
@@ -44,7 +47,7 @@ The simulator found the first three within seconds.
   switchover, and the old primary hung up on it. Leaving the batch out was wrong too: a new primary that lost its backup at once then never started.
 - Switchovers in quick succession kept handing the service to a machine that was cut off from the clients, and kept restarting the time that it
   takes to notice. Now the backup must hear the witness, if the primary does.
-- An operator can restore the record of an old primary that never heard of its switchover. The epoch then goes back by one. That is safe, because its
+- An operator can restore the record of an old primary that never heard of its switchover. The switchover's epoch is then undone, or used again. That is safe, because its
   successor never had a vote, and the oracle now allows just that case.
 - The backup counted an answer that etcd had given before the switchover was asked for. A unit test caught it pausing clients for a swap that could not succeed.
 - In the model, the old primary can take over again before the new one has even read its own reply. So a promoted replica may be out of date after

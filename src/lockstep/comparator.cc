@@ -172,6 +172,11 @@ void Comparator::summarise(size_t count,
   if (!part.empty()) take(part);
 }
 
+void Comparator::reserve(size_t connections) {
+  index_.reserve(connections);
+  while (slots_.size() < connections) free_.push_back(&slots_.emplace_back());
+}
+
 bool Comparator::inherit(const Summary& summary) {
   return summary.is_sound() && !index_.contains(summary.incarnation) &&
          count_as_inherited(open(summary.incarnation, Connection(summary))) != nullptr;

@@ -57,7 +57,8 @@ class Comparator {
   void summarise(size_t count, const std::function<void(const std::vector<Summary>&)>& take) const;
   // Returns false if the summary makes no sense.
   bool inherit(const Summary& summary);
-  void reserve(size_t connections) { index_.reserve(connections); }
+  // Makes room for that many ahead of time.
+  void reserve(size_t connections);
 
   size_t connections() const { return index_.size(); }
   size_t held_bytes() const { return held_bytes_; }

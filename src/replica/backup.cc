@@ -54,8 +54,8 @@ bool Backup::on_message(const Message& message) {
   if (cut == nullptr) return false;
   cut_ = *cut;
   if (cut->last != 0) {
-    inherited_.emplace(replica_.client_side, replica_.settings.max_connections);
-    inherited_->reserve(guest_.offsets());
+    inherited_.emplace(prepared_ ? std::move(*prepared_) : empty_comparator());
+    prepared_.reset();
     replica_.switchover.pause(replica_.clocks.now);
   }
   // A quick join and a takeover can both come before the first heartbeat.
@@ -75,8 +75,7 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
   Duration deaf_for = heartbeat.unheard_ms * 1ms - 2 * replica_.settings.heartbeat;
   heard_at_ = std::max(heard_at_, replica_.clocks.awake - std::max(deaf_for, Duration{}));
   heartbeat_ = heartbeat;
-  turn_wanted_since_ =
-      turn_is_wanted() ? std::min(turn_wanted_since_, replica_.clocks.now) : Time::max();
+  prepare_for_turn();
   // In periodic mode the guest doesn't run, so this is all the sign of a new primary there is.
   if (replica_.settings.mode == Mode::kPeriodic) note_turn_is_over();
   replica_.service_clock.follow(heartbeat.stamp_ns, replica_.clocks.now);

@@ -36,7 +36,9 @@ class Backup : public Role {
   void take_over();
 
   // In backup_switchover.cc.
-  void carry_on(const Turn& turn);
+  void carry_on(Turn& turn);
+  void prepare_for_turn();
+  lockstep::Comparator empty_comparator();
   void note_turn_is_over() {
     if (!inherited_) replica_.switchover.finish(replica_.clocks.now);
   }
@@ -65,6 +67,9 @@ class Backup : public Role {
   bool installing_ = false;
 
   Time turn_wanted_since_ = Time::max();
+  // Making or freeing a large table takes milliseconds, so neither is done while clients wait.
+  std::optional<lockstep::Comparator> prepared_;
+  std::optional<lockstep::Comparator> retired_;
   // From a switchover's last cut on: what it will be the primary with.
   std::optional<lockstep::Comparator> inherited_;
   bool handed_over_ = false;

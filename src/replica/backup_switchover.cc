@@ -5,15 +5,35 @@ namespace abreast::replica {
 
 // The new primary announces the address often for this long, in case some announcements are lost.
 constexpr Duration kRelayFor = 1s;
+constexpr Duration kClientsServedAfter = 300ms;
 constexpr Duration kQuietBeforeLeaving = 100ms;
 
-void Backup::carry_on(const Turn& turn) {
+void Backup::carry_on(Turn& turn) {
+  if (turn.comparator) retired_.emplace(std::move(*turn.comparator));
   link_lost_ = turn.link_lost;
   confirmed_ = 1;
   turned_at_ = relayed_at_ = replica_.clocks.awake;
   replica_.machine.turn_image(epoch_);
   guest_.set_waits_at_cuts(true);
   if (replica_.settings.mode == Mode::kLockstep) guest_.resume();
+}
+
+lockstep::Comparator Backup::empty_comparator() {
+  lockstep::Comparator comparator(replica_.client_side, replica_.settings.max_connections);
+  comparator.reserve(guest_.offsets());
+  return comparator;
+}
+
+void Backup::prepare_for_turn() {
+  const Clocks& clocks = replica_.clocks;
+  if (clocks.awake > turned_at_ + kClientsServedAfter) retired_.reset();
+  if (!turn_is_wanted()) {
+    turn_wanted_since_ = Time::max();
+    prepared_.reset();
+  } else if (turn_wanted_since_ == Time::max()) {
+    turn_wanted_since_ = clocks.now;
+    prepared_.emplace(empty_comparator());
+  }
 }
 
 void Backup::on_packet(const wire::MacAddress& next_hop, const wire::Packet& packet,

@@ -53,7 +53,7 @@ void Primary::step_down() {
     return become(RoleName::kSpare, fmt::format("{} is the primary in epoch {}: {}.",
                                                 record.primary.name, record.epoch, record.reason));
   }
-  replica_.turn.emplace(Turn{.link_lost = peer_->lost()});
+  replica_.turn.emplace(Turn{peer_->lost(), std::move(comparator_)});
   become(RoleName::kBackup,
          fmt::format("Handed over to {} in epoch {}.", record.primary.name, record.epoch));
 }

@@ -15,7 +15,7 @@ namespace abreast::replica {
 // What a role leaves to the next in a switchover.
 struct Turn {
   std::optional<std::string> link_lost;
-  std::optional<lockstep::Comparator> comparator;  // for the primary
+  std::optional<lockstep::Comparator> comparator;  // for a primary to use, or a backup to free
 };
 
 // All that outlives a change of role.

@@ -61,10 +61,11 @@ void Oracle::on_new_record(const replica::Record& record) {
                  (record_.epoch == 0 || record.primary == record_.primary ||
                   (record.primary == record_.backup && record.epoch > record_.epoch));
   // An operator may restore the record of an old primary that never heard of its switchover. Then
-  // it never voted for its successor, which can't have spoken.
+  // it never voted for its successor, which can't have spoken. If it was trying to go alone, the
+  // record that it restores has the switchover's epoch.
   bool unheard_exchange = was_exchanged_ && last_epoch_heard_ < record_.epoch &&
                           record.restoration > record_.restoration &&
-                          record.epoch + 1 == record_.epoch && record.primary == record_.backup;
+                          record.epoch + 1 >= record_.epoch && record.primary == record_.backup;
   world_.require(follows || unheard_exchange,
                  "P5: {} won epoch {} without being in the pair of epoch {}", record.primary.name,
                  record.epoch, record_.epoch);
