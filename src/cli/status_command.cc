@@ -11,7 +11,8 @@
 namespace abreast::cli {
 namespace {
 
-constexpr Duration kWatchEvery = 500ms;
+constexpr Duration kWatchEvery = 150ms;  // a small guest's backup is filled in half a second
+constexpr Duration kWatchFleetEvery = 500ms;
 constexpr const char* kClearScreen = "\033[H\033[J";
 
 struct Options {
@@ -49,7 +50,8 @@ std::string describe(const config::Config& config, const Options& options) {
 // It outlasts the replica, since that is when it is being watched.
 [[noreturn]] void watch(const config::Config& config, const Options& options) {
   const bool redraws = !options.as_json && isatty(STDOUT_FILENO) != 0;
-  for (std::string last;; std::this_thread::sleep_for(kWatchEvery)) {
+  const Duration period = config.in_fleet() ? kWatchFleetEvery : kWatchEvery;
+  for (std::string last;; std::this_thread::sleep_for(period)) {
     std::string text;
     try {
       text = describe(config, options);

@@ -15,14 +15,21 @@ constexpr Duration kLookEvery = 100ms;
 constexpr Duration kLogAtMostEvery = 1s;
 constexpr size_t kMaxRedrawnColumns = 79;
 
-// One line that is redrawn on a terminal, and elsewhere a line now and then.
+std::string without_figures(std::string line) {
+  std::erase_if(line, [](unsigned char character) { return std::isdigit(character) != 0; });
+  return line;
+}
+
+// One line that is redrawn on a terminal. Elsewhere, a line for each change, but only now and then
+// if just its figures have changed.
 class Progress {
  public:
   ~Progress() { redraw(""); }
 
   void show(const std::string& line) {
     redraw(line.substr(0, kMaxRedrawnColumns));
-    if (on_terminal_ || line == logged_ || Clock::now() < log_at_) return;
+    if (on_terminal_ || line == logged_) return;
+    if (Clock::now() < log_at_ && without_figures(line) == without_figures(logged_)) return;
     std::fprintf(stderr, "%s\n", line.c_str());
     logged_ = line;
     log_at_ = Clock::now() + kLogAtMostEvery;
