@@ -30,7 +30,7 @@ The p99 of all those seconds was 32 and 15, against 33 and 20. So no harm shows,
 
 ## Second cause: the copy to the spare
 
-For the next 5 s or so, the copy shares that queue with the answers, and overflows it now and then. There were drops during 25 of 30
+For the next 5 s or so, the copy shares that queue with the answers, and overflows it now and then. There were drops during 24 of 30
 copies, and none in the protected seconds that followed any of them. **Pacing the answers does not help here.**
 
 | longest wait during each copy, ms | after losing the backup | after losing the primary |
