@@ -48,6 +48,7 @@ inline backup_on_link_down() { B.link_lost = 1; stop_hearing_primary() }
 
 inline become_primary() {
   assert(promoted_is_up_to_date);
+  P.overtaken = is_overtaken;
   if
   :: backup_of(S.record) && B.handed_over -> inherit()
   :: else

@@ -45,6 +45,6 @@ inline forget_backup() {
 /* A crash is the same: the machine comes back, if at all, as a new member. */
 inline become_spare() {
   forget_peer(); forget_backup(); forget_seat();
-  P.ours = 0; P.agreed = 0; guest[self] = 0; role[self] = 0;
+  P.ours = 0; P.agreed = 0; P.overtaken = 0; guest[self] = 0; role[self] = 0;
   dropped = dropped & ~(1 << self)
 }

@@ -50,6 +50,7 @@ inline release() {
   :: role[self] == kPrimary && primary_of(S.record) == self && has_vote ->
      assert(history_does_not_fork);
      assert(only_one_side_decides);
+     assert(overtaken_has_no_vote);
      released = (P.agreed > released -> P.agreed : released);
      survivor = (survivor == self && P.mode == kAlone -> 0 : survivor)
   :: else

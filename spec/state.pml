@@ -82,6 +82,7 @@ typedef Primary {
   bit beat_since_distrust;
   bit echo_since_distrust;
   bit restoration_needed; /* by the last echo */
+  bit overtaken;          /* only the checks know */
   unsigned handover : 2;
   unsigned last_cut : 2;
   unsigned last_confirmed : 2
@@ -156,10 +157,11 @@ hidden byte value, round, member, common;
 #define only_one_side_decides (P.mode != kAlone || primary_of(latest) == self)
 
 /* P6, of a backup that is being promoted. After a switchover the old primary may have taken over
- * again already. Then this one will get no vote, as the checks on each release show. */
+ * again already. Then this one must never get a vote. */
 #define is_overtaken (backup_of(S.record) && epoch_of(latest) > epoch_of(S.record))
 #define promoted_is_up_to_date \
   (B.confirmed > 0 && !(dropped & 1 << self) && (contains(guest[self], released) || is_overtaken))
+#define overtaken_has_no_vote (!P.overtaken)
 
 /* The record names two living replicas, and neither has begun to give up on the other. */
 #define pair_is_protected                                                                 \

@@ -32,8 +32,9 @@ bool Faults::healed() const {
 // They are no faults, so they come on top of those, and in calm runs too.
 void Faults::plan_switchovers() {
   bool under_way = std::ranges::any_of(world_.hosts, &Host::paused_for_switchover);
-  if (under_way && world_.now() < arbiter_fails_until_) {
-    stalls_are_limited_ = false;
+  if (under_way && world_.now() < arbiter_seems_well_until_) {
+    if (!switchover_is_caught_) world_.count("switchovers that the arbiter's failure caught");
+    switchover_is_caught_ = true;
     operator_comes_at_ = std::min(operator_comes_at_, arbiter_fails_until_);
   }
   bool awaited = aim_ && aim_->step >= Step::kTurnAsked;
@@ -54,8 +55,9 @@ void Faults::advance() {
   was_protected_ = world_.oracle->is_protected();
   if (was_protected_) world_.oracle->on_protected();
   if (aim_ && world_.now() >= aim_->at) strike("at random");
-  if (left_ == 0 || aim_ || world_.oracle->record().epoch == 0) return;
   bool recovered = healed() && was_protected_ && clients_have_recovered();
+  if (recovered && world_.now() >= arbiter_fails_until_) switchover_is_caught_ = false;
+  if (left_ == 0 || aim_ || world_.oracle->record().epoch == 0) return;
   if (single_ && recovered) operator_comes_at_ = kNever;  // or the next fault would get help too
   if (!single_ || struck_ == 0 || recovered) aim_ = choose_aim();
 }
@@ -204,7 +206,12 @@ void Faults::inflict(Kind kind, Host& victim, Duration length) {
       break;
   }
   stalls_are_limited_ &= !settings.pause_without_arbiter;
-  if (for_all) arbiter_fails_until_ = world_.now() + length + 300ms;
+  if (!for_all) return;
+  arbiter_fails_until_ = world_.now() + length + 300ms;
+  // A switchover must not begin without a recent answer, which only a flaky arbiter goes on giving.
+  bool misleads = kind == Kind::kTroubleArbiter || !single_;
+  arbiter_seems_well_until_ =
+      misleads ? arbiter_fails_until_ : world_.now() + 2 * settings.peer_timeout;
 }
 
 void Faults::cut_links(const Host& victim, bool outwards, bool inwards, Duration length) {

@@ -15,8 +15,8 @@ class Faults {
 
   // All have struck, and been healed.
   bool over() const { return left_ == 0 && healed(); }
-  // Whether P3's limit on stalls holds in this run, so far.
-  bool stalls_are_limited() const { return stalls_are_limited_; }
+  // Whether P3's limit on stalls holds just now.
+  bool stalls_are_limited() const { return stalls_are_limited_ && !switchover_is_caught_; }
 
  private:
   enum class Kind {
@@ -72,6 +72,8 @@ class Faults {
   const Duration between_switchovers_;  // at most; 0 for none
   Time next_switchover_{};
   Time arbiter_fails_until_{};  // for everyone
+  Time arbiter_seems_well_until_{};
+  bool switchover_is_caught_ = false;  // paused by that failure, and not yet recovered
 };
 
 }  // namespace abreast::sim

@@ -64,11 +64,12 @@ void Oracle::on_new_record(const replica::Record& record) {
   // it never voted for its successor, which can't have spoken. If it was trying to go alone, the
   // record that it restores has the switchover's epoch.
   bool unheard_exchange = was_exchanged_ && last_epoch_heard_ < record_.epoch &&
-                          record.restoration > record_.restoration &&
+                          primary() == nullptr && record.restoration > record_.restoration &&
                           record.epoch + 1 >= record_.epoch && record.primary == record_.backup;
   world_.require(follows || unheard_exchange,
                  "P5: {} won epoch {} without being in the pair of epoch {}", record.primary.name,
                  record.epoch, record_.epoch);
+  if (!follows) world_.count("switchovers that an operator undid");
   bool exchanged = record.backup == record_.primary;
   was_exchanged_ = exchanged;
   if (record.primary != record_.primary && !exchanged) primary_since_epoch_ = record.epoch;

@@ -99,6 +99,7 @@ class Machine(FaultTest):
         lab = self.start_lab(capture=True)
         with self.load(lab):
             self.fail_over(lab)
+            wait_steady(lab)
             endure(lab, Step("kill-guest primary", 1))
         self.assert_no_card_is_kept(lab)
 

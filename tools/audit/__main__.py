@@ -11,7 +11,8 @@ from typing import NamedTuple
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
 
 from audit import BUILD
-from audit.trial import OUTAGE, run_trial
+from audit.faults import MIDWAY, OUTAGE, SWITCHOVER
+from audit.trial import Job, run_trial
 from audit.verdict import PROMISES, Verdict
 
 CORES_FOR_TRIAL = 4
@@ -22,6 +23,11 @@ OF_NETWORK = ["cut link", "cut one-way", "cut clients"]
 OF_ARBITER = [f"{action} arbiter" for action in ACTIONS[:3]]
 BRIEF = [f"{fault} briefly" for fault in OF_PRIMARY + OF_BACKUP + OF_NETWORK]
 FEW = OF_PRIMARY + ["kill backup", "cut link", "pause primary briefly", OUTAGE]
+PLANNED = [SWITCHOVER] * 4 + ["stop primary", "stop backup"]
+RACING = [fault + MIDWAY for fault in OF_PRIMARY[:4] + OF_BACKUP[:4] + ["cut link"]]
+
+SMALL_JOB = Job(cards=100_000, connections=500, rate=3000, hw_share=0.002)
+MAIN_JOB = Job(cards=16_777_216, connections=40_000, rate=60_000, hw_share=0.001)
 
 
 class Trial(NamedTuple):
@@ -29,11 +35,13 @@ class Trial(NamedTuple):
     faults: list
     options: str = ""
     must_break: str = None  # for a planted bug, the promises whose checks must each catch it
+    job: Job = SMALL_JOB
 
 
 TRIALS = {
     "lasting": Trial("authorizer", OF_PRIMARY + OF_BACKUP + OF_NETWORK + OF_ARBITER + [OUTAGE]),
     "brief": Trial("authorizer", BRIEF * 2),
+    "planned": Trial("authorizer", PLANNED + RACING, "--link-rtt 10"),
     "far": Trial("authorizer", FEW, "--link-rtt 2 --link-mbit 1000 --client-rtt 10 --spares 1"),
     "periodic": Trial("authorizer", FEW, "--mode periodic"),
     **{style: Trial(style, FEW) for style in ("blocking", "poll", "select", "edge")},
@@ -47,13 +55,28 @@ TRIALS = {
         )
     },
 }
+USUAL = [*TRIALS]
+# Each of these needs 16 cores and 20 GiB to itself, so they run only if named, and in turn.
+TRIALS |= {
+    f"main-{name}": Trial("authorizer", faults, options, job=MAIN_JOB)
+    for name, faults, options in (
+        ("lasting", OF_PRIMARY + OF_BACKUP + OF_NETWORK + OF_ARBITER, ""),
+        ("planned", PLANNED + RACING, ""),
+        ("outage", [OUTAGE, "kill primary"], ""),
+        (
+            "churn",
+            ["kill primary", "pause primary", "kill backup", "cut link", SWITCHOVER],
+            "--churn 500 --churn-from local",
+        ),
+    )
+}
 
 
 def run(name):
     trial, verdict, folder = TRIALS[name], Verdict(), os.path.join(BUILD, "audit", name)
     shutil.rmtree(folder, ignore_errors=True)
     faults = random.sample(trial.faults, len(trial.faults))
-    run_trial(folder, trial.guest, trial.options.split(), faults, verdict)
+    run_trial(folder, trial.guest, trial.options.split(), trial.job, faults, verdict)
     print(f"\n{name}{' (planted)' if trial.must_break else ''}: {verdict}", flush=True)
     return set(verdict.complaints)
 
@@ -61,10 +84,11 @@ def run(name):
 def main():
     parser = argparse.ArgumentParser(prog="./run audit", description=__doc__)
     parser.add_argument("trials", nargs="*", metavar="TRIAL", help=" ".join(TRIALS))
-    names = parser.parse_args().trials or [*TRIALS]
+    names = parser.parse_args().trials or USUAL
     if unknown := set(names) - set(TRIALS):
         parser.error(f"no such trial: {' '.join(unknown)}")
-    with ProcessPoolExecutor(max(1, len(os.sched_getaffinity(0)) // CORES_FOR_TRIAL)) as pool:
+    at_once = len(os.sched_getaffinity(0)) // CORES_FOR_TRIAL if set(names) <= set(USUAL) else 1
+    with ProcessPoolExecutor(max(1, at_once)) as pool:
         broken = dict(zip(names, pool.map(run, names)))
 
     print(f"\nThe records are in {os.path.join(BUILD, 'audit')}.")

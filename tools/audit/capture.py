@@ -38,19 +38,23 @@ class Stream:
         return agrees, 0 in known
 
 
-def judge(path, service_address, silences, verdict):
-    """`silences` are the spans in which no replica had a vote."""
+def judge(path, service_address, spans, verdict):
     service = socket.inet_aton(service_address)
     streams, speaker, former, turn_began = {}, None, None, 0
+    handovers = [*spans.handovers]
     for at, frame in frames(path):
         is_arp = frame[12:14] == b"\x08\x06"
         if (frame[28:32] if is_arp else frame[26:30]) != service:
             continue
-        silent = any(start < at < end for start, end in silences)
+        silent = any(start < at < end for start, end in spans.silences)
         verdict.check("P5", not silent, f"the service spoke without a vote at {at:.3f}")
         late = frame[6:12] == former and at < turn_began + LEAST_TURN_S
         if frame[6:12] != speaker and not late:
             speaker, former, turn_began = frame[6:12], speaker, at
+            # One that yielded may return. If it does, it is its successor that must be silent.
+            if handover := next((each for each in handovers if each[0] < at < each[1]), None):
+                handovers.remove(handover)
+                former = None
             verdict.count("speakers in turn")
         if is_arp:
             continue

@@ -7,8 +7,9 @@ import time
 
 from audit.recorder import Line
 
-# The background load keeps below these. They are few, so that connections race for them.
-CARDS = range(120_000, 120_012)
+# They are few, so that connections race for them. The clients' program says which they are.
+CARD_COUNT = 12
+CARDS = []
 WIDTHS = {3: 6, 4: 12, 7: 10, 11: 6, 38: 6, 39: 2, 41: 8, 42: 15, 49: 3, 70: 3}
 PREFIXES = {2: 2, 48: 3, 54: 3, 55: 3, 62: 3, 63: 3}
 TYPE = 0

@@ -1,0 +1,103 @@
+"""What is done to a lab, by the commands of docs/lab.md and docs/operating.md alone."""
+
+import json
+import os
+import random
+import subprocess
+import time
+
+from audit import BUILD, ROOT
+
+UNDOING = {"kill": "restart", "pause": "resume", "cut": "heal", "stop": "restart"}
+# Not a single failure: output must pause, from when the last vote has run out.
+OUTAGE, VOTE_RUNS_OUT_S = "cut all", 1
+SWITCHOVER, MIDWAY = "switchover", " midway"
+LASTING_S, BRIEF_S, STEADY_S, PROTECTED_WITHIN_S = 2.3, 0.3, 0.8, 15
+# A fault's command takes up to this long to strike, so a switchover starts within it.
+MOST_HEAD_START_S = 0.05
+
+
+def lab(command, folder, *words):
+    return [os.path.join(ROOT, "run"), "lab", command, folder, *words]
+
+
+def output_of(command):
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def status_of(folder):
+    return json.loads(output_of(lab("status", folder)))
+
+
+def becomes_steady(folder):
+    """Waits until another fault would be the only one, and gives the status then."""
+    deadline = time.time() + PROTECTED_WITHIN_S
+    while time.time() < deadline:
+        if (before := status_of(folder))["protected"]:
+            time.sleep(STEADY_S)
+            after = status_of(folder)
+            if after["protected"] and after["epoch"] == before["epoch"]:
+                return after
+    return None
+
+
+def begin_switchover(folder, machine):
+    program, file = os.path.join(BUILD, "abreast"), os.path.join(folder, f"{machine}.toml")
+    streams = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+    return subprocess.Popen([program, "switchover", file], **streams)
+
+
+class Spans:
+    """Pairs of times that the judges need."""
+
+    def __init__(self):
+        self.outages = []  # no single failures, so stalls are excused
+        self.silences = []  # no replica had a vote
+        self.handovers = []  # a primary may yield, and take over again at once
+
+
+def switch_over(folder, before, verdict):
+    asking = begin_switchover(folder, before[random.choice(("primary", "backup"))])
+    said, after = asking.communicate()[0], status_of(folder)
+    exchanged = (after["primary"], after["backup"]) == (before["backup"], before["primary"])
+    verdict.check("P6", asking.returncode == 0 and exchanged, f"a switchover said {said}")
+    verdict.count("switchovers")
+    return said
+
+
+def strike(folder, fault, before, verdict, spans):
+    """A fault may end in "briefly", to be undone while its timeouts are still running, or in
+    "midway", to race with a switchover."""
+    words, began, asking = fault.split()[:2], time.time(), None
+    with subprocess.Popen(lab("fault", folder, words[0], before.get(words[1], words[1]))) as doing:
+        if fault.endswith(MIDWAY):
+            time.sleep(random.uniform(0, MOST_HEAD_START_S))
+            asking = begin_switchover(folder, before["primary"])
+    if doing.returncode != 0:
+        raise RuntimeError(f"The lab could not {fault}.")
+    struck_at = time.time()
+    time.sleep(random.uniform(0, BRIEF_S) if fault.endswith("briefly") else LASTING_S)
+    if fault == OUTAGE:
+        spans.silences.append((struck_at + VOTE_RUNS_OUT_S, time.time()))
+        spans.outages.append((began, time.time()))
+    output_of(lab("fault", folder, UNDOING[words[0].removesuffix("-guest")]))
+    verdict.count("faults")
+    if not asking:
+        return ""
+    spans.handovers.append((began, struck_at))
+    return asking.communicate()[0]
+
+
+def inflict(folder, faults, verdict, spans):
+    undone = "the start"
+    with open(os.path.join(folder, "faults.log"), "w", buffering=1) as log:
+        for fault in [*faults, None]:
+            before = becomes_steady(folder)
+            if not verdict.check("P6", before, f"unprotected after {undone}") or not fault:
+                return
+            print(f"{time.time():.3f} {fault}", file=log)
+            if fault == SWITCHOVER:
+                log.write(switch_over(folder, before, verdict))
+            else:
+                log.write(strike(folder, fault, before, verdict, spans))
+            undone = fault
