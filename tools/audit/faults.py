@@ -13,8 +13,8 @@ UNDOING = {"kill": "restart", "pause": "resume", "cut": "heal", "stop": "restart
 OUTAGE, VOTE_RUNS_OUT_S = "cut all", 1
 SWITCHOVER, MIDWAY = "switchover", " midway"
 LASTING_S, BRIEF_S, STEADY_S, PROTECTED_WITHIN_S = 2.3, 0.3, 0.8, 15
-# A fault's command takes up to this long to strike, so a switchover starts within it.
-MOST_HEAD_START_S = 0.05
+# A switchover is over in about this time.
+MOST_HEAD_START_S = 0.04
 
 
 def lab(command, folder, *words):
@@ -65,16 +65,24 @@ def switch_over(folder, before, verdict):
     return said
 
 
+def boot_once_ended(folder, machine, stopped_at):
+    """A process with gigabytes to free takes seconds to end, and only then can it be booted."""
+    while not status_of(folder)["machines"][machine]:
+        if time.time() > stopped_at + PROTECTED_WITHIN_S:
+            break
+        output_of(lab("fault", folder, "restart"))
+    return f"It answered again after {time.time() - stopped_at:.1f} s.\n"
+
+
 def strike(folder, fault, before, verdict, spans):
     """A fault may end in "briefly", to be undone while its timeouts are still running, or in
     "midway", to race with a switchover."""
     words, began, asking = fault.split()[:2], time.time(), None
-    with subprocess.Popen(lab("fault", folder, words[0], before.get(words[1], words[1]))) as doing:
-        if fault.endswith(MIDWAY):
-            time.sleep(random.uniform(0, MOST_HEAD_START_S))
-            asking = begin_switchover(folder, before["primary"])
-    if doing.returncode != 0:
-        raise RuntimeError(f"The lab could not {fault}.")
+    target = before.get(words[1], words[1])  # by name, since roles may change meanwhile
+    if fault.endswith(MIDWAY):
+        asking = begin_switchover(folder, before["primary"])
+        time.sleep(random.uniform(0, MOST_HEAD_START_S))
+    output_of(lab("fault", folder, words[0], target))
     struck_at = time.time()
     time.sleep(random.uniform(0, BRIEF_S) if fault.endswith("briefly") else LASTING_S)
     if fault == OUTAGE:
@@ -82,6 +90,8 @@ def strike(folder, fault, before, verdict, spans):
         spans.outages.append((began, time.time()))
     output_of(lab("fault", folder, UNDOING[words[0].removesuffix("-guest")]))
     verdict.count("faults")
+    if words[0] == "stop":
+        return boot_once_ended(folder, target, struck_at)
     if not asking:
         return ""
     spans.handovers.append((began, struck_at))
