@@ -53,7 +53,7 @@ class Spans:
     def __init__(self):
         self.outages = []  # no single failures, so stalls are excused
         self.silences = []  # no replica had a vote
-        self.handovers = []  # a primary may yield, and take over again at once
+        self.handovers = []  # in each, one primary may yield and take over again at once
 
 
 def switch_over(folder, before, verdict):
@@ -94,7 +94,7 @@ def strike(folder, fault, before, verdict, spans):
         return boot_once_ended(folder, target, struck_at)
     if not asking:
         return ""
-    spans.handovers.append((began, struck_at))
+    spans.handovers.append((began, time.time()))
     return asking.communicate()[0]
 
 
