@@ -107,5 +107,5 @@ takeovers came 1.032 s apart, one second after the dial began and one before it 
 
 ## Not tested here
 
-Faults at the full 40,000 connections and 60,000 requests/s, other than `./run bench failover`. Real machines, whose
+Faults at the full 40,000 connections and 60,000 requests/s, which are left to `./run bench failover` and [the audit](independent-review.md#the-closing-audit). Real machines, whose
 disks and switches fail in more ways. A guest that hangs by spinning, where these tests stop it with a signal.

@@ -205,3 +205,38 @@ wrk and curl still pass under `early_release`. nginx's twins never differ there,
 | `posix_checks escape` | Yes. Files may now be made, and an early fork is fatal. | Yes. `files_test.cc` checks the disk and both forks. `setuid` is now checked by name too. |
 | The port's filter for ARP | Yes. It now hears less. | Stricter: one more frame must not be heard. |
 | Seven connections for a link | Yes. A link has seven. | Yes. With too few, the dial that must succeed would fail. |
+
+## The closing audit
+
+By someone who wrote none of the system, at 2f72e0f, with `./run audit` given switchovers, SIGTERM and the main job. **P1 to P6 held.**
+The main job's trials had 16 cores of a machine whose load average reached 64, so their stalls are no benchmark.
+
+| trial | faults, switchovers | the audit's requests | the load's answers | longest stall, ms: audit, load |
+|---|---|---|---|---|
+| the nine usual ones | 108, 4 | 177,026 | | 663 |
+| `main-lasting` | 16, 0 | 70,190 | 6,650,880 | 646, 1,358 (`cut clients`) |
+| `main-planned` | 11, 4 | 65,789 | 6,466,533 | 657, 852 |
+| `main-planned` again | 11, 4 | 66,065 | 6,695,689 | 390, 448 |
+| `main-outage` | 2, 0 | 10,459 | 1,528,658 | 328, 1,668 (a kill 4 s after the outage, which itself cost 3,781) |
+| `main-churn` | 4, 1 | 34,393 | 3,719,976 | 322, 665 |
+
+No answer was wrong or missing, and nothing was reset. The four planted bugs were caught. The tests of fleets and of Debian's servers
+passed, and so did 100,000 seeds of the simulator. On that busy machine clients waited 41 to 68 ms around a switchover, and 480 ms around
+the one with churn. The command printed less, 18 to 41 ms and 54 ms: it doesn't count the queue that a pause leaves.
+
+**The audit's new parts were wrong twice,** and nobody else has checked these two changes.
+
+- It booted a stopped machine 2.3 s after SIGTERM, when that had yet to end, and so never booted it. With 4 GiB, ending took 0.8 to 2.5 s.
+- It called P5 broken when a primary yielded, and rightly took over again 0.23 s later as its successor's guest died. The capture
+  shows each silent before the other spoke. One such return is now allowed in each race. The same capture then passes, and fails
+  if it is forged so that both speak in turn.
+
+| changed test | was the old one wrong? | is the new one as strict? |
+|---|---|---|
+| Core dumps: a wait between crashes | Yes. The logs show takeovers 1.032 s apart, which P3 excepts for a dial. | Yes. The search for cards in logs was the only other test found that could strike so, and now waits too. |
+| Simulator: an operator undoes a switchover | Yes. Nine seeds in 100,000 do it, and every frame in them passes. | It was wider than needed. Now the silent successor must also have lost its state. |
+| Model: an overtaken primary | Yes. Without the excuse Spin finds that run. | No: nothing checked that it never gets a vote. `overtaken_has_no_vote` does, and is the check that fails if it is given one. |
+| Simulator: stalls when a switchover meets a failing etcd | Yes. It is a real limit, and stated. | No: it excused any such switchover, for the rest of the run. A backup made to ignore etcd's silence passed 10,000 seeds. Now only one that begins as etcd fails is excused, until it has recovered, and that backup is caught. |
+| Simulator: evicting either end of TIME_WAIT | It had been too kind. | Stricter, and never where twins must agree. |
+| The page's bar, on 100 Mbit/s | Yes. At 8 Mbit/s the lab's shaper holds over 130 ms in one queue, and ignores the heartbeats' priority: 48 joins failed in 22 s. With `pfifo_fast` under the same shaper, the first succeeded. | Yes. A real queue may do the same, so P3 now says so. |
+| `--yes` after `--discard-state` | It now asks first. | Yes. The question and the refusals have tests of their own. |
