@@ -24,7 +24,8 @@ Runs alternating on EPYC virtual machines, of which the second was the slower:
 | all but the last step (`994e4c0`, `3be170d`) | 13,959, 5,302, 7,483, each losing its backup | 46, 44, and 6,543 while the host was contended; all protected |
 | the last step (`68ede8a`) | 2,869, 893, 5,906, two losing their backup | 3,926 while the host was contended, 190, 104; all protected |
 
-**Where it stands.** The rate is carried, but only just, and p99 misses its 20 ms by two to ten times. Of the guest's core about
+**Where it stands.** On an idle Xeon p99 is 1.3 ms at that rate, where 125,000 used to lose the backup. On EPYC the rate is carried, but
+only just, and p99 misses its 20 ms by two to ten times. There, of the guest's core about
 35% is faults and protection, 20% the server and 45% the runtime and lwIP, with no single item over 8%.
 
 **Tried without effect,** one noisy run each: helpers that sleep instead of spinning, and a third thread to send frames.

@@ -29,5 +29,9 @@ spoken for 3 s, the guest's timers are slowed to two ticks a second. That lets a
 slower than its churn. A busy one can only stay so. With 500 MiB/s of shared churn on a link of 2 Gbit/s, the join took
 12 s, and then 20,000 requests/s had a p99 of 0.64 ms and put 37 MB/s on the link (one run).
 
+**Still open.** On a thin link at the main load, shared churn lost its backup in one run of four. An offer is judged as soon as it
+arrives, so a backup whose guest is behind asks for pages that it was about to compute. That is my guess at the cause, and is not confirmed.
+The thing to try is to hold each offer until the backup's guest has consumed the batch that the primary's had when it was made.
+
 **The first copy** took 6 to 28 s in the baseline, mostly in the hypervisor: the first touch of a page costs 2.5 to
 3 s a GiB from one thread, and 0.6 to 0.9 s from four or eight. With threads that touch ahead of the copy it takes 3 s.

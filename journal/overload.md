@@ -37,5 +37,5 @@ cost the client another doubled timeout. It now counts what it holds.
 **The backup is not given up for clients' sake,** or anyone could strip the pair of it with a flood. The exception is
 a guest that falls behind while taking more faults than packets: then tracking itself is much of the load. (A server whose every
 request dirties several pages counts as such a guest whenever it is overloaded.) Before that
-rule, such a pair stayed protected while clients waited 28 s. A backup that falls behind the primary is still dropped,
-and in a long overload it usually does.
+rule, such a pair stayed protected while clients waited 28 s. A backup that falls behind the primary is still dropped.
+In a long overload it usually did, until [requests became cheaper](a-cheaper-request.md) and checkpoints began to [wait for a backlog](sweeps.md).
