@@ -240,3 +240,6 @@ the one with churn. The command printed less, 18 to 41 ms and 54 ms: it doesn't 
 | Simulator: evicting either end of TIME_WAIT | It had been too kind. | Stricter, and never where twins must agree. |
 | The page's bar, on 100 Mbit/s | Yes. At 8 Mbit/s the lab's shaper holds over 130 ms in one queue, and ignores the heartbeats' priority: 48 joins failed in 22 s. With `pfifo_fast` under the same shaper, the first succeeded. | Yes. A real queue may do the same, so P3 now says so. |
 | `--yes` after `--discard-state` | It now asks first. | Yes. The question and the refusals have tests of their own. |
+
+The corrections that this audit made to its own judge and schedule were read by someone else. The judge still fails any overlap of
+speakers, since it forgets the former speaker only once in each handover.

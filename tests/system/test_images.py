@@ -11,6 +11,8 @@ from lab.single_faults import LASTING_S, Step, endure
 from support import Download, Load, SystemTest
 from support.packets import forge, sender
 
+FIRST_AUDITED_CARD = 120_000  # the load keeps below it
+
 
 class ImageTest(SystemTest):
     """Verifying is too slow for the promise about stalls, so that alone is not checked."""
@@ -28,7 +30,7 @@ class ImageTest(SystemTest):
     @contextlib.contextmanager
     def audited(self, lab, guest):
         verdict = Verdict()
-        with recording(lab.layout.folder, guest, verdict, outages=[(0, math.inf)]):
+        with recording(lab.layout.folder, guest, FIRST_AUDITED_CARD, verdict, [(0, math.inf)]):
             yield
         self.assertFalse(verdict.complaints, verdict)
 
