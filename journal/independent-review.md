@@ -224,12 +224,14 @@ No answer was wrong or missing, and nothing was reset. The four planted bugs wer
 passed, and so did 100,000 seeds of the simulator. On that busy machine clients waited 41 to 68 ms around a switchover, and 480 ms around
 the one with churn. The command printed less, 18 to 41 ms and 54 ms: it doesn't count the queue that a pause leaves.
 
-**The audit's new parts were wrong twice,** and nobody else has checked these two changes.
+**The audit's new parts were wrong twice.**
 
 - It booted a stopped machine 2.3 s after SIGTERM, when that had yet to end, and so never booted it. With 4 GiB, ending took 0.8 to 2.5 s.
 - It called P5 broken when a primary yielded, and rightly took over again 0.23 s later as its successor's guest died. The capture
   shows each silent before the other spoke. One such return is now allowed in each race. The same capture then passes, and fails
   if it is forged so that both speak in turn.
+
+Someone else read both changes, and the added wait below, and found them as strict: the judge forgets the former speaker only once in each race.
 
 | changed test | was the old one wrong? | is the new one as strict? |
 |---|---|---|
@@ -240,6 +242,3 @@ the one with churn. The command printed less, 18 to 41 ms and 54 ms: it doesn't 
 | Simulator: evicting either end of TIME_WAIT | It had been too kind. | Stricter, and never where twins must agree. |
 | The page's bar, on 100 Mbit/s | Yes. At 8 Mbit/s the lab's shaper holds over 130 ms in one queue, and ignores the heartbeats' priority: 48 joins failed in 22 s. With `pfifo_fast` under the same shaper, the first succeeded. | Yes. A real queue may do the same, so P3 now says so. |
 | `--yes` after `--discard-state` | It now asks first. | Yes. The question and the refusals have tests of their own. |
-
-The corrections that this audit made to its own judge and schedule were read by someone else. The judge still fails any overlap of
-speakers, since it forgets the former speaker only once in each handover.
