@@ -124,5 +124,14 @@ class Lab:
 
     def run_on(self, node, command, timeout_s=60):
         """Runs a command on any node, "clients" and "switch" included, to its end."""
+        self._wait_for_boot(node, timeout_s)
         words = self.layout.inside(node, command)
         return subprocess.run(words, capture_output=True, text=True, timeout=timeout_s)
+
+    def _wait_for_boot(self, name, timeout_s):
+        """`restart` returns at once, and a boot begins by ending all that runs on the node."""
+        deadline = time.monotonic() + timeout_s
+        while (node := self.state().nodes.get(name)) and node.silent and node.process:
+            if time.monotonic() > deadline:
+                raise LabError(f"{name} did not boot.")
+            time.sleep(0.01)
