@@ -49,3 +49,7 @@ overflows the log.
 **The pause that is never made up.** A parked backup falls behind by its pause. At 80% busy it needs four times that to catch
 up, and the next checkpoint came sooner: with 350 MiB/s of local churn p99 was 50 ms. So a checkpoint now waits, for up to 50 ms,
 until neither guest is more than 2 ms behind its input (`e70dc90`). That was not measured apart from the rest.
+
+**Giving up later.** A guest that falls behind while taking more faults than packets loses its backup. With local churn that happened while
+40,000 clients were connecting, which is only a burst. So input must now have waited 250 ms, not 100 (`e70dc90`). That too went in with
+the rest, and was not measured apart. Its price is that much more waiting before a pair that really can't cope goes alone.
