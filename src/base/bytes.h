@@ -15,6 +15,8 @@ using Bytes = std::span<const uint8_t>;
 using MutableBytes = std::span<uint8_t>;
 using Buffer = std::vector<uint8_t>;
 
+inline constexpr size_t kLineBytes = 64;  // of the processor's cache
+
 // A type with no padding, so copying its bytes leaks nothing and equal values have equal bytes.
 template <typename T>
 concept Plain = std::has_unique_object_representations_v<T>;

@@ -1,18 +1,15 @@
 // Hints that memory will be needed soon. Any address may be given.
 #pragma once
 
-#include <cstdint>
+#include "base/bytes.h"
 
 namespace abreast {
-
-inline constexpr uintptr_t kCacheLineBytes = 64;
 
 // Also takes the lines from other cores' caches, which a write would otherwise have to wait for.
 // GCC's builtin gives this instruction only with -march, but every x86-64 processor accepts it.
 inline void prefetch_to_write(const void* object, uintptr_t bytes = 1) {
   auto address = reinterpret_cast<uintptr_t>(object);
-  for (uintptr_t line = address & -kCacheLineBytes; line < address + bytes;
-       line += kCacheLineBytes) {
+  for (uintptr_t line = address & -kLineBytes; line < address + bytes; line += kLineBytes) {
     asm volatile("prefetchw (%0)" : : "r"(line));
   }
 }

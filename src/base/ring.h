@@ -100,7 +100,7 @@ class RingReader {
  private:
   // Every line comes from the writer's cache, and they can all be on their way at once.
   void prefetch_to(uint64_t end) {
-    for (fetched_ = std::max(fetched_, position_); fetched_ < end; fetched_ += kCacheLineBytes) {
+    for (fetched_ = std::max(fetched_, position_); fetched_ < end; fetched_ += kLineBytes) {
       __builtin_prefetch(ring_->storage + fetched_ % kCapacity);
     }
   }

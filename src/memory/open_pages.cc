@@ -35,12 +35,12 @@ void OpenPages::opened(PageNumber page, Time now) {
   }
 }
 
-void OpenPages::start_closing(Time now, size_t most, Stretches& stretches) {
+void OpenPages::start_closing(Time now, size_t most, Extents& stretches) {
   end_busy_spells(now);
   for (; most > 0 && !fresh_.empty(); --most) close_first(1, now, stretches);
 }
 
-void OpenPages::start_sweep(Time now, size_t most, Stretches& stretches) {
+void OpenPages::start_sweep(Time now, size_t most, Extents& stretches) {
   end_busy_spells(now);
   std::ranges::sort(fresh_);
   for (; most > 0 && !fresh_.empty(); --most) {
@@ -59,7 +59,7 @@ void OpenPages::end_busy_spells(Time now) {
   }
 }
 
-void OpenPages::close_first(size_t count, Time now, Stretches& stretches) {
+void OpenPages::close_first(size_t count, Time now, Extents& stretches) {
   stretches.push_back({fresh_.front(), fresh_[count - 1] + 1});
   pages_in_stretch_.push_back(count);
   for (; count > 0; --count, fresh_.pop_front()) {

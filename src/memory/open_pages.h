@@ -11,19 +11,9 @@
 #include <deque>
 
 #include "base/time.h"
-#include "memory/page.h"
+#include "memory/extent.h"
 
 namespace abreast::memory {
-
-// What the guest is asked to close in one call. It may take in pages that weren't due, which then
-// only fault once more.
-struct Stretch {
-  PageNumber first = 0;
-  PageNumber end = 0;
-
-  bool operator==(const Stretch&) const = default;
-};
-using Stretches = std::vector<Stretch>;
 
 class OpenPages {
  public:
@@ -33,10 +23,11 @@ class OpenPages {
 
   void opened(PageNumber page, Time now);
 
-  // Both append at most `most` stretches, whose pages count as open until closed(). The first gives
-  // single pages, the oldest first. The second gives the cheapest way to close all that are due.
-  void start_closing(Time now, size_t most, Stretches& stretches);
-  void start_sweep(Time now, size_t most, Stretches& stretches);
+  // Both append at most `most` stretches, each to be closed in one call, whose pages count as open
+  // until closed(). The first gives single pages, the oldest first. The second gives the cheapest
+  // way to close all that are due. It may take in others, which then only fault once more.
+  void start_closing(Time now, size_t most, Extents& stretches);
+  void start_sweep(Time now, size_t most, Extents& stretches);
   // Those of the busy pages that aren't busy any more can then be left out of a pause.
   void close_busy_pages_too();
   // The first `count` stretches that were being closed now are. Appends their pages.
@@ -59,7 +50,7 @@ class OpenPages {
   };
 
   void end_busy_spells(Time now);
-  void close_first(size_t count, Time now, Stretches& stretches);
+  void close_first(size_t count, Time now, Extents& stretches);
 
   std::vector<History> history_;
   PageNumber first_swept_;

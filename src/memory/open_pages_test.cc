@@ -10,15 +10,15 @@ using testing::IsEmpty;
 
 struct OpenPagesTest : testing::Test {
   PageList ask(size_t most = SIZE_MAX) {
-    Stretches stretches;
+    Extents stretches;
     pages.start_closing(now, most, stretches);
     PageList asked;
-    for (Stretch stretch : stretches) asked.push_back(stretch.first);
+    for (Extent stretch : stretches) asked.push_back(stretch.first);
     return asked;
   }
-  Stretches sweep(const PageList& written, size_t most = SIZE_MAX) {
+  Extents sweep(const PageList& written, size_t most = SIZE_MAX) {
     for (PageNumber page : written) pages.opened(page, now);
-    Stretches stretches;
+    Extents stretches;
     pages.start_sweep(now, most, stretches);
     return stretches;
   }
@@ -77,9 +77,9 @@ TEST_F(OpenPagesTest, BusyPagesAreClosedBeforeACut) {
 }
 
 TEST_F(OpenPagesTest, ASweepTakesNeighboursTogetherAndOthersSingly) {
-  EXPECT_THAT(sweep({900, 9000, 200, 5000, 500, 5001}),
-              ElementsAre(Stretch{200, 901}, Stretch{5000, 5001}, Stretch{5001, 5002},
-                          Stretch{9000, 9001}));
+  EXPECT_THAT(
+      sweep({900, 9000, 200, 5000, 500, 5001}),
+      ElementsAre(Extent{200, 901}, Extent{5000, 5001}, Extent{5001, 5002}, Extent{9000, 9001}));
   PageList closed;
   pages.closed(2, closed);
   EXPECT_THAT(closed, ElementsAre(200, 500, 900, 5000));
@@ -88,7 +88,7 @@ TEST_F(OpenPagesTest, ASweepTakesNeighboursTogetherAndOthersSingly) {
 
 TEST_F(OpenPagesTest, ASweepKeepsOutOfThePagesThatItMayNotCover) {
   EXPECT_THAT(sweep({98, 99, 100, 101, 102}),
-              ElementsAre(Stretch{98, 99}, Stretch{99, 100}, Stretch{100, 103}));
+              ElementsAre(Extent{98, 99}, Extent{99, 100}, Extent{100, 103}));
 }
 
 TEST_F(OpenPagesTest, WhatASweepHasNoRoomForStaysOpen) {

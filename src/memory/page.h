@@ -11,7 +11,6 @@
 namespace abreast::memory {
 
 inline constexpr size_t kPageBytes = 4096;
-inline constexpr size_t kLineBytes = 64;
 
 using PageNumber = uint32_t;  // within the image
 using Pages = std::span<const PageNumber>;

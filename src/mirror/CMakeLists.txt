@@ -1,6 +1,7 @@
 abreast_library(mirror
-  SOURCES extent.cc fault_log.cc lanes.cc populator.cc receiver.cc sender.cc thread_crew.cc
-          tracked_image.cc verifier.cc worker.cc write_log.cc write_protection.cc
+  SOURCES existing_extents.cc fault_log.cc lanes.cc populator.cc receiver.cc sender.cc
+          thread_crew.cc tracked_image.cc verifier.cc worker.cc write_log.cc
+          write_protection.cc
   USES config launch memory net replica spdlog::spdlog)
 
 abreast_test(mirror_test SOURCES lanes_test.cc thread_crew_test.cc USES mirror planted_never)

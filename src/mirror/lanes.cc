@@ -22,6 +22,11 @@ void Lanes::on_each_lane(size_t bytes, Job job) {
   }
 }
 
+void Lanes::queue(size_t lane, Bytes part) {
+  streams_[lane].send({part});
+  in_use_[lane] = true;
+}
+
 void Lanes::flush() {
   on_each_lane(unsent_bytes(), [&](size_t lane) { streams_[lane].flush(); });
 }
@@ -32,9 +37,13 @@ size_t Lanes::unsent_bytes() const {
   return bytes;
 }
 
-size_t Lanes::undelivered_bytes() const {
+size_t Lanes::undelivered_bytes() {
   size_t bytes = 0;
-  for (const net::TlsStream& stream : streams_) bytes += stream.undelivered_bytes();
+  for (size_t lane = 0; lane < streams_.size(); ++lane) {
+    size_t in_lane = in_use_[lane] ? streams_[lane].undelivered_bytes() : 0;
+    in_use_[lane] = in_lane > 0;
+    bytes += in_lane;
+  }
   return bytes;
 }
 

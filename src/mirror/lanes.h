@@ -23,11 +23,11 @@ class Lanes {
       : streams_(std::move(streams)), crew_(crew) {}
 
   // Different threads may do this at once, each for its own lane.
-  void queue(size_t lane, Bytes part) { streams_[lane].send({part}); }
+  void queue(size_t lane, Bytes part);
   // As TlsStream's, for all the lanes. Throws Error if one is broken, as does receive().
   void flush();
   size_t unsent_bytes() const;
-  size_t undelivered_bytes() const;
+  size_t undelivered_bytes();
 
   // The next part is on its way in each of these.
   void await(LaneSet lanes);
@@ -46,6 +46,7 @@ class Lanes {
 
   std::vector<net::TlsStream> streams_;
   memory::Crew& crew_;
+  std::array<bool, net::kLanes> in_use_{};  // saves asking the kernel about idle ones
   LaneSet awaited_;
   std::array<std::optional<Bytes>, net::kLanes> parts_;
 };

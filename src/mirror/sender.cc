@@ -11,6 +11,7 @@ namespace {
 using Kind = BulkHeader::Kind;
 using memory::Pages;
 
+constexpr size_t kMaxExtents = net::kMaxMessageBytes / 2 / sizeof(Extent);
 constexpr size_t kPagesInMessage = 512;
 constexpr size_t kMaxUnsentBytes = 1 << 20;
 constexpr size_t kBytesWorthALane = 32 << 10;
@@ -62,17 +63,8 @@ void Sender::run() {
 
 void Sender::copy_everything() {
   memory::Image image = setup_.image.image();
-  Extents extents = setup_.image.restart([this] { check_stopping(); });
-  // A badly fragmented image is described with its smaller holes filled in.
-  for (memory::PageNumber hole = 1; bytes_of_all(extents).size() > net::kMaxMessageBytes / 2;
-       hole *= 2) {
-    Extents merged{extents.front()};
-    for (const Extent& extent : std::span(extents).subspan(1)) {
-      if (extent.first - merged.back().end > hole) merged.push_back(extent);
-      merged.back().end = extent.end;
-    }
-    extents = std::move(merged);
-  }
+  Extents extents =
+      memory::merge_to_at_most(setup_.image.restart([this] { check_stopping(); }), kMaxExtents);
   send(Kind::kExtents, bytes_of_all(extents), seed_);
   setup_.image.keep_shadow_only_in(extents);
   Populator populator(extents, [this](Extent piece) { setup_.image.populate_shadow(piece); });
@@ -108,35 +100,27 @@ void Sender::copy_ahead() {
   last_round_ = Clock::now() - began;
 }
 
-size_t Sender::undelivered_bytes() {
-  size_t in_lanes = lanes_in_use_ ? lanes_.undelivered_bytes() : 0;
-  lanes_in_use_ = in_lanes > 0;
-  return setup_.bulk.undelivered_bytes() + in_lanes;
-}
-
 void Sender::prepare() {
   TrackedImage& image = setup_.image;
-  // A guest that is behind can't afford a sweep for each mismatch, so the cut waits for its next.
-  const uint64_t sweeps = image.sweeps();
-  while (image.is_behind() && image.sweeps() == sweeps) {
-    wait(rhythm_.due(), 0);
-    copy_ahead();
-  }
-  if (std::optional<Duration> period = image.period()) {
-    Time complain_at = Clock::now() + kOutrunAfter;
-    while (last_round_ > *period + kMaxRoundAtCut || image.backlog() > kMaxBacklogAtCut ||
-           undelivered_bytes() > kMaxUndeliveredAtCut) {
-      if (image.backlog() > kMaxBacklogAtCut) image.sweep();
-      wait(Clock::now() + kHurriedPeriod, 0);
-      copy_ahead();
-      if (Clock::now() < complain_at) continue;
-      tell(replica::ImageEvent::kOutrun, checkpoint_);
-      complain_at = Time::max();
-    }
-  }
+  for (image.expect_cut(); image.cut_awaits_sweep(); copy_ahead()) wait(rhythm_.due(), 0);
+  if (std::optional<Duration> period = image.period()) catch_up(*period);
   expect_more(kCutComesWithin);
-  if (image.follows_writes() && image.sweeps() == sweeps) shrink_remainder();
+  if (image.can_hurry_for_cut()) shrink_remainder();
   tell(replica::ImageEvent::kReadyToCut, checkpoint_);
+}
+
+void Sender::catch_up(Duration period) {
+  TrackedImage& image = setup_.image;
+  Time complain_at = Clock::now() + kOutrunAfter;
+  while (last_round_ > period + kMaxRoundAtCut || image.backlog() > kMaxBacklogAtCut ||
+         setup_.bulk.undelivered_bytes() + lanes_.undelivered_bytes() > kMaxUndeliveredAtCut) {
+    if (image.backlog() > kMaxBacklogAtCut) image.sweep();
+    wait(Clock::now() + kHurriedPeriod, 0);
+    copy_ahead();
+    if (Clock::now() < complain_at) continue;
+    tell(replica::ImageEvent::kOutrun, checkpoint_);
+    complain_at = Time::max();
+  }
 }
 
 // Only the connections that differ wait for this, and everyone waits for whatever it leaves.
@@ -203,7 +187,6 @@ void Sender::send_part(Pages part, const std::function<void(memory::Share, Handf
   for (size_t hand = 0; hand < handfuls_.size(); ++hand) {
     lanes[hand] = std::exchange(handfuls_[hand].in_lane, false);
   }
-  lanes_in_use_ |= lanes.any();
   static_assert(memory::Crew::kMaxHands == 4);
   auto send_all = [&](Kind kind, Buffer Handful::*bytes, uint64_t number) {
     auto& [a, b, c, d] = handfuls_;

@@ -20,7 +20,7 @@ class Sender final : public Worker {
 
  private:
   // What one hand of the crew has gathered.
-  struct alignas(64) Handful {
+  struct alignas(kLineBytes) Handful {
     Buffer delta;
     PageList whole;  // up to date in the shadow, and still to be offered or sent
     Buffer offers;
@@ -30,8 +30,8 @@ class Sender final : public Worker {
   void run();
   void copy_everything();
   void copy_ahead();
-  size_t undelivered_bytes();
   void prepare();
+  void catch_up(Duration period);
   void shrink_remainder();
   void capture(uint64_t checkpoint);
   // If `paced`, waits for the link as it goes.
@@ -49,7 +49,6 @@ class Sender final : public Worker {
   Buffer body_;
   Duration last_round_{};
   bool backup_is_behind_ = false;
-  bool lanes_in_use_ = false;  // saves asking the kernel about each
 
   std::deque<size_t> unanswered_;  // how many pages each kOffers named
   double wanted_share_ = 0;        // of recent offers

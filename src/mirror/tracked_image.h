@@ -43,7 +43,12 @@ class TrackedImage {
     if (log_) log_->sweep();
   }
   uint64_t sweeps() const { return log_ ? log_->sweeps() : 0; }  // for any thread
-  bool is_behind() const { return log_ && log_->is_behind(); }
+  void expect_cut() {
+    if (log_) log_->expect_cut();
+  }
+  bool cut_awaits_sweep() const { return log_ && log_->cut_awaits_sweep(); }
+  // Whether prepare_for_cut() is of use. A guest that needed a sweep has no idle moments for it.
+  bool can_hurry_for_cut() const { return log_ && !log_->swept_for_cut(); }
   // How many pages take_some() left out, not counting any that are written all the time.
   size_t backlog() const { return log_ ? log_->backlog() : 0; }
 

@@ -78,7 +78,7 @@ void WriteLog::make_up_for_lost_faults(memory::PageList& pages) {
   for (auto [first, end] : swept_) {
     auto extent = std::ranges::upper_bound(existing, first, {}, &Extent::end);
     for (; extent != existing.end() && extent->first < end; ++extent) {
-      append_pages({{std::max(first, extent->first), std::min(end, extent->end)}}, pages);
+      memory::append_pages({{std::max(first, extent->first), std::min(end, extent->end)}}, pages);
     }
   }
 }
@@ -113,6 +113,7 @@ void WriteLog::sweep() {
   if (!is_behind() || is_sweeping()) return;
   kept_up_at_ = Clock::now();
   ++sweeps_;
+  swept_for_cut_ = true;
   open_.start_sweep(kept_up_at_, queue_.entries.size() - open_.stretches_closing(), to_close_);
   swept_ = to_close_;
   post_stretches();

@@ -5,7 +5,7 @@
 #pragma once
 
 #include "memory/open_pages.h"
-#include "mirror/extent.h"
+#include "mirror/existing_extents.h"
 #include "mirror/fault_log.h"
 #include "mirror/write_protection.h"
 
@@ -28,14 +28,20 @@ class WriteLog {
   // last sweep isn't over. This also happens by itself, once the guest has been behind for a while.
   void sweep();
   uint64_t sweeps() const { return sweeps_.load(std::memory_order_relaxed); }
-  // Whether the guest's idle moments have been too few to close its pages in.
-  bool is_behind() const;
+
+  // A guest that is behind can't afford a sweep for each mismatch, so a cut waits for the first
+  // that begins after expect_cut().
+  void expect_cut() { swept_for_cut_ = false; }
+  bool cut_awaits_sweep() const { return is_behind() && !swept_for_cut_; }
+  bool swept_for_cut() const { return swept_for_cut_; }
 
   void close_busy_pages_too() { open_.close_busy_pages_too(); }
   uint64_t faults() const { return fault_count_.load(std::memory_order_relaxed); }
   size_t backlog() const { return open_.backlog(); }
 
  private:
+  // Whether the guest's idle moments have been too few to close its pages in.
+  bool is_behind() const;
   void read_faults(memory::PageList& pages);
   void make_up_for_lost_faults(memory::PageList& pages);
   bool is_sweeping() const { return asked_ - open_.stretches_closing() < urgent_; }
@@ -54,10 +60,11 @@ class WriteLog {
   uint64_t asked_ = 0;
   std::atomic<uint64_t> fault_count_ = 0;
   std::vector<uint64_t> addresses_;
-  memory::Stretches to_close_;
+  Extents to_close_;
   uint64_t urgent_ = 0;
-  memory::Stretches swept_;  // by the last sweep, until all faults from before its end are read
+  Extents swept_;  // by the last sweep, until all faults from before its end are read
   std::atomic<uint64_t> sweeps_ = 0;
+  bool swept_for_cut_ = false;
   Time kept_up_at_{};
 };
 

@@ -1,4 +1,4 @@
-#include "mirror/extent.h"
+#include "mirror/existing_extents.h"
 
 #include <unistd.h>
 
@@ -17,12 +17,6 @@ Extents existing_extents(int image_fd) {
         {static_cast<PageNumber>(start / kPageBytes), static_cast<PageNumber>(end / kPageBytes)});
   }
   return extents;
-}
-
-void append_pages(const Extents& extents, PageList& pages) {
-  for (const Extent& extent : extents) {
-    for (PageNumber page = extent.first; page < extent.end; ++page) pages.push_back(page);
-  }
 }
 
 }  // namespace abreast::mirror
