@@ -1,5 +1,6 @@
 // Checks what POSIX and Linux promise a program, and exits with 0 if all of it holds. It passes on
-// the real kernel too. Given "escape", it instead tries what a guest may not do.
+// the real kernel too. Given "escape", it instead tries what a guest may not do, and given "holes",
+// it leaves more of those in its memory than Linux allows.
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/epoll.h>
@@ -181,11 +182,25 @@ void try_to_escape() {
   ABREAST_CHECK(part != MAP_FAILED && mremap(part, kPage, 2 * kPage, MREMAP_MAYMOVE) == MAP_FAILED);
 }
 
+// The runtime keeps track of each hole, and so at last needs more memory for itself. It must not
+// take the very page into which a mapping is growing.
+void grow_among_holes() {
+  constexpr size_t kHoles = 300'000;
+  char* sieve = map(2 * kHoles * kPage);
+  char* last = map(kPage);
+  for (size_t hole = 0; hole < kHoles; ++hole) {
+    ABREAST_CHECK(munmap(sieve + 2 * hole * kPage, kPage) == 0);
+    if (mremap(last, kPage, 2 * kPage, 0) == MAP_FAILED) continue;
+    std::memset(last + kPage, 'x', kPage);
+    ABREAST_CHECK(mremap(last, 2 * kPage, kPage, 0) == last);
+  }
+}
+
 }  // namespace
 
-int main(int count, char**) {
+int main(int count, char** arguments) {
   if (count > 1) {
-    try_to_escape();
+    std::string_view(arguments[1]) == "holes" ? grow_among_holes() : try_to_escape();
     return 0;
   }
   check_memory();

@@ -48,6 +48,12 @@ TEST(Servers, AnUnsupportedCallIsRefusedByName) {
   }
 }
 
+TEST(Servers, AMappingNeverGrowsIntoTheRuntimesMemory) {
+  auto options = options_for({"posix_checks", "holes"});
+  options.memory_mib = 4096;  // of which it touches little
+  EXPECT_EQ(Driver(options).run_to_exit(), "exited with status 0");
+}
+
 TEST(Servers, TheClockIsTheStamp) {
   Session session;
   session.guest.skip(1234567ns);

@@ -49,8 +49,8 @@ long map_at(uintptr_t address, size_t bytes, bool replace) {
   if (!replace && !window::is_free(address, bytes)) return -EEXIST;
   if (long failure = unshare_files(address, bytes)) return failure;
   if (long failure = set_protection(address, bytes, kWritable)) return failure;
-  *backed -= Stretch(address, address + bytes);
   mapped_bytes += window::take_at(address, bytes);
+  *backed -= Stretch(address, address + bytes);
   return address;
 }
 

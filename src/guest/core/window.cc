@@ -28,6 +28,8 @@ Region region;
 uintptr_t untouched = kWindowAddress + kNotedBytes;
 // The free stretches below `untouched`. No two touch.
 Immortal<boost::intrusive::set<Gap, boost::intrusive::key_of_value<EndOfGap>>> gaps;
+// For splitting one. Allocating it then could take, for the heap, the very stretch that is claimed.
+Gap* spare = nullptr;
 
 void add_gap(Gap* gap, uintptr_t begin, uintptr_t end) {
   gap->begin = begin;
@@ -35,9 +37,8 @@ void add_gap(Gap* gap, uintptr_t begin, uintptr_t end) {
   gaps->insert(*gap);
 }
 
-// Returns how many bytes of [begin, end) were in gaps. `spare` is used, and set to null, if a gap
-// must be split: allocating here could come back for more of the window.
-size_t remove_from_gaps(uintptr_t begin, uintptr_t end, Gap*& spare) {
+// Returns how many bytes of [begin, end) were in gaps.
+size_t remove_from_gaps(uintptr_t begin, uintptr_t end) {
   size_t removed = 0;
   for (auto gap = gaps->upper_bound(begin); gap != gaps->end() && gap->begin < end;) {
     removed += std::min(end, gap->end) - std::max(begin, gap->begin);
@@ -53,9 +54,9 @@ size_t remove_from_gaps(uintptr_t begin, uintptr_t end, Gap*& spare) {
   return removed;
 }
 
-size_t claim(uintptr_t address, size_t bytes, Gap*& spare) {
+size_t claim(uintptr_t address, size_t bytes) {
   uintptr_t end = address + bytes;
-  size_t claimed = remove_from_gaps(address, end, spare);
+  size_t claimed = remove_from_gaps(address, end);
   if (address < untouched) zero(address, std::min(end, untouched) - address);
   if (end > untouched) {
     claimed += end - std::max(address, untouched);
@@ -69,6 +70,7 @@ size_t claim(uintptr_t address, size_t bytes, Gap*& spare) {
 
 void start() {
   region = control().regions[control().region_count - 1];
+  spare = new Gap;
   publish_mark();
 }
 
@@ -81,8 +83,7 @@ uintptr_t take(size_t bytes) {
       *gaps, [&](const Gap& gap) { return gap.end - gap.begin >= bytes || gap.end == untouched; });
   uintptr_t address = fit == gaps->end() ? untouched : fit->begin;
   if (!contains(address, bytes)) return 0;
-  Gap* no_spare = nullptr;  // taking the front of a gap never splits it
-  claim(address, bytes, no_spare);
+  claim(address, bytes);  // taking the front of a gap never splits it
   return address;
 }
 
@@ -101,10 +102,9 @@ bool is_free(uintptr_t address, size_t bytes) {
 }
 
 size_t take_at(uintptr_t address, size_t bytes) {
-  Gap* spare = new Gap;
   uintptr_t skipped = untouched;
-  size_t claimed = claim(address, bytes, spare);
-  delete spare;
+  size_t claimed = claim(address, bytes);
+  if (spare == nullptr) spare = new Gap;
   if (address > skipped) give_back(skipped, address - skipped);
   return claimed;
 }
@@ -123,8 +123,7 @@ size_t give_back(uintptr_t address, size_t bytes) {
   if (auto above = gaps->upper_bound(end); above != gaps->end() && above->begin <= end) {
     end = above->end;
   }
-  Gap* no_spare = nullptr;  // only whole gaps are removed
-  size_t already_free = remove_from_gaps(begin, end, no_spare);
+  size_t already_free = remove_from_gaps(begin, end);  // only whole gaps
   add_gap(merged, begin, end);
   return end - begin - already_free;
 }

@@ -20,6 +20,7 @@ uintptr_t take(size_t bytes);
 // The same for the runtime's own use, for good. Ends the guest if there is none.
 void* take_for_runtime(size_t bytes);
 
+// That may change with any allocation from the heap.
 bool is_free(uintptr_t address, size_t bytes);
 // These two return how many bytes changed hands. The first zeroes the whole stretch.
 size_t take_at(uintptr_t address, size_t bytes);
