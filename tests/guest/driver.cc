@@ -15,7 +15,7 @@ namespace {
 constexpr int kPatienceMs = 60'000;
 
 GuestProcess::Options logging_to(const Descriptor& log, GuestProcess::Options options) {
-  options.log_fd = log.get();
+  if (options.log_fd == STDERR_FILENO) options.log_fd = log.get();
   return options;
 }
 

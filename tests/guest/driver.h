@@ -30,7 +30,7 @@ struct Output {
 
 class Driver {
  public:
-  // Leaves the guest in its first park.
+  // Leaves the guest in its first park. Its output goes to log(), unless `options` says otherwise.
   explicit Driver(GuestProcess::Options options);
 
   // Adds a packet to the next batch.

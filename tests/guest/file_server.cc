@@ -5,8 +5,10 @@
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <sys/sendfile.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstring>
 #include <sstream>
 #include <string>
@@ -19,6 +21,13 @@ int file = -1;
 
 std::string outcome(long result) { return result < 0 ? strerrorname_np(errno) : "ok"; }
 
+// Writes a letter, `bytes` more, and a last one. Says how many were written.
+std::string write_in_parts(size_t bytes) {
+  std::string text = "a" + std::string(bytes, 'b') + "c";
+  std::array<iovec, 3> parts = {{{text.data(), 1}, {&text[1], bytes}, {&text.back(), 1}}};
+  return std::to_string(writev(file, parts.data(), parts.size()));
+}
+
 std::string answer(int fd, const std::string& line) {
   std::string verb;
   std::string word;
@@ -27,6 +36,7 @@ std::string answer(int fd, const std::string& line) {
   if (verb == "append")
     return outcome(file = open(word.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644));
   if (verb == "write") return outcome(write(file, word.data(), word.size()));
+  if (verb == "writev") return write_in_parts(std::stoul(word));
   if (verb == "resize") return outcome(ftruncate(file, std::stol(word)));
   if (verb == "touch") return outcome(close(open(word.c_str(), O_RDONLY)));
   if (verb == "send") return outcome(sendfile(fd, file, nullptr, std::stoul(word)));

@@ -1,4 +1,5 @@
 // What a guest does to files stays in its image, and what it reads from a disk is its twin's too.
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <filesystem>
@@ -102,6 +103,29 @@ TEST_F(Files, AreLimitedByFilesMib) {
   EXPECT_EQ(session.client.ask("resize 1000"), "ok\n");
   session.client.ask("append second");
   EXPECT_EQ(session.client.ask("resize 1000000"), "ok\n");
+}
+
+TEST_F(Files, AWriteThatRunsOutOfRoomLeavesNothingOut) {
+  auto options = in_folder();
+  options.files_mib = 1;
+  Session session(options);
+  session.client.ask("append journal");
+  EXPECT_EQ(session.client.ask("writev 2000000"), "1\n");
+  session.client.ask("open journal");
+  EXPECT_EQ(session.client.ask("read 9"), "a\n");
+}
+
+TEST_F(Files, OutputThatNobodyReadsAnyMoreDoesNotEndTheGuest) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe2(ends.data(), O_CLOEXEC), 0);
+  Descriptor reader(ends[0]);
+  Descriptor writer(ends[1]);
+  auto options = in_folder();
+  options.log_fd = writer.get();
+  Session session(options);
+  reader = Descriptor();
+  session.client.ask("append /dev/stderr");
+  EXPECT_EQ(session.client.ask("write hello"), "ok\n");
 }
 
 TEST_F(Files, OnlyANamedLogReachesTheDiskAndItCannotBeReadBack) {

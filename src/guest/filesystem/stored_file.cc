@@ -8,24 +8,21 @@
 namespace abreast::guest {
 namespace {
 
-// Calls `move(piece, offset)` for each piece, until one falls short.
-template <typename Move>
-long transfer(Buffers& buffers, int64_t offset, Move move) {
+// Goes on until a piece falls short. One that fails is left in `buffers`, so that a caller who
+// tries again doesn't skip it.
+long transfer_at(StoredFile& file, bool writing, Buffers& buffers, int64_t offset) {
   long total = 0;
   while (buffers.remaining() > 0) {
-    MutableBytes piece = buffers.take();
-    long count = move(piece, offset + total);
+    Buffers rest = buffers;
+    MutableBytes piece = rest.take();
+    long count =
+        writing ? file.write_at(piece, offset + total) : file.read_at(piece, offset + total);
     if (count < 0) return total > 0 ? total : count;
+    buffers = rest;
     total += count;
     if (static_cast<size_t>(count) < piece.size()) break;
   }
   return total;
-}
-
-long transfer_at(StoredFile& file, bool writing, Buffers& buffers, int64_t offset) {
-  return transfer(buffers, offset, [&](MutableBytes piece, int64_t at) {
-    return writing ? file.write_at(piece, at) : file.read_at(piece, at);
-  });
 }
 
 long transfer_at(int fd, bool writing, const iovec* vectors, int count, int64_t offset) {

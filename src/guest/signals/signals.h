@@ -3,7 +3,7 @@
 // delivery.h.
 //
 // A signal from outside reaches one twin alone, so the server never sees it. It has its default
-// effect on the process.
+// effect on the process, but for SIGPIPE.
 #pragma once
 
 #include "guest/threads/thread.h"

@@ -86,6 +86,8 @@ void set_traps() {
   catch_signal(SIGSYS, on_trapped_call);
   catch_signal(watchdog::kSignal, on_tick);
   for (int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP}) catch_signal(signal, on_fault);
+  // Whatever reads the guest's output may go away, and what the server says then is only lost.
+  catch_signal(SIGPIPE, [](int, siginfo_t*, void*) {});
   mask_processor();
   or_die(kernel(SYS_prctl, PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON,
                 abreast_untrapped_begin, abreast_untrapped_end - abreast_untrapped_begin, nullptr),
