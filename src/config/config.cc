@@ -2,12 +2,12 @@
 
 #include <fmt/format.h>
 #include <net/if.h>
-#include <sched.h>
 #include <unistd.h>
 
 #include <climits>
 #include <map>
 
+#include "base/cores.h"
 #include "base/error.h"
 #include "config/document.h"
 #include "config/text_file.h"
@@ -27,7 +27,7 @@ constexpr auto kLongestArbiterTimeout = 600ms;
 constexpr auto kLongestWait = kLongestHold - kUsualArbiterTimeout;
 constexpr auto kLongestDetection = kLongestTakeover - kUsualArbiterTimeout;
 constexpr int kLeastHeartbeatsPerTimeout = 3;
-constexpr int kLeastCoresForSpinning = 8;
+constexpr unsigned kLeastCoresForSpinning = 8;
 constexpr size_t kMaxNameBytes = 128;
 constexpr Duration kTouchIntervalInFleet = 2s;
 
@@ -185,12 +185,6 @@ void check_timing(Document& file, const Config& config) {
                       kLongestHold.count(), kLongestTakeover.count()));
 }
 
-bool has_cores_for_spinning() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) != 0 ||
-         CPU_COUNT(&cores) >= kLeastCoresForSpinning;
-}
-
 std::string host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
   or_throw(gethostname(name.data(), name.size()), "read this machine's host name");
@@ -219,7 +213,7 @@ Config load_config(const Path& file, const std::string& service) {
   std::string text = read_text_file(file, "the configuration");
   Source machine{text, std::filesystem::absolute(file)};
   Config defaults;
-  if (!has_cores_for_spinning()) defaults.machine.spin = 0us;
+  if (usable_cores() < kLeastCoresForSpinning) defaults.machine.spin = 0us;
   Config config = parse_config(machine, {}, defaults);
   if (!service.empty()) {
     if (!config.in_fleet()) throw Error("Only a fleet's machine can be given a service's name.");

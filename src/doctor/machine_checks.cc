@@ -1,8 +1,8 @@
 #include <fmt/core.h>
-#include <sched.h>
 #include <sys/sysinfo.h>
 #include <sys/utsname.h>
 
+#include "base/cores.h"
 #include "doctor/checks.h"
 #include "doctor/trial.h"
 #include "mirror/fault_log.h"
@@ -13,7 +13,7 @@ namespace abreast::doctor {
 namespace {
 
 // One each for the guest, the main loop and the mirror, and one for the kernel's share.
-constexpr int kLeastCores = 4;
+constexpr unsigned kLeastCores = 4;
 
 // Gives `if_it_works`, or `if_it_fails` with the text of the Error that `attempt` throws.
 template <typename Attempt>
@@ -77,9 +77,7 @@ void check_resources(const Plan& plan, Findings& findings) {
         most_mib);
   }
 
-  cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof cores, &cores) != 0) return;
-  int count = CPU_COUNT(&cores);
+  unsigned count = usable_cores();
   findings.push_back({"cores", count < kLeastCores ? Grade::kWarning : Grade::kGood,
                       fmt::format("{} can be used.", count),
                       count < kLeastCores ? "Under load a replica keeps four busy." : ""});

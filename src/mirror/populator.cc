@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/cores.h"
+
 namespace abreast::mirror {
 namespace {
 
@@ -21,7 +23,7 @@ Populator::Populator(const Extents& extents, std::function<void(Extent)> populat
       pieces_.push_back({page, std::min(page + kPagesInPiece, extent.end)});
     }
   }
-  unsigned count = std::min(std::thread::hardware_concurrency() / kCoresForEachThread, kMaxThreads);
+  unsigned count = std::min(usable_cores() / kCoresForEachThread, kMaxThreads);
   while (threads_.size() < count) {
     threads_.emplace_back([this] {
       pthread_setname_np(pthread_self(), "populate");

@@ -11,6 +11,7 @@
 #include <set>
 #include <thread>
 
+#include "base/cores.h"
 #include "sim/run.h"
 
 namespace abreast::sim {
@@ -19,7 +20,7 @@ namespace {
 struct Options {
   uint64_t first_seed = uint64_t{std::random_device()()} << 16;
   uint64_t runs = 1;
-  unsigned threads = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
+  unsigned threads = std::min(usable_cores(), 8U);
   uint64_t most_failures = 1;
   bool trace = false;
   bool twice = false;
@@ -105,9 +106,11 @@ int main(int argc, char** argv) try {
   abreast::sim::Options options;
   CLI::App app("Runs Abreast's protocol among simulated guests, clients and faults.");
   app.add_option("--seed", options.first_seed, "The first seed; by default a fresh one");
-  app.add_option("--runs", options.runs, "How many seeds, counting up from it");
+  app.add_option("--runs", options.runs, "How many seeds, counting up from it")
+      ->check(CLI::PositiveNumber);
   app.add_option("--threads", options.threads)->check(CLI::PositiveNumber);
-  app.add_option("--most-failures", options.most_failures, "Stop after this many");
+  app.add_option("--most-failures", options.most_failures, "Stop after this many")
+      ->check(CLI::PositiveNumber);
   app.add_flag("--trace", options.trace, "Print all that happens");
   app.add_flag("--twice", options.twice, "Check that each seed replays exactly");
   CLI11_PARSE(app, argc, argv);

@@ -2,7 +2,6 @@
 // that each counter's values and CAS numbers form one chain: that of a single server.
 //
 // It writes progress to standard error, and at the end one JSON object to standard output.
-#include <arpa/inet.h>
 #include <fmt/core.h>
 #include <sys/epoll.h>
 
@@ -14,6 +13,7 @@
 #include "base/descriptor.h"
 #include "base/error.h"
 #include "load/histogram.h"
+#include "load/options.h"
 
 namespace abreast::load {
 namespace {
@@ -22,7 +22,7 @@ constexpr Duration kProgressEvery = 50ms;
 
 volatile sig_atomic_t stop_asked = 0;
 
-struct Options {
+struct ChainOptions {
   std::string server;
   size_t connections = 16;
   size_t keys = 4;
@@ -55,12 +55,9 @@ void expect(bool holds, const Connection& connection, const char* problem) {
 
 class Chains {
  public:
-  explicit Chains(const Options& options)
+  explicit Chains(const ChainOptions& options)
       : options_(options), counters_(options.keys), connections_(options.connections) {
-    size_t colon = options.server.find(':');
-    sockaddr_in address{.sin_family = AF_INET,
-                        .sin_port = htons(std::stoi(options.server.substr(colon + 1))),
-                        .sin_addr = {inet_addr(options.server.substr(0, colon).c_str())}};
+    sockaddr_in address = parse_server(options.server);
     for (Connection& connection : connections_) {
       connection.socket = Descriptor(or_throw(socket(AF_INET, SOCK_STREAM, 0), "open a socket"));
       int fd = connection.socket.get();
@@ -206,7 +203,7 @@ class Chains {
     ++stored_;
   }
 
-  const Options options_;
+  const ChainOptions options_;
   const Descriptor epoll_{or_throw(epoll_create1(0), "create an epoll")};
   std::vector<Counter> counters_;
   std::vector<Connection> connections_;
@@ -219,7 +216,7 @@ class Chains {
 };
 
 int run_command(int argc, char** argv) {
-  Options options;
+  ChainOptions options;
   CLI::App app("Loads memcached with gets and cas, and checks every answer.");
   app.add_option("--server", options.server, "ADDRESS:PORT")->required();
   app.add_option("--connections", options.connections);
@@ -228,23 +225,22 @@ int run_command(int argc, char** argv) {
   app.add_option("--max-stall-ms", options.max_stall_ms);
   CLI11_PARSE(app, argc, argv);
   std::signal(SIGTERM, [](int) { stop_asked = 1; });
-  std::puts(Chains(options).run().dump().c_str());
-  return 0;
+  nlohmann::json result;
+  try {
+    result = Chains(options).run();
+  } catch (const Error& error) {
+    result = {{"ok", false}, {"problem", error.what()}};
+  }
+  std::puts(result.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace).c_str());
+  return result["ok"] ? 0 : 1;
 }
 
 }  // namespace
 }  // namespace abreast::load
 
-int main(int argc, char** argv) {
-  try {
-    return abreast::load::run_command(argc, argv);
-  } catch (const std::exception& error) {
-    std::ostringstream quoted;
-    quoted << std::quoted(error.what());
-    std::string problem = quoted.str();
-    std::ranges::replace_if(
-        problem, [](char letter) { return letter < ' '; }, ' ');
-    std::printf("{\"ok\": false, \"problem\": %s}\n", problem.c_str());
-    return 1;
-  }
+int main(int argc, char** argv) try {
+  return abreast::load::run_command(argc, argv);
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 2;
 }

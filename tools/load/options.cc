@@ -5,8 +5,8 @@
 
 #include <CLI/CLI.hpp>
 #include <random>
-#include <thread>
 
+#include "base/cores.h"
 #include "base/error.h"
 
 namespace abreast::load {
@@ -24,15 +24,6 @@ in_addr parse_address(const std::string& text) {
     throw Error("'" + text + "' is not an IPv4 address.");
   }
   return address;
-}
-
-sockaddr_in parse_server(const std::string& text) {
-  size_t colon = text.find(':');
-  uint16_t port = kDefaultPort;
-  if (colon != std::string::npos && !CLI::detail::lexical_cast(text.substr(colon + 1), port)) {
-    throw Error("'" + text + "' does not end in a port.");
-  }
-  return {AF_INET, htons(port), parse_address(text.substr(0, colon))};
 }
 
 template <typename Target>
@@ -103,6 +94,15 @@ void choose_workers(Options& options, uint64_t descriptor_limit) {
 
 }  // namespace
 
+sockaddr_in parse_server(const std::string& text) {
+  size_t colon = text.find(':');
+  uint16_t port = kDefaultPort;
+  if (colon != std::string::npos && !CLI::detail::lexical_cast(text.substr(colon + 1), port)) {
+    throw Error("'" + text + "' does not end in a port.");
+  }
+  return {AF_INET, htons(port), parse_address(text.substr(0, colon))};
+}
+
 std::optional<Options> parse_options(int argc, const char* const* argv, uint64_t descriptor_limit) {
   Options options;
   options.seed = std::random_device()();
@@ -135,7 +135,7 @@ std::optional<Options> parse_options(int argc, const char* const* argv, uint64_t
   for (const std::string& source : sources) options.sources.push_back(parse_address(source));
   choose_workers(options, descriptor_limit);
   // Spinning is only worth it where it takes no core from the system under test.
-  bool has_spare_cores = std::thread::hardware_concurrency() >= 2 * options.workers + 8;
+  bool has_spare_cores = usable_cores() >= 2 * options.workers + 8;
   options.spin = std::chrono::microseconds(spin_us.value_or(has_spare_cores ? 100 : 0));
   return options;
 }

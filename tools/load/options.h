@@ -58,6 +58,9 @@ struct Options {
 // many files a process may open.
 std::optional<Options> parse_options(int argc, const char* const* argv, uint64_t descriptor_limit);
 
+// ADDRESS[:PORT]. Throws Error if it is not that.
+sockaddr_in parse_server(const std::string& text);
+
 inline Duration from_seconds(double seconds) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
 }
