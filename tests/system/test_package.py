@@ -16,6 +16,7 @@ from lab.state import State
 from support import Load, SystemTest
 
 UNIT = Path(ROOT, "packaging/debian/abreast.service")
+MAINTAINER = "Ann Smith & Co <ann@example.org>"
 OTHER_USER = "daemon"  # stands in for the package's own
 
 
@@ -31,7 +32,9 @@ class Package(SystemTest):
 
     def test_it_is_whole_and_passes_debians_checks(self):
         root = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        package = re.search(r"^/.*\.deb$", output_of(RUN, "package", root), re.MULTILINE)[0]
+        made = output_of("env", "-u", "DEBFULLNAME", f"DEBEMAIL={MAINTAINER}", RUN, "package", root)
+        package = re.search(r"^/.*\.deb$", made, re.MULTILINE)[0]
+        self.assertEqual(output_of("dpkg-deb", "--field", package, "Maintainer"), f"{MAINTAINER}\n")
         output_of("lintian", "--allow-root", "--fail-on", "error,warning", package)
         output_of("dpkg-deb", "--extract", package, root)
 
