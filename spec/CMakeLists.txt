@@ -38,6 +38,8 @@ spin_test(catches_input_after_last_cut breaks ${safety} -DSWITCHOVER -DINPUT_AFT
 spin_test(limit_any_snapshot breaks ${safety} -DANY_SNAPSHOT ${rollback})
 spin_test(limit_careless_operator breaks ${safety} -DCARELESS_OPERATOR ${rollback})
 
+spin_test(refuses_unknown_name holds -DPERIODICAL)
+set_tests_properties(spin_refuses_unknown_name PROPERTIES PASS_REGULAR_EXPRESSION "The model has no")
 spin_test(refuses_incomplete_search holds)
 set_tests_properties(spin_refuses_incomplete_search PROPERTIES
   ENVIRONMENT ABREAST_SPIN_DEPTH=20

@@ -4,10 +4,13 @@
 #define JOINS 1 /* incarnations that join, besides the first primary; 2 at most */
 #endif
 #ifndef INPUTS
-#define INPUTS 2 /* requests in the life of the service */
+#define INPUTS 2 /* requests in the life of the service; 3 at most */
 #endif
 #ifndef CHECKPOINTS
 #define CHECKPOINTS 2 /* for each backup, its first included; 3 at most */
+#endif
+#if JOINS > 2 || INPUTS > 3 || CHECKPOINTS > 3
+#error "The fields below are too narrow for these bounds."
 #endif
 
 /* A guest's state is all that it has written: one bit for each request, behind a leading 1. */

@@ -186,14 +186,14 @@ Buffer syn_packet() {
   return packet_of(segment);
 }
 
-std::vector<Buffer> foreign_packets() {
-  Buffer version_six = syn_packet();
+std::vector<Buffer> foreign_packets(const Buffer& sound = syn_packet()) {
+  Buffer version_six = sound;
   version_six[0] = 0x60;
-  Buffer fragment = syn_packet();
+  Buffer fragment = sound;
   fragment[6] = 0x20;
-  Buffer cut_short = syn_packet();
+  Buffer cut_short = sound;
   cut_short.pop_back();
-  return {version_six, joined({Buffer{0, 5, 8, 0}, syn_packet()}), fragment, cut_short};
+  return {version_six, joined({Buffer{0, 5, 8, 0}, sound}), fragment, cut_short};
 }
 
 TEST(Case08, Ipv6VlanAndUnparseableFramesReachNoGuest) {
@@ -213,15 +213,16 @@ TEST(Case08, Ipv6VlanAndUnparseableFramesReachNoGuest) {
 }
 
 TEST(Case08, Ipv6VlanAndUnparseableOutputNeverLeaves) {
-  for (const Buffer& packet : foreign_packets()) {
+  wire::Segment answer = lockstep::segment_to(Flow{}.tuple);
+  answer.flags = wire::kSyn | wire::kAck;
+  const Buffer sound = packet_of(answer);
+  std::vector<Buffer> packets = foreign_packets(sound);
+  packets.push_back(sound);
+  for (const Buffer& packet : packets) {
     ScriptedPair pair;
     ASSERT_TRUE(pair.run_until_protected());
-    ScriptedMachine& primary = pair.machine('A');
-    primary.frames_out.clear();
-    primary.node().on_guest_record(joined({bytes_of(wire::OutPacket{.incarnation = 9}), packet}));
-    EXPECT_EQ(primary.status().role, "spare");
-    primary.step(pair.now() + 1ms, nullptr);
-    EXPECT_TRUE(primary.frames_out.empty());
+    EXPECT_EQ(pair.both_guests_send(packet).size(), packet == sound ? 1U : 0U);
+    EXPECT_EQ(pair.machine('A').status().role, packet == sound ? "primary" : "spare");
   }
 }
 

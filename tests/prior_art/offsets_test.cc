@@ -147,19 +147,8 @@ TEST(Case12, SackAndTimestampsAreNeverNegotiated) {
   Buffer packet = joined({packet_of(segment), mss, Buffer{4, 2, 8, 10, 0, 0, 0, 1, 0, 0, 0, 2}});
   wire::store16(&packet[2], packet.size());
   packet[32] = 9 << 4;
-  // A guest may speak only while it has a batch to finish.
-  for (char name : {'A', 'B'}) pair.machine(name).guest_hung = true;
-  pair.run(60ms);
-  pair.machine('A').frames_out.clear();
-  for (char name : {'A', 'B'}) {
-    pair.machine(name).node().on_guest_record(
-        joined({bytes_of(wire::OutPacket{.next_hop = kClientMac, .incarnation = 9}), packet}));
-  }
-  pair.run(5ms);
-
   std::vector<Buffer> options;
-  for (const Buffer& frame : pair.machine('A').frames_out) {
-    if (wire::parse_frame(frame)->type != wire::kEtherTypeIpv4) continue;
+  for (const Buffer& frame : pair.both_guests_send(packet)) {
     options.emplace_back(frame.begin() + wire::kEthernetHeaderBytes + 40, frame.end());
   }
   EXPECT_EQ(options, std::vector<Buffer>{mss});

@@ -43,11 +43,11 @@ TEST_F(Case14, ReplacedPrimaryThatWakesSendsNothing) {
   pair.run(1ms);
   a().frozen = true;
   ASSERT_TRUE(serves_within('B', 200ms));
-  a().frames_out.clear();
+  size_t frames = a().frames_out.size();
   a().frozen = false;
   a().arbiter_cut = a().control_held = true;
   pair.run(2s);
-  EXPECT_TRUE(a().frames_out.empty());
+  EXPECT_EQ(a().frames_out.size(), frames);
   EXPECT_EQ(received(), "B");
 }
 
@@ -108,21 +108,34 @@ TEST_F(Case16, OutputFromAfterACutWaitsForTheRestoredBackup) {
   EXPECT_EQ(a().status().miscompares, 1U);
 }
 
-TEST_F(Case16, OutputWithAnOldCheckpointNumberAgreesToNothing) {
-  EXPECT_EQ(ask("?"), "A");  // the second checkpoint
-  b().guest_hung = true;
-  send("x");
-  pair.run(5ms);
-  lockstep::Report report{.incarnation = a().guest().image.at(client->tuple).incarnation,
-                          .tuple = client->tuple,
-                          .flags = wire::kAck,
-                          .sequence = *client->first + 1 + client->received.size(),
-                          .ack = client->next};
-  replica::send_message(b(), {1, 1, replica::Output{report, as_bytes("x")}});
-  a().arbiter_cut = true;  // or it would go on alone
-  pair.run(50ms);
+// Holds the primary's "x" after the second checkpoint, and has the backup agree under any number.
+class Case16Numbered : public PairFixture {
+ protected:
+  void agree_after(uint64_t checkpoint) {
+    EXPECT_EQ(ask("?"), "A");
+    b().guest_hung = true;
+    send("x");
+    pair.run(5ms);
+    lockstep::Report report{.incarnation = a().guest().image.at(client->tuple).incarnation,
+                            .tuple = client->tuple,
+                            .flags = wire::kAck,
+                            .sequence = client->first.value() + 1 + client->received.size(),
+                            .ack = client->next};
+    replica::send_message(b(), {1, checkpoint, replica::Output{report, as_bytes("x")}});
+    a().arbiter_cut = true;  // or it would go on alone
+    pair.run(50ms);
+  }
+};
+
+TEST_F(Case16Numbered, OutputWithAnOldCheckpointNumberAgreesToNothing) {
+  agree_after(1);
   EXPECT_EQ(received(), "A");
   EXPECT_FALSE(a().status().is_protected);
+}
+
+TEST_F(Case16Numbered, TheSameOutputWithThePresentNumberAgrees) {
+  agree_after(2);
+  EXPECT_EQ(received(), "Ax");
 }
 
 TEST_F(Case17, OutputWaitsUntilTheCheckpointHasArrived) {

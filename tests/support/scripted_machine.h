@@ -37,7 +37,7 @@ class ScriptedMachine : public replica::Machine {
   replica::Fingerprint fingerprint{.hashes = {{"programs", 1}}};
 
   std::deque<Buffer> frames_in;
-  std::vector<Buffer> frames_out;
+  std::vector<Buffer> frames_out;  // never shorten it: the pair keeps its place in it
   std::vector<replica::ArbiterRequest> requests;  // asked, and not yet passed on
   std::vector<Time> captures;
   int guests_started = 0;

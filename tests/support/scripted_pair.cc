@@ -90,4 +90,20 @@ void ScriptedPair::send_frame(const Buffer& frame) {
   }
 }
 
+std::vector<Buffer> ScriptedPair::both_guests_send(Bytes packet) {
+  // A guest may speak only while it has a batch to finish.
+  for (auto& each : machines_) each->guest_hung = true;
+  run(60ms);
+  const std::vector<Buffer>& frames = machine('A').frames_out;
+  size_t before = frames.size();
+  wire::OutPacket header{.next_hop = kClientMac, .incarnation = 9};
+  for (auto& each : machines_) each->node().on_guest_record(joined({bytes_of(header), packet}));
+  run(5ms);
+  std::vector<Buffer> sent(frames.begin() + before, frames.end());
+  std::erase_if(sent, [](const Buffer& frame) {
+    return wire::parse_frame(frame).value_or(wire::Frame{}).type == wire::kEtherTypeArp;
+  });
+  return sent;
+}
+
 }  // namespace abreast::support

@@ -39,6 +39,9 @@ class ScriptedPair {
   std::string ask(Client& client, std::string_view text);
   // To every machine.
   void send_frame(const Buffer& frame);
+  // Has each guest write any packet, at a moment when it may speak, and leaves them hung. Gives the
+  // frames that A then sends, but for ARP.
+  std::vector<Buffer> both_guests_send(Bytes packet);
 
   ScriptedArbiter arbiter;
 
