@@ -9,7 +9,5 @@ foreach(folder
     src/base src/wire src/lockstep src/memory src/replica src/fleet src/guest src/openssl
     src/launch src/config src/net src/mirror src/admin src/host src/doctor src/cli
     examples/authorizer tools/load tools/lab tools/audit spec tests)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/${folder}/CMakeLists.txt)
-    add_subdirectory(${folder})
-  endif()
+  add_subdirectory(${folder})
 endforeach()

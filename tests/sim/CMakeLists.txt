@@ -1,6 +1,6 @@
 add_executable(abreast-sim
-  arbiter.cc client.cc copier.cc faults.cc guest.cc history.cc host.cc host_calls.cc issuer.cc
-  link.cc main.cc network.cc oracle.cc run.cc scenario.cc server.cc tcp.cc)
+  arbiter.cc client.cc copier.cc faults.cc guest.cc guest_dials.cc history.cc host.cc host_calls.cc
+  issuer.cc link.cc main.cc network.cc oracle.cc run.cc scenario.cc server.cc tcp.cc)
 target_include_directories(abreast-sim PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(abreast-sim PRIVATE replica memory planted_by_name CLI11::CLI11)
 

@@ -56,7 +56,6 @@ class Guest {
   Time next_step() const;
   void step();
   void hang_until(Time time) { hung_until_ = time; }
-  bool hung() const { return hung_until_ > world_.now(); }
   bool has_started() const { return has_started_; }
   bool parked() const { return parked_; }
 
@@ -107,5 +106,13 @@ class Guest {
   bool parking_ = true;
   bool parked_ = false;
 };
+
+template <typename Part>
+Part& Guest::dirty(Part& part) {
+  size_t start = reinterpret_cast<uint8_t*>(&part) - reinterpret_cast<uint8_t*>(memory_.get());
+  size_t last = (start + sizeof part - 1) / memory::kPageBytes;
+  for (size_t page = start / memory::kPageBytes; page <= last; ++page) dirty_ |= 1U << page;
+  return part;
+}
 
 }  // namespace abreast::sim
