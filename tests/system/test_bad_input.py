@@ -40,7 +40,8 @@ class BadSetUps(SystemTest):
     def assert_refused(self, result, pattern):
         """The last thing said is one sentence that matches."""
         self.assertEqual(result.returncode, 1, result.stderr)
-        sentence = result.stderr.strip().rpartition("\n")[2]
+        # The folder has the test's name, which would match.
+        sentence = result.stderr.strip().rpartition("\n")[2].replace(self.id(), "")
         self.assertRegex(sentence, f"(?i){pattern}")
         self.assertTrue(sentence.endswith("."), sentence)
 

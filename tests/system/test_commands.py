@@ -69,7 +69,7 @@ class Files(CommandTest):
         for machine in "ab":
             target = Path(lab.layout.configuration(machine))
             command = tomllib.loads(target.read_text())["guest"]["command"]
-            self.assert_says(self.init(machine, command=command), 0, machine)
+            self.assert_says(self.init(machine, command=command), 0, f"/etc/abreast on {machine}")
             text = (self.out / machine / "abreast.toml").read_text()
             text = text.replace("/run/abreast/admin.sock", lab.layout.admin_socket(machine))
             target.write_text(re.sub(r'"(\w+\.(pem|key))"', rf'"{self.out / machine}/\1"', text))
@@ -99,7 +99,7 @@ class Watching(CommandTest):
         for machine in "ab":
             both = r"(?s)lab: protected.*\na .*primary +serving\nb .*backup +in step"
             self.assert_says(lab.abreast(machine, "status"), 0, both)
-        self.assertTrue(json.loads(lab.abreast("b", "status", "--json").stdout)["protected"])
+        self.assertTrue(lab.report("b", "status")["protected"])
 
         command = [built("abreast"), "status", lab.layout.configuration("b"), "--watch"]
         watch = self.enterContext(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))

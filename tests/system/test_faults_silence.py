@@ -3,7 +3,6 @@
 import time
 
 from lab import switch
-from lab.layout import FRONT
 from support.capture import Capture
 from support.faults import VOTE_RUNS_OUT_S, FaultTest
 
@@ -77,7 +76,7 @@ class OldPrimary(FaultTest):
             lab.fault("resume")
             for _ in range(3):
                 time.sleep(0.4)
-                lab.run_on("clients", ["ip", "neighbor", "flush", "dev", FRONT])
+                self.make_clients_ask(lab)
             self.assertEqual(lab.status()["machines"]["a"]["role"], "primary")
             lab.fault("heal")
             self.assertEqual(lab.wait_protected()["backup"], "a")

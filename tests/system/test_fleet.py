@@ -7,7 +7,7 @@ import socket
 import time
 
 from lab import processes
-from lab.fleet import SMALL_PAIRS, changed_pairs, loads, overview
+from lab.fleet import SMALL_PAIRS, changed_pairs, loads
 from lab.single_faults import LASTING_S, wait_steady
 from support import SystemTest
 
@@ -51,7 +51,7 @@ class FleetTest(SystemTest):
         )
 
     def wait_overview(self, lab, machine, condition):
-        lab.wait_for("`abreast status` to agree", lambda _: condition(overview(lab, machine)))
+        lab.wait_for("`abreast status` to agree", lambda _: condition(lab.report(machine, "status")))
 
 
 class TenPairs(FleetTest):
@@ -156,7 +156,7 @@ class Pool(FleetTest):
             self.kill(lab, "pair1:primary", "pair2:backup", "pair3:primary")
             survivor = lab.status()["primary"]
             self.wait_overview(lab, survivor, lambda now: now["pairs_protected"] == 1)
-            states = [pair["state"] for pair in overview(lab, survivor)["pairs"].values()]
+            states = [pair["state"] for pair in lab.report(survivor, "status")["pairs"].values()]
             self.assertEqual(sorted(states), ["protected", "unprotected", "unprotected"])
             self.assertEqual(len(lab.restart()["spares"]), 1)
             wait_steady(lab)

@@ -45,11 +45,28 @@ class Https(NginxTest):
         with Wrk(lab, self.site, CONNECTIONS, pause_ms=10) as wrk:
             with Repeating(read_a_little, pause_s=0.01) as download:
                 self.ordeal(lab, wrk.progress, download.progress)
+            self.assertEqual(wrk.stuck_connections(), [])
         digest.update(curl.communicate(timeout=120)[0])
         self.assertEqual(curl.returncode, 0)
         self.assertEqual(digest.hexdigest(), hashlib.sha256(content).hexdigest())
         # curl has one, and wrk makes one more to see that the address works.
         self.assertEqual(tcp_counts(lab)["ActiveOpens"], CONNECTIONS + 2)
+
+    def stuck_after_a_cut(self, bug):
+        """These twins agree on all that both hear. So the primary must hear what its backup can't."""
+        lab = self.start_site(plant=bug)
+        with Wrk(lab, self.site, CONNECTIONS, pause_ms=10) as wrk:
+            lab.wait_for("answers", lambda _: wrk.progress() > 20 * CONNECTIONS)
+            before = lab.status()
+            lab.fault("cut primary")
+            lab.wait_new_epoch(before)
+            return wrk.stuck_connections()
+
+    def test_no_connection_is_stuck_after_the_primary_is_cut_off(self):
+        self.assertEqual(self.stuck_after_a_cut(None), [])
+
+    def test_with_an_early_release_some_would_be(self):
+        self.assertNotEqual(self.stuck_after_a_cut("early_release"), [])
 
 
 def client_hello():
@@ -132,7 +149,7 @@ class Keys(NginxTest):
         for words in ("kill primary", "restart"):
             lab.fault(words)
         lab.wait_for("machine a", lambda status: status["machines"]["a"])
-        lab.abreast("a", "create", "--discard-state", "--yes").check_returncode()
+        lab.output_of("a", "create", "--discard-state", "--yes")
         lab.wait_protected()
         for _ in range(5):
             self.shake_hands(lab)

@@ -87,6 +87,11 @@ class Hogs(ClientTest):
     timeout_s = 280
     usual_s = 100
 
+    def most_mib(self, lab):
+        """The larger machine's memory."""
+        self.assertGreater(min(sizes := memory_mib(lab).values()), 0, "It could not be read.")
+        return max(sizes)
+
     def flood(self, lab, wave):
         """More SYNs than may be half open, 20,000 a second, each from a tuple of its own."""
         with sender(lab) as send:
@@ -103,12 +108,12 @@ class Hogs(ClientTest):
             self.flood(lab, 0)
             self.flood(lab, 1)
             self.assertGreater(lab.status()["connections_tracked"], MOST_HALF_OPEN // 2)
-            full = memory_mib(lab)
+            full = self.most_mib(lab)
             for wave in range(2, 5):
                 self.flood(lab, wave)
-            status, later = lab.status(), memory_mib(lab)
+            status, later = lab.status(), self.most_mib(lab)
             self.assertLess(status["connections_tracked"], MOST_HALF_OPEN + 2000)
-            self.assertLess(max(later.values()), max(full.values()) + 32, (full, later))
+            self.assertLess(later, full + 32)
             self.assertEqual(status["epoch"], 1, status)
             self.fail_over(lab)
             self.flood(lab, 5)
@@ -130,15 +135,14 @@ class Hogs(ClientTest):
     def test_clients_that_never_read(self):
         lab = self.start_lab()
         with self.load(lab):
-            before = memory_mib(lab)
+            before = self.most_mib(lab)
             hogs = {self.connect(lab): b"" for _ in range(20)}
             for hog in hogs:
                 hog.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 16384)
                 hog.setblocking(False)
             self.assertGreater(self.ask_without_reading(hogs, 5), 100_000)
             self.assertEqual(self.ask_without_reading(hogs, 2), 0)
-            after = memory_mib(lab)
-            self.assertLess(max(after.values()), max(before.values()) + 96, (before, after))
+            self.assertLess(self.most_mib(lab), before + 96)
             self.fail_over(lab)
             for hog in hogs:
                 hog.settimeout(2)

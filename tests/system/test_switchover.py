@@ -1,6 +1,5 @@
 """Planned changes of role, and SIGTERM. Every answer is checked, and every stall."""
 
-import json
 import random
 import signal
 import time
@@ -20,11 +19,6 @@ def frames_sent_again(lab):
 
 
 class SwitchoverTest(FaultTest):
-    def report(self, lab, machine, command):
-        result = lab.abreast(machine, command, "--json")
-        self.assert_succeeds(result)
-        return json.loads(result.stdout)
-
     def stop(self, lab, machine):
         """Sends SIGTERM, and waits for the process to end."""
         process = lab.state().nodes[machine].process
@@ -51,10 +45,10 @@ class Switchovers(SwitchoverTest):
 
         primary = lab.status()["primary"]
         for machine in guests:
-            kinds = [event["kind"] for event in self.report(lab, machine, "history")["events"]]
+            kinds = [event["kind"] for event in lab.report(machine, "history")["events"]]
             self.assertEqual(kinds[-22:], ["switchover"] * 20 + ["failover", "protected"])
         self.assertRegex(lab.abreast(primary, "history").stdout, r"Z +\d+ +failover +" + primary)
-        found = self.report(lab, primary, "miscompares")["miscompares"]
+        found = lab.report(primary, "miscompares")["miscompares"]
         self.assertIn("the bytes differed", {each["cause"] for each in found})
         self.assertIn(found[-1]["peer"], lab.abreast(primary, "miscompares").stdout)
 
@@ -144,6 +138,6 @@ class Stopping(SwitchoverTest):
             primary = lab.switch_over()["primary"]
             self.stop(lab, primary)
             self.stop(lab, lab.wait_protected()["spares"][0])
-            events = self.report(lab, lab.status()["primary"], "history")["events"]
+            events = lab.report(lab.status()["primary"], "history")["events"]
             kinds = [event["kind"] for event in events[-4:]]
             self.assertEqual(kinds, ["switchover", "switchover", "alone", "protected"])

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import pickle
+import re
 import signal
 import subprocess
 import sys
@@ -61,6 +62,11 @@ def capturing(folder, verdict, spans):
     with among_clients(folder, command, stderr=subprocess.PIPE) as tcpdump:
         tcpdump.stderr.readline()
         yield
+        if tcpdump.poll() is not None:  # What it did not record would pass for silence.
+            raise RuntimeError(f"tcpdump ended early: {tcpdump.stderr.read().decode()}")
+        tcpdump.terminate()
+        missed = re.search(rb"(\d+) packets? dropped by kernel", tcpdump.communicate()[1])
+        verdict.count("frames that the capture missed", int(missed[1]))
     capture.judge(path, status["service_address"], spans, verdict)
 
 

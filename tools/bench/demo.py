@@ -5,7 +5,7 @@ import os
 import sys
 import time
 
-from lab.clients import Load
+from lab.clients import Load, figures_in
 from lab.driver import Lab
 from lab.layout import built
 from lab.relay import Relay
@@ -14,11 +14,10 @@ CONNECTIONS, RATE, HW_SHARE = 2000, 5000, 0.001
 
 
 def _show_progress(line):
-    word, *pairs = line.split()
-    if word == "problem":
+    if line.startswith("problem"):
         print(f"      {line}")
-    elif word == "progress":
-        now = dict(pair.split("=") for pair in pairs)
+    elif line.startswith("progress"):
+        now = figures_in(line)
         print(
             f"      {now['seconds']:>3} s {int(now['answered']):>9,} answers checked, "
             f"{now['wrong']} wrong, {now['resets']} resets, slowest {float(now['max_ms']):7.1f} ms"

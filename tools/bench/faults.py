@@ -11,6 +11,7 @@ from subprocess import Popen
 from bench.soak import Soak
 from bench.watcher import memory_mib
 from lab import LabError, processes
+from lab.clients import figures_in
 from lab.single_faults import LASTING_S, UNDOING, Step, endure
 
 MACHINE_FAULTS = [f"{action} {role}" for action in UNDOING for role in ("primary", "backup")]
@@ -135,7 +136,7 @@ def redial(run):
     """Fails over again and again, until `dials` connections have been made."""
 
     def dials():
-        progress = dict(pair.split("=") for pair in run.client.said("progress").split()[1:])
+        progress = figures_in(run.client.said("progress"))
         return int(progress.get("connections", 0)) + int(progress.get("redials", 0))
 
     memory, failovers = [], itertools.cycle(f"{action} primary" for action in UNDOING)

@@ -14,7 +14,7 @@ from bench.watcher import Watcher, memory_mib
 from lab.clients import Load
 from lab.layout import BARE_MODES, PAIRED_MODES
 
-CARD_BYTES, JOURNAL_MIB, CHURN_TABLE_MIB = 256, 64, 1024  # of the authorizer
+CARDS_IN_MIB, JOURNAL_MIB, CHURN_TABLE_MIB = 4096, 64, 1024  # of the authorizer
 CHECKS = "answered wrong resets unanswered connections_opened rate send_lag_p99_ms seed".split()
 LATENCIES = ("p50_ms", "p99_ms", "p999_ms", "longest_stall_ms")
 
@@ -100,7 +100,7 @@ class Run:
         for machine, mib in memory.items():
             costs[f"{machine}_cores"] = round(self.watcher.cores(machine), 2)
             costs[f"{machine}_memory_mib"] = mib
-        tables_mib = (int(options["cards"]) * CARD_BYTES >> 20) + JOURNAL_MIB
+        tables_mib = int(options["cards"]) // CARDS_IN_MIB + JOURNAL_MIB
         tables_mib += CHURN_TABLE_MIB if int(options.get("churn", 0)) else 0
         copies = 2 if options.get("mode", "lockstep") in PAIRED_MODES else 1
         return costs | {"extra_mib": max(memory.values()) - copies * tables_mib}

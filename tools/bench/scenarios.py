@@ -4,6 +4,7 @@ import math
 import time
 
 from bench.plot import write_curve
+from bench.run import CARDS_IN_MIB
 from bench.timeline import ROW_MS, Span
 from bench.watcher import memory_mib
 
@@ -12,7 +13,6 @@ STRAGGLERS_MS = 1000
 CALM_SPAN_MS = 500
 BURSTS, BURST_GAP = 5, 4  # a gap lasts as long as this many bursts
 SIZES_MIB = (64, 256, 1024, 4096)
-CARDS_IN_MIB = 4096
 
 
 def steady(run):

@@ -1,15 +1,14 @@
 """`./run bench soak`: one random fault after another, with the same connections open throughout."""
 
 import collections
-import csv
 import random
 import time
 
-from bench.timeline import ROW_MS
+from bench.run import CARDS_IN_MIB
+from bench.timeline import ROW_MS, Span
 from lab import LabError
 from lab.single_faults import LASTING_S, endure, random_schedule
 
-CARDS_IN_GIB = 1 << 22
 JOIN_LIMIT_S = 10  # for each GiB of guest, or less
 
 
@@ -21,7 +20,7 @@ class Soak:
 
     def run(self, lab, load):
         print(f"fault_seed={self._seed}")
-        timeout_s = JOIN_LIMIT_S * max(1, int(lab.options["cards"]) / CARDS_IN_GIB)
+        timeout_s = JOIN_LIMIT_S * max(1, int(lab.options["cards"]) / CARDS_IN_MIB / 1024)
         time.sleep(1)
         for number, step in enumerate(self._steps, 1):
             print(f"fault {number} of {len(self._steps)}: {step.words} for {step.hold_s:.2f} s")
@@ -31,8 +30,7 @@ class Soak:
 
     def _longest_waits_ms(self, timeline, column):
         """For each fault, the longest wait of anything sent between it and the next."""
-        with open(timeline) as file:
-            rows = [(int(row["unix_ms"]), float(row[column])) for row in csv.DictReader(file)]
+        rows = [(row["unix_ms"], row[column]) for row in Span.read(timeline).rows]
         starts = [outcome.began_unix_ms - ROW_MS for outcome in self._outcomes]
         for start, end in zip(starts, [*starts[1:], float("inf")]):
             yield max(wait_ms for unix_ms, wait_ms in rows if start <= unix_ms < end)

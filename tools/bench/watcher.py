@@ -5,6 +5,7 @@ import math
 import os
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from lab import processes
 from lab.layout import LINK, port
@@ -21,16 +22,17 @@ class Watcher:
         self._link_bytes = []  # at each sample
         self._ticks = {}  # (machine, pid, start time) -> [first reading, last reading]
         self._stop = threading.Event()
-        self._thread = threading.Thread(target=self._watch)
+        self._sampler = ThreadPoolExecutor(1)
 
     def __enter__(self):
         self._sample()
-        self._thread.start()
+        self._watching = self._sampler.submit(self._watch)
         return self
 
     def __exit__(self, *_):
         self._stop.set()
-        self._thread.join()
+        with self._sampler:
+            self._watching.result()  # Or a pair that was no longer watched would count as protected.
         self._sample()
 
     def _watch(self):

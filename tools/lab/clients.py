@@ -14,6 +14,11 @@ from lab.layout import CLIENT_ADDRESSES, ROOT, SERVICE_ADDRESS, SERVICE_PORT, bu
 _serial_numbers = itertools.count(1)
 
 
+def figures_in(line):
+    """Those of a progress line, as text by name."""
+    return dict(pair.split("=") for pair in line.split()[1:])
+
+
 class Client:
     """Is under way inside `with`. Keywords are the program's options.
 

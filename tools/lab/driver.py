@@ -91,18 +91,13 @@ class Lab:
 
     def checkpoint(self):
         """Forces a checkpoint, and returns once the backup has confirmed it."""
-        result = self.abreast(self.wait_protected()["primary"], "checkpoint")
-        if result.returncode:
-            raise LabError(f"`abreast checkpoint` failed: {result.stderr.strip()}")
+        self.output_of(self.wait_protected()["primary"], "checkpoint")
 
     def switch_over(self, role="primary"):
         """Runs `abreast switchover` on the machine with that role, and returns its report."""
         machine = self.wait_protected()[role]
         self.faults.append((time.time() * 1000, "switchover"))
-        result = self.abreast(machine, "switchover", "--json")
-        if result.returncode:
-            raise LabError(f"`abreast switchover` failed: {result.stderr.strip()}")
-        return json.loads(result.stdout)
+        return self.report(machine, "switchover")
 
     def stop(self, machine):
         """Ends a machine's processes but leaves its network up, for use with `run_on`."""
@@ -121,6 +116,16 @@ class Lab:
         """Runs one of an operator's commands on a machine, to its end."""
         program, file = self.state().nodes[machine].command[0], self.layout.configuration(machine)
         return self.run_on(machine, [*wrapper, program, command, file, *options])
+
+    def output_of(self, machine, command, *options):
+        """The same for one that must succeed."""
+        result = self.abreast(machine, command, *options)
+        if result.returncode:
+            raise LabError(f"`abreast {command}` failed: {result.stderr.strip()}")
+        return result.stdout
+
+    def report(self, machine, command):
+        return json.loads(self.output_of(machine, command, "--json"))
 
     def run_on(self, node, command, timeout_s=60):
         """Runs a command on any node, "clients" and "switch" included, to its end."""

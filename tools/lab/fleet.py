@@ -1,10 +1,8 @@
 """What the tests and the benchmark of fleets share."""
 
 import contextlib
-import json
 from concurrent.futures import ThreadPoolExecutor
 
-from lab import LabError
 from lab.clients import Load
 from lab.layout import SERVICE_PORT
 
@@ -26,14 +24,6 @@ def loads(lab, services, options_for):
             started.result()
         yield clients
         list(pool.map(Load.finish, clients.values()))
-
-
-def overview(lab, machine):
-    """What `abreast status --json` says on that machine."""
-    result = lab.abreast(machine, "status", "--json")
-    if result.returncode:
-        raise LabError(f"`abreast status` failed: {result.stderr.strip()}")
-    return json.loads(result.stdout)
 
 
 def changed_pairs(before, after):

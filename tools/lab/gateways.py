@@ -11,6 +11,7 @@ from lab import LabError
 from lab.layout import ROOT, SERVICE_ADDRESS, SERVICE_PORT, Layout, built
 from lab.machines import make_certificate
 from lab.namespaces import run_in
+from lab.network import tune
 
 # Beyond the clients' subnet, so it is reached through their first address, as through a router.
 ISSUER_ADDRESS = "198.19.0.1"
@@ -77,7 +78,7 @@ def issuer(lab, cards):
     """A bare authorizer among the clients, at ISSUER_ADDRESS."""
     run_in(lab.layout, "clients", ["ip", "address", "replace", ISSUER_ADDRESS, "dev", "lo"])
     # Or Linux would answer ARP for the issuer itself, and a gateway setting would go untested.
-    lab.run_on("clients", ["sysctl", "net.ipv4.conf.all.arp_ignore=2"]).check_returncode()
+    tune(lab.layout, "clients", {"ipv4/conf/all/arp_ignore": 2})
     if lab.options.get("mode") == "kernel":
         run_in(lab.layout, "a", ["ip", "route", "replace", ISSUER_ADDRESS, "via", ROUTER_ADDRESS])
     command = [built("authorizer"), "--port", str(SERVICE_PORT), "--cards", str(cards)]

@@ -15,7 +15,7 @@ from runner.commands import CORES, as_root, run
 
 SOURCE_FOLDERS = ("src", "examples", "tools", "tests")
 CTEST_LINE = re.compile(r"Test +#\d+: (\S+) \.*[ *]*(\w.*?) +([\d.]+) sec$", re.MULTILINE)
-TEST_PROGRAMS = ("abreast-planted", "chain_server", "file_server", "static_program")
+TEST_PROGRAMS = "abreast-planted chain_server file_server static_program threaded_server".split()
 CTEST_TIMEOUT_S = 1200
 INSTRUMENTED = (("sanitize", "address,undefined"), ("sanitize", "thread"), ("fuzz", "10"))
 

@@ -2,7 +2,7 @@
 
 import socket
 import struct
-import threading
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 from lab.layout import FRONT, SERVICE_ADDRESS, port
@@ -50,7 +50,8 @@ class Frame(NamedTuple):
 class Capture:
     """What a node sends on a network, or else what it is sent, whether or not a cut drops it.
 
-    Records inside `with`. Read `frames` after the block, which fails if any was missed.
+    Records inside `with`. Read `frames` after the block, which fails if any was missed,
+    or a capture that had broken down would pass for silence.
     """
 
     def __init__(self, lab, node, network=FRONT, received=False):
@@ -63,17 +64,17 @@ class Capture:
         self._socket.settimeout(0.05)
         self._port = port(node, network)
         self._ending = False
-        self._thread = threading.Thread(target=self._record)
+        self._recorder = ThreadPoolExecutor(1)
 
     def __enter__(self):
         self._socket.bind((self._port, ETH_P_ALL))
-        self._thread.start()
+        self._recording = self._recorder.submit(self._record)
         return self
 
     def __exit__(self, *_):
         self._ending = True
-        self._thread.join()
-        with self._socket:
+        with self._socket, self._recorder:
+            self._recording.result()
             counts = self._socket.getsockopt(SOL_PACKET, PACKET_STATISTICS, 8)
         _, missed = struct.unpack("II", counts)
         assert not missed, f"The capture missed {missed} frames."

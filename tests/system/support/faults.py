@@ -26,11 +26,15 @@ class FaultTest(SystemTest):
         """The same with no limit on stalls. Every request must still be answered, and rightly."""
         return self.load(lab, max_stall_ms=None, **options)
 
+    def make_clients_ask(self, lab):
+        """They forget the service's MAC, and so ask for it."""
+        self.assert_succeeds(lab.run_on("clients", ["ip", "neighbor", "flush", "dev", FRONT]))
+
     def heard_by_clients(self, lab, seconds):
-        """Every frame that reaches them. They forget the service's MAC, and so ask for it."""
+        """Every frame that reaches them, although they ask for the service halfway."""
         with Capture(lab, "clients", received=True) as capture:
             time.sleep(seconds / 2)
-            lab.run_on("clients", ["ip", "neighbor", "flush", "dev", FRONT])
+            self.make_clients_ask(lab)
             time.sleep(seconds / 2)
         return capture
 

@@ -87,7 +87,9 @@ class ServerTest(SystemTest):
             self.assert_progress(f"the checkpoints before the {kill} kill", *progress)
             now = lab.status()
             self.assertEqual((now["protected"], now["epoch"]), (True, before["epoch"]), now)
-            self.assertEqual(now["machines"][now["backup"]]["images_differed_total"], 0)
+            backup = now["machines"][now["backup"]]
+            self.assertEqual(backup["images_verified_total"] > 0, "verify" in lab.options)
+            self.assertEqual(backup["images_differed_total"], 0)
             self.assertEqual(lab.kill("primary")["primary"], before["backup"])
             self.assert_progress(f"the {kill} kill", *progress)
             if kill == "first":
