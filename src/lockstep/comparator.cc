@@ -13,6 +13,9 @@ Comparator::Comparator(Outlet& outlet, size_t max_connections)
 
 template <typename Change>
 void Comparator::update(Slot& slot, Change change) {
+  if (changed_) [[unlikely]] {
+    changed_->insert(slot.incarnation);
+  }
   Connection& connection = slot.connection;
   held_bytes_ -= connection.held_bytes();
   // commit() visits only the unsettled. The others catch up here, before they are next used.
@@ -35,10 +38,7 @@ void Comparator::update(Slot& slot, Change change) {
     slot.ready = true;
     ready_.push_back(&slot);
   } else if (connection.finished()) {
-    held_bytes_ -= connection.held_bytes();
-    index_.erase(slot.incarnation);
-    slot = Slot{};
-    free_.push_back(&slot);
+    close(slot);
   }
 }
 
@@ -160,25 +160,39 @@ Comparator::Slot* Comparator::open(Incarnation incarnation, Connection connectio
   return slot;
 }
 
-void Comparator::summarise(size_t count,
-                           const std::function<void(const std::vector<Summary>&)>& take) const {
-  std::vector<Summary> part;
-  for (const Slot& slot : slots_) {
-    if (slot.incarnation != 0) part.push_back(slot.connection.summary(slot.incarnation));
-    if (part.size() < count) continue;
-    take(part);
-    part.clear();
-  }
-  if (!part.empty()) take(part);
+void Comparator::close(Slot& slot) {
+  held_bytes_ -= slot.connection.held_bytes();
+  index_.erase(slot.incarnation);
+  slot = Slot{};
+  free_.push_back(&slot);
 }
 
-void Comparator::reserve(size_t connections) {
-  index_.reserve(connections);
-  while (slots_.size() < connections) free_.push_back(&slots_.emplace_back());
+std::vector<Incarnation> Comparator::take_changed() {
+  std::vector<Incarnation> changed;
+  if (changed_) {
+    changed.assign(changed_->begin(), changed_->end());
+  } else {
+    for (const auto& [incarnation, slot] : index_) changed.push_back(incarnation);
+  }
+  changed_.emplace();
+  return changed;
+}
+
+std::optional<Summary> Comparator::summary(Incarnation incarnation) const {
+  auto found = index_.find(incarnation);
+  if (found == index_.end()) return Summary{.incarnation = incarnation, .gone = 1};
+  const Slot& slot = *found->second;
+  if (slot.ready || slot.place_in_unsettled != kNowhere) return std::nullopt;
+  return slot.connection.summary(incarnation);
 }
 
 bool Comparator::inherit(const Summary& summary) {
-  return summary.is_sound() && !index_.contains(summary.incarnation) &&
+  if (auto found = index_.find(summary.incarnation); found != index_.end()) {
+    close(*found->second);
+    --measures_.inherited;
+  }
+  if (summary.gone != 0) return true;
+  return summary.is_sound() &&
          count_as_inherited(open(summary.incarnation, Connection(summary))) != nullptr;
 }
 

@@ -5,8 +5,9 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
-#include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/histogram.h"
@@ -52,13 +53,14 @@ class Comparator {
   };
   const Measures& measures() const { return measures_; }
 
-  // For a switchover: gives every connection, at most `count` at a time. Only call it once all that
-  // the last commit() agreed has been released.
-  void summarise(size_t count, const std::function<void(const std::vector<Summary>&)>& take) const;
-  // Returns false if the summary makes no sense.
+  // These four are for a switchover. The first call gives every connection, and each later one
+  // those that have begun, changed or ended since, until stop_noting_changes().
+  std::vector<Incarnation> take_changed();
+  void stop_noting_changes() { changed_.reset(); }
+  // Nothing while the connection has output that is yet to be agreed or released.
+  std::optional<Summary> summary(Incarnation incarnation) const;
+  // Replaces any earlier summary of that connection. Returns false if it makes no sense.
   bool inherit(const Summary& summary);
-  // Makes room for that many ahead of time.
-  void reserve(size_t connections);
 
   size_t connections() const { return index_.size(); }
   size_t held_bytes() const { return held_bytes_; }
@@ -101,6 +103,7 @@ class Comparator {
   // Runs `change` on a connection, and brings the counts and lists up to date with it.
   template <typename Change>
   void update(Slot& slot, Change change);
+  void close(Slot& slot);
   void release_one(Slot& slot, Time now);
   void set_unsettled(Slot& slot, bool unsettled);
 
@@ -116,6 +119,7 @@ class Comparator {
   std::array<uint64_t, 2> consumed_{};
   StrayResets stray_resets_;
   std::vector<Divergence> divergences_;
+  std::optional<boost::unordered_flat_set<Incarnation>> changed_;
   uint64_t commits_ = 0;
   uint64_t miscompares_ = 0;
   Measures measures_;

@@ -36,7 +36,7 @@ bool Backup::on_message(const Message& message) {
   if (message.epoch != epoch_) return false;
   if (!agreeing_ || link_lost_) return true;
   if (const auto* input = std::get_if<Input>(&message.body)) {
-    auto batch = inherited_ ? std::nullopt : guest_.feed(input->bytes);
+    auto batch = last_cut_made_ ? std::nullopt : guest_.feed(input->bytes);
     if (batch) replica_.service_clock.not_before(batch->stamp_ns);
     return batch.has_value();
   }
@@ -44,7 +44,8 @@ bool Backup::on_message(const Message& message) {
     on_heartbeat(*heartbeat);
     return true;
   }
-  if (inherited_) return on_last_words(message);
+  if (const auto* part = std::get_if<Summaries>(&message.body)) return on_summaries(*part);
+  if (last_cut_made_) return on_last_words(message);
   if (message.checkpoint != confirmed_ + 1 || cut_) return false;
   if (const auto* part = std::get_if<Offsets>(&message.body)) {
     offsets_.insert(offsets_.end(), part->offsets.begin(), part->offsets.end());
@@ -54,8 +55,7 @@ bool Backup::on_message(const Message& message) {
   if (cut == nullptr) return false;
   cut_ = *cut;
   if (cut->last != 0) {
-    inherited_.emplace(prepared_ ? std::move(*prepared_) : empty_comparator());
-    prepared_.reset();
+    last_cut_made_ = true;
     replica_.switchover.pause(replica_.clocks.now);
   }
   // A quick join and a takeover can both come before the first heartbeat.
@@ -107,7 +107,7 @@ void Backup::on_image(ImageEvent event, uint64_t checkpoint) {
   }
   if (event != ImageEvent::kInstalled) return;
   installing_ = false;
-  if (inherited_ && !cut_) return;
+  if (last_cut_made_ && !cut_) return;
   // In periodic mode the guest only ever runs as the primary.
   if (replica_.settings.mode == Mode::kLockstep) guest_.resume();
 }
@@ -191,7 +191,7 @@ void Backup::keep_seat() {
 void Backup::take_over() {
   const Record& record = replica_.seat->record();
   if (record.backup && handed_over_) {
-    replica_.turn.emplace(Turn{link_lost_, std::move(inherited_)});
+    replica_.turn.emplace(Turn{link_lost_, std::move(table())});
     replica_.primary_heard_at =
         replica_.clocks.now - replica_.switchover.in_state_for(replica_.clocks.now);
   } else {

@@ -38,9 +38,10 @@ class Backup : public Role {
   // In backup_switchover.cc.
   void carry_on(Turn& turn);
   void prepare_for_turn();
-  lockstep::Comparator empty_comparator();
+  lockstep::Comparator& table();
+  bool on_summaries(const Summaries& part);
   void note_turn_is_over() {
-    if (!inherited_) replica_.switchover.finish(replica_.clocks.now);
+    if (!last_cut_made_) replica_.switchover.finish(replica_.clocks.now);
   }
   bool turn_is_wanted() const;
   bool ready_for_turn() const;
@@ -67,11 +68,10 @@ class Backup : public Role {
   bool installing_ = false;
 
   Time turn_wanted_since_ = Time::max();
-  // Making or freeing a large table takes milliseconds, so neither is done while clients wait.
-  std::optional<lockstep::Comparator> prepared_;
+  std::optional<lockstep::Comparator> table_;  // what it will be the primary with
+  // What it was the primary with. Freeing that takes milliseconds, so not while clients wait.
   std::optional<lockstep::Comparator> retired_;
-  // From a switchover's last cut on: what it will be the primary with.
-  std::optional<lockstep::Comparator> inherited_;
+  bool last_cut_made_ = false;
   bool handed_over_ = false;
   // Clients' packets may come here for a while after this replica has handed over.
   Time turned_at_ = Time::min();

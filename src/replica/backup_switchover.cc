@@ -18,10 +18,16 @@ void Backup::carry_on(Turn& turn) {
   if (replica_.settings.mode == Mode::kLockstep) guest_.resume();
 }
 
-lockstep::Comparator Backup::empty_comparator() {
-  lockstep::Comparator comparator(replica_.client_side, replica_.settings.max_connections);
-  comparator.reserve(guest_.offsets());
-  return comparator;
+lockstep::Comparator& Backup::table() {
+  if (!table_) table_.emplace(replica_.client_side, replica_.settings.max_connections);
+  return *table_;
+}
+
+bool Backup::on_summaries(const Summaries& part) {
+  if (handed_over_) return false;
+  if (part.summaries.empty()) table_.reset();
+  return std::ranges::all_of(part.summaries,
+                             [&](const auto& summary) { return table().inherit(summary); });
 }
 
 void Backup::prepare_for_turn() {
@@ -29,10 +35,8 @@ void Backup::prepare_for_turn() {
   if (clocks.awake > turned_at_ + kClientsServedAfter) retired_.reset();
   if (!turn_is_wanted()) {
     turn_wanted_since_ = Time::max();
-    prepared_.reset();
   } else if (turn_wanted_since_ == Time::max()) {
     turn_wanted_since_ = clocks.now;
-    prepared_.emplace(empty_comparator());
   }
 }
 
@@ -44,30 +48,26 @@ void Backup::on_packet(const wire::MacAddress& next_hop, const wire::Packet& pac
 }
 
 bool Backup::turn_is_wanted() const {
-  return heartbeat_.hands_over != 0 || replica_.switchover.asked() || inherited_;
+  return heartbeat_.hands_over != 0 || replica_.switchover.asked() || last_cut_made_;
 }
 
 // Once the primary has paused, it is too late to say no.
 bool Backup::ready_for_turn() const {
   Time answered_at = replica_.seat->vouched_at();
-  return turn_is_wanted() && enrolled() && (inherited_ || !replica_.leaving) &&
+  return turn_is_wanted() && enrolled() && (last_cut_made_ || !replica_.leaving) &&
          answered_at >= turn_wanted_since_ &&
          replica_.clocks.now < answered_at + replica_.settings.peer_timeout;
 }
 
 bool Backup::ready_to_leave() const {
-  return replica_.leaving && !inherited_ &&
+  return replica_.leaving && !last_cut_made_ &&
          replica_.clocks.awake > relayed_at_ + kQuietBeforeLeaving;
 }
 
 bool Backup::on_last_words(const Message& message) {
-  if (cut_ || handed_over_) return false;
-  if (const auto* part = std::get_if<Summaries>(&message.body)) {
-    return std::ranges::all_of(part->summaries, [&](const lockstep::Summary& summary) {
-      return inherited_->inherit(summary);
-    });
-  }
-  handed_over_ = std::holds_alternative<Yield>(message.body);
+  const auto* yield = std::get_if<Yield>(&message.body);
+  if (cut_ || handed_over_ || yield == nullptr) return false;
+  handed_over_ = yield->connections == table().connections();
   return handed_over_;
 }
 

@@ -56,13 +56,16 @@ struct Cut {
   uint8_t unused[7] = {};
 };
 
-// These two follow the last checkpoint's confirmation.
+// Some of its table, for a switchover. None at all means that the switchover is off.
 struct Summaries {
   std::vector<lockstep::Summary> summaries;
 };
 
-// It has sent them all, and will neither take input nor speak again in this epoch.
-struct Yield {};
+// Follows the last checkpoint's confirmation. It has sent the whole table, and will neither take
+// input nor speak again in this epoch.
+struct Yield {
+  uint64_t connections = 0;  // in the table
+};
 
 // The new primary's first message: the record with the places exchanged has been written.
 struct Turned {
@@ -116,7 +119,7 @@ struct Message {
 };
 
 // Rises whenever any message changes, those of the image included.
-inline constexpr uint32_t kLinkVersion = 7;
+inline constexpr uint32_t kLinkVersion = 8;
 inline constexpr size_t kMaxOffsetsInMessage = 32768;
 inline constexpr size_t kMaxSummariesInMessage = 1024;
 

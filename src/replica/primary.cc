@@ -69,6 +69,7 @@ Time Primary::advance() {
 
   if (!comparator_.divergences().empty()) note_miscompares();
   troubles_.advance();
+  if (!paused) next = std::min(next, keep_briefing());
   bool may_checkpoint = checkpointer_ && sick == Sickness::kNone && !seat_.swapping() && !paused;
   if (may_checkpoint && may_hand_over()) checkpointer_->request();
   if (may_checkpoint) next = std::min(next, checkpointer_->advance());

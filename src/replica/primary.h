@@ -2,6 +2,7 @@
 // has a second vote. It finds itself a backup, and drops one that fails.
 #pragma once
 
+#include "replica/briefing.h"
 #include "replica/checkpointer.h"
 #include "replica/trouble_guard.h"
 
@@ -54,6 +55,7 @@ class Primary : public Role {
 
   void inherit(const Turn& turn);
   bool wants_to_hand_over() const;
+  Time keep_briefing();
   bool may_hand_over() const;
   void yield_if_drained();
   bool on_turned(const Turned& turned);
@@ -65,6 +67,7 @@ class Primary : public Role {
   lockstep::Comparator comparator_;
   std::optional<Peer> peer_;
   std::optional<Checkpointer> checkpointer_;  // once the peer has said hello
+  std::optional<Briefing> briefing_;          // while a switchover is wanted
   Checkpointer::Counts counts_;
   Histogram backup_lag_;
   std::optional<TakeoverWatch> takeover_;

@@ -101,6 +101,7 @@ void Primary::drop_peer() {
   if (checkpointer_) checkpointer_->abandon();
   handover_ = Handover::kNone;
   replica_.switchover.fail(seat_.record().reason);
+  briefing_.reset();
   checkpointer_.reset();
   peer_.reset();
 }

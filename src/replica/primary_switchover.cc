@@ -19,8 +19,18 @@ bool Primary::wants_to_hand_over() const {
   return replica_.switchover.asked() || (peer_ && peer_->last_echo().asks_for_turn != 0);
 }
 
+Time Primary::keep_briefing() {
+  if (wants_to_hand_over() && checkpointer_ && seat_.record().backup) {
+    if (!briefing_) briefing_.emplace(comparator_, *peer_);
+    return briefing_->advance(replica_.clocks.now);
+  }
+  if (briefing_) briefing_->call_off();
+  briefing_.reset();
+  return Time::max();
+}
+
 bool Primary::may_hand_over() const {
-  if (!wants_to_hand_over() || !is_protected()) return false;
+  if (!briefing_ || !briefing_->has_little_left() || !is_protected()) return false;
   const Echo& echo = peer_->last_echo();
   return echo.ready_for_turn != 0 &&
          (echo.reaches_clients != 0 || !replica_.client_side.witness_answers());
@@ -29,11 +39,9 @@ bool Primary::may_hand_over() const {
 void Primary::yield_if_drained() {
   if (handover_ != Handover::kDraining || !checkpointer_->stands_still()) return;
   if (comparator_.has_output() || !replica_.machine.frames_have_left()) return;
-  uint64_t checkpoint = checkpointer_->last_cut();
-  comparator_.summarise(kMaxSummariesInMessage, [&](const std::vector<lockstep::Summary>& part) {
-    peer_->send(checkpoint, Summaries{part});
-  });
-  peer_->send(checkpoint, Yield{});
+  briefing_->finish();
+  briefing_.reset();
+  peer_->send(checkpointer_->last_cut(), Yield{comparator_.connections()});
   handover_ = Handover::kYielded;
   replica_.client_side.silence();
 }
