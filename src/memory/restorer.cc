@@ -7,14 +7,13 @@
 
 namespace abreast::memory {
 
-// The list is weeded when it has this many pages too many.
-constexpr size_t kListSlack = 16384;
+// Walking the map takes as long as it is large, so it gives back the room that a burst took.
+constexpr size_t kUsualStalePages = 16384;
 // Nearly every line is a cache miss, so they are asked for this many pages early.
 constexpr size_t kPagesAhead = 6;
 constexpr size_t kLinesAsSlowAsPage = 24;
 
-Restorer::Restorer(const Image& image, Crew& crew)
-    : image_(image), crew_(crew), stale_(image.pages()), listed_(image.pages()) {}
+Restorer::Restorer(const Image& image, Crew& crew) : image_(image), crew_(crew) {}
 
 // In each of these the crew touches only the pages, and the lists are brought up to date
 // afterwards.
@@ -27,7 +26,6 @@ bool Restorer::apply(const std::vector<Bytes>& deltas) {
       auto lines = header ? reader.take_bytes(header->packed_bytes) : std::nullopt;
       if (!header || !lines || header->page >= image_.pages()) return false;
       changes_.push_back({*header, *lines});
-      __builtin_prefetch(&stale_[header->page]);
     }
   }
   crew_.run(changes_.size(), [&](Share share) {
@@ -43,7 +41,7 @@ bool Restorer::apply(const std::vector<Bytes>& deltas) {
   });
   for (const auto& [header, lines, applied, differing] : changes_) {
     LineMask untouched = header.replaces != 0 ? 0 : ~header.lines;
-    set_stale(header.page, (stale_[header.page] & untouched) | differing);
+    set_stale(header.page, (stale(header.page) & untouched) | differing);
   }
   return std::ranges::all_of(changes_, &Change::applied);
 }
@@ -104,32 +102,33 @@ std::optional<PageList> Restorer::accept(Bytes offers, uint64_t seed) {
 void Restorer::review(Pages pages) {
   reviewed_.resize(pages.size());
   crew_.run(pages.size(), [&](Share share) {
-    compare_pages(image_, pages, share, [&](size_t index, LineMask lines) {
-      reviewed_[index] = lines;
-      __builtin_prefetch(&stale_[pages[index]]);
-    });
+    compare_pages(image_, pages, share,
+                  [&](size_t index, LineMask lines) { reviewed_[index] = lines; });
   });
   for (size_t index = 0; index < pages.size(); ++index) {
-    if (planted(Bug::kBackupPageKept) && stale_[pages[index]] == 0) continue;
+    if (planted(Bug::kBackupPageKept) && stale(pages[index]) == 0) continue;
     set_stale(pages[index], reviewed_[index]);
   }
 }
 
 void Restorer::install() {
+  installing_.assign(stale_.begin(), stale_.end());
   crew_.run(stale_lines_ / kLinesAsSlowAsPage, [&](Share share) {
     // The list names no page twice, so any split of it will do.
-    const size_t end = list_.size() * (share.hand + 1) / share.hands;
-    for (size_t index = list_.size() * share.hand / share.hands; index < end; ++index) {
+    const size_t end = installing_.size() * (share.hand + 1) / share.hands;
+    for (size_t index = installing_.size() * share.hand / share.hands; index < end; ++index) {
       if (index + kPagesAhead < end) {
-        prefetch(list_[index + kPagesAhead], stale_[list_[index + kPagesAhead]]);
+        prefetch(installing_[index + kPagesAhead].first, installing_[index + kPagesAhead].second);
       }
-      PageNumber page = list_[index];
-      copy_lines(image_.live_page(page), image_.shadow_page(page), std::exchange(stale_[page], 0));
+      auto [page, lines] = installing_[index];
+      copy_lines(image_.live_page(page), image_.shadow_page(page), lines);
     }
   });
-  for (PageNumber page : list_) listed_[page] = false;
-  list_.clear();
-  stale_pages_ = stale_lines_ = 0;
+  stale_.clear();
+  if (installing_.size() < kUsualStalePages && stale_.bucket_count() > 2 * kUsualStalePages) {
+    stale_.rehash(kUsualStalePages);
+  }
+  stale_lines_ = 0;
 }
 
 void Restorer::prefetch(PageNumber page, LineMask lines) const {
@@ -141,15 +140,18 @@ void Restorer::prefetch(PageNumber page, LineMask lines) const {
   });
 }
 
+LineMask Restorer::stale(PageNumber page) const {
+  auto found = stale_.find(page);
+  return found == stale_.end() ? 0 : found->second;
+}
+
 void Restorer::set_stale(PageNumber page, LineMask lines) {
-  LineMask before = std::exchange(stale_[page], lines);
-  stale_lines_ += std::popcount(lines) - std::popcount(before);
-  stale_pages_ += (lines != 0) - (before != 0);
-  if (lines == 0 || listed_[page]) return;
-  listed_[page] = true;
-  list_.push_back(page);
-  if (list_.size() < 2 * stale_pages_ + kListSlack) return;
-  std::erase_if(list_, [&](PageNumber listed) { return !(listed_[listed] = stale_[listed] != 0); });
+  stale_lines_ += std::popcount(lines) - std::popcount(stale(page));
+  if (lines == 0) {
+    stale_.erase(page);
+  } else {
+    stale_[page] = lines;
+  }
 }
 
 }  // namespace abreast::memory

@@ -6,6 +6,7 @@
 // checkpoint is only a matter of copying those lines.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <utility>
 #include <vector>
 
@@ -45,16 +46,17 @@ class Restorer {
 
   void apply_change(Change& change) const;
   void prefetch(PageNumber page, LineMask lines) const;
+  LineMask stale(PageNumber page) const;
   void set_stale(PageNumber page, LineMask lines);
 
   Image image_;
   Crew& crew_;
-  std::vector<LineMask> stale_;
-  std::vector<bool> listed_;
-  std::vector<PageNumber> list_;  // has every page with stale lines, and some that had
+  // Only the pages that have any. A table of all pages takes milliseconds to make and to free, for
+  // which a switchover's clients would wait.
+  boost::unordered_flat_map<PageNumber, LineMask> stale_;
+  std::vector<std::pair<PageNumber, LineMask>> installing_;
   std::vector<Change> changes_;
   std::vector<LineMask> reviewed_;
-  size_t stale_pages_ = 0;
   size_t stale_lines_ = 0;
 };
 

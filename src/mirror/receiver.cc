@@ -17,12 +17,10 @@ Receiver::Receiver(Setup setup, Verdicts& verdicts)
 }
 
 void Receiver::run() {
-  // Here, because it takes milliseconds, for which a switchover's clients would wait.
-  restorer_ = std::make_unique<memory::Restorer>(setup_.image.image(), crew_);
   if (!setup_.turned) own_extents_ = setup_.image.restart([this] { check_stopping(); });
   for (;;) {
     check_stopping();
-    stale_bytes_.store(restorer_->stale_bytes(), std::memory_order_relaxed);
+    stale_bytes_.store(restorer_.stale_bytes(), std::memory_order_relaxed);
     Time due = rhythm_.due();
     if (rhythm_.taken_at() < hurry_until_) due = rhythm_.taken_at() + kHurriedPeriod;
     if (reviewed_while_parked_) due = Time::max();
@@ -58,7 +56,7 @@ bool Receiver::listen() {
     }
     if (delta_start_ && !finish_delta()) return false;
     // Before the first checkpoint the guest has never run, and there is nothing to keep whole.
-    if (checkpoint_ == 1) restorer_->install();
+    if (checkpoint_ == 1) restorer_.install();
     if (arrived()) tell(replica::ImageEvent::kArrived, checkpoint_);
   } catch (const Error& error) {
     failed_ = true;
@@ -70,7 +68,7 @@ bool Receiver::listen() {
 
 bool Receiver::take(const BulkHeader& header, Bytes body) {
   if (!seed_) return header.kind == Kind::kExtents && take_extents(body, header.number);
-  if (header.kind == Kind::kFill) return fills_owed_-- > 0 && restorer_->apply({body});
+  if (header.kind == Kind::kFill) return fills_owed_-- > 0 && restorer_.apply({body});
   if (ended_) return false;
   switch (header.kind) {
     case Kind::kDelta:
@@ -101,7 +99,7 @@ bool Receiver::finish_delta() {
   std::optional<std::vector<Bytes>> parts = lanes_.receive();
   if (!parts) return false;
   parts->push_back(std::exchange(delta_start_, std::nullopt).value_or(Bytes{}));
-  if (!restorer_->apply(*parts)) throw Error(kNonsense);
+  if (!restorer_.apply(*parts)) throw Error(kNonsense);
   return true;
 }
 
@@ -127,12 +125,12 @@ bool Receiver::take_extents(Bytes body, uint64_t seed) {
   });
   pages_.clear();
   append_pages(own_extents_, pages_);
-  restorer_->review(pages_);
+  restorer_.review(pages_);
   return true;
 }
 
 bool Receiver::take_offers(Bytes body) {
-  std::optional<PageList> wanted = restorer_->accept(body, seed_.value_or(0));
+  std::optional<PageList> wanted = restorer_.accept(body, seed_.value_or(0));
   if (!wanted) return false;
   fills_owed_ += wanted->empty() ? 0 : 1;
   send(Kind::kWants, bytes_of_all(*wanted));
@@ -153,11 +151,11 @@ void Receiver::review(bool all) {
   all ? setup_.image.take_all(pages_) : setup_.image.take_some(pages_);
   if (all) setup_.image.sweep();  // the guest is parked, and has nothing better to do
   rhythm_.took(pages_.size());
-  restorer_->review(pages_);
+  restorer_.review(pages_);
 }
 
 void Receiver::install() {
-  restorer_->install();
+  restorer_.install();
   if (verifier_) verifier_->judge(checkpoint_);
   stale_bytes_.store(0, std::memory_order_relaxed);
   ended_ = reviewed_while_parked_ = answer_owed_ = false;

@@ -30,7 +30,7 @@ class Receiver final : public Worker {
   void install();
   bool arrived() const { return ended_ && fills_owed_ == 0; }
 
-  std::unique_ptr<memory::Restorer> restorer_;
+  memory::Restorer restorer_{setup_.image.image(), crew_};
   Rhythm rhythm_;
   Extents own_extents_;               // of the guest as it started
   std::optional<Bytes> delta_start_;  // came on the bulk connection, which is not read meanwhile
