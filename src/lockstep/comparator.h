@@ -38,6 +38,8 @@ class Comparator {
   // Sends what has been agreed, as far as the outlet has room. Only call it with a second vote.
   void release(Time now = {});
   bool has_output() const { return !ready_.empty(); }
+  // All that either side has produced has been agreed and released.
+  bool at_rest() const { return ready_.empty() && unsettled_.empty(); }
 
   // Looks for connections that wait although neither replica is behind or wrong: one side's TCP
   // has timed out and the other's hasn't, say. Call it every few tens of milliseconds.

@@ -1,7 +1,7 @@
 // Transcripts. tests/prior_art has more, for the mistakes that earlier systems made.
 #include "lockstep/comparator.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "support/twins.h"
 
@@ -10,6 +10,7 @@ namespace {
 
 using namespace support;
 using Mode = Comparator::Mode;
+using ::testing::UnorderedElementsAre;
 
 class ComparatorTest : public ::testing::Test {
  protected:
@@ -107,6 +108,48 @@ TEST_F(ComparatorTest, NothingLeavesWhileTheOutletIsFull) {
   twins.set_room(true);
   EXPECT_EQ(twins.release(), (Lines{"0:bye", "3:FIN"}));
   EXPECT_EQ(twins.comparator().connections(), 0U);
+}
+
+TEST_F(ComparatorTest, NotesWhichConnectionsBeginChangeOrEnd) {
+  Comparator& comparator = twins.comparator();
+  Flow idle = twins.open(nth_flow(1));
+  Flow ending = twins.open(nth_flow(2));
+  EXPECT_THAT(comparator.take_changed(),
+              UnorderedElementsAre(flow.incarnation, idle.incarnation, ending.incarnation));
+
+  Flow fresh = twins.open(nth_flow(3));
+  twins.send(kPrimary, flow, {.text = "late"});
+  for (Side side : {kPrimary, kBackup}) twins.close(side, ending);
+  twins.release();
+  EXPECT_THAT(comparator.take_changed(),
+              UnorderedElementsAre(flow.incarnation, fresh.incarnation, ending.incarnation));
+  EXPECT_EQ(comparator.summary(ending.incarnation).value_or(Summary{}).gone, 1);
+  EXPECT_FALSE(comparator.summary(flow.incarnation));
+
+  twins.checkpoint();
+  twins.release();
+  EXPECT_THAT(comparator.take_changed(), UnorderedElementsAre(flow.incarnation));
+  EXPECT_TRUE(comparator.summary(flow.incarnation));
+}
+
+TEST_F(ComparatorTest, ALaterSummaryReplacesOrEndsAnEarlierOne) {
+  Twins successor;
+  Comparator& table = successor.comparator();
+  auto pass_on = [&] {
+    twins.release();
+    return table.inherit(twins.comparator().summary(flow.incarnation).value_or(Summary{}));
+  };
+  auto inherited_end = [&] { return table.summary(flow.incarnation).value_or(Summary{}).data_end; };
+  ASSERT_TRUE(pass_on());
+  Position before = inherited_end();
+  twins.both_send(flow, {.text = "more"});
+  ASSERT_TRUE(pass_on());
+  EXPECT_EQ(inherited_end(), before + 4);
+  EXPECT_EQ(table.measures().inherited, 1U);
+
+  for (Side side : {kPrimary, kBackup}) twins.close(side, flow);
+  ASSERT_TRUE(pass_on());
+  EXPECT_EQ(table.connections(), 0U);
 }
 
 TEST_F(ComparatorTest, SynAcksWithDifferentOptionsDiverge) {

@@ -109,18 +109,13 @@ TEST(Restorer, RefusesMalformedDeltas) {
   }
 }
 
-TEST(Restorer, LosesNoPageWhenItsListIsWeeded) {
-  constexpr size_t kPages = 20000;
+TEST(Restorer, LosesNoPageWhenItGivesBackRoom) {
+  constexpr size_t kPages = 40000;
   Pair pair(kPages);
-  for (size_t page = 0; page < kPages; ++page) {
-    pair.backup.write(page * kPageBytes, 1);
-    pair.review();
-    if (page % 100 == 0) continue;
-    pair.primary.write(page * kPageBytes, 1);
-    ASSERT_TRUE(pair.copy());
+  for (size_t step : {1, 100, 7}) {
+    for (size_t page = 0; page < kPages; page += step) pair.backup.write(page * kPageBytes, 1);
+    EXPECT_TRUE(pair.checkpoint_makes_twins());
   }
-  pair.backup.write(kPageBytes, 2);  // one that has been weeded out
-  EXPECT_TRUE(pair.checkpoint_makes_twins());
 }
 
 RC_GTEST_PROP(Restorer, AnyWritesCopiesAndReviewsEndInEqualImages, ()) {

@@ -19,7 +19,7 @@ class Briefing {
   // Sends a part if one is due. Says when to call again at the latest.
   Time advance(Time now);
   bool has_little_left() const { return rounds_done_ >= kRoundsBeforePause; }
-  // Sends all the rest. Only call it once all output has been agreed and released.
+  // Sends all the rest. Only call it while the comparator is at rest.
   void finish();
   // There will be no switchover, so the backup can forget what it has been told.
   void call_off() const { peer_.send(0, Summaries{}); }

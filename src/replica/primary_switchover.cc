@@ -38,7 +38,7 @@ bool Primary::may_hand_over() const {
 
 void Primary::yield_if_drained() {
   if (handover_ != Handover::kDraining || !checkpointer_->stands_still()) return;
-  if (comparator_.has_output() || !replica_.machine.frames_have_left()) return;
+  if (!comparator_.at_rest() || !replica_.machine.frames_have_left()) return;
   briefing_->finish();
   briefing_.reset();
   peer_->send(checkpointer_->last_cut(), Yield{comparator_.connections()});

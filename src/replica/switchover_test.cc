@@ -83,6 +83,22 @@ TEST_F(SwitchoverTest, DoesNotPauseWhileTheBackupCannotReachTheArbiter) {
   EXPECT_TRUE(a().status().is_protected);
 }
 
+TEST_F(SwitchoverTest, TableOfOneThatWasCalledOffIsForgotten) {
+  support::Client& other = pair.connect();
+  ASSERT_EQ(pair.ask(other, "hi"), "hi");
+  b().arbiter_cut = true;
+  ASSERT_FALSE(a().node().request_switchover());
+  ASSERT_TRUE(reaches('A', State::kFailed));
+  b().arbiter_cut = false;
+  pair.send(other, "", wire::kRst);
+  pair.run(500ms);
+  ASSERT_EQ(a().status().connections, 1U);
+
+  ASSERT_TRUE(switch_over('A'));
+  EXPECT_EQ(b().status().connections, 1U);
+  EXPECT_EQ(ask("?"), "B");
+}
+
 TEST_F(SwitchoverTest, PrimaryCarriesOnIfTheBackupNeverHearsThatItYielded) {
   a().frames_held = true;
   ASSERT_TRUE(pause());

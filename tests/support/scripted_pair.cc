@@ -67,11 +67,11 @@ Client& ScriptedPair::connect() {
   return client;
 }
 
-void ScriptedPair::send(Client& client, std::string_view text) {
+void ScriptedPair::send(Client& client, std::string_view text, uint8_t flags) {
   wire::Segment segment = segment_from(client.tuple);
   segment.sequence = client.next;
   segment.ack = client.first.value() + 1 + client.received.size();
-  segment.flags = wire::kAck;
+  segment.flags = flags;
   segment.payload = as_bytes(text);
   client.next = client.next + text.size();
   send_frame(client_frame(wire::kEtherTypeIpv4, packet_of(segment)));

@@ -34,7 +34,7 @@ class ScriptedPair {
 
   // Runs until the SYN is answered, or for 2 s.
   Client& connect();
-  void send(Client& client, std::string_view text);
+  void send(Client& client, std::string_view text, uint8_t flags = wire::kAck);
   // Sends `text`, and runs until more has been received, or for 2 s. Gives what is new.
   std::string ask(Client& client, std::string_view text);
   // To every machine.
