@@ -37,7 +37,33 @@ At the main load, on a machine with a load average of 60 on 32 cores. So these a
 
 Nothing was reset, and no answer was wrong. The rows differ in the machine's load too, so they don't show what the changes are worth.
 The longest wait is well over the printed stall. That seems to be a request that also differs, and whose checkpoint is put off until the backlog is served.
-If more is needed, the table could be taken in while the swap is on its way.
+
+## Getting under 50 ms
+
+On quiet machines that version's worst of twenty was 43 to 75 ms. So each step was given a timestamp, on 14 cores of a Xeon.
+
+| ms, in most switchovers | before | with the table sent ahead | and no table of pages |
+|---|---|---|---|
+| The last checkpoint | 0.1 to 4 | 0.1 | 0.1 |
+| Listing, sending and taking in the connections | 9 to 17 | 0.05 | 0.05 |
+| etcd's swap | 3 | 3 | 3 |
+| Freeing the receiver | 3 to 8 | 3 to 8 | 0.2 |
+| Then, the first checkpoint after it | up to 30 | up to 20 | up to 7 |
+| Clients' longest wait in twenty: the median one, the worst | 47, 65 | 19, 53 | 7, 15 |
+
+That is one run each. [The alternating runs](../docs/performance.md#a-machine-dies) agree.
+
+**The table of connections.** Taking it in during the swap would have hidden 3 ms of 13, and left a new primary with half a table if the
+link failed then. Sending it ahead takes the pause's length off the number of connections altogether, and off the link's speed. `Briefing`
+sends it all, then what changed meanwhile, and then that again. After the last cut only some tens are left. A count in `Yield` checks that the two tables
+agree in size. The price is that a switchover begins about 0.1 s later, and one predictable branch in the comparator.
+
+**The table of pages.** The restorer had a word for each page of the image, 16 MiB. Making it had been moved to the receiver's thread, and I took
+that for done. But the first checkpoint then waited for that thread, and nobody had timed the freeing. A hash map of just the stale pages costs
+nothing to make, and is less code, since it needs no list beside it.
+
+**A wrong guess.** I had blamed the rest that a checkpoint takes while there is a backlog. The timestamps showed it beginning at once.
+It was waiting for [a sweep](sweeps.md), which a backlog of 25 ms of requests calls for, and one of 5 ms seldom does.
 
 ## What went wrong
 
