@@ -6,6 +6,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/json_text.h"
+
 namespace abreast::admin {
 namespace {
 
@@ -48,15 +50,18 @@ Descriptor listen_at(const Path& path) {
 }
 
 std::string answer(const AdminServer::Handler& handler, std::string_view line) {
-  using Json = nlohmann::json;
   try {
     return handler(line.substr(0, line.find_first_of("\r\n")));
   } catch (const std::exception& error) {
-    return Json{{"error", error.what()}}.dump(-1, ' ', false, Json::error_handler_t::replace);
+    return error_json(error.what());
   }
 }
 
 }  // namespace
+
+std::string error_json(const std::string& sentence) {
+  return json_text(nlohmann::json{{"error", sentence}});
+}
 
 AdminServer::AdminServer(Path path, Handler handler)
     : path_(std::move(path)),

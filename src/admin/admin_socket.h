@@ -7,12 +7,15 @@
 
 namespace abreast::admin {
 
+// The answer to a command that is refused or fails.
+std::string error_json(const std::string& sentence);
+
 // Serves on a thread of its own. Slow or silent clients hold up nobody else.
 class AdminServer {
  public:
   // Gets a command without its line ending, and returns the answer. It runs on the server's thread,
   // one call at a time, and the destructor waits for it. If it throws, the answer is
-  // {"error": what it threw}.
+  // error_json() of what it threw.
   using Handler = RequestServer::Handler;
 
   // Creates the socket, for its owner alone, and its folder if need be. Replaces one that a dead

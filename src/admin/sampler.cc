@@ -44,7 +44,7 @@ void Sampler::take() {
   sample.taken_at = Clock::now();
   follow_history(sample.measures);
   if (events_ != *sample.events) sample.events = std::make_shared<Json>(events_);
-  if (trend_.add(sample.measures, sample.taken_at, std::chrono::system_clock::now())) {
+  if (trend_.add(sample.measures, sample.taken_at, wall_clock())) {
     sample.trend = std::make_shared<std::string>(trend_.json());
   }
   auto fresh = std::make_shared<const Sample>(std::move(sample));

@@ -79,6 +79,4 @@ std::string measures_json(const replica::Status& status, const MachineStatus& ma
 
 std::string restoring_json(bool restoring) { return Json{{"restoring", restoring}}.dump(); }
 
-std::string error_json(const std::string& sentence) { return Json{{"error", sentence}}.dump(); }
-
 }  // namespace abreast::admin

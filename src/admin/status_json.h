@@ -25,6 +25,5 @@ std::string status_json(const replica::Status& status, const MachineStatus& mach
 // The status, and the distributions that are too long for a person to read there.
 std::string measures_json(const replica::Status& status, const MachineStatus& machine);
 std::string restoring_json(bool restoring);
-std::string error_json(const std::string& sentence);
 
 }  // namespace abreast::admin

@@ -47,7 +47,7 @@ std::optional<double> quantile_ms(const Histogram::Counts& counts, double share)
   return lower_ms;
 }
 
-bool Trend::add(const Json& measures, Time now, std::chrono::system_clock::time_point wall) {
+bool Trend::add(const Json& measures, Time now, Duration wall) {
   if (!measures.contains("histograms")) return false;
   bool is_primary = measures.at("role") == "primary";
   most_held_bytes_ = std::max<uint64_t>(most_held_bytes_, measures.at("held_bytes"));
@@ -58,7 +58,7 @@ bool Trend::add(const Json& measures, Time now, std::chrono::system_clock::time_
 
   uint64_t miscompares = growth(before.at("miscompares_total"), measures.at("miscompares_total"));
   Json point{
-      {"unix_ms", wall.time_since_epoch() / 1ms},
+      {"unix_ms", wall / 1ms},
       {"responses_per_s", std::round(total(growth(before, measures, "output_hold")) / seconds)},
       {"miscompares_per_s", rounded(miscompares / seconds)},
       {"held_bytes", std::exchange(most_held_bytes_, 0)}};

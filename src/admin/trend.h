@@ -13,7 +13,7 @@ class Trend {
   static constexpr size_t kMaxPoints = 300;
 
   // Takes the admin socket's `measures`, and says whether they made a point. Only a primary's do.
-  bool add(const nlohmann::json& measures, Time now, std::chrono::system_clock::time_point wall);
+  bool add(const nlohmann::json& measures, Time now, Duration wall);
   // An array of the points, oldest first.
   std::string json() const;
 

@@ -14,7 +14,6 @@ using httplib::Request;
 using httplib::Response;
 using Json = nlohmann::json;
 
-constexpr wire::Ipv4Address kLoopback{0x7f000001};
 constexpr uint16_t kFirstDefaultPort = 7480;
 constexpr uint16_t kDefaultPorts = 20;
 constexpr size_t kMaxRequestBytes = 16 << 10;
@@ -41,7 +40,7 @@ class Router : public httplib::Server {
 Descriptor listen_by_default() {
   for (uint16_t port = kFirstDefaultPort;; ++port) {
     try {
-      return net::listen_on({kLoopback, port}, "HTTP");
+      return net::listen_on({net::kLoopback, port}, "HTTP");
     } catch (const Error& error) {
       if (port + 1 < kFirstDefaultPort + kDefaultPorts) continue;
       spdlog::warn("Carrying on without metrics or a status page. {}", error.what());
@@ -67,8 +66,8 @@ void check_health(const Sample& sample, const char* field, Response& response) {
 
 std::string page_json(const Sample& sample) {
   return fmt::format(R"({{"live":{},"unix_ms":{},"status":{},"events":{},"trend":{}}})",
-                     sample.is_live(), std::chrono::system_clock::now().time_since_epoch() / 1ms,
-                     sample.measures.dump(), sample.events->dump(), *sample.trend);
+                     sample.is_live(), wall_clock() / 1ms, sample.measures.dump(),
+                     sample.events->dump(), *sample.trend);
 }
 
 std::unique_ptr<Router> make_router(const Sampler& sampler) {

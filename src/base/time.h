@@ -10,6 +10,9 @@ using Time = Clock::time_point;
 using Duration = std::chrono::nanoseconds;
 using namespace std::chrono_literals;
 
+// Since 1970.
+inline Duration wall_clock() { return std::chrono::system_clock::now().time_since_epoch(); }
+
 inline double to_milliseconds(Duration duration) {
   return std::chrono::duration<double, std::milli>(duration).count();
 }

@@ -4,6 +4,7 @@
 
 #include <regex>
 
+#include "base/json_text.h"
 #include "cli/command.h"
 #include "launch/program.h"
 #include "net/interface.h"
@@ -82,7 +83,7 @@ void check(const Target& target, bool as_json) {
   }
   if (as_json) {
     nlohmann::json whole{{"ok", error.is_null()}, {"error", error}, {"warnings", warnings}};
-    std::puts(whole.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace).c_str());
+    std::puts(json_text(whole).c_str());
     if (!error.is_null()) throw CLI::RuntimeError(1);
     return;
   }

@@ -1,5 +1,3 @@
-#include <charconv>
-
 #include "cli/command.h"
 #include "net/overlay.h"
 
@@ -13,16 +11,13 @@ struct Arguments {
 };
 
 void route(const Arguments& arguments) {
-  std::string_view subnet = arguments.subnet;
-  size_t slash = std::min(subnet.find('/'), subnet.size());
-  auto address = wire::Ipv4Address::parse(arguments.subnet.substr(0, slash));
-  std::string_view digits = subnet.substr(std::min(slash + 1, subnet.size()));
-  uint8_t prefix_bits = 0;
-  bool whole = std::from_chars(digits.begin(), digits.end(), prefix_bits).ptr == digits.end();
-  if (!address || !whole || prefix_bits == 0 || prefix_bits > 31) {
+  std::string rest = arguments.subnet;
+  auto prefix_bits = wire::take_number(rest, '/', 1, 31);
+  auto address = wire::Ipv4Address::parse(rest);
+  if (!prefix_bits || !address) {
     throw Error("The router's address must be given with its prefix, such as 198.18.0.1/24.");
   }
-  net::route_to_overlay(arguments.interface, arguments.overlay, *address, prefix_bits);
+  net::route_to_overlay(arguments.interface, arguments.overlay, *address, *prefix_bits);
 }
 
 }  // namespace

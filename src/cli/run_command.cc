@@ -31,12 +31,11 @@ void keep_card_data_off_disks() {
 // With many connections each lookup misses the TLB, which in a virtual machine costs more than the
 // cache miss itself. So the heap is grown once, in huge pages, and the first of them filled now.
 void put_heap_in_huge_pages() {
-  constexpr size_t kHugePageBytes = 2 << 20;
   constexpr size_t kHeapBytes = 256 << 20;
   constexpr size_t kFilledBytes = 32 << 20;
   mallopt(M_MMAP_MAX, 0);
   mallopt(M_TRIM_THRESHOLD, 2 * kHeapBytes);
-  void* heap = std::aligned_alloc(kHugePageBytes, kHeapBytes);
+  void* heap = std::aligned_alloc(guest::kHugePageBytes, kHeapBytes);
   madvise(heap, kHeapBytes, MADV_HUGEPAGE);
   madvise(heap, kFilledBytes, MADV_POPULATE_WRITE);
   std::free(heap);

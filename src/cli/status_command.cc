@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "admin/admin_socket.h"
 #include "admin/status_text.h"
 #include "cli/command.h"
 #include "host/arbiter.h"
@@ -56,8 +57,7 @@ std::string describe(const config::Config& config, const Options& options) {
     try {
       text = describe(config, options);
     } catch (const Error& error) {
-      text =
-          (options.as_json ? nlohmann::json{{"error", error.what()}}.dump() : error.what()) + "\n";
+      text = (options.as_json ? admin::error_json(error.what()) : error.what()) + "\n";
     }
     if (std::exchange(last, text) == text && !redraws) continue;
     if (!options.as_json) {

@@ -1,5 +1,5 @@
 abreast_library(config
-  SOURCES config.cc document.cc socket_address.cc text_file.cc
+  SOURCES config.cc document.cc load.cc socket_address.cc text_file.cc
   USES wire fmt::fmt tomlplusplus::tomlplusplus)
 
 abreast_test(config_test SOURCES config_test.cc USES config)

@@ -14,6 +14,9 @@
 
 #include "base/time.h"
 #include "config/socket_address.h"
+#include "fleet/board.h"
+#include "guest/control.h"
+#include "replica/settings.h"
 #include "wire/destination.h"
 
 namespace abreast::config {
@@ -24,9 +27,9 @@ inline constexpr size_t kMaxMachineNameBytes = 31;
 inline constexpr size_t kMaxOverlayId = (1 << 24) - 1;
 inline constexpr size_t kLeastPathMtu = 626;  // leaves the 576 bytes that every host must take
 
-enum class Mode { kLockstep, kPeriodic, kSolo };
+using guest::Inject;
+using replica::Mode;
 enum class Reaction { kServe, kPause };
-enum class Inject { kNone, kStack, kAll };
 enum class Processor { kPortable, kNative };
 enum class Tracking { kAuto, kLog, kScan, kCompare };
 
@@ -40,8 +43,8 @@ struct Machine {
 struct Fleet {
   std::string name;  // empty for a pair on its own
   Path services;
-  Duration grace = 500ms;
-  Duration claim_timeout = 2s;
+  Duration grace = fleet::kDefaultGrace;
+  Duration claim_timeout = fleet::kDefaultClaimTimeout;
 };
 
 struct Service {
@@ -50,7 +53,7 @@ struct Service {
   std::string interface;
   std::optional<wire::Ipv4Address> witness;
   Mode mode = Mode::kLockstep;
-  size_t max_connections = 262144;
+  size_t max_connections = replica::kDefaultMaxConnections;
   Reaction when_alone = Reaction::kServe;
   Reaction when_arbiter_lost = Reaction::kServe;
 };
@@ -84,7 +87,7 @@ struct Arbiter {
   Path key;
   std::string user;
   Path password_file;
-  Duration touch_interval = 250ms;
+  Duration touch_interval = replica::kDefaultTouchInterval;
   Duration timeout = 300ms;
 };
 
@@ -104,18 +107,18 @@ struct Guest {
 };
 
 struct Checkpoint {
-  Duration spacing = 5ms;
+  Duration spacing = replica::kDefaultCheckpointSpacing;
   Duration period = 2ms;
   Tracking tracking = Tracking::kAuto;
   bool verify = false;
 };
 
 struct Timing {
-  Duration heartbeat = 10ms;
-  Duration peer_timeout = 100ms;
-  Duration guest_timeout = 300ms;
-  Duration lag_limit = 80ms;
-  Duration hold_limit = 600ms;
+  Duration heartbeat = replica::kDefaultHeartbeat;
+  Duration peer_timeout = replica::kDefaultPeerTimeout;
+  Duration guest_timeout = replica::kDefaultGuestTimeout;
+  Duration lag_limit = replica::kDefaultLagLimit;
+  Duration hold_limit = replica::kDefaultHoldLimit;
 };
 
 struct Http {

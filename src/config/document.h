@@ -3,7 +3,6 @@
 
 #include <toml++/toml.h>
 
-#include <functional>
 #include <list>
 #include <set>
 

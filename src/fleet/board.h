@@ -10,7 +10,14 @@
 #include <optional>
 #include <string>
 
+#include "base/time.h"
+
 namespace abreast::fleet {
+
+// For how long a place is left to the replica that lost it.
+inline constexpr Duration kDefaultGrace = 500ms;
+// After how long a notice that has not changed is void.
+inline constexpr Duration kDefaultClaimTimeout = 2s;
 
 // An offer, by a lone primary's steward; or a claim, by a spare's.
 struct Notice {

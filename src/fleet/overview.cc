@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/json_text.h"
 #include "fleet/columns.h"
 #include "replica/record_json.h"
 
@@ -154,9 +155,7 @@ Json Overview::describe() const {
           {"machines", machines}};
 }
 
-std::string Overview::json() const {
-  return describe().dump(-1, ' ', false, Json::error_handler_t::replace);
-}
+std::string Overview::json() const { return json_text(describe()); }
 
 std::string Overview::table() const {
   Json all = describe();

@@ -62,8 +62,8 @@ class Steward {
   struct Settings {
     std::string machine;
     std::string host;
-    Duration grace = 500ms;       // for which a place is left to the replica that lost it
-    Duration claim_timeout = 2s;  // after which a notice that has not changed is void
+    Duration grace = kDefaultGrace;
+    Duration claim_timeout = kDefaultClaimTimeout;
   };
 
   // `incarnation` is a random number.

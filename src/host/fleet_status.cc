@@ -17,8 +17,6 @@ fleet::Listing within(const std::string& folder, const fleet::Listing& listing) 
   return inside;
 }
 
-int64_t unix_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
-
 fleet::Overview survey_fleet(const config::Config& config) {
   fleet::Overview overview(config.fleet.name, config::list_services(config.fleet));
   std::string folder = etcd_folder(config);
@@ -27,7 +25,7 @@ fleet::Overview survey_fleet(const config::Config& config) {
         folder, insist(config, {folder, net::EtcdRequest::Kind::kList}, kListingTimeout).listing);
     overview.read({within(fleet::kRecordsFolder, all), within(fleet::kMachinesFolder, all),
                    within(fleet::kBoardFolder, all)},
-                  Clock::now(), unix_ms());
+                  Clock::now(), wall_clock() / 1ms);
     if (overview.is_settled()) return overview;
   }
 }

@@ -9,8 +9,6 @@ namespace abreast::host {
 // The entries whose keys start with `folder`, by the rest of their keys.
 fleet::Listing within(const std::string& folder, const fleet::Listing& listing);
 
-int64_t unix_ms();
-
 // Takes as long as it needs to tell silent machines from live ones, which is up to one and a half
 // times their `arbiter.touch_ms`. Throws Error if etcd doesn't answer.
 fleet::Overview survey_fleet(const config::Config& config);

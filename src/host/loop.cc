@@ -49,7 +49,7 @@ void Loop::run() {
     read_mailboxes();
     if (stop.received()) node_.leave();
     if (leaving_ || node_.may_end()) return;
-    traffic |= intake_.read(now, Duration(machine_.wall_clock_ns()));
+    traffic |= intake_.read(now, wall_clock());
     next = node_.advance();
 
     machine_.port().flush();

@@ -73,10 +73,6 @@ uint32_t RealMachine::keyed_hash(const replica::Secret& secret, uint64_t value) 
   return Reader(digest).take<uint32_t>().value_or(0);
 }
 
-int64_t RealMachine::wall_clock_ns() {
-  return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
-}
-
 void RealMachine::log(const std::string& sentence) { spdlog::info(sentence); }
 
 }  // namespace abreast::host

@@ -55,7 +55,7 @@ class RealMachine final : public replica::Machine {
 
   void random_bytes(MutableBytes out) override;
   uint32_t keyed_hash(const replica::Secret& secret, uint64_t value) override;
-  int64_t wall_clock_ns() override;
+  int64_t wall_clock_ns() override { return wall_clock().count(); }
   void log(const std::string& sentence) override;
   void fail(const std::string& sentence) override { throw Error(sentence); }
 

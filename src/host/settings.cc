@@ -14,10 +14,7 @@ constexpr size_t kSenderThreads = 2;
 wire::MacAddress own_mac(const config::Config& config) {
   // The address can't be the hash's seed, which a short name's last letter would cancel.
   std::string identity = config.machine.name + ' ' + config.service.address.text();
-  uint64_t hash = XXH3_64bits(identity.data(), identity.size());
-  wire::MacAddress mac{0x02};
-  std::memcpy(&mac[1], &hash, mac.size() - 1);
-  return mac;
+  return wire::local_mac(XXH3_64bits(identity.data(), identity.size()));
 }
 
 }  // namespace
@@ -35,9 +32,7 @@ replica::Settings replica_settings(const config::Config& config) {
       .destinations = config.outbound.allow,
       .gateway = config.outbound.gateway,
       .subnet = config.outbound.subnet,
-      .mode = periodic                              ? replica::Mode::kPeriodic
-              : service.mode == config::Mode::kSolo ? replica::Mode::kSolo
-                                                    : replica::Mode::kLockstep,
+      .mode = service.mode,
       .max_connections = service.max_connections,
       .pause_when_alone = service.when_alone == config::Reaction::kPause,
       .pause_without_arbiter = service.when_arbiter_lost == config::Reaction::kPause,
@@ -68,9 +63,7 @@ launch::GuestProcess::Options guest_options(const config::Config& config, size_t
           .memory_mib = guest.memory_mib,
           .files_mib = guest.files_mib,
           .logs = guest.logs,
-          .inject = guest.inject == config::Inject::kAll     ? launch::Inject::kAll
-                    : guest.inject == config::Inject::kStack ? launch::Inject::kStack
-                                                             : launch::Inject::kNone,
+          .inject = guest.inject,
           .runtime = runtime,
           .service = config.service.address,
           .destinations = config.outbound.allow,

@@ -32,9 +32,7 @@ bool holds_state_here(const config::Config& config) {
 
 // A healthy pair goes on serving without etcd, and then only the network can tell.
 bool address_is_answered(const config::Service& service) {
-  wire::MacAddress mac{0x02};
-  uint64_t number = random_number();
-  std::memcpy(&mac[1], &number, mac.size() - 1);
+  wire::MacAddress mac = wire::local_mac(random_number());
   std::optional<net::PacketPort> port;
   try {
     port.emplace(service, net::PacketPort::Options{mac});

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "admin/status_json.h"
+#include "base/json_text.h"
 #include "base/random.h"
 #include "host/arbiter.h"
 #include "host/fleet_status.h"
@@ -126,11 +127,11 @@ void StewardLoop::publish() {
   fleet::Presence presence{.host = config_.machine.host};
   {
     std::lock_guard lock(mutex_);
-    presence.take_status(status_.dump(-1, ' ', false, Json::error_handler_t::replace));
+    presence.take_status(json_text(status_));
   }
   if (presence.is_like(published_) && Clock::now() < publish_at_) return;
   presence.interval_ms = config_.arbiter.touch_interval / 1ms;
-  presence.written_unix_ms = unix_ms();
+  presence.written_unix_ms = wall_clock() / 1ms;
   std::string key = etcd_folder(config_) + fleet::kMachinesFolder + config_.machine.name;
   net::EtcdReply reply =
       etcd_.execute({.key = key, .kind = Kind::kOverwrite, .new_value = encode_presence(presence)});
@@ -159,7 +160,7 @@ std::string StewardLoop::answer(std::string_view command) {
       throw Error("This machine has no replica that answers.");
   }
   std::lock_guard lock(mutex_);
-  return status_.dump(-1, ' ', false, Json::error_handler_t::replace);
+  return json_text(status_);
 }
 
 }  // namespace abreast::host

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/json_text.h"
+
 namespace abreast::net {
 namespace {
 
@@ -114,7 +116,7 @@ EtcdReply decode_reply(Kind kind, std::string_view body) {
 
 GatewayCall encode_login(const std::string& user, const std::string& password) {
   Json login = {{"name", user}, {"password", password}};
-  return {"/v3/auth/authenticate", login.dump(-1, ' ', false, Json::error_handler_t::replace)};
+  return {"/v3/auth/authenticate", json_text(login)};
 }
 
 std::optional<std::string> decode_token(std::string_view body) { return text_field(body, "token"); }

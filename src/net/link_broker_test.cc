@@ -46,7 +46,7 @@ std::string pass(TlsStream& from, TlsStream& to, const std::string& message) {
   return as_text(*eventually([&] { return to.receive(); }));
 }
 
-TEST_F(Links, SimultaneousDialsEachGetTheirOwnThreeChannels) {
+TEST_F(Links, SimultaneousDialsEachGetTheirOwnChannels) {
   constexpr uint64_t kDials = 5;
   for (uint64_t attempt = 0; attempt < kDials; ++attempt) a_.dial(b_.address(), attempt);
   eventually([&] { return is_ready(doorbell_.fd(), POLLIN); });
@@ -54,14 +54,12 @@ TEST_F(Links, SimultaneousDialsEachGetTheirOwnThreeChannels) {
   std::map<std::string, PeerLink> dialled;
   for (uint64_t count = 0; count < kDials; ++count) {
     auto [attempt, link] = next<Dialled>(a_);
-    EXPECT_EQ(link.peer_name, "b");
     link.control.send({text_bytes(std::to_string(attempt))});
     link.control.flush();
     dialled.emplace(std::to_string(attempt), std::move(link));
   }
   for (uint64_t count = 0; count < kDials; ++count) {
     PeerLink link = next<Accepted>(b_).link;
-    EXPECT_EQ(link.peer_name, "a");
     PeerLink& other = dialled.at(as_text(*eventually([&] { return link.control.receive(); })));
     EXPECT_EQ(pass(other.stream, link.stream, "stream"), "stream");
     EXPECT_EQ(pass(link.bulk, other.bulk, "bulk"), "bulk");
@@ -91,7 +89,7 @@ TEST_F(Links, SilentCallersKeepNobodyOutAndAreAllDropped) {
   std::vector<Descriptor> silent(3 * LinkReception::kMaxCallers);
   for (Descriptor& caller : silent) caller = connect_to(b_.address());
   a_.dial(b_.address(), 1);
-  EXPECT_EQ(next<Dialled>(a_).link.peer_name, "b");
+  EXPECT_EQ(next<Dialled>(a_).attempt_id, 1U);
   for (Descriptor& caller : silent) eventually([&] { return is_ready(caller.get(), POLLRDHUP); });
 }
 
@@ -104,7 +102,9 @@ TEST_F(Links, ASessionCannotBeCompletedWithAnotherCertificate) {
   for (size_t lane = 3; lane < kChannels; ++lane) lanes.push_back(greet_b(c, lane));
   TlsStream intruder = greet_b(d, 2);
   TlsStream bulk = greet_b(c, 2);
-  EXPECT_EQ(next<Accepted>(b_).link.bulk.peer_name(), "c");
+  PeerLink link = next<Accepted>(b_).link;
+  EXPECT_EQ(link.bulk.peer_fingerprint(), link.control.peer_fingerprint());
+  EXPECT_EQ(pass(bulk, link.bulk, "bulk"), "bulk");
 }
 
 TEST_F(Links, AnAddressInUseGetsOneSentence) {

@@ -28,7 +28,6 @@ inline PeerLink join_channels(std::vector<TlsStream> streams) {
   PeerLink link{std::move(streams[0]), std::move(streams[1]), std::move(streams[2])};
   std::move(streams.end() - kLanes, streams.end(), std::back_inserter(link.lanes));
   give_priority(link.control.fd());
-  link.peer_name = link.control.peer_name();
   return link;
 }
 

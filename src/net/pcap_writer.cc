@@ -1,17 +1,16 @@
 #include "net/pcap_writer.h"
 
 #include <fcntl.h>
-#include <netinet/in.h>
 
 #include "base/error.h"
+#include "wire/tcp.h"
 
 namespace abreast::net {
 namespace {
 
 constexpr size_t kMaxBufferedBytes = 256 << 10;
 constexpr Duration kFlushInterval = 100ms;
-constexpr size_t kLeastHeaderBytes = 20;  // of IPv4, and of TCP
-constexpr size_t kMostHeaderBytes = 60;
+constexpr size_t kMostHeaderBytes = 60;  // of IPv4, and of TCP
 
 struct FileHeader {
   uint32_t magic = 0xa1b2c3d4;
@@ -29,17 +28,6 @@ struct RecordHeader {
   uint32_t original_bytes;
 };
 
-std::optional<Bytes> headers_of(Bytes packet) {
-  if (packet.size() < kLeastHeaderBytes || packet[0] >> 4 != 4) return std::nullopt;
-  size_t ip_bytes = (packet[0] & 0xf) * 4;
-  bool later_fragment = (packet[6] & 0x1f) != 0 || packet[7] != 0;
-  if (packet[9] != IPPROTO_TCP || later_fragment || ip_bytes < kLeastHeaderBytes ||
-      packet.size() < ip_bytes + kLeastHeaderBytes) {
-    return std::nullopt;
-  }
-  return Reader(packet).take_bytes(ip_bytes + (packet[ip_bytes + 12] >> 4) * 4);
-}
-
 }  // namespace
 
 PcapWriter::PcapWriter(const std::filesystem::path& file)
@@ -49,16 +37,16 @@ PcapWriter::PcapWriter(const std::filesystem::path& file)
   flush();
 }
 
-void PcapWriter::write(Bytes packet) {
-  std::optional<Bytes> headers = headers_of(packet);
-  if (!headers) return;
-  timespec now{};
-  clock_gettime(CLOCK_REALTIME, &now);
-  append(buffer_, bytes_of(RecordHeader{.seconds = static_cast<uint32_t>(now.tv_sec),
-                                        .microseconds = static_cast<uint32_t>(now.tv_nsec / 1000),
-                                        .captured_bytes = static_cast<uint32_t>(headers->size()),
-                                        .original_bytes = static_cast<uint32_t>(packet.size())}));
-  append(buffer_, *headers);
+void PcapWriter::write(Bytes bytes) {
+  std::optional<wire::Packet> packet = wire::parse_packet(bytes);
+  if (!packet) return;
+  Bytes headers = packet->headers();
+  Duration now = wall_clock();
+  append(buffer_, bytes_of(RecordHeader{.seconds = static_cast<uint32_t>(now / 1s),
+                                        .microseconds = static_cast<uint32_t>(now % 1s / 1us),
+                                        .captured_bytes = static_cast<uint32_t>(headers.size()),
+                                        .original_bytes = static_cast<uint32_t>(bytes.size())}));
+  append(buffer_, headers);
   if (buffer_.size() >= kMaxBufferedBytes) flush();
 }
 

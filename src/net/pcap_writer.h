@@ -16,14 +16,15 @@ class PcapWriter {
   explicit PcapWriter(const std::filesystem::path& file);
   ~PcapWriter() { flush(); }
 
-  // Records the IPv4 and TCP headers of `packet`, and its length. Anything else is left out.
-  void write(Bytes packet);
+  // Records the IPv4 and TCP headers of a packet, and its length. Anything else is left out.
+  void write(Bytes bytes);
 
   // Call it often: it flushes what has waited for 100 ms.
   void flush_if_due(Time now);
-  void flush();
 
  private:
+  void flush();
+
   Descriptor file_;
   Buffer buffer_;
   Time flushed_at_;

@@ -4,6 +4,7 @@
 
 #include "base/test_support.h"
 #include "config/text_file.h"
+#include "wire/tcp.h"
 
 namespace abreast::net {
 namespace {
@@ -11,12 +12,10 @@ namespace {
 TEST(PcapWriter, KeepsHeadersAndLengthButNoPayload) {
   TemporaryFolder folder;
   std::filesystem::path file = folder.path() / "guest.pcap";
-  Buffer packet(44, 0);
-  packet[0] = 0x45;
-  packet[9] = 6;
-  packet[32] = 6 << 4;  // one word of TCP options
-  std::string headers(packet.begin(), packet.end());
-  packet.resize(144, 'P');
+  const Buffer payload(100, 'P');
+  Buffer packet;  // with one word of TCP options
+  wire::append_packet(packet, {.flags = wire::kSyn, .options = {.mss = 1460}, .payload = payload});
+  std::string headers(packet.begin(), packet.begin() + 44);
 
   PcapWriter writer(file);
   writer.write(packet);

@@ -17,7 +17,6 @@ struct PeerLink {
   TlsStream stream;
   TlsStream bulk;
   std::vector<TlsStream> lanes;  // for what is too much for one thread to send
-  std::string peer_name;         // its certificate's common name
 };
 
 struct Accepted {

@@ -9,6 +9,8 @@
 
 namespace abreast::net {
 
+inline constexpr wire::Ipv4Address kLoopback{0x7f000001};
+
 template <typename Value>
 int set_option(int fd, int level, int option, const Value& value) {
   return setsockopt(fd, level, option, &value, sizeof value);

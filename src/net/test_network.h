@@ -14,8 +14,6 @@
 
 namespace abreast::net {
 
-inline constexpr wire::Ipv4Address kLoopback{0x7f000001};
-
 inline void shell(const std::string& command) {
   if (std::system(command.c_str()) != 0) throw Error("This command failed: " + command);
 }

@@ -70,13 +70,6 @@ bool TlsCipher::handshake() {
   return result == 1;
 }
 
-std::string TlsCipher::peer_name() const {
-  char name[ub_common_name + 1] = "";
-  X509_NAME_get_text_by_NID(X509_get_subject_name(SSL_get0_peer_certificate(ssl_)), NID_commonName,
-                            name, sizeof name);
-  return name;
-}
-
 Buffer TlsCipher::peer_fingerprint() const {
   Buffer digest(SHA256_DIGEST_LENGTH);
   ABREAST_CHECK(X509_digest(SSL_get0_peer_certificate(ssl_), EVP_sha256(), digest.data(), nullptr));

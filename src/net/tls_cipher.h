@@ -21,7 +21,6 @@ class TlsCipher {
 
   // Returns whether the handshake is over. The rest is for after that.
   bool handshake();
-  std::string peer_name() const;
   Buffer peer_fingerprint() const;
 
   void encrypt(Bytes plain);

@@ -138,7 +138,6 @@ size_t TlsStream::undelivered_bytes() const {
   return unsent_bytes() + in_kernel;
 }
 
-std::string TlsStream::peer_name() const { return state_->cipher.peer_name(); }
 Buffer TlsStream::peer_fingerprint() const { return state_->cipher.peer_fingerprint(); }
 int TlsStream::fd() const { return state_->socket.get(); }
 const std::string& TlsStream::broken_reason() const { return state_->broken_reason; }

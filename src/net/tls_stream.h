@@ -27,8 +27,7 @@ class TlsStream {
 
   // Moves the handshake on, and returns whether it is over. Messages pass only after that.
   bool handshake();
-  std::string peer_name() const;  // its certificate's common name
-  Buffer peer_fingerprint() const;
+  Buffer peer_fingerprint() const;  // of its certificate
 
   // Queues a copy of one message made of `parts`, at most kMaxMessageBytes in all.
   void send(std::initializer_list<Bytes> parts);

@@ -185,7 +185,7 @@ void Backup::keep_seat() {
 
   send(Withdraw{});
   agreeing_ = false;
-  seat.swap({record.lineage, record.restoration, epoch_ + 1, replica_.self, std::nullopt, reason});
+  seat.swap(seat.with_only(replica_.self, reason));
 }
 
 void Backup::take_over() {

@@ -56,7 +56,7 @@ bool Guest::try_write(Bytes batch) {
     if (packet.segment.dials()) return machine_.write_to_guest({bytes_of(in), packet.bytes});
     auto [incarnation, ack] = rewriter_.inbound(packet.segment);
     in.incarnation = incarnation;
-    Bytes headers = packet.bytes.first(packet.bytes.size() - packet.segment.payload.size());
+    Bytes headers = packet.headers();
     scratch_.assign(headers.begin(), headers.end());
     wire::overwrite_ack(scratch_, packet, ack);
     machine_.write_to_guest({bytes_of(in), scratch_, packet.segment.payload});

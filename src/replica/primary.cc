@@ -241,7 +241,7 @@ void Primary::on_image(ImageEvent event, uint64_t /*checkpoint*/) {
   bool knew = checkpointer_->outruns_joiner();
   checkpointer_->on_image(event);
   if (!knew && checkpointer_->outruns_joiner()) {
-    note_ = fmt::format("The backup is not catching up: {}.", kOutrun);
+    note_ = fmt::format("Filling the backup is slow for now, but goes on: {}.", kOutrun);
     replica_.machine.log(note_);
   }
 }

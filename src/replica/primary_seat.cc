@@ -53,9 +53,7 @@ void Primary::claim_first_epoch() {
     return become(RoleName::kSpare, "The record changed before the service had started.");
   }
   if (!started()) return;
-  const Record& record = seat_.record();
-  seat_.swap(
-      {record.lineage, record.restoration, 1, replica_.self, std::nullopt, "the service started"});
+  seat_.swap(seat_.with_only(replica_.self, "the service started"));
 }
 
 void Primary::keep_joiner() {
@@ -85,9 +83,7 @@ void Primary::keep_backup() {
   if (!fault) return seat_.never_mind();
   // A sick primary still asks, to learn soon that it has been replaced.
   if (!seat_.arbiter_answers() || sickness() != Sickness::kNone) return;
-  const Record& record = seat_.record();
-  seat_.swap(
-      {record.lineage, record.restoration, record.epoch + 1, replica_.self, std::nullopt, *fault});
+  seat_.swap(seat_.with_only(replica_.self, *fault));
 }
 
 void Primary::drop_peer() {

@@ -23,7 +23,6 @@ std::optional<T> parse_json(const Text& text) {
   try {
     nlohmann::json json = nlohmann::json::parse(text.begin(), text.end(), look);
     return whole ? std::optional(json.get<T>()) : std::nullopt;
-
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;
   }

@@ -113,6 +113,10 @@ void Seat::swap(Record next) {
   asked_at_ = Time::min();
 }
 
+Record Seat::with_only(const Member& primary, const std::string& reason) const {
+  return {record_.lineage, record_.restoration, record_.epoch + 1, primary, std::nullopt, reason};
+}
+
 Record Seat::exchanged() const {
   return {record_.lineage,   record_.restoration,
           record_.epoch + 1, record_.backup.value_or(Member{}),

@@ -46,6 +46,9 @@ class Seat {
   void swap(Record next);
   bool swapping() const { return next_.has_value(); }
 
+  // The next epoch, with no backup.
+  Record with_only(const Member& primary, const std::string& reason) const;
+
   // The backup says that it has written exchanged(), as the record's `version`.
   void on_exchanged(int64_t version);
   // The next epoch, with primary and backup in each other's places.

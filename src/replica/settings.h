@@ -11,6 +11,16 @@ namespace abreast::replica {
 
 enum class Mode : uint8_t { kLockstep, kPeriodic, kSolo };
 
+// The configuration and the simulator both start from these.
+inline constexpr size_t kDefaultMaxConnections = 262144;
+inline constexpr Duration kDefaultCheckpointSpacing = 5ms;
+inline constexpr Duration kDefaultHeartbeat = 10ms;
+inline constexpr Duration kDefaultPeerTimeout = 100ms;
+inline constexpr Duration kDefaultGuestTimeout = 300ms;
+inline constexpr Duration kDefaultLagLimit = 80ms;
+inline constexpr Duration kDefaultTouchInterval = 250ms;
+inline constexpr Duration kDefaultHoldLimit = 600ms;
+
 // docs/configuration.md says what each means.
 struct Settings {
   std::string name;
@@ -23,18 +33,19 @@ struct Settings {
   std::optional<wire::Ipv4Address> gateway;
   std::optional<wire::Subnet> subnet;
   Mode mode = Mode::kLockstep;
-  size_t max_connections = 262144;
+  size_t max_connections = kDefaultMaxConnections;
   bool pause_when_alone = false;
   bool pause_without_arbiter = false;
 
-  Duration checkpoint_spacing = 5ms;  // in periodic mode, the period
-  Duration heartbeat = 10ms;
-  Duration peer_timeout = 100ms;
-  Duration guest_timeout = 300ms;
-  Duration lag_limit = 80ms;
-  Duration touch_interval = 250ms;  // how often each replica of a pair rewrites the record
+  Duration checkpoint_spacing = kDefaultCheckpointSpacing;  // in periodic mode, the period
+  Duration heartbeat = kDefaultHeartbeat;
+  Duration peer_timeout = kDefaultPeerTimeout;
+  Duration guest_timeout = kDefaultGuestTimeout;
+  Duration lag_limit = kDefaultLagLimit;
+  // How often each replica of a pair rewrites the record.
+  Duration touch_interval = kDefaultTouchInterval;
   // How long output may wait for a backup that still answers heartbeats, before it is dropped.
-  Duration hold_limit = 600ms;
+  Duration hold_limit = kDefaultHoldLimit;
 };
 
 }  // namespace abreast::replica

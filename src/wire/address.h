@@ -12,6 +12,9 @@ namespace abreast::wire {
 using MacAddress = std::array<uint8_t, 6>;
 inline constexpr MacAddress kBroadcastMac = {0xff, 0xff, 0xff, 0xff, 0xff, 0xff};
 
+// A locally administered one, made of the low 40 bits of `number`.
+MacAddress local_mac(uint64_t number);
+
 struct Ipv4Address {
   uint32_t value = 0;
 
@@ -19,6 +22,11 @@ struct Ipv4Address {
   std::string text() const;
   auto operator<=>(const Ipv4Address&) const = default;  // NOLINT(modernize-use-nullptr)
 };
+
+// Takes `separator` and a number, such as a port or a prefix, off the end of `text`. Gives `absent`
+// if there is no separator.
+std::optional<uint32_t> take_number(std::string& text, char separator, uint32_t least,
+                                    uint32_t most, std::optional<uint32_t> absent = {});
 
 // Names a connection at one moment. The service's own address is the same for all, so is left out.
 // The other end is called the client, even if it was the guest that dialled.

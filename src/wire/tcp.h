@@ -51,6 +51,8 @@ struct Packet {
   Segment segment;
   Bytes bytes;  // the whole packet, without any padding that followed it
   size_t tcp_offset = 0;
+
+  Bytes headers() const { return bytes.first(bytes.size() - segment.payload.size()); }
 };
 
 // Parses the packet at the start of `bytes`. Gives nothing for anything but a whole, unfragmented
