@@ -33,6 +33,11 @@ loop, and gives `systemctl status` its line. With a timeout of 2 s, a stopped re
 The timeout that ships is 60 s. The other replica needs no help to take over, and a lone one that is killed takes the state with it.
 For the same reason an upgrade restarts nothing, and `needrestart` is told not to: it would reach both machines at once.
 
+A fleet's steward answers the socket from another thread, so at first its own loop could hang unnoticed, and its machine would never
+offer or claim a place again. Starving the watchdog whenever it hangs would be worse. The replica dies with its steward, and what
+hangs one steward, such as a shared folder of services, may hang both of a pair's. So a stuck steward starves it only on a spare, a
+joiner, or a backup that is in step.
+
 ## The package
 
 It packs the tested binaries rather than building again with Debian's flags, whose stack protector and fortified calls the

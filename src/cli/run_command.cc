@@ -71,7 +71,7 @@ void run(const config::Config& config, const config::Path& file) {
   config::check_services(file);
   begin_running(config);
   host::StewardLoop steward(config, file);
-  host::Supervisor supervisor(config.machine.admin_socket);
+  host::Supervisor supervisor(config.machine.admin_socket, [&] { return steward.is_stuck(); });
   steward.run();
 }
 

@@ -16,7 +16,6 @@ constexpr Duration kPauseWhenPlaced = 100ms;
 constexpr Duration kPauseInPool = 200ms;
 constexpr Duration kLongestStep = 2 * kPauseInPool;
 
-constexpr int kBeatsPerTimeout = 8;
 constexpr int kTimeoutsOfPatience = 2;
 // A spare that has failed at a place leaves it to any other, for longer each time.
 constexpr Duration kFirstDeference = 1s;
@@ -42,10 +41,12 @@ bool runs(const Sight& sight, const std::string& service) {
 }  // namespace
 
 Steward::Steward(Settings settings, uint64_t incarnation)
-    : settings_(std::move(settings)), incarnation_(incarnation), lots_(incarnation) {}
+    : settings_(std::move(settings)),
+      board_({settings_.machine, settings_.host, incarnation}, settings_.claim_timeout),
+      lots_(incarnation) {}
 
 bool Steward::wants_board(const std::optional<Report>& replica) const {
-  return !is(replica, Role::kMember) || replica->wants_backup || may_have_notices_;
+  return !is(replica, Role::kMember) || replica->wants_backup || board_.may_have_ours();
 }
 
 std::string Steward::board_part(const std::optional<Report>& replica) {
@@ -58,7 +59,8 @@ Plan Steward::step(Time now, const Sight& sight) {
   follow_replica(sight);
   if (sight.board) {
     Duration elapsed = std::min<Duration>(now - std::exchange(read_at_, now), kLongestStep);
-    read_board(*sight.board, elapsed);
+    board_.read(*sight.board, elapsed);
+    find_places(elapsed);
     keep_offer(sight.replica);
     review_claim(sight, elapsed);
     keep_claims(sight);
@@ -67,7 +69,7 @@ Plan Steward::step(Time now, const Sight& sight) {
   }
   if (!wants_board(sight.replica)) {
     read_at_ = now;
-    board_.clear();
+    board_.forget();
     places_.clear();
   }
   plan_.pause = !plan_.changes.empty()     ? kPauseAfterChange
@@ -93,24 +95,15 @@ void Steward::follow_replica(const Sight& sight) {
   }
 }
 
-void Steward::read_board(const Board& board, Duration elapsed) {
-  std::erase_if(board_, [&](const auto& entry) { return !board.contains(entry.first); });
-  may_have_notices_ = false;
-  for (const auto& [key, text] : board) {
-    Seen& seen = board_[key];
-    seen.unchanged_for += elapsed;
-    if (seen.text != text) seen = {text, decode_notice(text)};
-    may_have_notices_ |= is_ours(seen.notice);
-  }
-
+void Steward::find_places(Duration elapsed) {
   std::map<std::string, Place> before = std::exchange(places_, {});
-  for (const auto& [key, seen] : board_) {
+  for (const auto& [key, seen] : board_.by_key()) {
     std::string service = service_of(key);
-    if (key != offer_key(service) || live(key) == nullptr) continue;
+    if (key != offer_key(service) || board_.live(key) == nullptr) continue;
     Place& place = places_[service] = before[service];
     place.open_for += elapsed;
     if (place.epoch != seen.notice->epoch) place = {.epoch = seen.notice->epoch, .lot = lots_()};
-    const Notice* claim = live(claim_key(service));
+    const Notice* claim = board_.live(claim_key(service));
     if (claim != nullptr && claim->epoch >= place.epoch) {
       place.unclaimed_for.reset();
     } else {
@@ -121,8 +114,8 @@ void Steward::read_board(const Board& board, Duration elapsed) {
 
 void Steward::keep_offer(const std::optional<Report>& replica) {
   std::string wanted = replica && replica->wants_backup ? offer_key(replica->service) : "";
-  for (const auto& [key, seen] : board_) {
-    if (is_ours(seen.notice) && key == offer_key(service_of(key)) && key != wanted) remove(key);
+  for (const auto& [key, seen] : board_.by_key()) {
+    if (board_.is_ours(key) && key == offer_key(service_of(key)) && key != wanted) remove(key);
   }
   if (!wanted.empty()) post(wanted, replica->epoch);
 }
@@ -137,8 +130,7 @@ void Steward::review_claim(const Sight& sight, Duration elapsed) {
     return;
   }
   const std::string& service = claim_->service;
-  auto seen = board_.find(claim_key(service));
-  if (seen == board_.end() || !is_ours(seen->second.notice)) {
+  if (!board_.is_ours(claim_key(service))) {
     plan_.news.push_back(fmt::format("Lost the claim to {}.", service));
     claim_.reset();
   } else if (!may_fill(service, sight) || places_[service].epoch != claim_->join_epoch) {
@@ -150,9 +142,9 @@ void Steward::review_claim(const Sight& sight, Duration elapsed) {
 
 // Takes up a claim that the board shows to be ours, renews it, and removes any other of ours.
 void Steward::keep_claims(const Sight& sight) {
-  for (const auto& [key, seen] : board_) {
+  for (const auto& [key, seen] : board_.by_key()) {
     std::string service = service_of(key);
-    if (key != claim_key(service) || !is_ours(seen.notice)) continue;
+    if (key != claim_key(service) || !board_.is_ours(key)) continue;
     if (!claim_ && seen.notice->beat > given_up_at_beat_ && may_fill(service, sight) &&
         places_[service].epoch == seen.notice->epoch) {
       claim_ = {service, seen.notice->epoch};
@@ -180,7 +172,7 @@ void Steward::look_for_place(const Sight& sight) {
 
 bool Steward::may_fill(const std::string& service, const Sight& sight) const {
   if (!places_.contains(service) || !sight.services.contains(service)) return false;
-  if (live(offer_key(service))->host == settings_.host) return false;
+  if (board_.live(offer_key(service))->host == settings_.host) return false;
   if (is_free(sight)) return !founds(sight);
   // A stalled replica keeps a claim until patience runs out, but makes no new one.
   return runs(sight, service) &&
@@ -232,36 +224,13 @@ void Steward::give_up(const std::string& why) {
   }
   if (!claim_) found_after_ = now_ + kFoundAgainAfter;
   claim_.reset();
-  given_up_at_beat_ = beat_;
+  given_up_at_beat_ = board_.last_beat();
 }
 
-const Notice* Steward::live(const std::string& key) const {
-  auto found = board_.find(key);
-  if (found == board_.end()) return nullptr;
-  const Seen& seen = found->second;
-  return seen.notice && seen.unchanged_for <= settings_.claim_timeout ? &*seen.notice : nullptr;
-}
-
-bool Steward::is_ours(const std::optional<Notice>& notice) const {
-  return notice && notice->incarnation == incarnation_;
-}
-
-// Replaces whatever was read at `key`, unless that is this very notice and is still fresh.
 void Steward::post(const std::string& key, uint64_t epoch) {
-  Change change{key};
-  if (auto found = board_.find(key); found != board_.end()) {
-    const Seen& seen = found->second;
-    if (is_ours(seen.notice) && seen.notice->epoch == epoch &&
-        seen.unchanged_for < settings_.claim_timeout / kBeatsPerTimeout) {
-      return;
-    }
-    change.from = seen.text;
-  }
-  change.to = encode_notice({settings_.machine, settings_.host, incarnation_, epoch, ++beat_});
-  plan_.changes.push_back(std::move(change));
-  may_have_notices_ = true;
+  if (auto change = board_.post(key, epoch)) plan_.changes.push_back(std::move(*change));
 }
 
-void Steward::remove(const std::string& key) { plan_.changes.push_back({key, board_[key].text}); }
+void Steward::remove(const std::string& key) { plan_.changes.push_back(board_.remove(key)); }
 
 }  // namespace abreast::fleet

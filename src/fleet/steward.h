@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "fleet/board.h"
+#include "fleet/board_view.h"
 
 namespace abreast::fleet {
 
@@ -78,11 +78,6 @@ class Steward {
 
  private:
   // Ages count only while etcd answers and this process runs.
-  struct Seen {
-    std::string text;
-    std::optional<Notice> notice;
-    Duration unchanged_for{};
-  };
   struct Place {
     uint64_t epoch = 0;
     Duration open_for{};
@@ -92,7 +87,7 @@ class Steward {
   };
 
   void follow_replica(const Sight& sight);
-  void read_board(const Board& board, Duration elapsed);
+  void find_places(Duration elapsed);
   void keep_offer(const std::optional<Report>& replica);
   void review_claim(const Sight& sight, Duration elapsed);
   void keep_claims(const Sight& sight);
@@ -103,22 +98,17 @@ class Steward {
   bool founds(const Sight& sight) const;
   void give_up(const std::string& why);
 
-  const Notice* live(const std::string& key) const;
-  bool is_ours(const std::optional<Notice>& notice) const;
   void post(const std::string& key, uint64_t epoch);
   void remove(const std::string& key);
 
   const Settings settings_;
-  const uint64_t incarnation_;
+  BoardView board_;
   std::mt19937_64 lots_;
-  uint64_t beat_ = 0;
   Time now_{};
   Time read_at_{};
   Plan plan_;
 
-  std::map<std::string, Seen> board_;
   std::map<std::string, Place> places_;  // those with a live offer, by service
-  bool may_have_notices_ = false;
 
   std::optional<Order> claim_;     // the one that it acts on, once the board has shown it
   Duration fruitless_for_{};       // under the present order, with the replica not even joining

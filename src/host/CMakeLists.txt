@@ -6,4 +6,4 @@ abreast_library(host
           settings.cc signs_of_life.cc steward_loop.cc supervisor.cc
   USES admin fleet mirror web OpenSSL::Crypto PkgConfig::SYSTEMD)
 
-abreast_test(host_test SOURCES settings_test.cc USES host planted_never)
+abreast_test(host_test SOURCES settings_test.cc supervisor_test.cc USES host planted_never)

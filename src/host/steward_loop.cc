@@ -18,6 +18,7 @@ using Role = fleet::Report::Role;
 
 constexpr Duration kReplicaAnswersWithin = 300ms;
 constexpr Duration kPauseAfterError = 1s;
+constexpr Duration kStuckAfter = 10s;
 constexpr int kRetriesPerInterval = 4;
 
 Role role_named(const std::string& name) {
@@ -46,6 +47,7 @@ void StewardLoop::run() {
   wait_for_arbiter(config_);
   spdlog::info("In the pool of {}, on the host {}.", config_.fleet.name, config_.machine.host);
   for (const StopSignal stop;;) {
+    stepped_at_ = Clock::now();
     stopping_ = stop.received();
     if (stopping_ && !replica_) return;
     if (stopping_) replica_->ask_to_stop();
@@ -57,6 +59,8 @@ void StewardLoop::run() {
     }
   }
 }
+
+bool StewardLoop::is_stuck() const { return Clock::now() > stepped_at_.load() + kStuckAfter; }
 
 Duration StewardLoop::step() {
   fleet::Sight sight;
@@ -156,9 +160,11 @@ std::string StewardLoop::answer(std::string_view command) {
   try {
     return admin::ask(replica_socket(config_), command, kReplicaAnswersWithin);
   } catch (const Error&) {
-    if (command != "status" && command != "measures")
+    if (command != "status" && command != "measures") {
       throw Error("This machine has no replica that answers.");
+    }
   }
+  if (is_stuck()) throw Error("This machine's steward is stuck, and no replica answers.");
   std::lock_guard lock(mutex_);
   return json_text(status_);
 }

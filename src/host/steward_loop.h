@@ -3,6 +3,7 @@
 // calls here simply block.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <nlohmann/json.hpp>
 
@@ -24,6 +25,8 @@ class StewardLoop {
   // Throws Error only before it has started a replica, which would die with it. SIGTERM is
   // passed on to the replica, and this returns once that has ended.
   void run();
+  // For any thread: no step has begun for much longer than any call in one should take.
+  bool is_stuck() const;
 
  private:
   using Json = nlohmann::ordered_json;
@@ -51,6 +54,7 @@ class StewardLoop {
   std::string note_;  // the last thing that went wrong
   fleet::Presence published_;
   Time publish_at_{};
+  std::atomic<Time> stepped_at_ = Clock::now();
 
   std::mutex mutex_;  // for status_, which the admin and web threads read
   Json status_;

@@ -1,5 +1,5 @@
 abreast_library(lockstep
-  SOURCES comparator.cc connection.cc rewriter.cc stray_resets.cc
+  SOURCES comparator.cc connection.cc connection_release.cc rewriter.cc stray_resets.cc
   USES wire Boost::headers)
 
 abreast_test(lockstep_test
