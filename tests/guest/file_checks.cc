@@ -2,6 +2,7 @@
 // passes too. The folder must hold old.txt ("old"), shelf/book ("book") and a link to the shelf.
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <netinet/in.h>
 #include <poll.h>
 #include <pthread.h>
 #include <sys/mman.h>
@@ -169,6 +170,34 @@ void check_unix_sockets() {
   ABREAST_CHECK(fails(bind(socket(AF_UNIX, SOCK_STREAM, 0), address, sizeof name), EADDRINUSE));
 }
 
+template <typename Value = int>
+Value option_of(int fd, int name) {
+  Value value{};
+  socklen_t length = sizeof value;
+  ABREAST_CHECK(getsockopt(fd, SOL_SOCKET, name, &value, &length) == 0 && length == sizeof value);
+  return value;
+}
+
+void check_any_socket(sa_family_t family, socklen_t address_bytes) {
+  int fd = socket(family, SOCK_STREAM, 0);
+  sockaddr_storage storage{.ss_family = family};  // any port, or an abstract name
+  auto* address = reinterpret_cast<sockaddr*>(&storage);
+  if (family == AF_UNIX) std::snprintf(&address->sa_data[1], 8, "%d", getpid());
+  ABREAST_CHECK(option_of(fd, SO_DOMAIN) == family && option_of(fd, SO_TYPE) == SOCK_STREAM);
+  ABREAST_CHECK(option_of(fd, SO_ACCEPTCONN) == 0 && option_of(fd, SO_ERROR) == 0);
+  ABREAST_CHECK(fails(accept(fd, nullptr, nullptr), EINVAL));
+  ABREAST_CHECK(bind(fd, address, address_bytes) == 0 && listen(fd, 1) == 0);
+  ABREAST_CHECK(option_of(fd, SO_ACCEPTCONN) == 1);
+  socklen_t length = sizeof(sa_family_t);
+  ABREAST_CHECK(getsockname(fd, address, &length) == 0 && length == address_bytes);
+  ABREAST_CHECK(fails(getpeername(fd, address, &length), ENOTCONN));
+  timeval brief = {0, 20'000};
+  ABREAST_CHECK(setsockopt(fd, SOL_SOCKET, SO_RCVTIMEO, &brief, sizeof brief) == 0);
+  ABREAST_CHECK(option_of<timeval>(fd, SO_RCVTIMEO).tv_usec == brief.tv_usec);
+  ABREAST_CHECK(fails(accept(fd, nullptr, nullptr), EAGAIN));
+  ABREAST_CHECK(fails(listen(memfd_create("file", 0), 1), ENOTSOCK));
+}
+
 void check_loading_code() {
   for (int round = 0; round < 3; ++round) {
     void* library = dlopen("libz.so.1", RTLD_NOW);
@@ -198,6 +227,8 @@ int main() {
   ABREAST_CHECK(pthread_create(&thread, &small, check_all, nullptr) == 0);
   pthread_join(thread, nullptr);
   check_unix_sockets();
+  check_any_socket(AF_INET, sizeof(sockaddr_in));
+  check_any_socket(AF_UNIX, sizeof(sockaddr));
   check_loading_code();
   std::puts("all is well");
 }

@@ -14,6 +14,7 @@
 #include "guest/files/timer_file.h"
 #include "guest/files/transfer.h"
 #include "guest/filesystem/stored_file.h"
+#include "guest/filesystem/unix_sockets.h"
 #include "guest/signals/alarms.h"
 #include "guest/signals/delivery.h"
 #include "guest/signals/signals.h"
@@ -23,7 +24,9 @@
 namespace abreast::guest {
 namespace {
 
-using namespace tcp;
+long sys_socket(int family, int type, int protocol) {
+  return family == AF_UNIX ? open_unix_socket(type) : tcp::open_socket(family, type, protocol);
+}
 
 const char* name_of(long number) {
   switch (number) {
@@ -148,6 +151,7 @@ long dispatch(const Frame& frame) {
     ABREAST_SERVE(set_robust_list);
 
     ABREAST_SERVE(socket);
+    ABREAST_SERVE(socketpair);
     ABREAST_SERVE(bind);
     ABREAST_SERVE(listen);
     ABREAST_SERVE(connect);

@@ -5,29 +5,9 @@
 #include "guest/filesystem/changes.h"
 #include "guest/filesystem/paths.h"
 #include "guest/filesystem/stored_file.h"
-#include "guest/filesystem/unix_sockets.h"
 
 namespace abreast::guest {
 namespace {
-
-std::optional<long> serve_unix_socket_call(long number, const long* arguments) {
-  using namespace local;
-  if (!is_socket(arguments[0])) return std::nullopt;
-  switch (number) {
-    ABREAST_SERVE(bind);
-    ABREAST_SERVE(listen);
-    ABREAST_SERVE(connect);
-    ABREAST_SERVE(accept);
-    ABREAST_SERVE(accept4);
-    ABREAST_SERVE(shutdown);
-    ABREAST_SERVE(getsockname);
-    ABREAST_SERVE(getpeername);
-    ABREAST_SERVE(setsockopt);
-    ABREAST_SERVE(getsockopt);
-    default:
-      return std::nullopt;
-  }
-}
 
 // The calls from before there were descriptors for folders.
 std::optional<long> serve_older_call(long number, const long* arguments) {
@@ -71,7 +51,9 @@ std::optional<long> serve_older_call(long number, const long* arguments) {
   }
 }
 
-std::optional<long> serve_file_call(long number, const long* arguments) {
+}  // namespace
+
+std::optional<long> serve_filesystem_call(long number, const long* arguments) {
   switch (number) {
     ABREAST_SERVE(openat);
     ABREAST_SERVE(creat);
@@ -132,22 +114,9 @@ std::optional<long> serve_file_call(long number, const long* arguments) {
     case SYS_sync:
       return 0;
 
-    case SYS_socketpair:
-      return call(local::sys_socketpair, arguments);
-    case SYS_socket:
-      if (static_cast<int>(arguments[0]) != AF_UNIX) return std::nullopt;
-      return call(local::sys_socket, arguments);
-
     default:
       return serve_older_call(number, arguments);
   }
-}
-
-}  // namespace
-
-std::optional<long> serve_filesystem_call(long number, const long* arguments) {
-  if (auto result = serve_unix_socket_call(number, arguments)) return result;
-  return serve_file_call(number, arguments);
 }
 
 }  // namespace abreast::guest

@@ -4,7 +4,7 @@
 
 namespace abreast::guest {
 
-// Serves the system call if it is one for files, folders or Unix sockets.
+// Serves the system call if it is one for files or folders.
 std::optional<long> serve_filesystem_call(long number, const long* arguments);
 
 }  // namespace abreast::guest

@@ -7,10 +7,9 @@
 #include "guest/core/kernel.h"
 #include "guest/files/descriptors.h"
 #include "guest/files/epoll.h"
+#include "guest/files/socket.h"
 #include "guest/files/transfer.h"
-#include "guest/filesystem/unix_sockets.h"
 #include "guest/signals/delivery.h"
-#include "guest/tcp/socket.h"
 
 extern "C" [[noreturn]] void __chk_fail();
 
@@ -50,7 +49,6 @@ long serve_within(size_t count, size_t capacity, Call call) {
   ABREAST_DEFINE(name, parameters, serve([&] { return result; }))
 #define ABREAST_INTERPOSE_WAIT(name, parameters, result) \
   ABREAST_DEFINE(name, parameters, serve_or_cancel([&] { return result; }))
-#define ABREAST_OF_SOCKET(function) (local::is_socket(fd) ? local::function : tcp::function)
 
 // clang-format off
 ABREAST_INTERPOSE_WAIT(read, (int fd, void* buffer, size_t count), sys_read(fd, buffer, count))
@@ -76,12 +74,12 @@ ABREAST_INTERPOSE_WAIT(send, (int fd, const void* buffer, size_t count, int flag
 ABREAST_INTERPOSE_WAIT(sendmsg, (int fd, const msghdr* message, int flags),
                        sys_sendmsg(fd, message, flags))
 
-ABREAST_INTERPOSE_WAIT(accept, (int fd, sockaddr* address, socklen_t* length),
-                       ABREAST_OF_SOCKET(sys_accept)(fd, address, length))
-ABREAST_INTERPOSE_WAIT(accept4, (int fd, sockaddr* address, socklen_t* length, int flags),
-                       ABREAST_OF_SOCKET(sys_accept4)(fd, address, length, flags))
-ABREAST_INTERPOSE(setsockopt, (int fd, int level, int name, const void* value, socklen_t length),
-                  ABREAST_OF_SOCKET(sys_setsockopt)(fd, level, name, value, length))
+ABREAST_INTERPOSE_WAIT(accept, (int fd, uint8_t* address, socklen_t* length),
+                       sys_accept(fd, address, length))
+ABREAST_INTERPOSE_WAIT(accept4, (int fd, uint8_t* address, socklen_t* length, int flags),
+                       sys_accept4(fd, address, length, flags))
+ABREAST_INTERPOSE(setsockopt, (int fd, int level, int name, const uint8_t* value, socklen_t length),
+                  sys_setsockopt(fd, level, name, value, length))
 ABREAST_INTERPOSE(close, (int fd), sys_close(fd))
 
 ABREAST_INTERPOSE(epoll_ctl, (int epoll_fd, int operation, int fd, const epoll_event* event),

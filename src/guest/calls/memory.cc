@@ -5,9 +5,9 @@
 #include <boost/icl/interval_set.hpp>
 
 #include "guest/core/immortal.h"
-#include "guest/core/kernel.h"
 #include "guest/core/machine.h"
 #include "guest/core/protection.h"
+#include "guest/core/refusals.h"
 #include "guest/core/window.h"
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/image_file.h"

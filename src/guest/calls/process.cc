@@ -7,8 +7,8 @@
 #include <utility>
 
 #include "guest/core/clock.h"
-#include "guest/core/kernel.h"
 #include "guest/core/machine.h"
+#include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
 #include "guest/threads/turns.h"
 

@@ -28,8 +28,4 @@ long or_die(long result, const char* action);
 [[noreturn]] void die(const char* sentence);
 void warn(const char* sentence);
 
-// Tells the operator, once for each pair of texts, that `call` was refused. Returns -error.
-// See refusals.h.
-long refuse(const char* call, const char* reason, int error);
-
 }  // namespace abreast::guest

@@ -6,6 +6,7 @@
 
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
+#include "guest/core/refusals.h"
 #include "guest/core/window.h"
 
 namespace abreast::guest {

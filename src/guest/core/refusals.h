@@ -1,10 +1,15 @@
 // What the runtime tells the operator about the server: once on standard error, and in the status.
-// The list is in the image, so it outlives a failover. refuse(), in kernel.h, adds to it too.
+// The list is in the image, so it outlives a failover.
 //
 // None of it may hold anything that a client has sent.
 #pragma once
 
+#include <cerrno>
+
 namespace abreast::guest {
+
+// Tells the operator, once for each pair of texts, that `call` was refused. Returns -error.
+long refuse(const char* call, const char* reason, int error);
 
 // From the server's first accepted connection on. Until then it holds nothing that could be lost.
 void begin_serving();

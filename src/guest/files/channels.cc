@@ -46,6 +46,17 @@ class EventFile final : public File {
   bool semaphore_;
 };
 
+struct Pipe final : File {
+  explicit Pipe(int access) : File(Kind::kPipe, access) {}
+
+  long read(Buffers& buffers, int flags) override { return end.read(buffers, flags); }
+  long write(Buffers& buffers) override { return end.write(buffers); }
+  uint32_t readiness() override { return end.readiness(); }
+  size_t unread_bytes() const override { return end.unread_bytes(); }
+
+  PipeEnd end{*this};
+};
+
 }  // namespace
 
 long sys_eventfd(unsigned count) { return sys_eventfd2(count, 0); }
@@ -57,8 +68,10 @@ long sys_eventfd2(unsigned count, int flags) {
 long sys_pipe(int* fds) { return sys_pipe2(fds, 0); }
 
 long sys_pipe2(int* fds, int flags) {
-  return install_ends(new PipeEnd(File::Kind::kPipe, O_RDONLY),
-                      new PipeEnd(File::Kind::kPipe, O_WRONLY), flags, fds);
+  auto* reading = new Pipe(O_RDONLY);
+  auto* writing = new Pipe(O_WRONLY);
+  reading->end.join(writing->end);
+  return install_pair(reading, writing, flags, fds);
 }
 
 }  // namespace abreast::guest

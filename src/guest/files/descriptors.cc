@@ -9,7 +9,7 @@
 #include <bitset>
 #include <span>
 
-#include "guest/core/kernel.h"
+#include "guest/core/refusals.h"
 #include "guest/files/epoll.h"
 #include "guest/files/pipe_end.h"
 
@@ -71,6 +71,18 @@ long install(File* file, int flags, int lowest) {
   if (fd < kMaxDescriptors) return install_at(fd, file, flags);
   if (file->descriptor_count == 0) file->release();
   return -EMFILE;
+}
+
+long install_pair(File* first, File* second, int flags, int* fds) {
+  long first_fd = install(first, flags);
+  long second_fd = install(second, flags);
+  if (second_fd < 0) {
+    sys_close(first_fd);
+    return second_fd;
+  }
+  fds[0] = first_fd;
+  fds[1] = second_fd;
+  return 0;
 }
 
 void replace_file(int fd, File& successor) {

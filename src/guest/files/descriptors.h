@@ -1,8 +1,6 @@
 // The server's table of descriptors, and the calls that work on any of them.
 #pragma once
 
-#include <sys/socket.h>
-
 #include "guest/files/file.h"
 
 namespace abreast::guest {
@@ -26,6 +24,8 @@ int descriptor_ceiling();
 // Gives `file` the lowest free descriptor from `lowest` up, applying O_NONBLOCK and O_CLOEXEC from
 // `flags`. If there is none, a file that has no other descriptor is released.
 long install(File* file, int flags, int lowest = 0);
+// The same for both, or for neither.
+long install_pair(File* first, File* second, int flags, int* fds);
 
 // Puts a new file in the place of that of `fd`, under all its descriptors and in all its epolls,
 // and lets go of the old one.

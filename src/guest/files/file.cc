@@ -60,8 +60,10 @@ size_t Buffers::drain_to(ByteQueue& destination, size_t most) {
 
 long File::describe(struct stat& status) {
   status = {};
-  bool socket = kind == Kind::kListener || kind == Kind::kConnection || kind == Kind::kUnixSocket;
-  status.st_mode = (socket ? S_IFSOCK : kind == Kind::kPipe ? S_IFIFO : S_IFCHR) | 0600;
+  status.st_mode = (kind == Kind::kSocket ? S_IFSOCK
+                    : kind == Kind::kPipe ? S_IFIFO
+                                          : S_IFCHR) |
+                   0600;
   status.st_nlink = 1;
   status.st_blksize = kPageBytes;
   return 0;

@@ -53,17 +53,7 @@ struct Watch : heap::Allocated {
 // No method blocks. They give -EAGAIN, and the caller waits if the file's flags say so.
 class File : public heap::Allocated {
  public:
-  enum class Kind : uint8_t {
-    kOther,
-    kEpoll,
-    kTimer,
-    kSignal,
-    kStored,
-    kPipe,
-    kUnixSocket,
-    kListener,
-    kConnection
-  };
+  enum class Kind : uint8_t { kOther, kEpoll, kTimer, kSignal, kStored, kPipe, kSocket };
 
   explicit File(Kind file_kind = Kind::kOther, int flags = O_RDWR)
       : kind(file_kind), status_flags(flags) {}

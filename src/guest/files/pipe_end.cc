@@ -1,6 +1,8 @@
 #include "guest/files/pipe_end.h"
 
-#include "guest/files/descriptors.h"
+#include <sys/socket.h>
+
+#include <climits>
 
 namespace abreast::guest {
 
@@ -8,7 +10,7 @@ PipeEnd::~PipeEnd() {
   unread_.clear();
   if (peer_ == nullptr) return;
   peer_->peer_ = nullptr;
-  peer_->notify(EPOLLHUP);
+  peer_->owner_.notify(EPOLLHUP);
 }
 
 void PipeEnd::join(PipeEnd& peer) {
@@ -18,47 +20,34 @@ void PipeEnd::join(PipeEnd& peer) {
 
 void PipeEnd::stop_writing() {
   finished_ = true;
-  if (peer_ != nullptr) peer_->notify(EPOLLIN | EPOLLRDHUP);
+  if (peer_ != nullptr) peer_->owner_.notify(EPOLLIN | EPOLLRDHUP);
 }
 
 long PipeEnd::read(Buffers& buffers, int flags) {
   if (unread_.empty()) return peer_has_finished() ? 0 : -EAGAIN;
   size_t count = buffers.fill_from(unread_);
   if ((flags & MSG_PEEK) == 0) unread_.drop(count);
-  if (peer_ != nullptr) peer_->notify(EPOLLOUT);
+  if (peer_ != nullptr) peer_->owner_.notify(EPOLLOUT);
   return count;
 }
 
 long PipeEnd::write(Buffers& buffers) {
   if (peer_ == nullptr || finished_) return -EPIPE;
-  if (room() < std::min(buffers.remaining(), kAtomicBytes)) return -EAGAIN;
+  if (room() < std::min<size_t>(buffers.remaining(), PIPE_BUF)) return -EAGAIN;
   size_t count = buffers.drain_to(peer_->unread_, room());
-  peer_->notify(EPOLLIN);
+  peer_->owner_.notify(EPOLLIN);
   return count;
 }
 
 uint32_t PipeEnd::readiness() {
-  int access = status_flags & O_ACCMODE;
+  int access = owner_.status_flags & O_ACCMODE;
   uint32_t events = unread_.empty() ? 0 : uint32_t{EPOLLIN};
   if (peer_ != nullptr) {
     if (peer_->finished_) events |= EPOLLIN | EPOLLRDHUP | (finished_ ? uint32_t{EPOLLHUP} : 0);
-    return events | (access != O_RDONLY && room() >= kAtomicBytes ? uint32_t{EPOLLOUT} : 0);
+    return events | (access != O_RDONLY && room() >= PIPE_BUF ? uint32_t{EPOLLOUT} : 0);
   }
   if (access == O_RDWR) return EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLHUP;
   return access == O_RDONLY ? events | EPOLLHUP : EPOLLOUT | EPOLLERR;
-}
-
-long install_ends(PipeEnd* first, PipeEnd* second, int flags, int* fds) {
-  first->join(*second);
-  long first_fd = install(first, flags);
-  long second_fd = install(second, flags);
-  if (second_fd < 0) {
-    sys_close(first_fd);
-    return second_fd;
-  }
-  fds[0] = first_fd;
-  fds[1] = second_fd;
-  return 0;
 }
 
 }  // namespace abreast::guest

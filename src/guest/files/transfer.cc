@@ -4,7 +4,7 @@
 
 #include <climits>
 
-#include "guest/core/kernel.h"
+#include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
 #include "guest/signals/signals.h"
 

@@ -6,6 +6,7 @@
 
 #include "guest/core/clock.h"
 #include "guest/core/kernel.h"
+#include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/folder.h"
 #include "guest/filesystem/image_file.h"

@@ -4,8 +4,8 @@
 #include <bit>
 #include <utility>
 
-#include "guest/core/kernel.h"
 #include "guest/core/machine.h"
+#include "guest/core/refusals.h"
 #include "guest/core/window.h"
 
 namespace abreast::guest {

@@ -6,6 +6,7 @@
 #include "guest/core/clock.h"
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
+#include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/devices.h"
 

@@ -5,6 +5,7 @@
 #include "guest/core/clock.h"
 #include "guest/core/immortal.h"
 #include "guest/core/kernel.h"
+#include "guest/core/refusals.h"
 #include "guest/core/window.h"
 
 namespace abreast::guest {

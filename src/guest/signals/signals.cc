@@ -1,6 +1,7 @@
 #include "guest/signals/signals.h"
 
 #include "guest/core/kernel.h"
+#include "guest/core/refusals.h"
 #include "guest/threads/interest.h"
 
 namespace abreast::guest {

@@ -2,14 +2,15 @@
 
 #include <utility>
 
-#include "guest/core/kernel.h"
-#include "guest/files/transfer.h"
+#include "guest/files/waiting.h"
 #include "guest/tcp/sender.h"
 #include "guest/tcp/table.h"
 #include "guest/tcp/timers.h"
 
 namespace abreast::guest::tcp {
 namespace {
+
+static_assert(TCP_WND <= UINT16_MAX, "tcp_recved() is told of a whole read at once");
 
 size_t total_buffered = 0;
 
@@ -95,12 +96,26 @@ long Connection::shutdown(int how) {
   return 0;
 }
 
+SocketAddress Connection::own_address() const {
+  return make_address({control().service_address}, tuple.service_port);
+}
+
+SocketAddress Connection::peer_address() const {
+  return make_address(tuple.client, tuple.client_port);
+}
+
+long Connection::set_option(int level, int name, Bytes value) {
+  long result = TcpSocket::set_option(level, name, value);
+  if (has_pcb) schedule_lifetime_check(*this);  // keepalive may now be due sooner
+  return result;
+}
+
 // As in Linux, even if the socket doesn't block. Once the time is up, TCP carries on by itself.
 void Connection::linger() {
   if (!has_pcb || dialling() || !unread.empty() || options.reset_on_close) return;
   finish_writing();
   status_flags &= ~O_NONBLOCK;
-  options.send_timeout_ms = options.linger_s * 1000U;
+  send_timeout_ms = options.linger_s * 1000U;
   descriptor_count = 1;  // or the wait would take it for closed, and release it again
   retry_while_blocked(*this, true, 0, [&]() -> long {
     noted(*this).awaits_room = true;

@@ -27,18 +27,20 @@ struct WheelTicks {
   int64_t lifetime = 0;
 };
 
-class Connection final : public Socket {
+class Connection final : public TcpSocket {
  public:
-  static constexpr Kind kKind = Kind::kConnection;
-
-  Connection() : Socket(kKind) {}
-
   long read(Buffers& buffers, int flags) override;
   long write(Buffers& buffers) override;
   uint32_t readiness() override;
   size_t unread_bytes() const override { return unread.size(); }
   void release() override;
-  long shutdown(int how);
+
+  long connect(int fd, const SocketAddress& peer) override;  // in connect.cc
+  bool connected() const override { return has_pcb && answered; }
+  long shutdown(int how) override;
+  SocketAddress own_address() const override;
+  SocketAddress peer_address() const override;
+  long set_option(int level, int name, Bytes value) override;
 
   wire::Incarnation incarnation() const { return entropy.name; }
   // Written by the server and not yet acknowledged, counting the SYN and the FIN.
@@ -102,6 +104,7 @@ class Connection final : public Socket {
   ListLink flush_link;
 
  private:
+  int segment_bytes() const override { return pcb.mss; }
   size_t send_room() const;
   bool writable() const;
   void finish_writing();

@@ -1,8 +1,8 @@
 #include "guest/tcp/dial.h"
 
 #include "base/check.h"
-#include "guest/core/kernel.h"
 #include "guest/core/machine.h"
+#include "guest/core/refusals.h"
 #include "guest/tcp/listener.h"
 #include "guest/tcp/output.h"
 #include "guest/tcp/sender.h"

@@ -1,10 +1,14 @@
 #include "guest/tcp/listener.h"
 
 #include "guest/core/immortal.h"
+#include "guest/core/refusals.h"
+#include "guest/files/descriptors.h"
 #include "guest/tcp/stack.h"
 
 namespace abreast::guest::tcp {
 namespace {
+
+constexpr uint32_t kLoopbackNetwork = 127;
 
 uint32_t ports_chosen = 0;
 Immortal<List<Listener, &Listener::bound_link>> reachable_listeners;
@@ -14,6 +18,16 @@ Listener* bound_to(uint16_t port) {
 }
 
 }  // namespace
+
+long open_socket(int family, int type, int protocol) {
+  bool internet = family == AF_INET || family == AF_INET6;
+  if (!internet || (type & ~(SOCK_NONBLOCK | SOCK_CLOEXEC)) != SOCK_STREAM ||
+      (protocol != 0 && protocol != IPPROTO_TCP)) {
+    return refuse("socket", "a guest has only TCP, since a kernel socket escapes the checkpoint",
+                  internet ? EPROTONOSUPPORT : EAFNOSUPPORT);
+  }
+  return install(new Listener(family), type);
+}
 
 bool is_listening() {
   return reachable_listeners->find([](const Listener& each) { return each.listening(); }) !=
@@ -27,7 +41,7 @@ Listener* Listener::find(uint16_t port) {
 
 bool Listener::is_bound(uint16_t port) { return bound_to(port) != nullptr; }
 
-Listener::Listener(int family) : Socket(kKind) { options.family = family; }
+Listener::Listener(int family) { options.family = family; }
 
 Listener::~Listener() {
   while (Connection* connection = dequeue()) {
@@ -36,7 +50,31 @@ Listener::~Listener() {
   }
 }
 
-long Listener::bind(wire::Ipv4Address address, uint16_t port, bool reachable) {
+long Listener::bind(const SocketAddress& address) {
+  if (options.family == AF_INET) {
+    if (address.length < sizeof address.ipv4) return -EINVAL;
+    return bind_ipv4({ntohl(address.ipv4.sin_addr.s_addr)}, ntohs(address.ipv4.sin_port));
+  }
+  if (address.length < sizeof address.ipv6) return -EINVAL;
+  const in6_addr& host = address.ipv6.sin6_addr;
+  uint16_t port = ntohs(address.ipv6.sin6_port);
+  if (IN6_IS_ADDR_V4MAPPED(&host)) return bind_ipv4({ntohl(host.s6_addr32[3])}, port);
+  // Clients come only by IPv4.
+  return take_port({}, port, IN6_IS_ADDR_UNSPECIFIED(&host) && !options.ipv6_only);
+}
+
+long Listener::bind_ipv4(wire::Ipv4Address address, uint16_t port) {
+  if (address.value == INADDR_ANY || address.value == control().service_address) {
+    return take_port(address, port, true);
+  }
+  if (address.value >> 24 != kLoopbackNetwork) {
+    return refuse("bind", "a guest has only the service's address", EADDRNOTAVAIL);
+  }
+  remark_at_start("The server listens on a loopback address, where no client can reach it.");
+  return take_port(address, port, false);
+}
+
+long Listener::take_port(wire::Ipv4Address address, uint16_t port, bool reachable) {
   if (port_ != 0) return -EINVAL;
   chose_port_ = port == 0;
   for (uint32_t tries = 0; chose_port_ && tries < kChosenPorts; ++tries) {
@@ -50,14 +88,21 @@ long Listener::bind(wire::Ipv4Address address, uint16_t port, bool reachable) {
   return 0;
 }
 
-void Listener::listen() {
-  if (port_ == 0) bind({}, 0, !options.ipv6_only);
+long Listener::listen() {
+  if (port_ == 0) take_port({}, 0, !options.ipv6_only);
   listening_ = true;
+  if (bound_link.is_linked()) control().listening_port = port_;
+  return 0;
+}
+
+Socket* Listener::accept() {
+  if (!queue_.empty()) begin_serving();
+  return dequeue();
 }
 
 void Listener::enqueue(Connection& connection) {
   connection.held = true;
-  connection.options = options;
+  connection.inherit_options(*this);
   queue_.push_back(connection);
   ++queued_;
   notify(EPOLLIN);

@@ -9,9 +9,8 @@ inline constexpr uint16_t kFirstChosenPort = 32768;
 inline constexpr uint32_t kChosenPorts = 32768;
 
 // What socket() makes. connect() puts a Connection in its place.
-class Listener final : public Socket {
+class Listener final : public TcpSocket {
  public:
-  static constexpr Kind kKind = Kind::kListener;
   // Takes the place of the server's backlog. One batch may complete thousands of handshakes before
   // the server can accept any.
   static constexpr size_t kMaxQueued = 65536;
@@ -27,22 +26,25 @@ class Listener final : public Socket {
   long write(Buffers&) override { return -ENOTCONN; }
   uint32_t readiness() override { return queue_.empty() ? 0 : uint32_t{EPOLLIN}; }
 
-  // Port 0 picks one. Clients reach the listener only if it is `reachable`.
-  long bind(wire::Ipv4Address address, uint16_t port, bool reachable);
-  void listen();
+  long bind(const SocketAddress& address) override;
+  long listen() override;
+  bool listening() const override { return listening_; }
+  Socket* accept() override;
+  long connect(int fd, const SocketAddress& peer) override;  // in connect.cc
+  SocketAddress own_address() const override { return make_address(address_, port_); }
 
-  wire::Ipv4Address address() const { return address_; }
   uint16_t port() const { return port_; }
-  bool chose_port() const { return chose_port_; }
-  bool listening() const { return listening_; }
   bool full() const { return queued_ >= kMaxQueued; }
-
   void enqueue(Connection& connection);
-  Connection* dequeue();
 
   ListLink bound_link;
 
  private:
+  long bind_ipv4(wire::Ipv4Address address, uint16_t port);
+  // Port 0 picks one. Clients reach the listener only if it is `reachable`.
+  long take_port(wire::Ipv4Address address, uint16_t port, bool reachable);
+  Connection* dequeue();
+
   wire::Ipv4Address address_;
   uint16_t port_ = 0;
   bool chose_port_ = false;

@@ -1,147 +1,149 @@
 #include "guest/tcp/socket.h"
 
-#include <netinet/in.h>
+#include <utility>
 
-#include "guest/core/kernel.h"
-#include "guest/core/machine.h"
 #include "guest/core/refusals.h"
-#include "guest/files/descriptors.h"
-#include "guest/files/transfer.h"
-#include "guest/tcp/listener.h"
+#include "guest/tcp/lwip.h"
 
 namespace abreast::guest::tcp {
 namespace {
 
-constexpr uint32_t kLoopbackNetwork = 127;
+// <netinet/tcp.h> can't be included beside lwIP, which has other meanings for some of its names.
+enum TcpOption {
+  kNoDelay = 1,
+  kMaxSegment = 2,
+  kCork = 3,
+  kKeepIdle = 4,
+  kKeepInterval = 5,
+  kKeepCount = 6,
+  kSynCount = 7,
+  kDeferAccept = 9,
+  kQuickAck = 12,
+  kCongestion = 13,
+  kUserTimeout = 18,
+  kFastOpen = 23,
+  kNotSentLowWater = 25,
+};
+constexpr int kMaxKeepaliveSeconds = 32767;
+constexpr int kMaxKeepaliveCount = 127;
 
-template <typename Address>
-void copy_address(const Address& address, sockaddr* destination, socklen_t* length) {
-  std::memcpy(destination, &address, std::min<size_t>(*length, sizeof address));
-  *length = sizeof address;
+constexpr int option(int level, int name) { return level << 16 | name; }
+
+// Tuning that a server may ask for without effect. Whether each is on is remembered.
+constexpr std::array kIdleOptions = {
+    option(SOL_SOCKET, SO_REUSEADDR),  option(SOL_SOCKET, SO_REUSEPORT),
+    option(SOL_SOCKET, SO_SNDBUF),     option(SOL_SOCKET, SO_RCVBUF),
+    option(SOL_SOCKET, SO_PRIORITY),   option(SOL_SOCKET, SO_BUSY_POLL),
+    option(SOL_SOCKET, SO_OOBINLINE),  option(IPPROTO_IP, IP_TOS),
+    option(IPPROTO_IP, IP_TTL),        option(IPPROTO_IP, IP_FREEBIND),
+    option(IPPROTO_IPV6, IPV6_TCLASS), option(IPPROTO_TCP, kNoDelay),
+    option(IPPROTO_TCP, kMaxSegment),  option(IPPROTO_TCP, kCork),
+    option(IPPROTO_TCP, kDeferAccept), option(IPPROTO_TCP, kQuickAck),
+    option(IPPROTO_TCP, kCongestion),  option(IPPROTO_TCP, kUserTimeout),
+    option(IPPROTO_TCP, kFastOpen),    option(IPPROTO_TCP, kNotSentLowWater),
+    option(IPPROTO_TCP, kSynCount),    option(IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT)};
+
+// 0 if it is not one of them.
+uint32_t idle_switch(int key) {
+  const auto* found = std::ranges::find(kIdleOptions, key);
+  return found == kIdleOptions.end() ? 0 : 1U << (found - kIdleOptions.begin());
 }
 
-long bind_ipv4(Listener& listener, wire::Ipv4Address address, uint16_t port) {
-  if (address.value == INADDR_ANY || address.value == control().service_address) {
-    return listener.bind(address, port, true);
-  }
-  if (address.value >> 24 != kLoopbackNetwork) {
-    return refuse("bind", "a guest has only the service's address", EADDRNOTAVAIL);
-  }
-  remark_at_start("The server listens on a loopback address, where no client can reach it.");
-  return listener.bind(address, port, false);
+long set_in_range(uint16_t& setting, int value, int most) {
+  if (value < 1 || value > most) return -EINVAL;
+  setting = value;
+  return 0;
 }
 
-long bind_ipv6(Listener& listener, const sockaddr_in6& address) {
-  uint16_t port = ntohs(address.sin6_port);
-  if (IN6_IS_ADDR_V4MAPPED(&address.sin6_addr)) {
-    return bind_ipv4(listener, {ntohl(address.sin6_addr.s6_addr32[3])}, port);
-  }
-  // Clients come only by IPv4.
-  bool reachable = IN6_IS_ADDR_UNSPECIFIED(&address.sin6_addr) && !listener.options.ipv6_only;
-  return listener.bind({}, port, reachable);
-}
-
-long not_a_listener(int fd) {
-  return find_socket(fd) != nullptr ? -EINVAL : wrong_file(fd, ENOTSOCK);
-}
-
-long not_a_connection(int fd) {
-  return find_socket(fd) != nullptr ? -ENOTCONN : wrong_file(fd, ENOTSOCK);
+long set_linger(SocketOptions& options, Bytes value) {
+  auto setting = Reader(value).take<linger>();
+  if (!setting) return -EINVAL;
+  options.linger_s = setting->l_onoff == 0 ? 0 : std::min<unsigned>(setting->l_linger, UINT16_MAX);
+  options.reset_on_close = setting->l_onoff != 0 && options.linger_s == 0;
+  return 0;
 }
 
 }  // namespace
 
-void Socket::report_address(wire::Ipv4Address address, uint16_t port, sockaddr* destination,
-                            socklen_t* length) const {
-  if (destination == nullptr || length == nullptr) return;
+long TcpSocket::set_option(int level, int name, Bytes value) {
+  if (value.size() < sizeof(int)) return -EINVAL;
+  int number = Reader(value).take<int>().value_or(0);
+  int key = option(level, name);
+  switch (key) {
+    case option(SOL_SOCKET, SO_KEEPALIVE):
+      options.keepalive = number != 0;
+      return 0;
+    case option(IPPROTO_IPV6, IPV6_V6ONLY):
+      options.ipv6_only = number != 0;
+      return 0;
+    case option(SOL_SOCKET, SO_LINGER):
+      return set_linger(options, value);
+    case option(IPPROTO_TCP, kKeepIdle):
+      return set_in_range(options.keepalive_idle_s, number, kMaxKeepaliveSeconds);
+    case option(IPPROTO_TCP, kKeepInterval):
+      return set_in_range(options.keepalive_interval_s, number, kMaxKeepaliveSeconds);
+    case option(IPPROTO_TCP, kKeepCount):
+      return set_in_range(options.keepalive_count, number, kMaxKeepaliveCount);
+    default:
+      uint32_t bit = idle_switch(key);
+      if (bit == 0) return refuse("setsockopt", "the option is not supported", ENOPROTOOPT);
+      options.idle_switches = (options.idle_switches & ~bit) | (number != 0 ? bit : 0);
+      return 0;
+  }
+}
+
+long TcpSocket::get_option(int level, int name, OptionRoom room) {
+  int key = option(level, name);
+  switch (key) {
+    case option(SOL_SOCKET, SO_ERROR):
+      return room.give<int>(std::exchange(error, 0));
+    case option(SOL_SOCKET, SO_PROTOCOL):
+      return room.give<int>(IPPROTO_TCP);
+    case option(SOL_SOCKET, SO_SNDBUF):
+      return room.give<int>(kSendBufferBytes);
+    case option(SOL_SOCKET, SO_RCVBUF):
+      return room.give<int>(TCP_WND);
+    case option(SOL_SOCKET, SO_KEEPALIVE):
+      return room.give<int>(options.keepalive);
+    case option(SOL_SOCKET, SO_LINGER):
+      return room.give(linger{options.reset_on_close || options.linger_s != 0, options.linger_s});
+    case option(IPPROTO_IPV6, IPV6_V6ONLY):
+      return room.give<int>(options.ipv6_only);
+    case option(IPPROTO_TCP, kMaxSegment):
+      return room.give(segment_bytes());
+    case option(IPPROTO_TCP, kKeepIdle):
+      return room.give<int>(options.keepalive_idle_s);
+    case option(IPPROTO_TCP, kKeepInterval):
+      return room.give<int>(options.keepalive_interval_s);
+    case option(IPPROTO_TCP, kKeepCount):
+      return room.give<int>(options.keepalive_count);
+    default:
+      if (idle_switch(key) == 0) return Socket::get_option(level, name, room);
+      return room.give<int>((options.idle_switches & idle_switch(key)) != 0);
+  }
+}
+
+void TcpSocket::inherit_options(const TcpSocket& other) {
+  options = other.options;
+  receive_timeout_ms = other.receive_timeout_ms;
+  send_timeout_ms = other.send_timeout_ms;
+}
+
+int TcpSocket::segment_bytes() const { return TCP_MSS; }
+
+SocketAddress TcpSocket::make_address(wire::Ipv4Address address, uint16_t port) const {
+  SocketAddress made;
   if (options.family == AF_INET) {
-    sockaddr_in plain{
+    made.ipv4 = {
         .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(address.value)}};
-    return copy_address(plain, destination, length);
+    made.length = sizeof made.ipv4;
+  } else {
+    made.ipv6 = {.sin6_family = AF_INET6, .sin6_port = htons(port)};
+    if (address.value != INADDR_ANY) made.ipv6.sin6_addr.s6_addr16[5] = 0xffff;
+    made.ipv6.sin6_addr.s6_addr32[3] = htonl(address.value);
+    made.length = sizeof made.ipv6;
   }
-  sockaddr_in6 mapped{.sin6_family = AF_INET6, .sin6_port = htons(port)};
-  if (address.value != INADDR_ANY) mapped.sin6_addr.s6_addr16[5] = 0xffff;
-  mapped.sin6_addr.s6_addr32[3] = htonl(address.value);
-  copy_address(mapped, destination, length);
-}
-
-Socket* find_socket(int fd) {
-  if (Socket* connection = find_file_of<Connection>(fd)) return connection;
-  return find_file_of<Listener>(fd);
-}
-
-long sys_socket(int family, int type, int protocol) {
-  bool internet = family == AF_INET || family == AF_INET6;
-  if (!internet || (type & ~(SOCK_NONBLOCK | SOCK_CLOEXEC)) != SOCK_STREAM ||
-      (protocol != 0 && protocol != IPPROTO_TCP)) {
-    return refuse("socket", "a guest has only TCP, since a kernel socket escapes the checkpoint",
-                  internet ? EPROTONOSUPPORT : EAFNOSUPPORT);
-  }
-  return install(new Listener(family), type);
-}
-
-long sys_bind(int fd, const sockaddr* address, socklen_t length) {
-  auto* listener = find_file_of<Listener>(fd);
-  if (listener == nullptr) return not_a_listener(fd);
-  if (listener->options.family == AF_INET6) {
-    if (length < sizeof(sockaddr_in6)) return -EINVAL;
-    return bind_ipv6(*listener, *reinterpret_cast<const sockaddr_in6*>(address));
-  }
-  if (length < sizeof(sockaddr_in)) return -EINVAL;
-  const auto* plain = reinterpret_cast<const sockaddr_in*>(address);
-  return bind_ipv4(*listener, {ntohl(plain->sin_addr.s_addr)}, ntohs(plain->sin_port));
-}
-
-long sys_listen(int fd) {
-  auto* listener = find_file_of<Listener>(fd);
-  if (listener == nullptr) return not_a_listener(fd);
-  listener->listen();
-  if (Listener::find(listener->port()) == listener) control().listening_port = listener->port();
-  return 0;
-}
-
-long sys_accept(int fd, sockaddr* address, socklen_t* length) {
-  return sys_accept4(fd, address, length, 0);
-}
-
-long sys_accept4(int fd, sockaddr* address, socklen_t* length, int flags) {
-  auto* listener = find_file_of<Listener>(fd);
-  if (listener == nullptr || !listener->listening()) return not_a_listener(fd);
-  return retry_while_blocked(*listener, false, 0, [&]() -> long {
-    Connection* connection = listener->dequeue();
-    if (connection == nullptr) return -EAGAIN;
-    begin_serving();
-    connection->report_address(connection->tuple.client, connection->tuple.client_port, address,
-                               length);
-    return install(connection, flags);
-  });
-}
-
-long sys_shutdown(int fd, int how) {
-  auto* connection = find_file_of<Connection>(fd);
-  return connection == nullptr ? not_a_connection(fd) : connection->shutdown(how);
-}
-
-long sys_getsockname(int fd, sockaddr* address, socklen_t* length) {
-  if (auto* listener = find_file_of<Listener>(fd)) {
-    listener->report_address(listener->address(), listener->port(), address, length);
-    return 0;
-  }
-  auto* connection = find_file_of<Connection>(fd);
-  if (connection == nullptr) return not_a_connection(fd);
-  connection->report_address({control().service_address}, connection->tuple.service_port, address,
-                             length);
-  return 0;
-}
-
-long sys_getpeername(int fd, sockaddr* address, socklen_t* length) {
-  auto* connection = find_file_of<Connection>(fd);
-  if (connection == nullptr || !connection->has_pcb || connection->dialling()) {
-    return not_a_connection(fd);
-  }
-  connection->report_address(connection->tuple.client, connection->tuple.client_port, address,
-                             length);
-  return 0;
+  return made;
 }
 
 }  // namespace abreast::guest::tcp

@@ -1,17 +1,13 @@
-// What listeners and connections have in common, and the calls that work on sockets.
+// What listeners and connections have in common.
 #pragma once
 
-#include <sys/socket.h>
-
-#include "guest/core/clock.h"
-#include "guest/files/file.h"
+#include "guest/files/socket.h"
 #include "wire/address.h"
 
 namespace abreast::guest::tcp {
 
 inline constexpr size_t kSendBufferBytes = 256 << 10;
 
-// A connection starts with its listener's.
 struct SocketOptions {
   uint8_t family = AF_INET;
   bool keepalive = false;
@@ -22,38 +18,26 @@ struct SocketOptions {
   uint16_t keepalive_idle_s = 600;
   uint16_t keepalive_interval_s = 30;
   uint16_t keepalive_count = 10;
-  uint32_t receive_timeout_ms = 0;
-  uint32_t send_timeout_ms = 0;
 };
 
-class Socket : public File {
+class TcpSocket : public Socket {
  public:
-  using File::File;
+  long set_option(int level, int name, Bytes value) override;
+  long get_option(int level, int name, OptionRoom room) final;
 
-  int64_t timeout_ns(bool writing) const override {
-    return (writing ? options.send_timeout_ms : options.receive_timeout_ms) * kMillisecond;
-  }
-  // Writes an address in the socket's family, as getsockname() does.
-  void report_address(wire::Ipv4Address address, uint16_t port, sockaddr* destination,
-                      socklen_t* length) const;
+  // A connection starts with those of its listener, or of the socket that it replaces.
+  void inherit_options(const TcpSocket& other);
 
   SocketOptions options;
   uint8_t error = 0;  // reported once
+
+ protected:
+  virtual int segment_bytes() const;
+  // In the socket's own family.
+  SocketAddress make_address(wire::Ipv4Address address, uint16_t port) const;
 };
 
-// Null unless `fd` is a listener or a connection.
-Socket* find_socket(int fd);
-
-long sys_socket(int family, int type, int protocol);
-long sys_bind(int fd, const sockaddr* address, socklen_t length);
-long sys_listen(int fd);
-long sys_connect(int fd, const sockaddr* address, socklen_t length);
-long sys_accept(int fd, sockaddr* address, socklen_t* length);
-long sys_accept4(int fd, sockaddr* address, socklen_t* length, int flags);
-long sys_shutdown(int fd, int how);
-long sys_getsockname(int fd, sockaddr* address, socklen_t* length);
-long sys_getpeername(int fd, sockaddr* address, socklen_t* length);
-long sys_setsockopt(int fd, int level, int name, const void* value, socklen_t length);
-long sys_getsockopt(int fd, int level, int name, void* value, socklen_t* length);
+// Gives a descriptor. The arguments are those of socket().
+long open_socket(int family, int type, int protocol);
 
 }  // namespace abreast::guest::tcp

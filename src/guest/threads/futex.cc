@@ -1,6 +1,6 @@
 #include "guest/threads/futex.h"
 
-#include "guest/core/kernel.h"
+#include "guest/core/refusals.h"
 #include "guest/threads/interest.h"
 
 namespace abreast::guest {
