@@ -5,8 +5,6 @@
 
 #include <thread>
 
-#include "base/poll.h"
-
 namespace abreast::doctor {
 namespace {
 
@@ -98,10 +96,7 @@ void Trial::read_until(wire::RecordKind last) {
       take(*record);
       if (record->front() == static_cast<uint8_t>(last)) return;
     }
-    std::array<pollfd, 2> watched = {{{process_.wake_fd(), POLLIN}, {process_.exit_fd(), POLLIN}}};
-    process_.set_host_asleep(true);
-    if (process_.output().empty()) poll_until(watched, deadline);
-    process_.set_host_asleep(false);
+    process_.await_output(deadline);
   }
 }
 

@@ -10,20 +10,21 @@ list(JOIN names ";\n" names)
 file(CONFIGURE OUTPUT system_call_names.inc CONTENT "${names};\n")
 
 add_library(abreast-guest SHARED
-  start.cc scheduler.cc
-  core/byte_queue.cc core/clock.cc core/entropy.cc core/entry.S core/fingerprint.cc core/heap.cc
+  start.cc
+  core/chunk_queue.cc core/clock.cc core/entropy.cc core/entry.S core/fingerprint.cc core/heap.cc
   core/image.cc core/kernel.cc core/machine.cc core/processor.cc core/protection.cc core/refusals.cc
   core/timer.cc core/tracking.cc core/window.cc
-  threads/futex.cc threads/interest.cc threads/signal_queue.cc threads/thread.cc threads/turns.cc
-  threads/watchdog.cc
+  threads/futex.cc threads/interest.cc threads/scheduler.cc threads/signal_queue.cc
+  threads/thread.cc threads/turns.cc threads/watchdog.cc
   signals/alarms.cc signals/delivery.cc signals/signals.cc signals/traps.cc
   files/channels.cc files/descriptors.cc files/epoll.cc files/file.cc files/pipe_end.cc
-  files/select.cc files/signal_file.cc files/socket.cc files/timer_file.cc files/transfer.cc files/waiting.cc
+  files/poll.cc files/signal_file.cc files/socket.cc files/timer_file.cc files/transfer.cc
+  files/waiting.cc
   filesystem/changes.cc filesystem/contents.cc filesystem/devices.cc filesystem/disk_file.cc
   filesystem/folder.cc filesystem/image_file.cc filesystem/paths.cc filesystem/place.cc
   filesystem/stored_file.cc filesystem/tree.cc filesystem/unix_sockets.cc
   tcp/connect.cc tcp/connection.cc tcp/dial.cc tcp/early_syn.cc tcp/input.cc tcp/listener.cc
-  tcp/lookahead.cc tcp/lwip.cc tcp/output.cc tcp/sender.cc tcp/socket.cc tcp/table.cc
+  tcp/lookahead.cc tcp/lwip.cc tcp/output.cc tcp/sender.cc tcp/socket.cc tcp/stack.cc tcp/table.cc
   tcp/timers.cc
   calls/dispatch.cc calls/filesystem.cc calls/interposed.cc calls/memory.cc calls/process.cc
   calls/time.cc)

@@ -62,8 +62,8 @@ struct ProtectionQueue {
   };
 
   alignas(128) std::atomic<uint64_t> asked;  // by the host
-  alignas(
-      128) std::atomic<uint64_t> urgent;    // up to here they come before input, and not when idle
+  // Up to here they come before input, and not when idle.
+  alignas(128) std::atomic<uint64_t> urgent;
   alignas(128) std::atomic<uint64_t> done;  // by the guest
   alignas(128) std::array<Entry, kCapacity> entries;
 };

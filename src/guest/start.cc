@@ -7,9 +7,11 @@
 #include "guest/core/machine.h"
 #include "guest/core/tracking.h"
 #include "guest/core/window.h"
+#include "guest/filesystem/disk_file.h"
 #include "guest/filesystem/paths.h"
 #include "guest/signals/delivery.h"
 #include "guest/signals/traps.h"
+#include "guest/tcp/stack.h"
 #include "guest/threads/turns.h"
 #include "guest/threads/watchdog.h"
 
@@ -28,7 +30,12 @@ ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start() {
   start_threads();
   watchdog::create();
   set_traps();
-  take_first_turn();
+  take_first_turn({.start = tcp::start,
+                   .take_packets = tcp::take_packets,
+                   .flush = tcp::flush,
+                   .next_timer_ns = tcp::next_timer_ns,
+                   .is_listening = tcp::is_listening,
+                   .after_cut = check_open_files});
   set_in_runtime(false);
 }
 

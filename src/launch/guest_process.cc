@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <linux/futex.h>
 #include <sys/mman.h>
-#include <sys/random.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <xxhash.h>
@@ -13,6 +12,8 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/poll.h"
+#include "base/random.h"
 #include "launch/spawn.h"
 
 namespace abreast::launch {
@@ -109,7 +110,7 @@ GuestProcess::GuestProcess(const Options& options)
   control_->mtu_bytes = mtu_bytes_;
   control_->features_offered = processor_.offered;
   control_->features_shown = processor_.shown;
-  or_throw(getrandom(&control_->injection_seed, sizeof control_->injection_seed, 0), "draw a seed");
+  control_->injection_seed = random_number();
   pid_ = spawn(options, processor_,
                {.control = control_fd_.get(), .image = image_.get(), .wake = wake_.fd()});
   pidfd_ = Descriptor(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
@@ -162,6 +163,13 @@ void GuestProcess::set_host_asleep(bool asleep) {
   control_->host_asleep = asleep ? 1 : 0;
   // Whatever the flag said: the guest clears it before it rings, so a ring may land late.
   if (!asleep) wake_.clear();
+}
+
+void GuestProcess::await_output(Time deadline) {
+  std::array<pollfd, 2> watched = {{{wake_fd(), POLLIN}, {exit_fd(), POLLIN}}};
+  set_host_asleep(true);
+  if (output_.empty()) poll_until(watched, deadline);
+  set_host_asleep(false);
 }
 
 void GuestProcess::wake_guest() const {

@@ -94,6 +94,9 @@ class GuestProcess {
   // set_host_asleep(false), which also clears wake_fd(), by a system call.
   int wake_fd() const { return wake_.fd(); }
   void set_host_asleep(bool asleep);
+  // All of that, for an owner with nothing else to watch. It also wakes if the guest ends, and may
+  // do so before `deadline` for no reason.
+  void await_output(Time deadline);
 
   InputRing& input() { return input_; }
   // Publishes what was written to input(). Makes a system call only if the guest sleeps.

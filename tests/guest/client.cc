@@ -83,9 +83,28 @@ std::string Client::ask(const std::string& command) {
   return received.substr(before);
 }
 
+std::vector<Client> connect_clients(Driver& guest, uint32_t count) {
+  std::vector<Client> clients;
+  for (uint32_t number = 1; number <= count; ++number)
+    clients.emplace_back(guest, number).connect();
+  return clients;
+}
+
+std::vector<Client> moved_to(Driver& guest, std::vector<Client> clients) {
+  for (Client& client : clients) client.guest = &guest;
+  return clients;
+}
+
 Session::Session(const GuestProcess::Options& options) : guest(options) {
   guest.run();
   client.connect();
+}
+
+void Session::become(Session& other) {
+  for (Session* twin : {this, &other}) twin->client.run(wire::Batch::kCut);
+  guest.overwrite_with(other.guest);
+  client = other.client;
+  client.guest = &guest;
 }
 
 }  // namespace abreast::launch

@@ -53,9 +53,21 @@ struct Client {
   std::map<size_t, Sent> early;
 };
 
+// Clients 1 to `count`, connected.
+std::vector<Client> connect_clients(Driver& guest, uint32_t count);
+// The same clients, for a guest that has been overwritten with theirs.
+std::vector<Client> moved_to(Driver& guest, std::vector<Client> clients);
+
+inline GuestProcess::Options sample_options(Inject inject = Inject::kStack) {
+  return options_for({"sample_server", "level"}, inject);
+}
+
 // A started sample server, and one client connected to it.
 struct Session {
-  explicit Session(const GuestProcess::Options& options = options_for({"sample_server", "level"}));
+  explicit Session(const GuestProcess::Options& options = sample_options());
+
+  // Parks both, and overwrites this guest with the other. Its client takes the other's place.
+  void become(Session& other);
 
   Driver guest;
   Client client{guest, 1};

@@ -1,6 +1,5 @@
 #include "driver.h"
 
-#include <poll.h>
 #include <pwd.h>
 #include <sys/mman.h>
 
@@ -12,7 +11,7 @@
 namespace abreast::launch {
 namespace {
 
-constexpr int kPatienceMs = 60'000;
+constexpr Duration kPatience = 60s;
 
 GuestProcess::Options logging_to(const Descriptor& log, GuestProcess::Options options) {
   if (options.log_fd == STDERR_FILENO) options.log_fd = log.get();
@@ -81,15 +80,12 @@ Output Driver::run(uint8_t flags) {
 }
 
 void Driver::read_until(wire::RecordKind last, Output& output) {
-  while (true) {
+  for (Time deadline = Clock::now() + kPatience;;) {
     auto record = process_.output().read(scratch_);
     if (!record) {
       if (auto reason = process_.exit_reason()) throw Error("The guest " + *reason + ": " + log());
-      std::array<pollfd, 2> watched = {
-          {{process_.wake_fd(), POLLIN}, {process_.exit_fd(), POLLIN}}};
-      process_.set_host_asleep(true);
-      ABREAST_CHECK(!process_.output().empty() || poll(watched.data(), 2, kPatienceMs) != 0);
-      process_.set_host_asleep(false);
+      ABREAST_CHECK(Clock::now() < deadline);
+      process_.await_output(deadline);
       continue;
     }
     Reader reader(*record);

@@ -23,12 +23,7 @@ TEST(Entropy, AClientThatRepeatsItselfOnOneTupleGetsNewDraws) {
 }
 
 struct EntropyOfTwins : testing::Test {
-  EntropyOfTwins() {
-    for (Session* twin : {&one, &other}) twin->client.run(wire::Batch::kCut);
-    other.guest.overwrite_with(one.guest);
-    other.client = one.client;
-    other.client.guest = &other.guest;
-  }
+  EntropyOfTwins() { other.become(one); }
 
   Session one;
   Session other;
@@ -53,7 +48,7 @@ TEST_F(EntropyOfTwins, PartsWhenOneTakesOverFromAStateThatTheOtherHasLeft) {
 }
 
 TEST(Entropy, TheImageForgetsItsSeed) {
-  Driver guest(options_for({"sample_server", "level"}));
+  Driver guest(sample_options());
   Secret seed;
   std::ranges::copy(letters(seed.size()), seed.rbegin());
   guest.process().set_secret(seed);

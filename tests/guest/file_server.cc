@@ -3,7 +3,6 @@
 // each connection is accepted.
 #include <dlfcn.h>
 #include <fcntl.h>
-#include <netinet/in.h>
 #include <sys/sendfile.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -13,7 +12,7 @@
 #include <sstream>
 #include <string>
 
-#include "base/check.h"
+#include "serving.h"
 
 namespace {
 
@@ -52,34 +51,18 @@ std::string answer(int fd, const std::string& line) {
   return count < 0 ? outcome(count) : bytes.substr(0, count);
 }
 
-void converse(int fd) {
-  std::string line;
-  for (char letter = 0; read(fd, &letter, 1) == 1;) {
-    line += letter;
-    if (letter != '\n') continue;
-    line = answer(fd, line) + "\n";
-    ABREAST_CHECK(write(fd, line.data(), line.size()) == std::ssize(line));
-    line.clear();
-  }
-  close(fd);
-}
-
 }  // namespace
 
 int main(int count, char** arguments) {
   std::string habit = count > 1 ? arguments[1] : "";
-  int listener = socket(AF_INET, SOCK_STREAM, 0);
-  sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(7000)};
-  ABREAST_CHECK(bind(listener, reinterpret_cast<sockaddr*>(&address), sizeof address) == 0);
-  ABREAST_CHECK(listen(listener, 16) == 0);
+  int listener = abreast::listen_on_port_7000();
   // Like many servers, it would carry on without the fork.
   if (habit == "daemon" && fork() > 0) return 0;
   while (true) {
     int fd = accept(listener, nullptr, nullptr);
-    if (habit == "forking" && fork() != 0) {
-      close(fd);
-    } else {
-      converse(fd);
+    if (habit != "forking" || fork() == 0) {
+      abreast::answer_lines(fd, [&](const std::string& line) { return answer(fd, line) + "\n"; });
     }
+    close(fd);
   }
 }

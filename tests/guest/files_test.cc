@@ -6,6 +6,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "base/test_support.h"
 #include "client.h"
 
 namespace abreast::launch {
@@ -20,10 +21,7 @@ using testing::Optional;
 class Files : public testing::Test {
  protected:
   // Open to the guest's user, so that only the runtime keeps it from writing there.
-  Files() : folder_(mkdtemp(std::string("/tmp/abreast-files-XXXXXX").data())) {
-    fs::permissions(folder_, fs::perms::all);
-  }
-  ~Files() override { fs::remove_all(folder_); }
+  Files() { fs::permissions(folder_, fs::perms::all); }
 
   GuestProcess::Options in_folder(std::vector<std::string> command = {"file_server"}) const {
     auto options = options_for(std::move(command));
@@ -54,7 +52,8 @@ class Files : public testing::Test {
     session.client.guest = &twin;
   }
 
-  const fs::path folder_;
+  TemporaryFolder temporary_;
+  const fs::path folder_ = temporary_.path();
 };
 
 TEST_F(Files, BehaveAsOnLinuxButNeverReachTheDisk) {

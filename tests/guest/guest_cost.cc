@@ -25,11 +25,7 @@ constexpr auto kEcho =
 
 class Crowd {
  public:
-  explicit Crowd(Driver& guest) : guest_(guest) {
-    for (uint32_t number = 1; number <= kConnections; ++number) {
-      clients_.emplace_back(guest, number).connect();
-    }
-  }
+  explicit Crowd(Driver& guest) : guest_(guest), clients_(connect_clients(guest, kConnections)) {}
 
   // Each answer is acknowledged in the next batch.
   void run_batch(uint8_t flags = 0) {

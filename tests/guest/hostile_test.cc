@@ -94,7 +94,7 @@ TEST_F(Hostile, ASynFloodIsBoundedAndKeepsNobodyOut) {
 }
 
 TEST(HostileLimit, AFullTableRefusesNewConnectionsAndEvictsNoLiveOne) {
-  auto options = options_for({"sample_server", "level"});
+  auto options = sample_options();
   options.max_connections = 3;
   Session session(options);
   Client(session.guest, 2).connect();

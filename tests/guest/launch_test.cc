@@ -10,8 +10,6 @@ namespace {
 
 using testing::HasSubstr;
 
-GuestProcess::Options sample() { return options_for({"sample_server", "level"}); }
-
 void expect_refusal(const GuestProcess::Options& options, const std::string& reason) {
   EXPECT_THAT([&] { GuestProcess guest(options); },
               testing::ThrowsMessage<Error>(HasSubstr(reason)));
@@ -20,19 +18,19 @@ void expect_refusal(const GuestProcess::Options& options, const std::string& rea
 TEST(Launch, SaysWhatIsWrong) {
   expect_refusal(options_for({"absent"}), "No such file");
   expect_refusal(options_for({"static_program"}), "statically linked");
-  auto options = sample();
+  auto options = sample_options();
   options.command = {"etcd"};
   expect_refusal(options, "written in Go");
-  options = sample();
+  options = sample_options();
   options.user = "no-such-user";
   expect_refusal(options, "user no-such-user does not exist");
-  options = sample();
+  options = sample_options();
   options.runtime = options.command.front();
   expect_refusal(options, "is not Abreast's guest runtime");
 }
 
 TEST(Launch, FindsABareNameAndGivesOnlyTheConfiguredEnvironment) {
-  auto options = sample();
+  auto options = sample_options();
   options.command = {"env"};
   options.environment = {"COLOUR=green"};
   Driver guest(options);
@@ -43,7 +41,7 @@ TEST(Launch, FindsABareNameAndGivesOnlyTheConfiguredEnvironment) {
 }
 
 TEST(Launch, TheGuestHasNoPrivileges) {
-  Driver guest(sample());
+  Driver guest(sample_options());
   std::string status;
   std::getline(std::ifstream("/proc/" + std::to_string(guest.process().pid()) + "/status"), status,
                '\0');
@@ -53,15 +51,15 @@ TEST(Launch, TheGuestHasNoPrivileges) {
 }
 
 TEST(Launch, ReportsADeath) {
-  Driver guest(sample());
+  Driver guest(sample_options());
   EXPECT_EQ(guest.process().exit_reason(), std::nullopt);
   kill(guest.process().pid(), SIGKILL);
   EXPECT_THAT(guest.run_to_exit(), HasSubstr("killed by signal 9"));
 }
 
 TEST(Launch, TwinsHaveOneFingerprintAndOthersDoNot) {
-  Driver guest(sample());
-  Driver twin(options_for({"sample_server", "level"}, Inject::kAll));
+  Driver guest(sample_options());
+  Driver twin(sample_options(Inject::kAll));
   EXPECT_EQ(guest.process().fingerprint(), twin.process().fingerprint());
   EXPECT_EQ(guest.process().layout(), twin.process().layout());
 
@@ -73,7 +71,7 @@ TEST(Launch, TwinsHaveOneFingerprintAndOthersDoNot) {
   EXPECT_TRUE(differs(options_for({"sample_server", "edge"}), "commands or environments"));
   EXPECT_FALSE(differs(options_for({"sample_server", "edge"}), "copies of the program"));
   EXPECT_FALSE(differs(options_for({"posix_checks"}), "copies of libc.so.6"));
-  auto narrow = sample();
+  auto narrow = sample_options();
   narrow.mtu_bytes = 1450;
   EXPECT_TRUE(differs(narrow, "interfaces' MTUs"));
 }

@@ -3,8 +3,6 @@
 #include <gmock/gmock.h>
 #include <sys/syscall.h>
 
-#include <csignal>
-
 #include "client.h"
 
 namespace abreast::launch {
@@ -15,7 +13,7 @@ using testing::HasSubstr;
 using testing::Not;
 
 GuestProcess::Options sample(std::vector<std::string> hidden = {}) {
-  auto options = options_for({"sample_server", "level"});
+  auto options = sample_options();
   options.hidden_features = std::move(hidden);
   return options;
 }
@@ -54,11 +52,7 @@ TEST(Processor, ARicherMachineIsMaskedByTheImageThatItIsGiven) {
   EXPECT_THAT(obstacle_to_joining(poor_print, rich.guest.process().fingerprint()),
               testing::Optional(HasSubstr("hidden_features = [\"sse4_2\"]")));
 
-  poor.guest.run(wire::Batch::kCut);
-  rich.guest.run(wire::Batch::kCut);
-  rich.guest.overwrite_with(poor.guest);
-  rich.client = poor.client;
-  rich.client.guest = &rich.guest;
+  rich.become(poor);
   // Without the trap the server may learn of the feature at any time, so from now on it counts.
   EXPECT_EQ(rich.client.ask("sse4_2"), can_trap_cpuid() ? "no\n" : "yes\n");
   EXPECT_EQ(rich.guest.process().fingerprint().features_used.contains("sse4_2"), !can_trap_cpuid());
@@ -74,9 +68,9 @@ TEST(Processor, APortableGuestUsesNoRecentFeatureUnlessItChoseTooEarly) {
 }
 
 TEST(Processor, ARealFaultStillEndsTheGuest) {
-  Driver guest(sample());
-  kill(guest.process().pid(), SIGSEGV);
-  EXPECT_THAT(guest.run_to_exit(), HasSubstr("killed by signal 11"));
+  Session session;
+  EXPECT_THAT([&] { session.client.ask("fault"); },
+              testing::ThrowsMessage<Error>(HasSubstr("killed by signal 11")));
 }
 
 }  // namespace

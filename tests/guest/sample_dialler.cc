@@ -10,7 +10,7 @@
 #include <cstring>
 #include <sstream>
 
-#include "base/check.h"
+#include "serving.h"
 
 namespace {
 
@@ -75,18 +75,7 @@ std::string obey(const std::string& line) {
 }  // namespace
 
 int main() {
-  int listener = socket(AF_INET, SOCK_STREAM, 0);
-  sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(7000)};
-  ABREAST_CHECK(bind(listener, reinterpret_cast<sockaddr*>(&address), sizeof address) == 0);
-  ABREAST_CHECK(listen(listener, 1) == 0);
+  int listener = abreast::listen_on_port_7000();
   epoll = epoll_create1(0);
-  int client = accept(listener, nullptr, nullptr);
-  std::string line;
-  for (char letter = 0; read(client, &letter, 1) == 1;) {
-    line += letter;
-    if (letter != '\n') continue;
-    std::string answer = obey(line);
-    ABREAST_CHECK(write(client, answer.data(), answer.size()) > 0);
-    line.clear();
-  }
+  abreast::answer_lines(accept(listener, nullptr, nullptr), obey);
 }

@@ -50,6 +50,8 @@ std::string answer(Peer& peer, const std::string& command) {
     __get_cpuid(1, words.data(), &words[1], &words[2], &words[3]);
     return (words[2] & bit_SSE4_2) != 0 ? "yes\n" : "no\n";
   }
+  // It faults as a trapped CPUID does, and could be taken for one.
+  if (command == "fault") asm volatile("hlt; nop" : : : "rax", "rbx", "rcx", "rdx");
   if (command == "address") {
     std::vector<char> mapped(1 << 20);
     return std::to_string(reinterpret_cast<uintptr_t>(mapped.data())) + "\n";

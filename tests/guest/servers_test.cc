@@ -32,13 +32,20 @@ INSTANTIATE_TEST_SUITE_P(Every, ServerStyle,
                                          "blocking"),
                          [](const auto& style) { return style.param; });
 
-TEST(Servers, PosixChecksPassAsTheyDoOnLinux) {
-  auto options = options_for({"posix_checks"});
+class Checks : public testing::TestWithParam<const char*> {};
+
+TEST_P(Checks, PassAsTheyDoOnLinux) {
+  auto options = options_for({GetParam()}, Inject::kAll);
+  options.memory_mib = 4096;  // for stacks
   ASSERT_EQ(std::system(("'" + options.command.front() + "' >/dev/null").c_str()), 0);
   Driver guest(options);
   EXPECT_EQ(guest.run_to_exit(), "exited with status 0");
   EXPECT_EQ(guest.log(), "all is well\n");
 }
+
+INSTANTIATE_TEST_SUITE_P(Every, Checks,
+                         testing::Values("posix_checks", "thread_checks", "signal_checks"),
+                         [](const auto& program) { return program.param; });
 
 TEST(Servers, AnUnsupportedCallIsRefusedByName) {
   Driver guest(options_for({"posix_checks", "escape"}));

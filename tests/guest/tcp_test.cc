@@ -11,7 +11,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 struct Tcp : testing::Test, Session {
-  Tcp() : Session(options_for({"sample_server", "level"}, Inject::kNone)) {}
+  Tcp() : Session(sample_options(Inject::kNone)) {}
 };
 
 // TCP believes in a smaller window only from a later segment, so the line takes two.

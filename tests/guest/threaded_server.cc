@@ -1,5 +1,4 @@
 // An ordinary server on port 7000, with a thread for each connection, that obeys lines of text.
-#include <netinet/in.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -11,7 +10,7 @@
 #include <string>
 #include <thread>
 
-#include "base/check.h"
+#include "serving.h"
 
 namespace {
 
@@ -93,9 +92,6 @@ void converse(int fd) {
 int main() {
   guarded_page = static_cast<char*>(
       mmap(nullptr, kPageBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
-  int listener = socket(AF_INET, SOCK_STREAM, 0);
-  sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(7000)};
-  ABREAST_CHECK(bind(listener, reinterpret_cast<sockaddr*>(&address), sizeof address) == 0);
-  ABREAST_CHECK(listen(listener, 16) == 0);
+  int listener = abreast::listen_on_port_7000();
   while (true) std::thread(converse, accept(listener, nullptr, nullptr)).detach();
 }

@@ -12,25 +12,11 @@ namespace {
 using testing::HasSubstr;
 using wire::Batch;
 
-class Checks : public testing::TestWithParam<const char*> {};
-
-TEST_P(Checks, PassAsTheyDoOnLinux) {
-  auto options = options_for({GetParam()}, Inject::kAll);
-  options.memory_mib = 4096;  // for stacks
-  ASSERT_EQ(std::system(("'" + options.command.front() + "' >/dev/null").c_str()), 0);
-  Driver guest(options);
-  EXPECT_EQ(guest.run_to_exit(), "exited with status 0");
-  EXPECT_EQ(guest.log(), "all is well\n");
-}
-
-INSTANTIATE_TEST_SUITE_P(Every, Checks, testing::Values("thread_checks", "signal_checks"),
-                         [](const auto& program) { return program.param; });
-
 struct Threaded {
   explicit Threaded(Inject inject = Inject::kStack)
       : guest(options_for({"threaded_server"}, inject)) {
     guest.run();
-    for (uint32_t number = 1; number <= 6; ++number) clients.emplace_back(guest, number).connect();
+    clients = connect_clients(guest, 6);
   }
 
   // Every client sends it in the same batch.
@@ -52,8 +38,7 @@ struct Threaded {
     guest.run(Batch::kCut);
     other.guest.run(Batch::kCut);
     guest.overwrite_with(other.guest);
-    clients = other.clients;
-    for (Client& client : clients) client.guest = &guest;
+    clients = moved_to(guest, other.clients);
   }
 
   Driver guest;

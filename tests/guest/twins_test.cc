@@ -16,9 +16,7 @@ struct Twin {
 
   void start() {
     guest.run();
-    for (uint32_t number = 1; number <= kClients; ++number) {
-      clients.emplace_back(guest, number).connect();
-    }
+    clients = connect_clients(guest, kClients);
   }
 
   void run(uint8_t flags = 0) {
@@ -32,8 +30,7 @@ struct Twin {
 
   void become(const Twin& other) {
     guest.overwrite_with(other.guest);
-    clients = other.clients;
-    for (Client& client : clients) client.guest = &guest;
+    clients = moved_to(guest, other.clients);
   }
 
   Driver guest;

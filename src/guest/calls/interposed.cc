@@ -7,6 +7,7 @@
 #include "guest/core/kernel.h"
 #include "guest/files/descriptors.h"
 #include "guest/files/epoll.h"
+#include "guest/files/poll.h"
 #include "guest/files/socket.h"
 #include "guest/files/transfer.h"
 #include "guest/signals/delivery.h"

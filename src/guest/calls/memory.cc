@@ -19,7 +19,6 @@ using window::whole_pages;
 
 // When the break can go no further, malloc carries on with mmap.
 constexpr size_t kMaxBreakBytes = 32 << 20;
-constexpr int kWritable = PROT_READ | PROT_WRITE;
 
 using Stretch = boost::icl::right_open_interval<uintptr_t>;
 using Stretches = boost::icl::interval_set<uintptr_t, std::less, Stretch, heap::Allocator>;
@@ -48,7 +47,7 @@ long map_at(uintptr_t address, size_t bytes, bool replace) {
   }
   if (!replace && !window::is_free(address, bytes)) return -EEXIST;
   if (long failure = unshare_files(address, bytes)) return failure;
-  if (long failure = set_protection(address, bytes, kWritable)) return failure;
+  if (long failure = set_protection(address, bytes, kReadWrite)) return failure;
   mapped_bytes += window::take_at(address, bytes);
   *backed -= Stretch(address, address + bytes);
   return address;
@@ -81,7 +80,7 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
     if (file == nullptr) return wrong_file(fd, ENODEV);
     if (offset < 0 || offset % kPageBytes != 0) return -EINVAL;
     bool writes = shared && (protection & PROT_WRITE) != 0;
-    if (!file->readable() || (writes && !file->writable())) return -EACCES;
+    if (!file->may_read() || (writes && !file->may_write())) return -EACCES;
   }
   long mapped = (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0
                     ? map_at(address, bytes, (flags & MAP_FIXED_NOREPLACE) == 0)
@@ -101,7 +100,7 @@ long sys_munmap(uintptr_t address, size_t bytes) {
   if (address % kPageBytes != 0 || bytes == 0) return -EINVAL;
   if (!window::contains(address, bytes)) return 0;
   if (long failure = unshare_files(address, bytes)) return failure;
-  if (long failure = set_protection(address, bytes, kWritable)) return failure;
+  if (long failure = set_protection(address, bytes, kReadWrite)) return failure;
   *backed -= Stretch(address, address + bytes);
   mapped_bytes -= window::give_back(address, bytes);
   return 0;
@@ -132,7 +131,7 @@ long sys_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags) {
   }
   long moved = flags == MREMAP_MAYMOVE ? map_anywhere(new_bytes) : -ENOMEM;
   if (moved < 0) return moved;
-  set_protection(address, bytes, kWritable);
+  set_protection(address, bytes, kReadWrite);
   std::memcpy(reinterpret_cast<void*>(moved), reinterpret_cast<void*>(address), bytes);
   sys_munmap(address, bytes);
   set_protection(moved, new_bytes, protection);
@@ -145,7 +144,7 @@ long sys_mprotect(uintptr_t address, size_t bytes, int protection) {
   if (address % kPageBytes != 0) return -EINVAL;
   if (bytes != 0 && window::contains(address, bytes)) {
     // The runtime reads and writes a shared mapping whenever the file is used.
-    if (holds_shared_file(address, bytes)) protection |= kWritable;
+    if (holds_shared_file(address, bytes)) protection |= kReadWrite;
     return set_protection(address, bytes, protection);
   }
   return executable ? refuse("mprotect", "only what the server has mapped can become code", EACCES)

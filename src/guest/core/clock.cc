@@ -55,9 +55,7 @@ int64_t to_nanoseconds(const timespec& value) {
   return value.tv_sec >= kNever / kSecond ? kNever : value.tv_sec * kSecond + value.tv_nsec;
 }
 
-int64_t to_nanoseconds(const timeval& value) {
-  return to_nanoseconds(timespec{value.tv_sec, value.tv_usec * 1000});
-}
+int64_t to_nanoseconds(const timeval& value) { return to_nanoseconds(to_timespec(value)); }
 
 timespec to_timespec(int64_t nanoseconds) { return {nanoseconds / kSecond, nanoseconds % kSecond}; }
 

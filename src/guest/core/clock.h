@@ -25,6 +25,7 @@ bool is_valid(const timespec& value);
 int64_t to_nanoseconds(const timespec& value);  // saturates
 int64_t to_nanoseconds(const timeval& value);
 timespec to_timespec(int64_t nanoseconds);
+inline timespec to_timespec(const timeval& value) { return {value.tv_sec, value.tv_usec * 1000}; }
 timeval to_timeval(int64_t nanoseconds);
 
 inline int64_t deadline_of(int timeout_ms) {

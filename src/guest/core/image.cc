@@ -85,7 +85,7 @@ void move_if_state(std::string_view line) {
   const char* dash = std::from_chars(line.begin(), line.end(), begin, 16).ptr;
   const char* permissions = std::from_chars(dash + 1, line.end(), end, 16).ptr + 1;
   if (begin == kMachineAddress || begin == kControlAddress) return;
-  int protection = PROT_READ | PROT_WRITE | (permissions[2] == 'x' ? PROT_EXEC : 0);
+  int protection = kReadWrite | (permissions[2] == 'x' ? PROT_EXEC : 0);
   if (line.ends_with("[stack]")) {
     move_mapping(end - kStackBytes, begin, end, protection);
   } else if (permissions[1] == 'w') {
@@ -108,10 +108,10 @@ void move_everything() {
   const Region& last = control().regions[control().region_count - 1];
   uint64_t skipped_bytes = -(last.image_offset + last.bytes) % kHugePageBytes;
   uint64_t window_bytes = control().image_bytes - last.image_offset - last.bytes - skipped_bytes;
-  or_die(kernel(SYS_mmap, kWindowAddress, window_bytes, PROT_READ | PROT_WRITE,
-                MAP_SHARED | MAP_FIXED_NOREPLACE, kImageFd,
-                add_region(kWindowAddress, window_bytes, skipped_bytes)),
-         "map the window");
+  or_die(
+      kernel(SYS_mmap, kWindowAddress, window_bytes, kReadWrite, MAP_SHARED | MAP_FIXED_NOREPLACE,
+             kImageFd, add_region(kWindowAddress, window_bytes, skipped_bytes)),
+      "map the window");
   keep_pages_small(kWindowAddress + kNotedBytes, window_bytes - kNotedBytes);
 }
 

@@ -7,7 +7,8 @@
 #include <ctime>
 #include <new>
 
-#include "guest/core/kernel.h"
+#include "base/spin.h"
+#include "guest/core/clock.h"
 #include "guest/core/processor.h"
 #include "guest/core/tracking.h"
 
@@ -16,25 +17,17 @@ extern "C" void abreast_call_on_stack(void (*function)(), void* stack_top);
 namespace abreast::guest {
 namespace {
 
-constexpr int kPollsPerLookAtClock = 64;
 constexpr timespec kBriefPause = {.tv_sec = 0, .tv_nsec = 20'000};
 
-template <typename Condition>
-bool spin_until(Condition met) {
-  if (met()) return true;
-  if (control().spin_ns == 0) return false;
-  for (int64_t end_ns = real_time_ns() + control().spin_ns; real_time_ns() < end_ns;) {
-    for (int poll = 0; poll < kPollsPerLookAtClock; ++poll) {
-      if (met()) return true;
-      __builtin_ia32_pause();
-    }
-  }
-  return false;
-}
+// The standard clocks would give the agreed time.
+struct RealClock {
+  static Duration now() { return Duration(real_time_ns()); }
+};
 
 template <typename Condition>
 void wait_until(Condition met) {
-  while (!spin_until(met)) {
+  Duration spin(control().spin_ns);
+  while (!met() && !(spin > 0s && spin_until<RealClock>(met, spin))) {
     control().guest_asleep = 1;
     if (!met()) kernel(SYS_futex, &control().guest_asleep, FUTEX_WAIT, 1, nullptr);
     control().guest_asleep = 0;
@@ -61,10 +54,10 @@ void stay_parked() {
 }  // namespace
 
 void map_machine() {
-  or_die(kernel(SYS_mmap, kControlAddress, sizeof(Control), PROT_READ | PROT_WRITE,
+  or_die(kernel(SYS_mmap, kControlAddress, sizeof(Control), kReadWrite,
                 MAP_SHARED | MAP_FIXED_NOREPLACE, kControlFd, 0),
          "map the rings (only abreast can start a guest)");
-  or_die(kernel(SYS_mmap, kMachineAddress, sizeof(Machine), PROT_READ | PROT_WRITE,
+  or_die(kernel(SYS_mmap, kMachineAddress, sizeof(Machine), kReadWrite,
                 MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0),
          "map the runtime's own memory");
   new (&machine()) Machine{.input = RingReader(&control().input),
@@ -81,7 +74,7 @@ void call_on_machine_stack(void (*function)()) {
 int64_t real_time_ns() {
   timespec now{};
   kernel(SYS_clock_gettime, CLOCK_MONOTONIC, &now);
-  return now.tv_sec * 1'000'000'000 + now.tv_nsec;
+  return to_nanoseconds(now);
 }
 
 void pause_briefly() { kernel(SYS_nanosleep, &kBriefPause, nullptr); }

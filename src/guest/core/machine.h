@@ -7,6 +7,7 @@
 #include <cstdint>
 
 #include "guest/control.h"
+#include "guest/core/kernel.h"
 #include "guest/core/protection.h"
 #include "wire/guest_records.h"
 
@@ -83,6 +84,13 @@ void pause_briefly();
 void wait_for_input();
 // Waits for the host's next record, and copies it to the start of `room`.
 MutableBytes receive_record(MutableBytes room);
+// Takes the header off such a record, which must be of that kind.
+template <typename Record>
+Record take_record(Reader& reader) {
+  auto record = reader.take<Record>();
+  if (!record || record->kind != Record{}.kind) die("The host sent a record out of turn.");
+  return *record;
+}
 // Waits if the ring is full. The host sees the record after publish_records().
 void send_record(std::initializer_list<Bytes> parts);
 void publish_records();

@@ -1,7 +1,5 @@
 #include "guest/core/protection.h"
 
-#include <sys/mman.h>
-
 #include <algorithm>
 
 #include "guest/core/kernel.h"
@@ -13,8 +11,6 @@ namespace abreast::guest {
 namespace {
 
 using Range = ProtectedRanges::Range;
-
-constexpr int kUsual = PROT_READ | PROT_WRITE;
 
 ProtectedRanges wanted;
 
@@ -46,15 +42,15 @@ void splice(ProtectedRanges& list, size_t at, size_t removed, std::span<const Ra
 }  // namespace
 
 long set_protection(uintptr_t address, size_t bytes, int protection) {
-  Range changed{address, address + bytes, protection & (kUsual | PROT_EXEC)};
-  if (changed.protection == kUsual && overlapping(changed.begin, changed.end).empty()) return 0;
+  Range changed{address, address + bytes, protection & (kReadWrite | PROT_EXEC)};
+  if (changed.protection == kReadWrite && overlapping(changed.begin, changed.end).empty()) return 0;
 
   // Ranges that only touch it are taken too, so that like ones are joined.
   std::span old = overlapping(changed.begin - 1, changed.end + 1);
   std::array<Range, 3> pieces;
   size_t count = 0;
   auto add = [&](const Range& piece) {
-    if (piece.begin >= piece.end || piece.protection == kUsual) return;
+    if (piece.begin >= piece.end || piece.protection == kReadWrite) return;
     if (count > 0 && pieces[count - 1].end == piece.begin &&
         pieces[count - 1].protection == piece.protection) {
       pieces[count - 1].end = piece.end;
@@ -79,12 +75,12 @@ long set_protection(uintptr_t address, size_t bytes, int protection) {
 
 int protection_at(uintptr_t address) {
   std::span found = overlapping(address, address + 1);
-  return found.empty() ? kUsual : found.front().protection;
+  return found.empty() ? kReadWrite : found.front().protection;
 }
 
 void zero_protected(uintptr_t address, size_t bytes) {
   std::span ranges = overlapping(address, address + bytes);
-  for (const Range& range : ranges) protect(range, kUsual);
+  for (const Range& range : ranges) protect(range, kReadWrite);
   window::zero(address, bytes);
   for (const Range& range : ranges) protect(range, range.protection);
 }
@@ -93,7 +89,7 @@ void apply_protections() {
   ProtectedRanges& applied = machine().protected_ranges;
   if (std::ranges::equal(applied.used(), wanted.used())) return;
   for (const Range& range : applied.used()) {
-    if (!holds(wanted, range)) protect(range, kUsual);
+    if (!holds(wanted, range)) protect(range, kReadWrite);
   }
   for (const Range& range : wanted.used()) {
     if (!holds(applied, range)) protect(range, range.protection);

@@ -5,12 +5,16 @@
 // the host's is apart, and write tracking keeps its own mark on each page.
 #pragma once
 
+#include <sys/mman.h>
+
 #include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
 
 namespace abreast::guest {
+
+inline constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 
 // Each splits the real mapping, and by default Linux allows 65,530 parts.
 inline constexpr size_t kMaxProtectedRanges = 24576;

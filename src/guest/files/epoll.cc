@@ -4,16 +4,11 @@
 
 #include "guest/core/machine.h"
 #include "guest/files/descriptors.h"
+#include "guest/files/waiting.h"
 #include "guest/signals/signals.h"
 
 namespace abreast::guest {
 namespace {
-
-// Linux reports the *NORM bits alongside the plain ones.
-uint32_t with_synonyms(uint32_t events) {
-  return events | ((events & EPOLLIN) != 0 ? uint32_t{EPOLLRDNORM} : 0) |
-         ((events & EPOLLOUT) != 0 ? uint32_t{EPOLLWRNORM} : 0);
-}
 
 uint32_t pending_events(const Watch& watch) {
   return with_synonyms(watch.file->readiness()) & watch.events;
@@ -163,26 +158,6 @@ long wait_for_events(int epoll_fd, epoll_event* events, int capacity, int64_t de
   return poll_until(deadline_ns, collect, [&](Interests& all) { await(all, *epoll, EPOLLIN); });
 }
 
-long wait_for_entries(std::span<pollfd> entries, int64_t deadline_ns) {
-  auto count_ready = [&] {
-    long ready = 0;
-    for (pollfd& entry : entries) {
-      File* file = find_file(entry.fd);
-      entry.revents = file != nullptr
-                          ? with_synonyms(file->readiness()) & (entry.events | POLLERR | POLLHUP)
-                      : entry.fd >= 0 ? POLLNVAL
-                                      : 0;
-      if (entry.revents != 0) ++ready;
-    }
-    return ready;
-  };
-  return poll_until(deadline_ns, count_ready, [&](Interests& all) {
-    for (const pollfd& entry : entries) {
-      if (File* file = find_file(entry.fd)) await(all, *file, static_cast<uint16_t>(entry.events));
-    }
-  });
-}
-
 }  // namespace
 
 long sys_epoll_create(int size) { return size <= 0 ? -EINVAL : sys_epoll_create1(0); }
@@ -214,16 +189,6 @@ long sys_epoll_pwait2(int epoll_fd, epoll_event* events, int capacity, const tim
                       const uint64_t* signal_mask) {
   block_signals_for_call(signal_mask);
   return wait_for_events(epoll_fd, events, capacity, deadline_of(timeout));
-}
-
-long sys_poll(pollfd* entries, nfds_t count, int timeout_ms) {
-  return wait_for_entries({entries, count}, deadline_of(timeout_ms));
-}
-
-long sys_ppoll(pollfd* entries, nfds_t count, const timespec* timeout,
-               const uint64_t* signal_mask) {
-  block_signals_for_call(signal_mask);
-  return wait_for_entries({entries, count}, deadline_of(timeout));
 }
 
 }  // namespace abreast::guest

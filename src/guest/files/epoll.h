@@ -1,10 +1,7 @@
-// Waiting for files to be ready: epoll, poll and select.
+// epoll.
 #pragma once
 
-#include <poll.h>
-#include <sys/select.h>
-
-#include "guest/files/waiting.h"
+#include "guest/files/file.h"
 
 namespace abreast::guest {
 
@@ -21,11 +18,5 @@ long sys_epoll_pwait(int epoll_fd, epoll_event* events, int capacity, int timeou
                      const uint64_t* signal_mask);
 long sys_epoll_pwait2(int epoll_fd, epoll_event* events, int capacity, const timespec* timeout,
                       const uint64_t* signal_mask);
-
-long sys_poll(pollfd* entries, nfds_t count, int timeout_ms);
-long sys_ppoll(pollfd* entries, nfds_t count, const timespec* timeout, const uint64_t* signal_mask);
-long sys_select(int count, uint64_t* reads, uint64_t* writes, uint64_t* errors, timeval* timeout);
-long sys_pselect6(int count, uint64_t* reads, uint64_t* writes, uint64_t* errors,
-                  const timespec* timeout, const uint64_t* const* signal_mask);
 
 }  // namespace abreast::guest

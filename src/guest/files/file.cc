@@ -42,7 +42,7 @@ size_t Buffers::fill_from(Bytes source) {
   });
 }
 
-size_t Buffers::fill_from(const ByteQueue& source) {
+size_t Buffers::fill_from(const ChunkQueue& source) {
   return for_each_piece(*this, source.size(),
                         [&](MutableBytes piece, size_t done) { source.peek(piece, done); });
 }
@@ -53,7 +53,7 @@ size_t Buffers::drain_to(MutableBytes destination) {
   });
 }
 
-size_t Buffers::drain_to(ByteQueue& destination, size_t most) {
+size_t Buffers::drain_to(ChunkQueue& destination, size_t most) {
   return for_each_piece(*this, most,
                         [&](MutableBytes piece, size_t) { destination.append(piece); });
 }

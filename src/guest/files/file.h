@@ -9,7 +9,7 @@
 #include <cerrno>
 
 #include "base/bytes.h"
-#include "guest/core/byte_queue.h"
+#include "guest/core/chunk_queue.h"
 #include "guest/core/heap.h"
 #include "guest/core/list.h"
 
@@ -26,9 +26,9 @@ class Buffers {
 
   // These move as much as both sides allow, and return the count.
   size_t fill_from(Bytes source);
-  size_t fill_from(const ByteQueue& source);
+  size_t fill_from(const ChunkQueue& source);
   size_t drain_to(MutableBytes destination);
-  size_t drain_to(ByteQueue& destination, size_t most);
+  size_t drain_to(ChunkQueue& destination, size_t most);
 
  private:
   const iovec* next_;
@@ -71,6 +71,8 @@ class File : public heap::Allocated {
   // Called when the last descriptor for the file has been closed.
   virtual void release() { delete this; }
 
+  bool may_read() const { return (status_flags & O_ACCMODE) != O_WRONLY; }
+  bool may_write() const { return (status_flags & O_ACCMODE) != O_RDONLY; }
   bool blocking() const { return (status_flags & O_NONBLOCK) == 0; }
   // Tells the epolls and the threads that wait for any of `events` to look again.
   void notify(uint32_t events);

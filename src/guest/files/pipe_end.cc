@@ -40,14 +40,13 @@ long PipeEnd::write(Buffers& buffers) {
 }
 
 uint32_t PipeEnd::readiness() {
-  int access = owner_.status_flags & O_ACCMODE;
   uint32_t events = unread_.empty() ? 0 : uint32_t{EPOLLIN};
   if (peer_ != nullptr) {
     if (peer_->finished_) events |= EPOLLIN | EPOLLRDHUP | (finished_ ? uint32_t{EPOLLHUP} : 0);
-    return events | (access != O_RDONLY && room() >= PIPE_BUF ? uint32_t{EPOLLOUT} : 0);
+    return events | (owner_.may_write() && room() >= PIPE_BUF ? uint32_t{EPOLLOUT} : 0);
   }
-  if (access == O_RDWR) return EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLHUP;
-  return access == O_RDONLY ? events | EPOLLHUP : EPOLLOUT | EPOLLERR;
+  if (owner_.may_read() && owner_.may_write()) return EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLHUP;
+  return owner_.may_read() ? events | EPOLLHUP : EPOLLOUT | EPOLLERR;
 }
 
 }  // namespace abreast::guest

@@ -31,7 +31,7 @@ class PipeEnd {
   File& owner_;
   PipeEnd* peer_ = nullptr;
   bool finished_ = false;
-  ByteQueue unread_;
+  ChunkQueue unread_;
 };
 
 }  // namespace abreast::guest

@@ -6,6 +6,7 @@
 
 #include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
+#include "guest/files/waiting.h"
 #include "guest/signals/signals.h"
 
 namespace abreast::guest {
@@ -13,7 +14,7 @@ namespace {
 
 long receive(int fd, const iovec* vectors, size_t vector_count, int flags) {
   File* file = find_file(fd);
-  if (file == nullptr || (file->status_flags & O_ACCMODE) == O_WRONLY) return -EBADF;
+  if (file == nullptr || !file->may_read()) return -EBADF;
   if (vector_count > IOV_MAX || (flags & MSG_OOB) != 0) return -EINVAL;
   if ((flags & MSG_ERRQUEUE) != 0) return -EAGAIN;
   Buffers buffers(vectors, vector_count);
@@ -35,7 +36,7 @@ long receive(int fd, const iovec* vectors, size_t vector_count, int flags) {
 
 long send(int fd, const iovec* vectors, size_t vector_count, int flags) {
   File* file = find_file(fd);
-  if (file == nullptr || (file->status_flags & O_ACCMODE) == O_RDONLY) return -EBADF;
+  if (file == nullptr || !file->may_write()) return -EBADF;
   if (vector_count > IOV_MAX) return -EINVAL;
   if ((flags & MSG_OOB) != 0) return refuse("send", "urgent data is not supported", EOPNOTSUPP);
   Buffers buffers(vectors, vector_count);

@@ -3,7 +3,7 @@
 
 #include <sys/socket.h>
 
-#include "guest/files/waiting.h"
+#include <cstddef>
 
 namespace abreast::guest {
 

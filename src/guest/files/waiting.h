@@ -9,6 +9,12 @@
 
 namespace abreast::guest {
 
+// Linux reports the *NORM bits alongside the plain ones.
+inline uint32_t with_synonyms(uint32_t events) {
+  return events | ((events & EPOLLIN) != 0 ? uint32_t{EPOLLRDNORM} : 0) |
+         ((events & EPOLLOUT) != 0 ? uint32_t{EPOLLWRNORM} : 0);
+}
+
 // The running thread wants to be woken when `file` has any of `events`, or fails.
 inline void await(Interests& interests, File& file, uint32_t events) {
   noted(file).awaited = true;

@@ -28,7 +28,7 @@ long transfer_at(StoredFile& file, bool writing, Buffers& buffers, int64_t offse
 long transfer_at(int fd, bool writing, const iovec* vectors, int count, int64_t offset) {
   auto* file = find_file_of<StoredFile>(fd);
   if (file == nullptr) return wrong_file(fd, ESPIPE);
-  if (writing ? !file->writable() : !file->readable()) return -EBADF;
+  if (writing ? !file->may_write() : !file->may_read()) return -EBADF;
   if (offset < 0 || count < 0 || count > IOV_MAX) return -EINVAL;
   Buffers buffers(vectors, count);
   return transfer_at(*file, writing, buffers, offset);
@@ -85,13 +85,13 @@ long sys_pwritev(int fd, const iovec* vectors, int count, int64_t offset) {
 
 long sys_ftruncate(int fd, int64_t bytes) {
   auto* file = find_file_of<StoredFile>(fd);
-  if (file == nullptr || !file->writable() || bytes < 0) return wrong_file(fd, EINVAL);
+  if (file == nullptr || !file->may_write() || bytes < 0) return wrong_file(fd, EINVAL);
   return file->resize(bytes);
 }
 
 long sys_fallocate(int fd, int mode, int64_t offset, int64_t bytes) {
   auto* file = find_file_of<StoredFile>(fd);
-  if (file == nullptr || !file->writable()) return -EBADF;
+  if (file == nullptr || !file->may_write()) return -EBADF;
   if (mode != 0) return -EOPNOTSUPP;
   int64_t end = 0;
   if (offset < 0 || bytes <= 0 || __builtin_add_overflow(offset, bytes, &end)) return -EINVAL;
@@ -101,7 +101,7 @@ long sys_fallocate(int fd, int mode, int64_t offset, int64_t bytes) {
 long sys_sendfile(int fd, int source_fd, int64_t* offset, size_t count) {
   auto* source = find_file_of<StoredFile>(source_fd);
   if (source == nullptr) return wrong_file(source_fd, EINVAL);
-  if (!source->readable()) return -EBADF;
+  if (!source->may_read()) return -EBADF;
   if (offset != nullptr && *offset < 0) return -EINVAL;
   int64_t start = offset != nullptr ? *offset : source->seek(0, SEEK_CUR);
   constexpr size_t kBlockBytes = 16 << 10;

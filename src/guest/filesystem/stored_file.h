@@ -28,9 +28,6 @@ class StoredFile : public File {
   // Null unless it is a folder.
   virtual const KeptPath* folder_path() const { return nullptr; }
 
-  bool readable() const { return (status_flags & O_ACCMODE) != O_WRONLY; }
-  bool writable() const { return (status_flags & O_ACCMODE) != O_RDONLY; }
-
  protected:
   int64_t position_ = 0;
 };

@@ -39,8 +39,6 @@ Alarm* interval_timer(int which) {
 
 Alarm* find_created(int id) { return static_cast<size_t>(id) < kMaxAlarms ? created[id] : nullptr; }
 
-timespec widen(const timeval& value) { return {value.tv_sec, value.tv_usec * 1000}; }
-
 }  // namespace
 
 long sys_alarm(unsigned seconds) {
@@ -56,8 +54,8 @@ long sys_setitimer(int which, const itimerval* setting, itimerval* previous) {
   if (alarm == nullptr) return -EINVAL;
   itimerval wanted = setting != nullptr ? *setting : itimerval{};
   if (previous != nullptr) sys_getitimer(which, previous);
-  return alarm->set(alarm->clock, false, {widen(wanted.it_interval), widen(wanted.it_value)},
-                    nullptr);
+  return alarm->set(alarm->clock, false,
+                    {to_timespec(wanted.it_interval), to_timespec(wanted.it_value)}, nullptr);
 }
 
 long sys_getitimer(int which, itimerval* setting) {

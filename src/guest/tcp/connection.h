@@ -67,8 +67,8 @@ class Connection final : public TcpSocket {
 
   tcp_pcb pcb{};
   tcp_seg* newest_sent = nullptr;  // if set, and nothing is waiting, the last of `pcb.unacked`
-  ByteQueue unread;
-  ByteQueue unsent;  // what lwIP has not been given yet
+  ChunkQueue unread;
+  ChunkQueue unsent;  // what lwIP has not been given yet
   EntropyStream entropy;
   wire::Tuple tuple;
   wire::MacAddress next_hop{};

@@ -1,5 +1,5 @@
-// Checks each segment from a client (RFC 5961), trims it to what we can hold, and only then lets
-// lwIP see it. A segment that fails the checks changes nothing.
+#include "guest/tcp/input.h"
+
 #include "guest/core/machine.h"
 #include "guest/tcp/dial.h"
 #include "guest/tcp/early_syn.h"
@@ -7,7 +7,6 @@
 #include "guest/tcp/output.h"
 #include "guest/tcp/segment.h"
 #include "guest/tcp/sender.h"
-#include "guest/tcp/stack.h"
 #include "guest/tcp/table.h"
 #include "guest/tcp/timers.h"
 
@@ -92,14 +91,13 @@ bool trim(Connection& connection, Segment& segment) {
   bool fits = !under_memory_pressure() && connection.out_of_order_bytes < kMaxOutOfOrderBytes;
   uint32_t window_left = pcb.rcv_nxt + pcb.rcv_wnd - segment.sequence;
   segment.truncate(fits ? std::min<size_t>(window_left, segment.payload.size()) : 0);
-  if (segment.payload.empty()) return true;
-  return false;  // lwIP answers it with a duplicate ACK
+  return segment.payload.empty();  // or else lwIP answers it with a duplicate ACK
 }
 
 // lwIP would act on an MSS option in any segment, so it is shown none.
 void give_without_options(Segment& segment) {
   TCPH_HDRLEN_FLAGS_SET(&segment.header, TCP_HLEN / 4, segment.flags);
-  give_to_lwip({reinterpret_cast<uint8_t*>(&segment.header), TCP_HLEN}, segment.payload);
+  give_to_lwip(raw(segment.header), segment.payload);
 }
 
 void hand_to_listener(Connection& connection) {
@@ -194,11 +192,6 @@ void receive_on(Connection& connection, Segment& segment) {
 
 }  // namespace
 
-void start() {
-  start_lwip();
-  table::start();
-}
-
 void receive(const wire::InPacket& record, Bytes packet) {
   Segment segment = parse(record, packet);
   Connection* connection = table::find(segment.tuple);
@@ -214,12 +207,6 @@ void receive(const wire::InPacket& record, Bytes packet) {
   } else if (record.incarnation == connection->incarnation()) {
     receive_on(*connection, segment);
   }
-}
-
-size_t memory_estimate_bytes() {
-  constexpr size_t kSpareBytes = 12 << 20;
-  constexpr size_t kBytesPerConnection = 1024;
-  return kSpareBytes + table::size() * kBytesPerConnection + 3 * total_buffered_bytes();
 }
 
 }  // namespace abreast::guest::tcp

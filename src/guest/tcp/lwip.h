@@ -19,6 +19,12 @@ inline bool precedes(uint32_t first, uint32_t second) {
   return static_cast<int32_t>(first - second) < 0;
 }
 
+// The bytes of one of lwIP's headers.
+template <typename Header>
+MutableBytes raw(Header& header) {
+  return {reinterpret_cast<uint8_t*>(&header), sizeof header};
+}
+
 // The unit of lwIP's estimates of the round trip.
 inline constexpr int64_t kLwipTickNs = 10'000'000;
 

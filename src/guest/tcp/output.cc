@@ -9,11 +9,6 @@ constexpr uint8_t kTimeToLive = 64;
 
 uint16_t next_packet_id = 0;
 
-template <typename Header>
-MutableBytes raw(Header& header) {
-  return {reinterpret_cast<uint8_t*>(&header), sizeof header};
-}
-
 void send_packet(const wire::OutPacket& record, wire::Ipv4Address client, Bytes segment) {
   ip_hdr header{};
   IPH_VHL_SET(&header, 4, IP_HLEN / 4);

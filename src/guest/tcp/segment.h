@@ -29,6 +29,7 @@ struct Segment {
   }
 };
 
+// The host has checked the packet, and lwIP is given the header again, so wire's parser won't do.
 inline Segment parse(const wire::InPacket& record, Bytes packet) {
   ip_hdr ip{};
   std::memcpy(&ip, packet.data(), sizeof ip);

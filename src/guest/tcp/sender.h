@@ -10,6 +10,8 @@ inline constexpr uint32_t kInitialWindowSegments = 10;
 
 // Has flush() visit the connection.
 void flush_later(Connection& connection);
+// See wire::Batch::kResend.
+void resend_everything();
 
 // The rest need the connection in focus.
 

@@ -2,7 +2,6 @@
 // the timers are ours, since lwIP's own cost time for every connection on every packet and tick.
 #pragma once
 
-#include "base/bytes.h"
 #include "wire/guest_records.h"
 
 namespace abreast::guest::tcp {
@@ -12,17 +11,10 @@ void start();
 
 bool is_listening();
 
-void receive(const wire::InPacket& record, Bytes packet);
+// Reads the batch's packets from the ring, and fires the timers that its stamp has made due.
+void take_packets(const wire::Batch& batch);
 // Sends what can be sent on every connection that has changed since the last call.
 void flush();
-// See wire::Batch::kResend.
-void resend_everything();
-
-// See wire::Batch::kBacklog.
-void fire_timers(bool backlog);
 int64_t next_timer_ns();
-
-// More than TCP is likely to need of the heap during the next batch. The same in both twins.
-size_t memory_estimate_bytes();
 
 }  // namespace abreast::guest::tcp

@@ -15,4 +15,7 @@ void restart_retransmission_timer(Connection& connection);
 void note_sign_of_life(Connection& connection);
 void schedule_lifetime_check(Connection& connection);
 
+// See wire::Batch::kBacklog.
+void fire_timers(bool backlog);
+
 }  // namespace abreast::guest::tcp

@@ -7,7 +7,6 @@
 
 #include "guest/core/immortal.h"
 #include "guest/core/kernel.h"
-#include "guest/threads/scheduler.h"
 #include "guest/threads/watchdog.h"
 
 namespace abreast::guest {
@@ -176,9 +175,9 @@ void preempt_running_thread() {
 
 void suspect_crash_until(int64_t time_ns) { crashing_until_ns = time_ns; }
 
-void take_first_turn() {
+void take_first_turn(const BatchHooks& hooks) {
   running_thread->effort_left = kEffortPerBatch;
-  start_scheduler();
+  start_scheduler(hooks);
   watchdog::begin_batch();
 }
 

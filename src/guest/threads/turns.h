@@ -7,6 +7,7 @@
 // can't agree on. It is then "busy", and gets short turns when nothing else is to be done.
 #pragma once
 
+#include "guest/threads/scheduler.h"
 #include "guest/threads/thread.h"
 
 namespace abreast::guest {
@@ -49,6 +50,6 @@ void preempt_running_thread();
 void suspect_crash_until(int64_t time_ns);
 
 // The first thread calls this once. It returns in the first batch, unless the image is replaced.
-void take_first_turn();
+void take_first_turn(const BatchHooks& hooks);
 
 }  // namespace abreast::guest

@@ -1,8 +1,10 @@
+#include "guest/files/poll.h"
+
 #include <algorithm>
 #include <array>
 
 #include "guest/files/descriptors.h"
-#include "guest/files/epoll.h"
+#include "guest/files/waiting.h"
 #include "guest/signals/signals.h"
 
 namespace abreast::guest {
@@ -42,7 +44,37 @@ long count_ready(std::span<const DescriptorSet> sets, int count, bool narrow) {
   return all_open ? ready : -EBADF;
 }
 
+long wait_for_entries(std::span<pollfd> entries, int64_t deadline_ns) {
+  auto count_ready = [&] {
+    long ready = 0;
+    for (pollfd& entry : entries) {
+      File* file = find_file(entry.fd);
+      entry.revents = file != nullptr
+                          ? with_synonyms(file->readiness()) & (entry.events | POLLERR | POLLHUP)
+                      : entry.fd >= 0 ? POLLNVAL
+                                      : 0;
+      if (entry.revents != 0) ++ready;
+    }
+    return ready;
+  };
+  return poll_until(deadline_ns, count_ready, [&](Interests& all) {
+    for (const pollfd& entry : entries) {
+      if (File* file = find_file(entry.fd)) await(all, *file, static_cast<uint16_t>(entry.events));
+    }
+  });
+}
+
 }  // namespace
+
+long sys_poll(pollfd* entries, nfds_t count, int timeout_ms) {
+  return wait_for_entries({entries, count}, deadline_of(timeout_ms));
+}
+
+long sys_ppoll(pollfd* entries, nfds_t count, const timespec* timeout,
+               const uint64_t* signal_mask) {
+  block_signals_for_call(signal_mask);
+  return wait_for_entries({entries, count}, deadline_of(timeout));
+}
 
 long sys_pselect6(int count, uint64_t* reads, uint64_t* writes, uint64_t* errors,
                   const timespec* timeout, const uint64_t* const* signal_mask) {

@@ -8,7 +8,8 @@ namespace abreast::guest {
 
 // Bytes, first in and first out, in chunks of the runtime's heap that are sized to the data. An
 // empty queue holds no memory. Its owner bounds it, and must clear() it.
-class ByteQueue {
+// base/byte_queue.h won't do: it uses malloc, which is the server's, and keeps its memory.
+class ChunkQueue {
  public:
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }

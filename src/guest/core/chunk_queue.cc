@@ -1,4 +1,4 @@
-#include "guest/core/byte_queue.h"
+#include "guest/core/chunk_queue.h"
 
 #include <algorithm>
 #include <new>
@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kMaxChunkBytes = 16 << 10;
 }
 
-struct ByteQueue::Chunk {
+struct ChunkQueue::Chunk {
   Chunk* next = nullptr;
   uint16_t capacity = 0;
   uint16_t begin = 0;
@@ -21,7 +21,7 @@ struct ByteQueue::Chunk {
   size_t size() const { return end - begin; }
 };
 
-void ByteQueue::append(Bytes bytes) {
+void ChunkQueue::append(Bytes bytes) {
   while (!bytes.empty()) {
     if (last_ == nullptr || last_->end == last_->capacity) {
       // Growing with the queue keeps the chunks few, however small the appends.
@@ -40,7 +40,7 @@ void ByteQueue::append(Bytes bytes) {
   }
 }
 
-void ByteQueue::peek(MutableBytes destination, size_t skip) const {
+void ChunkQueue::peek(MutableBytes destination, size_t skip) const {
   for (Chunk* chunk = first_; !destination.empty(); chunk = chunk->next) {
     size_t skipped = std::min(skip, chunk->size());
     size_t count = std::min(destination.size(), chunk->size() - skipped);
@@ -50,7 +50,7 @@ void ByteQueue::peek(MutableBytes destination, size_t skip) const {
   }
 }
 
-void ByteQueue::drop(size_t count) {
+void ChunkQueue::drop(size_t count) {
   size_ -= count;
   while (count > 0 && count >= first_->size()) {
     count -= first_->size();
