@@ -21,6 +21,9 @@ constexpr auto kUsualArbiterTimeout = 300ms;
 constexpr auto kLongestArbiterTimeout = 600ms;
 constexpr auto kLongestWait = kLongestHold - kUsualArbiterTimeout;
 constexpr auto kLongestDetection = kLongestTakeover - kUsualArbiterTimeout;
+// An ACK may wait this long for a checkpoint, which clients add to their 200 ms. Their third resend
+// comes after seven times the sum, and must still be within 2 s: see journal/a-long-period.md.
+constexpr auto kLongestSpacing = 50ms;
 constexpr int kLeastHeartbeatsPerTimeout = 3;
 constexpr size_t kMaxNameBytes = 128;
 constexpr Duration kTouchIntervalInFleet = 2s;
@@ -87,8 +90,8 @@ void read_keys(Document& file, Config& config) {
   file.optional("guest.hidden_features").texts(guest.hidden_features);
   file.optional("guest.runtime").path(guest.runtime);
 
-  file.optional("checkpoint.spacing_ms").duration(checkpoint.spacing, 0ms, kLongestWait);
-  file.optional("checkpoint.period_ms").duration(checkpoint.period, 1ms, kLongestWait);
+  file.optional("checkpoint.spacing_ms").duration(checkpoint.spacing, 0ms, kLongestSpacing);
+  file.optional("checkpoint.period_ms").duration(checkpoint.period, 1ms, kLongestSpacing);
   file.optional("checkpoint.tracking")
       .choice(checkpoint.tracking, {"auto", "log", "scan", "compare"});
   file.optional("checkpoint.verify").flag(checkpoint.verify);
@@ -167,16 +170,22 @@ void check_timing(Document& file, const Config& config) {
             fmt::format("come to at most {} with timing.peer_timeout_ms, or a failover could stall "
                         "clients for over 2 s",
                         kLongestDetection.count()));
-  Duration longest_wait = std::max({timing.peer_timeout, timing.lag_limit, timing.hold_limit,
-                                    config.checkpoint.spacing, config.checkpoint.period});
+  Duration longest_wait = std::max({timing.peer_timeout, timing.lag_limit, timing.hold_limit});
+  Duration takeover = config.arbiter.timeout + timing.guest_timeout + timing.peer_timeout;
   file.optional("arbiter.timeout_ms")
       .must(
-          config.arbiter.timeout + longest_wait <= kLongestHold &&
-              config.arbiter.timeout + timing.guest_timeout + timing.peer_timeout <=
-                  kLongestTakeover,
+          config.arbiter.timeout + longest_wait <= kLongestHold && takeover <= kLongestTakeover,
           fmt::format("come to at most {} with each of the other waits, and {} with the peer's and "
                       "the guest's timeouts, or a fault could stall clients for over 2 s",
                       kLongestHold.count(), kLongestTakeover.count()));
+  // A request may have waited for a whole period when the fault comes, and is lost with it.
+  file.optional("checkpoint.period_ms")
+      .must(
+          config.service.mode != Mode::kPeriodic ||
+              config.checkpoint.period + takeover <= kLongestTakeover,
+          fmt::format("come to at most {} with the arbiter's, the peer's and the guest's timeouts, "
+                      "or a failover could stall clients for over 2 s",
+                      kLongestTakeover.count()));
 }
 
 }  // namespace
