@@ -194,7 +194,8 @@ are: a library that finds the vDSO by itself, a single call that takes very long
 | Spinners; both gateways | | `early_release` |
 | The doctor's good server, and missing privileges | | an inverted check of accepting |
 
-wrk and curl still pass under `early_release`. nginx's twins never differ there, so this seems to leave nothing wrong to see.
+wrk and curl still pass under `early_release`. nginx's twins never differ there, so this seemed to leave nothing wrong to see.
+That was [half the reason](#the-tests-and-tools-read-whole).
 
 | changed test | was the old one wrong? | is the new one as strict? |
 |---|---|---|
@@ -205,6 +206,30 @@ wrk and curl still pass under `early_release`. nginx's twins never differ there,
 | `posix_checks escape` | Yes. Files may now be made, and an early fork is fatal. | Yes. `files_test.cc` checks the disk and both forks. `setuid` is now checked by name too. |
 | The port's filter for ARP | Yes. It now hears less. | Stricter: one more frame must not be heard. |
 | Seven connections for a link | Yes. A link has seven. | Yes. With too few, the dial that must succeed would fail. |
+
+## The tests and tools, read whole
+
+By someone who wrote none of them, looking first for checks that can't fail. None had been hiding a bug in Abreast.
+
+| found | how it was known | now |
+|---|---|---|
+| wrk times only answers that come, so a stuck connection went unnoticed while others were served. | With all 32 stuck for 6 s it reported no error, and 8.4 ms at most. | Each connection must receive more within 2 s, as the kernel counts it. |
+| nginx passed under `early_release`, since a kill on a quick link takes no request away from the backup. | A kill with 20 ms on the link was tried once, and missed it too. | `cut primary`, which then goes on hearing clients. It was caught in 9 runs of 9. |
+| Case 8's foreign output was written when a guest may not speak at all. | It passed with a sound packet. | Both guests write it during a batch, and a sound one must leave. Case 16 got such a control too. |
+| If a capture's thread died, its empty record passed for silence. Likewise the audit's tcpdump, and a benchmark's watcher. | By reading. | The error comes out of the block, as taking the cable down showed. The audit also prints what tcpdump missed. |
+| A refusal's expected word, such as "etcd" or "record", is also in the test's folder, so any sentence with that path would match. | By reading. | The test's name is taken out first. |
+| No image differing also passed if none was verified, and memory was bounded if it couldn't be read. | By reading. | Both must be above zero. |
+| Spin searched the default model if a `-D` was misspelt. No test had one, and the counts of states are as listed. | By reading. | Unknown names are refused, and so are bounds that overflow the model's fields. |
+
+**The wait for a machine to boot (755888a) leaves every test as strict.** It waits only between `restart` and the end of the lab's
+own clearing up, before `abreast` starts: 53 to 63 ms in three tries, and not at all for a machine that is still killed, or for the clients.
+A command run in that time was killed or had no network, which no test expects. Clients time the stalls, and the wait doesn't touch them.
+The only limit that starts later is the 60 s of one `abreast wait`, which is no promise. A machine that never boots is an error.
+
+**On two cores** (`taskset`, on a large and busy machine, at e7e273a), the demo passed with a longest wait of 354 ms, and so did 40 of 41
+system tests, the million responses and the SYN flood among them. Fifty pairs did not come up in 180 s: an idle replica takes 3.4% of a core, and there are a hundred.
+That test is unchanged, and passed on eight cores. `hardware_concurrency()` said 32 under `taskset`, so the load would have spun, and the simulator
+and the threads that fill memory would have been too many. All now ask `usable_cores()`.
 
 ## The closing audit
 
