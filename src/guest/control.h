@@ -137,6 +137,7 @@ struct Control {
   std::atomic<uint16_t> has_accepted;
 
   alignas(128) std::atomic<uint64_t> used_bytes;
+  alignas(128) std::atomic<uint64_t> finished_batch;  // from the guest
   alignas(128) std::atomic<uint32_t> resumes;
   std::atomic<CutGuard> cut_guard;  // from the host
   // A futex. The guest sets it before it sleeps, and whoever wakes the guest clears it.

@@ -49,9 +49,14 @@ net::TlsStream& Link::connection(Channel channel) {
 }
 
 mirror::Worker::Setup Link::worker_setup(mirror::TrackedImage& image, uint64_t epoch) {
-  return {image,    std::move(peer_->bulk),    std::move(peer_->lanes),
-          epoch,    config_.checkpoint.verify, config_.machine.spin,
-          doorbell_};
+  return {.image = image,
+          .bulk = std::move(peer_->bulk),
+          .lanes = std::move(peer_->lanes),
+          .epoch = epoch,
+          .verify = config_.checkpoint.verify,
+          .backup_runs = config_.service.mode == config::Mode::kLockstep,
+          .spin = config_.machine.spin,
+          .doorbell = doorbell_};
 }
 
 void Link::start_sending(mirror::TrackedImage& image, uint64_t epoch) {

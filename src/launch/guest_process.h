@@ -131,6 +131,7 @@ class GuestProcess {
   Fingerprint fingerprint() const;
   // For the one thread that tracks the guest's writes.
   guest::ProtectionQueue& protection_queue() const { return control_->protection; }
+  uint64_t finished_batch() const { return control_->finished_batch; }
   void wake_guest() const;
   std::span<std::atomic<uint8_t>, guest::kNotedPages> noted_pages() const {
     return control_->noted;

@@ -32,7 +32,8 @@ void Receiver::run() {
       review(false);
       listen();  // however long reviews take, they mustn't keep the deltas waiting
     } else if (!listen()) {
-      bool listening = !arrived() && !failed_ && !delta_start_;
+      bool listening = !arrived() && !failed_ && !delta_start_ && !offers_;
+      if (offers_) due = std::min(due, Clock::now() + kHurriedPeriod);
       wait(std::min(due, guest_checked_at_ + kCheckGuestEvery),
            listening ? POLLIN | (setup_.bulk.wants_write() ? POLLOUT : 0) : 0);
     }
@@ -48,18 +49,20 @@ bool Receiver::listen() {
       send(Kind::kCaughtUp, {});
     }
     setup_.bulk.flush();
-    if (!delta_start_) {
+    if (!delta_start_ && !offers_) {
       auto message = receive();
       if (!message) return false;
       if (!take(message->first, message->second)) throw Error(kNonsense);
       if (checkpoint_ == 1) fill_done_bytes_ = message->first.fill_done_bytes;
     }
     if (delta_start_ && !finish_delta()) return false;
+    if (offers_ && !answer_offers()) return false;
     // Before the first checkpoint the guest has never run, and there is nothing to keep whole.
     if (checkpoint_ == 1) restorer_.install();
     if (arrived()) tell(replica::ImageEvent::kArrived, checkpoint_);
   } catch (const Error& error) {
     failed_ = true;
+    offers_.reset();
     lanes_.await({});
     tell_failure(error.what());
   }
@@ -76,7 +79,9 @@ bool Receiver::take(const BulkHeader& header, Bytes body) {
       delta_start_ = body;
       return true;
     case Kind::kOffers:
-      return take_offers(body);
+      offers_ = body;
+      offered_after_batch_ = setup_.backup_runs && checkpoint_ > 1 ? header.number : 0;
+      return true;
     case Kind::kPrepare:
       expect_more(kCutComesWithin);
       setup_.image.prepare_for_cut();
@@ -129,9 +134,11 @@ bool Receiver::take_extents(Bytes body, uint64_t seed) {
   return true;
 }
 
-bool Receiver::take_offers(Bytes body) {
+bool Receiver::answer_offers() {
+  if (setup_.image.finished_batch() < offered_after_batch_) return false;
+  Bytes body = std::exchange(offers_, std::nullopt).value_or(Bytes{});
   std::optional<PageList> wanted = restorer_.accept(body, seed_.value_or(0));
-  if (!wanted) return false;
+  if (!wanted) throw Error(kNonsense);
   fills_owed_ += wanted->empty() ? 0 : 1;
   send(Kind::kWants, bytes_of_all(*wanted));
   setup_.bulk.flush();

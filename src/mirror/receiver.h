@@ -24,7 +24,8 @@ class Receiver final : public Worker {
   // Returns false while some of it is still in the lanes.
   bool finish_delta();
   bool take_extents(Bytes body, uint64_t seed);
-  bool take_offers(Bytes body);
+  // Returns false while the guest has yet to get as far as the primary's had.
+  bool answer_offers();
   void check_guest_can_run();
   void review(bool all);
   void install();
@@ -34,6 +35,9 @@ class Receiver final : public Worker {
   Rhythm rhythm_;
   Extents own_extents_;               // of the guest as it started
   std::optional<Bytes> delta_start_;  // came on the bulk connection, which is not read meanwhile
+  // Likewise. Judged too soon, they would ask for pages that the guest is about to compute.
+  std::optional<Bytes> offers_;
+  uint64_t offered_after_batch_ = 0;
   std::optional<uint64_t> seed_;
   std::optional<Populator> populator_;
   std::optional<Verifier> verifier_;

@@ -190,11 +190,15 @@ void Sender::send_part(Pages part, const std::function<void(memory::Share, Handf
   static_assert(memory::Crew::kMaxHands == 4);
   auto send_all = [&](Kind kind, Buffer Handful::*bytes, uint64_t number) {
     auto& [a, b, c, d] = handfuls_;
-    if (number == 0 && std::ranges::all_of(handfuls_, &Buffer::empty, bytes)) return;
     setup_.bulk.send({bytes_of(header(kind, number)), a.*bytes, b.*bytes, c.*bytes, d.*bytes});
   };
-  send_all(Kind::kDelta, &Handful::delta, lanes.to_ulong());
-  send_all(Kind::kOffers, &Handful::offers, 0);
+  auto any = [&](Buffer Handful::*bytes) {
+    return !std::ranges::all_of(handfuls_, &Buffer::empty, bytes);
+  };
+  if (lanes.any() || any(&Handful::delta))
+    send_all(Kind::kDelta, &Handful::delta, lanes.to_ulong());
+  if (any(&Handful::offers))
+    send_all(Kind::kOffers, &Handful::offers, setup_.image.finished_batch());
   size_t whole_pages = 0;
   for (Handful& handful : handfuls_) {
     whole_pages += handful.whole.size();

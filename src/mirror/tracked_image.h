@@ -53,6 +53,7 @@ class TrackedImage {
   size_t backlog() const { return log_ ? log_->backlog() : 0; }
 
   uint64_t faults() const { return log_ ? log_->faults() : 0; }  // for any thread
+  uint64_t finished_batch() const { return guest_.finished_batch(); }
   bool guest_is_stopped() const { return guest_.is_stopped(); }
 
   // How often take_some() is worth calling while the guest is busy. Nothing if it never is.

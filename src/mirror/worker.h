@@ -16,9 +16,9 @@ namespace abreast::mirror {
 
 struct BulkHeader {
   enum class Kind : uint64_t {
-    kExtents,  // the first message: the pages that exist. `number` is the seed of the offers
-    kDelta,    // `number` is the LaneSet that holds the rest of it
-    kOffers,
+    kExtents,   // the first message: the pages that exist. `number` is the seed of the offers
+    kDelta,     // `number` is the LaneSet that holds the rest of it
+    kOffers,    // `number` is the last batch that the primary's guest had finished
     kWants,     // from the backup, one for each kOffers: the pages that it doesn't have
     kFill,      // one for each kWants that names any: a delta that replaces them
     kPrepare,   // a hint: a cut is near
@@ -61,6 +61,7 @@ class Worker {
     std::vector<net::TlsStream> lanes;
     uint64_t epoch;
     bool verify;
+    bool backup_runs;  // between checkpoints, from its first on
     Duration spin;
     const Doorbell& doorbell;  // rung when there is news
     // Guest and shadow are equal, on both machines. So checkpoint 1 counts as installed.

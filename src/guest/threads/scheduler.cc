@@ -22,6 +22,8 @@ void inject_delay() {
   for (uint32_t left = injected_below(kMaxInjectedPauses); left > 0; --left) __builtin_ia32_pause();
 }
 
+void publish_progress() { control().finished_batch.store(batch.number, std::memory_order_release); }
+
 uint8_t as_reported(size_t troubles) { return std::min<size_t>(troubles, UINT8_MAX); }
 
 }  // namespace
@@ -54,8 +56,10 @@ void finish_batch(int64_t deadline_ns, size_t troubles) {
                                        .next_timer_ns = next_ns})});
   publish_records();
   publish_notes();
+  publish_progress();
   if (!at_cut()) return;
   park();
+  publish_progress();
   window::publish_mark();
   apply_protections();
   publish_remarks();
