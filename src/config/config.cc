@@ -99,7 +99,7 @@ void read_keys(Document& file, Config& config) {
   file.optional("timing.heartbeat_ms").duration(timing.heartbeat, 1ms, kLongestWait);
   file.optional("timing.peer_timeout_ms").duration(timing.peer_timeout, 1ms, kLongestWait);
   file.optional("timing.guest_timeout_ms").duration(timing.guest_timeout, 1ms, kLongestDetection);
-  file.optional("timing.lag_limit_ms").duration(timing.lag_limit, 1ms, kLongestWait);
+  file.optional("timing.lag_limit_ms").duration(timing.lag_limit, 1ms, kLongestWait / 2);
   file.optional("timing.hold_limit_ms").duration(timing.hold_limit, 1ms, kLongestWait);
 
   file.optional("http.enabled").flag(http.enabled);
@@ -170,7 +170,8 @@ void check_timing(Document& file, const Config& config) {
             fmt::format("come to at most {} with timing.peer_timeout_ms, or a failover could stall "
                         "clients for over 2 s",
                         kLongestDetection.count()));
-  Duration longest_wait = std::max({timing.peer_timeout, timing.lag_limit, timing.hold_limit});
+  // A backup may stay beyond the lag limit for as long again: see replica::Peer::lags().
+  Duration longest_wait = std::max({timing.peer_timeout, 2 * timing.lag_limit, timing.hold_limit});
   Duration takeover = config.arbiter.timeout + timing.guest_timeout + timing.peer_timeout;
   file.optional("arbiter.timeout_ms")
       .must(

@@ -114,6 +114,7 @@ TEST(Config, EachMistakeGetsOneSentenceWithItsLine) {
       {with("[checkpoint]\nperiod_ms = 51"), "18: checkpoint.period_ms must be a whole number"},
       {changed("[link]", "mode = 'periodic'\n[link]") + "[timing]\nguest_timeout_ms = 999",
        "1: checkpoint.period_ms must come to at most 1400"},
+      {with("[timing]\nlag_limit_ms = 351"), "18: timing.lag_limit_ms must be a whole number"},
       {with("[timing]\nhold_limit_ms = 701"), "18: timing.hold_limit_ms must be a whole number"},
       {changed("[guest]", "timeout_ms = 401\n[guest]"),
        "15: arbiter.timeout_ms must come to at most 1000"},
