@@ -17,6 +17,8 @@ using replica::Channel;
 constexpr size_t kMaxRecordsAtOnce = 1024;
 constexpr size_t kMaxQuestions = 16;
 constexpr Duration kAnswerWithin = 2s;
+constexpr Duration kAnsweringTakes = 100ms;
+constexpr const char* kTooBusy = "The replica is too busy to answer.";
 
 }  // namespace
 
@@ -107,16 +109,20 @@ void Loop::read_mailboxes() {
   while (auto reply = machine_.etcd().poll()) {
     node_.on_arbiter_reply(from_etcd(reply->first, std::move(reply->second)));
   }
-  while (auto question = questions_.take()) question->answer.set_value(answer(question->command));
+  while (auto question = questions_.take()) {
+    // An operator who has been told that a command failed must not find it done after all.
+    bool expired = Clock::now() >= question->expires_at;
+    question->answer.set_value(expired ? admin::error_json(kTooBusy) : answer(question->command));
+  }
 }
 
 // On the admin and web threads.
 std::string Loop::ask_loop(std::string_view command) {
-  Question question{std::string(command)};
+  Question question{std::string(command), Clock::now() + kAnswerWithin};
   std::future<std::string> future = question.answer.get_future();
   if (!questions_.post(std::move(question)) ||
-      future.wait_for(kAnswerWithin) != std::future_status::ready) {
-    throw Error("The replica is too busy to answer.");
+      future.wait_for(kAnswerWithin + kAnsweringTakes) != std::future_status::ready) {
+    throw Error(kTooBusy);
   }
   return future.get();
 }

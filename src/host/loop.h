@@ -24,6 +24,7 @@ class Loop {
  private:
   struct Question {
     std::string command;
+    Time expires_at;  // when its asker gives up
     std::promise<std::string> answer;
   };
   enum Watched { kDoorbell, kGuestWake, kGuestExit, kPort, kControl, kStream, kWatchedCount };
