@@ -1,7 +1,8 @@
 abreast_library(replica
   SOURCES backup.cc backup_switchover.cc batcher.cc briefing.cc checkpointer.cc client_side.cc
           fingerprint.cc guest.cc history.cc messages.cc neighbours.cc node.cc peer.cc primary.cc
-          primary_seat.cc primary_switchover.cc record.cc seat.cc spare.cc trouble_guard.cc
+          primary_seat.cc primary_status.cc primary_switchover.cc record.cc seat.cc spare.cc
+          trouble_guard.cc
   USES lockstep fmt::fmt nlohmann_json::nlohmann_json)
 
 abreast_test(replica_test

@@ -1,5 +1,5 @@
 // The primary's data path. Its dealings with the record and its backup are in primary_seat.cc,
-// and its part in a switchover in primary_switchover.cc.
+// its part in a switchover in primary_switchover.cc, and what it reports in primary_status.cc.
 #include "replica/primary.h"
 
 #include <fmt/core.h>
@@ -100,18 +100,6 @@ Time Primary::advance() {
 
 size_t Primary::held_bytes() const {
   return comparator_.held_bytes() + (checkpointer_ ? checkpointer_->held_bytes() : 0);
-}
-
-void Primary::note_miscompares() {
-  Miscompares& latest = replica_.miscompares;
-  int64_t now_ms = unix_ms(replica_.machine);
-  for (const lockstep::Divergence& found : comparator_.divergences()) {
-    wire::Sequence first_byte = guest_.rewriter().initial_sequence(found.incarnation) + 1;
-    latest.push_back({now_ms, seat_.record().epoch, found.tuple,
-                      found.agreed_until.distance_from(first_byte), found.cause});
-    if (latest.size() > kMaxMiscompares) latest.pop_front();
-  }
-  comparator_.divergences().clear();
 }
 
 // Without a vote the guest gets no batches, so its connections can't time out during an outage.
@@ -249,40 +237,6 @@ void Primary::on_image(ImageEvent event, uint64_t /*checkpoint*/) {
 bool Primary::request_checkpoint() {
   if (checkpointer_) checkpointer_->request();
   return checkpointer_.has_value();
-}
-
-bool Primary::is_protected() const {
-  return serving() && seat_.record().backup && !seat_.swapping() && !peer_fault() &&
-         sickness() == Sickness::kNone;
-}
-
-// Without a backup by design, it has nobody to wait for.
-bool Primary::may_end() const {
-  return replica_.settings.mode == Mode::kSolo || (seat_.record().epoch == 0 && !seat_.swapping());
-}
-
-void Primary::describe(Status& status) const {
-  status.role = "primary";
-  status.serving = serving();
-  status.is_protected = is_protected();
-  status.wants_backup = replica_.settings.mode != Mode::kSolo && !founding_ &&
-                        !seat_.record().backup && seat_.trust() == Seat::Trust::kSound;
-  status.note = seat_.record().backup ? "" : note_;
-  if (!status.serving) {
-    status.note =
-        has_listened_ ? "Waiting for a second vote." : "Waiting for the server to listen.";
-  }
-  status.checkpoints = counts_.committed;
-  status.forced_checkpoints = counts_.forced;
-  status.checkpoints_paused = counts_.paused;
-  status.checkpoints_waited = counts_.waited;
-  status.miscompares = comparator_.miscompares();
-  const lockstep::Comparator::Measures& measures = comparator_.measures();
-  status.output_held = measures.held;
-  status.backup_lag = backup_lag_;
-  if (takeover_) status.takeover = takeover_->result(measures.inherited, measures.inherited_heard);
-  status.connections = comparator_.connections();
-  status.held_bytes = held_bytes();
 }
 
 }  // namespace abreast::replica
