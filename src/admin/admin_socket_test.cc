@@ -6,6 +6,7 @@
 #include <sys/un.h>
 
 #include <fstream>
+#include <latch>
 
 #include "base/test_support.h"
 
@@ -54,6 +55,26 @@ TEST_F(AdminSocket, SilentAndDeafClientsHoldUpNobody) {
   connect_and_say("long\n");  // and hangs up
   EXPECT_EQ(ask(path_, "status", 4s), "<status>");
   EXPECT_NE(error_from([&] { ask(path_, std::string(5000, 'x')); }), "");
+}
+
+TEST_F(AdminSocket, ACommandWhoseAskerHasGivenUpIsNotCarriedOut) {
+  std::latch stalled(1);
+  std::latch released(1);
+  std::string done;  // only for the server's thread
+  AdminServer server(path_, [&](std::string_view command) {
+    if (command == "stall") stalled.count_down();
+    released.wait();
+    return done += std::string(command) + ";";
+  });
+  Descriptor first = connect_and_say("stall\n");
+  stalled.wait();
+  EXPECT_THAT(error_from([&] { ask(path_, "impatient", 10ms); }), HasSubstr("timed out"));
+  Descriptor listening = connect_and_say("half-closed");
+  shutdown(listening.get(), SHUT_WR);
+  released.count_down();
+  char letter = 0;
+  EXPECT_EQ(recv(listening.get(), &letter, 1, 0), 1);
+  EXPECT_EQ(ask(path_, "last"), "stall;half-closed;last;");
 }
 
 TEST_F(AdminSocket, ReplacesAStaleSocketButNotALiveOne) {

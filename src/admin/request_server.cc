@@ -26,6 +26,7 @@ class Client {
   // Does what can be done without waiting, and returns whether there is more to do.
   bool serve(const RequestServer::Rules& rules, const RequestServer::Handler& handler) {
     if (!answer_ && read_request(rules)) {
+      if (has_hung_up()) return false;
       answer_ = handler(request_);
       deadline_ = Clock::now() + kClientTimeout;
     }
@@ -48,6 +49,12 @@ class Client {
               request_.size() > rules.max_request_bytes;
     return !failed_ && count >= 0 &&
            (count == 0 || request_.find(rules.ending) != std::string::npos);
+  }
+
+  // Not merely finished sending. One that gave up waiting takes it that its request has failed.
+  bool has_hung_up() const {
+    pollfd state{.fd = socket_.get()};
+    return poll(&state, 1, 0) == 1;
   }
 
   // Returns whether some is left, and can still be written.

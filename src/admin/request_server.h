@@ -14,7 +14,8 @@ namespace abreast::admin {
 
 class RequestServer {
  public:
-  // Runs on the server's own thread, one call at a time, and the destructor waits for it.
+  // Runs on the server's own thread, one call at a time, and the destructor waits for it. It is not
+  // called for a client that has hung up.
   using Handler = std::function<std::string(std::string_view)>;
 
   struct Rules {

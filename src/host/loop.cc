@@ -16,7 +16,6 @@ using replica::Channel;
 // So that no one source can keep the loop from the others.
 constexpr size_t kMaxRecordsAtOnce = 1024;
 constexpr size_t kMaxQuestions = 16;
-constexpr Duration kAnswerWithin = 2s;
 constexpr Duration kAnsweringTakes = 100ms;
 constexpr const char* kTooBusy = "The replica is too busy to answer.";
 
@@ -111,17 +110,20 @@ void Loop::read_mailboxes() {
   }
   while (auto question = questions_.take()) {
     // An operator who has been told that a command failed must not find it done after all.
-    bool expired = Clock::now() >= question->expires_at;
-    question->answer.set_value(expired ? admin::error_json(kTooBusy) : answer(question->command));
+    if (Clock::now() < question->expires_at) {
+      question->answer.set_value(answer(question->command));
+    } else {
+      question->answer.set_exception(std::make_exception_ptr(Error(kTooBusy)));
+    }
   }
 }
 
 // On the admin and web threads.
 std::string Loop::ask_loop(std::string_view command) {
-  Question question{std::string(command), Clock::now() + kAnswerWithin};
+  Question question{std::string(command), Clock::now() + kCommandExpiresAfter};
   std::future<std::string> future = question.answer.get_future();
   if (!questions_.post(std::move(question)) ||
-      future.wait_for(kAnswerWithin + kAnsweringTakes) != std::future_status::ready) {
+      future.wait_for(kCommandExpiresAfter + kAnsweringTakes) != std::future_status::ready) {
     throw Error(kTooBusy);
   }
   return future.get();

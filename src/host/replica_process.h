@@ -9,6 +9,9 @@
 
 namespace abreast::host {
 
+// A command that has waited this long for a replica's main loop is refused.
+inline constexpr Duration kCommandExpiresAfter = 2s;
+
 // Where the replica listens. In a fleet the steward has the machine's own admin socket.
 config::Path replica_socket(const config::Config& config);
 

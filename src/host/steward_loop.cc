@@ -17,6 +17,8 @@ using Outcome = net::EtcdReply::Outcome;
 using Role = fleet::Report::Role;
 
 constexpr Duration kReplicaAnswersWithin = 300ms;
+// Giving up any sooner would report as failed what the replica may yet do.
+constexpr Duration kCommandIsSettledWithin = kCommandExpiresAfter + 1s;
 constexpr Duration kPauseAfterError = 1s;
 constexpr Duration kStuckAfter = 10s;
 constexpr int kRetriesPerInterval = 4;
@@ -157,12 +159,12 @@ StewardLoop::Json StewardLoop::own_status(const std::string& role,
 // On the admin and web threads. A replica that answers speaks for the machine.
 std::string StewardLoop::answer(std::string_view command) {
   if (decode_order(std::string(command))) throw Error("Only the steward gives orders.");
+  bool can_stand_in = command == "status" || command == "measures";
   try {
-    return admin::ask(replica_socket(config_), command, kReplicaAnswersWithin);
+    return admin::ask(replica_socket(config_), command,
+                      can_stand_in ? kReplicaAnswersWithin : kCommandIsSettledWithin);
   } catch (const Error&) {
-    if (command != "status" && command != "measures") {
-      throw Error("This machine has no replica that answers.");
-    }
+    if (!can_stand_in) throw Error("This machine has no replica that answers.");
   }
   if (is_stuck()) throw Error("This machine's steward is stuck, and no replica answers.");
   std::lock_guard lock(mutex_);

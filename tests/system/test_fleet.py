@@ -4,6 +4,7 @@ import json
 import random
 import signal
 import socket
+import threading
 import time
 
 from lab import processes
@@ -223,6 +224,15 @@ class Pool(FleetTest):
                     self.assertEqual(json.loads(replica.makefile().read())["role"], role)
             time.sleep(0.5)
             self.assertEqual(changed_pairs(first, lab.wait_protected()), set())
+
+    def test_a_command_to_a_stalled_replica_is_not_called_a_failure_while_it_may_yet_be_done(self):
+        lab = self.start_lab(pairs=1, spares=0)
+        self.kill(lab, "pair1:backup")
+        primary = lab.status()["primary"]
+        replica = processes.family(lab.state().nodes[primary].process)[1:2]
+        processes.send(replica, signal.SIGSTOP)
+        threading.Timer(0.8, processes.send, [replica, signal.SIGCONT]).start()
+        self.assertIn("it has no backup", lab.abreast(primary, "switchover").stderr)
 
     def test_a_steward_or_its_replica_dies_alone(self):
         lab = self.start_lab(pairs=1, spares=1)
