@@ -17,17 +17,11 @@ using testing::HasSubstr;
 class LanesTest : public testing::TestWithParam<bool> {
  protected:
   LanesTest() {
-    Descriptor listening = net::listen_on({net::kLoopback, 0});
     std::vector<TlsStream> near_ends;
     while (near_ends.size() < net::kLanes) {
-      TlsStream& near = near_ends.emplace_back(
-          context_, net::connect_to(net::local_address(listening)), TlsStream::Side::kDialler);
-      TlsStream& far =
-          far_.emplace_back(context_, net::accept_from(listening), TlsStream::Side::kListener);
-      eventually([&] {
-        bool far_is_done = far.handshake();
-        return near.handshake() && far_is_done;
-      });
+      auto [near, far] = net::connect_streams(context_);
+      near_ends.push_back(std::move(near));
+      far_.push_back(std::move(far));
     }
     lanes_.emplace(std::move(near_ends), crew_);
   }

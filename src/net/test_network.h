@@ -11,6 +11,7 @@
 #include "base/test_support.h"
 #include "config/config.h"
 #include "net/sockets.h"
+#include "net/tls_stream.h"
 
 namespace abreast::net {
 
@@ -44,6 +45,18 @@ inline Descriptor connect_to(config::SocketAddress address) {
 inline Descriptor accept_from(const Descriptor& listener) {
   wire::Ipv4Address from;
   return eventually([&] { return accept_connection(listener, from); });
+}
+
+// Both ends of a connection over the loopback, the dialler's first, after their handshake.
+inline std::pair<TlsStream, TlsStream> connect_streams(const TlsContext& context) {
+  Descriptor listening = listen_on({kLoopback, 0});
+  TlsStream near(context, connect_to(local_address(listening)), TlsStream::Side::kDialler);
+  TlsStream far(context, accept_from(listening), TlsStream::Side::kListener);
+  eventually([&] {
+    bool far_is_done = far.handshake();
+    return near.handshake() && far_is_done;
+  });
+  return {std::move(near), std::move(far)};
 }
 
 inline Bytes text_bytes(std::string_view text) {

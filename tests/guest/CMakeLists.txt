@@ -19,7 +19,8 @@ abreast_test(guest_test
           processor_test.cc servers_test.cc tcp_test.cc threads_test.cc twins_test.cc
   USES guest_driver)
 
-abreast_test(tracking_test SOURCES tracking_test.cc USES guest_driver mirror planted_never)
+abreast_test(tracking_test SOURCES offers_test.cc tracking_test.cc
+  USES guest_driver mirror planted_never)
 
 add_executable(guest_cost guest_cost.cc)
 target_link_libraries(guest_cost PRIVATE guest_driver)
