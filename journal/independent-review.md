@@ -267,3 +267,33 @@ Someone else read both changes, and the added wait below, and found them as stri
 | Simulator: evicting either end of TIME_WAIT | It had been too kind. | Stricter, and never where twins must agree. |
 | The page's bar, on 100 Mbit/s | Yes. At 8 Mbit/s the lab's shaper holds over 130 ms in one queue, and ignores the heartbeats' priority: 48 joins failed in 22 s. With `pfifo_fast` under the same shaper, the first succeeded. | Yes. A real queue may do the same, so P3 now says so. |
 | `--yes` after `--discard-state` | It now asks first. | Yes. The question and the refusals have tests of their own. |
+
+## The last changes, read by someone else
+
+The briefing before a switchover, the holding of offers, the restorer's map, and the tidying of the whole tree.
+Nothing was found that loses data or gives a wrong answer.
+
+**The table that a switchover passes on** was compared with the old primary's, every field, at the moment of yielding, in a build made for that.
+
+| where | switchovers | connections compared | tables that differed |
+|---|---|---|---|
+| The simulator, 15,000 seeds | 59,114 | 206,851 | 0 |
+| 15,000 more, with one connection in each part | 58,931 | 205,070 | 0 |
+| A lab with a download and 3,000 connections, half of them redialling twice a second: lockstep, periodic, and 10 ms on the link | 180 | 556,536 | 0 |
+| The simulator, with the last changes left out on purpose | 15 | 31 | 2 |
+
+**Holding an offer** can't deadlock: the batch that it names has been sent to the backup, and never lies beyond a cut at which that guest waits.
+`offers_test.cc` now has a real guest show it. It fails without the holding, if a joiner or a periodic backup holds, and if an overwritten
+guest doesn't say how far its image has come.
+
+| found | how it was shown | fix |
+|---|---|---|
+| A command could still be carried out after its asker had timed out, if it had been waiting in the socket, as it does for a paused process. | `ACommandWhoseAskerHasGivenUpIsNotCarriedOut` | It is dropped if the asker has hung up. |
+| A fleet's steward reported failure after 300 ms, and its replica would obey for 2 s. | A fleet's test, with the replica stopped for 0.8 s | The steward waits 3 s, but for the status. |
+| An expired question came back as an answer, which would have emptied the page's history. | By reading. | It is an error again. |
+
+One gap is left. The socket's commands are taken in turn, so behind two others and a stuck main loop, one can be read just before its asker gives up.
+
+**Every changed test is as strict as before.** Case 8 no longer counts ARP, which a healthy primary may send, and now counts all else. A `SIGSEGV` from outside left `processor_test.cc`, but `threads_test.cc` has it.
+The control that needs `early_release` to strand a connection passed 12 runs of 12, half of them on four cores with three busy loops. Killing the audit's tcpdump fails the audit.
+Frames that it merely drops are printed, and fail nothing.
