@@ -53,6 +53,7 @@ void read_keys(Document& file, Config& config) {
   file.optional("service.witness").address(service.witness);
   file.optional("service.mode").choice(service.mode, {"lockstep", "periodic", "solo"});
   file.optional("service.max_connections").number(service.max_connections, 1, 1 << 24);
+  file.optional("service.max_frames_per_s").number(service.max_frames_per_s, 10'000, 100'000'000);
   file.optional("service.when_alone").choice(service.when_alone, {"serve", "pause"});
   file.optional("service.when_arbiter_lost").choice(service.when_arbiter_lost, {"serve", "pause"});
 

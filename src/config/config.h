@@ -54,6 +54,7 @@ struct Service {
   std::optional<wire::Ipv4Address> witness;
   Mode mode = Mode::kLockstep;
   size_t max_connections = replica::kDefaultMaxConnections;
+  size_t max_frames_per_s = 0;  // 0: no limit
   Reaction when_alone = Reaction::kServe;
   Reaction when_arbiter_lost = Reaction::kServe;
 };

@@ -75,9 +75,12 @@ launch::GuestProcess::Options guest_options(const config::Config& config, size_t
 }
 
 net::PacketPort::Options port_options(const config::Config& config) {
-  // A machine that can't afford to spin has no cores to spare for sending either.
+  // A machine that can't afford to spin has no cores to spare for sending either. But only a
+  // thread can wait for its frames' turn.
   bool spins = config.machine.spin > Duration{};
-  return {own_mac(config), spins ? kSenderThreads : 0, config.machine.spin};
+  size_t limit = config.service.max_frames_per_s;
+  size_t least_threads = limit > 0 ? 1 : 0;
+  return {own_mac(config), spins ? kSenderThreads : least_threads, config.machine.spin, limit};
 }
 
 }  // namespace abreast::host

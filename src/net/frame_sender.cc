@@ -12,13 +12,16 @@ namespace {
 
 constexpr int kKernelQueueBytes = 1 << 20;
 constexpr int kBusyDeviceWaitMs = 1;
+// How far a paced sender may run ahead: enough for what an ordinary checkpoint holds back.
+constexpr Duration kBurst = 5ms;
 
 }  // namespace
 
 FrameSender::FrameSender(const Interface& interface, const std::atomic<Time>* fence,
-                         std::optional<Duration> thread_spin)
+                         std::optional<Duration> thread_spin, Duration frame_gap)
     : fence_(fence),
       max_frame_bytes_(ETH_HLEN + interface.mtu),
+      frame_gap_(frame_gap),
       socket_(open_packet_socket()),
       ring_(std::make_unique<Ring<kQueueBytes>>()),
       writer_(ring_.get()),
@@ -90,6 +93,11 @@ void FrameSender::sleep() {
   asleep_ = false;
 }
 
+void FrameSender::keep_pace(size_t frames_sent) {
+  paid_until_ = std::max(paid_until_, Clock::now()) + frame_gap_ * frames_sent;
+  std::this_thread::sleep_until(paid_until_ - kBurst);
+}
+
 size_t FrameSender::fill_batch() {
   MutableBytes free = batch_bytes_;
   for (size_t count = 0; count < kBatchFrames; ++count) {
@@ -115,6 +123,7 @@ bool FrameSender::send_batch(bool may_wait) {
     if (sent > 0) {
       counters_.sent += sent;
       done += sent;
+      if (may_wait && frame_gap_ > Duration{}) keep_pace(sent);
     } else if (errno == EAGAIN && may_wait && !stopping_) {
       // The device is slower than we are. Waiting fills our queue, which holds the caller back.
       pollfd room{.fd = socket_.get(), .events = POLLOUT};

@@ -25,8 +25,9 @@ class FrameSender {
   };
 
   // Without `thread_spin` there is no thread, and flush() sends. `fence` must outlive the sender.
+  // A thread leaves `frame_gap` between frames on average, but for a short burst.
   FrameSender(const Interface& interface, const std::atomic<Time>* fence,
-              std::optional<Duration> thread_spin);
+              std::optional<Duration> thread_spin, Duration frame_gap);
   ~FrameSender();
 
   bool has_room(size_t bytes);
@@ -42,11 +43,13 @@ class FrameSender {
 
   void run(Duration spin);
   void sleep();
+  void keep_pace(size_t frames_sent);
   bool send_batch(bool may_wait);
   size_t fill_batch();
 
   const std::atomic<Time>* const fence_;
   const size_t max_frame_bytes_;
+  const Duration frame_gap_;
   const Descriptor socket_;
   const std::unique_ptr<Ring<kQueueBytes>> ring_;
   const Doorbell doorbell_;
@@ -62,6 +65,7 @@ class FrameSender {
   Buffer batch_bytes_;
   std::array<iovec, kBatchFrames> batch_frames_{};
   std::array<mmsghdr, kBatchFrames> batch_{};
+  Time paid_until_{};  // when all that has been sent would have left at an even pace
   Counters counters_{};
   std::atomic<uint64_t> finished_ = 0;  // of those queued
   std::thread thread_;

@@ -10,8 +10,12 @@ PacketPort::PacketPort(const config::Service& service, const Options& options)
   refuse_if_kernel_owns(service.address);
   std::optional<Duration> thread_spin;
   if (options.sender_threads > 0) thread_spin = options.sender_spin;
+  Duration frame_gap{};
+  if (options.max_frames_per_s > 0) {
+    frame_gap = Duration(1s) * options.sender_threads / options.max_frames_per_s;
+  }
   while (senders_.size() < std::max<size_t>(options.sender_threads, 1)) {
-    senders_.push_back(std::make_unique<FrameSender>(interface_, &fence_, thread_spin));
+    senders_.push_back(std::make_unique<FrameSender>(interface_, &fence_, thread_spin, frame_gap));
   }
 }
 

@@ -21,7 +21,8 @@ class PacketPort {
     // On a veth a send runs the client's whole receive path, so it pays to do it elsewhere. With no
     // threads, flush() sends. Waking a thread costs more than a send, so threads want a spin.
     size_t sender_threads = 0;
-    Duration sender_spin{};  // how long an idle sender polls before it sleeps
+    Duration sender_spin{};       // how long an idle sender polls before it sleeps
+    size_t max_frames_per_s = 0;  // shared equally by the threads, and needs one. 0: no limit
   };
 
   struct Counters {

@@ -184,6 +184,32 @@ TEST_P(Ports, OutlivesTheInterfaceGoingDown) {
   });
 }
 
+// The network here carries 50,000 frames a second, and takes 1,500 at once.
+TEST(PacedPort, ALargeReleaseIsNotLostInAShortQueue) {
+  constexpr uint32_t kFrames = 3000;
+  enter_private_network();
+  shell("ip link add near type veth peer name far && ip link set near up && ip link set far up");
+  shell("tc qdisc add dev near root tbf rate 24mbit burst 60000 limit 30000");
+  PacketPort near(service_on("near"), {kNear, 2, 20us, 10'000});
+  PacketPort far(service_on("far"), {kFar});
+  near.allow_until(Time::max());
+
+  Time start = Clock::now();
+  for (uint32_t number = 0; number < kFrames; ++number) near.send(frame_to(kFar, number), number);
+  near.flush();
+  eventually([&] { return near.is_drained(); });
+  EXPECT_GE(Clock::now() - start, 290ms);
+  ASSERT_EQ(near.counters().sent, kFrames);
+  for (uint32_t count = 0; count < kFrames; ++count) eventually([&] { return far.receive(); });
+
+  // Frames that wait for their turn are still behind the fence.
+  near.allow_until(Clock::now() + 20ms);
+  for (uint32_t number = 0; number < kFrames; ++number) near.send(frame_to(kFar, number), number);
+  near.flush();
+  eventually([&] { return near.is_drained(); });
+  EXPECT_GT(near.counters().fenced, kFrames - 500);
+}
+
 TEST(PortSetUp, EachObstacleGetsOneSentence) {
   enter_private_network();
   auto error_on = [](const char* name) {
