@@ -117,6 +117,20 @@ TEST_F(Tcp, RetransmitsSoonThenEverySecondAndGivesUpAfter15Minutes) {
   EXPECT_THAT(guest.wait(1min).closed, ElementsAre(1));
 }
 
+TEST_F(Tcp, ALoneAnswerIsRepeatedFourTimesInASecond) {
+  client.send("hello\n");
+  guest.run();
+  EXPECT_EQ(guest.wait(1s).packets.size(), 4U);
+  EXPECT_EQ(guest.wait(900ms).packets.size(), 1U);
+}
+
+TEST_F(Tcp, ALargeAnswerBacksOffAtOnce) {
+  client.send("send 10000\n");
+  guest.run();
+  EXPECT_FALSE(guest.wait(300ms).packets.empty());
+  EXPECT_THAT(guest.wait(250ms).packets, IsEmpty());
+}
+
 TEST_F(Tcp, AnOutageFiresTimersOnceAndKillsNothing) {
   Client idle(guest, 2);
   idle.connect();

@@ -16,6 +16,9 @@ constexpr int64_t kAckDelayNs = 20 * kMillisecond;
 // A stall of 2 s breaks a promise, so backoff stays short until the client is probably gone.
 constexpr int64_t kEagerTimeoutNs = kSecond - 2 * kTransmissionTickNs;
 constexpr int kEagerRetransmissions = 36;
+// A lone answer that is lost again and again is no sign that its connection sends too much.
+constexpr uint32_t kMaxThinSegments = 3;
+constexpr int kThinRepeatsWithoutBackoff = 4;
 constexpr int64_t kPatientTimeoutNs = 5 * kSecond;
 constexpr int kMaxSynAckRetransmissions = 5;
 constexpr int kRetransmissionsBeforeRouting = 2;
@@ -43,7 +46,9 @@ int64_t retransmission_timeout_ns(const Connection& connection) {
   // lwIP keeps eight times the mean round trip, and four times its deviation.
   int64_t timeout_ns = connection.pcb.sa / 8 * kLwipTickNs +
                        std::max(kMinTimeoutNs, connection.pcb.sv * kLwipTickNs);
-  return std::min(timeout_ns << std::min<int>(connection.retransmissions, 3), kEagerTimeoutNs);
+  bool thin = connection.outstanding() <= kMaxThinSegments * connection.pcb.mss;
+  int doublings = connection.retransmissions - (thin ? kThinRepeatsWithoutBackoff - 1 : 0);
+  return std::min(timeout_ns << std::clamp(doublings, 0, 3), kEagerTimeoutNs);
 }
 
 void check_transmission(Connection& connection, bool backlog) {
