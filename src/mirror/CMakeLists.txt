@@ -1,6 +1,6 @@
 abreast_library(mirror
-  SOURCES existing_extents.cc fault_log.cc lanes.cc populator.cc receiver.cc sender.cc
-          thread_crew.cc tracked_image.cc verifier.cc worker.cc write_log.cc
+  SOURCES copy_window.cc existing_extents.cc fault_log.cc lanes.cc populator.cc receiver.cc
+          sender.cc thread_crew.cc tracked_image.cc verifier.cc worker.cc write_log.cc
           write_protection.cc
   USES config launch memory net replica spdlog::spdlog)
 

@@ -1,5 +1,7 @@
 #include "mirror/lanes.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 
 namespace abreast::mirror {
@@ -29,6 +31,21 @@ void Lanes::queue(size_t lane, Bytes part) {
 
 void Lanes::flush() {
   on_each_lane(unsent_bytes(), [&](size_t lane) { streams_[lane].flush(); });
+}
+
+void Lanes::flush_each_within(size_t window_bytes) {
+  on_each_lane(std::min(unsent_bytes(), window_bytes * streams_.size()),
+               [&](size_t lane) { streams_[lane].flush_within(window_bytes); });
+}
+
+size_t Lanes::count_wanting_write() const {
+  return std::ranges::count_if(streams_, &net::TlsStream::wants_write);
+}
+
+uint64_t Lanes::sent_bytes() const {
+  uint64_t bytes = 0;
+  for (const net::TlsStream& stream : streams_) bytes += stream.sent_bytes();
+  return bytes;
 }
 
 size_t Lanes::unsent_bytes() const {

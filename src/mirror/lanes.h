@@ -26,6 +26,9 @@ class Lanes {
   void queue(size_t lane, Bytes part);
   // As TlsStream's, for all the lanes. Throws Error if one is broken, as does receive().
   void flush();
+  void flush_each_within(size_t window_bytes);
+  size_t count_wanting_write() const;
+  uint64_t sent_bytes() const;
   size_t unsent_bytes() const;
   size_t undelivered_bytes();
 

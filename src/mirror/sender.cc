@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "mirror/populator.h"
+#include "net/sockets.h"
 
 namespace abreast::mirror {
 namespace {
@@ -30,6 +31,9 @@ constexpr Duration kRoundOfOutrunLink = 500ms;
 // Then it gives the guests a moment to close their pages, each of which would lengthen the pause.
 constexpr Duration kMaxWaitForGuests = 800us;
 constexpr Duration kCutComesWithin = 2ms;
+
+constexpr Duration kLookForRoomEvery = 200us;
+constexpr Duration kInsistEvery = 500ms;
 
 template <typename Visit>
 void for_each_part(Pages pages, Visit visit) {
@@ -62,6 +66,7 @@ void Sender::run() {
 }
 
 void Sender::copy_everything() {
+  window_.emplace(net::least_round_trip(setup_.bulk.fd()), Clock::now(), sent_bytes());
   memory::Image image = setup_.image.image();
   Extents extents =
       memory::merge_to_at_most(setup_.image.restart([this] { check_stopping(); }), kMaxExtents);
@@ -98,12 +103,14 @@ void Sender::copy_ahead() {
   send_changes(pages_, true);
   drain_to(0, kMaxUnansweredOffers);
   last_round_ = Clock::now() - began;
+  if (window_ && last_round_ > kInsistEvery) window_->insist();
 }
 
 void Sender::prepare() {
   TrackedImage& image = setup_.image;
   for (image.expect_cut(); image.cut_awaits_sweep(); copy_ahead()) wait(rhythm_.due(), 0);
   if (std::optional<Duration> period = image.period()) catch_up(*period);
+  window_.reset();
   expect_more(kCutComesWithin);
   if (image.can_hurry_for_cut()) shrink_remainder();
   tell(replica::ImageEvent::kReadyToCut, checkpoint_);
@@ -112,11 +119,16 @@ void Sender::prepare() {
 void Sender::catch_up(Duration period) {
   TrackedImage& image = setup_.image;
   Time complain_at = Clock::now() + kOutrunAfter;
+  Time insist_at = Clock::now() + kInsistEvery;
   while (last_round_ > period + kMaxRoundAtCut || image.backlog() > kMaxBacklogAtCut ||
          setup_.bulk.undelivered_bytes() + lanes_.undelivered_bytes() > kMaxUndeliveredAtCut) {
     if (image.backlog() > kMaxBacklogAtCut) image.sweep();
     wait(Clock::now() + kHurriedPeriod, 0);
     copy_ahead();
+    if (window_ && Clock::now() >= insist_at) {
+      window_->insist();
+      insist_at += kInsistEvery;
+    }
     if (Clock::now() < complain_at) continue;
     tell(replica::ImageEvent::kOutrun, checkpoint_);
     complain_at = Time::max();
@@ -254,13 +266,32 @@ void Sender::drain_to(size_t unsent_bytes, size_t unanswered_offers) {
   for (;;) {
     check_stopping();
     answer_wants();
-    bulk.flush();
-    if (bulk.broken()) throw Error(bulk.broken_reason());
-    lanes_.flush();
+    bool sent_any = flush();
     size_t unsent = bulk.unsent_bytes() + lanes_.unsent_bytes();
     if (unsent <= unsent_bytes && unanswered_.size() <= unanswered_offers) return;
-    wait(Time::max(), (bulk.wants_write() ? POLLOUT : 0) | (unanswered_.empty() ? 0 : POLLIN));
+    if (!window_ || unsent == 0) {
+      wait(Time::max(), (bulk.wants_write() ? POLLOUT : 0) | (unanswered_.empty() ? 0 : POLLIN));
+    } else if (!sent_any) {
+      std::this_thread::sleep_for(kLookForRoomEvery);
+    }
   }
+}
+
+bool Sender::flush() {
+  net::TlsStream& bulk = setup_.bulk;
+  const uint64_t before_bytes = sent_bytes();
+  if (window_) {
+    // Each has a share of its own, since the joiner may read none of the others until it has come.
+    size_t sharers = std::max<size_t>(lanes_.count_wanting_write() + bulk.wants_write(), 1);
+    size_t share_bytes = window_->size_bytes(Clock::now(), before_bytes) / sharers;
+    bulk.flush_within(share_bytes);
+    lanes_.flush_each_within(share_bytes);
+  } else {
+    bulk.flush();
+    lanes_.flush();
+  }
+  if (bulk.broken()) throw Error(bulk.broken_reason());
+  return sent_bytes() != before_bytes;
 }
 
 }  // namespace abreast::mirror

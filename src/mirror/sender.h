@@ -5,6 +5,7 @@
 #pragma once
 
 #include "memory/delta.h"
+#include "mirror/copy_window.h"
 #include "mirror/worker.h"
 
 namespace abreast::mirror {
@@ -41,12 +42,15 @@ class Sender final : public Worker {
   void answer_wants();
   bool awaits_answer() const { return !unanswered_.empty() || backup_is_behind_; }
   void drain_to(size_t unsent_bytes, size_t unanswered_offers);
+  bool flush();
+  uint64_t sent_bytes() const { return setup_.bulk.sent_bytes() + lanes_.sent_bytes(); }
 
   Rhythm rhythm_;
   const uint64_t seed_;
   PageList pages_;
   std::array<Handful, memory::Crew::kMaxHands> handfuls_;
   Buffer body_;
+  std::optional<CopyWindow> window_;  // until the first cut: from then on, clients wait for us
   Duration last_round_{};
   bool backup_is_behind_ = false;
 

@@ -1,6 +1,8 @@
 #include "net/tls_stream.h"
 
 #include <linux/sockios.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
@@ -108,6 +110,16 @@ void TlsStream::flush(size_t max_bytes) {
     state.fail(state.cipher.failure());
     max_bytes -= count;
   }
+}
+
+void TlsStream::flush_within(size_t window_bytes) {
+  if (!wants_write()) return;
+  // The peer may be in no hurry to acknowledge a single segment.
+  int segment_bytes = 0;
+  socklen_t size = sizeof segment_bytes;
+  getsockopt(fd(), IPPROTO_TCP, TCP_MAXSEG, &segment_bytes, &size);
+  size_t most_bytes = window_bytes + segment_bytes;
+  flush(most_bytes - std::min(most_bytes, undelivered_bytes() - unsent_bytes()));
 }
 
 std::optional<Bytes> TlsStream::receive() {

@@ -36,6 +36,10 @@ class TlsStream {
   // MiB, so a caller in a hurry can limit how much is encrypted now. Free when nothing is queued.
   void flush(size_t max_bytes = SIZE_MAX);
 
+  // Likewise, but only until the kernel holds `window_bytes` and one segment that the peer has not
+  // acknowledged. No event tells when there is room again.
+  void flush_within(size_t window_bytes);
+
   // The next message, valid until the next receive(). Each call reads the socket at most once, and
   // only if no message is buffered, so it takes bounded time and TCP pushes back on the sender.
   // Nothing means "not just now": poll fd(), which is safe only after getting nothing. Messages

@@ -1,0 +1,43 @@
+#include "mirror/copy_window.h"
+
+#include <algorithm>
+
+namespace abreast::mirror {
+namespace {
+
+// How long the copy may keep others waiting in a queue: see journal/a-copy-that-gives-way.md.
+constexpr Duration kQueueing = 2ms;
+constexpr size_t kLeastBytes = 64 << 10;
+constexpr size_t kMostInsistedBytes = 1 << 30;
+constexpr int kSpansInMeasure = 4;
+
+}  // namespace
+
+// The extra half lets the window grow quickly on a long link too.
+CopyWindow::CopyWindow(Duration least_round_trip, Time now, uint64_t sent_bytes)
+    : span_(least_round_trip + std::max(kQueueing, least_round_trip / 2)),
+      least_bytes_(kLeastBytes),
+      size_bytes_(kLeastBytes),
+      measured_at_(now),
+      sent_then_bytes_(sent_bytes) {}
+
+size_t CopyWindow::size_bytes(Time now, uint64_t sent_bytes) {
+  Duration elapsed = now - measured_at_;
+  if (elapsed >= kSpansInMeasure * span_) {
+    double spans = std::chrono::duration<double>(elapsed) / span_;
+    auto carried = static_cast<size_t>(static_cast<double>(sent_bytes - sent_then_bytes_) / spans);
+    // A lull may be the sender's own, so it is not believed all at once.
+    size_bytes_ = std::max(carried, size_bytes_ / 2);
+    measured_at_ = now;
+    sent_then_bytes_ = sent_bytes;
+  }
+  return std::max(size_bytes_, least_bytes_);
+}
+
+void CopyWindow::insist() {
+  if (least_bytes_ >= kMostInsistedBytes) return;
+  least_bytes_ *= 2;
+  span_ *= 2;
+}
+
+}  // namespace abreast::mirror

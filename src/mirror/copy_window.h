@@ -1,0 +1,33 @@
+// How much of a first copy may be on its way at once.
+//
+// Left to itself, TCP fills the slowest queue on its path until that drops packets, and clients'
+// answers may share that queue. So the window is only what the link has lately carried in its least
+// round trip and a little more. That keeps any link busy, and shrinks when others need it.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace abreast::mirror {
+
+class CopyWindow {
+ public:
+  // `sent_bytes` is a count of all that has been sent, here and in size_bytes().
+  CopyWindow(Duration least_round_trip, Time now, uint64_t sent_bytes);
+
+  // Never zero, so the copy goes on however busy the link is.
+  size_t size_bytes(Time now, uint64_t sent_bytes);
+  // The copy is not gaining on the guest's writes. Each call lets it queue twice as much.
+  void insist();
+
+ private:
+  Duration span_;  // the window holds this much of the link's time
+  size_t least_bytes_;
+  size_t size_bytes_;
+  Time measured_at_;
+  uint64_t sent_then_bytes_;
+};
+
+}  // namespace abreast::mirror
