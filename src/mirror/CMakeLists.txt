@@ -4,4 +4,4 @@ abreast_library(mirror
           write_protection.cc
   USES config launch memory net replica spdlog::spdlog)
 
-abreast_test(mirror_test SOURCES lanes_test.cc thread_crew_test.cc USES mirror planted_never)
+abreast_test(mirror_test SOURCES lanes_test.cc populator_test.cc thread_crew_test.cc USES mirror planted_never)

@@ -16,6 +16,14 @@ constexpr int kLowestPriority = 19;
 
 }  // namespace
 
+// MADV_POPULATE_WRITE would hold the lock of the whole address space, for as long as a host takes
+// to find the memory. Any malloc() or free() could then silence the main loop.
+void fault_in(MutableBytes pages) {
+  for (size_t offset = 0; offset < pages.size(); offset += memory::kPageBytes) {
+    asm volatile("lock orb $0, %0" : "+m"(pages[offset]));
+  }
+}
+
 Populator::Populator(const Extents& extents, std::function<void(Extent)> populate)
     : populate_(std::move(populate)) {
   for (const Extent& extent : extents) {

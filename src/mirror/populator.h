@@ -12,6 +12,10 @@
 
 namespace abreast::mirror {
 
+// Gives memory to each page, and changes no byte, even of pages that others are writing. No other
+// thread has to wait for it to map or unmap anything.
+void fault_in(MutableBytes pages);
+
 // Works through the stretches in order, in the background, until it is done or destroyed.
 class Populator {
  public:

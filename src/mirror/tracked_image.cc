@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/uio.h>
 
+#include "mirror/populator.h"
+
 namespace abreast::mirror {
 namespace {
 
@@ -54,13 +56,10 @@ void TrackedImage::keep_shadow_only_in(const Extents& extents) {
   clear({kept_to, static_cast<PageNumber>(image().pages())});
 }
 
-void TrackedImage::populate_shadow(Extent extent) const {
-  madvise(extent.in(shadow_).data(), extent.in(shadow_).size(), MADV_POPULATE_WRITE);
-}
+void TrackedImage::populate_shadow(Extent extent) const { fault_in(extent.in(shadow_)); }
 
 void TrackedImage::populate_guest(Extent extent) const {
-  MutableBytes live = extent.in(live_.bytes());
-  madvise(live.data(), live.size(), MADV_POPULATE_WRITE);
+  fault_in(extent.in(live_.bytes()));
   // As the primary's runtime did when it came to use them.
   size_t stretch = (extent.end * kPageBytes - 1) & -guest::kHugePageBytes;
   if (stretch > window_.image_offset && stretch < window_.image_offset + guest::kNotedBytes) {
