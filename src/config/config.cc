@@ -65,7 +65,6 @@ void read_keys(Document& file, Config& config) {
   if (Key gather = file.optional("link.gather_us"); gather.present()) {
     gather.duration(link.gather.emplace(), 0us, 10'000us);
   }
-  file.optional("link.copy_mbit").number(link.copy_mbit, 10, 1'000'000);
   file.optional("link.dial_timeout_ms").duration(link.dial_timeout, 10ms, 3000ms);
   file.required("link.certificate").path(link.certificate);
   file.required("link.key").path(link.key);

@@ -74,7 +74,6 @@ struct Overlay {
 
 struct Link {
   SocketAddress address;
-  size_t copy_mbit = 0;            // a ceiling for a first copy, in place of its window. 0: none
   std::optional<Duration> gather;  // by default it follows the round trip
   Duration dial_timeout = 300ms;
   Path certificate;

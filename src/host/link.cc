@@ -56,8 +56,7 @@ mirror::Worker::Setup Link::worker_setup(mirror::TrackedImage& image, uint64_t e
           .verify = config_.checkpoint.verify,
           .backup_runs = config_.service.mode == config::Mode::kLockstep,
           .spin = config_.machine.spin,
-          .doorbell = doorbell_,
-          .copy_mbit = config_.link.copy_mbit};
+          .doorbell = doorbell_};
 }
 
 void Link::start_sending(mirror::TrackedImage& image, uint64_t epoch) {

@@ -29,8 +29,8 @@ void Lanes::queue(size_t lane, Bytes part) {
   in_use_[lane] = true;
 }
 
-void Lanes::flush(size_t max_bytes) {
-  on_each_lane(unsent_bytes(), [&](size_t lane) { streams_[lane].flush(max_bytes); });
+void Lanes::flush() {
+  on_each_lane(unsent_bytes(), [&](size_t lane) { streams_[lane].flush(); });
 }
 
 void Lanes::flush_each_within(size_t window_bytes) {

@@ -25,7 +25,7 @@ class Lanes {
   // Different threads may do this at once, each for its own lane.
   void queue(size_t lane, Bytes part);
   // As TlsStream's, for all the lanes. Throws Error if one is broken, as does receive().
-  void flush(size_t max_bytes = SIZE_MAX);
+  void flush();
   void flush_each_within(size_t window_bytes);
   size_t count_wanting_write() const;
   uint64_t sent_bytes() const;

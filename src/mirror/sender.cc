@@ -280,14 +280,7 @@ void Sender::drain_to(size_t unsent_bytes, size_t unanswered_offers) {
 bool Sender::flush() {
   net::TlsStream& bulk = setup_.bulk;
   const uint64_t before_bytes = sent_bytes();
-  if (window_ && setup_.copy_mbit > 0) {
-    constexpr size_t kPieceBytes = 58'000;
-    std::this_thread::sleep_until(paid_until_ - 2ms);
-    bulk.flush(kPieceBytes);
-    lanes_.flush(kPieceBytes);
-    paid_until_ = std::max(paid_until_, Clock::now()) +
-                  Duration(8000 * (sent_bytes() - before_bytes) / setup_.copy_mbit);
-  } else if (window_) {
+  if (window_) {
     // Each has a share of its own, since the joiner may read none of the others until it has come.
     size_t sharers = std::max<size_t>(lanes_.count_wanting_write() + bulk.wants_write(), 1);
     size_t share_bytes = window_->size_bytes(Clock::now(), before_bytes) / sharers;

@@ -51,7 +51,6 @@ class Sender final : public Worker {
   std::array<Handful, memory::Crew::kMaxHands> handfuls_;
   Buffer body_;
   std::optional<CopyWindow> window_;  // until the first cut: from then on, clients wait for us
-  Time paid_until_{};
   Duration last_round_{};
   bool backup_is_behind_ = false;
 

@@ -66,7 +66,6 @@ class Worker {
     const Doorbell& doorbell;  // rung when there is news
     // Guest and shadow are equal, on both machines. So checkpoint 1 counts as installed.
     bool turned = false;
-    size_t copy_mbit = 0;
   };
 
   enum class Order { kPrepare, kCapture, kReview, kInstall };
