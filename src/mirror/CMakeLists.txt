@@ -4,4 +4,6 @@ abreast_library(mirror
           write_protection.cc
   USES config launch memory net replica spdlog::spdlog)
 
-abreast_test(mirror_test SOURCES lanes_test.cc populator_test.cc thread_crew_test.cc USES mirror planted_never)
+abreast_test(mirror_test
+  SOURCES copy_window_test.cc lanes_test.cc populator_test.cc thread_crew_test.cc
+  USES mirror planted_never)

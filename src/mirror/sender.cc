@@ -102,8 +102,9 @@ void Sender::copy_ahead() {
   rhythm_.took(pages_.size());
   send_changes(pages_, true);
   drain_to(0, kMaxUnansweredOffers);
-  last_round_ = Clock::now() - began;
-  if (window_ && last_round_ > kInsistEvery) window_->insist();
+  Duration before = std::exchange(last_round_, Clock::now() - began);
+  // One long round may only mean that the joiner was slow to start.
+  if (window_ && before > kInsistEvery && last_round_ > before) window_->insist();
 }
 
 void Sender::prepare() {

@@ -1,7 +1,9 @@
 """What machines of their own bring: a routed network, a slow link, and processors that are not alike."""
 
+import json
 import time
 
+from lab.layout import LINK, port
 from support import Download, Load, SystemTest
 
 
@@ -33,6 +35,17 @@ class SlowLink(SystemTest):
             time.sleep(2)
         packets = int(lab.run_on("b", counter).stdout) - before
         self.assertLess(packets, load.result["answered"] / 3)
+
+    def test_a_copy_does_not_overflow_a_queue_on_its_way(self):
+        # Beyond the delay line, so that the sender's kernel can't feel the queue.
+        lab = self.start_lab(link_rtt=2, cards=1 << 21, unstarted=True)
+        device = ["dev", port("b", LINK)]
+        shaper = "root tbf rate 200mbit burst 20k limit 400k".split()
+        lab.run_on("switch", ["tc", "qdisc", "add", *device, *shaper])
+        lab.restart(timeout_s=60)
+        (queue,) = json.loads(lab.run_on("switch", ["tc", "-s", "-j", "qdisc", "show", *device]).stdout)
+        self.assertGreater(queue["bytes"], 20e6)
+        self.assertEqual(queue["drops"], 0)
 
 
 class UnlikeProcessors(SystemTest):
