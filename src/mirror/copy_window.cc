@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kQueueing = 2ms;
 constexpr size_t kLeastBytes = 64 << 10;
 constexpr size_t kMostInsistedBytes = 1 << 30;
-constexpr int kSpansInMeasure = 4;
+constexpr Duration kShortestMeasure = 12ms;
 
 }  // namespace
 
@@ -23,7 +23,7 @@ CopyWindow::CopyWindow(Duration least_round_trip, Time now, uint64_t sent_bytes)
 
 size_t CopyWindow::size_bytes(Time now, uint64_t sent_bytes) {
   Duration elapsed = now - measured_at_;
-  if (elapsed >= kSpansInMeasure * span_) {
+  if (elapsed >= std::max(kShortestMeasure, 2 * span_)) {
     double spans = std::chrono::duration<double>(elapsed) / span_;
     auto carried = static_cast<size_t>(static_cast<double>(sent_bytes - sent_then_bytes_) / spans);
     // A lull may be the sender's own, so it is not believed all at once.
