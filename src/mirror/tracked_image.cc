@@ -59,7 +59,9 @@ void TrackedImage::keep_shadow_only_in(const Extents& extents) {
 void TrackedImage::populate_shadow(Extent extent) const { fault_in(extent.in(shadow_)); }
 
 void TrackedImage::populate_guest(Extent extent) const {
-  fault_in(extent.in(live_.bytes()));
+  // These pages are small, so fault_in() would take longer. And no client waits for a joiner.
+  MutableBytes live = extent.in(live_.bytes());
+  madvise(live.data(), live.size(), MADV_POPULATE_WRITE);
   // As the primary's runtime did when it came to use them.
   size_t stretch = (extent.end * kPageBytes - 1) & -guest::kHugePageBytes;
   if (stretch > window_.image_offset && stretch < window_.image_offset + guest::kNotedBytes) {
