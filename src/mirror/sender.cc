@@ -32,6 +32,9 @@ constexpr Duration kRoundOfOutrunLink = 500ms;
 constexpr Duration kMaxWaitForGuests = 800us;
 constexpr Duration kCutComesWithin = 2ms;
 
+// Between machines this close, the only queue is the sender's own, which its kernel keeps short. A
+// window would just keep the two ends from working ahead of each other.
+constexpr Duration kRoundTripOfNeighbours = 100us;
 constexpr Duration kLookForRoomEvery = 200us;
 constexpr Duration kInsistEvery = 500ms;
 
@@ -66,7 +69,8 @@ void Sender::run() {
 }
 
 void Sender::copy_everything() {
-  window_.emplace(net::least_round_trip(setup_.bulk.fd()), Clock::now(), sent_bytes());
+  Duration round_trip = net::least_round_trip(setup_.bulk.fd());
+  if (round_trip > kRoundTripOfNeighbours) window_.emplace(round_trip, Clock::now(), sent_bytes());
   memory::Image image = setup_.image.image();
   Extents extents =
       memory::merge_to_at_most(setup_.image.restart([this] { check_stopping(); }), kMaxExtents);
