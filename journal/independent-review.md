@@ -270,7 +270,7 @@ Someone else read both changes, and the added wait below, and found them as stri
 
 ## The last changes, read by someone else
 
-The briefing before a switchover, the holding of offers, the restorer's map, and the tidying of the whole tree.
+The briefing before a switchover, the holding of offers, the restorer's map, pacing, the copy's window, and the tidying of the whole tree.
 Nothing was found that loses data or gives a wrong answer.
 
 **The table that a switchover passes on** was compared with the old primary's, every field, at the moment of yielding, in a build made for that.
@@ -290,6 +290,7 @@ guest doesn't say how far its image has come.
 |---|---|---|
 | A command could still be carried out after its asker had timed out, if it had been waiting in the socket, as it does for a paused process. | `ACommandWhoseAskerHasGivenUpIsNotCarriedOut` | It is dropped if the asker has hung up. |
 | A fleet's steward reported failure after 300 ms, and its replica would obey for 2 s. | A fleet's test, with the replica stopped for 0.8 s | The steward waits 3 s, but for the status. |
+| Quick repeats of a lone answer also used up a SYN-ACK's five in 1.3 s, not 3.4 s. After a longer break, a client whose ACK was lost and that waits to be greeted would hang. | `TheFewRepeatsOfASynAckOutlastABreakOfThreeSeconds` | A SYN-ACK backs off as before. |
 | An expired question came back as an answer, which would have emptied the page's history. | By reading. | It is an error again. |
 
 One gap is left. The socket's commands are taken in turn, so behind two others and a stuck main loop, one can be read just before its asker gives up.

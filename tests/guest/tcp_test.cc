@@ -131,6 +131,15 @@ TEST_F(Tcp, ALargeAnswerBacksOffAtOnce) {
   EXPECT_THAT(guest.wait(250ms).packets, IsEmpty());
 }
 
+// A client that waits to be greeted sends its lost ACK again only when it hears one.
+TEST_F(Tcp, TheFewRepeatsOfASynAckOutlastABreakOfThreeSeconds) {
+  Client silent(guest, 2);
+  silent.send_syn();
+  silent.run();
+  EXPECT_EQ(guest.wait(3s).packets.size(), 4U);
+  EXPECT_EQ(guest.wait(30s).packets.size(), 1U);
+}
+
 TEST_F(Tcp, AnOutageFiresTimersOnceAndKillsNothing) {
   Client idle(guest, 2);
   idle.connect();

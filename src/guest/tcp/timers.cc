@@ -46,7 +46,9 @@ int64_t retransmission_timeout_ns(const Connection& connection) {
   // lwIP keeps eight times the mean round trip, and four times its deviation.
   int64_t timeout_ns = connection.pcb.sa / 8 * kLwipTickNs +
                        std::max(kMinTimeoutNs, connection.pcb.sv * kLwipTickNs);
-  bool thin = connection.outstanding() <= kMaxThinSegments * connection.pcb.mss;
+  // A SYN-ACK has only a few repeats, which must not be used up so soon.
+  bool thin = connection.pcb.state != SYN_RCVD &&
+              connection.outstanding() <= kMaxThinSegments * connection.pcb.mss;
   int doublings = connection.retransmissions - (thin ? kThinRepeatsWithoutBackoff - 1 : 0);
   return std::min(timeout_ns << std::clamp(doublings, 0, 3), kEagerTimeoutNs);
 }
