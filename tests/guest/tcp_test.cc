@@ -124,6 +124,17 @@ TEST_F(Tcp, ALoneAnswerIsRepeatedFourTimesInASecond) {
   EXPECT_EQ(guest.wait(900ms).packets.size(), 1U);
 }
 
+TEST_F(Tcp, ManyLoneAnswersThatGoUnacknowledgedTogetherBackOff) {
+  constexpr uint32_t kClients = 2000;
+  for (uint32_t number = 2; number < 2 + kClients; ++number) {
+    Client other(guest, number);
+    other.connect();
+    other.send("hello\n");
+    guest.run();
+  }
+  EXPECT_LT(guest.wait(1s).packets.size(), 3 * kClients);
+}
+
 TEST_F(Tcp, ALargeAnswerBacksOffAtOnce) {
   client.send("send 10000\n");
   guest.run();

@@ -17,8 +17,10 @@ constexpr int64_t kAckDelayNs = 20 * kMillisecond;
 constexpr int64_t kEagerTimeoutNs = kSecond - 2 * kTransmissionTickNs;
 constexpr int kEagerRetransmissions = 36;
 // A lone answer that is lost again and again is no sign that its connection sends too much.
+// But when many go unacknowledged at once, the network is full, and more repeats would keep it so.
 constexpr uint32_t kMaxThinSegments = 3;
 constexpr int kThinRepeatsWithoutBackoff = 4;
+constexpr int kManyTimeouts = 500;  // within kMinTimeoutNs
 constexpr int64_t kPatientTimeoutNs = 5 * kSecond;
 constexpr int kMaxSynAckRetransmissions = 5;
 constexpr int kRetransmissionsBeforeRouting = 2;
@@ -39,6 +41,18 @@ constexpr Patience kTimeWait = {3, 0, 0};
 TimerWheel<kTransmissionTickNs, &WheelTicks::transmission> transmission_wheel;
 TimerWheel<kSecond, &WheelTicks::lifetime> lifetime_wheel;
 
+int recent_timeouts = 0;
+int64_t timeouts_counted_until_ns = 0;
+int64_t network_full_until_ns = 0;
+
+void count_timeout() {
+  if (now_ns() >= timeouts_counted_until_ns) {
+    timeouts_counted_until_ns = now_ns() + kMinTimeoutNs;
+    recent_timeouts = 0;
+  }
+  if (++recent_timeouts > kManyTimeouts) network_full_until_ns = now_ns() + kSecond;
+}
+
 int64_t injected_phase_ns() { return injected_below(kTransmissionTickNs); }
 
 int64_t retransmission_timeout_ns(const Connection& connection) {
@@ -48,7 +62,8 @@ int64_t retransmission_timeout_ns(const Connection& connection) {
                        std::max(kMinTimeoutNs, connection.pcb.sv * kLwipTickNs);
   // A SYN-ACK has only a few repeats, which must not be used up so soon.
   bool thin = connection.pcb.state != SYN_RCVD &&
-              connection.outstanding() <= kMaxThinSegments * connection.pcb.mss;
+              connection.outstanding() <= kMaxThinSegments * connection.pcb.mss &&
+              now_ns() >= network_full_until_ns;
   int doublings = connection.retransmissions - (thin ? kThinRepeatsWithoutBackoff - 1 : 0);
   return std::min(timeout_ns << std::clamp(doublings, 0, 3), kEagerTimeoutNs);
 }
@@ -68,6 +83,7 @@ void check_transmission(Connection& connection, bool backlog) {
       connection.next_hop = {};
     }
     retransmit(connection);
+    count_timeout();
     if (connection.retransmissions < kEagerRetransmissions) ++connection.retransmissions;
     connection.retransmit_at_ns = kNever;
   }
