@@ -133,6 +133,7 @@ void Link::connect(net::PeerLink peer, replica::Node& node) {
 
 void Link::flush(replica::Node& node) {
   hung_up_.reset();
+  if (sender_) sender_->give_way(node.clients_are_crowded());
   for (Channel channel : {Channel::kStream, Channel::kControl}) {
     if (!peer_) return;
     net::TlsStream& stream = connection(channel);

@@ -7,6 +7,7 @@ namespace {
 
 // How long the copy may keep others waiting in a queue: see journal/a-copy-that-gives-way.md.
 constexpr Duration kQueueing = 2ms;
+constexpr Duration kFirstRest = 16ms;
 constexpr size_t kLeastBytes = 64 << 10;
 constexpr size_t kMostInsistedBytes = 1 << 30;
 constexpr Duration kShortestMeasure = 12ms;
@@ -16,6 +17,7 @@ constexpr Duration kShortestMeasure = 12ms;
 // The extra half lets the window grow quickly on a long link too.
 CopyWindow::CopyWindow(Duration least_round_trip, Time now, uint64_t sent_bytes)
     : span_(least_round_trip + std::max(kQueueing, least_round_trip / 2)),
+      rest_(kFirstRest),
       least_bytes_(kLeastBytes),
       size_bytes_(kLeastBytes),
       measured_at_(now),
@@ -38,6 +40,7 @@ void CopyWindow::insist() {
   if (least_bytes_ >= kMostInsistedBytes) return;
   least_bytes_ *= 2;
   span_ *= 2;
+  rest_ /= 2;
 }
 
 }  // namespace abreast::mirror

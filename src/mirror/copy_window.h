@@ -19,11 +19,15 @@ class CopyWindow {
 
   // Never zero, so the copy goes on however busy the link is.
   size_t size_bytes(Time now, uint64_t sent_bytes);
-  // The copy is not gaining on the guest's writes. Each call lets it queue twice as much.
+  // How long to leave between windows, while clients wait in a queue that the copy doesn't feel.
+  Duration rest() const { return rest_; }
+  // The copy is not gaining on the guest's writes. Each call lets it queue twice as much, and
+  // halves its rest.
   void insist();
 
  private:
   Duration span_;  // the window holds this much of the link's time
+  Duration rest_;
   size_t least_bytes_;
   size_t size_bytes_;
   Time measured_at_;

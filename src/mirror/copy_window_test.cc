@@ -54,6 +54,7 @@ TEST(CopyWindow, NeverShutsAndOpensWideIfItMust) {
   for (int idle = 0; idle < 100; ++idle) EXPECT_GT(window.size_bytes(now += 1s, 0), 0U);
   for (int call = 0; call < 100; ++call) window.insist();
   EXPECT_GE(window.size_bytes(now + 1h, 0), 1U << 30);
+  EXPECT_LT(window.rest(), 10us);
 }
 
 }  // namespace

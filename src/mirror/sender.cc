@@ -285,15 +285,16 @@ void Sender::drain_to(size_t unsent_bytes, size_t unanswered_offers) {
 bool Sender::flush() {
   net::TlsStream& bulk = setup_.bulk;
   const uint64_t before_bytes = sent_bytes();
-  if (window_) {
-    // Each has a share of its own, since the joiner may read none of the others until it has come.
-    size_t sharers = std::max<size_t>(lanes_.count_wanting_write() + bulk.wants_write(), 1);
-    size_t share_bytes = window_->size_bytes(Clock::now(), before_bytes) / sharers;
-    bulk.flush_within(share_bytes);
-    lanes_.flush_each_within(share_bytes);
-  } else {
+  if (!window_) {
     bulk.flush();
     lanes_.flush();
+  } else if (Time now = Clock::now(); !giving_way_ || now >= sent_at_ + window_->rest()) {
+    // Each has a share of its own, since the joiner may read none of the others until it has come.
+    size_t sharers = std::max<size_t>(lanes_.count_wanting_write() + bulk.wants_write(), 1);
+    size_t share_bytes = window_->size_bytes(now, before_bytes) / sharers;
+    bulk.flush_within(share_bytes);
+    lanes_.flush_each_within(share_bytes);
+    if (sent_bytes() != before_bytes) sent_at_ = now;
   }
   if (bulk.broken()) throw Error(bulk.broken_reason());
   return sent_bytes() != before_bytes;

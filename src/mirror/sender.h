@@ -18,6 +18,8 @@ class Sender final : public Worker {
   // How many the guest has taken so far, where they are logged. For any thread.
   uint64_t guest_faults() const { return setup_.image.faults(); }
   uint64_t guest_sweeps() const { return setup_.image.sweeps(); }
+  // Whether the first copy should only trickle for now. For any thread.
+  void give_way(bool giving) { giving_way_.store(giving, std::memory_order_relaxed); }
 
  private:
   // What one hand of the crew has gathered.
@@ -51,6 +53,8 @@ class Sender final : public Worker {
   std::array<Handful, memory::Crew::kMaxHands> handfuls_;
   Buffer body_;
   std::optional<CopyWindow> window_;  // until the first cut: from then on, clients wait for us
+  std::atomic<bool> giving_way_ = false;
+  Time sent_at_{};  // of the last part of a window
   Duration last_round_{};
   bool backup_is_behind_ = false;
 

@@ -14,6 +14,13 @@ constexpr Duration kBroadcastAfter = 50ms;
 constexpr Duration kAnswerCountsFor = 100ms;
 constexpr Duration kLostAfter = 250ms;
 
+// Answers don't say which probe they are for, so they are counted. A share of each probe is written
+// off, which forgets those that are lost and a round trip that is always long.
+constexpr double kOwedForProbe = 0.9;
+constexpr double kOwedWhenCrowded = 2.5;
+constexpr double kMostOwed = 12;
+constexpr Duration kCrowdedForAtMost = 1s;  // after that, the witness is simply gone
+
 // Connections that the guest dials to one place differ only in their own port.
 uint32_t flow_of(const wire::Segment& segment) {
   return segment.destination.value ^ segment.destination_port ^ segment.source_port;
@@ -89,6 +96,7 @@ void ClientSide::on_arp(const wire::Arp& arp) {
   if (arp.is_reply) {
     if (arp.sender != settings_.witness) return;
     answered_at_ = doubted_since_ = clocks_.awake;
+    answers_owed_ = std::max(answers_owed_ - 1, 0.0);
     witness_mac_ = arp.sender_mac;
     return;
   }
@@ -111,6 +119,7 @@ void ClientSide::probe_witness() {
   if (!settings_.witness || clocks_.awake < probed_at_ + kProbeEvery) return;
   if (clocks_.awake > probed_at_ + kAnswerCountsFor) excuse_witness();  // we weren't asking
   probed_at_ = clocks_.awake;
+  answers_owed_ = std::min(answers_owed_ + kOwedForProbe, kMostOwed);
   // From no address, so that nobody's cache learns anything from it. And to all only if the witness
   // may have moved, since broadcasts cost a fleet the square of its size.
   bool known = clocks_.awake < answered_at_ + kBroadcastAfter;
@@ -121,6 +130,10 @@ void ClientSide::probe_witness() {
 bool ClientSide::witness_answers() const { return clocks_.awake < answered_at_ + kAnswerCountsFor; }
 
 bool ClientSide::witness_is_lost() const { return probed_at_ > doubted_since_ + kLostAfter; }
+
+bool ClientSide::path_is_crowded() const {
+  return answers_owed_ > kOwedWhenCrowded && clocks_.awake < answered_at_ + kCrowdedForAtMost;
+}
 
 Bytes ClientSide::arp_frame(const wire::MacAddress& destination, const wire::Arp& arp) {
   frame_.clear();

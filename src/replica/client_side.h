@@ -37,6 +37,8 @@ class ClientSide : public lockstep::Outlet {
   // Neither holds in between, so a witness that dies is lost to both replicas before it matters.
   bool witness_answers() const;
   bool witness_is_lost() const;
+  // The witness's answers are falling behind, so clients' packets are probably queueing too.
+  bool path_is_crowded() const;
 
  private:
   void route(const wire::Segment& segment);
@@ -55,6 +57,7 @@ class ClientSide : public lockstep::Outlet {
   Time answered_at_ = Time::min();
   Time doubted_since_{};
   wire::MacAddress witness_mac_{};
+  double answers_owed_ = 0;  // by the witness
   uint64_t resets_sent_ = 0;
   uint16_t ip_id_ = 0;
 };

@@ -1,4 +1,4 @@
-// How the packets of a dialled connection find their next hop.
+// How the packets of a dialled connection find their next hop, and what the witness shows.
 #include "replica/client_side.h"
 
 #include <gtest/gtest.h>
@@ -87,6 +87,37 @@ TEST_F(Routing, KeepsOnlySoMuch) {
   sent();
   answer(kGateway, 7);
   EXPECT_EQ(sent().size(), Neighbours::kMaxWaitingFrames);
+}
+
+struct Witness : Routing {
+  Witness() { settings.witness = kGateway; }
+
+  void probe(int times, bool answered) {
+    for (; times > 0; --times) {
+      clocks.advance_to(clocks.now + 15ms, 1h);
+      clients.probe_witness();
+      if (answered) answer(kGateway, 2);
+    }
+  }
+};
+
+TEST_F(Witness, AnswersThatFallBehindShowACrowdedPathUntilTheyCatchUp) {
+  probe(10, true);
+  probe(4, false);
+  probe(5, true);
+  EXPECT_TRUE(clients.path_is_crowded());
+  for (int late = 0; late < 4; ++late) answer(kGateway, 2);
+  EXPECT_FALSE(clients.path_is_crowded());
+}
+
+TEST_F(Witness, NeitherALittleLossNorItsDeathShowsACrowdedPath) {
+  for (int loss = 0; loss < 50; ++loss) {
+    probe(19, true);
+    probe(1, false);
+    ASSERT_FALSE(clients.path_is_crowded());
+  }
+  probe(100, false);
+  EXPECT_FALSE(clients.path_is_crowded());
 }
 
 }  // namespace

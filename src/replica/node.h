@@ -23,6 +23,8 @@ class Node {
   bool wants_frames() { return role_->wants_packets() && replica_.relayed.empty(); }
   // `waited` is how long ago it reached this machine.
   void on_frame(Bytes frame, bool checksum_trusted, Duration waited = {});
+  // While this is true, a first copy of the image should leave the network to clients.
+  bool clients_are_crowded() const { return replica_.client_side.path_is_crowded(); }
 
   void on_guest_record(Bytes record);
   // `how` completes "The guest ...".

@@ -6,6 +6,10 @@ import time
 from lab.layout import LINK, port
 from support import Download, Load, SystemTest
 
+WITNESS_FALLS_BEHIND = """add table arp half
+add chain arp half in { type filter hook input priority 0; }
+add rule arp half in numgen random mod 2 0 drop"""
+
 
 class RoutedNetwork(SystemTest):
     def test_connections_and_full_packets_outlive_the_primary(self):
@@ -46,6 +50,15 @@ class SlowLink(SystemTest):
         (queue,) = json.loads(lab.run_on("switch", ["tc", "-s", "-j", "qdisc", "show", *device]).stdout)
         self.assertGreater(queue["bytes"], 20e6)
         self.assertEqual(queue["drops"], 0)
+
+    def test_a_copy_trickles_while_the_path_to_clients_is_crowded(self):
+        lab = self.start_lab(link_rtt=2, cards=1 << 21)
+        lab.kill("backup")
+        self.assertEqual(lab.run_on("clients", ["nft", WITNESS_FALLS_BEHIND]).returncode, 0)
+        began = time.monotonic()
+        lab.restart(timeout_s=60)
+        # Its 40 MB go in windows of 110 kB, 16 ms apart. Otherwise they take about a second.
+        self.assertGreater(time.monotonic() - began, 3)
 
 
 class UnlikeProcessors(SystemTest):
