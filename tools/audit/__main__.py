@@ -25,6 +25,11 @@ BRIEF = [f"{fault} briefly" for fault in OF_PRIMARY + OF_BACKUP + OF_NETWORK]
 FEW = OF_PRIMARY + ["kill backup", "cut link", "pause primary briefly", OUTAGE]
 PLANNED = [SWITCHOVER] * 4 + ["stop primary", "stop backup"]
 RACING = [fault + MIDWAY for fault in OF_PRIMARY[:4] + OF_BACKUP[:4] + ["cut link"]]
+WITH_CHURN = ["kill primary", "pause primary", "kill backup", "cut link", SWITCHOVER]
+
+# Only on such a link does a first copy have a window, or give way.
+THIN_LINK = "--link-rtt 1.4 --link-mbit 2000"
+PACED = "--set service.max_frames_per_s="
 
 SMALL_JOB = Job(cards=100_000, connections=500, rate=3000, hw_share=0.002)
 MAIN_JOB = Job(cards=16_777_216, connections=40_000, rate=60_000, hw_share=0.001)
@@ -36,6 +41,7 @@ class Trial(NamedTuple):
     options: str = ""
     must_break: str = None  # for a planted bug, the promises whose checks must each catch it
     job: Job = SMALL_JOB
+    crowded: bool = False  # whether the path to clients seems so, which a first copy gives way to
 
 
 TRIALS = {
@@ -44,6 +50,12 @@ TRIALS = {
     "planned": Trial("authorizer", PLANNED + RACING, "--link-rtt 10"),
     "far": Trial("authorizer", FEW, "--link-rtt 2 --link-mbit 1000 --client-rtt 10 --spares 1"),
     "periodic": Trial("authorizer", FEW, "--mode periodic"),
+    "paced": Trial("authorizer", FEW + PLANNED, f"{THIN_LINK} {PACED}15000"),
+    "paced-downloads": Trial("edge", PLANNED + RACING, f"{THIN_LINK} {PACED}10000"),
+    "crowded": Trial("authorizer", FEW, THIN_LINK, crowded=True),
+    "lossy": Trial("authorizer", FEW + PLANNED, "--client-loss 1"),
+    # The twins compute the same pages, so most are offered as hashes and never sent.
+    "offers": Trial("authorizer", FEW + PLANNED, "--churn 100 --churn-from shared"),
     **{style: Trial(style, FEW) for style in ("blocking", "poll", "select", "edge")},
     **{
         bug: Trial(guest, faults, f"--plant {bug} --link-rtt 10", promise)
@@ -63,11 +75,9 @@ TRIALS |= {
         ("lasting", OF_PRIMARY + OF_BACKUP + OF_NETWORK + OF_ARBITER, ""),
         ("planned", PLANNED + RACING, ""),
         ("outage", [OUTAGE, "kill primary"], ""),
-        (
-            "churn",
-            ["kill primary", "pause primary", "kill backup", "cut link", SWITCHOVER],
-            "--churn 500 --churn-from local",
-        ),
+        ("churn", WITH_CHURN, "--churn 500 --churn-from local"),
+        ("offers", WITH_CHURN, "--churn 500 --churn-from shared"),
+        ("paced", OF_PRIMARY + OF_BACKUP + OF_NETWORK + PLANNED, f"{THIN_LINK} {PACED}100000"),
     )
 }
 
@@ -76,7 +86,7 @@ def run(name):
     trial, verdict, folder = TRIALS[name], Verdict(), os.path.join(BUILD, "audit", name)
     shutil.rmtree(folder, ignore_errors=True)
     faults = random.sample(trial.faults, len(trial.faults))
-    run_trial(folder, trial.guest, trial.options.split(), trial.job, faults, verdict)
+    run_trial(folder, trial, faults, verdict)
     print(f"\n{name}{' (planted)' if trial.must_break else ''}: {verdict}", flush=True)
     return set(verdict.complaints)
 

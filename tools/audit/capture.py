@@ -1,14 +1,17 @@
 """Judges a capture taken on the clients' side. It sees what a client's kernel would hide."""
 
+import collections
 import socket
 import struct
 
+HEADER = "!2xHIIBBH"
 SYN, RST, ACK = 0x02, 0x04, 0x10
 # No machine can rejoin and take over this soon after it was replaced.
 LEAST_TURN_S = 0.5
 # Beyond this, a sequence number belongs to an earlier connection from the same port.
 MOST_STREAM_BYTES = 1 << 27
 MOST_GAP_BYTES = 1 << 20
+NO_OPERATION, WINDOW_SCALE = 1, 3
 
 
 def frames(path):
@@ -19,12 +22,19 @@ def frames(path):
             yield seconds + microseconds / 1e6, file.read(size)
 
 
+def window_scale(options):
+    while len(options) > 2 and options[0] not in (0, WINDOW_SCALE):
+        options = options[1 if options[0] == NO_OPERATION else max(2, options[1]) :]
+    return options[2] if len(options) > 2 and options[0] == WINDOW_SCALE else 0
+
+
 class Stream:
     """What the service sent on one connection."""
 
-    def __init__(self, sequence, acknowledgement):
+    def __init__(self, sequence, acknowledgement, scale):
         self.first, self.client_first = sequence + 1, acknowledgement
         self.data, self.known, self.acknowledged = bytearray(), bytearray(), 0
+        self.scale, self.offered = scale, 0
 
     def add(self, at, payload):
         """Says whether the bytes agree with any sent there before, and whether some are new."""
@@ -38,9 +48,10 @@ class Stream:
         return agrees, 0 in known
 
 
-def judge(path, service_address, spans, verdict):
+def judge(path, service_address, records, spans, verdict):
     service = socket.inet_aton(service_address)
-    streams, speaker, former, turn_began = {}, None, None, 0
+    streams = collections.defaultdict(list)  # of each port, in turn
+    speaker, former, turn_began = None, None, 0
     handovers = [*spans.handovers]
     for at, frame in frames(path):
         is_arp = frame[12:14] == b"\x08\x06"
@@ -60,11 +71,12 @@ def judge(path, service_address, spans, verdict):
             continue
 
         segment = frame[14 + (frame[14] & 15) * 4 : 14 + int.from_bytes(frame[16:18], "big")]
-        port, sequence, acknowledgement, length, flags = struct.unpack_from("!2xHIIBB", segment)
-        stream, payload = streams.get(port), segment[(length >> 4) * 4 :]
+        port, sequence, acknowledgement, length, flags, window = struct.unpack_from(HEADER, segment)
+        options, payload = segment[20 : (length >> 4) * 4], segment[(length >> 4) * 4 :]
+        stream = streams[port][-1] if streams[port] else None
         if flags & SYN:
             if stream is None or stream.client_first != acknowledgement:
-                streams[port] = Stream(sequence, acknowledgement)
+                streams[port].append(Stream(sequence, acknowledgement, window_scale(options)))
             continue
         if stream is None or flags & (RST | ACK) != ACK:
             continue
@@ -76,8 +88,17 @@ def judge(path, service_address, spans, verdict):
         where = f"to port {port} at {at:.3f}"
         verdict.check("P1 P2", agrees, f"other bytes were sent in the same place, {where}")
         verdict.check("P5", not (late and is_new), f"a replaced primary sent new bytes {where}")
+        offered = acknowledged + (window << stream.scale)
         if not late:
             kept = acknowledged >= stream.acknowledged
             verdict.check("P1", kept, f"an acknowledgement was taken back, {where}")
+            kept = offered > stream.offered - (1 << stream.scale)  # scaling rounds it down
+            verdict.check("P1", kept, f"an offer of window was taken back, {where}")
         stream.acknowledged = max(stream.acknowledged, acknowledged)
+        stream.offered = max(stream.offered, offered)
+
+    # Whatever the capture lacks would pass for silence.
     verdict.check("P5", streams, "the capture shows no connection")
+    for record in (record for record in records if record.received):
+        seen = any(stream.data.startswith(record.received) for stream in streams[record.port])
+        verdict.check("P2", seen, f"port {record.port} got bytes that the capture does not show")

@@ -1,17 +1,27 @@
 """Takes one lab through faults, and judges what was seen."""
 
 import contextlib
+import csv
 import os
 import pickle
 import re
 import signal
 import subprocess
 import sys
+import time
 from typing import NamedTuple
 
 from audit import BUILD, PORT, ROOT, capture, cards, chain
 from audit.faults import OUTAGE, Spans, inflict, lab, output_of, status_of
 from audit.verdict import MOST_STALL_S
+
+# tcpdump is given what the kernel has captured at least once a second.
+CAPTURE_SETTLES_S = 1.2
+TIMELINE_ROW_S = 0.1
+# A third of the probes of the witness go unanswered, as on a network that is full.
+CROWDING = """add table arp crowd
+add chain arp crowd in { type filter hook input priority 0; }
+add rule arp crowd in arp saddr ip 0.0.0.0 numgen inc mod 3 0 drop"""
 
 
 class Job(NamedTuple):
@@ -38,47 +48,60 @@ def among_clients(folder, command, **streams):
 
 @contextlib.contextmanager
 def recording(folder, guest, first_card, verdict, outages):
-    """Clients of `guest` are at work inside the block, and are judged at its end."""
+    """Clients of `guest` are at work inside the block, and are judged at its end.
+    The list that it gives has their records from then on."""
+    records = []
     status, path = status_of(folder), os.path.join(folder, "record.pickle")
     route = status["client_addresses"][-1], status["service_address"]
     program = os.path.join(ROOT, "tools/audit/clients.py")
     command = [sys.executable, "-I", program, guest, str(first_card), *route, path]
     with among_clients(folder, command, stdin=subprocess.PIPE) as clients:
-        yield
+        yield records
         clients.stdin.close()
         if clients.wait() != 0:
             raise RuntimeError("The audit's own clients failed.")
     with open(path, "rb") as file:
-        records = pickle.load(file)
+        records += pickle.load(file)
     verdict.check_connections(records, outages)
     (cards if guest == "authorizer" else chain).judge(records, verdict)
 
 
 @contextlib.contextmanager
-def capturing(folder, verdict, spans):
-    status, path = status_of(folder), os.path.join(folder, "clients.pcap")
-    wanted = f"arp or (tcp and host {status['client_addresses'][-1]})"
+def capturing(folder, path, verdict):
+    wanted = f"arp or (tcp and host {status_of(folder)['client_addresses'][-1]})"
     command = ["tcpdump", "-i", "front", "-n", "-B", "65536", "-Z", "root", "-w", path, wanted]
     with among_clients(folder, command, stderr=subprocess.PIPE) as tcpdump:
         tcpdump.stderr.readline()
         yield
+        time.sleep(CAPTURE_SETTLES_S)
         if tcpdump.poll() is not None:  # What it did not record would pass for silence.
             raise RuntimeError(f"tcpdump ended early: {tcpdump.stderr.read().decode()}")
         tcpdump.terminate()
         missed = re.search(rb"(\d+) packets? dropped by kernel", tcpdump.communicate()[1])
-        verdict.count("frames that the capture missed", int(missed[1]))
-    capture.judge(path, status["service_address"], spans, verdict)
+        verdict.check("P5", int(missed[1]) == 0, f"the capture missed {int(missed[1])} frames")
+
+
+def judge_timeline(path, outages, verdict):
+    """Requests queue behind those that an outage delayed, so it lasts until those are answered."""
+    with open(path) as file:
+        rows = [(int(row["unix_ms"]) / 1000, float(row["max_ms"])) for row in csv.DictReader(file)]
+    waits = [(at, at + longest_ms / 1000) for at, longest_ms in rows]
+    excused = []
+    for start, end in outages:
+        delayed = [ended for began, ended in waits if start < ended and began < end]
+        excused.append((start - TIMELINE_ROW_S, max([end, *delayed])))
+    verdict.check_waits("the background load", waits, excused)
 
 
 @contextlib.contextmanager
-def background_load(folder, job, has_outage, verdict):
-    status = status_of(folder)
+def background_load(folder, job, has_outage, spans, verdict):
+    status, timeline = status_of(folder), os.path.join(folder, "timeline.csv")
     server = f"{status['service_address']}:{PORT}"
     command = [os.path.join(BUILD, "abreast-load"), "--server", server]
     command += ["--source", ",".join(status["client_addresses"][:-1]), "--duration", "0"]
     command += [f"--{name.replace('_', '-')}={value}" for name, value in job._asdict().items()]
     command += [] if has_outage else [f"--max-stall-ms={MOST_STALL_S * 1000}"]
-    command += ["--timeline", os.path.join(folder, "timeline.csv")]
+    command += ["--timeline", timeline]
     with among_clients(folder, command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as load:
         next(line for line in load.stderr if line.startswith(b"measuring"))
         yield
@@ -87,23 +110,32 @@ def background_load(folder, job, has_outage, verdict):
         with open(os.path.join(folder, "load.json"), "w") as file:
             file.write(result)
         verdict.check("P6", load.returncode == 0, f"the background load said {result}")
+    judge_timeline(timeline, spans.outages, verdict)
 
 
-def run_trial(folder, guest, options, job, faults, verdict):
+def run_trial(folder, trial, faults, verdict):
+    guest, job, options = trial.guest, trial.job, trial.options.split()
     log = f"/tmp/abreast-audit-{os.getpid()}-{guest}.log"  # where the guest's user may write
     is_authorizer = guest == "authorizer"
     all_cards = str(job.cards + cards.CARD_COUNT)
     choice = ["--cards", all_cards] if is_authorizer else ["--", *chain_server(guest, log)]
-    spans, load = Spans(), background_load(folder, job, OUTAGE in faults, verdict)
+    spans, pcap = Spans(), os.path.join(folder, "clients.pcap")
+    if "--client-loss" in options:  # Clients then back off by their own rules, which P3 excepts.
+        spans.outages.append((0, float("inf")))
+    load = background_load(folder, job, OUTAGE in faults or spans.outages, spans, verdict)
     try:
         output_of(lab("up", folder, "--inject", "all", *options, *choice))
+        service_address = status_of(folder)["service_address"]
+        if trial.crowded:
+            output_of(lab("exec", folder, "--", "nft", CROWDING))
         with (
             load if is_authorizer else contextlib.nullcontext(),
-            capturing(folder, verdict, spans),
-            recording(folder, guest, job.cards, verdict, spans.outages),
+            capturing(folder, pcap, verdict),
+            recording(folder, guest, job.cards, verdict, spans.outages) as records,
         ):
             inflict(folder, faults, verdict, spans)
     finally:
         output_of(lab("down", folder))
         with contextlib.suppress(FileNotFoundError):
             os.remove(log)
+    capture.judge(pcap, service_address, records, spans, verdict)

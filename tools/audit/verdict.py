@@ -18,7 +18,7 @@ class Verdict:
     def __init__(self):
         self.counts = collections.Counter()
         self.complaints = collections.defaultdict(list)
-        self.longest_stall_s = 0
+        self.longest_stall_s = collections.defaultdict(float)  # of each kind of client
 
     def count(self, what, number=1):
         self.counts[what] += number
@@ -48,15 +48,20 @@ class Verdict:
             self.check(promise, record.end == record.expected_end, ending)
             self.check("P2", all(each.answered_at for each in record.exchanges), ending)
             self.count("requests", len(record.exchanges))
-            for began, ended in record.waits:
-                if not any(start < ended and began < end for start, end in outages):
-                    self.longest_stall_s = max(self.longest_stall_s, ended - began)
-                    stall = f"{who} waited {ended - began:.2f} s from {began:.3f}"
-                    self.check("P3", ended - began <= MOST_STALL_S, stall)
+            self.check_waits("the audit", record.waits, outages, f" on port {record.port}")
+
+    def check_waits(self, who, waits, outages, where=""):
+        for began, ended in waits:
+            if not any(start < ended and began < end for start, end in outages):
+                self.longest_stall_s[who] = max(self.longest_stall_s[who], ended - began)
+                stall = f"{who} waited {ended - began:.2f} s{where} from {began:.3f}"
+                self.check("P3", ended - began <= MOST_STALL_S, stall)
 
     def __str__(self):
         figures = [f"{count} {what}" for what, count in self.counts.items() if what not in PROMISES]
-        lines = [", ".join([*figures, f"longest stall {self.longest_stall_s * 1000:.0f} ms"])]
+        for who, stall_s in self.longest_stall_s.items():
+            figures.append(f"{who}'s longest stall {stall_s * 1000:.0f} ms")
+        lines = [", ".join(figures)]
         for promise, words in PROMISES.items():
             complaints = self.complaints.get(promise, [])
             outcome = f"BROKEN {len(complaints)} times" if complaints else "held"
