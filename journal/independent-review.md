@@ -298,3 +298,18 @@ One gap is left. The socket's commands are taken in turn, so behind two others a
 **Every changed test is as strict as before.** Case 8 no longer counts ARP, which a healthy primary may send, and now counts all else. A `SIGSEGV` from outside left `processor_test.cc`, but `threads_test.cc` has it.
 The control that needs `early_release` to strand a connection passed 12 runs of 12, half of them on four cores with three busy loops. Killing the audit's tcpdump fails the audit.
 Frames that it merely drops are printed, and fail nothing.
+
+## The last audit
+
+By someone who wrote none of the system. The list of promises was made again from the documents, and [promises.md](../docs/promises.md) gained those
+that it lacked. The judges were read first, for violations that they could miss.
+
+| could be missed | now | seen to fail with |
+|---|---|---|
+| Frames that tcpdump dropped, or had not yet written, passed for silence. | None may be dropped, and every byte that a client got must be in the capture. | a tiny buffer; one frame taken out |
+| Offered windows were not judged (rule 2). | None may be taken back. | one forged frame |
+| In a trial with an outage, the background load's stalls were not judged at all. | Its timeline is, but for the outage and the requests that it delayed. | the outage left unexcused |
+| No trial had pacing, a copy that gives way, shared churn, loss, or switchovers under downloads. | `paced`, `crowded`, `offers`, `lossy`, `paced-downloads`, `main-offers`, `main-paced` | |
+
+**A copy that gives way is slow.** At 6fdb63f, at the main load, with a third of the witness's probes dropped, two joins took 25 and 29 s. No client
+waited over 381 ms. But the pair is unprotected meanwhile, and its note says that the guest writes too fast, which is not the cause.
