@@ -29,9 +29,28 @@ spoken for 3 s, the guest's timers are slowed to two ticks a second. That lets a
 slower than its churn. A busy one can only stay so. With 500 MiB/s of shared churn on a link of 2 Gbit/s, the join took
 12 s, and then 20,000 requests/s had a p99 of 0.64 ms and put 37 MB/s on the link (one run).
 
-**Still open.** On a thin link at the main load, shared churn lost its backup in one run of four. An offer is judged as soon as it
-arrives, so a backup whose guest is behind asks for pages that it was about to compute. That is my guess at the cause, and is not confirmed.
-The thing to try is to hold each offer until the backup's guest has consumed the batch that the primary's had when it was made.
+**Offers that came too soon.** On a thin link at the main load, shared churn lost its backup in one run of four. My guess was that an offer was judged as
+soon as it arrived, so a backup whose guest was behind asked for pages that it was about to compute, and fell further behind. Freezing the backup five times
+for 50 ms showed the first half of that: the link carried 52 MB/s, against 42 and 44 with the fix.
+
+| option | verdict |
+|---|---|
+| Judge it at once | `611d390` |
+| Wait until the guest has finished the input that it had when the offer was read | No change to the link, but not built: each offer would wait for the whole lag in turn, which at 5 ms is less than the churn. |
+| The offer names the primary's last finished batch, and waits for the backup's guest to finish that | Chosen, `fb67f0e`. The waits overlap, and a guest that is level waits for nothing. |
+
+Five runs each of 8 s, alternating, on EPYC. A star marks a run whose host was contended.
+
+| | | at once | waiting |
+|---|---|---|---|
+| thin link | protected throughout | 3 of 5 | 5 of 5 |
+| | MB/s on the link | 189\*, 60, 133, 58, 60 | 59, 55\*, 59, 60, 59 |
+| | p99, ms | 263\*, 11, 325, 4.6, 24 | 16, 121\*, 4.3, 29, 41 |
+| fast link | protected throughout | 3 of 5 | 5 of 5 |
+| | MB/s on the link | 224\*, 260, 231, 153, 153 | 60, 61\*, 60, 58, 60 |
+| | p99, ms | 142\*, 28, 126, 35, 33 | 24, 56\*, 4.4, 4.7, 23 |
+
+So the fast link had the same trouble, and had hidden it. What is left of the p99 is a guest with next to no time to spare.
 
 **The first copy** took 6 to 28 s in the baseline, mostly in the hypervisor: the first touch of a page costs 2.5 to
 3 s a GiB from one thread, and 0.6 to 0.9 s from four or eight. With threads that touch ahead of the copy it takes 3 s.

@@ -60,7 +60,9 @@ agree in size. The price is that a switchover begins about 0.1 s later, and one 
 
 **The table of pages.** The restorer had a word for each page of the image, 16 MiB. Making it had been moved to the receiver's thread, and I took
 that for done. But the first checkpoint then waited for that thread, and nobody had timed the freeing. A hash map of just the stale pages costs
-nothing to make, and is less code, since it needs no list beside it.
+nothing to make, and is less code, since it needs no list beside it. Its risk is heavy dirtying, where thousands of pages are stale, and three runs
+of local churn did look worse. So that was run six more times each, alternating on EPYC. p99 with the table (`3c8688f`) was 33, 53, 110, 38, 75 and 56 ms, and with
+the map (`e6a1b06`) 62, 19, 77, 84, 32 and 76. The table lost its backup once in those six, and the map once in the first three. No difference shows.
 
 **A wrong guess.** I had blamed the rest that a checkpoint takes while there is a backlog. The timestamps showed it beginning at once.
 It was waiting for [a sweep](sweeps.md), which a backlog of 25 ms of requests calls for, and one of 5 ms seldom does.
