@@ -311,5 +311,25 @@ that it lacked. The judges were read first, for violations that they could miss.
 | In a trial with an outage, the background load's stalls were not judged at all. | Its timeline is, but for the outage and the requests that it delayed. | the outage left unexcused |
 | No trial had pacing, a copy that gives way, shared churn, loss, or switchovers under downloads. | `paced`, `crowded`, `offers`, `lossy`, `paced-downloads`, `main-offers`, `main-paced` | |
 
-**A copy that gives way is slow.** At 6fdb63f, at the main load, with a third of the witness's probes dropped, two joins took 25 and 29 s. No client
+**A copy that gives way is slow.** At 6fdb63f, at the main load, with a third of the witness's probes dropped, two joins took 25 and 29 s, against about 3. No client
 waited over 381 ms. But the pair is unprotected meanwhile, and its note says that the guest writes too fast, which is not the cause.
+
+**At 8230570, P1, P2, P4 and P5 held in every trial, and no answer was wrong. P3's 2 s was missed in three of the six at the main load.** Each was run once,
+on a Xeon's 32 cores, those at the main load by themselves. Nothing was reset or left unanswered. 100,000 seeds of the simulator passed, and the four planted bugs were caught.
+
+| trial | faults, switchovers | the audit's requests | the load's answers | longest stall, ms: audit, load |
+|---|---|---|---|---|
+| the fourteen usual ones | 161, 20 | 347,699 | | 931, 828 |
+| `main-lasting` | 16, 0 | 68,566 | 6,824,504 | 657, 1,473 (`cut clients`) |
+| `main-planned` | 11, 4 | 65,953 | 6,417,826 | 571, 616 |
+| `main-paced` | 15, 4 | 84,205 | 8,493,135 | 664, 1,142 |
+| `main-outage` | 2, 0 | 10,851 | 1,707,093 | 474, **3,569** |
+| `main-churn` | 4, 1 | 72,762 | 8,331,572 | 1,586, **13,346** |
+| `main-offers` | 4, 1 | 49,906 | 6,046,333 | 1,409, **7,633** |
+
+- **With churn, the pair did not carry the load while it was protected.** In the second after a join it mostly served 35,000 to 45,000 of the 60,000 requests.
+  A fault then stalled clients for 2.9 s with local churn, and 2.9 and 7.6 s with shared. The 13.3 s had no fault: it followed a join, a drop of that
+  backup, and a second join that failed. Joins took 11 to 18 s. `main-churn` had passed at 2f72e0f, with 665 ms. Whether the code or the machine has changed is not known.
+  The audit also counts a load that fails against P6, but these failed only for their stalls.
+- **A client remembers an outage.** The 3.6 s was a kill 4 s after one had ended. Without timestamps, Linux keeps a timer that has backed off until
+  its next exchange succeeds. In a small lab, 4 s after such an outage, `ss` showed 172 of 4,000 idle connections with a timeout of 2 s or more. Earlier audits did not judge this stall.
