@@ -1,6 +1,6 @@
 # A lock that silenced the primary
 
-**Problem.** On [separate machines](../docs/separate-machines.md), a service's first join often failed five to eight times in a row with "the primary was silent".
+**Problem.** On [separate machines](../docs/separate-machines.md), a service's first join often failed five or more times in a row with "the primary was silent".
 There were no clients yet. We had put every such silence down to the hosts' other tenants.
 
 **How we looked.** A real-time thread on each core logged any wake-up that was 20 ms late. None was over 22, so the machine had not been paused. Then we read the main
@@ -13,9 +13,9 @@ it slow, and any `free` of a large buffer then waits. Under load, all answers wo
 
 | the shadow, the joiner's guest | tries until a first join held | the lab's time to protection at 4 GiB, on 8 cores |
 |---|---|---|
-| `madvise`, `madvise` | 9 in one start, over 10 in another | 4.4 s |
+| `madvise`, `madvise` | 10 | 4.4 s |
 | touched, touched | 1 | 5.5 s, with [a window](a-copy-that-gives-way.md) that cost about a tenth |
-| **touched**, `madvise` | 1 | 4.9 s, in one run |
+| **touched**, `madvise` | 1 | 5.1 s with that window. Without it, on five machines, 5.6 against their 5.5 before |
 
 A page that is touched from user space locks only its own mapping. The shadow has huge pages, so touching costs nothing more. The guest's pages are small, and there it does.
 No client waits for a joiner, so that keeps `madvise`.

@@ -2,7 +2,7 @@
 
 **Problem.** At the main load on [separate machines](../docs/separate-machines.md), losing the backup stalled clients for 360 to
 580 ms, where a lab shows 130. Once it was 2.3 s. The guess was that the network drops part of the burst in which the primary
-releases what it has held. That is right, but it is one cause of two. **The fix below was tried, and is not in the code yet.**
+releases what it has held. That is right, but it is one cause of two. The other has [an entry of its own](a-copy-that-gives-way.md).
 
 **How we looked.** Machines of the same kind, `ada1e28`, the main load, one member of etcd. Every machine's counters were read
 about every 20 ms, and the headers of one connection in 64 captured at both ends. A replica was frozen, and killed 3 s later.
@@ -38,9 +38,8 @@ copies, and none in the protected seconds that followed any of them. **Pacing th
 | as it is | 138, 303, 694, 41, 312, 332 | 297, 338, 57, 301, 279, 69 |
 | paced | 41, 287, 255, 744, 420, 695 | 730, 237, 344, 290, 26, 296 |
 
-So pacing alone does not shorten the worst stall of a whole fault, and these few runs can't rule out that it lengthens it. Next to try is a
-limit on the copy's rate, such as `SO_MAX_PACING_RATE` on the link and its lanes while a joiner is filled. That has not been tried, and would
-lengthen the time without protection.
+So pacing alone does not shorten the worst stall of a whole fault, and these few runs can't rule out that it lengthens it. So the copy
+[now gives way](a-copy-that-gives-way.md).
 
 ## The 2.3 s
 
@@ -50,27 +49,13 @@ captured answers that were late had been lost. The worst was sent at 0, 0.66 and
 
 So a network that drops for seconds can hit one connection twice, and TCP's backoff does the rest. That fits the 2.3 s, which began
 before its fault, just after all answers had stopped for 0.4 s: a release three times the size of those above, with the cut's own release
-soon after. Why the answers stopped is still unknown.
+soon after. Why the answers stopped is still unknown, though [later runs](when-the-network-is-full.md#silences) caught that network doing the like.
 
 ## The fix for the first cause
 
-A setting, `service.max_frames_per_s`, by default no limit. It is also a ceiling on throughput, and only the operator knows the network's.
-
-1. Add it to `config::Service`, read it in `config.cc` (10,000 to 100,000,000), and pass it in `PacketPort::Options`.
-   In `port_options`, a limit calls for one sender thread even if the machine doesn't spin.
-2. `PacketPort` gives each `FrameSender` a `frame_gap` of `1s * sender_threads / max_frames_per_s`, or zero.
-3. In `FrameSender::send_batch`, after `done += sent`, call this if `may_wait` and there is a gap. The fence is read again after the sleep.
-
-```cpp
-void FrameSender::keep_pace(size_t frames_sent) {
-  paid_until_ = std::max(paid_until_, Clock::now()) + frame_gap_ * frames_sent;
-  std::this_thread::sleep_until(paid_until_ - kBurst);  // 5 ms
-}
-```
-
-Its test, in `packet_port_test.cc`, puts `tbf rate 24mbit burst 60000 limit 30000` on a veth, and flushes 3,000 frames at once through two threads
-paced at 10,000 a second. All must arrive, and without step 3 they don't. Then it closes the fence 20 ms into another 3,000, of which
-over 2,500 must be fenced.
+A setting, `service.max_frames_per_s`, by default no limit. It is also a ceiling on throughput, and only the operator knows the network's. The threads that hand
+frames to the kernel keep that pace, after a burst of 5 ms, and read the fence again after each sleep. `PacedPort` in [packet_port_test.cc](../src/net/packet_port_test.cc)
+releases 3,000 frames into a short queue, and fails without it.
 
 `tbf` alone needs no code, but its queue lies beyond the fence, so a primary that has lost its vote could go on sending from it.
 That was not tested, so it is not recommended.
