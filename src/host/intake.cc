@@ -28,7 +28,7 @@ bool Intake::read(Time now, Duration wall_clock) {
       node_.on_frame(frame->bytes, frame->checksum_trusted, waited);
     }
   }
-  if (crowding_.look_is_due(now) && crowding_.look(now, link_.guest_faults())) {
+  if (crowding_.look_is_due(now) && crowding_.look(now, link_.guest_faults(), node_.dials())) {
     node_.on_image(replica::ImageEvent::kCrowdsOutInput, 0);
   }
   return traffic;

@@ -21,33 +21,46 @@ class Crowding {
   void caught_up() { waited_ = {}; }
 
   bool look_is_due(Time now) const { return now >= last_look_.at + kLookEvery; }
-  // Takes the guest's count of faults so far, and says whether the backup must go.
-  bool look(Time now, uint64_t faults) {
-    Counts last = std::exchange(last_look_, {now, admitted_, waited_, faults});
-    bool falling_behind = waited_ > kLongWait && waited_ > last.waited * 9 / 10;
+  // Takes the counts so far of the guest's faults and the clients' dials, and says whether the
+  // backup must go.
+  bool look(Time now, uint64_t faults, uint64_t dials) {
+    Counts last = std::exchange(last_look_, {now, admitted_, waited_, faults, dials});
+    if (dials > last.dials + kBurstOfDials) patient_until_ = now + kPatientFor;
+    // A burst of dials passes by itself.
+    bool patient = now < patient_until_;
+    bool falling_behind =
+        waited_ > (patient ? kLongWaitInBurst : kLongWait) && waited_ > last.waited * 9 / 10;
     bool crowded = falling_behind && faults > last.faults + (admitted_ - last.admitted);
     crowded_looks_ = crowded ? crowded_looks_ + 1 : 0;
-    return crowded_looks_ >= kMaxCrowdedLooks;
+    return crowded_looks_ >= (patient ? kMaxCrowdedLooksInBurst : kMaxCrowdedLooks);
   }
 
  private:
-  static constexpr Duration kLookEvery = 200ms;
+  static constexpr Duration kLookEvery = 50ms;
   // A backlog makes clients pack requests together.
   static constexpr size_t kBytesLikeAnotherFrame = 256;
-  static constexpr Duration kLongWait = 250ms;
+  // Clients that wait 200 ms send again and lengthen their timers, and a failover then stalls them
+  // for seconds. So the backup must go before that.
+  static constexpr Duration kLongWait = 100ms;
   static constexpr int kMaxCrowdedLooks = 2;
+  static constexpr uint64_t kBurstOfDials = 250;  // between two looks
+  static constexpr Duration kPatientFor = 1s;
+  static constexpr Duration kLongWaitInBurst = 250ms;
+  static constexpr int kMaxCrowdedLooksInBurst = 8;
 
   struct Counts {
     Time at{};
     uint64_t admitted = 0;
     Duration waited{};
     uint64_t faults = 0;
+    uint64_t dials = 0;
   };
 
   uint64_t admitted_ = 0;
   Duration waited_{};  // by the latest frame
   Counts last_look_;
   int crowded_looks_ = 0;
+  Time patient_until_{};
 };
 
 }  // namespace abreast::replica

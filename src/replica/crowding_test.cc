@@ -12,8 +12,10 @@ class CrowdingTest : public ::testing::Test {
     for (int frame = 0; frame < 1000; ++frame) crowding_.admit(frame_bytes, waited);
     now_ += 200ms;
     EXPECT_TRUE(crowding_.look_is_due(now_));
-    return crowding_.look(now_, faults_ += faults);
+    return crowding_.look(now_, faults_ += faults, dials);
   }
+
+  uint64_t dials = 0;
 
  private:
   Crowding crowding_;
@@ -24,6 +26,20 @@ class CrowdingTest : public ::testing::Test {
 TEST_F(CrowdingTest, GuestThatFallsBehindWithMoreFaultsThanFramesLosesItsBackup) {
   EXPECT_FALSE(crowded(300ms, 2000));
   EXPECT_TRUE(crowded(400ms, 2000));
+}
+
+TEST_F(CrowdingTest, ThatHappensBeforeClientsSendAgain) {
+  EXPECT_FALSE(crowded(110ms, 2000));
+  EXPECT_TRUE(crowded(140ms, 2000));
+}
+
+TEST_F(CrowdingTest, BurstOfDialsIsGivenLongerButNotForEver) {
+  for (Duration waited = 100ms; waited < 600ms; waited += 50ms) {
+    dials += 1000;
+    EXPECT_FALSE(crowded(waited, 2000));
+  }
+  EXPECT_FALSE(crowded(600ms, 2000));
+  EXPECT_TRUE(crowded(650ms, 2000));
 }
 
 TEST_F(CrowdingTest, FloodDoesNot) {
