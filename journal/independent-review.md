@@ -333,3 +333,39 @@ on a Xeon's 32 cores, those at the main load by themselves. Nothing was reset or
   The audit also counts a load that fails against P6, but these failed only for their stalls.
 - **A client remembers an outage.** The 3.6 s was a kill 4 s after one had ended. Without timestamps, Linux keeps a timer that has backed off until
   its next exchange succeeds. In a small lab, 4 s after such an outage, `ss` showed 172 of 4,000 idle connections with a timeout of 2 s or more. Earlier audits did not judge this stall.
+
+## After the last fix
+
+The audit was repeated at bb92f49, which gives up a backup once input has waited 100 ms, not 250. The reader wrote neither the system nor the audit.
+Each trial was run once, on the same 32 cores, those at the main load by themselves.
+
+**No answer was wrong, nothing was reset, and no single failure stalled a client for 2 s. But `main-churn` failed, and the run does not show any of the three earlier misses to be cured.**
+
+| trial | verdict | faults, switchovers | the audit's requests | the load's answers | longest stall, ms: audit, load |
+|---|---|---|---|---|---|
+| `main-churn` | **failed P6: unprotected after the start** | **0, 0** | 13,064 | 1,694,748 | 203, 707 |
+| `main-offers` | held | 4, 1 | 23,846 | 2,568,990 | 343, 296 |
+| `main-lasting` | held | 16, 0 | 62,866 | 6,201,536 | 646, 723 |
+| `main-planned` | held | 11, 4 | 63,052 | 6,052,325 | 375, 350 |
+| `main-paced` | held | 15, 4 | 73,354 | 7,324,970 | 666, 1,476 |
+| `main-outage` | held | 2, 0 | 9,870 | 1,616,974 | 341, 361 (3,780 in the outage itself) |
+| the fourteen usual ones | held | 161, 20 | 340,846 | | 694, 701 |
+
+- **With local churn the pair did not stay protected.** It gave up its backup three times, 5.6, 0.3 and 1.1 s after a join, so the audit never struck.
+  Stalls were short, but what a fault costs at that load is still unknown. The fix may not be the cause: shortly before, on this machine, the older 6ac1e7c
+  also failed the trial ("unprotected after cut link", with stalls of at most 665 ms). One more run of 8230570's code had stalled for 2,063 ms.
+- **`main-offers` does not show that the fix works.** It passed without the rule ever firing, and its joins took 2 to 5 s. It fired in no trial but `main-churn`.
+- **`main-outage` drew the kill before the outage.** The 3.6 s came from the other order, and nothing has been changed that would cure it.
+- The four planted bugs were caught, but `lost_page` only because its pair never stayed protected, and not by a wrong answer.
+- **Not repeated:** the simulator, the model, the unit and system tests, and separate machines.
+
+**From reading the fix.** None of these was tried, and none can cost a right answer.
+
+- A backlog counts as shrinking if it falls by a tenth between looks. Looks are now 50 ms apart, not 200, so it must fall about four times as fast, and a guest that is
+  slowly catching up may lose its backup. The unit tests still step by 200 ms, and can't see that.
+- Anyone who sends over 5,000 SYNs a second keeps the rule patient for as long as they like. That is about the old behaviour.
+- The backup need not be gone before clients send again, at 200 ms: see the 707 ms above.
+
+**From reading the audit's last change (4128928).** No check of an existing trial is looser. Its new ones have three gaps. `lossy` judges no stall at all.
+The load's timeline is excused until the last request that an outage delayed is answered, however late that is, along with any wait that overlaps that time.
+And the timeline's `connect_max_ms` is not read. The promises of the design and the README are all in [promises.md](../docs/promises.md).
