@@ -39,3 +39,27 @@ a guest that falls behind while taking more faults than packets: then tracking i
 request dirties several pages counts as such a guest whenever it is overloaded.) Before that
 rule, such a pair stayed protected while clients waited 28 s. A backup that falls behind the primary is still dropped.
 In a long overload it usually did, until [requests became cheaper](a-cheaper-request.md) and checkpoints began to [wait for a backlog](sweeps.md).
+
+## Giving up sooner
+
+**Problem.** [The audit](independent-review.md#the-last-audit) of `8230570` found stalls of 2.9 to 13 s with 500 MiB/s of churn. After each join the pair
+served 30,000 to 50,000 of the 60,000 requests a second, and kept its backup for about a second. Clients that wait that long repeat themselves and lengthen
+their timers, so whatever was lost next probably cost them seconds.
+
+**Was it a regression?** Mostly not, it seems. A profile showed the guest at all of its core, with nothing new in it. And `6ac1e7c`, whose p99 with local churn had been 4 ms
+on that Xeon, now could not stay protected there either: the host had become slower. But its one audit had stalls of at most 665 ms, against 13,346 and 2,063,
+so some of it may be ours.
+
+| the backup goes when input has waited | `main-churn`: longest stall, ms | `churn-local` on EPYC: p99, ms |
+|---|---|---|
+| 250 ms, at two looks 200 ms apart (`8230570`) | 13,346, 2,063 | 277, 74, 289, the last losing its backup |
+| 60 ms, at two looks 50 ms apart | 907 | not run |
+| 100 ms, likewise, and as long as before while clients are dialling (`bb92f49`) | 707 | 28, 32, 54, all protected |
+
+Chosen: the last, which leaves room for waits that EPYC recovers from, and still acts before clients' 200 ms. Its better p99 there is noise, since the rule never fired.
+Looking four times as often also means that a backlog must shrink four times as fast to count as shrinking.
+
+**What it does not show.** In both runs with a shorter wait the pair kept losing its backup, so the trial failed for that, and most or all of its faults were never injected.
+A pair that can't carry its load is now unprotected sooner. That a fault in that state stays under 2 s is likely, but unproved.
+
+One run of `failover` at `6fdb63f` stalled for 4.1 s, while other labs ran on the same cores and the load generator itself was 161 ms late. Three on a machine of their own gave 347 to 417.

@@ -52,4 +52,5 @@ until neither guest is more than 2 ms behind its input (`e70dc90`). That was not
 
 **Giving up later.** A guest that falls behind while taking more faults than packets loses its backup. With local churn that happened while
 40,000 clients were connecting, which is only a burst. So input must now have waited 250 ms, not 100 (`e70dc90`). That too went in with
-the rest, and was not measured apart. Its price is that much more waiting before a pair that really can't cope goes alone.
+the rest, and was not measured apart. Its price is that much more waiting before a pair that really can't cope goes alone. [That price proved too high](overload.md#giving-up-sooner),
+and the 250 ms now holds only while clients are dialling.

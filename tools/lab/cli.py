@@ -59,7 +59,7 @@ COMMANDS = {"up": _up, "status": _status, "exec": _exec, "fault": _fault, "down"
 
 
 def main(arguments):
-    if len(arguments) < 2 or arguments[0] not in COMMANDS:
+    if len(arguments) < 2 or arguments[0] not in COMMANDS or arguments[1].startswith("-"):
         print(USAGE, file=sys.stderr)
         return 2
     try:
