@@ -369,3 +369,37 @@ Each trial was run once, on the same 32 cores, those at the main load by themsel
 **From reading the audit's last change (4128928).** No check of an existing trial is looser. Its new ones have three gaps. `lossy` judges no stall at all.
 The load's timeline is excused until the last request that an outage delayed is answered, however late that is, along with any wait that overlaps that time.
 And the timeline's `connect_max_ms` is not read. The promises of the design and the README are all in [promises.md](../docs/promises.md).
+
+## Closing the audit's gaps
+
+By someone who wrote none of the system, with the system as at 548a849, on 12 shared cores. No limit, timing or workload became looser.
+
+| gap | now | seen to fail with |
+|---|---|---|
+| `main-outage` could draw the harmless order. | Always a kill, the outage and a kill. Every trial's faults follow from a printed seed. | `idle-outage`, below. (`main-outage` itself was not run.) |
+| `lossy` judged no stall. | The median of every 100 ms must keep 2 s, and longer stalls must be as rare as loss makes them. | a median of 2.5 s; three stalls of 3.1 s; two of 6.4 s; one of 12.8 s |
+| An outage excused any wait, however long, and whatever overlapped that. | Both kinds of client must be answered at their first try after it. A request that queued behind those has 2 s from then. | a wait of 13 s; a queued one of 6 s |
+| `connect_max_ms` was not read, and was always 0. | It is read, and the load dials 20 times a second in `lasting` and `idle-outage`. The closing inquiries' waits count too. | dials of 3 s, and of 13 s in an outage; a closing wait of 2.5 s |
+| An unprotected pair ended its trial. | It still fails, and gets 30 s more to be steady. Then, for 15 s, any moment of protection will do, and the verdict counts such faults. Otherwise it counts those left untried. | a forged miss; `lost_page` |
+
+The waits above were written into true records. As they came, those records passed.
+
+**`idle-outage` fails P3.** In two runs, the kill after the outage stalled clients for 6.8 and 3.5 s. With the usual outage of 2.3 s it passed, at 1,667 ms: a small
+pair resumes at once, so no client makes its fourth try, and no timer passes 1.6 s. So its outage lasts 4 s. A rest of 4 s follows, since without one the kill
+met clients that were still waiting, and their stalls passed for the outage's. After an outage of over 3 s, a wait for a request that was sent in it counts as the outage's.
+
+**The bound after an outage.** A client's timer is never longer than its wait so far plus its first timer, and the kernel may add an eighth. The service is given 1 s to
+resume, which is this audit's choice and no promise. The next fault may come 1.3 s after an outage, and take a try: one client of `far` waited 7.6 s for that reason.
+Moving the deadline with each fault let a forged 13 s pass, because faults come as often as tries. So a fault counts only if it came about halfway through the wait, where the last try but one lies.
+
+**The bound with loss.** A capture among the clients can't tell what the line lost from what the service dropped, and never sees a lost answer. So the bound is one of chance.
+A try fails 2% of the time. A stall of over 2 s takes four failures, or three for the tenth of requests that are assumed to meet a fault, and each doubling takes one more.
+Each count may reach what Poisson's law exceeds once in 1,000 runs. For the load's 187,000 requests that is two stalls over 2 s, one over 4 s and none over 8 s. For the audit's own it is one over 2 s and none
+over 4 s. A connection whose SYN was repeated starts from 3 s, and is counted apart. So are the waits that begin within 7.5 s of an outage's start, or before it has cleared: for those, only the median is held tightly.
+In three runs the longest stall outside that time was 1,449 ms, and the longest median 275 ms.
+
+**`lost_page` can't be caught by a wrong answer.** It loses the middle page of every small delta, and that is soon one of the runtime's or lwIP's. The backup's guest then crashes
+at a checkpoint, mostly within half a second of joining, before it can be promoted. Three loads meant to fill the deltas with cards (4 million of them, on 10 connections) changed nothing.
+Without mismatches nothing is installed, and the backup took over with no wrong answer. So the audit now prints what caught each bug, which here is "unprotected after the start".
+Wrong answers are shown by `early_release`. The scenario of `test_the_load_catches_a_lost_page` has the same weakness: in two runs by hand the backup never took over, and requests went unanswered, but none was wrong.
+A bug that loses only the server's own pages would be needed.

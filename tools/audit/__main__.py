@@ -1,6 +1,7 @@
 """./run audit [TRIAL...]: records clients while nodes fail, and gives a verdict on each promise."""
 
 import argparse
+import functools
 import os
 import random
 import shutil
@@ -11,7 +12,7 @@ from typing import NamedTuple
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
 
 from audit import BUILD
-from audit.faults import MIDWAY, OUTAGE, SWITCHOVER
+from audit.faults import LONG_OUTAGE, MIDWAY, OUTAGE, SWITCHOVER
 from audit.trial import Job, run_trial
 from audit.verdict import PROMISES, Verdict
 
@@ -21,6 +22,7 @@ OF_PRIMARY = [f"{action} primary" for action in ACTIONS]
 OF_BACKUP = [f"{action} backup" for action in ACTIONS]
 OF_NETWORK = ["cut link", "cut one-way", "cut clients"]
 OF_ARBITER = [f"{action} arbiter" for action in ACTIONS[:3]]
+LASTING = OF_PRIMARY + OF_BACKUP + OF_NETWORK + OF_ARBITER
 BRIEF = [f"{fault} briefly" for fault in OF_PRIMARY + OF_BACKUP + OF_NETWORK]
 FEW = OF_PRIMARY + ["kill backup", "cut link", "pause primary briefly", OUTAGE]
 PLANNED = [SWITCHOVER] * 4 + ["stop primary", "stop backup"]
@@ -32,6 +34,10 @@ THIN_LINK = "--link-rtt 1.4 --link-mbit 2000"
 PACED = "--set service.max_frames_per_s="
 
 SMALL_JOB = Job(cards=100_000, connections=500, rate=3000, hw_share=0.002)
+# Only for faults that are seconds apart, since P3 excepts a dial that meets two.
+DIALLING_JOB = SMALL_JOB._replace(trickle=20)
+# Most connections that back off in an outage have not spoken again when the next fault comes.
+IDLE_JOB = DIALLING_JOB._replace(connections=12_000, rate=6000)
 MAIN_JOB = Job(cards=16_777_216, connections=40_000, rate=60_000, hw_share=0.001)
 
 
@@ -42,10 +48,18 @@ class Trial(NamedTuple):
     must_break: str = None  # for a planted bug, the promises whose checks must each catch it
     job: Job = SMALL_JOB
     crowded: bool = False  # whether the path to clients seems so, which a first copy gives way to
+    loss: float = 0  # the share of clients' packets, each way
+    shuffled: bool = True
+
+
+def around(outage, job):
+    """Clients remember an outage, so the order matters, and both orders are tried."""
+    return Trial("authorizer", ["kill primary", outage, "kill primary"], job=job, shuffled=False)
 
 
 TRIALS = {
-    "lasting": Trial("authorizer", OF_PRIMARY + OF_BACKUP + OF_NETWORK + OF_ARBITER + [OUTAGE]),
+    "lasting": Trial("authorizer", LASTING + [OUTAGE], job=DIALLING_JOB),
+    "idle-outage": around(LONG_OUTAGE, IDLE_JOB),
     "brief": Trial("authorizer", BRIEF * 2),
     "planned": Trial("authorizer", PLANNED + RACING, "--link-rtt 10"),
     "far": Trial("authorizer", FEW, "--link-rtt 2 --link-mbit 1000 --client-rtt 10 --spares 1"),
@@ -53,7 +67,7 @@ TRIALS = {
     "paced": Trial("authorizer", FEW + PLANNED, f"{THIN_LINK} {PACED}15000"),
     "paced-downloads": Trial("edge", PLANNED + RACING, f"{THIN_LINK} {PACED}10000"),
     "crowded": Trial("authorizer", FEW, THIN_LINK, crowded=True),
-    "lossy": Trial("authorizer", FEW + PLANNED, "--client-loss 1"),
+    "lossy": Trial("authorizer", FEW + PLANNED, loss=0.01),
     # The twins compute the same pages, so most are offered as hashes and never sent.
     "offers": Trial("authorizer", FEW + PLANNED, "--churn 100 --churn-from shared"),
     **{style: Trial(style, FEW) for style in ("blocking", "poll", "select", "edge")},
@@ -61,6 +75,7 @@ TRIALS = {
         bug: Trial(guest, faults, f"--plant {bug} --link-rtt 10", promise)
         for bug, guest, faults, promise in (
             ("early_release", "authorizer", ["kill primary"] * 4, "P1 P4"),
+            # The backup's guest crashes of the page that it lacks, before it can give an answer.
             ("lost_page", "authorizer", ["kill primary"] * 4, "P6"),
             ("stale_offset_after_failover", "authorizer", ["kill primary"] * 2, "P3"),
             ("missing_fence", "authorizer", [OUTAGE], "P5"),
@@ -72,40 +87,52 @@ USUAL = [*TRIALS]
 TRIALS |= {
     f"main-{name}": Trial("authorizer", faults, options, job=MAIN_JOB)
     for name, faults, options in (
-        ("lasting", OF_PRIMARY + OF_BACKUP + OF_NETWORK + OF_ARBITER, ""),
+        ("lasting", LASTING, ""),
         ("planned", PLANNED + RACING, ""),
-        ("outage", [OUTAGE, "kill primary"], ""),
         ("churn", WITH_CHURN, "--churn 500 --churn-from local"),
         ("offers", WITH_CHURN, "--churn 500 --churn-from shared"),
         ("paced", OF_PRIMARY + OF_BACKUP + OF_NETWORK + PLANNED, f"{THIN_LINK} {PACED}100000"),
     )
 }
+TRIALS["main-outage"] = around(OUTAGE, MAIN_JOB)
 
 
-def run(name):
+def run(seed, name):
     trial, verdict, folder = TRIALS[name], Verdict(), os.path.join(BUILD, "audit", name)
     shutil.rmtree(folder, ignore_errors=True)
-    faults = random.sample(trial.faults, len(trial.faults))
+    random.seed(f"{seed} {name}")  # so its draws don't depend on which other trials run
+    faults = random.sample(trial.faults, len(trial.faults)) if trial.shuffled else trial.faults
     run_trial(folder, trial, faults, verdict)
-    print(f"\n{name}{' (planted)' if trial.must_break else ''}: {verdict}", flush=True)
-    return set(verdict.complaints)
+    print(f"\n{name}{' (planted)' if trial.must_break else ''}, seed {seed}: {verdict}", flush=True)
+    return dict(verdict.complaints)
+
+
+def is_caught(name, complaints):
+    """Says what caught a planted bug, since that may be less than a wrong answer."""
+    promises = TRIALS[name].must_break.split()
+    for promise in promises:
+        print(f"{name}, by {promise}: {complaints.get(promise, ['NOT CAUGHT'])[0][:160]}")
+    return all(promise in complaints for promise in promises)
 
 
 def main():
     parser = argparse.ArgumentParser(prog="./run audit", description=__doc__)
     parser.add_argument("trials", nargs="*", metavar="TRIAL", help=" ".join(TRIALS))
-    names = parser.parse_args().trials or USUAL
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="of the faults")
+    arguments = parser.parse_args()
+    names = arguments.trials or USUAL
     if unknown := set(names) - set(TRIALS):
         parser.error(f"no such trial: {' '.join(unknown)}")
+    print(f"To draw the same faults again: --seed {arguments.seed}", flush=True)
     at_once = len(os.sched_getaffinity(0)) // CORES_FOR_TRIAL if set(names) <= set(USUAL) else 1
     with ProcessPoolExecutor(max(1, at_once)) as pool:
-        broken = dict(zip(names, pool.map(run, names)))
+        broken = dict(zip(names, pool.map(functools.partial(run, arguments.seed), names)))
 
     print(f"\nThe records are in {os.path.join(BUILD, 'audit')}.")
-    planted = {name: TRIALS[name].must_break for name in names if TRIALS[name].must_break}
-    missed = [name for name, promises in planted.items() if set(promises.split()) - broken[name]]
-    print(f"{len(planted) - len(missed)} of {len(planted)} planted bugs caught", *missed)
-    real = [name for name in names if name not in planted]
+    bugs = [name for name in names if TRIALS[name].must_break]
+    missed = [name for name in bugs if not is_caught(name, broken[name])]
+    print(f"{len(bugs) - len(missed)} of {len(bugs)} planted bugs caught", *missed)
+    real = [name for name in names if name not in bugs]
     for promise, words in PROMISES.items() if real else ():
         where = [name for name in real if promise in broken[name]]
         print(f"{promise} {'BROKEN in ' + ', '.join(where) if where else 'held'}: {words}")

@@ -12,6 +12,7 @@ from audit import PORT
 PATIENCE_S = 15
 NOTABLE_WAIT_S = 0.05
 TCP_REPAIR = 19
+TIMER_US = struct.Struct("8xI")  # tcpi_rto
 
 
 @dataclass
@@ -33,6 +34,7 @@ class Record:
     expected_end: str = None  # "fin" or "reset", if the server should end it
     end: str = None  # how the server did, or what else went wrong
     established: bool = False
+    timer_s: float = 0  # after which its kernel would have repeated the first request
 
 
 class Ended(Exception):
@@ -57,6 +59,8 @@ class Line:
         self._try(self._socket.bind, (source, self.record.port))
         self._try(self._socket.connect, (server, PORT))
         self.record.established = True
+        about = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TIMER_US.size)
+        self.record.timer_s = TIMER_US.unpack(about)[0] / 1e6
 
     def _try(self, action, *arguments):
         try:

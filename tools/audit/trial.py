@@ -1,7 +1,7 @@
 """Takes one lab through faults, and judges what was seen."""
 
 import contextlib
-import csv
+import json
 import os
 import pickle
 import re
@@ -13,11 +13,10 @@ from typing import NamedTuple
 
 from audit import BUILD, PORT, ROOT, capture, cards, chain
 from audit.faults import OUTAGE, Spans, inflict, lab, output_of, status_of
-from audit.verdict import MOST_STALL_S
+from audit.stalls import MOST_STALL_S, Stalls
 
 # tcpdump is given what the kernel has captured at least once a second.
 CAPTURE_SETTLES_S = 1.2
-TIMELINE_ROW_S = 0.1
 # A third of the probes of the witness go unanswered, as on a network that is full.
 CROWDING = """add table arp crowd
 add chain arp crowd in { type filter hook input priority 0; }
@@ -31,6 +30,7 @@ class Job(NamedTuple):
     connections: int
     rate: int
     hw_share: float
+    trickle: int = 0  # new connections a second
 
 
 def chain_server(style, log="/dev/null"):
@@ -47,7 +47,7 @@ def among_clients(folder, command, **streams):
 
 
 @contextlib.contextmanager
-def recording(folder, guest, first_card, verdict, outages):
+def recording(folder, guest, first_card, verdict, outages, strikes=(), loss=0):
     """Clients of `guest` are at work inside the block, and are judged at its end.
     The list that it gives has their records from then on."""
     records = []
@@ -62,7 +62,8 @@ def recording(folder, guest, first_card, verdict, outages):
             raise RuntimeError("The audit's own clients failed.")
     with open(path, "rb") as file:
         records += pickle.load(file)
-    verdict.check_connections(records, outages)
+    verdict.check_connections(records)
+    Stalls(verdict, outages, strikes, loss).judge_records(records)
     (cards if guest == "authorizer" else chain).judge(records, verdict)
 
 
@@ -81,26 +82,14 @@ def capturing(folder, path, verdict):
         verdict.check("P5", int(missed[1]) == 0, f"the capture missed {int(missed[1])} frames")
 
 
-def judge_timeline(path, outages, verdict):
-    """Requests queue behind those that an outage delayed, so it lasts until those are answered."""
-    with open(path) as file:
-        rows = [(int(row["unix_ms"]) / 1000, float(row["max_ms"])) for row in csv.DictReader(file)]
-    waits = [(at, at + longest_ms / 1000) for at, longest_ms in rows]
-    excused = []
-    for start, end in outages:
-        delayed = [ended for began, ended in waits if start < ended and began < end]
-        excused.append((start - TIMELINE_ROW_S, max([end, *delayed])))
-    verdict.check_waits("the background load", waits, excused)
-
-
 @contextlib.contextmanager
-def background_load(folder, job, has_outage, spans, verdict):
+def background_load(folder, job, has_outage, loss, spans, verdict):
     status, timeline = status_of(folder), os.path.join(folder, "timeline.csv")
     server = f"{status['service_address']}:{PORT}"
     command = [os.path.join(BUILD, "abreast-load"), "--server", server]
     command += ["--source", ",".join(status["client_addresses"][:-1]), "--duration", "0"]
     command += [f"--{name.replace('_', '-')}={value}" for name, value in job._asdict().items()]
-    command += [] if has_outage else [f"--max-stall-ms={MOST_STALL_S * 1000}"]
+    command += [] if has_outage or loss else [f"--max-stall-ms={MOST_STALL_S * 1000}"]
     command += ["--timeline", timeline]
     with among_clients(folder, command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as load:
         next(line for line in load.stderr if line.startswith(b"measuring"))
@@ -109,8 +98,11 @@ def background_load(folder, job, has_outage, spans, verdict):
         result = load.communicate()[0].decode()
         with open(os.path.join(folder, "load.json"), "w") as file:
             file.write(result)
-        verdict.check("P6", load.returncode == 0, f"the background load said {result}")
-    judge_timeline(timeline, spans.outages, verdict)
+    figures = json.loads(result)
+    wrong = f"the background load got {figures['wrong']} wrong answers: {figures['problems']}"
+    verdict.check("P6", figures["wrong"] == 0, wrong)
+    verdict.check("P6", load.returncode == 0, f"the background load said {result}")
+    Stalls(verdict, spans.outages, spans.strikes, loss).judge_load(timeline, figures)
 
 
 def run_trial(folder, trial, faults, verdict):
@@ -120,9 +112,10 @@ def run_trial(folder, trial, faults, verdict):
     all_cards = str(job.cards + cards.CARD_COUNT)
     choice = ["--cards", all_cards] if is_authorizer else ["--", *chain_server(guest, log)]
     spans, pcap = Spans(), os.path.join(folder, "clients.pcap")
-    if "--client-loss" in options:  # Clients then back off by their own rules, which P3 excepts.
-        spans.outages.append((0, float("inf")))
-    load = background_load(folder, job, OUTAGE in faults or spans.outages, spans, verdict)
+    options += ["--client-loss", str(trial.loss * 100)] if trial.loss else []
+    has_outage = any(fault.startswith(OUTAGE) for fault in faults)
+    load = background_load(folder, job, has_outage, trial.loss, spans, verdict)
+    conditions = spans.outages, spans.strikes, trial.loss
     try:
         output_of(lab("up", folder, "--inject", "all", *options, *choice))
         service_address = status_of(folder)["service_address"]
@@ -131,9 +124,9 @@ def run_trial(folder, trial, faults, verdict):
         with (
             load if is_authorizer else contextlib.nullcontext(),
             capturing(folder, pcap, verdict),
-            recording(folder, guest, job.cards, verdict, spans.outages) as records,
+            recording(folder, guest, job.cards, verdict, *conditions) as records,
         ):
-            inflict(folder, faults, verdict, spans)
+            inflict(folder, faults, verdict, spans, perseveres=not trial.must_break)
     finally:
         output_of(lab("down", folder))
         with contextlib.suppress(FileNotFoundError):
