@@ -4,5 +4,5 @@ abreast_library(lockstep
 
 abreast_test(lockstep_test
   SOURCES comparator_test.cc connection_test.cc dialled_test.cc
-          repeat_filter_test.cc rewriter_test.cc
+          repeat_filter_test.cc rewriter_test.cc timestamp_echo_test.cc
   USES scripted planted_by_name rapidcheck)

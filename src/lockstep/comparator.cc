@@ -16,6 +16,9 @@ void Comparator::update(Slot& slot, Change change) {
   if (changed_) [[unlikely]] {
     changed_->insert(slot.incarnation);
   }
+  if (doubted_) [[unlikely]] {
+    doubt_once(slot);
+  }
   Connection& connection = slot.connection;
   held_bytes_ -= connection.held_bytes();
   // commit() visits only the unsettled. The others catch up here, before they are next used.
@@ -134,8 +137,42 @@ bool Comparator::needs_checkpoint() const {
   return needs_checkpoint_;
 }
 
+void Comparator::doubt_timestamps() {
+  trust_timestamps();
+  doubted_.emplace();
+}
+
+// A second connection on one tuple is left alone: it is rare, and only a timer is at stake.
+void Comparator::doubt_once(Slot& slot) {
+  if (doubted_->try_emplace(slot.connection.tuple().packed(), slot.incarnation).second) {
+    slot.connection.doubt_echo();
+  }
+}
+
+void Comparator::hear(const wire::Segment& segment) {
+  if (!doubted_) return;
+  wire::Tuple tuple{segment.source, segment.source_port, segment.destination_port};
+  auto found = doubted_->find(tuple.packed());
+  Slot* slot = found == doubted_->end() ? nullptr : find(found->second);
+  if (slot != nullptr) update(*slot, [&](Connection& connection) { connection.hear(segment); });
+}
+
+void Comparator::trust_timestamps() {
+  auto doubted = std::exchange(doubted_, std::nullopt);
+  if (!doubted) return;
+  for (const auto& [tuple, incarnation] : *doubted) {
+    Slot* slot = find(incarnation);
+    if (slot != nullptr) update(*slot, [](Connection& connection) { connection.trust_echo(); });
+  }
+}
+
+Comparator::Slot* Comparator::find(Incarnation incarnation) const {
+  auto found = index_.find(incarnation);
+  return found == index_.end() ? nullptr : found->second;
+}
+
 Comparator::Slot* Comparator::find_or_open(Side side, const Report& report) {
-  if (auto found = index_.find(report.incarnation); found != index_.end()) return found->second;
+  if (Slot* slot = find(report.incarnation)) return slot;
   bool inherited = mode_ == Mode::kAlone && side == kPrimary;
   if (report.kind == Report::Kind::kClosed || !(report.has(wire::kSyn) || inherited))
     return nullptr;

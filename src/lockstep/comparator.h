@@ -48,6 +48,12 @@ class Comparator {
   // Some output can leave only after a checkpoint.
   bool needs_checkpoint() const;
 
+  // After an outage, each connection's next ACK waits until hear() has been given something that
+  // its client has sent since, or until trust_timestamps(). See timestamp_echo.h.
+  void doubt_timestamps();
+  void hear(const wire::Segment& segment);
+  void trust_timestamps();
+
   struct Measures {
     Histogram held;
     uint64_t inherited = 0;        // connections that were under way before this comparator was
@@ -105,6 +111,8 @@ class Comparator {
   // Runs `change` on a connection, and brings the counts and lists up to date with it.
   template <typename Change>
   void update(Slot& slot, Change change);
+  void doubt_once(Slot& slot);
+  Slot* find(Incarnation incarnation) const;  // or null
   void close(Slot& slot);
   void release_one(Slot& slot, Time now);
   void set_unsettled(Slot& slot, bool unsettled);
@@ -122,6 +130,9 @@ class Comparator {
   StrayResets stray_resets_;
   std::vector<Divergence> divergences_;
   std::optional<boost::unordered_flat_set<Incarnation>> changed_;
+  // While timestamps are in doubt: the connections that have been used since, by their packed
+  // tuples.
+  std::optional<boost::unordered_flat_map<uint64_t, Incarnation>> doubted_;
   uint64_t commits_ = 0;
   uint64_t miscompares_ = 0;
   Measures measures_;

@@ -10,11 +10,13 @@ namespace {
 constexpr uint16_t kLeastMss = 48;
 constexpr uint16_t kMostMss = 1460;
 constexpr uint8_t kMostRepeatedAcks = 8;
+constexpr uint32_t kBeyondAnyWindowBytes = 1 << 20;
 
 }  // namespace
 
 Connection::Connection(const Report& first)
     : tuple_(first.tuple),
+      echo_(first.has_timestamps != 0, first.echo),
       next_hop_(first.next_hop),
       mss_(std::clamp(first.client_mss, kLeastMss, kMostMss)),
       options_(first.options),
@@ -38,6 +40,7 @@ Connection::Connection(const Summary& summary)
                 .reset = (summary.flags & wire::kRst) != 0},
       bare_ack_start_(summary.bare_ack_start),
       tuple_(summary.tuple),
+      echo_(summary.has_timestamps != 0, summary.echo),
       next_hop_(summary.next_hop),
       mss_(std::clamp(summary.mss, kLeastMss, kMostMss)),
       options_(summary.options),
@@ -50,10 +53,20 @@ Summary Connection::summary(Incarnation name) const {
   const Stream& stream = sides_[kPrimary];
   int flags = (stream.opened ? wire::kSyn : 0) | (stream.fin ? wire::kFin : 0) |
               (stream.reset ? wire::kRst : 0);
-  return {name,       stream.data_end,   stream.written_end,
-          stream.ack, stream.window_end, bare_ack_start_,
-          tuple_,     next_hop_,         mss_,
-          options_,   window_shift_,     static_cast<uint8_t>(flags)};
+  return {.incarnation = name,
+          .data_end = stream.data_end,
+          .written_end = stream.written_end,
+          .ack = stream.ack,
+          .window_end = stream.window_end,
+          .bare_ack_start = bare_ack_start_,
+          .tuple = tuple_,
+          .next_hop = next_hop_,
+          .mss = mss_,
+          .options = options_,
+          .window_shift = window_shift_,
+          .flags = static_cast<uint8_t>(flags),
+          .has_timestamps = static_cast<uint8_t>(echo_.negotiated()),
+          .echo = echo_.value()};
 }
 
 void Connection::take(Side side, const Report& report, Bytes payload, Outlet& outlet) {
@@ -85,6 +98,7 @@ void Connection::take(Side side, const Report& report, Bytes payload, Outlet& ou
 
   if (side == kBackup) return;
   next_hop_ = report.next_hop;
+  echo_.take_guests(report.echo);
   if (report.kind == Report::Kind::kSegment) bare_ack_start_ = bare ? start : UINT64_MAX;
   if (!released_.opened) return;
   if (syn) {
@@ -162,6 +176,12 @@ void Connection::resend(Position start, Bytes payload, bool fin, Outlet& outlet)
   bool with_fin = fin && (released_.fin || start + payload.size() < released_.data_end);
   if (start > end || (start == end && !with_fin)) return;
   send(wire::kPush | (with_fin ? wire::kFin : 0), start, payload.first(end - start), outlet);
+}
+
+void Connection::hear(const wire::Segment& segment) {
+  Sequence earliest = wire::sequence_at(released_.ack) - kBeyondAnyWindowBytes;
+  bool genuine = segment.sequence.distance_from(earliest) < 2 * kBeyondAnyWindowBytes;
+  if (genuine && segment.timestamps) echo_.hear(segment.timestamps->value);
 }
 
 void Connection::diverge(Cause cause) {

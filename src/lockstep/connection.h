@@ -14,6 +14,7 @@
 #include "base/byte_queue.h"
 #include "lockstep/divergence.h"
 #include "lockstep/summary.h"
+#include "lockstep/timestamp_echo.h"
 
 namespace abreast::lockstep {
 
@@ -50,6 +51,13 @@ class Connection {
   bool has_output() const;
   void release(Outlet& outlet);
 
+  // After doubt_echo(), no more is acknowledged until the client has been heard or trust_echo() is
+  // called. Bytes leave as usual, and if there are none, a keepalive makes the client speak.
+  void doubt_echo() { echo_.doubt(); }
+  void hear(const wire::Segment& segment);
+  void trust_echo() { echo_.trust(); }
+  const wire::Tuple& tuple() const { return tuple_; }
+
   // The streams differ. Nothing more is agreed until follow_primary().
   bool diverged() const { return diverged_; }
   Divergence divergence(Incarnation name) const {
@@ -76,7 +84,8 @@ class Connection {
 
   // All that a SYN decides, for as long as none has been released.
   auto opening() const {
-    return std::tuple(tuple_, mss_, options_, window_shift_, released_.data_end, released_.ack);
+    return std::tuple(tuple_, mss_, options_, window_shift_, echo_.negotiated(), released_.data_end,
+                      released_.ack);
   }
   void take_syn(Side side, const Report& report);
   void take_answer(Side side, const Report& report);
@@ -95,6 +104,7 @@ class Connection {
   Position agreed_ack() const;
   bool agreed(bool Stream::*event) const { return !diverged_ && both(event); }
   bool repeats_due() const;
+  bool ack_due() const;
 
   std::array<Stream, 2> sides_;
   Stream released_;
@@ -104,6 +114,7 @@ class Connection {
   // window, or the client would ignore it. The primary's stack knows when.
   Position bare_ack_start_ = UINT64_MAX;
   wire::Tuple tuple_;
+  TimestampEcho echo_;
   wire::MacAddress next_hop_{};
   uint16_t mss_ = 0;
   wire::SynOptions options_;

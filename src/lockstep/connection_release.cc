@@ -13,23 +13,31 @@ Position Connection::agreed_ack() const {
 
 // Until the backup has caught up, a duplicate would name the wrong byte as the lost one.
 bool Connection::repeats_due() const {
-  return repeated_acks_ != 0 && agreed_ack() == sides_[kPrimary].ack;
+  return repeated_acks_ != 0 && agreed_ack() == sides_[kPrimary].ack && !echo_.awaited();
+}
+
+bool Connection::ack_due() const {
+  return (agreed_ack() > released_.ack || lesser(&Stream::window_end) > released_.window_end) &&
+         !echo_.awaited();
 }
 
 bool Connection::has_output() const {
   if (released_.reset) return false;
   if (!released_.opened) return agreed(&Stream::opened);
-  return agreed_end() > released_.data_end || agreed_ack() > released_.ack ||
-         lesser(&Stream::window_end) > released_.window_end || repeats_due() ||
+  return agreed_end() > released_.data_end || ack_due() || repeats_due() ||
          (agreed(&Stream::fin) && !released_.fin) || agreed(&Stream::reset);
 }
 
 void Connection::release(Outlet& outlet) {
   if (!has_output()) return;
-  bool ack_owed =
-      agreed_ack() > released_.ack || lesser(&Stream::window_end) > released_.window_end;
-  released_.ack = std::max(released_.ack, agreed_ack());
-  released_.window_end = std::max(released_.window_end, lesser(&Stream::window_end));
+  bool ack_owed = ack_due();
+  if (echo_.doubted() && released_.opened && agreed_ack() > released_.ack) [[unlikely]] {
+    echo_.await();
+  }
+  if (!echo_.awaited()) {
+    released_.ack = std::max(released_.ack, agreed_ack());
+    released_.window_end = std::max(released_.window_end, lesser(&Stream::window_end));
+  }
   // A promoted guest may get the answer to its predecessor's SYN before its own has left.
   if (dialled_ && released_.ack != 0) released_.opened = true;
   if (!released_.opened) {
@@ -59,6 +67,9 @@ void Connection::release(Outlet& outlet) {
     send(wire::kRst, next, {}, outlet);
     return;
   }
+  if (ack_owed && echo_.awaited()) [[unlikely]] {
+    return send(0, next - 1, {}, outlet);  // a keepalive, which the client must answer
+  }
   int acks = (ack_owed ? 1 : 0) + (repeats_due() ? std::exchange(repeated_acks_, 0) : 0);
   while (acks-- > 0) send(0, std::min(next, bare_ack_start_), {}, outlet);
 }
@@ -72,10 +83,13 @@ void Connection::send(uint8_t flags, Position start, Bytes payload, Outlet& outl
   segment.flags = flags | (released_.ack != 0 ? wire::kAck : 0);
   segment.window = static_cast<uint16_t>(std::min<uint64_t>(window, UINT16_MAX));
   segment.options = options_;
+  segment.timestamps = echo_.timestamps();
   segment.payload = payload;
   outlet.release(next_hop_, segment);
 }
 
-bool Connection::finished() const { return both(&Stream::closed) && settled() && !has_output(); }
+bool Connection::finished() const {
+  return both(&Stream::closed) && settled() && !has_output() && !echo_.awaited();
+}
 
 }  // namespace abreast::lockstep

@@ -31,7 +31,9 @@ struct Report {
   wire::SynOptions options;
   uint16_t client_mss = 0;
   uint8_t window_shift = 0;
-  uint8_t unused = 0;
+  uint8_t has_timestamps = 0;
+  uint32_t echo = 0;
+  uint32_t unused = 0;
 
   bool has(uint8_t flag) const { return (flags & flag) != 0; }
 };

@@ -50,7 +50,9 @@ std::optional<Report> Rewriter::outbound(const wire::OutPacket& header,
                 .window_bytes = uint32_t{segment.window} << (segment.has(wire::kSyn) ? 0 : shift),
                 .options = segment.options,
                 .client_mss = header.client_mss,
-                .window_shift = shift};
+                .window_shift = shift,
+                .has_timestamps = header.has_timestamps,
+                .echo = header.echo};
 }
 
 Report Rewriter::closed(const wire::Closed& record) {

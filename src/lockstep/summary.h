@@ -20,7 +20,9 @@ struct Summary {
   uint8_t window_shift = 0;
   uint8_t flags = 0;  // which of SYN, FIN and RST have been sent
   uint8_t gone = 0;   // it has ended, and only its incarnation means anything
-  uint8_t unused = 0;
+  uint8_t has_timestamps = 0;
+  uint32_t echo = 0;
+  uint32_t unused = 0;
 
   // Whether a Connection can be made from it.
   bool is_sound() const {

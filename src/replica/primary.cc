@@ -49,6 +49,7 @@ Time Primary::advance() {
   seat_.advance(seat_.record().backup ? replica_.settings.touch_interval : kTouchEveryAlone);
   clients.set_vote(vote_until());
   clients.announce();
+  if (clients.has_vote()) aftermath_.note_vote(clocks.now);
 
   Time next = clocks.now + replica_.settings.heartbeat;
   Sickness sick = sickness();
@@ -92,6 +93,7 @@ Time Primary::advance() {
     if (comparator_.has_output()) next = std::min(next, clocks.now + kRetrySendingAfter);
   }
   if (handover_ == Handover::kDraining) {
+    aftermath_.end();  // no ACK may be left behind
     yield_if_drained();
     next = std::min(next, clocks.now + kRetrySendingAfter);
   }
@@ -134,6 +136,7 @@ void Primary::on_packet(const wire::MacAddress& next_hop, const wire::Packet& pa
   if (handover_ == Handover::kYielded) [[unlikely]] {
     return peer_->send(0, Relay{next_hop, packet.bytes});
   }
+  aftermath_.on_segment(packet.segment, replica_.clocks.now, waited);
   batcher_.add(next_hop, packet, waited);
 }
 

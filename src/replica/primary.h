@@ -2,6 +2,7 @@
 // has a second vote. It finds itself a backup, and drops one that fails.
 #pragma once
 
+#include "replica/aftermath.h"
 #include "replica/briefing.h"
 #include "replica/checkpointer.h"
 #include "replica/trouble_guard.h"
@@ -65,6 +66,7 @@ class Primary : public Role {
   Seat& seat_;
   Batcher batcher_;
   lockstep::Comparator comparator_;
+  Aftermath aftermath_{comparator_, replica_.primary_heard_at};
   std::optional<Peer> peer_;
   std::optional<Checkpointer> checkpointer_;  // once the peer has said hello
   std::optional<Briefing> briefing_;          // while a switchover is wanted

@@ -86,7 +86,10 @@ struct OutPacket {
   uint32_t written_end = 0;
   uint16_t client_mss = 0;   // the most payload that the client takes in a segment
   uint8_t window_shift = 0;  // the scale of our window on this connection (a SYN's is unscaled)
-  uint8_t unused = 0;
+  // The client's SYN offered timestamps. The host adds them, and `client_mss` leaves it room.
+  uint8_t has_timestamps = 0;
+  uint32_t echo = 0;  // the client's latest timestamp
+  uint32_t unused = 0;
 };
 
 // The guest has forgotten the connection, for whatever reason. Sent exactly once for each.

@@ -9,15 +9,11 @@ namespace {
 
 constexpr size_t kIpHeaderBytes = 20;
 constexpr size_t kTcpHeaderBytes = 20;
+constexpr size_t kMostOptionBytes = 8 + Timestamps::kPaddedBytes;
 constexpr uint8_t kProtocolTcp = 6;
 constexpr uint16_t kDontFragment = 0x4000;
 constexpr uint16_t kFragmentBits = 0x3fff;
 constexpr uint8_t kTimeToLive = 64;
-
-constexpr uint8_t kOptionEnd = 0;
-constexpr uint8_t kOptionNothing = 1;
-constexpr uint8_t kOptionMss = 2;
-constexpr uint8_t kOptionWindowShift = 3;
 
 // The Internet checksum doesn't care about byte order, so words are added as they lie in memory.
 uint64_t sum_words(Bytes bytes, uint64_t sum) {
@@ -42,21 +38,6 @@ uint16_t tcp_checksum(Bytes packet, size_t tcp_offset) {
   return finish_checksum(sum_words(tcp, sum_words(packet.subspan(12, 8), pseudo_header)));
 }
 
-std::optional<SynOptions> parse_options(Bytes bytes) {
-  SynOptions options;
-  while (!bytes.empty() && bytes[0] != kOptionEnd) {
-    size_t length = 1;
-    if (bytes[0] != kOptionNothing) {
-      if (bytes.size() < 2 || bytes[1] < 2 || bytes[1] > bytes.size()) return std::nullopt;
-      length = bytes[1];
-      if (bytes[0] == kOptionMss && length == 4) options.mss = load16(&bytes[2]);
-      if (bytes[0] == kOptionWindowShift && length == 3) options.window_shift = bytes[2];
-    }
-    bytes = bytes.subspan(length);
-  }
-  return options;
-}
-
 // Writes the options at `at`, and returns their length.
 size_t store_options(uint8_t* at, SynOptions options) {
   size_t length = 0;
@@ -70,6 +51,13 @@ size_t store_options(uint8_t* at, SynOptions options) {
     length += 4;
   }
   return length;
+}
+
+void store_timestamps(uint8_t* at, Timestamps timestamps) {
+  store32(at, uint32_t{kOptionNothing} << 24 | kOptionNothing << 16 | kOptionTimestamps << 8 |
+                  Timestamps::kOptionBytes);
+  store32(at + 4, timestamps.value);
+  store32(at + 8, timestamps.echo);
 }
 
 bool flags_make_sense(const Segment& segment) {
@@ -104,7 +92,8 @@ std::optional<Packet> parse_packet(Bytes bytes) {
                   .payload = tcp.subspan(payload_offset)};
   auto options = parse_options(tcp.subspan(kTcpHeaderBytes, payload_offset - kTcpHeaderBytes));
   if (!options || !flags_make_sense(segment)) return std::nullopt;
-  if (segment.has(kSyn)) segment.options = *options;
+  if (segment.has(kSyn)) segment.options = options->syn;
+  segment.timestamps = options->timestamps;
   return Packet{segment, bytes, tcp_offset};
 }
 
@@ -121,10 +110,14 @@ bool tcp_checksum_is_right(const Packet& packet) {
 }
 
 void append_packet(Buffer& out, const Segment& segment) {
-  std::array<uint8_t, kIpHeaderBytes + kTcpHeaderBytes + 8> header{};
+  std::array<uint8_t, kIpHeaderBytes + kTcpHeaderBytes + kMostOptionBytes> header{};
   uint8_t* tcp = &header[kIpHeaderBytes];
   size_t tcp_bytes = kTcpHeaderBytes;
   if (segment.has(kSyn)) tcp_bytes += store_options(tcp + kTcpHeaderBytes, segment.options);
+  if (segment.timestamps) {
+    store_timestamps(tcp + tcp_bytes, *segment.timestamps);
+    tcp_bytes += Timestamps::kPaddedBytes;
+  }
 
   header[0] = 0x45;
   store16(&header[2], static_cast<uint16_t>(kIpHeaderBytes + tcp_bytes + segment.payload.size()));

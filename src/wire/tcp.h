@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "wire/address.h"
 #include "wire/sequence.h"
+#include "wire/tcp_options.h"
 
 namespace abreast::wire {
 
@@ -14,20 +15,6 @@ inline constexpr uint8_t kSyn = 0x02;
 inline constexpr uint8_t kRst = 0x04;
 inline constexpr uint8_t kPush = 0x08;
 inline constexpr uint8_t kAck = 0x10;
-
-inline constexpr uint8_t kMaxWindowShift = 14;
-
-// The only options that are ever negotiated. Neither carries a sequence number or a time, so
-// neither needs translating.
-struct SynOptions {
-  static constexpr uint8_t kNoScaling = 0xff;
-
-  uint16_t mss = 0;  // 0 if absent
-  uint8_t window_shift = kNoScaling;
-  uint8_t unused = 0;
-
-  bool operator==(const SynOptions&) const = default;
-};
 
 struct Segment {
   Ipv4Address source;
@@ -40,6 +27,7 @@ struct Segment {
   uint8_t flags = 0;
   uint16_t window = 0;
   SynOptions options;  // only on a SYN
+  std::optional<Timestamps> timestamps;
   Bytes payload;
 
   bool has(uint8_t flag) const { return (flags & flag) != 0; }

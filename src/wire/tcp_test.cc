@@ -38,6 +38,7 @@ TEST(Tcp, ParsesASynFromLinux) {
   EXPECT_EQ(segment.destination_port, 8583);
   EXPECT_EQ(segment.flags, kSyn);
   EXPECT_EQ(segment.options, (SynOptions{.mss = 1460, .window_shift = kLinuxSyn.back()}));
+  EXPECT_EQ(segment.timestamps, (Timestamps{.value = 0x5bbbcf9a}));
   EXPECT_TRUE(segment.payload.empty());
   EXPECT_TRUE(ip_checksum_is_right(packet));
   EXPECT_TRUE(tcp_checksum_is_right(packet));
@@ -96,6 +97,7 @@ RC_GTEST_PROP(Tcp, BuiltPacketHasRightChecksumsAndParsesBack,
                   .window = small,
                   .options = syn ? SynOptions{small, static_cast<uint8_t>(number)} : SynOptions{},
                   .payload = payload};
+  if (small % 2 == 0) segment.timestamps = {address, number};
   Buffer out = {0xee};  // at an odd address, as after any header
   append_packet(out, segment);
   Bytes tcp = Bytes(out).subspan(21);
@@ -107,7 +109,7 @@ RC_GTEST_PROP(Tcp, BuiltPacketHasRightChecksumsAndParsesBack,
   RC_ASSERT(parsed.source == segment.source && parsed.destination == segment.destination);
   RC_ASSERT(parsed.sequence == segment.sequence && parsed.ack == segment.ack);
   RC_ASSERT(parsed.source_port == small && parsed.window == small);
-  RC_ASSERT(parsed.options == segment.options);
+  RC_ASSERT(parsed.options == segment.options && parsed.timestamps == segment.timestamps);
   RC_ASSERT(Buffer(parsed.payload.begin(), parsed.payload.end()) == payload);
 }
 

@@ -22,6 +22,8 @@ void abreast::fuzz(Bytes input) {
     if (then == 1) twins.end_batch(side);
     if (then == 2) twins.release_segments();
     if (then == 3) twins.wait(400ms);
+    if (then == 4)
+      step.choices / 16 % 2 == 0 ? comparator.doubt_timestamps() : comparator.trust_timestamps();
     if (then >= 5) twins.checkpoint(static_cast<Mode>(then - 5));
     comparator.needs_checkpoint();
   }
@@ -31,6 +33,7 @@ void abreast::fuzz(Bytes input) {
       comparator.take(lockstep::kPrimary, {.incarnation = name, .kind = Report::Kind::kClosed}, {});
     }
   }
+  comparator.trust_timestamps();
   twins.checkpoint();
   twins.release_segments();
   ABREAST_CHECK(comparator.connections() == 0 && comparator.held_bytes() == 0);

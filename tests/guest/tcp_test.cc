@@ -43,6 +43,29 @@ TEST_F(Tcp, LwipFaultUnsentIsOutOfOrderAfterLossAndAShutWindow) {
   EXPECT_EQ(client.received, letters(10000));
 }
 
+TEST_F(Tcp, ReportsTheClientsLatestTimestampAndLeavesRoomForIt) {
+  Client stamping(guest, 2);
+  auto last_record_after = [&](wire::Segment segment, uint32_t timestamp) {
+    segment.timestamps = {.value = timestamp};
+    stamping.queue(segment);
+    return stamping.run().packets.back().record;
+  };
+  wire::OutPacket opening = last_record_after(stamping.segment(wire::kSyn), 100);
+  EXPECT_EQ(opening.has_timestamps, 1);
+  EXPECT_EQ(opening.echo, 100U);
+  EXPECT_EQ(opening.client_mss, 1448);
+  EXPECT_EQ(last_record_after(stamping.segment(wire::kSyn), 200).echo, 200U);
+  stamping.next = stamping.next + 1;
+  wire::Segment request = stamping.segment(wire::kAck, "hi\n");
+  EXPECT_EQ(last_record_after(request, 300).echo, 300U);
+  EXPECT_EQ(last_record_after(request, 400).echo, 400U);
+  request.ack = request.ack + (1U << 30);
+  EXPECT_EQ(last_record_after(request, 500).echo, 400U) << "forged";
+
+  client.send("hi\n");
+  EXPECT_EQ(client.run().packets.back().record.has_timestamps, 0);
+}
+
 TEST_F(Tcp, LwipFaultOutOfOrderDataExpires) {
   wire::Segment first = client.segment(wire::kAck, "hel");
   client.next = client.next + 3;

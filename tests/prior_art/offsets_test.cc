@@ -137,7 +137,7 @@ TEST(Case11, TimeoutsDoNotUseTheWallClock) {
   EXPECT_TRUE(pair.run_until([&] { return !pair.arbiter.record().backup; }, 200ms));
 }
 
-TEST(Case12, SackAndTimestampsAreNeverNegotiated) {
+TEST(Case12, AGuestsSackAndTimestampsNeverLeave) {
   ScriptedPair pair;
   ASSERT_TRUE(pair.run_until_protected());
   wire::Segment segment = lockstep::segment_to(Flow{}.tuple);

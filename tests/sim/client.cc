@@ -26,6 +26,7 @@ Client::Client(World& world, size_t index)
               .ack_delay = random_.up_to(40ms)},
       port_(static_cast<uint16_t>(1000 * (index + 1))),
       longest_thought_(random_.one_of<Duration>({40ms, 150ms, 400ms})),
+      has_timestamps_(index % 3 != 2),
       act_at_(world.now() + random_.between(50ms, 300ms)) {
   alarm_.ring_by(act_at_);
 }
@@ -53,11 +54,22 @@ void Client::deliver(Bytes bytes) {
   bool supplanted = segment.has(wire::kSyn) && tcp_.state == Tcp::State::kEstablished &&
                     segment.sequence != tcp_.peer_initial;
   if (supplanted && may_be_reset_) return abandon();
+  check_timestamps(segment);
   uint32_t acked = tcp_.acked;
   tcp_.receive(segment, habits_);
   // A long request takes many round trips through a small window, and that is no stall.
   if (tcp_.acked != acked && is_still_asking()) waiting_since_ = kNever;
   alarm_.ring_by(world_.now());
+}
+
+uint32_t Client::timestamp() const { return 1 + world_.now().time_since_epoch() / 1ms; }
+
+// Some stacks drop a segment that has lost its timestamps, and some firewalls an invented echo.
+void Client::check_timestamps(const wire::Segment& segment) const {
+  if (segment.has(wire::kRst)) return;
+  bool sound = segment.timestamps ? has_timestamps_ && segment.timestamps->echo <= timestamp()
+                                  : !has_timestamps_;
+  world_.require(sound, "contract: port {} got wrong timestamps", port_);
 }
 
 // The server has yet to acknowledge all of the first request that it must answer.
@@ -90,6 +102,7 @@ void Client::send(wire::Segment segment, uint16_t port) {
   segment.source_port = port;
   segment.destination = kServiceAddress;
   segment.destination_port = kServicePort;
+  if (has_timestamps_) segment.timestamps = {.value = timestamp()};
   if (world_.tracing) {
     world_.trace("client: port {} {}", port, describe(segment, tcp_.initial, tcp_.peer_initial));
   }

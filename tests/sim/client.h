@@ -32,6 +32,8 @@ class Client {
   void abandon();
   void end(Session::Ending ending);
   void send(wire::Segment segment, uint16_t port);
+  uint32_t timestamp() const;
+  void check_timestamps(const wire::Segment& segment) const;
   void take_arp(const wire::Arp& arp);
 
   World& world_;
@@ -45,6 +47,7 @@ class Client {
   uint16_t port_;
   const Duration longest_thought_;
   bool inquiry_due_ = false;
+  const bool has_timestamps_;
   Time act_at_;
 
   // Of the present connection.

@@ -220,7 +220,9 @@ void Guest::emit(const Connection& connection, const wire::Segment& segment, uin
         .incarnation = connection.incarnation,
         .written_end = (tcp.initial + tcp.written_end()).value,
         .client_mss = tcp.peer_options.mss,
-        .window_shift = scaled ? tcp.options.window_shift : uint8_t{0}},
+        .window_shift = scaled ? tcp.options.window_shift : uint8_t{0},
+        .has_timestamps = static_cast<uint8_t>(tcp.has_timestamps),
+        .echo = tcp.echo},
        connection.tuple, segment);
 }
 

@@ -38,6 +38,8 @@ void Tcp::meet(const wire::Segment& syn) {
   if (syn.options.window_shift == wire::SynOptions::kNoScaling) {
     options.window_shift = wire::SynOptions::kNoScaling;
   }
+  has_timestamps = syn.timestamps.has_value();
+  echo = syn.timestamps.value_or(wire::Timestamps{}).value;
   received = 1;
   peer_window_end = 1 + syn.window;
 }
@@ -75,6 +77,7 @@ void Tcp::receive(const wire::Segment& segment, TcpHabits& habits) {
     return challenge(habits);
   }
   if (state == State::kSynReceived) state = State::kEstablished;
+  if (segment.timestamps) echo = segment.timestamps->value;
   take_ack(ack, segment);
   take_data(start, segment, habits);
   if (state == State::kTimeWait) return;

@@ -59,12 +59,15 @@ struct Tcp {
   bool closed_first;
   bool window_reopened;
   bool probe_due;
+  bool has_timestamps;
   uint8_t backoff;
   uint8_t duplicate_acks;
   wire::SynOptions options;
   wire::SynOptions peer_options;
   wire::Sequence initial;
   wire::Sequence peer_initial;
+
+  uint32_t echo;  // the latest timestamp from the peer
 
   uint32_t written;  // bytes
   uint32_t acked;

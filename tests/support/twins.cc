@@ -45,7 +45,9 @@ void Twins::send(Side side, const Flow& flow, const Sent& sent) {
                .next_hop = kClientMac,
                .incarnation = flow.incarnation,
                .written_end = (segment.sequence + length + sent.unsent).value,
-               .client_mss = 1460},
+               .client_mss = 1460,
+               .has_timestamps = static_cast<uint8_t>(sent.echo.has_value()),
+               .echo = sent.echo.value_or(0)},
               packet_of(segment));
 }
 
@@ -102,7 +104,8 @@ void Twins::release(const wire::MacAddress& /*next_hop*/, const wire::Segment& s
            .text = as_text(segment.payload),
            .flags = segment.flags,
            .acked = segment.ack.distance_from(flow.client + 1),
-           .window = segment.window};
+           .window = segment.window,
+           .timestamps = segment.timestamps};
   released_.push_back(last_);
 }
 

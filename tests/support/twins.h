@@ -41,7 +41,8 @@ struct Sent {
   uint32_t unsent = 0;  // written by the server, and to follow this
   bool quiet = false;
   uint16_t mss = 1460;
-  bool dials = false;  // so has no ACK
+  bool dials = false;            // so has no ACK
+  std::optional<uint32_t> echo;  // if the client has timestamps
 };
 inline const Sent kDial{.at = -1, .flags = wire::kSyn, .dials = true};
 inline const Sent kSynAck{.at = -1, .flags = wire::kSyn};
@@ -56,6 +57,7 @@ class Twins : private lockstep::Outlet {
     uint8_t flags = 0;
     uint32_t acked = 0;
     uint16_t window = 0;
+    std::optional<wire::Timestamps> timestamps;
   };
 
   explicit Twins(size_t max_connections = 65536);

@@ -162,9 +162,19 @@ void Connection::abort(int reason, bool tell_client) {
   tcp_abandon(&pcb, tell_client ? 1 : 0);
 }
 
+uint32_t Connection::out_of_order_bytes() const {
+  // What a segment counts for beyond its payload. It also keeps lwIP's list short.
+  constexpr uint32_t kOverheadBytes = 256;
+  uint32_t bytes = 0;
+  for (const tcp_seg* kept = pcb.ooseq; kept != nullptr; kept = kept->next) {
+    bytes += allocated_bytes(*kept) + kOverheadBytes;
+  }
+  return bytes;
+}
+
 void Connection::count_buffered_bytes() {
   total_buffered -= buffered_bytes;
-  buffered_bytes = unread.size() + (has_pcb ? outstanding() + out_of_order_bytes : 0);
+  buffered_bytes = unread.size() + (has_pcb ? outstanding() + out_of_order_bytes() : 0);
   total_buffered += buffered_bytes;
 }
 

@@ -45,6 +45,7 @@ class Connection final : public TcpSocket {
   wire::Incarnation incarnation() const { return entropy.name; }
   // Written by the server and not yet acknowledged, counting the SYN and the FIN.
   uint32_t outstanding() const { return written_end - pcb.lastack; }
+  uint32_t out_of_order_bytes() const;
   // The server has called connect(), and the peer has not answered yet.
   bool dialling() const { return !answered && has_pcb; }
   // The server has closed it, but TCP has not finished.
@@ -84,11 +85,12 @@ class Connection final : public TcpSocket {
   bool awaits_room : 1 = false;
   // Our window was narrow when the client last sent data, or we dialled and it has sent none.
   bool peer_awaits_ack : 1 = false;
+  bool has_timestamps : 1 = false;
 
-  uint32_t written_end = 0;   // see wire::OutPacket
-  uint32_t reported_end = 0;  // the written_end that the host last heard of
-  uint32_t recovery_end = 0;  // how far had been sent when a loss was noticed
-  uint32_t out_of_order_bytes = 0;
+  uint32_t written_end = 0;     // see wire::OutPacket
+  uint32_t reported_end = 0;    // the written_end that the host last heard of
+  uint32_t echo = 0;            // the client's latest timestamp
+  uint32_t recovery_end = 0;    // how far had been sent when a loss was noticed
   uint32_t buffered_bytes = 0;  // its share of the total
 
   uint8_t retransmissions = 0;

@@ -14,9 +14,6 @@ namespace abreast::guest::tcp {
 namespace {
 
 constexpr uint32_t kMaxOutOfOrderBytes = 192 << 10;
-// What a segment that is out of order counts for beyond its payload. It also keeps lwIP's list
-// short.
-constexpr uint32_t kOutOfOrderOverheadBytes = 256;
 constexpr uint32_t kMaxTimedTicks = kSecond / kLwipTickNs;
 constexpr uint32_t kSegmentsPerInjectedAck = 16;
 
@@ -33,12 +30,19 @@ void challenge(Connection& connection) {
   if (connection.pcb.state != SYN_RCVD) send_empty_segment(connection, EmptySegment::kAck);
 }
 
+// The latest, not RFC 7323's earliest that is unacknowledged: how long we took is no round trip.
+void take_timestamp(Connection& connection, const Segment& segment) {
+  if (auto timestamps = segment.timestamps()) noted(connection).echo = timestamps->value;
+}
+
 void open_connection(const Segment& syn, wire::Incarnation incarnation) {
   Listener* listener = Listener::find(syn.tuple.service_port);
   if (listener == nullptr) return reset_stray(syn);
   Connection* connection = listener->full() ? nullptr : table::add(syn.tuple, incarnation);
   if (connection == nullptr) return;
   connection->next_hop = syn.next_hop;
+  connection->has_timestamps = syn.timestamps().has_value();
+  take_timestamp(*connection, syn);
   note_sign_of_life(*connection);
   Focus focus(*connection);
   give_to_lwip(syn.header_and_options, {});
@@ -53,7 +57,10 @@ void receive_syn(const Segment& syn, wire::Incarnation incarnation, Connection* 
       return challenge(*existing);
     }
     Focus focus(*existing);
-    if (existing->pcb.state == SYN_RCVD) return retransmit(*existing);
+    if (existing->pcb.state == SYN_RCVD) {
+      if (syn.sequence + 1 == existing->pcb.rcv_nxt) take_timestamp(*existing, syn);
+      return retransmit(*existing);
+    }
     existing->abort(0, false);  // lwIP would keep the new client waiting
   }
   if (incarnation != 0) open_connection(syn, incarnation);
@@ -88,7 +95,7 @@ bool trim(Connection& connection, Segment& segment) {
     segment.truncate(pcb.rcv_nxt - segment.sequence + room);
     return segment.end() != end;
   }
-  bool fits = !under_memory_pressure() && connection.out_of_order_bytes < kMaxOutOfOrderBytes;
+  bool fits = !under_memory_pressure() && connection.out_of_order_bytes() < kMaxOutOfOrderBytes;
   uint32_t window_left = pcb.rcv_nxt + pcb.rcv_wnd - segment.sequence;
   segment.truncate(fits ? std::min<size_t>(window_left, segment.payload.size()) : 0);
   return segment.payload.empty();  // or else lwIP answers it with a duplicate ACK
@@ -145,10 +152,6 @@ void accept_segment(Connection& connection, Segment& segment) {
 
   bool progressed = pcb.lastack != acknowledged;
   bool reopened = was_shut && pcb.snd_wnd > 0;
-  connection.out_of_order_bytes = 0;
-  for (const tcp_seg* kept = pcb.ooseq; kept != nullptr; kept = kept->next) {
-    connection.out_of_order_bytes += allocated_bytes(*kept) + kOutOfOrderOverheadBytes;
-  }
   if (progressed || !connection.orphaned() || pcb.state == TIME_WAIT) note_sign_of_life(connection);
   if (progressed || reopened) restart_retransmission_timer(connection);
   if (progressed) connection.take_acknowledgement();
@@ -183,9 +186,9 @@ void receive_on(Connection& connection, Segment& segment) {
       challenge(connection);
     }
   } else if (segment.has(TCP_ACK)) {
-    if (!is_in_window(pcb, segment) || !has_plausible_ack(pcb, segment)) {
-      return challenge(connection);
-    }
+    if (!has_plausible_ack(pcb, segment)) return challenge(connection);
+    take_timestamp(connection, segment);  // even a repeat's, in case our ACK was lost
+    if (!is_in_window(pcb, segment)) return challenge(connection);
     accept_segment(connection, segment);
   }
 }

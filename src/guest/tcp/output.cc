@@ -31,7 +31,9 @@ void send_on(Connection& connection, Bytes segment, uint8_t flags) {
                .incarnation = connection.incarnation(),
                .written_end = connection.written_end,
                .client_mss = connection.pcb.mss,
-               .window_shift = connection.pcb.rcv_scale},
+               .window_shift = connection.pcb.rcv_scale,
+               .has_timestamps = static_cast<uint8_t>(connection.has_timestamps),
+               .echo = connection.echo},
               connection.tuple.client, segment);
 }
 

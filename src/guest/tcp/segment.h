@@ -6,6 +6,7 @@
 
 #include "guest/tcp/lwip.h"
 #include "wire/guest_records.h"
+#include "wire/tcp_options.h"
 
 namespace abreast::guest::tcp {
 
@@ -22,6 +23,10 @@ struct Segment {
   bool has(uint8_t flag) const { return (flags & flag) != 0; }
   uint32_t end() const {
     return sequence + payload.size() + (has(TCP_SYN) ? 1 : 0) + (has(TCP_FIN) ? 1 : 0);
+  }
+  std::optional<wire::Timestamps> timestamps() const {
+    auto options = wire::parse_options(header_and_options.subspan(TCP_HLEN));
+    return options ? options->timestamps : std::nullopt;
   }
   void truncate(size_t bytes) {
     if (bytes <= payload.size()) flags &= ~TCP_FIN;

@@ -9,6 +9,7 @@
 #include "guest/tcp/stack.h"
 #include "guest/tcp/table.h"
 #include "guest/tcp/timers.h"
+#include "wire/tcp_options.h"
 
 namespace abreast::guest::tcp {
 namespace {
@@ -122,7 +123,8 @@ void flush_later(Connection& connection) {
 void tune_new_pcb(Connection& connection) {
   tcp_pcb& pcb = connection.pcb;
   tcp_nagle_disable(&pcb);
-  pcb.mss = std::max(pcb.mss, kMinMssBytes);
+  int option_bytes = connection.has_timestamps ? wire::Timestamps::kPaddedBytes : 0;
+  pcb.mss = std::max<int>(pcb.mss - option_bytes, kMinMssBytes);
   pcb.sv = 0;  // lwIP starts from a timeout of seconds
   pcb.ssthresh = kSendBufferBytes;
   connection.recovery_end = pcb.lastack;
