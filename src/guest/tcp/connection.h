@@ -86,6 +86,7 @@ class Connection final : public TcpSocket {
   // Our window was narrow when the client last sent data, or we dialled and it has sent none.
   bool peer_awaits_ack : 1 = false;
   bool has_timestamps : 1 = false;
+  bool mss_counts_timestamps : 1 = false;
 
   uint32_t written_end = 0;     // see wire::OutPacket
   uint32_t reported_end = 0;    // the written_end that the host last heard of

@@ -1,6 +1,7 @@
 #include "guest/tcp/output.h"
 
 #include "guest/core/machine.h"
+#include "wire/tcp_options.h"
 
 namespace abreast::guest::tcp {
 namespace {
@@ -57,6 +58,11 @@ uint32_t acceptable_sequence(const tcp_pcb& pcb) {
 }  // namespace
 
 void send_segment(Connection& connection, MutableBytes segment) {
+  // lwIP reads the client's MSS and answers its SYN in one call, so this is the first chance.
+  if (connection.has_timestamps && !connection.mss_counts_timestamps) [[unlikely]] {
+    noted(connection).mss_counts_timestamps = true;
+    connection.pcb.mss -= std::min<uint16_t>(connection.pcb.mss, wire::Timestamps::kPaddedBytes);
+  }
   auto* header = reinterpret_cast<tcp_hdr*>(segment.data());
   if (segment.size() == TCP_HLEN && (TCPH_FLAGS(header) & TCP_FIN) == 0) {
     header->seqno = htonl(acceptable_sequence(connection.pcb));

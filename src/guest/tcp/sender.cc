@@ -9,7 +9,6 @@
 #include "guest/tcp/stack.h"
 #include "guest/tcp/table.h"
 #include "guest/tcp/timers.h"
-#include "wire/tcp_options.h"
 
 namespace abreast::guest::tcp {
 namespace {
@@ -123,8 +122,7 @@ void flush_later(Connection& connection) {
 void tune_new_pcb(Connection& connection) {
   tcp_pcb& pcb = connection.pcb;
   tcp_nagle_disable(&pcb);
-  int option_bytes = connection.has_timestamps ? wire::Timestamps::kPaddedBytes : 0;
-  pcb.mss = std::max<int>(pcb.mss - option_bytes, kMinMssBytes);
+  pcb.mss = std::max(pcb.mss, kMinMssBytes);
   pcb.sv = 0;  // lwIP starts from a timeout of seconds
   pcb.ssthresh = kSendBufferBytes;
   connection.recovery_end = pcb.lastack;
