@@ -4,7 +4,7 @@ One file for each key decision: the problem, what was tried, the numbers, and wh
 
 | | |
 |---|---|
-| **The protocol** | [comparing streams](comparing-streams.md), [offsets](offsets-from-the-incarnation.md), [the cut](cut-as-a-marked-batch.md), [votes and the arbiter](the-second-vote.md), [dialling out](dialling-out.md), [switching over](switching-over.md) |
+| **The protocol** | [comparing streams](comparing-streams.md), [offsets](offsets-from-the-incarnation.md), [the cut](cut-as-a-marked-batch.md), [votes and the arbiter](the-second-vote.md), [dialling out](dialling-out.md), [switching over](switching-over.md), [a timer that remembers](a-timer-that-remembers.md) |
 | **The guest** | [a process as an image](a-process-as-an-image.md), [driving lwIP](driving-lwip.md), [entropy and TLS](entropy-that-never-repeats.md), [threads](threads-that-take-turns.md), [their stacks](a-stack-for-each-threads-calls.md), [hangs](a-hang-that-finishes-batches.md), [guard pages](guard-pages.md), [files](files-in-the-image.md), [fatal refusals](which-refusals-are-fatal.md) |
 | **I/O and tools** | [HTTP](http-beside-the-main-loop.md), [link, port and etcd](link-packet-port-and-etcd-client.md), [the lab's network](the-labs-network.md), [checking every answer](checking-every-answer-as-it-comes.md) |
 | **Fleets** | [claiming places](claiming-places.md), [fifty pairs, and a thousand](a-thousand-pairs.md) |

@@ -138,8 +138,7 @@ bool Comparator::needs_checkpoint() const {
 }
 
 void Comparator::doubt_timestamps() {
-  trust_timestamps();
-  doubted_.emplace();
+  if (!doubted_) doubted_.emplace();
 }
 
 // A second connection on one tuple is left alone: it is rare, and only a timer is at stake.

@@ -4,20 +4,24 @@
 // fresh one undoes its backing off. One from before an outage would leave it slower than ever.
 #pragma once
 
+#include "base/time.h"
 #include "lockstep/report.h"
 
 namespace abreast::lockstep {
 
 class TimestampEcho {
  public:
+  // An echo that is no older than this leaves a client's timer well under a second.
+  static constexpr Duration kStaleAfter = 400ms;
+
   TimestampEcho() = default;
   TimestampEcho(bool negotiated, uint32_t value)
       : value_(value), state_(negotiated ? State::kTrusted : State::kAbsent) {}
 
   // The latest that the primary's guest has had from the client.
   void take_guests(uint32_t value) {
-    bool behind = state_ == State::kHeard && static_cast<int32_t>(value - value_) < 0;
-    if (!behind) value_ = value;
+    bool older = value == wire::Timestamps::kNoEcho || static_cast<int32_t>(value - value_) < 0;
+    if (state_ != State::kHeard || !older) value_ = value;
   }
 
   // There has been an outage, so the guest's may be old.

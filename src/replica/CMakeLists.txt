@@ -6,6 +6,7 @@ abreast_library(replica
   USES lockstep fmt::fmt nlohmann_json::nlohmann_json)
 
 abreast_test(replica_test
-  SOURCES client_side_test.cc crowding_test.cc fingerprint_test.cc guest_test.cc history_test.cc
-          messages_test.cc node_test.cc seat_test.cc switchover_test.cc takeover_test.cc
+  SOURCES aftermath_test.cc client_side_test.cc crowding_test.cc fingerprint_test.cc guest_test.cc
+          history_test.cc messages_test.cc node_test.cc seat_test.cc switchover_test.cc
+          takeover_test.cc
   USES scripted planted_by_name)

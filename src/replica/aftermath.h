@@ -8,30 +8,28 @@ namespace abreast::replica {
 
 class Aftermath {
  public:
-  // An echo that is no older than this leaves a client's timer well under a second.
-  static constexpr Duration kOutageAfter = 400ms;
   // For a client's round trip and its delayed ACK, once the outage's input has all been read.
   static constexpr Duration kLastsFor = 500ms;
 
-  // `comparator` must outlive it. Clients last heard from the service at `spoke_at`.
-  Aftermath(lockstep::Comparator& comparator, Time spoke_at)
-      : comparator_(comparator), spoke_at_(spoke_at) {}
+  // `comparator` must outlive it. Clients last heard from the service at `served_at`.
+  Aftermath(lockstep::Comparator& comparator, Time served_at)
+      : comparator_(comparator), served_at_(served_at) {}
 
-  // Call it whenever there is a vote, before anything is released.
-  void note_vote(Time now) {
-    if (now - std::exchange(spoke_at_, now) > kOutageAfter) [[unlikely]] {
+  // Call it before anything is released. To serve takes a vote, and a guest that is not stuck.
+  void advance(Time now, bool serving) {
+    Duration silence = serving ? now - std::exchange(served_at_, now) : Duration{};
+    // One never cuts another short, or outages in quick succession could keep an ACK for ever.
+    if (under_way()) [[unlikely]] {
+      if (now >= ends_at_) end();
+    } else if (silence > lockstep::TimestampEcho::kStaleAfter) [[unlikely]] {
       comparator_.doubt_timestamps();
       began_at_ = now;
       ends_at_ = now + kLastsFor;
-    } else if (now >= ends_at_) [[unlikely]] {
-      end();
     }
   }
 
   void on_segment(const wire::Segment& segment, Time now, Duration waited) {
-    if (ends_at_ == Time::max()) [[likely]] {
-      return;
-    }
+    if (!under_way()) return;
     if (now - waited < began_at_) {
       ends_at_ = now + kLastsFor;  // clients' answers are queueing behind this
     } else {
@@ -45,8 +43,10 @@ class Aftermath {
   }
 
  private:
+  bool under_way() const { return ends_at_ != Time::max(); }
+
   lockstep::Comparator& comparator_;
-  Time spoke_at_;
+  Time served_at_;
   Time began_at_{};
   Time ends_at_ = Time::max();
 };

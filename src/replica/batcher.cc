@@ -28,7 +28,8 @@ void Batcher::add(const wire::MacAddress& next_hop, const wire::Packet& packet, 
     backlog_until_ = replica_.clocks.now + kBacklogWait;
     if (repeats_.is_repeat(packet.segment)) return;
   }
-  wire::InPacket header{.next_hop = next_hop};
+  bool stale = waited > lockstep::TimestampEcho::kStaleAfter;
+  wire::InPacket header{.stale = static_cast<uint8_t>(stale), .next_hop = next_hop};
   if (packet.segment.dials()) {
     header.incarnation = replica_.seat->record().epoch << kSynCountBits | ++syn_count_;
   }

@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kMaxHeldBytes = 64 << 20;
 constexpr Duration kLookForStuckEvery = 50ms;
 constexpr Duration kClientsQuietAfter = 3s;
+constexpr Duration kGuestIsBusyAfter = 50ms;
 constexpr Duration kSlowedTick = 500ms;
 constexpr Duration kRetrySendingAfter = 100us;
 constexpr Duration kTouchEveryAlone = 100ms;
@@ -49,7 +50,8 @@ Time Primary::advance() {
   seat_.advance(seat_.record().backup ? replica_.settings.touch_interval : kTouchEveryAlone);
   clients.set_vote(vote_until());
   clients.announce();
-  if (clients.has_vote()) aftermath_.note_vote(clocks.now);
+  aftermath_.advance(clocks.now,
+                     clients.has_vote() && batcher_.guest_stuck_for() < kGuestIsBusyAfter);
 
   Time next = clocks.now + replica_.settings.heartbeat;
   Sickness sick = sickness();

@@ -58,7 +58,7 @@ struct Batch {
 // in its headers are sound. Its checksums have been checked, and are now meaningless.
 struct InPacket {
   RecordKind kind = RecordKind::kInPacket;
-  uint8_t unused = 0;
+  uint8_t stale = 0;      // it has waited so long that its timestamp must not be echoed
   MacAddress next_hop{};  // where it came from, and so where replies go
   // On a SYN with no ACK: the name of the connection if it creates one. Otherwise: the one whose
   // offset was applied to the ACK number, or 0. The guest drops the packet unless that is the
@@ -88,7 +88,7 @@ struct OutPacket {
   uint8_t window_shift = 0;  // the scale of our window on this connection (a SYN's is unscaled)
   // The client's SYN offered timestamps. The host adds them, and `client_mss` leaves it room.
   uint8_t has_timestamps = 0;
-  uint32_t echo = 0;  // the client's latest timestamp
+  uint32_t echo = 0;  // the client's latest timestamp, or 0 if that was stale
   uint32_t unused = 0;
 };
 

@@ -59,8 +59,11 @@ TEST_F(Tcp, ReportsTheClientsLatestTimestampAndLeavesRoomForIt) {
   wire::Segment request = stamping.segment(wire::kAck, "hi\n");
   EXPECT_EQ(last_record_after(request, 300).echo, 300U);
   EXPECT_EQ(last_record_after(request, 400).echo, 400U);
-  request.ack = request.ack + (1U << 30);
-  EXPECT_EQ(last_record_after(request, 500).echo, 400U) << "forged";
+  wire::Segment forged = request;
+  forged.ack = forged.ack + (1U << 30);
+  EXPECT_EQ(last_record_after(forged, 500).echo, 400U);
+  stamping.record.stale = 1;
+  EXPECT_EQ(last_record_after(request, 600).echo, 0U);
 
   client.send("hi\n");
   EXPECT_EQ(client.run().packets.back().record.has_timestamps, 0);

@@ -33,7 +33,7 @@ class Backoff(FaultTest):
         self.assertEqual(talk.next_answer(connection)[iso8583.TYPE], "0810")
         return time.monotonic()
 
-    def back_off(self, lab, outage):
+    def back_off(self, lab, outage, undoing="heal"):
         """Returns connections that each had a request waiting through it, and nothing since."""
         connections = [self.connect(lab, timeout_s=20) for _ in range(CONNECTIONS)]
         for connection in connections:
@@ -46,7 +46,7 @@ class Backoff(FaultTest):
             dialled = dialler.submit(self.connect, lab, 20)
             time.sleep(OUTAGE_S)
             self.assertGreater(min(map(timer_s, connections)), MOST_STALL_S)
-            lab.fault("heal")
+            lab.fault(undoing)
         for connection in connections:
             self.answered_at(connection)
         talk.echo(dialled.result())
@@ -74,5 +74,12 @@ class Backoff(FaultTest):
         lab = self.start_lab()
         lab.kill("backup")
         connections = self.back_off(lab, "cut arbiter")
+        lab.restart()
+        self.assert_short_failover(lab, connections)
+
+    def test_after_the_only_guest_was_stuck(self):
+        lab = self.start_lab()
+        lab.kill("backup")
+        connections = self.back_off(lab, "pause-guest primary", "resume")
         lab.restart()
         self.assert_short_failover(lab, connections)

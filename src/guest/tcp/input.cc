@@ -32,7 +32,9 @@ void challenge(Connection& connection) {
 
 // The latest, not RFC 7323's earliest that is unacknowledged: how long we took is no round trip.
 void take_timestamp(Connection& connection, const Segment& segment) {
-  if (auto timestamps = segment.timestamps()) noted(connection).echo = timestamps->value;
+  auto timestamps = segment.timestamps();
+  if (!timestamps) return;
+  noted(connection).echo = segment.stale ? wire::Timestamps::kNoEcho : timestamps->value;
 }
 
 void open_connection(const Segment& syn, wire::Incarnation incarnation) {

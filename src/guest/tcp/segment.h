@@ -19,6 +19,7 @@ struct Segment {
   uint32_t sequence;
   uint32_t acknowledgement;
   uint8_t flags;
+  bool stale;  // see wire::InPacket
 
   bool has(uint8_t flag) const { return (flags & flag) != 0; }
   uint32_t end() const {
@@ -48,7 +49,8 @@ inline Segment parse(const wire::InPacket& record, Bytes packet) {
           .payload = bytes.subspan(TCPH_HDRLEN_BYTES(&header)),
           .sequence = ntohl(header.seqno),
           .acknowledgement = ntohl(header.ackno),
-          .flags = TCPH_FLAGS(&header)};
+          .flags = TCPH_FLAGS(&header),
+          .stale = record.stale != 0};
 }
 
 }  // namespace abreast::guest::tcp
