@@ -1,0 +1,70 @@
+# A timer that remembers an outage
+
+**Problem.** In [the audit](independent-review.md#the-last-audit), the primary was killed 4 s after an outage of 2.3 s had healed, and some clients stalled for 3.6 s.
+A client that has repeated a request can't tell which copy the ACK is for. So it takes no measure of the round trip, and keeps the timer that it had backed off to.
+If a failover then takes its next request, that long timer is the stall.
+
+## What Linux does
+
+A throwaway script played the server on a TUN device, against Linux 7.3. It ignored one request for the length of an outage, answered it in one of these ways, and
+then ignored the next. Each figure is from one run.
+
+| first repeat of the next request, s, after an outage of | 2.3 s | 3.2 s | 6 s | |
+|---|---|---|---|---|
+| as it was | 1.66 | 3.44 | 3.49 | |
+| five duplicate ACKs, as a new primary could send | 1.65 | 3.45 | 3.49 | |
+| a window that shuts and opens | 1.64 | 3.47 | 3.50 | |
+| SACK permitted | 0.21 | 0.21 | 0.21 | but the second came at 1.88, 1.87 and 3.70 |
+| an ICMP "host unreachable" for each repeat (RFC 6069) | 0.44 | 0.21 | 0.42 | but with `IP_RECVERR` the client's socket failed, each time |
+| timestamps, echoing the first copy's | 2.81 | 3.82 | 6.85 | worse than none |
+| echoing the last repeat's | 0.95 | 0.21 | 3.23 | as luck has it |
+| echoing 0 | 1.65 | 3.44 | 3.43 | the same as none |
+| echoing the last one plus the time since | 0.21 | 0.21 | 0.21 | a guess at the client's clock |
+| acknowledging all but a byte, and echoing the next repeat's | 0.21 | 0.21 | 0.21 | which took 0.8, 3.2 and 0.4 s to come |
+| **sending the answer and a keepalive, and echoing the reply's** | **0.21** | **0.21** | **0.21** | which came at once |
+| the client sets `TCP_THIN_LINEAR_TIMEOUTS` | 1.66 | 3.45 | 3.27 | no effect here |
+| the client sets `TCP_RTO_MAX_MS` to 1,000 | 1.03 | 1.02 | 1.02 | the advice for a client without timestamps, if its kernel has the option |
+
+SACK's one probe covers only a takeover within 200 ms, and telling that a guest is stuck takes 300. ICMP trades a stall for a failed payment. An invented echo is one that
+a firewall may drop. Not tried: having the switch flood requests to both replicas, since that shows card data to every port.
+
+## Decision
+
+Negotiate timestamps on the connections that clients open, and never acknowledge with an old one.
+
+- **The guest keeps** whether a connection has them, and the client's latest, so both survive any failover. The comparator adds the option. The echo is not compared.
+- **Ours is the constant 1.** A client drops a segment whose timestamp has gone back, and a constant can't, whichever machine speaks. RFC 7323 wants a clock, but only to time
+  round trips and to tell old duplicates, and we did neither before.
+- **After 400 ms without service,** for want of a vote or because the guest was stuck, each connection's next ACK waits for a segment that its client has sent since.
+  The answer leaves at once, and the client's ACK of it is that segment. If there is no answer, a keepalive asks for one. To acknowledge later breaks no rule.
+- **When in doubt, echo 0,** which Linux takes for no measure. That is for a client that hasn't spoken 0.5 s after the backlog was read, for handshakes and repeats in that time,
+  and for any input that waited over 400 ms. Under overload, therefore, timers behave as they did, and no packet is added.
+
+## Measured
+
+A lab with 20,000 connections and 30,000 requests/s, on 12 shared cores. All was cut for about 2.3 s, and `ss` read the clients' timers 3.5 s after that. One run each, but two in the last line.
+
+| | who served afterwards | timers of 1 s or more | longest timer, ms | the outage's own stall, ms |
+|---|---|---|---|---|
+| before | the primary | 382 | 1,664 | 2,376 |
+| before | the backup | 626 | 3,328 | 3,429 |
+| now | the primary | 0 | 256 | 2,366 |
+| now | the backup | 0 | 212 | 3,233, 3,247 |
+
+[The test](../tests/system/test_backoff.py) has 2,000 connections wait through three kinds of outage, and then kills the primary. Without timestamps, each kind stalled clients for 3.5 s.
+With them but without the wait for a fresh one, timers stayed at 3.3 s.
+
+**The cost** is 12 bytes in each packet, and 8 in each report. At 10,000 connections and 30,000 requests/s, in three alternating runs each on a busy machine, p50 was 0.065, 0.065 and 0.087 ms before,
+and 0.053, 0.094 and 0.083 after. p99 was 0.48, 0.25 and 0.35, and then 0.22, 0.40 and 0.41. The link carried 31 to 33 MB/s, and then 33. A small cost would be lost in that noise.
+
+## What went wrong
+
+- lwIP answers a SYN in the call that reads its MSS. So the first report gave an MSS with no room for the option, and full packets would have been 12 bytes too long. A unit test caught it.
+- The four bytes for the echo made a connection too large for seven to a page. The count of bytes out of order is now worked out when it is needed.
+- At first each outage began the wait anew. A server that always computes for half a second would then never have had a request acknowledged.
+
+## Still open
+
+- Only Linux was measured. Clients without timestamps are as they were, and so are peers that the server dials, whose few links are usually busy.
+- When a backup takes over after an outage, it can't know whether the last ACKs got out. It repeats those answers with no echo, so their clients keep the long timer for one more exchange.
+- If only our packets are lost for seconds, nothing here notices, and a repeated answer carries an old echo, as any server's would.
