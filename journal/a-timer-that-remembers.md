@@ -67,4 +67,6 @@ and 0.053, 0.094 and 0.083 after. p99 was 0.48, 0.25 and 0.35, and then 0.22, 0.
 
 - Only Linux was measured. Clients without timestamps are as they were, and so are peers that the server dials, whose few links are usually busy.
 - When a backup takes over after an outage, it can't know whether the last ACKs got out. It repeats those answers with no echo, so their clients keep the long timer for one more exchange.
+- Requests that queued at a primary which the outage then replaced are lost, and nothing can hurry their repeats. In one run of the audit's `lasting`, a second failover
+  1.5 s after the outage took those repeats too, and the requests waited 6.8 s in all. The audit counts that as the outage's.
 - If only our packets are lost for seconds, nothing here notices, and a repeated answer carries an old echo, as any server's would.
