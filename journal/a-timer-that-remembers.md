@@ -36,9 +36,10 @@ Negotiate timestamps on the connections that clients open, and never acknowledge
 - **Ours is the constant 1.** A client drops a segment whose timestamp has gone back, and a constant can't, whichever machine speaks. RFC 7323 wants a clock, but only to time
   round trips and to tell old duplicates, and we did neither before.
 - **After 400 ms without service,** for want of a vote or because the guest was stuck, each connection's next ACK waits for a segment that its client has sent since.
-  The answer leaves at once, and the client's ACK of it is that segment. If there is no answer, a keepalive asks for one. To acknowledge later breaks no rule.
-- **When in doubt, echo 0,** which Linux takes for no measure. That is for a client that hasn't spoken 0.5 s after the backlog was read, for handshakes and repeats in that time,
-  and for any input that waited over 400 ms. Under overload, therefore, timers behave as they did, and no packet is added.
+  The answer leaves at once, and the client's ACK of it is that segment. If there is no answer, a keepalive asks for one. Once the backlog has been read, those who haven't replied are
+  asked twice more. To acknowledge later breaks no rule.
+- **When in doubt, echo 0,** which Linux takes for no measure. That is for a client that never replies, for handshakes and repeats meanwhile,
+  and for any input that waited over 400 ms. Overload without an outage therefore leaves timers no longer than it did, and adds no packet.
 
 ## Measured
 
@@ -61,6 +62,9 @@ and 0.053, 0.094 and 0.083 after. p99 was 0.48, 0.25 and 0.35, and then 0.22, 0.
 
 - lwIP answers a SYN in the call that reads its MSS. So the first report gave an MSS with no room for the option, and full packets would have been 12 bytes too long. A unit test caught it.
 - The four bytes for the echo made a connection too large for seven to a page. The count of bytes out of order is now worked out when it is needed.
+- The first version asked only once, and gave up 0.5 s after the backlog. It passed `main-outage`, on 12 cores, but the failover after the outage stalled someone for 1,635 ms, which is
+  a timer that had backed off three times. With 20,000 connections and an outage of 5.6 s, it left 7 timers over 1 s. Replies can be dropped from a full queue, or be due just after the end.
+  Asking again left none in two runs, and the longest were 400 and 620 ms: a reply's own wait in the queue counts as a round trip. The table above is of the first version.
 - At first each outage began the wait anew. A server that always computes for half a second would then never have had a request acknowledged.
 
 ## Still open

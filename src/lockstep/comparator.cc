@@ -16,7 +16,7 @@ void Comparator::update(Slot& slot, Change change) {
   if (changed_) [[unlikely]] {
     changed_->insert(slot.incarnation);
   }
-  if (doubted_) [[unlikely]] {
+  if (doubting_) [[unlikely]] {
     doubt_once(slot);
   }
   Connection& connection = slot.connection;
@@ -137,29 +137,33 @@ bool Comparator::needs_checkpoint() const {
   return needs_checkpoint_;
 }
 
-void Comparator::doubt_timestamps() {
-  if (!doubted_) doubted_.emplace();
-}
-
 // A second connection on one tuple is left alone: it is rare, and only a timer is at stake.
 void Comparator::doubt_once(Slot& slot) {
-  if (doubted_->try_emplace(slot.connection.tuple().packed(), slot.incarnation).second) {
+  if (doubted_.try_emplace(slot.connection.tuple().packed(), slot.incarnation).second) {
     slot.connection.doubt_echo();
   }
 }
 
 void Comparator::hear(const wire::Segment& segment) {
-  if (!doubted_) return;
   wire::Tuple tuple{segment.source, segment.source_port, segment.destination_port};
-  auto found = doubted_->find(tuple.packed());
-  Slot* slot = found == doubted_->end() ? nullptr : find(found->second);
+  auto found = doubted_.find(tuple.packed());
+  Slot* slot = found == doubted_.end() ? nullptr : find(found->second);
   if (slot != nullptr) update(*slot, [&](Connection& connection) { connection.hear(segment); });
 }
 
+bool Comparator::ask_again() {
+  doubting_ = false;
+  bool asked = false;
+  for (const auto& [tuple, incarnation] : doubted_) {
+    Slot* slot = find(incarnation);
+    if (slot != nullptr) asked |= slot->connection.ask_again(outlet_);
+  }
+  return asked;
+}
+
 void Comparator::trust_timestamps() {
-  auto doubted = std::exchange(doubted_, std::nullopt);
-  if (!doubted) return;
-  for (const auto& [tuple, incarnation] : *doubted) {
+  doubting_ = false;
+  for (const auto& [tuple, incarnation] : std::exchange(doubted_, {})) {
     Slot* slot = find(incarnation);
     if (slot != nullptr) update(*slot, [](Connection& connection) { connection.trust_echo(); });
   }

@@ -50,8 +50,11 @@ class Comparator {
 
   // After an outage, each connection's next ACK waits until hear() has been given something that
   // its client has sent since, or until trust_timestamps(). See timestamp_echo.h.
-  void doubt_timestamps();
+  void doubt_timestamps() { doubting_ = true; }
   void hear(const wire::Segment& segment);
+  // Sends keepalives to the clients for which ACKs still wait, and says whether there are any. No
+  // others will be made to wait.
+  bool ask_again();
   void trust_timestamps();
 
   struct Measures {
@@ -130,9 +133,9 @@ class Comparator {
   StrayResets stray_resets_;
   std::vector<Divergence> divergences_;
   std::optional<boost::unordered_flat_set<Incarnation>> changed_;
-  // While timestamps are in doubt: the connections that have been used since, by their packed
-  // tuples.
-  std::optional<boost::unordered_flat_map<uint64_t, Incarnation>> doubted_;
+  // The connections that were used while `doubting_`, by their packed tuples.
+  boost::unordered_flat_map<uint64_t, Incarnation> doubted_;
+  bool doubting_ = false;
   uint64_t commits_ = 0;
   uint64_t miscompares_ = 0;
   Measures measures_;

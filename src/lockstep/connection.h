@@ -55,6 +55,8 @@ class Connection {
   // called. Bytes leave as usual, and if there are none, a keepalive makes the client speak.
   void doubt_echo() { echo_.doubt(); }
   void hear(const wire::Segment& segment);
+  // Sends another keepalive if an ACK is waiting, and says so. If none is, none will have to.
+  bool ask_again(Outlet& outlet);
   void trust_echo() { echo_.trust(); }
   const wire::Tuple& tuple() const { return tuple_; }
 
@@ -92,6 +94,7 @@ class Connection {
   void take_ack(Side side, const Report& report, bool bare);
   void take_data(Side side, Position start, Bytes payload, bool fin);
   void resend(Position start, Bytes payload, bool fin, Outlet& outlet) const;
+  void send_keepalive(Outlet& outlet) const;
   void diverge(Cause cause);
   void send(uint8_t flags, Position start, Bytes payload, Outlet& outlet) const;
 

@@ -68,10 +68,21 @@ void Connection::release(Outlet& outlet) {
     return;
   }
   if (ack_owed && echo_.awaited()) [[unlikely]] {
-    return send(0, next - 1, {}, outlet);  // a keepalive, which the client must answer
+    return send_keepalive(outlet);
   }
   int acks = (ack_owed ? 1 : 0) + (repeats_due() ? std::exchange(repeated_acks_, 0) : 0);
   while (acks-- > 0) send(0, std::min(next, bare_ack_start_), {}, outlet);
+}
+
+bool Connection::ask_again(Outlet& outlet) {
+  if (echo_.doubted()) echo_.trust();
+  if (!echo_.awaited() || released_.reset) return false;
+  send_keepalive(outlet);
+  return true;
+}
+
+void Connection::send_keepalive(Outlet& outlet) const {
+  send(0, released_.data_end + released_.fin - 1, {}, outlet);
 }
 
 void Connection::send(uint8_t flags, Position start, Bytes payload, Outlet& outlet) const {

@@ -60,7 +60,7 @@ TEST_F(TimestampEchoTest, AfterAnOutageTheAnswerLeavesAtOnceAndItsAckWithAFreshE
   EXPECT_EQ(last_echo(), 3100U);
 }
 
-TEST_F(TimestampEchoTest, AClientThatIgnoresOneKeepaliveGetsItsAckWithNoEcho) {
+TEST_F(TimestampEchoTest, AClientThatIgnoresKeepalivesGetsItsAckWithNoEcho) {
   comparator.doubt_timestamps();
   twins.both_send(flow, {.acked = 10, .echo = 200});
   EXPECT_EQ(twins.release(), Lines{"ACK 0"});

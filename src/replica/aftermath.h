@@ -8,8 +8,14 @@ namespace abreast::replica {
 
 class Aftermath {
  public:
-  // For a client's round trip and its delayed ACK, once the outage's input has all been read.
-  static constexpr Duration kLastsFor = 500ms;
+  // For the guests to answer the last of the backlog.
+  static constexpr Duration kDoubtsAfterBacklog = 500ms;
+  static constexpr Duration kDoubtsForAtMost = 5s;
+  // Replies may have found the input queue full. Linux answers one keepalive in 500 ms.
+  static constexpr Duration kAskEvery = 600ms;
+  static constexpr int kMostAsks = 2;
+  // A reply that has waited longer would itself leave a long timer.
+  static constexpr Duration kLongestUsefulWait = 1s;
 
   // `comparator` must outlive it. Clients last heard from the service at `served_at`.
   Aftermath(lockstep::Comparator& comparator, Time served_at)
@@ -20,35 +26,43 @@ class Aftermath {
     Duration silence = serving ? now - std::exchange(served_at_, now) : Duration{};
     // One never cuts another short, or outages in quick succession could keep an ACK for ever.
     if (under_way()) [[unlikely]] {
-      if (now >= ends_at_) end();
-    } else if (silence > lockstep::TimestampEcho::kStaleAfter) [[unlikely]] {
+      if (now >= ask_at_) ask_again(now);
+    } else if (silence > kStaleAfter) [[unlikely]] {
       comparator_.doubt_timestamps();
       began_at_ = now;
-      ends_at_ = now + kLastsFor;
+      ask_at_ = now + kDoubtsAfterBacklog;
+      asks_ = 0;
     }
   }
 
   void on_segment(const wire::Segment& segment, Time now, Duration waited) {
     if (!under_way()) return;
-    if (now - waited < began_at_) {
-      ends_at_ = now + kLastsFor;  // clients' answers are queueing behind this
-    } else {
-      comparator_.hear(segment);
+    bool is_since = now - waited >= began_at_;
+    if (is_since && waited <= kLongestUsefulWait) comparator_.hear(segment);
+    if (asks_ == 0 && (!is_since || waited > kStaleAfter)) {
+      ask_at_ = std::min(now + kDoubtsAfterBacklog, began_at_ + kDoubtsForAtMost);
     }
   }
 
   void end() {
     comparator_.trust_timestamps();
-    ends_at_ = Time::max();
+    ask_at_ = Time::max();
   }
 
  private:
-  bool under_way() const { return ends_at_ != Time::max(); }
+  static constexpr Duration kStaleAfter = lockstep::TimestampEcho::kStaleAfter;
+
+  bool under_way() const { return ask_at_ != Time::max(); }
+  void ask_again(Time now) {
+    ask_at_ = now + kAskEvery;
+    if (++asks_ > kMostAsks || !comparator_.ask_again()) end();
+  }
 
   lockstep::Comparator& comparator_;
   Time served_at_;
   Time began_at_{};
-  Time ends_at_ = Time::max();
+  Time ask_at_ = Time::max();
+  int asks_ = 0;
 };
 
 }  // namespace abreast::replica

@@ -47,8 +47,17 @@ TEST_F(AftermathTest, ItOutlastsTheBacklogAndHearsOnlyWhatCameSince) {
   EXPECT_TRUE(acknowledges_after(1ms));
 }
 
+TEST_F(AftermathTest, AClientWhoseReplyIsLostIsAskedAgain) {
+  EXPECT_FALSE(acknowledges_after(3s));
+  aftermath.advance(now += Aftermath::kDoubtsAfterBacklog, true);
+  EXPECT_EQ(twins.release(), Lines{"ACK 0"});
+  read_segment(0s);
+  EXPECT_TRUE(acknowledges_after(1ms));
+  EXPECT_EQ(twins.last().timestamps.value().echo, 300U);
+}
+
 TEST_F(AftermathTest, OutagesInQuickSuccessionKeepNoAckForEver) {
-  EXPECT_FALSE(acknowledges_after(1s));
+  for (int i = 0; i <= Aftermath::kMostAsks; ++i) EXPECT_FALSE(acknowledges_after(1s));
   EXPECT_TRUE(acknowledges_after(1s));
 }
 

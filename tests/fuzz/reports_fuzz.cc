@@ -24,6 +24,7 @@ void abreast::fuzz(Bytes input) {
     if (then == 3) twins.wait(400ms);
     if (then == 4)
       step.choices / 16 % 2 == 0 ? comparator.doubt_timestamps() : comparator.trust_timestamps();
+    if (then == 2 && step.choices >= 128) comparator.ask_again();
     if (then >= 5) twins.checkpoint(static_cast<Mode>(then - 5));
     comparator.needs_checkpoint();
   }
