@@ -73,4 +73,7 @@ and 0.053, 0.094 and 0.083 after. p99 was 0.48, 0.25 and 0.35, and then 0.22, 0.
 - When a backup takes over after an outage, it can't know whether the last ACKs got out. It repeats those answers with no echo, so their clients keep the long timer for one more exchange.
 - Requests that queued at a primary which the outage then replaced are lost, and nothing can hurry their repeats. In one run of the audit's `lasting`, a second failover
   1.5 s after the outage took those repeats too, and the requests waited 6.8 s in all. The audit counts that as the outage's.
+- **A backlog that takes a second to read leaves timers of about that.** After an outage of 11 s at 30,000 requests/s, two runs left 1,787 and 2,714 of 20,000 timers at 1 s or more, and one and none at 2 s or more.
+  The longest were 3.3 and 1.6 s. Before, there were only 31, but 30 of those were over 2 s, and the longest was 13 s. Why the one was missed is not known.
+  Ignoring replies that had waited over 400 ms, not 1 s, left 0 and 985, but four of the latter over 2 s, so it was not kept.
 - If only our packets are lost for seconds, nothing here notices, and a repeated answer carries an old echo, as any server's would.
