@@ -67,6 +67,12 @@ and 0.053, 0.094 and 0.083 after. p99 was 0.48, 0.25 and 0.35, and then 0.22, 0.
   Asking again left none in two runs, and the longest were 400 and 620 ms: a reply's own wait in the queue counts as a round trip. The table above is of the first version.
 - At first each outage began the wait anew. A server that always computes for half a second would then never have had a request acknowledged.
 
+## A second look
+
+Someone who had not written it tried Linux clients through outages of 2.7 s: uploads, shut windows, half requests and half closes, each with an MSS of 88, 536 and the usual.
+That was with a pair, with a lone replica, and with a kill just afterwards. None was reset or hung, PAWS dropped nothing, and every timer ended under 210 ms.
+With `tcp_tw_reuse` and 200 ports, 1,411 of 1,611 dials reused a port in TIME_WAIT, through a failover, and none failed.
+
 ## Still open
 
 - Only Linux was measured. Clients without timestamps are as they were, and so are peers that the server dials, whose few links are usually busy.
@@ -77,3 +83,6 @@ and 0.053, 0.094 and 0.083 after. p99 was 0.48, 0.25 and 0.35, and then 0.22, 0.
   The longest were 3.3 and 1.6 s. Before, there were only 31, but 30 of those were over 2 s, and the longest was 13 s. Why the one was missed is not known.
   Ignoring replies that had waited over 400 ms, not 1 s, left 0 and 985, but four of the latter over 2 s, so it was not kept.
 - If only our packets are lost for seconds, nothing here notices, and a repeated answer carries an old echo, as any server's would.
+- Timestamps let a client with `tcp_tw_reuse` cut TIME_WAIT to a second, trusting PAWS to tell old duplicates. Against a constant it can't. Such a duplicate would have to be over a second late,
+  and to fall into the window of a connection whose first sequence number is random.
+- Keepalives that ask again don't wait for room to send. With many tens of thousands at once some may be dropped, and those clients keep their long timers.

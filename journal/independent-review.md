@@ -398,8 +398,9 @@ Each count may reach what Poisson's law exceeds once in 1,000 runs. For the load
 over 4 s. A connection whose SYN was repeated starts from 3 s, and is counted apart. So are the waits that begin within 7.5 s of an outage's start, or before it has cleared: for those, only the median is held tightly.
 In three runs the longest stall outside that time was 1,449 ms, and the longest median 275 ms.
 
-**`lost_page` can't be caught by a wrong answer.** It loses the middle page of every small delta, and that is soon one of the runtime's or lwIP's. The backup's guest then crashes
+**`lost_page` could not be caught by a wrong answer.** It lost the middle page of every small delta, and that is soon one of the runtime's or lwIP's. The backup's guest then crashes
 at a checkpoint, mostly within half a second of joining, before it can be promoted. Three loads meant to fill the deltas with cards (4 million of them, on 10 connections) changed nothing.
-Without mismatches nothing is installed, and the backup took over with no wrong answer. So the audit now prints what caught each bug, which here is "unprotected after the start".
-Wrong answers are shown by `early_release`. The scenario of `test_the_load_catches_a_lost_page` has the same weakness: in two runs by hand the backup never took over, and requests went unanswered, but none was wrong.
-A bug that loses only the server's own pages would be needed.
+Without mismatches nothing is installed, and the backup took over with no wrong answer. So the audit now prints what caught each bug, which here was "unprotected after the start".
+Wrong answers are shown by `early_release`. The scenario of `test_the_load_catches_a_lost_page` had the same weakness: in two runs by hand the backup never took over, and requests went unanswered, but none was wrong.
+So in a real image it now loses only pages beyond the first 328 MiB, where the authorizer's cards are. The test demands wrong answers, and got about 2,700 in each of three runs.
+The audit demands that P4 break too, and it did, 2,268 times.

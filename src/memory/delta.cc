@@ -20,6 +20,14 @@ void append_page(PageHeader header, Buffer& delta, Pack pack) {
   append(delta, {packed.data(), end});
 }
 
+// A real image begins with the runtime's memory. A guest that lacked a page of that would just
+// crash, and no check for wrong answers would be put to the test.
+bool is_to_be_lost(const Image& image, Pages pages, PageNumber page) {
+  constexpr PageNumber kBeyondRuntime = (328 << 20) / kPageBytes;
+  if (pages.size() >= 256) return false;
+  return image.pages() > kBeyondRuntime ? page >= kBeyondRuntime : page == pages[pages.size() / 2];
+}
+
 }  // namespace
 
 void append_delta(const Image& image, Pages pages, Buffer& delta, PageList* rewritten,
@@ -29,7 +37,7 @@ void append_delta(const Image& image, Pages pages, Buffer& delta, PageList* rewr
     PageNumber page = pages[index];
     uint8_t* shadow = image.shadow_page(page);
     const uint8_t* live = image.live_page(page);
-    if (planted(Bug::kLostPage) && page == pages[pages.size() / 2] && pages.size() < 256) {
+    if (planted(Bug::kLostPage) && is_to_be_lost(image, pages, page)) {
       return copy_lines(shadow, live, lines);
     }
     if (rewritten != nullptr && std::popcount(lines) >= kLinesOfRewrittenPage) {

@@ -113,7 +113,9 @@ class PlantedBugs(SystemTest):
         self.assert_caught(self.fail_over_in_a_storm("early_release"))
 
     def test_the_load_catches_a_lost_page(self):
-        self.assert_caught(self.fail_over_in_a_storm("lost_page"))
+        result = self.fail_over_in_a_storm("lost_page")
+        self.assertFalse(result["ok"])
+        self.assertGreater(result["wrong"], 0, result)
 
     def test_verifying_catches_a_lost_page(self):
         lab = self.start_lab(verify=True, cards=10_000, plant="lost_page")

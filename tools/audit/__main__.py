@@ -75,8 +75,7 @@ TRIALS = {
         bug: Trial(guest, faults, f"--plant {bug} --link-rtt 10", promise)
         for bug, guest, faults, promise in (
             ("early_release", "authorizer", ["kill primary"] * 4, "P1 P4"),
-            # The backup's guest crashes of the page that it lacks, before it can give an answer.
-            ("lost_page", "authorizer", ["kill primary"] * 4, "P6"),
+            ("lost_page", "authorizer", ["kill primary"] * 4, "P4 P6"),
             ("stale_offset_after_failover", "authorizer", ["kill primary"] * 2, "P3"),
             ("missing_fence", "authorizer", [OUTAGE], "P5"),
         )
