@@ -3,14 +3,18 @@
 #define enrolled (backup_of(S.record) == self)
 #define guest_parked \
   (B.confirmed == 0 || B.installing || (B.cut && length(guest[self]) >= length(B.cut)))
-#define guest_has_work (!guest_parked && length(guest[self]) < B.last_fed)
+#define guest_has_work (!guest_parked && !B.skipping && length(guest[self]) < B.last_fed)
+#define may_skip (B.cut && B.arrived && guest_has_work && backup_listens(self))
+
+inline install() {
+  B.installing = B.arrived; B.arrived = 0; B.cut = 0; B.skipping = 0;
+  B.confirmed++;
+  send_up(stream_up[self], Confirm, B.confirmed)
+}
 
 inline install_if_whole() {
   if
-  :: B.cut && B.arrived && guest_parked && backup_listens(self) ->
-     B.installing = B.arrived; B.arrived = 0; B.cut = 0;
-     B.confirmed++;
-     send_up(stream_up[self], Confirm, B.confirmed)
+  :: B.cut && B.arrived && guest_parked && backup_listens(self) -> install()
   :: else
   fi
 }
@@ -60,7 +64,7 @@ inline become_primary() {
 #ifdef TAKEOVER_FROM_OLDER_STATE
 #define waits_for_install false
 #else
-#define waits_for_install B.installing
+#define waits_for_install (B.skipping || B.installing)
 #endif
 #ifdef JOIN_RECORDED_EARLY
 #define may_be_enrolled true

@@ -26,7 +26,7 @@ inline stop_hearing_backup() { drain(control_up[P.peer]); drain(stream_up[P.peer
 
 inline stop_hearing_primary() {
   drain(control_down[self]); drain(stream_down[self]);
-  image[self] = 0; B.arrived = 0
+  image[self] = 0; B.arrived = (B.skipping -> B.arrived : 0)
 }
 
 inline forget_peer() {
@@ -37,6 +37,7 @@ inline forget_peer() {
 }
 
 inline forget_backup() {
+  B.skipping = 0;
   stop_hearing_primary();
   B.cut = 0; B.installing = 0; B.epoch = 0; B.primary = 0; B.last_fed = 0; B.confirmed = 0;
   B.agreeing = 0; B.link_lost = 0; B.heard_enrolled = 0; B.leaving = 0; B.handed_over = 0

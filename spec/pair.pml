@@ -89,7 +89,8 @@ inline recover() {
     fi;
     if
     :: is_backup && B.installing -> on_image_installed()
-    :: is_backup && !B.installing -> backup_keep_seat(true)
+    :: is_backup && B.skipping -> install()
+    :: is_backup && !B.skipping && !B.installing -> backup_keep_seat(true)
     :: is_primary -> primary_advance(true)
     :: else
     fi;
@@ -145,6 +146,8 @@ end:
   :: d_step { is_backup && guest_has_work -> backup_guest_runs(1) }
   :: d_step { is_backup && len(control_down[self]) > 0 -> on_heartbeat() }
   :: d_step { len(stream_down[self]) > 0 -> backup_on_stream() }
+  :: d_step { is_backup && may_skip -> B.skipping = 1 }
+  :: d_step { B.skipping -> install() }
   :: d_step { image[self] && !B.installing -> on_image_arrived() }
   :: d_step { B.installing -> on_image_installed() }
 

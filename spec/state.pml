@@ -99,6 +99,7 @@ typedef Backup {
   unsigned primary : 2;
   unsigned last_fed : 2;
   unsigned confirmed : 2;
+  bit skipping;
   bit agreeing;
   bit link_lost;
   bit heard_enrolled;

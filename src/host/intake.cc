@@ -15,7 +15,6 @@ bool Intake::read(Time now, Duration wall_clock) {
   for (size_t count = 0; count < kMaxFramesAtOnce && node_.wants_frames(); ++count) {
     auto frame = port_.receive();
     if (!frame) {
-      crowding_.caught_up();
       if (traffic) resting_until_ = now + link_.gather();
       break;
     }
@@ -23,13 +22,8 @@ bool Intake::read(Time now, Duration wall_clock) {
     if (frame->vlan_tagged) {
       ++tagged_;
     } else {
-      Duration waited = wall_clock - frame->arrived_at;
-      crowding_.admit(frame->bytes.size(), waited);
-      node_.on_frame(frame->bytes, frame->checksum_trusted, waited);
+      node_.on_frame(frame->bytes, frame->checksum_trusted, wall_clock - frame->arrived_at);
     }
-  }
-  if (crowding_.look_is_due(now) && crowding_.look(now, link_.guest_faults(), node_.dials())) {
-    node_.on_image(replica::ImageEvent::kCrowdsOutInput, 0);
   }
   return traffic;
 }

@@ -3,7 +3,6 @@
 
 #include "host/link.h"
 #include "net/packet_port.h"
-#include "replica/crowding.h"
 
 namespace abreast::host {
 
@@ -26,7 +25,6 @@ class Intake {
   replica::Node& node_;
   uint64_t tagged_ = 0;
   Time resting_until_{};
-  replica::Crowding crowding_;
 };
 
 }  // namespace abreast::host

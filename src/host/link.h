@@ -25,7 +25,6 @@ class Link {
   void turn(uint64_t epoch);
   void command_image(mirror::Worker::Command command) { worker()->command(command); }
   size_t stale_bytes() const { return receiver_ ? receiver_->stale_bytes() : 0; }
-  uint64_t guest_faults() const { return sender_ ? sender_->guest_faults() : 0; }
   uint64_t guest_sweeps() const { return sender_ ? sender_->guest_sweeps() : 0; }
   mirror::Fill fill() const {
     return sender_ ? sender_->fill() : receiver_ ? receiver_->fill() : mirror::Fill{};

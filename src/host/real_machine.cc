@@ -41,6 +41,11 @@ void RealMachine::write_to_guest(std::initializer_list<Bytes> record) {
 
 bool RealMachine::has_room_for_frames() { return port_.has_send_room(kSendRoomBytes); }
 
+void RealMachine::hang_up() {
+  link_.hang_up();
+  if (image_) image_->stop_tracking();
+}
+
 void RealMachine::ask_arbiter(const replica::ArbiterRequest& request) {
   etcd_.submit(request.id, to_etcd(config_, request));
 }

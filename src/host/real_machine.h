@@ -35,7 +35,7 @@ class RealMachine final : public replica::Machine {
   void send_probe(Bytes frame) override { port_.send_unfenced(frame); }
 
   void dial(const std::string& address) override { link_.dial(address); }
-  void hang_up() override { link_.hang_up(); }
+  void hang_up() override;
   void send(replica::Channel channel, std::initializer_list<Bytes> message) override {
     link_.send(channel, message);
   }
@@ -43,6 +43,7 @@ class RealMachine final : public replica::Machine {
   void start_sending_image(uint64_t epoch) override { link_.start_sending(image(), epoch); }
   void prepare_cut() override { link_.command_image({Order::kPrepare}); }
   void capture_image(uint64_t number) override { link_.command_image({Order::kCapture, number}); }
+  uint64_t guest_faults() override { return image_ ? image_->faults() : 0; }
   void start_receiving_image(uint64_t epoch) override { link_.start_receiving(image(), epoch); }
   void review_image() override { link_.command_image({Order::kReview}); }
   void install_image() override { link_.command_image({Order::kInstall}); }

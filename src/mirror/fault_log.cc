@@ -39,11 +39,19 @@ FaultLog::FaultLog(pid_t pid)
   or_throw(ioctl(major_.get(), PERF_EVENT_IOC_SET_OUTPUT, minor_.get()), kAction);
 }
 
+uint64_t FaultLog::count() const {
+  return std::atomic_ref(control().data_head).load() /
+         (sizeof(perf_event_header) + sizeof(uint64_t));
+}
+
+perf_event_mmap_page& FaultLog::control() const {
+  return *reinterpret_cast<perf_event_mmap_page*>(ring_.bytes().data());
+}
+
 bool FaultLog::take(std::vector<uint64_t>& addresses) {
-  auto* control = reinterpret_cast<perf_event_mmap_page*>(ring_.bytes().data());
   const uint8_t* data = &ring_.bytes()[memory::kPageBytes];
-  std::atomic_ref head(control->data_head);
-  std::atomic_ref tail(control->data_tail);
+  std::atomic_ref head(control().data_head);
+  std::atomic_ref tail(control().data_tail);
   const uint64_t start = tail.load();
   const uint64_t end = head.load();
   // Records are whole words, so neither a header nor an address is split by the ring's end.

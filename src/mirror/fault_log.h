@@ -22,8 +22,12 @@ class FaultLog {
   // Appends the faults since the last call. Each was recorded after the kernel had dealt with it,
   // and before the access that caused it. Returns false if some may have been lost.
   [[nodiscard]] bool take(std::vector<uint64_t>& addresses);
+  // About how many have been logged so far, taken or not. For any thread.
+  uint64_t count() const;
 
  private:
+  perf_event_mmap_page& control() const;
+
   Descriptor minor_;
   Descriptor major_;
   Mapping ring_;

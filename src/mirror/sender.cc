@@ -27,7 +27,6 @@ constexpr size_t kMaxUndeliveredAtCut = 512 << 10;
 constexpr Duration kMaxRoundAtCut = 5ms;
 constexpr size_t kMaxBacklogAtCut = 1024;
 constexpr Duration kOutrunAfter = 3s;
-constexpr Duration kRoundOfOutrunLink = 500ms;
 // Then it gives the guests a moment to close their pages, each of which would lengthen the pause.
 constexpr Duration kMaxWaitForGuests = 800us;
 constexpr Duration kCutComesWithin = 2ms;
@@ -67,12 +66,12 @@ void Sender::run() {
   }
 }
 
+// Nothing is tracked yet. This pass is long, and the guest would pay for every page that it wrote.
 void Sender::copy_everything() {
   Duration round_trip = net::least_round_trip(setup_.bulk.fd());
   if (round_trip > kRoundTripOfNeighbours) window_.emplace(round_trip, Clock::now(), sent_bytes());
   memory::Image image = setup_.image.image();
-  Extents extents =
-      memory::merge_to_at_most(setup_.image.restart([this] { check_stopping(); }), kMaxExtents);
+  Extents extents = memory::merge_to_at_most(setup_.image.existing(), kMaxExtents);
   send(Kind::kExtents, bytes_of_all(extents), seed_);
   setup_.image.keep_shadow_only_in(extents);
   Populator populator(extents, [this](Extent piece) { setup_.image.populate_shadow(piece); });
@@ -90,13 +89,20 @@ void Sender::copy_everything() {
       }
     });
     drain_to(kMaxUnsentBytes, kMaxUnansweredOffers);
-    // Keeping up as we go leaves little to do at the end. It gets at most half of the time.
-    if (Clock::now() >= rhythm_.due() && Clock::now() > rhythm_.taken_at() + 2 * last_round_) {
-      copy_ahead();
-      if (last_round_ > kRoundOfOutrunLink) tell(replica::ImageEvent::kOutrun, checkpoint_);
-    }
   });
-  if (setup_.image.period()) copy_ahead();
+  begin_tracking(extents);
+}
+
+// What was written before now is found by comparing every page that guest or shadow may have.
+void Sender::begin_tracking(const Extents& copied) {
+  Time began = Clock::now();
+  PageList existing, in_shadow;
+  append_pages(setup_.image.restart([this] { check_stopping(); }), existing);
+  append_pages(copied, in_shadow);
+  PageList either;
+  std::ranges::set_union(existing, in_shadow, std::back_inserter(either));
+  send_changes(either, true);
+  last_round_ = Clock::now() - began;
 }
 
 void Sender::copy_ahead() {
@@ -122,10 +128,14 @@ void Sender::prepare() {
 
 void Sender::catch_up(Duration period) {
   TrackedImage& image = setup_.image;
-  Time complain_at = Clock::now() + kOutrunAfter;
+  Time complain_at = Clock::now() - last_round_ + kOutrunAfter;
   Time insist_at = Clock::now() + kInsistEvery;
   while (last_round_ > period + kMaxRoundAtCut || image.backlog() > kMaxBacklogAtCut ||
          setup_.bulk.undelivered_bytes() + lanes_.undelivered_bytes() > kMaxUndeliveredAtCut) {
+    if (Clock::now() >= complain_at) {
+      tell(replica::ImageEvent::kOutrun, checkpoint_);
+      complain_at = Time::max();
+    }
     if (image.backlog() > kMaxBacklogAtCut) image.sweep();
     wait(Clock::now() + kHurriedPeriod, 0);
     copy_ahead();
@@ -133,9 +143,6 @@ void Sender::catch_up(Duration period) {
       window_->insist();
       insist_at += kInsistEvery;
     }
-    if (Clock::now() < complain_at) continue;
-    tell(replica::ImageEvent::kOutrun, checkpoint_);
-    complain_at = Time::max();
   }
 }
 
@@ -186,8 +193,8 @@ void Sender::send_changes(Pages pages, bool paced) {
 
 void Sender::send_part(Pages part, const std::function<void(memory::Share, Handful&)>& gather) {
   memory::Image image = setup_.image.image();
-  const bool offering =
-      wanted_share_ <= kMaxWantedShare || pages_since_offer_ >= kPagesBetweenTrials;
+  const bool offers_fail = wanted_share_ > kMaxWantedShare;
+  const bool offering = !offers_fail || pages_since_offer_ >= kPagesBetweenTrials;
   crew_.run(part.size(), [&](memory::Share share) {
     Handful& handful = handfuls_[share.hand];
     gather(share, handful);
@@ -213,8 +220,9 @@ void Sender::send_part(Pages part, const std::function<void(memory::Share, Handf
   };
   if (lanes.any() || any(&Handful::delta))
     send_all(Kind::kDelta, &Handful::delta, lanes.to_ulong());
+  // A trial is not worth keeping everything behind it waiting for the backup's guest.
   if (any(&Handful::offers))
-    send_all(Kind::kOffers, &Handful::offers, setup_.image.finished_batch());
+    send_all(Kind::kOffers, &Handful::offers, offers_fail ? 0 : setup_.image.finished_batch());
   size_t whole_pages = 0;
   for (Handful& handful : handfuls_) {
     whole_pages += handful.whole.size();

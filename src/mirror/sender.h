@@ -15,8 +15,7 @@ class Sender final : public Worker {
   explicit Sender(Setup setup);
   ~Sender() { stop(); }
 
-  // How many the guest has taken so far, where they are logged. For any thread.
-  uint64_t guest_faults() const { return setup_.image.faults(); }
+  // For any thread.
   uint64_t guest_sweeps() const { return setup_.image.sweeps(); }
   // Whether the first copy should only trickle for now. For any thread.
   void give_way(bool giving) { giving_way_.store(giving, std::memory_order_relaxed); }
@@ -32,6 +31,7 @@ class Sender final : public Worker {
 
   void run();
   void copy_everything();
+  void begin_tracking(const Extents& copied);
   void copy_ahead();
   void prepare();
   void catch_up(Duration period);

@@ -35,9 +35,17 @@ TrackedImage::TrackedImage(const launch::GuestProcess& guest, MutableBytes shado
 }
 
 Extents TrackedImage::restart(const std::function<void()>& between_steps) {
+  unprotecting_ = {};  // ends it, and waits for that
+  tracking_ = true;
   if (log_) log_->restart();
   if (protection_) protection_->protect_all(between_steps);
   return existing();
+}
+
+void TrackedImage::stop_tracking() {
+  if (!std::exchange(tracking_, false) || !protection_) return;
+  unprotecting_ =
+      std::jthread([this](const std::stop_token& stop) { protection_->unprotect_all(stop); });
 }
 
 void TrackedImage::keep_shadow_only_in(const Extents& extents) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <thread>
 
 #include "config/config.h"
 #include "mirror/write_log.h"
@@ -20,6 +21,9 @@ class TrackedImage {
   // Tracks writes from now on, and gives existing(). It takes a while, and
   // calls `between_steps` meanwhile.
   Extents restart(const std::function<void()>& between_steps);
+  // Until the next restart(). Otherwise a guest that has just lost its twin, and has a backlog,
+  // would still take a fault for each page. It returns at once.
+  void stop_tracking();
   // Makes the shadow zeros everywhere else.
   void keep_shadow_only_in(const Extents& extents);
 
@@ -66,6 +70,8 @@ class TrackedImage {
   launch::Region window_;
   std::optional<WriteProtection> protection_;
   std::optional<WriteLog> log_;
+  bool tracking_ = false;
+  std::jthread unprotecting_;
 };
 
 // When to call take_some() next: at the tracker's period, and less often while it finds nothing.

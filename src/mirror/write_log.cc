@@ -57,7 +57,6 @@ void WriteLog::take_all(memory::PageList& pages) {
 void WriteLog::read_faults(memory::PageList& pages) {
   addresses_.clear();
   if (!faults_.take(addresses_)) return make_up_for_lost_faults(pages);
-  fault_count_.fetch_add(addresses_.size(), std::memory_order_relaxed);
   Time now = Clock::now();
   for (uint64_t address : addresses_) {
     auto region = std::ranges::find_if(

@@ -36,7 +36,7 @@ class WriteLog {
   bool swept_for_cut() const { return swept_for_cut_; }
 
   void close_busy_pages_too() { open_.close_busy_pages_too(); }
-  uint64_t faults() const { return fault_count_.load(std::memory_order_relaxed); }
+  uint64_t faults() const { return faults_.count(); }
   size_t backlog() const { return open_.backlog(); }
 
  private:
@@ -58,7 +58,6 @@ class WriteLog {
   memory::OpenPages open_;
   size_t page_count_;
   uint64_t asked_ = 0;
-  std::atomic<uint64_t> fault_count_ = 0;
   std::vector<uint64_t> addresses_;
   Extents to_close_;
   uint64_t urgent_ = 0;

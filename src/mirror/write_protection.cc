@@ -1,7 +1,6 @@
 #include "mirror/write_protection.h"
 
 #include <fcntl.h>
-#include <linux/userfaultfd.h>
 #include <sys/ioctl.h>
 
 #include "base/error.h"
@@ -44,17 +43,29 @@ void WriteProtection::leave_out_noted_pages() {
   window = {noted.start + noted.len, window.image_offset + noted.len, window.bytes - noted.len};
 }
 
-void WriteProtection::protect_all(const std::function<void()>& between_steps) {
+std::vector<uffdio_range> WriteProtection::steps() const {
   constexpr uint64_t kStepBytes = 64 << 20;
+  std::vector<uffdio_range> ranges;
   for (const launch::Region& region : regions_) {
     for (uint64_t done = 0; done < region.bytes; done += kStepBytes) {
-      uffdio_writeprotect request{
-          .range = {region.guest_address + done, std::min(kStepBytes, region.bytes - done)},
-          .mode = UFFDIO_WRITEPROTECT_MODE_WP};
-      or_throw(ioctl(userfault_.get(), UFFDIO_WRITEPROTECT, &request),
-               "protect the guest's memory");
-      between_steps();
+      ranges.push_back({region.guest_address + done, std::min(kStepBytes, region.bytes - done)});
     }
+  }
+  return ranges;
+}
+
+void WriteProtection::protect_all(const std::function<void()>& between_steps) {
+  for (uffdio_range range : steps()) {
+    uffdio_writeprotect request{.range = range, .mode = UFFDIO_WRITEPROTECT_MODE_WP};
+    or_throw(ioctl(userfault_.get(), UFFDIO_WRITEPROTECT, &request), "protect the guest's memory");
+    between_steps();
+  }
+}
+
+void WriteProtection::unprotect_all(const std::stop_token& stop) {
+  for (uffdio_range range : steps()) {
+    uffdio_writeprotect request{.range = range};
+    if (stop.stop_requested() || ioctl(userfault_.get(), UFFDIO_WRITEPROTECT, &request) < 0) return;
   }
 }
 

@@ -3,7 +3,10 @@
 // stopping the guest for longer than the fault takes.
 #pragma once
 
+#include <linux/userfaultfd.h>
+
 #include <functional>
+#include <stop_token>
 #include <vector>
 
 #include "launch/guest_process.h"
@@ -24,11 +27,15 @@ class WriteProtection {
 
   // Calls `between_steps` every millisecond or so.
   void protect_all(const std::function<void()>& between_steps);
+  // For any thread, while nothing else is called. It gives up if asked to, or if the guest is gone.
+  void unprotect_all(const std::stop_token& stop);
   // Appends the pages that are unprotected, and protects them. The guest may be running, but is
   // then interrupted for 15 us or so for each 2 MiB that it has written to.
   void take_written(memory::PageList& pages);
 
  private:
+  std::vector<uffdio_range> steps() const;
+
   const launch::GuestProcess& guest_;
   std::vector<launch::Region> regions_;
   Descriptor userfault_;

@@ -89,9 +89,15 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
             .leaving = ready_to_leave()});
 }
 
+void Backup::on_guest_output(const Output& output) {
+  if (!skipping_) send(output);
+}
+
 void Backup::on_guest_consumed(const wire::Consumed& consumed) {
   note_turn_is_over();
+  if (skipping_) return;
   send(consumed);
+  install_if_whole();
 }
 
 void Backup::on_guest_parked() {
@@ -113,18 +119,28 @@ void Backup::on_image(ImageEvent event, uint64_t checkpoint) {
 }
 
 void Backup::install_if_whole() {
-  if (!cut_ || !image_arrived_ || !guest_.parked() || !agreeing_ || link_lost_) return;
+  if (!cut_ || !image_arrived_) return;
+  if (!skipping_ && (!agreeing_ || link_lost_)) return;
+  if (!guest_.parked()) return skip_if_allowed(*cut_);
   if (planted(Bug::kStaleOffsetAfterFailover) && confirmed_ == 0 && epoch_ > 1) {
     for (lockstep::Offset& offset : offsets_) offset.guest_minus_wire = 0;
   }
   guest_.restore(cut_->batch, std::exchange(offsets_, {}));
   cut_.reset();
-  image_arrived_ = false;
+  image_arrived_ = skipping_ = false;
   installing_ = true;
   replica_.machine.install_image();
   // Installing needs nothing more from the primary, and a takeover waits for it. So say so now.
   ++confirmed_;
   send(Confirm{});
+}
+
+// The checkpoint will overwrite whatever the guest still does before the cut.
+void Backup::skip_if_allowed(const Cut& cut) {
+  std::optional<Duration> left = skipping_ ? std::nullopt : guest_.input_left_before(cut);
+  if (!left || !skip_allowance_.take(*left, replica_.clocks.awake)) return;
+  skipping_ = true;
+  guest_.skip_to(cut);
 }
 
 void Backup::on_link_down(const std::string& reason) {
@@ -153,7 +169,7 @@ void Backup::keep_seat() {
   const Record& record = seat.record();
   if (seat.swapping()) return;
   if (record.primary == replica_.self) {
-    if (!installing_) take_over();
+    if (!skipping_ && !installing_) take_over();
     return;
   }
   if (record.epoch != epoch_ || record.primary != primary_ || (record.backup && !enrolled())) {

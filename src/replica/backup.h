@@ -3,6 +3,7 @@
 #pragma once
 
 #include "replica/role.h"
+#include "replica/skip_allowance.h"
 
 namespace abreast::replica {
 
@@ -16,7 +17,7 @@ class Backup : public Role {
   bool wants_packets() override { return !handed_over_; }
   void on_packet(const wire::MacAddress& next_hop, const wire::Packet& packet,
                  Duration waited) override;
-  void on_guest_output(const Output& output) override { send(output); }
+  void on_guest_output(const Output& output) override;
   void on_guest_consumed(const wire::Consumed& consumed) override;
   void on_guest_parked() override;
   void on_guest_lost(const std::string& how) override;
@@ -30,6 +31,7 @@ class Backup : public Role {
   void send(Body body);
   void on_heartbeat(const Heartbeat& heartbeat);
   void install_if_whole();
+  void skip_if_allowed(const Cut& cut);
   void keep_seat();
   bool enrolled() const { return replica_.seat->record().backup == replica_.self; }
   std::optional<std::string> doubt() const;
@@ -63,6 +65,9 @@ class Backup : public Role {
   std::vector<lockstep::Offset> offsets_;
   std::optional<Cut> cut_;
   bool image_arrived_ = false;
+  // The guest has been denied input, so that checkpoint must be installed whatever happens now.
+  bool skipping_ = false;
+  SkipAllowance skip_allowance_;
 
   uint64_t confirmed_ = 0;
   bool installing_ = false;

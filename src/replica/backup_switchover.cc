@@ -14,7 +14,7 @@ void Backup::carry_on(Turn& turn) {
   confirmed_ = 1;
   turned_at_ = relayed_at_ = replica_.clocks.awake;
   replica_.machine.turn_image(epoch_);
-  guest_.set_waits_at_cuts(true);
+  guest_.set_follows(true);
   if (replica_.settings.mode == Mode::kLockstep) guest_.resume();
 }
 

@@ -28,6 +28,7 @@ void Batcher::add(const wire::MacAddress& next_hop, const wire::Packet& packet, 
     backlog_until_ = replica_.clocks.now + kBacklogWait;
     if (repeats_.is_repeat(packet.segment)) return;
   }
+  crowding_.admit(packet.bytes.size(), waited);
   bool stale = waited > lockstep::TimestampEcho::kStaleAfter;
   wire::InPacket header{.stale = static_cast<uint8_t>(stale), .next_hop = next_hop};
   if (packet.segment.dials()) {
@@ -45,7 +46,7 @@ bool Batcher::full() const {
 Batcher::Issued Batcher::issue(uint8_t flags) {
   Guest& guest = *replica_.guest;
   const Clocks& clocks = replica_.clocks;
-  if (clocks.now < backlog_until_) flags |= wire::Batch::kBacklog;
+  if (has_backlog()) flags |= wire::Batch::kBacklog;
   wire::Batch header{.flags = flags,
                      .packet_count = std::exchange(packet_count_, 0),
                      .number = guest.last_fed() + 1,
@@ -71,6 +72,12 @@ bool Batcher::has_room() const {
   return packets_before_guest_ < kMaxPacketsBeforeGuest &&
          packets_in_flight_ < kMaxPacketsInFlight && bytes_in_flight_ < kMaxBytesInFlight &&
          replica_.clocks.awake < in_flight_.front().issued_at + oldest_allowed;
+}
+
+bool Batcher::is_crowded_out() {
+  Time now = replica_.clocks.now;
+  return crowding_.look_is_due(now) &&
+         crowding_.look(now, replica_.machine.guest_faults(), syn_count_);
 }
 
 Time Batcher::next_tick() const {
@@ -108,6 +115,11 @@ bool Batcher::backup_consumed(const wire::Consumed& consumed) {
   backup_timer_ns_ = consumed.next_timer_ns;
   retire();
   return true;
+}
+
+void Batcher::backup_restored(uint64_t batch) {
+  if (backup_consumed_) backup_consumed_ = batch;
+  retire();
 }
 
 void Batcher::retire() {

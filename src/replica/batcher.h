@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "lockstep/repeat_filter.h"
+#include "replica/crowding.h"
 #include "replica/role.h"
 
 namespace abreast::replica {
@@ -26,6 +27,10 @@ class Batcher {
 
   // False while too much input is waiting for either replica.
   bool has_room() const;
+  // Packets have lately lain unread for long.
+  bool has_backlog() const { return replica_.clocks.now < backlog_until_; }
+  // Call often while the guest's writes are tracked: see Crowding.
+  bool is_crowded_out();
   // When the guests next need a batch, if only to learn the time.
   Time next_tick() const;
   Time issued_at() const { return issued_at_; }
@@ -38,6 +43,8 @@ class Batcher {
   bool mirroring() const { return backup_consumed_.has_value(); }
   // Returns false if the backup can't have consumed that.
   bool backup_consumed(const wire::Consumed& consumed);
+  // It has the state that follows `batch`, whether or not its guest got that far.
+  void backup_restored(uint64_t batch);
 
   // The time that the guest spent parked doesn't count against it.
   void guest_resumed() { progress_at_ = replica_.clocks.awake; }
@@ -65,6 +72,7 @@ class Batcher {
   Buffer issued_;
   uint32_t packet_count_ = 0;
   lockstep::RepeatFilter repeats_;
+  Crowding crowding_;
   Time backlog_until_{};
   uint64_t syn_count_ = 0;
   Time issued_at_{};

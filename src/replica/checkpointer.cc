@@ -40,6 +40,7 @@ Checkpointer::Checkpointer(Replica& replica, Batcher& batcher, Comparator& compa
 
 Time Checkpointer::advance() {
   const Clocks& clocks = replica_.clocks;
+  crowds_out_input_ |= batcher_.is_crowded_out();
   bool needed = comparator_.needs_checkpoint();
   if (needed && !holding_since_) holding_since_ = clocks.awake;
   // An echo from before the last install tells of drift that is gone.
@@ -109,13 +110,13 @@ bool Checkpointer::on_guest_parked() {
 void Checkpointer::on_image(ImageEvent event) {
   if (event == ImageEvent::kReadyToCut) step_ = Step::kReady;
   if (event == ImageEvent::kOutrun) outrun_ = true;
-  if (event == ImageEvent::kCrowdsOutInput) crowds_out_input_ = true;
   if (event == ImageEvent::kCaptured) on_captured();
 }
 
 bool Checkpointer::on_confirm(uint64_t checkpoint) {
   if (step_ != Step::kConfirming || checkpoint != last_cut_) return false;
   last_confirmed_ = checkpoint;
+  batcher_.backup_restored(cut_.batch);
   ++counts_.committed;
   counts_.waited.add(replica_.clocks.now - cut_at_);
   counts_.forced += forced_ ? 1 : 0;

@@ -1,16 +1,19 @@
 #include "replica/crowding.h"
 
-#include <gtest/gtest.h>
+#include "support/pair_fixture.h"
 
 namespace abreast::replica {
 namespace {
 
 class CrowdingTest : public ::testing::Test {
  protected:
-  // A fifth of a second with a thousand frames, which had waited so long.
-  bool crowded(Duration waited, uint64_t faults, size_t frame_bytes = 100) {
-    for (int frame = 0; frame < 1000; ++frame) crowding_.admit(frame_bytes, waited);
-    now_ += 200ms;
+  // The time between two looks, with a thousand packets that had waited so long.
+  bool crowded(Duration waited, uint64_t faults, size_t packet_bytes = 100) {
+    for (int packet = 0; packet < 1000; ++packet) crowding_.admit(packet_bytes, waited);
+    return look(faults);
+  }
+  bool look(uint64_t faults) {
+    now_ += 50ms;
     EXPECT_TRUE(crowding_.look_is_due(now_));
     return crowding_.look(now_, faults_ += faults, dials);
   }
@@ -49,6 +52,58 @@ TEST_F(CrowdingTest, FloodDoesNot) {
 
 TEST_F(CrowdingTest, NorDoesAGuestThatIsCatchingUpOrKeepingUp) {
   for (Duration waited : {900ms, 600ms, 300ms, 100ms, 100ms}) EXPECT_FALSE(crowded(waited, 2000));
+}
+
+TEST_F(CrowdingTest, CatchingUpMayBeSlow) {
+  for (Duration waited = 300ms; waited > 0ms; waited -= 10ms) EXPECT_FALSE(crowded(waited, 2000));
+}
+
+TEST_F(CrowdingTest, ButNotEndless) {
+  EXPECT_FALSE(crowded(300ms, 2000));
+  EXPECT_TRUE(crowded(298ms, 2000));
+}
+
+TEST_F(CrowdingTest, WaitIsForgottenOncePacketsStop) {
+  EXPECT_FALSE(crowded(300ms, 2000));
+  EXPECT_FALSE(look(2000));
+}
+
+class BacklogTest : public support::PairFixture {
+ protected:
+  // Each millisecond A reads five segments twice over, all 300 ms late, and takes so many faults.
+  void run_with_backlog(Duration time, uint64_t faults) {
+    for (Time end = pair.now() + time; pair.now() < end; pair.run(1ms)) {
+      for (int count = 0; count < 5; ++count) {
+        wire::Segment segment = support::segment_from({support::kClientAddress, 9, 9});
+        segment.sequence = wire::Sequence{++sequence_};
+        segment.flags = wire::kAck;
+        segment.payload = support::as_bytes("x");
+        Buffer frame = support::client_frame(wire::kEtherTypeIpv4, support::packet_of(segment));
+        for (int copy = 0; copy < 2; ++copy) a().node().on_frame(frame, true, 300ms);
+      }
+      a().faults += faults;
+    }
+  }
+
+ private:
+  uint32_t sequence_ = 0;
+};
+
+TEST_F(BacklogTest, RepeatsDoNotPassForAFlood) {
+  run_with_backlog(300ms, 4);
+  EXPECT_TRUE(a().status().is_protected);
+  run_with_backlog(200ms, 7);
+  EXPECT_FALSE(pair.arbiter.record().backup);
+}
+
+TEST_F(BacklogTest, JoinWaitsForItToPassButNotForEver) {
+  pair.kill('B');
+  run_with_backlog(300ms, 0);
+  pair.restart('B');
+  run_with_backlog(3s, 0);
+  EXPECT_FALSE(pair.arbiter.record().backup);
+  run_with_backlog(2s, 0);
+  EXPECT_TRUE(a().status().is_protected);
 }
 
 }  // namespace

@@ -5,6 +5,13 @@
 namespace abreast::replica {
 namespace {
 
+// About 2 ms of work, which outlasts any round of the host's loop.
+constexpr size_t kMaxRecordsAheadOfFollower = 256;
+
+wire::Batch header_of(Bytes batch) {
+  return Reader(batch).take<wire::Batch>().value_or(wire::Batch{});
+}
+
 // Calls `visit` for each packet, and says whether they were all sound.
 template <typename Visit>
 bool for_each_packet(Reader reader, uint32_t count, Visit visit) {
@@ -46,11 +53,14 @@ void Guest::pump() {
 }
 
 bool Guest::try_write(Bytes batch) {
-  Reader reader(batch);
-  wire::Batch header = reader.take<wire::Batch>().value_or(wire::Batch{});
-  if (at_cut_ && waits_at_cuts_) return false;
-  if (!machine_.guest_has_room(1 + header.packet_count, batch.size())) return false;
+  if (follows_ && (at_cut_ || records_ahead_ >= kMaxRecordsAheadOfFollower)) return false;
+  const wire::Batch header = header_of(batch);
+  const size_t records = 1 + header.packet_count;
+  if (!machine_.guest_has_room(records, batch.size())) return false;
 
+  records_of_batch_.push_back(records);
+  records_ahead_ += records;
+  Reader reader(batch.subspan(sizeof header));
   machine_.write_to_guest({bytes_of(header)});
   for_each_packet(reader, header.packet_count, [&](wire::InPacket in, const wire::Packet& packet) {
     if (packet.segment.dials()) return machine_.write_to_guest({bytes_of(in), packet.bytes});
@@ -89,10 +99,12 @@ Guest::Event Guest::on_record(Bytes record) {
     }
     case wire::RecordKind::kConsumed: {
       auto consumed = reader.take<wire::Consumed>();
-      if (!consumed || consumed->batch != consumed_ + 1 || consumed->batch > last_fed_ ||
+      if (!consumed || consumed->batch != consumed_ + 1 || records_of_batch_.empty() ||
           must_park()) {
         return Broken{};
       }
+      records_ahead_ -= records_of_batch_.front();
+      records_of_batch_.pop_front();
       consumed_ = consumed->batch;
       next_timer_ns_ = consumed->next_timer_ns;
       return *consumed;
@@ -105,6 +117,23 @@ Guest::Event Guest::on_record(Bytes record) {
     default:
       return Broken{};
   }
+}
+
+std::optional<Duration> Guest::input_left_before(const Cut& cut) const {
+  if (at_cut_ || waiting_.empty()) return std::nullopt;
+  wire::Batch next = header_of(waiting_.front());
+  if (next.number > cut.batch) return std::nullopt;
+  return std::max(Duration(cut.stamp_ns - next.stamp_ns), Duration{});
+}
+
+void Guest::skip_to(const Cut& cut) {
+  ABREAST_CHECK(input_left_before(cut).has_value());
+  // The guest takes batches without gaps, so an empty cut stands in for the next.
+  wire::Batch next = header_of(waiting_.front());
+  while (!waiting_.empty() && header_of(waiting_.front()).number <= cut.batch) waiting_.pop_front();
+  wire::Batch early{.flags = wire::Batch::kCut, .number = next.number, .stamp_ns = next.stamp_ns};
+  append(waiting_.emplace_front(), bytes_of(early));
+  pump();
 }
 
 void Guest::resume() {

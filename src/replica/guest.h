@@ -26,8 +26,14 @@ class Guest {
   Event on_record(Bytes record);
 
   // Inputs that follow a cut must be rewritten with the offsets that the checkpoint brings, so a
-  // backup keeps them back until resume().
-  void set_waits_at_cuts(bool waits) { waits_at_cuts_ = waits; }
+  // backup keeps them back until resume(). It also gives its guest only a little at a time, so that
+  // the rest can still be skipped.
+  void set_follows(bool follows) { follows_ = follows; }
+  // For how long the input before `cut` that has yet to be passed on took to arrive, if there is
+  // any.
+  std::optional<Duration> input_left_before(const Cut& cut) const;
+  // Drops that input, and has the guest park early. It is then of no use until restore().
+  void skip_to(const Cut& cut);
   void resume();
   // The image is about to become the primary's as it was after `batch`.
   void restore(uint64_t batch, const std::vector<lockstep::Offset>& changes);
@@ -46,15 +52,17 @@ class Guest {
   Machine& machine_;
   size_t max_connections_;
   lockstep::Rewriter rewriter_;
-  std::deque<Buffer> waiting_;  // bounded by the primary's limit on batches in flight
-  std::deque<uint64_t> cuts_;   // written, and not yet parked at; bounded likewise
+  std::deque<Buffer> waiting_;           // bounded by the primary's limit on batches in flight
+  std::deque<uint64_t> cuts_;            // written, and not yet parked at; bounded likewise
+  std::deque<size_t> records_of_batch_;  // for each that is written, and not yet consumed
+  size_t records_ahead_ = 0;             // their sum
   Buffer scratch_;
   uint64_t last_fed_ = 0;
   uint64_t consumed_ = 0;
   int64_t next_timer_ns_ = INT64_MAX;
   bool parked_ = true;
   bool at_cut_ = true;  // the last batch written was a cut, or there has been none
-  bool waits_at_cuts_ = true;
+  bool follows_ = true;
 };
 
 }  // namespace abreast::replica

@@ -20,12 +20,11 @@ using Secret = std::array<uint8_t, 32>;
 enum class Channel { kControl, kStream };
 
 enum class ImageEvent {
-  kReadyToCut,      // on the primary: what is left to copy is small
-  kCaptured,        // the guest may run again
-  kArrived,         // on the backup: the whole checkpoint is in the shadow
-  kInstalled,       // the guest is now the primary's twin
-  kOutrun,          // on the primary: what is left is not getting smaller, though it may yet
-  kCrowdsOutInput,  // tracking its writes leaves the guest too little time for its clients
+  kReadyToCut,  // on the primary: what is left to copy is small
+  kCaptured,    // the guest may run again
+  kArrived,     // on the backup: the whole checkpoint is in the shadow
+  kInstalled,   // the guest is now the primary's twin
+  kOutrun,      // on the primary: what is left is not getting smaller, though it may yet
 };
 
 class Machine {
@@ -61,6 +60,7 @@ class Machine {
   virtual void start_sending_image(uint64_t epoch) = 0;
   virtual void prepare_cut() = 0;                       // leads to kReadyToCut
   virtual void capture_image(uint64_t checkpoint) = 0;  // the guest is parked; leads to kCaptured
+  virtual uint64_t guest_faults() = 0;                  // so far, or 0 if they aren't counted
 
   // The backup's image. Once a checkpoint has arrived, the next waits until it is installed.
   virtual void start_receiving_image(uint64_t epoch) = 0;

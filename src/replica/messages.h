@@ -119,7 +119,7 @@ struct Message {
 };
 
 // Rises whenever any message changes, those of the image included.
-inline constexpr uint32_t kLinkVersion = 9;
+inline constexpr uint32_t kLinkVersion = 10;
 inline constexpr size_t kMaxOffsetsInMessage = 32768;
 inline constexpr size_t kMaxSummariesInMessage = 1024;
 

@@ -109,7 +109,6 @@ void Node::on_frame(Bytes bytes, bool checksum_trusted, Duration waited) {
     if (packet && wire::ip_checksum_is_right(*packet) &&
         (checksum_trusted || wire::tcp_checksum_is_right(*packet))) {
       if (packet->segment.destination != replica_.settings.service_address) return;
-      dials_ += packet->segment.dials() ? 1 : 0;
       return role_->on_packet(frame->source, *packet, waited);
     }
   }

@@ -26,8 +26,6 @@ class Node {
   // While this is true, a first copy of the image should leave the network to clients.
   bool clients_are_crowded() const { return replica_.client_side.path_is_crowded(); }
 
-  uint64_t dials() const { return dials_; }  // by clients, so far
-
   void on_guest_record(Bytes record);
   // `how` completes "The guest ...".
   void on_guest_lost(const std::string& how);
@@ -72,7 +70,6 @@ class Node {
   Replica replica_;
   std::unique_ptr<Role> role_;
   uint64_t malformed_packets_ = 0;
-  uint64_t dials_ = 0;
 };
 
 }  // namespace abreast::replica

@@ -33,7 +33,7 @@ Primary::Primary(Replica& replica)
       founding_(seat_.record().epoch == 0),
       has_listened_(!founding_) {
   replica.turn ? inherit(*replica.turn) : replica.machine.hang_up();
-  guest_.set_waits_at_cuts(false);
+  guest_.set_follows(false);
   if (guest_.parked()) guest_.resume();
   if (!founding_) {
     takeover_.emplace(seat_.record().epoch, replica.primary_heard_at,

@@ -83,7 +83,7 @@ class Primary : public Role {
   Handover handover_ = Handover::kNone;
   Time next_look_for_stuck_{};
   Duration rest_{};
-  Time next_join_at_{};
+  Time next_join_at_ = replica_.clocks.now;
   std::string note_;
 };
 

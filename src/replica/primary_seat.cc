@@ -128,10 +128,12 @@ Sickness Primary::sickness() const {
   return Sickness::kNone;
 }
 
+// A join slows the guest, so it waits for a backlog to pass. But not for ever, or a flood could
+// keep the pair unprotected.
 bool Primary::accepts_link() const {
   return replica_.settings.mode != Mode::kSolo && !peer_ && !founding_ && !seat_.swapping() &&
          !seat_.record().backup && seat_.trust() == Seat::Trust::kSound && started() &&
-         replica_.clocks.now >= next_join_at_;
+         replica_.clocks.now >= next_join_at_ + (batcher_.has_backlog() ? kLongestRest : 0s);
 }
 
 void Primary::on_link_up() { peer_.emplace(replica_); }

@@ -65,6 +65,7 @@ class Host final : public replica::Machine {
   void start_sending_image(uint64_t epoch) override;
   void prepare_cut() override;
   void capture_image(uint64_t checkpoint) override;
+  uint64_t guest_faults() override { return 0; }
   void start_receiving_image(uint64_t epoch) override;
   void review_image() override { process_->copier->review(); }
   void install_image() override;
@@ -86,6 +87,7 @@ class Host final : public replica::Machine {
     std::optional<Guest> guest;
     std::optional<Copier> copier;
     uint64_t incarnation = 0;
+    uint64_t last_batch = 0;
     bool has_state = false;
     bool guest_killed = false;
     bool stopping = false;

@@ -13,6 +13,7 @@ void Host::start_guest() {
   process_->copier.reset();
   process_->guest.emplace(world_, name());
   process_->has_state = process_->guest_killed = false;
+  process_->last_batch = 0;
   // A replica draws its incarnation just before it starts a guest.
   process_->incarnation = last_random_;
   watch_guest();
@@ -36,6 +37,9 @@ void Host::write_to_guest(std::initializer_list<Bytes> record) {
   process_->guest->write(record);
   auto batch = Reader(*record.begin()).take<wire::Batch>();
   if (!batch || batch->kind != wire::RecordKind::kBatch) return;
+  uint64_t last = std::exchange(process_->last_batch, batch->number);
+  if (last != 0 && batch->number > last + 1)
+    world_.count("skips of input that a checkpoint covered");
   if ((batch->flags & wire::Batch::kCut) != 0) world_.reached(Step::kCutIssued, *this);
   if ((batch->flags & wire::Batch::kResend) != 0) world_.reached(Step::kResending, *this);
 }

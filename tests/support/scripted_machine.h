@@ -28,12 +28,14 @@ class ScriptedMachine : public replica::Machine {
   bool frozen = false;
   bool guest_hung = false;
   bool guest_ring_full = false;
-  bool control_held = false;  // these three are the link's channels towards this machine
+  bool room_for_one_batch = false;  // although it is full
+  bool control_held = false;        // these three are the link's channels towards this machine
   bool stream_held = false;
   bool image_held = false;
   bool install_held = false;
   bool frames_held = false;  // only as far as the node can tell
   bool arbiter_cut = false;
+  uint64_t faults = 0;
   replica::Fingerprint fingerprint{.hashes = {{"programs", 1}}};
 
   std::deque<Buffer> frames_in;
@@ -51,7 +53,9 @@ class ScriptedMachine : public replica::Machine {
   void guard_cut(uint64_t batch, uint8_t troubles) override {
     guest_->cut_guard = {batch, troubles};
   }
-  bool guest_has_room(size_t /*records*/, size_t /*bytes*/) override { return !guest_ring_full; }
+  bool guest_has_room(size_t /*records*/, size_t /*bytes*/) override {
+    return !guest_ring_full || std::exchange(room_for_one_batch, false);
+  }
   void write_to_guest(std::initializer_list<Bytes> record) override;
   void publish_to_guest() override {}
   void speak_until(Time deadline) override { speak_until_ = deadline; }
@@ -65,6 +69,7 @@ class ScriptedMachine : public replica::Machine {
   void start_sending_image(uint64_t /*epoch*/) override {}
   void prepare_cut() override { image_events_.push_back(replica::ImageEvent::kReadyToCut); }
   void capture_image(uint64_t checkpoint) override;
+  uint64_t guest_faults() override { return faults; }
   void start_receiving_image(uint64_t /*epoch*/) override {}
   void review_image() override {}
   void install_image() override { installing = true; }
