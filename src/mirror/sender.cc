@@ -101,7 +101,13 @@ void Sender::begin_tracking(const Extents& copied) {
   append_pages(copied, in_shadow);
   PageList either;
   std::ranges::set_union(existing, in_shadow, std::back_inserter(either));
-  send_changes(either, true);
+  for_each_part(either, [&](Pages part) {
+    send_changes(part, true);
+    // Keeping up as we go leaves little to do at the end. It gets at most half of the time.
+    if (Clock::now() >= rhythm_.due() && Clock::now() > rhythm_.taken_at() + 2 * last_round_) {
+      copy_ahead();
+    }
+  });
   last_round_ = Clock::now() - began;
 }
 
