@@ -41,7 +41,7 @@ bool Restorer::apply(const std::vector<Bytes>& deltas) {
   });
   for (const auto& [header, lines, applied, differing] : changes_) {
     LineMask untouched = header.replaces != 0 ? 0 : ~header.lines;
-    set_stale(header.page, (stale(header.page) & untouched) | differing);
+    set_stale(header.page, differing, untouched);
   }
   return std::ranges::all_of(changes_, &Change::applied);
 }
@@ -106,7 +106,7 @@ void Restorer::review(Pages pages) {
                   [&](size_t index, LineMask lines) { reviewed_[index] = lines; });
   });
   for (size_t index = 0; index < pages.size(); ++index) {
-    if (planted(Bug::kBackupPageKept) && stale(pages[index]) == 0) continue;
+    if (planted(Bug::kBackupPageKept) && !stale_.contains(pages[index])) continue;
     set_stale(pages[index], reviewed_[index]);
   }
 }
@@ -140,17 +140,17 @@ void Restorer::prefetch(PageNumber page, LineMask lines) const {
   });
 }
 
-LineMask Restorer::stale(PageNumber page) const {
+void Restorer::set_stale(PageNumber page, LineMask lines, LineMask kept) {
   auto found = stale_.find(page);
-  return found == stale_.end() ? 0 : found->second;
-}
-
-void Restorer::set_stale(PageNumber page, LineMask lines) {
-  stale_lines_ += std::popcount(lines) - std::popcount(stale(page));
-  if (lines == 0) {
-    stale_.erase(page);
+  const LineMask before = found == stale_.end() ? 0 : found->second;
+  lines |= before & kept;
+  stale_lines_ += std::popcount(lines) - std::popcount(before);
+  if (before == 0) {
+    if (lines != 0) stale_.emplace(page, lines);
+  } else if (lines == 0) {
+    stale_.erase(found);
   } else {
-    stale_[page] = lines;
+    found->second = lines;
   }
 }
 

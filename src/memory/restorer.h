@@ -46,8 +46,8 @@ class Restorer {
 
   void apply_change(Change& change) const;
   void prefetch(PageNumber page, LineMask lines) const;
-  LineMask stale(PageNumber page) const;
-  void set_stale(PageNumber page, LineMask lines);
+  // Those of `kept` that were stale stay so too.
+  void set_stale(PageNumber page, LineMask lines, LineMask kept = 0);
 
   Image image_;
   Crew& crew_;

@@ -27,6 +27,7 @@ constexpr size_t kMaxUndeliveredAtCut = 512 << 10;
 constexpr Duration kMaxRoundAtCut = 5ms;
 constexpr size_t kMaxBacklogAtCut = 1024;
 constexpr Duration kOutrunAfter = 3s;
+constexpr Duration kRoundOfOutrunLink = 500ms;
 // Then it gives the guests a moment to close their pages, each of which would lengthen the pause.
 constexpr Duration kMaxWaitForGuests = 800us;
 constexpr Duration kCutComesWithin = 2ms;
@@ -95,7 +96,6 @@ void Sender::copy_everything() {
 
 // What was written before now is found by comparing every page that guest or shadow may have.
 void Sender::begin_tracking(const Extents& copied) {
-  Time began = Clock::now();
   PageList existing, in_shadow;
   append_pages(setup_.image.restart([this] { check_stopping(); }), existing);
   append_pages(copied, in_shadow);
@@ -106,9 +106,14 @@ void Sender::begin_tracking(const Extents& copied) {
     // Keeping up as we go leaves little to do at the end. It gets at most half of the time.
     if (Clock::now() >= rhythm_.due() && Clock::now() > rhythm_.taken_at() + 2 * last_round_) {
       copy_ahead();
+      if (last_round_ > kRoundOfOutrunLink) complain();
     }
   });
-  last_round_ = Clock::now() - began;
+}
+
+// A copy that is giving way to clients is slow for no fault of the guest's.
+void Sender::complain() {
+  if (!giving_way_) tell(replica::ImageEvent::kOutrun, checkpoint_);
 }
 
 void Sender::copy_ahead() {
@@ -134,14 +139,10 @@ void Sender::prepare() {
 
 void Sender::catch_up(Duration period) {
   TrackedImage& image = setup_.image;
-  Time complain_at = Clock::now() - last_round_ + kOutrunAfter;
+  Time complain_at = Clock::now() + kOutrunAfter;
   Time insist_at = Clock::now() + kInsistEvery;
   while (last_round_ > period + kMaxRoundAtCut || image.backlog() > kMaxBacklogAtCut ||
          setup_.bulk.undelivered_bytes() + lanes_.undelivered_bytes() > kMaxUndeliveredAtCut) {
-    if (Clock::now() >= complain_at) {
-      tell(replica::ImageEvent::kOutrun, checkpoint_);
-      complain_at = Time::max();
-    }
     if (image.backlog() > kMaxBacklogAtCut) image.sweep();
     wait(Clock::now() + kHurriedPeriod, 0);
     copy_ahead();
@@ -149,6 +150,9 @@ void Sender::catch_up(Duration period) {
       window_->insist();
       insist_at += kInsistEvery;
     }
+    if (Clock::now() < complain_at) continue;
+    complain();
+    complain_at = Clock::now() + kOutrunAfter;
   }
 }
 

@@ -32,6 +32,7 @@ class Sender final : public Worker {
   void run();
   void copy_everything();
   void begin_tracking(const Extents& copied);
+  void complain();
   void copy_ahead();
   void prepare();
   void catch_up(Duration period);

@@ -24,7 +24,7 @@ ThreadCrew::ThreadCrew(Duration spin) : spin_(spin) {
 }
 
 ThreadCrew::~ThreadCrew() {
-  job_ = nullptr;
+  ending_ = true;
   ++jobs_;
   jobs_.notify_all();
 }
@@ -32,21 +32,27 @@ ThreadCrew::~ThreadCrew() {
 void ThreadCrew::run(size_t pages, const std::function<void(memory::Share)>& job) {
   if (helpers_.empty() || pages < kPagesWorthSharing) return job({});
   job_ = &job;
-  busy_ = helpers_.size();
+  unfinished_ = kMaxHands;
+  for (std::atomic<bool>& share : unclaimed_) share = true;
   ++jobs_;
   jobs_.notify_all();
-  job({0, kMaxHands});
-  for (uint32_t busy = busy_; busy != 0;) busy = await_change(busy_, busy, spin_);
+  for (size_t hand = 0; hand < kMaxHands; ++hand) work_if_unclaimed(hand);
+  for (uint32_t left = unfinished_; left != 0;) left = await_change(unfinished_, left, spin_);
+}
+
+void ThreadCrew::work_if_unclaimed(size_t hand) {
+  if (!unclaimed_[hand].exchange(false)) return;
+  (*job_)({hand, kMaxHands});
+  --unfinished_;
+  unfinished_.notify_one();
 }
 
 void ThreadCrew::help(size_t hand) {
   pthread_setname_np(pthread_self(), "image-helper");
   for (uint32_t seen = 0;;) {
     seen = await_change(jobs_, seen, spin_);
-    if (job_ == nullptr) return;
-    (*job_)({hand, kMaxHands});
-    --busy_;
-    busy_.notify_one();
+    if (ending_) return;
+    work_if_unclaimed(hand);
   }
 }
 

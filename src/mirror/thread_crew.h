@@ -4,6 +4,7 @@
 // second, or a first copy, to need more.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <thread>
 
@@ -12,7 +13,8 @@
 
 namespace abreast::mirror {
 
-// For one caller, which takes a share itself.
+// For one caller, which takes a share itself, and then any that a helper has yet to begin. A helper
+// that wakes behind a spinning thread would keep it waiting until the scheduler's next tick.
 class ThreadCrew final : public memory::Crew {
  public:
   // Helpers poll for `spin` after a job. With none there are no helpers: cores must be scarce.
@@ -23,11 +25,14 @@ class ThreadCrew final : public memory::Crew {
 
  private:
   void help(size_t hand);
+  void work_if_unclaimed(size_t hand);
 
   const Duration spin_;
-  const std::function<void(memory::Share)>* job_ = nullptr;  // null tells the helpers to end
+  const std::function<void(memory::Share)>* job_ = nullptr;  // for whoever has claimed a share
+  std::atomic<bool> ending_ = false;
   std::atomic<uint32_t> jobs_ = 0;
-  std::atomic<uint32_t> busy_ = 0;
+  std::array<std::atomic<bool>, kMaxHands> unclaimed_{};
+  std::atomic<uint32_t> unfinished_ = 0;
   std::vector<std::jthread> helpers_;
 };
 

@@ -44,6 +44,14 @@ struct CrewTest : testing::Test {
   Restorer restorer{backup.image(), crew};
 };
 
+TEST_F(CrewTest, EachShareIsDoneOnceWhoeverGetsToIt) {
+  std::array<int, Crew::kMaxHands> done{};
+  for (int job = 1; job <= 20000; ++job) {
+    crew.run(kPages, [&](Share share) { ++done[share.hand]; });
+    ASSERT_EQ(done, (std::array{job, job, job, job}));
+  }
+}
+
 TEST_F(CrewTest, AnOldShadowIsSentOnlyThePagesThatDiffer) {
   scribble(primary.live.data(), primary.live.size() / 2);
   primary.shadow = primary.live;

@@ -44,8 +44,12 @@ Extents TrackedImage::restart(const std::function<void()>& between_steps) {
 
 void TrackedImage::stop_tracking() {
   if (!std::exchange(tracking_, false) || !protection_) return;
-  unprotecting_ =
-      std::jthread([this](const std::stop_token& stop) { protection_->unprotect_all(stop); });
+  try {
+    unprotecting_ =
+        std::jthread([this](const std::stop_token& stop) { protection_->unprotect_all(stop); });
+  } catch (const std::system_error& error) {  // This may be the only replica, and must go on.
+    spdlog::warn("The guest's memory stays write-protected: {}.", error.what());
+  }
 }
 
 void TrackedImage::keep_shadow_only_in(const Extents& extents) {

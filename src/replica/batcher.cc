@@ -24,11 +24,12 @@ Batcher::Batcher(Replica& replica)
 
 void Batcher::add(const wire::MacAddress& next_hop, const wire::Packet& packet, Duration waited) {
   last_packet_at_ = replica_.clocks.now;
+  crowding_.note_wait(waited);
   if (waited > kBacklogWait) {
     backlog_until_ = replica_.clocks.now + kBacklogWait;
     if (repeats_.is_repeat(packet.segment)) return;
   }
-  crowding_.admit(packet.bytes.size(), waited);
+  crowding_.admit(packet.bytes.size());
   bool stale = waited > lockstep::TimestampEcho::kStaleAfter;
   wire::InPacket header{.stale = static_cast<uint8_t>(stale), .next_hop = next_hop};
   if (packet.segment.dials()) {
@@ -76,8 +77,9 @@ bool Batcher::has_room() const {
 
 bool Batcher::is_crowded_out() {
   Time now = replica_.clocks.now;
-  return crowding_.look_is_due(now) &&
-         crowding_.look(now, replica_.machine.guest_faults(), syn_count_);
+  if (!crowding_.look_is_due(now)) return false;
+  if (!has_backlog() && has_room()) crowding_.note_wait({});  // packets may just have stopped
+  return crowding_.look(now, replica_.machine.guest_faults(), syn_count_);
 }
 
 Time Batcher::next_tick() const {

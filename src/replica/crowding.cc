@@ -24,18 +24,19 @@ constexpr std::chrono::duration<double> kCatchUpWithin = 2s;
 }  // namespace
 
 bool Crowding::look(Time now, uint64_t faults, uint64_t dials) {
-  const Duration waited = std::exchange(waited_, {});
-  const Counts last = std::exchange(last_look_, {now, admitted_, waited, faults, dials});
+  const Counts last = std::exchange(last_look_, {now, admitted_, waited_, faults, dials});
   const Duration elapsed = now - last.at;
   if (std::cmp_greater(dials - last.dials, elapsed / kBetweenDialsInBurst)) {
     patient_until_ = now + kBurstLasts;
   }
   const Patience& patience = now < patient_until_ ? kInBurstOfDials : kUsually;
-  bool catching_up = last.waited - waited > waited * (elapsed / kCatchUpWithin);
+  bool catching_up = last.waited - waited_ > waited_ * (elapsed / kCatchUpWithin);
   bool mostly_faults = faults > last.faults + (admitted_ - last.admitted);
-  bool crowded = waited > patience.longest_wait && !catching_up && mostly_faults;
+  bool crowded = waited_ > patience.longest_wait && !catching_up && mostly_faults;
   crowded_looks_ = crowded ? crowded_looks_ + 1 : 0;
-  return crowded_looks_ >= patience.most_looks;
+  if (crowded_looks_ < patience.most_looks) return false;
+  crowded_looks_ = 0;  // the next backup starts afresh
+  return true;
 }
 
 }  // namespace abreast::replica

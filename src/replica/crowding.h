@@ -14,12 +14,10 @@ namespace abreast::replica {
 
 class Crowding {
  public:
-  // A packet for the guest, which had lain unread for `waited`. Repeats that were dropped are none:
-  // a backlog causes so many that it would pass for a flood.
-  void admit(size_t bytes, Duration waited) {
-    admitted_ += 1 + bytes / kBytesLikeAnotherPacket;
-    waited_ = waited;
-  }
+  // How long the latest packet had lain unread.
+  void note_wait(Duration waited) { waited_ = waited; }
+  // Repeats that were dropped don't count: a backlog causes so many that it would pass for a flood.
+  void admit(size_t bytes) { admitted_ += 1 + bytes / kBytesLikeAnotherPacket; }
 
   bool look_is_due(Time now) const { return now >= last_look_.at + kLookEvery; }
   // Takes the counts so far of the guest's faults and the clients' dials, and says whether the
@@ -40,7 +38,7 @@ class Crowding {
   };
 
   uint64_t admitted_ = 0;
-  Duration waited_{};  // by the latest packet since the last look
+  Duration waited_{};
   Counts last_look_;
   int crowded_looks_ = 0;
   Time patient_until_{};

@@ -9,10 +9,8 @@ class CrowdingTest : public ::testing::Test {
  protected:
   // The time between two looks, with a thousand packets that had waited so long.
   bool crowded(Duration waited, uint64_t faults, size_t packet_bytes = 100) {
-    for (int packet = 0; packet < 1000; ++packet) crowding_.admit(packet_bytes, waited);
-    return look(faults);
-  }
-  bool look(uint64_t faults) {
+    crowding_.note_wait(waited);
+    for (int packet = 0; packet < 1000; ++packet) crowding_.admit(packet_bytes);
     now_ += 50ms;
     EXPECT_TRUE(crowding_.look_is_due(now_));
     return crowding_.look(now_, faults_ += faults, dials);
@@ -63,11 +61,6 @@ TEST_F(CrowdingTest, ButNotEndless) {
   EXPECT_TRUE(crowded(298ms, 2000));
 }
 
-TEST_F(CrowdingTest, WaitIsForgottenOncePacketsStop) {
-  EXPECT_FALSE(crowded(300ms, 2000));
-  EXPECT_FALSE(look(2000));
-}
-
 class BacklogTest : public support::PairFixture {
  protected:
   // Each millisecond A reads five segments twice over, all 300 ms late, and takes so many faults.
@@ -94,6 +87,12 @@ TEST_F(BacklogTest, RepeatsDoNotPassForAFlood) {
   EXPECT_TRUE(a().status().is_protected);
   run_with_backlog(200ms, 7);
   EXPECT_FALSE(pair.arbiter.record().backup);
+}
+
+TEST_F(BacklogTest, ItIsForgottenOncePacketsStop) {
+  run_with_backlog(5ms, 0);
+  for (int step = 0; step < 300; ++step, pair.run(1ms)) a().faults += 7;
+  EXPECT_EQ(pair.arbiter.record().epoch, 1U);
 }
 
 TEST_F(BacklogTest, JoinWaitsForItToPassButNotForEver) {

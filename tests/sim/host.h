@@ -77,7 +77,7 @@ class Host final : public replica::Machine {
   void random_bytes(MutableBytes out) override;
   uint32_t keyed_hash(const replica::Secret& secret, uint64_t value) override;
   int64_t wall_clock_ns() override;
-  void log(const std::string& sentence) override { world_.trace("{}: {}", name(), sentence); }
+  void log(const std::string& sentence) override;
   void fail(const std::string& sentence) override;
 
  private:

@@ -191,6 +191,13 @@ uint32_t Host::keyed_hash(const replica::Secret& secret, uint64_t value) {
 // Each reading is wrong in its own way, by up to a day.
 int64_t Host::wall_clock_ns() { return (500'000h + world_.random.up_to(24h)).count(); }
 
+void Host::log(const std::string& sentence) {
+  world_.trace("{}: {}", name(), sentence);
+  // The pair would survive that, and so hide a mistake in the protocol.
+  world_.require(sentence.find("made no sense") == std::string::npos,
+                 "contract: {} refused a message of its peer's", name());
+}
+
 void Host::fail(const std::string& sentence) {
   log(sentence);
   world_.oracle->before_discarding_state(*this);
