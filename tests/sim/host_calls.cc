@@ -193,9 +193,11 @@ int64_t Host::wall_clock_ns() { return (500'000h + world_.random.up_to(24h)).cou
 
 void Host::log(const std::string& sentence) {
   world_.trace("{}: {}", name(), sentence);
-  // The pair would survive that, and so hide a mistake in the protocol.
-  world_.require(sentence.find("made no sense") == std::string::npos,
-                 "contract: {} refused a message of its peer's", name());
+  // Dropping the backup would hide a mistake in the protocol. But a primary that has given up on a
+  // switchover, which then succeeds, is right to refuse the next epoch's messages.
+  bool refused = sentence.ends_with("the backup was lost: it sent a message that made no sense.");
+  world_.require(!refused || world_.oracle->switchovers() > 0,
+                 "contract: {} refused a message of its backup's", name());
 }
 
 void Host::fail(const std::string& sentence) {
