@@ -31,6 +31,8 @@ Time Primary::keep_briefing() {
 
 bool Primary::may_hand_over() const {
   if (!briefing_ || !briefing_->has_little_left() || !is_protected()) return false;
+  // Or it would not believe its successor's news, and neither would have a vote.
+  if (seat_.trust() != Seat::Trust::kSound) return false;
   const Echo& echo = peer_->last_echo();
   return echo.ready_for_turn != 0 &&
          (echo.reaches_clients != 0 || !replica_.client_side.witness_answers());

@@ -44,6 +44,25 @@ TEST_F(SwitchoverTest, BackupMayAskForItAndCanTakeOverAfterwards) {
   EXPECT_EQ(ask("?"), "A");
 }
 
+TEST_F(SwitchoverTest, PrimaryThatDoubtsTheArbiterDoesNotYield) {
+  support::ScriptedArbiter snapshot = pair.arbiter;
+  pair.run(600ms);
+  b().arbiter_cut = true;
+  ASSERT_FALSE(a().node().request_switchover());
+  pair.arbiter = snapshot;
+  // A repairs the record, but never hears that it has.
+  ASSERT_TRUE(pair.run_until([&] { return a().status().record_lost && !a().requests.empty(); }));
+  ASSERT_TRUE(pair.run_until([&] {
+    for (const auto& request : std::exchange(a().requests, {})) pair.arbiter.answer(request);
+    return pair.arbiter.record().restoration > 0;
+  }));
+  a().arbiter_cut = true;
+  b().arbiter_cut = false;
+  pair.run(500ms);
+  EXPECT_EQ(pair.arbiter.record().primary.name, "A");
+  EXPECT_EQ(ask("?"), "A");
+}
+
 // The scripted client never sends anything again.
 TEST_F(SwitchoverTest, PacketsThatReachOnlyTheOldPrimaryAreRelayed) {
   ASSERT_FALSE(a().node().request_switchover());
