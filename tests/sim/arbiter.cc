@@ -79,7 +79,9 @@ ArbiterReply Arbiter::apply(const Host& host, const ArbiterRequest& request) {
       if (changed) {
         latest_ = request.next;
         world_.trace("arbiter: {} writes {}", host.name(), request.next);
-        world_.oracle->on_new_record(replica::decode_record(request.next).value_or(Record{}));
+        Record next = replica::decode_record(request.next).value_or(Record{});
+        Record overwritten = replica::decode_record(request.expected).value_or(Record{});
+        world_.oracle->on_new_record(next, next.restoration > overwritten.restoration);
       }
       world_.oracle->on_arbiter_write(host, request.next == latest_);
     }

@@ -56,15 +56,17 @@ void Oracle::on_arbiter_write(const Host& host, bool of_latest_record) {
   backup_knows_its_place_ |= of_latest_record && backup() == &host;
 }
 
-void Oracle::on_new_record(const replica::Record& record) {
+void Oracle::on_new_record(const replica::Record& record, bool restores) {
   bool follows = record.epoch >= record_.epoch &&
                  (record_.epoch == 0 || record.primary == record_.primary ||
                   (record.primary == record_.backup && record.epoch > record_.epoch));
   // An operator may restore the record of an old primary that never heard of its switchover. Then
   // it never voted for its successor, which can't have spoken. If it was trying to go alone, the
-  // record that it restores has the switchover's epoch.
+  // record that it restores has the switchover's epoch. If it never heard of an earlier restoration
+  // either, it uses that one's number again.
   bool unheard_exchange = was_exchanged_ && last_epoch_heard_ < record_.epoch &&
-                          primary() == nullptr && record.restoration > record_.restoration &&
+                          primary() == nullptr && restores &&
+                          record.restoration >= record_.restoration &&
                           record.epoch + 1 >= record_.epoch && record.primary == record_.backup;
   world_.require(follows || unheard_exchange,
                  "P5: {} won epoch {} without being in the pair of epoch {}", record.primary.name,

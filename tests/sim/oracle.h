@@ -25,7 +25,8 @@ class Oracle {
   void on_arbiter_write(const Host& host, bool of_latest_record);
   void on_protected() { backup_knows_its_place_ = true; }
   void on_record_lost() { backup_forgotten_ |= !backup_knows_its_place_; }
-  void on_new_record(const replica::Record& record);
+  // It `restores` if it counts more restorations than what it overwrote, if anything.
+  void on_new_record(const replica::Record& record, bool restores);
   void before_discarding_state(const Host& host);
 
   // The last record written, even if the arbiter has lost it since.
