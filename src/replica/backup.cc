@@ -90,6 +90,7 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
 }
 
 void Backup::on_guest_output(const Output& output) {
+  replica_.recent_resets.note(output.report, replica_.clocks.now);
   if (!skipping_) send(output);
 }
 
@@ -126,6 +127,7 @@ void Backup::install_if_whole() {
     for (lockstep::Offset& offset : offsets_) offset.guest_minus_wire = 0;
   }
   guest_.restore(cut_->batch, std::exchange(offsets_, {}));
+  replica_.recent_resets.forget();
   cut_.reset();
   image_arrived_ = skipping_ = false;
   installing_ = true;

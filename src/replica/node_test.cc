@@ -69,6 +69,39 @@ TEST_F(NodeTest, PrimaryWithAThreadThatSpinsStillDropsABackupThatHangsAtTheCut) 
   EXPECT_TRUE(receives_within("A", 1s));
 }
 
+size_t resets_from(const support::ScriptedMachine& machine) { return machine.status().resets_sent; }
+
+TEST_F(NodeTest, ResetThatDiesWithThePrimaryIsSentByItsSuccessor) {
+  a().stream_held = true;
+  send("!");
+  pair.run(5ms);
+  ASSERT_EQ(resets_from(a()), 0U);
+  pair.kill('A');
+  ASSERT_TRUE(serves_within('B', 200ms));
+  pair.run(5ms);
+  EXPECT_EQ(resets_from(b()), 1U);
+}
+
+TEST_F(NodeTest, ResetFromLongBeforeIsNot) {
+  send("!");
+  pair.run(2s);
+  ASSERT_EQ(resets_from(a()), 1U);
+  pair.kill('A');
+  ASSERT_TRUE(serves_within('B', 200ms));
+  pair.run(5ms);
+  EXPECT_EQ(resets_from(b()), 0U);
+}
+
+TEST_F(NodeTest, NorIsOneThatACheckpointUndid) {
+  a().guest().aborts = false;
+  send("!");
+  ASSERT_TRUE(receives_within("!", 50ms));
+  pair.kill('A');
+  ASSERT_TRUE(serves_within('B', 200ms));
+  EXPECT_EQ(ask("?"), "B");
+  EXPECT_EQ(resets_from(b()), 0U);
+}
+
 TEST_F(NodeTest, LoneReplicaThatLosesItsGuestStopsAndDoesNotStartEmpty) {
   pair.kill('B');
   pair.run(300ms);

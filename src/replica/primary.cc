@@ -158,15 +158,22 @@ void Primary::cut() {
 }
 
 void Primary::on_guest_output(const Output& output) {
-  // A promoted guest first finishes the old primary's batches. It will report all that again.
-  if (guest_.consumed() + 1 < first_batch_) return;
+  // A promoted guest first finishes the old primary's batches. It will report nearly all again.
+  if (guest_.consumed() + 1 < first_batch_) {
+    return replica_.recent_resets.note(output.report, replica_.clocks.now);
+  }
   if (checkpointer_) return checkpointer_->on_guest_output(output);
   comparator_.take(lockstep::kPrimary, output.report, output.payload, replica_.clocks.now);
 }
 
 void Primary::on_guest_consumed(const wire::Consumed& consumed) {
   has_listened_ |= consumed.not_listening == 0;
-  if (consumed.batch == first_batch_) replica_.switchover.finish(replica_.clocks.now);
+  if (consumed.batch == first_batch_) {
+    replica_.switchover.finish(replica_.clocks.now);
+    for (const auto& reset : replica_.recent_resets.take_unreleased(replica_.primary_heard_at)) {
+      comparator_.take(lockstep::kPrimary, reset, {});
+    }
+  }
   troubles_.primary_consumed(consumed);
   batcher_.primary_consumed(consumed.batch);
   if (checkpointer_) return checkpointer_->on_guest_consumed(consumed.batch);

@@ -5,6 +5,7 @@
 #include "replica/client_side.h"
 #include "replica/guest.h"
 #include "replica/miscompares.h"
+#include "replica/recent_resets.h"
 #include "replica/relayed_packets.h"
 #include "replica/seat.h"
 #include "replica/status.h"
@@ -34,6 +35,7 @@ struct Replica {
   Switchover switchover;
   std::optional<Turn> turn;  // only while one role is replaced by the next
   RelayedPackets relayed;
+  RecentResets recent_resets;
   bool leaving = false;  // see Node::leave()
 
   // These are all made afresh on becoming a spare. A spare has no seat, and at first no guest.

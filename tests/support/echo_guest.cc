@@ -54,7 +54,9 @@ void EchoGuest::take_packet(const wire::InPacket& header, const wire::Segment& s
   Connection& connection = found->second;
   uint32_t acked = segment.ack.distance_from(connection.first + 1);
   if (acked > connection.sent.size() || segment.sequence != connection.expected) return;
-  if (segment.has(wire::kRst)) {
+  bool aborting = aborts && as_text(segment.payload) == "!";
+  if (aborting) send(tuple, wire::kRst, connection.sent.size());
+  if (aborting || segment.has(wire::kRst)) {
     outbox.push_back(
         joined({bytes_of(wire::Closed{.incarnation = connection.incarnation, .tuple = tuple})}));
     image.erase(found);

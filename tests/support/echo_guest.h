@@ -34,6 +34,7 @@ class EchoGuest {
   std::deque<Buffer> inbox;
   std::deque<Buffer> outbox;
   bool parked = true;
+  bool aborts = true;    // a connection that sends "!"
   uint8_t troubles = 0;  // no checkpoint copies them
   std::pair<uint64_t, uint8_t> cut_guard;
 
