@@ -139,10 +139,12 @@ wire::Incarnation Oracle::identify(const wire::Segment& segment) const {
   for (auto [entry, end] = incarnations_.equal_range(tuple); entry != end; ++entry) {
     const Stream& stream = streams_.at(entry->second);
     uint32_t place = segment.sequence.distance_from(stream.initial);
-    bool fits = segment.has(wire::kAck)
-                    ? wire::is_dialled(entry->second) ||
-                          segment.ack.distance_from(stream.client_initial) < kLongestStreamBytes
-                    : place <= stream.bytes.size();
+    // Two lives of a dialled tuple may by chance start a few bytes apart, but not at both ends.
+    bool ack_fits = wire::is_dialled(entry->second)
+                        ? segment.ack.distance_from(stream.first_ack.value_or(segment.ack)) <
+                              kLongestStreamBytes
+                        : segment.ack.distance_from(stream.client_initial) < kLongestStreamBytes;
+    bool fits = segment.has(wire::kAck) ? ack_fits : place <= stream.bytes.size();
     if (!fits || place >= least) continue;
     closest = entry->second;
     least = place;
@@ -160,6 +162,7 @@ void Oracle::check_segment(const Host& sender, const wire::Segment& segment) {
   Stream& stream = streams_.at(incarnation);
   wire::Tuple tuple{segment.destination, segment.destination_port, segment.source_port};
   if (stream.bytes.empty()) stream.tuple = tuple;
+  if (segment.has(wire::kAck) && !stream.first_ack) stream.first_ack = segment.ack;
   world_.require(stream.tuple == tuple, "contract: {:x} was released on two tuples", incarnation);
   if (world_.tracing) {
     world_.trace("{} releases: {:x} port {} {}", sender.name(), incarnation,

@@ -54,6 +54,7 @@ class Oracle {
     wire::Sequence client_initial;              // unless it was dialled: then only the guests know
     uint64_t epoch = 0;                         // in which it began
     std::vector<std::optional<uint8_t>> bytes;  // by place; there may be gaps
+    std::optional<wire::Sequence> first_ack;    // that was released
     bool lost_frames = false;
   };
 
