@@ -132,13 +132,14 @@ void Guest::take_packet(Bytes record) {
 Guest::Connection* Guest::vacate_slot() {
   // Twins that may differ do so here too, so that each forgets connections that the other has.
   bool newest = world_.scenario.nondeterministic && random_.percent(50);
-  auto worth = [&](const Connection& connection) {
-    if (connection.incarnation == 0) return Time::min();
-    if (connection.tcp.state != Tcp::State::kTimeWait) return kNever;
-    return newest ? Time{} - connection.tcp.idle_at.time_since_epoch() : connection.tcp.idle_at;
+  // By name, since timers differ even between twins that must agree.
+  auto worth = [&](const Connection& connection) -> uint64_t {
+    if (connection.incarnation == 0) return 0;
+    if (connection.tcp.state != Tcp::State::kTimeWait) return UINT64_MAX;
+    return newest ? ~connection.incarnation : connection.incarnation;
   };
   Connection& connection = *std::ranges::min_element(memory_->connections, {}, worth);
-  if (worth(connection) == kNever) return nullptr;
+  if (worth(connection) == UINT64_MAX) return nullptr;
   if (connection.incarnation != 0) {
     if (newest) world_.count("evictions from TIME_WAIT of the newest");
     forget(connection);
