@@ -62,4 +62,6 @@ Looking four times as often also means that a backlog must shrink four times as 
 **What it does not show.** In both runs with a shorter wait the pair kept losing its backup, so the trial failed for that, and most or all of its faults were never injected.
 A pair that can't carry its load is now unprotected sooner. That a fault in that state stays under 2 s is likely, but unproved.
 
+The cause of the longest stalls [turned out to be the join](joining-under-load.md), and of the drops [the backup's installs](a-backup-that-skips.md).
+
 One run of `failover` at `6fdb63f` stalled for 4.1 s, while other labs ran on the same cores and the load generator itself was 161 ms late. Three on a machine of their own gave 347 to 417.

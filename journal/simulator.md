@@ -44,3 +44,18 @@ The comparator, the rewriter and the restorer had no bug that it could find.
 - *A slow link is over when it heals* (262). What it had delayed still overlapped the next fault.
 - *Only answers are progress* (708300). A request that took 600 ms to pass through a 128-byte
   window was counted as a stall. The rest of that wait was for a server's RST lost in a takeover.
+
+## Beyond 100,000 seeds
+
+Running several hundred thousand turned up five rare failures. None was a wrong answer. After these changes 600,000 fresh seeds passed (`017fa1e`).
+
+| seed | what happened | whose fault | change |
+|---|---|---|---|
+| 8518322506147 | A primary that had noticed a rollback went on with a switchover, and then did not believe its successor. Neither had a vote. | the system's | It hands nothing over while it doubts the arbiter. |
+| 181205144193402 | A server reset a connection whose request had been acknowledged, and the RST was lost in a takeover. The client waited over 2 s. | the system's | A new primary sends its guest's recent RSTs. |
+| 77405049161500 | An operator restored a record twice under one number, since the first reply was lost. The oracle took the second for no restoration. | the oracle's | It knows one by what it overwrote. |
+| 206702634343656 | Two lives of a dialled tuple began five bytes apart, and the oracle took one for the other. | the oracle's | It looks at the ACK too. |
+| 149815331355314 | Twins that had to agree evicted different connections, by their timers, and rightly got a checkpoint. | the model guest's | They evict by name. |
+
+A primary that refuses its backup's message now fails a run too, unless there has been a switchover. A planted mistake in [skipping](a-backup-that-skips.md) had passed without that, since the pair
+just parted and joined again. Its first two forms were too wide: a primary that has given up on a switchover (144215685137938), and a spare whose arbiter was wiped (207695937276454), are right to refuse.

@@ -1,0 +1,39 @@
+# Joining without drowning the primary
+
+**Problem.** [Stalls of 13 s](overload.md#giving-up-sooner) with churn had been blamed on an enrolled backup. They came back twice in a row, 13.5 and 12.0 s, with no fault at all,
+and a trace showed where: **during the first copy,** half a second after a backup had been dropped. Three things had come together.
+
+- The guest was tracked from the copy's first moment, when the host is busiest. A profile gave 46% of its core to faults, about 3 µs each against the usual 1.2.
+  It served 19,000 to 39,000 requests of the 60,000, input waited a second, and clients backed off.
+- The rule that gives up a backup never fired. It compares faults with packets, and clients' repeats had swollen the packets, so a backlog passed for a flood.
+- Dropping a backup gave less relief than it seemed to. The pages stayed protected, and each still cost a fault.
+
+**What was done** (`f42a68f`).
+
+- The first pass copies with no tracking at all. Then everything is protected, and a second pass compares the image with the shadow, which takes half a second.
+- A replica that loses its peer unprotects its guest, from another thread.
+- Repeats that are dropped don't count as packets. The rule now lives with the batcher, and calls a backlog shrinking if it would be gone in 2 s at its present pace.
+- A join waits while input has a backlog, but for 4 s at most, so that a flood can't keep the pair unprotected.
+
+Three joins with local churn at the main load then had no second with a wait over 100 ms. Before, each of three had one of 200 to 600 ms, and they took 7 to 8 s against 4 to 5.5 (Xeon, one run each).
+Not built: pausing the copy while the guest is behind, since a client that always keeps it busy would stop a join for ever.
+
+## A regression, and what it uncovered
+
+On EPYC the main load's p99 during a copy rose from 10 to 53 ms. The Xeon showed nothing of it.
+
+| | p99 in the copy, worst of six faults, ms | protected again, s |
+|---|---|---|
+| `548a849` | 10, 11.5, 9.5 | 2.6, 2.6, 2.1 |
+| `f42a68f`, alternating with that | 54, 59, 53 | 4.3, 2.8, 2.8 |
+| `548a849` again | 21, 11.5, 6.0 | 2.4, 2.4, 2.3 |
+| `d015af5`, alternating with that | 2.4, 1.7, 3.0 | 2.9, 2.8, 2.4 |
+
+**Wrong guesses.** The large sweep after the second pass: keeping up during that pass (`1b4ffe6`) moved the stall from the first checkpoint to the next few, and no more. Then the threads
+that fault memory in, which had ended seconds before. Then the backup's limit on input, which made no difference.
+
+**The cause** showed once the restorer's jobs were timed. Each took 3 to 4 ms, used no processor time, slept once, and ended on a multiple of 4 ms, the scheduler's tick.
+So a helper of the crew was waking behind a busy thread, and the other three waited for it. While they did, more pages gathered, so the next job was large
+enough to share too. Now the caller does any share that a helper has not begun (`ca92f4e`). That trap was there before, for every large checkpoint: the main load's p99.9 went from 2.6, 1.7 and 3.0 to 1.7, 1.3 and 1.1 ms.
+
+**The price** of the second pass is up to half a second more without protection.
