@@ -132,7 +132,7 @@ void Oracle::check_vote(const Host& sender) {
 }
 
 // The one whose numbers lie closest. A RST with no ACK number must name a place that has been sent.
-wire::Incarnation Oracle::identify(const wire::Segment& segment) const {
+wire::Incarnation Oracle::identify(const wire::Segment& segment, bool heeds_dialled_ack) const {
   wire::Tuple tuple{segment.destination, segment.destination_port, segment.source_port};
   wire::Incarnation closest = 0;
   uint32_t least = kLongestStreamBytes;
@@ -140,10 +140,11 @@ wire::Incarnation Oracle::identify(const wire::Segment& segment) const {
     const Stream& stream = streams_.at(entry->second);
     uint32_t place = segment.sequence.distance_from(stream.initial);
     // Two lives of a dialled tuple may by chance start a few bytes apart, but not at both ends.
-    bool ack_fits = wire::is_dialled(entry->second)
-                        ? segment.ack.distance_from(stream.first_ack.value_or(segment.ack)) <
-                              kLongestStreamBytes
-                        : segment.ack.distance_from(stream.client_initial) < kLongestStreamBytes;
+    wire::Sequence first_ack = stream.client_initial;
+    if (wire::is_dialled(entry->second)) {
+      first_ack = heeds_dialled_ack ? stream.first_ack.value_or(segment.ack) : segment.ack;
+    }
+    bool ack_fits = segment.ack.distance_from(first_ack) < kLongestStreamBytes;
     bool fits = segment.has(wire::kAck) ? ack_fits : place <= stream.bytes.size();
     if (!fits || place >= least) continue;
     closest = entry->second;
@@ -153,7 +154,9 @@ wire::Incarnation Oracle::identify(const wire::Segment& segment) const {
 }
 
 void Oracle::check_segment(const Host& sender, const wire::Segment& segment) {
-  wire::Incarnation incarnation = identify(segment);
+  wire::Incarnation incarnation = identify(segment, true);
+  // A peer obeys a RST whatever its ACK, so a wrong one must not make it pass for a stray.
+  if (incarnation == 0 && segment.has(wire::kRst)) incarnation = identify(segment, false);
   if (incarnation == 0) {
     world_.trace("{} releases: port {} stray", sender.name(), segment.destination_port);
     return world_.require(segment.has(wire::kRst), "P2: {} sent port {} a segment of no stream",

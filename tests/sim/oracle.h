@@ -59,7 +59,7 @@ class Oracle {
   };
 
   Host* holder(const replica::Member& member) const;
-  wire::Incarnation identify(const wire::Segment& segment) const;
+  wire::Incarnation identify(const wire::Segment& segment, bool heeds_dialled_ack) const;
   void check_vote(const Host& sender);
   void check_segment(const Host& sender, const wire::Segment& segment);
   void check_same_as_before(Stream& stream, const wire::Segment& segment);
