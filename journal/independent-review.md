@@ -404,3 +404,42 @@ Without mismatches nothing is installed, and the backup took over with no wrong 
 Wrong answers are shown by `early_release`. The scenario of `test_the_load_catches_a_lost_page` had the same weakness: in two runs by hand the backup never took over, and requests went unanswered, but none was wrong.
 So in a real image it now loses only pages beyond the first 328 MiB, where the authorizer's cards are. The test demands wrong answers, and got about 2,700 in each of three runs.
 The audit demands that P4 break too, and it did, 2,268 times.
+
+## The closing audit
+
+At 6435657, by someone who wrote neither the system nor the audit. Each trial was run once, on a Xeon's 32 cores, those at the main load by themselves.
+
+**Every promise held in every trial.** No answer was wrong, and nothing was reset or left unanswered. The four planted bugs were caught, `lost_page` by wrong answers, and 100,000 seeds of the simulator passed.
+
+| trial | verdict | seed | faults, switchovers | the audit's requests | the load's answers | longest stall, ms: audit, load |
+|---|---|---|---|---|---|---|
+| `main-outage` | held | 851859 | 3, 0 | 14,365 | 1,882,133 | 320, 318 (2,700 in the outage itself) |
+| `main-churn` | held | 134474 | 4, 1 | 28,838 | 3,307,725 | 337, 471 |
+| `main-offers` | held | 668071 | 4, 1 | 28,978 | 3,068,728 | 408, 359 |
+| `main-lasting` | held | 289948 | 16, 0 | 66,940 | 6,613,311 | 652, 806 |
+| `main-planned` | held | 252466 | 11, 4 | 62,223 | 5,935,981 | 230, 392 |
+| `main-paced` | held | 19896 | 15, 4 | 73,634 | 7,275,699 | 650, **1,576** |
+| the fifteen usual ones | held | 756340 | 164, 20 | 343,092 | | 657, 1,380 (`lossy`) |
+
+- **Pacing has the least margin.** The backup's guest was frozen, answers were held for 0.6 s, and the backlog took 2 s to clear.
+- **With churn,** no backup was dropped without a fault, and eight joins under load took 3.5 to 4.9 s. Each trial is only 40 s of one machine, so it does not undo [the losses on EPYC](a-backup-that-skips.md).
+- **Outages cost much more than their length.** One of 4 s cost 8.5 s. One of 2.4 s cost 7.1 s in `far` and 13.5 s in `lossy`, where failovers came just behind it. All are within the audit's bounds.
+- **Not tried here:** clients without timestamps, which all of the audit's now have; the model, the unit and system tests; separate machines. No capture shows a RST sent twice by a takeover, so that rests on unit tests and the simulator.
+
+**The capture's judge ignored timestamps.** A client silently drops a segment whose timestamp has gone back, and that would have shown only as a stall. It also skipped a keepalive that came
+before a stream's first byte. Now a timestamp may not vanish or go back, an echo must be 0 or one that the port has sent, and such a keepalive's ACK and window count. One forged frame broke each check.
+All 21 captures were judged again, and passed. They have few keepalives, since the audit's clients are seldom idle, and the load's packets are not captured.
+
+| changed test | as strict? | does its reason hold? |
+|---|---|---|
+| The planted `lost_page` (4d388d2) | Stricter: it demands a wrong answer. | Yes. |
+| The audit's order and bounds (54376d6) | Stricter, since those waits were not judged at all. One corner is wider: after an outage of over 3 s, a client that is still owed an answer from it has the outage's bound. | Yes. |
+| A refused message fails a run (d015af5) | Narrower than its first form, but there was no such check before. Any switchover ends it for that run. | Yes. Excusing only a primary that had been replaced failed two seeds, 77405049161500 and 68399675082290, in which the refusal was right. That was not kept. |
+| Restorations (3993692) | Wider by one case, a number used twice. The successor must still have lost its state without sending a frame. | Yes. |
+| Two lives of a dialled tuple (8b3ed2b) | **Looser.** A RST with a wrong ACK passed for a stray, and escaped P1. Forged ones passed 500 seeds. Now they fail, and 300,000 true seeds pass. | Yes. |
+| Eviction by name (017fa1e) | No check changed. Twins that may differ still evict differently. | Yes. |
+| `crowding_test.cc` | Stricter: the old cases at the true 50 ms, and five more. | Yes. |
+| Timestamps in the simulator, and case 12 | Checks were only added, and the case only renamed. | Yes. |
+
+**Two small fixes were read** (e9ca19d, 42b5f43), and neither was found to reset a live connection or lose data. A RST is kept only if the survivor's own guest ended that connection, and any
+checkpoint forgets it. On a tuple that has been reused since, it would have to guess the new sequence number. A switchover that is refused for doubt of the arbiter blames the backup in its message.
