@@ -29,4 +29,5 @@ the primary's guest fell behind while the host was slow. With [a cheaper join](j
 | `548a849` | 223, 51, 11.5 | 1 of 3 |
 | `d015af5` | 196, 35, 11.9 | 2 of 3 |
 
-An earlier set, with `f42a68f`, gave 56, 171 and 23 against 28, 229 and 71, and each side lost its backup once. So **no gain in p99 is shown.** The losses came as the load began, when 40,000 clients dial at once.
+An earlier set, with `f42a68f`, gave 56, 171 and 23 against 28, 229 and 71, and each side lost its backup once. So **no gain in p99 is shown.** The losses came as the load began, when 40,000 clients dial at once, to judge by the small share of each run that was protected.
+The final system (`6435657`) gave 30, 18 and 22, all protected, with no older commit beside it.

@@ -15,7 +15,7 @@ and a trace showed where: **during the first copy,** half a second after a backu
 - Repeats that are dropped don't count as packets. The rule now lives with the batcher, and calls a backlog shrinking if it would be gone in 2 s at its present pace.
 - A join waits while input has a backlog, but for 4 s at most, so that a flood can't keep the pair unprotected.
 
-Three joins with local churn at the main load then had no second with a wait over 100 ms. Before, each of three had one of 200 to 600 ms, and they took 7 to 8 s against 4 to 5.5 (Xeon, one run each).
+Three joins with local churn at the main load then had no second with a wait over 100 ms. Before, each of three had one of 200 to 600 ms, and they took 6 to 8 s against 4 to 5.5 (Xeon, one run each).
 Not built: pausing the copy while the guest is behind, since a client that always keeps it busy would stop a join for ever.
 
 ## A regression, and what it uncovered
@@ -35,5 +35,7 @@ that fault memory in, which had ended seconds before. Then the backup's limit on
 **The cause** showed once the restorer's jobs were timed. Each took 3 to 4 ms, used no processor time, slept once, and ended on a multiple of 4 ms, the scheduler's tick.
 So a helper of the crew was waking behind a busy thread, and the other three waited for it. While they did, more pages gathered, so the next job was large
 enough to share too. Now the caller does any share that a helper has not begun (`ca92f4e`). That trap was there before, for every large checkpoint: the main load's p99.9 went from 2.6, 1.7 and 3.0 to 1.7, 1.3 and 1.1 ms.
+
+Three more runs at `6435657` gave 2.2, 27 and 5.8 ms, so some stall in a copy remains, and is not explained.
 
 **The price** of the second pass is up to half a second more without protection.
