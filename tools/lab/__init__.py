@@ -6,3 +6,7 @@
 
 class LabError(Exception):
     """Its text is for the user, and is printed as it stands."""
+
+
+class ServiceAtFault(LabError):
+    """The lab did as it was asked, and the service in it didn't do what was expected."""

@@ -7,7 +7,7 @@ import subprocess
 import tempfile
 import threading
 
-from lab import LabError
+from lab import LabError, ServiceAtFault
 from lab.driver import flags
 from lab.layout import CLIENT_ADDRESSES, ROOT, SERVICE_ADDRESS, SERVICE_PORT, built
 
@@ -57,7 +57,7 @@ class Client:
     def __exit__(self, error, *_):
         try:
             if not error and not self.finish()["ok"] and not self._may_fail:
-                raise LabError(f"{self.name} found the service at fault: {self.result}")
+                raise ServiceAtFault(f"{self.name} found the service at fault: {self.result}")
         finally:
             self._close()
 

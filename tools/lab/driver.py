@@ -6,7 +6,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from lab import LabError, processes
+from lab import LabError, ServiceAtFault, processes
 from lab.layout import ROOT, Layout
 from lab.namespaces import entered
 from lab.state import State
@@ -65,7 +65,9 @@ class Lab:
         deadline = time.monotonic() + timeout_s
         while not condition(status := self.status()):
             if time.monotonic() > deadline:
-                raise LabError(f"Waited {timeout_s:.0f} s in vain for {what}. The status is {status}")
+                raise ServiceAtFault(
+                    f"Waited {timeout_s:.0f} s in vain for {what}. The status is {status}"
+                )
             time.sleep(0.05)
         return status
 

@@ -10,11 +10,12 @@ from pathlib import Path
 
 from lab.driver import RUN
 from lab.layout import BUILD, ROOT, built
-from runner import layers, links
+from runner import known_bugs, layers, links
 from runner.commands import CORES, as_root, run
 
 SOURCE_FOLDERS = ("src", "examples", "tools", "tests")
 CTEST_LINE = re.compile(r"Test +#\d+: (\S+) \.*[ *]*(\w.*?) +([\d.]+) sec$", re.MULTILINE)
+GTEST_CASE = re.compile(r"^\[ RUN +\] (\S+)\n(.*?)^\[ +(?:OK|FAILED|SKIPPED) +\]", re.MULTILINE | re.DOTALL)
 TEST_PROGRAMS = (
     "chain_server clock_server file_server memory_server racing_server shifted_clock "
     "static_program threaded_server"
@@ -87,6 +88,11 @@ def run_unit_tests(tally):
     verdicts = CTEST_LINE.findall(outcome.output)
     for name, verdict, seconds in verdicts:
         tally.record(name, verdict == "Passed", float(seconds), verdict)
+    # CTest knows whole programs only, so their tests of known bugs are counted from its log.
+    log = Path(BUILD, "Testing/Temporary/LastTest.log")
+    for name, output in GTEST_CASE.findall(log.read_text(errors="replace") if verdicts else ""):
+        if bugs := known_bugs.met_in(output):
+            tally.record(name, True, 0, bugs=bugs)
     if not outcome.passed:
         print(outcome.output)
         if all(verdict == "Passed" for _, verdict, _ in verdicts):

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from lab.driver import RUN
 from lab.waiting import log_tail
+from runner import known_bugs
 from runner.commands import CORES, as_root, run
 from support import folder_of
 
@@ -41,7 +42,8 @@ def _run_apart(tally, test):
     for state in folder.glob("*/lab.json"):
         run([RUN, "lab", "down", str(state.parent)])
     evidence = "" if outcome.passed else outcome.output + _evidence(folder)
-    tally.record(test.id(), outcome.passed, outcome.seconds, evidence)
+    bugs = known_bugs.met_in(outcome.output)
+    tally.record(test.id(), outcome.passed, outcome.seconds, evidence, bugs)
 
 
 def run_matching(tally, names):

@@ -1,27 +1,49 @@
 import threading
 
 
+def _numbers(bugs):
+    return ", ".join(map(str, sorted(bugs)))
+
+
 class Tally:
     """Prints and counts outcomes, from any thread."""
 
     def __init__(self):
         self._passed = 0
         self._failed = []
+        self._failed_as_expected = 0
+        self._passed_unexpectedly = []
         self._lock = threading.Lock()
 
-    def record(self, name, passed, seconds, evidence=""):
+    def record(self, name, passed, seconds, evidence="", bugs=None):
+        """`bugs` says, of each known bug that the test is marked for, whether it showed."""
+        shown = [number for number, showed in (bugs or {}).items() if showed]
+        hidden = [number for number in bugs or {} if number not in shown]
         with self._lock:
-            print(f"{'ok  ' if passed else 'FAIL'}  {name} ({seconds:.1f} s)")
-            if passed:
-                self._passed += 1
-            else:
-                self._failed.append(name)
+            if not passed:
+                print(f"FAIL  {name} ({seconds:.1f} s)")
                 print("".join(f"      {line}\n" for line in evidence.splitlines()), end="")
-        return passed
+                self._failed.append(name)
+                return False
+            if shown:
+                print(f"known {name} ({seconds:.1f} s): bug {_numbers(shown)}")
+                self._failed_as_expected += 1
+            else:
+                print(f"ok    {name} ({seconds:.1f} s)")
+                self._passed += not hidden
+            if hidden:
+                self._passed_unexpectedly.append(f"{name} (bug {_numbers(hidden)})")
+        return True
 
     def conclude(self):
-        """Prints the last line, and returns the exit status."""
+        """Prints the last lines, and returns the exit status."""
+        for name in self._passed_unexpectedly:
+            print(f"expected to fail, but passed: {name}")
         for name in self._failed:
             print(f"failed: {name}")
+        print(
+            f"Of the tests of known bugs, {self._failed_as_expected} failed as expected, "
+            f"and {len(self._passed_unexpectedly)} did not fail."
+        )
         print(f"{self._passed} passed, {len(self._failed)} failed")
         return 1 if self._failed else 0

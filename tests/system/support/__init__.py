@@ -11,19 +11,28 @@
 A client's block fails the test on a wrong answer, a reset, or a stall over 2 s. `Lab` is in
 tools/lab/driver.py, and the clients are in tools/lab/clients.py. Tests of faults start from
 support/faults.py.
+
+A test of a bug that is still open puts the assertion about that bug, and nothing else, in a block:
+
+            with self.known_bug(81):
+                self.assertEqual(client.ask("GET"), "7")
 """
 
+import contextlib
 import itertools
 import os
 import socket
 import unittest
 
-from lab import LabError
+from lab import LabError, ServiceAtFault
 from lab.clients import SPARE_CARD, Download, IsoClient, Load
 from lab.driver import Lab
 from lab.layout import SERVICE_ADDRESS, SERVICE_PORT, built
 
-__all__ = ["Download", "IsoClient", "Lab", "LabError", "Load", "SystemTest", "folder_of"]
+__all__ = ["ALONE", "Download", "IsoClient", "Lab", "LabError", "Load", "SystemTest", "folder_of"]
+
+# As a test's `cores`: more than any machine has, so nothing else runs beside it.
+ALONE = 1 << 16
 
 # Enough for every client's default cards, and only 32 MiB to copy.
 CARDS = 131_072
@@ -43,6 +52,20 @@ class SystemTest(unittest.TestCase):
         self.folder = folder_of(self.id())
         os.makedirs(self.folder, exist_ok=True)
         self._lab_numbers = itertools.count(1)
+
+    @contextlib.contextmanager
+    def known_bug(self, number):
+        """Expects the block's assertion to fail, for that bug of the README's known issues.
+
+        A wait for a status that never comes, and a checking client's verdict, are assertions too.
+        The test goes on after the block, and whatever fails outside it fails the test.
+        """
+        try:
+            yield
+        except (AssertionError, ServiceAtFault) as failure:
+            print(f"Known bug {number} showed: {failure}", flush=True)
+        else:
+            print(f"Known bug {number} did not show.", flush=True)
 
     def start_lab(self, **options):
         """A lab that lasts until the test's end. Keywords are the options of `./run lab up`."""
