@@ -218,6 +218,7 @@ void check_timing(Document& file, const Config& config) {
 Config parse_config(const Source& machine, const std::optional<Source>& service, Config defaults) {
   Document file(machine);
   Config config = std::move(defaults);
+  config.machine.file = machine.file;
   if (service) {
     file.lay_over(*service, {"service", "overlay", "guest", "checkpoint", "timing", "outbound"});
     config.service.name = service->file.stem();

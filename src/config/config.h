@@ -36,6 +36,7 @@ enum class TimingProfile { kDefault, kFast };
 enum class Tracking { kAuto, kLog, kScan, kCompare };
 
 struct Machine {
+  Path file;  // that these settings were read from
   std::string name;
   std::string host;  // empty if it is not known
   Path admin_socket;

@@ -7,6 +7,7 @@ abreast_test(log_test SOURCES log/spool_test.cc USES log)
 abreast_library(net
   SOURCES
     etcd/etcd.cc
+    etcd/etcd_access.cc
     etcd/etcd_messages.cc
     etcd/etcd_worker.cc
     etcd/http_client.cc
@@ -21,6 +22,7 @@ abreast_library(net
     packet/frame_receiver.cc
     packet/frame_sender.cc
     packet/interface.cc
+    packet/interface_watch.cc
     packet/overlay.cc
     packet/packet_port.cc
     packet/pcap_writer.cc

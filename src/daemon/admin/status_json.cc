@@ -50,6 +50,7 @@ Json limit_fields(const MachineStatus& machine) {
 
 std::vector<std::string> advice_of(const replica::Status& status, const MachineStatus& machine) {
   std::vector<std::string> advice = machine.remarks.advice;
+  std::ranges::copy(machine.advice, std::back_inserter(advice));
   if (const char* on_hearing = advice_on(status.hearing)) advice.emplace_back(on_hearing);
   for_each_gauge(machine, [&](const guest::LimitRow& row, const guest::Gauge& gauge) {
     if (nearness_of(gauge) != Nearness::kFar) advice.push_back(limit_warning(row, gauge));

@@ -12,6 +12,7 @@ struct MachineStatus {
   std::string service;  // empty while it is in a fleet's pool
   int guest_pid = 0;
   launch::Remarks remarks;
+  std::vector<std::string> advice;  // of the machine's own, beside the guest's
   guest::Gauges gauges{};
   guest::Gauge machine_memory;
   uint64_t batched_protects = 0;

@@ -37,7 +37,10 @@ FleetAgentLoop::FleetAgentLoop(const config::Config& config, const config::Path&
       file_(std::filesystem::absolute(file)),
       program_(std::filesystem::read_symlink("/proc/self/exe")),
       registry_folder_(etcd_folder(config) + fleet::kRegistryFolder),
-      etcd_(config.arbiter, config.arbiter.timeout),
+      first_access_(config.arbiter),
+      etcd_(first_access_, config.arbiter.timeout),
+      upkeep_(config, first_access_,
+              {.etcd = [this](io::EtcdAccess renewed) { renewals_.post(std::move(renewed)); }}),
       agent_({config.machine.name, config.machine.host, config.fleet.grace,
               config.fleet.claim_timeout},
              random_number()),
@@ -65,6 +68,7 @@ void FleetAgentLoop::run() {
 bool FleetAgentLoop::is_stuck() const { return Clock::now() > stepped_at_.load() + kStuckAfter; }
 
 Duration FleetAgentLoop::step() {
+  while (auto access = renewals_.take()) etcd_.take_up(*access);
   fleet::Sight sight{.warm = copies_.warm()};
   copies_.reap();
   look_at_replica(sight);

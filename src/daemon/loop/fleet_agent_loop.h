@@ -7,8 +7,10 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "base/mailbox.h"
 #include "daemon/admin/admin_socket.h"
 #include "daemon/admin/web.h"
+#include "daemon/loop/upkeep.h"
 #include "daemon/loop/warm_copies.h"
 #include "io/etcd/etcd.h"
 #include "protocol/fleet/fleet_agent.h"
@@ -44,7 +46,10 @@ class FleetAgentLoop {
   const config::Path file_;
   const config::Path program_;
   const std::string registry_folder_;
+  const io::EtcdAccess first_access_;
   io::Etcd etcd_;
+  Mailbox<io::EtcdAccess> renewals_{SIZE_MAX};
+  Upkeep upkeep_;
   fleet::FleetAgent agent_;
   fleet::Order order_;
   std::unique_ptr<ReplicaProcess> replica_;

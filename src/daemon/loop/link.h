@@ -16,6 +16,7 @@ class Link {
   Link(const config::Config& config, const Doorbell& doorbell);
 
   void listen() { broker_.listen(); }  // a warm copy does so only once it may take a place
+  void take_up(io::TlsContext context) { broker_.take_up(std::move(context)); }  // on any thread
   void dial(const std::string& address);
   void hang_up();
   void send(replica::Channel channel, std::initializer_list<Bytes> message);

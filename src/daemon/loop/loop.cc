@@ -207,6 +207,7 @@ Loop::Answer Loop::describe(bool with_histograms) {
       .service = config_.service.name,
       .guest_pid = environment_.guest().pid(),
       .remarks = environment_.guest().remarks(),
+      .advice = environment_.upkeep().advice(),
       .gauges = environment_.guest().gauges(),
       .batched_protects = environment_.link().guest_batched_protects(),
       .resync_done_bytes = resync.done_bytes,

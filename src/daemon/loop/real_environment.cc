@@ -1,5 +1,6 @@
 #include "daemon/loop/real_environment.h"
 
+#include <net/if.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
 #include <spdlog/spdlog.h>
@@ -7,15 +8,31 @@
 #include "base/check.h"
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/settings.h"
+#include "io/packet/overlay.h"
 #include "protocol/flow/tuning.h"
 
 namespace abreast::daemon {
 
-RealEnvironment::RealEnvironment(const config::Config& config)
+RealEnvironment::RealEnvironment(const config::Config& config, const io::EtcdAccess& access)
     : config_(config),
       port_(config.service, port_options(config)),
-      etcd_(config.arbiter, config.arbiter.timeout, &doorbell_),
-      link_(config, doorbell_) {}
+      etcd_(access, config.arbiter.timeout, &doorbell_),
+      link_(config, doorbell_),
+      upkeep_(config, access,
+              {.link = [this](io::TlsContext context) { link_.take_up(std::move(context)); },
+               .etcd = [this](io::EtcdAccess renewed) { etcd_.take_up(std::move(renewed)); }}) {}
+
+// Restarting a machine's network makes a VLAN or a bond anew, and may delete an overlay.
+void RealEnvironment::keep_interface() const {
+  const std::string& name = config_.service.interface;
+  if (!config_.overlay.routers.empty() && if_nametoindex(name.c_str()) == 0)
+    io::join_overlay(name, config_.overlay);
+  const std::optional<io::Interface> made_anew = port_.follow_interface();
+  if (!made_anew) return;
+  spdlog::info("The interface {} was made anew, and is in use again.", name);
+  if (made_anew->mtu < port_.mtu())
+    spdlog::warn("Set the MTU of {} back to {}, or long frames will be lost.", name, port_.mtu());
+}
 
 void RealEnvironment::start_guest() {
   link_.end_feed();

@@ -2,9 +2,11 @@
 #pragma once
 
 #include "daemon/loop/link.h"
+#include "daemon/loop/upkeep.h"
 #include "daemon/loop/wall_clock_reader.h"
 #include "io/etcd/etcd_worker.h"
 #include "io/launch/guest_process.h"
+#include "io/packet/interface_watch.h"
 #include "io/packet/packet_port.h"
 
 namespace abreast::daemon {
@@ -12,12 +14,14 @@ namespace abreast::daemon {
 class RealEnvironment final : public replica::Environment {
  public:
   // Throws Error if anything that the configuration names can't be had. `config` must outlive it.
-  explicit RealEnvironment(const config::Config& config);
+  explicit RealEnvironment(const config::Config& config)
+      : RealEnvironment(config, io::EtcdAccess(config.arbiter)) {}
 
   const Doorbell& doorbell() const { return doorbell_; }  // rung by every other thread
   io::PacketPort& port() { return port_; }
   Link& link() { return link_; }
   io::EtcdWorker& etcd() { return etcd_; }
+  const Upkeep& upkeep() const { return upkeep_; }
   launch::GuestProcess& guest() { return *guest_; }
 
   void start_guest() override;
@@ -77,12 +81,16 @@ class RealEnvironment final : public replica::Environment {
  private:
   using Order = dirty::ImageThread::Order;
 
+  RealEnvironment(const config::Config& config, const io::EtcdAccess& access);
+
+  void keep_interface() const;
   dirty::TrackedImage& image();
 
   const config::Config& config_;
   Doorbell doorbell_;
   WallClockReader wall_clock_;
   io::PacketPort port_;
+  io::InterfaceWatch interface_watch_{[this] { keep_interface(); }};
   io::EtcdWorker etcd_;
   std::optional<launch::GuestProcess> guest_;
   // Outlives any one guest, so a replica that rejoins is sent only what has changed since.
@@ -90,7 +98,8 @@ class RealEnvironment final : public replica::Environment {
   dirty::Mapping shadow_{guest::kImageBytes};
   std::optional<dirty::TrackedImage> image_;  // made when first needed
   bool expects_warm_joiner_ = false;
-  Link link_;  // last, because its thread uses the image
+  Link link_;      // after the image, which its thread uses
+  Upkeep upkeep_;  // and after the link
 };
 
 }  // namespace abreast::daemon

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <tuple>
 
-#include "config/text_file.h"
-
 namespace abreast::io {
 namespace {
 
@@ -13,6 +11,9 @@ constexpr long kUnauthorized = 401;
 
 // etcd checks passwords with bcrypt, which is slow on purpose.
 constexpr Duration kLoginAllowance = 1s;
+// A token names a place in etcd's log, and an etcd that was restored waits for that place, where it
+// should refuse the token. A login takes too long to follow each failure, such as in an election.
+constexpr Duration kDoubtTokenAfter = 1500ms;
 // A healthy member answers in a few milliseconds.
 constexpr Duration kSuspiciouslySlow = 25ms;
 
@@ -26,16 +27,20 @@ bool token_was_refused(const HttpClient::Response& response) {
 
 }  // namespace
 
-Etcd::Etcd(const config::Arbiter& arbiter, Duration timeout)
-    : timeout_(timeout), http_(arbiter, timeout) {
-  for (std::string url : arbiter.endpoints) {
-    while (url.ends_with('/')) url.pop_back();
-    members_.push_back({.url = url});
+Etcd::Etcd(const EtcdAccess& access, Duration timeout) : timeout_(timeout), http_(timeout) {
+  take_up(access);
+}
+
+void Etcd::take_up(const EtcdAccess& access) {
+  const auto known = std::exchange(members_, {});
+  for (const std::string& url : access.endpoints) {
+    auto same = std::ranges::find(known, url, [](const auto& member) { return member->url; });
+    members_.push_back(same != known.end() ? *same : std::make_shared<Member>(Member{.url = url}));
   }
-  if (!arbiter.user.empty()) {
-    std::string text = config::read_text_file(arbiter.password_file, "the arbiter's password file");
-    login_ = encode_login(arbiter.user, text.substr(0, text.find_first_of("\r\n")));
-  }
+  http_.set_tls(access.tls);
+  const std::optional<GatewayCall> earlier = std::exchange(login_, std::nullopt);
+  if (!access.user.empty()) login_ = encode_login(access.user, access.password);
+  if (!login_ || !earlier || login_->body != earlier->body) token_.clear();
 }
 
 Etcd::Reply Etcd::execute(Request request) {
@@ -62,17 +67,17 @@ std::vector<Etcd::Finished> Etcd::wait() {
 
 // Stays with a member for as long as it answers, and of those that have failed tries the one that
 // has had longest to recover.
-Etcd::Member* Etcd::choose_member() {
+std::shared_ptr<Etcd::Member> Etcd::choose_member() {
   Time now = Clock::now();
-  return &*std::ranges::min_element(members_, {}, [&](const Member& member) {
+  return *std::ranges::min_element(members_, {}, [&](const auto& member) {
     size_t in_flight = 0;
     bool hanging = false;
     for (const Call& call : calls_) {
-      if (call.member != &member) continue;
+      if (call.member != member) continue;
       ++in_flight;
       hanging |= now - call.started_at > kSuspiciouslySlow;
     }
-    return std::tuple(hanging, member.failed_at, in_flight);
+    return std::tuple(hanging, member->failed_at, in_flight);
   });
 }
 
@@ -110,7 +115,13 @@ void Etcd::fail(CallPosition call, const HttpClient::Response& response) {
 
 void Etcd::finish(CallPosition call, Reply reply) {
   bool failed = reply.outcome == Reply::Outcome::kUnknown;
-  call->member->failed_at = failed ? Clock::now() : Time::min();
+  const Time now = Clock::now();
+  call->member->failed_at = failed ? now : Time::min();
+  failing_since_ = failed ? std::min(failing_since_, now) : Time::max();
+  if (now - kDoubtTokenAfter > failing_since_) {
+    token_.clear();
+    failing_since_ = now;
+  }
   if (failed) reply.error = call->member->url + ": " + reply.error;
   finished_.emplace_back(call->id, std::move(reply));
   calls_.erase(call);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <memory>
 #include <utility>
 #include <vector>
 
@@ -25,7 +26,11 @@ class Etcd {
 
   // `timeout` is for each request; a login that has to come first gets a second more. Throws Error
   // if a configured file can't be read.
-  Etcd(const config::Arbiter& arbiter, Duration timeout);
+  Etcd(const config::Arbiter& arbiter, Duration timeout) : Etcd(EtcdAccess(arbiter), timeout) {}
+  Etcd(const EtcdAccess& access, Duration timeout);
+
+  // For the requests that start from now on.
+  void take_up(const EtcdAccess& access);
 
   // Blocks. Not to be mixed with start().
   Reply execute(Request request);
@@ -45,13 +50,13 @@ class Etcd {
   struct Call {
     uint64_t id = 0;
     Request request;
-    Member* member = nullptr;
+    std::shared_ptr<Member> member;  // which may leave the list meanwhile
     Time started_at;
     bool logged_in = false;  // for this very call
   };
   using CallPosition = std::list<Call>::iterator;
 
-  Member* choose_member();
+  std::shared_ptr<Member> choose_member();
   void log_in(CallPosition call);
   void ask(CallPosition call);
   void fail(CallPosition call, const HttpClient::Response& response);
@@ -60,7 +65,8 @@ class Etcd {
   const Duration timeout_;
   std::optional<GatewayCall> login_;
   std::string token_;
-  std::vector<Member> members_;
+  Time failing_since_ = Time::max();  // no member has answered since
+  std::vector<std::shared_ptr<Member>> members_;
   std::list<Call> calls_;
   std::vector<Finished> finished_;
   HttpClient http_;

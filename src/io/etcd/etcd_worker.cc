@@ -6,10 +6,8 @@
 
 namespace abreast::io {
 
-EtcdWorker::EtcdWorker(const config::Arbiter& arbiter, Duration timeout, const Doorbell* doorbell)
-    : etcd_(arbiter, timeout),
-      replies_(kMaxUnanswered, doorbell),
-      thread_(&EtcdWorker::run, this) {}
+EtcdWorker::EtcdWorker(const EtcdAccess& access, Duration timeout, const Doorbell* doorbell)
+    : etcd_(access, timeout), replies_(kMaxUnanswered, doorbell), thread_(&EtcdWorker::run, this) {}
 
 EtcdWorker::~EtcdWorker() {
   stopping_ = true;
@@ -22,9 +20,15 @@ void EtcdWorker::submit(uint64_t id, EtcdRequest request) {
   etcd_.interrupt();
 }
 
+void EtcdWorker::take_up(EtcdAccess access) {
+  renewals_.post(std::move(access));
+  etcd_.interrupt();
+}
+
 void EtcdWorker::run() {
   pthread_setname_np(pthread_self(), "abreast-etcd");
   while (!stopping_) {
+    while (auto access = renewals_.take()) etcd_.take_up(*access);
     while (auto request = requests_.take()) etcd_.start(request->first, std::move(request->second));
     for (Etcd::Finished& finished : etcd_.wait()) ABREAST_CHECK(replies_.post(std::move(finished)));
   }

@@ -17,11 +17,16 @@ class EtcdWorker {
   static constexpr size_t kMaxUnanswered = 4096;
 
   // Rings `doorbell`, which must outlive it, when there is a reply. The rest is as for Etcd.
-  EtcdWorker(const config::Arbiter& arbiter, Duration timeout, const Doorbell* doorbell);
+  EtcdWorker(const EtcdAccess& access, Duration timeout, const Doorbell* doorbell);
+  EtcdWorker(const config::Arbiter& arbiter, Duration timeout, const Doorbell* doorbell)
+      : EtcdWorker(EtcdAccess(arbiter), timeout, doorbell) {}
   ~EtcdWorker();
 
   // Leads to exactly one reply.
   void submit(uint64_t id, EtcdRequest request);
+
+  // For any thread.
+  void take_up(EtcdAccess access);
 
   // Costs one atomic load when there is nothing.
   std::optional<std::pair<uint64_t, EtcdReply>> poll() { return replies_.take(); }
@@ -31,6 +36,7 @@ class EtcdWorker {
 
   Etcd etcd_;
   Mailbox<std::pair<uint64_t, EtcdRequest>> requests_{kMaxUnanswered};
+  Mailbox<EtcdAccess> renewals_{kMaxUnanswered};
   Mailbox<Etcd::Finished> replies_;
   std::atomic<bool> stopping_ = false;
   std::thread thread_;

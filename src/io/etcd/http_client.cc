@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/check.h"
-#include "config/text_file.h"
 
 namespace abreast::io {
 namespace {
@@ -48,10 +47,6 @@ void set_transport(CURL* easy) {
   curl_easy_setopt(easy, CURLOPT_QUICK_EXIT, 1L);
 }
 
-std::string read_pem(const config::Path& file) {
-  return file.empty() ? "" : config::read_text_file(file, "the arbiter's TLS file");
-}
-
 }  // namespace
 
 struct HttpClient::Transfer {
@@ -79,11 +74,7 @@ struct HttpClient::Transfer {
   Callback done;
 };
 
-HttpClient::HttpClient(const config::Arbiter& arbiter, Duration connect_timeout)
-    : authority_(read_pem(arbiter.authority)),
-      certificate_(read_pem(arbiter.certificate)),
-      key_(read_pem(arbiter.key)),
-      connect_timeout_(connect_timeout) {
+HttpClient::HttpClient(Duration connect_timeout) : connect_timeout_(connect_timeout) {
   static const CURLcode initialised = curl_global_init(CURL_GLOBAL_DEFAULT);
   multi_ = curl_multi_init();
   ABREAST_CHECK(initialised == CURLE_OK && multi_ != nullptr);
@@ -98,17 +89,17 @@ HttpClient::~HttpClient() {
 
 void HttpClient::set_credentials(CURL* easy) {
   auto give = [&](CURLoption option, std::string& pem) {
-    curl_blob blob{pem.data(), pem.size(), CURL_BLOB_NOCOPY};
+    curl_blob blob{pem.data(), pem.size(), CURL_BLOB_COPY};
     curl_easy_setopt(easy, option, &blob);
   };
-  if (!authority_.empty()) {
-    give(CURLOPT_CAINFO_BLOB, authority_);
+  if (!tls_.authority.empty()) {
+    give(CURLOPT_CAINFO_BLOB, tls_.authority);
     curl_easy_setopt(easy, CURLOPT_CAINFO, nullptr);
     curl_easy_setopt(easy, CURLOPT_CAPATH, nullptr);
   }
-  if (!certificate_.empty()) {
-    give(CURLOPT_SSLCERT_BLOB, certificate_);
-    give(CURLOPT_SSLKEY_BLOB, key_);
+  if (!tls_.certificate.empty()) {
+    give(CURLOPT_SSLCERT_BLOB, tls_.certificate);
+    give(CURLOPT_SSLKEY_BLOB, tls_.key);
   }
 }
 

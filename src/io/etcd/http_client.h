@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "config/config.h"
+#include "io/etcd/etcd_access.h"
 
 namespace abreast::io {
 
@@ -29,9 +29,11 @@ class HttpClient {
   };
   using Callback = std::function<void(const Response&)>;
 
-  // Reads the TLS files, so that no request waits for a disk. Throws Error if it can't.
-  HttpClient(const config::Arbiter& arbiter, Duration connect_timeout);
+  explicit HttpClient(Duration connect_timeout);
   ~HttpClient();
+
+  // For the transfers that start from now on.
+  void set_tls(EtcdAccess::Tls tls) { tls_ = std::move(tls); }
 
   void start(const Post& post, Callback done);
 
@@ -45,10 +47,7 @@ class HttpClient {
 
   void set_credentials(void* easy);
 
-  // In PEM, or empty.
-  std::string authority_;
-  std::string certificate_;
-  std::string key_;
+  EtcdAccess::Tls tls_;
   const Duration connect_timeout_;
   void* multi_ = nullptr;
   std::map<void*, std::unique_ptr<Transfer>> transfers_;

@@ -52,6 +52,8 @@ void LinkBroker::dial(config::SocketAddress address, uint64_t attempt_id) {
   if (!requests_.post({address, attempt_id})) events_.post(too_many(attempt_id));
 }
 
+void LinkBroker::take_up(TlsContext context) { renewals_.post(std::move(context)); }
+
 config::SocketAddress LinkBroker::address() const { return local_address(listener_); }
 
 void LinkBroker::run() {
@@ -60,6 +62,7 @@ void LinkBroker::run() {
   std::list<LinkDial> dials;
   for (wakeup_.clear(); !stopping_; wakeup_.clear()) {
     Time now = Clock::now();
+    while (std::optional<TlsContext> renewed = renewals_.take()) context_ = std::move(*renewed);
     while (std::optional<DialRequest> request = requests_.take()) {
       if (dials.size() < kMaxDials) {
         dials.emplace_back(&context_, request->address, request->attempt_id, now, dial_timeout_);

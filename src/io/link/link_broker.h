@@ -22,6 +22,9 @@ class LinkBroker {
   // Does nothing if it listens already. Throws Error if the address can't be used.
   void listen();
 
+  // For any thread. Links that are up stay as they are.
+  void take_up(TlsContext context);
+
   // Leads to one Dialled or DialFailed: after 300 ms if TCP doesn't connect, and within 3 s.
   void dial(config::SocketAddress address, uint64_t attempt_id);
 
@@ -43,7 +46,7 @@ class LinkBroker {
 
   void run();
 
-  const TlsContext context_;
+  TlsContext context_;  // the thread's
   const Duration dial_timeout_;
   const config::SocketAddress address_;
   Descriptor listener_;
@@ -51,6 +54,7 @@ class LinkBroker {
   std::optional<std::string> warning_;
   const Doorbell wakeup_;
   Mailbox<DialRequest> requests_{kMaxWaitingDials, &wakeup_};
+  Mailbox<TlsContext> renewals_{kMaxEvents, &wakeup_};
   Mailbox<Event> events_;
   std::atomic<bool> stopping_ = false;
   std::thread thread_;

@@ -115,9 +115,7 @@ FrameReceiver::FrameReceiver(const Interface& interface, const wire::MacAddress&
       long_frame_(kMaxFrameBytes) {
   attach_filter(fd(), {mac}, address_);
   create_ring(fd(), slots_);
-  add_mac(fd(), interface, mac);
-  if (shared_mac) add_mac(fd(), interface, *shared_mac);
-  bind_packet_socket(socket_, interface, ETH_P_ALL);
+  attach(interface);
   void* ring = mmap(nullptr, slots_ * kSlotBytes, PROT_READ | PROT_WRITE, MAP_SHARED, fd(), 0);
   or_throw(ring == MAP_FAILED ? -1 : 0, "map the receive ring");
   madvise(ring, slots_ * kSlotBytes, MADV_DONTDUMP);
@@ -125,6 +123,12 @@ FrameReceiver::FrameReceiver(const Interface& interface, const wire::MacAddress&
 }
 
 FrameReceiver::~FrameReceiver() { munmap(ring_, slots_ * kSlotBytes); }
+
+void FrameReceiver::attach(const Interface& interface) const {
+  add_mac(fd(), interface, mac_);
+  if (shared_mac_) add_mac(fd(), interface, *shared_mac_);
+  bind_packet_socket(socket_, interface, ETH_P_ALL);
+}
 
 void FrameReceiver::hear_shared_mac(bool hears) {
   if (!shared_mac_ || std::exchange(hears_shared_mac_, hears) == hears) return;

@@ -32,6 +32,10 @@ class FrameReceiver {
   FrameReceiver& operator=(const FrameReceiver&) = delete;
   ~FrameReceiver();
 
+  // These two are for any thread.
+  void attach(const Interface& interface) const;
+  int attached_to() const { return bound_index(socket_); }
+
   std::optional<Frame> receive();
   bool is_half_full() const;
   void hear_shared_mac(bool hears);

@@ -25,7 +25,7 @@ FrameSender::FrameSender(const Interface& interface, const std::atomic<Time>* fe
       writer_(ring_.get()),
       reader_(ring_.get()),
       batch_bytes_(kBatchFrames * max_frame_bytes_) {
-  bind_packet_socket(socket_, interface, 0);
+  attach(interface);
   set_option(socket_.get(), SOL_SOCKET, SO_SNDBUFFORCE, kKernelQueueBytes);
   for (size_t index = 0; index < kBatchFrames; ++index) {
     batch_[index].msg_hdr = {.msg_iov = &batch_frames_[index], .msg_iovlen = 1};

@@ -16,7 +16,7 @@
 
 namespace abreast::io {
 
-// All methods are for the one thread that owns the port.
+// All methods but attach() are for the one thread that owns the port.
 class FrameSender {
  public:
   static constexpr size_t kQueueBytes = 4 << 20;
@@ -30,6 +30,8 @@ class FrameSender {
   FrameSender(const Interface& interface, const std::atomic<Time>* fence,
               std::optional<Duration> thread_spin, Pace* pace);
   ~FrameSender();
+
+  void attach(const Interface& interface) const { bind_packet_socket(socket_, interface, 0); }
 
   bool has_room(size_t bytes);
   // Frames are numbered from 1, as send() takes them.

@@ -8,7 +8,9 @@
 #include <net/if_arp.h>
 #include <sys/ioctl.h>
 
+#include <fstream>
 #include <memory>
+#include <sstream>
 
 #include "base/error.h"
 
@@ -57,6 +59,27 @@ void bind_packet_socket(const Descriptor& socket, const Interface& interface, ui
       .sll_family = AF_PACKET, .sll_protocol = htons(ether_type), .sll_ifindex = interface.index};
   or_throw(bind(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address),
            "attach to the network interface " + interface.name);
+}
+
+int bound_index(const Descriptor& socket) {
+  sockaddr_ll address{};
+  socklen_t size = sizeof address;
+  or_throw(getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &size),
+           "look at a packet socket");
+  return address.sll_ifindex;
+}
+
+// A port's senders are bound to no protocol, unlike a capture's or a DHCP client's socket.
+bool has_packet_port(int index) {
+  std::ifstream sockets("/proc/thread-self/net/packet");
+  for (std::string line; std::getline(sockets, line);) {
+    std::string unused;
+    std::string protocol;
+    int bound_to = 0;
+    std::istringstream(line) >> unused >> unused >> unused >> protocol >> bound_to;
+    if (protocol == "0000" && bound_to == index) return true;
+  }
+  return false;
 }
 
 }  // namespace abreast::io

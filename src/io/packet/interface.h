@@ -22,5 +22,9 @@ void refuse_if_kernel_owns(wire::Ipv4Address service_address);
 // A non-blocking socket that receives nothing until it is bound with an `ether_type` other than 0.
 Descriptor open_packet_socket();
 void bind_packet_socket(const Descriptor& socket, const Interface& interface, uint16_t ether_type);
+// The index of its interface, or -1 once that has been deleted.
+int bound_index(const Descriptor& socket);
+// Whether any process, this one included, has a PacketPort on it.
+bool has_packet_port(int index);
 
 }  // namespace abreast::io

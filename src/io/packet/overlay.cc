@@ -15,6 +15,7 @@
 #include <memory>
 
 #include "base/error.h"
+#include "io/packet/interface.h"
 
 namespace abreast::io {
 namespace {
@@ -101,6 +102,12 @@ int provide(const std::string& interface, const config::Overlay& overlay,
     if (!alias_of(old).starts_with(kAliasPrefix)) {
       throw Error(
           fmt::format("The interface {} exists, and is not an overlay of ours.", interface));
+    }
+    if (has_packet_port(old)) {
+      throw Error(fmt::format(
+          "A replica on this machine is using the interface {}, with other settings. Give another "
+          "name, or stop that replica first.",
+          interface));
     }
     Request(RTM_DELLINK, 0, ifinfomsg{.ifi_index = old}).send("replace " + interface);
   }

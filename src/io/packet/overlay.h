@@ -5,8 +5,8 @@
 // announcements where the service is. So machines can come and go without a change to any router.
 // Only for both replicas to hear the clients must it name the machines, and then it floods to all.
 //
-// The interface outlives the process, and is replaced only if its settings have changed. All of
-// this needs CAP_NET_ADMIN, and throws Error.
+// The interface outlives the process, and is replaced only if its settings have changed and no
+// replica is using it. All of this needs CAP_NET_ADMIN, and throws Error.
 #pragma once
 
 #include <string>

@@ -29,6 +29,14 @@ PacketPort::PacketPort(const config::Service& service, const Options& options)
   }
 }
 
+std::optional<Interface> PacketPort::follow_interface() const {
+  Interface present = find_ethernet_interface(interface_.name);
+  if (present.index == receiver_.attached_to()) return std::nullopt;
+  for (const auto& sender : senders_) sender->attach(present);
+  receiver_.attach(present);  // last, so that a failure is tried again
+  return present;
+}
+
 bool PacketPort::send(Bytes frame, uint32_t flow) {
   // Mixed first, because flows made from port numbers are often all even.
   const size_t group = static_cast<uint32_t>(flow * 0x9e3779b1U) * routes_.size() >> 32;

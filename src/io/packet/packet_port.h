@@ -40,6 +40,10 @@ class PacketPort {
   // service's address.
   PacketPort(const config::Service& service, const Options& options);
 
+  // For any thread. If the interface of that name has been made anew, moves to it and gives it.
+  // Throws Error if there is none.
+  std::optional<Interface> follow_interface() const;
+
   // The next frame for our MAC address, or broadcast ARP that may concern the service. Makes no
   // system call if there is none.
   std::optional<Frame> receive() { return receiver_.receive(); }
@@ -92,7 +96,7 @@ class PacketPort {
 
   size_t best_sender(size_t group);
 
-  Interface interface_;
+  const Interface interface_;  // as it was at the start
   FrameReceiver receiver_;
   std::atomic<Time> fence_{Time::min()};
   const size_t max_frames_per_s_;

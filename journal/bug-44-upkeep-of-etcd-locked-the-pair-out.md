@@ -1,0 +1,18 @@
+# Bug 44: routine upkeep of etcd locked the pair out of it for good
+
+Found by: outside testing.
+
+**How it showed.** After a new password, a new authority, or a restore of etcd from a snapshot, both replicas lost the arbiter until they were restarted, and an orderly restart needs the arbiter.
+A member that was added to `arbiter.endpoints` was never used.
+
+**Causes.** The endpoints and credentials were read once. And a token names a place in etcd's log: a restored etcd waits for that place where it should refuse the token,
+and only a refusal led to a new login.
+
+**Fix.** [`Upkeep`](../src/daemon/loop/upkeep.h), as in [bug 43](bug-43-renewed-certificates-were-never-read.md), rereads them, for a replica and for a fleet's agent.
+It tries new ones by reading the record, and hands them over only once that works. So a password may be written before etcd knows it, and a wrong file changes nothing.
+While the old endpoints answer with this pair's record, new ones that lack it are not taken. A token is given up once no member has answered for 1.5 s.
+
+**Cost.** After an outage of etcd of over 1.5 s, a pair that uses a password logs in again, which takes etcd about 0.1 s.
+Between a change of the password in etcd and the next look at the file, up to 0.5 s, the pair has no arbiter.
+
+**Tests.** `Etcd` in [test_upkeep.py](../tests/system/test_upkeep.py).

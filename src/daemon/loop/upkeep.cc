@@ -1,0 +1,102 @@
+#include "daemon/loop/upkeep.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+#include "config/text_file.h"
+#include "daemon/loop/arbiter.h"
+
+namespace abreast::daemon {
+namespace {
+
+using Outcome = io::EtcdReply::Outcome;
+
+constexpr Duration kLookEvery = 500ms;
+
+std::optional<uint64_t> lineage_in(const io::EtcdReply& reply) {
+  auto record = replica::decode_record(reply.value.value_or(""));
+  return record ? std::optional(record->lineage) : std::nullopt;
+}
+
+}  // namespace
+
+Upkeep::Upkeep(const config::Config& config, io::EtcdAccess access, Users users)
+    : config_(config),
+      users_(std::move(users)),
+      latest_(config),
+      access_(std::move(access)),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+std::vector<std::string> Upkeep::advice() const {
+  const std::lock_guard lock(mutex_);
+  return advice_;
+}
+
+void Upkeep::run(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "abreast-upkeep");
+  while (!stop.stop_requested()) {
+    std::vector<std::string> found = look(stop);
+    // Their words may differ with each try, such as by the member that was asked.
+    if (found.size() > advice().size() && !stop.stop_requested()) {
+      for (const std::string& sentence : found) spdlog::warn(sentence);
+    }
+    std::unique_lock lock(mutex_);
+    advice_ = std::move(found);
+    pause_.wait_for(lock, stop, kLookEvery, [] { return false; });
+  }
+}
+
+std::vector<std::string> Upkeep::look(const std::stop_token& stop) {
+  std::vector<std::string> found;
+  auto attempt = [&](const char* what_stays, const auto& step) {
+    try {
+      step();
+    } catch (const std::exception& error) {
+      found.push_back(fmt::format("{} stay in use. {}", what_stays, error.what()));
+    }
+  };
+  // A mistake elsewhere in the machine's file must not keep a renewed certificate out.
+  attempt("The earlier settings", [&] { latest_ = config::load_config(config_.machine.file); });
+  if (users_.link) attempt("The link's earlier certificates", [&] { renew_link(latest_.link); });
+  attempt("The earlier settings for etcd", [&] { renew_etcd(latest_.arbiter, stop); });
+  return found;
+}
+
+void Upkeep::renew_link(const config::Link& link) {
+  Digest files{};
+  for (const config::Path& file : {link.authority, link.certificate, link.key})
+    files = digest_of(config::read_text_file(file, "the link's file"), files);
+  if (files == link_files_) return;
+  users_.link(io::TlsContext(link));
+  if (std::exchange(link_files_, files)) spdlog::info("The link has new certificates.");
+}
+
+void Upkeep::renew_etcd(const config::Arbiter& arbiter, const std::stop_token& stop) {
+  io::EtcdAccess access(arbiter);
+  if (access == access_) return;
+  const io::EtcdReply reply = read_record_by(access, stop);
+  if (reply.outcome == Outcome::kUnknown)
+    throw Error(fmt::format("The new ones don't work yet: {}.", reply.error));
+  // An etcd that was built anew may take the place of one that is gone, but not of one that lives.
+  const io::EtcdReply present = read_record_by(access_, stop);
+  if (lineage_in(present) && lineage_in(present) != lineage_in(reply))
+    throw Error("The new ones lead to an etcd that doesn't have this pair's record.");
+  if (stop.stop_requested()) return;
+  users_.etcd(access_ = std::move(access));
+  spdlog::info("etcd is now reached by new settings.");
+}
+
+// From the first member that answers.
+io::EtcdReply Upkeep::read_record_by(const io::EtcdAccess& access,
+                                     const std::stop_token& stop) const {
+  io::Etcd etcd(access, config_.arbiter.timeout);
+  io::EtcdReply reply;
+  for (size_t tries = access.endpoints.size(); tries > 0 && !stop.stop_requested(); --tries) {
+    reply = etcd.execute({.key = record_key(config_)});
+    if (reply.outcome != Outcome::kUnknown) break;
+  }
+  return reply;
+}
+
+}  // namespace abreast::daemon

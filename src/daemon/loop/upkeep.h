@@ -1,0 +1,51 @@
+// Takes up renewed certificates, passwords and members of etcd while the process runs, since the
+// last replica can't be restarted for them. It rereads the machine's file, and those that it names,
+// on a thread of its own. What is new is tried first, and the old stays in use until it works.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "io/etcd/etcd.h"
+#include "io/link/tls_context.h"
+
+namespace abreast::daemon {
+
+class Upkeep {
+ public:
+  // They are called on Upkeep's thread. A fleet's agent has no link.
+  struct Users {
+    std::function<void(io::TlsContext)> link;
+    std::function<void(io::EtcdAccess)> etcd;
+  };
+
+  // `config` must outlive it. `access` is what its user has now.
+  Upkeep(const config::Config& config, io::EtcdAccess access, Users users);
+
+  // For any thread: a sentence for each new file that can't be used.
+  std::vector<std::string> advice() const;
+
+ private:
+  void run(const std::stop_token& stop);
+  std::vector<std::string> look(const std::stop_token& stop);
+  // These throw Error.
+  void renew_link(const config::Link& link);
+  void renew_etcd(const config::Arbiter& arbiter, const std::stop_token& stop);
+  io::EtcdReply read_record_by(const io::EtcdAccess& access, const std::stop_token& stop) const;
+
+  const config::Config& config_;
+  const Users users_;
+  config::Config latest_;  // that could be read. Only its link's files and its arbiter count
+  // Of the link's files. Empty at first, as they may have changed since the link read them.
+  std::optional<Digest> link_files_;
+  io::EtcdAccess access_;
+
+  mutable std::mutex mutex_;
+  std::vector<std::string> advice_;
+  std::condition_variable_any pause_;
+  std::jthread thread_;
+};
+
+}  // namespace abreast::daemon

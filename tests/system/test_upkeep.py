@@ -1,0 +1,190 @@
+"""Certificates, etcd's credentials and members, and interfaces are replaced while a pair serves."""
+
+import os
+import shutil
+import time
+import tomllib
+from pathlib import Path
+
+from lab import arbiter, machines
+from lab.layout import FRONT, MEMBERS, built
+from lab.single_faults import wait_steady
+from support.faults import FaultTest
+
+# Replicas look at their files twice in this time.
+TAKEN_UP_S = 1.2
+ROOT_USER = "--user=root:of-this-test"
+WRITE_OFTEN = """
+import http.client, ssl, sys
+context = ssl.create_default_context(cafile=sys.argv[1])
+context.load_cert_chain(sys.argv[2], sys.argv[3])
+etcd = http.client.HTTPSConnection("198.18.2.1", 2379, context=context)
+for _ in range(1000):
+    etcd.request("POST", "/v3/kv/put", '{"key": "eA==", "value": "eA=="}')
+    etcd.getresponse().read()
+"""
+
+
+def change_settings(lab, machine, section, **values):
+    path = lab.layout.configuration(machine)
+    settings = tomllib.loads(Path(path).read_text())
+    settings[section] |= values
+    machines.write_toml(path + ".new", settings)
+    os.replace(path + ".new", path)
+
+
+def advice_of(status, machine):
+    return " ".join(status["machines"][machine]["advice"])
+
+
+class UpkeepTest(FaultTest):
+    def wait_for_advice(self, lab, machine, words):
+        lab.wait_for(f"advice with `{words}`", lambda now: words in advice_of(now, machine))
+
+
+class LinkCertificates(UpkeepTest):
+    def test_a_survivor_takes_a_joiner_from_a_new_authority(self):
+        lab = self.start_lab()
+        with self.load(lab):
+            machines.make_certificates(lab.layout, "ab")
+            time.sleep(TAKEN_UP_S)
+            self.assertTrue(lab.status()["protected"])
+            self.fail_over(lab)
+            self.fail_over(lab)
+
+    def test_a_bad_new_certificate_leaves_the_old_one_in_use(self):
+        lab = self.start_lab()
+        certificate = Path(lab.layout.file("a.pem"))
+        good = certificate.read_text()
+        with self.load(lab):
+            certificate.write_text(good[:100])
+            self.wait_for_advice(lab, "a", "earlier certificates stay in use")
+            lab.kill("b")
+            lab.restart()
+            certificate.write_text(good)
+            lab.wait_for("the advice to end", lambda now: "stay in use" not in advice_of(now, "a"))
+
+
+class Etcd(UpkeepTest):
+    usual_s = 25
+
+    def etcdctl(self, lab, *words, given=""):
+        file = lab.layout.file
+        tls = [f"--cacert={file('ca.pem')}", f"--cert={file('a.pem')}", f"--key={file('a.key')}"]
+        command = ["etcdctl", f"--endpoints={arbiter.client_url('etcd1', True)}", *tls, *words]
+        self.assert_succeeds(lab.run_on("etcd1", ["sh", "-c", f'echo {given} | "$@"', "sh", *command]))
+
+    def start_lab_with_a_login(self, long_log=False):
+        lab = self.start_lab(arbiter_tls=True, unstarted=True)
+        file = lab.layout.file
+        # With its authentication on, etcd's gateway takes no certificate that has a common name.
+        new = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -subj /O=abreast"
+        signer = ["-config", os.devnull, "-CA", file("ca.pem"), "-CAkey", file("ca.key")]
+        identity = [file("nameless.pem"), file("nameless.key")]
+        files = ["-out", identity[0], "-keyout", identity[1]]
+        self.assert_succeeds(lab.run_on("a", [*new.split(), *signer, *files]))
+        if long_log:
+            writer = ["/usr/bin/python3", "-c", WRITE_OFTEN, file("ca.pem"), *identity]
+            self.assert_succeeds(lab.run_on("etcd1", writer, timeout_s=120))
+        for words in (
+            "user add root:of-this-test",
+            "user grant-role root root",
+            "user add abreast:first",
+            "role add abreast",
+            "role grant-permission abreast --prefix readwrite /abreast/",
+            "user grant-role abreast abreast",
+            "auth enable",
+        ):
+            self.etcdctl(lab, *words.split())
+        Path(file("password")).write_text("first\n")
+        login = {"certificate": identity[0], "key": identity[1], "password_file": "password"}
+        for machine in "ab":
+            change_settings(lab, machine, "arbiter", user="abreast", **login)
+        lab.restart(timeout_s=20)
+        return lab
+
+    def test_a_new_password_is_used_once_it_works_and_the_old_one_until_then(self):
+        lab = self.start_lab_with_a_login()
+        with self.load(lab):
+            Path(lab.layout.file("password")).write_text("second\n")
+            self.wait_for_advice(lab, "a", "authentication failed")
+            self.assertTrue(lab.status()["protected"])
+            change = "user passwd abreast --interactive=false"
+            self.etcdctl(lab, ROOT_USER, *change.split(), given="second")
+            for machine in "ab":
+                lab.wait_for("the new password", lambda _: "new settings" in lab.log(machine))
+            time.sleep(TAKEN_UP_S)
+            self.fail_over(lab)
+
+    def test_replicas_log_in_again_to_an_etcd_that_was_restored(self):
+        lab = self.start_lab_with_a_login(long_log=True)
+        snapshot = lab.layout.file("snapshot")
+        with self.load(lab):
+            self.etcdctl(lab, ROOT_USER, "snapshot", "save", snapshot)
+            time.sleep(1)
+            lab.fault("kill arbiter")
+            lab.wait_for("etcd to be missed", lambda now: not now["protected"])
+            for member in MEMBERS:
+                kept = ("--name=", "--data-dir=", "--initial-cluster=", "--initial-advertise-peer")
+                flags = [word for word in lab.state().nodes[member].command if word.startswith(kept)]
+                shutil.rmtree(lab.layout.file(f"{arbiter.DATA}/{member}"))
+                self.etcdctl(lab, "snapshot", "restore", snapshot, *flags)
+            lab.restart(timeout_s=20)
+            self.fail_over(lab)
+
+    def test_members_may_get_certificates_from_an_authority_that_was_added(self):
+        lab = self.start_lab(arbiter_tls=True)
+        authority = Path(lab.layout.file("ca.pem"))
+        with self.load(lab):
+            old = authority.read_text()
+            machines.make_certificates(lab.layout, MEMBERS)
+            authority.write_text(authority.read_text() + old)
+            for member in MEMBERS:
+                lab.fault(f"kill {member}")
+                lab.fault("restart")
+                lab.wait_for("etcd", lambda _: arbiter.is_healthy(lab.state()), timeout_s=20)
+                time.sleep(TAKEN_UP_S)
+            self.fail_over(lab)
+
+    def test_a_member_that_was_added_to_the_file_is_used(self):
+        def urls(*members):
+            return [arbiter.client_url(member, False) for member in members]
+
+        lab = self.start_lab(set=f'arbiter.endpoints=["{urls("etcd1")[0]}"]')
+        with self.load(lab):
+            change_settings(lab, "a", "arbiter", endpoints=["http://198.18.2.1:9"])
+            self.wait_for_advice(lab, "a", "earlier settings for etcd stay in use")
+            for machine in "ab":
+                change_settings(lab, machine, "arbiter", endpoints=urls("etcd2", "etcd3"))
+                lab.wait_for("the new members", lambda _: "new settings" in lab.log(machine))
+            lab.fault("kill etcd1")
+            time.sleep(2)
+            lab.wait_protected()
+            lab.kill("primary")
+
+
+class Interfaces(UpkeepTest):
+    def test_an_interface_that_is_made_anew_is_used_again(self):
+        lab = self.start_lab()
+        with self.load(lab):
+            for machine in "ab":
+                port, place = f"{FRONT}-{machine}", lab.layout.namespace_path(machine)
+                remake = (
+                    f"ip link del {port}; ip link add {port} type veth peer {FRONT} netns {place};"
+                    f"ip link set {port} master {FRONT} up; nsenter --net={place} ip link set {FRONT} up"
+                )
+                self.assert_succeeds(lab.run_on("switch", ["sh", "-ec", remake]))
+                time.sleep(2)
+                wait_steady(lab)
+            self.make_clients_ask(lab)
+            self.fail_over(lab)
+
+    def test_a_lone_primary_keeps_its_overlay(self):
+        lab = self.start_lab(routed=True)
+        service = tomllib.loads(Path(lab.layout.configuration("a")).read_text())["service"]
+        with self.load(lab):
+            lab.kill("b")
+            as_router = [built("abreast"), "overlay", service["interface"], service["witness"] + "/24"]
+            self.assertIn("is using the interface", lab.run_on("a", as_router).stderr)
+            self.assert_succeeds(lab.run_on("a", ["ip", "link", "del", service["interface"]]))
+            time.sleep(2)
