@@ -1,9 +1,12 @@
-add_executable(abreast-sim
+add_library(simulator STATIC
   arbiter.cc bottleneck.cc client.cc copier.cc faults.cc feeder.cc guest.cc guest_dials.cc
-  history.cc host.cc host_calls.cc image_link.cc issuer.cc link.cc main.cc network.cc oracle.cc
+  history.cc host.cc host_calls.cc image_link.cc issuer.cc link.cc network.cc oracle.cc
   overload.cc replays.cc run.cc scenario.cc server.cc tcp.cc tracker.cc)
-target_include_directories(abreast-sim PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(abreast-sim PRIVATE replica memory CLI11::CLI11)
+target_include_directories(simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(simulator PUBLIC replica memory)
+add_executable(abreast-sim main.cc)
+target_link_libraries(abreast-sim PRIVATE simulator CLI11::CLI11)
+abreast_test(simulator_test SOURCES replays_test.cc USES simulator)
 
 # Simulations have no real deadlines, and their many threads would starve the tests that do.
 set(when_idle chrt --idle 0)

@@ -157,6 +157,7 @@ void Network::attack(const wire::Frame& addresses, wire::Segment genuine) {
   Buffer frame = make_frame(addresses.destination, addresses.source, forged);
   if (random.percent(10)) frame.resize(random.below(frame.size()));
   world_.count("forged packets");
+  world_.replays->on_forged(frame);
   from_client(frame);
 }
 

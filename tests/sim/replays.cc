@@ -37,8 +37,16 @@ bool Replays::has_all(const std::set<Span>& given, const Span& span) {
 
 void Replays::on_sent(Bytes frame) {
   if (!world_.scenario.settings.shared_mac) return;
-  if (auto span = span_of(packet_in(frame)))
-    ++sent_.try_emplace(*span, Sent{world_.now()}).first->second.copies;
+  auto span = span_of(packet_in(frame));
+  if (!span) return;
+  ++copies_sent_[*span];
+  first_sent_at_.try_emplace(*span, world_.now());
+}
+
+// Or it would pass for what its client later sends in the same place.
+void Replays::on_forged(Bytes frame) {
+  if (!world_.scenario.settings.shared_mac) return;
+  if (auto span = span_of(packet_in(frame))) first_sent_at_.try_emplace(*span, world_.now());
 }
 
 void Replays::on_heard(size_t host, Bytes frame, Time arrived_at, bool has_state) {
@@ -52,10 +60,11 @@ void Replays::on_takeover(size_t host, uint64_t replayed) {
   machine.owed.clear();
   for (const auto& [span, arrived_at, is_owed] : std::exchange(machine.heard, {})) {
     if (is_owed && world_.now() < arrived_at + kOwedFor) machine.owed.push_back(span);
-    auto sent = sent_.find(span);  // the issuer's segments are not there
+    auto sent = copies_sent_.find(span);  // the issuer's segments are not there
     // The primary may have dropped a client's repeat.
-    const bool was_repeated = sent == sent_.end() || sent->second.copies > 1;
-    if (was_repeated || !machine.given.contains(span)) missed.insert(span);
+    const bool was_repeated = sent == copies_sent_.end() || sent->second > 1;
+    if (was_repeated || overtaken_.contains(span.tuple) || !machine.given.contains(span))
+      missed.insert(span);
   }
   machine.took_over_at = world_.now();
 
@@ -77,15 +86,25 @@ void Replays::on_given_to_guest(size_t host, Bytes packet) {
   auto span = world_.scenario.settings.shared_mac ? span_of(packet) : std::nullopt;
   if (!span) return;
   Machine& machine = machines_.at(host);
-  auto sent = sent_.find(*span);
-  if (sent != sent_.end() && sent->second.first_at > machine.took_over_at) {
+  auto sent = first_sent_at_.find(*span);
+  if (sent != first_sent_at_.end() && sent->second > machine.took_over_at) {
     for (const Span& owed : std::exchange(machine.owed, {})) {
       world_.require(has_all(machine.given, owed),
                      "replay: port {} was heard, and its segment never reached the guest",
                      static_cast<uint16_t>(owed.tuple >> 16));
     }
   }
-  if (span->length != 0) machine.given.insert(*span);
+  if (span->length == 0) return;
+  machine.given.insert(*span);
+  note_order(*span, packet);
+}
+
+// A sound network does that too, when a machine that has switched over is slow to relay.
+void Replays::note_order(const Span& span, Bytes packet) {
+  if (!given_to_any_.insert(span).second || !copies_sent_.contains(span)) return;
+  const bool follows_another = !wire::parse_packet(packet)->segment.has(wire::kSyn | wire::kRst);
+  if (follows_another && !has_all(given_to_any_, {span.tuple, false, span.start - 1, 1}))
+    overtaken_.insert(span.tuple);
 }
 
 }  // namespace abreast::sim

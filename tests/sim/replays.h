@@ -16,6 +16,7 @@ class Replays {
 
   // A client has sent it, whole or in fragments.
   void on_sent(Bytes frame);
+  void on_forged(Bytes frame);
   // A backup has read a frame for the shared MAC address. A joiner with no state need not keep it.
   void on_heard(size_t host, Bytes frame, Time arrived_at, bool has_state);
   // A cut has kept a flooded frame from one machine.
@@ -35,10 +36,6 @@ class Replays {
 
     auto operator<=>(const Span&) const = default;  // NOLINT(modernize-use-nullptr)
   };
-  struct Sent {
-    Time first_at;
-    size_t copies = 0;
-  };
   struct Heard {
     Span span;
     Time arrived_at;
@@ -52,11 +49,16 @@ class Replays {
   };
 
   static std::optional<Span> span_of(Bytes packet);
+  void note_order(const Span& span, Bytes packet);
   static bool has_all(const std::set<Span>& given, const Span& span);
 
   World& world_;
   bool has_gaps_ = false;
-  std::map<Span, Sent> sent_;
+  std::map<Span, size_t> copies_sent_;
+  std::map<Span, Time> first_sent_at_;  // by anyone
+  std::set<Span> given_to_any_;
+  // Tuples of which a guest has been given a segment before the one that it follows.
+  std::set<uint64_t> overtaken_;
   std::array<Machine, kMaxMachines> machines_;
 };
 

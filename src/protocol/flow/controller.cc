@@ -160,8 +160,10 @@ void Controller::judge_backup(const Readings& readings, Causes causes, Duration 
   // A sudden queue shows in the round trip only once several heartbeats have passed it.
   const bool heartbeats_wait_too = replications == Cause::kLink && readings.lease_has_lapsed;
   const Cause of_lag = heartbeats_wait_too ? Cause::kNetwork : replications;
+  // A guest that is working off what something else kept from it adds nothing to the strain.
+  const bool catches_up = of_lag == Cause::kBackup && backups_strain_.is_falling();
   blame_.update(elapsed,
-                lags                      ? of_lag
+                lags && !catches_up       ? of_lag
                 : own == Cause::kTracking ? own
                                           : Cause::kNone,
                 hold_limit() / 2);

@@ -177,6 +177,18 @@ TEST_F(ControllerTest, ButNotOneThatHasJustBegunOnWhatTheLinkKeptFromIt) {
   EXPECT_EQ(run(150ms, no_news), 150ms);
 }
 
+TEST_F(ControllerTest, NorIsItBlamedForTheStrainThatTheLinkBuiltBeforeItCaughtUp) {
+  guest_busy = backups_guest_busy = {};
+  readings.backup_lag = 400ms;
+  run(300ms);
+  backups_guest_busy = guest_busy = 1ms;
+  run(300ms, [&] { readings.backup_lag -= 100us; });
+  ASSERT_FALSE(controller.backup_must_go());
+  readings.backup_lag = 2 * controller.hold_limit();
+  run(1ms);
+  EXPECT_EQ(controller.backup_must_go(), Cause::kLink);
+}
+
 TEST_F(ControllerTest, ButNotOneThatIsCatchingUp) {
   backups_guest_busy = 1ms;
   readings.backup_lag = 400ms;

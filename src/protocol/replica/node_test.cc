@@ -102,6 +102,17 @@ TEST_F(NodeTest, AfterADetourTheBackupSendsOnceItsLastFrameHasLeftThePrimary) {
   EXPECT_TRUE(receives_within("xy", 15ms));
 }
 
+TEST_F(NodeTest, AnswerThatADetourLostIsSentAgainAsThatEnds) {
+  a().frames_lost = b().frames_lost = true;
+  send("x");
+  pair.run(5ms);
+  have_guests_repeat(pair);
+  pair.run(700ms);  // by now the detour is being tried
+  b().frames_lost = false;
+  ASSERT_FALSE(receives_within("x", 50ms));
+  EXPECT_TRUE(receives_within("x", 500ms));
+}
+
 TEST_F(NodeTest, MuteBackupIsFoundThoughTheGuestsNeverHaveRoomForAllInput) {
   b().frames_lost = true;
   send("x");

@@ -463,13 +463,14 @@ bool Primary::on_message(const Message& message) {
   return found != nullptr;
 }
 
-// What the backup released before its detour began is lost. The guests' timers would repeat
-// only a little of that at a time.
+// What the backup released by the way that it has just given up may be lost. The guests' timers
+// would repeat only a little of that at a time, and a client ignores keepalives from beyond a gap,
+// which would cast doubt on the new way.
 void Primary::on_ack(const HeartbeatAck& ack) {
-  bool begins_detour = ack.detours != 0 && peer_->last_ack().detours == 0;
+  const bool changes_way = ack.detours != peer_->last_ack().detours;
   peer_->on_ack(ack);
   if (ack.spare == Warmth::kWarm) replica_.other_spare_fed_at = replica_.clocks.now;
-  if (begins_detour && replica_.outflow.discards() && switchover_phase_ == SwitchoverPhase::kNone)
+  if (changes_way && replica_.outflow.discards() && switchover_phase_ == SwitchoverPhase::kNone)
     owed_batch_ = owed_batch_.value_or(0) | wire::Batch::kResend;
 }
 
