@@ -1,4 +1,14 @@
-pkg_check_modules(LWIP REQUIRED IMPORTED_TARGET lwip)
+# The runtime shares a process with the server, and the loader has one scope of names for both. So
+# its libraries are linked into it, hidden, and it needs none but libc.
+pkg_check_modules(LWIP REQUIRED lwip)
+find_program(PYTHON python3 REQUIRED)
+find_library(SODIUM_ARCHIVE libsodium.a REQUIRED)
+set(embed ${PROJECT_SOURCE_DIR}/cmake/embed_library.py)
+set(embedded_layout ${PROJECT_SOURCE_DIR}/cmake/embedded_library.ld)
+set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+add_custom_command(OUTPUT liblwip.s
+  COMMAND ${PYTHON} ${embed} ${pkgcfg_lib_LWIP_lwip} liblwip.s
+  DEPENDS ${embed} ${pkgcfg_lib_LWIP_lwip})
 
 # The name of every system call, from the kernel's headers, for the message that refuses one.
 find_file(SYSTEM_CALL_NUMBERS asm/unistd_64.h REQUIRED)
@@ -8,7 +18,7 @@ list(JOIN names ";\n" names)
 file(CONFIGURE OUTPUT system_call_names.inc CONTENT "${names};\n")
 
 add_library(abreast-guest SHARED
-  start.cc
+  start.cc liblwip.s
   core/chunk_queue.cc core/clock.cc core/cores.cc core/entropy.cc core/entry.S
   core/fingerprint.cc core/heap.cc
   core/image.cc core/kernel.cc core/machine.cc core/processor.cc core/protection.cc core/refusals.cc
@@ -33,7 +43,9 @@ add_library(abreast-guest SHARED
   calls/dispatch.cc calls/filesystem.cc calls/interposed.cc calls/memory.cc calls/process.cc
   calls/residence.cc calls/scheduling.cc calls/time.cc)
 target_include_directories(abreast-guest PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
-target_link_libraries(abreast-guest PRIVATE base PkgConfig::LWIP PkgConfig::SODIUM)
+target_include_directories(abreast-guest SYSTEM PRIVATE ${LWIP_INCLUDE_DIRS})
+target_link_libraries(abreast-guest PRIVATE base ${SODIUM_ARCHIVE})
+set_target_properties(abreast-guest PROPERTIES LINK_DEPENDS "${embedded_layout};${exports}")
 # The runtime starts before libc does and moves the process's memory, which no sanitizer survives.
 # A stack canary would change under a parked guest when its image is replaced.
 target_compile_options(abreast-guest PRIVATE
@@ -41,7 +53,8 @@ target_compile_options(abreast-guest PRIVATE
   "$<$<COMPILE_LANGUAGE:CXX>:-fno-exceptions;-fno-rtti;-fno-threadsafe-statics>")
 target_link_options(abreast-guest PRIVATE
   -fno-sanitize=all -static-libstdc++ -static-libgcc
-  LINKER:-z,initfirst,-z,now,-z,defs,--exclude-libs,ALL)
+  LINKER:-z,initfirst,-z,now,-z,defs,--exclude-libs,ALL
+  LINKER:--script=${embedded_layout},--version-script=${exports})
 # A packet passes through many small functions in many small files.
 if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   target_compile_options(abreast-guest PRIVATE "$<$<COMPILE_LANGUAGE:CXX>:-flto=auto;-fno-plt>")

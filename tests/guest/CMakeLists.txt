@@ -1,7 +1,7 @@
 # Programs that run as guests, where no sanitizer can.
 set(programs coherence_checks lock_checks process_checks sqlite_checks memory_checks memory_server
     clock_server cloned_program signal_checks thread_checks threaded_server
-    file_checks file_server page_writer racing_server
+    file_checks file_server library_checks page_writer racing_server
     sample_dialler sample_server posix_checks static_program)
 foreach(program ${programs})
   add_executable(${program} ${program}.cc)
@@ -13,18 +13,22 @@ endforeach()
 find_package(SQLite3 REQUIRED)
 target_link_libraries(sqlite_checks PRIVATE SQLite::SQLite3)
 target_link_options(static_program PRIVATE -static)
+set_target_properties(library_checks PROPERTIES ENABLE_EXPORTS ON)
 
-add_library(shifted_clock MODULE shifted_clock.cc)
-target_compile_options(shifted_clock PRIVATE -fno-sanitize=all)
-target_link_options(shifted_clock PRIVATE -fno-sanitize=all)
-set_target_properties(shifted_clock PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+set(modules namesake_plugin shifted_clock)
+foreach(module ${modules})
+  add_library(${module} MODULE ${module}.cc)
+  target_compile_options(${module} PRIVATE -fno-sanitize=all)
+  target_link_options(${module} PRIVATE -fno-sanitize=all)
+  set_target_properties(${module} PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+endforeach()
 
 abreast_library(guest_driver SOURCES client.cc driver.cc USES launch)
 target_compile_definitions(guest_driver PUBLIC BUILD_FOLDER="${PROJECT_BINARY_DIR}")
-add_dependencies(guest_driver ${programs} shifted_clock)
+add_dependencies(guest_driver ${programs} ${modules})
 
 abreast_test(guest_test
-  SOURCES clock_test.cc cores_test.cc memory_test.cc
+  SOURCES clock_test.cc cores_test.cc libraries_test.cc memory_test.cc
           buffers_test.cc dial_test.cc entropy_test.cc files_test.cc hostile_test.cc launch_test.cc
           processor_test.cc servers_test.cc tcp_test.cc threads_test.cc twins_test.cc
   USES guest_driver)

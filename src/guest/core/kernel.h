@@ -10,7 +10,7 @@
 #include <cerrno>
 #include <cstdint>
 
-// Gives a definition to the whole process, in place of libc's or lwIP's.
+// Gives a definition to the whole process, in place of libc's.
 #define ABREAST_EXPORT extern "C" __attribute__((visibility("default")))
 
 extern "C" long abreast_system_call(long, long, long, long, long, long, long number);

@@ -111,10 +111,10 @@ void send_new_segment() {
   focused->newest_sent = pcb.unsent == nullptr && fresh->next == nullptr ? fresh : nullptr;
 }
 
-// liblwip reaches its own functions through the dynamic linker, so these take their places.
+// lwIP's own functions are weak (see cmake/embed_library.py), so these take their places.
 
 // Called as lwIP sets up the pcb for a SYN. When it dials, it sends one less than it is given.
-ABREAST_EXPORT u32_t tcp_next_iss(tcp_pcb* pcb) {
+extern "C" u32_t tcp_next_iss(tcp_pcb* pcb) {
   pcb->recv = on_data;
   uint32_t initial = injecting(Inject::kStack)
                          ? injected_below(UINT32_MAX)
@@ -123,8 +123,8 @@ ABREAST_EXPORT u32_t tcp_next_iss(tcp_pcb* pcb) {
   return initial + (wire::is_dialled(focused->incarnation()) ? 1 : 0);
 }
 
-ABREAST_EXPORT err_t ip4_output_if(pbuf* segment, const ip4_addr_t*, const ip4_addr_t*, u8_t, u8_t,
-                                   u8_t, netif*) {
+extern "C" err_t ip4_output_if(pbuf* segment, const ip4_addr_t*, const ip4_addr_t*, u8_t, u8_t,
+                               u8_t, netif*) {
   ABREAST_CHECK(segment->next == nullptr);
   note_buffer(segment);
   if (focused->pcb.unsent != nullptr) {  // or else it is only an ACK
@@ -135,7 +135,7 @@ ABREAST_EXPORT err_t ip4_output_if(pbuf* segment, const ip4_addr_t*, const ip4_a
   return ERR_OK;
 }
 
-ABREAST_EXPORT void* memp_malloc(memp_t type) {
+extern "C" void* memp_malloc(memp_t type) {
   if (type == MEMP_TCP_SEG) {
     ++segments;
     return heap::allocate_noted(sizeof(tcp_seg));
@@ -145,7 +145,7 @@ ABREAST_EXPORT void* memp_malloc(memp_t type) {
   return &focused->pcb;
 }
 
-ABREAST_EXPORT void memp_free(memp_t type, void* block) {
+extern "C" void memp_free(memp_t type, void* block) {
   if (type == MEMP_TCP_SEG) {
     --segments;
     if (block == focused->newest_sent) focused->newest_sent = nullptr;
@@ -155,28 +155,28 @@ ABREAST_EXPORT void memp_free(memp_t type, void* block) {
   focused->has_pcb = false;
 }
 
-ABREAST_EXPORT void* mem_malloc(mem_size_t bytes) {
+extern "C" void* mem_malloc(mem_size_t bytes) {
   auto* block = static_cast<size_t*>(heap::allocate_noted(sizeof(size_t) + bytes));
   *block = sizeof(size_t) + bytes;
   return block + 1;
 }
 
-ABREAST_EXPORT void mem_free(void* memory) { heap::release(block_of(memory), *block_of(memory)); }
+extern "C" void mem_free(void* memory) { heap::release(block_of(memory), *block_of(memory)); }
 
 // The host checks and makes the checksums.
-ABREAST_EXPORT u16_t ip_chksum_pseudo(pbuf*, u8_t, u16_t, const ip_addr_t*, const ip_addr_t*) {
+extern "C" u16_t ip_chksum_pseudo(pbuf*, u8_t, u16_t, const ip_addr_t*, const ip_addr_t*) {
   return 0;
 }
-ABREAST_EXPORT u16_t ip_chksum_pseudo_partial(pbuf*, u8_t, u16_t, u16_t, const ip_addr_t*,
-                                              const ip_addr_t*) {
+extern "C" u16_t ip_chksum_pseudo_partial(pbuf*, u8_t, u16_t, u16_t, const ip_addr_t*,
+                                          const ip_addr_t*) {
   return 0;
 }
-ABREAST_EXPORT u16_t lwip_standard_chksum(const void*, int) { return 0; }
+extern "C" u16_t lwip_standard_chksum(const void*, int) { return 0; }
 
 // There is one thread, and lwIP's timers never run.
-ABREAST_EXPORT void sys_check_core_locking() {}
-ABREAST_EXPORT sys_prot_t sys_arch_protect() { return 0; }
-ABREAST_EXPORT void sys_arch_unprotect(sys_prot_t) {}
-ABREAST_EXPORT void tcp_timer_needed() {}
+extern "C" void sys_check_core_locking() {}
+extern "C" sys_prot_t sys_arch_protect() { return 0; }
+extern "C" void sys_arch_unprotect(sys_prot_t) {}
+extern "C" void tcp_timer_needed() {}
 
 }  // namespace abreast::guest::tcp

@@ -1,0 +1,91 @@
+// The runtime shares a process with the server's libraries, and must not come between them.
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <set>
+#include <sstream>
+
+#include "base/test_support.h"
+#include "client.h"
+
+namespace abreast::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The last word of each line that the command prints about the runtime.
+std::set<std::string> ask_about_runtime(const std::string& command,
+                                        const std::string& filter = "") {
+  std::string line = command + " '" + sample_options().runtime + "' " + filter;
+  std::unique_ptr<FILE, int (*)(FILE*)> output(popen(line.c_str(), "r"), pclose);
+  std::set<std::string> words;
+  for (std::array<char, 512> text{}; fgets(text.data(), text.size(), output.get()) != nullptr;) {
+    std::istringstream row(text.data());
+    std::string word;
+    while (row >> word) {
+    }
+    words.insert(word);
+  }
+  return words;
+}
+
+TEST(Libraries, TheRuntimeBringsNoNamesButLibcsIntoTheProcess) {
+  EXPECT_THAT(ask_about_runtime("objdump -p", "| grep NEEDED"),
+              testing::IsSubsetOf({"libc.so.6", "ld-linux-x86-64.so.2"}));
+  EXPECT_THAT(ask_about_runtime("nm -D --defined-only"),
+              testing::UnorderedElementsAreArray({"abreast_guest_start",
+                                                  "__read_chk",
+                                                  "__recv_chk",
+                                                  "accept",
+                                                  "accept4",
+                                                  "close",
+                                                  "epoll_ctl",
+                                                  "epoll_pwait",
+                                                  "epoll_wait",
+                                                  "getrandom",
+                                                  "gettimeofday",
+                                                  "poll",
+                                                  "read",
+                                                  "readv",
+                                                  "recv",
+                                                  "recvmsg",
+                                                  "send",
+                                                  "sendmsg",
+                                                  "setsockopt",
+                                                  "time",
+                                                  "write",
+                                                  "writev"}));
+  // Names that begin so are reserved for the compiler.
+  EXPECT_THAT(ask_about_runtime("nm -D --undefined-only"),
+              testing::Each(testing::ContainsRegex("@GLIBC_|^_[_A-Z]")));
+}
+
+// The name of one of library_checks' checks.
+class WithPlugins : public testing::TestWithParam<const char*> {
+ protected:
+  // The guest's user may not be able to reach the build's folder.
+  WithPlugins() {
+    fs::permissions(folder_.path(), fs::perms::all);
+    for (const auto& entry : fs::directory_iterator(BUILD_FOLDER "/tests")) {
+      if (entry.path().string().ends_with("_plugin.so")) fs::copy(entry, folder_.path());
+    }
+  }
+
+  TemporaryFolder folder_;
+};
+
+TEST_P(WithPlugins, ChecksPassAsTheyDoOnLinux) {
+  auto options = options_for({"library_checks", GetParam()});
+  options.folder = folder_.path();
+  std::string bare = "cd " + options.folder + " && '" + options.command.front() + "' " + GetParam();
+  ASSERT_EQ(std::system((bare + " >/dev/null").c_str()), 0);
+  Driver guest(options);
+  EXPECT_EQ(guest.run_to_exit(), "exited with status 0");
+  EXPECT_EQ(guest.log(), "all is well\n");
+}
+
+INSTANTIATE_TEST_SUITE_P(Every, WithPlugins, testing::Values("namesakes"),
+                         [](const auto& check) { return check.param; });
+
+}  // namespace
+}  // namespace abreast::launch

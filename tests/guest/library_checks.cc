@@ -1,0 +1,34 @@
+// How the loader binds a server's names. Each check passes on Linux, and must under the runtime.
+// The plugins are in the working folder.
+#include <dlfcn.h>
+
+#include <cstdlib>
+
+#include "checking.h"
+
+// The program exports these. lwIP and libsodium have the same names.
+extern "C" void tcp_new_ip_type() { std::abort(); }
+extern "C" void crypto_shorthash() { std::abort(); }
+
+namespace abreast {
+namespace {
+
+template <typename Function>
+Function* load(const char* plugin, const char* name) {
+  void* library = dlopen(plugin, RTLD_LAZY);
+  ABREAST_CHECK(library != nullptr);
+  return reinterpret_cast<Function*>(dlsym(library, name));
+}
+
+void check_namesakes() {
+  ABREAST_CHECK(load<int(int)>("./libnamesake_plugin.so", "push_and_pop")(7) == 7);
+  ABREAST_CHECK(dlsym(RTLD_DEFAULT, "tcp_write") == nullptr);
+}
+
+}  // namespace
+}  // namespace abreast
+
+int main(int count, char** arguments) {
+  using namespace abreast;
+  return run_checks(count, arguments, {{"namesakes", check_namesakes}});
+}
