@@ -1,6 +1,7 @@
 // Turns a process that the loader has just linked into a guest.
 #include <sys/prctl.h>
 
+#include "guest/calls/memory.h"
 #include "guest/calls/time.h"
 #include "guest/core/cores.h"
 #include "guest/core/gauges.h"
@@ -39,6 +40,7 @@ ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start() {
   start_gauges();
   take_fingerprint();
   window::start();
+  reserve_break();
   start_descriptors();
   DiskOrigin::start();
   start_filesystem();

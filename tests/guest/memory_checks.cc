@@ -7,6 +7,8 @@
 #include <cerrno>
 #include <cstdio>
 #include <cstring>
+#include <random>
+#include <string>
 #include <vector>
 
 #include "base/check.h"
@@ -92,6 +94,66 @@ void check_large_stacks() {
   for (pthread_t thread : threads) pthread_join(thread, nullptr);
 }
 
+// Linux puts nothing in a gap of an arena unless the program maps something, so any call may be
+// made on one. Meanwhile files grow and threads start, for which the runtime needs memory.
+void check_calls_on_gaps() {
+  constexpr size_t kPages = 16384;
+  constexpr size_t kStackBytes = 256 << 10;
+  constexpr size_t kThreads = 40;
+  char* stacks = map(kThreads * kStackBytes, kReadWrite);
+  std::vector<pthread_t> threads(kThreads);
+  std::string text(kThreads * 5 * kPage, 'f');
+  std::string seen = text;
+  static pthread_barrier_t finished;
+  pthread_barrier_init(&finished, nullptr, kThreads + 1);
+  const int file = memfd_create("kept", 0);
+  char* arena = map(kPages * kPage, kReadWrite);
+  std::mt19937 random(1);
+  for (size_t round = 0; round < kThreads; ++round) {
+    ABREAST_CHECK(munmap(arena, kPages * kPage) == 0);
+    ABREAST_CHECK(write(file, text.data(), 5 * kPage) == 5 * kPage);
+    pthread_attr_t attributes;
+    pthread_attr_init(&attributes);
+    pthread_attr_setstack(&attributes, stacks + round * kStackBytes, kStackBytes);
+    auto wait = [](void*) -> void* { return pthread_barrier_wait(&finished), nullptr; };
+    ABREAST_CHECK(pthread_create(&threads[round], &attributes, wait, nullptr) == 0);
+    sched_yield();
+    for (int call = 0; call < 50; ++call) {
+      const size_t first = random() % (size_t{2} << random() % 14);
+      const size_t bytes = (1 + random() % std::min<size_t>(kPages - first, 64)) * kPage;
+      char* at = arena + first * kPage;
+      const auto choice = random() % 5;
+      if (choice == 0) ABREAST_CHECK(munmap(at, bytes) == 0);
+      if (choice == 1) std::memset(map(bytes, kReadWrite, MAP_FIXED, at), 'x', bytes);
+      if (choice == 2) madvise(at, bytes, MADV_DONTNEED);
+      if (choice == 3) mprotect(at, bytes, PROT_NONE);
+      if (choice == 4) mremap(at, bytes, kPage, 0);
+    }
+  }
+  pthread_barrier_wait(&finished);
+  for (pthread_t thread : threads) pthread_join(thread, nullptr);
+  ABREAST_CHECK(pread(file, seen.data(), seen.size(), 0) == std::ssize(seen) && seen == text);
+  ABREAST_CHECK(madvise(arena, kPages * kPage, MADV_DONTNEED) == -1 && errno == ENOMEM);
+}
+
+// A sparse file takes addresses that the server has had, and gives them back.
+void check_addresses_shared_with_files() {
+  const int file = memfd_create("sparse", 0);
+  for (int round = 0; round < 2; ++round) {
+    char* all = map(15 * kTib, kReadWrite, MAP_NORESERVE);
+    for (size_t at = 0; at < 15 * kTib; at += 64 * kGib) ABREAST_CHECK(all[at]++ == 0);
+    ABREAST_CHECK(munmap(all, 15 * kTib) == 0 && ftruncate(file, 4 * kTib) == 0);
+    for (size_t at = 0; at < 4 * kTib; at += 64 * kGib)
+      ABREAST_CHECK(pwrite(file, "f", 1, at) == 1);
+    ABREAST_CHECK(munmap(all, 15 * kTib) == 0);
+    for (size_t at = 0; at < 4 * kTib; at += 64 * kGib) {
+      std::string letters = "??";
+      ABREAST_CHECK(pread(file, letters.data(), 2, at) == 2 && letters == std::string("f\0", 2));
+    }
+    ABREAST_CHECK(ftruncate(file, 0) == 0);
+  }
+}
+
 // Unless it is told to grant everything, Linux refuses to promise more than there is.
 void ask_for_too_much() {
   constexpr int kFlags = MAP_PRIVATE | MAP_ANONYMOUS;
@@ -108,6 +170,8 @@ int main(int count, char**) {
     ask_for_too_much();
     return 0;
   }
+  check_calls_on_gaps();
+  check_addresses_shared_with_files();
   check_commits();
   check_guarded_memories();
   check_sparse();

@@ -2,6 +2,8 @@
 
 #include <sys/mman.h>
 
+#include <tuple>
+
 #include "guest/core/gauges.h"
 #include "guest/core/immortal.h"
 #include "guest/core/machine.h"
@@ -164,7 +166,8 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
 long sys_munmap(uintptr_t address, size_t bytes) {
   bytes = whole_pages(bytes);
   if (address % kPageBytes != 0 || bytes == 0) return -EINVAL;
-  if (!window::contains(address, bytes)) return 0;
+  std::tie(address, bytes) = window::servers_part_of(address, bytes);
+  if (bytes == 0) return 0;
   if (long failure = unmap_files(address, bytes)) return failure;
   forget({address, address + bytes});
   mapped_bytes -= window::give_back(address, bytes);
@@ -250,11 +253,12 @@ long sys_madvise(uintptr_t address, size_t bytes, int advice) {
   for (const Stretch& part : lost) zero_protected(part.lower(), part.upper() - part.lower());
   if (advice == MADV_DONTNEED) revert_private_files(address, bytes);
   after_release(bytes);
-  return 0;
+  return window::is_taken(address, bytes) ? 0 : -ENOMEM;
 }
 
+void reserve_break() { break_start = program_break = window::take(kMaxBreakBytes); }
+
 long sys_brk(uintptr_t address) {
-  if (break_start == 0) break_start = program_break = window::take(kMaxBreakBytes);
   if (address < break_start || address > break_start + kMaxBreakBytes) return program_break;
   uintptr_t old_end = whole_pages(program_break);
   uintptr_t end = whole_pages(address);

@@ -6,6 +6,9 @@
 
 namespace abreast::guest {
 
+// Call it before the server maps anything, so that the break lies in no gap between its mappings.
+void reserve_break();
+
 long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, int64_t offset);
 long sys_munmap(uintptr_t address, size_t bytes);
 long sys_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags);

@@ -134,7 +134,7 @@ class Scavenger final : public Timer {
     };
     uintptr_t page = window::next_existing(begin, stretch.upper());
     while (page < stretch.upper()) {
-      bool is_garbage = window::is_free(page, kPageBytes) || is_zeros(page);
+      bool is_garbage = window::is_unused(page) || is_zeros(page);
       if (page != end || is_garbage != run_is_garbage || end - begin == HoleQueue::kMaxHoleBytes) {
         end_run();
         begin = page;

@@ -13,6 +13,7 @@
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
 #include "guest/core/scavenger.h"
+#include "guest/core/stretches.h"
 
 namespace abreast::guest::window {
 namespace {
@@ -29,13 +30,23 @@ struct EndOfGap {
 
 constexpr uintptr_t kRuntimeAddress = kWindowAddress + kNotedBytes;
 constexpr size_t kServerBytes = row_of(Limit::kAddresses).most * kMib;
+constexpr uintptr_t kServerEnd = kServerAddress + kServerBytes;
+// So much can be borrowed whatever the server has mapped.
+constexpr uintptr_t kWindowEnd = kServerEnd + (size_t{256} << 30);
 
 Region region;
 uintptr_t runtime_end = kRuntimeAddress;
-// Nothing from here up was ever handed out.
+// The server has nothing from here up.
 uintptr_t untouched = kServerAddress;
 // The free stretches below `untouched`. No two touch.
 Immortal<boost::intrusive::set<Gap, boost::intrusive::key_of_value<EndOfGap>>> gaps;
+// What the runtime has borrowed lies from here up, and never below `untouched`.
+uintptr_t border = kWindowEnd;
+uintptr_t lowest_border = kWindowEnd;  // ever
+// The free stretches above the border. None touches it.
+Immortal<Stretches> returned;
+
+uintptr_t server_end() { return std::min(border, kServerEnd); }
 
 void add_gap(uintptr_t begin, uintptr_t end) {
   auto* gap = new Gap;
@@ -65,6 +76,7 @@ size_t claim(uintptr_t address, size_t bytes) {
   uintptr_t end = address + bytes;
   size_t claimed = remove_from_gaps(address, end);
   if (address < untouched) zero(address, std::min(end, untouched) - address);
+  if (uintptr_t used = std::max(address, lowest_border); used < end) zero(used, end - used);
   if (end > untouched) {
     claimed += end - std::max(address, untouched);
     untouched = end;
@@ -86,17 +98,31 @@ size_t make_gap(uintptr_t begin, uintptr_t end) {
   return end - begin - already_free;
 }
 
+// Returns the new border, or 0 if the server has a mapping in the way.
+uintptr_t lower_border(size_t bytes) {
+  const bool ends_in_gap = !gaps->empty() && gaps->rbegin()->end == untouched;
+  if (bytes > border - (ends_in_gap ? gaps->rbegin()->begin : untouched)) return 0;
+  border -= bytes;
+  lowest_border = std::min(lowest_border, border);
+  if (border < untouched) remove_from_gaps(border, std::exchange(untouched, border));
+  return border;
+}
+
 }  // namespace
 
 void start() {
   region = control().regions[control().region_count - 1];
-  if (region.bytes < kServerAddress + kServerBytes - kWindowAddress) {
-    die("The server's static data is too large.");
-  }
+  if (region.bytes < kWindowEnd - kWindowAddress) die("The server's static data is too large.");
 }
 
 bool contains(uintptr_t address, size_t bytes) {
-  return bytes <= kServerBytes && address - kServerAddress <= kServerBytes - bytes;
+  return address >= kServerAddress && address <= server_end() && bytes <= server_end() - address;
+}
+
+std::pair<uintptr_t, size_t> servers_part_of(uintptr_t address, size_t bytes) {
+  const uintptr_t begin = std::clamp(address, kServerAddress, server_end());
+  const uintptr_t end = address + std::min(bytes, UINTPTR_MAX - address);
+  return {begin, std::clamp(end, begin, server_end()) - begin};
 }
 
 uintptr_t untouched_address() { return untouched; }
@@ -113,6 +139,31 @@ uintptr_t take(size_t bytes) {
 void* take_for_runtime(size_t bytes) {
   ABREAST_CHECK(bytes <= kServerAddress - runtime_end);
   return reinterpret_cast<void*>(std::exchange(runtime_end, runtime_end + whole_pages(bytes)));
+}
+
+uintptr_t borrow(size_t bytes) {
+  auto fit = std::ranges::find_if(*returned, [&](Stretch free) { return length(free) >= bytes; });
+  const uintptr_t address = fit != returned->end() ? fit->upper() - bytes : lower_border(bytes);
+  if (address == 0) return 0;
+  *returned -= Stretch(address, address + bytes);
+  zero(address, bytes);
+  gauge(Limit::kAddresses).used += bytes;
+  return address;
+}
+
+void return_borrowed(uintptr_t address, size_t bytes) {
+  *returned += Stretch(address, address + bytes);
+  if (const Stretch lowest = *returned->begin(); lowest.lower() == border) {
+    border = lowest.upper();
+    *returned -= lowest;
+  }
+  gauge(Limit::kAddresses).used -= bytes;
+  scavenger::add(address, bytes);
+}
+
+bool is_unused(uintptr_t page) {
+  if (page >= border) return boost::icl::contains(*returned, page);
+  return page >= untouched || is_free(page, kPageBytes);
 }
 
 bool is_free(uintptr_t address, size_t bytes) {

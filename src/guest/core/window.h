@@ -4,12 +4,15 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <utility>
 
 #include "guest/core/machine.h"
 
 namespace abreast::guest::window {
 
-// The window holds the noted memory, then the rest of the runtime's, and from here the server's.
+// The window holds the noted memory, then the rest of the runtime's, and from here the server's. At
+// its far end is what the runtime has borrowed. The parts never mix, so no call of the server's on
+// its own addresses, mapped or not, can reach what the runtime keeps.
 inline constexpr uintptr_t kServerAddress = kWindowAddress + kNotedBytes + (size_t{256} << 30);
 
 // Every address and size below is in whole pages.
@@ -18,16 +21,24 @@ constexpr size_t whole_pages(size_t bytes) { return (bytes + kPageBytes - 1) & ~
 void start();
 // Whether the stretch lies in the server's part of the window.
 bool contains(uintptr_t address, size_t bytes);
-// Nothing from there up was ever handed out.
+// As much of the stretch as does: its address and its size.
+std::pair<uintptr_t, size_t> servers_part_of(uintptr_t address, size_t bytes);
+// The server has nothing from there up.
 uintptr_t untouched_address();
 
-// The lowest free stretch of that size, zeroed; or 0.
+// For the server: the lowest free stretch of that size, zeroed; or 0.
 uintptr_t take(size_t bytes);
 // Zeros for the runtime's own use, for good. They come from 256 GiB of addresses apart, so the
 // server can't use them up, and twins that take different amounts give their servers the same.
 void* take_for_runtime(size_t bytes);
+// Zeros for the runtime's own use, for a while; or 0. A sparse file may need more than the
+// runtime's part has, so these move the end of the server's part down, as far as that is free.
+uintptr_t borrow(size_t bytes);
+void return_borrowed(uintptr_t address, size_t bytes);
+// Whether neither the server nor the runtime has the page.
+bool is_unused(uintptr_t page);
 
-// All of it, in both.
+// Of the server's part. All of it, in both.
 bool is_free(uintptr_t address, size_t bytes);
 bool is_taken(uintptr_t address, size_t bytes);
 // These two return how many bytes changed hands. The first zeroes the whole stretch.

@@ -62,7 +62,7 @@ long Contents::resize(size_t bytes) {
   if (bytes > start_of(kMaxPieces)) return refuse("write", "a file can't exceed 4 TiB", EFBIG);
   for (size_t piece = 0; start_of(piece) < bytes; ++piece) {
     if (pieces_[piece] != nullptr) continue;
-    pieces_[piece] = reinterpret_cast<uint8_t*>(window::take(bytes_in(piece)));
+    pieces_[piece] = reinterpret_cast<uint8_t*>(window::borrow(bytes_in(piece)));
     if (pieces_[piece] != nullptr) continue;
     shrink(size_);
     return refuse_at(Limit::kAddresses, "write", ENOSPC);
@@ -81,7 +81,7 @@ void Contents::shrink(size_t bytes) {
   for (size_t piece = 0; piece < kMaxPieces && pieces_[piece] != nullptr; ++piece) {
     auto address = reinterpret_cast<uintptr_t>(pieces_[piece]);
     if (start_of(piece) >= kept) {
-      window::give_back(address, bytes_in(piece));
+      window::return_borrowed(address, bytes_in(piece));
       pieces_[piece] = nullptr;
     } else if (end_of(piece) > kept) {
       window::zero(address + kept - start_of(piece), end_of(piece) - kept);

@@ -48,14 +48,13 @@ uint32_t* where_libc_keeps_id(robust_list_head* list) {
 }  // namespace
 
 Thread::~Thread() {
-  if (call_stack != 0) window::give_back(call_stack, kCallStackBytes);
+  if (call_stack != 0) window::return_borrowed(call_stack, kCallStackBytes);
 }
 
 void Thread::fire(uint64_t) { wake_thread(*this, Woken::kByDeadline); }
 
 void start_threads() {
-  Thread& first =
-      add_thread(reinterpret_cast<uintptr_t>(window::take_for_runtime(kCallStackBytes)));
+  Thread& first = add_thread(window::borrow(kCallStackBytes));
   running_thread = &first;
   size_t unused = 0;
   kernel(SYS_arch_prctl, ARCH_GET_FS, &first.local_storage);
@@ -77,7 +76,7 @@ long sys_clone(const Frame& caller, uint64_t flags, uintptr_t stack, int* parent
   }
   if (thread_count >= soft_limit(RLIMIT_NPROC)) return -EAGAIN;
   if (!gauge(Limit::kThreads).has_room()) return refuse_at(Limit::kThreads, "clone", EAGAIN);
-  uintptr_t call_stack = window::take(kCallStackBytes);
+  uintptr_t call_stack = window::borrow(kCallStackBytes);
   if (call_stack == 0) return refuse_at(Limit::kAddresses, "clone", EAGAIN);
   Thread& child = add_thread(call_stack);
   child.settings = running_thread->settings;
