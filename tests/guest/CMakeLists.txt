@@ -1,7 +1,7 @@
 # Programs that run as guests, where no sanitizer can.
 set(programs coherence_checks lock_checks process_checks sqlite_checks memory_checks memory_server
     clock_server cloned_program signal_checks thread_checks threaded_server
-    file_checks file_server library_checks page_writer racing_server
+    file_checks file_server library_checks page_writer racing_server register_checks
     sample_dialler sample_server posix_checks static_program)
 foreach(program ${programs})
   add_executable(${program} ${program}.cc)

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <sys/syscall.h>
 
+#include <iostream>
+
 #include "client.h"
 
 namespace abreast::launch {
@@ -65,6 +67,15 @@ TEST(Processor, APortableGuestUsesNoRecentFeatureUnlessItChoseTooEarly) {
   EXPECT_THAT(
       Driver(sample()).process().fingerprint().features_used,
       testing::AllOf(Contains("sse4_2"), Not(Contains("avx512f")), Not(Contains("sha_ni"))));
+}
+
+TEST(Processor, RegistersThatAGuestWasNotShownKeepTheirValuesToo) {
+  auto options = options_for({"register_checks"});
+  ASSERT_EQ(std::system(("'" + options.command.front() + "' >/dev/null").c_str()), 0);
+  options.hidden_features = {"avx"};
+  Driver guest(options);
+  EXPECT_EQ(guest.run_to_exit(), "exited with status 0") << guest.log();
+  std::cout << "The widest registers here are those of " << guest.log();
 }
 
 TEST(Processor, ARealFaultStillEndsTheGuest) {

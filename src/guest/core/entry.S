@@ -139,11 +139,57 @@ function abreast_retreat
   mov IRET_BYTES + \offset(%rsp), %\register
 .endm
 
+// The vector state is all that this machine has, whatever the server was shown: one that was built
+// for its processor never asks. Another machine may restore it, so it is in two areas of XSAVE.
+// The first has x87, SSE and AVX. The second has AVX-512 and APX, in the compact form, the only one
+// on whose layout the makers agree. It overlaps the first, since it uses nothing before its header.
+.set VECTOR_STATE_BYTES, 2752
+.set NARROW_STATE, 0x07
+.set WIDE_STATE, 0x800e0
+.set AVX512_STATE, 0xe0
+.set HEADER, 512  // its first two words say which parts the area holds, and has room for
+.set WIDE_AREA, 320
+
+// Puts in edx:eax those of the parts that this machine has.
+.macro choose_state parts
+  xor %ecx, %ecx
+  xgetbv
+  and $\parts, %eax
+  xor %edx, %edx
+.endm
+
+.macro save_vector_state
+  .irp offset, 0, 8, 16, 24, 32, 40, 48, 56  // xrstor wants clean headers
+  movq $0, HEADER + \offset(%rsp)
+  movq $0, WIDE_AREA + HEADER + \offset(%rsp)
+  .endr
+  btsq $63, WIDE_AREA + HEADER + 8(%rsp)  // compact, even if it stays empty
+  choose_state NARROW_STATE
+  xsave64 (%rsp)
+  choose_state WIDE_STATE
+  test $AVX512_STATE, %eax
+  jz 1f
+  xsavec64 WIDE_AREA(%rsp)
+1:
+.endm
+
+// Leaves out the parts that this machine lacks. A server that used those could not run here anyway.
+.macro restore_vector_state
+  choose_state NARROW_STATE
+  and %eax, HEADER(%rsp)
+  xrstor64 (%rsp)
+  choose_state WIDE_STATE
+  test $AVX512_STATE, %eax
+  jz 1f
+  and %eax, WIDE_AREA + HEADER(%rsp)
+  and %eax, WIDE_AREA + HEADER + 8(%rsp)
+  xrstor64 WIDE_AREA(%rsp)
+1:
+.endm
+
 // Entered with rbp and rsp pointing to a Frame. Saves the vector state below it, and calls
 // abreast_serve_frame(). If that returns another frame, starts again there. Otherwise goes back to
 // whatever this one then says. The unwinder is told the same, for backtraces and for cancelling.
-.set VECTOR_STATE_BYTES, 2752  // x87, SSE, AVX and AVX-512
-.set AVX512_STATE, 0xe0
 function abreast_enter_with_frame
   .cfi_startproc simple
   .cfi_signal_frame
@@ -153,28 +199,13 @@ function abreast_enter_with_frame
   .cfi_offset %rip, FRAME_RIP
   sub $VECTOR_STATE_BYTES, %rsp
   and $-64, %rsp
-  .irp offset, 512, 520, 528, 536, 544, 552, 560, 568  // xrstor wants a clean header
-  movq $0, \offset(%rsp)
-  .endr
-  // Another machine may restore this: see processor.cc. Makers of processors agree on where AVX-512
-  // goes only in the compact form, which all that have it can write.
-  mov abreast_vector_state(%rip), %eax
-  xor %edx, %edx
-  test $AVX512_STATE, %eax
-  jz 1f
-  xsavec64 (%rsp)
-  jmp 2f
-1:
-  xsave64 (%rsp)
-2:
+  save_vector_state
   cld   // the server may have been anywhere, but a function expects these two
   emms
   mov %rbp, %rdi
   call abreast_serve_frame
   mov %rax, %rbx
-  mov abreast_vector_state(%rip), %eax
-  xor %edx, %edx
-  xrstor64 (%rsp)
+  restore_vector_state
   cmp %rbx, %rbp
   mov %rbx, %rbp
   mov %rbp, %rsp

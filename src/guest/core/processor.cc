@@ -8,11 +8,6 @@
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
 
-// For entry.S: the parts of the vector state that may be saved into the image, as XSAVE's mask.
-extern "C" {
-uint32_t abreast_vector_state = 0;
-}
-
 namespace abreast::guest {
 namespace {
 
@@ -24,9 +19,6 @@ constexpr uint32_t kSubleaves = 8;
 constexpr uint32_t kVectorStateLeaf = 0xd;
 // XSAVE writes what the machine in hand has, which no trap hides. This is more than any has.
 constexpr uint32_t kVectorStateBytes = 16 << 10;
-constexpr uint32_t kX87AndSseState = 0x03;
-constexpr uint32_t kAvxState = 0x04;
-constexpr uint32_t kAvx512State = 0xe0;
 constexpr std::array<uint8_t, 2> kCpuidInstruction = {0x0f, 0xa2};
 
 using Leaf = std::array<CpuidAnswer, kSubleaves>;
@@ -110,10 +102,6 @@ void mask_processor() {
 
 void report_features() {
   if (!machine().traps_cpuid) features_used |= control().features_offered;
-  constexpr Features kAvx = feature_named("avx");
-  constexpr Features kAvx512 = feature_named("avx512f");
-  abreast_vector_state = kX87AndSseState | ((features_used & kAvx) != 0 ? kAvxState : 0) |
-                         ((features_used & kAvx512) != 0 ? kAvx512State : 0);
   control().features_used = features_used;
 }
 
