@@ -5,6 +5,7 @@
 #include "guest/calls/time.h"
 #include "guest/core/cores.h"
 #include "guest/core/gauges.h"
+#include "guest/core/identity.h"
 #include "guest/core/image.h"
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
@@ -38,6 +39,7 @@ ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start() {
   map_machine();
   move_into_image(redirect_vdso_pointers);
   start_gauges();
+  start_identity();
   take_fingerprint();
   window::start();
   reserve_break();

@@ -78,6 +78,12 @@ std::string answer(int fd, const std::string& line) {
   if (verb == "store") return outcome(word.copy(writable_mapping, word.size()));
   if (verb == "lock") return outcome(flock(file, LOCK_EX | LOCK_NB));
   if (verb == "kept") return view_of_kept(word);
+  if (verb == "user") return std::to_string(geteuid()) + ":" + std::to_string(getegid());
+  if (verb == "owner") {
+    struct stat status {};
+    if (stat(word.c_str(), &status) != 0) return outcome(-1);
+    return std::to_string(status.st_uid) + ":" + std::to_string(status.st_gid);
+  }
   if (verb == "fork") return outcome(fork());
   if (verb == "crc") {
     static void* function = dlsym(dlopen("libz.so.1", RTLD_NOW), "crc32");

@@ -10,6 +10,7 @@
 
 #include "base/test_support.h"
 #include "client.h"
+#include "io/launch/user.h"
 
 namespace abreast::launch {
 namespace {
@@ -249,6 +250,30 @@ TEST_F(Files, WrittenFilesLoadedCodeAndRefusalsOutliveAFailover) {
   EXPECT_EQ(client.ask("crc 123456789"), "3421780262\n");
   EXPECT_THAT(twin.process().remarks().refusals, Contains(Field(&Remarks::Refusal::call, "fork")));
   EXPECT_THAT(disk(), testing::IsEmpty());
+}
+
+TEST_F(Files, StayTheServersOwnWhereItsUserHasAnotherNumber) {
+  if (geteuid() != 0) GTEST_SKIP() << "Only root can start guests as two users.";
+  auto options = in_folder();
+  Session session(options);
+  Client& client = session.client;
+  const std::string user = client.ask("user");
+  client.ask("append made");
+
+  auto give = [&](const char* name, const User& owner) {
+    put(name, "");
+    EXPECT_EQ(chown((folder_ / name).c_str(), owner.id, owner.group), 0);
+  };
+  give("strangers", find_user(options.user));
+  options.user = "daemon";
+  give("key", find_user(options.user));
+  Driver twin(options);
+  fail_over(session, twin);
+  client.ask("append later");
+  for (const char* question : {"user", "owner made", "owner later", "owner key"}) {
+    EXPECT_EQ(client.ask(question), user) << question;
+  }
+  EXPECT_NE(client.ask("owner strangers"), user);
 }
 
 TEST_F(Files, AreLimitedByFilesMib) {

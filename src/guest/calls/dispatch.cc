@@ -7,6 +7,7 @@
 #include "guest/calls/scheduling.h"
 #include "guest/calls/time.h"
 #include "guest/core/entropy.h"
+#include "guest/core/identity.h"
 #include "guest/core/kernel.h"
 #include "guest/core/refusals.h"
 #include "guest/core/resource_limits.h"
@@ -151,6 +152,9 @@ long dispatch(const Frame& frame) {
     ABREAST_SERVE(getrusage);
     ABREAST_SERVE(times);
     ABREAST_SERVE(prctl);
+    ABREAST_SERVE(getresuid);
+    ABREAST_SERVE(getresgid);
+    ABREAST_SERVE(getgroups);
     ABREAST_SERVE(getsid);
     ABREAST_SERVE(setsid);
     ABREAST_SERVE(getpriority);
@@ -205,20 +209,19 @@ long dispatch(const Frame& frame) {
 
     case SYS_setuid:
     case SYS_setresuid:
-      return keep_identity(kernel(SYS_getuid), {arguments, number == SYS_setuid ? 1U : 3U});
+      return keep_identity(own_user(), {arguments, number == SYS_setuid ? 1U : 3U});
     case SYS_setgid:
     case SYS_setresgid:
-      return keep_identity(kernel(SYS_getgid), {arguments, number == SYS_setgid ? 1U : 3U});
+      return keep_identity(own_group(), {arguments, number == SYS_setgid ? 1U : 3U});
 
-    // These only look.
-    case SYS_capget:
     case SYS_getuid:
     case SYS_geteuid:
+      return own_user();
     case SYS_getgid:
     case SYS_getegid:
-    case SYS_getresuid:
-    case SYS_getresgid:
-    case SYS_getgroups:
+      return own_group();
+
+    case SYS_capget:  // it only looks
       return kernel(number, arguments[0], arguments[1], arguments[2]);
 
     case SYS_munlockall:  // see residence.h

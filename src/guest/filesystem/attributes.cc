@@ -1,6 +1,7 @@
 #include "guest/filesystem/attributes.h"
 
 #include "guest/core/clock.h"
+#include "guest/core/identity.h"
 #include "guest/core/kernel.h"
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/regular_file.h"
@@ -79,11 +80,11 @@ long sys_fchownat(int folder_fd, const char* path, uid_t user, gid_t group, int 
   auto change = [](unsigned& id, unsigned wanted, long own) {
     if (wanted == UINT32_MAX || wanted == id) return true;
     id = wanted;
-    return wanted == own || kernel(SYS_geteuid) == 0;
+    return wanted == own || own_user() == 0;
   };
   return change_attributes(folder_fd, path, flags, [&](struct stat& status) {
-    bool allowed = change(status.st_uid, user, kernel(SYS_geteuid)) &&
-                   change(status.st_gid, group, kernel(SYS_getegid));
+    bool allowed =
+        change(status.st_uid, user, own_user()) && change(status.st_gid, group, own_group());
     return allowed ? 0 : -EPERM;
   });
 }

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "guest/core/identity.h"
 #include "guest/core/immortal.h"
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
@@ -122,6 +123,7 @@ long DiskOrigin::sign(const char* path, struct stat& status, Digest& key) {
   long fd = kernel(SYS_open, path, O_RDONLY | kAlways);
   if (fd < 0) return fd;
   kernel(SYS_fstat, fd, &status);
+  translate_owner(status);
   key = key_for(path, signature_of(fd, status));
   keep_open(key, fd, status);
   return fd;

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "guest/core/clock.h"
-#include "guest/core/kernel.h"
+#include "guest/core/identity.h"
 #include "guest/core/machine.h"
 #include "guest/core/window.h"
 #include "guest/filesystem/aliases.h"
@@ -23,8 +23,8 @@ Node::Node(mode_t type_and_permissions) {
   attributes_.st_dev = kImageDevice;
   attributes_.st_ino = ++nodes_made;
   attributes_.st_mode = type_and_permissions;
-  attributes_.st_uid = kernel(SYS_geteuid);
-  attributes_.st_gid = kernel(SYS_getegid);
+  attributes_.st_uid = own_user();
+  attributes_.st_gid = own_group();
   attributes_.st_blksize = kPageBytes;
   note_write();
   attributes_.st_atim = attributes_.st_mtim;

@@ -4,6 +4,7 @@
 
 #include "guest/core/clock.h"
 #include "guest/core/gauges.h"
+#include "guest/core/identity.h"
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
 #include "guest/core/refusals.h"
@@ -67,7 +68,10 @@ long look_on_disk(Place& place, bool keep_link) {
   bool follow = is_inside(path, "/proc") && !keep_link;
   long result = kernel(follow ? SYS_stat : SYS_lstat, place.path.for_kernel(), &place.status);
   if (result < 0 && result != -ENOENT) return result;
-  if (result == 0) place.holder = Place::kDisk;
+  if (result == 0) {
+    place.holder = Place::kDisk;
+    translate_owner(place.status);
+  }
   if ((result < 0 || S_ISREG(place.status.st_mode)) && is_named_log(control().logs.data(), path)) {
     // Each machine's is different, so all seem to be there, and empty.
     place.holder = Place::kLog;

@@ -1,8 +1,8 @@
 #include "guest/filesystem/unix_sockets.h"
 
 #include "guest/core/gauges.h"
+#include "guest/core/identity.h"
 #include "guest/core/immortal.h"
-#include "guest/core/kernel.h"
 #include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
 #include "guest/files/pipe_end.h"
@@ -182,8 +182,7 @@ long UnixSocket::get_option(int level, int name, OptionRoom room) {
     case SO_RCVBUF:
       return room.give<int>(PipeEnd::kMaxUnreadBytes);
     case SO_PEERCRED:
-      return room.give(ucred{process_id, static_cast<uid_t>(kernel(SYS_geteuid)),
-                             static_cast<gid_t>(kernel(SYS_getegid))});
+      return room.give(ucred{process_id, own_user(), own_group()});
     default:
       return Socket::get_option(level, name, room);
   }

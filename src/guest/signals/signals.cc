@@ -1,6 +1,6 @@
 #include "guest/signals/signals.h"
 
-#include "guest/core/kernel.h"
+#include "guest/core/identity.h"
 #include "guest/core/protection.h"
 #include "guest/core/refusals.h"
 #include "guest/threads/interest.h"
@@ -21,7 +21,7 @@ std::array<SignalAction, kLastSignal + 1> actions;
 siginfo_t from_server(int signal, int code) {
   siginfo_t details{.si_signo = signal, .si_code = code};
   details.si_pid = process_id;
-  details.si_uid = kernel(SYS_getuid);
+  details.si_uid = own_user();
   return details;
 }
 
