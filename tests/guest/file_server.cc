@@ -12,6 +12,7 @@
 
 #include <array>
 #include <cstring>
+#include <filesystem>
 #include <sstream>
 #include <string>
 
@@ -83,6 +84,19 @@ std::string answer(int fd, const std::string& line) {
     struct stat status {};
     if (stat(word.c_str(), &status) != 0) return outcome(-1);
     return std::to_string(status.st_uid) + ":" + std::to_string(status.st_gid);
+  }
+  if (verb == "remove") return outcome(unlink(word.c_str()));
+  if (verb == "churn") {
+    for (int number = std::stoi(word); number > 0; --number) {
+      const std::string name = "job" + std::to_string(number);
+      if (close(creat(name.c_str(), 0600)) != 0 || unlink(name.c_str()) != 0) return outcome(-1);
+    }
+    return outcome(0);
+  }
+  if (verb == "list") {
+    std::string names;
+    for (const auto& entry : std::filesystem::directory_iterator(".")) names += entry.path();
+    return names;
   }
   if (verb == "fork") return outcome(fork());
   if (verb == "crc") {

@@ -276,6 +276,43 @@ TEST_F(Files, StayTheServersOwnWhereItsUserHasAnotherNumber) {
   EXPECT_NE(client.ask("owner strangers"), user);
 }
 
+// The two machines' disks are two folders that take turns to have one name. The parameter is how
+// many more files the server makes and removes.
+class Leftover : public Files, public testing::WithParamInterface<int> {};
+
+TEST_P(Leftover, DoesNotBringBackARemovedFileButALaterOneShows) {
+  for (const char* folder : {"spool", "backups"}) {
+    fs::create_directory(folder_ / folder);
+    fs::permissions(folder_ / folder, fs::perms::all);
+    put(fs::path(folder) / "kept", "");
+  }
+  put("backups/job", "stale");
+  std::this_thread::sleep_for(1100ms);
+  auto options = in_folder();
+  options.folder = folder_ / "spool";
+  options.limits[Limit::kFileNames] = 16;
+  Session session(options);
+  Client& client = session.client;
+  session.guest.set_time({.unix_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns});
+  client.ask("append job");
+  EXPECT_EQ(client.ask("remove job"), "ok\n");
+  EXPECT_EQ(client.ask("churn " + std::to_string(GetParam())), "ok\n");
+
+  fs::rename(folder_ / "spool", folder_ / "primarys");
+  fs::rename(folder_ / "backups", folder_ / "spool");
+  Driver twin(options);
+  fail_over(session, twin);
+  EXPECT_EQ(client.ask("open job"), "ENOENT\n");
+  EXPECT_EQ(client.ask("list"), "./kept\n");
+
+  std::this_thread::sleep_for(50ms);
+  fs::remove(folder_ / "spool/job");
+  put("spool/job", "fresh");
+  EXPECT_EQ(client.ask("open job"), "ok\n");
+}
+
+INSTANTIATE_TEST_SUITE_P(After, Leftover, testing::Values(0, 3000));
+
 TEST_F(Files, AreLimitedByFilesMib) {
   auto options = in_folder();
   options.limits[Limit::kFiles] = 1;

@@ -8,6 +8,7 @@
 #include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/folder.h"
+#include "guest/filesystem/leftovers.h"
 #include "guest/filesystem/paths.h"
 #include "guest/filesystem/regular_file.h"
 #include "guest/filesystem/stored_file.h"
@@ -26,10 +27,13 @@ long find_changeable(int folder_fd, const char* path, Place& place) {
   return fixed ? -EPERM : 0;
 }
 
-bool disk_has(const Place& place) {
+// Keeps any machine's disk from showing something there.
+long hide_disk(Place& place) {
+  if (!tree::shows_disk(folder_of(place.path.view()))) return 0;
   struct stat status {};
-  return tree::shows_disk(folder_of(place.path.view())) &&
-         kernel(SYS_lstat, place.path.for_kernel(), &status) == 0;
+  if (kernel(SYS_lstat, place.path.for_kernel(), &status) == 0) return give_name(place, nullptr);
+  leftovers::note_removal(place.path.view());
+  return 0;
 }
 
 // With all that is inside it. It can fail only if the image had no entry for it.
@@ -38,7 +42,7 @@ long remove(Place& place) {
   bool is_folder = place.is_folder();
   if (tree::find(place.path.view()) != nullptr) place.node = nullptr;  // its disk name has gone
   tree::erase(place.path.view());
-  if (long failure = disk_has(place) ? give_name(place, nullptr) : 0) return failure;
+  if (long failure = hide_disk(place)) return failure;
   if (is_folder) FolderPath::follow_removal(place.path.view());
   note_change_of_folder(place);
   return 0;

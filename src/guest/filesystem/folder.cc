@@ -5,9 +5,9 @@
 #include <charconv>
 #include <utility>
 
-#include "guest/core/kernel.h"
-#include "guest/core/machine.h"
 #include "guest/files/descriptors.h"
+#include "guest/filesystem/disk_listing.h"
+#include "guest/filesystem/leftovers.h"
 #include "guest/filesystem/stored_file.h"
 
 namespace abreast::guest {
@@ -95,23 +95,11 @@ class Folder final : public StoredFile {
   }
 
   long gather_from_disk() {
-    long fd = kernel(SYS_open, path_.for_kernel(), O_RDONLY | O_DIRECTORY);
-    if (fd < 0) return fd;
-    MutableBytes block = machine().file_block;
-    long count = 0;
-    while ((count = kernel(SYS_getdents64, fd, block.data(), block.size())) > 0) {
-      for (long at = 0; at < count;) {
-        const auto& record = *reinterpret_cast<const dirent64*>(&block[at]);
-        at += record.d_reclen;
-        std::string_view name = record.d_name;
-        Path path;
-        bool fits = path.append(path_.view()) && path.append("/") && path.append(name);
-        if (name == "." || name == ".." || (fits && tree::find(path.view()) != nullptr)) continue;
-        items_.insert(*new Item(name, record.d_ino, record.d_type));
-      }
-    }
-    kernel(SYS_close, fd);
-    return count;
+    return list_disk(path_.view(), [&](const Path& path, const dirent64& record) {
+      if (!path.view().empty() && (tree::find(path.view()) != nullptr || leftovers::include(path)))
+        return;
+      items_.insert(*new Item(record.d_name, record.d_ino, record.d_type));
+    });
   }
 
   FolderPath path_;

@@ -10,6 +10,7 @@
 #include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/devices.h"
+#include "guest/filesystem/leftovers.h"
 #include "guest/filesystem/stored_file.h"
 #include "guest/threads/process_id.h"
 
@@ -68,6 +69,7 @@ long look_on_disk(Place& place, bool keep_link) {
   bool follow = is_inside(path, "/proc") && !keep_link;
   long result = kernel(follow ? SYS_stat : SYS_lstat, place.path.for_kernel(), &place.status);
   if (result < 0 && result != -ENOENT) return result;
+  if (result == 0 && leftovers::include(place.path)) result = -ENOENT;
   if (result == 0) {
     place.holder = Place::kDisk;
     translate_owner(place.status);

@@ -1,0 +1,18 @@
+# A removed file came back at a failover
+
+**How it showed.** The server made a file, removed it, and told its client. After a failover the file was there again, since the backup's disk had a
+leftover of that name.
+
+**The cause.** The image remembered a removal only if the primary's disk had the name.
+
+**The fix.** [Every removal is remembered](../src/guest/filesystem/leftovers.h), with its time, and hides what any disk had there before that time. An
+entry in the tree for each would have used up `max_file_names`, in a server that makes a file for each job. So after 1,024 removals in a folder they
+give way to one list of what the primary's disk has there, and any other file that is older than the list is a leftover.
+
+**The cost.** A digest or two for each lookup on the disk, once the server has removed anything, and a listing for every 1,024 removals. It rests on
+files' times of change, and so on the machines' clocks being closer than a leftover is old. A folder that the guest's user can't list remembers only
+its latest removals.
+
+**The test.** `After/Leftover.DoesNotBringBackARemovedFileButALaterOneShows`, with one removal and with 3,001.
+
+Found by: outside testing.
