@@ -16,6 +16,7 @@
 #include "guest/filesystem/aliases.h"
 #include "guest/filesystem/disk_origin.h"
 #include "guest/filesystem/paths.h"
+#include "guest/filesystem/rescue.h"
 #include "guest/signals/delivery.h"
 #include "guest/signals/traps.h"
 #include "guest/tcp/stack.h"
@@ -29,6 +30,11 @@ void prepare_core() {
   prepare_for_tracking();
   or_die(kernel(SYS_prctl, PR_SET_DUMPABLE, 0), "forbid core dumps");
   trap_system_calls();
+}
+
+void prepare_files_for_cut() {
+  rescue::before_cut();
+  aliases::settle_all();
 }
 
 }  // namespace
@@ -56,7 +62,7 @@ ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start() {
                    .flush = tcp::flush,
                    .next_timer_ns = tcp::next_timer_ns,
                    .is_listening = tcp::is_listening,
-                   .before_cut = aliases::settle_all,
+                   .before_cut = prepare_files_for_cut,
                    .after_cut = DiskOrigin::check_open_files,
                    .after_clock_step = cancel_timer_files});
   leave_runtime();

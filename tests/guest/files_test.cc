@@ -573,6 +573,58 @@ TEST_F(Files, AnOpenFileThatIsReplacedCanBeReadToItsEnd) {
   EXPECT_EQ(session.client.ask("read 9"), "abcdef\n");
 }
 
+TEST_F(Files, AnOpenFileThatIsReplacedOrRemovedCanBeReadOnTheNextMachine) {
+  put("rates", "ghijkl");
+  put("prices", "abcdef");
+  Session session(in_folder());
+  Client& client = session.client;
+  client.ask("open rates");
+  client.ask("keep");
+  client.ask("open prices");
+  EXPECT_EQ(client.ask("read 2"), "ab\n");
+  put("new", "uvwxyz");
+  fs::rename(folder_ / "new", folder_ / "prices");
+  fs::remove(folder_ / "rates");
+  Driver twin(in_folder());
+  fail_over(session, twin);
+  EXPECT_EQ(client.ask("read 9"), "cdef\n");
+  EXPECT_EQ(client.ask("kept rates"), "ghijkl ghijkl another\n");
+  client.ask("open prices");
+  EXPECT_EQ(client.ask("read 9"), "uvwxyz\n");
+  EXPECT_EQ(twin.process().unlike_twin(), std::nullopt);
+}
+
+TEST_F(Files, ALargeOpenFileThatIsRemovedIsCopiedInBetweenCuts) {
+  constexpr size_t kBytes = 20 << 20;
+  put("cards", letters(kBytes) + "end");
+  Session session(in_folder());
+  Client& client = session.client;
+  client.run(wire::Batch::kCut);
+  client.ask("open cards");
+  fs::remove(folder_ / "cards");
+  client.wait(2s);
+  Driver twin(in_folder());
+  fail_over(session, twin);
+  client.ask("seek " + std::to_string(kBytes));
+  EXPECT_EQ(client.ask("read 9"), "end\n");
+  EXPECT_EQ(twin.process().unlike_twin(), std::nullopt);
+}
+
+TEST_F(Files, ABackupChecksAFileThatWasOpenedAfterItsFirstCut) {
+  put("prices", "abc");
+  Session session(in_folder());
+  Driver twin(in_folder());
+  session.client.run(wire::Batch::kCut);
+  twin.overwrite_with(session.guest);
+  twin.run(wire::Batch::kCut);
+  session.client.ask("open prices");
+  session.client.run(wire::Batch::kCut);
+  put("prices", "xyz");
+  twin.overwrite_with(session.guest);
+  twin.run();
+  EXPECT_THAT(twin.process().unlike_twin(), Optional(HasSubstr("/prices")));
+}
+
 TEST_F(Files, AServerThatForksAsItStartsIsEndedWithTheReason) {
   Driver guest(in_folder({"file_server", "daemon"}));
   EXPECT_EQ(guest.run_to_exit(), "exited with status 1");

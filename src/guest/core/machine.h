@@ -88,7 +88,7 @@ struct Machine {
   std::array<OpenedFile, 16384> opened_files;
   size_t usable_opened_files;
   std::array<SignedFile, 16384> signed_files;
-  bool files_checked;
+  int64_t files_checked_at_ns;       // by the agreed clock
   ProtectedRanges protected_ranges;  // as last given to the kernel
   Digest published_remarks_hash;
   Notes notes;

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "guest/core/clock.h"
 #include "guest/core/identity.h"
 #include "guest/core/immortal.h"
 #include "guest/core/kernel.h"
@@ -106,6 +107,7 @@ Immortal<boost::intrusive::multiset<DiskOrigin, boost::intrusive::key_of_value<P
     origins;
 Immortal<List<DiskOrigin, &DiskOrigin::link>> hard_linked;
 Immortal<List<DiskOrigin, &DiskOrigin::large_link>> large;
+Immortal<List<DiskOrigin, &DiskOrigin::open_link>> opened;
 
 }  // namespace
 
@@ -152,11 +154,13 @@ void DiskOrigin::check_open_files() {
     }
     return true;
   });
-  if (std::exchange(machine().files_checked, true)) return;
-  for (const DiskOrigin& origin : *origins) {
-    if (origin.signed_ && origin.open_count_ > 0 && origin.own_copy() == nullptr) return;
-  }
+  const int64_t checked_at_ns = std::exchange(machine().files_checked_at_ns, now_ns());
+  opened->visit_while([&](const DiskOrigin& origin) {
+    return origin.opened_at_ns_ < checked_at_ns || origin.own_copy() != nullptr;
+  });
 }
+
+List<DiskOrigin, &DiskOrigin::open_link>& DiskOrigin::open_files() { return *opened; }
 
 DiskOrigin::DiskOrigin(Node& owner, std::string_view path, const struct stat& status,
                        const Digest* key)
@@ -173,6 +177,21 @@ DiskOrigin::DiskOrigin(Node& owner, std::string_view path, const struct stat& st
 DiskOrigin::~DiskOrigin() {
   count_open(-open_count_);
   origins->erase(origins->iterator_to(*this));
+}
+
+bool DiskOrigin::is_replaced() const {
+  const OpenedFile* copy = find_open(key_);
+  if (copy == nullptr) return false;
+  struct stat status {};
+  if (kernel(SYS_lstat, path_.for_kernel(), &status) != 0 || !S_ISREG(status.st_mode)) return true;
+  if (is_open_at(*copy, status)) return false;
+  // An equal copy is as good. This keeps the descriptor that it has, unlike sign().
+  const long fd = kernel(SYS_open, path_.for_kernel(), O_RDONLY | kAlways);
+  if (fd < 0) return true;
+  kernel(SYS_fstat, fd, &status);
+  const bool equal = key_for(path_.view(), signature_of(fd, status)) == key_;
+  kernel(SYS_close, fd);
+  return !equal;
 }
 
 long DiskOrigin::read(MutableBytes destination, int64_t offset) {
@@ -212,11 +231,18 @@ void DiskOrigin::count_open(int change) {
   if (superseded_) return;
   open_count_ += change;
   users_like(key_) += change;
+  if (open_count_ == 0) {
+    open_link.unlink();
+  } else if (signed_ && !open_link.is_linked()) {
+    opened->push_back(*this);
+    opened_at_ns_ = now_ns();
+  }
 }
 
 void DiskOrigin::supersede() {
   count_open(-open_count_);
   superseded_ = true;
+  rescue_link.unlink();
   forget_blocks();
 }
 

@@ -31,18 +31,21 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   // given `status`. That may be another hard link than the one by which the node was found.
   static Node* find_node(const Path& path, const struct stat& status);
 
-  // Call after a park. The first time, checks every open file, so that a machine that joins is
-  // found out at once. It opens later ones for itself. Each time, checks more of the large ones.
+  // Call after a park. Opens and checks the files that the server has opened without this machine,
+  // so that an unequal copy is found out at once. Checks more of the large ones.
   static void check_open_files();
 
   // `key` is from sign(), or null for what is never read.
   DiskOrigin(Node& owner, std::string_view path, const struct stat& status, const Digest* key);
   ~DiskOrigin();
 
+  Node& node() const { return node_; }
   const KeptPath& path() const { return path_; }
   int64_t size() const { return size_; }
   // By another program, since the node was made.
   bool was_changed_in_place() const { return changed_in_place_; }
+  // Whether this machine has it open, and its path now names something else, or nothing.
+  bool is_replaced() const;
 
   long read(MutableBytes destination, int64_t offset);
   // The first stretch from `offset` on that is no hole on this disk. Empty if there is none.
@@ -56,6 +59,11 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
 
   ListLink link;        // among those that have several names
   ListLink large_link;  // among those that have ReadBlocks
+  ListLink open_link;
+  ListLink rescue_link;  // among those that are being copied in: see rescue.h
+
+  // The regular files that the server has open on the disk.
+  static List<DiskOrigin, &DiskOrigin::open_link>& open_files();
 
  private:
   // Null if this machine's is missing or different, which has then been reported.
@@ -72,6 +80,7 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   mode_t type_;
   bool signed_;
   int open_count_ = 0;
+  int64_t opened_at_ns_ = 0;
   bool changed_in_place_ = false;
   bool superseded_ = false;
 };

@@ -48,37 +48,64 @@ void Node::release() {
 }
 
 // Holes stay holes. All the room is taken first, so that a file that is too large is not read.
-long Node::copy_data() {
-  auto for_each_stretch = [&](auto visit) -> long {
-    for (int64_t offset = 0; offset < origin_->size();) {
-      auto [from, to] = origin_->next_data(offset);
-      if (long failure = visit(from, to)) return failure;
-      offset = to;
-    }
-    return 0;
-  };
-  auto take_room = [&](int64_t from, int64_t to) {
-    long failure = contents_.check_room(from, to);
-    if (failure == 0) contents_.allocate(from, to);
-    return failure;
-  };
-  auto copy = [&](int64_t from, int64_t to) {
-    MutableBytes block = machine().file_block;
-    for (long count = 0; from < to; from += count) {
-      count = origin_->read(block.first(std::min<size_t>(block.size(), to - from)), from);
-      if (count <= 0) return count;
-      contents_.write(block.first(count), from);
-    }
-    return 0L;
-  };
+long Node::take_room_for_copy() {
+  copied_to_ = 0;
   if (long failure = contents_.resize(origin_->size())) return failure;
-  if (long failure = for_each_stretch(take_room)) return failure;
-  return for_each_stretch(copy);
+  for (int64_t offset = 0; offset < origin_->size();) {
+    auto [from, to] = origin_->next_data(offset);
+    if (long failure = contents_.check_room(from, to)) return failure;
+    contents_.allocate(from, to);
+    offset = to;
+  }
+  return 0;
+}
+
+// Goes on until it has copied so many bytes, or all. Returns how many.
+long Node::copy_more(int64_t most) {
+  MutableBytes block = machine().file_block;
+  int64_t total = 0;
+  while (total < most && copied_to_ < origin_->size()) {
+    auto [from, to] = origin_->next_data(copied_to_);
+    long count = origin_->read(block.first(std::min<size_t>(block.size(), to - from)), from);
+    if (count < 0) return count;
+    contents_.write(block.first(count), from);
+    copied_to_ = count > 0 ? from + count : to;
+    total += count;
+  }
+  return total;
 }
 
 long Node::copy_into_image(bool emptied) {
-  int64_t bytes = emptied ? 0 : origin_->size();
-  if (long failure = emptied ? 0 : copy_data()) return contents_.resize(0), failure;
+  origin_->rescue_link.unlink();
+  long result = emptied ? contents_.resize(0) : take_room_for_copy();
+  if (result == 0 && !emptied) result = copy_more(INT64_MAX);
+  if (result < 0) return contents_.resize(0), result;
+  supersede_origin();
+  return 0;
+}
+
+bool Node::begin_rescue() {
+  if (take_room_for_copy() == 0) return true;
+  contents_.resize(0);
+  return false;
+}
+
+int64_t Node::rescue_part(int64_t most) {
+  // The disk's file may have been changed in place meanwhile, by another name.
+  const bool same = std::cmp_equal(contents_.size(), origin_->size());
+  const long count = same ? copy_more(most) : -EIO;
+  if (count < 0) {
+    contents_.resize(0);
+    origin_->rescue_link.unlink();
+  } else if (copied_to_ >= origin_->size()) {
+    disk_names_ = 0;  // so that its path leads to what has replaced it
+    supersede_origin();
+  }
+  return std::max(count, 0L);
+}
+
+void Node::supersede_origin() {
+  const int64_t bytes = contents_.size();
   origin_->supersede();
   mappings_.visit_while([&](Mapping& mapping) {
     mapping.zero(bytes, mapping.shared ? INT64_MAX : origin_->size());
@@ -86,7 +113,6 @@ long Node::copy_into_image(bool emptied) {
     return true;
   });
   keep_while_named_on_disk();
-  return 0;
 }
 
 void Node::remove_disk_name() {

@@ -33,6 +33,10 @@ class Node : public heap::Allocated {
   DiskOrigin& origin() { return *origin_; }
   // For a regular file that is on the disk. With `emptied`, its bytes are dropped and not copied.
   long copy_into_image(bool emptied);
+  // The same in parts, for one that has lost its name there: see rescue.h. The first fails if there
+  // is no room. The second returns how much it has copied, and unlinks the origin once it is over.
+  bool begin_rescue();
+  int64_t rescue_part(int64_t most);
 
   void add_name() { ++names_; }
   void remove_name() { --names_; }
@@ -78,7 +82,9 @@ class Node : public heap::Allocated {
   template <typename Visit>
   void for_each_page_of_data(const Mapping& mapping, Visit visit);
   void write_to_private(Mapping& mapping, Bytes source, int64_t offset);
-  long copy_data();
+  long take_room_for_copy();
+  long copy_more(int64_t most);
+  void supersede_origin();
   void keep_while_named_on_disk();
 
   struct stat attributes_ {};
@@ -90,6 +96,7 @@ class Node : public heap::Allocated {
   DiskOrigin* origin_ = nullptr;
   DiskNumber disk_number_;
   Contents contents_;
+  int64_t copied_to_ = 0;  // of the origin
   Mappings mappings_;
 };
 

@@ -7,6 +7,7 @@
 #include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/devices.h"
+#include "guest/filesystem/rescue.h"
 #include "guest/filesystem/stored_file.h"
 
 namespace abreast::guest {
@@ -73,6 +74,7 @@ long open_regular_file(Node& node, int flags) {
 long open_disk_file(const Place& place, int flags) {
   HeldNode node;
   if (long failure = hold_disk_file(place, node)) return failure;
+  rescue::watch();
   return open_regular_file(*node, flags);
 }
 
