@@ -9,8 +9,8 @@ namespace {
 
 constexpr Duration kOutcomeWithin = 10s;
 
-void switch_over(const config::Config& config, bool as_json) {
-  nlohmann::json outcome = ask(config, "switchover");
+void switch_over(const config::Config& config, bool confirmed, bool as_json) {
+  nlohmann::json outcome = ask(config, confirmed ? "confirmed-switchover" : "switchover");
   for (Time deadline = Clock::now() + kOutcomeWithin; outcome["state"] == "under way";) {
     if (Clock::now() > deadline) {
       throw Error(
@@ -37,9 +37,11 @@ void switch_over(const config::Config& config, bool as_json) {
 
 void add_switchover_command(CLI::App& app) {
   auto as_json = std::make_shared<bool>();
-  add_command(app, "switchover", "Has primary and backup exchange roles, and prints the stall",
-              [=](const Target& target) { switch_over(target.load(), *as_json); })
-      ->add_flag("--json", *as_json, "Prints one JSON object");
+  auto confirmed = std::make_shared<bool>();
+  CLI::App* command = add_command(app, "switchover", "Has primary and backup exchange roles, and prints the stall",
+              [=](const Target& target) { switch_over(target.load(), *confirmed, *as_json); });
+  command->add_flag("--yes", *confirmed, "Goes over to a backup whose settings differ");
+  command->add_flag("--json", *as_json, "Prints one JSON object");
 }
 
 }  // namespace abreast::cli

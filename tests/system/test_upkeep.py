@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import socket
 import time
 import tomllib
 from pathlib import Path
@@ -188,3 +189,45 @@ class Interfaces(UpkeepTest):
             self.assertIn("is using the interface", lab.run_on("a", as_router).stderr)
             self.assert_succeeds(lab.run_on("a", ["ip", "link", "del", service["interface"]]))
             time.sleep(2)
+
+
+class UnlikeSettings(UpkeepTest):
+    DIALLER = """
+import socket
+listener = socket.create_server(("", 7000))
+while True:
+    client = listener.accept()[0]
+    client.sendall(socket.create_connection(("198.18.0.2", 9000)).recv(100))
+"""
+
+    def start_unlike(self, setting, **options):
+        lab = self.start_lab(unstarted=True, set=f"a:{setting}", **options)
+        lab.fault("restart")
+        status = lab.wait_for("the obstacle", lambda now: now.get("obstacle") == "unlike_settings")
+        self.assertFalse(status["protected"])
+        self.assertIn(setting.partition("=")[0], status["note"])
+        return lab
+
+    def test_a_backup_releases_the_dials_that_only_its_primary_allows(self):
+        guest = ["/usr/bin/python3", "-c", self.DIALLER]
+        lab = self.start_unlike('outbound.allow=["198.18.0.2"]', guest=guest)
+        with lab.inside("clients"):
+            issuer = self.enterContext(socket.create_server(("198.18.0.2", 9000)))
+        issuer.settimeout(5)
+        client = self.connect(lab, port=7000)
+        self.enterContext(issuer.accept()[0]).sendall(b"approved")
+        self.assertEqual(client.recv(100), b"approved")
+
+    def test_a_setting_is_changed_one_machine_at_a_time(self):
+        lab = self.start_unlike('service.when_arbiter_lost="pause"')
+        with self.load(lab):
+            self.assertIn("--yes", lab.abreast("a", "switchover").stderr)
+            self.assert_succeeds(lab.abreast("a", "switchover", "--yes"))
+            change_settings(lab, "a", "service", when_arbiter_lost="serve")
+            lab.kill("a")
+            self.assertEqual(lab.restart()["primary"], "b")
+
+    def test_a_backup_with_other_settings_takes_over(self):
+        lab = self.start_unlike('service.when_alone="pause"')
+        with self.load(lab):
+            self.assertEqual(lab.kill("a")["primary"], "b")

@@ -165,10 +165,11 @@ Loop::Answer Loop::answer(const std::string& command) {
   if (command == "restore-record" || command == "revive") {
     return later(admin::restoring_json, node_.restore_record(command == "revive"));
   }
-  if (auto refusal = command == "switchover" ? node_.request_switchover() : std::nullopt) {
+  const bool switches = command == "switchover" || command == "confirmed-switchover";
+  if (auto refusal = switches ? node_.request_switchover(command != "switchover") : std::nullopt) {
     throw Error(*refusal);
   }
-  if (command == "switchover" || command == "last-switchover") {
+  if (switches || command == "last-switchover") {
     return later(admin::switchover_json, node_.switchover());
   }
   if (command == "history") return later(admin::history_json, node_.history());

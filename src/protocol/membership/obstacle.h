@@ -14,6 +14,7 @@ enum class Obstacle : uint8_t {
   kBackupWithoutArbiter,
   kPrimaryWithoutArbiter,
   kBackupUnheard,
+  kUnlikeSettings,
 };
 
 // The backup then sends what it releases by way of the primary, without being told to.
@@ -24,7 +25,7 @@ struct ObstacleWords {
   const char* sentence;
 };
 
-inline constexpr std::array<ObstacleWords, 7> kObstacleWords = {{
+inline constexpr std::array<ObstacleWords, 8> kObstacleWords = {{
     {"none", ""},
     {"backup_untested", "The backup has yet to show that it can reach the clients."},
     {"backup_cut_off",
@@ -40,6 +41,9 @@ inline constexpr std::array<ObstacleWords, 7> kObstacleWords = {{
      "Clients do not hear the backup, though they hear the primary, so a takeover would fail. "
      "Check "
      "that the network lets the backup send from the service's address."},
+    {"unlike_settings",
+     "The replicas' settings differ, so a takeover would work, but change how the service behaves. "
+     "Restart the backup with the primary's, or go over to the backup's by `abreast switchover --yes`."},
 }};
 
 inline ObstacleWords words_for(Obstacle obstacle) {

@@ -34,7 +34,7 @@ Backup::Backup(Replica& replica)
     return;
   }
   replica.environment.start_receiving_image(epoch_);
-  send(Hello{replica.self});
+  send(Hello{replica.self, terms_of(replica.settings)});
 }
 
 void Backup::send(Body body) {

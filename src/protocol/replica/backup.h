@@ -84,7 +84,7 @@ class Backup : public Role, private lockstep::Outlet {
   Duration patience_left() const;  // with the primary's silence
   bool primary_is_overdue() const;
   std::optional<std::string> doubt() const;
-  bool is_in_step() const { return enrolled() && agreeing() && !doubt(); }
+  bool is_in_step() const override { return enrolled() && agreeing() && !doubt(); }
   Obstacle own_obstacle() const;
   bool defers_to_primary() const;
   void promote_table();

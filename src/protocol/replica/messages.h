@@ -18,6 +18,7 @@
 #include "protocol/membership/obstacle.h"
 #include "protocol/membership/record.h"
 #include "protocol/replica/hearing.h"
+#include "protocol/replica/terms.h"
 
 namespace abreast::replica {
 
@@ -36,6 +37,7 @@ struct Welcome {
   Fingerprint fingerprint;
   Mode mode = Mode::kLockstep;
   History history;
+  Terms terms;
 };
 
 enum class Health : uint8_t { kHealthy, kGuestStuck, kClientsUnreachable, kGuestSlow };
@@ -112,6 +114,7 @@ struct Relay {
 
 struct Hello {
   Member member;
+  Terms terms;
 };
 
 // The primary's lease: the backup still agrees, and won't take over for a while unless it says so.
@@ -192,7 +195,7 @@ struct Message {
 };
 
 // Rises whenever any message changes, those of the image included.
-inline constexpr uint32_t kLinkVersion = 19;
+inline constexpr uint32_t kLinkVersion = 20;
 
 void send_message(LinkPort& link, const Message& message);
 

@@ -49,6 +49,8 @@ void Node::change_role() {
   if (!successor) return;
   note_history();
   role_.reset();
+  replica_.routing = replica_.settings;
+  if (*successor == RoleName::kBackup && replica_.has_unlike_partner) route_by(replica_.partners_terms, replica_.routing);
   switch (*successor) {
     case RoleName::kSpare:
       role_ = std::make_unique<Spare>(replica_);
@@ -70,12 +72,25 @@ void Node::note_history() {
   note_record(replica_.history, replica_.session->record(), unix_ms(replica_.environment));
 }
 
+// Unlike settings come last, since they alone would let a takeover or a switchover work.
+Obstacle Node::obstacle() const {
+  const Obstacle found = role_->obstacle();
+  const bool are_unlike = found == Obstacle::kNone && replica_.has_unlike_partner && role_->is_in_step();
+  return are_unlike ? Obstacle::kUnlikeSettings : found;
+}
+
+std::string Node::note_on(Obstacle obstacle) const {
+  const char* sentence = words_for(obstacle).sentence;
+  if (obstacle != Obstacle::kUnlikeSettings) return sentence;
+  return fmt::format("{} They differ in {}.", sentence, differences(terms_, replica_.partners_terms));
+}
+
 void Node::log_obstacle() {
-  Obstacle obstacle = role_->obstacle();
+  const Obstacle obstacle = this->obstacle();
   if (obstacle == logged_obstacle_ || obstacle == Obstacle::kBackupUntested) return;
   logged_obstacle_ = obstacle;
   if (obstacle != Obstacle::kNone) {
-    replica_.environment.log(fmt::format("Not protected. {}", words_for(obstacle).sentence));
+    replica_.environment.log(fmt::format("Not protected. {}", note_on(obstacle)));
   } else if (status().is_protected) {
     replica_.environment.log("Protected again.");
   }
@@ -100,14 +115,17 @@ void Node::keep_switchover() {
   }
   if (!replica_.leaving || switchover.under_way() || !replica_.session) return;
   const Record& record = replica_.session->record();
-  if (record.primary == replica_.self && record.backup) request_switchover();
+  // The backup's settings would apply all the same, once this machine had been switched off.
+  if (record.primary == replica_.self && record.backup) request_switchover(/*confirmed=*/true);
 }
 
-std::optional<std::string> Node::request_switchover() {
+std::optional<std::string> Node::request_switchover(bool confirmed) {
   if (replica_.switchover.under_way()) return "A switchover is under way already.";
   Status now = status();
   // Handing over is the cure for a primary that has lost the arbiter.
-  if (now.is_protected || now.obstacle == Obstacle::kPrimaryWithoutArbiter) {
+  const bool is_allowed = now.obstacle == Obstacle::kPrimaryWithoutArbiter || now.obstacle == Obstacle::kUnlikeSettings;
+  if (is_allowed && replica_.has_unlike_partner && !confirmed) return note_on(Obstacle::kUnlikeSettings);
+  if (now.is_protected || is_allowed) {
     replica_.switchover.ask(replica_.clocks.now);
     return std::nullopt;
   }
@@ -246,10 +264,10 @@ Status Node::status() const {
     status.arbiter_silent_for = replica_.clocks.now - replica_.session->vouched_at();
   }
   role_->describe(status);
-  status.obstacle = role_->obstacle();
+  status.obstacle = obstacle();
   if (status.obstacle != Obstacle::kNone) {
     status.is_protected = false;
-    status.note = words_for(status.obstacle).sentence;
+    status.note = note_on(status.obstacle);
   }
   if (replica_.leaving && !status.is_protected) status.note = kWaitingToLeave;
   if (replica_.session && replica_.session->trust() != ArbiterSession::Trust::kSound) {

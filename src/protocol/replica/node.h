@@ -67,7 +67,8 @@ class Node {
   // An operator wants a limit of the guests' changed. False unless this is a primary.
   bool set_limit(const wire::NewLimit& limit) { return role_->set_limit(limit); }
   // An operator wants primary and backup to exchange roles. Says why not, if they can't now.
-  std::optional<std::string> request_switchover();
+  // To go over to a backup whose settings differ must be `confirmed`.
+  std::optional<std::string> request_switchover(bool confirmed = false);
   const Switchover& switchover() const { return replica_.switchover; }
   // An operator wants this process to end. A primary switches over, once it has a backup to switch
   // to. A backup has itself dropped. Until may_end(), the replica does all that it would have done.
@@ -83,12 +84,15 @@ class Node {
   void change_role();
   void note_history();
   void note_partner(const Message& message);
+  Obstacle obstacle() const;
+  std::string note_on(Obstacle obstacle) const;
   void log_obstacle();
   void take_queued_input();
   void keep_switchover();
 
   Replica replica_;
   std::unique_ptr<Role> role_;
+  const Terms terms_ = terms_of(replica_.settings);
   Obstacle logged_obstacle_ = Obstacle::kNone;
   wire::Ingress ingress_{replica_.settings.service_address};
   uint64_t malformed_frames_ = 0;

@@ -426,6 +426,7 @@ bool Primary::on_message(const Message& message) {
   }
   if (const auto* hello = std::get_if<Hello>(&message.body)) {
     if (!peer_->on_hello(*hello, replica_.self)) return false;
+    replica_.meet_partner(hello->terms);
     replica_.environment.log(fmt::format("Resyncing {}.", hello->member.name));
     start_checkpointer(Checkpointer::Start::kCopying);
     stream_->send_offsets(guest_.rewriter().take_everything());
@@ -679,7 +680,7 @@ void Primary::on_link_up() {
                 std::nullopt);
   peer_->send(0, Welcome{session_.record(), session_.version(), replica_.secret,
                          replica_.environment.guest_fingerprint(), replica_.settings.mode,
-                         replica_.history});
+                         replica_.history, terms_of(replica_.settings)});
 }
 
 void Primary::on_link_down(const std::string& reason) {

@@ -85,7 +85,7 @@ class Primary : public Role {
   Time grant_until() const;
   bool started() const { return guest_.consumed() >= first_batch_; }
   bool serving() const { return replica_.egress.has_lease() && started() && has_listened_; }
-  bool is_in_step() const;
+  bool is_in_step() const override;
   Obstacle own_obstacle() const;
 
   // Where clients are told to send.

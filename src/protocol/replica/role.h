@@ -30,10 +30,19 @@ inline constexpr const char* kLostInSwitchover = "that was during a switchover";
 struct Replica {
   Replica(Environment& on, Settings with) : environment(on), settings(std::move(with)) {}
 
+  void meet_partner(const Terms& terms) {
+    partners_terms = terms;
+    has_unlike_partner = terms != terms_of(settings);
+  }
+
   Environment& environment;
   const Settings settings;
+  // The same, but a backup releases what its primary's guest has dialled, and so routes as that does.
+  Settings routing = settings;
+  Terms partners_terms;
+  bool has_unlike_partner = false;
   Clocks clocks;
-  Egress egress{environment, settings, clocks};
+  Egress egress{environment, routing, clocks};
   GatewayProbe gateway_probe{environment, settings, clocks};
   SharedMac shared_mac{environment, settings, clocks};
   Outflow outflow;
@@ -107,6 +116,8 @@ class Role {
   virtual bool set_limit(const wire::NewLimit& /*limit*/) { return false; }
   // Whether the process could end now, and take nothing that the service needs.
   virtual bool may_end() const { return false; }
+  // It is a replica of a whole pair, and has no doubt of the other.
+  virtual bool is_in_step() const { return false; }
   // Only of a pair that is otherwise protected.
   virtual Obstacle obstacle() const { return Obstacle::kNone; }
   virtual void describe(Status& status) const = 0;

@@ -182,6 +182,7 @@ bool Spare::on_welcome(const Welcome& welcome, uint64_t epoch) {
   }
   replica_.secret = welcome.secret;
   replica_.history = welcome.history;
+  replica_.meet_partner(welcome.terms);
   replica_.session.emplace(environment, replica_.clocks, replica_.last_request_id, welcome.record,
                            welcome.version);
   become(RoleName::kBackup, fmt::format("Joining {} in epoch {}.", primary, epoch));
