@@ -38,8 +38,9 @@ void switch_over(const config::Config& config, bool confirmed, bool as_json) {
 void add_switchover_command(CLI::App& app) {
   auto as_json = std::make_shared<bool>();
   auto confirmed = std::make_shared<bool>();
-  CLI::App* command = add_command(app, "switchover", "Has primary and backup exchange roles, and prints the stall",
-              [=](const Target& target) { switch_over(target.load(), *confirmed, *as_json); });
+  CLI::App* command =
+      add_command(app, "switchover", "Has primary and backup exchange roles, and prints the stall",
+                  [=](const Target& target) { switch_over(target.load(), *confirmed, *as_json); });
   command->add_flag("--yes", *confirmed, "Goes over to a backup whose settings differ");
   command->add_flag("--json", *as_json, "Prints one JSON object");
 }

@@ -90,6 +90,7 @@ class Host final : public replica::Environment {
   void throttle_resync(bool throttled) override;
   void prepare_cut() override;
   void capture_image(uint64_t checkpoint) override;
+  uint64_t resynced_bytes() override { return 0; }
   uint64_t delivered_image_bytes() override;
   uint64_t guest_faults() override;
   void start_receiving_image(uint64_t epoch) override;

@@ -34,6 +34,7 @@ class ScriptedEnvironment : public replica::Environment {
   bool stream_held = false;
   bool image_held = false;
   bool copy_held = false;  // this machine's own work on the image
+  uint64_t resynced = 0;
   bool install_held = false;
   bool frames_held = false;  // only as far as the node can tell
   bool frames_lost = false;
@@ -77,6 +78,7 @@ class ScriptedEnvironment : public replica::Environment {
   void throttle_resync(bool /*throttled*/) override {}
   void prepare_cut() override { image_events_.push_back(replica::ImageEvent::kReadyToCut); }
   void capture_image(uint64_t checkpoint) override;
+  uint64_t resynced_bytes() override { return resynced; }
   uint64_t delivered_image_bytes() override { return 0; }
   uint64_t guest_faults() override { return faults; }
   void start_receiving_image(uint64_t /*epoch*/) override {}

@@ -302,3 +302,23 @@ class Pool(FleetTest):
             self.assertIn("start the service on a spare", lab.abreast("m2", "create", *anew).stderr)
             self.assertEqual(lab.abreast(spare, "create", *anew).returncode, 0)
             self.assertEqual(lab.wait_protected()["primary"], spare)
+
+
+class StuckJoiner(FleetTest):
+    usual_s = 25
+
+    def test_a_spare_whose_copy_stands_still_leaves_the_place_to_another(self):
+        lab = self.start_lab([COLD], pairs=1, spares=2)
+        before = lab.wait_for("two spares", lambda now: len(now["spares"]) == 2)
+        bad, sound = before["spares"]
+        black_hole = (
+            "add table ip port; add chain ip port in { type filter hook input priority 0; };"
+            "add rule ip port in iifname link0 meta length gt 8950 drop"
+        )
+        self.assertEqual(lab.run_on(bad, ["nft", black_hole]).returncode, 0)
+        with self.loads(lab):
+            lab.fault(f"pause {sound}")
+            self.kill(lab, "pair1:backup")
+            lab.wait_for("a join", lambda now: now["machines"][bad]["role"] == "joining")
+            lab.fault("resume")
+            self.assertEqual(lab.wait_protected(30)["pairs"]["pair1"]["backup"], sound)

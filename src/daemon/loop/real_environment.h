@@ -54,6 +54,7 @@ class RealEnvironment final : public replica::Environment {
   void throttle_resync(bool throttled) override { link_.throttle_resync(throttled); }
   void prepare_cut() override { link_.command_image({Order::kPrepare}); }
   void capture_image(uint64_t number) override { link_.command_image({Order::kCapture, number}); }
+  uint64_t resynced_bytes() override { return link_.resync_progress().done_bytes; }
   uint64_t delivered_image_bytes() override { return link_.delivered_image_bytes(); }
   uint64_t guest_faults() override { return image_ ? image_->faults() : 0; }
   void start_receiving_image(uint64_t epoch) override { link_.start_receiving(image(), epoch); }

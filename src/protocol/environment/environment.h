@@ -109,6 +109,7 @@ class ImagePort {
   virtual void prepare_cut() = 0;                       // leads to kReadyToCut
   virtual void capture_image(uint64_t checkpoint) = 0;  // the guest is parked; leads to kCaptured
   virtual uint64_t guest_faults() = 0;                  // so far, or 0 if they aren't counted
+  virtual uint64_t resynced_bytes() = 0;                // whether they were sent, or found equal
   virtual uint64_t delivered_image_bytes() = 0;         // so far; it may be a few milliseconds old
 
   // The backup's image, or a warm spare's. Once a checkpoint has arrived, the next waits until it

@@ -20,6 +20,7 @@ constexpr int kTimeoutsOfPatience = 2;
 // A spare that has failed at a place leaves it to any other, for longer each time.
 constexpr Duration kFirstDeference = 1s;
 constexpr int kMostDoublings = 3;
+constexpr Duration kLongJoin = 2s;
 constexpr Duration kFoundAgainAfter = 10s;
 constexpr Duration kOftenWithin = 30s;
 
@@ -83,6 +84,14 @@ void FleetAgent::follow_replica(const Sight& sight) {
   if (sight.replica_failed) {
     give_up("its replica ended");
     plan_.order = {};
+  }
+  if (is(sight.replica, Role::kJoining)) {
+    joining_since_ = joining_since_.value_or(now_);
+  } else if (!is(sight.replica, Role::kSilent)) {
+    // Time spent in joins doesn't use up a claim's patience, so slow failures could go on for ever.
+    const bool took_long = joining_since_ && now_ > *joining_since_ + kLongJoin;
+    if (took_long && claim_ && is_free(sight)) give_up("its join failed");
+    joining_since_.reset();
   }
   if (is(sight.replica, Role::kMember)) {
     was_member_ = true;

@@ -115,6 +115,7 @@ class FleetAgent {
   Duration fruitless_for_{};       // under the present order, with the replica not even joining
   uint64_t given_up_at_beat_ = 0;  // no claim that was written by then is taken up again
   Time found_after_{};
+  std::optional<Time> joining_since_;
   bool was_member_ = false;
   std::optional<Time> dropped_at_;
   bool dropped_often_ = false;

@@ -25,6 +25,11 @@ inline constexpr int kOverdueAtOneIn = 2;
 // Before its first cut no client waits for a joiner, and to give it up would waste the copy so far.
 // A resync may keep its machine from answering for several timeouts.
 inline constexpr Duration kResyncBearsSilenceFor = 1s;
+// A resync that only trickles is still of use. One that stands still for this long, which is
+// several of TCP's timeouts, is on a path that drops its packets, and keeps other spares out.
+inline constexpr Duration kResyncIsStuckAfter = 8s;
+// A machine whose join has failed leaves the place to any other for this long.
+inline constexpr Duration kFailedJoinerDefersFor = 300ms;
 // Shares of time and rates are averaged over this long: a few turns of a guest that crawls, and
 // less than the shortest wait for a verdict.
 inline constexpr Duration kAveragingTime = 100ms;

@@ -43,7 +43,8 @@ inline constexpr std::array<ObstacleWords, 8> kObstacleWords = {{
      "that the network lets the backup send from the service's address."},
     {"unlike_settings",
      "The replicas' settings differ, so a takeover would work, but change how the service behaves. "
-     "Restart the backup with the primary's, or go over to the backup's by `abreast switchover --yes`."},
+     "Restart the backup with the primary's, or go over to the backup's by `abreast switchover "
+     "--yes`."},
 }};
 
 inline ObstacleWords words_for(Obstacle obstacle) {

@@ -356,7 +356,10 @@ void Backup::keep_session() {
   // That answer may be older than the enrolment that the primary has since told us of.
   if (heartbeat_.enrolled != 0 && !enrolled()) return;
   std::string reason = why.value_or("the backup had stopped agreeing");
-  if (!enrolled()) return become(RoleName::kSpare, fmt::format("Could not join: {}.", reason));
+  if (!enrolled()) {
+    replica_.join_failed_at = replica_.clocks.now;
+    return become(RoleName::kSpare, fmt::format("Could not join: {}.", reason));
+  }
   if (agreeing() && defers_to_primary()) return;
 
   withdraw();

@@ -34,8 +34,17 @@ void Checkpointer::count_wait() {
   head_start_ = std::max(head_start_, *holding_since_ - needed_since_);
 }
 
+bool Checkpointer::resync_is_stuck() const {
+  return last_cut_ == 0 && is_preparing() &&
+         clocks_.awake > resync_moved_at_ + tuning::kResyncIsStuckAfter;
+}
+
 Time Checkpointer::advance() {
   count_wait();
+  if (last_cut_ == 0) {
+    const uint64_t progress = image_.resynced_bytes() + image_.delivered_image_bytes();
+    if (std::exchange(resync_progress_, progress) != progress) resync_moved_at_ = clocks_.awake;
+  }
   // An ack from before the last install tells of drift that is gone.
   bool drifted = peer_.last_ack().stale_bytes > tuning::kMaxStaleBytes &&
                  Time(Duration(peer_.last_ack().heartbeat_sent_ns)) > confirmed_at_ + last_pause_;

@@ -69,6 +69,8 @@ class Checkpointer {
   bool is_preparing() const { return step_ == Step::kPreparing; }
   // The link is not keeping up with the guest, and the backup has yet to get its first checkpoint.
   bool outruns_joiner() const { return outrun_ && last_confirmed_ == 0; }
+  // The first copy has got nowhere for so long that another machine should have its turn.
+  bool resync_is_stuck() const;
 
  private:
   enum class Step { kIdle, kPreparing, kReady, kParking, kConfirming };
@@ -103,7 +105,9 @@ class Checkpointer {
   std::optional<Time> holding_since_;  // by the awake clock
   Time needed_since_{};                // likewise
   Time cut_awake_{};                   // likewise
-  Time consumed_at_{};                 // likewise
+  uint64_t resync_progress_ = 0;
+  Time resync_moved_at_ = clocks_.awake;  // likewise
+  Time consumed_at_{};                    // likewise
 };
 
 }  // namespace abreast::replica

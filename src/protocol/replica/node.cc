@@ -50,7 +50,8 @@ void Node::change_role() {
   note_history();
   role_.reset();
   replica_.routing = replica_.settings;
-  if (*successor == RoleName::kBackup && replica_.has_unlike_partner) route_by(replica_.partners_terms, replica_.routing);
+  if (*successor == RoleName::kBackup && replica_.has_unlike_partner)
+    route_by(replica_.partners_terms, replica_.routing);
   switch (*successor) {
     case RoleName::kSpare:
       role_ = std::make_unique<Spare>(replica_);
@@ -75,14 +76,16 @@ void Node::note_history() {
 // Unlike settings come last, since they alone would let a takeover or a switchover work.
 Obstacle Node::obstacle() const {
   const Obstacle found = role_->obstacle();
-  const bool are_unlike = found == Obstacle::kNone && replica_.has_unlike_partner && role_->is_in_step();
+  const bool are_unlike =
+      found == Obstacle::kNone && replica_.has_unlike_partner && role_->is_in_step();
   return are_unlike ? Obstacle::kUnlikeSettings : found;
 }
 
 std::string Node::note_on(Obstacle obstacle) const {
   const char* sentence = words_for(obstacle).sentence;
   if (obstacle != Obstacle::kUnlikeSettings) return sentence;
-  return fmt::format("{} They differ in {}.", sentence, differences(terms_, replica_.partners_terms));
+  return fmt::format("{} They differ in {}.", sentence,
+                     differences(terms_, replica_.partners_terms));
 }
 
 void Node::log_obstacle() {
@@ -123,8 +126,10 @@ std::optional<std::string> Node::request_switchover(bool confirmed) {
   if (replica_.switchover.under_way()) return "A switchover is under way already.";
   Status now = status();
   // Handing over is the cure for a primary that has lost the arbiter.
-  const bool is_allowed = now.obstacle == Obstacle::kPrimaryWithoutArbiter || now.obstacle == Obstacle::kUnlikeSettings;
-  if (is_allowed && replica_.has_unlike_partner && !confirmed) return note_on(Obstacle::kUnlikeSettings);
+  const bool is_allowed =
+      now.obstacle == Obstacle::kPrimaryWithoutArbiter || now.obstacle == Obstacle::kUnlikeSettings;
+  if (is_allowed && replica_.has_unlike_partner && !confirmed)
+    return note_on(Obstacle::kUnlikeSettings);
   if (now.is_protected || is_allowed) {
     replica_.switchover.ask(replica_.clocks.now);
     return std::nullopt;

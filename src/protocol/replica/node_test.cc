@@ -82,6 +82,22 @@ TEST_F(NodeTest, AnswerThatTheBackupSentBeforeItFoundItselfCutOffIsSentAgain) {
   EXPECT_TRUE(pair.arbiter.record().backup);
 }
 
+TEST_F(NodeTest, JoinerIsGivenUpOnlyOnceItsCopyStandsStill) {
+  pair.kill('B');
+  pair.run(500ms);
+  a().copy_held = true;
+  pair.restart('B');
+  for (int turn = 0; turn < 4; ++turn) {
+    pair.run(tuning::kResyncIsStuckAfter / 2);
+    ASSERT_EQ(b().status().role, "joining");
+    ++a().resynced;
+  }
+  auto is_given_up = [&] { return b().status().role == "spare"; };
+  EXPECT_TRUE(pair.run_until(is_given_up, tuning::kResyncIsStuckAfter + 1s));
+  a().copy_held = false;
+  EXPECT_TRUE(pair.run_until_protected());
+}
+
 // These guests have no timers, so their repeats have to be asked for.
 void have_guests_repeat(support::ScriptedPair& pair) {
   pair.machine('A').node().on_message(

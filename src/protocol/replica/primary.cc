@@ -13,6 +13,9 @@ constexpr Duration kTouchEveryAlone = 100ms;
 // guards only against one that an operator has replaced.
 constexpr Duration kArbiterLeaseLasts = 750ms;
 
+constexpr const char* kResyncStoodStill =
+    "its copy stood still, as on a path that drops packets of the link's full MTU";
+
 // A backup brings its table along. In any other case the guest makes a new one.
 lockstep::Comparator& first_comparator(Replica& replica) {
   if (replica.hands_on_table) return *replica.comparator;
@@ -642,6 +645,7 @@ bool Primary::prepare_to_revive() {
 std::optional<std::string> Primary::peer_fault() const {
   if (!peer_) return "the backup was gone";
   if (auto fault = peer_->fault()) return fault;
+  if (checkpointer_ && checkpointer_->resync_is_stuck()) return kResyncStoodStill;
   if (paused() && checkpointer_->still_for() > replica_.settings.hold_limit) {
     return "a switchover took too long";
   }

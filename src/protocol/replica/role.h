@@ -37,7 +37,8 @@ struct Replica {
 
   Environment& environment;
   const Settings settings;
-  // The same, but a backup releases what its primary's guest has dialled, and so routes as that does.
+  // The same, but a backup releases what its primary's guest has dialled, and so routes as that
+  // does.
   Settings routing = settings;
   Terms partners_terms;
   bool has_unlike_partner = false;
@@ -61,6 +62,7 @@ struct Replica {
   RecentResets recent_resets;
   // When the pair was last known to be feeding another spare, which should get the next place.
   Time other_spare_fed_at = Time::min();
+  Time join_failed_at = Time::min();
   bool leaving = false;  // see Node::leave()
 
   // These are all made afresh on becoming a spare. A spare has no session, and at first no guest.

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "protocol/flow/tuning.h"
+
 namespace abreast::replica {
 namespace {
 
@@ -82,7 +84,8 @@ void Spare::look_for_place(const Record& record, int64_t version) {
     set_note(fmt::format("The primary is on this host too, {}.", replica_.self.host));
   } else if (replica_.join_epoch.value_or(record.epoch) != record.epoch) {
     note_ = "Waiting for a claim to the empty place.";
-  } else if (replica_.settings.mode != Mode::kSolo && !defers_to_warm_spare()) {
+  } else if (replica_.settings.mode != Mode::kSolo && !defers_to_warm_spare() &&
+             replica_.clocks.now >= replica_.join_failed_at + tuning::kFailedJoinerDefersFor) {
     dial(record.primary.address, std::nullopt);
   }
 }
