@@ -5,6 +5,7 @@ import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from lab.layout import FRONT, SERVICE_ADDRESS
 from lab.network import tune
 from lab.single_faults import wait_steady
 from load import iso8583
@@ -106,3 +107,16 @@ class Backoff(FaultTest):
             lab.fault("cut all")
             time.sleep(1)
             lab.fault("heal")
+
+    def test_a_request_that_died_with_the_primary_does_not_wait_for_a_long_timer(self):
+        """Such is the timer of a client far away, or of a stack that starts at 3 s."""
+        lab = self.start_lab(set=["timing.peer_timeout_ms=600"])  # so the request precedes the takeover
+        route = ["ip", "route", "add", SERVICE_ADDRESS, "dev", FRONT, "rto_min", "3s"]
+        self.assert_succeeds(lab.run_on("clients", route))
+        connection = self.connect(lab, timeout_s=20)
+        talk.echo(connection)
+        lab.fault("kill primary")
+        asked_at = ask(connection)
+        stall_s = self.answered_at(connection) - asked_at
+        with self.known_bug(84):
+            self.assertLess(stall_s, MOST_STALL_S)

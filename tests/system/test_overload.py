@@ -59,6 +59,16 @@ class Overload(FaultTest):
         self.assertEqual(after["epoch"], before["epoch"] + 1)
         self.assertEqual(after["reason"], "the primary's guest is much slower than the backup's")
 
+    def test_a_large_guest_keeps_its_backup_where_writes_are_found_by_comparing(self):
+        """As before Linux 6.7. An eighth of the main load's guest, and of the usual limits."""
+        settings = ["checkpoint.tracking=compare", "timing.hold_limit_ms=75", "timing.lag_limit_ms=10"]
+        lab = self.start_lab(cards=1 << 21, fill=True, set=settings, unprotected=True)
+        with self.load_through_an_outage(lab, duration=6):
+            pass
+        status = lab.status()
+        with self.known_bug(71):
+            self.assertEqual((status["protected"], status["epoch"]), (True, 1), status["note"])
+
     def test_a_partition_is_not_blamed_on_the_guests_writes(self):
         lab = self.start_lab(link_rtt=10)
         # Nearly always a checkpoint is under way, which the cut keeps from ending.

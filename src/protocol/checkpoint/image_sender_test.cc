@@ -4,6 +4,7 @@
 #include <random>
 
 #include "protocol/checkpoint/test_pair.h"
+#include "support/known_bug.h"
 
 namespace abreast::checkpoint {
 namespace {
@@ -85,6 +86,27 @@ TEST(FarJoiner, GetsNoFirstCutUntilItHasAppliedTheResync) {
   EXPECT_EQ(pair.sender.state(), ImageSender::State::kCatchingUp);
   pair.run_for(10ms);
   EXPECT_EQ(pair.sender.state(), ImageSender::State::kReady);
+}
+
+// A resync whose windows each take 14 ms to be acknowledged: the link's 2 ms, and a queue.
+struct ThrottledResync : testing::Test, TestPair {
+  ThrottledResync() : TestPair(4, 2ms) {
+    run_for(1ms);
+    near.carries_windows = true;
+  }
+
+  double mebibytes_in(Duration time) {
+    const uint64_t before_bytes = near.sent_bytes();
+    for (const Time end = now + time; now < end;) sender.step(now += 14ms);
+    return static_cast<double>(near.sent_bytes() - before_bytes) / (1 << 20);
+  }
+};
+
+TEST_F(ThrottledResync, DoesNotTrickleForAsLongAsAShortQueueStands) {
+  sender.throttle(true);
+  EXPECT_LT(mebibytes_in(500ms), 2);
+  const double copied = mebibytes_in(5s);
+  support::known_bug(68, [&] { EXPECT_GT(copied, 128); });
 }
 
 TEST(Neighbours, DeferNothing) {

@@ -67,7 +67,10 @@ class TestLink final : public ImageLink {
     peer->parts_[stream].emplace_back(part.begin(), part.end());
     sent_bytes_ += part.size();
   }
-  void flush(std::optional<size_t> /*window_bytes*/) override {}
+  void flush(std::optional<size_t> window_bytes) override {
+    if (!carries_windows || !window_bytes) return;
+    sent_bytes_ += *window_bytes;
+  }
   uint64_t sent_bytes() const override { return sent_bytes_; }
   size_t unsent_bytes() const override { return 0; }
   size_t undelivered_bytes() override { return 0; }
@@ -91,6 +94,7 @@ class TestLink final : public ImageLink {
   TestLink* peer = nullptr;
   std::deque<Buffer> messages;  // that have arrived
   bool window_is_full = false;
+  bool carries_windows = false;  // it counts each window as sent, as if an endless resync filled it
 
  private:
   static Bytes take(std::deque<Buffer>& queue, Buffer& taken) {

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "protocol/flow/pacer.h"
+#include "support/known_bug.h"
 #include "support/pair_fixture.h"
 
 namespace abreast::replica {
@@ -100,6 +101,20 @@ TEST_F(ControllerTest, BackupThatIsOnlyALittleSlowerThanItsTwinGetsTheWholeHoldL
   backups_guest_busy = 1ms;
   EXPECT_NEAR(run(1s, [&] { readings.backup_lag += 1ms; }) / 1ms, 600, 5);
   EXPECT_EQ(controller.backup_must_go(), Cause::kBackup);
+}
+
+// It would release into the void again, while the backlog from its first try is still there.
+TEST_F(ControllerTest, MuteBackupThatHadToGoDoesNotJoinAgainAtOnce) {
+  run(1min);
+  readings.backup_detours = true;
+  readings.gateway_queueing = 50ms;
+  run(1s);
+  ASSERT_EQ(controller.backup_must_go(), Cause::kDetour);
+  controller.on_backup_gone();
+  readings.backup_detours = false;
+  readings.gateway_queueing = {};
+  run(900ms);
+  support::known_bug(67, [&] { EXPECT_FALSE(controller.admits_backup()); });
 }
 
 TEST_F(ControllerTest, JoinerIsNotBlamedForWhatItsMachineDidBefore) {
