@@ -1,6 +1,6 @@
 abreast_library(config
   SOURCES config.cc document.cc load.cc machine_memory.cc socket_address.cc text_file.cc
-  USES wire fmt::fmt tomlplusplus::tomlplusplus)
+  USES digest wire fmt::fmt tomlplusplus::tomlplusplus)
 
 abreast_test(config_test SOURCES config_test.cc machine_memory_test.cc USES config)
 set_source_files_properties(config_test.cc PROPERTIES

@@ -12,6 +12,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/digest.h"
 #include "base/time.h"
 #include "config/socket_address.h"
 #include "guest/control.h"
@@ -179,6 +180,9 @@ Config parse_config(const Source& machine, const std::optional<Source>& service 
 
 // Reads and parses the files, with the defaults that suit this machine. Paths come out absolute.
 Config load_config(const Path& file, const std::string& service = {});
+
+// Stands for the texts that load_config() would read for a fleet's `service`. Zeros if it can't.
+Digest digest_of_settings(const Path& file, const std::string& service);
 
 // The services that the fleet's folder has files for now. None if it can't be read.
 std::set<std::string> list_services(const Fleet& fleet);

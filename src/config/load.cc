@@ -22,6 +22,10 @@ std::string host_name() {
   return name.data();
 }
 
+Path file_of(const Fleet& fleet, const std::string& service) {
+  return fleet.services / (service + ".toml");
+}
+
 }  // namespace
 
 Config load_config(const Path& file, const std::string& service) {
@@ -33,7 +37,7 @@ Config load_config(const Path& file, const std::string& service) {
   Config config = parse_config(machine, {}, defaults);
   if (!service.empty()) {
     if (!config.in_fleet()) throw Error("Only a fleet's machine can be given a service's name.");
-    Path path = config.fleet.services / (service + ".toml");
+    Path path = file_of(config.fleet, service);
     config = parse_config(machine, Source{read_text_file(path, "the service"), path}, defaults);
   }
   if (!config.in_fleet()) return config;
@@ -43,6 +47,16 @@ Config load_config(const Path& file, const std::string& service) {
   size_t first = std::hash<std::string>()(config.machine.name) % members.size();
   std::rotate(members.begin(), members.begin() + static_cast<ptrdiff_t>(first), members.end());
   return config;
+}
+
+Digest digest_of_settings(const Path& file, const std::string& service) {
+  try {
+    const std::string text = read_text_file(file, "the configuration");
+    const Fleet fleet = parse_config({text, std::filesystem::absolute(file)}).fleet;
+    return digest_of(read_text_file(file_of(fleet, service), "the service"), digest_of(text));
+  } catch (const Error&) {
+    return {};
+  }
 }
 
 std::set<std::string> list_services(const Fleet& fleet) {

@@ -6,6 +6,7 @@ import signal
 import socket
 import threading
 import time
+from pathlib import Path
 
 from lab import processes
 from lab.fleet import SMALL_PAIRS, changed_pairs, loads
@@ -193,6 +194,43 @@ class WarmSpares(FleetTest):
             [cold] = set(lab.state().services) - set(self.wait_warm_spares(lab, spare, [spare]))
             self.kill(lab, f"{cold}:backup")
             self.assertEqual(self.prove_backup(lab, cold), spare)
+
+
+class ChangedFiles(FleetTest):
+    def service_file(self, lab):
+        return Path(lab.layout.file("services/pair1.toml"))
+
+    def wait_for_copies(self, lab, spare, copies):
+        lab.wait_for(f"{copies}", lambda now: (now["machines"][spare] or {}).get("copies") == copies, 20)
+
+    def assert_newcomer_has_the_change(self, lab, machine, bring_in):
+        """A machine's higher limit applies once it serves."""
+        with self.service_file(lab).open("a") as file:
+            file.write("[guest]\nfiles_mib = 5000\n")
+        bring_in()
+        lab.wait_for("a new backup", lambda now: now["protected"] and now["backup"] == machine, 20)
+        self.assertEqual(self.prove_backup(lab), machine)
+        lab.wait_for("the limit", lambda now: now["machines"][machine]["limits"]["files"]["limit"] == 5000 << 20)
+
+    def test_a_warm_spare_fills_a_place_with_the_files_as_they_are_now(self):
+        lab = self.start_lab(pairs=1, spares=1)
+        [spare] = lab.status()["spares"]
+        self.wait_for_copies(lab, spare, {"pair1": "warm"})
+        self.assert_newcomer_has_the_change(lab, spare, lambda: self.kill(lab, "pair1:backup"))
+
+    def test_so_does_a_backup_that_was_dropped(self):
+        lab = self.start_lab(pairs=1, spares=0)
+        first = lab.status()
+        lab.fault("pause backup")
+        lab.wait_new_epoch(first)
+        self.assert_newcomer_has_the_change(lab, first["backup"], lambda: lab.fault("resume"))
+
+    def test_a_copy_does_not_outlast_its_services_file(self):
+        lab = self.start_lab(pairs=1, spares=1)
+        [spare] = lab.status()["spares"]
+        self.wait_for_copies(lab, spare, {"pair1": "warm"})
+        self.service_file(lab).unlink()
+        self.wait_for_copies(lab, spare, {})
 
 
 class Pool(FleetTest):

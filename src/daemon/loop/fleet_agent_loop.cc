@@ -95,7 +95,10 @@ void FleetAgentLoop::look_at_replica(fleet::Sight& sight) {
   }
   Json status = own_status(replica_ ? "waiting" : "spare", replica_ ? replica_->service() : "");
   if (replica_) {
-    bool stays = replica_->service() == order_.service;
+    // One that has no state must not take a place with settings that have since been changed. It
+    // leaves, and the same order then starts another.
+    bool stays = replica_->service() == order_.service &&
+                 (replica_is_member_ || !replica_->has_old_settings());
     std::string order = encode_order({stays ? order_.join_epoch : 0, !stays});
     try {
       Json told = Json::parse(admin::ask(replica_socket(config_), order, kReplicaAnswersWithin));
@@ -106,6 +109,7 @@ void FleetAgentLoop::look_at_replica(fleet::Sight& sight) {
     sight.replica = {replica_->service(), role_named(status["role"]), status["epoch"],
                      status["wants_backup"]};
   }
+  replica_is_member_ = sight.replica && sight.replica->role == Role::kMember;
   std::lock_guard lock(mutex_);
   status_ = std::move(status);
 }

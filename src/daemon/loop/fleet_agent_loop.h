@@ -53,6 +53,7 @@ class FleetAgentLoop {
   fleet::FleetAgent agent_;
   fleet::Order order_;
   std::unique_ptr<ReplicaProcess> replica_;
+  bool replica_is_member_ = false;  // when it was last asked
   WarmCopies copies_{config_, program_, file_};
   bool stopping_ = false;
   bool start_failed_ = false;

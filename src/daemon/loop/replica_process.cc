@@ -35,7 +35,8 @@ std::optional<ReplicaOrder> decode_order(const std::string& command) {
 
 ReplicaProcess::ReplicaProcess(const config::Path& program, const config::Path& file,
                                std::string service, const config::Path& copy_socket)
-    : service_(std::move(service)),
+    : file_(file),
+      service_(std::move(service)),
       last_words_(or_throw(memfd_create("last-words", MFD_CLOEXEC), "create a memfd")) {
   std::string agent = std::to_string(getpid());
   std::array<const char*, 8> words{program.c_str(),
@@ -53,6 +54,10 @@ ReplicaProcess::ReplicaProcess(const config::Path& program, const config::Path& 
   posix_spawn_file_actions_destroy(&actions);
   errno = error;
   or_throw(-error, "run " + program.string());
+}
+
+bool ReplicaProcess::has_old_settings() const {
+  return config::digest_of_settings(file_, service_) != settings_;
 }
 
 void ReplicaProcess::ask_to_stop() const { kill(pid_, SIGTERM); }

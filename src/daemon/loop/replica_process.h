@@ -32,13 +32,17 @@ class ReplicaProcess {
                  const config::Path& copy_socket = {});
 
   const std::string& service() const { return service_; }
+  // The machine's file or the service's is no longer what it read at its start.
+  bool has_old_settings() const;
   void ask_to_stop() const;  // by SIGTERM; only until ending() has given something
   void kill_copy() const;    // likewise, and only if it has never had an order
   // Once it has ended: a sentence that says why, or an empty one if it left as it was told.
   std::optional<std::string> ending();
 
  private:
+  const config::Path file_;
   const std::string service_;
+  const Digest settings_ = config::digest_of_settings(file_, service_);  // before it reads them
   const Descriptor last_words_;
   pid_t pid_ = 0;
 };

@@ -37,7 +37,7 @@ void WarmCopies::keep(io::Etcd& etcd) {
   }
   const std::set<std::string> wanted = plan_.step(now, sight);
   for (const auto& [service, state] : sight.copies) {
-    if (!wanted.contains(service)) end(service);
+    if (!wanted.contains(service) || copies_.at(service).has_old_settings) end(service);
   }
   for (const std::string& service : wanted) {
     if (!copies_.contains(service)) start(service);
@@ -53,6 +53,7 @@ void WarmCopies::look_at_copies(Time now) {
   for (auto& [service, copy] : copies_) {
     if (now < copy.looked_at + kLookEvery || Clock::now() > now + kCopyAnswersWithin) continue;
     copy.looked_at = now;
+    copy.has_old_settings = copy.process->has_old_settings();
     try {
       const auto status =
           nlohmann::json::parse(admin::ask(copy.socket, "status", kCopyAnswersWithin));

@@ -1,6 +1,6 @@
 // The processes in which a fleet's spare keeps warm copies, one for each pair. Each is a replica
 // that may only be fed. When the machine claims a place, that service's becomes its replica, and
-// the rest are ended.
+// the rest are ended. A copy whose files have changed is begun anew, if they are still there.
 #pragma once
 
 #include <memory>
@@ -33,6 +33,7 @@ class WarmCopies {
     std::string interface;
     config::Overlay overlay;
     std::string state;
+    bool has_old_settings = false;
     Time looked_at{};
   };
 
