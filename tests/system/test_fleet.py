@@ -329,6 +329,18 @@ class Pool(FleetTest):
                 processes.wait_until_gone(family[generation:], 10)
             self.prove_backup(lab)
 
+    def test_a_spare_drops_a_permit_to_start_a_service_that_another_has_started(self):
+        lab = self.start_lab(pairs=1, spares=1)
+        for machine in "m1", "m2", "m3":
+            lab.stop(machine)
+        for machine in "m3", "m1":
+            lab.output_of(machine, "create", "--service", "pair1", "--discard-state", "--yes")
+        permit = Path(lab.layout.admin_socket("m3") + ".start-empty")
+        self.assertTrue(permit.exists())
+        lab.restart(20)
+        lab.wait_for("the permit to go", lambda _: not permit.exists(), 30)
+        self.assertNotIn("could not be started", lab.log("m3"))
+
     def test_a_service_that_lost_both_replicas_waits_for_an_operator(self):
         lab = self.start_lab(pairs=2, spares=2)
         with self.loads(lab, ["pair2"]):

@@ -39,6 +39,8 @@ void create_record(const config::Config& config, bool discard_state);
 struct Permit {
   uint64_t lineage = 0;
   std::string service;
+
+  bool operator==(const Permit&) const = default;
 };
 std::optional<Permit> read_permit(const config::Config& config);
 void forget_permit(const config::Config& config);

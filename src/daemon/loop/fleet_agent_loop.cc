@@ -5,7 +5,6 @@
 #include "base/json_text.h"
 #include "base/random.h"
 #include "daemon/admin/status_json.h"
-#include "daemon/loop/arbiter.h"
 #include "daemon/loop/fleet_status.h"
 #include "daemon/loop/stop_signal.h"
 
@@ -21,6 +20,8 @@ constexpr Duration kReplicaAnswersWithin = 300ms;
 constexpr Duration kCommandIsSettledWithin = kCommandExpiresAfter + 1s;
 constexpr Duration kPauseAfterError = 1s;
 constexpr Duration kStuckAfter = 10s;
+// `create` writes the permit first, and then insists on the record.
+constexpr Duration kRecordFollowsPermitWithin = 2 * kWaitForArbiter;
 constexpr int kRetriesPerInterval = 4;
 
 Role role_named(const std::string& name) {
@@ -73,7 +74,12 @@ Duration FleetAgentLoop::step() {
   copies_.reap();
   look_at_replica(sight);
   if (stopping_ && !replica_) return {};
-  if (agent_.wants_registry(sight.replica)) look_at_board(sight);
+  const std::optional<Permit> permit = read_permit(config_);
+  if (permit && !look_at_permit(*permit, sight)) {
+    arbiter_is_silent_ = true;
+  } else if (agent_.wants_registry(sight.replica)) {
+    look_at_board(sight);
+  }
   fleet::Plan plan = agent_.step(Clock::now(), sight);
   for (const std::string& sentence : plan.news) spdlog::info(sentence);
   for (const fleet::Change& change : plan.changes) apply(change);
@@ -120,9 +126,29 @@ void FleetAgentLoop::look_at_board(fleet::Sight& sight) {
   arbiter_is_silent_ = reply.outcome != Outcome::kDone;
   if (arbiter_is_silent_) return;
   sight.registry = within(registry_folder_, reply.listing);
-  if (auto permit = read_permit(config_)) sight.permit = permit->service;
   if (sight.permit || !sight.registry->empty())
     sight.services = config::list_services(config_.fleet);
+}
+
+// A permit counts only while the record waits for it. False if etcd doesn't say.
+bool FleetAgentLoop::look_at_permit(const Permit& permit, fleet::Sight& sight) {
+  const io::EtcdReply reply =
+      etcd_.execute({.key = etcd_folder(config_) + fleet::kRecordsFolder + permit.service});
+  if (reply.outcome == Outcome::kUnknown) return false;
+  const auto record = replica::decode_record(reply.value.value_or(""));
+  if (record && record->lineage == permit.lineage && record->epoch == 0) {
+    sight.permit = permit.service;
+    return true;
+  }
+  if (!record) return true;
+  const Time now = Clock::now();
+  if (std::exchange(void_permit_, permit.lineage) != permit.lineage) void_permit_since_ = now;
+  if (now > void_permit_since_ + kRecordFollowsPermitWithin && read_permit(config_) == permit) {
+    forget_permit(config_);
+    spdlog::info("This machine is no longer to start {}, whose record has changed.",
+                 permit.service);
+  }
+  return true;
 }
 
 void FleetAgentLoop::apply(const fleet::Change& change) {

@@ -10,6 +10,7 @@
 #include "base/mailbox.h"
 #include "daemon/admin/admin_socket.h"
 #include "daemon/admin/web.h"
+#include "daemon/loop/arbiter.h"
 #include "daemon/loop/upkeep.h"
 #include "daemon/loop/warm_copies.h"
 #include "io/etcd/etcd.h"
@@ -36,6 +37,7 @@ class FleetAgentLoop {
   Duration step();  // says how long to pause
   void look_at_replica(fleet::Sight& sight);
   void look_at_board(fleet::Sight& sight);
+  bool look_at_permit(const Permit& permit, fleet::Sight& sight);
   void apply(const fleet::Change& change);
   void start_replica();
   void publish();
@@ -58,7 +60,9 @@ class FleetAgentLoop {
   bool stopping_ = false;
   bool start_failed_ = false;
   bool arbiter_is_silent_ = false;
-  std::string note_;  // the last thing that went wrong
+  std::string note_;          // the last thing that went wrong
+  uint64_t void_permit_ = 0;  // the lineage of one that the record was not waiting for
+  Time void_permit_since_{};
   fleet::Presence published_;
   Time publish_at_{};
   std::atomic<Time> stepped_at_ = Clock::now();
