@@ -189,8 +189,9 @@ std::string metrics_text(const Sample& sample) {
   if (measures.at("role") == "primary" || measures.at("role") == "backup") {
     add_refused_calls(families, measures.at("refused_calls"));
     add_limits(families, measures.value("limits", Json::object()));
+    // A machine that was put out has noted that only when it woke.
+    add_last_failover(families, *sample.events);
   }
-  add_last_failover(families, *sample.events);
   if (measures.contains("histograms")) add_histograms(families, measures.at("histograms"));
   return families.text();
 }

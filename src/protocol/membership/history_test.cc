@@ -35,6 +35,13 @@ TEST(History, KeepsOnlyTheLatest) {
   EXPECT_EQ(history.back().epoch, 2 * kMaxEvents);
 }
 
+TEST(History, MakesNoFailoverOfChangesThatItMissed) {
+  History history;
+  note_record(history, {.epoch = 1, .primary = {"A"}, .backup = Member{"B"}}, 0);
+  note_record(history, {.epoch = 4, .primary = {"C"}, .reason = "the backup was asked to stop"}, 0);
+  EXPECT_EQ(story(history), "started1AB missed4C ");
+}
+
 TEST_F(HistoryTest, MiscompareSaysWhereAndWhy) {
   send("xy?");
   ASSERT_TRUE(receives_within("xyA", 50ms));
