@@ -29,18 +29,6 @@ std::string describe(int signal, pid_t sender) {
                      sender != 0 ? fmt::format("process {}", sender) : "outside");
 }
 
-void interrupt(const siginfo_t& details) {
-  if (details.si_code != SI_KERNEL) {
-    kill(getpid(), SIGTERM);
-    return;
-  }
-  sigset_t only;
-  sigemptyset(&only);
-  sigaddset(&only, SIGINT);
-  raise(SIGINT);
-  pthread_sigmask(SIG_UNBLOCK, &only, nullptr);
-}
-
 void log_stray_signals(const std::stop_token& stop) {
   const sigset_t set = stray_set();
   std::array<Time, NSIG> quiet_until{};
@@ -48,7 +36,7 @@ void log_stray_signals(const std::stop_token& stop) {
     int signal = sigwaitinfo(&set, &details);
     if (signal < 0 || stop.stop_requested()) continue;
     if (signal == SIGINT) {
-      interrupt(details);
+      kill(getpid(), SIGTERM);
     } else if (Clock::now() >= quiet_until[signal]) {
       quiet_until[signal] = Clock::now() + kBetweenLines;
       spdlog::warn("{} was ignored. SIGTERM stops this replica in good order.",

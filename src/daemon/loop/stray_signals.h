@@ -12,8 +12,8 @@ namespace abreast::daemon {
 // For those sent to this process. Every thread blocks them, so no call is interrupted, and one
 // thread waits for them. A real fault or abort() overrides the mask, and still ends the process.
 //
-// SIGTERM is left to StopSignal, and SIGINT from another process is taken for SIGTERM. Ctrl-C at
-// the process's own terminal ends it at once.
+// SIGTERM is left to StopSignal, and SIGINT is taken for SIGTERM. That includes Ctrl-C: whoever
+// presses it may not know that this replica has the only state.
 class StraySignals {
  public:
   // Call it before any thread is started.
