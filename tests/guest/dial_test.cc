@@ -13,8 +13,8 @@ using testing::HasSubstr;
 
 const std::string kConnect = "connect 8583 198.19.0.1";
 
-GuestProcess::Options dialler() {
-  GuestProcess::Options options = options_for({"sample_dialler"});
+GuestProcess::Options dialler(std::vector<std::string> command = {"sample_dialler"}) {
+  GuestProcess::Options options = options_for(std::move(command));
   options.destinations = {{{{0xc6130000}, 0xffffff00}, 8583}};
   return options;
 }
@@ -63,6 +63,19 @@ struct Dial : testing::Test, Session {
  private:
   size_t seen_ = 0;
 };
+
+TEST(Dialler, ThatHasWorkedOverItsLinkIsOnlyRefusedAHelper) {
+  Driver guest(dialler({"sample_dialler", "socket", kConnect}));
+  const Sent syn = guest.run().packets.at(0);
+  Client issuer(guest, 2);
+  issuer.record.incarnation = syn.record.incarnation;
+  issuer.tuple = {syn.segment.destination, 8583, syn.segment.source_port};
+  issuer.take(syn);
+  issuer.send({}, wire::kSyn | wire::kAck);
+  issuer.run();
+  EXPECT_EQ(issuer.ask("fork"), "ENOSYS");
+  EXPECT_EQ(guest.process().unprotectable(), std::nullopt);
+}
 
 TEST_F(Dial, BlocksUntilAnsweredAndThenCarriesBytesBothWays) {
   EXPECT_EQ(call(kConnect), "");

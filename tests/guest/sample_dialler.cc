@@ -1,5 +1,6 @@
 // An ordinary server on port 7000. Its one client's lines of text are calls to make on another
-// socket, and each is answered with the result, or with the name of the error.
+// socket, and each is answered with the result, or with the name of the error. With arguments, the
+// client is a link that it dials: they are the calls that make it.
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <netinet/tcp.h>
@@ -53,6 +54,7 @@ std::string obey(const std::string& line) {
   if (call == "close") return outcome(close(link_fd));
   if (call == "linger") return outcome(set(SOL_SOCKET, SO_LINGER, linger{1, number}));
   if (call == "timeout") return outcome(set(SOL_SOCKET, SO_SNDTIMEO, timeval{number, 0}));
+  if (call == "fork") return outcome(fork());
   if (call == "wait") return await_events();
   if (call == "keepalive") {
     return outcome(set(SOL_SOCKET, SO_KEEPALIVE, 1) | set(IPPROTO_TCP, TCP_KEEPIDLE, number) |
@@ -74,7 +76,9 @@ std::string obey(const std::string& line) {
 
 }  // namespace
 
-int main() {
+int main(int count, char** arguments) {
+  for (int index = 1; index < count; ++index) obey(arguments[index]);
+  if (count > 1) abreast::answer_lines(link_fd, obey);
   int listener = abreast::listen_on_port_7000();
   epoll = epoll_create1(0);
   abreast::answer_lines(accept(listener, nullptr, nullptr), obey);

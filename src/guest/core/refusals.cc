@@ -52,9 +52,7 @@ void give(Verdict& verdict, const Sentence& sentence) {
 }  // namespace
 
 void begin_serving() {
-  if (serving) return;
-  serving = true;
-  control().has_accepted = 1;
+  if (!serving) serving = true;  // a store each time would dirty the page
 }
 
 long refuse(const char* call, const char* reason, int error) {

@@ -12,7 +12,8 @@ namespace abreast::guest {
 // -error. At a limit, use refuse_at() from gauges.h.
 long refuse(const char* call, const char* reason, int error);
 
-// From the server's first accepted connection on. Until then it holds nothing that could be lost.
+// From the server's first connection on, whether accepted or dialled. Until then it has told nobody
+// anything, and so holds nothing that could be lost.
 void begin_serving();
 
 // For a call that would make or become another process. A server that does that as it starts is

@@ -98,6 +98,7 @@ void establish(Connection& connection, Bytes syn_ack) {
   pcb.cwnd = kInitialWindowSegments * pcb.mss;
   pcb.rttest = 0;  // lwIP would go on timing the SYN until some data was acknowledged
   connection.answered = connection.peer_awaits_ack = true;
+  begin_serving();
   note_sign_of_life(connection);
   restart_retransmission_timer(connection);
   connection.notify(EPOLLOUT);

@@ -157,7 +157,10 @@ long Listener::listen() {
 }
 
 Socket* Listener::accept() {
-  if (!queue_.empty()) begin_serving();
+  if (!queue_.empty()) {
+    begin_serving();
+    control().has_accepted.store(1, std::memory_order_relaxed);
+  }
   return dequeue();
 }
 
