@@ -2,7 +2,7 @@
 set(programs coherence_checks lock_checks process_checks sqlite_checks memory_checks memory_server
     clock_server cloned_program signal_checks thread_checks threaded_server
     file_checks file_server library_checks page_writer racing_server register_checks
-    sample_dialler sample_server posix_checks static_program)
+    sample_dialler sample_server posix_checks static_program patching_server)
 foreach(program ${programs})
   add_executable(${program} ${program}.cc)
   target_link_libraries(${program} PRIVATE base)
@@ -15,7 +15,7 @@ target_link_libraries(sqlite_checks PRIVATE SQLite::SQLite3)
 target_link_options(static_program PRIVATE -static)
 set_target_properties(library_checks PROPERTIES ENABLE_EXPORTS ON)
 
-set(modules namesake_plugin shifted_clock)
+set(modules stack_plugin namesake_plugin shifted_clock)
 foreach(module ${modules})
   add_library(${module} MODULE ${module}.cc)
   target_compile_options(${module} PRIVATE -fno-sanitize=all)
@@ -40,3 +40,6 @@ add_executable(guest_cost guest_cost.cc)
 target_link_libraries(guest_cost PRIVATE guest_driver)
 add_dependencies(guest_cost authorizer)
 set_target_properties(guest_cost PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+
+target_link_options(stack_plugin PRIVATE LINKER:-z,execstack)
+abreast_test(patching_test SOURCES patching_test.cc USES guest_driver)

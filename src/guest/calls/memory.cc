@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "guest/core/gauges.h"
+#include "guest/core/image.h"
 #include "guest/core/immortal.h"
 #include "guest/core/machine.h"
 #include "guest/core/memory_use.h"
@@ -216,7 +217,6 @@ long sys_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags) {
 
 long sys_mprotect(uintptr_t address, size_t bytes, int protection) {
   bytes = whole_pages(bytes);
-  bool executable = (protection & PROT_EXEC) != 0;
   if (address % kPageBytes != 0) return -EINVAL;
   if (bytes != 0 && window::contains(address, bytes)) {
     if (!window::is_taken(address, bytes)) return -ENOMEM;
@@ -229,8 +229,7 @@ long sys_mprotect(uintptr_t address, size_t bytes, int protection) {
     }
     return protect_memory(address, bytes, protection);
   }
-  return executable ? refuse("mprotect", "only what the server has mapped can become code", EACCES)
-                    : 0;
+  return protect_loaded_memory(address, bytes, protection);
 }
 
 long sys_madvise(uintptr_t address, size_t bytes, int advice) {

@@ -4,16 +4,37 @@
 #include <sys/auxv.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <charconv>
 #include <string_view>
 
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
+#include "guest/core/protection.h"
+#include "guest/core/refusals.h"
 
 namespace abreast::guest {
 namespace {
 
 AdjustMapping adjust_mapping = nullptr;
+
+// A mapping that was there before the server began.
+struct Loaded {
+  uintptr_t begin;
+  uintptr_t end;
+  int protection;  // at the start
+  bool is_in_image;
+  bool is_stack;
+};
+std::array<Loaded, 8 * kMaxBinaries> loaded;  // in order
+size_t loaded_count = 0;
+
+void note_loaded(const Loaded& mapping) {
+  if (loaded_count == loaded.size()) die("The server loads too many libraries.");
+  loaded[loaded_count++] = mapping;
+  if (mapping.is_in_image)
+    note_protection(mapping.begin, mapping.end - mapping.begin, mapping.protection);
+}
 
 // RELRO is read-only by now, but the loader wrote secrets and choices of this process into it.
 bool is_relro(uintptr_t address) {
@@ -87,13 +108,18 @@ void move_if_state(std::string_view line) {
   int protection = kReadWrite | (permissions[2] == 'x' ? PROT_EXEC : 0);
   if (line.ends_with("[stack]")) {
     move_mapping(end - kStackBytes, begin, end, protection);
+    note_loaded({end - kStackBytes, end, protection, true, true});
   } else if (permissions[1] == 'w') {
     adjust_mapping(begin, end);
     move_mapping(begin, begin, end, protection);
+    note_loaded({begin, end, protection, true});
   } else if (is_relro(begin)) {
     or_die(kernel(SYS_mprotect, begin, end - begin, protection), "unprotect relocations");
     adjust_mapping(begin, end);
     move_mapping(begin, begin, end, PROT_READ);
+    note_loaded({begin, end, PROT_READ, true});
+  } else {
+    note_loaded({begin, end, (permissions[0] == 'r' ? PROT_READ : 0) | (protection & PROT_EXEC)});
   }
 }
 
@@ -118,6 +144,36 @@ void move_everything() {
 
 bool is_vdso(const dl_phdr_info& object) {
   return reinterpret_cast<uintptr_t>(object.dlpi_phdr) - getauxval(AT_SYSINFO_EHDR) < kPageBytes;
+}
+
+long protect_loaded_memory(uintptr_t address, size_t bytes, int protection) {
+  if (bytes == 0) return 0;
+  const uintptr_t end = address + bytes;
+  const std::span all(loaded.data(), loaded_count);
+  const auto first = std::ranges::upper_bound(all, address, {}, &Loaded::end);
+  const std::span touched(first,
+                          std::ranges::lower_bound(first, all.end(), end, {}, &Loaded::begin));
+  uintptr_t mapped_to = address;
+  for (const Loaded& mapping : touched) {
+    if (mapping.begin > mapped_to) return -ENOMEM;
+    mapped_to = mapping.end;
+    if (!mapping.is_in_image && mapping.protection != protection) {
+      return refuse("mprotect",
+                    "the code and constants that the server started with can't be changed", EACCES);
+    }
+  }
+  if (touched.empty() || mapped_to < end) return -ENOMEM;
+  if ((protection & PROT_GROWSDOWN) != 0) {
+    if (!first->is_stack) return -EINVAL;
+    address = first->begin;
+  }
+  for (const Loaded& mapping : touched) {
+    if (!mapping.is_in_image) continue;
+    const uintptr_t from = std::max(address, mapping.begin);
+    if (long failure = set_protection(from, std::min(end, mapping.end) - from, protection))
+      return failure;
+  }
+  return 0;
 }
 
 void move_into_image(AdjustMapping adjust) {

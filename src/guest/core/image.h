@@ -12,6 +12,10 @@ namespace abreast::guest {
 using AdjustMapping = void (*)(uintptr_t begin, uintptr_t end);
 void move_into_image(AdjustMapping adjust);
 
+// mprotect() for what was mapped before the server began: its first stack, its program and its
+// libraries. Their code and constants are not in the image, so a change to those is refused.
+long protect_loaded_memory(uintptr_t address, size_t bytes, int protection);
+
 // Reports in Control what twins must have in common.
 void take_fingerprint();
 

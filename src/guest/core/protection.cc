@@ -42,6 +42,13 @@ void splice(ProtectedRanges& list, size_t at, size_t removed, std::span<const Ra
 
 }  // namespace
 
+void note_protection(uintptr_t address, size_t bytes, int protection) {
+  if (protection == kReadWrite) return;
+  for (ProtectedRanges* list : {&wanted, &machine().protected_ranges}) {
+    list->ranges[list->count++] = {address, address + bytes, protection};
+  }
+}
+
 long set_protection(uintptr_t address, size_t bytes, int protection) {
   Range changed{address, address + bytes, protection & (kReadWrite | PROT_EXEC)};
   if (changed.protection == kReadWrite && overlapping(changed.begin, changed.end).empty()) return 0;

@@ -1,4 +1,4 @@
-// Which pages of the window are anything but readable and writable: guard pages, constants and
+// Which pages of the image are anything but readable and writable: guard pages, constants and
 // code.
 //
 // The list is in the image, so a checkpoint carries it. Only the guest's own mappings obey it:
@@ -35,7 +35,10 @@ struct ProtectedRanges {
   std::array<Range, kMaxProtectedRanges> ranges;  // in order, and none overlap
 };
 
-// All of these take whole pages of the window.
+// All of these take whole pages of the image.
+
+// Lists what the loader has protected. Call it in the order of the addresses, and before the rest.
+void note_protection(uintptr_t address, size_t bytes, int protection);
 
 // Fails with -ENOMEM if there would be too many ranges.
 long set_protection(uintptr_t address, size_t bytes, int protection);
