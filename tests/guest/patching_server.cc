@@ -5,6 +5,7 @@
 
 #include <array>
 #include <sstream>
+#include <thread>
 
 #include "serving.h"
 
@@ -38,6 +39,24 @@ int run_code_on_stack() {
   return result;
 }
 
+void set_gs_base(uint64_t base) { asm volatile("wrgsbase %0" : : "r"(base)); }
+
+std::string gs_base() {
+  uint64_t base = 0;
+  asm volatile("rdgsbase %0" : "=r"(base));
+  return std::to_string(base);
+}
+
+// What a new thread starts with, and what this one has once that has set its own.
+std::string gs_bases_of_two_threads() {
+  std::string inherited;
+  std::thread([&] {
+    inherited = gs_base();
+    set_gs_base(1);
+  }).join();
+  return inherited + " " + gs_base();
+}
+
 std::string answer(const std::string& line) {
   std::string verb;
   std::string word;
@@ -48,6 +67,8 @@ std::string answer(const std::string& line) {
   if (verb == "lock") return protect(&kHook, PROT_READ);
   if (verb == "unlock-constant") return protect(&kConstant, PROT_READ | PROT_WRITE);
   if (verb == "lock-constant") return protect(&kConstant, PROT_READ);
+  if (verb == "set-gs") set_gs_base(std::stoul(word));
+  if (verb == "gs") return gs_bases_of_two_threads();
   if (verb == "hook") unhidden(kHook) = replacement;
   return std::to_string(unhidden(kHook)());
 }

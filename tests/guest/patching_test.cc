@@ -1,5 +1,7 @@
 // A server may change what it was started with, and its twin has the changes.
+#include <asm/hwcap2.h>
 #include <gmock/gmock.h>
+#include <sys/auxv.h>
 
 #include "base/test_support.h"
 #include "client.h"
@@ -47,6 +49,21 @@ TEST_F(Patching, AConstantThatIsInNoCheckpointIsRefusedByName) {
   EXPECT_EQ(ask("lock-constant"), "ok");
   EXPECT_EQ(ask("unlock-constant"), "EACCES");
   EXPECT_THAT(session_.guest.log(), HasSubstr("mprotect was refused: the code and constants"));
+}
+
+TEST(GsBase, IsEachThreadsOwnAndOutlivesAFailover) {
+  if ((getauxval(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0) GTEST_SKIP() << "It can't be set here.";
+  for (size_t cores : {1, 2}) {
+    auto options = options_for({"patching_server"});
+    options.cores = cores;
+    Session session(options);
+    session.client.ask("set-gs 4096");
+    session.client.run(wire::Batch::kCut);
+    Driver twin(options);
+    twin.overwrite_with(session.guest);
+    session.client.guest = &twin;
+    EXPECT_EQ(session.client.ask("gs"), "4096 4096") << cores;
+  }
 }
 
 }  // namespace

@@ -33,6 +33,12 @@ function abreast_untrapped_end
   .irp register, rbp, rbx, r12, r13, r14, r15
   push %\register
   .endr
+  xor %eax, %eax
+  testb $1, abreast_has_gs_base(%rip)
+  jz 1f
+  rdgsbase %rax
+1:
+  push %rax
   sub $8, %rsp
   stmxcsr (%rsp)
   fnstcw 4(%rsp)
@@ -42,6 +48,14 @@ function abreast_untrapped_end
   ldmxcsr (%rsp)
   fldcw 4(%rsp)
   add $8, %rsp
+  pop %rcx
+  testb $1, abreast_has_gs_base(%rip)
+  jz 1f
+  rdgsbase %rax
+  cmp %rax, %rcx  // it is nearly always 0, and to write it takes longer
+  je 1f
+  wrgsbase %rcx
+1:
   .irp register, r15, r14, r13, r12, rbx, rbp
   pop %\register
   .endr

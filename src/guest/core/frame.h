@@ -34,6 +34,7 @@ struct Frame {
 struct SuspendedStack {
   uint32_t vector_control;
   uint16_t x87_control;
+  uint64_t gs_base;
   uint64_t r15, r14, r13, r12, rbx;
   Frame* rbp;
   void (*resume_at)();
@@ -43,6 +44,7 @@ struct SuspendedStack {
 
 // entry.S describes these.
 extern "C" {
+inline bool abreast_has_gs_base = false;  // whether this machine lets a program set it
 void abreast_enter_with_frame();
 void abreast_switch_stack(abreast::guest::SuspendedStack** from,
                           abreast::guest::SuspendedStack* to);

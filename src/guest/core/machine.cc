@@ -1,5 +1,6 @@
 #include "guest/core/machine.h"
 
+#include <asm/hwcap2.h>
 #include <linux/futex.h>
 #include <sys/auxv.h>
 #include <sys/mman.h>
@@ -9,6 +10,7 @@
 
 #include "base/spin.h"
 #include "guest/core/clock.h"
+#include "guest/core/frame.h"
 #include "guest/core/processor.h"
 #include "guest/core/tracking.h"
 
@@ -43,7 +45,13 @@ void wait_while_protecting(Condition met) {
   });
 }
 
-// Runs on the machine's stack, and writes nothing to the image.
+// The image may be the twin's, and say what that one's machine allows.
+void look_for_gs_base() {
+  const bool has = (machine().hardware_capabilities & HWCAP2_FSGSBASE) != 0;
+  if (abreast_has_gs_base != has) abreast_has_gs_base = has;
+}
+
+// Runs on the machine's stack, and writes nothing to the image until it is resumed.
 void stay_parked() {
   machine().parked = true;
   send_record({bytes_of(wire::Parked{})});
@@ -51,6 +59,7 @@ void stay_parked() {
   wait_while_protecting([] { return control().resumes != machine().resumes_seen; });
   ++machine().resumes_seen;
   machine().parked = false;
+  look_for_gs_base();
 }
 
 }  // namespace

@@ -99,6 +99,7 @@ long sys_clone(const Frame& caller, uint64_t flags, uintptr_t stack, int* parent
                   .rbp = frame,
                   .resume_at = abreast_enter_with_frame};
   asm("fnstcw %0" : "=m"(child.stack->x87_control));
+  if (abreast_has_gs_base) asm volatile("rdgsbase %0" : "=r"(child.stack->gs_base));
   give_turn(child);
   return child.id;
 }
