@@ -65,7 +65,9 @@ void run_replica(const config::Config& config) {
   // In a fleet the agent has just heard from etcd, and is the one that systemd listens to.
   if (!config.in_fleet()) {
     daemon::wait_for_arbiter(config);
-    supervisor.emplace(config.machine.admin_socket);
+    supervisor.emplace(config.machine.admin_socket,
+                       daemon::Supervisor::Loop{[&] { return loop.is_stuck(); },
+                                                [&] { return loop.is_left_out(); }});
   }
   loop.run();
 }
@@ -76,7 +78,9 @@ void run(const config::Config& config, const config::Path& file) {
   begin_running(config);
   const daemon::StraySignals stray_signals;
   daemon::FleetAgentLoop agent(config, file);
-  daemon::Supervisor supervisor(config.machine.admin_socket, [&] { return agent.is_stuck(); });
+  daemon::Supervisor supervisor(
+      config.machine.admin_socket,
+      {[&] { return agent.is_stuck(); }, [&] { return agent.can_be_spared(); }});
   agent.run();
 }
 

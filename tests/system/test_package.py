@@ -49,6 +49,8 @@ class Package(SystemTest):
 
         unit = root / "abreast.service"
         packed = (root / "lib/systemd/system/abreast.service").read_text()
+        self.assertNotRegex(packed, "(?m)^WatchdogSec=")  # it would kill a paused pair
+        self.assertIn("daemon-reload", output_of("dpkg-deb", "--info", package, "postinst"))
         unit.write_text(packed.replace("=/usr/bin/", f"={root}/usr/bin/"))
         self.assertNotIn("abreast", output_of("systemd-analyze", "verify", "--man=no", unit))
         output_of("systemd-analyze", "security", "--offline=true", "--threshold=35", unit)
@@ -82,7 +84,7 @@ class Unit(SystemTest):
         folder = self.enterContext(tempfile.TemporaryDirectory())
         a, b = (self.confine(lab, machine, folder) for machine in "ab")
         lab.fault("restart")
-        for words in ("READY=1", "WATCHDOG=1", "STATUS=primary, protected"):
+        for words in ("READY=1\nWATCHDOG_USEC=0", "STATUS=primary, protected"):
             self.hear(a, words)
         a.close()
         before = lab.wait_protected()

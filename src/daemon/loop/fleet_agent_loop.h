@@ -30,6 +30,8 @@ class FleetAgentLoop {
   void run();
   // For any thread: no step has begun for much longer than any call in one should take.
   bool is_stuck() const;
+  // For any thread: no state would be lost with the agent. Throws Error if that can't be told.
+  bool can_be_spared();
 
  private:
   using Json = nlohmann::ordered_json;

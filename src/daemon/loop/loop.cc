@@ -26,6 +26,7 @@ using replica::Channel;
 constexpr size_t kRecordsForEachLook = 64;
 // A guest that has input and says nothing for this long may be dying.
 constexpr Duration kLookAtQuietGuestAfter = 5ms;
+constexpr Duration kStuckAfter = 2s;
 constexpr size_t kMaxQuestions = 16;
 constexpr Duration kAnsweringTakes = 100ms;
 constexpr const char* kTooBusy = "The replica is too busy to answer.";
@@ -69,6 +70,7 @@ void Loop::run() {
     if (leaving_ || node_.may_end()) return;
     traffic |= intake_.read(now, wall_clock());
     next = node_.advance();
+    note_turn(now);
 
     environment_.port().flush();
     link.flush(node_);
@@ -78,6 +80,24 @@ void Loop::run() {
     guest_polling.look(environment_.guest(), now);
     if (traffic) spin_until = now + config_.machine.spin;
   }
+}
+
+void Loop::note_turn(Time now) {
+  const replica::Record* record = node_.record();
+  lineage_.store(record != nullptr ? record->lineage : 0, std::memory_order_relaxed);
+  epoch_.store(record != nullptr ? record->epoch : 0, std::memory_order_relaxed);
+  turned_at_.store(now, std::memory_order_release);
+}
+
+bool Loop::is_stuck() const { return Clock::now() > turned_at_.load() + kStuckAfter; }
+
+// An arbiter that has been wiped or rolled back leaves out the very replica that has the state.
+bool Loop::is_left_out() const {
+  if (lineage_ == 0) return true;
+  const std::optional<replica::Record> record = read_record(config_, kTryEachMember).record;
+  const std::string& name = config_.machine.name;
+  return record && record->lineage == lineage_ && record->epoch > epoch_ &&
+         record->primary.name != name && (!record->backup || record->backup->name != name);
 }
 
 void Loop::look(Time deadline) {

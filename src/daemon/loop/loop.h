@@ -22,6 +22,12 @@ class Loop {
   // once the service can do without this replica.
   void run();
 
+  // These two are for any thread.
+  bool is_stuck() const;
+  // Whether the service has gone on without this replica, by the arbiter's record. It blocks, and
+  // throws Error if the arbiter is silent.
+  bool is_left_out() const;
+
  private:
   // Gives an answer's text. It runs on the asker's thread, so a reader of the status costs the loop
   // only the copying of some figures.
@@ -39,6 +45,7 @@ class Loop {
   std::optional<std::string> guest_exit_reason(Time now);
   bool read_guest(Time now);
   void read_mailboxes();
+  void note_turn(Time now);
   std::string ask_loop(std::string_view command);
   // Throws Error if the command is refused.
   Answer answer(const std::string& command);
@@ -54,6 +61,9 @@ class Loop {
   std::optional<io::PcapWriter> capture_;
   Time guest_seen_at_{};
   bool leaving_ = false;
+  std::atomic<Time> turned_at_ = Clock::now();
+  std::atomic<uint64_t> lineage_ = 0;  // of the state that it holds, or 0
+  std::atomic<uint64_t> epoch_ = 0;
   Mailbox<Question> questions_;
   admin::AdminServer admin_;
   std::shared_ptr<admin::Web> web_;

@@ -12,57 +12,59 @@
 namespace abreast::daemon {
 namespace {
 
-constexpr Duration kReportEvery = 1s;
-constexpr int kLeastFeedsPerTimeout = 4;
+// Counted, and not timed, so that a pause of the whole machine adds nothing.
+constexpr int kStuckReportsBeforeRestart = 60;
+constexpr Duration kStatusComesWithin = 500ms;
 
-// Never a primary, though it has a backup: whatever stopped this agent may have stopped that one.
-bool can_be_spared(const nlohmann::json& status) {
-  if (status.at("role") == "backup") return status.at("protected");
-  return status.at("role") != "primary";
-}
-
-void report(const std::filesystem::path& admin_socket, bool agent_is_stuck) {
+void report_status(const std::filesystem::path& admin_socket, bool is_stuck) {
+  std::string line = "The admin socket doesn't answer.";
   try {
-    auto status = nlohmann::json::parse(admin::ask(admin_socket, "status"));
-    // In a fleet, "waiting" is the agent's own word for a replica that doesn't answer.
-    bool starves = status.at("role") == "waiting" || (agent_is_stuck && can_be_spared(status));
-    if (!starves) sd_notify(0, "WATCHDOG=1");
-    sd_notifyf(0, "STATUS=%s%s", agent_is_stuck ? "The agent is stuck. " : "",
-               admin::status_line(status).c_str());
-  } catch (const std::exception&) {
-    sd_notify(0, "STATUS=The main loop doesn't answer.");
+    line = admin::status_line(
+        nlohmann::json::parse(admin::ask(admin_socket, "status", kStatusComesWithin)));
+  } catch (const std::exception&) {  // The line says so.
   }
+  sd_notifyf(0, "STATUS=%s%s", is_stuck ? "The main loop is stuck. " : "", line.c_str());
 }
 
 }  // namespace
 
 struct Supervisor::Reporter {
   void run() {
-    if (sd_notify(0, "READY=1") <= 0) return;
-    Duration interval = kReportEvery;
-    if (uint64_t timeout_us = 0; sd_watchdog_enabled(0, &timeout_us) > 0) {
-      interval = std::min<Duration>(interval, timeout_us * 1us / kLeastFeedsPerTimeout);
-    }
+    // The operator's own unit, or one from an earlier package, may have set a watchdog.
+    if (sd_notify(0, "READY=1\nWATCHDOG_USEC=0") <= 0) return;
+    int stuck_reports = 0;
     for (std::unique_lock lock(mutex); !stopped;) {
-      bool stuck = is_stuck && is_stuck();
+      stuck_reports = loop.is_stuck() ? stuck_reports + 1 : 0;
+      const bool restarts = stuck_reports > kStuckReportsBeforeRestart && loop_can_be_spared();
       lock.unlock();
-      report(admin_socket, stuck);
+      if (restarts) sd_notify(0, "WATCHDOG=trigger");
+      report_status(admin_socket, stuck_reports > 0);
       lock.lock();
-      stop.wait_for(lock, interval, [this] { return stopped; });
+      stop.wait_for(lock, report_every, [this] { return stopped; });
+    }
+  }
+
+  bool loop_can_be_spared() const {
+    try {
+      return loop.can_be_spared() && loop.is_stuck();  // still, since asking takes time
+    } catch (const std::exception&) {
+      return false;
     }
   }
 
   std::filesystem::path admin_socket;
-  IsStuck is_stuck;  // only until it is stopped
+  Loop loop;  // only until it is stopped
+  Duration report_every;
   std::mutex mutex;
   std::condition_variable stop;
   bool stopped = false;
 };
 
-Supervisor::Supervisor(const std::filesystem::path& admin_socket, IsStuck agent_is_stuck)
+Supervisor::Supervisor(const std::filesystem::path& admin_socket, Loop loop, Duration report_every)
     : reporter_(std::make_shared<Reporter>()) {
   reporter_->admin_socket = admin_socket;
-  reporter_->is_stuck = std::move(agent_is_stuck);
+  reporter_->loop = std::move(loop);
+  reporter_->report_every = report_every;
   std::thread(&Reporter::run, reporter_).detach();
 }
 

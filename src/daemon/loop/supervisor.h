@@ -1,23 +1,31 @@
-// Keeps systemd informed, if it started this process: readiness, a line of status, the watchdog.
+// Keeps systemd informed, if it started this process: readiness, a line of status, and when to
+// restart it.
 #pragma once
 
 #include <filesystem>
 #include <functional>
 #include <memory>
 
+#include "base/time.h"
+
 namespace abreast::daemon {
 
-// Its thread asks the admin socket for the status, which the main loop answers, and only an answer
-// feeds the watchdog. So a stuck loop starves it, and the loop itself never waits for systemd.
+// Its thread asks the admin socket for the status, so the main loop never waits for systemd.
 //
-// A fleet's agent that is stuck starves it too, but only while the service can do without this
-// machine: the replica would die with its agent.
+// Silence never gets the process killed: a machine that is paused, or has lost its socket's file,
+// may have the only state. So systemd's watchdog is turned off, and is triggered only for a loop
+// that has been stuck for a minute of this thread's own time, and that the service can do without.
 class Supervisor {
  public:
-  using IsStuck = std::function<bool()>;
+  // Both are called on the supervisor's thread, and only while it exists.
+  struct Loop {
+    std::function<bool()> is_stuck;
+    // Asked only of one that is stuck. It may throw, which means no.
+    std::function<bool()> can_be_spared;
+  };
 
-  // Says that the process is ready. `agent_is_stuck` is called on the supervisor's thread.
-  explicit Supervisor(const std::filesystem::path& admin_socket, IsStuck agent_is_stuck = {});
+  // Says that the process is ready.
+  Supervisor(const std::filesystem::path& admin_socket, Loop loop, Duration report_every = 1s);
   ~Supervisor();
   Supervisor(const Supervisor&) = delete;
   Supervisor& operator=(const Supervisor&) = delete;

@@ -4,15 +4,15 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include "base/descriptor.h"
+#include "base/error.h"
 #include "base/test_support.h"
-#include "daemon/admin/admin_socket.h"
-#include "daemon/admin/status_json.h"
 
 namespace abreast::daemon {
 namespace {
 
-// Listens as systemd does, and says whether the first report on such a machine feeds the watchdog.
-bool feeds(const replica::Status& status, bool agent_is_stuck) {
+// Listens as systemd does to a hundred reports on a loop that doesn't answer. Gives all the words.
+std::string heard_of(Supervisor::Loop loop) {
   TemporaryFolder folder;
   Descriptor systemd(socket(AF_UNIX, SOCK_DGRAM, 0));
   sockaddr_un address{.sun_family = AF_UNIX};
@@ -20,33 +20,33 @@ bool feeds(const replica::Status& status, bool agent_is_stuck) {
   or_throw(bind(systemd.get(), reinterpret_cast<sockaddr*>(&address), sizeof address), "listen");
   setenv("NOTIFY_SOCKET", address.sun_path, 1);
 
-  admin::AdminServer machine(folder.path() / "admin",
-                             [&](std::string_view) { return admin::status_json(status, {}); });
-  Supervisor supervisor(folder.path() / "admin", [&] { return agent_is_stuck; });
-  for (bool fed = false;;) {
+  Supervisor supervisor(folder.path() / "admin", std::move(loop), 1ms);
+  std::string heard;
+  for (int reports = 0; reports < 100;) {
     std::string words(1024, '\0');
     words.resize(or_throw(recv(systemd.get(), words.data(), words.size(), 0), "hear it"));
-    fed |= words == "WATCHDOG=1";
-    if (!words.starts_with("STATUS=")) continue;
-    EXPECT_THAT(words, testing::HasSubstr(status.role));
-    EXPECT_EQ(words.find("agent is stuck") != std::string::npos, agent_is_stuck);
-    return fed;
+    reports += words.starts_with("STATUS=") ? 1 : 0;
+    heard += words + "\n";
   }
+  return heard;
 }
 
-TEST(Supervisor, OnlyAReplicaThatAnswersFeedsTheWatchdog) {
-  EXPECT_TRUE(feeds({.role = "spare"}, false));
-  EXPECT_TRUE(feeds({.role = "backup", .is_protected = true}, false));
-  EXPECT_FALSE(feeds({.role = "waiting"}, false));
-}
+bool yes() { return true; }
+bool no() { return false; }
+bool unknown() { throw Error("The arbiter is silent."); }
 
-TEST(Supervisor, AStuckAgentIsKilledOnlyWhereThatLosesNoState) {
-  EXPECT_FALSE(feeds({.role = "spare"}, true));
-  EXPECT_FALSE(feeds({.role = "joining"}, true));
-  EXPECT_FALSE(feeds({.role = "backup", .is_protected = true}, true));
-  EXPECT_TRUE(feeds({.role = "backup"}, true));
-  EXPECT_TRUE(feeds({.role = "primary", .is_protected = true}, true));
-  EXPECT_TRUE(feeds({.role = "primary"}, true));
+// In one test, since a reporter's thread may outlive it by a moment, and speak to the next
+// listener.
+TEST(Supervisor, TurnsTheWatchdogOffAndTriggersItOnlyForAStuckLoopThatCanBeSpared) {
+  using testing::HasSubstr;
+  const auto is_restarted = HasSubstr("WATCHDOG=trigger");
+  EXPECT_THAT(heard_of({no, yes}), AllOf(HasSubstr("WATCHDOG_USEC=0"), Not(is_restarted)));
+  EXPECT_THAT(heard_of({yes, no}), AllOf(HasSubstr("is stuck"), Not(is_restarted)));
+  EXPECT_THAT(heard_of({yes, unknown}), Not(is_restarted));
+  // As one seems to be just after each pause of its machine.
+  EXPECT_THAT(heard_of({[looks = 0]() mutable { return ++looks % 10 != 0; }, yes}),
+              Not(is_restarted));
+  EXPECT_THAT(heard_of({yes, yes}), is_restarted);
 }
 
 }  // namespace

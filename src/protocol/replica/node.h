@@ -74,6 +74,8 @@ class Node {
   // to. A backup has itself dropped. Until may_end(), the replica does all that it would have done.
   void leave();
   bool guest_is_busy() const { return replica_.guest && replica_.guest->is_busy(); }
+  // The record as this replica knows it, unless it is a spare.
+  const Record* record() const { return replica_.session ? &replica_.session->record() : nullptr; }
   bool may_end() const { return replica_.leaving && role_->may_end(); }
 
   Status status() const;
