@@ -2,9 +2,13 @@
 
 import os
 import pty
+import re
+import resource
 import sys
+import time
+from pathlib import Path
 
-from lab import processes
+from lab import power, processes
 from lab.state import State
 from support import SystemTest, talk
 
@@ -47,3 +51,52 @@ class Terminal(LastCopyTest):
         lab.fault("restart")
         lab.wait_for("its end", lambda _: not processes.is_alive(replica), 20)
         self.assert_state_lives()
+
+
+class Shortages(LastCopyTest):
+    """Each limit starts too low for any of a join, and is raised until the join has it all."""
+
+    def raise_until_joined(self, lab, kind, limits):
+        pid = lab.state().nodes["a"].process[0]
+        most = resource.prlimit(pid, kind)[1]
+        resource.prlimit(pid, kind, (limits[0], most))
+        lab.fault("restart")
+        lab.wait_for("the reason", lambda _: re.search("could not join|can join", lab.log("a")))
+        for limit in limits:
+            resource.prlimit(pid, kind, (limit, most))
+            time.sleep(0.4)  # for a few tries
+            self.assert_state_lives()
+        resource.prlimit(pid, kind, (most, most))
+        lab.wait_protected(20)
+        self.assertNotIn("the whole image", lab.log("a"))  # a slower way would stay for good
+        lab.kill("primary")
+        self.assert_state_lives()
+
+    def start_never_joined(self):
+        """A first join needs the most: it also sets up the tracking of writes."""
+        lab = self.start_lab(unstarted=True)
+        with State.edit(lab.layout) as state:
+            power.restart(state, ["a"])
+        lab.wait_for("the service", lambda now: now["serving"])
+        self.client = self.connect(lab, timeout_s=10)
+        return lab, Path("/proc", str(lab.state().nodes["a"].process[0]))
+
+    def test_a_lone_primary_that_is_short_of_descriptors_serves_on(self):
+        lab, process = self.start_never_joined()
+        used = len(list((process / "fd").iterdir()))
+        self.raise_until_joined(lab, resource.RLIMIT_NOFILE, range(used + 2, used + 18))
+
+    def bytes_of(self, process, field):
+        return int(re.search(rf"{field}:\s*(\d+)", (process / "status").read_text())[1]) << 10
+
+    def test_so_does_one_that_is_short_of_addresses(self):
+        lab, process = self.start_never_joined()
+        used, image = self.bytes_of(process, "VmSize"), (16 << 40) - (1 << 30)
+        limits = [used, *(used + image + (mib << 20) for mib in (1, 4, 8, 16, 32, 64, 128))]
+        self.raise_until_joined(lab, resource.RLIMIT_AS, limits)
+
+    def test_so_does_one_that_has_no_memory_for_another_thread(self):
+        lab, process = self.start_never_joined()
+        used = self.bytes_of(process, "VmData")
+        limits = [used + (mib << 20) for mib in (0, 1, 4, 9, 17, 25, 33, 41, 49)]
+        self.raise_until_joined(lab, resource.RLIMIT_DATA, limits)

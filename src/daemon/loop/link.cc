@@ -38,6 +38,7 @@ void Link::hang_up() {
   }
   if (feed_) feed_->stop();
   if (image_) retire_image_thread();
+  image_failure_.reset();
   more_ = {};
   gather_ = {};
   down_ = false;
@@ -72,22 +73,30 @@ dirty::ImageThread::Setup Link::image_setup(dirty::TrackedImage& image) {
           .doorbell = doorbell_};
 }
 
-void Link::start_sending(dirty::TrackedImage& image, uint64_t epoch) {
+void Link::start_image(const MakeImage& image, dirty::ImageThread::Role role, uint64_t epoch) {
   end_feed();
-  image_ = std::make_unique<dirty::ImageThread>(image_setup(image),
-                                                dirty::ImageThread::Role::kSender, epoch);
-}
-
-void Link::start_receiving(dirty::TrackedImage& image, uint64_t epoch) {
-  end_feed();
-  image_ = std::make_unique<dirty::ImageThread>(image_setup(image),
-                                                dirty::ImageThread::Role::kReceiver, epoch);
+  try {
+    image_ = std::make_unique<dirty::ImageThread>(image_setup(image()), role, epoch);
+  } catch (const std::exception& error) {
+    give_up_image(error);
+  }
 }
 
 // A spare must not be fed what a sender puts in the shadow, which the other replica may never get.
 void Link::turn(uint64_t epoch) {
   if (feed_) feed_->let_go_of_shadow();
-  image_->switch_over(epoch);
+  try {
+    image_->switch_over(epoch);
+  } catch (const std::exception& error) {
+    give_up_image(error);
+  }
+}
+
+void Link::give_up_image(const std::exception& error) {
+  std::string_view what = error.what();
+  if (what.ends_with('.')) what.remove_suffix(1);
+  image_failure_ = fmt::format("this machine could not start the image's thread ({})", what);
+  doorbell_.ring();
 }
 
 void Link::start_feeding(dirty::TrackedImage& image, uint64_t epoch) {
@@ -147,6 +156,7 @@ void Link::deliver_events(replica::Node& node) {
       node.on_link_down(failed.reason);
     }
   }
+  if (auto failure = std::exchange(image_failure_, std::nullopt)) report_down(*failure, node);
   while (auto news = image_ ? image_->poll() : std::nullopt) {
     if (news->guest_gone) {
       node.on_guest_lost("died or was stopped");

@@ -21,13 +21,18 @@ class Link {
   void hang_up();
   void send(replica::Channel channel, std::initializer_list<Bytes> message);
 
-  // `image` must last until hang_up().
-  void start_sending(dirty::TrackedImage& image, uint64_t epoch);
-  void start_receiving(dirty::TrackedImage& image, uint64_t epoch);
+  // What `image` gives must last until hang_up(). If it throws, or this machine lacks anything else
+  // that the image needs, the link goes down: this may be the only replica, and must serve on.
+  using MakeImage = std::function<dirty::TrackedImage&()>;
+  void start_image(const MakeImage& image, dirty::ImageThread::Role role, uint64_t epoch);
   bool carries_image() const { return image_ != nullptr; }
   void turn(uint64_t epoch);
-  void throttle_resync(bool throttled) { image_->throttle_resync(throttled); }
-  void command_image(dirty::ImageThread::Command command) { image_->command(command); }
+  void throttle_resync(bool throttled) {
+    if (image_) image_->throttle_resync(throttled);
+  }
+  void command_image(dirty::ImageThread::Command command) {
+    if (image_) image_->command(command);
+  }
   size_t stale_bytes() const { return image_ ? image_->stale_bytes() : 0; }
   uint64_t delivered_image_bytes() const { return image_ ? image_->delivered_bytes() : 0; }
   uint64_t guest_batched_protects() const { return image_ ? image_->guest_batched_protects() : 0; }
@@ -62,6 +67,7 @@ class Link {
   dirty::ImageThread::Setup image_setup(dirty::TrackedImage& image);
   io::TlsStream& connection(replica::Channel channel);
   void retire_image_thread();
+  void give_up_image(const std::exception& error);
   void connect(io::PeerLink peer, replica::Node& node);
   void report_down(const std::string& reason, replica::Node& node);
 
@@ -76,6 +82,7 @@ class Link {
   std::array<bool, 2> more_{};
   dirty::Verdicts verdicts_;
   std::unique_ptr<dirty::ImageThread> image_;
+  std::optional<std::string> image_failure_;  // until the node has been told
   std::jthread retiring_;
   std::optional<io::PeerLink> spare_;  // until the feed's thread has it
   std::optional<dirty::FeedThread> feed_;

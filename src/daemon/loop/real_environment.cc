@@ -45,6 +45,10 @@ dirty::TrackedImage& RealEnvironment::image() {
   return *image_;
 }
 
+void RealEnvironment::start_image(Role role, uint64_t epoch) {
+  link_.start_image(std::bind_front(&RealEnvironment::image, this), role, epoch);
+}
+
 bool RealEnvironment::guest_has_room(size_t records, size_t bytes) {
   return guest_->input().has_room(records * kRingRecordOverhead + bytes);
 }

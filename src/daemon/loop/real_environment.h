@@ -50,14 +50,14 @@ class RealEnvironment final : public replica::Environment {
     link_.send(channel, message);
   }
 
-  void start_sending_image(uint64_t epoch) override { link_.start_sending(image(), epoch); }
+  void start_sending_image(uint64_t epoch) override { start_image(Role::kSender, epoch); }
   void throttle_resync(bool throttled) override { link_.throttle_resync(throttled); }
   void prepare_cut() override { link_.command_image({Order::kPrepare}); }
   void capture_image(uint64_t number) override { link_.command_image({Order::kCapture, number}); }
   uint64_t resynced_bytes() override { return link_.resync_progress().done_bytes; }
   uint64_t delivered_image_bytes() override { return link_.delivered_image_bytes(); }
   uint64_t guest_faults() override { return image_ ? image_->faults() : 0; }
-  void start_receiving_image(uint64_t epoch) override { link_.start_receiving(image(), epoch); }
+  void start_receiving_image(uint64_t epoch) override { start_image(Role::kReceiver, epoch); }
   void review_image() override { link_.command_image({Order::kReview}); }
   void install_image() override { link_.command_image({Order::kInstall}); }
   size_t stale_image_bytes() override { return link_.stale_bytes(); }
@@ -81,11 +81,13 @@ class RealEnvironment final : public replica::Environment {
 
  private:
   using Order = dirty::ImageThread::Order;
+  using Role = dirty::ImageThread::Role;
 
   RealEnvironment(const config::Config& config, const io::EtcdAccess& access);
 
   void keep_interface() const;
   dirty::TrackedImage& image();
+  void start_image(Role role, uint64_t epoch);
 
   const config::Config& config_;
   Doorbell doorbell_;

@@ -27,7 +27,7 @@ Descriptor open_event(pid_t pid, uint64_t which) {
   event.watermark = 1;
   event.wakeup_watermark = kRingBytes;  // nobody sleeps on it
   long fd = syscall(SYS_perf_event_open, &event, pid, -1, -1, PERF_FLAG_FD_CLOEXEC);
-  return Descriptor(static_cast<int>(or_throw(fd, kAction)));
+  return Descriptor(static_cast<int>(acquire(fd, kAction)));
 }
 
 }  // namespace

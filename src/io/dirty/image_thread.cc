@@ -60,7 +60,7 @@ void ImageThread::start(Role role, uint64_t epoch, bool switched_over) {
       endpoint().hand_over();
     } catch (const GuestGone&) {
       news_.post({{}, true});
-    } catch (const Error& error) {
+    } catch (const std::exception& error) {
       news_.post({{.failure = error.what()}});
     }
   });

@@ -3,7 +3,7 @@
 #include <sys/mman.h>
 
 #include "base/bytes.h"
-#include "base/error.h"
+#include "base/shortage.h"
 #include "guest/control.h"
 
 namespace abreast::dirty {
@@ -27,7 +27,13 @@ class Mapping {
     constexpr size_t kAlignment = guest::kHugePageBytes;
     uint8_t* room = map(nullptr, bytes + kAlignment, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1);
     size_t before = -reinterpret_cast<uintptr_t>(room) % kAlignment;
-    uint8_t* start = map(room + before, bytes, PROT_READ | PROT_WRITE, flags | MAP_FIXED, fd);
+    uint8_t* start = nullptr;
+    try {
+      start = map(room + before, bytes, PROT_READ | PROT_WRITE, flags | MAP_FIXED, fd);
+    } catch (const Error&) {  // A few such leaks would use up all addresses.
+      munmap(room, bytes + kAlignment);
+      throw;
+    }
     munmap(room, before);
     munmap(start + bytes, kAlignment - before);
     bytes_ = {start, bytes};
@@ -36,8 +42,8 @@ class Mapping {
 
   static uint8_t* map(void* address, size_t bytes, int protection, int flags, int fd) {
     void* start = mmap(address, bytes, protection, flags | MAP_NORESERVE, fd, 0);
-    or_throw(start == MAP_FAILED ? -1 : 0,
-             "reserve addresses, which needs no limit on them, and vm.overcommit_memory at 0 or 1");
+    acquire(start == MAP_FAILED ? -1 : 0,
+            "reserve addresses, which needs no limit on them, and vm.overcommit_memory at 0 or 1");
     return static_cast<uint8_t*>(start);
   }
 

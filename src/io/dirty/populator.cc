@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <system_error>
 
 #include "base/cores.h"
 
@@ -32,12 +33,15 @@ Populator::Populator(const Extents& extents, std::function<void(Extent)> populat
     }
   }
   unsigned count = std::min(usable_cores() / kCoresForEachThread, kMaxThreads);
-  while (threads_.size() < count) {
-    threads_.emplace_back([this] {
-      pthread_setname_np(pthread_self(), "populate");
-      setpriority(PRIO_PROCESS, 0, kLowestPriority);
-      for (size_t index = 0; (index = next_++) < pieces_.size();) populate_(pieces_[index]);
-    });
+  try {
+    while (threads_.size() < count) {
+      threads_.emplace_back([this] {
+        pthread_setname_np(pthread_self(), "populate");
+        setpriority(PRIO_PROCESS, 0, kLowestPriority);
+        for (size_t index = 0; (index = next_++) < pieces_.size();) populate_(pieces_[index]);
+      });
+    }
+  } catch (const std::system_error&) {  // It only saves time.
   }
 }
 

@@ -1,5 +1,7 @@
 #include "io/dirty/thread_pool.h"
 
+#include <utility>
+
 #include "base/spin.h"
 
 namespace abreast::dirty {
@@ -19,8 +21,12 @@ uint32_t await_change(const std::atomic<uint32_t>& word, uint32_t old, Duration 
 }  // namespace
 
 ThreadPool::ThreadPool(Duration spin) : spin_(spin) {
-  for (size_t worker = 1; spin > Duration{} && worker < kMaxWorkers; ++worker) {
-    helpers_.emplace_back([this, worker] { help(worker); });
+  helpers_.reserve(kMaxWorkers);
+  try {
+    for (size_t worker = 1; spin > Duration{} && worker < kMaxWorkers; ++worker) {
+      helpers_.emplace_back([this, worker] { help(worker); });
+    }
+  } catch (const std::exception&) {  // The caller takes the shares that have no helper.
   }
 }
 
@@ -39,11 +45,18 @@ void ThreadPool::run(size_t pages, const std::function<void(checkpoint::Share)>&
   jobs_.notify_all();
   for (size_t worker = 0; worker < kMaxWorkers; ++worker) work_if_unclaimed(worker);
   for (uint32_t left = unfinished_; left != 0;) left = await_change(unfinished_, left, spin_);
+  for (std::exception_ptr& failure : std::exchange(failures_, {})) {
+    if (failure) std::rethrow_exception(failure);
+  }
 }
 
 void ThreadPool::work_if_unclaimed(size_t worker) {
   if (!unclaimed_[worker].exchange(false)) return;
-  (*job_)({worker, kMaxWorkers});
+  try {
+    (*job_)({worker, kMaxWorkers});
+  } catch (...) {
+    failures_[worker] = std::current_exception();
+  }
   --unfinished_;
   unfinished_.notify_one();
 }

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <atomic>
+#include <exception>
 #include <thread>
 
 #include "base/time.h"
@@ -32,6 +33,7 @@ class ThreadPool final : public checkpoint::WorkerPool {
   std::atomic<bool> ending_ = false;
   std::atomic<uint32_t> jobs_ = 0;
   std::array<std::atomic<bool>, kMaxWorkers> unclaimed_{};
+  std::array<std::exception_ptr, kMaxWorkers> failures_;  // for the caller to throw
   std::atomic<uint32_t> unfinished_ = 0;
   std::vector<std::jthread> helpers_;
 };

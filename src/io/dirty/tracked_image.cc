@@ -36,6 +36,8 @@ TrackedImage::TrackedImage(const launch::GuestProcess& guest, MutableBytes shado
     for (size_t core = 0; core < cores && tracking != Tracking::kScan; ++core) {
       logs_.emplace_back(guest, core, protections_[core]);
     }
+  } catch (const Shortage&) {
+    throw;  // A slower way would stay for the guest's life.
   } catch (const Error& error) {
     // A way that serves only some of the cores is none. Core 0 leaves its noted pages to its log.
     if (tracking != Tracking::kAuto || !logs_.empty()) throw;

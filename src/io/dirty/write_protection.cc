@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <sys/ioctl.h>
 
-#include "base/error.h"
+#include "base/shortage.h"
 #include "guest/pagemap_scan.h"
 #include "io/dirty/existing_extents.h"
 
@@ -31,20 +31,21 @@ WriteProtection::WriteProtection(const launch::GuestProcess& guest, size_t core)
   const std::string action = "track the guest's writes, which needs Linux 6.7 with userfaultfd";
   uffdio_api api{.api = UFFD_API,
                  .features = kProtectSharedMemory | kProtectUnpopulated | kProtectAsynchronously};
-  or_throw(ioctl(userfault_.get(), UFFDIO_API, &api), action);
+  // This fails too if an earlier try had come so far. The next call tells the two apart.
+  ioctl(userfault_.get(), UFFDIO_API, &api);
   for (const launch::Region& region : regions_) {
     uffdio_register request{.range = {region.guest_address, region.bytes},
                             .mode = UFFDIO_REGISTER_MODE_WP};
-    or_throw(ioctl(userfault_.get(), UFFDIO_REGISTER, &request), action);
+    acquire(ioctl(userfault_.get(), UFFDIO_REGISTER, &request), action);
   }
   std::string path = "/proc/" + std::to_string(guest.pid_of(core)) + "/pagemap";
-  pagemap_ = Descriptor(or_throw(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path));
+  pagemap_ = Descriptor(acquire(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path));
 }
 
 void WriteProtection::leave_out_noted_pages() {
   launch::Region& window = regions_.back();
   uffdio_range noted{window.guest_address, guest::kNotedBytes};
-  or_throw(ioctl(userfault_.get(), UFFDIO_UNREGISTER, &noted), "stop tracking the guest's writes");
+  acquire(ioctl(userfault_.get(), UFFDIO_UNREGISTER, &noted), "stop tracking the guest's writes");
   window = {noted.start + noted.len, window.image_offset + noted.len, window.bytes - noted.len};
 }
 

@@ -23,7 +23,7 @@ struct GuestGone {};
 
 class WriteProtection {
  public:
-  // Throws Error if the kernel can't do it.
+  // Throws Error if the kernel can't do it, and Shortage if it can't just now.
   WriteProtection(const launch::GuestProcess& guest, size_t core);
 
   // From now on the pages that the runtime reports by itself are neither protected nor given.

@@ -17,6 +17,7 @@
 #include "base/check.h"
 #include "base/poll.h"
 #include "base/random.h"
+#include "base/shortage.h"
 #include "io/launch/spawn.h"
 
 namespace abreast::launch {
@@ -269,10 +270,10 @@ pid_t GuestProcess::pid_of(size_t core) const {
 Descriptor GuestProcess::userfault_fd(size_t core) const {
   int guest_fd = control_->cores[core].userfault_fd;
   if (guest_fd < 0) return {};
-  Descriptor process(or_throw(static_cast<int>(syscall(SYS_pidfd_open, pid_of(core), 0)),
-                              "watch the guest's process"));
-  return Descriptor(or_throw(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), guest_fd, 0)),
-                             "take the guest's userfaultfd (that needs CAP_SYS_PTRACE)"));
+  Descriptor process(acquire(static_cast<int>(syscall(SYS_pidfd_open, pid_of(core), 0)),
+                             "watch the guest's process"));
+  return Descriptor(acquire(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), guest_fd, 0)),
+                            "take the guest's userfaultfd (that needs CAP_SYS_PTRACE)"));
 }
 
 Fingerprint GuestProcess::fingerprint() const {

@@ -1,10 +1,13 @@
 #include "io/link/link_reception.h"
 
+#include <spdlog/spdlog.h>
+
 namespace abreast::io {
 namespace {
 
 // Few enough that a flood can't push a caller out of the lobby before it has had several turns.
 constexpr size_t kMaxAcceptsPerTurn = 32;
+constexpr Duration kBetweenWarnings = 10s;
 constexpr size_t kMaxHelloBytes = 2048;
 // For strangers: a hundred handshakes a second, which can take half a core.
 constexpr Duration kRation = 10ms;
@@ -26,6 +29,10 @@ bool LinkReception::accept_callers(Time now) {
   for (size_t count = 0; count < kMaxAcceptsPerTurn; ++count) {
     Silent silent{accept_connection(*listener_), now + kSetUpTimeout};
     can_accept_ = silent.socket || (errno != EMFILE && errno != ENFILE);
+    if (!can_accept_ && now >= quiet_until_) {
+      quiet_until_ = now + kBetweenWarnings;
+      spdlog::warn("No replica can join this one while it has too many open files.");
+    }
     if (!silent.socket) return true;
     if (sort(silent, now)) continue;
     if (lobby_.size() == kMaxInLobby) lobby_.pop_front();

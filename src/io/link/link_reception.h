@@ -60,6 +60,7 @@ class LinkReception {
   const Descriptor* listener_;
   PassChecker passes_;
   Time rationed_until_{};
+  Time quiet_until_{};
   bool can_accept_ = true;     // false while the process is out of descriptors
   std::deque<Silent> lobby_;   // the oldest first
   std::list<Caller> callers_;  // likewise
