@@ -100,3 +100,14 @@ class Shortages(LastCopyTest):
         used = self.bytes_of(process, "VmData")
         limits = [used + (mib << 20) for mib in (0, 1, 4, 9, 17, 25, 33, 41, 49)]
         self.raise_until_joined(lab, resource.RLIMIT_DATA, limits)
+
+
+class LockedMemory(LastCopyTest):
+    def test_more_cores_than_it_has_whole_fault_logs_for_are_protected(self):
+        # Beside the limit, Linux allows each user 516 KiB for each processor. A whole log has 4 MiB.
+        cores = min(os.cpu_count() // 8 + 3, 32)
+        limited = ["prlimit", f"--memlock={8 << 20}", "setpriv", "--bounding-set=-ipc_lock"]
+        lab = self.start_alone(limited, cores=cores, set=["machine.spin_us=0"])
+        lab.restart(20)
+        lab.kill("primary")
+        self.assert_state_lives()

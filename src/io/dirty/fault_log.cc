@@ -10,10 +10,11 @@
 namespace abreast::dirty {
 namespace {
 
-constexpr size_t kRingBytes = 4 << 20;
 // A ring this near to full may have turned a record away.
-constexpr size_t kFullBytes = kRingBytes - 256;
+constexpr size_t kLeastRoomBytes = 256;
 constexpr const char* kAction = "log the guest's page faults, which needs CAP_PERFMON";
+constexpr const char* kLocking =
+    "lock memory for the log of the guest's page faults, which needs a higher LimitMEMLOCK";
 
 // The event that counts all faults comes before the kernel deals with one. A page protected on
 // hearing of that could be unprotected again by the very same fault, and never be heard of.
@@ -25,17 +26,18 @@ Descriptor open_event(pid_t pid, uint64_t which) {
   event.sample_period = 1;
   event.sample_type = PERF_SAMPLE_ADDR;
   event.watermark = 1;
-  event.wakeup_watermark = kRingBytes;  // nobody sleeps on it
+  event.wakeup_watermark = FaultLog::kUsualRingBytes;  // nobody sleeps on it
   long fd = syscall(SYS_perf_event_open, &event, pid, -1, -1, PERF_FLAG_FD_CLOEXEC);
   return Descriptor(static_cast<int>(acquire(fd, kAction)));
 }
 
 }  // namespace
 
-FaultLog::FaultLog(pid_t pid)
-    : minor_(open_event(pid, PERF_COUNT_SW_PAGE_FAULTS_MIN)),
+FaultLog::FaultLog(pid_t pid, size_t ring_bytes)
+    : ring_bytes_(ring_bytes),
+      minor_(open_event(pid, PERF_COUNT_SW_PAGE_FAULTS_MIN)),
       major_(open_event(pid, PERF_COUNT_SW_PAGE_FAULTS_MAJ)),
-      ring_(checkpoint::kPageBytes + kRingBytes, minor_.get()) {
+      ring_(checkpoint::kPageBytes + ring_bytes, minor_.get(), kLocking) {
   or_throw(ioctl(major_.get(), PERF_EVENT_IOC_SET_OUTPUT, minor_.get()), kAction);
 }
 
@@ -57,15 +59,16 @@ bool FaultLog::take(std::vector<uint64_t>& addresses) {
   // Records are whole words, so neither a header nor an address is split by the ring's end.
   for (uint64_t at = start; at < end;) {
     perf_event_header header;
-    std::memcpy(&header, data + at % kRingBytes, sizeof header);
+    std::memcpy(&header, data + at % ring_bytes_, sizeof header);
     if (header.type == PERF_RECORD_SAMPLE) {
-      std::memcpy(&addresses.emplace_back(), data + (at + sizeof header) % kRingBytes,
+      std::memcpy(&addresses.emplace_back(), data + (at + sizeof header) % ring_bytes_,
                   sizeof(uint64_t));
     }
     at += header.size;
   }
   tail.store(end);
-  return head.load() - start < kFullBytes;  // it may have filled up while we read
+  return head.load() - start <
+         ring_bytes_ - kLeastRoomBytes;  // it may have filled up while we read
 }
 
 }  // namespace abreast::dirty

@@ -16,8 +16,12 @@ namespace abreast::dirty {
 
 class FaultLog {
  public:
-  // Throws Error if the kernel can't do it, or CAP_PERFMON is missing.
-  explicit FaultLog(pid_t pid);
+  // The ring is locked memory, and a power of two. A small one is sooner overrun.
+  static constexpr size_t kUsualRingBytes = 4 << 20;
+  static constexpr size_t kLeastRingBytes = 64 << 10;
+
+  // Throws Error if the kernel can't do it, CAP_PERFMON is missing, or the ring can't be locked.
+  explicit FaultLog(pid_t pid, size_t ring_bytes = kUsualRingBytes);
 
   // Appends the faults since the last call. Each was recorded after the kernel had dealt with it,
   // and before the access that caused it. Returns false if some may have been lost.
@@ -28,6 +32,7 @@ class FaultLog {
  private:
   perf_event_mmap_page& control() const;
 
+  const size_t ring_bytes_;
   Descriptor minor_;
   Descriptor major_;
   Mapping ring_;

@@ -33,17 +33,32 @@ TrackedImage::TrackedImage(const launch::GuestProcess& guest, MutableBytes shado
   const size_t cores = guest.core_count();
   try {
     for (size_t core = 0; core < cores; ++core) protections_.emplace_back(guest, core);
-    for (size_t core = 0; core < cores && tracking != Tracking::kScan; ++core) {
-      logs_.emplace_back(guest, core, protections_[core]);
-    }
+    if (tracking != Tracking::kScan) start_logs();
   } catch (const Shortage&) {
     throw;  // A slower way would stay for the guest's life.
   } catch (const Error& error) {
-    // A way that serves only some of the cores is none. Core 0 leaves its noted pages to its log.
-    if (tracking != Tracking::kAuto || !logs_.empty()) throw;
+    if (tracking != Tracking::kAuto) throw;
+    // A way that serves only some of the cores is none.
     if (protections_.size() < cores) protections_.clear();
     spdlog::warn("{} Each checkpoint will {} the whole image.", error.what(),
                  protections_.empty() ? "compare" : "scan");
+  }
+  if (follows_writes())
+    std::ranges::for_each(protections_, &WriteProtection::leave_out_noted_pages);
+}
+
+// One for each core or none, with the largest rings that may all be locked. How much that is
+// depends on the user's other processes too, so it is found by trying.
+void TrackedImage::start_logs() {
+  for (size_t ring_bytes = FaultLog::kUsualRingBytes;; ring_bytes /= 2) {
+    try {
+      for (WriteProtection& protection : protections_)
+        logs_.emplace_back(guest_, logs_.size(), protection, ring_bytes);
+      return;
+    } catch (const Error&) {
+      logs_.clear();
+      if (ring_bytes == FaultLog::kLeastRingBytes) throw;
+    }
   }
 }
 

@@ -42,6 +42,7 @@ class TrackedImage final : public checkpoint::Tracker {
   uint64_t batched_protects() const;
 
  private:
+  void start_logs();
   void keep_shadow_only_in(const Extents& extents);
   // It only saves page faults later, and any thread may call it.
   void populate_guest(Extent extent) const;

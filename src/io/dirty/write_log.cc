@@ -22,17 +22,17 @@ checkpoint::PageNumber first_batched_page(const launch::GuestProcess& guest, siz
 
 }  // namespace
 
-WriteLog::WriteLog(const launch::GuestProcess& guest, size_t core, WriteProtection& protection)
+WriteLog::WriteLog(const launch::GuestProcess& guest, size_t core, WriteProtection& protection,
+                   size_t ring_bytes)
     : guest_(guest),
       core_(core),
       protection_(protection),
       queue_(guest.protection_queue(core)),
       noted_(guest.noted_pages()),
       regions_(guest.layout()),
-      faults_(guest.pid_of(core)),
+      faults_(guest.pid_of(core), ring_bytes),
       dirty_(first_batched_page(guest, core)) {
   std::ranges::reverse(regions_);  // nearly everything is in the last
-  protection_.leave_out_noted_pages();
 }
 
 void WriteLog::restart() {

@@ -14,8 +14,10 @@ namespace abreast::dirty {
 
 class WriteLog {
  public:
-  // Throws Error as FaultLog does. The guest and `protection` must outlive it.
-  WriteLog(const launch::GuestProcess& guest, size_t core, WriteProtection& protection);
+  // Throws Error as FaultLog does. The guest and `protection` must outlive it, and that must
+  // leave out the noted pages before this is used.
+  WriteLog(const launch::GuestProcess& guest, size_t core, WriteProtection& protection,
+           size_t ring_bytes);
 
   // Forgets the past. The caller is about to protect everything.
   void restart();
