@@ -10,6 +10,7 @@ constexpr size_t kHalfOfPort = 24;  // frames: few, so that some have to wait in
 constexpr size_t kMaxUnreadFrames = 256;
 constexpr Duration kLongestWakeUp = 40us;
 constexpr Duration kSlowestBatch = 20ms;
+constexpr Duration kStopIsNoticedAfter = 600ms;
 
 static bool is_for_shared_mac(Bytes frame) {
   return wire::parse_frame(frame).value_or(wire::Frame{}).destination == kSharedMac;
@@ -107,6 +108,15 @@ void Host::hang_guest_until(Time time) {
   if (!running() || !process_->guest->has_started()) return;
   process_->guest->hang_until(time);
   watch_guest();
+  // A backup's image thread finds such a guest stopped.
+  if (time < world_.now() + kStopIsNoticedAfter) return;
+  auto tell = [this, post = mailbox(), incarnation = process_->incarnation] {
+    post([this, incarnation] {
+      if (process_->incarnation == incarnation && follows())
+        process_->node->on_image(replica::ImageEvent::kGuestStopped, 0);
+    });
+  };
+  world_.scheduler.after(kStopIsNoticedAfter, tell);
 }
 
 // As when something on the path resets the connections: the other end may hear of it much later.

@@ -111,3 +111,16 @@ class LockedMemory(LastCopyTest):
         lab.restart(20)
         lab.kill("primary")
         self.assert_state_lives()
+
+
+class StoppedGuest(LastCopyTest):
+    def test_a_backup_keeps_it_while_it_waits_to_take_over(self):
+        lab = self.start_lab()
+        self.client = self.connect(lab, timeout_s=15)
+        self.assert_state_lives()
+        backup = lab.status()["backup"]
+        for fault in ("pause arbiter", "kill primary", f"pause-guest {backup}"):
+            lab.fault(fault)
+        time.sleep(1.5)
+        lab.fault("resume")
+        self.assert_state_lives()

@@ -159,7 +159,7 @@ void Link::deliver_events(replica::Node& node) {
   if (auto failure = std::exchange(image_failure_, std::nullopt)) report_down(*failure, node);
   while (auto news = image_ ? image_->poll() : std::nullopt) {
     if (news->guest_gone) {
-      node.on_guest_lost("died or was stopped");
+      node.on_guest_lost("died");
     } else if (news->failure) {
       report_down(*news->failure, node);
     } else {

@@ -125,7 +125,9 @@ Time ImageThread::check_guest_can_run(Time now) {
   if (now >= guest_checked_at_ + kCheckGuestEvery) {
     guest_checked_at_ = now;
     stopped_checks_ = image_.guest_is_stopped() ? stopped_checks_ + 1 : 0;
-    if (stopped_checks_ > kMaxStoppedChecks) throw GuestGone{};
+    // The thread carries on, since this guest may yet turn out to have the last state.
+    if (stopped_checks_ == kMaxStoppedChecks + 1)
+      news_.post({{.event = checkpoint::ImageEvent::kGuestStopped}});
   }
   return guest_checked_at_ + kCheckGuestEvery;
 }

@@ -106,11 +106,6 @@ bool Backup::on_checkpoint_part(const Message& message) {
 }
 
 void Backup::on_heartbeat(const Heartbeat& heartbeat) {
-  // Only on hearing from a healthy primary: otherwise this may be the last copy of the state.
-  if (unlike_twin_ && heartbeat.health == Health::kHealthy) {
-    return replica_.environment.fail(
-        fmt::format("This machine cannot be the twin of {}: {}.", primary_.name, *unlike_twin_));
-  }
   // A primary that hears nothing can neither serve nor go alone, however long it can still be
   // heard. So its heartbeats count only from when it last heard us, give or take a few.
   Duration deaf_for = heartbeat.unheard_ms * 1ms - 2 * replica_.settings.heartbeat;
@@ -148,7 +143,7 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
                     .reaches_clients = replica_.gateway_probe.answers(),
                     .asks_for_switchover = replica_.switchover.asked(),
                     .ready_for_switchover = ready_for_switchover(),
-                    .leaving = ready_to_leave(),
+                    .leaving = reason_to_leave(),
                     .obstacle = own_obstacle(),
                     .hearing = hearing(),
                     .detours = detours_ || detour_is_emptying(),
@@ -252,6 +247,7 @@ void Backup::on_image(ImageEvent event, uint64_t checkpoint) {
     if (!installer_.on_arrived(checkpoint)) return on_link_down("it sent a checkpoint out of turn");
     return install_if_whole();
   }
+  guest_was_stopped_ |= event == ImageEvent::kGuestStopped;
   if (event != ImageEvent::kInstalled) return;
   installer_.on_installed();
   if (paused() && installer_.last_cut() == installer_.confirmed()) return;
@@ -275,7 +271,7 @@ void Backup::start_from(uint64_t batch) {
 
 // One spare at a time. The backup feeds it, since the primary's network is the busier.
 bool Backup::accepts_feed() const {
-  return is_in_step() && !replica_.leaving && !switchover_is_wanted() &&
+  return is_in_step() && !wants_to_leave() && !switchover_is_wanted() &&
          replica_.environment.fed_spare() == Warmth::kNone;
 }
 
@@ -425,6 +421,10 @@ Time Backup::advance() {
   if (replay_log_) replay_log_->advance(replica_.clocks.now);
   hearing_check_.advance(replica_.clocks.awake);
   keep_session();
+  if (unlike_twin_ && successor() == RoleName::kSpare) {
+    replica_.environment.fail(
+        fmt::format("This machine cannot be the twin of {}: {}.", primary_.name, *unlike_twin_));
+  }
   replica_.session->advance(switchover_is_wanted() ? kTouchEveryBeforeSwitchover
                                                    : replica_.settings.touch_interval);
   if (replica_.session->swapping() && !paused()) promote_table();
@@ -501,13 +501,16 @@ bool Backup::switchover_is_wanted() const {
 // Once the primary has paused, it is too late to say no.
 bool Backup::ready_for_switchover() const {
   Time answered_at = replica_.session->vouched_at();
-  return switchover_is_wanted() && enrolled() && (paused() || !replica_.leaving) &&
+  return switchover_is_wanted() && enrolled() && (paused() || !wants_to_leave()) &&
          answered_at >= switchover_wanted_since_ &&
          replica_.clocks.now < answered_at + replica_.settings.peer_timeout;
 }
 
-bool Backup::ready_to_leave() const {
-  return replica_.leaving && !paused() && replica_.clocks.awake > relayed_at_ + kQuietBeforeLeaving;
+Leaving Backup::reason_to_leave() const {
+  if (guest_was_stopped_) return Leaving::kGuestStopped;
+  if (unlike_twin_) return Leaving::kUnlikeTwin;
+  const bool is_ready = !paused() && replica_.clocks.awake > relayed_at_ + kQuietBeforeLeaving;
+  return replica_.leaving && is_ready ? Leaving::kAsked : Leaving::kNo;
 }
 
 }  // namespace abreast::replica

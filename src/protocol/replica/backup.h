@@ -97,7 +97,8 @@ class Backup : public Role, private lockstep::Outlet {
   }
   bool switchover_is_wanted() const;
   bool ready_for_switchover() const;
-  bool ready_to_leave() const;
+  bool wants_to_leave() const { return replica_.leaving || guest_was_stopped_ || unlike_twin_; }
+  Leaving reason_to_leave() const;
 
   Guest& guest_;
   const uint64_t epoch_;
@@ -122,6 +123,7 @@ class Backup : public Role, private lockstep::Outlet {
   Heartbeat heartbeat_;
   std::optional<std::string> link_lost_;
   std::optional<std::string> unlike_twin_;
+  bool guest_was_stopped_ = false;
   Stance stance_ = Stance::kAgreeing;
 
   wire::Consumed consumed_;  // the guest's latest

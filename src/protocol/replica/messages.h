@@ -117,6 +117,10 @@ struct Hello {
   Terms terms;
 };
 
+// Why a backup wants to be dropped. Until the record says that it has been, it keeps its state and
+// may take over: the primary may die first.
+enum class Leaving : uint8_t { kNo, kAsked, kGuestStopped, kUnlikeTwin };
+
 // The primary's lease: the backup still agrees, and won't take over for a while unless it says so.
 struct HeartbeatAck {
   int64_t heartbeat_sent_ns = 0;
@@ -133,7 +137,7 @@ struct HeartbeatAck {
   uint8_t reaches_clients = 0;
   uint8_t asks_for_switchover = 0;   // its operator wants a switchover
   uint8_t ready_for_switchover = 0;  // one is wanted, and the arbiter has just answered it
-  uint8_t leaving = 0;               // it wants to be dropped
+  Leaving leaving = Leaving::kNo;
   Obstacle obstacle = Obstacle::kBackupUntested;  // the backup's own
   Hearing hearing = Hearing::kBackupDeaf;
   uint8_t detours = 0;  // it sends by way of the primary, or waits for the last of that to leave

@@ -366,7 +366,7 @@ TEST_F(NodeTest, PrimaryReleasesOnlyOnceTheBackupThatItDropsHasStopped) {
 
 TEST_F(NodeTest, NorBeforeTheLeaseOfOneThatCannotBeToldHasRunOut) {
   b().arbiter_cut = b().control_held = true;
-  a().node().on_message(support::encode({1, 1, HeartbeatAck{.leaving = 1}}));
+  a().node().on_message(support::encode({1, 1, HeartbeatAck{.leaving = Leaving::kAsked}}));
   EXPECT_FALSE(pair.run_until([&] { return !pair.arbiter.record().backup; }, 90ms));
   EXPECT_TRUE(pair.run_until([&] { return !pair.arbiter.record().backup; }, 30ms));
 }
@@ -405,6 +405,24 @@ TEST_F(NodeTest, AndOnceMoreIfThePrimarysLeaseHadRunOutByThen) {
   ASSERT_EQ(received(), "");
   a().arbiter_cut = false;
   EXPECT_TRUE(receives_within("x", 500ms));
+}
+
+TEST_F(NodeTest, BackupWhoseGuestIsStoppedIsDropped) {
+  b().node().on_image(ImageEvent::kGuestStopped, 0);
+  ASSERT_TRUE(pair.run_until([&] { return !pair.arbiter.record().backup; }));
+  EXPECT_EQ(pair.arbiter.record().reason, "the backup's guest was stopped");
+}
+
+TEST_F(NodeTest, BackupThatIsUnfitKeepsItsStateUntilTheRecordHasChanged) {
+  a().arbiter_cut = b().arbiter_cut = true;
+  b().node().on_image(ImageEvent::kGuestStopped, 0);
+  b().node().on_guest_unlike_twin("its files differ");
+  pair.run(100ms);
+  pair.kill('A');
+  pair.run(1s);
+  b().arbiter_cut = false;
+  ASSERT_TRUE(serves_within('B', 2s));
+  EXPECT_EQ(ask("x"), "x");
 }
 
 TEST_F(NodeTest, LoneReplicaThatLosesItsGuestStopsAndDoesNotStartEmpty) {

@@ -127,7 +127,9 @@ Duration Peer::patience() const {
 }
 
 std::optional<std::string> Peer::fault() const {
-  if (last_ack_.leaving != 0) return "the backup was asked to stop";
+  if (last_ack_.leaving == Leaving::kGuestStopped) return "the backup's guest was stopped";
+  if (last_ack_.leaving == Leaving::kUnlikeTwin) return "the backup had other files";
+  if (last_ack_.leaving != Leaving::kNo) return "the backup was asked to stop";
   if (lost_) return lost_;
   if (unheard_for() > patience()) return "the backup was silent";
   return std::nullopt;

@@ -212,6 +212,7 @@ bool Spare::on_feed_offer(const FeedOffer& offer, uint64_t epoch) {
 }
 
 void Spare::on_image(ImageEvent event, uint64_t /*checkpoint*/) {
+  if (event == ImageEvent::kGuestStopped) return on_guest_lost("was stopped");
   if (call_) call_->heard_at = replica_.clocks.now;
   if (event != ImageEvent::kCopyAdvanced) return;
   if (std::exchange(copy_advanced_at_, replica_.clocks.now) == Time::min())
