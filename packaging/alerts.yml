@@ -23,7 +23,7 @@ groups:
           runbook: runbook.md#abreastunprotected
 
       - alert: AbreastBackupCutOff
-        expr: max by (service) (abreast_obstacle{obstacle=~"backup_cut_off|backup_unheard|clients_unreached"}) == 1
+        expr: max by (service) (abreast_obstacle{obstacle=~"backup_cut_off|backup_unheard|backup_lossy|clients_unreached"}) == 1
         for: 15s
         labels: {severity: critical}
         annotations:

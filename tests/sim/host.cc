@@ -200,7 +200,7 @@ void Host::go_round() {
   if (node.may_end()) return fail("Stopped.");
   Time next = when_clock_shows(node.advance());
   if (process.is_overhearing && process.changed_role) notice_takeover();
-  if (!process.frames.empty() && node.wants_frames()) next = world_.now();
+  if (!process.frames.empty() && node.reads_frames()) next = world_.now();
   next = std::min(next, next_work());
   wake_by(std::max(next, world_.now()) + world_.random.between(1us, kLongestWakeUp));
 }
@@ -217,7 +217,7 @@ void Host::notice_takeover() {
 void Host::read_frames() {
   Process& process = *process_;
   replica::Node& node = *process.node;
-  auto must_read = [&] { return node.wants_frames() || process.frames.size() > kHalfOfPort; };
+  auto must_read = [&] { return node.reads_frames() || process.frames.size() > kHalfOfPort; };
   for (; !process.frames.empty() && running() && must_read(); process.frames.pop_front()) {
     const auto& [frame, arrived_at] = process.frames.front();
     process.forwarding = !follows();  // segments that waited for an answer to ARP

@@ -41,8 +41,9 @@ void EchoGuest::run() {
       wire::InPacket header = reader.take<wire::InPacket>().value();
       take_packet(header, wire::parse_packet(reader.rest()).value().segment);
     }
-    outbox.push_back(joined({bytes_of(wire::Consumed{
-        .runaway_threads = runaway_threads, .batch = batch.number, .next_timer_ns = INT64_MAX})}));
+    outbox.push_back(joined({bytes_of(wire::Consumed{.runaway_threads = runaway_threads,
+                                                     .batch = batch.number,
+                                                     .next_timer_ns = next_timer_ns})}));
     parked = (batch.flags & wire::Batch::kCut) != 0;
     if (parked) outbox.push_back(joined({bytes_of(wire::Parked{})}));
   }

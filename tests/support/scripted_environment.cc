@@ -21,7 +21,11 @@ T take_front(std::deque<T>& queue) {
 
 ScriptedEnvironment::ScriptedEnvironment(replica::Settings settings, uint32_t seed,
                                          ScriptedArbiter& arbiter, Time now)
-    : name_(settings.name.at(0)), random_(seed), arbiter_(arbiter), now_(now) {
+    : name_(settings.name.at(0)),
+      gateway_(settings.probed_gateway),
+      random_(seed),
+      arbiter_(arbiter),
+      now_(now) {
   node_.emplace(*this, std::move(settings), now);
 }
 
@@ -41,7 +45,7 @@ void ScriptedEnvironment::step(Time now, ScriptedEnvironment* other) {
     node_->on_arbiter_reply(arbiter_cut ? replica::ArbiterReply{.id = request.id}
                                         : arbiter_.answer(request));
   }
-  while (!frames_in.empty() && node_->wants_frames()) node_->on_frame(take_front(frames_in), false);
+  while (!frames_in.empty() && node_->reads_frames()) node_->on_frame(take_front(frames_in), false);
   node_->advance();
 }
 
@@ -90,6 +94,14 @@ void ScriptedEnvironment::write_to_guest(std::initializer_list<Bytes> record) {
 
 void ScriptedEnvironment::send_frame(Bytes frame, uint32_t /*flow*/) {
   if (now_ < speak_until_ && !frames_lost) frames_out.emplace_back(frame.begin(), frame.end());
+}
+
+void ScriptedEnvironment::send_probe(Bytes frame) {
+  auto probe = wire::parse_arp(wire::parse_frame(frame).value().payload);
+  if (!probe || probe->target != gateway_ || random_() % 100 < probes_lost_percent) return;
+  Buffer& answer = frames_in.emplace_back();
+  wire::append_frame(answer, {probe->sender_mac, kClientMac, wire::kEtherTypeArp});
+  wire::append_arp(answer, {true, kClientMac, probe->target, probe->sender_mac, probe->sender});
 }
 
 void ScriptedEnvironment::hang_up() {

@@ -38,7 +38,9 @@ class ScriptedEnvironment : public replica::Environment {
   bool install_held = false;
   bool frames_held = false;  // only as far as the node can tell
   bool frames_lost = false;
+  unsigned probes_lost_percent = 100;  // of the gateway, if the settings name one
   bool arbiter_cut = false;
+  std::optional<Duration> guest_ran;
   std::optional<uint64_t> forged_checkpoint;  // goes on the reports that this machine sends
   uint64_t faults = 0;
   replica::Fingerprint fingerprint{.hashes = {{"programs", {1}}}};
@@ -59,6 +61,7 @@ class ScriptedEnvironment : public replica::Environment {
   void guard_cut(uint64_t batch, uint8_t runaway_threads) override {
     guest_->cut_guard = {batch, runaway_threads};
   }
+  std::optional<Duration> guest_processor_time() override { return guest_ran; }
   bool guest_has_room(size_t /*records*/, size_t /*bytes*/) override {
     return !guest_ring_full || std::exchange(room_for_one_batch, false);
   }
@@ -69,7 +72,7 @@ class ScriptedEnvironment : public replica::Environment {
   bool has_room_for_frames() override { return true; }
   void send_frame(Bytes frame, uint32_t flow) override;
   bool frames_have_left() override { return !frames_held; }
-  void send_probe(Bytes /*frame*/) override {}
+  void send_probe(Bytes frame) override;
   void hear_shared_mac(bool /*hears*/) override {}
   void dial(const std::string& /*address*/) override { dialling_ = true; }
   void hang_up() override;
@@ -106,6 +109,7 @@ class ScriptedEnvironment : public replica::Environment {
   void step_guest();
 
   char name_;
+  std::optional<wire::Ipv4Address> gateway_;
   std::minstd_rand random_;
   ScriptedArbiter& arbiter_;
   Time now_;

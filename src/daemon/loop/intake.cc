@@ -17,7 +17,7 @@ bool Intake::read(Time now, Duration wall_clock) {
   if (now < resting_until_) return false;
   bool traffic = false;
   auto must_read = [&] {
-    return node_.wants_frames() || (port_.is_half_full() && node_.has_room_for_frames());
+    return node_.reads_frames() || (port_.is_half_full() && node_.has_room_for_frames());
   };
   for (size_t count = 0; count < kMaxFramesAtOnce && must_read(); ++count) {
     auto frame = port_.receive();

@@ -108,7 +108,7 @@ void Loop::look(Time deadline) {
   watched_[kGuestExit] = {guest.exit_fd(), POLLIN};
   bool resting = sleeps && Clock::now() < intake_.resting_until();
   if (resting) deadline = std::min(deadline, intake_.resting_until());
-  watched_[kPort] = {sleeps && !resting && node_.wants_frames() ? environment_.port().fd() : -1,
+  watched_[kPort] = {sleeps && !resting && node_.reads_frames() ? environment_.port().fd() : -1,
                      POLLIN};
   watched_[kControl] = environment_.link().watch(Channel::kControl);
   watched_[kStream] = environment_.link().watch(Channel::kStream);

@@ -31,6 +31,7 @@ class RealEnvironment final : public replica::Environment {
   void guard_cut(uint64_t batch, uint8_t runaway_threads) override {
     guest_->guard_cut(batch, runaway_threads);
   }
+  std::optional<Duration> guest_processor_time() override { return guest_->processor_time(); }
   bool guest_has_room(size_t records, size_t bytes) override;
   void write_to_guest(std::initializer_list<Bytes> record) override;
   void publish_to_guest() override { guest_->publish(); }

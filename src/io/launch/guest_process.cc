@@ -160,6 +160,14 @@ bool GuestProcess::is_stopped() const {
   return waitid(P_PID, pid_, &status, WSTOPPED | WNOHANG | WNOWAIT) == 0 && status.si_pid != 0;
 }
 
+std::optional<Duration> GuestProcess::processor_time() const {
+  clockid_t clock{};
+  timespec time{};
+  if (clock_getcpuclockid(pid_, &clock) != 0 || clock_gettime(clock, &time) != 0)
+    return std::nullopt;
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 void GuestProcess::allow_polling(bool allowed) {
   const Duration spin(control_->spin_ns);
   control_->spin_between_cores_ns =

@@ -96,6 +96,7 @@ class GuestProcess {
   bool is_stopped() const;
 
   Scheduling scheduling() const { return SchedulingStats(pid_).read(); }  // of core 0
+  std::optional<Duration> processor_time() const;                         // likewise, and cheaper
   // Whether a core that waits for another polls first, as it does at launch.
   void allow_polling(bool allowed);
 

@@ -1,6 +1,7 @@
 #include "protocol/egress/arp_probe.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace abreast::replica {
 namespace {
@@ -10,6 +11,7 @@ constexpr Duration kBroadcastAfter = 50ms;
 constexpr Duration kAnswerCountsFor = 100ms;
 constexpr Duration kLostAfter = 250ms;
 constexpr Duration kSteadyAfter = 150ms;
+constexpr size_t kMostMissedInOneGap = 3;
 
 }  // namespace
 
@@ -17,15 +19,35 @@ std::optional<wire::MacAddress> ArpProbe::advance(Time now) {
   if (now < probed_at_ + kProbeEvery) return std::nullopt;
   if (now > probed_at_ + kAnswerCountsFor) excuse(now);  // we weren't asking
   probed_at_ = now;
+  ++probes_since_answer_;
   // To all only if it may have moved, since broadcasts cost a fleet the square of its size.
   return now < answered_at_ + kBroadcastAfter ? mac_ : wire::kBroadcastMac;
 }
 
-void ArpProbe::on_arp(const wire::Arp& arp, Time now) {
+Time ArpProbe::next_due() const { return probed_at_ + kProbeEvery; }
+
+void ArpProbe::on_arp(const wire::Arp& arp, Time now, Duration waited) {
   if (!arp.is_reply || arp.sender != target_) return;
+  if (arp.target == wire::Ipv4Address{}) count_answer(now, waited);
+  answer_arrived_at_ = std::max(answer_arrived_at_, now - waited);
   if (!answers(now) && probed_at_ > doubted_since_ + kAnswerCountsFor) came_back_at_ = now;
   answered_at_ = doubted_since_ = now;
   mac_ = arp.sender_mac;
+}
+
+// An answer doesn't say which probe it is for. But however far away the neighbour is, one comes for
+// each that leaves, and those that are only late come in a bunch.
+void ArpProbe::count_answer(Time now, Duration waited) {
+  const size_t probes = std::exchange(probes_since_answer_, 0);
+  if (probes == 0) {
+    if (!gaps_.empty()) gaps_.pop_back();
+  } else if (has_ever_answered() && waited < kProbeEvery / 2) {
+    gaps_.insert(gaps_.end(), std::min(probes - 1, kMostMissedInOneGap), now);
+  }
+}
+
+uint32_t ArpProbe::take_missed(Time now) {
+  return std::erase_if(gaps_, [&](Time gap) { return now > gap + kAnswerCountsFor; });
 }
 
 bool ArpProbe::answers(Time now) const { return now < answered_at_ + kAnswerCountsFor; }

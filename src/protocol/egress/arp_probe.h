@@ -4,6 +4,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "base/time.h"
 #include "protocol/wire/ethernet.h"
@@ -18,7 +19,9 @@ class ArpProbe {
 
   // Call it for as long as the answers matter. If a probe is due, gives the address to send it to.
   std::optional<wire::MacAddress> advance(Time now);
-  void on_arp(const wire::Arp& arp, Time now);
+  Time next_due() const;
+  // It has lain unread for `waited`.
+  void on_arp(const wire::Arp& arp, Time now, Duration waited = {});
   // Frames are waiting unread or being dropped here, so silence means nothing.
   void excuse(Time now) { doubted_since_ = now; }
 
@@ -29,14 +32,26 @@ class ArpProbe {
   // It answers, and has not only just come back: so the other replica has had time to hear it too.
   bool answers_steadily(Time now) const;
   bool has_ever_answered() const { return answered_at_ != Time::min(); }
+  Time answer_arrived_at() const { return answer_arrived_at_; }
+
+  // How many probes have been lost, between others that were answered, since the last call. An
+  // outage counts as only a few.
+  uint32_t take_missed(Time now);
+  // Or their answers are only late, which will soon be known.
+  bool may_have_missed() const { return !gaps_.empty(); }
 
  private:
+  void count_answer(Time now, Duration waited);
+
   wire::Ipv4Address target_;
   wire::MacAddress mac_{};
   Time doubted_since_;
   Time probed_at_ = Time::min();
   Time answered_at_ = Time::min();
   Time came_back_at_ = Time::min();
+  Time answer_arrived_at_ = Time::min();
+  size_t probes_since_answer_ = 0;
+  std::vector<Time> gaps_;  // when each probe was found to lack its answer
 };
 
 }  // namespace abreast::replica

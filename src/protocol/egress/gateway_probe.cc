@@ -24,7 +24,7 @@ void GatewayProbe::lead(bool congested) {
     // the last one, and its queue would pass for distance.
     gateway_.emplace(*wanted, clocks_.awake);
   }
-  if (gateway_) advance(*gateway_);
+  probe();
   if (gateway() != nullptr) time_queues(congested);
 
   if (!is_lost()) not_lost_at_ = clocks_.awake;
@@ -33,6 +33,13 @@ void GatewayProbe::lead(bool congested) {
   } else if (is_lost() && settings_.probed_gateway && gateway_->has_ever_answered()) {
     reach_ = Reach::kCutOff;
   }
+}
+
+Time GatewayProbe::probe() {
+  if (!gateway_) return Time::max();
+  advance(*gateway_);
+  probes_missed_ += gateway_->take_missed(clocks_.awake);
+  return clocks_.now + (gateway_->next_due() - clocks_.awake);
 }
 
 void GatewayProbe::time_queues(bool congested) {
@@ -53,22 +60,23 @@ void GatewayProbe::excuse() {
   if (gateway_) gateway_->excuse(clocks_.awake);
 }
 
-GatewayNews GatewayProbe::news(Duration link_queueing) const {
+GatewayNews GatewayProbe::news(Duration link_queueing, bool link_is_full) const {
   bool silent = gateway_ ? is_lost() : clocks_.awake > excused_at_ + kUnsureAfterExcuseFor;
   Sign sign = answers() ? Sign::kAnswers : silent ? Sign::kSilent : Sign::kUnsure;
   if (link_queueing >= tuning::kCongestedAt) sign = Sign::kUnsure;
-  return {gateway_ ? gateway_->target() : wire::Ipv4Address{}, sign};
+  return {gateway_ ? gateway_->target() : wire::Ipv4Address{}, sign, link_is_full};
 }
 
 void GatewayProbe::follow(const GatewayNews& news) {
   Time now = clocks_.awake;
+  if (news.link_queues != 0) link_queued_at_ = now;
   // The primary's choice, or their findings could not be compared.
   if (news.gateway == wire::Ipv4Address{}) {
     gateway_.reset();
   } else if (!gateway_ || gateway_->target() != news.gateway) {
     gateway_.emplace(news.gateway, now);
   }
-  if (gateway_) advance(*gateway_);
+  probe();
 
   if (gateway_ && gateway_->answers(now)) {
     reach_ = Reach::kClients;
@@ -87,7 +95,7 @@ void GatewayProbe::follow(const GatewayNews& news) {
 }
 
 void GatewayProbe::on_arp(const wire::Arp& arp, Duration waited) {
-  if (gateway_) gateway_->on_arp(arp, clocks_.awake);
+  if (gateway_) gateway_->on_arp(arp, clocks_.awake, waited);
   primary_.on_arp(arp, clocks_.awake);
   on_shared_arp(arp, waited);
 }

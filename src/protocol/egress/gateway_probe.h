@@ -21,7 +21,8 @@ struct GatewayNews {
 
   wire::Ipv4Address gateway;  // 0 if there is none
   Sign sign = Sign::kUnsure;
-  uint8_t unused[3] = {};
+  uint8_t link_queues = 0;
+  uint8_t unused[2] = {};
 };
 
 class GatewayProbe {
@@ -39,10 +40,13 @@ class GatewayProbe {
   // A network that is `congested` drops probes, so their silence says nothing.
   void lead(bool congested);
   void excuse();
+  // Either replica calls it in each round in which it needs to know that the gateway answers. Says
+  // when to call again at the latest.
+  Time probe();
   // The MAC address that the primary announces, which its probes in the service's name must give.
   void speak_as(const wire::MacAddress& mac) { announced_mac_ = mac; }
   // Nor does the silence of the backup's, while the link queues: its network may be the full one.
-  GatewayNews news(Duration link_queueing) const;
+  GatewayNews news(Duration link_queueing, bool link_is_full) const;
   // The backup calls this for each heartbeat.
   void follow(const GatewayNews& news);
   // What a replica found in an earlier place in the pair may be long out of date.
@@ -67,6 +71,15 @@ class GatewayProbe {
   bool is_cut_off() const;
   // As last shown. For a primary, kCutOff means that neither gateway nor clients are heard.
   Reach reach() const { return reach_; }
+  // So far. See ArpProbe::take_missed().
+  uint32_t probes_missed() const { return probes_missed_; }
+  bool has_just_missed_a_probe() const { return gateway_ && gateway_->may_have_missed(); }
+  // Then it is the load that loses probes, and not the machine. Only a primary can tell.
+  bool is_behind_a_queue() const { return queue_.has_shown_a_queue(clocks_.now); }
+  // A backup has only the link's round trip to go by, which loss lengthens too.
+  bool may_be_behind_a_queue() const {
+    return clocks_.awake < link_queued_at_ + tuning::kQueueProbeLostAfter;
+  }
   // How long the primary's packets queue on the clients' network, there and back.
   Duration queueing() const {
     return std::min(queue_.queueing(clocks_.now),
@@ -91,6 +104,8 @@ class GatewayProbe {
   Time excused_at_ = Time::min();
   Time client_heard_at_ = Time::min();
   Time not_lost_at_{};
+  Time link_queued_at_ = Time::min();
+  uint32_t probes_missed_ = 0;
   Buffer frame_;
 };
 

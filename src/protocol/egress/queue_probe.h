@@ -46,6 +46,7 @@ class QueueProbe {
   void on_answer(Time arrived_at) {
     if (unanswered_ == 0 || arrived_at < sent_at_) return;
     add(arrived_at - sent_at_);
+    last_trip_ = samples_[2];
     was_in_doubt_ = unanswered_ > 1 && samples_[2] < tuning::kQueueProbeEvery;
     // A duplicate, or after a loss an earlier request's answer, would pass for a shorter path.
     if (std::exchange(unanswered_, 0) == 1)
@@ -59,6 +60,12 @@ class QueueProbe {
     // A primary without a lease sends no requests, and an old finding would keep every backup out.
     if (now >= sent_at_ + 3 * tuning::kQueueProbeLostAfter) return {};
     return is_queued(median()) ? median() - least_ : Duration{};
+  }
+
+  // By an answer, and not by a request that was lost.
+  bool has_shown_a_queue(Time now) const {
+    return now < sent_at_ + 3 * tuning::kQueueProbeLostAfter && is_queued(last_trip_) &&
+           last_trip_ - least_ >= tuning::kCongestedAt;
   }
 
   // The most that it may be, going by the last few requests and by one that is still out.
@@ -82,6 +89,7 @@ class QueueProbe {
   bool was_in_doubt_ = false;    // a quick answer after a loss, so another may be on its way
   bool sent_congested_ = false;  // the link may be gone by the time that the request is given up
   Duration least_ = Duration::max();
+  Duration last_trip_{};
   std::array<Duration, 3> samples_{};
 };
 

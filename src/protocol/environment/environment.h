@@ -64,6 +64,8 @@ class GuestPort {
   virtual void resume_guest() = 0;
   // The guest must not finish that cut with more runaway threads than these: see runaway_guard.h.
   virtual void guard_cut(uint64_t batch, uint8_t runaway_threads) = 0;
+  // For how long it has had a processor, if that can be told.
+  virtual std::optional<Duration> guest_processor_time() { return std::nullopt; }
   virtual bool guest_has_room(size_t records, size_t bytes) = 0;
   virtual void write_to_guest(std::initializer_list<Bytes> record) = 0;
   virtual void publish_to_guest() = 0;

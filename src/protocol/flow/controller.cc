@@ -106,6 +106,7 @@ void Controller::update(const Readings& readings) {
 
 void Controller::follow_rates(const Readings& readings) {
   guest_busy_.update(now_, seconds(readings.guest_busy));
+  if (readings.guest_ran) guest_ran_.update(now_, seconds(*readings.guest_ran));
   // A joiner's count begins with all that its machine's guests have ever done. It is as busy as its
   // twin until it shows otherwise, or any busy primary would seem to crawl beside it.
   if (!std::exchange(knows_backups_guest_, readings.backups_guest_busy.has_value()) &&
@@ -186,10 +187,13 @@ void Controller::judge_backup(const Readings& readings, Causes causes, Duration 
   // would wait for a drop that never came, and the cause would be found in the drop's own delays.
   const bool must_go = is_sick || backups_strain_.built() + settings_.lag_limit > hold_limit() ||
                        replication_delay_ > hold_limit() || is_overdue();
+  // Its pauses hold up every answer, yet each is over before it adds up to any strain.
+  const bool stutters = readings.backup_stutters && has_backlog();
+  if (stutters && !verdict_) verdict_ = Cause::kBackup;
   const bool detour_crowds = readings.backup_detours && congested();
   if (detour_crowds && !verdict_) verdict_ = Cause::kDetour;
   if (must_go && !verdict_) verdict_ = blame_.greatest();
-  if (!must_go && !detour_crowds && !readings.drop_has_begun) verdict_.reset();
+  if (!must_go && !stutters && !detour_crowds && !readings.drop_has_begun) verdict_.reset();
 }
 
 void Controller::follow_network(const Readings& readings, Duration elapsed) {
@@ -216,6 +220,13 @@ Cause Controller::own_cause(const Readings& readings) const {
   if (readings.backups_guest_busy && !readings.backup_installs && readings.guest_lag > Duration{} &&
       crawls(guest_busy_, backups_guest_busy_)) {
     return Cause::kPrimary;
+  }
+  // A guest that gets no processor takes no faults either. Where its twin doesn't run, this is all
+  // that shows that another machine would do better.
+  if (readings.guest_ran &&
+      guest_busy_.per_second() >
+          std::max(tuning::kMostlyBusy, tuning::kStarvedAtOneIn * guest_ran_.per_second())) {
+    return readings.backup_only_waits ? Cause::kPrimary : Cause::kLoad;
   }
   // Input may only be being pushed back.
   if (guest_busy_.per_second() < tuning::kSaturated) return Cause::kNone;

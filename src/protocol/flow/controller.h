@@ -42,6 +42,7 @@ struct Readings {
   Duration queueing{};          // the part of the round trip that is spent in queues
   Duration gateway_queueing{};  // likewise, on the clients' network
   bool backup_is_silent = false;
+  bool backup_stutters = false;   // see Triage. Only once output waits for it
   bool lease_has_lapsed = false;  // as when the round trip grows fast. Then nothing leaves
   bool drop_has_begun = false;
   bool flood_is_lossy = false;  // see SharedMac
@@ -49,8 +50,10 @@ struct Readings {
 
   // For how long each guest has had input waiting. The backup's runs only in lockstep.
   Duration guest_busy{};
+  std::optional<Duration> guest_ran;  // for how long it has had a processor
   std::optional<Duration> backups_guest_busy;
-  bool backup_installs = false;  // its guest is then idle, however slow it would be
+  bool backup_only_waits = false;  // in periodic mode
+  bool backup_installs = false;    // its guest is then idle, however slow it would be
   uint64_t packets = 0;
   std::optional<uint64_t> write_faults;  // while the guest's writes are tracked
 };
@@ -98,7 +101,10 @@ class Controller {
   bool has_backlog() const { return now_ < backlog_until_; }
   bool pushes_back() const { return pushes_back_; }
   // For how long a backup may keep output waiting, and so input pushed back.
-  Duration hold_limit() const { return std::max(settings_.hold_limit, 2 * settings_.lag_limit); }
+  Duration hold_limit() const {
+    return std::max({settings_.hold_limit, 2 * settings_.lag_limit,
+                     tuning::kLeastHeartbeatsInHold * settings_.heartbeat});
+  }
   bool primary_must_step_down() const;
   // Why the backup must be dropped, if it must.
   std::optional<Cause> backup_must_go() const { return verdict_; }
@@ -171,6 +177,7 @@ class Controller {
   const Settings& settings_;
   Time now_{};
   AverageRate guest_busy_;
+  AverageRate guest_ran_;
   AverageRate backups_guest_busy_;
   bool knows_backups_guest_ = false;
   AverageRate packets_;

@@ -72,6 +72,42 @@ inline constexpr Duration kShortestCrawl = 3 * kAveragingTime;
 // waits for them up to this many times: for the one before, for missed pages, and for its own.
 inline constexpr int kRoundTripsInHold = 3;
 
+// Telling who is sick: see triage.h.
+
+// A partner that is well takes over, or goes alone, well within the first of these. With the
+// second, a replica whose partner is dead still acts before clients' third repeat.
+inline constexpr Duration kDoubtfulReplicaWaits = 300ms;
+inline constexpr Duration kSickReplicaWaits = 600ms;
+// A backup that has not taken over by then, though it was asked to, can't.
+inline constexpr Duration kTakeoverComesWithin = 500ms;
+// Three probes of the gateway.
+inline constexpr Duration kAnswerIsEvidenceFor = 50ms;
+// Loss counts probes that a replica has missed, less this many for each that its partner has. So a
+// path that loses as much of both's stays near 0, and reaches the third about once in 5,000 misses.
+// A fifth of all frames lost reaches it in 0.7 s.
+inline constexpr int kPartnersMissWeighs = 3;
+inline constexpr int kSuspectLoss = 3;
+inline constexpr int kSickLoss = 14;
+inline constexpr int kMostLoss = 20;
+inline constexpr Duration kLossHalvesAfter = 750ms;  // without a miss
+// A round that is less late than this has only met the scheduler. One pause, however long, makes a
+// machine doubtful at most: it takes several to stutter.
+inline constexpr Duration kLeastHoldUp = 5ms;
+inline constexpr Duration kLongestCountedHoldUp = 100ms;
+inline constexpr Duration kHoldUpsAveragedOver = 400ms;
+// By this share of the time more than its partner.
+inline constexpr double kDoubtfulHeldUp = 0.15;
+inline constexpr double kSickHeldUp = 0.35;
+// A guest that has had the processor for less than this part of its busy time is starved of it.
+inline constexpr double kStarvedAtOneIn = 3;
+inline constexpr Duration kReadProcessorTimeEvery = 10ms;
+// An ailment goes with the role, and not with the machine, if a replica has taken over for it this
+// often, and never been well beside a backup for this long.
+inline constexpr int kMostFutileTakeovers = 2;
+inline constexpr Duration kTakeoverHelpedAfter = 1s;
+// A sick joiner is still better than none, so it is tried after this long.
+inline constexpr Duration kSickJoinerWaits = 10s;
+
 // The ladder, by delay. Its upper steps are `timing.lag_limit_ms` and `timing.hold_limit_ms`.
 
 // Checkpoints are spaced by this many times the guests' backlog, which leaves them most of their
@@ -95,6 +131,8 @@ inline constexpr int kPushBackAtLagLimits = 2;
 // Output is never held for 1 s. A backup's lease ends this many hold limits after the oldest output
 // was made, however slow the link, which leaves time for the arbiter and for the guest to resend.
 inline constexpr double kDeadlineInHoldLimits = 1.4;
+// A lease runs from the ack before the heartbeat that brings it, and must last until the next.
+inline constexpr int kLeastHeartbeatsInHold = 3;
 // A backup that was too slow may join again after this long. Each try stalls clients, so the wait
 // doubles while backups last for less than the longest.
 inline constexpr Duration kFirstBackoff = 1s;

@@ -15,17 +15,20 @@ enum class Obstacle : uint8_t {
   kPrimaryWithoutArbiter,
   kBackupUnheard,
   kUnlikeSettings,
+  kBackupLossy,
 };
 
 // The backup then sends what it releases by way of the primary, without being told to.
-inline bool forces_detour(Obstacle obstacle) { return obstacle == Obstacle::kBackupCutOff; }
+inline bool forces_detour(Obstacle obstacle) {
+  return obstacle == Obstacle::kBackupCutOff || obstacle == Obstacle::kBackupLossy;
+}
 
 struct ObstacleWords {
   const char* name;
   const char* sentence;
 };
 
-inline constexpr std::array<ObstacleWords, 8> kObstacleWords = {{
+inline constexpr std::array<ObstacleWords, 9> kObstacleWords = {{
     {"none", ""},
     {"backup_untested", "The backup has yet to show that it can reach the clients."},
     {"backup_cut_off",
@@ -45,6 +48,9 @@ inline constexpr std::array<ObstacleWords, 8> kObstacleWords = {{
      "The replicas' settings differ, so a takeover would work, but change how the service behaves. "
      "Restart the backup with the primary's, or go over to the backup's by `abreast switchover "
      "--yes`."},
+    {"backup_lossy",
+     "The backup loses frames on the clients' network, and the primary does not, so clients would "
+     "suffer after a takeover. Check its card, its cable and its port on the switch."},
 }};
 
 inline ObstacleWords words_for(Obstacle obstacle) {

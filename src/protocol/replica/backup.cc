@@ -121,6 +121,7 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
   replica_.service_clock.follow(heartbeat.stamp_ns, replica_.clocks.now);
   replica_.service_clock.compare_time_of_day(replica_.environment, heartbeat.day_offset_ns);
   replica_.gateway_probe.follow(heartbeat.gateway);
+  replica_.triage.on_partner(heartbeat.vitals);
   if (heartbeat.lease_ms == 0) {
     replica_.egress.silence();
   } else {
@@ -148,7 +149,8 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
                     .hearing = hearing(),
                     .detours = detours_ || detour_is_emptying(),
                     .spare = spare,
-                    .installs = installer_.installing()});
+                    .installs = installer_.installing(),
+                    .vitals = replica_.triage.vitals()});
 }
 
 void Backup::on_shared_packet(const wire::MacAddress& next_hop, const wire::Packet& packet,
@@ -336,6 +338,7 @@ void Backup::keep_session() {
     return session.swap(session.exchanged());
   }
   if (!why && agreeing()) {
+    replica_.triage.never_mind();
     // The primary's word that the record names us is only a reason to go and look.
     if (heartbeat_.enrolled != 0 && !enrolled()) {
       session.arbiter_answers();
@@ -348,7 +351,7 @@ void Backup::keep_session() {
   }
   // With a checkpoint confirmed we may be in the record without knowing it, so we must ask.
   bool may_be_enrolled = installer_.confirmed() > 0;
-  if (may_be_enrolled && !session.arbiter_answers()) return;
+  if (may_be_enrolled && !session.arbiter_answers()) return replica_.triage.never_mind();
   // That answer may be older than the enrolment that the primary has since told us of.
   if (heartbeat_.enrolled != 0 && !enrolled()) return;
   std::string reason = why.value_or("the backup had stopped agreeing");
@@ -378,7 +381,8 @@ bool Backup::prepare_to_revive() {
 // go on alone. If none does, this is the only state left, and it takes over all the same.
 // So must one after an outage: it has all that clients sent meanwhile, which they would repeat only
 // after as long again.
-bool Backup::defers_to_primary() const {
+bool Backup::defers_to_primary() {
+  if (!replica_.triage.may_put_out()) return true;
   if (heartbeat_.health != Health::kHealthy) return false;
   if (!link_lost_ && replica_.clocks.awake < cut_off_at_ + kDeferAfterOutageFor) return true;
   const bool is_sick = replica_.gateway_probe.reach() == GatewayProbe::Reach::kCutOff ||
@@ -399,6 +403,8 @@ void Backup::take_over() {
         replica_.clocks.now - replica_.switchover.in_state_for(replica_.clocks.now);
   } else {
     promote_table();
+    replica_.triage.on_took_over(heartbeat_.health);
+    replica_.took_over_from_stuck_guest = heartbeat_.health == Health::kGuestStuck;
     replica_.switchover.fail(record.reason);
     replica_.primary_heard_at = replica_.clocks.now - (replica_.clocks.awake - heard_at_);
   }
@@ -429,6 +435,8 @@ Time Backup::advance() {
                                                    : replica_.settings.touch_interval);
   if (replica_.session->swapping() && !paused()) promote_table();
   if (patience_left() > Duration{}) next = std::min(next, replica_.clocks.now + patience_left());
+  if (patience_left() > Duration{} || replica_.triage.seeks_evidence())
+    next = std::min(next, replica_.gateway_probe.probe());
   return std::min(next, replica_.clocks.now + replica_.settings.heartbeat * 3 / 2);
 }
 
@@ -443,6 +451,7 @@ Obstacle Backup::own_obstacle() const {
     case GatewayProbe::Reach::kClients:
       break;
   }
+  if (replica_.triage.is_lossy()) return Obstacle::kBackupLossy;
   return replica_.session->is_out_of_touch(replica_.settings.touch_interval)
              ? Obstacle::kBackupWithoutArbiter
              : Obstacle::kNone;

@@ -86,7 +86,7 @@ class Backup : public Role, private lockstep::Outlet {
   std::optional<std::string> doubt() const;
   bool is_in_step() const override { return enrolled() && agreeing() && !doubt(); }
   Obstacle own_obstacle() const;
-  bool defers_to_primary() const;
+  bool defers_to_primary();
   void promote_table();
   void take_over();
 

@@ -89,8 +89,12 @@ bool Batcher::has_room() const {
 
 Time Batcher::next_tick() const {
   // A guest that has a batch to come will say afterwards when it wants the next.
-  int64_t timer_ns = guest_.consumed() == guest_.last_fed() ? guest_.next_timer_ns() : INT64_MAX;
-  if (backup_consumed_ == guest_.last_fed()) timer_ns = std::min(timer_ns, backup_timer_ns_);
+  // Its twin's timers wait for that too, or they would bury a guest that crawls in batches, and
+  // keep the twin so busy that the two seemed alike.
+  const bool is_idle = guest_.consumed() == guest_.last_fed();
+  int64_t timer_ns = is_idle ? guest_.next_timer_ns() : INT64_MAX;
+  if (is_idle && backup_consumed_ == guest_.last_fed())
+    timer_ns = std::min(timer_ns, backup_timer_ns_);
   return service_clock_.when(timer_ns, issued_at_ + tuning::kIdleTick);
 }
 

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "protocol/flow/controller.h"
 #include "protocol/membership/record_json.h"
 
 namespace abreast::replica {
@@ -93,12 +92,6 @@ std::optional<Message> decode_kind(const Envelope& envelope, Reader reader) {
 }
 
 }  // namespace
-
-const char* describe(Health health) {
-  if (health == Health::kGuestSlow) return describe(Cause::kPrimary);
-  return health == Health::kGuestStuck ? "the primary's guest was stuck"
-                                       : "the primary could not reach the clients";
-}
 
 void send_message(LinkPort& link, const Message& message) {
   Envelope envelope{.kind = static_cast<uint32_t>(message.body.index()),

@@ -19,6 +19,7 @@
 #include "protocol/membership/record.h"
 #include "protocol/replica/hearing.h"
 #include "protocol/replica/terms.h"
+#include "protocol/replica/triage.h"
 
 namespace abreast::replica {
 
@@ -40,9 +41,6 @@ struct Welcome {
   Terms terms;
 };
 
-enum class Health : uint8_t { kHealthy, kGuestStuck, kClientsUnreachable, kGuestSlow };
-const char* describe(Health health);
-
 struct Heartbeat {
   int64_t sent_ns = 0;        // by the primary's own clock, which only the primary ever reads
   int64_t stamp_ns = 0;       // the service's clock
@@ -61,6 +59,7 @@ struct Heartbeat {
   int64_t timeout_ns = 0;  // the backup must bear a silence this long, which follows the round trip
   int64_t queueing_ns = 0;  // for the backup's Pacer
   uint64_t throttles_feed = 0;
+  Vitals vitals;
 };
 
 struct Input {
@@ -144,6 +143,7 @@ struct HeartbeatAck {
   Warmth spare = Warmth::kNone;
   uint8_t installs = 0;  // a checkpoint is being put into its guest, which can't run meanwhile
   uint8_t unused[7] = {};
+  Vitals vitals;
 };
 
 // How far its guest has got, and whether comparing has found anything.

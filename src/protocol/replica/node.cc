@@ -22,11 +22,18 @@ Node::Node(Environment& environment, Settings settings, Time now)
 }
 
 void Node::set_time(Time now) {
+  const Duration late = now - std::clamp(due_, std::min(replica_.clocks.now, now), now);
   replica_.clocks.advance_to(now, replica_.settings.heartbeat * kHeartbeatsInLongestStep,
                              guest_is_busy());
+  replica_.triage.on_round(late, guest_is_busy());
 }
 
 Time Node::advance() {
+  due_ = advance_role();
+  return due_;
+}
+
+Time Node::advance_role() {
   if (!replica_.input_queue.empty()) take_queued_input();
   if (replica_.leaving || replica_.switchover.asked()) keep_switchover();
   uint64_t segments = replica_.comparator ? replica_.comparator->new_segments() : 0;
@@ -52,6 +59,7 @@ void Node::change_role() {
   replica_.routing = replica_.settings;
   if (*successor == RoleName::kBackup && replica_.has_unlike_partner)
     route_by(replica_.partners_terms, replica_.routing);
+  replica_.triage.on_partner_gone();
   switch (*successor) {
     case RoleName::kSpare:
       role_ = std::make_unique<Spare>(replica_);
@@ -187,6 +195,7 @@ void Node::on_guest_record(Bytes record) {
   if (const auto* output = std::get_if<Output>(&event)) {
     role_->on_guest_output(*output);
   } else if (const auto* consumed = std::get_if<wire::Consumed>(&event)) {
+    replica_.triage.on_guest_progress();
     role_->on_guest_consumed(*consumed);
   } else if (std::holds_alternative<wire::Parked>(event)) {
     role_->on_guest_parked();

@@ -24,6 +24,10 @@ class Node {
   // that the port has no room for may be given all the same, and wait in the InputQueue. A client
   // whose repeat is lost in an outage would wait as long again.
   bool wants_frames() { return role_->wants_packets() && replica_.input_queue.empty(); }
+  // Or else they should all be read, to get at the gateway's answers among them.
+  bool reads_frames() {
+    return wants_frames() || (role_->awaits_probes() && has_room_for_frames());
+  }
   bool has_room_for_frames() const { return replica_.input_queue.has_room(); }
   // `waited` is how long ago it reached this machine.
   void on_frame(Bytes frame, bool checksum_trusted, Duration waited = {});
@@ -83,6 +87,7 @@ class Node {
   const Miscompares& miscompares() const { return replica_.miscompares; }
 
  private:
+  Time advance_role();
   void change_role();
   void note_history();
   void note_partner(const Message& message);
@@ -95,6 +100,7 @@ class Node {
   Replica replica_;
   std::unique_ptr<Role> role_;
   const Terms terms_ = terms_of(replica_.settings);
+  Time due_ = Time::max();  // the next round
   Obstacle logged_obstacle_ = Obstacle::kNone;
   wire::Ingress ingress_{replica_.settings.service_address};
   uint64_t malformed_frames_ = 0;

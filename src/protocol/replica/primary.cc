@@ -45,6 +45,8 @@ Primary::Primary(Replica& replica)
     replica.environment.seed_guest();
     owed_batch_ = wire::Batch::kRevived;
   }
+  if (std::exchange(replica.took_over_from_stuck_guest, false))
+    runaway_guard_.expect_long_request();
   if (guest_.parked()) guest_.resume();
   if (!founding_) {
     takeover_.emplace(session_.record().epoch, replica.primary_heard_at,
@@ -56,7 +58,9 @@ Time Primary::advance() {
   const Clocks& clocks = replica_.clocks;
   Egress& clients = replica_.egress;
   guest_.pump();
+  read_processor_time();
   controller_.update(readings());
+  triage_.examine_primary(symptoms());
   replica_.pacer.set_queueing(controller_.paced_queueing());
   if (checkpointer_) replica_.environment.throttle_resync(controller_.throttles_resync());
   keep_session();
@@ -71,10 +75,11 @@ Time Primary::advance() {
   runaway_guard_.advance();
   if (checkpointer_) delivery_probe_.advance(delivery_situation());
 
-  const Health own_health = health();
-  Time next = peer_ ? send_heartbeat(own_health) : clocks.now + replica_.settings.heartbeat;
+  Time next = peer_ ? send_heartbeat() : clocks.now + replica_.settings.heartbeat;
+  if (clients.has_lease() || triage_.seeks_evidence())
+    next = std::min(next, replica_.gateway_probe.probe());
   const bool may_checkpoint =
-      checkpointer_ && own_health == Health::kHealthy && !session_.swapping() && !paused();
+      checkpointer_ && !triage_.primary_stands_aside() && !session_.swapping() && !paused();
   if (may_checkpoint) next = std::min(next, keep_checkpoints());
   issue_input(may_checkpoint);
   if (checkpointer_ && !replica_.outflow.discards()) copy_table_ahead();
@@ -129,27 +134,30 @@ bool Primary::output_flows() const {
          batcher_.guest_stuck_for() < tuning::kGuestIsSilentAfter;
 }
 
-Time Primary::send_heartbeat(Health own_health) {
+Time Primary::send_heartbeat() {
   if (is_releasing_ && replica_.outflow.discards())
     is_releasing_ = !replica_.environment.frames_have_left();
   if (peer_->has_detoured_frames() && replica_.environment.frames_have_left())
     peer_->on_detoured_frames_left();
-  return peer_->beat(checkpointer_ ? checkpointer_->last_cut() : 0,
-                     {.stamp_ns = replica_.service_clock.stamp(replica_.clocks.now),
-                      .day_offset_ns = replica_.service_clock.day_offset_ns(),
-                      .restoration_to_await = session_.restoration_to_await(),
-                      .health = own_health,
-                      .enrolled = session_.record().backup == peer_->member(),
-                      .wants_switchover = paused() || wants_switchover(),
-                      .obstacle = own_obstacle(),
-                      .gateway = replica_.gateway_probe.news(peer_->latest_queueing()),
-                      .delivery = {.detoured_frames_left = peer_->detoured_frames_left(),
-                                   .detours = delivery_probe_.wants_detour(),
-                                   // A keepalive names the end of all that has been released.
-                                   .asks = delivery_probe_.asks() && !is_resending()},
-                      .queueing_ns = controller_.paced_queueing().count(),
-                      .throttles_feed = controller_.throttles_feed()},
-                     grant_until());
+  return peer_->beat(
+      checkpointer_ ? checkpointer_->last_cut() : 0,
+      {.stamp_ns = replica_.service_clock.stamp(replica_.clocks.now),
+       .day_offset_ns = replica_.service_clock.day_offset_ns(),
+       .restoration_to_await = session_.restoration_to_await(),
+       .health = health(),
+       .enrolled = session_.record().backup == peer_->member(),
+       .wants_switchover = paused() || wants_switchover(),
+       .obstacle = own_obstacle(),
+       .gateway = replica_.gateway_probe.news(
+           peer_->latest_queueing(), peer_->round_trip().queueing() >= tuning::kCongestedAt),
+       .delivery = {.detoured_frames_left = peer_->detoured_frames_left(),
+                    .detours = delivery_probe_.wants_detour(),
+                    // A keepalive names the end of all that has been released.
+                    .asks = delivery_probe_.asks() && !is_resending()},
+       .queueing_ns = controller_.paced_queueing().count(),
+       .throttles_feed = controller_.throttles_feed(),
+       .vitals = triage_.vitals()},
+      grant_until());
 }
 
 DeliveryProbe::Situation Primary::delivery_situation() const {
@@ -263,6 +271,12 @@ bool Primary::takes_input() const {
          held_bytes() < tuning::kMaxHeldBytes && !controller_.pushes_back() && !paused();
 }
 
+void Primary::read_processor_time() {
+  if (replica_.clocks.now < guest_ran_read_at_ + tuning::kReadProcessorTimeEvery) return;
+  guest_ran_read_at_ = replica_.clocks.now;
+  guest_ran_ = replica_.environment.guest_processor_time();
+}
+
 Readings Primary::readings() const {
   const Clocks& clocks = replica_.clocks;
   // Once packets stop, the last one's wait means nothing, unless they are being left unread.
@@ -273,6 +287,7 @@ Readings Primary::readings() const {
                     .guest_lag = batcher_.guest_lag(),
                     .gateway_queueing = replica_.gateway_probe.queueing(),
                     .guest_busy = clocks.guest_busy,
+                    .guest_ran = guest_ran_,
                     .packets = batcher_.packets()};
   if (!replica_.outflow.discards()) readings.release_wait = comparator_.release_wait();
   if (!checkpointer_) return readings;
@@ -292,6 +307,8 @@ Readings Primary::readings() const {
   readings.backup_detours = replica_.outflow.discards() && ack.detours != 0 &&
                             (forces_detour(ack.obstacle) || delivery_probe_.doubts_backup());
   readings.backup_installs = ack.installs != 0;
+  readings.backup_stutters = replica_.outflow.discards() && triage_.partner_stutters();
+  readings.backup_only_waits = replica_.settings.mode == Mode::kPeriodic;
   readings.backup_is_silent = peer_->is_silent();
   // A joiner's guest is idle until it has the first checkpoint, which says nothing of its speed.
   // After a switchover, nothing is known of the backup's until its first ack.
@@ -316,6 +333,10 @@ bool Primary::wants_packets() {
     replica_.shared_mac.excuse();
   }
   return wants;
+}
+
+bool Primary::awaits_probes() const {
+  return triage_.seeks_evidence() || (session_.record().backup && peer_ && peer_->is_overdue());
 }
 
 void Primary::on_packet(const wire::MacAddress& next_hop, const wire::Packet& packet,
@@ -473,6 +494,7 @@ bool Primary::on_message(const Message& message) {
 void Primary::on_ack(const HeartbeatAck& ack) {
   const bool changes_way = ack.detours != peer_->last_ack().detours;
   peer_->on_ack(ack);
+  triage_.on_partner(ack.vitals);
   if (ack.spare == Warmth::kWarm) replica_.other_spare_fed_at = replica_.clocks.now;
   if (changes_way && replica_.outflow.discards() && switchover_phase_ == SwitchoverPhase::kNone)
     owed_batch_ = owed_batch_.value_or(0) | wire::Batch::kResend;
@@ -610,7 +632,9 @@ void Primary::keep_backup() {
   }
   if (!fault) peer_->is_overdue() ? session_.prepare_to_swap() : session_.never_mind();
   // A sick primary still asks, to learn soon that it has been replaced.
-  bool drops = fault && session_.arbiter_answers() && health() == Health::kHealthy;
+  const bool may_part = fault && session_.arbiter_answers();
+  if (!may_part) triage_.never_mind();
+  const bool drops = may_part && triage_.may_put_out();
   backups_tenure_ = drops ? Tenure::kEnding : Tenure::kWelcome;
   // One machine releases at a time.
   if (!drops || (peer_ && peer_->may_release())) return;
@@ -622,6 +646,7 @@ void Primary::drop_peer() {
   if (controller_.backup_must_go()) replica_.other_spare_fed_at = Time::min();
   controller_.on_backup_gone();
   delivery_probe_.on_backup_gone();
+  triage_.on_partner_gone();
   replica_.environment.log(note_);
   replica_.environment.hang_up();
   if (checkpointer_) checkpointer_->abandon();
@@ -653,24 +678,18 @@ std::optional<std::string> Primary::peer_fault() const {
   return std::nullopt;
 }
 
-Health Primary::health() const {
-  if (!session_.record().backup || !checkpointer_) return Health::kHealthy;
-  Duration timeout = replica_.settings.guest_timeout;
-  // If the backup's guest was stuck at the same input, the server is just busy, and a failover
-  // would gain nothing.
-  const Duration stuck_for = batcher_.guest_stuck_for();
-  bool twin_does_better =
-      batcher_.backup_ahead_for() > std::min(stuck_for / 2, timeout) || !batcher_.mirroring();
-  if ((stuck_for > timeout && twin_does_better) || checkpointer_->parking_for() > timeout) {
-    return Health::kGuestStuck;
-  }
-  if (controller_.primary_must_step_down()) {
-    return stuck_for > timeout / 2 ? Health::kGuestStuck : Health::kGuestSlow;
-  }
-  if (replica_.gateway_probe.is_cut_off() && peer_->last_ack().reaches_clients != 0) {
-    return Health::kClientsUnreachable;
-  }
-  return Health::kHealthy;
+std::optional<Triage::Symptoms> Primary::symptoms() const {
+  if (!session_.record().backup || !checkpointer_) return std::nullopt;
+  return Triage::Symptoms{.guest_stuck_for = batcher_.guest_stuck_for(),
+                          .twin_ahead_for = batcher_.mirroring()
+                                                ? std::optional(batcher_.backup_ahead_for())
+                                                : std::nullopt,
+                          .parking_for = checkpointer_->parking_for(),
+                          .guest_crawls = controller_.primary_must_step_down(),
+                          .has_runaway = runaway_guard_.suspects_primary(),
+                          .clients_wait = controller_.has_backlog(),
+                          .backup_reaches_clients = peer_->last_ack().reaches_clients != 0,
+                          .backup_must_go = controller_.backup_must_go()};
 }
 
 bool Primary::accepts_link() const {

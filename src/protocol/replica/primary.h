@@ -20,6 +20,7 @@ class Primary : public Role {
 
   Time advance() override;
   bool wants_packets() override;
+  bool awaits_probes() const override;
   void on_packet(const wire::MacAddress& next_hop, const wire::Packet& packet,
                  Duration waited) override;
   void on_guest_output(const Output& output) override;
@@ -50,7 +51,8 @@ class Primary : public Role {
   Time next_tick() const;
   void issue_input(bool may_cut);
   void issue_batch(uint8_t flags);
-  Time send_heartbeat(Health own_health);
+  Time send_heartbeat();
+  void read_processor_time();
   Readings readings() const;
   DeliveryProbe::Situation delivery_situation() const;
   void start_checkpointer(Checkpointer::Start start);
@@ -79,7 +81,8 @@ class Primary : public Role {
   void keep_backup();
   void drop_peer();
   std::optional<std::string> peer_fault() const;
-  Health health() const;
+  std::optional<Triage::Symptoms> symptoms() const;
+  Health health() const { return triage_.primarys_health(); }
   Time arbiter_allows_until() const;
   Time lease_until() const;
   Time grant_until() const;
@@ -103,6 +106,7 @@ class Primary : public Role {
 
   Guest& guest_;
   ArbiterSession& session_;
+  Triage& triage_ = replica_.triage;
   Batcher batcher_;
   Controller controller_{replica_.settings};
   // While the backup releases, this follows the primary's own streams, ready to take that back.
@@ -117,7 +121,7 @@ class Primary : public Role {
   HoldTimer hold_timer_;
   std::optional<TakeoverWatch> takeover_;
   RunawayGuard runaway_guard_{replica_.environment, replica_.clocks, session_.record(),
-                              replica_.settings.mode};
+                              replica_.settings};
 
   const uint64_t first_epoch_ = session_.record().epoch;
   const uint64_t first_batch_;
@@ -128,6 +132,8 @@ class Primary : public Role {
   std::optional<uint8_t> owed_batch_ = wire::Batch::kResend;
   uint64_t resend_batch_ = 0;
   Time next_table_copy_{};
+  std::optional<Duration> guest_ran_;
+  Time guest_ran_read_at_ = Time::min();
   Time took_input_at_ = replica_.clocks.now;
   Time released_at_ = replica_.primary_heard_at;  // when output was last known to be leaving
   Duration lag_at_last_progress_{};

@@ -45,6 +45,7 @@ struct Replica {
   Clocks clocks;
   Egress egress{environment, routing, clocks};
   GatewayProbe gateway_probe{environment, settings, clocks};
+  Triage triage{settings, clocks, gateway_probe};
   SharedMac shared_mac{environment, settings, clocks};
   Outflow outflow;
   Pacer pacer{settings.drains_fast ? tuning::kFastPaceOverLoad : tuning::kPaceOverLoad};
@@ -57,6 +58,7 @@ struct Replica {
   Switchover switchover;
   std::optional<InheritedLink> inherited_link;  // only while one role is replaced by the next
   bool hands_on_table = false;                  // likewise: `comparator` is of use to the next
+  bool took_over_from_stuck_guest = false;      // likewise
   InputQueue input_queue;
   uint64_t replayed_segments = 0;
   RecentResets recent_resets;
@@ -85,6 +87,8 @@ class Role {
   virtual Time advance() = 0;
 
   virtual bool wants_packets() { return true; }
+  // It needs the gateway's answers, even if those are behind packets that it doesn't want yet.
+  virtual bool awaits_probes() const { return false; }
   virtual void on_packet(const wire::MacAddress& /*next_hop*/, const wire::Packet& /*packet*/,
                          Duration /*waited*/) {}
   // It was sent to the shared MAC address, so the other replica has probably heard it too.

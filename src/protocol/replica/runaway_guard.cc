@@ -1,12 +1,24 @@
 #include "protocol/replica/runaway_guard.h"
 
+#include "protocol/flow/tuning.h"
+
 namespace abreast::replica {
 
 constexpr Duration kLongestCutDelay = 100ms;
 constexpr Duration kLongestWaitForBackup = 200ms;
+constexpr Duration kTwinsPeakCountsFor = 1s;
+// Clients' timers have backed off by then, but not so far.
+constexpr Duration kLongRequestComesWithin = 60s;
+
+void RunawayGuard::expect_long_request() {
+  if (settings_.mode == Mode::kPeriodic)
+    expects_long_request_until_ = clocks_.awake + kLongRequestComesWithin;
+}
 
 void RunawayGuard::primary_consumed(const wire::Consumed& consumed) {
   primary_runaways_ = consumed.runaway_threads;
+  moved_at_ = clocks_.awake;
+  if (primary_runaways_ > backup_runaways_ && expects_long_request()) expect_long_request();
   if (consumed.batch == cut_) {
     backup_runaways_ = consumed.runaway_threads;
     cut_ = 0;
@@ -17,8 +29,20 @@ void RunawayGuard::primary_consumed(const wire::Consumed& consumed) {
 
 void RunawayGuard::backup_consumed(const wire::Consumed& consumed) {
   backup_runaways_ = consumed.runaway_threads;
-  if (consumed.batch == cut_ && unheard_since_) allow(consumed.runaway_threads);
   compare();
+  // An old primary that has just switched over has yet to say how many it has.
+  if (backup_runaways_ != UINT8_MAX && backup_runaways_ >= twins_most()) {
+    twins_peak_ = backup_runaways_;
+    twins_peak_at_ = clocks_.awake;
+  }
+  if (consumed.batch != cut_ || !unheard_since_) return;
+  // Helper threads that spin while there is work start and stop at other moments in twins. One
+  // that has gone on, while the guest's time did too, is none of those.
+  allow(was_worse_for_long_ ? backup_runaways_ : std::max(backup_runaways_, twins_most()));
+}
+
+uint8_t RunawayGuard::twins_most() const {
+  return clocks_.awake < twins_peak_at_ + kTwinsPeakCountsFor ? twins_peak_ : 0;
 }
 
 void RunawayGuard::compare() {
@@ -30,21 +54,31 @@ void RunawayGuard::compare() {
 }
 
 bool RunawayGuard::delays_cut() const {
-  return worse_since_ && has_backup() && clocks_.awake < *worse_since_ + kLongestCutDelay;
+  return worse_since_ && has_backup() && !expects_long_request() &&
+         clocks_.awake < *worse_since_ + kLongestCutDelay;
+}
+
+bool RunawayGuard::suspects_primary() const {
+  return settings_.mode == Mode::kLockstep &&
+         primary_runaways_ > std::max(backup_runaways_, twins_most());
 }
 
 void RunawayGuard::guard(uint64_t cut) {
   cut_ = cut;
-  if (!has_backup()) return allow(UINT8_MAX);
-  if (mode_ == Mode::kPeriodic) return allow(backup_runaways_);
+  moved_at_ = clocks_.awake;
+  was_worse_for_long_ = worse_since_.has_value();
+  if (!has_backup() || expects_long_request()) return allow(UINT8_MAX);
+  if (settings_.mode == Mode::kPeriodic) return allow(backup_runaways_);
   allow(0);
   unheard_since_ = clocks_.awake;
 }
 
 void RunawayGuard::advance() {
   if (cut_ == 0) return;
-  bool too_slow = unheard_since_ && clocks_.awake > *unheard_since_ + kLongestWaitForBackup;
-  if (too_slow || !has_backup()) allow(UINT8_MAX);
+  const bool too_slow = unheard_since_ && clocks_.awake > *unheard_since_ + kLongestWaitForBackup;
+  const bool was_not_replaced =
+      clocks_.awake > moved_at_ + settings_.guest_timeout + tuning::kTakeoverComesWithin;
+  if (too_slow || was_not_replaced || !has_backup()) allow(UINT8_MAX);
 }
 
 void RunawayGuard::allow(uint8_t runaway_threads) {

@@ -5,6 +5,10 @@
 // backup at a cut, its guest stays in that batch until they are done. Should that take too long, it
 // is a guest that is stuck while its twin is ahead, and the primary steps down. In periodic mode
 // the backup doesn't run, so it has as many as the primary had at the last cut.
+//
+// The guest's time stands still meanwhile, so a thread that is merely busy may never be done. So
+// the hold has a deadline, for a backup that is dead or can't take over, and a guest may have as
+// many such threads as its twin has lately had.
 #pragma once
 
 #include "protocol/environment/clocks.h"
@@ -18,31 +22,45 @@ namespace abreast::replica {
 class RunawayGuard {
  public:
   // All of these must outlive it.
-  RunawayGuard(GuestPort& guest, const Clocks& clocks, const Record& record, Mode mode)
-      : guest_(guest), clocks_(clocks), record_(record), mode_(mode) {}
+  RunawayGuard(GuestPort& guest, const Clocks& clocks, const Record& record,
+               const Settings& settings)
+      : guest_(guest), clocks_(clocks), record_(record), settings_(settings) {}
+
+  // This replica has taken over from a guest that was stuck. In periodic mode the request that did
+  // that has died with it, and will come again. If this guest is stuck too, it was no hang.
+  void expect_long_request();
 
   void primary_consumed(const wire::Consumed& consumed);
   void backup_consumed(const wire::Consumed& consumed);
 
   // Time stands still in a batch, so a thread that spins until some moment needs a few more first.
   bool delays_cut() const;
+  // Its twin may have the only sound state.
+  bool suspects_primary() const;
   // Call before the guest is fed a cut.
   void guard(uint64_t cut);
-  // Lets the guest finish the cut as it is, if there is no backup to take over, or it is too slow
-  // to say how it fared.
+  // Lets the guest finish the cut as it is, if there is no backup to take over, or that is too slow
+  // to say how it fared, or has had its chance.
   void advance();
 
  private:
   bool has_backup() const { return record_.backup.has_value(); }
   void compare();
+  uint8_t twins_most() const;
+  bool expects_long_request() const { return clocks_.awake < expects_long_request_until_; }
   void allow(uint8_t runaway_threads);
 
   GuestPort& guest_;
   const Clocks& clocks_;
   const Record& record_;
-  const Mode mode_;
+  const Settings& settings_;
   uint8_t primary_runaways_ = 0;
   uint8_t backup_runaways_ = 0;
+  uint8_t twins_peak_ = 0;
+  Time twins_peak_at_{};
+  bool was_worse_for_long_ = false;  // when the cut was made
+  Time expects_long_request_until_ = Time::min();
+  Time moved_at_{};                    // when the guest last finished a batch, or was fed the cut
   std::optional<Time> worse_since_;    // by the awake clock
   uint64_t cut_ = 0;                   // 0 once the guest has finished it
   std::optional<Time> unheard_since_;  // until the backup has finished it

@@ -46,7 +46,9 @@ Time Spare::advance() {
     read_at_ = now;
     replica_.environment.ask_arbiter({.id = ++replica_.last_request_id});
   }
-  return read_at_ + read_every;
+  if (replica_.triage.is_fit_to_join()) return read_at_ + read_every;
+  // It goes on measuring, and a pause shows only in a round that comes late.
+  return std::min(replica_.gateway_probe.probe(), now + kDefaultHeartbeat);
 }
 
 void Spare::on_arbiter_reply(const ArbiterReply& reply) {
@@ -84,6 +86,8 @@ void Spare::look_for_place(const Record& record, int64_t version) {
     set_note(fmt::format("The primary is on this host too, {}.", replica_.self.host));
   } else if (replica_.join_epoch.value_or(record.epoch) != record.epoch) {
     note_ = "Waiting for a claim to the empty place.";
+  } else if (!replica_.triage.is_fit_to_join()) {
+    set_note("Waiting to join, since this machine is losing frames or keeps standing still.");
   } else if (replica_.settings.mode != Mode::kSolo && !defers_to_warm_spare() &&
              replica_.clocks.now >= replica_.join_failed_at + tuning::kFailedJoinerDefersFor) {
     dial(record.primary.address, std::nullopt);

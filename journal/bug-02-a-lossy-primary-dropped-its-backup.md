@@ -1,0 +1,15 @@
+# A primary that lost a fifth of its frames dropped its healthy backup
+
+**How it showed.** Clients waited for many seconds behind the bad card, and that machine's death lost the state.
+
+**Cause.** That of [bug 1](bug-01-a-primary-whose-card-failed-dropped-its-backup.md). One answer in 250 ms acquitted a primary, and the link's repeats passed for congestion, which excused it.
+
+**Fix.** Each replica counts the probes that it misses, less three for each that its partner misses. One makes it doubtful, and 14 sick, on which a primary yields. Only a queue that an *answered* probe has shown excuses it. Comparing the misses in a fixed window was rejected on paper: on a path that loses 1% for both, four against none is common.
+
+A policer may lose the frames of whichever machine is the primary. So a replica that has twice taken over for loss, and not been well since, no longer yields for it.
+
+**Cost.** At 20% loss the verdict takes about 0.7 s, and at 2% several seconds. A machine that was put out for loss stays out while that lasts, for up to 10 s.
+
+**Test.** `PrimaryThatLosesFramesYields`, `AndDoesNotDropItsBackupForASilenceMeanwhile` and the two tests of loss that must change nothing, in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
+
+Found by: outside testing.

@@ -1,0 +1,13 @@
+# A primary with a busy thread waited for ever for a dead backup
+
+**How it showed.** One kill of the backup stopped Redis with `io-threads 2` for good. That Redis also failed over with no fault.
+
+**Cause.** A guest with more busy threads than its twin is held at its cut, where its time stands still, so a thread that spins until it is told to stop never does. It then counted as stuck, and a stuck primary never dropped a backup. Neither wait had a deadline. Redis's helper thread starts and stops spinning at other moments in twins, so it passed for a hang.
+
+**Fix.** The hold ends 500 ms after the backup was asked to take over, and a sick primary drops a dead backup after 600 ms: see [bug 1](bug-01-a-primary-whose-card-failed-dropped-its-backup.md). A guest may also pass a cut with as many busy threads as its twin has had in the last second, unless it had already had more than the twin for 100 ms.
+
+**Cost.** A thread that really hangs is copied to the backup if that can't take over in time, or if it hangs just at a cut, within a second of a busy thread in the twin.
+
+**Test.** `PrimaryThatIsHeldAtACutStillDropsADeadBackup` and `HelperThreadThatHasJustSpunInTheTwinTooIsNoHang` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
+
+Found by: outside testing.

@@ -1,0 +1,13 @@
+# A backup whose port lost a fifth of its frames went on sending every answer by it
+
+**How it showed.** Clients waited for up to 7 s, while the status said `protected`.
+
+**Cause.** One client that heard the backup acquitted it.
+
+**Fix.** A backup that is sick by [bug 2](bug-02-a-lossy-primary-dropped-its-backup.md)'s count takes the detour by way of the primary. The status has the new obstacle `backup_lossy`, which AbreastBackupCutOff includes. The longest stall was then 0.6 s.
+
+**Cost.** The pair counts as unprotected until about 2 s after the loss has ended.
+
+**Test.** `BackupThatLosesFramesSendsByWayOfThePrimaryUntilItIsMended` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
+
+Found by: outside testing.

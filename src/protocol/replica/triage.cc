@@ -1,0 +1,219 @@
+#include "protocol/replica/triage.h"
+
+#include <cmath>
+
+#include "protocol/flow/tuning.h"
+
+namespace abreast::replica {
+namespace {
+
+double share_of(uint8_t percent) { return percent / 100.0; }
+
+}  // namespace
+
+const char* describe(Health health) {
+  switch (health) {
+    case Health::kGuestStuck:
+      return "the primary's guest was stuck";
+    case Health::kGuestSlow:
+      return describe(Cause::kPrimary);
+    case Health::kLossy:
+      return "the primary's network was losing frames";
+    case Health::kHeldUp:
+      return "the primary's machine kept standing still";
+    default:
+      return "the primary could not reach the clients";
+  }
+}
+
+// Measuring.
+
+void Triage::on_round(Duration late, bool guest_is_busy) {
+  if (!guest_is_busy) on_guest_progress();
+  follow_loss();
+  const Duration elapsed = clocks_.now - std::min(round_at_, clocks_.now);
+  round_at_ = clocks_.now;
+  auto fade = [](Duration time) { return std::exp(-1.0 * time / tuning::kHoldUpsAveragedOver); };
+  late = late < tuning::kLeastHoldUp ? Duration{} : std::min(late, elapsed);
+  held_up_ *= fade(elapsed - late);
+  if (late > Duration{})
+    held_up_ = 1 - (1 - held_up_) * fade(std::min(late, tuning::kLongestCountedHoldUp));
+}
+
+// A cumulative sum: this replica's misses add to it, and each of its partner's takes several off.
+void Triage::follow_loss() {
+  const uint32_t missed = gateway_.probes_missed();
+  const int added = static_cast<int>(missed - std::exchange(probes_missed_, missed));
+  if (added > 0) {
+    loss_halved_at_ = clocks_.awake;
+    const bool compares = partner_ && partner_->reaches_gateway != 0 &&
+                          clocks_.awake < partner_heard_at_ + settings_.longest_timeout();
+    if (compares) loss_ = std::min(loss_ + added, tuning::kMostLoss);
+  }
+  if (clocks_.awake > loss_halved_at_ + tuning::kLossHalvesAfter) {
+    loss_halved_at_ = clocks_.awake;
+    loss_ /= 2;
+  }
+  if (gateway_.is_behind_a_queue()) loss_ = 0;
+  if (gateway_.may_be_behind_a_queue() && !is_lossy_) loss_ = std::min(loss_, tuning::kSuspectLoss);
+  is_lossy_ = loss_ >= (is_lossy_ ? tuning::kSuspectLoss : tuning::kSickLoss);
+}
+
+Vitals Triage::vitals() const {
+  return {.probes_missed = probes_missed_,
+          .reaches_gateway = gateway_.gateway() != nullptr && !gateway_.is_lost(),
+          .held_up_percent = static_cast<uint8_t>(100 * held_up_),
+          .loss = static_cast<uint8_t>(loss_),
+          .guest_stands_still = guest_stands_still()};
+}
+
+void Triage::on_partner(const Vitals& vitals) {
+  if (partner_) {
+    const uint32_t added =
+        std::min<uint32_t>(vitals.probes_missed - partner_->probes_missed, tuning::kMostLoss);
+    loss_ = std::max(loss_ - tuning::kPartnersMissWeighs * static_cast<int>(added), 0);
+  }
+  partner_ = vitals;
+  partner_heard_at_ = clocks_.awake;
+}
+
+void Triage::on_partner_gone() {
+  if (partner_) {
+    last_partners_held_up_ = share_of(partner_->held_up_percent);
+    parted_at_ = clocks_.now;
+  }
+  partner_.reset();
+  never_mind();
+  examine_primary(std::nullopt);
+}
+
+bool Triage::hears_partner() const {
+  return partner_ && clocks_.awake < partner_heard_at_ + settings_.joiner_timeout();
+}
+
+bool Triage::guest_stands_still() const {
+  return clocks_.awake > guest_moved_at_ + tuning::kGuestIsSilentAfter;
+}
+
+double Triage::excess_held_up() const {
+  return partner_ ? held_up_ - share_of(partner_->held_up_percent) : 0;
+}
+
+// One card may carry both the link and the clients, so after a silence of the partner's only an
+// answer that came well into it shows that the card works.
+bool Triage::lacks_gateways_answer() const {
+  if (!partner_ || partner_->reaches_gateway == 0 || gateway_.is_behind_a_queue()) return false;
+  const ArpProbe* gateway = gateway_.gateway();
+  if (gateway == nullptr) return true;
+  const bool is_silent = clocks_.awake > partner_heard_at_ + settings_.peer_timeout;
+  return clocks_.awake > gateway->answer_arrived_at() + tuning::kAnswerIsEvidenceFor ||
+         (is_silent &&
+          gateway->answer_arrived_at() < partner_heard_at_ + settings_.peer_timeout / 3);
+}
+
+// Putting the partner out.
+
+Triage::Grade Triage::grade() const {
+  if (health_ != Health::kHealthy || has_runaway_ || is_lossy_ || lacks_gateways_answer() ||
+      excess_held_up() >= tuning::kSickHeldUp) {
+    return Grade::kSick;
+  }
+  const bool has_missed = loss_ > 0 || gateway_.has_just_missed_a_probe();
+  const bool loses_more = has_missed && partner_ && partner_->reaches_gateway != 0 &&
+                          partner_->loss <= loss_ && !gateway_.is_behind_a_queue();
+  return loses_more || excess_held_up() >= tuning::kDoubtfulHeldUp ? Grade::kDoubtful
+                                                                   : Grade::kWell;
+}
+
+bool Triage::may_put_out() {
+  if (!wanted_since_) wanted_since_ = clocks_.now;
+  if (is_cleared_) return true;
+  if (guest_stands_still() && !(hears_partner() && partner_->guest_stands_still != 0)) return false;
+  const Grade own = grade();
+  const Duration wait = own == Grade::kSick       ? tuning::kSickReplicaWaits
+                        : own == Grade::kDoubtful ? tuning::kDoubtfulReplicaWaits
+                                                  : Duration{};
+  is_cleared_ = clocks_.now >= *wanted_since_ + wait;
+  return is_cleared_;
+}
+
+void Triage::never_mind() {
+  wanted_since_.reset();
+  is_cleared_ = false;
+}
+
+bool Triage::partner_stutters() const { return -excess_held_up() >= tuning::kSickHeldUp; }
+
+bool Triage::is_fit_to_join() const {
+  const bool ails = is_lossy_ || held_up_ - last_partners_held_up_ >= tuning::kSickHeldUp;
+  return !ails || clocks_.now > parted_at_ + tuning::kSickJoinerWaits;
+}
+
+// Whether the primary is the one to go.
+
+void Triage::examine_primary(const std::optional<Symptoms>& symptoms) {
+  const Time now = clocks_.awake;
+  has_runaway_ = symptoms && symptoms->has_runaway;
+  if (!symptoms || !symptoms->backup_must_go) {
+    verdict_since_.reset();
+  } else if (!verdict_since_) {
+    verdict_since_ = clocks_.now;
+  }
+  Health found = symptoms ? guests_health(*symptoms) : Health::kHealthy;
+  if (symptoms && found == Health::kHealthy) found = machines_health(*symptoms);
+
+  // Nothing shows beforehand whether these would befall any machine that had the role.
+  const bool may_go_with_role = found == Health::kLossy || found == Health::kHeldUp ||
+                                (found == Health::kGuestSlow && !symptoms->twin_ahead_for);
+  if (!symptoms || found != Health::kHealthy) ailing_at_ = now;
+  if (now > ailing_at_ + tuning::kTakeoverHelpedAfter) futile_takeovers_ = 0;
+  health_ = may_go_with_role && takeovers_are_futile() ? Health::kHealthy : found;
+  if (health_ == Health::kHealthy) healthy_at_ = now;
+}
+
+Health Triage::guests_health(const Symptoms& symptoms) const {
+  const Duration timeout = settings_.guest_timeout;
+  const Duration stuck_for = symptoms.guest_stuck_for;
+  // If the backup's guest was stuck at the same input, the server is just busy, and a failover
+  // would gain nothing.
+  const bool twin_does_better =
+      !symptoms.twin_ahead_for || *symptoms.twin_ahead_for > std::min(stuck_for / 2, timeout);
+  if ((stuck_for > timeout && twin_does_better) || symptoms.parking_for > timeout)
+    return Health::kGuestStuck;
+  if (!symptoms.guest_crawls) return Health::kHealthy;
+  return stuck_for > timeout / 2 ? Health::kGuestStuck : Health::kGuestSlow;
+}
+
+// A pair that has to part for its slowness does so at the cost of the machine that is worse off,
+// even if only a little: what the primary took for its backup's lag may be its own doing.
+Health Triage::machines_health(const Symptoms& symptoms) const {
+  if (gateway_.is_cut_off() && symptoms.backup_reaches_clients) return Health::kClientsUnreachable;
+  if (!partner_ || partner_->guest_stands_still != 0) return Health::kHealthy;
+  const bool must_part = verdict_since_ && hears_partner() && !is_cleared_;
+  const bool stays_in_doubt = must_part && symptoms.backup_must_go != Cause::kBackup &&
+                              clocks_.now > *verdict_since_ + tuning::kDoubtfulReplicaWaits / 2;
+  if (symptoms.backup_reaches_clients && (is_lossy_ || (stays_in_doubt && loss_ > partner_->loss)))
+    return Health::kLossy;
+  const bool stutters = excess_held_up() >= tuning::kSickHeldUp;
+  if ((stutters && (symptoms.clients_wait || must_part)) ||
+      (stays_in_doubt && excess_held_up() >= tuning::kDoubtfulHeldUp)) {
+    return Health::kHeldUp;
+  }
+  return Health::kHealthy;
+}
+
+// A backup that can't reach the arbiter never takes over, and the service must go on without that.
+bool Triage::primary_stands_aside() const {
+  return health_ != Health::kHealthy && clocks_.awake < healthy_at_ + tuning::kTakeoverComesWithin;
+}
+
+void Triage::on_took_over(Health primarys) {
+  if (primarys == Health::kLossy || primarys == Health::kHeldUp || primarys == Health::kGuestSlow)
+    ++futile_takeovers_;  // until this replica has been well beside a backup
+}
+
+bool Triage::takeovers_are_futile() const {
+  return futile_takeovers_ >= tuning::kMostFutileTakeovers;
+}
+
+}  // namespace abreast::replica

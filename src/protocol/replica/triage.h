@@ -1,0 +1,128 @@
+// Judges which replica of a pair is the sick one, by the same rules in both roles.
+//
+// To put the other replica out can't be undone: that one throws its state away. So it takes
+// evidence of being well. Each replica measures the same vital signs all the time, and sends them
+// with each heartbeat or ack. A sign counts against a replica only if its partner's was better,
+// since a gateway that is down, or a host that is crowded, is the fault of neither.
+//
+//   well        puts its partner out at once
+//   doubtful    waits, so a partner that lives and is well wins the record
+//   sick        waits for longer, and as the primary asks its backup to take over
+//
+// Those waits have deadlines, because the partner may be dead. Only a replica whose guest stands
+// still waits for as long as that lasts: it could answer nobody if it were alone.
+#pragma once
+
+#include "protocol/egress/gateway_probe.h"
+#include "protocol/flow/controller.h"
+
+namespace abreast::replica {
+
+enum class Health : uint8_t {
+  kHealthy,
+  kGuestStuck,
+  kClientsUnreachable,
+  kGuestSlow,
+  kLossy,
+  kHeldUp,
+};
+// Of a primary that isn't healthy. Completes "... because".
+const char* describe(Health health);
+
+// What a replica tells its partner of itself.
+struct Vitals {
+  uint32_t probes_missed = 0;  // so far
+  uint8_t reaches_gateway = 0;
+  uint8_t held_up_percent = 0;  // of the time, lately
+  uint8_t loss = 0;             // how many more probes than its partner it has lately missed
+  uint8_t guest_stands_still = 0;
+};
+
+class Triage {
+ public:
+  // What only the primary of a pair can know.
+  struct Symptoms {
+    Duration guest_stuck_for{};
+    std::optional<Duration> twin_ahead_for;  // nothing in periodic mode, where it doesn't run
+    Duration parking_for{};
+    bool guest_crawls = false;
+    bool has_runaway = false;  // see RunawayGuard
+    bool clients_wait = false;
+    bool backup_reaches_clients = false;
+    std::optional<Cause> backup_must_go;
+  };
+
+  // All of these must outlive it.
+  Triage(const Settings& settings, const Clocks& clocks, const GatewayProbe& gateway)
+      : settings_(settings), clocks_(clocks), gateway_(gateway) {}
+
+  // A round of the driver begins, `late` after it was due.
+  void on_round(Duration late, bool guest_is_busy);
+  void on_guest_progress() { guest_moved_at_ = clocks_.awake; }
+  Vitals vitals() const;
+
+  void on_partner(const Vitals& vitals);
+  // This replica's own signs stay, or a sick machine would rejoin as a healthy one.
+  void on_partner_gone();
+
+  // Ask in each round in which this replica would put its partner out, and the arbiter answers.
+  // Once true it stays so, until never_mind().
+  bool may_put_out();
+  void never_mind();
+  // Then the gateway must be probed and its answers read, whatever else is going on.
+  bool seeks_evidence() const { return wanted_since_.has_value(); }
+
+  // The primary calls it in each round, with nothing while the record names no backup.
+  void examine_primary(const std::optional<Symptoms>& symptoms);
+  Health primarys_health() const { return health_; }
+  // It is waiting for its backup to take over, and makes no checkpoint meanwhile.
+  bool primary_stands_aside() const;
+  // The backup has taken over from a primary that said this of itself.
+  void on_took_over(Health primarys);
+
+  bool is_lossy() const { return is_lossy_; }
+  bool partner_stutters() const;
+  // False for a spare that still has what it was put out for: clients would suffer from that again.
+  bool is_fit_to_join() const;
+
+ private:
+  enum class Grade { kWell, kDoubtful, kSick };
+
+  void follow_loss();
+  Grade grade() const;
+  bool lacks_gateways_answer() const;
+  bool guest_stands_still() const;
+  double excess_held_up() const;
+  bool hears_partner() const;
+  Health guests_health(const Symptoms& symptoms) const;
+  Health machines_health(const Symptoms& symptoms) const;
+  bool takeovers_are_futile() const;
+
+  const Settings& settings_;
+  const Clocks& clocks_;
+  const GatewayProbe& gateway_;
+
+  Time round_at_ = Time::max();
+  double held_up_ = 0;
+  Time guest_moved_at_{};  // by the awake clock, as are the times below
+  uint32_t probes_missed_ = 0;
+  int loss_ = 0;
+  bool is_lossy_ = false;
+  Time loss_halved_at_{};
+
+  std::optional<Vitals> partner_;
+  Time partner_heard_at_{};
+  double last_partners_held_up_ = 0;
+  Time parted_at_ = Time::min();
+  std::optional<Time> wanted_since_;
+  bool is_cleared_ = false;
+
+  Health health_ = Health::kHealthy;
+  bool has_runaway_ = false;
+  Time healthy_at_{};
+  Time ailing_at_{};  // or it had no backup
+  std::optional<Time> verdict_since_;
+  int futile_takeovers_ = 0;
+};
+
+}  // namespace abreast::replica
