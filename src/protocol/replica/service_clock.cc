@@ -12,6 +12,9 @@ namespace {
 constexpr int64_t kLatestNs = 4'000'000'000'000'000'000;
 // A primary's clock may run slower than its backup's by up to one part in this many.
 constexpr int kMostDrift = 16;
+// One stamp accounts for the drift of at most this long. After a silence it may itself be very
+// late, and the last that comes.
+constexpr int64_t kLongestDriftNs = Duration(250ms).count();
 // Reading the wall clock costs little, but there are tens of thousands of batches a second.
 constexpr Duration kLookEvery = 1ms;
 constexpr Duration kLeastStep{wire::TimeOfDay::kLeastStepNs};
@@ -41,7 +44,8 @@ void ServiceClock::follow(int64_t stamp_ns, Time now) {
     heard_ = {stamp_ns, now};
   }
   if (stamp_ns < heard_->stamp_ns) return;
-  int64_t passed_ns = std::min(stamp_ns - heard_->stamp_ns, (now - heard_->at).count());
+  int64_t passed_ns =
+      std::min({stamp_ns - heard_->stamp_ns, (now - heard_->at).count(), kLongestDriftNs});
   offset_ns_ = std::max(least_ns, offset_ns_ - passed_ns / kMostDrift);
   heard_ = {stamp_ns, now};
 }
