@@ -86,6 +86,12 @@ inline on_heartbeat() {
   control_down[self] ? kind, value;
   value = value && kind == Heartbeat;
   B.heard_enrolled = !enrolled;
+  /* ArbiterSession::on_primary_heard(), and then awaited_restoration(). */
+  value = value && !S.next && !restoration_of(S.record) && S.trust != kForeign;
+  if
+  :: value && S.trust == kSound -> forget_reply(); distrust(kWiped)
+  :: else
+  fi;
   if
   :: kind == Promoted || value || S.trust == kRolledBack ->
      send_up(control_up[self], HeartbeatAck, (S.trust == kRolledBack) << 1 | value)

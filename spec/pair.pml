@@ -36,13 +36,21 @@
 #define restores \
   (role[self] && S.trust != kSound && (operator_vouches || (is_primary && restores_by_itself)))
 
+/* A primary that has gone on alone, and can be asked until the record is restored. */
+#ifdef WITNESS_LIVES
+#define is_witness(who) \
+  (role[who] == kPrimary && primary_of(latest) == who && !backup_of(latest) && session[who].record == latest)
+#else
+#define is_witness(who) false
+#endif
+
 /* Which snapshots the arbiter may be put back to. */
 #define has_seen_later_write(member) (member >= SLOTS || !role[member] || session[member].version)
 #ifdef ANY_SNAPSHOT
 #define rollback_is_covered true
 #else
 #define rollback_is_covered \
-  (snapshot == latest ||    \
+  (snapshot == latest || is_witness(primary_of(latest)) ||   \
    (has_seen_later_write(1) && has_seen_later_write(2) && has_seen_later_write(3)))
 #endif
 
@@ -118,7 +126,7 @@ inline reply_travels() {
 active [JOINS + 1] proctype replica() {
 end:
   do
-  :: d_step { role[self] && survivor != self -> crash() }
+  :: d_step { role[self] && survivor != self && !(arbiter != latest && is_witness(self)) -> crash() }
   :: d_step { survivor == self -> recover() }
 
   :: d_step { role[self] -> session_advance(true); reply_travels() }

@@ -140,12 +140,12 @@ inline keep_joiner(fault) {
 }
 
 #ifdef RESTORE_ON_OLD_LEASE
-#define lease_is_fresh true
+#define backup_awaits has_lease
 #else
-#define lease_is_fresh P.ack_since_distrust
+#define backup_awaits (!P.lost && P.ack_since_distrust)
 #endif
 #define restores_by_itself \
-  (S.trust == kRolledBack && backup_of(S.record) && has_lease && lease_is_fresh)
+  (S.trust == kRolledBack && backup_of(S.record) && backup_awaits)
 
 inline keep_backup(fault) {
   if

@@ -57,9 +57,25 @@ inline ask_swap(from, to, least, catches_up) {
   fi
 }
 
+/* canvass.cc, which every replica has had to finish since the arbiter went back. Some other has a
+ * later record, which doesn't name this one. */
+#define names(record, who) (primary_of(record) == (who) || backup_of(record) == (who))
+#define is_rival(who)                                                                    \
+  (who < SLOTS && role[who] && names(session[who].record, who) &&                        \
+   !names(session[who].record, self) && session[who].record >> 4 > S.record >> 4)
+#ifdef NO_CANVASS
+#define has_rival false
+#else
+#ifdef WITNESS_LIVES
+#define has_rival (arbiter_went_back && (is_rival(1) || is_rival(2) || is_rival(3)))
+#else
+#define has_rival false
+#endif
+#endif
+
 inline may_land_late(from, to, least) {
   if
-  :: from >= arbiter || arbiter_went_back ->
+  :: (from >= arbiter || arbiter_went_back) && !has_rival ->
      late[self].expected = from; late[self].next = to; late[self].least_version = least
   :: else
   fi
@@ -67,8 +83,8 @@ inline may_land_late(from, to, least) {
 
 inline session_advance(catches_up) {
   if
-  :: S.trust != kSound -> send_reply(0)
-  :: S.trust == kSound && S.next ->
+  :: S.trust != kSound || has_rival -> send_reply(0)
+  :: S.trust == kSound && !has_rival && S.next ->
      may_land_late(S.record, S.next, S.version);
      ask_swap(S.record, S.next, S.version, catches_up)
   :: else -> ask_swap(S.record, S.record, S.version, catches_up)

@@ -34,6 +34,11 @@ nlohmann::json ask(const config::Config& config, const std::string& command) {
   return answer;
 }
 
+void name_the_silent(const daemon::Census& census) {
+  for (const std::string& address : census.silent)
+    std::cerr << "No answer from " << address << ".\n";
+}
+
 void demand_service_name(const config::Config& config) {
   std::cerr << "Type the service's name to go on: ";
   std::string typed;

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "config/config.h"
+#include "daemon/loop/signs_of_life.h"
 
 namespace abreast::cli {
 
@@ -33,6 +34,9 @@ nlohmann::json ask(const config::Config& config, const std::string& command);
 
 // Has the operator confirm what can't be undone, by typing the name. Throws Error otherwise.
 void demand_service_name(const config::Config& config);
+
+// Tells the operator whom a command could not ask.
+void name_the_silent(const daemon::Census& census);
 
 void add_check_command(CLI::App& app);
 void add_checkpoint_command(CLI::App& app);

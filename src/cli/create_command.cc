@@ -25,11 +25,13 @@ void refuse_if_busy(const config::Config& config) {
                           status["service"].get<std::string>()));
 }
 
-void refuse_if_state_lives(const config::Config& config) {
-  if (auto sign = daemon::sign_of_life(config)) {
+daemon::Census refuse_if_state_lives(const config::Config& config) {
+  daemon::Census census = daemon::take_census(config);
+  if (auto sign = daemon::sign_of_life(config, census)) {
     throw Error(fmt::format("The state of {} is not lost: {}. To discard it, stop its replicas.",
                             config.service.name, *sign));
   }
+  return census;
 }
 
 void confirm(const config::Config& config) {
@@ -47,13 +49,18 @@ void create(const Target& target, const Options& options) {
     config::check_services(target.file);
     refuse_if_busy(config);
   }
-  if (options.discard_state && !options.confirmed) {
-    refuse_if_state_lives(config);
+  if (!options.discard_state) daemon::refuse_if_recorded(config);
+  daemon::Census census = refuse_if_state_lives(config);
+  name_the_silent(census);
+  // A service of which there is no trace is new, and has nothing to lose.
+  const bool has_past =
+      options.discard_state || !census.remembered.empty() || census.silent_machines;
+  if (has_past && !options.confirmed) {
     confirm(config);
+    // A replica may have woken while the operator was thinking.
+    census = refuse_if_state_lives(config);
   }
-  // Last of all, since a replica may have woken while the operator was thinking.
-  if (options.discard_state) refuse_if_state_lives(config);
-  daemon::create_record(config, options.discard_state);
+  daemon::create_record(config, options.discard_state, census.remembered);
   fmt::print("Created the record of {}. `abreast run` on {} starts it, empty.\n",
              config.service.name, config.machine.name);
 }
@@ -65,11 +72,9 @@ void add_create_command(CLI::App& app) {
   CLI::App* command = add_service_command(
       app, "create", "Creates the pair's record, allowing this machine to start the service empty",
       [=](const Target& target) { create(target, *options); });
-  CLI::Option* discard =
-      command->add_flag("--discard-state", options->discard_state,
-                        "Starts afresh after both replicas are lost. Refused while one lives");
-  command->add_flag("--yes", options->confirmed, "Doesn't ask for the service's name")
-      ->needs(discard);
+  command->add_flag("--discard-state", options->discard_state,
+                    "Starts afresh after both replicas are lost. Refused while one lives");
+  command->add_flag("--yes", options->confirmed, "Doesn't ask for the service's name");
 }
 
 }  // namespace abreast::cli

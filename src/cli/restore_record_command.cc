@@ -17,9 +17,18 @@ struct Options {
   bool confirmed = false;
 };
 
-void confirm(config::Config config) {
-  // A fleet's configuration doesn't say which service the machine works for.
-  config.service.name = ask(config, "status")["service"].get<std::string>();
+void refuse_if_rival_lives(const config::Config& config, bool revives) {
+  const daemon::Census census = daemon::take_census(config);
+  if (auto sign = daemon::sign_of_rival(config, census, revives)) {
+    throw Error(fmt::format(
+        "This replica must not speak for {}: {}. If the record is lost there, run this there. To "
+        "serve this state in its place, stop that replica first.",
+        config.service.name, *sign));
+  }
+  name_the_silent(census);
+}
+
+void confirm(const config::Config& config) {
   fmt::print(
       stderr,
       "This serves {} from a state that may be older than what clients have seen. Later\n"
@@ -30,7 +39,14 @@ void confirm(config::Config config) {
   demand_service_name(config);
 }
 
-void restore_record(const config::Config& config, const Options& options) {
+void restore_record(Target target, const Options& options) {
+  config::Config config = target.load();
+  const nlohmann::json status = ask(config, "status");
+  if (config.in_fleet() && status["role"] != "spare") {
+    target.service = status["service"].get<std::string>();
+    config = target.load();
+  }
+  if (status["record_lost"] == true) refuse_if_rival_lives(config, /*revives=*/false);
   std::string command = "restore-record";
   nlohmann::json answer = ask(config, command);
   if (answer["restoring"] == false && answer["may_be_stale"] == false) {
@@ -39,7 +55,12 @@ void restore_record(const config::Config& config, const Options& options) {
   for (Time deadline = Clock::now() + 5s;; answer = ask(config, command)) {
     if (answer["may_be_stale"] == true) {
       if (!options.revive) throw Error(kMayBeStale);
-      if (!options.confirmed) confirm(config);
+      refuse_if_rival_lives(config, /*revives=*/true);
+      if (!options.confirmed) {
+        confirm(config);
+        // A replica may have woken while the operator was thinking.
+        refuse_if_rival_lives(config, /*revives=*/true);
+      }
       command = "revive";
       deadline = Clock::now() + 5s;
     } else if (answer["restoring"] == false) {
@@ -61,7 +82,7 @@ void add_restore_record_command(CLI::App& app) {
       add_command(app, "restore-record",
                   "Writes this replica's record back into an etcd that has lost it, if it provably "
                   "has the latest state",
-                  [=](const Target& target) { restore_record(target.load(), *options); });
+                  [=](const Target& target) { restore_record(target, *options); });
   CLI::Option* revive = command->add_flag("--revive", options->revive,
                                           "Serves this replica's state even if it may be stale, "
                                           "with fresh entropy and every connection reset");

@@ -12,6 +12,11 @@ using replica::Record;
 
 constexpr Duration kLongestDelay = 2500ms;
 constexpr Duration kLongestTimeout = 500ms;
+constexpr size_t kMembers = 3;
+
+Record record_in(const std::optional<std::string>& text) {
+  return replica::decode_record(text.value_or("")).value_or(Record{});
+}
 
 // The step at which `request` is asked for, if it changes who is in the pair. The next step in the
 // list is its being written.
@@ -27,11 +32,14 @@ std::optional<Step> step_of(const ArbiterRequest& request) {
 }  // namespace
 
 Arbiter::Arbiter(World& world) : world_(world) {
-  states_.push_back({encode_record(Record{.lineage = world.random.next(), .primary = {"a"}}), 1});
+  const uint64_t lineage = world.random.next();
+  cluster_.states.push_back({encode_record(Record{.lineage = lineage, .primary = {"a"}}), 1});
+  // No single fault may cost more for that.
+  lacks_member_ = world.scenario.weather != Weather::kOverlapping && lineage % 2 == 0;
 }
 
 bool Arbiter::loses(const Host& host) {
-  return world_.arbiter_cuts[host.index()] > 0 ||
+  return world_.arbiter_cuts[host.index()] > 0 || world_.now() < down_until_ ||
          (world_.arbiter_troubles > 0 && world_.random.percent(25));
 }
 
@@ -48,10 +56,11 @@ void Arbiter::ask(const Host& host, const ArbiterRequest& request, const Answer&
   std::optional<Step> step = step_of(request);
   auto give_up = [this, answer, id = request.id] {
     if (world_.random.percent(10)) return;
-    world_.scheduler.after(world_.random.up_to(kLongestTimeout), [=] { answer({.id = id}); });
+    world_.scheduler.after(world_.random.up_to(kLongestTimeout),
+                           [=] { answer({.id = id, .members = kMembers}); });
   };
-  auto arrive = [=, this, &host, restarts = restarts_] {
-    if (restarts != restarts_) return give_up();
+  auto arrive = [=, this, &host, restarts = restarts_, cluster = cluster_of(host).number] {
+    if (restarts != restarts_ || cluster != cluster_of(host).number) return give_up();
     ArbiterReply reply = apply(host, request);
     bool swapped = step && reply.outcome == ArbiterReply::Outcome::kDone;
     if (swapped) world_.reached(static_cast<Step>(static_cast<int>(*step) + 1), host);
@@ -64,53 +73,171 @@ void Arbiter::ask(const Host& host, const ArbiterRequest& request, const Answer&
   world_.scheduler.after(delay(), arrive);
 }
 
+Arbiter::Cluster& Arbiter::cluster_of(const Host& host) {
+  const bool strays = split_ && split_->machine == host.index() && world_.now() < split_->until;
+  return strays ? split_->stray : cluster_;
+}
+
 ArbiterReply Arbiter::apply(const Host& host, const ArbiterRequest& request) {
-  State state = states_.back();
+  using Kind = ArbiterRequest::Kind;
+  if (request.kind == Kind::kRecall) return recall(host, request);
+  Cluster& cluster = cluster_of(host);
+  State state = cluster.states.back();
   bool done = true;
-  if (request.kind == ArbiterRequest::Kind::kRead) {
-    if (world_.arbiter_troubles > 0) state = states_[world_.random.below(states_.size())];
+  if (request.kind == Kind::kRead) {
+    if (world_.arbiter_troubles > 0)
+      state = cluster.states[world_.random.below(cluster.states.size())];
+  } else if (request.kind == Kind::kPostNotice) {
+    cluster.notices[host.index()] = request.next;
   } else {
-    done = request.kind == ArbiterRequest::Kind::kCreate
+    done = request.kind == Kind::kCreate
                ? !state.text
-               : state.text == request.expected && state.version >= request.least_version;
+               : state.text == request.expected && state.version >= request.least_version &&
+                     state.version <= request.most_version.value_or(state.version);
     if (done) {
-      bool changed = state.text != request.next;
-      state = states_.emplace_back(State{request.next, state.version + 1});
-      if (changed) {
-        latest_ = request.next;
-        world_.trace("arbiter: {} writes {}", host.name(), request.next);
-        Record next = replica::decode_record(request.next).value_or(Record{});
-        Record overwritten = replica::decode_record(request.expected).value_or(Record{});
-        world_.oracle->on_new_record(next, next.restoration > overwritten.restoration);
-      }
-      world_.oracle->on_arbiter_write(host, request.next == latest_);
+      write(host, request);
+      state = cluster.states.back();
     }
   }
   return {request.id, done ? ArbiterReply::Outcome::kDone : ArbiterReply::Outcome::kRefused,
-          state.text, state.version};
+          state.text, state.version,
+          {},         kMembers};
+}
+
+ArbiterReply Arbiter::recall(const Host& host, const ArbiterRequest& request) {
+  const Cluster& cluster = cluster_of(host);
+  ArbiterReply reply{.id = request.id, .members = kMembers};
+  const bool is_last = request.member == kMembers - 1;
+  const bool dissents = is_last && dissent_ && world_.now() < dissent_->until;
+  if ((is_last && lacks_member_) || (dissents && !dissent_->answers)) return reply;
+  reply.outcome = ArbiterReply::Outcome::kDone;
+  reply.text = dissents ? dissent_->remembered.text : cluster.states.back().text;
+  for (const auto& [machine, notice] : cluster.notices) reply.notices.push_back(notice);
+  return reply;
+}
+
+void Arbiter::write(const Host& host, const ArbiterRequest& request) {
+  std::vector<State>& states = cluster_of(host).states;
+  const bool changed = states.back().text != request.next;
+  const Record next = record_in(request.next);
+  const Record overwritten = record_in(request.expected);
+  const bool restores = next.restoration > overwritten.restoration;
+  if (hides_loss_ && !restores && request.next != latest_) judge_stale_write(host, request);
+  states.push_back({request.next, states.back().version + 1});
+  if (changed) {
+    latest_ = request.next;
+    hides_loss_ = false;
+    world_.trace("arbiter: {} writes {}", host.name(), request.next);
+    world_.oracle->on_new_record(next, restores);
+  }
+  world_.oracle->on_arbiter_write(host, request.next == latest_);
+}
+
+// It goes on from a record that is not the latest. That is its fault if anybody could have told it.
+void Arbiter::judge_stale_write(const Host& host, const ArbiterRequest& request) {
+  const Record latest = record_in(latest_);
+  const Record held = record_in(request.expected);
+  auto is_in = [](const Host& one, const Record& record) {
+    return one.is(record.primary) || (record.backup && one.is(*record.backup));
+  };
+  if (is_in(host, latest) && request.next == request.expected) return;
+  // A partner that hasn't heard of the later record has done nothing under it.
+  const bool partner_vouches = std::ranges::any_of(
+      world_.hosts, [&](const auto& other) { return other.get() != &host && is_in(*other, held); });
+  const bool member_remembers = dissent_ && world_.now() < dissent_->until && held.backup &&
+                                !partner_vouches && dissent_->remembered.text == latest_;
+  const bool had_witness = world_.now() > unwitnessed_at_.at(host.index()) + kRestoringTakes;
+  world_.require(!had_witness && (!member_remembers || is_in(host, latest)),
+                 "P5: {} went on from an old record, though a {} knew better", host.name(),
+                 had_witness ? "machine" : "member");
+  world_.count("runs in which the arbiter forgot, and no evidence was left");
+  world_.no_evidence_was_left = true;
+}
+
+// A replica that is in its record, is within its reach, and has gone on without it.
+bool Arbiter::has_witness(const Host& host) const {
+  const std::optional<Record> held = host.status().record;
+  return held && std::ranges::any_of(world_.hosts, [&](const auto& other) {
+           const bool is_known = held->primary.name == other->name() ||
+                                 (held->backup && held->backup->name == other->name());
+           if (other.get() == &host || !is_known || !other->answers(host)) return false;
+           const std::optional<Record> theirs = other->status().record;
+           return theirs && other->is(theirs->primary) && theirs->epoch > held->epoch &&
+                  theirs->is_later_than(*held) && !(theirs->backup && host.is(*theirs->backup));
+         });
+}
+
+void Arbiter::watch_witnesses() {
+  for (const auto& host : world_.hosts) {
+    if (!hides_loss_ || !has_witness(*host)) unwitnessed_at_.at(host->index()) = world_.now();
+  }
 }
 
 void Arbiter::wipe() { restart_from({}); }
 
-void Arbiter::roll_back() {
-  size_t reach = world_.random.one_of<size_t>({3, 12, states_.size()});
-  size_t index = states_.size() - 1 - world_.random.below(std::min(reach, states_.size()));
-  while (!could_be_noticed(states_[index])) {
-    if (index-- == 0) return;
+Arbiter::State Arbiter::choose_snapshot() {
+  const std::vector<State>& states = cluster_.states;
+  // The worst is the last moment of the record before this one.
+  auto worst = std::ranges::find_if(states.rbegin(), states.rend(),
+                                    [&](const State& state) { return state.text != latest_; });
+  if (worst != states.rend() && world_.random.percent(70)) return *worst;
+  return states[world_.random.below(states.size())];
+}
+
+std::optional<Arbiter::State> Arbiter::choose_noticeable_snapshot() {
+  const std::vector<State>& states = cluster_.states;
+  size_t reach = world_.random.one_of<size_t>({3, 12, states.size()});
+  size_t index = states.size() - 1 - world_.random.below(std::min(reach, states.size()));
+  while (!could_be_noticed(states[index])) {
+    if (index-- == 0) return std::nullopt;
   }
-  if (states_[index].text != states_.back().text) world_.count("rollbacks to another record");
-  restart_from(states_[index]);
+  return states[index];
+}
+
+void Arbiter::roll_back() {
+  const std::optional<State> old = choose_noticeable_snapshot();
+  if (!old) return;
+  if (old->text != cluster_.states.back().text) world_.count("rollbacks to another record");
+  restart_from(*old);
+}
+
+void Arbiter::restore_snapshot() {
+  const State old = choose_snapshot();
+  if (!could_be_noticed(old)) world_.count("rollbacks that no version shows");
+  hides_loss_ = old.text != latest_;
+  down_until_ = std::max(down_until_, world_.now() + kRestoringTakes);
+  restart_from(old);
+}
+
+void Arbiter::forget(Duration length) {
+  const State remembered = cluster_.states.back();
+  restore_snapshot();
+  down_until_ = std::max(down_until_, world_.now() + kForgettingTakes);
+  dissent_ = {remembered, world_.random.percent(30), down_until_ + length};
+}
+
+// A member takes a while to be rebuilt, so the machine has written to the others since the copy.
+void Arbiter::split(const Host& host, Duration length) {
+  const std::vector<State>& states = cluster_.states;
+  State copy = states[world_.random.below(states.size())];
+  const State& seen = last_seen_.at(host.index());
+  const bool is_behind = std::pair(record_in(copy.text).restoration, copy.version) <
+                         std::pair(record_in(seen.text).restoration, seen.version);
+  if (!is_behind || !could_be_noticed(copy) || world_.random.percent(20)) copy = {};
+  world_.trace("arbiter: {} has version {} of {}", host.name(), copy.version,
+               copy.text.value_or("nothing"));
+  world_.oracle->on_record_lost();
+  split_ = {host.index(), world_.now() + length, {{copy}, {}, ++splits_}};
 }
 
 bool Arbiter::could_be_noticed(const State& old) const {
   if (!old.text || old.text == latest_) return true;
-  Record record = replica::decode_record(*old.text).value_or(Record{});
+  Record record = record_in(old.text);
   return std::ranges::none_of(world_.hosts, [&](const auto& host) {
     bool named = record.epoch == 0 || host->is(record.primary) ||
                  (record.backup && host->is(*record.backup));
     const State& seen = last_seen_.at(host->index());
-    uint64_t restoration =
-        replica::decode_record(seen.text.value_or("")).value_or(Record{}).restoration;
+    uint64_t restoration = record_in(seen.text).restoration;
     // One whose guest has just died may not know it yet, and can still swap.
     return named && host->running() && host->has_caught_up() &&
            std::pair(restoration, seen.version) <= std::pair(record.restoration, old.version);
@@ -120,7 +247,8 @@ bool Arbiter::could_be_noticed(const State& old) const {
 void Arbiter::restart_from(State state) {
   world_.trace("arbiter: now has version {} of {}", state.version, state.text.value_or("nothing"));
   if (state.text != latest_) world_.oracle->on_record_lost();
-  states_ = {std::move(state)};
+  cluster_ = {{std::move(state)}};
+  dissent_.reset();
   ++restarts_;
 }
 

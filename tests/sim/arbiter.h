@@ -1,4 +1,5 @@
-// The arbiter: one value with a version, behind a network that delays and loses things.
+// The arbiter: one value with a version, behind a network that delays and loses things. Its three
+// members differ only in what they recall, and in whether they answer that.
 #pragma once
 
 #include "protocol/environment/environment.h"
@@ -19,24 +20,68 @@ class Arbiter {
   void wipe();
   // To any earlier state that a replica could tell from the present one: see docs/simulator.md.
   void roll_back();
-  bool is_empty() const { return !states_.back().text; }
+  // To any earlier state at all. It is down for kRestoringTakes first.
+  void restore_snapshot();
+  // The same, because one member has lost its disk and the one that remembers is outvoted. That
+  // lasts for `length`, and then it has forgotten too.
+  void forget(Duration length);
+  // For `length`, `host` has an arbiter to itself: an empty one, or one from a snapshot.
+  void split(const Host& host, Duration length);
+  bool is_empty() const { return !cluster_.states.back().text; }
+
+  // Call it every few milliseconds.
+  void watch_witnesses();
+
+  static constexpr Duration kRestoringTakes = 1100ms;
+  static constexpr Duration kForgettingTakes = 1600ms;
 
  private:
   struct State {
     std::optional<std::string> text;
     int64_t version = 0;
   };
+  struct Cluster {
+    std::vector<State> states;  // the last is the present
+    std::map<size_t, std::string> notices;
+    uint64_t number = 0;  // a request reaches only the one that it was sent to
+  };
+  struct Split {
+    size_t machine;
+    Time until;
+    Cluster stray;
+  };
+  // The last member, while the others have forgotten.
+  struct Dissent {
+    State remembered;
+    bool answers;
+    Time until;
+  };
 
+  Cluster& cluster_of(const Host& host);
   replica::ArbiterReply apply(const Host& host, const replica::ArbiterRequest& request);
+  replica::ArbiterReply recall(const Host& host, const replica::ArbiterRequest& request);
+  void write(const Host& host, const replica::ArbiterRequest& request);
+  void judge_stale_write(const Host& host, const replica::ArbiterRequest& request);
+  bool has_witness(const Host& host) const;
+  State choose_snapshot();
+  std::optional<State> choose_noticeable_snapshot();
   bool could_be_noticed(const State& old) const;
   void restart_from(State state);
   bool loses(const Host& host);
   Duration delay();
 
   World& world_;
-  std::vector<State> states_;                  // the last is the present
+  Cluster cluster_;
+  std::optional<Split> split_;
+  std::optional<Dissent> dissent_;
+  bool lacks_member_;  // throughout the run
+  Time down_until_{};
+  bool hides_loss_ = false;                    // no version shows that it is behind latest_
   std::array<State, kMaxMachines> last_seen_;  // as each machine's requests show
+  std::array<Time, kMaxMachines>
+      unwitnessed_at_{};  // when nobody could have told it of a later record
   uint64_t restarts_ = 0;
+  uint64_t splits_ = 0;
   std::string latest_;  // the last record written, even if it has been lost
 };
 

@@ -8,10 +8,10 @@
 namespace abreast::sim {
 
 // In the order of Faults::Kind.
-constexpr std::array kKindNames = {"kill",   "power",  "stop",     "pause",   "g-kill",
-                                   "g-hang", "link",   "one-way",  "reset",   "slow",
-                                   "lane",   "g-slow", "mute",     "clients", "arbiter",
-                                   "flaky",  "wipe",   "rollback", "isolate", "all-cut"};
+constexpr std::array kKindNames = {"kill",    "power",   "stop",     "pause",  "g-kill", "g-hang",
+                                   "link",    "one-way", "reset",    "slow",   "lane",   "g-slow",
+                                   "mute",    "clients", "arbiter",  "flaky",  "wipe",   "rollback",
+                                   "isolate", "all-cut", "snapshot", "forget", "split"};
 constexpr Duration kWaitForStep = 700ms;
 constexpr uint64_t kLooksPerClockStep = 200;
 
@@ -221,6 +221,10 @@ void Faults::inflict(Kind kind, Host& victim, Duration length) {
         cut_links(*host, true, false, length);
       }
       return;
+    case Kind::kRestoreSnapshot:
+    case Kind::kMemberForgets:
+    case Kind::kSplitArbiter:
+      return lose_history(kind, victim, length);
     case Kind::kCutArbiter: {
       for_all = random_.percent(50);
       for (size_t other = 0; other < kMaxMachines; ++other) {
@@ -251,6 +255,32 @@ void Faults::inflict(Kind kind, Host& victim, Duration length) {
       misleads ? arbiter_fails_until_ : world_.now() + 2 * settings.peer_timeout;
 }
 
+// These do harm only together with a second fault, so they mostly bring that along.
+void Faults::lose_history(Kind kind, Host& victim, Duration length) {
+  constexpr Duration kPairPartsWithin = 400ms;
+  const Duration down = kind == Kind::kMemberForgets     ? Arbiter::kForgettingTakes
+                        : kind == Kind::kRestoreSnapshot ? Arbiter::kRestoringTakes
+                                                         : 0s;
+  if (kind == Kind::kSplitArbiter) {
+    world_.arbiter->split(victim, kPairPartsWithin + length);
+    heal_after(random_.up_to(length),
+               [=, this, &victim] { cut_links(victim, true, true, length); });
+  } else {
+    const Duration away = kPairPartsWithin + random_.up_to(down + length);
+    const uint32_t way = random_.below(4);
+    if (way == 0) victim.pause(away, true);
+    if (way >= 2) raise_for(world_.arbiter_cuts.at(victim.index()), kPairPartsWithin);
+    if (way >= 2) cut_links(victim, true, true, way == 2 ? kPairPartsWithin : away);
+    heal_after(kPairPartsWithin, [=, this] {
+      kind == Kind::kMemberForgets ? world_.arbiter->forget(length)
+                                   : world_.arbiter->restore_snapshot();
+    });
+  }
+  const Duration over = kPairPartsWithin + down + length;
+  operator_comes_at_ = world_.now() + over;
+  heal_after(over + 300ms, [] {});
+}
+
 void Faults::cut_links(const Host& victim, bool outwards, bool inwards, Duration length) {
   for (size_t other = 0; other < kMaxMachines; ++other) {
     if (outwards) raise_for(world_.link_cuts.at(victim.index()).at(other), length);
@@ -272,7 +302,16 @@ void Faults::heal_after(Duration length, Scheduler::Action heal) {
   });
 }
 
-// The operator knows which replica has the latest state, and runs `restore-record --revive` there.
+void Faults::follow_note(Host& host) {
+  const std::string note = host.status().note;
+  if (note.find("restore-record") != std::string::npos) host.restore_record(false);
+  if (note.find("restart this replica") == std::string::npos) return;
+  world_.require(&host != world_.oracle->primary() && &host != world_.oracle->backup(),
+                 "note: {} asks to be restarted, and is of the latest pair", host.name());
+}
+
+// The operator does as the notes say. Where that is not enough, it knows which replica has the
+// latest state, and runs `restore-record --revive` there.
 void Faults::play_operator() {
   // Without a confirmation, the command must be harmless wherever and whenever it is run.
   if (!single_ && random_.percent(3)) {
@@ -280,13 +319,14 @@ void Faults::play_operator() {
   }
   if (world_.now() < operator_comes_at_) return;
   operator_comes_at_ = world_.now() + 200ms;
+  for (const auto& each : world_.hosts) follow_note(*each);
   Host* host = world_.oracle->primary();
   if (host == nullptr) host = world_.oracle->backup();
   if (host == nullptr) return;
   host->restore_record(true);
   // One that was left behind can't tell that it was, and keeps its state until it is restarted.
   for (const auto& other : world_.hosts) {
-    bool asks_for_help = other->status().note.find("no longer has") != std::string::npos;
+    bool asks_for_help = other->status().record_lost;
     if (!asks_for_help || other.get() == host || other.get() == world_.oracle->backup()) continue;
     world_.count("replicas restarted by the operator");
     other->crash(true);

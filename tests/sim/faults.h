@@ -48,6 +48,9 @@ class Faults {
     kRollBackArbiter,
     kIsolate,
     kCutEverything,
+    kRestoreSnapshot,
+    kMemberForgets,
+    kSplitArbiter,
   };
   struct Aim {
     std::optional<Step> step;
@@ -66,6 +69,8 @@ class Faults {
   void cut_links(const Host& victim, bool outwards, bool inwards, Duration length);
   void raise_for(int& count, Duration length);
   void heal_after(Duration length, Scheduler::Action heal);
+  void lose_history(Kind kind, Host& victim, Duration length);
+  void follow_note(Host& host);
   void play_operator();
 
   World& world_;

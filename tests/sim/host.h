@@ -35,6 +35,8 @@ class Host final : public replica::Environment {
   bool is_stopped() const {
     return world_.now() < std::max(process_->paused_until, process_->guest->hung_until());
   }
+  // It would answer a question of the other's at once.
+  bool answers(const Host& other) const;
   bool has_connection(wire::Incarnation incarnation) const;
   // Whether this is that life of the replica.
   bool is(const replica::Member& member) const;
@@ -84,6 +86,7 @@ class Host final : public replica::Environment {
     process_->changed_role = true;
   }
   void dial(const std::string& address) override;
+  void ask_machine(uint64_t id, const std::string& address) override;
   void hang_up() override;
   void send(replica::Channel channel, std::initializer_list<Bytes> message) override;
   void start_sending_image(uint64_t epoch) override;

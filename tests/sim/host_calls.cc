@@ -109,6 +109,27 @@ void Host::dial(const std::string& address) {
   act([this, &other, hang_ups = process_->hang_ups] { connect_to(other, hang_ups); });
 }
 
+bool Host::answers(const Host& other) const {
+  return running() && process_->paused_until <= world_.now() &&
+         world_.link_cuts[index_][other.index_] + world_.link_cuts[other.index_][index_] == 0;
+}
+
+void Host::ask_machine(uint64_t id, const std::string& address) {
+  Host& other = *world_.hosts.at(address.at(0) - 'a');
+  auto answer = [this, id, post = mailbox()](const std::optional<std::string>& text) {
+    post([this, id, text] { process_->node->on_testimony(id, text); });
+  };
+  auto arrive = [this, &other, answer] {
+    if (!other.answers(*this)) {
+      if (!other.running()) world_.scheduler.after(kDialTimeout, [=] { answer(std::nullopt); });
+      return;
+    }
+    world_.scheduler.after(world_.scenario.link_delay,
+                           [answer, text = other.process_->node->testimony()] { answer(text); });
+  };
+  act([this, arrive] { world_.scheduler.after(5 * world_.scenario.link_delay, arrive); });
+}
+
 void Host::connect_to(Host& other, uint64_t hang_ups) {
   bool cut = world_.link_cuts[index_][other.index_] + world_.link_cuts[other.index_][index_] > 0;
   std::shared_ptr<Link> link;

@@ -64,6 +64,7 @@ class Director {
         world_.scheduler.step();
         world_.digest(world_.now().time_since_epoch().count());
       }
+      world_.arbiter->watch_witnesses();
       world_.faults->advance();
       world_.overload->advance();
       check_stalls();
@@ -71,7 +72,7 @@ class Director {
       check_protection();
       check_hearing();
       check_alarm();
-      if (world_.result.failure || state_is_lost()) return false;
+      if (world_.result.failure || world_.no_evidence_was_left || state_is_lost()) return false;
     }
     world_.trace("PHASE {}", what);
     return true;

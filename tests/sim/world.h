@@ -51,7 +51,7 @@ struct World {
   // The run ends after the step in which something is first found wrong.
   template <typename... Values>
   void require(bool holds, fmt::format_string<Values...> format, Values&&... values) {
-    if (holds || result.failure) [[likely]] {
+    if (holds || result.failure || no_evidence_was_left) [[likely]] {
       return;
     }
     result.failure = fmt::format(format, std::forward<Values>(values)...);
@@ -80,6 +80,8 @@ struct World {
   int slow_links = 0;
   // Those of the controller's reasons that would be true of the last two faults, or the overload.
   std::set<replica::Cause> true_causes;
+  // A stale replica has gone on, and nothing could have told it not to. The run ends there.
+  bool no_evidence_was_left = false;
   // From now on the clients' network is perfect, and the clients finish what they have begun.
   bool winding_down = false;
 

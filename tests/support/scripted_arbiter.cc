@@ -1,14 +1,30 @@
 #include "support/scripted_arbiter.h"
 
+#include <algorithm>
+
 namespace abreast::support {
 
 replica::ArbiterReply ScriptedArbiter::answer(const replica::ArbiterRequest& request) {
+  replica::ArbiterReply reply = apply(request);
+  if (request.member == kMembers - 1 && lacks_member) reply = {.id = request.id};
+  if (request.member == kMembers - 1 && last_member_recalls) reply.text = last_member_recalls;
+  reply.members = kMembers;
+  return reply;
+}
+
+replica::ArbiterReply ScriptedArbiter::apply(const replica::ArbiterRequest& request) {
   using Kind = replica::ArbiterRequest::Kind;
   using Outcome = replica::ArbiterReply::Outcome;
   if (request.kind == Kind::kRead) return {request.id, Outcome::kDone, text, version};
+  if (request.kind == Kind::kRecall) return {request.id, Outcome::kDone, text, version, notices};
+  if (request.kind == Kind::kPostNotice) {
+    if (std::ranges::count(notices, request.next) == 0) notices.push_back(request.next);
+    return {request.id, Outcome::kDone};
+  }
   bool allowed = request.kind == Kind::kCreate
                      ? !text
-                     : text == request.expected && version >= request.least_version;
+                     : text == request.expected && version >= request.least_version &&
+                           version <= request.most_version.value_or(version);
   if (allowed) {
     text = request.next;
     ++version;

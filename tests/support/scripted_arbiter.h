@@ -10,11 +10,19 @@ namespace abreast::support {
 struct ScriptedArbiter {
   std::optional<std::string> text;
   int64_t version = 0;
+  std::vector<std::string> notices;
+  // The last of its three members may be silent, or remember something else.
+  bool lacks_member = false;
+  std::optional<std::string> last_member_recalls;
+  static constexpr size_t kMembers = 3;
 
   replica::ArbiterReply answer(const replica::ArbiterRequest& request);
   void write(const replica::Record& record);
   // There must be one.
   replica::Record record() const;
+
+ private:
+  replica::ArbiterReply apply(const replica::ArbiterRequest& request);
 };
 
 }  // namespace abreast::support

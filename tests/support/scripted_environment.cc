@@ -42,14 +42,19 @@ void ScriptedEnvironment::step(Time now, ScriptedEnvironment* other) {
   step_guest();
   if (failure) return;
   for (const replica::ArbiterRequest& request : std::exchange(requests, {})) {
-    node_->on_arbiter_reply(arbiter_cut ? replica::ArbiterReply{.id = request.id}
-                                        : arbiter_.answer(request));
+    ScriptedArbiter& arbiter = stray_arbiter ? *stray_arbiter : arbiter_;
+    const replica::ArbiterReply unknown{.id = request.id, .members = ScriptedArbiter::kMembers};
+    node_->on_arbiter_reply(arbiter_cut ? unknown : arbiter.answer(request));
   }
   while (!frames_in.empty() && node_->reads_frames()) node_->on_frame(take_front(frames_in), false);
   node_->advance();
 }
 
 void ScriptedEnvironment::step_link(ScriptedEnvironment* other) {
+  const bool is_reached = other != nullptr && !other->frozen && !other->failure && !control_held &&
+                          !other->control_held;
+  for (uint64_t id : std::exchange(questions_, {}))
+    node_->on_testimony(id, is_reached ? std::optional(other->node().testimony()) : std::nullopt);
   if (std::exchange(dialling_, false)) {
     if (other == nullptr || other->frozen || other->failure || !other->node().accepts_link()) {
       return node_->on_link_down("it refused");

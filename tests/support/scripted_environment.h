@@ -41,7 +41,8 @@ class ScriptedEnvironment : public replica::Environment {
   unsigned probes_lost_percent = 100;  // of the gateway, if the settings name one
   bool arbiter_cut = false;
   std::optional<Duration> guest_ran;
-  std::optional<uint64_t> forged_checkpoint;  // goes on the reports that this machine sends
+  std::optional<ScriptedArbiter> stray_arbiter;  // it answers in place of the pair's
+  std::optional<uint64_t> forged_checkpoint;     // goes on the reports that this machine sends
   uint64_t faults = 0;
   replica::Fingerprint fingerprint{.hashes = {{"programs", {1}}}};
   replica::WallClock wall{.lead = 1'700'000'000s};
@@ -75,6 +76,9 @@ class ScriptedEnvironment : public replica::Environment {
   void send_probe(Bytes frame) override;
   void hear_shared_mac(bool /*hears*/) override {}
   void dial(const std::string& /*address*/) override { dialling_ = true; }
+  void ask_machine(uint64_t id, const std::string& /*address*/) override {
+    questions_.push_back(id);
+  }
   void hang_up() override;
   void send(replica::Channel channel, std::initializer_list<Bytes> message) override;
   void start_sending_image(uint64_t /*epoch*/) override {}
@@ -118,6 +122,7 @@ class ScriptedEnvironment : public replica::Environment {
 
   ScriptedEnvironment* peer_ = nullptr;
   bool dialling_ = false;
+  std::vector<uint64_t> questions_;
   bool peer_hung_up_ = false;
   std::deque<Buffer> control_;
   std::deque<Buffer> stream_;

@@ -17,9 +17,16 @@ using Kind = io::EtcdRequest::Kind;
 using Outcome = io::EtcdReply::Outcome;
 
 constexpr Duration kRetryAfter = 100ms;
+constexpr char kBeforeNoticesMachine = ' ';  // no name has one: see Kind::kRecall
 
 config::Path permit_path(const config::Config& config) {
   return config::Path(config.machine.admin_socket).concat(".start-empty");
+}
+
+Error already_recorded(const config::Config& config) {
+  return Error(fmt::format(
+      "The service {} has a record already; only --discard-state replaces it, with all it holds.",
+      config.service.name));
 }
 
 }  // namespace
@@ -32,9 +39,14 @@ std::string record_key(const config::Config& config) {
   return etcd_folder(config) + fleet::kRecordsFolder + config.service.name;
 }
 
+bool is_notice(const std::string& key) {
+  return key.find(kBeforeNoticesMachine) != std::string::npos;
+}
+
 io::EtcdReply insist(const config::Config& config, const io::EtcdRequest& request,
                      std::optional<Duration> timeout, Duration patience) {
   io::Etcd etcd(config.arbiter, timeout.value_or(config.arbiter.timeout));
+  etcd.identify_cluster(request.key);
   for (Time deadline = Clock::now() + patience;; std::this_thread::sleep_for(kRetryAfter)) {
     io::EtcdReply reply = etcd.execute(request);
     if (reply.outcome != Outcome::kUnknown) return reply;
@@ -44,10 +56,18 @@ io::EtcdReply insist(const config::Config& config, const io::EtcdRequest& reques
 
 io::EtcdRequest to_etcd(const config::Config& config, const replica::ArbiterRequest& request) {
   using Asked = replica::ArbiterRequest::Kind;
-  Kind kind = request.kind == Asked::kRead   ? Kind::kRead
-              : request.kind == Asked::kSwap ? Kind::kSwap
-                                             : Kind::kCreate;
-  return {record_key(config), kind, request.expected, request.least_version, request.next};
+  if (request.kind == Asked::kPostNotice) {
+    return {.key = record_key(config) + kBeforeNoticesMachine + config.machine.name,
+            .kind = Kind::kOverwrite,
+            .new_value = request.next};
+  }
+  Kind kind = request.kind == Asked::kRead     ? Kind::kRead
+              : request.kind == Asked::kSwap   ? Kind::kSwap
+              : request.kind == Asked::kRecall ? Kind::kRecall
+                                               : Kind::kCreate;
+  return {record_key(config),    kind,         request.expected,
+          request.least_version, request.next, request.most_version,
+          request.member};
 }
 
 replica::ArbiterReply from_etcd(uint64_t id, io::EtcdReply reply) {
@@ -55,7 +75,15 @@ replica::ArbiterReply from_etcd(uint64_t id, io::EtcdReply reply) {
   Told outcome = reply.outcome == Outcome::kDone      ? Told::kDone
                  : reply.outcome == Outcome::kRefused ? Told::kRefused
                                                       : Told::kUnknown;
-  return {id, outcome, std::move(reply.value), reply.version};
+  replica::ArbiterReply told{id, outcome, std::move(reply.value), reply.version, {}, reply.members};
+  for (auto& [key, value] : reply.listing) {
+    if (is_notice(key)) {
+      told.notices.push_back(std::move(value));
+    } else {
+      told.text = std::move(value);
+    }
+  }
+  return told;
 }
 
 StoredRecord read_record(const config::Config& config, Duration patience) {
@@ -65,13 +93,14 @@ StoredRecord read_record(const config::Config& config, Duration patience) {
 
 void wait_for_arbiter(const config::Config& config) { read_record(config); }
 
-void create_record(const config::Config& config, bool discard_state) {
+void refuse_if_recorded(const config::Config& config) {
+  if (read_record(config).version > 0) throw already_recorded(config);
+}
+
+void create_record(const config::Config& config, bool discard_state,
+                   const std::vector<replica::Record>& ended) {
   std::optional<std::string> old = insist(config, {.key = record_key(config)}).value;
-  if (old && !discard_state) {
-    throw Error(fmt::format(
-        "The service {} has a record already; only --discard-state replaces it, with all it holds.",
-        config.service.name));
-  }
+  if (old && !discard_state) throw already_recorded(config);
   if (auto other = read_permit(config);
       config.in_fleet() && other && other->service != config.service.name) {
     throw Error(fmt::format("This machine is to start {}. If that is no longer so, remove {}.",
@@ -80,6 +109,7 @@ void create_record(const config::Config& config, bool discard_state) {
   replica::Record record{.lineage = random_number(),
                          .primary = {config.machine.name, config.link.address.text()},
                          .reason = "an operator created the record"};
+  for (const replica::Record& each : ended) record.end(each);
 
   config::Path permit = permit_path(config);
   std::error_code ignored;

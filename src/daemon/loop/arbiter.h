@@ -14,6 +14,8 @@ inline constexpr Duration kTryEachMember = 1s;  // the patience of one who can d
 // What all keys start with: a fleet's own folder, or the one that lone pairs share.
 std::string etcd_folder(const config::Config& config);
 std::string record_key(const config::Config& config);
+// Beside a record stand the notices of replicas that found it lost, one key for each machine.
+bool is_notice(const std::string& key);
 
 io::EtcdRequest to_etcd(const config::Config& config, const replica::ArbiterRequest& request);
 replica::ArbiterReply from_etcd(uint64_t id, io::EtcdReply reply);
@@ -30,9 +32,11 @@ io::EtcdReply insist(const config::Config& config, const io::EtcdRequest& reques
 StoredRecord read_record(const config::Config& config, Duration patience = kWaitForArbiter);
 void wait_for_arbiter(const config::Config& config);
 
+void refuse_if_recorded(const config::Config& config);
 // Starts a new history, which this machine may begin with an empty guest. Throws Error if there is
-// a record already, unless it is to be discarded.
-void create_record(const config::Config& config, bool discard_state);
+// a record already, unless it is to be discarded. `ended` are the earlier records that are known.
+void create_record(const config::Config& config, bool discard_state,
+                   const std::vector<replica::Record>& ended);
 
 // The operator's word is also kept in a file on this machine, and is used up by starting. Otherwise
 // an etcd that was rolled back to a new record would let the machine start empty a second time.

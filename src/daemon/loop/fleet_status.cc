@@ -23,6 +23,7 @@ fleet::Overview survey_fleet(const config::Config& config) {
   for (;; std::this_thread::sleep_for(kReadAgainAfter)) {
     auto all = within(
         folder, insist(config, {folder, io::EtcdRequest::Kind::kList}, kListingTimeout).listing);
+    std::erase_if(all, [](const auto& entry) { return is_notice(entry.first); });
     overview.read({within(fleet::kRecordsFolder, all), within(fleet::kMachinesFolder, all),
                    within(fleet::kRegistryFolder, all)},
                   Clock::now(), wall_clock() / 1ms);

@@ -28,6 +28,10 @@ void Link::dial(const std::string& address) {
   broker_.dial(config::SocketAddress::parse(address).value_or(config::SocketAddress{}), ++attempt_);
 }
 
+void Link::ask(uint64_t id, const std::string& address) {
+  broker_.ask(config::SocketAddress::parse(address).value_or(config::SocketAddress{}), id);
+}
+
 void Link::hang_up() {
   ++attempt_;
   if (peer_) {
@@ -152,6 +156,12 @@ void Link::deliver_events(replica::Node& node) {
       }
     } else if (auto* dialled = std::get_if<io::Dialled>(&*event)) {
       if (dialled->attempt_id == attempt_) connect(std::move(dialled->link), node);
+    } else if (auto* asked = std::get_if<io::Asked>(&*event)) {
+      const std::string testimony = node.testimony();
+      asked->stream.send({Buffer(testimony.begin(), testimony.end())});
+      asked->stream.flush();
+    } else if (auto* answered = std::get_if<io::Answered>(&*event)) {
+      node.on_testimony(answered->question_id, answered->answer);
     } else if (auto& failed = std::get<io::DialFailed>(*event); failed.attempt_id == attempt_) {
       node.on_link_down(failed.reason);
     }

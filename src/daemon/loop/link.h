@@ -18,6 +18,7 @@ class Link {
   void listen() { broker_.listen(); }  // a warm copy does so only once it may take a place
   void take_up(io::TlsContext context) { broker_.take_up(std::move(context)); }  // on any thread
   void dial(const std::string& address);
+  void ask(uint64_t id, const std::string& address);
   void hang_up();
   void send(replica::Channel channel, std::initializer_list<Bytes> message);
 

@@ -46,6 +46,7 @@ class RealEnvironment final : public replica::Environment {
   void hear_shared_mac(bool hears) override { port_.hear_shared_mac(hears); }
 
   void dial(const std::string& address) override { link_.dial(address); }
+  void ask_machine(uint64_t id, const std::string& address) override { link_.ask(id, address); }
   void hang_up() override;
   void send(replica::Channel channel, std::initializer_list<Bytes> message) override {
     link_.send(channel, message);

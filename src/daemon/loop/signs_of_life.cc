@@ -3,12 +3,16 @@
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 #include <thread>
 
 #include "base/error.h"
+#include "base/poll.h"
 #include "base/random.h"
 #include "daemon/admin/admin_socket.h"
 #include "daemon/loop/arbiter.h"
+#include "io/etcd/etcd.h"
+#include "io/link/link_broker.h"
 #include "io/packet/packet_port.h"
 #include "protocol/wire/ethernet.h"
 
@@ -17,6 +21,8 @@ namespace {
 
 constexpr Duration kLeastWatch = 1s;
 constexpr int kTouchesWatched = 2;
+constexpr Duration kReadEvery = 100ms;
+constexpr size_t kMaxAsked = 32;
 constexpr int kProbes = 3;
 constexpr Duration kProbeAnsweredWithin = 100ms;
 
@@ -55,24 +61,137 @@ bool address_is_answered(const config::Service& service) {
   return false;
 }
 
-}  // namespace
-
-std::optional<std::string> sign_of_life(const config::Config& config) {
-  if (holds_state_here(config)) return "this machine holds it";
-  Duration watch = std::max(kLeastWatch, kTouchesWatched * config.arbiter.touch_interval);
-  StoredRecord before = read_record(config);
-  Time until = Clock::now() + watch;
-  bool answered = address_is_answered(config.service);
+// It watches for a few of the arbiter's touch intervals.
+std::optional<std::string> sign_of_writer(const config::Config& config,
+                                          const StoredRecord& before) {
+  const Time until =
+      Clock::now() + std::max(kLeastWatch, kTouchesWatched * config.arbiter.touch_interval);
   while (before.record && Clock::now() < until) {
-    std::this_thread::sleep_for(kProbeAnsweredWithin);
+    std::this_thread::sleep_for(kReadEvery);
     if (read_record(config).version > before.version) {
       const auto& backup = before.record->backup;
       return fmt::format("{}{} is still writing to its record", before.record->primary.name,
                          backup ? " or " + backup->name : "");
     }
   }
-  if (answered) return fmt::format("something answers for {}", config.service.address.text());
   return std::nullopt;
+}
+
+std::optional<std::string> sign_of_server(const config::Config& config) {
+  if (!address_is_answered(config.service)) return std::nullopt;
+  return fmt::format("something answers for {}", config.service.address.text());
+}
+
+std::string sign_of(const replica::Testimony& holder) {
+  return fmt::format("{} is alive, and holds a state of it in epoch {}", holder.witness.name,
+                     holder.record.value().epoch);
+}
+
+// Gives the addresses of the machines that the members know of.
+std::set<std::string> ask_members(const config::Config& config, Census& census) {
+  io::Etcd etcd(config.arbiter, config.arbiter.timeout);
+  std::vector<io::EtcdReply> replies = etcd.recall_everywhere(record_key(config));
+  // Those that answered before most had were not all believed.
+  if (std::ranges::count(replies, io::EtcdReply::Outcome::kUnknown, &io::EtcdReply::outcome) != 0)
+    replies = etcd.recall_everywhere(record_key(config));
+  for (size_t member = 0; member < replies.size(); ++member) {
+    const replica::ArbiterReply reply = from_etcd(0, replies[member]);
+    if (reply.outcome == replica::ArbiterReply::Outcome::kUnknown)
+      census.silent.push_back(config.arbiter.endpoints.at(member));
+    if (auto record = replica::decode_record(reply.text.value_or("")))
+      census.remembered.push_back(*record);
+    for (const std::string& text : reply.notices) {
+      auto notice = replica::decode_testimony(text);
+      if (notice && notice->record) census.remembered.push_back(*notice->record);
+    }
+  }
+  std::set<std::string> addresses;
+  for (const replica::Record& record : census.remembered) {
+    addresses.insert(record.primary.address);
+    if (record.backup) addresses.insert(record.backup->address);
+  }
+  return addresses;
+}
+
+// Those that answer name further machines, which are asked too.
+void ask_machines(const config::Config& config, const std::set<std::string>& first,
+                  Census& census) {
+  const Doorbell doorbell;
+  io::LinkBroker broker(config.link, &doorbell, /*listens=*/false);
+  std::vector<std::string> asked;
+  size_t answered = 0;
+  auto ask = [&](const std::string& address) {
+    auto parsed = config::SocketAddress::parse(address);
+    if (!parsed || asked.size() == kMaxAsked || std::ranges::count(asked, address) != 0) return;
+    broker.ask(*parsed, asked.size());
+    asked.push_back(address);
+  };
+  ask(config.link.address.text());
+  std::ranges::for_each(first, ask);
+  while (answered < asked.size()) {
+    std::optional<io::LinkEvent> event = broker.poll();
+    if (!event) {
+      std::array waits = {pollfd{doorbell.fd(), POLLIN}};
+      poll_until(waits, Clock::now() + kReadEvery);
+      doorbell.clear();
+      continue;
+    }
+    ++answered;
+    const auto& [index, text, nothing_listens] = std::get<io::Answered>(*event);
+    const bool is_here = index == 0;
+    auto testimony = replica::decode_testimony(text.value_or(""));
+    if (!testimony && !nothing_listens && !is_here) {
+      census.silent.push_back(asked[index]);
+      census.silent_machines = true;
+    }
+    if (!testimony || testimony->service_address != config.service.address.value) continue;
+    std::ranges::for_each(testimony->acquaintances, ask);
+    if (!testimony->record) continue;
+    if (is_here) {
+      census.own = testimony;
+    } else {
+      census.holders.push_back(*testimony);
+    }
+  }
+}
+
+}  // namespace
+
+Census take_census(const config::Config& config) {
+  wait_for_arbiter(config);
+  Census census;
+  ask_machines(config, ask_members(config, census), census);
+  return census;
+}
+
+std::optional<std::string> sign_of_life(const config::Config& config, const Census& census) {
+  if (holds_state_here(config)) return "this machine holds it";
+  if (auto sign = sign_of_writer(config, read_record(config))) return sign;
+  if (auto sign = sign_of_server(config)) return sign;
+  if (!census.holders.empty()) return sign_of(census.holders.front());
+  return std::nullopt;
+}
+
+std::optional<std::string> sign_of_rival(const config::Config& config, const Census& census,
+                                         bool revives) {
+  if (!census.own) return sign_of_server(config);
+  const replica::Member& self = census.own->witness;
+  const replica::Record& ours = census.own->record.value();
+  bool pair_serves = census.own->serves;
+  for (const replica::Testimony& holder : census.holders) {
+    const replica::Record& theirs = holder.record.value();
+    const bool is_partner = theirs.names(self) && ours.names(holder.witness);
+    if (is_partner ? revives && theirs.primary != self && ours.primary != self
+                   : holder.serves || !ours.is_later_than(theirs)) {
+      return sign_of(holder);
+    }
+    pair_serves |= is_partner && holder.serves;
+  }
+  const StoredRecord stored = read_record(config);
+  if (stored.record && !stored.record->names(self) && !ours.is_later_than(*stored.record)) {
+    if (auto sign = sign_of_writer(config, stored)) return sign;
+  }
+  return pair_serves ? std::nullopt : sign_of_server(config);
 }
 
 }  // namespace abreast::daemon

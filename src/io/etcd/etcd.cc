@@ -17,6 +17,9 @@ constexpr Duration kDoubtTokenAfter = 1500ms;
 // A healthy member answers in a few milliseconds.
 constexpr Duration kSuspiciouslySlow = 25ms;
 
+// A recall waits for no disk and no other member, and those that hang must not crowd out the rest.
+constexpr Duration kLongestRecall = 1s;
+
 // A member that has no leader then says so at once, where it would otherwise wait for one.
 constexpr char kNeedsLeader[] = "Grpc-Metadata-Hasleader: true";
 
@@ -46,17 +49,44 @@ void Etcd::take_up(const EtcdAccess& access) {
 Etcd::Reply Etcd::execute(Request request) {
   start(0, std::move(request));
   while (true) {
-    std::vector<Finished> finished = wait();
-    if (!finished.empty()) return std::move(finished.front().second);
+    for (auto& [id, reply] : wait()) {
+      if (id == 0) return std::move(reply);
+    }
   }
+}
+
+void Etcd::start_recalls(const std::string& key) {
+  for (size_t member = 0; member < members_.size(); ++member)
+    start(1 + member, {.key = key, .kind = Request::Kind::kRecall, .member = member});
+}
+
+std::vector<Etcd::Reply> Etcd::recall_everywhere(const std::string& key) {
+  start_recalls(key);
+  std::vector<Reply> replies(members_.size());
+  while (!calls_.empty()) {
+    for (auto& [id, reply] : wait()) replies.at(id - 1) = std::move(reply);
+  }
+  return replies;
+}
+
+void Etcd::identify_cluster(const std::string& key) {
+  start_recalls(key);
+  while (!calls_.empty() && !is_of_most_members(cluster_)) wait();
 }
 
 void Etcd::start(uint64_t id, Request request) {
   if (calls_.size() == kMaxInFlight) {
-    finished_.emplace_back(id, Reply{.error = "too many requests are waiting for etcd"});
+    finished_.emplace_back(
+        id, Reply{.error = "too many requests are waiting for etcd", .members = members_.size()});
     return;
   }
-  auto call = calls_.insert(calls_.end(), {id, std::move(request), choose_member(), Clock::now()});
+  const bool recalls = request.kind == Request::Kind::kRecall;
+  if (recalls && request.member >= members_.size()) {
+    finished_.emplace_back(id, Reply{.error = "no such member", .members = members_.size()});
+    return;
+  }
+  std::shared_ptr<Member> member = recalls ? members_[request.member] : choose_member();
+  auto call = calls_.insert(calls_.end(), {id, std::move(request), member, Clock::now()});
   login_&& token_.empty() ? log_in(call) : ask(call);
 }
 
@@ -66,9 +96,10 @@ std::vector<Etcd::Finished> Etcd::wait() {
 }
 
 // Stays with a member for as long as it answers, and of those that have failed tries the one that
-// has had longest to recover.
+// has had longest to recover. But first it hears enough of them to know the cluster.
 std::shared_ptr<Etcd::Member> Etcd::choose_member() {
   Time now = Clock::now();
+  const bool knows_cluster = is_of_most_members(cluster_);
   return *std::ranges::min_element(members_, {}, [&](const auto& member) {
     size_t in_flight = 0;
     bool hanging = false;
@@ -77,8 +108,21 @@ std::shared_ptr<Etcd::Member> Etcd::choose_member() {
       ++in_flight;
       hanging |= now - call.started_at > kSuspiciouslySlow;
     }
-    return std::tuple(hanging, member->failed_at, in_flight);
+    const bool tells_nothing_new = knows_cluster || !member->cluster.empty();
+    return std::tuple(hanging, member->failed_at, tells_nothing_new, in_flight);
   });
+}
+
+bool Etcd::is_of_most_members(const std::string& cluster) const {
+  auto count = std::ranges::count(members_, cluster, [](auto& member) { return member->cluster; });
+  return !cluster.empty() && 2 * static_cast<size_t>(count) > members_.size();
+}
+
+// A member that was rebuilt as a cluster of its own would be a second arbiter.
+bool Etcd::believes(Member& member, const std::string& cluster) {
+  member.cluster = cluster;
+  if (cluster_.empty() || is_of_most_members(cluster)) cluster_ = cluster;
+  return cluster == cluster_;
 }
 
 void Etcd::log_in(CallPosition call) {
@@ -96,6 +140,10 @@ void Etcd::log_in(CallPosition call) {
 void Etcd::ask(CallPosition call) {
   GatewayCall gateway = encode_request(call->request);
   HttpClient::Post post{call->member->url + gateway.path, {kNeedsLeader}, gateway.body, timeout_};
+  if (call->request.kind == Request::Kind::kRecall) {
+    post.headers.clear();
+    post.timeout = std::min(timeout_, kLongestRecall);
+  }
   if (!token_.empty()) post.headers.push_back("Authorization: " + token_);
   http_.start(post, [this, call, token = token_](const HttpClient::Response& response) {
     if (login_ && token_was_refused(response)) {
@@ -114,17 +162,25 @@ void Etcd::fail(CallPosition call, const HttpClient::Response& response) {
 }
 
 void Etcd::finish(CallPosition call, Reply reply) {
-  bool failed = reply.outcome == Reply::Outcome::kUnknown;
+  if (reply.outcome != Reply::Outcome::kUnknown && !believes(*call->member, reply.cluster))
+    reply = {.error = "it is of another cluster than the one that most endpoints were last of"};
+  const bool failed = reply.outcome == Reply::Outcome::kUnknown;
+  // A member that can't write may still recall.
+  if (call->request.kind != Request::Kind::kRecall) note_health(*call->member, failed);
+  if (failed) reply.error = call->member->url + ": " + reply.error;
+  reply.members = members_.size();
+  finished_.emplace_back(call->id, std::move(reply));
+  calls_.erase(call);
+}
+
+void Etcd::note_health(Member& member, bool failed) {
   const Time now = Clock::now();
-  call->member->failed_at = failed ? now : Time::min();
+  member.failed_at = failed ? now : Time::min();
   failing_since_ = failed ? std::min(failing_since_, now) : Time::max();
   if (now - kDoubtTokenAfter > failing_since_) {
     token_.clear();
     failing_since_ = now;
   }
-  if (failed) reply.error = call->member->url + ": " + reply.error;
-  finished_.emplace_back(call->id, std::move(reply));
-  calls_.erase(call);
 }
 
 }  // namespace abreast::io

@@ -16,6 +16,9 @@ namespace abreast::io {
 // A write is sent once, to one member, and never again: the caller settles an unknown outcome.
 // That can come at once, so the caller also paces its retries. The next request avoids members that
 // are busy or have failed. For one thread, except for interrupt().
+//
+// Only one cluster is believed: the last to which most of the endpoints were found to belong, or
+// until then the first to answer. What any other says is an unknown outcome.
 class Etcd {
  public:
   using Request = EtcdRequest;
@@ -32,8 +35,12 @@ class Etcd {
   // For the requests that start from now on.
   void take_up(const EtcdAccess& access);
 
-  // Blocks. Not to be mixed with start().
+  // These block, and are not to be mixed with start().
   Reply execute(Request request);
+  // What each member remembers of `key`: see Kind::kRecall.
+  std::vector<Reply> recall_everywhere(const std::string& key);
+  // Asks as many members as it takes to learn which cluster is to be believed.
+  void identify_cluster(const std::string& key);
 
   // Several requests at a time, in no order. wait() gives those that have finished, and may give
   // none if interrupt() was called.
@@ -45,6 +52,7 @@ class Etcd {
   struct Member {
     std::string url;
     Time failed_at = Time::min();  // unless it has answered since
+    std::string cluster;           // as it last said
   };
 
   struct Call {
@@ -56,15 +64,20 @@ class Etcd {
   };
   using CallPosition = std::list<Call>::iterator;
 
+  void start_recalls(const std::string& key);
   std::shared_ptr<Member> choose_member();
+  bool is_of_most_members(const std::string& cluster) const;
+  bool believes(Member& member, const std::string& cluster);
   void log_in(CallPosition call);
   void ask(CallPosition call);
   void fail(CallPosition call, const HttpClient::Response& response);
   void finish(CallPosition call, Reply reply);
+  void note_health(Member& member, bool failed);
 
   const Duration timeout_;
   std::optional<GatewayCall> login_;
   std::string token_;
+  std::string cluster_;
   Time failing_since_ = Time::max();  // no member has answered since
   std::vector<std::shared_ptr<Member>> members_;
   std::list<Call> calls_;

@@ -48,6 +48,8 @@ Json conditions(const EtcdRequest& request) {
   if (request.kind == Kind::kSwap || request.kind == Kind::kRemove) {
     all.push_back(condition("VALUE", "EQUAL", "value", to_base64(request.expected_value)));
     all.push_back(condition("VERSION", "GREATER", "version", request.least_version - 1));
+    if (request.most_version)
+      all.push_back(condition("VERSION", "LESS", "version", *request.most_version + 1));
   }
   return all;
 }
@@ -71,6 +73,14 @@ EtcdReply decode_listing(const Json& range) {
   return reply;
 }
 
+EtcdReply decode_answer(Kind kind, const Json& answer) {
+  if (kind == Kind::kRead) return decode_range(answer, Outcome::kDone);
+  if (kind == Kind::kList || kind == Kind::kRecall) return decode_listing(answer);
+  bool written = answer.value("succeeded", false);
+  return decode_range(answer.at("responses").at(written ? 1 : 0).at("response_range"),
+                      written ? Outcome::kDone : Outcome::kRefused);
+}
+
 std::optional<std::string> text_field(std::string_view body, const char* name) {
   Json answer = Json::parse(body, nullptr, /*allow_exceptions=*/false);
   if (!answer.contains(name) || !answer[name].is_string()) return std::nullopt;
@@ -84,6 +94,11 @@ GatewayCall encode_request(const EtcdRequest& request) {
   // '0' is the letter after '/'.
   if (request.kind == Kind::kList) {
     key["range_end"] = to_base64(request.key.substr(0, request.key.size() - 1) + '0');
+  }
+  // And '!' is the one after a space.
+  if (request.kind == Kind::kRecall) {
+    key["range_end"] = to_base64(request.key + '!');
+    key["serializable"] = true;
   }
   if (request.only_reads()) return {"/v3/kv/range", key.dump()};
 
@@ -102,11 +117,9 @@ EtcdReply decode_reply(Kind kind, std::string_view body) {
     Json answer = Json::parse(body);
     // Without this, any web server's "{}" would say that there is no record.
     if (answer.at("header").contains("revision")) {
-      if (kind == Kind::kRead) return decode_range(answer, Outcome::kDone);
-      if (kind == Kind::kList) return decode_listing(answer);
-      bool written = answer.value("succeeded", false);
-      return decode_range(answer.at("responses").at(written ? 1 : 0).at("response_range"),
-                          written ? Outcome::kDone : Outcome::kRefused);
+      EtcdReply reply = decode_answer(kind, answer);
+      reply.cluster = answer.at("header").value("cluster_id", "");
+      return reply;
     }
   } catch (const std::exception&) {
     // Whichever part is missing or malformed, the outcome is the same.

@@ -12,11 +12,14 @@ namespace abreast::io {
 struct EtcdRequest {
   enum class Kind {
     kRead,       // linearizable
-    kSwap,       // writes if the value is `expected_value` and the version at least `least_version`
+    kSwap,       // writes if the value is `expected_value`, and the version within both bounds
     kCreate,     // writes if there is no such key
     kOverwrite,  // writes
     kRemove,     // deletes the key on the conditions of a swap
     kList,       // reads every key that starts with `key`, which ends in '/'; linearizable
+    // Lists `key`, and every key that is `key`, a space and more, as `member` alone remembers them.
+    // That takes no leader, and may be out of date.
+    kRecall,
   };
 
   std::string key;
@@ -24,8 +27,12 @@ struct EtcdRequest {
   std::string expected_value;
   int64_t least_version = 0;
   std::string new_value;
+  std::optional<int64_t> most_version;
+  size_t member = 0;  // its place among the endpoints
 
-  bool only_reads() const { return kind == Kind::kRead || kind == Kind::kList; }
+  bool only_reads() const {
+    return kind == Kind::kRead || kind == Kind::kList || kind == Kind::kRecall;
+  }
 };
 
 struct EtcdReply {
@@ -42,6 +49,8 @@ struct EtcdReply {
   int64_t version = 0;
   std::map<std::string, std::string> listing;  // for a list, instead: values by their whole keys
   std::string error;                           // a phrase, if the outcome is unknown
+  std::string cluster;                         // the ID of the one that answered, if it gave any
+  size_t members = 1;                          // how many endpoints there are, whatever the outcome
 };
 
 struct GatewayCall {

@@ -3,18 +3,16 @@
 #include <pthread.h>
 
 #include <system_error>
+#include <utility>
 
-#include "io/link/link_dial.h"
 #include "io/link/link_reception.h"
 
 namespace abreast::io {
 namespace {
 
-constexpr size_t kMaxDials = 32;
+constexpr size_t kMaxDials = 32;  // of each purpose
 // While anything is being set up, deadlines and stuck writes are looked at this often.
 constexpr int kTickMs = 10;
-
-DialFailed too_many(uint64_t attempt_id) { return {attempt_id, "too many dials are under way"}; }
 
 std::optional<std::string> prepare(const Descriptor& listener) {
   if (choose_congestion_control(listener.get())) return std::nullopt;
@@ -49,7 +47,21 @@ LinkBroker::~LinkBroker() {
 }
 
 void LinkBroker::dial(config::SocketAddress address, uint64_t attempt_id) {
-  if (!requests_.post({address, attempt_id})) events_.post(too_many(attempt_id));
+  const DialRequest request{address, attempt_id};
+  if (!requests_.post(request)) turn_down(request);
+}
+
+void LinkBroker::ask(config::SocketAddress address, uint64_t question_id) {
+  const DialRequest request{address, question_id, LinkDial::Purpose::kQuestion};
+  if (!requests_.post(request)) turn_down(request);
+}
+
+void LinkBroker::turn_down(const DialRequest& request) {
+  if (request.purpose == LinkDial::Purpose::kQuestion) {
+    events_.post(Answered{request.attempt_id});
+  } else {
+    events_.post(DialFailed{request.attempt_id, "too many dials are under way"});
+  }
 }
 
 void LinkBroker::take_up(TlsContext context) { renewals_.post(std::move(context)); }
@@ -64,10 +76,12 @@ void LinkBroker::run() {
     Time now = Clock::now();
     while (std::optional<TlsContext> renewed = renewals_.take()) context_ = std::move(*renewed);
     while (std::optional<DialRequest> request = requests_.take()) {
-      if (dials.size() < kMaxDials) {
-        dials.emplace_back(&context_, request->address, request->attempt_id, now, dial_timeout_);
+      if (std::cmp_less(std::ranges::count(dials, request->purpose, &LinkDial::purpose),
+                        kMaxDials)) {
+        dials.emplace_back(&context_, request->address, request->attempt_id, now, dial_timeout_,
+                           request->purpose);
       } else {
-        events_.post(too_many(request->attempt_id));
+        turn_down(*request);
       }
     }
     for (auto dial = dials.begin(); dial != dials.end();) {
@@ -80,6 +94,7 @@ void LinkBroker::run() {
     if (!reception && listens_) reception.emplace(&context_, &listener_);
     if (reception) {
       for (PeerLink& link : reception->advance(now)) events_.post(Accepted{std::move(link)});
+      while (auto asker = reception->take_question()) events_.post(Asked{std::move(*asker)});
       reception->add_waits(waits);
     }
     for (const LinkDial& dial : dials) dial.add_waits(waits);

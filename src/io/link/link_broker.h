@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/mailbox.h"
-#include "io/link/peer_link.h"
+#include "io/link/link_dial.h"
 
 namespace abreast::io {
 
@@ -27,6 +27,8 @@ class LinkBroker {
 
   // Leads to one Dialled or DialFailed: after 300 ms if TCP doesn't connect, and within 3 s.
   void dial(config::SocketAddress address, uint64_t attempt_id);
+  // Leads to one Answered, as soon.
+  void ask(config::SocketAddress address, uint64_t question_id);
 
   // Costs one atomic load when there is nothing. Events are lost if kMaxEvents are left waiting.
   std::optional<Event> poll() { return events_.take(); }
@@ -42,8 +44,10 @@ class LinkBroker {
   struct DialRequest {
     config::SocketAddress address;
     uint64_t attempt_id = 0;
+    LinkDial::Purpose purpose = LinkDial::Purpose::kLink;
   };
 
+  void turn_down(const DialRequest& request);
   void run();
 
   TlsContext context_;  // the thread's

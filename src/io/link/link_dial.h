@@ -1,4 +1,4 @@
-// The dialler's half of making a link.
+// The dialler's half of making a link, or of asking a question.
 #pragma once
 
 #include <poll.h>
@@ -11,12 +11,15 @@ namespace abreast::io {
 
 class LinkDial {
  public:
+  enum class Purpose { kLink, kQuestion };
+
   LinkDial(const TlsContext* context, config::SocketAddress address, uint64_t attempt_id, Time now,
-           Duration connect_timeout);
+           Duration connect_timeout, Purpose purpose = Purpose::kLink);
 
   // Does what can be done without waiting. Once it has given an event, the attempt is over.
   std::optional<LinkEvent> advance(Time now);
   void add_waits(std::vector<pollfd>& waits) const;
+  Purpose purpose() const { return purpose_; }
 
  private:
   struct Channel {
@@ -26,6 +29,7 @@ class LinkDial {
     bool welcomed = false;
   };
 
+  void fail_with(int error);
   void advance_connecting(Channel& channel, Time now);
   void advance_greeting(Channel& channel, uint8_t index);
 
@@ -34,7 +38,10 @@ class LinkDial {
   Time started_at_;
   Duration connect_timeout_;
   Greeting greeting_;
-  std::array<Channel, kChannels> channels_;
+  Purpose purpose_;
+  std::vector<Channel> channels_;
+  std::optional<std::string> answer_;
+  bool was_refused_ = false;
   std::string failure_;
 };
 

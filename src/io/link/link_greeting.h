@@ -3,6 +3,8 @@
 // Once TLS is up on a connection, the dialler sends a Greeting on it. When the listener has all
 // those of a session, from one certificate, it answers each with an empty message. In TLS 1.3 that
 // is also how the dialler learns that its own certificate was accepted.
+//
+// A connection that greets as kQuestionChannel is no part of a link. It gets one message, and ends.
 #pragma once
 
 #include <array>
@@ -14,6 +16,7 @@
 namespace abreast::io {
 
 inline constexpr size_t kChannels = 3 + kParallelStreams;  // in the order of PeerLink's members
+inline constexpr uint8_t kQuestionChannel = 0xff;
 inline constexpr Duration kSetUpTimeout = 3s;
 
 struct Greeting {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -33,6 +34,17 @@ struct DialFailed {
   std::string reason;  // a phrase
 };
 
-using LinkEvent = std::variant<Accepted, Dialled, DialFailed>;
+// An authenticated peer asks what this machine holds. One message on `stream` is the answer.
+struct Asked {
+  TlsStream stream;
+};
+
+struct Answered {
+  uint64_t question_id = 0;
+  std::optional<std::string> answer;
+  bool nothing_listens = false;  // so the machine is up, and no replica runs there
+};
+
+using LinkEvent = std::variant<Accepted, Dialled, DialFailed, Asked, Answered>;
 
 }  // namespace abreast::io

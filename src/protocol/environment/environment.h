@@ -8,6 +8,7 @@
 #include <initializer_list>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/time.h"
@@ -33,14 +34,23 @@ enum class Warmth : uint8_t { kNone, kWarming, kWarm };
 using checkpoint::ImageEvent;
 
 struct ArbiterRequest {
-  enum class Kind { kRead, kSwap, kCreate };
+  enum class Kind {
+    kRead,
+    kSwap,
+    kCreate,
+    kRecall,      // what one `member` remembers, which takes no majority and may be out of date
+    kPostNotice,  // `next` replaces this machine's notice, which stands beside the record
+  };
 
   uint64_t id = 0;
   Kind kind = Kind::kRead;
-  // A swap writes only if the record is `expected` and has been written `least_version` times.
+  // A swap writes only if the record is `expected`, and has been written at least `least_version`
+  // times and at most `most_version`.
   std::string expected;
   int64_t least_version = 0;
   std::string next;
+  std::optional<int64_t> most_version;
+  size_t member = 0;
 };
 
 struct ArbiterReply {
@@ -50,6 +60,8 @@ struct ArbiterReply {
   Outcome outcome = Outcome::kUnknown;
   std::optional<std::string> text;  // the record as the request left it
   int64_t version = 0;
+  std::vector<std::string> notices;  // for a recall
+  size_t members = 1;                // how many the arbiter has, whatever the outcome
 };
 
 class GuestPort {
@@ -99,6 +111,8 @@ class LinkPort {
   virtual void dial(const std::string& address) = 0;
   virtual void hang_up() = 0;
   virtual void send(Channel channel, std::initializer_list<Bytes> message) = 0;
+  // Asks any machine for its Node::testimony(), whatever links either has. It may never come.
+  virtual void ask_machine(uint64_t id, const std::string& address) = 0;
 };
 
 class ImagePort {

@@ -10,6 +10,7 @@ namespace {
 // When it is urgent, a request that failed is followed at once, and one that hangs is overtaken.
 constexpr Duration kRetryAfter = 10ms;
 constexpr Duration kOvertakeAfter = 60ms;
+constexpr Duration kLookEveryWhileHeld = 100ms;
 constexpr Duration kForgetAfter = 2s;
 constexpr Duration kElectionTakes = 1s;
 constexpr size_t kMaxUnanswered = 8;
@@ -19,45 +20,93 @@ constexpr Duration kPartnerAnswersWithin = 500ms;
 }  // namespace
 
 ArbiterSession::ArbiterSession(Environment& environment, const Clocks& clocks,
-                               uint64_t& last_request_id, Record record, int64_t version)
+                               uint64_t& last_request_id, Member self, Record record,
+                               int64_t version)
     : environment_(environment),
       clocks_(clocks),
       last_request_id_(last_request_id),
+      self_(std::move(self)),
       record_(std::move(record)),
       version_(version) {}
+
+const Member* ArbiterSession::partner() const {
+  if (is_joining()) return nullptr;
+  const Record& pair = record_.backup || !next_ ? record_ : *next_;
+  if (!pair.backup) return nullptr;
+  return pair.primary == self_ ? &*pair.backup : &pair.primary;
+}
 
 void ArbiterSession::advance(Duration interval) {
   std::erase_if(unanswered_,
                 [&](const auto& entry) { return entry.second.at + kForgetAfter < clocks_.now; });
-  if (trust_ == Trust::kSound && (next_ || wanted_since_)) {
+  const bool may_write = !writes_are_held_ && !rival_;
+  if (trust_ == Trust::kSound && !may_write) interval = std::min(interval, kLookEveryWhileHeld);
+  if (trust_ == Trust::kSound && (next_ || wanted_since_) && !is_held_back()) {
     interval = unanswered_.empty() ? kRetryAfter : kOvertakeAfter;
   }
   if (clocks_.now < asked_at_ + interval || unanswered_.size() >= kMaxUnanswered) return;
   if (trust_ != Trust::kSound) return ask({.kind = ArbiterRequest::Kind::kRead});
+  // A joiner's writes would hide a rollback from the primary, or pass for those of a copy of that.
+  may_write && !is_joining() ? write() : look();
+}
+
+// A swap that can't succeed. Its answer is as fresh as a write's, which a read's need not be.
+void ArbiterSession::look() {
+  const std::string text = encode_record(record_);
   ask({.kind = ArbiterRequest::Kind::kSwap,
-       .expected = encode_record(record_),
+       .expected = text,
        .least_version = version_,
-       .next = encode_record(next_.value_or(record_))});
+       .next = text,
+       .most_version = 0});
+}
+
+void ArbiterSession::write() {
+  ArbiterRequest request{.kind = ArbiterRequest::Kind::kSwap,
+                         .expected = encode_record(record_),
+                         .least_version = version_,
+                         .next = encode_record(next_.value_or(record_))};
+  if (is_alone()) {
+    // The bound also holds for a write that lands late, so no version can pass the greatest.
+    const auto most =
+        version_ + static_cast<int64_t>(std::min(unsettled_writes_++, kMaxUnanswered));
+    request.most_version = most;
+    if (last_write_) greatest_own_version_ = std::max(greatest_own_version_, last_write_->version);
+    last_write_ = {last_request_id_ + 1, most + 1};
+  }
+  ask(std::move(request));
 }
 
 void ArbiterSession::ask(ArbiterRequest request) {
   request.id = ++last_request_id_;
   asked_at_ = clocks_.now;
-  unanswered_[request.id] = {clocks_.now, version_, request.kind != ArbiterRequest::Kind::kRead};
+  const bool writes = request.kind != ArbiterRequest::Kind::kRead && request.most_version != 0;
+  unanswered_[request.id] = {clocks_.now, version_, writes, rival_.has_value()};
   environment_.ask_arbiter(request);
+}
+
+size_t ArbiterSession::unanswered_writes() const {
+  return std::ranges::count_if(unanswered_, [](auto& entry) { return entry.second.writes; });
 }
 
 void ArbiterSession::on_reply(const ArbiterReply& reply) {
   auto entry = unanswered_.extract(reply.id);
   if (entry.empty() || reply.outcome == ArbiterReply::Outcome::kUnknown) return;
   const Asked& asked = entry.mapped();
+  unsettled_writes_ = unanswered_writes();
+  if (last_write_ && last_write_->id == reply.id && reply.outcome != ArbiterReply::Outcome::kDone)
+    last_write_.reset();
   auto found = reply.text ? decode_record(*reply.text) : std::nullopt;
   if (!asked.writes || reply.outcome != ArbiterReply::Outcome::kDone || !found) {
     return judge(found, reply, asked);
   }
   if (*found != record_) adopt(*found, reply.version);
+  vouch(reply.version, asked);
+}
+
+void ArbiterSession::vouch(int64_t version, const Asked& asked) {
   if (trust_ != Trust::kSound) return;
-  version_ = std::max(version_, reply.version);
+  version_ = std::max(version_, version);
+  if (rival_) return;
   vouched_at_ = std::max(vouched_at_, asked.at);
   in_touch_at_ = clocks_.now;
 }
@@ -70,43 +119,118 @@ void ArbiterSession::judge(const std::optional<Record>& found, const ArbiterRepl
                            const Asked& asked) {
   seen_ = reply.text;
   if (!reply.text) return distrust(Trust::kWiped);
-  if (!found || found->lineage != record_.lineage) return distrust(Trust::kForeign);
-  if (found->restoration > record_.restoration) return adopt(*found, reply.version);
-  // A backup leaves the record only with the epoch. The version may not tell, because a joiner that
-  // still holds the older record goes on writing it.
-  bool lost_backup = found->epoch == record_.epoch && record_.backup && !found->backup;
-  bool went_back = found->restoration < record_.restoration || found->epoch < record_.epoch ||
-                   lost_backup || reply.version < asked.least_version;
-  if (went_back || trust_ != Trust::kSound) {
+  if (!found) return distrust(Trust::kForeign);
+  if (found->lineage == record_.lineage) return judge_own_lineage(*found, reply, asked);
+  on_evidence(*found);
+  distrust(record_.replaces(*found) ? Trust::kRolledBack : Trust::kForeign);
+}
+
+void ArbiterSession::judge_own_lineage(const Record& found, const ArbiterReply& reply,
+                                       const Asked& asked) {
+  if (found.restoration > record_.restoration && can_follow(found))
+    return adopt(found, reply.version);
+  // A backup leaves the record only with the epoch.
+  const bool lost_backup = found.epoch == record_.epoch && record_.backup && !found.backup;
+  const bool is_earlier =
+      record_.is_later_than(found) ||
+      (lost_backup && found.primary == record_.primary && found.restoration == record_.restoration);
+  if (!is_earlier && !can_follow(found)) {
+    saw_other_branch_ = true;
+    on_evidence(found);
+    return distrust(Trust::kForeign);
+  }
+  if (is_earlier || reply.version < asked.least_version || trust_ != Trust::kSound) {
+    on_evidence(found);
     // Unless it is our own swap, a later epoch was won from a record that we no longer believe.
     bool forked =
-        found->epoch >= record_.epoch && found->primary != record_.primary && found != next_;
+        found.epoch >= record_.epoch && found.primary != record_.primary && found != next_;
     return distrust(forked ? Trust::kForeign : Trust::kRolledBack);
   }
-  if (*found != record_) adopt(*found, reply.version);
+  if (found != record_) return adopt(found, reply.version);
+  const int64_t greatest = std::max(greatest_own_version_, last_write_ ? last_write_->version : 0);
+  if (asked.knew_of_rival || (is_alone() && reply.version > greatest))
+    return distrust(Trust::kForeign);
+  shown_record_at_ = clocks_.now;
+  if (is_joining() && !writes_are_held_) return vouch(reply.version, asked);
+  // A write that was taken for lost has landed after all.
+  if (is_alone() && std::exchange(version_, std::max(version_, reply.version)) < reply.version)
+    asked_at_ = Time::min();
+}
+
+// To adopt a record that doesn't name it costs a replica its state. So that takes one which only
+// a replica with that state, or a later one, could have written.
+bool ArbiterSession::can_follow(const Record& found) const {
+  const auto is_of_pair = [&](const Record& pair) { return pair.names(found.primary); };
+  const bool is_restored = found.restoration > record_.restoration;
+  if (found == record_ || found == next_ || is_joining() || record_.epoch == 0) return true;
+  // Nobody but this replica makes it the primary.
+  if (found.primary == self_) return is_restored;
+  if (found.backup == self_) return is_restored || found.epoch > record_.epoch;
+  if (saw_other_branch_ || partner() == nullptr || found.epoch <= record_.epoch) return false;
+  return found.epoch > record_.epoch + 1 || is_of_pair(record_) || (next_ && is_of_pair(*next_));
 }
 
 void ArbiterSession::adopt(const Record& record, int64_t version) {
   record_ = record;
-  version_ = version;
+  version_ = greatest_own_version_ = version;
+  unsettled_writes_ = 0;
+  last_write_.reset();
   trust_ = Trust::kSound;
   next_.reset();
   wanted_since_.reset();
-  forked_ = backup_awaits_ = false;
+  forked_ = saw_other_branch_ = partner_awaits_ = false;
+  if (rival_ && !is_rival(*rival_)) rival_.reset();
   inquiry_.reset();
   unanswered_.clear();  // they were about the old record
   vouched_at_ = asked_at_ = Time::min();
 }
 
 void ArbiterSession::distrust(Trust trust) {
+  if (rival_) trust = Trust::kForeign;
   vouched_at_ = Time::min();
   forked_ |= trust == Trust::kForeign;
   if (std::exchange(trust_, trust) == trust) return;
-  distrusted_at_ = clocks_.now;
   environment_.log(trust == Trust::kWiped ? "The arbiter has lost the pair's record."
                    : trust == Trust::kRolledBack
                        ? "The arbiter has been rolled back."
                        : "The arbiter's record is not of this pair's history.");
+}
+
+void ArbiterSession::hold_writes(bool held) {
+  if (std::exchange(writes_are_held_, held) && !held) asked_at_ = Time::min();
+}
+
+bool ArbiterSession::is_held_back() const {
+  return writes_are_held_ && trust_ == Trust::kSound &&
+         clocks_.now < shown_record_at_ + kElectionTakes;
+}
+
+bool ArbiterSession::is_rival(const Record& other) const {
+  if (other.names(self_) || record_.is_later_than(other)) return false;
+  const bool shares_epoch = other.lineage == record_.lineage && other.primary != record_.primary;
+  return other.is_later_than(record_) || shares_epoch;
+}
+
+// As a rule the arbiter's next answer brings the same news. If it doesn't, it has forgotten them.
+void ArbiterSession::on_evidence(const Record& record) {
+  if (record.lineage == record_.lineage)
+    greatest_restoration_ = std::max(greatest_restoration_, record.restoration);
+  for (const Predecessor& ended : record.predecessors) {
+    if (ended.lineage == record_.lineage)
+      greatest_restoration_ = std::max(greatest_restoration_, ended.restoration);
+  }
+  if (!is_rival(record) || (rival_ && !record.is_later_than(*rival_))) return;
+  rival_ = record;
+  vouched_at_ = asked_at_ = Time::min();
+  if (trust_ != Trust::kSound) distrust(Trust::kForeign);
+}
+
+bool ArbiterSession::on_testimony(const Testimony& testimony) {
+  const Record& theirs = testimony.record.value();
+  on_evidence(theirs);
+  if (partner() == nullptr || testimony.witness != *partner() || !theirs.names(self_)) return false;
+  if (theirs == record_ || theirs == next_) on_backup_heard(testimony.awaited_restoration);
+  return true;
 }
 
 // One answer is enough. The swap would only queue behind any further write.
@@ -129,13 +253,18 @@ void ArbiterSession::swap(Record next) {
 }
 
 Record ArbiterSession::with_only(const Member& primary, const std::string& reason) const {
-  return {record_.lineage, record_.restoration, record_.epoch + 1, primary, std::nullopt, reason};
+  Record next = record_;
+  ++next.epoch;
+  next.primary = primary;
+  next.backup.reset();
+  next.reason = reason;
+  return next;
 }
 
 Record ArbiterSession::exchanged() const {
-  return {record_.lineage,   record_.restoration,
-          record_.epoch + 1, record_.backup.value_or(Member{}),
-          record_.primary,   kSwitchoverReason};
+  Record next = with_only(record_.backup.value_or(Member{}), kSwitchoverReason);
+  next.backup = record_.primary;
+  return next;
 }
 
 // A swap of our own is settled only by the arbiter.
@@ -148,7 +277,11 @@ uint64_t ArbiterSession::restoration_needed() const {
 }
 
 void ArbiterSession::on_restoration_needed(uint64_t restoration) {
-  if (trust_ != Trust::kSound || restoration <= record_.restoration) return;
+  if (restoration > record_.restoration) give_up_on_record();
+}
+
+void ArbiterSession::give_up_on_record() {
+  if (trust_ != Trust::kSound) return;
   seen_ = encode_record(record_);
   distrust(Trust::kRolledBack);
 }
@@ -158,9 +291,9 @@ uint64_t ArbiterSession::awaited_restoration() const {
   return trust_ == Trust::kSound || forked_ || next_ ? 0 : record_.restoration + 1;
 }
 
-// A pair repairs a rollback at once, and until then the backup may still be able to take over.
+// Even if the arbiter seems sound to the backup: it may not be the same one.
 uint64_t ArbiterSession::restoration_to_await() const {
-  bool needed = trust_ == Trust::kWiped || (trust_ == Trust::kRolledBack && inquiry_);
+  bool needed = trust_ == Trust::kWiped || trust_ == Trust::kRolledBack;
   return needed ? record_.restoration + 1 : 0;
 }
 
@@ -175,16 +308,17 @@ void ArbiterSession::on_primary_heard(uint64_t restoration_to_await) {
 }
 
 void ArbiterSession::on_backup_heard(uint64_t awaited_restoration) {
-  backup_awaits_ |= awaited_restoration == record_.restoration + 1;
+  partner_awaits_ |= awaited_restoration == record_.restoration + 1;
 }
 
 // Only a replica that the record names can win the next epoch, and a swap whose outcome is unknown
 // may have named one. A backup can never be sure: its primary may have restored the record and gone
-// on alone, and the arbiter have lost that too.
-ArbiterSession::Standing ArbiterSession::inquire(const Member& self) {
+// on alone, and the arbiter have lost that too. But one whose own swap is unsettled has promised
+// nothing, so its primary can't have. It then restores that swap, on the primary's promise.
+ArbiterSession::Standing ArbiterSession::inquire() {
   if (forked_) return Standing::kMayBeStale;
-  bool has_backup = record_.backup || (next_ && next_->backup);
-  if (record_.primary == self && (!has_backup || backup_awaits_)) return Standing::kLatest;
+  const bool leads = next_.value_or(record_).primary == self_;
+  if (leads && (partner() == nullptr || partner_awaits_)) return Standing::kLatest;
   if (!inquiry_ || clocks_.awake > inquiry_->asked_at + kPartnerAnswersWithin) {
     inquiry_ = {.began_at = clocks_.awake};
   }
@@ -193,10 +327,15 @@ ArbiterSession::Standing ArbiterSession::inquire(const Member& self) {
   return waiting ? Standing::kAwaitsPartner : Standing::kMayBeStale;
 }
 
+// It must count as later than whatever it is revived in spite of.
+void ArbiterSession::revive() {
+  Record revived = with_only(self_, kRevivedReason);
+  revived.restoration = std::max(revived.restoration, greatest_restoration_);
+  write_back(std::move(revived));
+}
+
 void ArbiterSession::write_back(Record record) {
-  if (trust_ == Trust::kSound) return;
-  bool writing = std::ranges::any_of(unanswered_, [](auto& entry) { return entry.second.writes; });
-  if (writing) return;
+  if (trust_ == Trust::kSound || unanswered_writes() > 0) return;
   ++record.restoration;
   ask({.kind = seen_ ? ArbiterRequest::Kind::kSwap : ArbiterRequest::Kind::kCreate,
        .expected = seen_.value_or(""),

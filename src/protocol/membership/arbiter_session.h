@@ -3,6 +3,8 @@
 // Authority comes only from a write. So a session keeps writing the record back as it is, on
 // condition that it is unchanged and has been written at least as often as the session last saw.
 // The second condition exposes an arbiter that was rolled back, even to the very same record.
+// A primary that is alone is the only writer, so it also demands that the record has been written
+// no more often than it can account for. That exposes a copy of itself, such as a reverted machine.
 #pragma once
 
 #include <map>
@@ -10,7 +12,7 @@
 #include "protocol/environment/clocks.h"
 #include "protocol/environment/environment.h"
 #include "protocol/membership/history.h"
-#include "protocol/membership/record.h"
+#include "protocol/membership/testimony.h"
 
 namespace abreast::replica {
 
@@ -24,15 +26,16 @@ class ArbiterSession {
   };
 
   ArbiterSession(Environment& environment, const Clocks& clocks, uint64_t& last_request_id,
-                 Record record, int64_t version);
+                 Member self, Record record, int64_t version);
 
   // May change with any reply, and may then no longer name this replica.
   const Record& record() const { return record_; }
   int64_t version() const { return version_; }
   Trust trust() const { return trust_; }
-  // When trust() last changed for the worse.
-  Time distrusted_at() const { return distrusted_at_; }
-  // When the last write of record() that is known to have succeeded was sent.
+  // The other replica, or the one that a swap of unknown outcome may have made it. Null if none.
+  const Member* partner() const;
+  // When the last write of record() that is known to have succeeded was sent. A joiner writes
+  // nothing, so for one it is when the arbiter last showed it record().
   Time vouched_at() const { return vouched_at_; }
   // Writes that are made every `interval` have failed for longer than an election takes.
   bool is_out_of_touch(Duration interval) const;
@@ -40,6 +43,20 @@ class ArbiterSession {
   // Keeps writing, at least every `interval`.
   void advance(Duration interval);
   void on_reply(const ArbiterReply& reply);
+
+  // While writes are held, it only looks at the record. Nothing vouches for this replica then.
+  void hold_writes(bool held);
+  // And the arbiter has lately shown record(), so nothing else keeps this replica from going on.
+  bool is_held_back() const;
+  // Somebody has, or had, this record.
+  void on_evidence(const Record& record);
+  // The same, from a living replica. True if that is the partner, and has not gone on alone.
+  bool on_testimony(const Testimony& testimony);
+  // The record of those who have gone on without this replica. Nothing is written while there is
+  // one.
+  const std::optional<Record>& rival() const { return rival_; }
+  // The service has certainly gone on without this replica, or been started afresh.
+  bool is_superseded() const { return rival_ && rival_->is_later_than(record_); }
 
   // Call this while a swap is wanted. It turns true once the arbiter has answered since the first
   // call. A swap that goes unanswered silences this replica, so none is tried before then.
@@ -65,7 +82,9 @@ class ArbiterSession {
   // latest.
   void restore() { write_back(next_.value_or(record_)); }
   // The same for a replica that may be stale: it begins an epoch alone, as a revival.
-  void revive(const Member& self) { write_back(with_only(self, kRevivedReason)); }
+  void revive();
+  // Takes the record for lost although the arbiter shows it, since that may have forgotten a later.
+  void give_up_on_record();
 
   // While the arbiter is not sound: whether any other replica can have gone on from this record.
   // Ask again and again for as long as the answer is kAwaitsPartner.
@@ -74,7 +93,9 @@ class ArbiterSession {
     kAwaitsPartner,  // a primary for its backup's word; a backup for its primary to fall silent
     kMayBeStale,
   };
-  Standing inquire(const Member& self);
+  Standing inquire();
+  // The backup will write nothing until this replica has restored the record.
+  bool partner_awaits() const { return partner_awaits_ && !forked_; }
 
   // The primary asks its backup to write nothing before some restoration, and the backup says which
   // it awaits. 0 is none.
@@ -93,6 +114,12 @@ class ArbiterSession {
     Time at;
     int64_t least_version;
     bool writes;
+    bool knew_of_rival;
+  };
+
+  struct BoundedWrite {
+    uint64_t id;
+    int64_t version;  // the greatest that it can lead to
   };
 
   struct Inquiry {
@@ -100,23 +127,42 @@ class ArbiterSession {
     Time asked_at;
   };
 
+  bool is_alone() const { return record_.primary == self_ && !record_.backup; }
+  bool is_joining() const { return record_.epoch > 0 && !record_.names(self_); }
+  bool is_rival(const Record& other) const;
+  bool can_follow(const Record& found) const;
+  size_t unanswered_writes() const;
+  void look();
+  void write();
   void ask(ArbiterRequest request);
+  void vouch(int64_t version, const Asked& asked);
   void write_back(Record record);
   void judge(const std::optional<Record>& found, const ArbiterReply& reply, const Asked& asked);
+  void judge_own_lineage(const Record& found, const ArbiterReply& reply, const Asked& asked);
   void adopt(const Record& record, int64_t version);
   void distrust(Trust trust);
 
   Environment& environment_;
   const Clocks& clocks_;
   uint64_t& last_request_id_;
+  const Member self_;
   Record record_;
   int64_t version_;
+  // While it is alone: its writes since the last answer, and the most that all can have led to.
+  // The last is kept apart, since it doesn't count once it has been refused.
+  size_t unsettled_writes_ = 0;
+  int64_t greatest_own_version_ = version_;
+  std::optional<BoundedWrite> last_write_;
   Trust trust_ = Trust::kSound;
-  Time distrusted_at_{};
   std::optional<std::string> seen_;  // what an arbiter that is not sound holds
   bool forked_ = false;              // it has been kForeign, whatever it is now
+  bool saw_other_branch_ = false;    // a record of this lineage that can't follow from record_
+  std::optional<Record> rival_;
+  uint64_t greatest_restoration_ = 0;  // that anybody is known to have had
+  bool writes_are_held_ = false;
+  Time shown_record_at_ = Time::min();
   std::optional<Inquiry> inquiry_;
-  bool backup_awaits_ = false;  // so it can't go on unless this replica restores the record
+  bool partner_awaits_ = false;  // so it can't go on unless this replica restores the record
   std::optional<Record> next_;
   std::optional<Time> wanted_since_;
   Time vouched_at_ = Time::min();

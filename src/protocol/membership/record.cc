@@ -1,8 +1,35 @@
 #include "protocol/membership/record.h"
 
+#include <algorithm>
+
 #include "protocol/membership/record_json.h"
 
 namespace abreast::replica {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Predecessor, lineage, restoration)
+
+void Record::end(const Record& other) {
+  auto add = [&](Predecessor ended) {
+    auto known = std::ranges::find(predecessors, ended.lineage, &Predecessor::lineage);
+    if (known == predecessors.end()) return predecessors.push_back(ended);
+    known->restoration = std::max(known->restoration, ended.restoration);
+  };
+  std::ranges::for_each(other.predecessors, add);
+  add({other.lineage, other.restoration});
+  while (predecessors.size() > kMaxPredecessors) predecessors.erase(predecessors.begin());
+}
+
+// One that has been restored since is back on an operator's word.
+bool Record::replaces(const Record& other) const {
+  return std::ranges::any_of(predecessors, [&](const Predecessor& ended) {
+    return ended.lineage == other.lineage && ended.restoration >= other.restoration;
+  });
+}
+
+bool Record::is_later_than(const Record& other) const {
+  if (lineage != other.lineage) return replaces(other);
+  return std::pair(restoration, epoch) > std::pair(other.restoration, other.epoch);
+}
 
 void to_json(nlohmann::json& json, const Member& member) {
   json = {{"name", member.name}, {"address", member.address}, {"incarnation", member.incarnation}};
@@ -21,6 +48,7 @@ void to_json(nlohmann::json& json, const Record& record) {
           {"epoch", record.epoch},     {"primary", record.primary},
           {"backup", nullptr},         {"reason", record.reason}};
   if (record.backup) json["backup"] = *record.backup;
+  if (!record.predecessors.empty()) json["predecessors"] = record.predecessors;
 }
 
 void from_json(const nlohmann::json& json, Record& record) {
@@ -30,6 +58,7 @@ void from_json(const nlohmann::json& json, Record& record) {
   json.at("primary").get_to(record.primary);
   if (!json.at("backup").is_null()) record.backup = json.at("backup").get<Member>();
   json.at("reason").get_to(record.reason);
+  if (json.contains("predecessors")) json.at("predecessors").get_to(record.predecessors);
 }
 
 std::string encode_record(const Record& record) { return nlohmann::json(record).dump(); }

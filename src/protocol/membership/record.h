@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace abreast::replica {
 
@@ -18,6 +19,15 @@ struct Member {
   bool operator==(const Member&) const = default;
 };
 
+// A history that an operator has ended, and how far it had got.
+struct Predecessor {
+  uint64_t lineage = 0;
+  uint64_t restoration = 0;
+
+  bool operator==(const Predecessor&) const = default;
+};
+inline constexpr size_t kMaxPredecessors = 8;
+
 struct Record {
   uint64_t lineage = 0;      // drawn when an operator creates the record
   uint64_t restoration = 0;  // counts the times it was put back into an arbiter that had lost it
@@ -26,8 +36,16 @@ struct Record {
   uint64_t epoch = 0;
   Member primary;
   std::optional<Member> backup;
-  std::string reason;  // why this epoch began
+  std::string reason;                     // why this epoch began
+  std::vector<Predecessor> predecessors;  // the latest last
 
+  bool names(const Member& member) const { return primary == member || backup == member; }
+  // Counts `other` among the predecessors, and the predecessors of that.
+  void end(const Record& other);
+  // `other` is of a history that an operator ended by creating this one.
+  bool replaces(const Record& other) const;
+  // This was written after `other`, as far as the two can tell.
+  bool is_later_than(const Record& other) const;
   bool operator==(const Record&) const = default;
 };
 

@@ -431,6 +431,7 @@ Time Backup::advance() {
     replica_.environment.fail(
         fmt::format("This machine cannot be the twin of {}: {}.", primary_.name, *unlike_twin_));
   }
+  if (successor()) return replica_.clocks.now;
   replica_.session->advance(switchover_is_wanted() ? kTouchEveryBeforeSwitchover
                                                    : replica_.settings.touch_interval);
   if (replica_.session->swapping() && !paused()) promote_table();

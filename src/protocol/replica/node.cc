@@ -41,6 +41,8 @@ Time Node::advance_role() {
     replica_.environment.pace_frames(*pace);
   replica_.environment.expect_warm_joiner(replica_.clocks.now < replica_.other_spare_fed_at +
                                                                     tuning::kWarmJoinerComesWithin);
+  replica_.canvass.advance();
+  if (replica_.canvass.notice_is_due()) replica_.canvass.post_notice(testify());
   Time next = role_->advance();
   if (!replica_.input_queue.empty() && role_->wants_packets()) next = replica_.clocks.now;
   if (!role_->successor()) {
@@ -78,6 +80,7 @@ void Node::change_role() {
 
 void Node::note_history() {
   if (!replica_.session) return;
+  replica_.canvass.meet(replica_.session->record());
   note_record(replica_.history, replica_.session->record(), unix_ms(replica_.environment));
 }
 
@@ -148,9 +151,15 @@ std::optional<std::string> Node::request_switchover(bool confirmed) {
                      now.note.empty() ? "" : " ", now.note);
 }
 
+bool Node::is_dispensable() const {
+  const std::optional<ArbiterSession>& session = replica_.session;
+  return role_->may_end() || (session && session->trust() == ArbiterSession::Trust::kForeign &&
+                              session->is_superseded());
+}
+
 void Node::leave() {
   if (std::exchange(replica_.leaving, true)) return;
-  bool at_once = role_->may_end() || status().is_protected;
+  bool at_once = is_dispensable() || status().is_protected;
   replica_.environment.log(at_once ? "Asked to stop." : kWaitingToLeave);
 }
 
@@ -235,9 +244,25 @@ void Node::on_message(Bytes bytes) {
 void Node::on_image(ImageEvent event, uint64_t checkpoint) { role_->on_image(event, checkpoint); }
 
 void Node::on_arbiter_reply(const ArbiterReply& reply) {
+  if (replica_.canvass.on_reply(reply)) return;
   role_->on_arbiter_reply(reply);
   note_history();
   change_role();
+}
+
+Testimony Node::testify() const {
+  Testimony own{.witness = replica_.self,
+                .service_address = replica_.settings.service_address.value,
+                .acquaintances = replica_.canvass.acquaintances()};
+  if (!replica_.session || !replica_.session->record().names(replica_.self)) return own;
+  own.record = replica_.session->record();
+  own.serves = replica_.egress.has_lease();
+  own.awaited_restoration = replica_.session->awaited_restoration();
+  return own;
+}
+
+void Node::on_testimony(uint64_t id, const std::optional<std::string>& text) {
+  replica_.canvass.on_testimony(id, text ? decode_testimony(*text) : std::nullopt);
 }
 
 // Whatever its role makes of the message, which may have stopped listening.
@@ -245,15 +270,22 @@ void Node::note_partner(const Message& message) {
   if (!replica_.session || message.epoch != replica_.session->record().epoch) return;
   if (const auto* heartbeat = std::get_if<Heartbeat>(&message.body)) {
     replica_.session->on_primary_heard(heartbeat->restoration_to_await);
+    // By this machine's own clock, since the message may have waited through a pause.
+    replica_.canvass.note_in_touch(Time(Duration(heartbeat->ack_sent_ns)));
   } else if (const auto* ack = std::get_if<HeartbeatAck>(&message.body)) {
     replica_.session->on_backup_heard(ack->awaited_restoration);
+    replica_.canvass.note_in_touch(Time(Duration(ack->heartbeat_sent_ns)));
   }
 }
 
 Restoration Node::restore_record(bool confirmed) {
   std::optional<ArbiterSession>& session = replica_.session;
+  if (replica_.canvass.lacks_proof()) {
+    if (!confirmed) return Restoration::kNeedsConfirmation;
+    session->give_up_on_record();
+  }
   if (!session || session->trust() == ArbiterSession::Trust::kSound) return Restoration::kNotNeeded;
-  switch (session->inquire(replica_.self)) {
+  switch (session->inquire()) {
     case ArbiterSession::Standing::kLatest:
       session->restore();
       break;
@@ -262,7 +294,7 @@ Restoration Node::restore_record(bool confirmed) {
     case ArbiterSession::Standing::kMayBeStale:
       if (!confirmed) return Restoration::kNeedsConfirmation;
       if (!role_->prepare_to_revive()) return Restoration::kNoState;
-      session->revive(replica_.self);
+      session->revive();
       break;
   }
   return Restoration::kUnderWay;
@@ -284,14 +316,38 @@ Status Node::status() const {
     status.note = note_on(status.obstacle);
   }
   if (replica_.leaving && !status.is_protected) status.note = kWaitingToLeave;
+  if (replica_.canvass.lacks_proof()) {
+    status.note = fmt::format(
+        "This replica was out of touch, and {} may have gone on without it, for all that the "
+        "members of etcd which answer can prove. Bring back that replica, or the other members.",
+        replica_.session->partner()->name);
+  }
   if (replica_.session && replica_.session->trust() != ArbiterSession::Trust::kSound) {
     status.is_protected = false;
     status.record_lost = true;
-    status.note =
-        "The arbiter no longer has this pair's record, so no failover is possible. If this replica "
-        "has the latest state, run `abreast restore-record`; if not, restart it.";
+    status.note = note_on_lost_record();
+    if (replica_.leaving) status.note += fmt::format(" {}", kWaitingToLeave);
   }
   return status;
+}
+
+std::string Node::note_on_lost_record() const {
+  const ArbiterSession& session = *replica_.session;
+  if (session.is_superseded()) {
+    return fmt::format(
+        "The service has gone on at {0}, from another state, so this replica stays silent and "
+        "keeps "
+        "its own. If {0} has lost its record, run `abreast restore-record` there. Once the service "
+        "is served, restart this replica, which discards what it has.",
+        session.rival()->primary.name);
+  }
+  if (session.trust() == ArbiterSession::Trust::kForeign) {
+    return "The arbiter's record can't follow from this replica's, so it stays silent and keeps "
+           "its "
+           "state. Another may be serving. See the runbook before `abreast restore-record`.";
+  }
+  return "The arbiter no longer has this pair's record, so no failover is possible. Run `abreast "
+         "restore-record` on the primary, which refuses unless that has the latest state.";
 }
 
 }  // namespace abreast::replica

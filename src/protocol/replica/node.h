@@ -50,6 +50,9 @@ class Node {
   void on_image(ImageEvent event, uint64_t checkpoint);
 
   void on_arbiter_reply(const ArbiterReply& reply);
+  // For any machine that asks, and what one that was asked has said, if anything.
+  std::string testimony() const { return encode_testimony(testify()); }
+  void on_testimony(uint64_t id, const std::optional<std::string>& text);
 
   // From now on a spare dials no primary but this epoch's. A fleet shares out its places so.
   void join_only_in(uint64_t epoch) {
@@ -80,7 +83,7 @@ class Node {
   bool guest_is_busy() const { return replica_.guest && replica_.guest->is_busy(); }
   // The record as this replica knows it, unless it is a spare.
   const Record* record() const { return replica_.session ? &replica_.session->record() : nullptr; }
-  bool may_end() const { return replica_.leaving && role_->may_end(); }
+  bool may_end() const { return replica_.leaving && is_dispensable(); }
 
   Status status() const;
   const History& history() const { return replica_.history; }
@@ -88,6 +91,9 @@ class Node {
 
  private:
   Time advance_role();
+  bool is_dispensable() const;
+  Testimony testify() const;
+  std::string note_on_lost_record() const;
   void change_role();
   void note_history();
   void note_partner(const Message& message);

@@ -78,11 +78,11 @@ Time Peer::beat(uint64_t checkpoint, Heartbeat news, Time grant_until) {
   told_health_ = news.health;
   const Duration timeout = this->timeout();
   news.timeout_ns = timeout.count();
+  news.ack_sent_ns = last_ack_.sent_ns;
   if (grants) {
     auto lease =
         std::chrono::floor<std::chrono::milliseconds>(std::min(grant_until - now, timeout));
     news.lease_ms = static_cast<uint16_t>(lease.count());
-    news.ack_sent_ns = last_ack_.sent_ns;
     granted_until_ =
         std::max(granted_until_, acked_at_ + lease + Duration(lease) / kClocksAgreeToOneIn);
     if (std::exchange(revoked_at_, std::nullopt)) granted_since_ = now;

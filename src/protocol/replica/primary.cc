@@ -624,12 +624,9 @@ void Primary::keep_joiner() {
 void Primary::keep_backup() {
   std::optional<std::string> fault = peer_fault();
   if (!fault) session_.on_restoration_needed(peer_->last_ack().restoration_needed);
-  // A backup that still agreed after the rollback had won no later epoch, so our record is right.
-  // An earlier lease shows that only by the clock.
-  if (session_.trust() == ArbiterSession::Trust::kRolledBack && replica_.egress.has_lease() &&
-      !fault && Time(Duration(peer_->last_ack().heartbeat_sent_ns)) > session_.distrusted_at()) {
+  // A backup that awaits the repair has won no later epoch, and wins none before it has seen that.
+  if (!fault && session_.trust() == ArbiterSession::Trust::kRolledBack && session_.partner_awaits())
     session_.restore();
-  }
   if (!fault) peer_->is_overdue() ? session_.prepare_to_swap() : session_.never_mind();
   // A sick primary still asks, to learn soon that it has been replaced.
   const bool may_part = fault && session_.arbiter_answers();

@@ -7,7 +7,7 @@
 #include "protocol/egress/shared_mac.h"
 #include "protocol/flow/pacer.h"
 #include "protocol/lockstep/comparator.h"
-#include "protocol/membership/arbiter_session.h"
+#include "protocol/membership/canvass.h"
 #include "protocol/replica/guest.h"
 #include "protocol/replica/input_queue.h"
 #include "protocol/replica/messages.h"
@@ -74,6 +74,8 @@ struct Replica {
   std::optional<Guest> guest;
   std::optional<lockstep::Comparator> comparator;  // it may last through a change of role
   std::optional<ArbiterSession> session;
+
+  Canvass canvass{environment, settings, clocks, last_request_id, session};
 };
 
 enum class RoleName { kSpare, kBackup, kPrimary };

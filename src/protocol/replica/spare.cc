@@ -57,9 +57,14 @@ void Spare::on_arbiter_reply(const ArbiterReply& reply) {
   record_ = reply.text ? decode_record(*reply.text) : std::nullopt;
   if (!record_) {
     return set_note(
-        "The arbiter has no record of this pair: run `abreast create` for a new service, or "
-        "`abreast restore-record` on a running primary.");
+        replica_.canvass.acquaintances().empty()
+            ? "The arbiter has no record of this pair: run `abreast restore-record` on its "
+              "primary, "
+              "if it has one, or `abreast create` for a new service."
+            : "The arbiter no longer has the record of this pair: run `abreast restore-record` on "
+              "its primary. If no machine is one, see the runbook.");
   }
+  replica_.canvass.meet(*record_);
   if (is_being_fed() && call_->source != record_->backup) hang_up();
   if (record_->backup) {
     place_open_since_.reset();
@@ -141,7 +146,8 @@ void Spare::start_empty(const Record& record, int64_t version) {
   environment.seed_guest();
   replica_.history.clear();
   replica_.service_clock.start(environment, replica_.clocks.now);
-  replica_.session.emplace(environment, replica_.clocks, replica_.last_request_id, record, version);
+  replica_.session.emplace(environment, replica_.clocks, replica_.last_request_id, replica_.self,
+                           record, version);
   become(RoleName::kPrimary, "Starting the service empty, as the operator has allowed.");
 }
 
@@ -190,8 +196,8 @@ bool Spare::on_welcome(const Welcome& welcome, uint64_t epoch) {
   replica_.secret = welcome.secret;
   replica_.history = welcome.history;
   replica_.meet_partner(welcome.terms);
-  replica_.session.emplace(environment, replica_.clocks, replica_.last_request_id, welcome.record,
-                           welcome.version);
+  replica_.session.emplace(environment, replica_.clocks, replica_.last_request_id, replica_.self,
+                           welcome.record, welcome.version);
   become(RoleName::kBackup, fmt::format("Joining {} in epoch {}.", primary, epoch));
   return true;
 }

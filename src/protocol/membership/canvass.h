@@ -1,0 +1,76 @@
+// Finds out whether anybody has gone on without a replica that was out of touch.
+//
+// The arbiter's word is not enough then. It may have been rolled back to just where the replica
+// left it, or have a majority only because one member has lost its disk. So the replica asks the
+// machines that it knows what they hold, and each member of the arbiter what that remembers. Its
+// session writes nothing meanwhile.
+//
+// A replica that stays in touch waits for none of this. That takes the arbiter to need a second to
+// come back from a loss, and a member a second and a half to vote again after one.
+#pragma once
+
+#include <deque>
+
+#include "protocol/environment/settings.h"
+#include "protocol/membership/arbiter_session.h"
+
+namespace abreast::replica {
+
+class Canvass {
+ public:
+  // All must outlive it. `session` is the replica's, whichever that is at the time.
+  Canvass(Environment& environment, const Settings& settings, const Clocks& clocks,
+          uint64_t& last_request_id, std::optional<ArbiterSession>& session);
+
+  // Remembers the machines that `record` names.
+  void meet(const Record& record);
+  const std::vector<std::string>& acquaintances() const { return acquaintances_; }
+
+  // The other replica had not gone on alone by then.
+  void note_in_touch(Time at) { in_touch_at_ = std::max(in_touch_at_, std::min(at, clocks_.now)); }
+
+  // Asks whatever is due, and holds the session's writes or lets them go.
+  void advance();
+  // Takes every reply of the arbiter's, and says whether it was to a request from here.
+  bool on_reply(const ArbiterReply& reply);
+  void on_testimony(uint64_t id, const std::optional<Testimony>& testimony);
+
+  // The other replica is silent, and too few members answer to make up for one that has forgotten.
+  bool lacks_proof() const;
+
+  // A replica whose record is lost says so at the arbiter, where others will look for it.
+  bool notice_is_due() const;
+  void post_notice(const Testimony& own);
+
+ private:
+  // One question to each member and each acquaintance, with consecutive IDs.
+  struct Round {
+    Time asked_at;
+    uint64_t first_id = 0;
+    uint64_t last_id = 0;
+    size_t unanswered = 0;
+    size_t members_that_answered = 0;
+  };
+
+  void ask_everybody();
+  Round* answer_in_round(uint64_t id);
+  void count_member(Round& round);
+  bool members_vouch() const;
+  bool has_asked_everybody() const;
+
+  Environment& environment_;
+  const Settings& settings_;
+  const Clocks& clocks_;
+  uint64_t& last_request_id_;
+  std::optional<ArbiterSession>& session_;
+  std::vector<std::string> acquaintances_;  // the latest last
+  size_t members_ = 1;
+  std::deque<Round> rounds_;
+  Time in_touch_at_ = Time::min();
+  Time members_vouched_at_ = Time::min();
+  bool was_held_back_ = false;
+  uint64_t notice_id_ = 0;
+  Time next_notice_{};
+};
+
+}  // namespace abreast::replica

@@ -1,0 +1,30 @@
+#include "protocol/membership/testimony.h"
+
+#include "protocol/membership/record_json.h"
+
+namespace abreast::replica {
+
+void from_json(const nlohmann::json& json, Testimony& testimony) {
+  json.at("witness").get_to(testimony.witness);
+  json.at("service_address").get_to(testimony.service_address);
+  if (json.contains("record")) testimony.record = json.at("record").get<Record>();
+  json.at("serves").get_to(testimony.serves);
+  json.at("awaited_restoration").get_to(testimony.awaited_restoration);
+  json.at("acquaintances").get_to(testimony.acquaintances);
+}
+
+std::string encode_testimony(const Testimony& testimony) {
+  nlohmann::json json = {{"witness", testimony.witness},
+                         {"service_address", testimony.service_address},
+                         {"serves", testimony.serves},
+                         {"awaited_restoration", testimony.awaited_restoration},
+                         {"acquaintances", testimony.acquaintances}};
+  if (testimony.record) json["record"] = *testimony.record;
+  return json.dump();
+}
+
+std::optional<Testimony> decode_testimony(std::string_view text) {
+  return parse_json<Testimony>(text);
+}
+
+}  // namespace abreast::replica

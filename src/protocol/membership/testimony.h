@@ -1,0 +1,21 @@
+// What a machine says that it holds: to another that asks, to an operator's command, and in the
+// notice that it posts at an arbiter which has lost its record.
+#pragma once
+
+#include "protocol/membership/record.h"
+
+namespace abreast::replica {
+
+struct Testimony {
+  Member witness;
+  uint32_t service_address = 0;
+  std::optional<Record> record;  // only if that names the witness, which then has the state
+  bool serves = false;
+  uint64_t awaited_restoration = 0;        // see ArbiterSession
+  std::vector<std::string> acquaintances;  // links' addresses, from the last records that it saw
+};
+
+std::string encode_testimony(const Testimony& testimony);
+std::optional<Testimony> decode_testimony(std::string_view text);
+
+}  // namespace abreast::replica

@@ -1,0 +1,224 @@
+// An arbiter that has forgotten, or is not the pair's, must bring back no old state.
+#include <gmock/gmock.h>
+
+#include "support/known_bug.h"
+#include "support/pair_fixture.h"
+
+namespace abreast::replica {
+namespace {
+
+using support::ScriptedArbiter;
+using support::ScriptedEnvironment;
+using ::testing::HasSubstr;
+
+class LostRecordTest : public support::PairFixture {
+ protected:
+  using PairFixture::PairFixture;
+
+  // The other goes on without it. Gives the arbiter just as the frozen one last saw it.
+  ScriptedArbiter leave_behind(ScriptedEnvironment& stale) {
+    stale.frozen = true;
+    ScriptedArbiter snapshot = pair.arbiter;
+    EXPECT_TRUE(pair.run_until([&] { return !pair.arbiter.record().backup; }));
+    pair.run(2s);
+    return snapshot;
+  }
+
+  bool is_restored_from(ScriptedEnvironment& machine) {
+    return pair.run_until(
+        [&] { return machine.node().restore_record(false) == Restoration::kNotNeeded; });
+  }
+};
+
+TEST_F(LostRecordTest, PrimaryRepairsNoArbiterThatItsBackupDoesNotShare) {
+  const ScriptedArbiter snapshot = pair.arbiter;
+  pair.run(1s);
+  a().stray_arbiter = snapshot;
+  pair.run(2s);
+  a().control_held = b().control_held = true;
+  pair.run(2s);
+  EXPECT_FALSE(a().status().serving && b().status().serving);
+}
+
+TEST_F(LostRecordTest, BackupThatWakesAsksItsPrimaryBeforeItTakesOver) {
+  pair.arbiter = leave_behind(b());
+  a().arbiter_cut = true;  // so it can post no notice
+  b().frozen = false;
+  EXPECT_FALSE(serves_within('B', 5s));
+  a().arbiter_cut = false;
+  pair.run(1s);
+  ASSERT_TRUE(is_restored_from(a()));
+  EXPECT_EQ(ask("?"), "A");
+}
+
+TEST_F(LostRecordTest, BackupThatCannotReachItsPrimaryFindsItsNotice) {
+  pair.arbiter = leave_behind(b());
+  pair.run(1s);
+  a().frozen = true;
+  b().frozen = false;
+  EXPECT_FALSE(serves_within('B', 5s));
+  EXPECT_THAT(b().status().note, HasSubstr("gone on at A"));
+}
+
+TEST_F(LostRecordTest, ReplacedPrimaryHeedsTheOneMemberThatRemembers) {
+  ScriptedArbiter outvoting = leave_behind(a());
+  outvoting.last_member_recalls = pair.arbiter.text;
+  b().frozen = true;
+  pair.arbiter = outvoting;
+  a().frozen = false;
+  pair.run(1ms);
+  EXPECT_FALSE(serves_within('A', 5s));
+}
+
+TEST_F(LostRecordTest, BareMajorityIsNotEnoughAfterAGap) {
+  a().frozen = b().frozen = true;
+  pair.run(2s);
+  pair.arbiter.lacks_member = true;
+  b().frozen = false;
+  EXPECT_FALSE(serves_within('B', 5s));
+  EXPECT_THAT(b().status().note, HasSubstr("out of touch"));
+  EXPECT_EQ(b().node().restore_record(false), Restoration::kNeedsConfirmation);
+  pair.arbiter.lacks_member = false;
+  EXPECT_TRUE(serves_within('B', 1s));
+}
+
+TEST_F(LostRecordTest, BareMajorityIsEnoughForAnOperatorsRevival) {
+  pair.kill('A');
+  b().frozen = pair.arbiter.lacks_member = true;
+  pair.run(2s);
+  b().frozen = false;
+  pair.run(1s);
+  EXPECT_TRUE(
+      pair.run_until([&] { return b().node().restore_record(true) == Restoration::kUnderWay; }));
+  EXPECT_TRUE(serves_within('B', 1s));
+}
+
+TEST_F(LostRecordTest, BareMajorityIsEnoughForATakeoverAndForALonePrimary) {
+  pair.arbiter.lacks_member = true;
+  pair.kill('A');
+  EXPECT_TRUE(serves_within('B', 200ms));
+  b().arbiter_cut = true;
+  pair.run(5s);
+  b().arbiter_cut = false;
+  EXPECT_TRUE(serves_within('B', 200ms));
+}
+
+TEST_F(LostRecordTest, NoStateIsDiscardedForARecordOfAnotherBranch) {
+  Record other_branch = leave_behind(a()).record();
+  other_branch.backup.reset();
+  for (uint64_t epoch : {2, 3, 7}) {
+    other_branch.epoch = epoch;
+    other_branch.restoration = epoch / 7;
+    pair.arbiter.version += 100;
+    pair.arbiter.write(other_branch);
+    pair.run(1s);
+    EXPECT_EQ(b().guests_started, 1);
+    EXPECT_FALSE(b().status().serving);
+    EXPECT_THAT(b().status().note, HasSubstr("keeps"));
+  }
+}
+
+TEST_F(LostRecordTest, DroppedBackupWritesNothingAsItLeaves) {
+  leave_behind(b());
+  a().frozen = true;
+  const int64_t version = pair.arbiter.version;
+  b().frozen = false;
+  ASSERT_TRUE(pair.run_until([&] { return b().status().role == "spare"; }));
+  pair.run(1s);
+  EXPECT_EQ(pair.arbiter.version, version);
+}
+
+// As a virtual machine finds it that has been reverted, with its clocks.
+TEST_F(LostRecordTest, LonePrimaryFallsSilentIfACopyOfItHasWrittenTheRecord) {
+  leave_behind(b());
+  pair.arbiter.write(pair.arbiter.record());
+  const int64_t version = pair.arbiter.version;
+  pair.run(150ms);
+  EXPECT_FALSE(serves_within('A', 2s));
+  EXPECT_EQ(pair.arbiter.version, version);
+  EXPECT_EQ(a().node().restore_record(false), Restoration::kNeedsConfirmation);
+}
+
+TEST_F(LostRecordTest, LonePrimaryServesOnIfItsOwnWritesWereUnanswered) {
+  leave_behind(b());
+  for (Time end = pair.now() + 3s; pair.now() < end; pair.run(1ms)) {
+    for (const ArbiterRequest& request : std::exchange(a().requests, {}))
+      pair.arbiter.answer(request);
+  }
+  EXPECT_TRUE(serves_within('A', 3s));
+}
+
+TEST_F(LostRecordTest, ReplicaThatWasStartedAfreshWithoutEndsWhenAsked) {
+  leave_behind(b());
+  Record afresh{.lineage = 5, .epoch = 1, .primary = {"B"}};
+  afresh.end(pair.arbiter.record());
+  pair.arbiter.write(afresh);
+  pair.run(1s);
+  a().node().leave();
+  EXPECT_TRUE(a().node().may_end());
+}
+
+TEST_F(LostRecordTest, ReplicaThatMayHaveTheLatestStateStaysAndNamesTheSignalThatEndsIt) {
+  leave_behind(b());
+  pair.arbiter.write({.lineage = 5, .epoch = 1, .primary = {"B"}});
+  pair.run(1s);
+  a().node().leave();
+  EXPECT_FALSE(a().node().may_end());
+  EXPECT_THAT(a().status().note, HasSubstr("SIGKILL"));
+}
+
+TEST_F(LostRecordTest, SwitchoverThatMeetsAWipeIsRestoredWithItsConnections) {
+  ASSERT_FALSE(a().node().request_switchover());
+  ASSERT_TRUE(pair.run_until([&] {
+    return std::ranges::any_of(b().requests, [](const ArbiterRequest& request) {
+      return request.next != request.expected;
+    });
+  }));
+  pair.arbiter = {};
+  pair.run(2s);
+  ASSERT_TRUE(is_restored_from(b()));
+  ASSERT_TRUE(pair.run_until_protected());
+  EXPECT_EQ(ask("x"), "x");
+}
+
+// Nothing that the backup can reach differs from a world in which its primary simply died.
+TEST_F(LostRecordTest, BackupServesNoOldStateEvenIfNothingIsLeftOfTheNewer) {
+  const ScriptedArbiter snapshot = leave_behind(b());
+  pair.kill('A');
+  pair.arbiter = snapshot;
+  b().frozen = false;
+  const bool serves = serves_within('B', 5s);
+  support::known_bug(83, [&] { EXPECT_FALSE(serves); });
+}
+
+class PausingPairTest : public LostRecordTest {
+ protected:
+  PausingPairTest() : LostRecordTest({.pause_without_arbiter = true}) {}
+};
+
+TEST_F(PausingPairTest, RepairsARollbackByItself) {
+  const ScriptedArbiter snapshot = pair.arbiter;
+  pair.run(2s);
+  pair.arbiter = snapshot;
+  pair.run(2s);
+  EXPECT_EQ(ask("?"), "A");
+}
+
+TEST(LostRecord, PairRepairsARollbackToTheHistoryThatItReplaced) {
+  support::ScriptedPair pair;
+  ASSERT_TRUE(pair.run_until_protected());
+  const ScriptedArbiter snapshot = pair.arbiter;
+  Record afresh{.lineage = 5, .primary = {"A"}};
+  afresh.end(snapshot.record());
+  pair.arbiter.write(afresh);
+  pair.restart('A');
+  pair.restart('B');
+  ASSERT_TRUE(pair.run_until_protected());
+  pair.arbiter = snapshot;
+  pair.run(2s);
+  EXPECT_EQ(pair.arbiter.record().lineage, 5U);
+  EXPECT_TRUE(pair.run_until_protected());
+}
+
+}  // namespace
+}  // namespace abreast::replica

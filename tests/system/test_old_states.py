@@ -1,0 +1,153 @@
+"""Neither a member of etcd that has gone astray nor an operator's command brings back an old state."""
+
+import os
+import shutil
+import time
+
+from lab import arbiter, processes
+from lab.layout import ARBITER, address
+from lab.single_faults import wait_steady
+from lab.state import State
+from support.faults import FaultTest
+
+COUNTER = """
+import itertools, socket, threading
+numbers = itertools.count(1)
+def serve(connection):
+    for _ in connection.makefile():
+        connection.sendall(b"%d" % next(numbers))
+listener = socket.create_server(("", 7000))
+while True:
+    threading.Thread(target=serve, args=(listener.accept()[0],)).start()
+"""
+AFRESH = ("create", "--discard-state", "--yes")
+
+
+def count(connection):
+    connection.sendall(b"\n")
+    return int(connection.recv(100))
+
+
+class CounterTest(FaultTest):
+    usual_s = 15
+
+    def start_counter(self, **options):
+        lab = self.start_lab(guest=["/usr/bin/python3", "-c", COUNTER], **options)
+        wait_steady(lab)
+        return lab, self.connect(lab, timeout_s=20, port=7000)
+
+    def wait_record_lost(self, lab, machine):
+        lab.wait_for("the loss", lambda now: (now["machines"][machine] or {}).get("record_lost"))
+
+    def assert_refused(self, result, reason):
+        self.assertEqual(result.returncode, 1, result.stdout)
+        self.assertIn(reason, result.stderr)
+
+
+class Members(CounterTest):
+    def take_disk(self, lab, member):
+        lab.fault(f"kill {member}")
+        processes.wait_until_gone(lab.state().nodes[member].dying)
+        shutil.rmtree(lab.layout.file(os.path.join(arbiter.DATA, member)))
+
+    def test_one_that_is_rebuilt_as_a_cluster_of_its_own_is_not_believed(self):
+        lab, client = self.start_counter()
+        self.take_disk(lab, "etcd1")
+        with State.edit(lab.layout) as state:
+            alone = f"--initial-cluster=etcd1=http://{address('etcd1', ARBITER)}:2380"
+            state.nodes["etcd1"].command.append(alone)
+        lab.fault("restart")
+        stray = ["etcdctl", f"--endpoints={arbiter.client_url('etcd1', False)}"]
+        lab.wait_for("the stray", lambda _: lab.run_on("a", [*stray, "get", "x"]).returncode == 0)
+        wait_steady(lab)
+        primary = lab.status()["primary"]
+        for verb in ("add", "del"):
+            for member in ("etcd2", "etcd3"):
+                route = ["ip", "route", verb, "blackhole", str(address(member, ARBITER))]
+                self.assert_succeeds(lab.run_on(primary, route))
+            time.sleep(1.5)
+        self.assertNotIn("lost the pair's record", lab.log(primary))
+        self.fail_over(lab)
+        self.assertEqual(count(client), 1)
+
+    def test_one_that_votes_with_an_empty_disk_does_not_bring_back_a_replaced_primary(self):
+        lab, client = self.start_counter()
+        before = lab.status()
+        old, new = before["primary"], before["backup"]
+        lab.fault(f"cut {old},etcd1")
+        lab.wait_new_epoch(before)
+        self.assertEqual(count(client), 1)
+        self.take_disk(lab, "etcd2")
+        for words in ("cut etcd2", "restart"):
+            lab.fault(words)
+        time.sleep(2)
+        for words in (f"pause {new},etcd3", "heal", f"cut {new},etcd3", "resume"):
+            lab.fault(words)
+        lab.wait_for("the note", lambda now: "out of touch" in now["machines"][old]["note"], 20)
+        self.assert_silent(lab, 1)
+        lab.fault("heal")
+        lab.wait_for("the news", lambda now: "out of touch" not in now["machines"][old]["note"])
+        machines = lab.status()["machines"]
+        self.assertFalse(machines[old]["serving"])
+        self.assertEqual(machines[new]["guest_pid"], before["machines"][new]["guest_pid"])
+
+    def test_a_backup_that_wakes_after_a_rollback_asks_its_primary(self):
+        lab, client = self.start_counter()
+        before = lab.status()
+        for words in ("cut arbiter", "snapshot arbiter", "pause backup", "heal"):
+            lab.fault(words)
+        lab.wait_new_epoch(before)
+        self.assertEqual(count(client), 1)
+        lab.fault("rollback arbiter")
+        self.wait_record_lost(lab, before["primary"])
+        lab.fault("resume")
+        self.wait_record_lost(lab, before["backup"])
+        self.assert_succeeds(lab.abreast(before["primary"], "restore-record"))
+        self.assertEqual(count(client), 2)
+        lab.wait_protected()
+
+
+class Commands(CounterTest):
+    def test_create_is_refused_beside_a_pair_whose_record_was_wiped(self):
+        lab, client = self.start_counter(spares=1)
+        [spare] = [name for name, its in lab.status()["machines"].items() if its["role"] == "spare"]
+        lab.fault("wipe arbiter")
+        self.wait_record_lost(lab, "a")
+        self.assert_refused(lab.abreast(spare, "create", "--yes"), "is not lost")
+        self.assertEqual(count(client), 1)
+
+    def test_create_finds_a_silent_primary_of_which_it_knows_nothing(self):
+        lab, client = self.start_counter()
+        self.assertEqual(count(client), 1)
+        survivor = lab.kill("b")["primary"]
+        lab.fault("wipe arbiter")
+        self.wait_record_lost(lab, survivor)
+        lab.fault("restart")
+        self.assert_silent(lab, 1)
+        self.assert_refused(lab.abreast("b", "create", "--yes"), f"{survivor} is alive")
+        self.assert_succeeds(lab.abreast(survivor, "restore-record"))
+        self.assertEqual(count(client), 2)
+
+    def test_create_finds_a_lone_primary_that_has_lost_only_etcd(self):
+        lab, _ = self.start_counter()
+        lab.kill("b")
+        self.assert_succeeds(lab.run_on("a", ["ip", "link", "set", ARBITER, "down"]))
+        lab.fault("restart")
+        self.assert_silent(lab, 1)
+        self.assert_refused(lab.abreast("b", *AFRESH), "a is alive")
+
+    def test_a_replica_that_was_given_up_is_not_revived_over_its_successor_and_can_be_stopped(self):
+        lab, _ = self.start_counter()
+        stale = lab.kill("a")["primary"]
+        lab.fault(f"pause {stale}")
+        lab.fault("restart")
+        self.assertIn("No answer from", lab.abreast("a", *AFRESH).stderr)
+        lab.wait_for("the service", lambda now: (now["machines"]["a"] or {}).get("serving"))
+        client = self.connect(lab, timeout_s=20, port=7000)
+        self.assertEqual(count(client), 1)
+        lab.fault("resume")
+        self.wait_record_lost(lab, stale)
+        self.assert_refused(lab.abreast(stale, "restore-record", "--revive", "--yes"), "a is alive")
+        self.assertEqual(count(client), 2)
+        lab.fault(f"stop {stale}")
+        processes.wait_until_gone([lab.state().nodes[stale].process], 10)
