@@ -63,8 +63,17 @@ void make(const config::Config& config, const std::vector<LimitChange>& changes)
              });
 }
 
-void run(const config::Config& config, const Options& options) {
+void run(Target target, const Options& options) {
+  config::Config config = target.load();
   Json status = ask(config, "status");
+  if (config.in_fleet() && status.at("service").is_string()) {
+    target.service = status.at("service");
+    try {
+      config = target.load();
+    } catch (const Error&) {
+      if (options.reload) throw;  // A limit can be seen and set without the service's file.
+    }
+  }
   std::map<guest::Limit, uint64_t> wanted;
   for (guest::Limit limit : guest::kEveryLimit) {
     if (options.reload && !row_of(limit).setting.empty() &&
@@ -105,7 +114,7 @@ void add_limits_command(CLI::App& app) {
   auto options = std::make_shared<Options>();
   CLI::App* command =
       add_command(app, "limits", "Shows how near the server is to each limit, or changes one",
-                  [=](const Target& target) { run(target.load(), *options); });
+                  [=](const Target& target) { run(target, *options); });
   command
       ->add_option(
           "--set", options->assignments,

@@ -100,6 +100,7 @@ class Host final : public replica::Environment {
   void review_image() override { process_->copier->review(); }
   void install_image() override;
   size_t stale_image_bytes() override;
+  void discard_shadow() override {}  // each guest gets one that holds anything
   void expect_warm_joiner(bool expects) override;
   void reverse_image(uint64_t epoch) override;
   void start_feeding(uint64_t epoch) override;

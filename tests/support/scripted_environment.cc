@@ -43,7 +43,8 @@ void ScriptedEnvironment::step(Time now, ScriptedEnvironment* other) {
   if (failure) return;
   for (const replica::ArbiterRequest& request : std::exchange(requests, {})) {
     ScriptedArbiter& arbiter = stray_arbiter ? *stray_arbiter : arbiter_;
-    const replica::ArbiterReply unknown{.id = request.id, .members = ScriptedArbiter::kMembers};
+    const replica::ArbiterReply unknown{
+        .id = request.id, .members = ScriptedArbiter::kMembers, .error = "no route"};
     node_->on_arbiter_reply(arbiter_cut ? unknown : arbiter.answer(request));
   }
   while (!frames_in.empty() && node_->reads_frames()) node_->on_frame(take_front(frames_in), false);

@@ -52,6 +52,8 @@ class ScriptedEnvironment : public replica::Environment {
   std::vector<replica::ArbiterRequest> requests;  // asked, and not yet passed on
   std::vector<Time> captures;
   int guests_started = 0;
+  int shadows_discarded = 0;
+  std::string logged;
   bool installing = false;
   std::optional<std::string> failure;  // the process has ended
 
@@ -92,6 +94,7 @@ class ScriptedEnvironment : public replica::Environment {
   void review_image() override {}
   void install_image() override { installing = true; }
   size_t stale_image_bytes() override { return 0; }
+  void discard_shadow() override { ++shadows_discarded; }
   void expect_warm_joiner(bool /*expects*/) override {}
   void reverse_image(uint64_t /*epoch*/) override {}
   void start_feeding(uint64_t /*epoch*/) override {}
@@ -104,7 +107,7 @@ class ScriptedEnvironment : public replica::Environment {
   uint32_t keyed_hash(const replica::Secret& secret, uint64_t value) override;
   int64_t wall_clock_ns() override { return 1'700'000'000'000'000'000; }
   replica::WallClock read_wall_clock() override { return wall; }
-  void log(const std::string& /*sentence*/) override {}
+  void log(const std::string& sentence) override { logged += sentence + "\n"; }
   void fail(const std::string& sentence) override { failure = sentence; }
 
  private:

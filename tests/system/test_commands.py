@@ -10,7 +10,8 @@ import tomllib
 from pathlib import Path
 
 from lab.arbiter import client_url
-from lab.layout import ARBITER, FRONT, LINK, MEMBERS, SERVICE_ADDRESS, address, built
+from lab.layout import ARBITER, FRONT, LINK, MEMBERS, ROOT, SERVICE_ADDRESS, address, built
+from lab.machines import write_toml
 from support import Load, SystemTest
 
 
@@ -90,6 +91,19 @@ class Files(CommandTest):
             self.assert_says(lab.abreast(machine, "check"), 0, "^[^\n]* is valid.\n$")
         lab.fault("restart")
         self.assert_says(lab.abreast("b", "wait", "--protected", "--timeout", "20"), 0, "Protected")
+
+    def test_each_example_fits_what_init_writes_if_it_is_used_as_it_says(self):
+        self.init("a")
+        path = self.out / "a/abreast.toml"
+        first = path.read_text()
+        for example in Path(ROOT).glob("examples/*/*.toml"):
+            self.assertIn("in place of any keys of the same names", example.read_text())
+            settings = tomllib.loads(first)
+            for section, keys in tomllib.loads(example.read_text()).items():
+                settings[section] |= keys
+            write_toml(path, settings)
+            # The example's server and folder need not be on this machine.
+            self.assertNotRegex(abreast("check", path).stderr, r"abreast\.toml:\d+", example)
 
     def test_check_names_the_line_and_refuses_timeouts_that_break_the_promise(self):
         self.init("a", options=["--days", "3"])

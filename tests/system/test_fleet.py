@@ -225,6 +225,14 @@ class ChangedFiles(FleetTest):
         lab.wait_new_epoch(first)
         self.assert_newcomer_has_the_change(lab, first["backup"], lambda: lab.fault("resume"))
 
+    def test_a_reload_of_limits_reads_the_services_file(self):
+        lab = self.start_lab(pairs=1, spares=0)
+        with self.service_file(lab).open("a") as file:
+            file.write("[guest]\nfiles_mib = 5000\n")
+        primary = lab.status()["primary"]
+        lab.output_of(primary, "limits", "--reload")
+        self.assertEqual(lab.report(primary, "limits")["files"]["limit"], 5000 << 20)
+
     def test_a_copy_does_not_outlast_its_services_file(self):
         lab = self.start_lab(pairs=1, spares=1)
         [spare] = lab.status()["spares"]

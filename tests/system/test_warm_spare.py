@@ -1,7 +1,10 @@
 """A spare keeps a trailing copy of the image. Whole images are compared at every checkpoint."""
 
+import re
 import time
+from pathlib import Path
 
+from lab import processes
 from support import Load, SystemTest
 
 LOAD = {"connections": 200, "rate": 2000, "hw_share": 0.001, "trickle": 20}
@@ -85,3 +88,22 @@ class WarmSpare(SystemTest):
         lab.wait_for("the service", lambda now: now["serving"])
         with Load(lab, **LOAD):
             time.sleep(0.5)
+
+
+class ColdSpare(SystemTest):
+    cores = 4
+
+    def test_a_replica_whose_place_was_taken_keeps_nothing_of_the_image(self):
+        cards_kib = 128 << 10
+        lab = self.start_lab(cards=1 << 19, fill=True, spares=1, set=["machine.warm_spare=false"])
+        backup = lab.status()["backup"]
+        pid, _ = processes.family(lab.state().nodes[backup].process)[0]
+
+        def private_kib():
+            return int(re.search(r"RssAnon:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
+
+        with_shadow_kib = private_kib()
+        lab.fault("pause backup")
+        lab.wait_for("the spare", lambda now: now["protected"] and now["backup"] != backup, 20)
+        lab.fault("resume")
+        lab.wait_for("its memory", lambda _: private_kib() < with_shadow_kib - cards_kib // 2)

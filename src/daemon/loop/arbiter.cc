@@ -76,6 +76,7 @@ replica::ArbiterReply from_etcd(uint64_t id, io::EtcdReply reply) {
                  : reply.outcome == Outcome::kRefused ? Told::kRefused
                                                       : Told::kUnknown;
   replica::ArbiterReply told{id, outcome, std::move(reply.value), reply.version, {}, reply.members};
+  told.error = std::move(reply.error);
   for (auto& [key, value] : reply.listing) {
     if (is_notice(key)) {
       told.notices.push_back(std::move(value));

@@ -87,11 +87,8 @@ Duration FleetAgentLoop::step() {
   look_at_replica(sight);
   if (stopping_ && !replica_) return {};
   const std::optional<Permit> permit = read_permit(config_);
-  if (permit && !look_at_permit(*permit, sight)) {
-    arbiter_is_silent_ = true;
-  } else if (agent_.wants_registry(sight.replica)) {
+  if ((!permit || look_at_permit(*permit, sight)) && agent_.wants_registry(sight.replica))
     look_at_board(sight);
-  }
   fleet::Plan plan = agent_.step(Clock::now(), sight);
   for (const std::string& sentence : plan.news) spdlog::info(sentence);
   for (const fleet::Change& change : plan.changes) apply(change);
@@ -132,11 +129,15 @@ void FleetAgentLoop::look_at_replica(fleet::Sight& sight) {
   status_ = std::move(status);
 }
 
+bool FleetAgentLoop::is_answer(const io::EtcdReply& reply) {
+  arbiter_error_ = reply.outcome == Outcome::kUnknown ? std::optional(reply.error) : std::nullopt;
+  return !arbiter_error_;
+}
+
 void FleetAgentLoop::look_at_board(fleet::Sight& sight) {
   io::EtcdReply reply = etcd_.execute(
       {registry_folder_ + fleet::FleetAgent::registry_part(sight.replica), Kind::kList});
-  arbiter_is_silent_ = reply.outcome != Outcome::kDone;
-  if (arbiter_is_silent_) return;
+  if (!is_answer(reply)) return;
   sight.registry = within(registry_folder_, reply.listing);
   if (sight.permit || !sight.registry->empty())
     sight.services = config::list_services(config_.fleet);
@@ -146,7 +147,7 @@ void FleetAgentLoop::look_at_board(fleet::Sight& sight) {
 bool FleetAgentLoop::look_at_permit(const Permit& permit, fleet::Sight& sight) {
   const io::EtcdReply reply =
       etcd_.execute({.key = etcd_folder(config_) + fleet::kRecordsFolder + permit.service});
-  if (reply.outcome == Outcome::kUnknown) return false;
+  if (!is_answer(reply)) return false;
   const auto record = replica::decode_record(reply.value.value_or(""));
   if (record && record->lineage == permit.lineage && record->epoch == 0) {
     sight.permit = permit.service;
@@ -200,9 +201,9 @@ FleetAgentLoop::Json FleetAgentLoop::own_status(const std::string& role,
                                                 const std::string& service) const {
   Json status = Json::parse(
       admin::status_json({.role = role}, {.name = config_.machine.name, .service = service}));
-  status["note"] = !service.empty()     ? "The replica is starting, or has stalled."
-                   : arbiter_is_silent_ ? "The arbiter is silent."
-                                        : note_;
+  status["note"] = !service.empty() ? "The replica is starting, or has stalled."
+                   : arbiter_error_ ? fmt::format("The arbiter is silent: {}.", *arbiter_error_)
+                                    : note_;
   status["copies"] = copies_.states();
   return status;
 }

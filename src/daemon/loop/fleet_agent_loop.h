@@ -38,6 +38,7 @@ class FleetAgentLoop {
 
   Duration step();  // says how long to pause
   void look_at_replica(fleet::Sight& sight);
+  bool is_answer(const io::EtcdReply& reply);  // and notes why not
   void look_at_board(fleet::Sight& sight);
   bool look_at_permit(const Permit& permit, fleet::Sight& sight);
   void apply(const fleet::Change& change);
@@ -61,8 +62,8 @@ class FleetAgentLoop {
   WarmCopies copies_{config_, program_, file_};
   bool stopping_ = false;
   bool start_failed_ = false;
-  bool arbiter_is_silent_ = false;
-  std::string note_;          // the last thing that went wrong
+  std::optional<std::string> arbiter_error_;  // unless it answered the last request
+  std::string note_;                          // the last thing that went wrong
   uint64_t void_permit_ = 0;  // the lineage of one that the record was not waiting for
   Time void_permit_since_{};
   fleet::Presence published_;

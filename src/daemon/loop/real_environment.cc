@@ -67,6 +67,12 @@ void RealEnvironment::hang_up() {
   if (image_ && !(expects_warm_joiner_ && image_->leftovers())) image_->stop_tracking();
 }
 
+void RealEnvironment::discard_shadow() {
+  if (image_) return;
+  or_throw(madvise(shadow_.bytes().data(), shadow_.bytes().size(), MADV_DONTNEED),
+           "clear the shadow");
+}
+
 void RealEnvironment::expect_warm_joiner(bool expects) {
   const bool gives_up = std::exchange(expects_warm_joiner_, expects) && !expects;
   if (gives_up && image_ && !link_.carries_image()) image_->stop_tracking();

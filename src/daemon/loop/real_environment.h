@@ -63,6 +63,7 @@ class RealEnvironment final : public replica::Environment {
   void review_image() override { link_.command_image({Order::kReview}); }
   void install_image() override { link_.command_image({Order::kInstall}); }
   size_t stale_image_bytes() override { return link_.stale_bytes(); }
+  void discard_shadow() override;
   void expect_warm_joiner(bool expects) override;
   void reverse_image(uint64_t epoch) override { link_.turn(epoch); }
 

@@ -62,6 +62,7 @@ struct ArbiterReply {
   int64_t version = 0;
   std::vector<std::string> notices;  // for a recall
   size_t members = 1;                // how many the arbiter has, whatever the outcome
+  std::string error;                 // why the outcome is unknown, for an operator
 };
 
 class GuestPort {
@@ -134,6 +135,8 @@ class ImagePort {
   virtual void review_image() = 0;   // a hint: the guest has parked at a cut
   virtual void install_image() = 0;  // the guest is parked; leads to kInstalled
   virtual size_t stale_image_bytes() = 0;
+  // Frees what earlier guests have left. Only if no image has been received for the present one.
+  virtual void discard_shadow() = 0;
 
   // While a warm spare is expected to join, the guest's writes stay tracked after hang_up(). Its
   // resync then need not search the image for them.

@@ -37,6 +37,10 @@ class ArbiterSession {
   // When the last write of record() that is known to have succeeded was sent. A joiner writes
   // nothing, so for one it is when the arbiter last showed it record().
   Time vouched_at() const { return vouched_at_; }
+  // Since then. While nothing vouches: since something last did, or else since the session began.
+  Duration silent_for() const {
+    return clocks_.now - (vouched_at_ == Time::min() ? in_touch_at_ : vouched_at_);
+  }
   // Writes that are made every `interval` have failed for longer than an election takes.
   bool is_out_of_touch(Duration interval) const;
 

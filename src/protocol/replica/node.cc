@@ -245,6 +245,7 @@ void Node::on_image(ImageEvent event, uint64_t checkpoint) { role_->on_image(eve
 
 void Node::on_arbiter_reply(const ArbiterReply& reply) {
   if (replica_.canvass.on_reply(reply)) return;
+  arbiter_trouble_.on_reply(replica_.environment, reply, replica_.clocks.now);
   role_->on_arbiter_reply(reply);
   note_history();
   change_role();
@@ -306,9 +307,7 @@ Status Node::status() const {
   status.replayed_segments = replica_.replayed_segments;
   status.resets_sent = replica_.egress.resets_sent();
   if (replica_.session) status.record = replica_.session->record();
-  if (replica_.session && replica_.session->vouched_at() != Time::min()) {
-    status.arbiter_silent_for = replica_.clocks.now - replica_.session->vouched_at();
-  }
+  if (replica_.session) status.arbiter_silent_for = replica_.session->silent_for();
   role_->describe(status);
   status.obstacle = obstacle();
   if (status.obstacle != Obstacle::kNone) {
@@ -328,6 +327,8 @@ Status Node::status() const {
     status.note = note_on_lost_record();
     if (replica_.leaving) status.note += fmt::format(" {}", kWaitingToLeave);
   }
+  if (const std::string& trouble = arbiter_trouble_.sentence(); !trouble.empty())
+    status.note += (status.note.empty() ? "" : " ") + trouble;
   return status;
 }
 

@@ -6,6 +6,7 @@
 
 #include <memory>
 
+#include "protocol/membership/arbiter_trouble.h"
 #include "protocol/replica/role.h"
 #include "protocol/wire/ingress.h"
 
@@ -108,6 +109,7 @@ class Node {
   const Terms terms_ = terms_of(replica_.settings);
   Time due_ = Time::max();  // the next round
   Obstacle logged_obstacle_ = Obstacle::kNone;
+  ArbiterTrouble arbiter_trouble_;
   wire::Ingress ingress_{replica_.settings.service_address};
   uint64_t malformed_frames_ = 0;
 };

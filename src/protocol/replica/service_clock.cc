@@ -17,6 +17,7 @@ constexpr int kMostDrift = 16;
 constexpr int64_t kLongestDriftNs = Duration(250ms).count();
 // Reading the wall clock costs little, but there are tens of thousands of batches a second.
 constexpr Duration kLookEvery = 1ms;
+constexpr Duration kSkewShowsOver = 1s;
 constexpr Duration kLeastStep{wire::TimeOfDay::kLeastStepNs};
 
 double to_seconds(Duration duration) { return to_milliseconds(std::chrono::abs(duration)) / 1000; }
@@ -70,19 +71,30 @@ std::optional<wire::TimeOfDay> ServiceClock::time_to_set(Platform& environment, 
   return wire::TimeOfDay{.unix_ns = stamp(now) + offset_ns, .tai_offset_s = wall.tai_offset_s};
 }
 
-void ServiceClock::compare_time_of_day(Platform& environment, int64_t primarys_day_offset_ns) {
+// A heartbeat that has lain unread looks like a skew, so only what all of a second's show is one.
+void ServiceClock::compare_time_of_day(Platform& environment, const Clocks& clocks,
+                                       int64_t stamp_ns, int64_t primarys_day_offset_ns) {
   day_offset_ns_ = std::clamp(primarys_day_offset_ns, -kLatestNs, kLatestNs);
-  skew_ = Duration(own_day_offset_ns(environment.read_wall_clock()) - *day_offset_ns_);
+  const Duration primarys(std::clamp<int64_t>(
+      std::clamp<int64_t>(stamp_ns, 0, kLatestNs) + *day_offset_ns_, 0, kLatestNs));
+  const Duration seen =
+      clocks.now.time_since_epoch() + environment.read_wall_clock().lead - primarys;
+  if (!skews_) skews_ = {clocks.awake, seen, seen};
+  skews_->least = std::min(skews_->least, seen);
+  skews_->most = std::max(skews_->most, seen);
+  if (clocks.awake < skews_->began_at + kSkewShowsOver) return;
+  const Duration skew = std::clamp(logged_skew_, skews_->least, skews_->most);
+  skews_.reset();
   // By halves, or a clock that NTP is slewing would fill the log.
-  Duration change = std::chrono::abs(skew_ - logged_skew_);
+  Duration change = std::chrono::abs(skew - logged_skew_);
   if (change < std::max(kLeastStep, std::chrono::abs(logged_skew_) / 2)) return;
-  logged_skew_ = skew_;
-  bool apart = std::chrono::abs(skew_) >= kLeastStep;
+  logged_skew_ = skew;
+  bool apart = std::chrono::abs(skew) >= kLeastStep;
   environment.log(
       !apart ? "This machine's clock agrees with the primary's again."
              : fmt::format("This machine's clock is {:.1f} s {} the primary's, and the server's "
                            "time of day would step by that at a failover. Check NTP on both.",
-                           to_seconds(skew_), skew_ > 0s ? "ahead of" : "behind"));
+                           to_seconds(skew), skew > 0s ? "ahead of" : "behind"));
 }
 
 }  // namespace abreast::replica

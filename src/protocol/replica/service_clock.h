@@ -7,6 +7,7 @@
 
 #include <optional>
 
+#include "protocol/environment/clocks.h"
 #include "protocol/environment/environment.h"
 #include "protocol/wire/guest_records.h"
 
@@ -28,15 +29,22 @@ class ServiceClock {
 
   // On the backup: the primary's clock showed `stamp_ns` at some time before `now`.
   void follow(int64_t stamp_ns, Time now);
-  // Logs it when this machine's time of day parts from the primary's, or comes back.
-  void compare_time_of_day(Platform& environment, int64_t primarys_day_offset_ns);
-  // How far this machine's time of day was ahead at the last comparison.
-  Duration skew() const { return skew_; }
+  // With what a heartbeat says. Logs it when this machine's time of day parts from the primary's,
+  // or comes back.
+  void compare_time_of_day(Platform& environment, const Clocks& clocks, int64_t stamp_ns,
+                           int64_t primarys_day_offset_ns);
 
  private:
   struct Heard {
     int64_t stamp_ns;
     Time at;
+  };
+
+  // How far ahead of the primary's this machine's time of day has seemed, since `began_at`.
+  struct Skews {
+    Time began_at;
+    Duration least;
+    Duration most;
   };
 
   int64_t own_day_offset_ns(const WallClock& wall) const;
@@ -46,7 +54,7 @@ class ServiceClock {
   std::optional<int64_t> day_offset_ns_;
   std::optional<WallClock> told_;  // what this replica has given the guests, as their primary
   Time next_look_{};
-  Duration skew_{};
+  std::optional<Skews> skews_;
   Duration logged_skew_{};
 };
 

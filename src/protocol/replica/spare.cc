@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kReadEvery = 100ms;
 constexpr Duration kCopyReadsEvery = 1s;  // its agent watches for places
+// Living replicas keep writing their record.
+constexpr int kTouchesMissedByTheDead = 3;
+constexpr Duration kLeastSilenceOfTheDead = 2s;
 constexpr Duration kWelcomeWithin = 4s;
 // A backup that refuses is feeding another spare, most likely for good.
 constexpr Duration kAskForFeedEvery = 1s;
@@ -65,6 +68,7 @@ void Spare::on_arbiter_reply(const ArbiterReply& reply) {
               "its primary. If no machine is one, see the runbook.");
   }
   replica_.canvass.meet(*record_);
+  if (std::exchange(version_, reply.version) != reply.version) written_at_ = replica_.clocks.now;
   if (is_being_fed() && call_->source != record_->backup) hang_up();
   if (record_->backup) {
     place_open_since_.reset();
@@ -104,18 +108,28 @@ void Spare::look_for_feed(const Record& record) {
   if (call_ && call_->stage == Call::Stage::kFed) {
     return set_note(fmt::format("Keeping a copy of the image, fed by {}.", backup.name));
   }
-  set_note(unlike_pair_.value_or(
-      fmt::format("The record names {} and {}. If both have lost their state, only `abreast create "
-                  "--discard-state` starts the service again, empty.",
-                  record.primary.name, backup.name)));
+  set_note(unlike_pair_.value_or(note_on_pair(record)));
   // A record that names this machine is about to change.
   const std::string& name = replica_.settings.name;
   const bool may_be_fed =
       replica_.join_epoch ? replica_.only_keeps_copy : replica_.settings.warm_spare;
-  if (may_be_fed && !call_ && replica_.clocks.now >= next_feed_dial_ &&
-      record.primary.name != name && backup.name != name) {
-    dial(backup.address, backup);
-  }
+  if (call_ || record.primary.name == name || backup.name == name) return;
+  if (may_be_fed && replica_.clocks.now >= next_feed_dial_) dial(backup.address, backup);
+  // It kept what it had as a replica, to take its place again sooner. Now another has that.
+  if (!replica_.settings.warm_spare && !std::exchange(shadow_is_discarded_, true))
+    replica_.environment.discard_shadow();
+}
+
+std::string Spare::note_on_pair(const Record& record) const {
+  const std::string both =
+      fmt::format("{} and {}", record.primary.name, record.backup.value().name);
+  const Duration patience =
+      std::max(kLeastSilenceOfTheDead, kTouchesMissedByTheDead * replica_.settings.touch_interval);
+  if (replica_.clocks.now < written_at_ + patience) return fmt::format("Standing by for {}.", both);
+  return fmt::format(
+      "The record names {}, but neither is writing to it. If both have lost their state, only "
+      "`abreast create --discard-state` starts the service again, empty.",
+      both);
 }
 
 bool Spare::defers_to_warm_spare() const {

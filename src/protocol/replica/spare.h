@@ -37,6 +37,7 @@ class Spare : public Role {
 
   void look_for_place(const Record& record, int64_t version);
   void look_for_feed(const Record& record);
+  std::string note_on_pair(const Record& record) const;
   bool defers_to_warm_spare() const;
   void dial(const std::string& address, std::optional<Member> source);
   void hang_up();
@@ -48,6 +49,8 @@ class Spare : public Role {
   void set_note(const std::string& note);
 
   std::optional<Record> record_;
+  int64_t version_ = 0;
+  Time written_at_{};  // when the version was first seen
   std::string note_;
   std::optional<std::string> unlike_pair_;
   uint64_t first_request_id_;
@@ -56,6 +59,7 @@ class Spare : public Role {
   Time next_feed_dial_{};
   std::optional<Time> place_open_since_;
   bool guest_is_overwritten_ = false;  // by a feed, so it can never start empty
+  bool shadow_is_discarded_ = false;
   Time copy_advanced_at_ = Time::min();
 };
 
