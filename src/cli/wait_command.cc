@@ -7,11 +7,13 @@
 #include "daemon/admin/status_text.h"
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/fleet_status.h"
+#include "daemon/loop/signs_of_life.h"
 
 namespace abreast::cli {
 namespace {
 
 constexpr Duration kLookEvery = 100ms;
+constexpr Duration kAskReplicasEvery = 400ms;  // each question costs them a handshake
 constexpr Duration kLogAtMostEvery = 1s;
 constexpr size_t kMaxRedrawnColumns = 79;
 
@@ -60,22 +62,28 @@ Obstacle look_at_fleet(const config::Config& config) {
   return fmt::format("{}", fmt::join(behind, ", "));
 }
 
-// A spare knows only the record, which outlives its replicas. But a survivor would have changed it
-// by the end of this watch, and the dead would not have written it.
-bool others_are_protected(const config::Config& config) {
-  daemon::StoredRecord before = daemon::read_record(config, daemon::kTryEachMember);
-  if (!before.record || !before.record->backup) return false;
-  const config::Timing& timing = config.timing;
-  std::this_thread::sleep_for(timing.peer_timeout + timing.guest_timeout + config.arbiter.timeout +
-                              config.arbiter.touch_interval);
-  daemon::StoredRecord after = daemon::read_record(config, daemon::kTryEachMember);
-  return after.record == before.record && after.version > before.version;
+// A spare knows only the record, which outlives its replicas and shows none of their obstacles.
+Obstacle ask_replicas(const config::Config& config, const replica::Record& record) {
+  for (const replica::Member& member : {record.primary, record.backup.value()}) {
+    const auto said = daemon::ask_machine(config, member.address);
+    if (!said) return fmt::format("{} does not answer at {}", member.name, member.address);
+    if (said->witness != member || said->record != record || !said->is_protected)
+      return fmt::format("{} is not protected: see `abreast status` there", member.name);
+  }
+  return std::nullopt;
 }
 
 Obstacle look_at_pair(const config::Config& config) {
   nlohmann::json status = ask(config, "status");
   if (status["protected"]) return std::nullopt;
-  if (status["role"] == "spare" && others_are_protected(config)) return std::nullopt;
+  if (status["role"] == "spare") {
+    const auto record = daemon::read_record(config, daemon::kTryEachMember).record;
+    if (record && record->backup) {
+      Obstacle obstacle = ask_replicas(config, *record);
+      if (obstacle) std::this_thread::sleep_for(kAskReplicasEvery);
+      return obstacle;
+    }
+  }
   return admin::status_line(status);
 }
 

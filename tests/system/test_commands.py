@@ -160,6 +160,21 @@ class Watching(CommandTest):
             lab.fault(words)
         self.assert_says(lab.abreast(spare, "wait", "--protected", "--timeout", "3"), 1, "Not prot")
 
+    def test_a_spare_says_protected_only_if_the_replicas_do(self):
+        lab = self.start_lab(spares=1)
+        first = lab.status()
+        wait = [spare_in(first), "wait", "--protected", "--timeout"]
+
+        def change_routes_to_etcd(verb):
+            for member in MEMBERS:
+                lab.run_on(first["backup"], ["ip", "route", verb, "blackhole", address(member, ARBITER)])
+
+        change_routes_to_etcd("add")
+        lab.wait_for("an obstacle", lambda now: not now["machines"][now["primary"]]["protected"])
+        self.assert_says(lab.abreast(*wait, "2"), 1, "Not protected")
+        change_routes_to_etcd("delete")
+        self.assert_says(lab.abreast(*wait, "20"), 0, "Protected")
+
     def test_wait_in_a_fleet(self):
         lab = self.start_lab(pairs=2, spares=0)
         wait = ["wait", "--protected", "--timeout"]

@@ -113,6 +113,15 @@ std::set<std::string> ask_members(const config::Config& config, Census& census) 
   return addresses;
 }
 
+io::Answered next_answer(io::LinkBroker& broker, const Doorbell& doorbell) {
+  while (true) {
+    if (std::optional<io::LinkEvent> event = broker.poll()) return std::get<io::Answered>(*event);
+    std::array waits = {pollfd{doorbell.fd(), POLLIN}};
+    poll_until(waits, Clock::now() + kReadEvery);
+    doorbell.clear();
+  }
+}
+
 // Those that answer name further machines, which are asked too.
 void ask_machines(const config::Config& config, const std::set<std::string>& first,
                   Census& census) {
@@ -129,15 +138,8 @@ void ask_machines(const config::Config& config, const std::set<std::string>& fir
   ask(config.link.address.text());
   std::ranges::for_each(first, ask);
   while (answered < asked.size()) {
-    std::optional<io::LinkEvent> event = broker.poll();
-    if (!event) {
-      std::array waits = {pollfd{doorbell.fd(), POLLIN}};
-      poll_until(waits, Clock::now() + kReadEvery);
-      doorbell.clear();
-      continue;
-    }
+    const auto [index, text, nothing_listens] = next_answer(broker, doorbell);
     ++answered;
-    const auto& [index, text, nothing_listens] = std::get<io::Answered>(*event);
     const bool is_here = index == 0;
     auto testimony = replica::decode_testimony(text.value_or(""));
     if (!testimony && !nothing_listens && !is_here) {
@@ -156,6 +158,17 @@ void ask_machines(const config::Config& config, const std::set<std::string>& fir
 }
 
 }  // namespace
+
+std::optional<replica::Testimony> ask_machine(const config::Config& config,
+                                              const std::string& address) {
+  const auto parsed = config::SocketAddress::parse(address);
+  if (!parsed) return std::nullopt;
+  const Doorbell doorbell;
+  io::LinkBroker broker(config.link, &doorbell, /*listens=*/false);
+  broker.ask(*parsed, 0);
+  const auto [index, text, nothing_listens] = next_answer(broker, doorbell);
+  return replica::decode_testimony(text.value_or(""));
+}
 
 Census take_census(const config::Config& config) {
   wait_for_arbiter(config);

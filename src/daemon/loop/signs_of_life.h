@@ -18,6 +18,10 @@ struct Census {
 };
 Census take_census(const config::Config& config);
 
+// What the machine at a link's `address` says, if it answers. This alone needs no etcd.
+std::optional<replica::Testimony> ask_machine(const config::Config& config,
+                                              const std::string& address);
+
 // What shows that any replica lives, as a clause. `census` is just taken.
 std::optional<std::string> sign_of_life(const config::Config& config, const Census& census);
 

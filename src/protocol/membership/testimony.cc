@@ -11,12 +11,14 @@ void from_json(const nlohmann::json& json, Testimony& testimony) {
   json.at("serves").get_to(testimony.serves);
   json.at("awaited_restoration").get_to(testimony.awaited_restoration);
   json.at("acquaintances").get_to(testimony.acquaintances);
+  testimony.is_protected = json.value("protected", false);
 }
 
 std::string encode_testimony(const Testimony& testimony) {
   nlohmann::json json = {{"witness", testimony.witness},
                          {"service_address", testimony.service_address},
                          {"serves", testimony.serves},
+                         {"protected", testimony.is_protected},
                          {"awaited_restoration", testimony.awaited_restoration},
                          {"acquaintances", testimony.acquaintances}};
   if (testimony.record) json["record"] = *testimony.record;

@@ -13,6 +13,7 @@ struct Testimony {
   bool serves = false;
   uint64_t awaited_restoration = 0;        // see ArbiterSession
   std::vector<std::string> acquaintances;  // links' addresses, from the last records that it saw
+  bool is_protected = false;               // as its own status says
 };
 
 std::string encode_testimony(const Testimony& testimony);

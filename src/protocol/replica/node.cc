@@ -258,6 +258,7 @@ Testimony Node::testify() const {
   if (!replica_.session || !replica_.session->record().names(replica_.self)) return own;
   own.record = replica_.session->record();
   own.serves = replica_.egress.has_lease();
+  own.is_protected = status().is_protected;
   own.awaited_restoration = replica_.session->awaited_restoration();
   return own;
 }
