@@ -237,7 +237,7 @@ long dispatch(const Frame& frame) {
 extern "C" Frame* abreast_serve_frame(Frame& frame) {
   enter_runtime();
   bool is_call = frame.cause == Frame::Cause::kCall;
-  return leave_frame(frame, is_call ? with_efault([&] { return dispatch(frame); }) : 0);
+  return leave_frame(frame, is_call ? run_call([&] { return dispatch(frame); }) : 0);
 }
 
 }  // namespace abreast::guest

@@ -63,6 +63,11 @@ bool is_no_socket(const File* file) { return file != nullptr && file->kind != Fi
 
 }  // namespace
 
+long write_to(File& file, Bytes bytes) {
+  iovec vector{const_cast<uint8_t*>(bytes.data()), bytes.size()};
+  return send(&file, &vector, 1, 0);
+}
+
 long sys_read(int fd, void* buffer, size_t count) {
   iovec vector{buffer, count};
   return sys_readv(fd, &vector, 1);

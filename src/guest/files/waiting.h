@@ -22,10 +22,12 @@ inline void await(Interests& interests, File& file, uint32_t events) {
 }
 
 // Returns 0 once `file` may have `events`, or at the deadline. Any other result is for the server:
-// there is a signal to handle, or another thread has closed the file, which is then gone.
+// there is a signal to handle. As on Linux, the call goes on if another thread closes the file.
 long wait_for_file(File& file, uint32_t events, int64_t deadline_ns);
+// For a call that goes on using `file` after it has waited for another.
+void keep_until_call_ends(File& file);
 
-// A file that such a wait keeps open, perhaps after its last descriptor has gone.
+// A file that a call keeps open, perhaps after its last descriptor has gone.
 struct KeptOpen {
   File& file;
   ListLink link;

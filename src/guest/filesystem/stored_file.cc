@@ -6,6 +6,7 @@
 #include "guest/core/resource_limits.h"
 #include "guest/files/descriptors.h"
 #include "guest/files/transfer.h"
+#include "guest/files/waiting.h"
 #include "guest/signals/signals.h"
 #include "guest/threads/bad_pointers.h"
 
@@ -225,24 +226,25 @@ long sys_fallocate(int fd, int mode, int64_t offset, int64_t bytes) {
 long sys_sendfile(int fd, int source_fd, int64_t* offset, size_t count) {
   auto* source = find_file_of<StoredFile>(source_fd);
   if (source == nullptr) return wrong_file(source_fd, EINVAL);
-  if (!source->may_read()) return -EBADF;
+  File* destination = find_file(fd);
+  if (!source->may_read() || destination == nullptr || !destination->may_write()) return -EBADF;
   if (offset != nullptr && *offset < 0) return -EINVAL;
   int64_t start = offset != nullptr ? *offset : source->seek(0, SEEK_CUR);
+  keep_until_call_ends(*source);
   constexpr size_t kBlockBytes = 16 << 10;
   auto* block = static_cast<uint8_t*>(heap::allocate(kBlockBytes));
   size_t total = 0;
   long moved = 0;
-  while (total < count && source != nullptr) {
+  while (total < count) {
     long got = source->read_at({block, std::min(kBlockBytes, count - total)}, start + total);
-    moved = got <= 0 ? got : sys_write(fd, block, got);
-    source = find_file_of<StoredFile>(source_fd);  // another thread may have closed it meanwhile
+    moved = got <= 0 ? got : write_to(*destination, {block, static_cast<size_t>(got)});
     if (moved > 0) total += moved;
     if (moved <= 0 || moved < got) break;
   }
   heap::release(block, kBlockBytes);
   if (offset != nullptr) {
     *offset = start + total;
-  } else if (source != nullptr) {
+  } else {
     source->seek(start + total, SEEK_SET);
   }
   return total > 0 ? static_cast<long>(total) : moved;

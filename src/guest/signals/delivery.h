@@ -45,7 +45,7 @@ long serve(Call call) {
   enter_runtime();
   long result = 0;
   do {
-    run_on_stack(running_thread->call_stack_top(), [&] { result = with_efault(call); });
+    run_on_stack(running_thread->call_stack_top(), [&] { result = run_call(call); });
     if (!needs_attention()) [[likely]] {
       break;
     }

@@ -28,6 +28,17 @@ long with_efault(Call call) {
   return refuse("with a bad pointer", "it gave EFAULT, as on Linux", EFAULT);
 }
 
+// For the whole of a call. Afterwards, even if it was abandoned, lets go of what it has kept.
+template <typename Call>
+long run_call(Call call) {
+  const long result = with_efault(call);
+  while (KeptByCall* kept = running_thread->kept) {
+    running_thread->kept = kept->next;
+    kept->let_go();
+  }
+  return result;
+}
+
 // For the handler of a fault that the runtime has met. Returns false if that was in no call.
 inline bool abandon_call(greg_t* registers) {
   const Thread& thread = *running_thread;

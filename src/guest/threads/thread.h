@@ -30,6 +30,16 @@ struct ThreadSettings {
   long timer_slack_ns = kUsualTimerSlackNs;
 };
 
+// Something that a thread's call keeps until it is over: see run_call().
+struct KeptByCall {
+  virtual void let_go() = 0;
+
+  KeptByCall* next = nullptr;
+
+ protected:
+  ~KeptByCall() = default;
+};
+
 struct Thread final : Timer, heap::Allocated {
   ~Thread();
   void fire(uint64_t) override;  // the deadline of its wait
@@ -47,6 +57,7 @@ struct Thread final : Timer, heap::Allocated {
   uintptr_t local_storage = 0;  // the base of the FS segment
   uint64_t effort_batch = 0;    // the batch to which `effort_left` belongs
   uint64_t woken_in_batch = 0;  // or that of the thread which woke it. See turns.cc
+  KeptByCall* kept = nullptr;
   int effort_left = 0;
   int glances_left = kGlancesBetweenPolls;
   bool waiting = false;

@@ -1,0 +1,56 @@
+// Calls that wait. Each check passes on Linux, and must under the runtime. The working folder has
+// the file "other".
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/epoll.h>
+#include <sys/sendfile.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+
+#include <array>
+#include <string>
+#include <thread>
+
+#include "checking.h"
+
+namespace abreast {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::array<int, 2> make_pair() {
+  std::array<int, 2> ends{};
+  ABREAST_CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()) == 0);
+  return ends;
+}
+
+// Closes both descriptors of a call once it has begun, and gives their numbers to another file.
+template <typename Call>
+void check_that_it_sends_all(const std::string& text, Call call) {
+  const int source = open("large", O_RDONLY);
+  const auto ends = make_pair();
+  std::thread sender([&] { ABREAST_CHECK(call(ends[0], source) == std::ssize(text)); });
+  std::string seen(text.size() + 1, 0);
+  ABREAST_CHECK(read(ends[1], seen.data(), 1) == 1);
+  const int other = open("other", O_RDWR);
+  ABREAST_CHECK(dup2(other, source) == source && dup2(other, ends[0]) == ends[0]);
+  ABREAST_CHECK(recv(ends[1], &seen[1], text.size(), MSG_WAITALL) == std::ssize(text) - 1);
+  sender.join();
+  ABREAST_CHECK(seen.starts_with(text) && lseek(other, 0, SEEK_CUR) == 0);
+}
+
+void check_closing_under_a_writer() {
+  const std::string text(2 << 20, 'l');
+  ABREAST_CHECK(write(creat("large", 0600), text.data(), text.size()) == std::ssize(text));
+  check_that_it_sends_all(text, [&](int to, int) { return write(to, text.data(), text.size()); });
+  check_that_it_sends_all(
+      text, [&](int to, int from) { return sendfile(to, from, nullptr, text.size()); });
+}
+
+}  // namespace
+}  // namespace abreast
+
+int main(int count, char** arguments) {
+  using namespace abreast;
+  return run_checks(count, arguments, {{"closing_under_a_writer", check_closing_under_a_writer}});
+}
