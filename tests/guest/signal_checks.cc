@@ -106,6 +106,29 @@ void check_waiting_for_signals() {
   ABREAST_CHECK(sigtimedwait(&wanted, nullptr, &briefly) == -1 && errno == EAGAIN);
 }
 
+// On several cores, the thread that is chosen may be about to block the signal, or to end.
+void check_that_no_signal_ends_with_a_thread() {
+  constexpr int kSignals = 600;
+  const pid_t process = getpid();
+  handle(SIGRTMIN + 1, count);
+  block_only(SIGRTMIN + 1);
+  for (int round = 0; round < kSignals; ++round) {
+    std::atomic<bool> accepts = false;
+    std::thread brief([&] {
+      block_only(0);
+      accepts = true;
+      for (std::atomic<int> left = round % 20 * 100; left > 0;) --left;
+    });
+    for (int tries = 1; !accepts; ++tries) {
+      if (tries % 20'000 == 0) sched_yield();
+    }
+    ABREAST_CHECK(kill(process, SIGRTMIN + 1) == 0);
+    brief.join();
+  }
+  block_only(0);
+  ABREAST_CHECK(caught == kSignals);
+}
+
 void check_interruptions() {
   std::array<int, 2> ends{};
   ABREAST_CHECK(pipe(ends.data()) == 0);
@@ -220,6 +243,7 @@ int main(int argument_count, char**) {
   if (argument_count > 1) overflow_a_stack();
   check_threads_have_their_own_masks();
   check_waiting_for_signals();
+  check_that_no_signal_ends_with_a_thread();
   check_interruptions();
   check_posix_timers();
   check_protection();

@@ -171,7 +171,6 @@ long dispatch(const Frame& frame) {
     ABREAST_SERVE(sched_yield);
     ABREAST_SERVE(pause);
     ABREAST_SERVE(futex);
-    ABREAST_SERVE(exit);
     ABREAST_SERVE(set_tid_address);
     ABREAST_SERVE(set_robust_list);
 
@@ -191,6 +190,9 @@ long dispatch(const Frame& frame) {
     case SYS_clone:
       return sys_clone(frame, arguments[0], arguments[1], reinterpret_cast<int*>(arguments[2]),
                        reinterpret_cast<int*>(arguments[3]), arguments[4]);
+    case SYS_exit:
+      set_blocked_signals(UINT64_MAX);  // or the process's signals could end with the thread
+      return call(sys_exit, arguments);
     case SYS_sigaltstack:
       return sys_sigaltstack(at[REG_RSP], reinterpret_cast<const stack_t*>(arguments[0]),
                              reinterpret_cast<stack_t*>(arguments[1]));

@@ -53,11 +53,12 @@ const siginfo_t* send_signal(const siginfo_t& details, Thread* thread) {
   auto accepts = [&](const Thread& candidate) {
     return (candidate.signals.blocked & bit_of_signal(details.si_signo)) == 0;
   };
-  if (thread == nullptr) thread = all_threads().find(accepts);
+  const bool for_process = thread == nullptr;
+  if (for_process) thread = all_threads().find(accepts);
   bool accepted = thread != nullptr && accepts(*thread);
   if (accepted && is_ignored(details.si_signo)) return &details;
   SignalQueue& queue = thread != nullptr ? thread->signals.pending : *process_pending;
-  const siginfo_t* queued = queue.add(details);
+  const siginfo_t* queued = queue.add(details, for_process);
   if (queued == nullptr) return nullptr;
   if (accepted) {
     thread->signals.need_attention = true;
@@ -77,8 +78,13 @@ std::optional<siginfo_t> take_signal(uint64_t wanted) {
 }
 
 void set_blocked_signals(uint64_t mask) {
-  running_thread->signals.blocked = mask & ~kUncatchable;
-  running_thread->signals.need_attention = true;
+  ThreadSignals& signals = running_thread->signals;
+  signals.blocked = mask & ~kUncatchable;
+  signals.need_attention = true;
+  // What it was chosen for, but has yet to handle, goes to another thread, as on Linux.
+  while (auto details = signals.pending.take_for_process(signals.blocked)) {
+    send_signal(*details, nullptr);
+  }
 }
 
 void block_signals_for_call(const uint64_t* mask) {

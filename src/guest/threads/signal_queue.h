@@ -21,16 +21,22 @@ class SignalQueue {
   uint64_t signals() const { return signals_; }
   // Returns the queued copy, or null if there is no room. An ordinary signal is queued only once,
   // and so is a timer's, which counts its overruns instead.
-  const siginfo_t* add(const siginfo_t& details);
+  // `for_process` marks one that any thread could take.
+  const siginfo_t* add(const siginfo_t& details, bool for_process);
   // The oldest with the lowest number among `wanted`.
   std::optional<siginfo_t> take(uint64_t wanted);
+  // The oldest among `wanted` that has that mark.
+  std::optional<siginfo_t> take_for_process(uint64_t wanted);
   void discard(uint64_t unwanted);
 
  private:
   struct Entry : heap::Allocated {
     ListLink link;
     siginfo_t details;
+    bool for_process;
   };
+
+  siginfo_t remove(Entry* entry);
 
   uint64_t signals_ = 0;
   List<Entry, &Entry::link> entries_;
