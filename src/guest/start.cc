@@ -43,7 +43,7 @@ void prepare_files_for_cut() {
 // The host knows the runtime by this name.
 ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start() {
   map_machine();
-  move_into_image(redirect_vdso_pointers);
+  move_into_image(redirect_vdso);
   start_gauges();
   start_identity();
   take_fingerprint();

@@ -84,7 +84,7 @@ TEST_P(WithPlugins, ChecksPassAsTheyDoOnLinux) {
   EXPECT_EQ(guest.log(), "all is well\n");
 }
 
-INSTANTIATE_TEST_SUITE_P(Every, WithPlugins, testing::Values("namesakes"),
+INSTANTIATE_TEST_SUITE_P(Every, WithPlugins, testing::Values("namesakes", "vdso"),
                          [](const auto& check) { return check.param; });
 
 }  // namespace

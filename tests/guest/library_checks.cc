@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 
 #include <cstdlib>
+#include <ctime>
 
 #include "checking.h"
 
@@ -25,10 +26,24 @@ void check_namesakes() {
   ABREAST_CHECK(dlsym(RTLD_DEFAULT, "tcp_write") == nullptr);
 }
 
+// As Abseil does, and as libc does for a library that asks for its own time().
+void check_vdso() {
+  auto* read_clock = load<int(clockid_t, timespec*)>("linux-vdso.so.1", "__vdso_clock_gettime");
+  timespec before{};
+  timespec theirs{};
+  timespec after{};
+  clock_gettime(CLOCK_MONOTONIC, &before);
+  ABREAST_CHECK(read_clock(CLOCK_MONOTONIC, &theirs) == 0);
+  clock_gettime(CLOCK_MONOTONIC, &after);
+  ABREAST_CHECK(before.tv_sec <= theirs.tv_sec && theirs.tv_sec <= after.tv_sec);
+  const time_t libcs = load<time_t(time_t*)>("libc.so.6", "time")(nullptr);
+  ABREAST_CHECK(std::abs(time(nullptr) - libcs) < 100);
+}
+
 }  // namespace
 }  // namespace abreast
 
 int main(int count, char** arguments) {
   using namespace abreast;
-  return run_checks(count, arguments, {{"namesakes", check_namesakes}});
+  return run_checks(count, arguments, {{"namesakes", check_namesakes}, {"vdso", check_vdso}});
 }

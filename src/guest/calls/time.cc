@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <string_view>
+#include <utility>
 
 #include "guest/calls/scheduling.h"
 #include "guest/core/image.h"
@@ -30,12 +31,26 @@ uintptr_t entry_for() {
 }
 
 uintptr_t replacement_for(std::string_view vdso_function) {
+  constexpr std::string_view kPrefix = "__vdso_";
+  if (vdso_function.starts_with(kPrefix)) vdso_function.remove_prefix(kPrefix.size());
   if (vdso_function == "clock_gettime") return entry_for<sys_clock_gettime>();
   if (vdso_function == "clock_getres") return entry_for<sys_clock_getres>();
   if (vdso_function == "gettimeofday") return entry_for<sys_gettimeofday>();
   if (vdso_function == "time") return entry_for<sys_time>();
   if (vdso_function == "getcpu") return entry_for<sys_getcpu>();
-  return 0;
+  // Such as getrandom, whose callers then make the system call.
+  return reinterpret_cast<uintptr_t>(+[]() -> long { return -ENOSYS; });
+}
+
+// The loader puts the runtime just below the vDSO, so a jump as short as any function reaches it.
+void write_jump(uintptr_t from, uintptr_t to) {
+  struct [[gnu::packed]] Jump {
+    uint8_t opcode = 0xe9;
+    int32_t distance;
+  };
+  const auto distance = static_cast<int64_t>(to - from - sizeof(Jump));
+  if (!std::in_range<int32_t>(distance)) die("The vDSO is out of the runtime's reach.");
+  *reinterpret_cast<Jump*>(from) = {.distance = static_cast<int32_t>(distance)};
 }
 
 template <typename T>
@@ -47,7 +62,7 @@ const T* dynamic_table(const dl_phdr_info& object, const Elf64_Phdr& dynamic, in
 
 }  // namespace
 
-void redirect_vdso_pointers(uintptr_t begin, uintptr_t end) {
+void redirect_vdso(uintptr_t begin, uintptr_t end) {
   // The pointers are in tables that the loader filled, which come before any large .bss.
   constexpr uintptr_t kMostSearchedBytes = 4 << 20;
   auto* first = reinterpret_cast<uintptr_t*>(begin);
@@ -59,9 +74,11 @@ void redirect_vdso_pointers(uintptr_t begin, uintptr_t end) {
     const char* names = dynamic_table<char>(object, dynamic, DT_STRTAB);
     for (const Elf64_Sym& symbol :
          std::span(dynamic_table<Elf64_Sym>(object, dynamic, DT_SYMTAB), symbol_count)) {
-      if (uintptr_t ours = replacement_for(names + symbol.st_name)) {
-        std::replace(first, last, object.dlpi_addr + symbol.st_value, ours);
-      }
+      if (ELF64_ST_TYPE(symbol.st_info) != STT_FUNC) continue;
+      const uintptr_t theirs = object.dlpi_addr + symbol.st_value;
+      const uintptr_t ours = replacement_for(names + symbol.st_name);
+      theirs >= begin&& theirs < end ? write_jump(theirs, ours)
+                                     : std::replace(first, last, theirs, ours);
     }
   });
 }

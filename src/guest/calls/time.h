@@ -5,9 +5,10 @@
 
 namespace abreast::guest {
 
-// libc reads clocks through pointers into the vDSO, with no system call to trap. This turns every
-// such pointer in [begin, end) towards our own clocks.
-void redirect_vdso_pointers(uintptr_t begin, uintptr_t end);
+// libc and others read clocks in the vDSO, with no system call to trap. If [begin, end) is the
+// vDSO, this makes its functions jump to ours. Otherwise it turns every pointer there that leads to
+// one of them, which is quicker, and is all that can be done where Linux has sealed the vDSO.
+void redirect_vdso(uintptr_t begin, uintptr_t end);
 
 long sys_clock_gettime(clockid_t clock, timespec* reading);
 long sys_clock_getres(clockid_t clock, timespec* resolution);
