@@ -1,6 +1,7 @@
 // Turns a process that the loader has just linked into a guest.
 #include <sys/prctl.h>
 
+#include "guest/calls/interposed.h"
 #include "guest/calls/memory.h"
 #include "guest/calls/time.h"
 #include "guest/core/cores.h"
@@ -43,6 +44,7 @@ void prepare_files_for_cut() {
 // The host knows the runtime by this name.
 ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start() {
   map_machine();
+  give_way_to_wrappers();
   move_into_image(redirect_vdso);
   start_gauges();
   start_identity();

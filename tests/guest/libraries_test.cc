@@ -77,14 +77,17 @@ class WithPlugins : public testing::TestWithParam<const char*> {
 TEST_P(WithPlugins, ChecksPassAsTheyDoOnLinux) {
   auto options = options_for({"library_checks", GetParam()});
   options.folder = folder_.path();
-  std::string bare = "cd " + options.folder + " && '" + options.command.front() + "' " + GetParam();
+  const std::string preload = "LD_PRELOAD=" + options.folder + "/libwrapper_plugin.so";
+  options.environment = {preload};
+  std::string bare = "cd " + options.folder + " && " + preload + " '" + options.command.front() +
+                     "' " + GetParam();
   ASSERT_EQ(std::system((bare + " >/dev/null").c_str()), 0);
   Driver guest(options);
   EXPECT_EQ(guest.run_to_exit(), "exited with status 0");
   EXPECT_EQ(guest.log(), "all is well\n");
 }
 
-INSTANTIATE_TEST_SUITE_P(Every, WithPlugins, testing::Values("namesakes", "vdso"),
+INSTANTIATE_TEST_SUITE_P(Every, WithPlugins, testing::Values("namesakes", "wrappers", "vdso"),
                          [](const auto& check) { return check.param; });
 
 }  // namespace

@@ -40,10 +40,22 @@ void check_vdso() {
   ABREAST_CHECK(std::abs(time(nullptr) - libcs) < 100);
 }
 
+void check_wrappers() {
+  const int& calls = *static_cast<int*>(dlsym(RTLD_DEFAULT, "wrapped_calls"));
+  const int before = calls;
+  ABREAST_CHECK(fails(write(-1, "", 1), EBADF));
+  timespec now{};
+  clock_gettime(CLOCK_REALTIME, &now);
+  ABREAST_CHECK(std::abs(time(nullptr) - now.tv_sec) < 100);
+  ABREAST_CHECK(static_cast<const volatile int&>(calls) == before + 2);
+}
+
 }  // namespace
 }  // namespace abreast
 
 int main(int count, char** arguments) {
   using namespace abreast;
-  return run_checks(count, arguments, {{"namesakes", check_namesakes}, {"vdso", check_vdso}});
+  return run_checks(
+      count, arguments,
+      {{"namesakes", check_namesakes}, {"vdso", check_vdso}, {"wrappers", check_wrappers}});
 }

@@ -1,6 +1,8 @@
-// Short cuts for the libc functions that a busy server calls most. Trapping a call costs over a
-// microsecond; these cost nanoseconds.
+#include "guest/calls/interposed.h"
+
+#include <dlfcn.h>
 #include <pthread.h>
+#include <sys/auxv.h>
 
 #include "guest/calls/time.h"
 #include "guest/core/entropy.h"
@@ -40,12 +42,47 @@ long serve_within(size_t count, size_t capacity, Call call) {
   return serve_or_cancel(call);
 }
 
+using Function = long(long, long, long, long, long, long);
+
+template <typename Typed>
+Function* as_function(Typed* function) {
+  return reinterpret_cast<Function*>(reinterpret_cast<void*>(function));
+}
+
 }  // namespace
 
-// The label gives the function libc's name without clashing with libc's declaration of it.
-#define ABREAST_DEFINE(name, parameters, result)               \
-  ABREAST_EXPORT long interposed_##name parameters asm(#name); \
-  long interposed_##name parameters { return with_errno(result); }
+struct Route {
+  const char* name;
+  Function* wrapper = nullptr;  // a library's
+};
+
+// The linker marks the ends of the section.
+extern "C" [[gnu::visibility("hidden")]] Route __start_abreast_routes[], __stop_abreast_routes[];
+
+void give_way_to_wrappers() {
+  auto object_of = [](void* address) {
+    dl_find_object found{};
+    return _dl_find_object(address, &found) == 0 ? found.dlfo_map_start : nullptr;
+  };
+  const void* libc = object_of(dlsym(RTLD_NEXT, "gnu_get_libc_version"));
+  const void* vdso = reinterpret_cast<void*>(getauxval(AT_SYSINFO_EHDR));
+  for (Route& route : std::span(__start_abreast_routes, __stop_abreast_routes)) {
+    void* next = dlsym(RTLD_NEXT, route.name);
+    if (object_of(next) != libc && object_of(next) != vdso) route.wrapper = as_function(next);
+  }
+}
+
+// The label gives the function libc's name without clashing with libc's declaration of it. It takes
+// every register that could hold an argument, since the server's namesake may have other
+// parameters.
+#define ABREAST_DEFINE(name, parameters, result)                                        \
+  long own_##name parameters { return with_errno(result); }                             \
+  [[gnu::used, gnu::section("abreast_routes")]] Route route_of_##name{#name};           \
+  ABREAST_EXPORT long interposed_##name(long, long, long, long, long, long) asm(#name); \
+  long interposed_##name(long a, long b, long c, long d, long e, long f) {              \
+    Function* wrapper = route_of_##name.wrapper;                                        \
+    return (wrapper != nullptr ? wrapper : as_function(own_##name))(a, b, c, d, e, f);  \
+  }
 #define ABREAST_INTERPOSE(name, parameters, result) \
   ABREAST_DEFINE(name, parameters, serve([&] { return result; }))
 #define ABREAST_INTERPOSE_WAIT(name, parameters, result) \
