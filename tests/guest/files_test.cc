@@ -133,21 +133,23 @@ TEST_P(InAFolder, ChecksPassAsTheyDoOnLinux) {
 
 INSTANTIATE_TEST_SUITE_P(
     Every, InAFolder,
-    testing::Values(
-        "coherence_checks descriptors", "coherence_checks truncation", "coherence_checks mappings",
-        "coherence_checks parts_of_mappings", "coherence_checks two_mappings",
-        "coherence_checks ring_buffer", "coherence_checks many_mappings",
-        "coherence_checks growing_mappings", "process_checks memory_limits",
-        "coherence_checks names", "coherence_checks hard_links", "coherence_checks attributes",
-        "coherence_checks open_folders", "coherence_checks flags", "coherence_checks holes",
-        "lock_checks flock", "lock_checks posix", "lock_checks ranges", "lock_checks waiting",
-        "process_checks descriptor_limit", "process_checks file_size_limit",
-        "process_checks other_limits", "process_checks scheduling", "process_checks settings",
-        "process_checks residence", "process_checks probes", "process_checks proc",
-        "process_checks bad_pointers", "process_checks nested_epolls",
-        "process_checks numbers_and_flags", "coherence_checks unopened_hard_links",
-        "waiting_checks closing_under_a_writer", "sqlite_checks journal", "sqlite_checks mapped",
-        "sqlite_checks write_ahead_log", "sqlite_checks reader_is_respected"),
+    testing::Values("coherence_checks descriptors", "coherence_checks truncation",
+                    "coherence_checks mappings", "coherence_checks parts_of_mappings",
+                    "coherence_checks two_mappings", "coherence_checks ring_buffer",
+                    "coherence_checks many_mappings", "coherence_checks growing_mappings",
+                    "process_checks memory_limits", "coherence_checks names",
+                    "coherence_checks hard_links", "coherence_checks attributes",
+                    "coherence_checks open_folders", "coherence_checks flags",
+                    "coherence_checks holes", "lock_checks flock", "lock_checks posix",
+                    "lock_checks ranges", "lock_checks waiting", "process_checks descriptor_limit",
+                    "process_checks file_size_limit", "process_checks other_limits",
+                    "process_checks scheduling", "process_checks settings",
+                    "process_checks residence", "process_checks probes", "process_checks proc",
+                    "process_checks bad_pointers", "process_checks nested_epolls",
+                    "process_checks numbers_and_flags", "coherence_checks unopened_hard_links",
+                    "waiting_checks closing_under_a_writer", "waiting_checks counting_down",
+                    "sqlite_checks journal", "sqlite_checks mapped",
+                    "sqlite_checks write_ahead_log", "sqlite_checks reader_is_respected"),
     [](const auto& words) {
       std::string name = words.param;
       std::ranges::replace(name, ' ', '_');

@@ -47,10 +47,31 @@ void check_closing_under_a_writer() {
       text, [&](int to, int from) { return sendfile(to, from, nullptr, text.size()); });
 }
 
+void check_counting_down() {
+  timeval brief{0, 5000};
+  ABREAST_CHECK(select(0, nullptr, nullptr, nullptr, &brief) == 0 && brief.tv_usec == 0);
+  timespec left{0, 5'000'000};
+  ABREAST_CHECK(syscall(SYS_ppoll, nullptr, 0, &left, nullptr, 0) == 0 && left.tv_nsec == 0);
+
+  const auto ends = make_pair();
+  std::thread writer([&] {
+    std::this_thread::sleep_for(5ms);
+    ABREAST_CHECK(write(ends[0], "x", 1) == 1);
+  });
+  fd_set reads{};
+  FD_SET(ends[1], &reads);
+  timeval patient{1000, 0};
+  ABREAST_CHECK(select(ends[1] + 1, &reads, nullptr, nullptr, &patient) == 1);
+  ABREAST_CHECK(patient.tv_sec > 900 && patient.tv_sec < 1000);
+  writer.join();
+}
+
 }  // namespace
 }  // namespace abreast
 
 int main(int count, char** arguments) {
   using namespace abreast;
-  return run_checks(count, arguments, {{"closing_under_a_writer", check_closing_under_a_writer}});
+  return run_checks(count, arguments,
+                    {{"closing_under_a_writer", check_closing_under_a_writer},
+                     {"counting_down", check_counting_down}});
 }

@@ -7,6 +7,7 @@
 #include "guest/files/descriptors.h"
 #include "guest/files/waiting.h"
 #include "guest/signals/signals.h"
+#include "guest/threads/bad_pointers.h"
 
 namespace abreast::guest {
 namespace {
@@ -66,21 +67,28 @@ long wait_for_entries(std::span<pollfd> entries, int64_t deadline_ns) {
   });
 }
 
+// As Linux does, and libc's select() relies on. The timeout may be a constant.
+long count_down(timespec* timeout, int64_t deadline_ns, long result) {
+  if (timeout == nullptr || deadline_ns == kNever) return result;
+  unless_it_faults([&] { *timeout = to_timespec(std::max<int64_t>(deadline_ns - now_ns(), 0)); });
+  return result;
+}
+
 }  // namespace
 
 long sys_poll(pollfd* entries, nfds_t count, int timeout_ms) {
   return wait_for_entries({entries, count}, deadline_of(timeout_ms));
 }
 
-long sys_ppoll(pollfd* entries, nfds_t count, const timespec* timeout,
-               const uint64_t* signal_mask) {
+long sys_ppoll(pollfd* entries, nfds_t count, timespec* timeout, const uint64_t* signal_mask) {
   if (timeout != nullptr && !is_valid(*timeout)) return -EINVAL;
   block_signals_for_call(signal_mask);
-  return wait_for_entries({entries, count}, deadline_of(timeout));
+  const int64_t deadline_ns = deadline_of(timeout);
+  return count_down(timeout, deadline_ns, wait_for_entries({entries, count}, deadline_ns));
 }
 
-long sys_pselect6(int count, uint64_t* reads, uint64_t* writes, uint64_t* errors,
-                  const timespec* timeout, const uint64_t* const* signal_mask) {
+long sys_pselect6(int count, uint64_t* reads, uint64_t* writes, uint64_t* errors, timespec* timeout,
+                  const uint64_t* const* signal_mask) {
   if (count < 0 || (timeout != nullptr && !is_valid(*timeout))) return -EINVAL;
   // Some servers pass their descriptor limit, which is far more than their sets hold.
   count = std::min(count, std::max(descriptor_ceiling(), FD_SETSIZE));
@@ -90,17 +98,17 @@ long sys_pselect6(int count, uint64_t* reads, uint64_t* writes, uint64_t* errors
   auto await_all = [&](Interests& all) {
     for_each_member(sets, count, [&](File& file, auto& set, int) { await(all, file, set.events); });
   };
+  const int64_t deadline_ns = deadline_of(timeout);
   long ready = poll_until(
-      deadline_of(timeout), [&] { return count_ready(sets, count, false); }, await_all);
-  return ready < 0 ? ready : count_ready(sets, count, true);
+      deadline_ns, [&] { return count_ready(sets, count, false); }, await_all);
+  return count_down(timeout, deadline_ns, ready < 0 ? ready : count_ready(sets, count, true));
 }
 
 long sys_select(int count, uint64_t* reads, uint64_t* writes, uint64_t* errors, timeval* timeout) {
   if (timeout == nullptr) return sys_pselect6(count, reads, writes, errors, nullptr, nullptr);
   timespec duration = to_timespec(to_nanoseconds(*timeout));
-  int64_t deadline_ns = deadline_of(&duration);
   long ready = sys_pselect6(count, reads, writes, errors, &duration, nullptr);
-  *timeout = to_timeval(std::max<int64_t>(deadline_ns - now_ns(), 0));
+  *timeout = to_timeval(to_nanoseconds(duration));
   return ready;
 }
 
