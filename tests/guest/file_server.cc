@@ -45,6 +45,17 @@ std::string view_of_kept(const std::string& path) {
   return text.data() + (" " + mapped) + (same ? " same" : " another");
 }
 
+// Says how many bytes one call moved, in its log too.
+std::string transfer_for_a_second(int fd, bool sending) {
+  const timeval second{1, 0};
+  setsockopt(fd, SOL_SOCKET, sending ? SO_SNDTIMEO : SO_RCVTIMEO, &second, sizeof second);
+  std::string bytes(4 << 20, 'x');
+  const long count = sending ? send(fd, bytes.data(), bytes.size(), 0)
+                             : recv(fd, bytes.data(), bytes.size(), MSG_WAITALL);
+  std::fprintf(stderr, "moved %ld\n", count);
+  return std::to_string(count);
+}
+
 std::string answer(int fd, const std::string& line) {
   std::string verb;
   std::string word;
@@ -98,6 +109,7 @@ std::string answer(int fd, const std::string& line) {
     for (const auto& entry : std::filesystem::directory_iterator(".")) names += entry.path();
     return names;
   }
+  if (verb == "receive" || verb == "flood") return transfer_for_a_second(fd, verb == "flood");
   if (verb == "fork") return outcome(fork());
   if (verb == "crc") {
     static void* function = dlsym(dlopen("libz.so.1", RTLD_NOW), "crc32");

@@ -411,5 +411,21 @@ TEST(TcpWithInjection, ADownloadIsExactThroughLossAndAWindowThatShrinks) {
   EXPECT_TRUE(client.received == letters(3'000'000) + "close\n");
 }
 
+TEST(SocketTimeout, BoundsAWholeCallThoughThePeerKeepsItGoing) {
+  for (const std::string verb : {"receive", "flood"}) {
+    Session session(options_for({"file_server"}));
+    Client& client = session.client;
+    client.send(verb + "\n");
+    client.run();
+    for (int drip = 0; drip < 3; ++drip) {
+      EXPECT_EQ(session.guest.log(), "") << verb;
+      client.send("x");
+      client.run();
+      client.wait(400ms);
+    }
+    EXPECT_TRUE(session.guest.log().starts_with("moved ")) << verb;
+  }
+}
+
 }  // namespace
 }  // namespace abreast::launch

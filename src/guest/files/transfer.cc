@@ -23,8 +23,9 @@ long receive(File* file, const iovec* vectors, size_t vector_count, int flags) {
   if ((flags & MSG_OOB) != 0) return file->read_urgent(buffers, flags);
   bool wait_for_all = (flags & MSG_WAITALL) != 0;
   long total = 0;
+  std::optional<int64_t> deadline_ns;
   while (buffers.remaining() > 0) {
-    long count = retry_while_blocked(*file, false, flags, [&]() -> long {
+    long count = retry_while_blocked(*file, false, flags, deadline_ns, [&]() -> long {
       bool peeking_too_soon = wait_for_all && (flags & MSG_PEEK) != 0 && file->blocking() &&
                               file->unread_bytes() < buffers.remaining() &&
                               (file->readiness() & EPOLLRDHUP) == 0 && !file->urgent_mark();
@@ -47,8 +48,9 @@ long send(File* file, const iovec* vectors, size_t vector_count, int flags) {
   if ((flags & MSG_FASTOPEN) != 0) return refuse("send", "Fast Open is not supported", EOPNOTSUPP);
   Buffers buffers(vectors, vector_count);
   long total = 0;
+  std::optional<int64_t> deadline_ns;
   do {
-    long count = retry_while_blocked(*file, true, flags, [&] {
+    long count = retry_while_blocked(*file, true, flags, deadline_ns, [&] {
       return total > 0 && has_failed(*file) ? -EPIPE : file->write(buffers);
     });
     if (count < 0 && total > 0) break;

@@ -34,9 +34,11 @@ struct KeptOpen {
 };
 inline Immortal<List<KeptOpen, &KeptOpen::link>> kept_open;
 
-// Calls `attempt` for as long as it gives -EAGAIN and the file may block.
+// Calls `attempt` for as long as it gives -EAGAIN and the file may block. A socket's timeout is for
+// a whole call, so the first wait sets `deadline_ns`, and later ones keep to it.
 template <typename Attempt>
-long retry_while_blocked(File& file, bool writing, int message_flags, Attempt attempt) {
+long retry_while_blocked(File& file, bool writing, int message_flags,
+                         std::optional<int64_t>& deadline_ns, Attempt attempt) {
   long result = attempt();
   if (result != -EAGAIN) return result;
   if (!file.blocking() || (message_flags & MSG_DONTWAIT) != 0) {
@@ -44,12 +46,18 @@ long retry_while_blocked(File& file, bool writing, int message_flags, Attempt at
     return result;
   }
   int64_t timeout_ns = file.timeout_ns(writing);
-  int64_t deadline_ns = timeout_ns == 0 ? kNever : after(timeout_ns);
-  while (result == -EAGAIN && now_ns() < deadline_ns) {
-    result = wait_for_file(file, writing ? EPOLLOUT : EPOLLIN | EPOLLRDHUP, deadline_ns);
+  if (!deadline_ns) deadline_ns = timeout_ns == 0 ? kNever : after(timeout_ns);
+  while (result == -EAGAIN && now_ns() < *deadline_ns) {
+    result = wait_for_file(file, writing ? EPOLLOUT : EPOLLIN | EPOLLRDHUP, *deadline_ns);
     if (result == 0) result = attempt();
   }
   return result;
+}
+
+template <typename Attempt>
+long retry_while_blocked(File& file, bool writing, int message_flags, Attempt attempt) {
+  std::optional<int64_t> deadline_ns;
+  return retry_while_blocked(file, writing, message_flags, deadline_ns, attempt);
 }
 
 // Calls `count_ready` until it gives anything but 0, or the deadline comes. In between, it waits
