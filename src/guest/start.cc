@@ -10,6 +10,7 @@
 #include "guest/core/image.h"
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
+#include "guest/core/processor.h"
 #include "guest/core/tracking.h"
 #include "guest/core/window.h"
 #include "guest/files/descriptors.h"
@@ -26,6 +27,11 @@
 
 namespace abreast::guest {
 namespace {
+
+void make_fit_for_any_machine(uintptr_t begin, uintptr_t end) {
+  redirect_vdso(begin, end);
+  enlarge_loaders_save_area(begin, end);
+}
 
 void prepare_core() {
   prepare_for_tracking();
@@ -45,7 +51,7 @@ void prepare_files_for_cut() {
 ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start() {
   map_machine();
   give_way_to_wrappers();
-  move_into_image(redirect_vdso);
+  move_into_image(make_fit_for_any_machine);
   start_gauges();
   start_identity();
   take_fingerprint();

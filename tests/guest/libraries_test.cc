@@ -87,7 +87,8 @@ TEST_P(WithPlugins, ChecksPassAsTheyDoOnLinux) {
   EXPECT_EQ(guest.log(), "all is well\n");
 }
 
-INSTANTIATE_TEST_SUITE_P(Every, WithPlugins, testing::Values("namesakes", "wrappers", "vdso"),
+INSTANTIATE_TEST_SUITE_P(Every, WithPlugins,
+                         testing::Values("namesakes", "lazy_binding", "wrappers", "vdso"),
                          [](const auto& check) { return check.param; });
 
 }  // namespace

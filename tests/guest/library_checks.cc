@@ -50,12 +50,19 @@ void check_wrappers() {
   ABREAST_CHECK(static_cast<const volatile int&>(calls) == before + 2);
 }
 
+void check_lazy_binding() {
+  ABREAST_CHECK(dlopen("./liblazy_plugin.so", RTLD_NOW) == nullptr);
+  ABREAST_CHECK(load<int(int)>("./liblazy_plugin.so", "double_unless_zero")(4) == 8);
+}
+
 }  // namespace
 }  // namespace abreast
 
 int main(int count, char** arguments) {
   using namespace abreast;
-  return run_checks(
-      count, arguments,
-      {{"namesakes", check_namesakes}, {"vdso", check_vdso}, {"wrappers", check_wrappers}});
+  return run_checks(count, arguments,
+                    {{"namesakes", check_namesakes},
+                     {"vdso", check_vdso},
+                     {"wrappers", check_wrappers},
+                     {"lazy_binding", check_lazy_binding}});
 }

@@ -8,6 +8,9 @@
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
 
+// Of <sys/platform/x86.h>, which doesn't compile as C++.
+extern "C" const void* __x86_get_cpuid_feature_leaf(unsigned leaf);
+
 namespace abreast::guest {
 namespace {
 
@@ -87,6 +90,24 @@ bool resolves_by_processor(const dl_phdr_info& object, std::span<const Elf64_Phd
 }
 
 }  // namespace
+
+// glibc offers no way to set it. It lies soon after the features that glibc does show, and just
+// before the size that it would have without XSAVEC, by which it is known.
+void enlarge_loaders_save_area(uintptr_t begin, uintptr_t end) {
+  constexpr uint64_t kEnoughBytes = 3072;  // with AVX-512, in any maker's layout
+  constexpr uint64_t kAlignment = 64;
+  constexpr size_t kSearchedWords = 64;
+  const auto features = reinterpret_cast<uintptr_t>(__x86_get_cpuid_feature_leaf(0));
+  if (features < begin || features >= end) return;
+  const uint32_t state_bytes = ask_processor(kVectorStateLeaf, 0)[1];
+  std::span words(reinterpret_cast<uint64_t*>(features & -alignof(uint64_t)), kSearchedWords);
+  auto found = std::ranges::adjacent_find(words, [&](uint64_t size, uint32_t full_size) {
+    return size != 0 && size <= full_size && (size | full_size) % kAlignment == 0 &&
+           full_size - state_bytes < 4 * kAlignment;
+  });
+  if (found == words.end()) die("The server's C library is not a glibc that the runtime knows.");
+  *found = std::max(*found, kEnoughBytes);
+}
 
 void mask_processor() {
   Control& shared = control();

@@ -7,7 +7,13 @@
 
 #include <ucontext.h>
 
+#include <cstdint>
+
 namespace abreast::guest {
+
+// The loader saves the vector registers while it binds a function, in as much of the stack as the
+// first machine's need. If [begin, end) holds that size, this makes it enough for any machine.
+void enlarge_loaders_save_area(uintptr_t begin, uintptr_t end);
 
 // Call once, when SIGSEGV is caught and before any library's initializer has run.
 void mask_processor();

@@ -136,7 +136,6 @@ pid_t spawn(const GuestProcess::Options& options, const ProcessorMask& processor
   std::vector<std::string> arguments = options.command;
   std::vector<std::string> environment = options.environment;
   prepend(environment, "LD_PRELOAD", runtime_path);
-  prepend(environment, "LD_BIND_NOW", "1");
   // With rseq the kernel would write this machine's processor number into the image.
   prepend(environment, "GLIBC_TUNABLES", "glibc.pthread.rseq=0");
   prepend(environment, "GLIBC_TUNABLES", "glibc.cpu.hwcaps=" + processor.glibc_hwcaps());
