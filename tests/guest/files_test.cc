@@ -148,7 +148,8 @@ INSTANTIATE_TEST_SUITE_P(
                     "process_checks bad_pointers", "process_checks nested_epolls",
                     "process_checks numbers_and_flags", "coherence_checks unopened_hard_links",
                     "waiting_checks closing_under_a_writer", "waiting_checks counting_down",
-                    "sqlite_checks journal", "sqlite_checks mapped",
+                    "lock_checks truncation", "waiting_checks unix_resets",
+                    "waiting_checks unix_edges", "sqlite_checks journal", "sqlite_checks mapped",
                     "sqlite_checks write_ahead_log", "sqlite_checks reader_is_respected"),
     [](const auto& words) {
       std::string name = words.param;

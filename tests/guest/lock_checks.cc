@@ -114,6 +114,11 @@ void check_waiting() {
   }
 }
 
+void check_truncation() {
+  ABREAST_CHECK(lock(open("old", O_RDWR), F_SETLK, F_WRLCK) == 0 && truncate("old", 5) == 0);
+  ABREAST_CHECK(in_the_way(open("old", O_RDONLY), F_OFD_GETLK, F_RDLCK).l_type == F_WRLCK);
+}
+
 }  // namespace
 }  // namespace abreast
 
@@ -124,5 +129,6 @@ int main(int count, char** arguments) {
                     {{"flock", check_flock},
                      {"posix", check_posix_locks},
                      {"ranges", check_ranges},
-                     {"waiting", check_waiting}});
+                     {"waiting", check_waiting},
+                     {"truncation", check_truncation}});
 }

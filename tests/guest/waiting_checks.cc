@@ -66,6 +66,34 @@ void check_counting_down() {
   writer.join();
 }
 
+void check_unix_resets() {
+  const auto ends = make_pair();
+  ABREAST_CHECK(write(ends[0], "q", 1) == 1 && write(ends[1], "a", 1) == 1 && close(ends[1]) == 0);
+  pollfd entry{.fd = ends[0]};
+  ABREAST_CHECK(poll(&entry, 1, 0) == 1 && entry.revents == (POLLERR | POLLHUP));
+  char byte = 0;
+  ABREAST_CHECK(read(ends[0], &byte, 1) == 1);
+  ABREAST_CHECK(fails(read(ends[0], &byte, 1), ECONNRESET) && read(ends[0], &byte, 1) == 0);
+}
+
+// Whatever either end shuts down is an edge at both, for whichever event is ready there.
+void check_unix_edges() {
+  for (uint32_t wanted : {EPOLLIN, EPOLLOUT}) {
+    for (int how : {SHUT_RD, SHUT_WR, SHUT_RDWR}) {
+      for (size_t side : {0, 1}) {
+        const auto ends = make_pair();
+        const int epoll = epoll_create1(0);
+        epoll_event event{.events = wanted | EPOLLET};
+        ABREAST_CHECK(write(ends[1], "x", 1) == 1);
+        ABREAST_CHECK(epoll_ctl(epoll, EPOLL_CTL_ADD, ends[0], &event) == 0);
+        ABREAST_CHECK(epoll_wait(epoll, &event, 1, 0) == 1 && epoll_wait(epoll, &event, 1, 0) == 0);
+        ABREAST_CHECK(shutdown(ends[side], how) == 0 && epoll_wait(epoll, &event, 1, 0) == 1);
+        ABREAST_CHECK(close(ends[1]) == 0 && epoll_wait(epoll, &event, 1, 0) == 1);
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace abreast
 
@@ -73,5 +101,7 @@ int main(int count, char** arguments) {
   using namespace abreast;
   return run_checks(count, arguments,
                     {{"closing_under_a_writer", check_closing_under_a_writer},
-                     {"counting_down", check_counting_down}});
+                     {"counting_down", check_counting_down},
+                     {"unix_resets", check_unix_resets},
+                     {"unix_edges", check_unix_edges}});
 }

@@ -134,14 +134,18 @@ bool let_go_of(File& file) {
   return false;
 }
 
-long sys_close(int fd) {
-  File* file = find_file(fd);
-  if (file == nullptr) return -EBADF;
+File& take_out(int fd) {
+  File& file = *find_file(fd);
   table->files[fd] = nullptr;
   --gauge(Limit::kDescriptors).used;
   table->open_bits[fd / kWordBits] &= ~bit_of(fd);
   all_open_below = std::min(all_open_below, fd);
-  close_one_of(*file);
+  return file;
+}
+
+long sys_close(int fd) {
+  if (find_file(fd) == nullptr) return -EBADF;
+  close_one_of(take_out(fd));
   return 0;
 }
 

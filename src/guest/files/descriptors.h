@@ -41,6 +41,8 @@ long install_pair(File* first, File* second, int flags, int* fds);
 // and lets go of the old one.
 void replace_file(int fd, File& successor);
 
+// Frees an open descriptor without telling its file. The caller must let go of that.
+File& take_out(int fd);
 // Undoes one descriptor's count. Returns false if that was the last, and the file is released.
 bool let_go_of(File& file);
 

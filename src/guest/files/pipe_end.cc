@@ -5,13 +5,24 @@
 #include <climits>
 
 namespace abreast::guest {
+namespace {
+
+// Linux wakes all who wait for a socket when its state changes, whatever they wait for.
+constexpr uint32_t kEveryEvent = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLHUP;
+
+}  // namespace
 
 PipeEnd::~PipeEnd() {
+  if (!unread_.empty()) reset_peer();
   unread_.clear();
   loan_.set(0);
   if (peer_ == nullptr) return;
   peer_->peer_ = nullptr;
-  peer_->owner_.notify(EPOLLHUP);
+  peer_->owner_.notify(kEveryEvent);
+}
+
+void PipeEnd::reset_peer() {
+  if (peer_ != nullptr && peer_->owner_.kind == File::Kind::kSocket) peer_->error_ = ECONNRESET;
 }
 
 void PipeEnd::join(PipeEnd& peer) {
@@ -21,16 +32,16 @@ void PipeEnd::join(PipeEnd& peer) {
 
 void PipeEnd::stop_writing() {
   finished_ = true;
-  owner_.notify(EPOLLOUT);  // a writer that waits must fail
-  if (peer_ != nullptr) peer_->owner_.notify(EPOLLIN | EPOLLRDHUP);
+  owner_.notify(kEveryEvent);
+  if (peer_ != nullptr) peer_->owner_.notify(kEveryEvent);
 }
 
 void PipeEnd::stop_reading() {
-  if (peer_ != nullptr) peer_->stop_writing();
+  peer_ != nullptr ? peer_->stop_writing() : owner_.notify(kEveryEvent);
 }
 
 long PipeEnd::read(Buffers& buffers, int flags) {
-  if (unread_.empty()) return peer_has_finished() ? 0 : -EAGAIN;
+  if (unread_.empty()) return peer_has_finished() ? -take_error() : -EAGAIN;
   size_t count = buffers.fill_from(unread_);
   if ((flags & MSG_PEEK) == 0) unread_.drop(count);
   loan_.set(beyond(PIPE_BUF, unread_.size()));
@@ -58,7 +69,9 @@ uint32_t PipeEnd::readiness() {
     if (peer_->finished_) events |= EPOLLIN | EPOLLRDHUP | (finished_ ? uint32_t{EPOLLHUP} : 0);
     return events | (owner_.may_write() && room() >= PIPE_BUF ? uint32_t{EPOLLOUT} : 0);
   }
-  if (owner_.may_read() && owner_.may_write()) return EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLHUP;
+  if (owner_.may_read() && owner_.may_write()) {
+    return kEveryEvent | (error_ != 0 ? uint32_t{EPOLLERR} : 0);
+  }
   return owner_.may_read() ? events | EPOLLHUP : EPOLLOUT | EPOLLERR;
 }
 

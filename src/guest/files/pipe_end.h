@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "guest/core/buffer_pool.h"
 #include "guest/files/file.h"
 
@@ -20,6 +22,9 @@ class PipeEnd {
   void stop_writing();
   // The same, as if the peer had asked for it.
   void stop_reading();
+  // For a socket that is about to be closed with something unread. The peer is told so, once.
+  void reset_peer();
+  int take_error() { return std::exchange(error_, 0); }
 
   // For the owner's methods of the same names.
   long read(Buffers& buffers, int flags);
@@ -37,6 +42,7 @@ class PipeEnd {
   File& owner_;
   PipeEnd* peer_ = nullptr;
   bool finished_ = false;
+  int error_ = 0;
   Pool::Loan loan_;
   ChunkQueue unread_;
 };

@@ -161,7 +161,7 @@ long sys_truncate(const char* path, int64_t bytes) {
   long fd = sys_openat(AT_FDCWD, path, O_WRONLY | (bytes == 0 ? O_TRUNC : 0), 0);
   if (fd < 0) return fd;
   long result = sys_ftruncate(fd, bytes);
-  sys_close(fd);
+  let_go_of(take_out(fd));  // to close it would drop the server's POSIX locks
   return result;
 }
 

@@ -30,7 +30,10 @@ bool is_abstract(const SocketAddress& address) { return address.local.sun_path[0
 class UnixSocket final : public Socket {
  public:
   ~UnixSocket() override {
-    while (Socket* never_accepted = accept()) delete never_accepted;
+    while (UnixSocket* never_accepted = accept()) {
+      never_accepted->end_.reset_peer();
+      delete never_accepted;
+    }
     if (node_ != nullptr) node_->release();
   }
 
@@ -65,7 +68,7 @@ class UnixSocket final : public Socket {
     return 0;
   }
 
-  Socket* accept() override {
+  UnixSocket* accept() override {
     if (queue_.empty()) return nullptr;
     UnixSocket& accepted = queue_.front();
     queue_.pop_front();
@@ -177,7 +180,7 @@ long UnixSocket::get_option(int level, int name, OptionRoom room) {
   if (level != SOL_SOCKET) return -EOPNOTSUPP;
   switch (name) {
     case SO_ERROR:
-      return room.give(0);
+      return room.give(end_.take_error());
     case SO_SNDBUF:
     case SO_RCVBUF:
       return room.give<int>(PipeEnd::kMaxUnreadBytes);
