@@ -15,6 +15,7 @@
 #include <filesystem>
 #include <sstream>
 #include <string>
+#include <thread>
 
 #include "serving.h"
 
@@ -110,6 +111,11 @@ std::string answer(int fd, const std::string& line) {
     return names;
   }
   if (verb == "receive" || verb == "flood") return transfer_for_a_second(fd, verb == "flood");
+  if (verb == "thread") return std::thread(pause).detach(), outcome(0);
+  if (verb == "reserve") {
+    void* reserved = mmap(nullptr, std::stoul(word), PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    return outcome(reserved == MAP_FAILED ? -1 : 0);
+  }
   if (verb == "fork") return outcome(fork());
   if (verb == "crc") {
     static void* function = dlsym(dlopen("libz.so.1", RTLD_NOW), "crc32");

@@ -627,6 +627,22 @@ TEST_F(Files, ABackupChecksAFileThatWasOpenedAfterItsFirstCut) {
   EXPECT_THAT(twin.process().unlike_twin(), Optional(HasSubstr("/prices")));
 }
 
+// Its last thread's local storage is out of bounds in the image that it is given.
+TEST_F(Files, ABackupThatRanAnotherThreadLastCanStillNameAnUnequalCopy) {
+  put("prices", "abc");
+  Session primary(in_folder());
+  primary.client.ask("open prices");
+  primary.client.ask("reserve 100000000");
+  primary.client.run(wire::Batch::kCut);
+  Session backup(in_folder());
+  backup.client.ask("thread");
+  backup.client.run(wire::Batch::kCut);
+  put("prices", "xyz");
+  backup.guest.overwrite_with(primary.guest);
+  backup.guest.run();
+  EXPECT_THAT(backup.guest.process().unlike_twin(), Optional(HasSubstr("/prices")));
+}
+
 TEST_F(Files, AServerThatForksAsItStartsIsEndedWithTheReason) {
   Driver guest(in_folder({"file_server", "daemon"}));
   EXPECT_EQ(guest.run_to_exit(), "exited with status 1");

@@ -87,6 +87,13 @@ TEST_P(WithPlugins, ChecksPassAsTheyDoOnLinux) {
   EXPECT_EQ(guest.log(), "all is well\n");
 }
 
+TEST_F(WithPlugins, OneThatChoosesRoutinesForOthersMayUseAnyFeature) {
+  auto options = sample_options();
+  options.environment = {"LD_PRELOAD=" + std::string(folder_.path()) + "/libcloned_plugin.so"};
+  const Fingerprint print = Driver(options).process().fingerprint();
+  EXPECT_EQ(print.features_used, print.features_offered);
+}
+
 INSTANTIATE_TEST_SUITE_P(Every, WithPlugins,
                          testing::Values("namesakes", "lazy_binding", "wrappers", "vdso"),
                          [](const auto& check) { return check.param; });

@@ -9,6 +9,7 @@
 
 #include <array>
 #include <atomic>
+#include <cfenv>
 #include <csetjmp>
 #include <csignal>
 #include <cstdio>
@@ -129,6 +130,23 @@ void check_that_no_signal_ends_with_a_thread() {
   ABREAST_CHECK(caught == kSignals);
 }
 
+// A handler starts with the usual rounding, sees the registers of what it interrupts, and can
+// change them.
+void check_floating_point_in_handlers() {
+  handle(SIGILL, [](int, siginfo_t*, void* context) {
+    mcontext_t& saved = static_cast<ucontext_t*>(context)->uc_mcontext;
+    ABREAST_CHECK(std::fegetround() == FE_TONEAREST);
+    ABREAST_CHECK((saved.fpregs->cwd & FE_UPWARD) != 0);
+    saved.fpregs->_xmm[7].element[0] += 1;
+    saved.gregs[REG_RIP] += 2;
+  });
+  std::fesetround(FE_UPWARD);
+  int number = 41;
+  asm volatile("movd %0, %%xmm7\n ud2\n movd %%xmm7, %0" : "+r"(number) : : "xmm7");
+  ABREAST_CHECK(number == 42 && std::fegetround() == FE_UPWARD);
+  std::fesetround(FE_TONEAREST);
+}
+
 void check_interruptions() {
   std::array<int, 2> ends{};
   ABREAST_CHECK(pipe(ends.data()) == 0);
@@ -244,6 +262,7 @@ int main(int argument_count, char**) {
   check_threads_have_their_own_masks();
   check_waiting_for_signals();
   check_that_no_signal_ends_with_a_thread();
+  check_floating_point_in_handlers();
   check_interruptions();
   check_posix_timers();
   check_protection();

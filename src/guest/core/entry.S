@@ -157,7 +157,7 @@ function abreast_retreat
 // for its processor never asks. Another machine may restore it, so it is in two areas of XSAVE.
 // The first has x87, SSE and AVX. The second has AVX-512 and APX, in the compact form, the only one
 // on whose layout the makers agree. It overlaps the first, since it uses nothing before its header.
-.set VECTOR_STATE_BYTES, 2752
+.set VECTOR_STATE_BYTES, 2752  // as in frame.h
 .set NARROW_STATE, 0x07
 .set WIDE_STATE, 0x800e0
 .set AVX512_STATE, 0xe0

@@ -4,6 +4,7 @@
 
 #include <ucontext.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -27,6 +28,37 @@ struct Frame {
     auto* copy = reinterpret_cast<Frame*>((stack_pointer - kRedZoneBytes) & ~uintptr_t{15}) - 1;
     *copy = *this;
     return copy;
+  }
+
+  // The x87 and SSE registers of a frame that has been entered. entry.S keeps them below it.
+  _libc_fpstate floating_point() const {
+    _libc_fpstate state = vector_state().legacy;
+    if ((vector_state().parts & kX87) == 0) {
+      state = {.cwd = kUsualX87Control, .mxcsr = state.mxcsr, .mxcr_mask = state.mxcr_mask};
+      std::ranges::copy(vector_state().legacy._xmm, state._xmm);
+    }
+    if ((vector_state().parts & kSse) == 0) std::ranges::fill(state._xmm, _libc_xmmreg{});
+    return state;
+  }
+  void set_floating_point(const _libc_fpstate& state) const {
+    vector_state().legacy = state;
+    vector_state().parts |= kX87 | kSse;
+  }
+
+ private:
+  // The start of XSAVE's area. It leaves out the parts that are as after a reset.
+  struct VectorState {
+    _libc_fpstate legacy;
+    uint64_t parts;
+  };
+  static constexpr uint64_t kX87 = 1;
+  static constexpr uint64_t kSse = 2;
+  static constexpr uint16_t kUsualX87Control = 0x37f;
+  static constexpr uintptr_t kVectorStateBytes = 2752;  // as in entry.S
+
+  VectorState& vector_state() const {
+    const uintptr_t start = reinterpret_cast<uintptr_t>(this) - kVectorStateBytes;
+    return *reinterpret_cast<VectorState*>(start & ~uintptr_t{63});
   }
 };
 

@@ -69,24 +69,63 @@ bool is_glibc(std::string_view path) {
   return std::ranges::any_of(kParts, [&](std::string_view part) { return path.ends_with(part); });
 }
 
-// The loader ran such a library's resolvers before CPUID could be trapped. Only glibc's were told,
-// through its tunables, what to hide.
+// Where an object's dynamic section says that its tables are, and how large.
+class DynamicTables {
+ public:
+  explicit DynamicTables(uintptr_t address)
+      : entries_(reinterpret_cast<const Elf64_Dyn*>(address)) {}
+
+  // 0 if it has none.
+  uintptr_t value_of(int64_t tag) const {
+    const Elf64_Dyn* entry = entries_;
+    while (entry->d_tag != tag && entry->d_tag != DT_NULL) ++entry;
+    return entry->d_tag == tag ? entry->d_un.d_val : 0;
+  }
+
+  template <typename Predicate>
+  bool has_relocation(Predicate wanted) const {
+    for (auto [table, size] : {std::pair{DT_RELA, DT_RELASZ}, std::pair{DT_JMPREL, DT_PLTRELSZ}}) {
+      std::span relocations(reinterpret_cast<const Elf64_Rela*>(value_of(table)),
+                            value_of(size) / sizeof(Elf64_Rela));
+      if (std::ranges::any_of(relocations, wanted)) return true;
+    }
+    return false;
+  }
+
+  // Only a table of hashes says how many there are: its last chain ends at the last of them.
+  std::span<const Elf64_Sym> symbols() const {
+    const auto* first = reinterpret_cast<const Elf64_Sym*>(value_of(DT_SYMTAB));
+    if (const auto* old = reinterpret_cast<const uint32_t*>(value_of(DT_HASH)))
+      return {first, old[1]};
+    struct Hashes {
+      uint32_t bucket_count, first_hashed, filter_words, filter_shift;
+    };
+    const auto* hashes = reinterpret_cast<const Hashes*>(value_of(DT_GNU_HASH));
+    if (hashes == nullptr || hashes->bucket_count == 0) return {};
+    const auto* buckets =
+        reinterpret_cast<const uint32_t*>(hashes + 1) + size_t{2} * hashes->filter_words;
+    const uint32_t* chains = buckets + hashes->bucket_count;
+    uint32_t last = *std::max_element(buckets, chains);
+    if (last == 0) return {};
+    while ((chains[last - hashes->first_hashed] & 1) == 0) ++last;
+    return {first, last + 1};
+  }
+
+ private:
+  const Elf64_Dyn* entries_;
+};
+
+// The loader ran such a library's resolvers before CPUID could be trapped, for the library's own
+// calls or for another's. Only glibc's were told, through its tunables, what to hide.
 bool resolves_by_processor(const dl_phdr_info& object, std::span<const Elf64_Phdr> segments) {
   auto dynamic = std::ranges::find(segments, Elf64_Word{PT_DYNAMIC}, &Elf64_Phdr::p_type);
   if (dynamic == segments.end() || is_vdso(object) || is_glibc(object.dlpi_name)) return false;
-  std::array<uintptr_t, DT_JMPREL + 1> values{};
-  const auto* entry = reinterpret_cast<const Elf64_Dyn*>(object.dlpi_addr + dynamic->p_vaddr);
-  for (; entry->d_tag != DT_NULL; ++entry) {
-    if (entry->d_tag <= DT_JMPREL) values[entry->d_tag] = entry->d_un.d_val;
-  }
-  for (auto [table, size] : {std::pair{DT_RELA, DT_RELASZ}, std::pair{DT_JMPREL, DT_PLTRELSZ}}) {
-    std::span relocations(reinterpret_cast<const Elf64_Rela*>(values[table]),
-                          values[size] / sizeof(Elf64_Rela));
-    for (const Elf64_Rela& relocation : relocations) {
-      if (ELF64_R_TYPE(relocation.r_info) == R_X86_64_IRELATIVE) return true;
-    }
-  }
-  return false;
+  const DynamicTables tables(object.dlpi_addr + dynamic->p_vaddr);
+  return tables.has_relocation([](const Elf64_Rela& relocation) {
+    return ELF64_R_TYPE(relocation.r_info) == R_X86_64_IRELATIVE;
+  }) || std::ranges::any_of(tables.symbols(), [](const Elf64_Sym& symbol) {
+           return symbol.st_shndx != SHN_UNDEF && ELF64_ST_TYPE(symbol.st_info) == STT_GNU_IFUNC;
+         });
 }
 
 }  // namespace

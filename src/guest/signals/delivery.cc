@@ -13,6 +13,7 @@ namespace {
 // A handler that jumps away never returns, so it is given the benefit of the doubt in the end.
 constexpr int64_t kLongestCrashNs = kSecond;
 constexpr int kSyscallInstructionBytes = 2;
+constexpr uint32_t kVectorControlBits = 0xffff;
 
 struct Delivery {
   SignalAction action;
@@ -21,17 +22,44 @@ struct Delivery {
   uint64_t blocked_afterwards;
 };
 
+_libc_fpstate current_floating_point() {
+  alignas(16) _libc_fpstate state{};
+  __builtin_ia32_fxsave64(&state);
+  return state;
+}
+
+// As on Linux, a handler doesn't inherit the rounding or the exceptions of what it interrupts.
+void start_floating_point_afresh() {
+  constexpr uint32_t kUsualVectorControl = 0x1f80;
+  asm volatile("fninit");
+  __builtin_ia32_ldmxcsr(kUsualVectorControl);
+}
+
 // Not inlined, so that the large context is on the handler's stack.
 __attribute__((noinline)) void call_handler(Delivery& delivery) {
   ucontext_t context{.uc_stack = running_thread->signals.alternate_stack};
   context.uc_mcontext.fpregs = &context.__fpregs_mem;
   context.uc_sigmask.__val[0] = delivery.blocked_afterwards;
   greg_t* registers = context.uc_mcontext.gregs;
-  if (delivery.frame != nullptr) std::ranges::copy(delivery.frame->registers, registers);
+  if (delivery.frame != nullptr) {
+    std::ranges::copy(delivery.frame->registers, registers);
+    context.__fpregs_mem = delivery.frame->floating_point();
+  } else {
+    context.__fpregs_mem = current_floating_point();
+  }
+  start_floating_point_afresh();
   leave_runtime();
   delivery.action.handler(delivery.details.si_signo, &delivery.details, &context);
   enter_runtime();
-  if (delivery.frame != nullptr) std::copy_n(registers, NGREG, delivery.frame->registers.begin());
+  context.__fpregs_mem.mxcsr &= kVectorControlBits;  // any other would fault
+  if (delivery.frame != nullptr) {
+    std::copy_n(registers, NGREG, delivery.frame->registers.begin());
+    delivery.frame->set_floating_point(context.__fpregs_mem);
+  } else {
+    // The server has called a function, across which only these two last.
+    __builtin_ia32_ldmxcsr(context.__fpregs_mem.mxcsr);
+    asm volatile("fldcw %0" : : "m"(context.__fpregs_mem.cwd));
+  }
   set_blocked_signals(context.uc_sigmask.__val[0]);
 }
 

@@ -8,6 +8,7 @@
 #include "guest/core/refusals.h"
 #include "guest/core/timer.h"
 #include "guest/threads/process_id.h"
+#include "guest/threads/thread.h"
 
 namespace abreast::guest {
 namespace {
@@ -90,6 +91,7 @@ void finish_batch(int64_t deadline_ns, size_t runaway_threads) {
   while (open_count > 0) report_oldest(next_ns, runaway_threads);
   if (!at_cut()) return;
   park();
+  cores::load_local_storage(running_thread->local_storage);  // it may be the twin's thread now
   publish_progress();
   apply_protections();
   publish_remarks();

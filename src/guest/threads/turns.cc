@@ -107,7 +107,6 @@ void begin_batch() {
 void next_batch() {
   if (std::exchange(overdue, false)) watchdog::end_short_turns();
   finish_batch(deferred->empty() && busy_threads() == 0 ? kNever : now_ns(), runaway_threads());
-  cores::load_local_storage(running_thread->local_storage);  // it may be the twin's thread now
   begin_batch();
   watchdog::begin_batch();
 }
