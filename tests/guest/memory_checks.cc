@@ -4,11 +4,13 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 #include <cstdio>
 #include <cstring>
 #include <random>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "base/check.h"
@@ -154,6 +156,27 @@ void check_addresses_shared_with_files() {
   }
 }
 
+// A thread that sees one word cleared sees all of them so.
+template <typename Clear>
+void check_clearing_at_one_stroke(size_t bytes, Clear clear) {
+  char* memory = map(bytes, kReadWrite);
+  const volatile char* seen = memory;
+  for (int round = 0; round < 20; ++round) {
+    std::memset(memory, 1, bytes);
+    std::atomic<bool> watches = false;
+    std::thread watcher([&] {
+      watches = true;
+      for (int looks = 1; seen[0] != 0; ++looks) {
+        if (looks % 1'000'000 == 0) sched_yield();
+      }
+      ABREAST_CHECK(seen[bytes - 1] == 0);
+    });
+    while (!watches) sched_yield();
+    clear(memory, bytes);
+    watcher.join();
+  }
+}
+
 // Unless it is told to grant everything, Linux refuses to promise more than there is.
 void ask_for_too_much() {
   constexpr int kFlags = MAP_PRIVATE | MAP_ANONYMOUS;
@@ -172,6 +195,10 @@ int main(int count, char**) {
   }
   check_calls_on_gaps();
   check_addresses_shared_with_files();
+  check_clearing_at_one_stroke(kPage,
+                               [](char* at, size_t bytes) { madvise(at, bytes, MADV_DONTNEED); });
+  check_clearing_at_one_stroke(
+      kMib, [](char* at, size_t bytes) { map(bytes, kReadWrite, MAP_FIXED, at); });
   check_commits();
   check_guarded_memories();
   check_sparse();

@@ -4,6 +4,7 @@
 
 #include <tuple>
 
+#include "guest/core/cores.h"
 #include "guest/core/gauges.h"
 #include "guest/core/image.h"
 #include "guest/core/immortal.h"
@@ -74,6 +75,7 @@ long map_at(uintptr_t address, size_t bytes, bool replace) {
     return refuse("mmap", "a fixed address must lie in an earlier mapping", ENOMEM);
   }
   if (!replace && !window::is_free(address, bytes)) return -EEXIST;
+  if (!window::is_free(address, bytes)) cores::stop_others();  // or they would see half of it
   if (long failure = unmap_files(address, bytes)) return failure;
   mapped_bytes += window::take_at(address, bytes);
   forget({address, address + bytes});
@@ -247,6 +249,8 @@ long sys_madvise(uintptr_t address, size_t bytes, int advice) {
   if (!window::contains(address, bytes)) {
     return refuse("madvise", "only what the server has mapped can be given back", EINVAL);
   }
+  // On Linux a page goes at one stroke, and here word by word.
+  cores::stop_others();
   Stretches lost(Stretch(address, address + bytes));
   if (advice != MADV_REMOVE) lost -= *backed & Stretch(address, address + bytes);
   for (const Stretch& part : lost) zero_protected(part.lower(), part.upper() - part.lower());
