@@ -111,9 +111,12 @@ void move_if_state(std::string_view line) {
     note_loaded({end - kStackBytes, end, protection, true, true});
   } else if (line.ends_with("[vdso]")) {
     // The server may keep pointers into it, and another machine's is laid out differently.
-    if (kernel(SYS_mprotect, begin, end - begin, kReadWrite) != 0) return;
-    adjust_mapping(begin, end);
-    move_mapping(begin, begin, end, PROT_READ | PROT_EXEC);
+    const bool is_sealed = kernel(SYS_mprotect, begin, end - begin, kReadWrite) != 0;
+    if (!is_sealed) {
+      adjust_mapping(begin, end);
+      move_mapping(begin, begin, end, PROT_READ | PROT_EXEC);
+    }
+    note_loaded({begin, end, PROT_READ | PROT_EXEC, !is_sealed});
   } else if (permissions[1] == 'w') {
     adjust_mapping(begin, end);
     move_mapping(begin, begin, end, protection);
