@@ -50,6 +50,7 @@ void prepare_files_for_cut() {
 // The host knows the runtime by this name.
 ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start() {
   map_machine();
+  machine().started_at_ns = real_time_ns();
   give_way_to_wrappers();
   move_into_image(make_fit_for_any_machine);
   start_gauges();

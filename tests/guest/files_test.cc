@@ -289,6 +289,9 @@ TEST_P(Leftover, DoesNotBringBackARemovedFileButALaterOneShows) {
     put(fs::path(folder) / "kept", "");
   }
   put("backups/job", "stale");
+  put("backups/rates", "");  // it comes to the primary's disk later
+  fs::create_directory(folder_ / "staged");
+  put("staged/job2999", "");
   std::this_thread::sleep_for(1100ms);
   auto options = in_folder();
   options.folder = folder_ / "spool";
@@ -300,12 +303,18 @@ TEST_P(Leftover, DoesNotBringBackARemovedFileButALaterOneShows) {
   EXPECT_EQ(client.ask("remove job"), "ok\n");
   EXPECT_EQ(client.ask("churn " + std::to_string(GetParam())), "ok\n");
 
+  put("spool/rates", "");
   fs::rename(folder_ / "spool", folder_ / "primarys");
+  if (GetParam() > 0) {
+    fs::rename(folder_ / "staged", folder_ / "spool");
+    EXPECT_EQ(client.ask("touch job2999"), "ok\n");
+    fs::rename(folder_ / "spool", folder_ / "staged");
+  }
   fs::rename(folder_ / "backups", folder_ / "spool");
   Driver twin(options);
   fail_over(session, twin);
   EXPECT_EQ(client.ask("open job"), "ENOENT\n");
-  EXPECT_EQ(client.ask("list"), "./kept\n");
+  EXPECT_EQ(client.ask("list"), "./kept./rates\n");
 
   std::this_thread::sleep_for(50ms);
   fs::remove(folder_ / "spool/job");

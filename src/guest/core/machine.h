@@ -83,7 +83,8 @@ struct Machine {
   uint64_t hardware_capabilities;
   uint32_t resumes_seen;
   uint64_t injection_state;
-  uint32_t user;  // the real ones: see identity.h
+  int64_t started_at_ns;  // by the real clock
+  uint32_t user;          // the real ones: see identity.h
   uint32_t group;
   std::array<OpenedFile, 16384> opened_files;
   size_t usable_opened_files;

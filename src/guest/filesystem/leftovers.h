@@ -2,7 +2,8 @@
 // them, left over from some earlier life, and must not bring them back.
 //
 // A server may go through names without end, so these are no entries of the tree, which has a
-// limit. Once a folder has had many, they give way to a list of what the disk did have there.
+// limit. Once a folder has had many, they give way to a filter of a fixed size, and to a list of
+// what this disk does have there, which makes up for the filter's mistakes.
 // As on Linux, what another program makes after a removal shows. It is known by its time of change.
 #pragma once
 
