@@ -21,6 +21,9 @@ using testing::Field;
 using testing::HasSubstr;
 using testing::Optional;
 
+// The image has no spare copy of a file that ends so, until it has been open for a while.
+const std::string kTooMuchToSpare(1 << 20, '.');
+
 class Files : public testing::Test {
  protected:
   // Open to the guest's user, so that only the runtime keeps it from writing there.
@@ -416,21 +419,21 @@ TEST_F(Files, ALogIsWrittenWithNoMoreRightsThanTheGuestHas) {
 }
 
 TEST_F(Files, AnOpenFileIsReadOnOnlyFromAnEqualCopy) {
-  put("prices", "abcdef");
+  put("prices", "abcdef" + kTooMuchToSpare);
   Session session(in_folder());
   session.client.ask("open prices");
   EXPECT_EQ(session.client.ask("read 2"), "ab\n");
   Client before = session.client;
 
   fs::remove(folder_ / "prices");
-  put("prices", "abcdef");
+  put("prices", "abcdef" + kTooMuchToSpare);
   fs::last_write_time(folder_ / "prices", fs::file_time_type::clock::now() - 1h);
   Driver equal(in_folder());
   fail_over(session, equal);
   EXPECT_EQ(session.client.ask("read 2"), "cd\n");
   EXPECT_EQ(equal.process().unlike_twin(), std::nullopt);
 
-  put("prices", "abXXef");
+  put("prices", "abXXef" + kTooMuchToSpare);
   Driver unequal(in_folder());
   unequal.overwrite_with(session.guest);
   before.guest = &unequal;
@@ -621,24 +624,50 @@ TEST_F(Files, ALargeOpenFileThatIsRemovedIsCopiedInBetweenCuts) {
   EXPECT_EQ(twin.process().unlike_twin(), std::nullopt);
 }
 
-TEST_F(Files, ABackupChecksAFileThatWasOpenedAfterItsFirstCut) {
-  put("prices", "abc");
+// As when a deployment reaches the backup first, or `cp` writes over the file on both.
+TEST_F(Files, AnOpenFileIsReadOnWhateverTheNextMachinesDiskHas) {
+  put("rates", "ghi" + kTooMuchToSpare);
+  put("prices", "abcdef");
+  Session session(in_folder());
+  Client& client = session.client;
+  client.ask("open rates");
+  const std::string rates = client.ask("number");
+  client.ask("open prices");
+  client.run(wire::Batch::kCut);
+  client.wait(2s);
+  put("prices", "ABCD");
+  fs::last_write_time(folder_ / "prices", fs::file_time_type::clock::now() + 1h);
+  EXPECT_EQ(client.ask("read 2"), "AB\n");
+  client.run(wire::Batch::kCut);
+
+  put("prices", "uvwxyz");
+  fs::remove(folder_ / "rates");
+  Driver twin(in_folder());
+  twin.overwrite_with(session.guest);
+  client.guest = &twin;
+  EXPECT_EQ(client.ask("read 9"), "CD\n");
+  client.ask("use " + rates.substr(0, rates.size() - 1));
+  EXPECT_EQ(client.ask("read 3"), "ghi\n");
+  EXPECT_EQ(twin.process().unlike_twin(), std::nullopt);
+}
+
+TEST_F(Files, ABackupKeepsOpenAFileThatWasOpenedAfterItsFirstCut) {
+  put("prices", "abc" + kTooMuchToSpare);
   Session session(in_folder());
   Driver twin(in_folder());
   session.client.run(wire::Batch::kCut);
   twin.overwrite_with(session.guest);
   twin.run(wire::Batch::kCut);
   session.client.ask("open prices");
-  session.client.run(wire::Batch::kCut);
-  put("prices", "xyz");
-  twin.overwrite_with(session.guest);
-  twin.run();
-  EXPECT_THAT(twin.process().unlike_twin(), Optional(HasSubstr("/prices")));
+  fail_over(session, twin);
+  session.client.run();
+  fs::remove(folder_ / "prices");
+  EXPECT_EQ(session.client.ask("read 3"), "abc\n");
 }
 
 // Its last thread's local storage is out of bounds in the image that it is given.
 TEST_F(Files, ABackupThatRanAnotherThreadLastCanStillNameAnUnequalCopy) {
-  put("prices", "abc");
+  put("prices", "abc" + kTooMuchToSpare);
   Session primary(in_folder());
   primary.client.ask("open prices");
   primary.client.ask("reserve 100000000");

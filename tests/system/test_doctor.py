@@ -108,15 +108,15 @@ class Refusal(SystemTest):
         self.addCleanup(shutil.rmtree, folder)
         os.chmod(folder, 0o755)
         prices = Path(folder, "prices")
-        prices.write_text("abcdef")
-        lab = self.start_lab(guest=[FILE_SERVER], set=[f"guest.folder={folder}"])
+        prices.write_text("abcdef".ljust(2 << 20))  # too large to be copied into the image
+        lab = self.start_lab(guest=[FILE_SERVER], set=[f"guest.folder={folder}", "guest.files_mib=1"])
         connection = self.connect(lab, port=7000)
         self.assertEqual(self.ask(connection, "open prices"), "ok")
         self.assertEqual(self.ask(connection, "read 2"), "ab")
         backup = lab.status()["backup"]
         lab.kill("backup")
         prices.unlink()  # The primary keeps the old one open.
-        prices.write_text("abXXXX")
+        prices.write_text("abXXXX".ljust(2 << 20))
         lab.fault("restart")
         reason = f"the server has {prices} open, and this machine's copy is missing or different"
         lab.wait_for("its refusal", lambda now: reason in lab.log(backup) and not now["backup"])

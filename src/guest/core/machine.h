@@ -36,6 +36,7 @@ struct OpenedFile {
 
   Digest key{};  // zeros if the entry is empty
   int fd = 0;
+  int64_t written_at_ns = 0;  // as last seen
   Blocks blocks;
 };
 

@@ -14,6 +14,7 @@
 #include "guest/core/machine.h"
 #include "guest/core/refusals.h"
 #include "guest/filesystem/aliases.h"
+#include "guest/filesystem/node.h"
 
 namespace abreast::guest {
 namespace {
@@ -65,6 +66,7 @@ void keep_open(const Digest& key, long fd, const struct stat& status) {
   if (slot.key != Digest{}) kernel(SYS_close, slot.fd);
   slot.key = key;
   slot.fd = static_cast<int>(fd);
+  slot.written_at_ns = to_nanoseconds(status.st_mtim);
 }
 
 // Of one version of one file on this machine.
@@ -148,7 +150,8 @@ Node* DiskOrigin::find_node(const Path& path, const struct stat& status) {
 
 void DiskOrigin::check_open_files() {
   large->visit_while([](const DiskOrigin& origin) {
-    OpenedFile* copy = origin.open_count_ > 0 ? origin.own_copy() : nullptr;
+    const bool is_read = origin.open_count_ > 0 && !origin.node_.has_whole_copy();
+    OpenedFile* copy = is_read ? origin.own_copy() : nullptr;
     if (copy != nullptr && !origin.blocks_.catch_up(*copy, origin.size_)) {
       report_unlike_file(origin.path_.for_kernel());
     }
@@ -156,7 +159,9 @@ void DiskOrigin::check_open_files() {
   });
   const int64_t checked_at_ns = std::exchange(machine().files_checked_at_ns, now_ns());
   opened->visit_while([&](const DiskOrigin& origin) {
-    return origin.opened_at_ns_ < checked_at_ns || origin.own_copy() != nullptr;
+    if (checked_at_ns == 0 && !origin.node_.has_whole_copy()) return origin.own_copy() != nullptr;
+    if (origin.unchanged_since_ns_ >= checked_at_ns) origin.look_for_own_copy();
+    return true;
   });
 }
 
@@ -179,6 +184,8 @@ DiskOrigin::~DiskOrigin() {
   origins->erase(origins->iterator_to(*this));
 }
 
+bool DiskOrigin::is_open_here() const { return find_open(key_) != nullptr; }
+
 bool DiskOrigin::is_replaced() const {
   const OpenedFile* copy = find_open(key_);
   if (copy == nullptr) return false;
@@ -192,6 +199,27 @@ bool DiskOrigin::is_replaced() const {
   const bool equal = key_for(path_.view(), signature_of(fd, status)) == key_;
   kernel(SYS_close, fd);
   return !equal;
+}
+
+bool DiskOrigin::notice_rewriting() {
+  OpenedFile* copy = find_open(key_);
+  struct stat status {};
+  if (copy == nullptr || kernel(SYS_fstat, copy->fd, &status) != 0) return false;
+  const int64_t written_at_ns = to_nanoseconds(status.st_mtim);
+  if (std::exchange(copy->written_at_ns, written_at_ns) == written_at_ns) return false;
+  unchanged_since_ns_ = now_ns();
+  return true;
+}
+
+bool DiskOrigin::has_equal_copy() const {
+  return size_ <= kMaxSignedBytes && look_for_own_copy() != nullptr;
+}
+
+int64_t DiskOrigin::readable_size() const {
+  const OpenedFile* copy = find_open(key_);
+  struct stat status {};
+  if (copy == nullptr || kernel(SYS_fstat, copy->fd, &status) != 0) return size_;
+  return std::min(size_, status.st_size);
 }
 
 long DiskOrigin::read(MutableBytes destination, int64_t offset) {
@@ -218,13 +246,13 @@ long DiskOrigin::read(MutableBytes destination, int64_t offset) {
   return done;
 }
 
-std::pair<int64_t, int64_t> DiskOrigin::next_data(int64_t offset) const {
-  const OpenedFile* copy = offset < size_ ? own_copy() : nullptr;
-  if (copy == nullptr) return {offset, size_};  // so that reading it fails
+std::pair<int64_t, int64_t> DiskOrigin::next_data(int64_t offset, int64_t end) const {
+  const OpenedFile* copy = offset < end ? own_copy() : nullptr;
+  if (copy == nullptr) return {offset, end};  // so that reading it fails
   int64_t from = kernel(SYS_lseek, copy->fd, offset, SEEK_DATA);
-  if (from < 0) return {from == -ENXIO ? size_ : offset, size_};
+  if (from < 0) return {from == -ENXIO ? end : offset, end};
   int64_t to = kernel(SYS_lseek, copy->fd, from, SEEK_HOLE);
-  return {std::min(from, size_), to > from ? std::min(to, size_) : size_};
+  return {std::min(from, end), to > from ? std::min(to, end) : end};
 }
 
 void DiskOrigin::count_open(int change) {
@@ -235,7 +263,7 @@ void DiskOrigin::count_open(int change) {
     open_link.unlink();
   } else if (signed_ && !open_link.is_linked()) {
     opened->push_back(*this);
-    opened_at_ns_ = now_ns();
+    unchanged_since_ns_ = now_ns();
   }
 }
 
@@ -251,13 +279,18 @@ void DiskOrigin::forget_blocks() {
   large_link.unlink();
 }
 
-OpenedFile* DiskOrigin::own_copy() const {
+OpenedFile* DiskOrigin::look_for_own_copy() const {
   if (OpenedFile* copy = find_open(key_)) return copy;
   struct stat status {};
   Digest found{};
   sign(path_.for_kernel(), status, found);
-  if (found != key_) report_unlike_file(path_.for_kernel());
   return find_open(key_);
+}
+
+OpenedFile* DiskOrigin::own_copy() const {
+  OpenedFile* copy = look_for_own_copy();
+  if (copy == nullptr) report_unlike_file(path_.for_kernel());
+  return copy;
 }
 
 // Another program may have changed the very file that the server has open, and not replaced it.
@@ -269,6 +302,8 @@ bool DiskOrigin::follow_change_in_place(const struct stat& status) {
     return false;
   }
   forget_blocks();
+  node_.drop_copy();
+  unchanged_since_ns_ = now_ns();
   users_like(key_) -= open_count_;
   key_ = key;
   users_like(key_) += open_count_;

@@ -31,8 +31,9 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   // given `status`. That may be another hard link than the one by which the node was found.
   static Node* find_node(const Path& path, const struct stat& status);
 
-  // Call after a park. Opens and checks the files that the server has opened without this machine,
-  // so that an unequal copy is found out at once. Checks more of the large ones.
+  // Call after a park. Opens the files that the server has opened without this machine. The first
+  // time, reports any that it can't read, so that a machine that joins is found out at once. Later
+  // ones may be in the middle of a deployment. Each time, checks more of the large ones.
   static void check_open_files();
 
   // `key` is from sign(), or null for what is never read.
@@ -44,12 +45,21 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   int64_t size() const { return size_; }
   // By another program, since the node was made.
   bool was_changed_in_place() const { return changed_in_place_; }
+  bool is_open_here() const;
   // Whether this machine has it open, and its path now names something else, or nothing.
   bool is_replaced() const;
+  // Whether another program has written to this machine's copy since this was last asked.
+  bool notice_rewriting();
+  // By the agreed clock: when it was opened, or last seen to have been written to.
+  int64_t unchanged_since_ns() const { return unchanged_since_ns_; }
+  // Whether this machine's copy is known to be equal in every byte, which a large one never is.
+  bool has_equal_copy() const;
+  // Less than size() if another program has cut it short.
+  int64_t readable_size() const;
 
   long read(MutableBytes destination, int64_t offset);
-  // The first stretch from `offset` on that is no hole on this disk. Empty if there is none.
-  std::pair<int64_t, int64_t> next_data(int64_t offset) const;
+  // The first stretch of [offset, end) that is no hole on this disk. Empty if there is none.
+  std::pair<int64_t, int64_t> next_data(int64_t offset, int64_t end) const;
 
   // The server has `change` more descriptions of it open.
   void count_open(int change);
@@ -66,7 +76,8 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   static List<DiskOrigin, &DiskOrigin::open_link>& open_files();
 
  private:
-  // Null if this machine's is missing or different, which has then been reported.
+  // Null if this machine's is missing or different. The second has then reported that.
+  OpenedFile* look_for_own_copy() const;
   OpenedFile* own_copy() const;
   void forget_blocks();
   bool follow_change_in_place(const struct stat& status);
@@ -80,7 +91,7 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   mode_t type_;
   bool signed_;
   int open_count_ = 0;
-  int64_t opened_at_ns_ = 0;
+  int64_t unchanged_since_ns_ = 0;
   bool changed_in_place_ = false;
   bool superseded_ = false;
 };

@@ -48,26 +48,27 @@ void Node::release() {
 }
 
 // Holes stay holes. All the room is taken first, so that a file that is too large is not read.
-long Node::take_room_for_copy() {
-  copied_to_ = 0;
-  if (long failure = contents_.resize(origin_->size())) return failure;
-  for (int64_t offset = 0; offset < origin_->size();) {
-    auto [from, to] = origin_->next_data(offset);
-    if (long failure = contents_.check_room(from, to)) return failure;
+long Node::begin_copy() {
+  drop_copy();
+  const int64_t end = origin_->readable_size();
+  if (long failure = contents_.resize(end)) return failure;
+  for (int64_t offset = 0; offset < end;) {
+    auto [from, to] = origin_->next_data(offset, end);
+    if (long failure = contents_.check_room(from, to)) return drop_copy(), failure;
     contents_.allocate(from, to);
     offset = to;
   }
+  copied_to_ = 0;
   return 0;
 }
 
-// Goes on until it has copied so many bytes, or all. Returns how many.
 long Node::copy_more(int64_t most) {
   MutableBytes block = machine().file_block;
   int64_t total = 0;
-  while (total < most && copied_to_ < origin_->size()) {
-    auto [from, to] = origin_->next_data(copied_to_);
+  while (total < most && !has_whole_copy()) {
+    auto [from, to] = origin_->next_data(*copied_to_, contents_.size());
     long count = origin_->read(block.first(std::min<size_t>(block.size(), to - from)), from);
-    if (count < 0) return count;
+    if (count < 0) return drop_copy(), count;
     contents_.write(block.first(count), from);
     copied_to_ = count > 0 ? from + count : to;
     total += count;
@@ -75,33 +76,26 @@ long Node::copy_more(int64_t most) {
   return total;
 }
 
-long Node::copy_into_image(bool emptied) {
+void Node::drop_copy() {
   origin_->rescue_link.unlink();
-  long result = emptied ? contents_.resize(0) : take_room_for_copy();
-  if (result == 0 && !emptied) result = copy_more(INT64_MAX);
-  if (result < 0) return contents_.resize(0), result;
+  contents_.resize(0);
+  copied_to_.reset();
+}
+
+long Node::copy_into_image(bool emptied) {
+  if (emptied) {
+    drop_copy();
+  } else if (!reads_copy()) {
+    if (long failure = begin_copy()) return failure;
+    if (long result = copy_more(INT64_MAX); result < 0) return result;
+  }
   supersede_origin();
   return 0;
 }
 
-bool Node::begin_rescue() {
-  if (take_room_for_copy() == 0) return true;
-  contents_.resize(0);
-  return false;
-}
-
-int64_t Node::rescue_part(int64_t most) {
-  // The disk's file may have been changed in place meanwhile, by another name.
-  const bool same = std::cmp_equal(contents_.size(), origin_->size());
-  const long count = same ? copy_more(most) : -EIO;
-  if (count < 0) {
-    contents_.resize(0);
-    origin_->rescue_link.unlink();
-  } else if (copied_to_ >= origin_->size()) {
-    disk_names_ = 0;  // so that its path leads to what has replaced it
-    supersede_origin();
-  }
-  return std::max(count, 0L);
+void Node::forsake_disk() {
+  disk_names_ = 0;  // so that its path leads to what has replaced it
+  supersede_origin();
 }
 
 void Node::supersede_origin() {
@@ -158,7 +152,9 @@ size_t Node::stored_bytes(int64_t offset, size_t bytes) const {
 }
 
 long Node::read(MutableBytes destination, int64_t offset) {
-  if (is_on_disk()) return origin_->read(destination, offset);
+  if (is_on_disk()) {
+    return reads_copy() ? contents_.read(destination, offset) : origin_->read(destination, offset);
+  }
   aliases::settle(*this);
   if (offset >= size()) return 0;
   int64_t end = offset + std::min<size_t>(destination.size(), size() - offset);

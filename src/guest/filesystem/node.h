@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "guest/filesystem/contents.h"
 #include "guest/filesystem/disk_number.h"
@@ -33,10 +34,17 @@ class Node : public heap::Allocated {
   DiskOrigin& origin() { return *origin_; }
   // For a regular file that is on the disk. With `emptied`, its bytes are dropped and not copied.
   long copy_into_image(bool emptied);
-  // The same in parts, for one that has lost its name there: see rescue.h. The first fails if there
-  // is no room. The second returns how much it has copied, and unlinks the origin once it is over.
-  bool begin_rescue();
-  int64_t rescue_part(int64_t most);
+
+  // While it is on the disk, the image may have a copy beside that: see rescue.h. If either of
+  // these two fails, the copy is dropped. The second returns how many bytes it has copied.
+  long begin_copy();
+  long copy_more(int64_t most);
+  void drop_copy();
+  bool has_begun_copy() const { return copied_to_.has_value(); }
+  bool has_whole_copy() const { return copied_to_ >= static_cast<int64_t>(contents_.size()); }
+  size_t copy_bytes() const { return contents_.size(); }
+  // For a whole copy of a file that has lost its name on the disk. The copy is then the file.
+  void forsake_disk();
 
   void add_name() { ++names_; }
   void remove_name() { --names_; }
@@ -82,8 +90,8 @@ class Node : public heap::Allocated {
   template <typename Visit>
   void for_each_page_of_data(const Mapping& mapping, Visit visit);
   void write_to_private(Mapping& mapping, Bytes source, int64_t offset);
-  long take_room_for_copy();
-  long copy_more(int64_t most);
+  // The disk comes first, since another program may be changing the file in place.
+  bool reads_copy() const { return has_whole_copy() && !origin_->has_equal_copy(); }
   void supersede_origin();
   void keep_while_named_on_disk();
 
@@ -96,7 +104,7 @@ class Node : public heap::Allocated {
   DiskOrigin* origin_ = nullptr;
   DiskNumber disk_number_;
   Contents contents_;
-  int64_t copied_to_ = 0;  // of the origin
+  std::optional<int64_t> copied_to_;  // of the origin
   Mappings mappings_;
 };
 

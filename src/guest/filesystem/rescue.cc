@@ -1,5 +1,6 @@
 #include "guest/filesystem/rescue.h"
 
+#include "guest/core/gauges.h"
 #include "guest/core/immortal.h"
 #include "guest/core/timer.h"
 #include "guest/filesystem/node.h"
@@ -11,18 +12,32 @@ namespace {
 constexpr int64_t kLookEveryNs = kSecond;
 // So many files are looked at before every cut. More take at most a twentieth of the guest's time.
 constexpr int64_t kFewFiles = 64;
-constexpr int64_t kRestPerFileNs = 50'000;
+constexpr int64_t kRestPerFileNs = 80'000;
 // Each MiB takes about 2 ms.
 constexpr int64_t kBytesAtCut = 16 << 20;
 constexpr int64_t kBytesInStep = 256 << 10;
 constexpr int64_t kStepEveryNs = 2 * kMillisecond;
+// A larger file has a spare copy once it has been open for a while, so a download has none.
+constexpr int64_t kBytesSparedAtOnce = 256 << 10;
+constexpr int64_t kBytesSparedPerMillisecond = 4 << 10;
+constexpr uint64_t kMaxSpareBytes = 64 << 20;
+constexpr uint64_t kSpareShareOfLimit = 16;
+
+bool deserves_spare(const DiskOrigin& origin, uint64_t spare_bytes) {
+  const Gauge& files = gauge(Limit::kFiles);
+  const int64_t age_ms = (now_ns() - origin.unchanged_since_ns()) / kMillisecond;
+  return origin.size() <= kBytesSparedAtOnce + age_ms * kBytesSparedPerMillisecond &&
+         spare_bytes + origin.size() <=
+             std::min(kMaxSpareBytes, files.limit / kSpareShareOfLimit) &&
+         files.used <= files.limit / 2 && origin.is_open_here();
+}
 
 class Rescuer final : public Timer {
  public:
   void work(int64_t bytes) {
     look();
-    while (bytes > 0 && !replaced_.empty()) bytes -= replaced_.front().node().rescue_part(bytes);
-    if (!replaced_.empty()) return set(after(kStepEveryNs));
+    while (bytes > 0 && !copying_.empty()) bytes -= copy_part(copying_.front(), bytes);
+    if (!copying_.empty()) return set(after(kStepEveryNs));
     set(DiskOrigin::open_files().empty() ? kNever : after(kLookEveryNs));
   }
 
@@ -32,16 +47,35 @@ class Rescuer final : public Timer {
   void look() {
     if (now_ns() < rests_until_ns_) return;
     int64_t count = 0;
+    uint64_t spare_bytes = 0;
     DiskOrigin::open_files().visit_while([&](DiskOrigin& origin) {
-      if (!origin.rescue_link.is_linked() && origin.is_replaced() && origin.node().begin_rescue()) {
-        replaced_.push_back(origin);
-      }
+      if (origin.notice_rewriting()) origin.node().drop_copy();
+      spare_bytes += origin.node().copy_bytes();
       return ++count, true;
+    });
+    DiskOrigin::open_files().visit_while([&](DiskOrigin& origin) {
+      Node& file = origin.node();
+      const bool wants_spare = !file.has_begun_copy() && deserves_spare(origin, spare_bytes);
+      if (origin.rescue_link.is_linked() || (!wants_spare && !origin.is_replaced())) return true;
+      if (file.has_begun_copy() || file.begin_copy() == 0) copying_.push_back(origin);
+      if (wants_spare) spare_bytes += file.copy_bytes();
+      return true;
     });
     if (count > kFewFiles) rests_until_ns_ = after(count * kRestPerFileNs);
   }
 
-  List<DiskOrigin, &DiskOrigin::rescue_link> replaced_;
+  // Returns how many bytes.
+  static int64_t copy_part(DiskOrigin& origin, int64_t most) {
+    Node& file = origin.node();
+    const long count = file.copy_more(most);
+    if (file.has_whole_copy()) {
+      origin.rescue_link.unlink();
+      if (origin.is_replaced()) file.forsake_disk();
+    }
+    return std::max(count, 0L);
+  }
+
+  List<DiskOrigin, &DiskOrigin::rescue_link> copying_;
   int64_t rests_until_ns_ = 0;
 };
 

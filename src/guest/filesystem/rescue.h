@@ -1,7 +1,9 @@
-// Copies into the image the open files that another program has replaced or removed on the disk.
+// Keeps the files that the server has open from depending on what the disks still hold.
 //
-// On Linux the server reads on in the old file. This machine still has a descriptor for that, but
-// no other could open it, so the image must not go on depending on the disk for it.
+// On Linux the server reads on in a file that has been replaced or removed. A machine that has it
+// open can too, but no other could open it. So such a file is copied into the image for good. And
+// since it may be another machine's disk that changes first, the image keeps a spare copy of open
+// files, as far as that is cheap.
 #pragma once
 
 namespace abreast::guest::rescue {

@@ -72,7 +72,10 @@ StoredFile::StoredFile(Node& node, int flags)
 StoredFile::~StoredFile() {
   node_.record_locks.unlock_all(this);
   node_.whole_locks.unlock_all(this);
-  if (node_.is_on_disk()) node_.origin().count_open(-1);
+  if (node_.is_on_disk()) {
+    node_.origin().count_open(-1);
+    if (!node_.origin().open_link.is_linked()) node_.drop_copy();
+  }
   node_.release();
 }
 
