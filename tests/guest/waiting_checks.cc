@@ -86,7 +86,8 @@ void check_unix_edges() {
         epoll_event event{.events = wanted | EPOLLET};
         ABREAST_CHECK(write(ends[1], "x", 1) == 1);
         ABREAST_CHECK(epoll_ctl(epoll, EPOLL_CTL_ADD, ends[0], &event) == 0);
-        ABREAST_CHECK(epoll_wait(epoll, &event, 1, 0) == 1 && epoll_wait(epoll, &event, 1, 0) == 0);
+        ABREAST_CHECK(epoll_wait(epoll, &event, 1, 0) == 1);
+        ABREAST_CHECK(epoll_wait(epoll, &event, 1, 0) == 0);
         ABREAST_CHECK(shutdown(ends[side], how) == 0 && epoll_wait(epoll, &event, 1, 0) == 1);
         ABREAST_CHECK(close(ends[1]) == 0 && epoll_wait(epoll, &event, 1, 0) == 1);
       }
