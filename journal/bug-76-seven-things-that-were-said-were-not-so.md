@@ -5,7 +5,7 @@ Found by: outside testing.
 | How it showed | Cause | Fix |
 |---|---|---|
 | A backup said "Check NTP", on the primary's own clock. | The skew came from an estimate of the primary's clock, which is low by as long as the first message has lain unread. | Each heartbeat is measured by itself, and only what all those of one second show is logged. |
-| etcd's own reason for failing was shown nowhere. | It was dropped on the way to the protocol. | After a second of failures it is logged once, and ends the status's `note`. A fleet's agent shows it too. |
+| etcd's own reason for failing was shown nowhere. | It was dropped on the way to the protocol. | After a second of failures it is logged once, and is among the status's `advice`. A fleet's agent shows it too. |
 | AbreastArbiterSilent could not fire before a first write, or after a change of the record. | The silence was 0 while no write vouched for the record. | It then counts from the last write of any record, or from the session's start. |
 | A spare beside a healthy pair offered `create --discard-state`. | It knew only whom the record named. | It does so only once nobody has written the record for three touch intervals, and at least 2 s. |
 | `limits --reload` ignored a fleet's service's file. | It read only the machine's. | It reads that of the service which the machine runs. |

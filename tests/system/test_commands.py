@@ -172,6 +172,7 @@ class Watching(CommandTest):
         change_routes_to_etcd("add")
         lab.wait_for("an obstacle", lambda now: not now["machines"][now["primary"]]["protected"])
         self.assert_says(lab.abreast(*wait, "2"), 1, "Not protected")
+        lab.wait_for("the reason", lambda _: "etcd failed: http" in lab.output_of(first["backup"], "status"))
         change_routes_to_etcd("delete")
         self.assert_says(lab.abreast(*wait, "20"), 0, "Protected")
 

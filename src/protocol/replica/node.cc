@@ -328,8 +328,6 @@ Status Node::status() const {
     status.note = note_on_lost_record();
     if (replica_.leaving) status.note += fmt::format(" {}", kWaitingToLeave);
   }
-  if (const std::string& trouble = arbiter_trouble_.sentence(); !trouble.empty())
-    status.note += (status.note.empty() ? "" : " ") + trouble;
   return status;
 }
 

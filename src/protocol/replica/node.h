@@ -87,6 +87,7 @@ class Node {
   bool may_end() const { return replica_.leaving && is_dispensable(); }
 
   Status status() const;
+  const std::string& arbiter_trouble() const { return arbiter_trouble_.sentence(); }  // or empty
   const History& history() const { return replica_.history; }
   const Miscompares& miscompares() const { return replica_.miscompares; }
 

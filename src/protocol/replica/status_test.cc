@@ -45,11 +45,11 @@ TEST(Status, OnlyAClockThatDiffersIsSaidTo) {
 TEST_F(StatusTest, TheArbitersOwnErrorIsShownWhileItLasts) {
   b().arbiter_cut = true;
   pair.run(2s);
-  EXPECT_THAT(b().status().note, HasSubstr("no route"));
+  EXPECT_THAT(b().node().arbiter_trouble(), HasSubstr("no route"));
   EXPECT_THAT(b().logged, HasSubstr("no route"));
   b().arbiter_cut = false;
   ASSERT_TRUE(pair.run_until_protected());
-  EXPECT_THAT(b().status().note, Not(HasSubstr("no route")));
+  EXPECT_EQ(b().node().arbiter_trouble(), "");
 }
 
 TEST(Status, AnArbiterThatHasNeverTakenAWriteCountsAsSilent) {
