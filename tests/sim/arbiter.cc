@@ -62,6 +62,7 @@ void Arbiter::ask(const Host& host, const ArbiterRequest& request, const Answer&
   auto arrive = [=, this, &host, restarts = restarts_, cluster = cluster_of(host).number] {
     if (restarts != restarts_ || cluster != cluster_of(host).number) return give_up();
     ArbiterReply reply = apply(host, request);
+    reply.term = std::to_string(restarts_);
     bool swapped = step && reply.outcome == ArbiterReply::Outcome::kDone;
     if (swapped) world_.reached(static_cast<Step>(static_cast<int>(*step) + 1), host);
     if (!loses(host)) return world_.scheduler.after(delay(), [=] { answer(reply); });
@@ -94,14 +95,18 @@ ArbiterReply Arbiter::apply(const Host& host, const ArbiterRequest& request) {
                ? !state.text
                : state.text == request.expected && state.version >= request.least_version &&
                      state.version <= request.most_version.value_or(state.version);
+    done &= state.tallies.at(host.index()) <= request.most_tally.value_or(INT64_MAX);
     if (done) {
       write(host, request);
       state = cluster.states.back();
     }
   }
-  return {request.id, done ? ArbiterReply::Outcome::kDone : ArbiterReply::Outcome::kRefused,
-          state.text, state.version,
-          {},         kMembers};
+  ArbiterReply reply{
+      request.id, done ? ArbiterReply::Outcome::kDone : ArbiterReply::Outcome::kRefused,
+      state.text, state.version,
+      {},         kMembers};
+  if (!request.writer.empty()) reply.tally = state.tallies.at(host.index());
+  return reply;
 }
 
 ArbiterReply Arbiter::recall(const Host& host, const ArbiterRequest& request) {
@@ -123,7 +128,8 @@ void Arbiter::write(const Host& host, const ArbiterRequest& request) {
   const Record overwritten = record_in(request.expected);
   const bool restores = next.restoration > overwritten.restoration;
   if (hides_loss_ && !restores && request.next != latest_) judge_stale_write(host, request);
-  states.push_back({request.next, states.back().version + 1});
+  states.push_back({request.next, states.back().version + 1, states.back().tallies});
+  if (request.most_tally) ++states.back().tallies.at(host.index());
   if (changed) {
     latest_ = request.next;
     hides_loss_ = false;

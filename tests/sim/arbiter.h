@@ -39,6 +39,7 @@ class Arbiter {
   struct State {
     std::optional<std::string> text;
     int64_t version = 0;
+    std::array<int64_t, kMaxMachines> tallies{};
   };
   struct Cluster {
     std::vector<State> states;  // the last is the present

@@ -9,6 +9,8 @@ replica::ArbiterReply ScriptedArbiter::answer(const replica::ArbiterRequest& req
   if (request.member == kMembers - 1 && lacks_member) reply = {.id = request.id};
   if (request.member == kMembers - 1 && last_member_recalls) reply.text = last_member_recalls;
   reply.members = kMembers;
+  reply.term = term;
+  if (!request.writer.empty()) reply.tally = tallies[request.writer];
   return reply;
 }
 
@@ -25,7 +27,9 @@ replica::ArbiterReply ScriptedArbiter::apply(const replica::ArbiterRequest& requ
                      ? !text
                      : text == request.expected && version >= request.least_version &&
                            version <= request.most_version.value_or(version);
+  allowed &= tallies[request.writer] <= request.most_tally.value_or(INT64_MAX);
   if (allowed) {
+    if (request.most_tally) ++tallies[request.writer];
     text = request.next;
     ++version;
   }

@@ -1,6 +1,8 @@
 // One key of an arbiter, with the meaning that etcd gives to its versions.
 #pragma once
 
+#include <map>
+
 #include "protocol/environment/environment.h"
 #include "protocol/membership/record.h"
 
@@ -14,6 +16,8 @@ struct ScriptedArbiter {
   // The last of its three members may be silent, or remember something else.
   bool lacks_member = false;
   std::optional<std::string> last_member_recalls;
+  std::map<std::string, int64_t> tallies;
+  std::string term;
   static constexpr size_t kMembers = 3;
 
   replica::ArbiterReply answer(const replica::ArbiterRequest& request);

@@ -65,9 +65,13 @@ io::EtcdRequest to_etcd(const config::Config& config, const replica::ArbiterRequ
               : request.kind == Asked::kSwap   ? Kind::kSwap
               : request.kind == Asked::kRecall ? Kind::kRecall
                                                : Kind::kCreate;
-  return {record_key(config),    kind,         request.expected,
-          request.least_version, request.next, request.most_version,
-          request.member};
+  io::EtcdRequest asked{record_key(config),    kind,         request.expected,
+                        request.least_version, request.next, request.most_version,
+                        request.member};
+  if (!request.writer.empty())
+    asked.tally_key = fmt::format("{}{}{} tally", asked.key, kBeforeNoticesMachine, request.writer);
+  asked.most_tally = request.most_tally;
+  return asked;
 }
 
 replica::ArbiterReply from_etcd(uint64_t id, io::EtcdReply reply) {
@@ -77,6 +81,8 @@ replica::ArbiterReply from_etcd(uint64_t id, io::EtcdReply reply) {
                                                       : Told::kUnknown;
   replica::ArbiterReply told{id, outcome, std::move(reply.value), reply.version, {}, reply.members};
   told.error = std::move(reply.error);
+  told.tally = reply.tally;
+  told.term = reply.cluster + '/' + reply.term;
   for (auto& [key, value] : reply.listing) {
     if (is_notice(key)) {
       told.notices.push_back(std::move(value));

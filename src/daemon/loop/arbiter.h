@@ -15,6 +15,7 @@ inline constexpr Duration kTryEachMember = 1s;  // the patience of one who can d
 std::string etcd_folder(const config::Config& config);
 std::string record_key(const config::Config& config);
 // Beside a record stand the notices of replicas that found it lost, one key for each machine.
+// Their tallies pass for notices that are empty.
 bool is_notice(const std::string& key);
 
 io::EtcdRequest to_etcd(const config::Config& config, const replica::ArbiterRequest& request);

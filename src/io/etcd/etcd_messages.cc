@@ -51,6 +51,10 @@ Json conditions(const EtcdRequest& request) {
     if (request.most_version)
       all.push_back(condition("VERSION", "LESS", "version", *request.most_version + 1));
   }
+  if (request.most_tally) {
+    all.push_back(condition("VERSION", "LESS", "version", *request.most_tally + 1));
+    all.back()["key"] = to_base64(request.tally_key);
+  }
   return all;
 }
 
@@ -77,8 +81,13 @@ EtcdReply decode_answer(Kind kind, const Json& answer) {
   if (kind == Kind::kRead) return decode_range(answer, Outcome::kDone);
   if (kind == Kind::kList || kind == Kind::kRecall) return decode_listing(answer);
   bool written = answer.value("succeeded", false);
-  return decode_range(answer.at("responses").at(written ? 1 : 0).at("response_range"),
-                      written ? Outcome::kDone : Outcome::kRefused);
+  const Json& responses = answer.at("responses");
+  const size_t first_range = written ? 1 : 0;
+  EtcdReply reply = decode_range(responses.at(first_range).at("response_range"),
+                                 written ? Outcome::kDone : Outcome::kRefused);
+  if (responses.size() > first_range + 1)
+    reply.tally = decode_range(responses.back().at("response_range"), reply.outcome).version;
+  return reply;
 }
 
 std::optional<std::string> text_field(std::string_view body, const char* name) {
@@ -109,6 +118,12 @@ GatewayCall encode_request(const EtcdRequest& request) {
   Json transaction = {{"compare", conditions(request)},
                       {"success", Json::array({write, get})},
                       {"failure", Json::array({get})}};
+  if (!request.tally_key.empty()) {
+    const Json tally = {{"key", to_base64(request.tally_key)}};
+    if (request.most_tally) transaction["success"].push_back({{"request_put", tally}});
+    for (const char* branch : {"success", "failure"})
+      transaction[branch].push_back({{"request_range", tally}});
+  }
   return {"/v3/kv/txn", transaction.dump()};
 }
 
@@ -119,6 +134,7 @@ EtcdReply decode_reply(Kind kind, std::string_view body) {
     if (answer.at("header").contains("revision")) {
       EtcdReply reply = decode_answer(kind, answer);
       reply.cluster = answer.at("header").value("cluster_id", "");
+      reply.term = answer.at("header").value("raft_term", "");
       return reply;
     }
   } catch (const std::exception&) {

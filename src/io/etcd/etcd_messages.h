@@ -29,6 +29,10 @@ struct EtcdRequest {
   std::string new_value;
   std::optional<int64_t> most_version;
   size_t member = 0;  // its place among the endpoints
+  // For a swap or a creation: a second key, whose version comes back as the tally. With
+  // `most_tally` that is a further condition, and the key is written together with the first.
+  std::string tally_key;
+  std::optional<int64_t> most_tally;
 
   bool only_reads() const {
     return kind == Kind::kRead || kind == Kind::kList || kind == Kind::kRecall;
@@ -51,6 +55,8 @@ struct EtcdReply {
   std::string error;                           // a phrase, if the outcome is unknown
   std::string cluster;                         // the ID of the one that answered, if it gave any
   size_t members = 1;                          // how many endpoints there are, whatever the outcome
+  std::string term;                            // Raft's
+  std::optional<int64_t> tally;
 };
 
 struct GatewayCall {

@@ -51,6 +51,10 @@ struct ArbiterRequest {
   std::string next;
   std::optional<int64_t> most_version;
   size_t member = 0;
+  // Each writer has a tally beside the record. With `most_tally`, a swap demands that the tally is
+  // no higher, and adds one to it.
+  std::string writer;
+  std::optional<int64_t> most_tally;
 };
 
 struct ArbiterReply {
@@ -63,6 +67,8 @@ struct ArbiterReply {
   std::vector<std::string> notices;  // for a recall
   size_t members = 1;                // how many the arbiter has, whatever the outcome
   std::string error;                 // why the outcome is unknown, for an operator
+  std::optional<int64_t> tally;      // the writer's, as the request left it
+  std::string term;  // changes whenever the arbiter has been restarted, and at other times
 };
 
 class GuestPort {

@@ -65,19 +65,16 @@ void ArbiterSession::write() {
                          .expected = encode_record(record_),
                          .least_version = version_,
                          .next = encode_record(next_.value_or(record_))};
-  if (is_alone()) {
-    // The bound also holds for a write that lands late, so no version can pass the greatest.
-    const auto most =
-        version_ + static_cast<int64_t>(std::min(unsettled_writes_++, kMaxUnanswered));
-    request.most_version = most;
-    if (last_write_) greatest_own_version_ = std::max(greatest_own_version_, last_write_->version);
-    last_write_ = {last_request_id_ + 1, most + 1};
+  if (record_.names(self_)) {
+    const int64_t most = own_writes_.bound_write(last_request_id_ + 1);
+    (is_alone() ? request.most_version : request.most_tally) = most;
   }
   ask(std::move(request));
 }
 
 void ArbiterSession::ask(ArbiterRequest request) {
   request.id = ++last_request_id_;
+  if (request.kind != ArbiterRequest::Kind::kRead) request.writer = self_.name;
   asked_at_ = clocks_.now;
   const bool writes = request.kind != ArbiterRequest::Kind::kRead && request.most_version != 0;
   unanswered_[request.id] = {clocks_.now, version_, writes, rival_.has_value()};
@@ -92,14 +89,12 @@ void ArbiterSession::on_reply(const ArbiterReply& reply) {
   auto entry = unanswered_.extract(reply.id);
   if (entry.empty() || reply.outcome == ArbiterReply::Outcome::kUnknown) return;
   const Asked& asked = entry.mapped();
-  unsettled_writes_ = unanswered_writes();
-  if (last_write_ && last_write_->id == reply.id && reply.outcome != ArbiterReply::Outcome::kDone)
-    last_write_.reset();
   auto found = reply.text ? decode_record(*reply.text) : std::nullopt;
   if (!asked.writes || reply.outcome != ArbiterReply::Outcome::kDone || !found) {
     return judge(found, reply, asked);
   }
   if (*found != record_) adopt(*found, reply.version);
+  if (trust_ == Trust::kSound) accounts_for(reply);
   vouch(reply.version, asked);
 }
 
@@ -108,7 +103,7 @@ void ArbiterSession::vouch(int64_t version, const Asked& asked) {
   version_ = std::max(version_, version);
   if (rival_) return;
   vouched_at_ = std::max(vouched_at_, asked.at);
-  in_touch_at_ = clocks_.now;
+  in_touch_at_ = std::max(in_touch_at_, asked.at);
 }
 
 bool ArbiterSession::is_out_of_touch(Duration interval) const {
@@ -146,15 +141,25 @@ void ArbiterSession::judge_own_lineage(const Record& found, const ArbiterReply& 
         found.epoch >= record_.epoch && found.primary != record_.primary && found != next_;
     return distrust(forked ? Trust::kForeign : Trust::kRolledBack);
   }
-  if (found != record_) return adopt(found, reply.version);
-  const int64_t greatest = std::max(greatest_own_version_, last_write_ ? last_write_->version : 0);
-  if (asked.knew_of_rival || (is_alone() && reply.version > greatest))
-    return distrust(Trust::kForeign);
+  if (found != record_) {
+    adopt(found, reply.version);
+    accounts_for(reply);
+    return;
+  }
+  if (asked.knew_of_rival || !accounts_for(reply)) return distrust(Trust::kForeign);
   shown_record_at_ = clocks_.now;
-  if (is_joining() && !writes_are_held_) return vouch(reply.version, asked);
-  // A write that was taken for lost has landed after all.
-  if (is_alone() && std::exchange(version_, std::max(version_, reply.version)) < reply.version)
-    asked_at_ = Time::min();
+  if (is_joining() && !writes_are_held_) vouch(reply.version, asked);
+}
+
+// For an answer that shows record().
+bool ArbiterSession::accounts_for(const ArbiterReply& reply) {
+  const std::optional<int64_t> count = is_alone() ? reply.version : reply.tally;
+  if (!count || !record_.names(self_)) return true;
+  const bool was_written = reply.outcome == ArbiterReply::Outcome::kDone;
+  // A write may have been refused only for want of this news.
+  if (!was_written && *count > own_writes_.known()) asked_at_ = Time::min();
+  return own_writes_.on_answer(reply.id, was_written, *count,
+                               static_cast<int64_t>(unanswered_writes()));
 }
 
 // To adopt a record that doesn't name it costs a replica its state. So that takes one which only
@@ -172,9 +177,8 @@ bool ArbiterSession::can_follow(const Record& found) const {
 
 void ArbiterSession::adopt(const Record& record, int64_t version) {
   record_ = record;
-  version_ = greatest_own_version_ = version;
-  unsettled_writes_ = 0;
-  last_write_.reset();
+  version_ = version;
+  own_writes_ = is_alone() ? WriteCount(version) : WriteCount();
   trust_ = Trust::kSound;
   next_.reset();
   wanted_since_.reset();

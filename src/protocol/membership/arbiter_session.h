@@ -3,8 +3,8 @@
 // Authority comes only from a write. So a session keeps writing the record back as it is, on
 // condition that it is unchanged and has been written at least as often as the session last saw.
 // The second condition exposes an arbiter that was rolled back, even to the very same record.
-// A primary that is alone is the only writer, so it also demands that the record has been written
-// no more often than it can account for. That exposes a copy of itself, such as a reverted machine.
+// A third exposes a copy of this replica: see WriteCount. A primary that is alone is the record's
+// only writer, and goes by its version. Those of a pair each keep a tally beside it.
 #pragma once
 
 #include <map>
@@ -13,6 +13,7 @@
 #include "protocol/environment/environment.h"
 #include "protocol/membership/history.h"
 #include "protocol/membership/testimony.h"
+#include "protocol/membership/write_count.h"
 
 namespace abreast::replica {
 
@@ -121,11 +122,6 @@ class ArbiterSession {
     bool knew_of_rival;
   };
 
-  struct BoundedWrite {
-    uint64_t id;
-    int64_t version;  // the greatest that it can lead to
-  };
-
   struct Inquiry {
     Time began_at;
     Time asked_at;
@@ -139,6 +135,7 @@ class ArbiterSession {
   void look();
   void write();
   void ask(ArbiterRequest request);
+  bool accounts_for(const ArbiterReply& reply);
   void vouch(int64_t version, const Asked& asked);
   void write_back(Record record);
   void judge(const std::optional<Record>& found, const ArbiterReply& reply, const Asked& asked);
@@ -152,11 +149,8 @@ class ArbiterSession {
   const Member self_;
   Record record_;
   int64_t version_;
-  // While it is alone: its writes since the last answer, and the most that all can have led to.
-  // The last is kept apart, since it doesn't count once it has been refused.
-  size_t unsettled_writes_ = 0;
-  int64_t greatest_own_version_ = version_;
-  std::optional<BoundedWrite> last_write_;
+  // Of the record's version while it is alone, and else of its own tally.
+  WriteCount own_writes_;
   Trust trust_ = Trust::kSound;
   std::optional<std::string> seen_;  // what an arbiter that is not sound holds
   bool forked_ = false;              // it has been kForeign, whatever it is now

@@ -46,6 +46,13 @@ TEST_F(ArbiterSessionTest, IsVouchedForFromWhenAWriteWasSent) {
   EXPECT_EQ(arbiter.version, 6);
 }
 
+TEST_F(ArbiterSessionTest, LateAnswerDoesNotShowThatItIsStillInTouch) {
+  const ArbiterReply late = arbiter.answer(next_request());
+  clocks.now += 1500ms;
+  session.on_reply(late);
+  EXPECT_TRUE(session.is_out_of_touch(100ms));
+}
+
 TEST_F(ArbiterSessionTest, ArbiterMustAnswerAfterASwapIsWanted) {
   ArbiterRequest earlier = next_request();
   clocks.now += 1ms;

@@ -15,6 +15,8 @@ constexpr Duration kArbiterMayForgetWithin = 1s;
 constexpr Duration kMemberMayForgetWithin = 1500ms;
 static_assert(std::max(kAskAfter, kAskEvery) + kSilentAfter < kArbiterMayForgetWithin);
 
+// From an arbiter's return until a lone primary has found its record lost, and said so there.
+constexpr Duration kNoticeIsPostedWithin = 600ms;
 constexpr Duration kRenewNoticeEvery = 2s;  // the arbiter may lose that too
 constexpr size_t kMaxAcquaintances = 4;
 
@@ -80,6 +82,7 @@ Canvass::Round* Canvass::answer_in_round(uint64_t id) {
 bool Canvass::on_reply(const ArbiterReply& reply) {
   members_ = reply.members;
   const bool succeeded = reply.outcome != ArbiterReply::Outcome::kUnknown;
+  if (succeeded && std::exchange(term_, reply.term) != reply.term) term_changed_at_ = clocks_.now;
   if (reply.id == notice_id_) {
     if (succeeded) next_notice_ = clocks_.now + kRenewNoticeEvery;
     return true;
@@ -101,6 +104,12 @@ void Canvass::count_member(Round& round) {
   const size_t enough = members_vouch() ? members_ / 2 + 1 : (members_ + 1) / 2 + 1;
   if (++round.members_that_answered >= std::min(enough, members_))
     members_vouched_at_ = std::max(members_vouched_at_, round.asked_at);
+  if (round.members_that_answered != members_ / 2 + 1) return;
+  // Members that were away, and are in a new term, may be back from a snapshot this very moment.
+  const Time last_heard_at = std::max(in_touch_at_, most_members_answered_at_);
+  if (clocks_.now > last_heard_at + kArbiterMayForgetWithin && term_changed_at_ > last_heard_at)
+    notices_are_in_at_ = clocks_.now + kNoticeIsPostedWithin;
+  most_members_answered_at_ = clocks_.now;
 }
 
 void Canvass::on_testimony(uint64_t id, const std::optional<Testimony>& testimony) {
@@ -120,6 +129,7 @@ bool Canvass::members_vouch() const {
 bool Canvass::has_asked_everybody() const {
   return std::ranges::any_of(rounds_, [&](const Round& round) {
     const Duration age = clocks_.now - round.asked_at;
+    if (session_->partner() != nullptr && round.asked_at < notices_are_in_at_) return false;
     return age < kArbiterMayForgetWithin && (round.unanswered == 0 || age > kSilentAfter);
   });
 }

@@ -68,6 +68,10 @@ class Canvass {
   std::deque<Round> rounds_;
   Time in_touch_at_ = Time::min();
   Time members_vouched_at_ = Time::min();
+  std::string term_;
+  Time term_changed_at_ = Time::min();
+  Time most_members_answered_at_ = Time::min();
+  Time notices_are_in_at_ = Time::min();
   bool was_held_back_ = false;
   uint64_t notice_id_ = 0;
   Time next_notice_{};

@@ -60,6 +60,16 @@ TEST_F(LostRecordTest, BackupThatCannotReachItsPrimaryFindsItsNotice) {
   EXPECT_THAT(b().status().note, HasSubstr("gone on at A"));
 }
 
+TEST_F(LostRecordTest, BackupThatWakesAsTheArbiterComesBackWaitsForItsPrimarysNotice) {
+  pair.arbiter = leave_behind(b());
+  pair.arbiter.term = "after a restart";
+  a().control_held = a().arbiter_cut = true;
+  b().frozen = false;
+  EXPECT_FALSE(serves_within('B', 400ms));
+  a().arbiter_cut = false;
+  EXPECT_FALSE(serves_within('B', 5s));
+}
+
 TEST_F(LostRecordTest, ReplacedPrimaryHeedsTheOneMemberThatRemembers) {
   ScriptedArbiter outvoting = leave_behind(a());
   outvoting.last_member_recalls = pair.arbiter.text;
@@ -137,6 +147,16 @@ TEST_F(LostRecordTest, LonePrimaryFallsSilentIfACopyOfItHasWrittenTheRecord) {
   EXPECT_FALSE(serves_within('A', 2s));
   EXPECT_EQ(pair.arbiter.version, version);
   EXPECT_EQ(a().node().restore_record(false), Restoration::kNeedsConfirmation);
+}
+
+TEST_F(LostRecordTest, NeitherReplicaOfAPairGoesOnAloneIfCopiesOfBothHaveWrittenTheRecord) {
+  pair.run(1s);
+  for (auto& [writer, tally] : pair.arbiter.tallies) tally += 2;
+  pair.arbiter.version += 4;
+  a().control_held = b().control_held = true;
+  pair.run(200ms);
+  EXPECT_FALSE(serves_within('A', 2s) || serves_within('B', 2s));
+  EXPECT_EQ(pair.arbiter.record().epoch, 1U);
 }
 
 TEST_F(LostRecordTest, LonePrimaryServesOnIfItsOwnWritesWereUnanswered) {
