@@ -22,7 +22,11 @@ class Populator {
  public:
   // Calls `populate`, on any of its threads, for each small piece of `extents`.
   Populator(const Extents& extents, std::function<void(Extent)> populate);
-  ~Populator() { next_ = pieces_.size(); }
+  ~Populator() { stop(); }
+
+  // No further piece is begun. Unlike destruction it doesn't wait for those under way, whose
+  // threads have the lowest priority, and on a busy machine may not run for a second.
+  void stop() { next_ = pieces_.size(); }
 
  private:
   std::function<void(Extent)> populate_;

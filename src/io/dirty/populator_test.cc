@@ -31,6 +31,22 @@ TEST(FaultIn, KeepsNoOtherThreadFromMappingMemory) {
   for (int tries = 1; !can_map_while_faulting_in(); ++tries) ASSERT_LT(tries, 20);
 }
 
+TEST(Populator, StopsWithoutWaitingForThePiecesUnderWay) {
+  constexpr int kPieces = 100;
+  std::atomic<int> begun = 0;
+  std::atomic<bool> may_run = false;
+  {
+    Populator populator({{0, kPieces * 512}}, [&](Extent) {
+      ++begun;
+      may_run.wait(false);
+    });
+    populator.stop();
+    may_run = true;
+    may_run.notify_all();
+  }
+  EXPECT_LT(begun, kPieces);
+}
+
 TEST(FaultIn, ChangesNothing) {
   Buffer pages(2 * checkpoint::kPageBytes, 7);
   fault_in(pages);

@@ -76,7 +76,7 @@ Extents TrackedImage::restart(const std::function<void()>& between_steps) {
 void TrackedImage::stop_tracking() {
   if (warm_copy()) return;  // its guest takes no faults, and is about to need its protection
   leftovers().reset();
-  populator_.reset();
+  if (populator_) populator_->stop();  // clients may be waiting for a takeover
   guest_.hole_queue().heeded = 0;
   if (!std::exchange(tracking_, false) || protections_.empty()) return;
   try {
