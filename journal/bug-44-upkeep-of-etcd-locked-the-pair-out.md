@@ -10,7 +10,10 @@ and only a refusal led to a new login.
 
 **Fix.** [`Upkeep`](../src/daemon/loop/upkeep.h), as in [bug 43](bug-43-renewed-certificates-were-never-read.md), rereads them, for a replica and for a fleet's agent.
 It tries new ones by reading the record, and hands them over only once that works. So a password may be written before etcd knows it, and a wrong file changes nothing.
-While the old endpoints answer with this pair's record, new ones that lack it are not taken. A token is given up once no member has answered for 1.5 s.
+A token is given up once no member has answered for 1.5 s.
+
+**The first fix made two primaries,** which a tester found. It took any etcd that had this pair's record, and a copy made from a snapshot has. With only one machine's file changed, each replica had an arbiter of its own.
+Now another cluster, or one with an older version of the record, is not taken while the old one answers. And a replica of a pair that finds its arbiter's ID changed treats that as a rollback, whose repair needs both replicas to see the same etcd.
 
 **Cost.** After an outage of etcd of over 1.5 s, a pair that uses a password logs in again, which takes etcd about 0.1 s.
 Between a change of the password in etcd and the next look at the file, up to 0.5 s, the pair has no arbiter.

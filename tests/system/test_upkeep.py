@@ -3,6 +3,7 @@
 import os
 import shutil
 import socket
+import subprocess
 import time
 import tomllib
 from pathlib import Path
@@ -162,6 +163,42 @@ class Etcd(UpkeepTest):
             time.sleep(2)
             lab.wait_protected()
             lab.kill("primary")
+
+    def start_copy_of_etcd(self, lab):
+        """A cluster of one, from a snapshot. Gives its endpoint."""
+        peer, url, file = "http://198.18.2.1:2480", "http://198.18.2.1:2479", lab.layout.file
+        save = ["etcdctl", f"--endpoints={arbiter.client_url('etcd1', False)}", "snapshot", "save"]
+        self.assert_succeeds(lab.run_on("etcd1", [*save, file("snapshot")]))
+        flags = f"--name=copy --initial-cluster=copy={peer} --initial-advertise-peer-urls={peer}"
+        flags = [*flags.split(), f"--data-dir={file('copy')}"]
+        restore = ["etcdctl", "snapshot", "restore", file("snapshot"), *flags]
+        self.assert_succeeds(lab.run_on("etcd1", restore))
+        flags += f"--listen-peer-urls={peer} --heartbeat-interval=20 --election-timeout=200".split()
+        flags += [f"--listen-client-urls={url}", f"--advertise-client-urls={url}"]
+        command = lab.layout.inside("etcd1", ["env", "-i", "/usr/bin/etcd", *flags])
+        copy = self.enterContext(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+        self.addCleanup(copy.kill)
+        return url
+
+    def test_a_copy_of_etcd_is_not_taken_while_the_original_answers(self):
+        lab = self.start_lab()
+        with self.load(lab):
+            change_settings(lab, "a", "arbiter", endpoints=[self.start_copy_of_etcd(lab)])
+            self.wait_for_advice(lab, "a", "another etcd")
+            self.assertEqual(lab.kill("a")["primary"], "b")
+
+    def test_a_backup_that_alone_has_moved_to_a_copy_of_etcd_does_not_take_over_there(self):
+        lab = self.start_lab()
+        shut_out = "add table ip old; add chain ip old out { type filter hook output priority 0; };"
+        shut_out += "add rule ip old out tcp dport 2379 reject with tcp reset"
+        self.assert_succeeds(lab.run_on("b", ["nft", shut_out]))
+        change_settings(lab, "b", "arbiter", endpoints=[self.start_copy_of_etcd(lab)])
+        lab.wait_for("the new endpoint", lambda _: "new settings" in lab.log("b"))
+        time.sleep(1)
+        self.assertFalse(lab.status()["protected"])
+        lab.fault("cut link")
+        time.sleep(3)
+        self.assertNotIn("Taking over", lab.log("b"))
 
 
 class Interfaces(UpkeepTest):

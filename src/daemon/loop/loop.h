@@ -60,6 +60,7 @@ class Loop {
   Buffer record_;
   std::optional<io::PcapWriter> capture_;
   Time guest_seen_at_{};
+  std::string etcd_cluster_;  // that last answered
   bool leaving_ = false;
   std::atomic<Time> turned_at_ = Clock::now();
   std::atomic<uint64_t> lineage_ = 0;  // of the state that it holds, or 0

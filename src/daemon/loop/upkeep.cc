@@ -14,11 +14,6 @@ using Outcome = io::EtcdReply::Outcome;
 
 constexpr Duration kLookEvery = 500ms;
 
-std::optional<uint64_t> lineage_in(const io::EtcdReply& reply) {
-  auto record = replica::decode_record(reply.value.value_or(""));
-  return record ? std::optional(record->lineage) : std::nullopt;
-}
-
 }  // namespace
 
 Upkeep::Upkeep(const config::Config& config, io::EtcdAccess access, Users users)
@@ -75,13 +70,15 @@ void Upkeep::renew_link(const config::Link& link) {
 void Upkeep::renew_etcd(const config::Arbiter& arbiter, const std::stop_token& stop) {
   io::EtcdAccess access(arbiter);
   if (access == access_) return;
+  const io::EtcdReply present = read_record_by(access_, stop);
   const io::EtcdReply reply = read_record_by(access, stop);
   if (reply.outcome == Outcome::kUnknown)
     throw Error(fmt::format("The new ones don't work yet: {}.", reply.error));
-  // An etcd that was built anew may take the place of one that is gone, but not of one that lives.
-  const io::EtcdReply present = read_record_by(access_, stop);
-  if (lineage_in(present) && lineage_in(present) != lineage_in(reply))
-    throw Error("The new ones lead to an etcd that doesn't have this pair's record.");
+  // Another etcd may take the place of one that is gone, but not of one that lives: the other
+  // replica may still be using that. A copy may have the same ID, but it misses the latest writes.
+  const bool is_another = reply.cluster != present.cluster || reply.version < present.version;
+  if (present.outcome != Outcome::kUnknown && is_another)
+    throw Error("The new ones lead to another etcd, and the old one still answers.");
   if (stop.stop_requested()) return;
   users_.etcd(access_ = std::move(access));
   spdlog::info("etcd is now reached by new settings.");

@@ -243,6 +243,11 @@ void Node::on_message(Bytes bytes) {
 
 void Node::on_image(ImageEvent event, uint64_t checkpoint) { role_->on_image(event, checkpoint); }
 
+// The partner may still be writing to the old one. A restoration needs both to see the same.
+void Node::on_arbiter_replaced() {
+  if (replica_.session && replica_.session->partner()) replica_.session->give_up_on_record();
+}
+
 void Node::on_arbiter_reply(const ArbiterReply& reply) {
   if (replica_.canvass.on_reply(reply)) return;
   arbiter_trouble_.on_reply(replica_.environment, reply, replica_.clocks.now);

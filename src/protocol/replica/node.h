@@ -50,6 +50,8 @@ class Node {
   void on_message(Bytes message);
   void on_image(ImageEvent event, uint64_t checkpoint);
 
+  // The replies from now on are another arbiter's, such as a copy of the one before.
+  void on_arbiter_replaced();
   void on_arbiter_reply(const ArbiterReply& reply);
   // For any machine that asks, and what one that was asked has said, if anything.
   std::string testimony() const { return encode_testimony(testify()); }
