@@ -9,7 +9,7 @@ import tomllib
 from pathlib import Path
 
 from lab import arbiter, machines
-from lab.layout import FRONT, MEMBERS, built
+from lab.layout import FRONT, LINK_PORT, MEMBERS, built
 from lab.single_faults import wait_steady
 from support.faults import FaultTest
 
@@ -268,3 +268,21 @@ while True:
         lab = self.start_unlike('service.when_alone="pause"')
         with self.load(lab):
             self.assertEqual(lab.kill("a")["primary"], "b")
+
+
+class UndialableBackup(UpkeepTest):
+    def test_a_backup_that_nobody_can_dial_is_no_protection_until_it_can_be(self):
+        lab = self.start_lab()
+        firewall = "add table ip wall; add chain ip wall in { type filter hook input priority 0; };"
+        firewall += f"add rule ip wall in tcp dport {LINK_PORT} drop"
+        with self.load(lab):
+            lab.kill("b")
+            self.assert_succeeds(lab.run_on("b", ["nft", firewall]))
+            lab.fault("restart")
+            status = lab.wait_for(
+                "a verdict", lambda now: now["protected"] or now["obstacle"] == "backup_undialable"
+            )
+            self.assertFalse(status["protected"])
+            self.assertIn("link.address", lab.abreast("a", "switchover").stderr)
+            self.assert_succeeds(lab.run_on("b", ["nft", "delete table ip wall"]))
+            self.fail_over(lab)

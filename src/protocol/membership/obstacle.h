@@ -15,6 +15,7 @@ enum class Obstacle : uint8_t {
   kPrimaryWithoutArbiter,
   kBackupUnheard,
   kUnlikeSettings,
+  kBackupUndialable,
   kBackupLossy,
 };
 
@@ -28,7 +29,7 @@ struct ObstacleWords {
   const char* sentence;
 };
 
-inline constexpr std::array<ObstacleWords, 9> kObstacleWords = {{
+inline constexpr std::array<ObstacleWords, 10> kObstacleWords = {{
     {"none", ""},
     {"backup_untested", "The backup has yet to show that it can reach the clients."},
     {"backup_cut_off",
@@ -48,6 +49,9 @@ inline constexpr std::array<ObstacleWords, 9> kObstacleWords = {{
      "The replicas' settings differ, so a takeover would work, but change how the service behaves. "
      "Restart the backup with the primary's, or go over to the backup's by `abreast switchover "
      "--yes`."},
+    {"backup_undialable",
+     "The backup does not answer at its link.address, so after a takeover nobody could join it. "
+     "Check that address, and any firewall in between."},
     {"backup_lossy",
      "The backup loses frames on the clients' network, and the primary does not, so clients would "
      "suffer after a takeover. Check its card, its cable and its port on the switch."},

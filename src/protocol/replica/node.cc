@@ -269,7 +269,9 @@ Testimony Node::testify() const {
 }
 
 void Node::on_testimony(uint64_t id, const std::optional<std::string>& text) {
-  replica_.canvass.on_testimony(id, text ? decode_testimony(*text) : std::nullopt);
+  const std::optional<Testimony> testimony = text ? decode_testimony(*text) : std::nullopt;
+  replica_.canvass.on_testimony(id, testimony);
+  if (testimony) role_->on_testimony(*testimony);
 }
 
 // Whatever its role makes of the message, which may have stopped listening.

@@ -73,6 +73,7 @@ Time Primary::advance() {
   clients.has_lease() ? replica_.gateway_probe.lead(controller_.congested())
                       : replica_.gateway_probe.excuse();
   runaway_guard_.advance();
+  if (dial_back_) dial_back_->advance(replica_.environment, clocks.now, replica_.last_request_id);
   if (checkpointer_) delivery_probe_.advance(delivery_situation());
 
   Time next = peer_ ? send_heartbeat() : clocks.now + replica_.settings.heartbeat;
@@ -451,6 +452,7 @@ bool Primary::on_message(const Message& message) {
   if (const auto* hello = std::get_if<Hello>(&message.body)) {
     if (!peer_->on_hello(*hello, replica_.self)) return false;
     replica_.meet_partner(hello->terms);
+    dial_back_.emplace(hello->member);
     replica_.environment.log(fmt::format("Resyncing {}.", hello->member.name));
     start_checkpointer(Checkpointer::Start::kCopying);
     stream_->send_offsets(guest_.rewriter().take_everything());
@@ -537,6 +539,10 @@ void Primary::on_image(ImageEvent event, uint64_t /*checkpoint*/) {
                         replica::describe(Cause::kImage));
     replica_.environment.log(note_);
   }
+}
+
+void Primary::on_testimony(const Testimony& testimony) {
+  if (dial_back_) dial_back_->on_testimony(testimony);
 }
 
 bool Primary::request_checkpoint() {
@@ -651,6 +657,7 @@ void Primary::drop_peer() {
   replica_.switchover.fail(session_.record().reason);
   resume_releasing();
   backups_tenure_ = Tenure::kWelcome;
+  dial_back_.reset();
   stream_.reset();
   checkpointer_.reset();
   peer_.reset();
@@ -790,6 +797,7 @@ void Primary::note_miscompares(const Divergences& found) {
 
 Obstacle Primary::own_obstacle() const {
   if (delivery_probe_.backup_is_unheard()) return Obstacle::kBackupUnheard;
+  if (dial_back_ && !dial_back_->has_answered()) return Obstacle::kBackupUndialable;
   return session_.is_out_of_touch(replica_.settings.touch_interval)
              ? Obstacle::kPrimaryWithoutArbiter
              : Obstacle::kNone;

@@ -5,6 +5,7 @@
 
 #include "protocol/egress/rto_recovery.h"
 #include "protocol/replica/checkpointer.h"
+#include "protocol/replica/dial_back.h"
 #include "protocol/replica/hold_timer.h"
 #include "protocol/replica/replication_stream.h"
 #include "protocol/replica/role.h"
@@ -32,6 +33,7 @@ class Primary : public Role {
   void on_link_down(const std::string& reason) override;
   bool on_message(const Message& message) override;
   void on_image(ImageEvent event, uint64_t checkpoint) override;
+  void on_testimony(const Testimony& testimony) override;
   bool prepare_to_revive() override;
   bool request_checkpoint() override;
   bool set_limit(const wire::NewLimit& limit) override { return batcher_.add(limit); }
@@ -116,6 +118,7 @@ class Primary : public Role {
   std::optional<Peer> peer_;
   std::optional<Checkpointer> checkpointer_;  // once the peer has said hello
   std::optional<ReplicationStream> stream_;   // likewise
+  std::optional<DialBack> dial_back_;         // likewise
   Checkpointer::Counts counts_;
   Histogram backup_lag_;
   HoldTimer hold_timer_;

@@ -118,6 +118,8 @@ class Role {
 
   virtual void on_arbiter_reply(const ArbiterReply& reply) { replica_.session->on_reply(reply); }
 
+  virtual void on_testimony(const Testimony& /*testimony*/) {}
+
   // Its state is about to be revived. False if it has none.
   virtual bool prepare_to_revive() { return false; }
   virtual bool request_checkpoint() { return false; }
