@@ -6,6 +6,7 @@ from lab import arbiter, faults
 from lab.layout import ARBITER
 from lab.single_faults import wait_steady
 from support.capture import Capture
+from support.far_arbiter import FarArbiter
 from support.faults import LEASE_RUNS_OUT_S, FaultTest
 
 # Longer than a replica goes without rewriting the record.
@@ -144,3 +145,22 @@ class LostRecord(FaultTest):
             self.restore(lab, "b")
             self.assertEqual(lab.wait_protected()["primary"], "b")
             self.fail_over(lab)
+
+
+class SlowEtcd(FaultTest):
+    def test_a_takeover_uses_answers_that_come_a_little_late(self):
+        lab = self.start_lab()
+        etcd = FarArbiter(lab, "b", round_trip_s=0.2)
+        with self.load(lab):
+            time.sleep(1.5)
+            lab.wait_protected()
+            etcd.round_trip_s = 0.33
+            self.assertEqual(lab.kill("a")["primary"], "b")
+            time.sleep(1)
+
+    def test_a_backup_whose_answers_all_come_late_is_no_protection(self):
+        lab = self.start_lab()
+        etcd = FarArbiter(lab, "b", round_trip_s=0.2)
+        time.sleep(1.5)
+        etcd.round_trip_s = 0.4
+        lab.wait_for("the obstacle", lambda now: now["obstacle"] == "backup_without_arbiter")

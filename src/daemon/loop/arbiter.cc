@@ -83,6 +83,7 @@ replica::ArbiterReply from_etcd(uint64_t id, io::EtcdReply reply) {
   told.error = std::move(reply.error);
   told.tally = reply.tally;
   told.term = reply.cluster + '/' + reply.term;
+  told.is_late = reply.is_late;
   for (auto& [key, value] : reply.listing) {
     if (is_notice(key)) {
       told.notices.push_back(std::move(value));

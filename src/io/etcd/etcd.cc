@@ -14,6 +14,7 @@ constexpr Duration kLoginAllowance = 1s;
 // A token names a place in etcd's log, and an etcd that was restored waits for that place, where it
 // should refuse the token. A login takes too long to follow each failure, such as in an election.
 constexpr Duration kDoubtTokenAfter = 1500ms;
+constexpr Duration kSlownessIsRememberedFor = 5s;
 // A healthy member answers in a few milliseconds.
 constexpr Duration kSuspiciouslySlow = 25ms;
 
@@ -137,9 +138,16 @@ void Etcd::log_in(CallPosition call) {
       });
 }
 
+// A takeover needs several answers in a row, so it can't afford to lose those that are a little
+// late. But where etcd is prompt, one that is overdue is lost, and waiting would only delay the
+// next try.
+Duration Etcd::patience() const {
+  return Clock::now() < slow_at_ + kSlownessIsRememberedFor ? 2 * timeout_ : timeout_;
+}
+
 void Etcd::ask(CallPosition call) {
   GatewayCall gateway = encode_request(call->request);
-  HttpClient::Post post{call->member->url + gateway.path, {kNeedsLeader}, gateway.body, timeout_};
+  HttpClient::Post post{call->member->url + gateway.path, {kNeedsLeader}, gateway.body, patience()};
   if (call->request.kind == Request::Kind::kRecall) {
     post.headers.clear();
     post.timeout = std::min(timeout_, kLongestRecall);
@@ -168,6 +176,10 @@ void Etcd::finish(CallPosition call, Reply reply) {
   // A member that can't write may still recall.
   if (call->request.kind != Request::Kind::kRecall) note_health(*call->member, failed);
   if (failed) reply.error = call->member->url + ": " + reply.error;
+  if (const Time now = Clock::now(); !failed && !call->logged_in) {
+    if (now > call->started_at + timeout_ / 2) slow_at_ = now;
+    reply.is_late = now > call->started_at + timeout_;
+  }
   reply.members = members_.size();
   finished_.emplace_back(call->id, std::move(reply));
   calls_.erase(call);

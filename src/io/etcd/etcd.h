@@ -27,7 +27,8 @@ class Etcd {
 
   static constexpr size_t kMaxInFlight = 32;  // any more are answered "unknown" at once
 
-  // `timeout` is for each request; a login that has to come first gets a second more. Throws Error
+  // `timeout` is for each request; a login that has to come first gets a second more. While
+  // etcd is slow an answer is awaited for twice as long, and then marked as late. Throws Error
   // if a configured file can't be read.
   Etcd(const config::Arbiter& arbiter, Duration timeout) : Etcd(EtcdAccess(arbiter), timeout) {}
   Etcd(const EtcdAccess& access, Duration timeout);
@@ -69,6 +70,7 @@ class Etcd {
   bool is_of_most_members(const std::string& cluster) const;
   bool believes(Member& member, const std::string& cluster);
   void log_in(CallPosition call);
+  Duration patience() const;
   void ask(CallPosition call);
   void fail(CallPosition call, const HttpClient::Response& response);
   void finish(CallPosition call, Reply reply);
@@ -78,6 +80,7 @@ class Etcd {
   std::optional<GatewayCall> login_;
   std::string token_;
   std::string cluster_;
+  Time slow_at_ = Time::min();        // when an answer last took over half of the timeout
   Time failing_since_ = Time::max();  // no member has answered since
   std::vector<std::shared_ptr<Member>> members_;
   std::list<Call> calls_;

@@ -53,6 +53,7 @@ struct EtcdReply {
   int64_t version = 0;
   std::map<std::string, std::string> listing;  // for a list, instead: values by their whole keys
   std::string error;                           // a phrase, if the outcome is unknown
+  bool is_late = false;                        // it came after the timeout
   std::string cluster;                         // the ID of the one that answered, if it gave any
   size_t members = 1;                          // how many endpoints there are, whatever the outcome
   std::string term;                            // Raft's

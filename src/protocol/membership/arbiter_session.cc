@@ -95,15 +95,15 @@ void ArbiterSession::on_reply(const ArbiterReply& reply) {
   }
   if (*found != record_) adopt(*found, reply.version);
   if (trust_ == Trust::kSound) accounts_for(reply);
-  vouch(reply.version, asked);
+  vouch(reply, asked);
 }
 
-void ArbiterSession::vouch(int64_t version, const Asked& asked) {
+void ArbiterSession::vouch(const ArbiterReply& reply, const Asked& asked) {
   if (trust_ != Trust::kSound) return;
-  version_ = std::max(version_, version);
+  version_ = std::max(version_, reply.version);
   if (rival_) return;
   vouched_at_ = std::max(vouched_at_, asked.at);
-  in_touch_at_ = std::max(in_touch_at_, asked.at);
+  if (!reply.is_late) in_touch_at_ = std::max(in_touch_at_, asked.at);
 }
 
 bool ArbiterSession::is_out_of_touch(Duration interval) const {
@@ -148,7 +148,7 @@ void ArbiterSession::judge_own_lineage(const Record& found, const ArbiterReply& 
   }
   if (asked.knew_of_rival || !accounts_for(reply)) return distrust(Trust::kForeign);
   shown_record_at_ = clocks_.now;
-  if (is_joining() && !writes_are_held_) vouch(reply.version, asked);
+  if (is_joining() && !writes_are_held_) vouch(reply, asked);
 }
 
 // For an answer that shows record().

@@ -136,7 +136,7 @@ class ArbiterSession {
   void write();
   void ask(ArbiterRequest request);
   bool accounts_for(const ArbiterReply& reply);
-  void vouch(int64_t version, const Asked& asked);
+  void vouch(const ArbiterReply& reply, const Asked& asked);
   void write_back(Record record);
   void judge(const std::optional<Record>& found, const ArbiterReply& reply, const Asked& asked);
   void judge_own_lineage(const Record& found, const ArbiterReply& reply, const Asked& asked);

@@ -1,0 +1,14 @@
+# Bug 70: late answers from etcd were thrown away
+
+Found by: outside testing.
+
+**How it showed.** With etcd's disks taking 115 ms to sync, the pair said `protected`, and a takeover stalled clients for up to 7 s.
+
+**Cause.** Writes took 0.2 to 0.5 s. One in 1.25 s that beat the timeout of 300 ms was enough for `protected`. A takeover needs two or three in a row, and each that came later was thrown away.
+
+**Fix.** There is now a margin between what `protected` demands and what a takeover can use. For 5 s after any answer has taken half of the timeout, requests are awaited for twice the timeout.
+Such a late answer counts for a swap or a lease, but not as being in touch. So `protected` still takes answers within the timeout. With a prompt etcd nothing changes.
+
+**Cost.** If a slow etcd then fails altogether, each request to it hangs for twice as long.
+
+**Test.** `SlowEtcd.test_a_takeover_uses_answers_that_come_a_little_late` in [test_arbiter.py](../tests/system/test_arbiter.py).
