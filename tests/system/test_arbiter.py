@@ -158,6 +158,17 @@ class SlowEtcd(FaultTest):
             self.assertEqual(lab.kill("a")["primary"], "b")
             time.sleep(1)
 
+    def test_a_primary_hands_over_though_etcd_takes_longer_than_the_peers_timeout(self):
+        lab = self.start_lab()
+        for machine in "ab":
+            FarArbiter(lab, machine, round_trip_s=0.13)
+        with self.load(lab):
+            time.sleep(1)
+            self.assertEqual(lab.switch_over()["primary"], "b")
+            lab.wait_protected()
+            lab.fault("stop b")
+            lab.wait_for("b to end", lambda now: now["serving"] and not now["machines"]["b"])
+
     def test_a_backup_whose_answers_all_come_late_is_no_protection(self):
         lab = self.start_lab()
         etcd = FarArbiter(lab, "b", round_trip_s=0.2)

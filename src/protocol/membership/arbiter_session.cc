@@ -103,6 +103,7 @@ void ArbiterSession::vouch(const ArbiterReply& reply, const Asked& asked) {
   version_ = std::max(version_, reply.version);
   if (rival_) return;
   vouched_at_ = std::max(vouched_at_, asked.at);
+  round_trip_ = clocks_.now - asked.at;
   if (!reply.is_late) in_touch_at_ = std::max(in_touch_at_, asked.at);
 }
 

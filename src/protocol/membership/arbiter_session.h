@@ -42,6 +42,8 @@ class ArbiterSession {
   Duration silent_for() const {
     return clocks_.now - (vouched_at_ == Time::min() ? in_touch_at_ : vouched_at_);
   }
+  // How long the last such write took.
+  Duration round_trip() const { return round_trip_; }
   // Writes that are made every `interval` have failed for longer than an election takes.
   bool is_out_of_touch(Duration interval) const;
 
@@ -164,6 +166,7 @@ class ArbiterSession {
   std::optional<Record> next_;
   std::optional<Time> wanted_since_;
   Time vouched_at_ = Time::min();
+  Duration round_trip_{};
   Time in_touch_at_ = clocks_.now;  // outlasts a change of the record
   Time asked_at_ = Time::min();
   std::map<uint64_t, Asked> unanswered_;

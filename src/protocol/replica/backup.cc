@@ -511,10 +511,13 @@ bool Backup::switchover_is_wanted() const {
 
 // Once the primary has paused, it is too late to say no.
 bool Backup::ready_for_switchover() const {
-  Time answered_at = replica_.session->vouched_at();
+  const Time asked_at = replica_.session->vouched_at();
+  // The arbiter's silence is counted from its last answer, however far away it is.
+  const Time answered_at = asked_at + replica_.session->round_trip();
   return switchover_is_wanted() && enrolled() && (paused() || !wants_to_leave()) &&
-         answered_at >= switchover_wanted_since_ &&
-         replica_.clocks.now < answered_at + replica_.settings.peer_timeout;
+         asked_at >= switchover_wanted_since_ &&
+         replica_.clocks.now <
+             answered_at + std::max(replica_.settings.peer_timeout, replica_.session->round_trip());
 }
 
 Leaving Backup::reason_to_leave() const {
