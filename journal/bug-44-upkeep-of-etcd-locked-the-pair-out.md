@@ -14,6 +14,7 @@ A token is given up once no member has answered for 1.5 s.
 
 **The first fix made two primaries,** which a tester found. It took any etcd that had this pair's record, and a copy made from a snapshot has. With only one machine's file changed, each replica had an arbiter of its own.
 Now another cluster, or one with an older version of the record, is not taken while the old one answers. And a replica of a pair that finds its arbiter's ID changed treats that as a rollback, whose repair needs both replicas to see the same etcd.
+The same tester showed that a wrong file, naming an empty etcd, was taken during a brief outage of the right one. An etcd without the record is now taken only after a minute's silence, and can always be left again.
 
 **Cost.** After an outage of etcd of over 1.5 s, a pair that uses a password logs in again, which takes etcd about 0.1 s.
 Between a change of the password in etcd and the next look at the file, up to 0.5 s, the pair has no arbiter.

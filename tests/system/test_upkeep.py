@@ -16,6 +16,10 @@ from support.faults import FaultTest
 # Replicas look at their files twice in this time.
 TAKEN_UP_S = 1.2
 ROOT_USER = "--user=root:of-this-test"
+SHUT_OUT_OLD_ETCD = (
+    "add table ip old; add chain ip old out { type filter hook output priority 0; };"
+    "add rule ip old out tcp dport 2379 reject with tcp reset"
+)
 WRITE_OFTEN = """
 import http.client, ssl, sys
 context = ssl.create_default_context(cafile=sys.argv[1])
@@ -164,7 +168,7 @@ class Etcd(UpkeepTest):
             lab.wait_protected()
             lab.kill("primary")
 
-    def start_copy_of_etcd(self, lab):
+    def start_copy_of_etcd(self, lab, is_empty=False):
         """A cluster of one, from a snapshot. Gives its endpoint."""
         peer, url, file = "http://198.18.2.1:2480", "http://198.18.2.1:2479", lab.layout.file
         save = ["etcdctl", f"--endpoints={arbiter.client_url('etcd1', False)}", "snapshot", "save"]
@@ -172,7 +176,8 @@ class Etcd(UpkeepTest):
         flags = f"--name=copy --initial-cluster=copy={peer} --initial-advertise-peer-urls={peer}"
         flags = [*flags.split(), f"--data-dir={file('copy')}"]
         restore = ["etcdctl", "snapshot", "restore", file("snapshot"), *flags]
-        self.assert_succeeds(lab.run_on("etcd1", restore))
+        if not is_empty:
+            self.assert_succeeds(lab.run_on("etcd1", restore))
         flags += f"--listen-peer-urls={peer} --heartbeat-interval=20 --election-timeout=200".split()
         flags += [f"--listen-client-urls={url}", f"--advertise-client-urls={url}"]
         command = lab.layout.inside("etcd1", ["env", "-i", "/usr/bin/etcd", *flags])
@@ -187,11 +192,18 @@ class Etcd(UpkeepTest):
             self.wait_for_advice(lab, "a", "another etcd")
             self.assertEqual(lab.kill("a")["primary"], "b")
 
+    def test_an_empty_etcd_is_not_taken_during_a_brief_outage(self):
+        lab = self.start_lab()
+        change_settings(lab, "b", "arbiter", endpoints=[self.start_copy_of_etcd(lab, is_empty=True)])
+        self.wait_for_advice(lab, "b", "another etcd")
+        self.assert_succeeds(lab.run_on("b", ["nft", SHUT_OUT_OLD_ETCD]))
+        self.wait_for_advice(lab, "b", "may yet come back")
+        self.assert_succeeds(lab.run_on("b", ["nft", "delete table ip old"]))
+        self.fail_over(lab)
+
     def test_a_backup_that_alone_has_moved_to_a_copy_of_etcd_does_not_take_over_there(self):
         lab = self.start_lab()
-        shut_out = "add table ip old; add chain ip old out { type filter hook output priority 0; };"
-        shut_out += "add rule ip old out tcp dport 2379 reject with tcp reset"
-        self.assert_succeeds(lab.run_on("b", ["nft", shut_out]))
+        self.assert_succeeds(lab.run_on("b", ["nft", SHUT_OUT_OLD_ETCD]))
         change_settings(lab, "b", "arbiter", endpoints=[self.start_copy_of_etcd(lab)])
         lab.wait_for("the new endpoint", lambda _: "new settings" in lab.log("b"))
         time.sleep(1)

@@ -13,6 +13,7 @@ namespace {
 using Outcome = io::EtcdReply::Outcome;
 
 constexpr Duration kLookEvery = 500ms;
+constexpr Duration kEtcdIsGoneAfter = 60s;
 
 }  // namespace
 
@@ -69,7 +70,10 @@ void Upkeep::renew_link(const config::Link& link) {
 
 void Upkeep::renew_etcd(const config::Arbiter& arbiter, const std::stop_token& stop) {
   io::EtcdAccess access(arbiter);
-  if (access == access_) return;
+  if (access == access_) {
+    etcd_answered_at_ = Clock::now();  // for all that is known
+    return;
+  }
   const io::EtcdReply present = read_record_by(access_, stop);
   const io::EtcdReply reply = read_record_by(access, stop);
   if (reply.outcome == Outcome::kUnknown)
@@ -77,8 +81,16 @@ void Upkeep::renew_etcd(const config::Arbiter& arbiter, const std::stop_token& s
   // Another etcd may take the place of one that is gone, but not of one that lives: the other
   // replica may still be using that. A copy may have the same ID, but it misses the latest writes.
   const bool is_another = reply.cluster != present.cluster || reply.version < present.version;
-  if (present.outcome != Outcome::kUnknown && is_another)
+  if (present.value && is_another)
     throw Error("The new ones lead to another etcd, and the old one still answers.");
+  // An empty one may have been built anew, or be a mistake that meets a brief outage.
+  if (present.outcome != Outcome::kUnknown) etcd_answered_at_ = Clock::now();
+  const bool may_be_back =
+      present.outcome == Outcome::kUnknown && Clock::now() < etcd_answered_at_ + kEtcdIsGoneAfter;
+  if (may_be_back && !reply.value && !config_.service.name.empty())
+    throw Error(
+        "The new ones lead to an etcd without this pair's record, and the old one may yet come "
+        "back.");
   if (stop.stop_requested()) return;
   users_.etcd(access_ = std::move(access));
   spdlog::info("etcd is now reached by new settings.");

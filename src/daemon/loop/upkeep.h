@@ -41,6 +41,7 @@ class Upkeep {
   // Of the link's files. Empty at first, as they may have changed since the link read them.
   std::optional<Digest> link_files_;
   io::EtcdAccess access_;
+  Time etcd_answered_at_ = Clock::now();
 
   mutable std::mutex mutex_;
   std::vector<std::string> advice_;
