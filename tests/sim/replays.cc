@@ -1,12 +1,14 @@
 #include "sim/replays.h"
 
 #include "protocol/wire/ethernet.h"
+#include "sim/tcp.h"
 
 namespace abreast::sim {
 namespace {
 
 // Whatever is younger must be replayed. This is the longest that a takeover may take.
 constexpr Duration kOwedFor = 1400ms;
+constexpr Duration kRelayArrivesWithin = 200ms;
 
 Bytes packet_in(Bytes frame) { return wire::parse_frame(frame).value_or(wire::Frame{}).payload; }
 
@@ -63,7 +65,7 @@ void Replays::on_takeover(size_t host, uint64_t replayed) {
     auto sent = copies_sent_.find(span);  // the issuer's segments are not there
     // The primary may have dropped a client's repeat.
     const bool was_repeated = sent == copies_sent_.end() || sent->second > 1;
-    if (was_repeated || overtaken_.contains(span.tuple) || !machine.given.contains(span))
+    if (was_repeated || overtakers_.contains(span) || !machine.given.contains(span))
       missed.insert(span);
   }
   machine.took_over_at = world_.now();
@@ -96,15 +98,18 @@ void Replays::on_given_to_guest(size_t host, Bytes packet) {
   }
   if (span->length == 0) return;
   machine.given.insert(*span);
-  note_order(*span, packet);
+  note_order(*span);
 }
 
-// A sound network does that too, when a machine that has switched over is slow to relay.
-void Replays::note_order(const Span& span, Bytes packet) {
-  if (!given_to_any_.insert(span).second || !copies_sent_.contains(span)) return;
-  const bool follows_another = !wire::parse_packet(packet)->segment.has(wire::kSyn | wire::kRst);
-  if (follows_another && !has_all(given_to_any_, {span.tuple, false, span.start - 1, 1}))
-    overtaken_.insert(span.tuple);
+void Replays::on_relayed() { relays_arrive_until_ = world_.now() + kRelayArrivesWithin; }
+
+// Even a sound network reorders, when a machine that has switched over is slow to relay.
+void Replays::note_order(const Span& span) {
+  if (!given_to_any_.insert(span).second || world_.now() >= relays_arrive_until_) return;
+  for (const Span& given : given_to_any_) {
+    const bool is_later = given.start - span.start - 1 < Tcp::kBufferBytes;
+    if (given.tuple == span.tuple && is_later) overtakers_.insert(given);
+  }
 }
 
 }  // namespace abreast::sim

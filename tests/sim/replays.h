@@ -21,6 +21,8 @@ class Replays {
   void on_heard(size_t host, Bytes frame, Time arrived_at, bool has_state);
   // A cut has kept a flooded frame from one machine.
   void on_gap() { has_gaps_ = true; }
+  // A machine that has switched over passes a packet on.
+  void on_relayed();
   void on_given_to_guest(size_t host, Bytes packet);
   // `replayed` is how many segments the replica says that it has queued.
   void on_takeover(size_t host, uint64_t replayed);
@@ -49,7 +51,7 @@ class Replays {
   };
 
   static std::optional<Span> span_of(Bytes packet);
-  void note_order(const Span& span, Bytes packet);
+  void note_order(const Span& span);
   static bool has_all(const std::set<Span>& given, const Span& span);
 
   World& world_;
@@ -57,8 +59,8 @@ class Replays {
   std::map<Span, size_t> copies_sent_;
   std::map<Span, Time> first_sent_at_;  // by anyone
   std::set<Span> given_to_any_;
-  // Tuples of which a guest has been given a segment before the one that it follows.
-  std::set<uint64_t> overtaken_;
+  Time relays_arrive_until_{};
+  std::set<Span> overtakers_;  // that a guest was given before an earlier one, which was relayed
   std::array<Machine, kMaxMachines> machines_;
 };
 

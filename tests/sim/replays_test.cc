@@ -81,9 +81,20 @@ TEST_F(ReplaysTest, WhatTheGuestHadInOrderMayNotBeReplayed) {
 TEST_F(ReplaysTest, WhatOvertookARelayedSegmentMayBe) {
   const wire::Segment relayed = send(segment(1, "a"));
   give(hear(send(segment(2, "b"))));
+  replays.on_relayed();
   give(relayed);
   take_over(1);
   EXPECT_FALSE(world.result.failure);
+}
+
+TEST_F(ReplaysTest, ButNotWhatFollowedInOrder) {
+  const wire::Segment relayed = send(segment(1, "a"));
+  give(send(segment(2, "b")));
+  replays.on_relayed();
+  give(relayed);
+  give(hear(send(segment(3, "c"))));
+  take_over(1);
+  EXPECT_TRUE(world.result.failure);
 }
 
 }  // namespace
