@@ -20,11 +20,11 @@ struct Options {
   bool as_json = false;
 };
 
-// In its setting's unit.
+// As the operator last gave it, in its setting's unit.
 uint64_t value_now(const Json& status, guest::Limit limit) {
   const guest::LimitRow& row = row_of(limit);
   if (!status.at("limits").contains(row.name)) throw Error("This machine runs no guest.");
-  return status.at("limits").at(row.name).at("limit").get<uint64_t>() / row.unit;
+  return status.at("limits").at(row.name).at("given").get<uint64_t>() / row.unit;
 }
 
 template <typename Condition>
@@ -97,6 +97,12 @@ void run(Target target, const Options& options) {
   for (guest::Limit limit : guest::kEveryLimit) {
     const guest::LimitRow& row = row_of(limit);
     if (row.setting.empty() || !status.at("limits").contains(row.name)) continue;
+    if (const Json& gauge = status.at("limits").at(row.name);
+        gauge.at("limit") < gauge.at("given")) {
+      fmt::print(
+          "The server has set its own limit on {}, below {}. Only the server can raise it.\n",
+          row.name, row.setting);
+    }
     uint64_t in_file = config.limits[limit];
     if (value_now(status, limit) > in_file) {
       fmt::print("This machine's file has {} = {}, and so would a service that starts empty.\n",

@@ -143,12 +143,14 @@ struct PublishedGauge {
     used.store(gauge.used, std::memory_order_relaxed);
     limit.store(gauge.limit, std::memory_order_relaxed);
     refusals.store(gauge.refusals, std::memory_order_relaxed);
+    given.store(gauge.given, std::memory_order_relaxed);
   }
-  Gauge load() const { return {used, limit, refusals}; }
+  Gauge load() const { return {used, limit, refusals, given}; }
 
   std::atomic<uint64_t> used;
   std::atomic<uint64_t> limit;
   std::atomic<uint64_t> refusals;
+  std::atomic<uint64_t> given;
 };
 
 struct Verdict {

@@ -116,6 +116,7 @@ struct Gauge {
   uint64_t used = 0;  // may be above a limit that was lowered
   uint64_t limit = 0;
   uint64_t refusals = 0;  // calls that failed, or connections that were turned away, at the limit
+  uint64_t given = 0;     // by the operator. `limit` is lower if the server has lowered its own
 };
 
 using Gauges = PerLimit<Gauge>;

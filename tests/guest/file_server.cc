@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
@@ -115,6 +116,13 @@ std::string answer(int fd, const std::string& line) {
   if (verb == "reserve") {
     void* reserved = mmap(nullptr, std::stoul(word), PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     return outcome(reserved == MAP_FAILED ? -1 : 0);
+  }
+  if (verb == "descriptors") {
+    rlimit limit{};
+    getrlimit(RLIMIT_NOFILE, &limit);
+    if (word.empty()) return std::to_string(limit.rlim_cur) + " " + std::to_string(limit.rlim_max);
+    limit.rlim_cur = std::stoul(word);
+    return outcome(setrlimit(RLIMIT_NOFILE, &limit));
   }
   if (verb == "fork") return outcome(fork());
   if (verb == "crc") {

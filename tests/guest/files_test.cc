@@ -681,6 +681,20 @@ TEST_F(Files, ABackupThatRanAnotherThreadLastCanStillNameAnUnequalCopy) {
   EXPECT_THAT(backup.guest.process().unlike_twin(), Optional(HasSubstr("/prices")));
 }
 
+TEST_F(Files, TheOperatorDoesNotRaiseALimitOnDescriptorsThatTheServerHasLowered) {
+  Session session(in_folder());
+  auto limits_once_given = [&](uint64_t most) {
+    session.guest.set_limit(Limit::kDescriptors, most);
+    return session.client.ask("descriptors");
+  };
+  session.client.ask("descriptors 100");
+  EXPECT_EQ(limits_once_given(2'000'000), "100 2000000\n");
+  EXPECT_EQ(limits_once_given(50), "50 50\n");
+  EXPECT_EQ(limits_once_given(500), "100 500\n");
+  session.client.ask("descriptors 500");
+  EXPECT_EQ(limits_once_given(900), "900 900\n");
+}
+
 TEST_F(Files, AServerThatForksAsItStartsIsEndedWithTheReason) {
   Driver guest(in_folder({"file_server", "daemon"}));
   EXPECT_EQ(guest.run_to_exit(), "exited with status 1");

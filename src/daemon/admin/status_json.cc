@@ -41,6 +41,7 @@ Json limit_fields(const MachineStatus& machine) {
   for_each_gauge(machine, [&](const guest::LimitRow& row, const guest::Gauge& gauge) {
     limits[std::string(row.name)] = {{"used", gauge.used},
                                      {"limit", gauge.limit},
+                                     {"given", std::max(gauge.given, gauge.limit)},
                                      {"unit", row.unit == guest::kMib ? "bytes" : "count"},
                                      {"refusals", gauge.refusals},
                                      {"setting", row.setting.empty() ? Json() : Json(row.setting)}};

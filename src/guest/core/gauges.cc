@@ -10,13 +10,9 @@
 namespace abreast::guest {
 namespace {
 
-// As the operator last gave them. A gauge's limit is lower if the server has lowered its own.
-LimitSettings given;
-
 void give(Limit limit, uint64_t value) {
-  given[limit] = value;
-  gauge(limit).limit = value * row_of(limit).unit;
-  if (limit == Limit::kDescriptors) impose_limit(RLIMIT_NOFILE, value);
+  gauge(limit).given = gauge(limit).limit = value * row_of(limit).unit;
+  if (limit == Limit::kDescriptors) apply_descriptor_limit();
 }
 
 }  // namespace
@@ -31,7 +27,7 @@ void move_limit(const wire::NewLimit& change) {
   auto limit = static_cast<Limit>(change.limit);
   const LimitRow& row = row_of(limit);
   uint64_t wanted = std::clamp(change.value, row.least, row.most);
-  if (change.only_raises == 0 || wanted > given[limit]) give(limit, wanted);
+  if (change.only_raises == 0 || wanted * row.unit > gauge(limit).given) give(limit, wanted);
 }
 
 long refuse_at(Limit limit, const char* call, int error) {

@@ -17,11 +17,19 @@ constinit std::array<rlimit, RLIM_NLIMITS> limits = [] {
   return first;
 }();
 
+// What the server has lowered RLIMIT_NOFILE to.
+rlimit own_descriptor_limit = {RLIM_INFINITY, RLIM_INFINITY};
+
 }  // namespace
 
 rlim_t soft_limit(int resource) { return limits[resource].rlim_cur; }
 
-void impose_limit(int resource, rlim_t most) { limits[resource] = {most, most}; }
+void apply_descriptor_limit() {
+  Gauge& descriptors = gauge(Limit::kDescriptors);
+  limits[RLIMIT_NOFILE] = {std::min(own_descriptor_limit.rlim_cur, descriptors.given),
+                           std::min(own_descriptor_limit.rlim_max, descriptors.given)};
+  descriptors.limit = soft_limit(RLIMIT_NOFILE);
+}
 
 long sys_getrlimit(unsigned resource, rlimit* limit) {
   if (resource >= limits.size()) return -EINVAL;
@@ -40,7 +48,12 @@ long sys_setrlimit(unsigned resource, const rlimit* limit) {
     return refuse("setrlimit", "a guest's processor time can't be limited", EPERM);
   }
   limits[resource] = *limit;
-  if (resource == RLIMIT_NOFILE) gauge(Limit::kDescriptors).limit = limit->rlim_cur;
+  if (resource != RLIMIT_NOFILE) return 0;
+  auto if_lower = [](rlim_t most) {
+    return most < gauge(Limit::kDescriptors).given ? most : RLIM_INFINITY;
+  };
+  own_descriptor_limit = {if_lower(limit->rlim_cur), if_lower(limit->rlim_max)};
+  apply_descriptor_limit();
   return 0;
 }
 

@@ -9,8 +9,9 @@ namespace abreast::guest {
 // Whatever owns a resource checks this before it hands out more.
 rlim_t soft_limit(int resource);
 
-// Sets the soft and the hard limit, as root could from outside.
-void impose_limit(int resource, rlim_t most);
+// Call when the operator has moved max_descriptors. RLIMIT_NOFILE follows it, but never above what
+// the server has lowered it to, since a server that does so sizes its tables by that.
+void apply_descriptor_limit();
 
 long sys_getrlimit(unsigned resource, rlimit* limit);
 long sys_setrlimit(unsigned resource, const rlimit* limit);
