@@ -35,6 +35,9 @@ abreast_test(guest_test
 
 abreast_test(tracking_test SOURCES page_hashes_test.cc tracking_test.cc
   USES guest_driver mirror)
+if(TARGET tracking_test)
+  target_link_options(tracking_test PRIVATE LINKER:--wrap=ioctl)
+endif()
 
 add_executable(guest_cost guest_cost.cc)
 target_link_libraries(guest_cost PRIVATE guest_driver)

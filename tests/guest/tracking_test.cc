@@ -5,7 +5,20 @@
 
 #include "base/test_support.h"
 #include "driver.h"
+#include "guest/pagemap_scan.h"
 #include "io/dirty/tracked_image.h"
+
+// The linker sends every ioctl() here, so that a scan can fail as it does on older kernels.
+extern "C" int __real_ioctl(int fd, unsigned long request, void* argument);
+extern "C" int __wrap_ioctl(int fd, unsigned long request, void* argument) {
+  const int result = __real_ioctl(fd, request, argument);
+  if (request != abreast::guest::kPagemapScan) return result;
+  auto& scan = *static_cast<abreast::guest::PagemapScan*>(argument);
+  const bool found_no_memory = result < 0 ? errno == ESRCH : scan.walk_end <= scan.start;
+  if (!found_no_memory) return result;
+  scan.walk_end = scan.end;
+  return 0;
+}
 
 namespace abreast::dirty {
 namespace {
@@ -81,6 +94,18 @@ TEST_F(Tracking, NorOneThatABatchHasCoveredUpSince) {
   eventually([&] { return queue.done == asked; });
 
   EXPECT_EQ(pages_missed(), 0);
+}
+
+TEST(Scanning, ADeadGuestIsNotTakenToHaveWrittenNothing) {
+  launch::Driver driver(launch::options_for({"page_writer"}));
+  Mapping shadow(guest::kImageBytes);
+  TrackedImage image(driver.process(), shadow.bytes(), config::Tracking::kScan);
+  image.restart([] {});
+  driver.run(wire::Batch::kCut);
+  kill(driver.process().pid(), SIGKILL);
+  eventually([&] { return driver.process().exit_reason().has_value(); });
+  PageList pages;
+  EXPECT_THROW(image.take_all(pages), GuestGone);
 }
 
 }  // namespace

@@ -130,6 +130,10 @@ void WriteProtection::take_written(checkpoint::PageList& pages) {
       if (scan.walk_end <= scan.start) throw GuestGone{};
     }
   }
+  // Some kernels even say that they have looked at everything. But memory that has gone never comes
+  // back, so if there is still some to read of, it was there for the whole scan.
+  uint64_t entry = 0;
+  if (pread(pagemap_.get(), &entry, sizeof entry, 0) != sizeof entry) throw GuestGone{};
 }
 
 }  // namespace abreast::dirty
