@@ -36,7 +36,8 @@ class Primary : public Role {
   void on_testimony(const Testimony& testimony) override;
   bool prepare_to_revive() override;
   bool request_checkpoint() override;
-  bool set_limit(const wire::NewLimit& limit) override { return batcher_.add(limit); }
+  // In a switchover's pause there may never be another batch.
+  bool set_limit(const wire::NewLimit& limit) override { return !paused() && batcher_.add(limit); }
   bool may_end() const override;
   Obstacle obstacle() const override;
   void describe(Status& status) const override;

@@ -181,6 +181,14 @@ TEST_F(SwitchoverTest, DoesNotPauseWhileTheBackupCannotReachTheArbiter) {
   EXPECT_EQ(pair.arbiter.record().epoch, 1U);
 }
 
+TEST_F(SwitchoverTest, ALimitThatCouldNotReachTheNewPrimaryIsRefused) {
+  ASSERT_TRUE(a().node().set_limit({}));
+  ASSERT_TRUE(pause());
+  EXPECT_FALSE(a().node().set_limit({}));
+  ASSERT_TRUE(reaches('A', State::kDone));
+  EXPECT_TRUE(b().node().set_limit({}));
+}
+
 TEST_F(SwitchoverTest, TableOfOneThatWasCalledOffIsForgotten) {
   support::Client& other = pair.connect();
   ASSERT_EQ(pair.ask(other, "hi"), "hi");
