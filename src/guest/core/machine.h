@@ -68,6 +68,7 @@ struct Machine {
   alignas(64) std::array<uint8_t, 64 << 10> signal_stack;
   alignas(64) std::array<uint8_t, 2 * wire::kMaxRecordBytes> record;
   alignas(64) std::array<uint8_t, 64 << 10> file_block;
+  alignas(64) std::array<uint8_t, 64 << 10> read_block;  // on its way from a disk
   alignas(64) std::array<uint8_t, kPageBytes> scavenged_page;
   RingReader<kRingBytes> input;
   RingWriter<kRingBytes> output;

@@ -141,12 +141,6 @@ bool resolve_fault(const siginfo_t& details, mcontext_t& context) {
   return details.si_signo == SIGTRAP;
 }
 
-bool open(void* byte) {
-  gregset_t registers{};
-  registers[REG_ERR] = kWasWrite;
-  return resolve_access(reinterpret_cast<uintptr_t>(byte), registers);
-}
-
 void settle(const Node& file) {
   if (file.is_mapped()) cores::stop_others();
   for (auto owner = owned->begin(); owner != owned->end();) {

@@ -20,10 +20,6 @@ namespace aliases {
 // touched one of the server's buffers. Returns whether the instruction can now be tried again.
 bool resolve_fault(const siginfo_t& details, mcontext_t& context);
 
-// The kernel gives EFAULT where the server would have had such a fault. If that is why it could not
-// write to `byte`, this makes it writable, and says so.
-bool open(void* byte);
-
 // Puts a file's pages at rest, and stops the other cores, whose threads may be storing to them.
 // Call it before the file's bytes or mappings are used or changed.
 void settle(const Node& file);

@@ -13,7 +13,6 @@
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
 #include "guest/core/refusals.h"
-#include "guest/filesystem/aliases.h"
 #include "guest/filesystem/node.h"
 
 namespace abreast::guest {
@@ -234,14 +233,16 @@ long DiskOrigin::read(MutableBytes destination, int64_t offset) {
       return report_unlike_file(path_.for_kernel());
     }
   }
+  // Some file systems, such as FUSE and 9p, fill a buffer without a fault that the host would log.
+  // So the kernel never writes to the image, and ordinary stores do.
+  MutableBytes block = machine().read_block;
   size_t done = 0;
-  for (bool touched = false; done < count;) {
-    long more = kernel(SYS_pread64, fd, &destination[done], count - done, offset + done);
-    if (more == -EFAULT && !std::exchange(touched, true) && aliases::open(&destination[done]))
-      continue;
+  while (done < count) {
+    long more =
+        kernel(SYS_pread64, fd, block.data(), std::min(block.size(), count - done), offset + done);
     if (more <= 0) return done > 0 ? static_cast<long>(done) : more;
+    std::memcpy(&destination[done], block.data(), more);
     done += more;
-    touched = false;
   }
   return done;
 }
