@@ -695,6 +695,23 @@ TEST_F(Files, TheOperatorDoesNotRaiseALimitOnDescriptorsThatTheServerHasLowered)
   EXPECT_EQ(limits_once_given(900), "900 900\n");
 }
 
+TEST_F(Files, AFolderOfLogsHasFreeNames) {
+  put("1.log", "from an earlier life");
+  auto options = in_folder();
+  options.logs = {folder_};
+  Session session(options);
+  Client& client = session.client;
+  EXPECT_NE(client.ask("owner 1.log"), "ENOENT\n");
+  EXPECT_EQ(client.ask("owner named.log"), "ENOENT\n");
+  client.ask("append named.log");
+  client.ask("write one");
+  disk_once_logged("one");
+  fs::remove(folder_ / "named.log");
+  Driver twin(options);
+  fail_over(session, twin);
+  EXPECT_NE(client.ask("owner named.log"), "ENOENT\n");
+}
+
 TEST_F(Files, AServerThatForksAsItStartsIsEndedWithTheReason) {
   Driver guest(in_folder({"file_server", "daemon"}));
   EXPECT_EQ(guest.run_to_exit(), "exited with status 1");

@@ -17,11 +17,13 @@
 namespace abreast::guest {
 namespace {
 
+long refuse_change_of_log() {
+  return refuse("rename or unlink", "a log can only be appended to", EPERM);
+}
+
 long find_changeable(int folder_fd, const char* path, Place& place) {
   if (long failure = find_place(folder_fd, path, LastLink::kKeep, place)) return failure;
-  if (place.holder == Place::kLog) {
-    return refuse("rename or unlink", "a log can only be appended to", EPERM);
-  }
+  if (place.holder == Place::kLog) return refuse_change_of_log();
   bool fixed = place.holder == Place::kDevice || place.path.view().empty() ||
                is_inside(place.path.view(), "/proc");
   return fixed ? -EPERM : 0;
@@ -104,6 +106,7 @@ long sys_linkat(int from_fd, const char* from_path, int to_fd, const char* to_pa
   if (long failure = find_place(to_fd, to_path, LastLink::kKeep, to)) return failure;
   if (to.exists()) return -EEXIST;
   if (from.is_folder()) return -EPERM;
+  if (to.is_for_log) return refuse_change_of_log();
   if (long failure = copy_into_image(from)) return failure;
   if (long failure = give_name(to, from.node)) return failure;
   from.node->note_change();
@@ -135,6 +138,7 @@ long sys_renameat2(int from_fd, const char* from_path, int to_fd, const char* to
   if (!from.exists()) return -ENOENT;
   if (to.exists() && flags == RENAME_NOREPLACE) return -EEXIST;
   if (from.path.view() == to.path.view()) return 0;
+  if (to.is_for_log && !from.is_folder()) return refuse_change_of_log();
   if (long failure = check_replaceable(from, to)) return failure;
   if (long failure = copy_into_image(from)) return failure;
   // A file in the image may have this name only from the disk, as one of several hard links.

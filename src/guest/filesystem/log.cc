@@ -2,6 +2,9 @@
 
 #include <unistd.h>
 
+#include <boost/container/set.hpp>
+
+#include "guest/core/immortal.h"
 #include "guest/core/kernel.h"
 #include "guest/core/log_output.h"
 #include "guest/core/refusals.h"
@@ -10,6 +13,9 @@
 
 namespace abreast::guest {
 namespace {
+
+// The host makes a log a moment later, and only on the machines that are running then.
+Immortal<boost::container::set<Digest, std::less<>, heap::Allocator<Digest>>> opened;
 
 class Log final : public StoredFile {
  public:
@@ -24,6 +30,8 @@ class Log final : public StoredFile {
 
 }  // namespace
 
+bool was_opened_as_log(std::string_view path) { return opened->contains(digest_of(path)); }
+
 long open_log(const Place& place, int flags) {
   if ((flags & O_ACCMODE) != O_WRONLY) {
     return refuse("open", "a log can't be read, since each machine has its own", EACCES);
@@ -36,6 +44,7 @@ long open_log(const Place& place, int flags) {
     allowed = kernel(SYS_access, folder.for_kernel(), W_OK);
   }
   if (allowed < 0) return allowed;
+  opened->insert(digest_of(place.path.view()));
   write_to_log(place.path.view(), {});
   return install(new Log(*hold_node(place), flags), flags);
 }

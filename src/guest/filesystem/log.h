@@ -7,5 +7,7 @@ namespace abreast::guest {
 
 // Gives a descriptor.
 long open_log(const Place& place, int flags);
+// By this server, on any machine.
+bool was_opened_as_log(std::string_view path);
 
 }  // namespace abreast::guest

@@ -71,10 +71,10 @@ long sys_openat(int folder_fd, const char* path, int flags, mode_t mode) {
   if (!place.exists()) {
     if ((flags & O_CREAT) == 0) return -ENOENT;
     if (std::string_view(path).ends_with('/')) return -EISDIR;
-    return open_regular(place, flags, masked(mode));
+    return place.is_for_log ? open_log(place, flags) : open_regular(place, flags, masked(mode));
   }
-  if (place.holder == Place::kLog) return open_log(place, flags);
   if (exclusive) return -EEXIST;
+  if (place.holder == Place::kLog) return open_log(place, flags);
   if (place.is_folder()) {
     if ((flags & O_TMPFILE) == O_TMPFILE) return open_nameless(flags, masked(mode));
     return (flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == 0 ? open_folder(place, flags) : -EISDIR;

@@ -11,6 +11,7 @@
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/devices.h"
 #include "guest/filesystem/leftovers.h"
+#include "guest/filesystem/log.h"
 #include "guest/filesystem/stored_file.h"
 #include "guest/threads/process_id.h"
 
@@ -75,8 +76,9 @@ long look_on_disk(Place& place, bool keep_link) {
     translate_owner(place.status);
   }
   if ((result < 0 || S_ISREG(place.status.st_mode)) && is_named_log(control().logs.data(), path)) {
-    // Each machine's is different, so all seem to be there, and empty.
-    place.holder = Place::kLog;
+    // Each machine's is different, so all seem empty.
+    place.is_for_log = true;
+    place.holder = result == 0 || was_opened_as_log(path) ? Place::kLog : Place::kNothing;
     place.status = {.st_nlink = 1, .st_mode = S_IFREG | 0600, .st_blksize = kPageBytes};
   }
   if (place.exists()) look_for_node(place);
@@ -88,6 +90,7 @@ long look(Place& place, bool keep_link) {
   std::string_view path = place.path.view();
   place.holder = Place::kNothing;
   place.node = nullptr;
+  place.is_for_log = false;
   if (is_device(path)) {
     place.holder = Place::kDevice;
     place.status = {.st_nlink = 1, .st_mode = S_IFCHR | 0666};

@@ -14,8 +14,9 @@ struct Place {
 
   Path path;  // without dots or symbolic links
   Holder holder = kNothing;
-  Node* node = nullptr;   // if the image holds it, or the server has it open or mapped
-  struct stat status {};  // if it exists
+  bool is_for_log = false;  // a regular file there is a log, or would be
+  Node* node = nullptr;     // if the image holds it, or the server has it open or mapped
+  struct stat status {};    // if it exists
 };
 
 enum class LastLink { kFollow, kKeep };
