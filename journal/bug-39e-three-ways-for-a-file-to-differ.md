@@ -20,7 +20,7 @@ for each, of which there are only 24,576. POSIX leaves that case open.
 
 **The cost.** One more copy of what is read from the disk.
 
-**The test.** For the open two, `Files.AFileThatABindMountShowsTwiceIsOneFile` and `Files.APrivatePageThatWasStoredToNoLongerFollowsItsFile`, which
+**The test.** For the open two, `Files.AFileThatABindMountShowsTwiceIsOneFile` and `InAFolder.APrivatePageThatWasStoredToNoLongerFollowsItsFile`, which
 are expected to fail.
 
 Found by: outside testing.

@@ -367,6 +367,22 @@ void check_holes() {
   ABREAST_CHECK(text_at(fd, 5 * kPage, 1) == "c");
 }
 
+void check_equal_stores() {
+  const int fd = open("old", O_RDWR);
+  void* mapped = mmap(nullptr, kPage, PROT_READ | PROT_WRITE, MAP_PRIVATE, fd, 0);
+  volatile char& first = *static_cast<char*>(mapped);
+  first = 'o';
+  ABREAST_CHECK(write(fd, "n", 1) == 1 && first == 'o');
+}
+
+void check_unmapped() {
+  std::signal(SIGSEGV, [](int) { _exit(0); });
+  void* mapped = mmap(nullptr, kPage, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  ABREAST_CHECK(munmap(mapped, kPage) == 0);
+  *static_cast<volatile char*>(mapped) = 1;
+  _exit(1);
+}
+
 }  // namespace
 }  // namespace abreast
 
@@ -388,5 +404,7 @@ int main(int count, char** arguments) {
                      {"attributes", check_attributes},
                      {"open_folders", check_open_folders},
                      {"flags", check_flags},
-                     {"holes", check_holes}});
+                     {"holes", check_holes},
+                     {"equal_stores", check_equal_stores},
+                     {"unmapped", check_unmapped}});
 }

@@ -1,6 +1,8 @@
 // What a guest does to files stays in its image, and what it reads from a disk is its twin's too.
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sched.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 
 #include <filesystem>
@@ -11,6 +13,7 @@
 #include "base/test_support.h"
 #include "client.h"
 #include "io/launch/user.h"
+#include "support/known_bug.h"
 
 namespace abreast::launch {
 namespace {
@@ -710,6 +713,57 @@ TEST_F(Files, AFolderOfLogsHasFreeNames) {
   Driver twin(options);
   fail_over(session, twin);
   EXPECT_NE(client.ask("owner named.log"), "ENOENT\n");
+}
+
+TEST_F(Files, AnOpenFileWithNoSpareCopyOutlastsADeploymentThatReachesTheBackupFirst) {
+  put("prices", "abc" + kTooMuchToSpare);
+  Session session(in_folder());
+  session.client.ask("open prices");
+  Driver twin(in_folder());
+  fail_over(session, twin);
+  put("prices", "xyz");
+  const std::string read = session.client.ask("read 3");
+  support::known_bug(34, [&] { EXPECT_EQ(read, "abc\n"); });
+}
+
+TEST_F(LargeFile, ACopyThatDiffersOnlyInWhatWasNotReadIsNotRead) {
+  const std::string more(1 << 20, '.');
+  replace_ending("abcd" + more + "old");
+  client().ask("open cards");
+  Driver twin(in_folder());
+  fail_over(*session_, twin);
+  replace_ending("abcd" + more + "new");
+  const std::string read = read_at(kEndingAt + 4 + more.size());
+  support::known_bug(39, [&] { EXPECT_NE(read, "ne\n"); });
+}
+
+TEST_F(Files, AFileThatABindMountShowsTwiceIsOneFile) {
+  put("prices", "abc");
+  put("again", "");
+  std::string read;
+  // A thread has the new mounts to itself, and its guest ends with it.
+  std::thread([&] {
+    if (unshare(CLONE_NEWNS) != 0 || mount("", "/", "", MS_REC | MS_PRIVATE, nullptr) != 0) return;
+    ASSERT_EQ(
+        mount((folder_ / "prices").c_str(), (folder_ / "again").c_str(), "", MS_BIND, nullptr), 0);
+    Session session(in_folder());
+    for (const char* line : {"append prices", "write def", "open again"}) session.client.ask(line);
+    read = session.client.ask("read 9");
+  }).join();
+  if (read.empty()) GTEST_SKIP() << "Only root can mount.";
+  support::known_bug(39, [&] { EXPECT_EQ(read, "abcdef\n"); });
+}
+
+TEST_F(InAFolder, APrivatePageThatWasStoredToNoLongerFollowsItsFile) {
+  const std::string end = Driver(in_folder({"coherence_checks", "equal_stores"})).run_to_exit();
+  EXPECT_EQ(run_bare("coherence_checks equal_stores"), 0);
+  support::known_bug(39, [&] { EXPECT_EQ(end, "exited with status 0"); });
+}
+
+TEST_F(InAFolder, ATouchOfWhatWasUnmappedFaults) {
+  const std::string end = Driver(in_folder({"coherence_checks", "unmapped"})).run_to_exit();
+  EXPECT_EQ(run_bare("coherence_checks unmapped"), 0);
+  support::known_bug(39, [&] { EXPECT_EQ(end, "exited with status 0"); });
 }
 
 TEST_F(Files, AServerThatForksAsItStartsIsEndedWithTheReason) {
