@@ -37,13 +37,6 @@ bool is_allowed(const wire::Tuple& tuple) {
   return wire::is_among(destinations, tuple.client, tuple.client_port);
 }
 
-// Not "this network", the loopback, a multicast or a broadcast.
-bool is_another_host(wire::Ipv4Address address) {
-  uint32_t network = address.value >> 24;
-  return address.value != control().service_address && network != IP_LOOPBACKNET && network != 0 &&
-         !IN_MULTICAST(address.value) && address.value != INADDR_BROADCAST;
-}
-
 // The server asked for this very tuple, and need not wait for TIME_WAIT.
 bool vacate(const wire::Tuple& tuple) {
   Connection* old = table::find(tuple);
@@ -110,7 +103,7 @@ long dial(wire::Tuple tuple, Connection*& made) {
   if (!is_allowed(tuple)) {
     return refuse("connect", "the destination is not in outbound.allow", ENETUNREACH);
   }
-  if (!is_another_host(tuple.client)) {
+  if (tuple.client.value == control().service_address || !wire::is_remote_host(tuple.client)) {
     return refuse("connect", "a guest can dial only another host", ENETUNREACH);
   }
   if (tuple.client_port == 0) return -ECONNREFUSED;

@@ -113,7 +113,7 @@ class Node {
   Time due_ = Time::max();  // the next round
   Obstacle logged_obstacle_ = Obstacle::kNone;
   ArbiterTrouble arbiter_trouble_;
-  wire::Ingress ingress_{replica_.settings.service_address};
+  wire::Ingress ingress_{replica_.settings.service_address, replica_.settings.subnet};
   uint64_t malformed_frames_ = 0;
 };
 

@@ -41,6 +41,13 @@ struct Ipv4Address {
   auto operator<=>(const Ipv4Address&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
+// Whether a packet that has crossed a network can truly be from there (RFC 1122, 3.2.1.3): it is
+// not "this network", the loopback, a multicast or the broadcast.
+inline bool is_remote_host(Ipv4Address address) {
+  const uint32_t first = address.value >> 24;
+  return first != 0 && first != 127 && first >> 4 != 0xe && address.value != UINT32_MAX;
+}
+
 // Takes `separator` and a number, such as a port or a prefix, off the end of `text`. Gives `absent`
 // if there is no separator.
 std::optional<uint32_t> take_number(std::string& text, char separator, uint32_t least,

@@ -15,6 +15,10 @@ struct Subnet {
   // "198.18.0.0/24", or a single address. Gives nothing if a bit is set beyond the prefix.
   static std::optional<Subnet> parse(const std::string& text);
   bool contains(Ipv4Address address) const { return (address.value & mask) == first.value; }
+  // One of two addresses or fewer has none (RFC 3021).
+  bool has_as_broadcast(Ipv4Address address) const {
+    return ~mask > 1 && address.value == (first.value | ~mask);
+  }
 };
 
 struct Route {

@@ -24,6 +24,7 @@ std::optional<Packet> Ingress::take(Bytes bytes, bool checksum_trusted, Time now
     return refuse();
   }
   if (header->destination != service_) return std::nullopt;
+  if (is_martian(header->source)) return refuse();
   Bytes payload = bytes.first(header->total_bytes).subspan(header->header_bytes);
   return is_tcp ? take_fragment(*header, payload, now) : take_icmp(payload);
 }
@@ -32,6 +33,7 @@ std::optional<Packet> Ingress::take_segment(const Packet& packet, bool checksum_
   if (!checksum_trusted && !tcp_checksum_is_right(packet)) return refuse();
   if (packet.segment.flags == kTooBigFlags) return refuse();
   if (packet.segment.destination != service_) return std::nullopt;
+  if (is_martian(packet.segment.source)) return refuse();
   return packet;
 }
 
@@ -66,6 +68,11 @@ std::optional<Packet> Ingress::take_icmp(Bytes message) {
                           .flags = kTooBigFlags,
                           .window = mtu});
   return parse_packet(notice_);
+}
+
+bool Ingress::is_martian(Ipv4Address source) const {
+  return source == service_ || !is_remote_host(source) ||
+         (subnet_ && subnet_->has_as_broadcast(source));
 }
 
 std::nullopt_t Ingress::refuse() {

@@ -1,8 +1,11 @@
 // Turns the IPv4 packets that reach the service into its input, which is whole TCP segments with
 // sound checksums and nothing else. Fragments are put together, and ICMP's "fragmentation needed"
 // becomes a segment too: see kTooBigFlags.
+//
+// No kernel has looked at these packets, so martians are dropped here: servers trust 127.0.0.1.
 #pragma once
 
+#include "protocol/wire/destination.h"
 #include "protocol/wire/reassembler.h"
 #include "protocol/wire/tcp.h"
 
@@ -10,7 +13,9 @@ namespace abreast::wire {
 
 class Ingress {
  public:
-  explicit Ingress(Ipv4Address service) : service_(service) {}
+  // `subnet` is the service's own, if that is known.
+  explicit Ingress(Ipv4Address service, std::optional<Subnet> subnet = {})
+      : service_(service), subnet_(subnet) {}
 
   // The result points into `bytes`, or is valid until the next call.
   std::optional<Packet> take(Bytes bytes, bool checksum_trusted, Time now);
@@ -20,9 +25,11 @@ class Ingress {
   std::optional<Packet> take_segment(const Packet& packet, bool checksum_trusted);
   std::optional<Packet> take_fragment(const IpHeader& header, Bytes payload, Time now);
   std::optional<Packet> take_icmp(Bytes message);
+  bool is_martian(Ipv4Address source) const;
   std::nullopt_t refuse();
 
   Ipv4Address service_;
+  std::optional<Subnet> subnet_;
   Reassembler reassembler_;
   Buffer notice_;
   uint64_t malformed_ = 0;

@@ -47,6 +47,43 @@ TEST_F(IngressTest, UdpIsNotOursButNotWrong) {
   EXPECT_EQ(ingress.malformed(), 0U);
 }
 
+TEST_F(IngressTest, ASourceThatIsNoOtherHostIsDroppedWholeInFragmentsAndOnIcmp) {
+  auto from = [](Buffer packet, Ipv4Address source) {
+    IpHeader header = parse_ip_header(packet).value();
+    header.source = source;
+    store_ip_header(packet.data(), header, true);
+    return packet;
+  };
+  auto ways_in = [&](const std::string& dotted) {
+    Ipv4Address source = Ipv4Address::parse(dotted).value();
+    Segment segment = support::segment_from({source, 40000, 8583});
+    segment.flags = kAck;
+    segment.payload = payload;
+    Buffer whole = packet_of(segment);
+    passes(fragment_of(whole, 0, 400));
+    return passes(whole) + passes(fragment_of(whole, 400, 1020)) +
+           ingress.take(from(too_big(packet_of(answer()), 700), source), true, now).has_value();
+  };
+  for (const char* martian : {"127.0.0.1", "127.255.3.4", "0.0.0.0", "0.1.2.3", "224.0.0.1",
+                              "239.255.255.255", "255.255.255.255"}) {
+    EXPECT_EQ(ways_in(martian), 0) << martian;
+  }
+  EXPECT_EQ(ways_in(kServiceAddress.text()), 0);
+  for (const char* host : {"1.0.0.0", "126.255.255.255", "169.254.0.1", "240.0.0.1"}) {
+    EXPECT_EQ(ways_in(host), 3) << host;
+  }
+}
+
+TEST_F(IngressTest, SoIsTheSubnetsBroadcastAddressIfItHasOne) {
+  for (auto [subnet, is_host] : {std::pair("198.18.0.0/24", false), {"198.18.0.254/31", true}}) {
+    Segment segment = support::segment_from({{0xc61200ff}, 40000, 8583});
+    segment.flags = kSyn;
+    Buffer syn = packet_of(segment);
+    EXPECT_EQ(Ingress(kServiceAddress, Subnet::parse(subnet)).take(syn, true, now).has_value(),
+              is_host);
+  }
+}
+
 TEST_F(IngressTest, FragmentsMayComeInAnyOrderTwiceAndAmongOthers) {
   EXPECT_FALSE(piece(800, 1020) || piece(0, 8) || piece(0, 8) || piece(8, 800, 9));
   EXPECT_TRUE(piece(8, 800));
