@@ -6,6 +6,7 @@
 #include <sys/sysinfo.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "cli/command.h"
 #include "daemon/loop/arbiter.h"
@@ -23,6 +24,8 @@ namespace {
 void keep_card_data_off_disks() {
   rlimit no_core{0, 0};
   or_throw(setrlimit(RLIMIT_CORE, &no_core), "forbid core dumps");
+  // For the moments in which the flag below is not ours: see launch::DumpableGuard.
+  std::ofstream("/proc/self/coredump_filter") << "0";
   or_throw(prctl(PR_SET_DUMPABLE, 0), "forbid core dumps");
   struct sysinfo system {};
   if (sysinfo(&system) == 0 && system.totalswap != 0) {

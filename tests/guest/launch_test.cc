@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/prctl.h>
 
 #include <csignal>
 #include <fstream>
@@ -48,6 +49,19 @@ TEST(Launch, TheGuestHasNoPrivileges) {
   EXPECT_THAT(status, Not(HasSubstr("Uid:\t0")));
   EXPECT_THAT(status, HasSubstr("NoNewPrivs:\t1"));
   EXPECT_THAT(status, HasSubstr("CapEff:\t0000000000000000"));
+}
+
+// A change of user sets the flag to fs.suid_dumpable: 0 by default, but 2 under systemd, which lets
+// a core be dumped. Starting from 1 shows such a change with either.
+TEST(Launch, LeavesTheHostsDumpableFlagAsItWas) {
+  auto options = sample_options();
+  options.logs = {"/nowhere/server.log"};  // whose thread changes its user too
+  for (int dumpable : {0, 1}) {
+    ASSERT_EQ(prctl(PR_SET_DUMPABLE, dumpable), 0);
+    Driver guest(options);
+    for (int look = 0; look < 1000 && prctl(PR_GET_DUMPABLE) != dumpable; ++look) usleep(1000);
+    EXPECT_EQ(prctl(PR_GET_DUMPABLE), dumpable);
+  }
 }
 
 TEST(Launch, ReportsADeath) {

@@ -136,6 +136,8 @@ class Machine(FaultTest):
                     for pid in (replica, guest):
                         limits = Path(f"/proc/{pid}/limits").read_text()
                         self.assertRegex(limits, r"Max core file size +0 +0 ")
+                    kept = Path(f"/proc/{replica}/coredump_filter").read_text()
+                    self.assertEqual(int(kept, 16), 0)
                     # A dump that is piped to a program ignores the limit. Root owns this only if
                     # the process can't be dumped at all.
                     self.assertEqual(os.stat(f"/proc/{guest}/mem").st_uid, 0)

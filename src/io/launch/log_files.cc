@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <linux/capability.h>
 #include <linux/futex.h>
-#include <sys/prctl.h>
 #include <sys/syscall.h>
 
 #include <csignal>
@@ -11,6 +10,7 @@
 #include <map>
 #include <thread>
 
+#include "io/launch/dumpable.h"
 #include "io/log/spool.h"
 
 namespace abreast::launch {
@@ -24,13 +24,12 @@ constexpr size_t kMaxBytesAtOnce = 1 << 20;
 
 // By raw system calls, which change this thread alone. Says whether it worked.
 bool open_files_as(User owner) {
-  int was_dumpable = prctl(PR_GET_DUMPABLE);
   if (owner.id != geteuid()) {
+    const DumpableGuard guard;
     if (syscall(SYS_setgroups, 0, nullptr) != 0) return false;
     syscall(SYS_setfsgid, owner.group);
     syscall(SYS_setfsuid, owner.id);
     if (syscall(SYS_setfsuid, -1) != owner.id) return false;
-    prctl(PR_SET_DUMPABLE, was_dumpable);  // the change has reset it, for the whole process
   }
   __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
   std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> none{};

@@ -11,6 +11,7 @@
 
 #include <csignal>
 
+#include "io/launch/dumpable.h"
 #include "io/launch/program.h"
 #include "io/launch/user.h"
 
@@ -112,6 +113,7 @@ std::vector<char*> pointers_to(std::vector<std::string>& strings) {
 
 // fork() would stall the host while it copied the page tables for gigabytes.
 pid_t start_child(const Plan& plan) {
+  const DumpableGuard guard;
   sigset_t all;
   sigset_t before;
   sigfillset(&all);
