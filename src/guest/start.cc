@@ -1,4 +1,5 @@
 // Turns a process that the loader has just linked into a guest.
+#include <linux/capability.h>
 #include <sys/prctl.h>
 
 #include "guest/calls/interposed.h"
@@ -33,9 +34,18 @@ void make_fit_for_any_machine(uintptr_t begin, uintptr_t end) {
   enlarge_loaders_save_area(begin, end);
 }
 
+// The host has left one, to keep other processes out until now: see io/launch/spawn.cc.
+void drop_capabilities() {
+  if (kernel(SYS_geteuid) == 0) return;
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> none{};
+  or_die(kernel(SYS_capset, &header, none.data()), "drop its capabilities");
+}
+
 void prepare_core() {
   prepare_for_tracking();
   or_die(kernel(SYS_prctl, PR_SET_DUMPABLE, 0), "forbid core dumps");
+  drop_capabilities();
   trap_system_calls();
 }
 

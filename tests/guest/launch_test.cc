@@ -1,10 +1,14 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/prctl.h>
+#include <sys/ptrace.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <fstream>
 
 #include "client.h"
+#include "io/launch/user.h"
 
 namespace abreast::launch {
 namespace {
@@ -48,7 +52,32 @@ TEST(Launch, TheGuestHasNoPrivileges) {
                '\0');
   EXPECT_THAT(status, Not(HasSubstr("Uid:\t0")));
   EXPECT_THAT(status, HasSubstr("NoNewPrivs:\t1"));
-  EXPECT_THAT(status, HasSubstr("CapEff:\t0000000000000000"));
+  for (std::string set : {"CapInh", "CapPrm", "CapEff", "CapAmb"}) {
+    EXPECT_THAT(status, HasSubstr(set + ":\t0000000000000000"));
+  }
+}
+
+// Exits with the number of ways in which a process of that user gets at the guest's memory.
+[[noreturn]] void pry(pid_t guest, User user) {
+  if (setgid(user.group) != 0 || setuid(user.id) != 0) _exit(99);
+  int ways = ptrace(PTRACE_SEIZE, guest, nullptr, nullptr) == 0 ? 1 : 0;
+  for (const std::string& name : {std::string("mem"), "fd/" + std::to_string(guest::kImageFd),
+                                  "fd/" + std::to_string(guest::kControlFd)}) {
+    ways += open(("/proc/" + std::to_string(guest) + "/" + name).c_str(), O_RDONLY) >= 0 ? 1 : 0;
+  }
+  _exit(ways);
+}
+
+TEST(Launch, NoOtherProcessOfTheGuestsUserGetsAtItEvenWhileItIsBeingLoaded) {
+  if (geteuid() != 0) GTEST_SKIP() << "It takes two users.";
+  const std::string fifo = "/tmp/abreast-library-" + std::to_string(getpid());
+  ASSERT_EQ(mkfifo(fifo.c_str(), 0600) | chmod(fifo.c_str(), 0644), 0);
+  auto options = sample_options();
+  options.environment = {"LD_PRELOAD=" + fifo};
+  GuestProcess guest(options);
+  Descriptor library(open(fifo.c_str(), O_WRONLY));  // the loader now waits to read it
+  unlink(fifo.c_str());
+  EXPECT_EXIT(pry(guest.pid(), find_user(options.user)), testing::ExitedWithCode(0), "");
 }
 
 // A change of user sets the flag to fs.suid_dumpable: 0 by default, but 2 under systemd, which lets

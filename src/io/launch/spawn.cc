@@ -1,6 +1,7 @@
 #include "io/launch/spawn.h"
 
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <linux/close_range.h>
 #include <sys/personality.h>
 #include <sys/prctl.h>
@@ -58,6 +59,22 @@ std::vector<char*> pointers_to(std::vector<std::string>& strings) {
   return pointers;
 }
 
+// A program is dumpable from its exec until it says otherwise, and meanwhile any process of its
+// user could open its memory or its image, and keep them. But Linux denies that to a process which
+// lacks one of the program's capabilities. So the guest starts with one, if the host has it to
+// give, and the runtime drops it once the guest is not dumpable, before any code of the server's
+// has run.
+long keep_only_shielding_capability() {
+  constexpr int kShield = CAP_KILL;
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
+  if (syscall(SYS_capget, &header, sets.data()) < 0) return -1;
+  const uint32_t kept = sets[0].permitted & CAP_TO_MASK(kShield);
+  sets = {{{.effective = 0, .permitted = kept, .inheritable = kept}}};
+  if (syscall(SYS_capset, &header, sets.data()) < 0) return -1;
+  return kept == 0 ? 0 : prctl(PR_CAP_AMBIENT, PR_CAP_AMBIENT_RAISE, kShield, 0, 0);
+}
+
 // Runs in the parent's memory until it executes the program. It changes its identity by raw system
 // calls, since libc's wrappers would change the parent's threads too.
 [[noreturn]] __attribute__((noinline)) void become_guest(Plan plan) {
@@ -89,11 +106,13 @@ std::vector<char*> pointers_to(std::vector<std::string>& strings) {
 
   if (plan.user != geteuid()) {
     const char* action = "run the guest as its user (that needs CAP_SETUID and CAP_SETGID)";
+    check(prctl(PR_SET_KEEPCAPS, 1), action);
     check(syscall(SYS_setgroups, 0, nullptr), action);
     check(syscall(SYS_setresgid, plan.group, plan.group, plan.group), action);
     check(syscall(SYS_setresuid, plan.user, plan.user, plan.user), action);
   }
   check(prctl(PR_CAP_AMBIENT, PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0), "drop the guest's capabilities");
+  if (plan.user != 0) check(keep_only_shielding_capability(), "shield the guest from its user");
   check(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "deny the guest new privileges");
   // After the change of user, which would undo it.
   check(prctl(PR_SET_PDEATHSIG, SIGKILL), "tie the guest's life to ours");
