@@ -264,6 +264,25 @@ TEST_F(Dial, KeepaliveFindsADeadPeerAndSparesALiveOne) {
   EXPECT_EQ(to_issuer.size(), 4U);  // three probes and a RST
 }
 
+// A single failure may swallow all probes, or their answers, for up to 2 s.
+TEST_F(Dial, KeepaliveOutlastsAFailureHoweverFewProbesItAllows) {
+  using Calls = std::vector<std::string>;
+  for (const Calls& calls : {Calls{"probes 1"}, Calls{"probes 2"}, Calls{"probes 1", "interval 6"},
+                             Calls{"patience 5500", "interval 3"}}) {
+    SCOPED_TRACE(calls.back());
+    for (const char* line : {"socket", "keepalive 5"}) call(line);
+    for (const std::string& line : calls) ASSERT_EQ(call(line), "0");
+    establish();
+    call("read");
+    while (to_issuer.empty()) wait(10ms);
+    ASSERT_EQ(wait(1950ms), "");
+    for (to_issuer.clear(); to_issuer.empty();) ASSERT_EQ(wait(10ms), "");
+    issuer.acknowledge();
+    ASSERT_EQ(wait(7s), "");
+    ASSERT_EQ(wait(6s), "ETIMEDOUT");
+  }
+}
+
 TEST_F(Dial, LingeringWaitsForTheLastAckButNoLongerThanItsTime) {
   for (bool acknowledged : {true, false}) {
     for (const char* line : {"socket", "linger 3"}) call(line);

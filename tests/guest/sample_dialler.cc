@@ -60,6 +60,9 @@ std::string obey(const std::string& line) {
     return outcome(set(SOL_SOCKET, SO_KEEPALIVE, 1) | set(IPPROTO_TCP, TCP_KEEPIDLE, number) |
                    set(IPPROTO_TCP, TCP_KEEPINTVL, 1) | set(IPPROTO_TCP, TCP_KEEPCNT, 3));
   }
+  if (call == "probes") return outcome(set(IPPROTO_TCP, TCP_KEEPCNT, number));
+  if (call == "interval") return outcome(set(IPPROTO_TCP, TCP_KEEPINTVL, number));
+  if (call == "patience") return outcome(set(IPPROTO_TCP, TCP_USER_TIMEOUT, number));
   if (call == "watch") {
     epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLET};
     return outcome(epoll_ctl(epoll, EPOLL_CTL_ADD, link_fd, &event));

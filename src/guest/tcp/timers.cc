@@ -108,6 +108,14 @@ int dialling_time_s(int repeats) {
          std::max(repeats - kDoublings, 0) * kLongestWaitS;
 }
 
+// A single failure may swallow whatever is sent within 2 s, and a takeover can't just repeat a lost
+// probe, since Linux answers only one in 500 ms. So too few are made more, over as long a time.
+Patience probing(int idle_s, int interval_s, int probes) {
+  constexpr int kLeastProbes = 3;
+  if (probes >= kLeastProbes) return {idle_s, interval_s, probes};
+  return {idle_s, (probes * interval_s + kLeastProbes - 1) / kLeastProbes, kLeastProbes};
+}
+
 Patience patience_with(const Connection& connection) {
   if (connection.pcb.state == SYN_RCVD) return kHalfOpen;
   if (connection.pcb.state == TIME_WAIT) return kTimeWait;
@@ -125,9 +133,9 @@ Patience patience_with(const Connection& connection) {
   if (sending || !options.keepalive) return kOpen;
   int idle_s = options.keepalive_idle_s;
   int interval_s = options.keepalive_interval_s;
-  if (timeout_s == 0) return {idle_s, interval_s, options.keepalive_count};
+  if (timeout_s == 0) return probing(idle_s, interval_s, options.keepalive_count);
   int probes = (timeout_s - idle_s + interval_s - 1) / interval_s;
-  return {idle_s, interval_s, std::clamp<int>(probes, 1, UINT8_MAX - 1)};
+  return probing(idle_s, interval_s, std::clamp<int>(probes, 1, UINT8_MAX - 1));
 }
 
 int64_t next_check_ns(const Connection& connection) {
