@@ -276,12 +276,14 @@ TEST_F(Tcp, ALargeAnswerBacksOffAtOnce) {
 }
 
 // A client that waits to be greeted sends its lost ACK again only when it hears one.
-TEST_F(Tcp, TheFewRepeatsOfASynAckOutlastABreakOfThreeSeconds) {
+TEST_F(Tcp, TheFewRepeatsOfASynAckLastAsLongAsLinuxs) {
   Client silent(guest, 2);
   silent.send_syn();
   silent.run();
   EXPECT_EQ(guest.wait(3s).packets.size(), 4U);
-  EXPECT_EQ(guest.wait(30s).packets.size(), 1U);
+  EXPECT_EQ(guest.wait(28s).packets.size(), 3U);
+  EXPECT_EQ(guest.wait(2s).packets.size(), 1U);
+  EXPECT_THAT(guest.wait(1min).packets, IsEmpty());
 }
 
 TEST_F(Tcp, AnOutageFiresTimersOnceAndKillsNothing) {

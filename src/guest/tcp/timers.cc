@@ -25,7 +25,11 @@ constexpr int kEagerRetransmissions = 36;
 constexpr uint32_t kMaxThinSegments = 3;
 constexpr int kThinRepeatsWithoutBackoff = 4;
 constexpr int64_t kPatientTimeoutNs = 5 * kSecond;
-constexpr int kMaxSynAckRetransmissions = 5;
+// A client that waits to be greeted repeats its lost ACK only when it hears another SYN-ACK. So the
+// first few are followed by some that back off, until 31 s have passed as in Linux.
+constexpr int kEagerSynAckRetransmissions = 5;
+constexpr int kMaxSynAckRetransmissions = 8;
+constexpr int64_t kFirstPatientSynAckTimeoutNs = 4 * kSecond;
 constexpr int kRetransmissionsBeforeRouting = 2;
 
 // How long a silent client is borne with. This counts checks rather than time, so that a jump of
@@ -51,6 +55,10 @@ int64_t injected_phase_ns() { return injected_below(kTransmissionTickNs); }
 
 int64_t retransmission_timeout_ns(const Connection& connection) {
   if (connection.retransmissions >= kEagerRetransmissions) return kPatientTimeoutNs;
+  if (int late = connection.retransmissions - kEagerSynAckRetransmissions;
+      late >= 0 && connection.pcb.state == SYN_RCVD) {
+    return kFirstPatientSynAckTimeoutNs << late;
+  }
   // lwIP keeps eight times the mean round trip, and four times its deviation.
   int64_t timeout_ns = connection.pcb.sa / 8 * kLwipTickNs +
                        std::max(kMinTimeoutNs, connection.pcb.sv * kLwipTickNs);
