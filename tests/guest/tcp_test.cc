@@ -92,6 +92,23 @@ TEST_F(Tcp, OnlyATooBigThatQuotesAByteInFlightLowersTheMss) {
   EXPECT_EQ(client.received, letters(10000));
 }
 
+TEST_F(Tcp, ADownloadGoesOnAfterTheMtuFallsAndTheWindowEndsInsideAnOldSegment) {
+  client.send("send 20000\n");
+  const Sent first = guest.run().packets.at(0);
+  wire::Segment notice = client.segment(wire::kTooBigFlags);
+  notice.window = 576;
+  client.queue(notice);
+  guest.run();
+  client.received = first.payload.substr(0, 2 * 536);
+  client.window = 100;
+  client.acknowledge();
+  guest.run();
+  guest.wait(1s);  // all lost
+  client.window = 65535;
+  for (int round = 0; round < 50; ++round) client.acknowledge(), client.run(), client.wait(100ms);
+  EXPECT_TRUE(client.received == letters(20000)) << client.received.size();
+}
+
 TEST_F(Tcp, ReportsTheClientsLatestTimestampAndLeavesRoomForIt) {
   Client stamping(guest, 2);
   auto last_record_after = [&](wire::Segment segment, uint32_t timestamp) {

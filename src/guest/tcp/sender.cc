@@ -79,8 +79,12 @@ void fit_first_segment(tcp_pcb& pcb) {
   tcp_seg* first = pcb.unsent;
   // A client could have each byte made a segment. It can as well trim this one by itself.
   if (!may_add_segment(pcb)) return force_out(pcb, reach_of(pcb, first));
-  // lwIP asserts that the first part is within the MSS.
-  tcp_split_unsent_seg(&pcb, std::min<uint32_t>(window_end - sequence_of(first), pcb.mss));
+  // lwIP asserts that the first part is within the MSS, which may have fallen since this was cut.
+  // But a shorter part might be all acknowledged, and would never leave. The host cuts it to the
+  // MSS.
+  uint16_t mss = std::exchange(pcb.mss, first->len);
+  tcp_split_unsent_seg(&pcb, window_end - sequence_of(first));
+  pcb.mss = mss;
   // lwIP copies the FIN to the second part without taking it off the first.
   TCPH_UNSET_FLAG(first->tcphdr, TCP_FIN);
 }
