@@ -135,6 +135,72 @@ TEST_F(Hostile, ClientsThatFillEveryBufferCostBoundedMemoryAndHarmNobody) {
 }
 
 // One that knows the sequence numbers can ruin its own connections, but nothing else.
+// A client with a wide window full of bytes that it doesn't acknowledge.
+struct Greedy : testing::Test, Session {
+  Greedy() : Session(sample_options(Inject::kNone)) {
+    client.send("send 3000000\n");
+    while (client.received.size() < 500'000) client.acknowledge(), client.run();
+    client.acknowledge();
+    guest.run();
+  }
+  // In one batch, and so in no time.
+  size_t segments_drawn() {
+    return std::ranges::count_if(guest.run().packets,
+                                 [](const Sent& sent) { return !sent.payload.empty(); });
+  }
+
+  static constexpr size_t kBudget = 520;  // and a few of new bytes
+};
+
+TEST_F(Greedy, DrawsNothingByShuttingAndOpeningItsWindow) {
+  for (uint32_t round = 0; round < 1000; ++round) {
+    for (uint16_t window : {0, 65535}) {
+      client.window = window;
+      client.next = client.next + 1;  // or the smaller window would not be believed
+      client.acknowledge();
+    }
+    ASSERT_EQ(segments_drawn(), 0U);
+  }
+}
+
+TEST_F(Greedy, DrawsOnlyItsBudgetByLoweringTheMtuByteByByte) {
+  size_t drawn = 0;
+  for (uint16_t mtu = 1499; mtu > 1000; --mtu) {
+    wire::Segment notice = client.segment(wire::kTooBigFlags);
+    notice.window = mtu;
+    client.queue(notice);
+    drawn += segments_drawn();
+  }
+  EXPECT_LE(drawn, kBudget);
+}
+
+TEST_F(Greedy, DrawsOnlyItsOwnBudgetByAcknowledgingByteByByteAndIsStillServed) {
+  const size_t had = client.received.size();
+  for (int duplicate = 0; duplicate < 4; ++duplicate) client.acknowledge();
+  size_t drawn = segments_drawn();
+  for (size_t bytes = 1; bytes < 3000; ++bytes) {
+    client.acknowledge(had + bytes);
+    for (const Sent& sent : guest.run().packets) {
+      drawn += !sent.payload.empty() &&
+               sent.segment.sequence.distance_from(client.server_start) < had + 9000;
+    }
+  }
+  EXPECT_LE(drawn, kBudget);
+
+  Client other(guest, 100'000);
+  other.connect();
+  other.send("send 10000\n");
+  guest.run();
+  for (int duplicate = 0; duplicate < 4; ++duplicate) other.acknowledge();
+  EXPECT_GE(segments_drawn(), 1U);
+
+  client.received = letters(had + 2999);
+  for (int round = 0; round < 1000 && client.received.size() < 3'000'000; ++round) {
+    client.acknowledge(), client.run(), client.wait(10ms);
+  }
+  EXPECT_TRUE(client.received == letters(3'000'000));
+}
+
 TEST_F(Hostile, NonsenseInsideTheWindowLeavesTheGuestSound) {
   std::mt19937 random(1);
   std::string text(65000, 'x');

@@ -45,7 +45,8 @@ void Twins::send(Side side, const Flow& flow, const Sent& sent) {
   segment.payload = as_bytes(sent.text);
   uint32_t length = sent.text.size() + (segment.has(wire::kSyn | wire::kFin) ? 1 : 0);
   send_packet(side,
-              {.flags = sent.quiet ? wire::OutPacket::kQuiet : uint8_t{0},
+              {.flags = static_cast<uint8_t>((sent.quiet ? wire::OutPacket::kQuiet : 0) |
+                                             (sent.drawn ? wire::OutPacket::kDrawn : 0)),
                .next_hop = kClientMac,
                .incarnation = flow.incarnation,
                .written_end = (segment.sequence + length + sent.unsent).value,

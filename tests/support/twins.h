@@ -45,6 +45,7 @@ struct Sent {
   std::optional<uint32_t> echo;  // if the client has timestamps
   uint32_t batches_ahead = 0;
   wire::SackBlocks sack;
+  bool drawn = false;
 };
 inline const Sent kDial{.at = -1, .flags = wire::kSyn, .dials = true};
 inline const Sent kSynAck{.at = -1, .flags = wire::kSyn};

@@ -1,6 +1,7 @@
 #include "guest/tcp/input.h"
 
 #include "guest/core/machine.h"
+#include "guest/tcp/client_budgets.h"
 #include "guest/tcp/dial.h"
 #include "guest/tcp/early_syn.h"
 #include "guest/tcp/listener.h"
@@ -173,10 +174,13 @@ void accept_segment(Connection& connection, Segment& segment) {
   if (progressed || !awaits_progress(connection)) note_sign_of_life(connection);
   if (timed_since != 0 && precedes(timed_sequence, pcb.lastack))
     note_delivery(connection, timed_since);
+  if (progressed)
+    client_budgets.on_acknowledged(connection.tuple.client, pcb.lastack - acknowledged, pcb.mss);
   if (progressed || reopened) restart_retransmission_timer(connection);
   connection.take_acknowledgement();  // a wider window may have made room too
   continue_recovery(connection, was_recovering, progressed);
-  if (reopened) rewind(connection);  // the client threw our probe away
+  // The client threw our probe away. If more is in flight, none was sent, and the timer will do.
+  if (reopened && pcb.unacked != nullptr && pcb.unacked->next == nullptr) rewind(connection);
   flush_later(connection);
 }
 
@@ -221,6 +225,7 @@ void receive_too_big(Connection& connection, const Segment& notice) {
   if (pcb.state < ESTABLISHED || !in_flight || mss >= pcb.mss) return;
   Focus focus(connection);
   pcb.mss = mss;
+  if (!client_budgets.can_afford(connection.tuple.client, pcb.snd_queuelen)) return;
   rewind(connection);  // at once, and it is no sign of congestion
   restart_retransmission_timer(connection);
   flush_later(connection);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "guest/core/machine.h"
+#include "guest/tcp/client_budgets.h"
 #include "guest/threads/scheduler.h"
 #include "protocol/wire/tcp_options.h"
 
@@ -13,6 +14,7 @@ constexpr uint8_t kTimeToLive = 64;
 
 uint16_t next_packet_id = 0;
 size_t next_cut = 0;
+bool repeats_are_unasked = false;
 
 void send_packet(wire::OutPacket record, wire::Ipv4Address client, Bytes segment) {
   ip_hdr header{};
@@ -96,7 +98,19 @@ void send_in_two(Connection& connection, Bytes segment, size_t first_bytes) {
   send_piece(first_bytes, segment.subspan(TCP_HLEN + first_bytes), true);
 }
 
+void send_drawn_repeat(Connection& connection, Bytes segment, size_t payload_bytes) {
+  // The host cuts it anew if the MSS has fallen.
+  const auto frames =
+      static_cast<int64_t>((payload_bytes + connection.pcb.mss - 1) / connection.pcb.mss);
+  if (!client_budgets.can_afford(connection.tuple.client, frames)) return;
+  client_budgets.spend(connection.tuple.client, frames);
+  send_on(connection, segment, wire::OutPacket::kDrawn);
+}
+
 }  // namespace
+
+UnaskedRepeats::UnaskedRepeats() { repeats_are_unasked = true; }
+UnaskedRepeats::~UnaskedRepeats() { repeats_are_unasked = false; }
 
 void cut_next_segment(size_t bytes) { next_cut = bytes; }
 
@@ -118,6 +132,12 @@ void send_segment(Connection& connection, MutableBytes segment) {
     if (TCPH_HDRLEN_BYTES(header) == TCP_HLEN && TCP_HLEN + cut < segment.size()) {
       return send_in_two(connection, segment, cut);
     }
+  }
+  const size_t payload_bytes = segment.size() - TCPH_HDRLEN_BYTES(header);
+  const bool is_repeat =
+      payload_bytes > 0 && precedes(ntohl(header->seqno), connection.pcb.snd_nxt);
+  if (is_repeat && !repeats_are_unasked) [[unlikely]] {
+    return send_drawn_repeat(connection, segment, payload_bytes);
   }
   send_on(connection, segment, 0);
 }

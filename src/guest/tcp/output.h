@@ -5,6 +5,16 @@
 
 namespace abreast::guest::tcp {
 
+// While one of these lives, repeats are the guest's own idea. Any other repeat was drawn by its
+// client, and is dropped unless ClientBudgets has room for it. A timer then makes up for it.
+class UnaskedRepeats {
+ public:
+  UnaskedRepeats();
+  ~UnaskedRepeats();
+  UnaskedRepeats(const UnaskedRepeats&) = delete;
+  UnaskedRepeats& operator=(const UnaskedRepeats&) = delete;
+};
+
 // A whole segment, as lwIP made it.
 void send_segment(Connection& connection, MutableBytes segment);
 // The next segment leaves as two, the first with `bytes` of its payload.

@@ -3,6 +3,7 @@
 #include "guest/core/machine.h"
 #include "guest/tcp/input.h"
 #include "guest/tcp/lookahead.h"
+#include "guest/tcp/output.h"
 #include "guest/tcp/sender.h"
 #include "guest/tcp/table.h"
 #include "guest/tcp/timers.h"
@@ -41,10 +42,12 @@ void start() {
 void take_packets(const wire::Batch& batch) {
   if ((batch.flags & wire::Batch::kRevived) != 0) reset_everything();
   if ((batch.flags & wire::Batch::kResend) != 0) {
+    const UnaskedRepeats unasked;
     resend_everything((batch.flags & wire::Batch::kTableIsKnown) == 0);
   }
   for (size_t left = batch.packet_count; left > 0;) left -= take_some_packets(left);
   // After the packets, which may make a retransmission needless.
+  const UnaskedRepeats unasked;
   fire_timers((batch.flags & wire::Batch::kBacklog) != 0);
 }
 

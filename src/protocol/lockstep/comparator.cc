@@ -50,6 +50,9 @@ void Comparator::take(Side side, const Report& report, Bytes payload, Time made_
   }
   Slot* slot = find_or_open(side, report);
   if (slot == nullptr) return;
+  if (side == kPrimary && report.is_drawn != 0 && drawn_.size() < kMaxDrawnRepeats) {
+    drawn_.push_back({report, {payload.begin(), payload.end()}, ready_.turns_given()});
+  }
   update(*slot, [&](Connection& connection) {
     // What a promoted guest had sent counts as released, and it is about to send that again.
     if (report.kind == Report::Kind::kQuiet && mode_ == Mode::kAlone &&
@@ -106,6 +109,7 @@ void Comparator::commit(Mode from_now_on) {
 void Comparator::promote_backup() {
   trust_timestamps();
   ready_ = {};
+  drawn_.clear();
   measures_ = {};
   for (Slot& slot : slots_) {
     slot.places = {};
@@ -122,14 +126,29 @@ void Comparator::promote_backup() {
 }
 
 void Comparator::release(Time now) {
+  release_drawn_repeats();
   ready_.serve(
       now, [&] { return outlet_.has_room(); },
       [&](Slot& slot) {
         size_t frames = 0;
         update(slot, [&](Connection&) { frames = release_one(slot, now); });
+        release_drawn_repeats();
         return frames;
       });
   stray_resets_.release(outlet_);
+}
+
+void Comparator::release_drawn_repeats() {
+  for (;
+       !drawn_.empty() && drawn_.front().after_turn <= ready_.turns_served() && outlet_.has_room();
+       drawn_.pop_front()) {
+    const DrawnRepeat& repeat = drawn_.front();
+    Slot* slot = find(repeat.report.incarnation);
+    if (slot == nullptr) continue;
+    update(*slot, [&](Connection& connection) {
+      connection.resend(repeat.report, repeat.payload, outlet_);
+    });
+  }
 }
 
 // Says about how many frames that took.

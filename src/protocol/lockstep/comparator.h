@@ -42,7 +42,7 @@ class Comparator {
 
   // Sends what has been agreed, as far as the outlet has room. Only call it with a lease.
   void release(Time now = {});
-  bool has_output() const { return !ready_.empty(); }
+  bool has_output() const { return !ready_.empty() || !drawn_.empty(); }
   // How long the first connection that the last release() had no room for had been waiting.
   Duration release_wait() const { return ready_.wait(); }
   // All that either side has produced has been agreed and released.
@@ -99,6 +99,7 @@ class Comparator {
  private:
   static constexpr Duration kStuckAfter = 300ms;
   static constexpr size_t kMaxDivergences = 256;
+  static constexpr size_t kMaxDrawnRepeats = 4096;  // the guest's timers make up for any more
   static constexpr uint32_t kNowhere = UINT32_MAX;
 
   enum class Copy : uint8_t { kNone, kCurrent, kStale };
@@ -129,6 +130,13 @@ class Comparator {
     Time since{};
   };
 
+  // It leaves after all the answers that were waiting when it came.
+  struct DrawnRepeat {
+    Report report;
+    Buffer payload;
+    uint64_t after_turn;
+  };
+
   Slot* find_or_open(Side side, const Report& report);
   Slot* open(Incarnation incarnation, Connection connection);  // null if there is no room
   Slot* count_as_inherited(Slot* slot);
@@ -139,6 +147,7 @@ class Comparator {
   Slot* find(Incarnation incarnation) const;  // or null
   void close(Slot& slot);
   static Summary news_of(const Slot& slot);
+  void release_drawn_repeats();
   size_t release_one(Slot& slot, Time now);
   void set_unsettled(Slot& slot, bool unsettled);
 
@@ -149,6 +158,7 @@ class Comparator {
   std::vector<Slot*> free_;
   ShardedMap<Incarnation, Slot*> index_;
   ReleaseQueue<Slot> ready_;
+  std::deque<DrawnRepeat> drawn_;
   std::vector<Unsettled> unsettled_;
   std::array<std::deque<Expectation>, 2> expected_of_;
   std::array<std::vector<Slot*>, 2> with_unsent_;  // at some time in each side's present batch

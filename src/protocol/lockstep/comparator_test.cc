@@ -26,6 +26,20 @@ class ComparatorTest : public ::testing::Test {
   Flow flow = twins.open();
 };
 
+TEST_F(ComparatorTest, RepeatThatAClientDrewWaitsForEarlierAnswersButNotForLaterOnes) {
+  Flow earlier = twins.open(nth_flow(1));
+  Flow later = twins.open(nth_flow(2));
+  twins.both_send(flow, {.text = "again"});
+  ASSERT_EQ(twins.release(), Lines{"0:again"});
+  twins.set_room(false);
+  twins.both_send(earlier, {.text = "earlier"});
+  twins.both_send(flow, {.text = "again", .drawn = true});
+  twins.both_send(later, {.text = "later"});
+  EXPECT_EQ(twins.release(), Lines{});
+  twins.set_room(true);
+  EXPECT_EQ(twins.release(), (Lines{"0:earlier", "0:again", "0:later"}));
+}
+
 TEST_F(ComparatorTest, MismatchHoldsOnlyItsOwnConnection) {
   Flow other = twins.open(nth_flow(1));
   twins.send(kPrimary, flow, {.text = "code 123"});

@@ -105,8 +105,8 @@ void Connection::take(Side side, const Report& report, Bytes payload, Outlet& ou
   if (syn) {
     options_ = report.options;
     outlet.repeat(next_hop_, segment(wire::kSyn, start, {}));
-  } else if (!empty) {
-    resend(start, payload, fin, outlet);
+  } else if (!empty && report.is_drawn == 0) {
+    resend(report, payload, outlet);
   }
 }
 
@@ -173,7 +173,10 @@ void Connection::take_data(Side side, Position start, Bytes payload, bool fin) {
   stream.fin = fin;
 }
 
-void Connection::resend(Position start, Bytes payload, bool fin, Outlet& outlet) {
+void Connection::resend(const Report& report, Bytes payload, Outlet& outlet) {
+  if (!released_.opened || released_.reset) return;
+  Position start = wire::unwrap(report.sequence, sides_[kPrimary].data_end);
+  const bool fin = report.has(wire::kFin);
   // A promoted replica may count a FIN that was sent before its time as one more position.
   Position end = std::min(start + payload.size(), released_.data_end);
   bool with_fin = fin && (released_.fin || start + payload.size() < released_.data_end);

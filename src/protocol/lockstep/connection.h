@@ -35,8 +35,11 @@ class Connection {
   // Only if it is settled and has no output.
   Summary summary(Incarnation name) const;
 
-  // If the primary sends released bytes again, they go straight to `outlet`.
+  // If the primary sends released bytes again, they go straight to `outlet`, unless the client drew
+  // them. Those are for the caller to resend() in their turn.
   void take(Side side, const Report& report, Bytes payload, Outlet& outlet);
+  // Sends as much of a report of the primary's as has been released before.
+  void resend(const Report& report, Bytes payload, Outlet& outlet);
 
   // How far this side's TCP has sent.
   Position reach(Side side) const;
@@ -125,7 +128,6 @@ class Connection {
   void take_answer(Side side, const Report& report);
   void take_ack(Side side, const Report& report, bool bare);
   void take_data(Side side, Position start, Bytes payload, bool fin);
-  void resend(Position start, Bytes payload, bool fin, Outlet& outlet);
   void send_keepalive(Outlet& outlet) const;
   void catch_up(bool with_ack);  // what is sent from now on offers all that is agreed
   void diverge(Cause cause);

@@ -35,6 +35,10 @@ class ReleaseQueue {
     if (!std::exchange(entry.places.in_full, true)) full_.push_back(&entry);
   }
 
+  // How many turns have been given out, and how many of those have come.
+  uint64_t turns_given() const { return turns_served_ + turns_.size(); }
+  uint64_t turns_served() const { return turns_served_; }
+
   // Calls `release` with one entry after another, which says how many frames that took.
   template <typename HasRoom, typename Release>
   void serve(Time now, HasRoom has_room, Release release) {
@@ -49,6 +53,7 @@ class ReleaseQueue {
       } else {
         Entry& entry = *take_first(turns_).entry;
         entry.places.in_turn = false;
+        ++turns_served_;
         full_lead_ -= std::min<size_t>(full_lead_, release(entry));
       }
     }
@@ -76,6 +81,7 @@ class ReleaseQueue {
   std::deque<Turn> turns_;
   std::deque<Entry*> full_;
   size_t full_lead_ = 0;  // the frames that the turns are owed
+  uint64_t turns_served_ = 0;
   Time served_at_{};
   bool is_backed_up_ = false;
 };

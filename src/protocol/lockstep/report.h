@@ -31,7 +31,7 @@ struct Report {
   wire::SynOptions options;
   uint16_t client_mss = 0;
   uint8_t has_timestamps = 0;
-  uint8_t spare = 0;
+  uint8_t is_drawn = 0;  // see wire::OutPacket::kDrawn
   uint32_t echo = 0;
   uint32_t batches_ahead = 0;  // see wire::OutPacket
   wire::SackBlocks sack;

@@ -48,6 +48,7 @@ std::optional<Report> Rewriter::outbound(const wire::OutPacket& header,
                 .options = options,
                 .client_mss = header.client_mss,
                 .has_timestamps = header.has_timestamps,
+                .is_drawn = (header.flags & wire::OutPacket::kDrawn) != 0,
                 .echo = header.echo,
                 .batches_ahead = header.batches_ahead,
                 .sack = header.sack};

@@ -135,6 +135,9 @@ struct OutPacket {
   // A RST for some earlier connection that the peer still has on this tuple. It only borrows the
   // offset of the one that it names, which is dialling and carries on.
   static constexpr uint8_t kStray = 2;
+  // A repeat that the client's own segments have caused, and no timer or kResend. It waits its
+  // turn.
+  static constexpr uint8_t kDrawn = 4;
 
   RecordKind kind = RecordKind::kOutPacket;
   uint8_t flags = 0;
