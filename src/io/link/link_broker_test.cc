@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <netinet/tcp.h>
+#include <openssl/pem.h>
 #include <openssl/ssl.h>
 
 #include "io/link/link_reception.h"
@@ -190,6 +191,43 @@ TEST_F(Links, AStrangerWhoIsCostlyToHearUsesUpATurnEvenUnanswered) {
   EXPECT_FALSE(is_ready(other.get(), POLLIN));
   reception.advance(Clock::now());
   eventually([&] { return is_answered(other); });
+}
+
+// A stranger chooses what these cost to read, and OpenSSL reads them before it asks who signed
+// them.
+TEST_F(Links, ACurveGivenInFullOrALongChainIsRefusedUnread) {
+  TlsContext listeners(authority_.issue("c"));
+  auto refusal_of = [&](const std::string& curves_form, int copies) {
+    TemporaryFolder folder;
+    shell(fmt::format(
+        "cd {} && openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -pkeyopt "
+        "ec_param_enc:{} -noenc -subj /CN=x -keyout key -out extra 2>log",
+        folder.path().string(), curves_form));
+    TlsContext diallers(authority_.issue("d"));
+    std::unique_ptr<BIO, int (*)(BIO*)> file(BIO_new_file((folder.path() / "extra").c_str(), "r"),
+                                             BIO_free);
+    std::unique_ptr<X509, void (*)(X509*)> extra(
+        PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr), X509_free);
+    for (int copy = 0; copy < copies; ++copy) SSL_CTX_add1_chain_cert(diallers.get(), extra.get());
+    Descriptor listener = listen_on({kLoopback, 0});
+    TlsStream near(diallers, connect_to(local_address(listener)), TlsStream::Side::kDialler);
+    TlsStream far(listeners, accept_from(listener), TlsStream::Side::kListener);
+    eventually([&] { return near.handshake(), far.handshake() || far.broken(); });
+    return far.broken_reason();
+  };
+  EXPECT_EQ(refusal_of("named_curve", 4), "");
+  EXPECT_THAT(refusal_of("explicit", 1), HasSubstr("curve is not named"));
+  EXPECT_THAT(refusal_of("named_curve", 10), HasSubstr("too many"));
+}
+
+TEST_F(Links, AKeyExchangeThatIsSlowToComputeIsRefused) {
+  TlsContext c(authority_.issue("c"));
+  SSL_CTX_set1_groups_list(c.get(), "ffdhe8192:P-521:P-256");
+  Descriptor socket = connect_to(b_.address());
+  std::unique_ptr<SSL, void (*)(SSL*)> ssl(SSL_new(c.get()), SSL_free);
+  SSL_set_fd(ssl.get(), socket.get());
+  eventually([&] { return SSL_connect(ssl.get()) == 1; });
+  EXPECT_EQ(SSL_get_negotiated_group(ssl.get()), NID_X9_62_prime256v1);
 }
 
 TEST_F(Links, AHandshakeDoesNotGiveAwayTheAuthority) {

@@ -3,6 +3,9 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include <algorithm>
+#include <array>
+
 #include "base/check.h"
 #include "io/link/link_passes.h"
 
@@ -11,9 +14,61 @@ namespace {
 
 constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 
+constexpr const char* kCertificateRefused = "the peer's certificate was refused: ";
+
 // AES-GCM is good for about 2^24 records under one key (RFC 8446, 5.5), which is minutes of a busy
 // link, and OpenSSL doesn't change keys by itself.
 constexpr size_t kMaxRecordsPerKey = 1 << 16;
+
+// Anyone may begin a handshake, so none may cost more than some milliseconds. Depending on its
+// version, OpenSSL would also accept groups that take far longer than these.
+constexpr const char* kKeyExchanges = "X25519:P-256:P-384";
+constexpr long kMaxChainBytes = 16 << 10;
+constexpr int kMaxChainCertificates = 6;
+
+// OpenSSL reads every certificate's key before it asks who signed it. On a curve of the sender's
+// own making, which RFC 5480 forbids, that takes a good part of a second for each. `message` is a
+// Certificate (RFC 8446, 4.4.2). Gives null if it is cheap to read.
+const char* objection_to_chain(Bytes message) {
+  // The identifiers of prime and binary fields, which only such a curve has.
+  for (uint8_t field : {1, 2}) {
+    const std::array<uint8_t, 7> identifier = {0x2a, 0x86, 0x48, 0xce, 0x3d, 0x01, field};
+    if (std::search(message.begin(), message.end(), identifier.begin(), identifier.end()) !=
+        message.end()) {
+      return "its curve is not named";
+    }
+  }
+  auto skip = [&](size_t bytes) { message = message.subspan(std::min(bytes, message.size())); };
+  auto skip_vector = [&](size_t length_bytes) {
+    size_t length = 0;
+    for (uint8_t byte : message.first(std::min(length_bytes, message.size())))
+      length = length << 8 | byte;
+    skip(length_bytes + length);
+  };
+  skip(SSL3_HM_HEADER_LENGTH);
+  skip_vector(1);  // the request's context
+  skip(3);         // the list's length
+  for (int count = 0; count < kMaxChainCertificates; ++count) {
+    skip_vector(3);  // a certificate
+    skip_vector(2);  // its extensions
+  }
+  return message.empty() ? nullptr : "too many others came with it";
+}
+
+// This is OpenSSL's only hook between taking a message and parsing it, and can't refuse one. So a
+// costly one is spoilt, in OpenSSL's own buffer, and the parser then ends the handshake.
+void screen_message(int is_ours, int, int type, const void* data, size_t size, SSL*,
+                    void* failure) {
+  MutableBytes message(static_cast<uint8_t*>(const_cast<void*>(data)), size);
+  if (is_ours != 0 || type != SSL3_RT_HANDSHAKE || size < SSL3_HM_HEADER_LENGTH ||
+      message[0] != SSL3_MT_CERTIFICATE) {
+    return;
+  }
+  if (const char* objection = objection_to_chain(message)) {
+    *static_cast<std::string*>(failure) = std::string(kCertificateRefused) + objection;
+    std::ranges::fill(message.subspan(SSL3_HM_HEADER_LENGTH), 0xff);
+  }
+}
 
 TlsCipher& owner(BIO* bio) { return *static_cast<TlsCipher*>(BIO_get_data(bio)); }
 
@@ -58,6 +113,10 @@ TlsCipher::TlsCipher(const TlsContext& context, bool is_dialler) : ssl_(SSL_new(
   BIO_set_data(queues, this);
   BIO_set_init(queues, 1);
   SSL_set_bio(ssl_, queues, queues);
+  ABREAST_CHECK(SSL_set1_groups_list(ssl_, kKeyExchanges) == 1);
+  SSL_set_max_cert_list(ssl_, kMaxChainBytes);
+  SSL_set_msg_callback(ssl_, screen_message);
+  SSL_set_msg_callback_arg(ssl_, &failure_);
   is_dialler ? SSL_set_connect_state(ssl_) : SSL_set_accept_state(ssl_);
   if (is_dialler) SSL_set_tlsext_host_name(ssl_, issue_pass(context).c_str());
 }
@@ -102,10 +161,10 @@ void TlsCipher::decrypt(ByteQueue& plain) {
 }
 
 void TlsCipher::note_failure(int result) {
-  if (SSL_get_error(ssl_, result) == SSL_ERROR_WANT_READ) return;
+  if (SSL_get_error(ssl_, result) == SSL_ERROR_WANT_READ || !failure_.empty()) return;
   failure_ = "TLS failed: " + take_tls_error();
   if (long verdict = SSL_get_verify_result(ssl_); verdict != X509_V_OK) {
-    failure_ = "the peer's certificate was refused: ";
+    failure_ = kCertificateRefused;
     failure_ += X509_verify_cert_error_string(verdict);
   }
 }
