@@ -48,6 +48,11 @@ void Comparator::take(Side side, const Report& report, Bytes payload, Time made_
     if (mode_ == Mode::kAlone) stray_resets_.follow_primary();
     return;
   }
+  // A connection leaves the table only once its end is agreed, so this says nothing new.
+  if (report.has(wire::kRst) && side == kPrimary && mode_ != Mode::kAlone &&
+      find(report.incarnation) == nullptr) {
+    return stray_resets_.agree(report);
+  }
   Slot* slot = find_or_open(side, report);
   if (slot == nullptr) return;
   if (side == kPrimary && report.is_drawn != 0 && drawn_.size() < kMaxDrawnRepeats) {

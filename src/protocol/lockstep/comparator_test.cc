@@ -40,6 +40,15 @@ TEST_F(ComparatorTest, RepeatThatAClientDrewWaitsForEarlierAnswersButNotForLater
   EXPECT_EQ(twins.release(), (Lines{"0:earlier", "0:again", "0:later"}));
 }
 
+// The client has refused the probe's byte, and ignores a RST that is numbered after it.
+TEST_F(ComparatorTest, ResetAfterAProbeOfAShutWindowIsNumberedInsideThatWindow) {
+  twins.both_send(flow, {.text = "full"});
+  twins.both_send(flow, {.at = 4, .text = "p"});
+  twins.release();
+  twins.both_send(flow, {.at = 4, .flags = wire::kRst, .unsent = 1});
+  EXPECT_EQ(twins.release(), Lines{"4:RST"});
+}
+
 TEST_F(ComparatorTest, MismatchHoldsOnlyItsOwnConnection) {
   Flow other = twins.open(nth_flow(1));
   twins.send(kPrimary, flow, {.text = "code 123"});

@@ -73,6 +73,7 @@ void Connection::take(Side side, const Report& report, Bytes payload, Outlet& ou
   if (stream.closed || (diverged_ && side == kBackup)) return;
   if (report.has(wire::kRst)) {
     stream.reset = true;
+    if (side == kPrimary) bare_ack_start_ = wire::unwrap(report.sequence, stream.data_end);
     return;
   }
   bool syn = report.has(wire::kSyn);
@@ -356,7 +357,7 @@ void Connection::release(Outlet& outlet) {
   small_writes_.forget_through(next);
   if (agreed(&Stream::reset)) {
     released_.reset = true;
-    send(wire::kRst, next, {}, outlet);
+    send(wire::kRst, std::min(next, bare_ack_start_), {}, outlet);
     return;
   }
   if (ack_owed && echo_.awaited()) [[unlikely]] {

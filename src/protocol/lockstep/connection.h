@@ -155,8 +155,8 @@ class Connection {
   // From released_.data_end to the further side's data_end. Once diverged, only the primary's.
   ByteQueue held_;  // between the first replica making it and its release
   SmallWrites small_writes_;
-  // A keepalive starts one short of the stream's end. So does any ACK after a probe of a shut
-  // window, or the client would ignore it. The primary's stack knows when.
+  // A keepalive starts one short of the stream's end. So does any ACK or RST after a probe of a
+  // shut window, or the client would ignore it. The primary's stack knows when.
   Position bare_ack_start_ = UINT64_MAX;
   wire::Tuple tuple_;
   TimestampEcho echo_;

@@ -15,6 +15,8 @@ class StrayResets {
   // `side` has consumed `batch`, so what it hasn't matched up to there, it never will.
   void expire(Side side, uint64_t batch);
   void follow_primary();
+  // It needs no twin.
+  void agree(const Report& report);
   void release(Outlet& outlet);
   bool holding() const { return !waiting_[kPrimary].empty(); }
 
@@ -25,7 +27,6 @@ class StrayResets {
     uint64_t batch = 0;
     Report report;
   };
-  void agree(const Report& report);
 
   std::array<std::deque<Waiting>, 2> waiting_;
   std::vector<Report> agreed_;

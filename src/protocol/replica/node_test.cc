@@ -254,6 +254,43 @@ TEST_F(NodeTest, SoIsOneThatTheBackupLostOnItsWayOut) {
   EXPECT_EQ(resets_from(a()), 1U);
 }
 
+TEST_F(NodeTest, EvenIfThatWasSecondsBeforeItWasGivenUp) {
+  b().frames_lost = true;
+  send("!");
+  pair.run(6s);
+  pair.kill('B');
+  pair.run(130ms);
+  EXPECT_EQ(resets_from(a()), 1U);
+}
+
+TEST_F(NodeTest, ResetThatAMuteBackupLostIsSentAgainByTheDetour) {
+  b().frames_lost = true;
+  send("!");
+  pair.run(5ms);
+  b().frames_lost = false;
+  client = &pair.connect();
+  b().frames_lost = true;
+  send("x");
+  pair.run(5ms);
+  have_guests_repeat(pair);
+  ASSERT_TRUE(pair.run_until([&] { return client->received == "x"; }, 1s));
+  pair.run(60ms);
+  EXPECT_EQ(resets_from(a()), 1U);
+}
+
+// A client that has missed the last bytes only asks what the RST means, and that may be lost too.
+TEST_F(NodeTest, AfterAFailureAResetIsSentThreeTimesAlsoIfABackupHasJoinedMeanwhile) {
+  send("!");
+  pair.run(60ms);
+  pair.kill('B');
+  pair.run(300ms);
+  ASSERT_EQ(resets_from(a()), 1U);
+  pair.restart('B');
+  pair.run(20s);
+  EXPECT_GE(resets_from(b()), 1U);
+  EXPECT_EQ(resets_from(a()) + resets_from(b()), 3U);
+}
+
 TEST_F(NodeTest, ResetThatALonePrimaryHoldsAtAJoinersFirstCutOutlivesThatJoiner) {
   pair.kill('B');
   pair.run(2s);
@@ -322,7 +359,7 @@ TEST_F(NodeTest, AfterAnOutageThePrimaryStaysThoughTheBackupReachesTheArbiterFir
 
 TEST_F(NodeTest, ResetFromLongBeforeIsNotSentAgain) {
   send("!");
-  pair.run(2s);
+  pair.run(RecentResets::kLongestUnnoticed + 1s);
   ASSERT_EQ(resets_from(b()), 1U);
   pair.kill('A');
   ASSERT_TRUE(serves_within('B', 200ms));

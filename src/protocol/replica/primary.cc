@@ -200,6 +200,8 @@ void Primary::issue_input(bool may_cut) {
   const bool peer_releases = checkpointer_ && checkpointer_->last_cut() > 0;
   const bool can_resend = has_lease && (!peer_releases || peer_->has_taken_lease());
   if (owed_batch_ && (can_resend || needs_no_lease)) {
+    if ((*owed_batch_ & wire::Batch::kResend) != 0 && !founding_)
+      replica_.recent_resets.repeat_from(released_at_);
     issue_batch(*owed_batch_ |
                 (std::exchange(knows_table_, true) ? wire::Batch::kTableIsKnown : 0));
     resend_batch_ = guest_.last_fed();
@@ -236,9 +238,20 @@ void Primary::stop_releasing() {
   comparator_.release(replica_.clocks.now);
   stream_->send_table(comparator_.summaries());
   if (!owed_batch_) return;
-  for (const auto& reset : replica_.recent_resets.take_unreleased(released_at_)) {
-    replica_.recent_resets.note(reset, replica_.clocks.now);  // the joiner may never release it
-    stream_->add({reset});
+  for (const auto& reset : replica_.recent_resets.perhaps_lost(released_at_)) stream_->add({reset});
+}
+
+// The guest has forgotten their connections, and so can't send them again itself.
+void Primary::repeat_resets() {
+  auto is_in_use = [&](const wire::Tuple& tuple) { return guest_.rewriter().has(tuple); };
+  for (lockstep::Report& reset :
+       replica_.recent_resets.take_repeats(replica_.clocks.now, is_in_use)) {
+    if (replica_.outflow.discards()) {
+      stream_->add({reset});
+    } else {
+      reset.incarnation = 0;
+      comparator_.take(lockstep::kPrimary, reset, {});
+    }
   }
 }
 
@@ -392,10 +405,7 @@ void Primary::on_guest_output(const Output& output) {
   // What a guest sends again isn't held, so without a lease it is lost and must be asked for anew.
   bool is_resent = guest_.consumed() + 1 == resend_batch_ && !replica_.outflow.discards();
   if (is_resent && !replica_.egress.has_lease() && !owed_batch_) owed_batch_ = wire::Batch::kResend;
-  // A joiner's first cut may come before it has left.
-  bool leaves_here =
-      !checkpointer_ && replica_.egress.has_lease() && !owed_batch_ && !before_our_time;
-  if (!leaves_here) replica_.recent_resets.note(output.report, replica_.clocks.now);
+  replica_.recent_resets.note(output.report, replica_.clocks.now);
   if (before_our_time && output.report.kind != lockstep::Report::Kind::kClosed) return;
   Time timed_from = replica_.outflow.discards() ? Time{} : replica_.clocks.now;
   comparator_.take(lockstep::kPrimary, output.report, output.payload, timed_from);
@@ -409,12 +419,7 @@ void Primary::on_guest_output(const Output& output) {
 void Primary::on_guest_consumed(const wire::Consumed& consumed) {
   has_listened_ |= consumed.not_listening == 0;
   if (consumed.batch == first_batch_) replica_.switchover.finish(replica_.clocks.now);
-  if (consumed.batch == resend_batch_ && !owed_batch_ && !replica_.outflow.discards()) {
-    for (auto reset : replica_.recent_resets.take_unreleased(released_at_)) {
-      reset.incarnation = 0;
-      comparator_.take(lockstep::kPrimary, reset, {});
-    }
-  }
+  if (consumed.batch >= resend_batch_ && !owed_batch_) repeat_resets();
   runaway_guard_.primary_consumed(consumed);
   batcher_.primary_consumed(consumed.batch, replica_.settings.guest_timeout / 2);
   comparator_.consumed(lockstep::kPrimary, consumed.batch);

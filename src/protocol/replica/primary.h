@@ -68,6 +68,7 @@ class Primary : public Role {
   Time release();
   void copy_table_ahead();
   void stop_releasing();
+  void repeat_resets();
   void resume_releasing();
   void note_released();
   bool output_flows() const;

@@ -77,7 +77,8 @@ void Releaser::on_cut() {
 void Releaser::commit(uint64_t batch) {
   phase_ = Phase::kComparing;
   if (!rto_recovery_) rto_recovery_.emplace(comparator_, clocks_.now);
-  resets_.restore(primarys_resets_.take_unreleased(clocks_.now), clocks_.now);
+  resets_.restore(primarys_resets_.perhaps_lost(clocks_.now), clocks_.now);
+  primarys_resets_ = {};
   comparator_.consumed(kPrimary, batch);
   comparator_.commit(mode_ == Mode::kLockstep ? Comparator::Mode::kCompare
                                               : Comparator::Mode::kHold);

@@ -33,7 +33,8 @@ TEST(Releaser, AckWaitsForAFreshTimestampOnlyIfTheBackupSeesTheInput) {
   EXPECT_EQ(acked_after_outage(Mode::kPeriodic), 10U);
 }
 
-// Of one that only the backup's guest made, 2 s before. Both guests keep finishing batches.
+// Of one that only the backup's guest made, twice as long before as one is kept. Both guests keep
+// finishing batches.
 size_t resets_kept_for_a_takeover(Health primarys_health) {
   support::Twins twins;
   RecentResets resets;
@@ -41,13 +42,13 @@ size_t resets_kept_for_a_takeover(Health primarys_health) {
   Releaser releaser(twins.comparator(), resets, clocks, Mode::kLockstep);
   releaser.commit(1);
   resets.note({.incarnation = 1, .flags = wire::kRst}, clocks.now);
-  for (uint64_t batch = 2; batch < 200; ++batch) {
+  for (uint64_t batch = 2; clocks.now < Time(2 * RecentResets::kLongestUnnoticed); ++batch) {
     clocks.now += 10ms;
     releaser.on_primarys({.consumed = batch});
     releaser.on_own_consumed(batch);
     releaser.advance(true, primarys_health);
   }
-  return resets.take_unreleased(clocks.now).size();
+  return resets.perhaps_lost(clocks.now).size();
 }
 
 TEST(Releaser, ResetDoesNotAgeWhileThePrimaryIsTooSickForACheckpoint) {
