@@ -5,20 +5,13 @@
 #include "protocol/lockstep/timestamp_echo.h"
 
 namespace abreast::replica {
-namespace {
-
-// Incarnations count up within an epoch, and only one replica is ever an epoch's primary.
-constexpr int kSynCountBits = 40;
-
-}  // namespace
 
 Batcher::Batcher(Platform& platform, Guest& guest, const Clocks& clocks,
-                 ServiceClock& service_clock, const Record& record)
+                 ServiceClock& service_clock)
     : platform_(platform),
       guest_(guest),
       clocks_(clocks),
       service_clock_(service_clock),
-      record_(record),
       filling_(sizeof(wire::Batch)),
       progress_at_(clocks.awake) {}
 
@@ -31,7 +24,10 @@ void Batcher::add(const wire::MacAddress& next_hop, const wire::Packet& packet, 
   bool stale = waited > lockstep::TimestampEcho::kStaleAfter;
   wire::InPacket header{.stale = static_cast<uint8_t>(stale), .next_hop = next_hop};
   if (packet.segment.dials()) {
-    header.incarnation = record_.epoch << kSynCountBits | ++syn_count_;
+    // The service's clock never goes back, from one primary to the next. Names run ahead of it only
+    // by a nanosecond for each SYN that is read at one time, which no takeover is as quick as.
+    last_name_ = std::max<wire::Incarnation>(last_name_ + 1, service_clock_.stamp(clocks_.now));
+    header.incarnation = last_name_;
   }
   append(filling_, bytes_of(header));
   append(filling_, packet.bytes);

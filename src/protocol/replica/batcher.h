@@ -15,8 +15,7 @@ namespace abreast::replica {
 class Batcher {
  public:
   // All of these must outlive it.
-  Batcher(Platform& platform, Guest& guest, const Clocks& clocks, ServiceClock& service_clock,
-          const Record& record);
+  Batcher(Platform& platform, Guest& guest, const Clocks& clocks, ServiceClock& service_clock);
 
   void add(const wire::MacAddress& next_hop, const wire::Packet& packet, Duration waited,
            bool drops_repeats);
@@ -84,7 +83,6 @@ class Batcher {
   Guest& guest_;
   const Clocks& clocks_;
   ServiceClock& service_clock_;
-  const Record& record_;
   Buffer filling_;
   Buffer issued_;
   std::vector<wire::NewLimit> new_limits_;
@@ -93,7 +91,7 @@ class Batcher {
   lockstep::RepeatFilter repeats_;
   Duration last_wait_{};
   uint64_t packets_ = 0;
-  uint64_t syn_count_ = 0;
+  wire::Incarnation last_name_ = 0;
   Time issued_at_{};
   Time last_packet_at_ = Time::min();
 

@@ -16,8 +16,7 @@ TEST(Checkpointer, OutputThatMissedACutKeepsItsAgeThroughTheConfirmation) {
   const Secret secret{};
   Guest guest{environment, secret, 1};
   ServiceClock service_clock;
-  const Record record;
-  Batcher batcher{environment, guest, clocks, service_clock, record};
+  Batcher batcher{environment, guest, clocks, service_clock};
   const Peer peer{environment, clocks, settings, 1, std::nullopt};
   const Controller controller{settings};
   Checkpointer::Counts counts;

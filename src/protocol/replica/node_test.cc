@@ -383,6 +383,23 @@ size_t segments_from(const support::ScriptedEnvironment& machine) {
   });
 }
 
+// The names of clients' connections have 63 bits, which must last however often the pair flaps.
+TEST_F(NodeTest, FailoversUseUpNamesOfConnectionsNoFasterThanTheClockRunsAndRepeatNone) {
+  const Time began = pair.now();
+  const wire::Incarnation first = a().guest().image.at(pair.connect().tuple).incarnation;
+  wire::Incarnation last = first;
+  for (char primary : {'A', 'B', 'A', 'B'}) {
+    pair.kill(primary);
+    pair.restart(primary);
+    pair.run(1s);
+    ASSERT_TRUE(pair.run_until_protected());
+    const wire::Tuple tuple = pair.connect().tuple;
+    const wire::Incarnation name = a().guest().image.at(tuple).incarnation;
+    EXPECT_LT(std::exchange(last, name), name);
+  }
+  EXPECT_LE(Duration(last - first), pair.now() - began);
+}
+
 TEST_F(NodeTest, OnlyTheBackupOfAPairSendsSegments) {
   EXPECT_EQ(ask("?"), "A");
   EXPECT_EQ(segments_from(a()), 0U);
