@@ -119,6 +119,25 @@ TEST_F(Dial, ARefusalIsReportedOnceAndTheSocketMayTryAgain) {
   EXPECT_EQ(call("error"), "0");
 }
 
+TEST_F(Dial, ARejectionByIcmpEndsItAtOnceIfItQuotesTheSynAndNeverEndsAConnection) {
+  auto reject = [&](uint32_t place) {
+    wire::Segment notice = issuer.segment(wire::kTooBigFlags);
+    notice.sequence = {EHOSTUNREACH};
+    notice.ack = issuer.server_start + place;
+    notice.window = 0;
+    issuer.queue(notice);
+    return run();
+  };
+  call(kConnect);
+  EXPECT_EQ(reject(1000), "");
+  ASSERT_EQ(reject(0), "EHOSTUNREACH");
+  establish();
+  call("write 0 PAY");
+  reject(1);
+  EXPECT_EQ(call("write 0 UP"), "2");
+  EXPECT_EQ(to_issuer.back().record.client_mss, 1460);
+}
+
 TEST_F(Dial, RepeatsItsSynSoonAndGivesUpAfterAMinute) {
   call(kConnect);
   EXPECT_EQ(wait(250ms), "");

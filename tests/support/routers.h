@@ -18,12 +18,12 @@ inline Buffer fragment_of(Bytes packet, size_t start, size_t end) {
   return fragment;
 }
 
-// ICMP's "fragmentation needed", with the shortest quotation that RFC 792 allows.
-inline Buffer too_big(Bytes packet, uint16_t mtu) {
+// For the sender of `packet`, with the shortest quotation that RFC 792 allows.
+inline Buffer icmp_about(Bytes packet, uint16_t type_and_code, uint16_t mtu = 0) {
   constexpr size_t kIcmpAt = wire::kIpHeaderBytes;
   Buffer message(kIcmpAt + 8);
   append(message, packet.first(std::min(packet.size(), wire::kIpHeaderBytes + 8)));
-  wire::store16(&message[kIcmpAt], 0x0304);
+  wire::store16(&message[kIcmpAt], type_and_code);
   wire::store16(&message[kIcmpAt + 6], mtu);
   wire::store16(&message[kIcmpAt + 2], wire::checksum(Bytes(message).subspan(kIcmpAt)));
   wire::store_ip_header(message.data(),
@@ -34,5 +34,8 @@ inline Buffer too_big(Bytes packet, uint16_t mtu) {
                         true);
   return message;
 }
+
+// ICMP's "fragmentation needed".
+inline Buffer too_big(Bytes packet, uint16_t mtu) { return icmp_about(packet, 0x0304, mtu); }
 
 }  // namespace abreast::support

@@ -231,14 +231,23 @@ void receive_too_big(Connection& connection, const Segment& notice) {
   flush_later(connection);
 }
 
+// As in Linux, it ends a dial whose SYN it quotes, and nothing else.
+void receive_rejection(Connection& connection, const Segment& notice) {
+  if (!connection.dialling() || notice.acknowledgement != connection.pcb.lastack) return;
+  Focus focus(connection);
+  connection.abort(static_cast<int>(notice.sequence), false);
+}
+
 }  // namespace
 
 void receive(const wire::InPacket& record, Bytes packet) {
   Segment segment = parse(record, packet);
   Connection* connection = table::find(segment.tuple);
-  if (segment.says_too_big()) [[unlikely]] {
+  if (segment.is_icmp()) [[unlikely]] {
     bool known = connection != nullptr && record.incarnation == connection->incarnation();
-    if (known) receive_too_big(*connection, segment);
+    if (!known) return;
+    const bool has_errno = segment.header.wnd == 0 && segment.sequence != 0;
+    has_errno ? receive_rejection(*connection, segment) : receive_too_big(*connection, segment);
   } else if (segment.has(TCP_SYN) && !segment.has(TCP_ACK)) {
     if (!segment.has(TCP_RST | TCP_FIN)) {
       if (connection != nullptr && is_new_attempt(*connection, segment, record)) {

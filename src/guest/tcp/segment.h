@@ -23,7 +23,7 @@ struct Segment {
 
   bool has(uint8_t flag) const { return (flags & flag) != 0; }
   // See wire::kTooBigFlags, which lwIP's `flags` can't hold.
-  bool says_too_big() const { return header_and_options[13] == wire::kTooBigFlags; }
+  bool is_icmp() const { return header_and_options[13] == wire::kTooBigFlags; }
   uint32_t end() const {
     return sequence + payload.size() + (has(TCP_SYN) ? 1 : 0) + (has(TCP_FIN) ? 1 : 0);
   }

@@ -6,6 +6,9 @@ namespace {
 constexpr Duration kEagerFor = 1s;
 constexpr Duration kEagerAnnouncing = 20ms;
 constexpr Duration kSteadyAnnouncing = 200ms;
+// As Linux limits its other ICMP.
+constexpr Duration kPingEvery = 1ms;
+constexpr int kPingsAtOnce = 50;
 
 // Connections that the guest dials to one place differ only in their own port.
 uint32_t flow_of(const wire::Segment& segment) {
@@ -83,6 +86,18 @@ void Egress::on_arp(const wire::Arp& arp) {
   if (!has_lease() || !holds_address_) return;
   wire::Arp reply{true, announced_mac_, settings_.service_address, arp.sender_mac, arp.sender};
   port_.send_frame(arp_frame(arp.sender_mac, reply), 0);
+}
+
+void Egress::answer_ping(const wire::MacAddress& from, Bytes reply) {
+  if (reply.empty() || !has_lease() || !holds_address_ || !wire::is_unicast(from) ||
+      pings_paid_until_ >= clocks_.now + kPingsAtOnce * kPingEvery) {
+    return;
+  }
+  pings_paid_until_ = std::max(pings_paid_until_, clocks_.now) + kPingEvery;
+  frame_.clear();
+  wire::append_frame(frame_, {from, settings_.mac, wire::kEtherTypeIpv4});
+  append(frame_, reply);
+  port_.send_frame(frame_, 0);
 }
 
 void Egress::announce(const wire::MacAddress& mac) {

@@ -32,6 +32,8 @@ class Egress : public lockstep::Outlet {
   uint64_t resets_sent() const { return resets_sent_; }
 
   void on_arp(const wire::Arp& arp);
+  // Only the replica that holds the address does, and only so often. `reply` may be empty.
+  void answer_ping(const wire::MacAddress& from, Bytes reply);
   // Keeps telling the network where the address is: often at first, in case some are lost.
   // Only a replica that does so, and until silence(), speaks ARP in the service's name.
   // `mac` is where clients are to send: this machine's own address, or the shared one.
@@ -55,6 +57,7 @@ class Egress : public lockstep::Outlet {
   Time lease_until_ = Time::min();
   Time leased_since_{};
   Time announced_at_ = Time::min();
+  Time pings_paid_until_{};
   uint64_t resets_sent_ = 0;
   uint16_t ip_id_ = 0;
 };

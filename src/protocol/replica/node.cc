@@ -179,7 +179,7 @@ void Node::on_frame(Bytes bytes, bool checksum_trusted, Duration waited) {
     }
   } else if (frame && frame->type == wire::kEtherTypeIpv4) {
     auto packet = ingress_.take(frame->payload, checksum_trusted, replica_.clocks.now);
-    if (!packet) return;
+    if (!packet) return replica_.egress.answer_ping(frame->source, ingress_.echo_reply());
     replica_.gateway_probe.on_client_packet({frame->source, packet->segment.source});
     if (!wants_frames()) [[unlikely]] {
       replica_.input_queue.push(frame->source, packet->bytes, replica_.clocks.now - waited);

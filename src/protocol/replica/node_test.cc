@@ -1,6 +1,7 @@
 // Whole replicas. tests/prior_art has failovers and checkpoints, and tests/sim all else at random.
 #include "support/messages.h"
 #include "support/pair_fixture.h"
+#include "support/routers.h"
 
 namespace abreast::replica {
 namespace {
@@ -398,6 +399,33 @@ TEST_F(NodeTest, FailoversUseUpNamesOfConnectionsNoFasterThanTheClockRunsAndRepe
     EXPECT_LT(std::exchange(last, name), name);
   }
   EXPECT_LE(Duration(last - first), pair.now() - began);
+}
+
+TEST_F(NodeTest, ThePrimaryAnswersAPingButOnlyWithALeaseAndNotAFlood) {
+  Buffer frame;
+  wire::append_frame(frame, {wire::kBroadcastMac, support::kClientMac, wire::kEtherTypeIpv4});
+  const Buffer ping =
+      support::icmp_about(support::packet_of({.source = support::kServiceAddress}), 0x0800, 7);
+  append(frame, ping);
+  auto replies_to = [&](int pings) {
+    const size_t before = a().frames_out.size(), backups_before = segments_from(b());
+    for (int sent = 0; sent < pings; ++sent) pair.send_frame(frame);
+    pair.run(5ms);
+    EXPECT_EQ(segments_from(b()), backups_before);
+    return std::count_if(a().frames_out.begin() + std::ptrdiff_t(before), a().frames_out.end(),
+                         [&](const Buffer& sent) {
+                           Bytes packet = Bytes(sent).subspan(wire::kEthernetHeaderBytes);
+                           return packet.size() == ping.size() && packet[20] == 0 &&
+                                  wire::checksum(packet.subspan(20)) == 0 &&
+                                  wire::load32(&packet[16]) == wire::load32(&ping[12]) &&
+                                  std::ranges::equal(packet.subspan(24), Bytes(ping).subspan(24));
+                         });
+  };
+  EXPECT_EQ(replies_to(1), 1);
+  EXPECT_LT(replies_to(500), 100);
+  a().control_held = b().control_held = a().arbiter_cut = b().arbiter_cut = true;
+  pair.run(1s);
+  EXPECT_EQ(replies_to(1), 0);
 }
 
 TEST_F(NodeTest, OnlyTheBackupOfAPairSendsSegments) {

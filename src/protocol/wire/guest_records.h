@@ -104,6 +104,8 @@ struct Batch {
 // A segment with just these flags (ACK, ECE and CWR) comes from no client. It stands for ICMP's
 // "fragmentation needed": its ACK number is the sequence number that was quoted, and its window the
 // path's MTU. In that form it is numbered, mirrored and rewritten like any other input.
+// If its own sequence number is not 0, it stands for another of ICMP's errors, and that is its
+// errno.
 inline constexpr uint8_t kTooBigFlags = 0xd0;
 // As in Linux, no ICMP takes the MTU below this, and packets of that size may be fragmented.
 inline constexpr uint16_t kLeastPathMtu = 552;

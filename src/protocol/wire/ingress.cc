@@ -1,17 +1,36 @@
 #include "protocol/wire/ingress.h"
 
+#include <cerrno>
+
 #include "protocol/wire/guest_records.h"
 
 namespace abreast::wire {
 namespace {
 
-constexpr uint16_t kFragmentationNeeded = 0x0304;  // type and code
+// Types and codes.
+constexpr uint16_t kEchoRequest = 0x0800;
+constexpr uint16_t kFirstUnreachable = 0x0300;
+constexpr uint16_t kFragmentationNeeded = 0x0304;
+constexpr uint16_t kTimeToLiveExceeded = 0x0b00;
 constexpr size_t kIcmpHeaderBytes = 8;
 constexpr size_t kLeastQuotedBytes = 8;  // of TCP: the ports and the sequence number
+
+// With which Linux ends a dial that draws such a message, or 0.
+uint32_t error_for(uint16_t type_and_code) {
+  constexpr std::array<uint8_t, 16> kUnreachable = {
+      ENETUNREACH,  EHOSTUNREACH, ENOPROTOOPT,  ECONNREFUSED, 0,
+      EOPNOTSUPP,   ENETUNREACH,  EHOSTDOWN,    ENONET,       ENETUNREACH,
+      EHOSTUNREACH, ENETUNREACH,  EHOSTUNREACH, EHOSTUNREACH, EHOSTUNREACH,
+      EHOSTUNREACH};
+  if (type_and_code == kTimeToLiveExceeded) return EHOSTUNREACH;
+  const size_t code = static_cast<uint16_t>(type_and_code - kFirstUnreachable);
+  return code < kUnreachable.size() ? kUnreachable[code] : 0;
+}
 
 }  // namespace
 
 std::optional<Packet> Ingress::take(Bytes bytes, bool checksum_trusted, Time now) {
+  echo_reply_.clear();
   if (auto packet = parse_packet(bytes)) [[likely]] {
     return ip_checksum_is_right(*packet) ? take_segment(*packet, checksum_trusted) : refuse();
   }
@@ -26,7 +45,9 @@ std::optional<Packet> Ingress::take(Bytes bytes, bool checksum_trusted, Time now
   if (header->destination != service_) return std::nullopt;
   if (is_martian(header->source)) return refuse();
   Bytes payload = bytes.first(header->total_bytes).subspan(header->header_bytes);
-  return is_tcp ? take_fragment(*header, payload, now) : take_icmp(payload);
+  if (is_tcp) return take_fragment(*header, payload, now);
+  if (payload.size() < kIcmpHeaderBytes) return std::nullopt;
+  return load16(payload.data()) == kEchoRequest ? take_ping(*header, payload) : take_icmp(payload);
 }
 
 std::optional<Packet> Ingress::take_segment(const Packet& packet, bool checksum_trusted) {
@@ -47,10 +68,9 @@ std::optional<Packet> Ingress::take_fragment(const IpHeader& header, Bytes paylo
 
 // Of RFC 5927's checks, these need no connection. The guest checks the sequence number.
 std::optional<Packet> Ingress::take_icmp(Bytes message) {
-  if (message.size() < kIcmpHeaderBytes || load16(message.data()) != kFragmentationNeeded) {
-    return std::nullopt;
-  }
-  uint16_t mtu = load16(&message[6]);
+  const uint32_t error = error_for(load16(message.data()));
+  if (error == 0 && load16(message.data()) != kFragmentationNeeded) return std::nullopt;
+  const uint16_t mtu = error == 0 ? load16(&message[6]) : 0;
   Bytes quotation = message.subspan(kIcmpHeaderBytes);
   auto quoted = parse_ip_header(quotation);
   if (checksum(message) != 0 || !quoted || quoted->source != service_ ||
@@ -64,10 +84,28 @@ std::optional<Packet> Ingress::take_icmp(Bytes message) {
                           .destination = service_,
                           .source_port = load16(tcp + 2),
                           .destination_port = load16(tcp),
+                          .sequence = {error},
                           .ack = {load32(tcp + 4)},
                           .flags = kTooBigFlags,
                           .window = mtu});
   return parse_packet(notice_);
+}
+
+std::nullopt_t Ingress::take_ping(const IpHeader& header, Bytes message) {
+  if (checksum(message) != 0) return refuse();
+  echo_reply_.resize(kIpHeaderBytes);
+  append(echo_reply_, message);
+  MutableBytes reply = MutableBytes(echo_reply_).subspan(kIpHeaderBytes);
+  store32(reply.data(), 0);  // the type, the code and the checksum
+  store16(&reply[2], checksum(reply));
+  store_ip_header(echo_reply_.data(),
+                  {.source = service_,
+                   .destination = header.source,
+                   .id = header.id,
+                   .protocol = kProtocolIcmp,
+                   .total_bytes = echo_reply_.size()},
+                  true);
+  return std::nullopt;
 }
 
 bool Ingress::is_martian(Ipv4Address source) const {

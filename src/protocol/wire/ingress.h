@@ -1,6 +1,6 @@
 // Turns the IPv4 packets that reach the service into its input, which is whole TCP segments with
-// sound checksums and nothing else. Fragments are put together, and ICMP's "fragmentation needed"
-// becomes a segment too: see kTooBigFlags.
+// sound checksums and nothing else. Fragments are put together, and ICMP's errors
+// become segments too: see kTooBigFlags.
 //
 // No kernel has looked at these packets, so martians are dropped here: servers trust 127.0.0.1.
 #pragma once
@@ -19,12 +19,15 @@ class Ingress {
 
   // The result points into `bytes`, or is valid until the next call.
   std::optional<Packet> take(Bytes bytes, bool checksum_trusted, Time now);
+  // The reply, a whole IPv4 packet, if the last packet taken was a ping. Otherwise empty.
+  Bytes echo_reply() const { return echo_reply_; }
   uint64_t malformed() const { return malformed_; }
 
  private:
   std::optional<Packet> take_segment(const Packet& packet, bool checksum_trusted);
   std::optional<Packet> take_fragment(const IpHeader& header, Bytes payload, Time now);
   std::optional<Packet> take_icmp(Bytes message);
+  std::nullopt_t take_ping(const IpHeader& header, Bytes message);
   bool is_martian(Ipv4Address source) const;
   std::nullopt_t refuse();
 
@@ -32,6 +35,7 @@ class Ingress {
   std::optional<Subnet> subnet_;
   Reassembler reassembler_;
   Buffer notice_;
+  Buffer echo_reply_;
   uint64_t malformed_ = 0;
 };
 

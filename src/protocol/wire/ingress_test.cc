@@ -135,6 +135,23 @@ TEST_F(IngressTest, FragmentationNeededBecomesASegmentThatNoClientCanSend) {
   EXPECT_FALSE(ingress.take(packet_of(notice), false, now));
 }
 
+TEST_F(IngressTest, SoDoesARejectionWithTheErrorThatLinuxGives) {
+  for (auto [type_and_code, error] : {std::pair(0x0300, ENETUNREACH),
+                                      {0x0303, ECONNREFUSED},
+                                      {0x030d, EHOSTUNREACH},
+                                      {0x0b00, EHOSTUNREACH},
+                                      {0x0310, 0},
+                                      {0x0501, 0}}) {
+    auto taken = ingress.take(support::icmp_about(packet_of(answer()), type_and_code), false, now);
+    ASSERT_EQ(taken.has_value(), error != 0);
+    if (taken) {
+      EXPECT_EQ(
+          std::tuple(taken->segment.flags, taken->segment.ack.value, taken->segment.sequence.value),
+          std::tuple(kTooBigFlags, 1234U, error));
+    }
+  }
+}
+
 TEST_F(IngressTest, AnImplausibleOneIsDropped) {
   Buffer spoilt = too_big(packet_of(answer()), 700);
   spoilt.back() ^= 1;
