@@ -159,6 +159,40 @@ TEST_F(Tcp, ReportsWhatItHoldsBeyondAGapIfTheClientPermitsSack) {
   EXPECT_TRUE(held_after(client, 4).empty());
 }
 
+TEST_F(Tcp, LwipFaultAShortRepeatTakesBackWhatWasHeldBeyondAGap) {
+  auto send_at = [&](uint32_t at, std::string_view text) {
+    wire::Segment segment = client.segment(wire::kAck, text);
+    segment.sequence = segment.sequence + at;
+    client.queue(segment);
+    return client.run().packets;
+  };
+  send_at(2, "cdefg\n");
+  send_at(20, "later");
+  EXPECT_EQ(send_at(3, "de").size(), 1U);
+  send_at(0, "ab");
+  EXPECT_EQ(client.received, "abcdefg\n");
+}
+
+TEST_F(Tcp, AnOldDuplicateIsKnownByItsTimestampUnlessTheClientsClockMayHaveWrapped) {
+  Client stamping(guest, 2);
+  auto send = [&](uint8_t flags, std::string_view text, uint32_t timestamp) {
+    wire::Segment segment = stamping.segment(flags, text);
+    segment.timestamps = {.value = timestamp};
+    stamping.queue(segment);
+    stamping.run();
+  };
+  send(wire::kSyn, "", 100'000);
+  stamping.next = stamping.next + 1;
+  send(wire::kAck, "", 100'001);
+  send(wire::kAck, "old\n", 70'000);  // from before the numbers last came round
+  send(wire::kAck, "new\n", 99'000);  // only overtaken
+  EXPECT_EQ(stamping.received, "new\n");
+  stamping.next = stamping.next + 4;
+  guest.skip(30 * 24h);
+  send(wire::kAck, "late\n", 70'000);
+  EXPECT_EQ(stamping.received, "new\nlate\n");
+}
+
 TEST_F(Tcp, LwipFaultOutOfOrderDataExpires) {
   wire::Segment first = client.segment(wire::kAck, "hel");
   client.next = client.next + 3;

@@ -8,6 +8,7 @@
 
 #include "guest/core/entropy.h"
 #include "guest/tcp/lwip.h"
+#include "guest/tcp/paws.h"
 #include "guest/tcp/receive_buffer.h"
 #include "guest/tcp/receive_window.h"
 #include "guest/tcp/socket.h"
@@ -81,7 +82,8 @@ class Connection final : public TcpSocket {
 
   tcp_pcb pcb{};
   tcp_seg* newest_sent = nullptr;  // if set, and nothing is waiting, the last of `pcb.unacked`
-  ReceiveBuffer unread;
+  [[no_unique_address]] ReceiveBuffer unread;
+  ReceivePool::Loan receive_loan;
   [[no_unique_address]] ChunkQueue unsent;  // what lwIP has not been given yet
   SendPool::Loan send_loan;
   EntropyStream entropy;
@@ -105,12 +107,12 @@ class Connection final : public TcpSocket {
   bool mss_counts_timestamps : 1 = false;
 
   ReceiveWindow window;
-  ReceivePool::Loan receive_loan;
 
   uint32_t written_end = 0;   // see wire::OutPacket
   uint32_t reported_end = 0;  // the written_end that the host last heard of
   uint32_t echo = 0;          // the client's latest timestamp
   uint32_t recovery_end = 0;  // how far had been sent when a loss was noticed
+  Paws paws;
 
   uint8_t retransmissions = 0;
   uint8_t unanswered_checks = 0;

@@ -105,15 +105,29 @@ void give_without_options(Segment& segment) {
   give_to_lwip(raw(segment.header), segment.payload);
 }
 
+// lwIP would cut the kept segment short where this one begins, and lose what we have SACKed beyond
+// this one's end. Without its payload it is only an ACK.
+void give_unless_kept(Connection& connection, Segment& segment) {
+  for (const tcp_seg* kept = connection.pcb.ooseq; kept != nullptr && !segment.payload.empty();
+       kept = kept->next) {
+    const uint32_t offset = segment.sequence - kept->tcphdr->seqno;
+    if (offset < kept->len && segment.payload.size() <= kept->len - offset) {
+      segment.truncate(0);
+      tcp_ack_now(&connection.pcb);
+    }
+  }
+  give_without_options(segment);
+}
+
 // lwIP keeps a segment that is out of order in the block that it came in, and a network card may
 // have merged dozens. Blocks of many sizes would let a client take the pool's worth of each.
 void give_in_pieces(Connection& connection, Segment& segment) {
   while (segment.payload.size() > TCP_MSS && precedes(connection.pcb.rcv_nxt, segment.sequence)) {
     Segment piece = segment.split_off(TCP_MSS);
-    give_without_options(piece);
+    give_unless_kept(connection, piece);
     if (!connection.has_pcb || !connection.has_room_out_of_order()) return;
   }
-  give_without_options(segment);
+  give_unless_kept(connection, segment);
 }
 
 void finish_handshake(Connection& connection) {
@@ -211,8 +225,14 @@ void receive_on(Connection& connection, Segment& segment) {
     }
   } else if (segment.has(TCP_ACK)) {
     if (!has_plausible_ack(pcb, segment)) return challenge(connection);
+    const auto timestamps = segment.options().timestamps;
+    const bool is_timed = timestamps && connection.has_timestamps;
+    if (is_timed && connection.paws.is_old_duplicate(timestamps->value))
+      return challenge(connection);
     take_timestamp(connection, segment);  // even a repeat's, in case our ACK was lost
     if (!is_in_window(pcb, segment)) return challenge(connection);
+    if (is_timed && !precedes(pcb.rcv_nxt, segment.sequence))
+      noted(connection).paws.take(timestamps->value);
     accept_segment(connection, segment);
   }
 }

@@ -1,0 +1,38 @@
+// Protection against wrapped sequence numbers (RFC 7323, 5): a segment that the network has kept
+// for as long as 4 GiB took to pass fits the window again, and only its timestamp shows that it is
+// old.
+#pragma once
+
+#include <cstdint>
+
+#include "guest/core/clock.h"
+
+namespace abreast::guest::tcp {
+
+class Paws {
+ public:
+  bool is_old_duplicate(uint32_t timestamp) const {
+    return is_fresh() && static_cast<int32_t>(newest_ - timestamp) > kReorderedByTicks;
+  }
+  // Of a segment that has been accepted in order.
+  void take(uint32_t timestamp) {
+    if (is_fresh() && static_cast<int32_t>(timestamp - newest_) < 0) return;
+    newest_ = timestamp;
+    expires_s_ = now_s() + kLongestLifetimeS;
+  }
+
+ private:
+  // What a takeover replays may have been overtaken by more than a second, and no pair carries 4
+  // GiB in two. A tick is a millisecond, or now and then less.
+  static constexpr int32_t kReorderedByTicks = 2000;
+  // No segment lives longer. After a long silence the client's clock may have come round.
+  static constexpr uint32_t kLongestLifetimeS = 255;
+
+  static uint32_t now_s() { return static_cast<uint32_t>(now_ns() / kSecond); }
+  bool is_fresh() const { return expires_s_ - now_s() <= kLongestLifetimeS; }
+
+  uint32_t newest_ = 0;
+  uint32_t expires_s_ = 0;
+};
+
+}  // namespace abreast::guest::tcp
