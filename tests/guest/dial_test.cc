@@ -108,6 +108,15 @@ TEST_F(Dial, WithoutBlockingWakesTheEpollThatWatchedItBeforeAndKeepsItsDuplicate
   EXPECT_EQ(call("write 0 PAY"), "3");
 }
 
+// That is also what a blocking call comes to, when it is restarted after a signal's handler.
+TEST_F(Dial, TheFirstCallToFindItAnsweredSucceeds) {
+  call("nonblocking");
+  EXPECT_EQ(call(kConnect), "EINPROGRESS");
+  answer();
+  EXPECT_EQ(call(kConnect), "0");
+  EXPECT_EQ(call(kConnect), "EISCONN");
+}
+
 TEST_F(Dial, ARefusalIsReportedOnceAndTheSocketMayTryAgain) {
   call(kConnect);
   EXPECT_EQ(answer(wire::kRst), "ECONNREFUSED");

@@ -29,7 +29,8 @@ long read_peer(const SocketOptions& options, const SocketAddress& peer, wire::Tu
 long await_answer(Connection& connection, int unfinished) {
   long result = retry_while_blocked(connection, true, 0, [&]() -> long {
     if (connection.dialling()) return -EAGAIN;
-    return connection.has_pcb ? 0 : -std::exchange(noted(connection).error, 0);
+    noted(connection).owes_success = false;
+    return connection.has_pcb ? 0 : -std::exchange(connection.error, 0);
   });
   return result == -EAGAIN ? -unfinished : result;
 }
@@ -39,6 +40,7 @@ long dial_in_place_of(const TcpSocket& socket, int fd, const wire::Tuple& tuple)
   Connection* connection = nullptr;
   if (long failure = dial(tuple, connection)) return failure;
   connection->inherit_options(socket);
+  connection->owes_success = true;
   replace_file(fd, *connection);
   return await_answer(*connection, EINPROGRESS);
 }
@@ -63,7 +65,7 @@ long Connection::connect(int fd, const SocketAddress& peer) {
     abort(ECONNRESET, !dialling() && pcb.state != TIME_WAIT);
     return 0;
   }
-  if (dialling()) return await_answer(*this, EALREADY);
+  if (has_pcb && owes_success) return await_answer(*this, EALREADY);
   if (error != 0) return -std::exchange(error, 0);
   if (answered) return -EISCONN;  // only one that was never answered may try again
   wire::Tuple again;
