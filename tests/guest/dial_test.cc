@@ -180,6 +180,15 @@ TEST_F(Dial, KeepsAPortThatItWasBoundToUnlessTheTupleIsTaken) {
   EXPECT_EQ(call(kConnect), "EADDRNOTAVAIL");
 }
 
+TEST_F(Dial, KeepsAPortThatTheServerNamedWhenItTriesAgain) {
+  ASSERT_EQ(call("bind 7001 0.0.0.0"), "0");
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    call(kConnect);
+    EXPECT_EQ(issuer.tuple.service_port, 7001);
+    ASSERT_EQ(answer(wire::kRst), "ECONNREFUSED");
+  }
+}
+
 TEST_F(Dial, TwinsChooseTheSamePortsAndNamesInEitherOrderAndDoNotRepeatThem) {
   auto dial_all = [](const std::vector<int>& hosts) {
     Session twin(dialler());

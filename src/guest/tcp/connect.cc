@@ -36,11 +36,13 @@ long await_answer(Connection& connection, int unfinished) {
 }
 
 // Unless dialling fails at once, `socket` may be gone afterwards.
-long dial_in_place_of(const TcpSocket& socket, int fd, const wire::Tuple& tuple) {
+long dial_in_place_of(const TcpSocket& socket, int fd, const wire::Tuple& tuple,
+                      bool port_was_named) {
   Connection* connection = nullptr;
   if (long failure = dial(tuple, connection)) return failure;
   connection->inherit_options(socket);
   connection->owes_success = true;
+  connection->port_was_named = port_was_named;
   replace_file(fd, *connection);
   return await_answer(*connection, EINPROGRESS);
 }
@@ -55,7 +57,7 @@ long Listener::connect(int fd, const SocketAddress& peer) {
   // A port that bind() chose is kept if it can be, but bind() didn't know the destination.
   tuple.service_port = port_;
   if (chose_port_ && table::find(tuple) != nullptr) tuple.service_port = 0;
-  return dial_in_place_of(*this, fd, tuple);
+  return dial_in_place_of(*this, fd, tuple, port_ != 0 && !chose_port_);
 }
 
 long Connection::connect(int fd, const SocketAddress& peer) {
@@ -70,7 +72,8 @@ long Connection::connect(int fd, const SocketAddress& peer) {
   if (answered) return -EISCONN;  // only one that was never answered may try again
   wire::Tuple again;
   if (long failure = read_peer(options, peer, again)) return failure;
-  return dial_in_place_of(*this, fd, again);
+  if (port_was_named) again.service_port = tuple.service_port;
+  return dial_in_place_of(*this, fd, again, port_was_named);
 }
 
 }  // namespace abreast::guest::tcp

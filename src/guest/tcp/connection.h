@@ -92,10 +92,11 @@ class Connection final : public TcpSocket {
 
   bool in_table : 1 = false;
   bool has_pcb : 1 = false;
-  bool held : 1 = false;          // by the server or by a listener's queue
-  bool deferred : 1 = false;      // established, and kept from the listener by TCP_DEFER_ACCEPT
-  bool answered : 1 = true;       // unless it was dialled, and has had no SYN-ACK
-  bool owes_success : 1 = false;  // it was dialled, and no connect() has returned 0 yet
+  bool held : 1 = false;            // by the server or by a listener's queue
+  bool deferred : 1 = false;        // established, and kept from the listener by TCP_DEFER_ACCEPT
+  bool answered : 1 = true;         // unless it was dialled, and has had no SYN-ACK
+  bool owes_success : 1 = false;    // it was dialled, and no connect() has returned 0 yet
+  bool port_was_named : 1 = false;  // by the server's bind(), so another dial keeps it
   bool client_finished : 1 = false;
   bool server_finished : 1 = false;
   bool server_finished_first : 1 = false;
