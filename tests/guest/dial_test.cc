@@ -320,6 +320,16 @@ TEST_F(Dial, KeepaliveOutlastsAFailureHoweverFewProbesItAllows) {
   }
 }
 
+TEST_F(Dial, AUserTimeoutCountsFromTheFinAndNotFromTheSilenceBeforeIt) {
+  call("patience 10000");
+  establish();
+  wait(20s);
+  call("finish");
+  call("read");
+  EXPECT_EQ(wait(9s), "");
+  EXPECT_EQ(wait(4s), "ETIMEDOUT");
+}
+
 TEST_F(Dial, LingeringWaitsForTheLastAckButNoLongerThanItsTime) {
   for (bool acknowledged : {true, false}) {
     for (const char* line : {"socket", "linger 3"}) call(line);

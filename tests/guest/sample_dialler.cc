@@ -52,6 +52,7 @@ std::string obey(const std::string& line) {
   if (call == "peer") return outcome(getpeername(link_fd, generic, &length));
   if (call == "write") return outcome(send(link_fd, text.data(), text.size(), MSG_NOSIGNAL));
   if (call == "close") return outcome(close(link_fd));
+  if (call == "finish") return outcome(shutdown(link_fd, SHUT_WR));
   if (call == "linger") return outcome(set(SOL_SOCKET, SO_LINGER, linger{1, number}));
   if (call == "timeout") return outcome(set(SOL_SOCKET, SO_SNDTIMEO, timeval{number, 0}));
   if (call == "fork") return outcome(fork());

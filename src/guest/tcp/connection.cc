@@ -97,6 +97,7 @@ uint32_t Connection::readiness() {
 
 void Connection::finish_writing() {
   if (server_finished) return;
+  if (outstanding() == 0) note_sign_of_life(*this);  // as in write()
   server_finished = true;
   server_finished_first = !client_finished;
   ++written_end;
