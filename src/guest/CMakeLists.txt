@@ -37,7 +37,7 @@ add_library(abreast-guest SHARED
   filesystem/read_blocks.cc filesystem/rescue.cc
   filesystem/regular_file.cc filesystem/stored_file.cc filesystem/tree.cc filesystem/unix_sockets.cc
   tcp/connect.cc tcp/connection.cc tcp/dial.cc tcp/early_syn.cc tcp/input.cc tcp/listener.cc
-  tcp/lookahead.cc tcp/lwip.cc tcp/output.cc tcp/receive_buffer.cc
+  tcp/lookahead.cc tcp/lwip.cc tcp/output.cc tcp/receive_buffer.cc tcp/roll_call.cc
   tcp/sender.cc tcp/socket.cc tcp/stack.cc tcp/table.cc
   tcp/timers.cc
   calls/dispatch.cc calls/filesystem.cc calls/interposed.cc calls/memory.cc calls/process.cc

@@ -416,6 +416,25 @@ TEST_F(Tcp, ResendReportsEveryConnection) {
   EXPECT_EQ(output.packets.back().record.incarnation, 1U);
 }
 
+// A peer's RST may have died with the primary, and it sends another only if it is spoken to.
+TEST_F(Tcp, AfterAResendEachPeerThatStaysSilentIsProbedOnceAndNotAllAtOnce) {
+  constexpr uint32_t kSilent = 3000;
+  for (uint32_t number = 2; number < 2 + kSilent; ++number) Client(guest, number).connect();
+  guest.wait(10ms);
+  guest.run(wire::Batch::kResend | wire::Batch::kTableIsKnown);
+  guest.wait(10ms);
+  client.ask("hello");
+  std::multiset<wire::Incarnation> probed;
+  for (int tenth = 0; tenth < 50; ++tenth) {
+    const Output output = guest.wait(100ms);
+    EXPECT_LT(output.packets.size(), 600U);
+    for (const Sent& sent : output.packets) probed.insert(sent.record.incarnation);
+  }
+  EXPECT_EQ(probed.size(), kSilent);
+  EXPECT_EQ(std::set(probed.begin(), probed.end()).size(), kSilent);
+  EXPECT_FALSE(probed.contains(1));
+}
+
 TEST_F(Tcp, ResendRepeatsAWindowThatReopened) {
   client.send(std::string(60000, 'x'));
   client.run();

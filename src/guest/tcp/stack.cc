@@ -44,6 +44,7 @@ void take_packets(const wire::Batch& batch) {
   if ((batch.flags & wire::Batch::kResend) != 0) {
     const UnaskedRepeats unasked;
     resend_everything((batch.flags & wire::Batch::kTableIsKnown) == 0);
+    begin_roll_call();
   }
   for (size_t left = batch.packet_count; left > 0;) left -= take_some_packets(left);
   // After the packets, which may make a retransmission needless.

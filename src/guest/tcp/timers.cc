@@ -5,6 +5,7 @@
 #include "guest/tcp/listener.h"
 #include "guest/tcp/output.h"
 #include "guest/tcp/repeat_budget.h"
+#include "guest/tcp/roll_call.h"
 #include "guest/tcp/sender.h"
 #include "guest/tcp/stack.h"
 #include "guest/tcp/timer_wheel.h"
@@ -50,6 +51,7 @@ TimerWheel<kSecond, &WheelTicks::lifetime> lifetime_wheel;
 
 RepeatBudget repeat_budget;
 DeliveryClock delivery_clock;
+RollCall roll_call;
 
 int64_t injected_phase_ns() { return injected_below(kTransmissionTickNs); }
 
@@ -213,11 +215,16 @@ void schedule_lifetime_check(Connection& connection) {
   lifetime_wheel.remind_by(connection, next_check_ns(connection));
 }
 
+void begin_roll_call() { roll_call.begin(); }
+
 void fire_timers(bool backlog) {
   transmission_wheel.advance([&](Connection& each) { check_transmission(each, backlog); });
   lifetime_wheel.advance(check_lifetime);
+  roll_call.advance(backlog);
 }
 
-int64_t next_timer_ns() { return std::min(transmission_wheel.next_ns(), lifetime_wheel.next_ns()); }
+int64_t next_timer_ns() {
+  return std::min({transmission_wheel.next_ns(), lifetime_wheel.next_ns(), roll_call.next_ns()});
+}
 
 }  // namespace abreast::guest::tcp

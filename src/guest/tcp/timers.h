@@ -19,6 +19,9 @@ bool awaits_progress(const Connection& connection);
 void note_sign_of_life(Connection& connection);
 void schedule_lifetime_check(Connection& connection);
 
+// See RollCall.
+void begin_roll_call();
+
 // See wire::Batch::kBacklog.
 void fire_timers(bool backlog);
 

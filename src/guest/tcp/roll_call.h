@@ -1,0 +1,28 @@
+// After a failure, one keepalive for each peer that has been silent since before it.
+//
+// A RST on its way in may have died with the primary. Nobody repeats one unasked, so the server
+// would keep that connection, and whatever waits on it, until its own keepalive.
+#pragma once
+
+#include <cstdint>
+
+#include "guest/core/clock.h"
+
+namespace abreast::guest::tcp {
+
+class RollCall {
+ public:
+  // One that is under way goes on from where it is, for a whole round.
+  void begin();
+  // No connection may be in focus. See wire::Batch::kBacklog.
+  void advance(bool backlog);
+  int64_t next_ns() const { return buckets_left_ == 0 ? kNever : next_ns_; }
+
+ private:
+  int64_t began_ns_ = 0;
+  int64_t next_ns_ = 0;
+  size_t next_bucket_ = 0;
+  size_t buckets_left_ = 0;
+};
+
+}  // namespace abreast::guest::tcp
