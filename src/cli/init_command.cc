@@ -66,7 +66,7 @@ Identity find_or_make_authority(const Arguments& arguments) {
   }
   Identity authority = make_authority(arguments.blanks.service, arguments.days);
   write_new(folder / "ca.key", authority.key, kSecret);
-  write_new(folder / "ca.pem", authority.certificate, kPublic);
+  write_new(folder / "ca.pem", authority.certificate, kSecret);  // passes are made from it
   return authority;
 }
 
@@ -80,7 +80,7 @@ void init(const Arguments& arguments) {
     Path folder = top / name;
     or_throw(mkdir(folder.c_str(), S_IRWXU), "create " + folder.string());
     write_new(folder / "abreast.toml", text, kPublic);
-    write_new(folder / "ca.pem", authority.certificate, kPublic);
+    write_new(folder / "ca.pem", authority.certificate, kSecret);
     write_new(folder / "link.pem", identity.certificate, kPublic);
     write_new(folder / "link.key", identity.key, kSecret);
     fmt::print("Copy {}/* to /etc/abreast on {}.\n", folder.string(), name);

@@ -57,7 +57,7 @@ class Files(CommandTest):
         self.assert_says(self.init("a", options=["--gateway", "nonsense"]), 1, "service.gateway")
         self.assertFalse(self.out.exists())
         self.assert_says(self.init("a", "b"), 0, "/etc/abreast on b")
-        for path in (self.out, self.out / "ca.key", self.out / "b/link.key"):
+        for path in (self.out, *self.out.glob("ca.*"), self.out / "b/link.key", self.out / "b/ca.pem"):
             self.assertEqual(path.stat().st_mode & 0o077, 0, path)
         settings = tomllib.loads((self.out / "a/abreast.toml").read_text())
         self.assertEqual(settings["guest"]["command"], ["/bin/sleep", 'a "word"'])

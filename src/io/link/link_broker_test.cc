@@ -8,6 +8,7 @@
 #include "io/link/link_reception.h"
 #include "io/socket/test_network.h"
 #include "io/socket/test_strangers.h"
+#include "support/known_bug.h"
 
 namespace abreast::io {
 namespace {
@@ -228,6 +229,23 @@ TEST_F(Links, AKeyExchangeThatIsSlowToComputeIsRefused) {
   SSL_set_fd(ssl.get(), socket.get());
   eventually([&] { return SSL_connect(ssl.get()) == 1; });
   EXPECT_EQ(SSL_get_negotiated_group(ssl.get()), NID_X9_62_prime256v1);
+}
+
+TEST_F(Links, ACertificateThatTheAuthoritysFileRevokesIsRefused) {
+  const config::Link revoked = authority_.issue("d");
+  const config::Link link = authority_.issue("c");
+  TlsContext diallers(revoked);
+  shell("cd " + link.authority.parent_path().string() +
+        " && : >index && printf "
+        "'[ca]\\ndefault_ca=x\\n[x]\\ndatabase=index\\ndefault_md=sha256\\n' >ca.cnf"
+        " && ca='openssl ca -config ca.cnf -cert authority.pem -keyfile authority.key'"
+        " && $ca -revoke d.pem 2>log && $ca -gencrl -crldays 1 -out list 2>log && cat list "
+        ">>authority.pem");
+  Descriptor listener = listen_on({kLoopback, 0});
+  TlsStream near(diallers, connect_to(local_address(listener)), TlsStream::Side::kDialler);
+  TlsStream far(TlsContext(link), accept_from(listener), TlsStream::Side::kListener);
+  eventually([&] { return near.handshake(), far.handshake() || far.broken(); });
+  support::known_bug(64, [&] { EXPECT_THAT(far.broken_reason(), HasSubstr("revoked")); });
 }
 
 TEST_F(Links, AHandshakeDoesNotGiveAwayTheAuthority) {

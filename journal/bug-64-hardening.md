@@ -1,0 +1,23 @@
+# `abreast` was not hardened, and its server still has no address randomization
+
+**How it showed.** By inspection. `abreast` parsed strangers' frames without a stack protector or fortified calls. `init` wrote `ca.pem`, from which
+[passes](../src/io/link/link_passes.h) are made, for all to read. And no promise said that the server runs without address randomization.
+
+**Cause.** Debian's compiler turns neither protection on by itself, and the package is built without `dpkg-buildflags`. A certificate is usually public.
+
+**Fix.** Only its owner can read `ca.pem`.
+
+**Open.**
+
+- *`abreast` has no stack protectors or fortified calls.*
+- *The server has no address randomization.* Twins need the same addresses, and Linux can only randomize each process afresh, or not at all. A layout drawn for each
+  service would have to reach a spare before its guest is loaded, but a spare's guest is loaded, and its layout compared, before it meets a primary. Not tried.
+- *etcd needs no login, and the overlay has none,* unless the operator sees to it. Requiring one would stop every pair that runs without, and VXLAN has none to turn on.
+- *No certificate can be revoked.* A list of revocations in the authority's file is ignored. Replace the authority instead.
+
+**Cost.** None.
+
+**Test.** [test_security_hardening.py](../tests/system/test_security_hardening.py), whose tests of the open parts are expected to fail, as is
+`Links.ACertificateThatTheAuthoritysFileRevokesIsRefused`; and the test of `init`.
+
+Found by: outside testing.
