@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 from lab import redis_server
@@ -55,6 +56,18 @@ class Redis(ServerTest):
 
     def figure(self, redis, name):
         return int(dict(line.partition(":")[::2] for line in redis("INFO").split())[name])
+
+    def test_a_rewrite_that_cannot_fork_leaves_no_files_behind(self):
+        settings = "--appendonly yes --auto-aof-rewrite-percentage 100 --auto-aof-rewrite-min-size 1kb"
+        lab = self.start_server(redis_server.command(*settings.split()))
+        redis = self.open(lab)
+        before = lab.status()["limits"]["file_names"]["used"]
+        self.assertEqual(redis("SET", "large", "x" * 5000), "OK")
+        time.sleep(2)
+        self.assertEqual(redis("STRLEN", "large"), 5000)
+        after = lab.status()["limits"]["file_names"]["used"]
+        with self.known_bug(58):
+            self.assertLess(after - before, 5)
 
     def test_counters_spop_pubsub_and_blocked_clients_carry_on(self):
         # Without a delay on the link, an answer that left too early would be caught only by luck.
