@@ -72,6 +72,17 @@ std::string answer(const std::string& command) {
     spinning = true;
     spin(0);
   }
+  if (command == "deadlock" && fuse) {
+    mutex.lock();
+    mutex.lock();
+  }
+  if (command == "forget") {
+    std::thread([] {
+      mutex.lock();
+      if (!fuse) mutex.unlock();
+    }).join();
+    std::lock_guard lock(mutex);
+  }
   if (command == "stop") spinning = false;
   if (command == "guard") mprotect(guarded_page, kPageBytes, PROT_NONE);
   if (command == "unguard") mprotect(guarded_page, kPageBytes, PROT_READ | PROT_WRITE);

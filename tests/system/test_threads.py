@@ -43,7 +43,15 @@ class Threads(ServerTest):
             self.ordeal(lab, counter.progress, toucher.progress, lambda: spins[-1])
 
     def test_a_primary_with_a_thread_that_hangs_steps_down_for_its_twin(self):
-        lab = self.start_threaded()
+        self.hang_primary_by("risk", self.start_threaded())
+
+    def test_so_does_one_that_deadlocks(self):
+        self.hang_primary_by("deadlock", self.start_threaded())
+
+    def test_and_one_that_has_forgotten_to_unlock_a_mutex(self):
+        self.hang_primary_by("forget", self.start_threaded())
+
+    def hang_primary_by(self, command, lab):
         ask = self.asker(lab)
         address, before = int(ask("fuse")), lab.status()
         with self.counting(lab) as counter:
@@ -51,7 +59,7 @@ class Threads(ServerTest):
                 memory.seek(address)
                 memory.write(b"\1")
             began = time.monotonic()
-            self.assertEqual(ask("risk"), "risk")
+            self.assertEqual(ask(command), command)
             self.assertLess(time.monotonic() - began, 2)
             self.assertEqual(lab.wait_new_epoch(before)["primary"], before["backup"])
             self.assert_progress("the failover", counter.progress)

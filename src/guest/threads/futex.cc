@@ -1,9 +1,11 @@
 #include "guest/threads/futex.h"
 
 #include <atomic>
+#include <optional>
 
 #include "guest/core/refusals.h"
 #include "guest/threads/interest.h"
+#include "guest/threads/mutex_waits.h"
 
 namespace abreast::guest {
 namespace {
@@ -23,6 +25,8 @@ long wait(const uint32_t* word, int operation, uint32_t expected, const timespec
     spend(Effort::kFruitless);
     return -ETIMEDOUT;
   }
+  std::optional<MutexWait> mutex_wait;
+  if (timeout == nullptr) mutex_wait.emplace(word, expected);
   Interest interest;
   interest.start(word, bits);
   Woken woken = suspend_until(deadline);

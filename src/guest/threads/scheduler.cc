@@ -71,6 +71,8 @@ bool at_cut() { return (batch.flags & wire::Batch::kCut) != 0; }
 
 bool batch_has_packets() { return batch.packet_count > 0; }
 
+bool twin_runs_batch() { return (batch.flags & wire::Batch::kMirrored) != 0; }
+
 bool may_finish_batch(size_t runaway_threads) {
   if (runaway_threads == 0) return true;
   CutGuard guard = control().cut_guard;

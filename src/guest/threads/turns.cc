@@ -5,6 +5,7 @@
 #include "guest/core/immortal.h"
 #include "guest/core/kernel.h"
 #include "guest/threads/dispatcher.h"
+#include "guest/threads/mutex_waits.h"
 #include "guest/threads/watchdog.h"
 
 namespace abreast::guest {
@@ -96,7 +97,11 @@ void ready_one_busy() {
 size_t busy_threads() { return busy_count + dispatcher->background(); }
 
 // What would make this guest a bad one to copy, unless its twin has as many.
-size_t runaway_threads() { return busy_threads() + (now_ns() < crashing_until_ns ? 1 : 0); }
+// A wait for a mutex is mostly no fault, so it takes a twin that runs to show that one is.
+size_t runaway_threads() {
+  return busy_threads() + (now_ns() < crashing_until_ns ? 1 : 0) + MutexWait::deadlocks() +
+         (twin_runs_batch() && MutexWait::any() ? 1 : 0);
+}
 
 void begin_batch() {
   ++batch_count;

@@ -57,6 +57,7 @@ Batcher::Issued Batcher::issue(uint8_t flags) {
     Bytes bytes = bytes_of(*time);
     filling_.insert(filling_.begin() + sizeof(wire::Batch), bytes.begin(), bytes.end());
   }
+  if (mirroring()) flags |= wire::Batch::kMirrored;
   wire::Batch header{.flags = flags,
                      .limit_count = static_cast<uint8_t>(new_limits_.size()),
                      .packet_count = std::exchange(packet_count_, 0),

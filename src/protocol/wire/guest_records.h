@@ -86,6 +86,8 @@ struct Batch {
   // With kResend: the proxy knows every connection, so the guest need report only those on which
   // it then sends something.
   static constexpr uint8_t kTableIsKnown = 32;
+  // Both twins run it.
+  static constexpr uint8_t kMirrored = 64;
 
   RecordKind kind = RecordKind::kBatch;
   uint8_t flags = 0;
@@ -173,8 +175,9 @@ struct Closed {
 struct Consumed {
   RecordKind kind = RecordKind::kConsumed;
   uint8_t not_listening = 0;  // the server has no port that clients could reach
-  // Threads that were preempted in mid-computation, and one more if a fault is being handled. A
-  // guest with more of these than its twin may have hung or be crashing.
+  // Threads that were preempted in mid-computation, and one more if a fault is being handled. Each
+  // deadlock counts too, and so does any wait for a mutex in a batch that is kMirrored. A guest
+  // with more of these than its twin may have hung or be crashing.
   uint8_t runaway_threads = 0;
   uint8_t unused[5] = {};
   uint64_t batch = 0;

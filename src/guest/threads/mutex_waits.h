@@ -1,0 +1,31 @@
+// The threads that wait, with no timeout, for a mutex that some thread holds.
+//
+// Such a thread looks idle, so a guest that has deadlocked would be copied over its healthy twin:
+// see wire::Consumed::runaway_threads. Mutexes are known by glibc's layout of them.
+#pragma once
+
+#include "guest/threads/thread.h"
+
+namespace abreast::guest {
+
+// For as long as the running thread waits at a futex. It counts only if that is such a mutex's.
+class MutexWait {
+ public:
+  MutexWait(const uint32_t* word, uint32_t expected);
+  ~MutexWait();
+
+  static bool any();
+  // How many circles there are of threads that each wait for the next.
+  static size_t deadlocks();
+
+  ListLink link;
+
+ private:
+  bool closes_a_circle() const;
+
+  const uint32_t* const word_;
+  const int thread_id_ = running_thread->id;
+  bool is_deadlocked_ = false;
+};
+
+}  // namespace abreast::guest
