@@ -3,6 +3,9 @@
 #include <pwd.h>
 #include <sys/stat.h>
 
+#include <fstream>
+#include <sstream>
+
 #include "base/descriptor.h"
 #include "cli/certificates.h"
 #include "cli/command.h"
@@ -35,17 +38,34 @@ void write_new(const Path& path, const std::string& text, mode_t mode) {
   }
 }
 
+// As this machine has it, or empty. The replicas' machines are taken to be on the same network.
+std::string default_gateway(const std::string& interface) {
+  std::ifstream routes("/proc/net/route");
+  for (std::string line; std::getline(routes, line);) {
+    std::string name;
+    uint32_t destination = 1;
+    uint32_t gateway = 0;
+    std::istringstream(line) >> name >> std::hex >> destination >> gateway;
+    if (name == interface && destination == 0 && gateway != 0)
+      return wire::Ipv4Address{__builtin_bswap32(gateway)}.text();
+  }
+  return {};
+}
+
 // The text of each machine's file, by its name. Every mistake is found before anything is written.
 std::map<std::string, std::string> make_configs(const Arguments& arguments) {
   std::map<std::string, std::string> texts;
   std::set<std::string> addresses;
+  Blanks blanks = arguments.blanks;
+  if (blanks.gateway.empty() && blanks.routers.empty())
+    blanks.gateway = default_gateway(blanks.interface);
   for (const std::string& machine : arguments.machines) {
     size_t equals = machine.find('=');
     if (equals == std::string::npos) throw Error("Give each --machine like a=198.18.1.1.");
     std::string name = machine.substr(0, equals);
     std::string address = machine.substr(equals + 1);
     if (address.find(':') == std::string::npos) address += kLinkPort;
-    std::string text = first_config(arguments.blanks, name, address);
+    std::string text = first_config(blanks, name, address);
     Path folder = Path(arguments.folder) / name;
     config::parse_config({text, folder / "abreast.toml"});
     if (!texts.emplace(name, text).second || !addresses.insert(address).second) {
@@ -120,7 +140,8 @@ void add_init_command(CLI::App& app) {
   add("--machine", arguments->machines, "NAME=IP", "A machine, and its own address: one for each")
       ->required();
   add("--etcd", blanks.endpoints, "URL", "A member of etcd: one for each")->required();
-  add("--gateway,--witness", blanks.gateway, "IP", "The clients' router, on that interface");
+  add("--gateway,--witness", blanks.gateway, "IP",
+      "The clients' router, on that interface; by default its default route's");
   add("--router", blanks.routers, "IP", "On a routed network: the other end of the overlay");
   CLI::Option* both_hear =
       command->add_flag("--both-hear,!--no-both-hear", blanks.both_hear,

@@ -86,12 +86,14 @@ bool Host::has_room_for_frames() {
 }
 
 void Host::send_frame(Bytes frame, uint32_t /*flow*/) {
-  bool releases =
-      !process_->forwarding && wire::parse_frame(frame).value().type != wire::kEtherTypeArp;
+  bool releases = !process_->forwarding &&
+                  wire::parse_frame(frame).value().type != wire::kEtherTypeArp && !is_ping(frame);
   act([this, bytes = Buffer(frame.begin(), frame.end()), deadline = process_->speaks_until,
        releases, term = term()] {
-    if (clock() >= std::min(deadline, process_->speaks_until))
-      return world_.oracle->on_frames_lost();
+    if (clock() >= std::min(deadline, process_->speaks_until)) {
+      if (!is_ping(bytes)) world_.oracle->on_frames_lost();
+      return;
+    }
     world_.oracle->on_frame(*this, bytes);
     if (releases) world_.oracle->check_term(*this, term);
     world_.network->from_host(*this, bytes);

@@ -19,6 +19,7 @@ void Network::from_host(const Host& host, const Buffer& frame) {
                  "contract: {} taught the switch where the shared MAC address is", host.name());
   const bool is_arp = wire::parse_frame(frame).value_or(wire::Frame{}).type == wire::kEtherTypeArp;
   if (world_.cuts_to_clients[host.index()] > 0 || (world_.muted[host.index()] > 0 && !is_arp)) {
+    if (is_ping(frame)) return;
     world_.some_backup_was_unheard |= host.follows();
     auto packet = wire::parse_packet(Bytes(frame).subspan(wire::kEthernetHeaderBytes));
     if (world_.muted[host.index()] > 0 && packet && packet->segment.has(wire::kRst))
@@ -43,6 +44,8 @@ void Network::queue(const Host& host, const Buffer& frame, const Scheduler::Acti
 void Network::switch_frame(const Buffer& frame) {
   wire::Frame parsed = wire::parse_frame(frame).value_or(wire::Frame{});
   auto arp = parsed.type == wire::kEtherTypeArp ? wire::parse_arp(parsed.payload) : std::nullopt;
+  if (is_ping(frame)) return pass_ping(frame);
+  if (arp && arp->sender == kServiceAddress) announced_mac_ = arp->sender_mac;
   if (arp && !arp->is_reply &&
       (arp->sender == wire::Ipv4Address{} || arp->target == kProbedGateway))
     return pass_probe(frame, *arp);
@@ -73,6 +76,25 @@ void Network::pass_probe(const Buffer& frame, const wire::Arp& probe) {
   if (!mac) return;
   wire::Arp reply{true, *mac, probe.target, probe.sender_mac, probe.sender};
   to_hosts_soon(make_frame(probe.sender_mac, *mac, reply));
+}
+
+bool is_ping(Bytes frame) {
+  const wire::Frame parsed = wire::parse_frame(frame).value_or(wire::Frame{});
+  return parsed.type == wire::kEtherTypeIpv4 &&
+         wire::parse_ip_header(parsed.payload).value_or(wire::IpHeader{}).protocol ==
+             wire::kProtocolIcmp;
+}
+
+// Only the configured gateway answers. A replica looks at no checksum of the answer's.
+void Network::pass_ping(const Buffer& frame) {
+  const wire::Frame request = wire::parse_frame(frame).value();
+  if (request.destination != kGatewayMac) return to_hosts_soon(frame);
+  Buffer reply(request.payload.begin(), request.payload.end());
+  wire::IpHeader header = wire::parse_ip_header(reply).value();
+  std::swap(header.source, header.destination);
+  wire::store_ip_header(reply.data(), header, false);
+  reply.at(wire::kIpHeaderBytes) = 0;
+  to_hosts_soon(make_frame(announced_mac_, kGatewayMac, reply));
 }
 
 void Network::to_hosts_soon(const Buffer& frame) {

@@ -23,12 +23,14 @@ class Network {
   void queue(const Host& host, const Buffer& frame, const Scheduler::Action& then);
   void switch_frame(const Buffer& frame);
   void carry(const Buffer& frame, size_t way, const std::function<void(Buffer)>& deliver);
+  void pass_ping(const Buffer& frame);
   void pass_probe(const Buffer& frame, const wire::Arp& probe);
   void to_hosts_soon(const Buffer& frame);
   void to_hosts(const Buffer& bytes);
   void flood_to(Host& host, const Buffer& bytes);
 
   World& world_;
+  wire::MacAddress announced_mac_{};     // as the gateway has it
   std::optional<size_t> ack_mac_is_at_;  // the machine that an overlay's router last heard it from
   Time cut_at_{};
   std::array<Time, 2> last_arrivals_{};
@@ -45,5 +47,8 @@ wire::Sequence initial_sequence(Random& random, uint32_t wrap_percent);
 // For the trace, with numbers counted from the two initial ones.
 std::string describe(const wire::Segment& segment, wire::Sequence initial,
                      wire::Sequence peer_initial);
+
+// A replica's probe by ICMP.
+bool is_ping(Bytes frame);
 
 }  // namespace abreast::sim

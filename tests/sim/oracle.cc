@@ -209,6 +209,7 @@ void Oracle::before_discarding_state(const Host& host) {
 void Oracle::on_frame(const Host& sender, Bytes bytes) {
   wire::Frame frame = wire::parse_frame(bytes).value_or(wire::Frame{});
   check_lease(sender);
+  if (is_ping(bytes)) return;
   bool is_current = sender.is(record_.primary) || sender.follows_in(record_.epoch);
   if (is_current) last_epoch_heard_ = record_.epoch;
   if (is_current || last_epoch_heard_ < record_.epoch) {

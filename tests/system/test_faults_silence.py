@@ -112,13 +112,13 @@ class OldPrimary(FaultTest):
     def test_one_that_still_reaches_clients_is_quiet_before_its_successor_speaks(self):
         """As the backup, its successor has been sending segments all along."""
         old, new = self.speech_around_a_cut("primary")
-        self.assertEqual([each for each in old if not each.is_arp][:3], [])
+        self.assertEqual([each for each in old if not each.is_probe][:3], [])
         self.assertLess(old[-1].unix_s, next(each for each in new if each.is_arp).unix_s)
 
     def test_a_dropped_backup_is_quiet_before_the_primary_sends_a_segment(self):
         new, old = self.speech_around_a_cut("backup")
         self.assertEqual([each for each in old if each.is_arp][:3], [])
-        self.assertLess(old[-1].unix_s, next(each for each in new if not each.is_arp).unix_s)
+        self.assertLess(old[-1].unix_s, next(each for each in new if not each.is_probe).unix_s)
 
     def test_clients_find_its_successor_although_announcements_are_lost(self):
         lab = self.start_lab()

@@ -296,5 +296,5 @@ class MuteBackup(FaultTest):
         with Capture(lab, "a") as capture:
             deaf.sendall(iso8583.pack(iso8583.echo(1)))
             time.sleep(3.5)
-        self.assertEqual([frame for frame in capture.frames if not frame.is_arp], [])
+        self.assertEqual([frame for frame in capture.frames if not frame.is_probe], [])
         self.assertTrue(lab.status()["protected"])

@@ -6,9 +6,11 @@ namespace {
 // So that the port can't keep the loop from everything else.
 constexpr size_t kMaxFramesAtOnce = 1024;
 
-bool is_arp(Bytes frame) {
-  return frame.size() >= wire::kEthernetHeaderBytes &&
-         wire::load16(&frame[12]) == wire::kEtherTypeArp;
+// ARP or ICMP.
+bool is_probe(Bytes frame) {
+  constexpr size_t kProtocolAt = wire::kEthernetHeaderBytes + 9;
+  return frame.size() > kProtocolAt && (wire::load16(&frame[12]) == wire::kEtherTypeArp ||
+                                        frame[kProtocolAt] == wire::kProtocolIcmp);
 }
 
 }  // namespace
@@ -25,7 +27,7 @@ bool Intake::read(Time now, Duration wall_clock) {
       if (traffic) resting_until_ = now + link_.gather();
       break;
     }
-    traffic |= !is_arp(frame->bytes);  // the gateway probe is not worth spinning for
+    traffic |= !is_probe(frame->bytes);  // the gateway probe is not worth spinning for
     if (frame->vlan_tagged) {
       ++tagged_;
     } else {

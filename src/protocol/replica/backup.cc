@@ -123,6 +123,7 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
                                              heartbeat.stamp_ns, heartbeat.day_offset_ns);
   replica_.gateway_probe.follow(heartbeat.gateway);
   replica_.triage.on_partner(heartbeat.vitals);
+  replica_.echo_probe.on_news(heartbeat.echo, false);
   if (heartbeat.lease_ms == 0) {
     replica_.egress.silence();
   } else {
@@ -151,7 +152,8 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
                     .detours = detours_ || detour_is_emptying(),
                     .spare = spare,
                     .installs = installer_.installing(),
-                    .vitals = replica_.triage.vitals()});
+                    .vitals = replica_.triage.vitals(),
+                    .echo = replica_.echo_probe.news()});
 }
 
 void Backup::on_shared_packet(const wire::MacAddress& next_hop, const wire::Packet& packet,
@@ -387,6 +389,7 @@ bool Backup::defers_to_primary() {
   if (heartbeat_.health != Health::kHealthy) return false;
   if (!link_lost_ && replica_.clocks.awake < cut_off_at_ + kDeferAfterOutageFor) return true;
   const bool is_sick = replica_.gateway_probe.reach() == GatewayProbe::Reach::kCutOff ||
+                       heartbeat_.obstacle == Obstacle::kBackupCutOff ||
                        heartbeat_.obstacle == Obstacle::kBackupUnheard;
   return is_sick && replica_.clocks.awake < bears_silence_until_ + kDeferFor;
 }
@@ -405,6 +408,7 @@ void Backup::take_over() {
   } else {
     promote_table();
     replica_.triage.on_took_over(heartbeat_.health);
+    if (heartbeat_.health == Health::kBlocked) replica_.echo_probe.doubt_gateway();
     replica_.took_over_from_stuck_guest = heartbeat_.health == Health::kGuestStuck;
     replica_.switchover.fail(record.reason);
     replica_.primary_heard_at = replica_.clocks.now - (replica_.clocks.awake - heard_at_);
@@ -425,6 +429,7 @@ Time Backup::advance() {
   next = std::min(next, report_progress());
   if (primary_is_demoted() && agreeing())
     next = std::min(next, replica_.clocks.now + tuning::kRetrySendingAfter);
+  if (replica_.egress.has_lease() && enrolled()) replica_.echo_probe.advance(false);
   if (replay_log_) replay_log_->advance(replica_.clocks.now);
   hearing_check_.advance(replica_.clocks.awake);
   keep_session();

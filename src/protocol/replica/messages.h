@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/egress/delivery_probe.h"
+#include "protocol/egress/echo_probe.h"
 #include "protocol/egress/gateway_probe.h"
 #include "protocol/environment/environment.h"
 #include "protocol/environment/settings.h"
@@ -60,6 +61,7 @@ struct Heartbeat {
   int64_t queueing_ns = 0;  // for the backup's Pacer
   uint64_t throttles_feed = 0;
   Vitals vitals;
+  EchoNews echo;
 };
 
 struct Input {
@@ -144,6 +146,7 @@ struct HeartbeatAck {
   uint8_t installs = 0;  // a checkpoint is being put into its guest, which can't run meanwhile
   uint8_t unused[7] = {};
   Vitals vitals;
+  EchoNews echo;
 };
 
 // How far its guest has got, and whether comparing has found anything.

@@ -62,6 +62,7 @@ void Node::change_role() {
   if (*successor == RoleName::kBackup && replica_.has_unlike_partner)
     route_by(replica_.partners_terms, replica_.routing);
   replica_.triage.on_partner_gone();
+  replica_.echo_probe.on_partner_gone();
   switch (*successor) {
     case RoleName::kSpare:
       role_ = std::make_unique<Spare>(replica_);
@@ -178,6 +179,7 @@ void Node::on_frame(Bytes bytes, bool checksum_trusted, Duration waited) {
       return replica_.egress.on_arp(*arp);
     }
   } else if (frame && frame->type == wire::kEtherTypeIpv4) {
+    if (replica_.echo_probe.on_packet(frame->payload)) return;
     auto packet = ingress_.take(frame->payload, checksum_trusted, replica_.clocks.now);
     if (!packet) return replica_.egress.answer_ping(frame->source, ingress_.echo_reply());
     replica_.gateway_probe.on_client_packet({frame->source, packet->segment.source});

@@ -71,6 +71,7 @@ Time Primary::advance() {
   rto_recovery_.advance(clocks.now, output_flows());
   clients.has_lease() ? replica_.gateway_probe.lead(controller_.congested())
                       : replica_.gateway_probe.excuse();
+  if (clients.has_lease() && session_.record().backup) replica_.echo_probe.advance(true);
   runaway_guard_.advance();
   if (dial_back_) dial_back_->advance(replica_.environment, clocks.now, replica_.last_request_id);
   if (checkpointer_) delivery_probe_.advance(delivery_situation());
@@ -156,7 +157,8 @@ Time Primary::send_heartbeat() {
                     .asks = delivery_probe_.asks() && !is_resending()},
        .queueing_ns = controller_.paced_queueing().count(),
        .throttles_feed = controller_.throttles_feed(),
-       .vitals = triage_.vitals()},
+       .vitals = triage_.vitals(),
+       .echo = replica_.echo_probe.news()},
       grant_until());
 }
 
@@ -501,6 +503,7 @@ void Primary::on_ack(const HeartbeatAck& ack) {
   const bool changes_way = ack.detours != peer_->last_ack().detours;
   peer_->on_ack(ack);
   triage_.on_partner(ack.vitals);
+  replica_.echo_probe.on_news(ack.echo, true);
   if (ack.spare == Warmth::kWarm) replica_.other_spare_fed_at = replica_.clocks.now;
   if (changes_way && replica_.outflow.discards() && switchover_phase_ == SwitchoverPhase::kNone)
     owed_batch_ = owed_batch_.value_or(0) | wire::Batch::kResend;
@@ -654,6 +657,7 @@ void Primary::drop_peer() {
   controller_.on_backup_gone();
   delivery_probe_.on_backup_gone();
   triage_.on_partner_gone();
+  replica_.echo_probe.on_partner_gone();
   replica_.environment.log(note_);
   replica_.environment.hang_up();
   if (checkpointer_) checkpointer_->abandon();
@@ -697,6 +701,7 @@ std::optional<Triage::Symptoms> Primary::symptoms() const {
                           .has_runaway = runaway_guard_.suspects_primary(),
                           .clients_wait = controller_.has_backlog(),
                           .backup_reaches_clients = peer_->last_ack().reaches_clients != 0,
+                          .is_blocked = replica_.echo_probe.primary_is_blocked(),
                           .backup_must_go = controller_.backup_must_go()};
 }
 
@@ -749,6 +754,7 @@ bool Primary::may_switch_over() const {
   const HeartbeatAck& ack = peer_->last_ack();
   if (ack.detours != 0 || delivery_probe_.wants_detour() || delivery_probe_.doubts_backup())
     return false;
+  if (replica_.echo_probe.backup_is_deaf()) return false;
   return ack.ready_for_switchover != 0 && ack.obstacle == Obstacle::kNone &&
          (ack.reaches_clients != 0 || !replica_.gateway_probe.answers());
 }
@@ -802,6 +808,7 @@ void Primary::note_miscompares(const Divergences& found) {
 Obstacle Primary::own_obstacle() const {
   if (delivery_probe_.backup_is_unheard()) return Obstacle::kBackupUnheard;
   if (dial_back_ && !dial_back_->has_answered()) return Obstacle::kBackupUndialable;
+  if (replica_.echo_probe.backup_is_deaf()) return Obstacle::kBackupCutOff;
   return session_.is_out_of_touch(replica_.settings.touch_interval)
              ? Obstacle::kPrimaryWithoutArbiter
              : Obstacle::kNone;

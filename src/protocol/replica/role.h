@@ -1,6 +1,7 @@
 // What the three roles have in common.
 #pragma once
 
+#include "protocol/egress/echo_probe.h"
 #include "protocol/egress/egress.h"
 #include "protocol/egress/outflow.h"
 #include "protocol/egress/recent_resets.h"
@@ -45,6 +46,7 @@ struct Replica {
   Clocks clocks;
   Egress egress{environment, routing, clocks};
   GatewayProbe gateway_probe{environment, settings, clocks};
+  EchoProbe echo_probe{environment, settings, clocks, gateway_probe};
   Triage triage{settings, clocks, gateway_probe};
   SharedMac shared_mac{environment, settings, clocks};
   Outflow outflow;

@@ -21,6 +21,8 @@ const char* describe(Health health) {
       return "the primary's network was losing frames";
     case Health::kHeldUp:
       return "the primary's machine kept standing still";
+    case Health::kBlocked:
+      return "the primary's network passed ARP but not IP";
     default:
       return "the primary could not reach the clients";
   }
@@ -188,6 +190,7 @@ Health Triage::guests_health(const Symptoms& symptoms) const {
 // even if only a little: what the primary took for its backup's lag may be its own doing.
 Health Triage::machines_health(const Symptoms& symptoms) const {
   if (gateway_.is_cut_off() && symptoms.backup_reaches_clients) return Health::kClientsUnreachable;
+  if (symptoms.is_blocked && symptoms.backup_reaches_clients) return Health::kBlocked;
   if (!partner_ || partner_->guest_stands_still != 0) return Health::kHealthy;
   const bool must_part = verdict_since_ && hears_partner() && !is_cleared_;
   const bool stays_in_doubt = must_part && symptoms.backup_must_go != Cause::kBackup &&

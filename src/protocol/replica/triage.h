@@ -25,6 +25,7 @@ enum class Health : uint8_t {
   kGuestSlow,
   kLossy,
   kHeldUp,
+  kBlocked,
 };
 // Of a primary that isn't healthy. Completes "... because".
 const char* describe(Health health);
@@ -49,6 +50,7 @@ class Triage {
     bool has_runaway = false;  // see RunawayGuard
     bool clients_wait = false;
     bool backup_reaches_clients = false;
+    bool is_blocked = false;  // see EchoProbe
     std::optional<Cause> backup_must_go;
   };
 

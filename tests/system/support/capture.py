@@ -9,6 +9,7 @@ from lab.layout import FRONT, SERVICE_ADDRESS, port
 
 ETH_P_ALL, SOL_PACKET, PACKET_STATISTICS, SO_TIMESTAMP, SO_RCVBUFFORCE = 3, 263, 6, 29, 33
 IPV4, ARP = b"\x08\x00", b"\x08\x06"
+ICMP, ECHO_REQUEST = 1, 8
 BUFFER_BYTES = 256 << 20
 SERVICE = socket.inet_aton(SERVICE_ADDRESS)
 
@@ -37,6 +38,11 @@ class Frame(NamedTuple):
     @property
     def is_arp(self):
         return self.data[12:14] == ARP
+
+    @property
+    def is_probe(self):
+        """ARP, or a ping. Both replicas send those, whichever of them releases."""
+        return self.is_arp or (self.data[23], self.data[34]) == (ICMP, ECHO_REQUEST)
 
     @property
     def sender_mac(self):

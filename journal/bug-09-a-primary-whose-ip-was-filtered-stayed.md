@@ -1,0 +1,17 @@
+# A primary whose network passed ARP but not IP never yielded
+
+**How it showed.** If it heard no IP, nobody was answered, while the status said `protected`. If it could send none, nothing showed until the backup died.
+
+**Cause.** A primary judged its reach by ARP alone. And `init` set no gateway, so there was often nobody to probe.
+
+**Fix.** Both replicas ping the gateway from the service's address, and both answers come to the primary. It yields if it hears no IP at all for 450 ms while ARP passes, or if for 1 s only the backup's pings are answered. That needs a gateway which has answered pings before, and after such a takeover has to do so again, so one that stops answering costs at most one failover.
+
+Probes between the replicas alone can't do it: when one is lost, either the sender is mute or the receiver deaf. But with the gateway as the third party, a copy of each ping to the partner shows a backup that is deaf, which is then no protection.
+
+`init` takes the gateway from the interface's default route.
+
+**Cost.** Each replica of a pair sends 20 more frames a second. The primary now sends IP from the service's address while the backup releases, though no segment. Heartbeats and acks are 8 bytes longer. With a gateway that never answers pings this finds nothing.
+
+**Test.** The three tests of ARP without IP in [`test_sick_machines.py`](../tests/system/test_sick_machines.py).
+
+Found by: outside testing.

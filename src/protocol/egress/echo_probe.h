@@ -1,0 +1,71 @@
+// Finds a machine whose network passes ARP but not IP, as after a mistake in a filter.
+//
+// Both replicas of a pair ping the gateway from the service's address, so both answers come to the
+// primary. Each also sends the other a copy. A gateway may ignore pings, and a switch may keep the
+// machines apart, so silence alone proves nothing: each verdict needs something else that passes.
+#pragma once
+
+#include "protocol/egress/gateway_probe.h"
+#include "protocol/wire/ipv4.h"
+
+namespace abreast::replica {
+
+// What each replica tells the other.
+struct EchoNews {
+  wire::MacAddress mac{};
+  uint8_t hears_copies = 0;
+  uint8_t gateway_echoes = 0;  // it has been known to
+};
+
+class EchoProbe {
+ public:
+  // All of these must outlive it.
+  EchoProbe(FramePort& port, const Settings& settings, const Clocks& clocks,
+            const GatewayProbe& gateway)
+      : port_(port), settings_(settings), clocks_(clocks), gateway_(gateway) {}
+
+  // A replica of a pair calls it in each round in which it has a lease.
+  void advance(bool is_primary);
+  // For each IPv4 packet that arrives. True if it was one of this class's own.
+  bool on_packet(Bytes packet) {
+    heard_at_ = clocks_.awake;
+    return packet.size() > wire::kIpHeaderBytes && packet[kProtocolAt] == wire::kProtocolIcmp &&
+           on_icmp(packet);
+  }
+
+  EchoNews news() const;
+  void on_news(const EchoNews& news, bool is_primary);
+  void on_partner_gone() { partner_.reset(); }
+  // A primary has yielded for this, so it may be the gateway that has stopped answering.
+  void doubt_gateway() { gateway_echoes_ = false; }
+
+  // These two are for the primary. It is deaf or mute.
+  bool primary_is_blocked() const;
+  bool backup_is_deaf() const;
+
+ private:
+  static constexpr size_t kProtocolAt = 9;
+
+  bool on_icmp(Bytes packet);
+  void ping(const wire::MacAddress& to, uint16_t id);
+  bool hears_copies() const;
+
+  FramePort& port_;
+  const Settings& settings_;
+  const Clocks& clocks_;
+  const GatewayProbe& gateway_;
+  std::optional<EchoNews> partner_;
+  wire::Ipv4Address target_;
+  bool gateway_echoes_ = false;
+  Buffer frame_;
+  // All by the awake clock.
+  Time pinged_at_ = Time::min();
+  Time pinging_since_{};
+  Time heard_at_{};
+  Time answered_at_{};
+  Time backup_answered_at_{};
+  Time copy_heard_at_ = Time::min();
+  Time copy_reached_partner_at_{};
+};
+
+}  // namespace abreast::replica
