@@ -15,8 +15,8 @@ constexpr size_t kMostMissedInOneGap = 3;
 
 }  // namespace
 
-std::optional<wire::MacAddress> ArpProbe::advance(Time now) {
-  if (now < probed_at_ + kProbeEvery) return std::nullopt;
+std::optional<wire::MacAddress> ArpProbe::advance(Time now, Duration longest_interval) {
+  if (now < next_due(longest_interval)) return std::nullopt;
   if (now > probed_at_ + kAnswerCountsFor) excuse(now);  // we weren't asking
   probed_at_ = now;
   ++probes_since_answer_;
@@ -24,7 +24,9 @@ std::optional<wire::MacAddress> ArpProbe::advance(Time now) {
   return now < answered_at_ + kBroadcastAfter ? mac_ : wire::kBroadcastMac;
 }
 
-Time ArpProbe::next_due() const { return probed_at_ + kProbeEvery; }
+Time ArpProbe::next_due(Duration longest_interval) const {
+  return probed_at_ + std::min(kProbeEvery, longest_interval);
+}
 
 void ArpProbe::on_arp(const wire::Arp& arp, Time now, Duration waited) {
   if (!arp.is_reply || arp.sender != target_) return;

@@ -18,8 +18,8 @@ class ArpProbe {
   const wire::MacAddress& mac() const { return mac_; }  // of the last answer
 
   // Call it for as long as the answers matter. If a probe is due, gives the address to send it to.
-  std::optional<wire::MacAddress> advance(Time now);
-  Time next_due() const;
+  std::optional<wire::MacAddress> advance(Time now, Duration longest_interval = Duration::max());
+  Time next_due(Duration longest_interval) const;
   // It has lain unread for `waited`.
   void on_arp(const wire::Arp& arp, Time now, Duration waited = {});
   // Frames are waiting unread or being dropped here, so silence means nothing.

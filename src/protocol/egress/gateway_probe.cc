@@ -17,12 +17,14 @@ GatewayProbe::GatewayProbe(FramePort& port, const Settings& settings, const Cloc
 
 void GatewayProbe::lead(bool congested) {
   if (congested) excuse();
+  if (std::exchange(hears_only_primary_, false)) shun_neighbour();  // as a backup, it found that
   std::optional<wire::Ipv4Address> wanted = settings_.probed_gateway;
   if (!wanted && (!gateway_ || gateway_->is_lost())) wanted = std::exchange(last_asker_, {});
   if (wanted && (!gateway_ || gateway_->target() != *wanted)) {
     // The least round trip stays, since neighbours are all near. A full network may be what lost
     // the last one, and its queue would pass for distance.
     gateway_.emplace(*wanted, clocks_.awake);
+    chosen_at_ = clocks_.awake;
   }
   probe();
   if (gateway() != nullptr) time_queues(congested);
@@ -35,11 +37,20 @@ void GatewayProbe::lead(bool congested) {
   }
 }
 
-Time GatewayProbe::probe() {
+// The backup's word may be about the one before, for as long as it would take to lose this one.
+void GatewayProbe::shun_neighbour() {
+  if (settings_.probed_gateway || !gateway_ || clocks_.awake < chosen_at_ + kUnsureAfterExcuseFor)
+    return;
+  shunned_ = gateway_->target();
+  gateway_.reset();
+  if (last_asker_ == shunned_) last_asker_.reset();
+}
+
+Time GatewayProbe::probe(Duration longest_interval) {
   if (!gateway_) return Time::max();
-  advance(*gateway_);
+  advance(*gateway_, longest_interval);
   probes_missed_ += gateway_->take_missed(clocks_.awake);
-  return clocks_.now + (gateway_->next_due() - clocks_.awake);
+  return clocks_.now + (gateway_->next_due(longest_interval) - clocks_.awake);
 }
 
 void GatewayProbe::time_queues(bool congested) {
@@ -64,7 +75,8 @@ GatewayNews GatewayProbe::news(Duration link_queueing, bool link_is_full) const 
   bool silent = gateway_ ? is_lost() : clocks_.awake > excused_at_ + kUnsureAfterExcuseFor;
   Sign sign = answers() ? Sign::kAnswers : silent ? Sign::kSilent : Sign::kUnsure;
   if (link_queueing >= tuning::kCongestedAt) sign = Sign::kUnsure;
-  return {gateway_ ? gateway_->target() : wire::Ipv4Address{}, sign, link_is_full};
+  return {gateway_ ? gateway_->target() : wire::Ipv4Address{}, sign, link_is_full,
+          !settings_.probed_gateway};
 }
 
 void GatewayProbe::follow(const GatewayNews& news) {
@@ -78,8 +90,14 @@ void GatewayProbe::follow(const GatewayNews& news) {
   }
   probe();
 
+  hears_only_primary_ = false;
   if (gateway_ && gateway_->answers(now)) {
     reach_ = Reach::kClients;
+  } else if (news.sign == Sign::kAnswers && news.is_a_guess != 0 && gateway() == nullptr &&
+             settings_.replicas_are_neighbours) {
+    advance(primary_);
+    hears_only_primary_ = is_lost() && primary_.answers(now);
+    if (is_lost()) reach_ = primary_.answers(now) ? Reach::kClients : Reach::kCutOff;
   } else if (news.sign == Sign::kAnswers) {
     if (is_lost()) reach_ = Reach::kCutOff;
   } else if (reach_ == Reach::kCutOff && gateway_ && news.sign == Sign::kUnsure) {
@@ -108,13 +126,14 @@ void GatewayProbe::on_shared_arp(const wire::Arp& arp, Duration waited) {
   second_path_.on_arp(arp, arp.is_reply && arp.target == settings_.service_address,
                       clocks_.now - waited);
   bool asks = !arp.is_reply && arp.target == settings_.service_address;
-  if (asks && arp.sender != arp.target && arp.sender != wire::Ipv4Address{}) {
+  if (asks && arp.sender != arp.target && arp.sender != wire::Ipv4Address{} &&
+      arp.sender != shunned_) {
     last_asker_ = arp.sender;
   }
 }
 
-void GatewayProbe::advance(ArpProbe& probe) {
-  std::optional<wire::MacAddress> to = probe.advance(clocks_.awake);
+void GatewayProbe::advance(ArpProbe& probe, Duration longest_interval) {
+  std::optional<wire::MacAddress> to = probe.advance(clocks_.awake, longest_interval);
   if (to) port_.send_probe(request(*to, {}, probe.target()));
 }
 

@@ -22,7 +22,8 @@ struct GatewayNews {
   wire::Ipv4Address gateway;  // 0 if there is none
   Sign sign = Sign::kUnsure;
   uint8_t link_queues = 0;
-  uint8_t unused[2] = {};
+  uint8_t is_a_guess = 0;  // a neighbour, since no gateway is configured
+  uint8_t unused = 0;
 };
 
 class GatewayProbe {
@@ -42,15 +43,22 @@ class GatewayProbe {
   void excuse();
   // Either replica calls it in each round in which it needs to know that the gateway answers. Says
   // when to call again at the latest.
-  Time probe();
+  Time probe(Duration longest_interval = Duration::max());
   // The MAC address that the primary announces, which its probes in the service's name must give.
   void speak_as(const wire::MacAddress& mac) { announced_mac_ = mac; }
   // Nor does the silence of the backup's, while the link queues: its network may be the full one.
   GatewayNews news(Duration link_queueing, bool link_is_full) const;
   // The backup calls this for each heartbeat.
   void follow(const GatewayNews& news);
+  // A neighbour that the primary has chosen may be the backup's own machine, which never hears the
+  // backup's frames. The backup then says the first of these, and the primary chooses another.
+  bool hears_only_primary() const { return hears_only_primary_; }
+  void shun_neighbour();
   // What a replica found in an earlier place in the pair may be long out of date.
-  void forget() { reach_ = Reach::kUntested; }
+  void forget() {
+    reach_ = Reach::kUntested;
+    hears_only_primary_ = false;
+  }
 
   void on_arp(const wire::Arp& arp, Duration waited = {});
   // An answer at the shared MAC address may be to the other replica's probe, even at a primary that
@@ -87,7 +95,7 @@ class GatewayProbe {
   }
 
  private:
-  void advance(ArpProbe& probe);
+  void advance(ArpProbe& probe, Duration longest_interval = Duration::max());
   void time_queues(bool congested);
   Bytes request(const wire::MacAddress& to, wire::Ipv4Address sender, wire::Ipv4Address target);
 
@@ -100,10 +108,13 @@ class GatewayProbe {
   SecondPath second_path_;
   wire::MacAddress announced_mac_ = settings_.mac;
   std::optional<wire::Ipv4Address> last_asker_;
+  std::optional<wire::Ipv4Address> shunned_;
+  bool hears_only_primary_ = false;
   Reach reach_ = Reach::kUntested;
   Time excused_at_ = Time::min();
   Time client_heard_at_ = Time::min();
   Time not_lost_at_{};
+  Time chosen_at_{};
   Time link_queued_at_ = Time::min();
   uint32_t probes_missed_ = 0;
   Buffer frame_;

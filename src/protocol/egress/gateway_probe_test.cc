@@ -44,6 +44,23 @@ TEST_F(BackupsReach, IsShownByThePrimaryOnceTheGatewayIsSilentToBoth) {
   EXPECT_EQ(follow(Sign::kSilent, kService), Reach::kClients);
 }
 
+TEST_F(BackupsReach, IsShownByThePrimaryIfThatHasChosenTheBackupsOwnMachineToProbe) {
+  Settings primarys = settings;
+  GatewayProbe leader{environment, primarys, clocks};
+  for (int beat = 0; beat < 100; ++beat) {
+    clocks.advance_to(clocks.now + 10ms, 10ms);
+    leader.on_arp({.sender = kGateway, .target = kService});
+    leader.on_arp({.is_reply = true, .sender = kGateway});
+    leader.lead(false);
+    probe.on_arp({.is_reply = true, .sender = kService});
+    probe.follow(leader.news({}, false));
+    if (probe.hears_only_primary()) leader.shun_neighbour();
+    ASSERT_NE(probe.reach(), Reach::kCutOff);
+  }
+  EXPECT_EQ(probe.reach(), Reach::kClients);
+  EXPECT_EQ(leader.gateway(), nullptr);
+}
+
 struct PrimarysReach : BackupsReach {
   void SetUp() override {
     settings.probed_gateway = kGateway;

@@ -98,6 +98,13 @@ inline constexpr Duration kHoldUpsAveragedOver = 400ms;
 // By this share of the time more than its partner.
 inline constexpr double kDoubtfulHeldUp = 0.15;
 inline constexpr double kSickHeldUp = 0.35;
+// A machine that has paused is likely to again. So for a while both replicas bear a silence that is
+// half as long again, up to a limit that leaves room for a sick replica's wait.
+inline constexpr Duration kPauseIsRememberedFor = 30s;
+inline constexpr Duration kLongestForbearance = 400ms;
+// From when its partner is overdue a replica probes this many times in each `peer_timeout`, so that
+// a card which has only just begun to lose frames shows by the end of that.
+inline constexpr int kProbesInTimeout = 32;
 // A guest that has had the processor for less than this part of its busy time is starved of it.
 inline constexpr double kStarvedAtOneIn = 3;
 inline constexpr Duration kReadProcessorTimeEvery = 10ms;

@@ -443,7 +443,7 @@ Time Backup::advance() {
   if (replica_.session->swapping() && !paused()) promote_table();
   if (patience_left() > Duration{}) next = std::min(next, replica_.clocks.now + patience_left());
   if (patience_left() > Duration{} || replica_.triage.seeks_evidence())
-    next = std::min(next, replica_.gateway_probe.probe());
+    next = std::min(next, replica_.gateway_probe.probe(replica_.triage.probe_interval()));
   return std::min(next, replica_.clocks.now + replica_.settings.heartbeat * 3 / 2);
 }
 

@@ -25,7 +25,8 @@ void Node::set_time(Time now) {
   const Duration late = now - std::clamp(due_, std::min(replica_.clocks.now, now), now);
   replica_.clocks.advance_to(now, replica_.settings.heartbeat * kHeartbeatsInLongestStep,
                              guest_is_busy());
-  replica_.triage.on_round(late, guest_is_busy());
+  replica_.triage.on_round(late, guest_is_busy(),
+                           replica_.session && replica_.session->record().backup);
 }
 
 Time Node::advance() {

@@ -116,8 +116,8 @@ Time Peer::next_look() const {
 
 // A resync keeps both machines busy, and to notice a joiner's death sooner would gain nothing.
 Duration Peer::timeout() const {
-  return std::max(round_trip_.timeout(settings_),
-                  is_enrolled() ? Duration{} : settings_.joiner_timeout());
+  return std::max({round_trip_.timeout(settings_), forbearance_,
+                   is_enrolled() ? Duration{} : settings_.joiner_timeout()});
 }
 
 // A joiner whose very first answer is late has not paused, but is too far or behind a queue.

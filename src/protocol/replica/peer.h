@@ -23,6 +23,8 @@ class Peer {
   void on_ack(const HeartbeatAck& ack);
   // After a switchover: the old primary's last word, which came `at`, gave each of them a lease.
   void on_demoted(const Demoted& demoted, Time at);
+  // See Triage::forbearance().
+  void bear_at_least(Duration silence) { forbearance_ = silence; }
   // It is taking over, and its lease is void. Should it fail to, it will be dropped as silent.
   void withdraw() { lease_until_ = Time::min(); }
   // It has gone for good, though the record may name it still.
@@ -84,6 +86,7 @@ class Peer {
   Time next_beat_{};
   Time enrolled_at_ = Time::min();  // when it was last seen not to be in the record
   Duration longest_silence_{};
+  Duration forbearance_{};
   uint32_t detoured_frames_ = 0;
   uint32_t detoured_frames_left_ = 0;
   Health told_health_ = Health::kHealthy;

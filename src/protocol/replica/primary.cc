@@ -8,6 +8,8 @@ namespace abreast::replica {
 namespace {
 
 constexpr Duration kTouchEveryAlone = 100ms;
+// The longest stall that is promised.
+constexpr Duration kNotServingOnceStuckFor = 2s;
 
 // How long the arbiter's word lasts. No other replica can take over from a lone primary, so this
 // guards only against one that an operator has replaced.
@@ -78,7 +80,7 @@ Time Primary::advance() {
 
   Time next = peer_ ? send_heartbeat() : clocks.now + replica_.settings.heartbeat;
   if (clients.has_lease() || triage_.seeks_evidence())
-    next = std::min(next, replica_.gateway_probe.probe());
+    next = std::min(next, replica_.gateway_probe.probe(triage_.probe_interval()));
   const bool may_checkpoint =
       checkpointer_ && !triage_.primary_stands_aside() && !session_.swapping() && !paused();
   if (may_checkpoint) next = std::min(next, keep_checkpoints());
@@ -503,6 +505,8 @@ void Primary::on_ack(const HeartbeatAck& ack) {
   const bool changes_way = ack.detours != peer_->last_ack().detours;
   peer_->on_ack(ack);
   triage_.on_partner(ack.vitals);
+  peer_->bear_at_least(triage_.forbearance());
+  if (ack.vitals.hears_only_partner != 0) replica_.gateway_probe.shun_neighbour();
   replica_.echo_probe.on_news(ack.echo, true);
   if (ack.spare == Warmth::kWarm) replica_.other_spare_fed_at = replica_.clocks.now;
   if (changes_way && replica_.outflow.discards() && switchover_phase_ == SwitchoverPhase::kNone)
@@ -843,6 +847,11 @@ void Primary::describe(Status& status) const {
   status.note = session_.record().backup ? "" : note_;
   if (!status.serving) {
     status.note = has_listened_ ? "Waiting for a lease." : "Waiting for the server to listen.";
+  } else if (batcher_.guest_stuck_for() > kNotServingOnceStuckFor) {
+    status.serving = status.is_protected = false;
+    status.note =
+        "The guest takes no input. If it has been stopped or frozen, let it run again. Don't end "
+        "it: it may have the only state.";
   } else if (!session_.record().backup &&
              replica_.gateway_probe.reach() == GatewayProbe::Reach::kCutOff) {
     status.serving = false;

@@ -30,13 +30,19 @@ const char* describe(Health health) {
 
 // Measuring.
 
-void Triage::on_round(Duration late, bool guest_is_busy) {
+void Triage::on_round(Duration late, bool guest_is_busy, bool is_in_pair) {
   if (!guest_is_busy) on_guest_progress();
   follow_loss();
   const Duration elapsed = clocks_.now - std::min(round_at_, clocks_.now);
   round_at_ = clocks_.now;
   auto fade = [](Duration time) { return std::exp(-1.0 * time / tuning::kHoldUpsAveragedOver); };
   late = late < tuning::kLeastHoldUp ? Duration{} : std::min(late, elapsed);
+  if (clocks_.now > paused_at_ + tuning::kPauseIsRememberedFor) longest_pause_ = {};
+  // Any longer one was a true alarm, and to bear it would be wrong.
+  if (is_in_pair && late > longest_pause_ && late < tuning::kLongestForbearance) {
+    longest_pause_ = late;
+    paused_at_ = clocks_.now;
+  }
   held_up_ *= fade(elapsed - late);
   if (late > Duration{})
     held_up_ = 1 - (1 - held_up_) * fade(std::min(late, tuning::kLongestCountedHoldUp));
@@ -66,7 +72,9 @@ Vitals Triage::vitals() const {
           .reaches_gateway = gateway_.gateway() != nullptr && !gateway_.is_lost(),
           .held_up_percent = static_cast<uint8_t>(100 * held_up_),
           .loss = static_cast<uint8_t>(loss_),
-          .guest_stands_still = guest_stands_still()};
+          .guest_stands_still = guest_stands_still(),
+          .longest_pause_ms = static_cast<uint16_t>(longest_pause_ / 1ms),
+          .hears_only_partner = gateway_.hears_only_primary()};
 }
 
 void Triage::on_partner(const Vitals& vitals) {
@@ -106,7 +114,7 @@ double Triage::excess_held_up() const {
 bool Triage::lacks_gateways_answer() const {
   if (!partner_ || partner_->reaches_gateway == 0 || gateway_.is_behind_a_queue()) return false;
   const ArpProbe* gateway = gateway_.gateway();
-  if (gateway == nullptr) return true;
+  if (gateway == nullptr) return !gateway_.hears_only_primary();
   const bool is_silent = clocks_.awake > partner_heard_at_ + settings_.peer_timeout;
   return clocks_.awake > gateway->answer_arrived_at() + tuning::kAnswerIsEvidenceFor ||
          (is_silent &&
@@ -114,6 +122,19 @@ bool Triage::lacks_gateways_answer() const {
 }
 
 // Putting the partner out.
+
+Duration Triage::forbearance() const {
+  const Duration partners = partner_ ? partner_->longest_pause_ms * 1ms : 0ms;
+  return std::min(std::max(longest_pause_, partners) * 3 / 2, tuning::kLongestForbearance);
+}
+
+// It ends a little early, since an answer that is still on its way looks like one that was lost.
+Duration Triage::probe_interval() const {
+  const Duration silence = clocks_.awake - partner_heard_at_;
+  const Duration timeout = settings_.peer_timeout;
+  const bool is_overdue = partner_ && silence > timeout / 2 && silence < timeout * 9 / 10;
+  return is_overdue ? timeout / tuning::kProbesInTimeout : Duration::max();
+}
 
 Triage::Grade Triage::grade() const {
   if (health_ != Health::kHealthy || has_runaway_ || is_lossy_ || lacks_gateways_answer() ||

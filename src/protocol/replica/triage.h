@@ -37,6 +37,9 @@ struct Vitals {
   uint8_t held_up_percent = 0;  // of the time, lately
   uint8_t loss = 0;             // how many more probes than its partner it has lately missed
   uint8_t guest_stands_still = 0;
+  uint16_t longest_pause_ms = 0;   // lately, in a pair
+  uint8_t hears_only_partner = 0;  // see GatewayProbe::shun_neighbour()
+  uint8_t unused[5] = {};
 };
 
 class Triage {
@@ -59,13 +62,18 @@ class Triage {
       : settings_(settings), clocks_(clocks), gateway_(gateway) {}
 
   // A round of the driver begins, `late` after it was due.
-  void on_round(Duration late, bool guest_is_busy);
+  void on_round(Duration late, bool guest_is_busy, bool is_in_pair);
   void on_guest_progress() { guest_moved_at_ = clocks_.awake; }
   Vitals vitals() const;
 
   void on_partner(const Vitals& vitals);
   // This replica's own signs stay, or a sick machine would rejoin as a healthy one.
   void on_partner_gone();
+
+  // The silence that both replicas should bear, if that is more than they would anyway.
+  Duration forbearance() const;
+  // How often to probe the gateway, if more often than usual.
+  Duration probe_interval() const;
 
   // Ask in each round in which this replica would put its partner out, and the arbiter answers.
   // Once true it stays so, until never_mind().
@@ -106,6 +114,8 @@ class Triage {
 
   Time round_at_ = Time::max();
   double held_up_ = 0;
+  Duration longest_pause_{};
+  Time paused_at_{};
   Time guest_moved_at_{};  // by the awake clock, as are the times below
   uint32_t probes_missed_ = 0;
   int loss_ = 0;

@@ -1,4 +1,5 @@
 // Whole pairs with one sick machine, which must be the one that goes.
+#include "support/known_bug.h"
 #include "support/pair_fixture.h"
 
 namespace abreast::replica {
@@ -223,6 +224,49 @@ TEST_F(SickMachine, HelperThreadThatHasJustSpunInTheTwinTooIsNoHang) {
   a().guest().runaway_threads = 1;
   a().guest_hung = false;
   EXPECT_EQ(winner_within(2s), "nobody");
+}
+
+TEST_F(SickMachine, LonePrimaryWhoseGuestIsFrozenSaysThatItDoesNotServe) {
+  pair.kill('B');
+  ASSERT_EQ(winner_within(1s), "A");
+  a().guest_hung = true;
+  pair.run(2500ms);
+  EXPECT_FALSE(a().status().serving);
+  a().guest_hung = false;
+  EXPECT_TRUE(serves_within('A', 10ms));
+}
+
+TEST_F(SickMachine, PauseThatWasAFalseAlarmIsBorneTheNextTimeButNotForEver) {
+  auto pause_backup = [&] {
+    b().frozen = true;
+    pair.run(150ms);
+    b().frozen = false;
+    pair.run(2s);
+    EXPECT_TRUE(pair.run_until_protected());
+  };
+  pause_backup();
+  ASSERT_EQ(epoch(), 2U);
+  pause_backup();
+  EXPECT_EQ(epoch(), 2U);
+  pair.run(30s);
+  pair.kill('A');
+  EXPECT_EQ(winner_within(140ms), "B");
+}
+
+TEST_F(SickMachine, PrimaryWhoseOwnCopyingIsStarvedDoesNotDropItsBackup) {
+  a().copy_held = true;
+  send("?");
+  support::known_bug(7, [&] { EXPECT_EQ(winner_within(2s), "B"); });
+}
+
+struct FastProfile : SickMachine {
+  FastProfile() : SickMachine({.heartbeat = kFastHeartbeat, .peer_timeout = kFastPeerTimeout}) {}
+};
+
+TEST_F(FastProfile, CardThatHasOnlyJustBegunToLoseFramesShowsBeforeTheBackupIsDropped) {
+  a().probes_lost_percent = 50;
+  cut_link();
+  EXPECT_EQ(winner_within(50ms), "B");
 }
 
 struct PatientWithGuests : SickMachine {

@@ -1,0 +1,13 @@
+# With no gateway set, one connection from the backup's machine left the pair unprotected for good
+
+**How it showed.** The status said `backup_cut_off`, switchovers were refused, and SIGTERM never ended the primary.
+
+**Cause.** The primary probes the first neighbour that asks for the service, and has the backup probe it too. That was the backup's own kernel, which never sees a packet socket's frames.
+
+**Fix.** A backup that has never heard such a neighbour probes the primary instead. If that answers, the backup says so, and the primary gives the neighbour up and waits for another.
+
+**Cost.** None.
+
+**Test.** `IsShownByThePrimaryIfThatHasChosenTheBackupsOwnMachineToProbe` in [`gateway_probe_test.cc`](../src/protocol/egress/gateway_probe_test.cc).
+
+Found by: a tester of this round.
