@@ -8,6 +8,8 @@
 
 Probes between the replicas alone can't do it: when one is lost, either the sender is mute or the receiver deaf. But with the gateway as the third party, a copy of each ping to the partner shows a backup that is deaf, which is then no protection.
 
+The simulator still limits no stall for a primary that is cut off or mute *with no gateway*. Two machines that can't hear each other on the clients' network see the same thing whichever of them is at fault, so without a third that answers no rule can tell.
+
 `init` takes the gateway from the interface's default route.
 
 **Cost.** Each replica of a pair sends 20 more frames a second. The primary now sends IP from the service's address while the backup releases, though no segment. Heartbeats and acks are 8 bytes longer. With a gateway that never answers pings this finds nothing.

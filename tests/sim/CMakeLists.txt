@@ -1,7 +1,7 @@
 add_library(simulator STATIC
   arbiter.cc bottleneck.cc client.cc copier.cc faults.cc feeder.cc guest.cc guest_dials.cc
   history.cc host.cc host_calls.cc image_link.cc issuer.cc link.cc network.cc oracle.cc
-  overload.cc replays.cc run.cc scenario.cc server.cc tcp.cc tracker.cc)
+  overload.cc replays.cc run.cc scenario.cc server.cc sickness.cc tcp.cc tracker.cc)
 target_include_directories(simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(simulator PUBLIC replica memory)
 add_executable(abreast-sim main.cc)
@@ -70,6 +70,8 @@ sim_catches(replay_trusts_order "replay: port" 2000 --most-failures 5)
 sim_catches(replay_includes_repeats "replay: [0-9]+ segments" 20000 --most-failures 3)
 sim_catches(flooding_taken_for_granted "hearing" 2000 --most-failures 5)
 sim_catches(mute_backup_trusted "P3" 3000 --most-failures 4)
+sim_catches(put_out_without_evidence "P6: a single fault lost" 2000 --most-failures 4)
+sim_catches(blocked_primary_stays "sick" 3000 --most-failures 20)
 sim_catches(fixed_timeouts "(blame|needless)" 100 --overload)
 sim_catches(repeats_not_held_back "collapse" 400 --overload)
 sim_catches(network_blamed_on_backup "blame" 100 --overload)

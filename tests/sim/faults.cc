@@ -21,10 +21,12 @@ Faults::Faults(World& world)
       single_(world.scenario.weather == Weather::kSingleFaults),
       stalls_are_limited_(world.scenario.weather != Weather::kOverlapping &&
                           !world.scenario.clients_lose_packets() &&
+                          world.scenario.ailment != Ailment::kLoss &&
                           !world.scenario.settings.pause_when_alone),
-      between_switchovers_(world.scenario.strain ? 0s
-                                                 : random_.one_of<Duration>({0s, 0s, 100ms, 1s})) {
-  if (single_ || world.scenario.weather == Weather::kOverlapping)
+      between_switchovers_(world.scenario.strain || world.scenario.ailment
+                               ? 0s
+                               : random_.one_of<Duration>({0s, 0s, 100ms, 1s})) {
+  if ((single_ && !world.scenario.ailment) || world.scenario.weather == Weather::kOverlapping)
     left_ = 1 + random_.below(single_ ? 4 : 12);
 }
 
@@ -198,8 +200,10 @@ void Faults::inflict(Kind kind, Host& victim, Duration length) {
       raise_for(world_.slow_guests.at(index), length);
       return heal_after(length + 300ms, [] {});
     case Kind::kMute:
-      // A primary has nobody to send for it, and only a backup is watched.
-      stalls_are_limited_ &= &victim == world_.oracle->backup() && between_switchovers_ == 0s;
+      // A lone primary has nobody to send for it, and only a gateway can show that one is mute.
+      stalls_are_limited_ &=
+          (&victim == world_.oracle->backup() || (was_protected_ && settings.probed_gateway)) &&
+          between_switchovers_ == 0s;
       return raise_for(world_.muted.at(index), 2 * length);  // long enough for a second verdict
     case Kind::kCutClients: {
       // A backup that is cut off must cost a healthy primary nothing, with or without a gateway.

@@ -72,6 +72,7 @@ class Host final : public replica::Environment {
   void seed_guest() override;
   void resume_guest() override;
   void guard_cut(uint64_t /*batch*/, uint8_t /*runaway_threads*/) override {}  // its guest has none
+  std::optional<Duration> guest_processor_time() override;
   bool guest_has_room(size_t records, size_t bytes) override;
   void write_to_guest(std::initializer_list<Bytes> record) override;
   void publish_to_guest() override;
@@ -156,6 +157,9 @@ class Host final : public replica::Environment {
     Duration last_checkpoint_took{};
     Time checkpoint_asked_at = kNever;
     std::deque<Scheduler::Action> news;  // from its other threads
+
+    Duration guest_ran{};
+    Time guest_ran_until{};
 
     Time paused_until{};
     std::vector<Scheduler::Action> put_off;  // what it was about to do when it was paused

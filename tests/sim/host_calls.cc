@@ -270,6 +270,15 @@ uint64_t Host::delivered_image_bytes() {
   return process_->link->image_bytes_taken.at(peer().index()) + world_.overload->bulk_bytes();
 }
 
+// A guest spins when it is idle. One that crawls alone is starved, and twins that both do have
+// work.
+std::optional<Duration> Host::guest_processor_time() {
+  const Duration elapsed = world_.now() - std::exchange(process_->guest_ran_until, world_.now());
+  const bool is_starved = world_.slow_guests.at(index_) > 0 || world_.overload->starves(*this);
+  if (!is_stopped()) process_->guest_ran += is_starved ? elapsed / 10 : elapsed;
+  return process_->guest_ran;
+}
+
 uint64_t Host::guest_faults() { return world_.overload->write_faults(); }
 
 void Host::prepare_cut() {

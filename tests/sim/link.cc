@@ -6,6 +6,9 @@
 namespace abreast::sim {
 
 constexpr Duration kSlowDelay = 150ms;
+// TCP mends most losses at once, and the rest when its timer runs out.
+constexpr Duration kFastRepeat = 10ms;
+constexpr Duration kTimedRepeat = 200ms;
 
 Link::Link(World& world, size_t one, size_t other) : world_(world), ends_{one, other} {
   for (Duration& delay : delays_)
@@ -21,6 +24,10 @@ void Link::send(size_t from, Lane lane, Parcel parcel) {
   Duration delay = delays_[index(to, lane)];
   if (world_.slow_links > 0 && world_.random.percent(20)) delay = kSlowDelay;
   parcel.due = world_.now() + world_.random.between(delay / 4, delay);
+  if (const uint32_t loss = world_.loss_percent.at(from) + world_.loss_percent.at(to);
+      loss > 0 && world_.random.percent(loss)) {
+    parcel.due += world_.random.percent(loss / 4) ? kTimedRepeat : kFastRepeat;
+  }
   Overload& overload = *world_.overload;
   for (size_t end : ends_) parcel.due += overload.network_of(end).pass_parcel(parcel.bytes.size());
   if (auto rate = overload.link_rate(); rate && lane != Lane::kControl) {

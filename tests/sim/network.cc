@@ -17,8 +17,8 @@ constexpr uint32_t kWrapsWithinBytes = 600;
 void Network::from_host(const Host& host, const Buffer& frame) {
   world_.require(wire::parse_frame(frame).value_or(wire::Frame{}).source != kSharedMac,
                  "contract: {} taught the switch where the shared MAC address is", host.name());
-  const bool is_arp = wire::parse_frame(frame).value_or(wire::Frame{}).type == wire::kEtherTypeArp;
-  if (world_.cuts_to_clients[host.index()] > 0 || (world_.muted[host.index()] > 0 && !is_arp)) {
+  if (world_.cuts_to_clients[host.index()] > 0 ||
+      port_loses(host, frame, world_.muted[host.index()])) {
     if (is_ping(frame)) return;
     world_.some_backup_was_unheard |= host.follows();
     auto packet = wire::parse_packet(Bytes(frame).subspan(wire::kEthernetHeaderBytes));
@@ -31,6 +31,13 @@ void Network::from_host(const Host& host, const Buffer& frame) {
     if (wire::parse_frame(frame).value_or(wire::Frame{}).source == kAckMac) ack_mac_is_at_ = index;
     switch_frame(frame);
   });
+}
+
+// Its `filters` pass only ARP.
+bool Network::port_loses(const Host& host, Bytes frame, int filters) {
+  const bool is_arp = wire::parse_frame(frame).value_or(wire::Frame{}).type == wire::kEtherTypeArp;
+  const uint32_t percent = world_.loss_percent[host.index()];
+  return (filters > 0 && !is_arp) || (percent > 0 && world_.random.percent(percent));
 }
 
 void Network::queue(const Host& host, const Buffer& frame, const Scheduler::Action& then) {
@@ -121,6 +128,10 @@ void Network::to_hosts(const Buffer& bytes) {
                      (frame.destination == kAckMac && ack_mac_is_at_ == host->index()) ||
                      (frame.destination == wire::kBroadcastMac && frame.source != host->mac());
     if (!addressed || world_.cuts_from_clients[host->index()] > 0) continue;
+    if (port_loses(*host, bytes, world_.deafened[host->index()])) {
+      cut_at_ = world_.now();
+      continue;
+    }
     queue(*host, bytes, [&host, bytes] { host->deliver(bytes); });
   }
 }
@@ -129,7 +140,9 @@ void Network::to_hosts(const Buffer& bytes) {
 void Network::flood_to(Host& host, const Buffer& bytes) {
   const Scenario& scenario = world_.scenario;
   if (scenario.unflooded_machine == host.index()) return;
-  if (world_.cuts_from_clients[host.index()] > 0) return world_.replays->on_gap();
+  if (world_.cuts_from_clients[host.index()] > 0 ||
+      port_loses(host, bytes, world_.deafened[host.index()]))
+    return world_.replays->on_gap();
   auto befalls = [&] {
     return !world_.winding_down && world_.random.percent(scenario.uneven_flood_percent);
   };

@@ -23,6 +23,7 @@ class Network {
   void queue(const Host& host, const Buffer& frame, const Scheduler::Action& then);
   void switch_frame(const Buffer& frame);
   void carry(const Buffer& frame, size_t way, const std::function<void(Buffer)>& deliver);
+  bool port_loses(const Host& host, Bytes frame, int filters);
   void pass_ping(const Buffer& frame);
   void pass_probe(const Buffer& frame, const wire::Arp& probe);
   void to_hosts_soon(const Buffer& frame);

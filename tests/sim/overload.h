@@ -24,6 +24,7 @@ class Overload {
   Duration time_for(const Host& host, size_t packets) const;
   // The bytes a second that each lane of the link carries, if that is limited. Heartbeats need few.
   std::optional<double> link_rate() const;
+  bool starves(const Host& host) const { return strains(Strain::kOneCrawls) && crawler_ == &host; }
   bool writes_outrun_link() const { return strains(Strain::kWritesOutrunLink); }
   // What the link has carried of those writes. No image here is big enough to hold them.
   uint64_t bulk_bytes() const { return bulk_bytes_; }

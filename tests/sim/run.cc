@@ -9,6 +9,7 @@
 #include "sim/oracle.h"
 #include "sim/overload.h"
 #include "sim/replays.h"
+#include "sim/sickness.h"
 
 namespace abreast::sim {
 namespace {
@@ -28,6 +29,7 @@ class Director {
 
   void direct() {
     if (!go_until("the faults were over", [&] { return world_.faults->over(); })) return;
+    if (!go_until("the sickness was over", [&] { return world_.sickness->over(); })) return;
     if (!go_until("the overload was over", [&] { return world_.overload->over(); })) return;
     Time calm_until = world_.now() + world_.random.up_to(calm() ? 3s : 500ms);
     if (!go_until("time had passed", [&] { return world_.now() >= calm_until; })) return;
@@ -67,6 +69,7 @@ class Director {
       world_.arbiter->watch_witnesses();
       world_.faults->advance();
       world_.overload->advance();
+      world_.sickness->advance();
       check_stalls();
       check_holds();
       check_protection();
@@ -130,7 +133,7 @@ class Director {
                      backup->name());
       is_wrong = !says_so && status.hearing != replica::Hearing::kNoRoom && !is_blocked &&
                  scenario.settings.probed_gateway && !scenario.clients_lose_packets() &&
-                 !scenario.strain && world_.faults->healed();
+                 !scenario.strain && world_.faults->healed() && world_.sickness->over();
     }
     falsely_deaf_since_ = is_wrong ? std::min(falsely_deaf_since_, world_.now()) : kNever;
     world_.require(!is_wrong || world_.now() < falsely_deaf_since_ + kLongestFalseProtection,
@@ -228,6 +231,7 @@ World::World(uint64_t seed, bool overloaded, bool with_trace, Coverage& counts)
   faults = std::make_unique<Faults>(*this);
   overload = std::make_unique<Overload>(*this);
   replays = std::make_unique<Replays>(*this);
+  sickness = std::make_unique<Sickness>(*this);
   issuer = std::make_unique<Issuer>(*this);
   for (size_t index = 0; index < scenario.machines; ++index) {
     Host* host = hosts.emplace_back(std::make_unique<Host>(*this, index)).get();

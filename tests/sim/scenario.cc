@@ -49,6 +49,16 @@ Scenario::Scenario(Random& random, bool overloaded) {
   if (overloaded) overload(random);
   if (settings.mode == replica::Mode::kLockstep) share_mac(random);
   choose_timing(random);
+  if (weather == Weather::kSingleFaults) choose_ailment(random);
+}
+
+// It draws from a copy too. Only a gateway can show which machine's network is at fault.
+void Scenario::choose_ailment(Random random) {
+  random = Random(random.next() + 1);
+  if (!random.percent(20)) return;
+  ailment = static_cast<Ailment>(random.below(static_cast<int>(Ailment::kMute) + 1));
+  if (ailment != Ailment::kStutter && ailment != Ailment::kCrawl)
+    settings.probed_gateway = kProbedGateway;
 }
 
 // Like share_mac(), it draws from a copy.
@@ -76,8 +86,6 @@ void Scenario::overload(Random& random) {
   strain = random.one_of({Strain::kFullNetwork, Strain::kFullNetwork, Strain::kFullNetwork,
                           Strain::kOneCrawls, Strain::kOneCrawls, Strain::kBothCrawl,
                           Strain::kWriteFaults, Strain::kThinLink, Strain::kWritesOutrunLink});
-  // A periodic backup's guest doesn't run, so nothing shows whether it would do better.
-  if (strain == Strain::kOneCrawls) settings.mode = replica::Mode::kLockstep;
   settings.pause_when_alone = false;
   clients = kMaxConnections - 1;
   // Timers run out only on a connection that has nothing else under way.
@@ -106,6 +114,11 @@ std::string Scenario::text() const {
   constexpr std::array kStrains = {": a full network",    ": one guest crawls",
                                    ": both guests crawl", ": write faults",
                                    ": a thin link",       ": writes outrun the link"};
+  constexpr std::array kAilments = {": a card fails", ": loss",     ": a stutter",
+                                    ": a crawl",      ": deafness", ": muteness"};
+  const char* detail = strain    ? kStrains.at(static_cast<size_t>(*strain))
+                       : ailment ? kAilments.at(static_cast<size_t>(*ailment))
+                                 : "";
   return fmt::format(
       "{}{}; {} machines, {} clients; peer timeout {} ms, periodic {}, gateway {}, pause alone {}, "
       "pause without "
@@ -113,8 +126,7 @@ std::string Scenario::text() const {
       "{}; nondeterministic {}; window {}; ms: batch {}, copy {}, link {}, arbiter {}, "
       "clients {}; loss {}%, duplicates {}%, reordering {}%, hostile {}; dialling ports {}; "
       "both hear {}, uneven flood {}%, unflooded machine {}",
-      kWeathers.at(static_cast<size_t>(weather)),
-      strain ? kStrains.at(static_cast<size_t>(*strain)) : "", machines, clients,
+      kWeathers.at(static_cast<size_t>(weather)), detail, machines, clients,
       settings.peer_timeout / 1ms, settings.mode == replica::Mode::kPeriodic,
       settings.probed_gateway.has_value(), settings.pause_when_alone,
       settings.pause_without_arbiter, nondeterministic, guest_window_bytes,

@@ -40,6 +40,16 @@ enum class Strain {
   kWritesOutrunLink,
 };
 
+// Of one machine: see Sickness.
+enum class Ailment {
+  kCard,  // the one that carries both its clients and its link fails
+  kLoss,  // that card loses frames
+  kStutter,
+  kCrawl,
+  kDeaf,  // to all but ARP
+  kMute,  // likewise
+};
+
 struct Scenario {
   Scenario(Random& random, bool overloaded);
 
@@ -83,6 +93,8 @@ struct Scenario {
   uint32_t uneven_flood_percent = 0;  // of each machine's copies are lost, and as many are late
   std::optional<size_t> unflooded_machine;  // the switch floods nothing to it
 
+  std::optional<Ailment> ailment;  // then that is the one single fault
+
   // Only in an overload.
   std::optional<Strain> strain;
   Duration asks_every{};    // each client, on one connection that it keeps
@@ -93,6 +105,7 @@ struct Scenario {
   void overload(Random& random);
   void share_mac(Random random);
   void choose_timing(Random random);
+  void choose_ailment(Random random);
 };
 
 }  // namespace abreast::sim

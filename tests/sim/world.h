@@ -30,6 +30,7 @@ class Network;
 class Oracle;
 class Overload;
 class Replays;
+class Sickness;
 
 struct World {
   World(uint64_t seed, bool overloaded, bool with_trace, Coverage& counts);
@@ -70,7 +71,9 @@ struct World {
   std::array<std::array<int, kMaxMachines>, kMaxMachines> link_cuts{};  // from, to
   std::array<int, kMaxMachines> arbiter_cuts{};
   std::array<int, kMaxMachines> cuts_to_clients{};
-  std::array<int, kMaxMachines> muted{};  // only its ARP reaches the clients
+  std::array<int, kMaxMachines> muted{};              // only its ARP reaches the clients
+  std::array<int, kMaxMachines> deafened{};           // only ARP reaches it
+  std::array<uint32_t, kMaxMachines> loss_percent{};  // on the link too
   std::array<int, kMaxMachines> cuts_from_clients{};
   std::array<std::array<int, 3>, kMaxMachines> blocked_lanes{};  // from, lane
   std::array<int, kMaxMachines> slow_guests{};
@@ -92,6 +95,7 @@ struct World {
   std::unique_ptr<Faults> faults;
   std::unique_ptr<Overload> overload;
   std::unique_ptr<Replays> replays;
+  std::unique_ptr<Sickness> sickness;
   std::unique_ptr<Issuer> issuer;
   std::vector<std::unique_ptr<Host>> hosts;
   std::vector<std::unique_ptr<Client>> clients;

@@ -1,0 +1,91 @@
+#include "sim/sickness.h"
+
+#include "sim/host.h"
+#include "sim/oracle.h"
+
+namespace abreast::sim {
+
+using replica::Cause;
+
+// By then both replicas know how the gateway answers.
+constexpr Duration kSettledAfter = 500ms;
+// It takes that long to find a primary that nothing hears.
+constexpr Duration kMuteGoesWithin = 1500ms;
+
+void Sickness::advance() {
+  if (phase_ == Phase::kBefore) {
+    const bool is_protected = world_.oracle->is_protected();
+    until_ = is_protected ? std::min(until_, world_.now() + kSettledAfter) : kNever;
+  }
+  if (over() || world_.now() < until_) return;
+  if (phase_ == Phase::kBefore) return begin();
+  if (phase_ == Phase::kSick) return end();
+  victim_->start();
+  phase_ = Phase::kOver;
+}
+
+void Sickness::begin() {
+  Random& random = world_.random;
+  const bool is_primary = random.percent(60);
+  victim_ = is_primary ? world_.oracle->primary() : world_.oracle->backup();
+  phase_ = Phase::kSick;
+  const bool is_mute = world_.scenario.ailment == Ailment::kMute;
+  until_ = world_.now() + random.between(is_mute ? kMuteGoesWithin : 50ms, 4s);
+  world_.trace("SICK: {}", victim_->name());
+  world_.count(is_primary ? "primaries that were sick" : "backups that were sick");
+  world_.true_causes = {Cause::kPrimary, Cause::kBackup};
+  if (world_.scenario.ailment == Ailment::kLoss)
+    world_.true_causes = {Cause::kNetwork, Cause::kLink};
+  afflict(1);
+}
+
+void Sickness::afflict(int change) {
+  const size_t index = victim_->index();
+  Random& random = world_.random;
+  switch (world_.scenario.ailment.value()) {
+    case Ailment::kCard:
+      for (size_t other = 0; other < kMaxMachines; ++other) {
+        world_.link_cuts.at(index).at(other) += change;
+        world_.link_cuts.at(other).at(index) += change;
+      }
+      world_.cuts_to_clients.at(index) += change;
+      world_.cuts_from_clients.at(index) += change;
+      break;
+    case Ailment::kLoss:
+      world_.loss_percent.at(index) = change > 0 ? random.one_of({30, 50}) : 0;
+      break;
+    case Ailment::kStutter:
+      if (change > 0) stutter(random.between(40ms, 95ms), random.between(5ms, 30ms));
+      break;
+    case Ailment::kCrawl:
+      world_.slow_guests.at(index) += change;
+      break;
+    case Ailment::kDeaf:
+      world_.deafened.at(index) += change;
+      break;
+    case Ailment::kMute:
+      world_.muted.at(index) += change;
+      break;
+  }
+}
+
+void Sickness::stutter(Duration stopped, Duration running) {
+  if (phase_ != Phase::kSick) return;
+  victim_->pause(stopped, true);
+  world_.scheduler.after(stopped + running,
+                         [this, stopped, running] { stutter(stopped, running); });
+}
+
+void Sickness::end() {
+  world_.require(world_.scenario.ailment != Ailment::kMute || world_.oracle->primary() != victim_,
+                 "sick: a primary that no client could hear has not gone");
+  afflict(-1);
+  phase_ = Phase::kDead;
+  until_ = world_.now() + 500ms;
+  if (world_.random.percent(30)) return world_.trace("HEALED");
+  world_.trace("{} dies of it", victim_->name());
+  world_.count("sick machines that died");
+  victim_->crash(false);
+}
+
+}  // namespace abreast::sim

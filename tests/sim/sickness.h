@@ -1,0 +1,32 @@
+// In place of other faults, makes one machine of a protected pair sick. Then it may die, which must
+// not cost the state: the director holds these runs to what it does any with single faults.
+#pragma once
+
+#include "sim/world.h"
+
+namespace abreast::sim {
+
+class Sickness {
+ public:
+  explicit Sickness(World& world)
+      : world_(world), phase_(world.scenario.ailment ? Phase::kBefore : Phase::kOver) {}
+
+  // Call it every few milliseconds.
+  void advance();
+  bool over() const { return phase_ == Phase::kOver; }
+
+ private:
+  enum class Phase { kBefore, kSick, kDead, kOver };
+
+  void begin();
+  void afflict(int change);
+  void stutter(Duration stopped, Duration running);
+  void end();
+
+  World& world_;
+  Phase phase_;
+  Time until_ = kNever;  // the phase's end
+  Host* victim_ = nullptr;
+};
+
+}  // namespace abreast::sim
