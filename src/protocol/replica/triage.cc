@@ -113,6 +113,9 @@ double Triage::excess_held_up() const {
 // answer that came well into it shows that the card works.
 bool Triage::lacks_gateways_answer() const {
   if (!partner_ || partner_->reaches_gateway == 0 || gateway_.is_behind_a_queue()) return false;
+  // A backup that is heard, and only slow, shows that. And if a queue has cost the primary its
+  // lease it has not been probing, and an answer would take as long as that queue.
+  if (verdict_since_ && hears_partner()) return false;
   const ArpProbe* gateway = gateway_.gateway();
   if (gateway == nullptr) return !gateway_.hears_only_primary();
   const bool is_silent = clocks_.awake > partner_heard_at_ + settings_.peer_timeout;
