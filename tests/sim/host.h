@@ -91,7 +91,7 @@ class Host final : public replica::Environment {
   void hang_up() override;
   void send(replica::Channel channel, std::initializer_list<Bytes> message) override;
   void start_sending_image(uint64_t epoch) override;
-  void throttle_resync(bool throttled) override;
+  void throttle_resync(checkpoint::Throttle throttle) override;
   void prepare_cut() override;
   void capture_image(uint64_t checkpoint) override;
   uint64_t resynced_bytes() override { return 0; }

@@ -261,9 +261,10 @@ void Host::start_copier(Copier::Role role, uint64_t epoch) {
 
 void Host::start_sending_image(uint64_t epoch) { start_copier(Copier::Role::kSender, epoch); }
 
-void Host::throttle_resync(bool throttled) {
-  process_->copier->sender()->throttle(throttled);
-  if (throttled && !world_.oracle->record().backup) world_.reached(Rung::kResyncThrottled);
+void Host::throttle_resync(checkpoint::Throttle throttle) {
+  process_->copier->sender()->throttle(throttle);
+  if (throttle != checkpoint::Throttle::kNone && !world_.oracle->record().backup)
+    world_.reached(Rung::kResyncThrottled);
 }
 
 uint64_t Host::delivered_image_bytes() {

@@ -84,7 +84,7 @@ class ScriptedEnvironment : public replica::Environment {
   void hang_up() override;
   void send(replica::Channel channel, std::initializer_list<Bytes> message) override;
   void start_sending_image(uint64_t /*epoch*/) override {}
-  void throttle_resync(bool /*throttled*/) override {}
+  void throttle_resync(checkpoint::Throttle /*throttle*/) override {}
   void prepare_cut() override { image_events_.push_back(replica::ImageEvent::kReadyToCut); }
   void capture_image(uint64_t checkpoint) override;
   uint64_t resynced_bytes() override { return resynced; }

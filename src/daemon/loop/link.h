@@ -28,8 +28,8 @@ class Link {
   void start_image(const MakeImage& image, dirty::ImageThread::Role role, uint64_t epoch);
   bool carries_image() const { return image_ != nullptr; }
   void turn(uint64_t epoch);
-  void throttle_resync(bool throttled) {
-    if (image_) image_->throttle_resync(throttled);
+  void throttle_resync(checkpoint::Throttle throttle) {
+    if (image_) image_->throttle_resync(throttle);
   }
   void command_image(dirty::ImageThread::Command command) {
     if (image_) image_->command(command);

@@ -53,7 +53,7 @@ class RealEnvironment final : public replica::Environment {
   }
 
   void start_sending_image(uint64_t epoch) override { start_image(Role::kSender, epoch); }
-  void throttle_resync(bool throttled) override { link_.throttle_resync(throttled); }
+  void throttle_resync(checkpoint::Throttle throttle) override { link_.throttle_resync(throttle); }
   void prepare_cut() override { link_.command_image({Order::kPrepare}); }
   void capture_image(uint64_t number) override { link_.command_image({Order::kCapture, number}); }
   uint64_t resynced_bytes() override { return link_.resync_progress().done_bytes; }

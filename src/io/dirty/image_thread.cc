@@ -81,7 +81,7 @@ void ImageThread::run() {
   for (;;) {
     check_stopping();
     while (std::optional<Command> command = commands_.take()) obey(*command);
-    if (sender_) sender_->throttle(throttled_.load(std::memory_order_relaxed));
+    if (sender_) sender_->throttle(throttle_.load(std::memory_order_relaxed));
     const Time now = Clock::now();
     ImageEndpoint::Wait next = endpoint.step(now);
     publish(endpoint);

@@ -43,7 +43,9 @@ class ImageThread {
   void stop();
 
   void command(Command command) { commands_.post(command); }
-  void throttle_resync(bool throttled) { throttled_.store(throttled, std::memory_order_relaxed); }
+  void throttle_resync(checkpoint::Throttle throttle) {
+    throttle_.store(throttle, std::memory_order_relaxed);
+  }
   std::optional<News> poll() { return news_.take(); }
   // Carries on in the other role from the last checkpoint. Neither guest may have run since that.
   void switch_over(uint64_t epoch);
@@ -87,7 +89,7 @@ class ImageThread {
   Mailbox<Command> commands_{kMaxQueued, &wakeup_};
   Mailbox<News> news_;
   std::atomic<bool> stopping_ = false;
-  std::atomic<bool> throttled_ = false;
+  std::atomic<checkpoint::Throttle> throttle_ = checkpoint::Throttle::kNone;
   std::atomic<uint64_t> resynced_bytes_ = 0;
   std::atomic<uint64_t> resync_bytes_ = 0;
   std::atomic<size_t> stale_bytes_ = 0;

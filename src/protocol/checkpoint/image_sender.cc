@@ -415,7 +415,7 @@ void ImageSender::end_round(Time now) {
 
 // A resync that is throttled is slow for no fault of the guest's.
 void ImageSender::report_outrun() {
-  if (!throttled_) tell(ImageEvent::kOutrun);
+  if (throttle_ == Throttle::kNone) tell(ImageEvent::kOutrun);
 }
 
 size_t ImageSender::compress_from_bytes() const {
@@ -526,9 +526,10 @@ bool ImageSender::is_neighbour() const { return round_trip_ <= kRoundTripOfNeigh
 
 bool ImageSender::flush(Time now) {
   const uint64_t before_bytes = link_.sent_bytes();
+  if (window_) window_->follow(now, throttle_);
   if (!window_) {
     link_.flush(std::nullopt);
-  } else if (!throttled_ || now >= window_sent_at_ + window_->rest()) {
+  } else if (now >= window_sent_at_ + window_->rest()) {
     link_.flush(window_->size_bytes(now, before_bytes));
     if (link_.sent_bytes() != before_bytes) window_sent_at_ = now;
   }

@@ -44,8 +44,7 @@ class ImageSender final : public ImageEndpoint {
   void prepare_cut();
   // After kReadyToCut, with the guest parked. Leads to kCaptured.
   void capture(uint64_t checkpoint);
-  // Whether a resync should only trickle for now.
-  void throttle(bool throttled) { throttled_ = throttled; }
+  void throttle(Throttle throttle) { throttle_ = throttle; }
 
   Wait step(Time now) override;
   void hand_over() override;
@@ -139,7 +138,7 @@ class ImageSender final : public ImageEndpoint {
 
   Duration round_trip_{};
   std::optional<ResyncWindow> window_;  // until the first cut: from then on, clients wait for us
-  bool throttled_ = false;
+  Throttle throttle_ = Throttle::kNone;
   Time window_sent_at_{};
 
   std::deque<size_t> unanswered_;  // how many pages each kHashes named

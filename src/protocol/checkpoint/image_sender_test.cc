@@ -4,7 +4,6 @@
 #include <random>
 
 #include "protocol/checkpoint/test_pair.h"
-#include "support/known_bug.h"
 
 namespace abreast::checkpoint {
 namespace {
@@ -103,10 +102,16 @@ struct ThrottledResync : testing::Test, TestPair {
 };
 
 TEST_F(ThrottledResync, DoesNotTrickleForAsLongAsAShortQueueStands) {
-  sender.throttle(true);
+  sender.throttle(Throttle::kForQueue);
   EXPECT_LT(mebibytes_in(500ms), 2);
-  const double copied = mebibytes_in(5s);
-  support::known_bug(68, [&] { EXPECT_GT(copied, 128); });
+  EXPECT_GT(mebibytes_in(5s), 128);
+}
+
+TEST_F(ThrottledResync, TricklesAtOnceAndForAsLongAsClientsHaveABacklog) {
+  sender.throttle(Throttle::kForQueue);
+  mebibytes_in(5s);
+  sender.throttle(Throttle::kForBacklog);
+  EXPECT_LT(mebibytes_in(5s), 16);
 }
 
 TEST(Neighbours, DeferNothing) {

@@ -1,6 +1,7 @@
 #include "protocol/checkpoint/resync_window.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace abreast::checkpoint {
 namespace {
@@ -8,6 +9,9 @@ namespace {
 constexpr Duration kFirstRest = 16ms;
 constexpr size_t kMostInsistedBytes = 1 << 30;
 constexpr Duration kShortestMeasure = 12ms;
+// A queue that the copy itself has made is gone much sooner, once it is throttled.
+constexpr Duration kQueueStandsAfter = 500ms;
+constexpr int kGreatestShare = 8;
 
 }  // namespace
 
@@ -31,7 +35,17 @@ size_t ResyncWindow::size_bytes(Time now, uint64_t sent_bytes) {
     measured_at_ = now;
     sent_then_bytes_ = sent_bytes;
   }
-  return std::max(size_bytes_, least_bytes_);
+  return std::max(size_bytes_, least_bytes_ * share_);
+}
+
+void ResyncWindow::follow(Time now, Throttle throttle) {
+  if (std::exchange(throttle_, throttle) != throttle) steady_since_ = now;
+  if (throttle == Throttle::kForBacklog) {
+    share_ = 1;
+  } else if (now >= steady_since_ + kQueueStandsAfter) {
+    share_ = std::clamp(throttle == Throttle::kNone ? share_ / 2 : share_ * 2, 1, kGreatestShare);
+    steady_since_ = now;
+  }
 }
 
 void ResyncWindow::insist() {

@@ -3,12 +3,17 @@
 // Left to itself, TCP fills the slowest queue on its path until that drops packets, and clients'
 // answers may share that queue. So the window is only what the link has lately carried in its least
 // round trip and a little more. That keeps any link busy, and shrinks when others need it.
+//
+// While clients wait in a queue, the copy is throttled. But that queue may stand until the copy has
+// ended, since a lone primary needs more packets than either machine of a pair. So the copy's share
+// then grows again, for as long as clients have no backlog.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 
 #include "base/time.h"
+#include "protocol/checkpoint/throttle.h"
 
 namespace abreast::checkpoint {
 
@@ -27,7 +32,8 @@ class ResyncWindow {
   // Never zero, so the copy goes on however busy the link is.
   size_t size_bytes(Time now, uint64_t sent_bytes);
   // How long to leave between windows, while clients wait in a queue that the copy doesn't feel.
-  Duration rest() const { return rest_; }
+  Duration rest() const { return throttle_ == Throttle::kNone ? Duration{} : rest_ / share_; }
+  void follow(Time now, Throttle throttle);
   // The copy is not gaining on the guest's writes. Each call lets it queue twice as much, and
   // halves its rest.
   void insist();
@@ -39,6 +45,9 @@ class ResyncWindow {
   size_t size_bytes_;
   Time measured_at_;
   uint64_t sent_then_bytes_;
+  Throttle throttle_ = Throttle::kNone;
+  Time steady_since_{};  // neither the throttle nor the share has changed
+  int share_ = 1;        // multiplies the least window, and divides the rest
 };
 
 }  // namespace abreast::checkpoint

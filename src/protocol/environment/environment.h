@@ -13,6 +13,7 @@
 #include "base/bytes.h"
 #include "base/time.h"
 #include "protocol/checkpoint/image_endpoint.h"
+#include "protocol/checkpoint/throttle.h"
 #include "protocol/environment/clocks.h"
 #include "protocol/environment/fingerprint.h"
 
@@ -129,7 +130,7 @@ class ImagePort {
 
   // The primary's image. It is copied in the background from start_sending_image() on.
   virtual void start_sending_image(uint64_t epoch) = 0;
-  virtual void throttle_resync(bool throttled) = 0;
+  virtual void throttle_resync(checkpoint::Throttle throttle) = 0;
   virtual void prepare_cut() = 0;                       // leads to kReadyToCut
   virtual void capture_image(uint64_t checkpoint) = 0;  // the guest is parked; leads to kCaptured
   virtual uint64_t guest_faults() = 0;                  // so far, or 0 if they aren't counted

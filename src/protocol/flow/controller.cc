@@ -123,6 +123,7 @@ void Controller::follow_rates(const Readings& readings) {
 
 void Controller::follow_delays(const Readings& readings) {
   own_delay_ = readings.input_wait + readings.guest_lag;
+  release_wait_ = readings.release_wait;
   // Silence has a timeout of its own. What waited through one says nothing of the backup's speed.
   if (readings.backup_is_silent) silent_at_ = now_;
   replication_delay_ =
@@ -248,6 +249,13 @@ Cause Controller::replications_cause(const Readings& readings, Duration delay) c
   // A link that carries nothing is no fault of the guest's writes.
   if (readings.image_is_behind && now_ - image_moved_at_ < delay / 2) return Cause::kImage;
   return backups_guest_busy_.per_second() > tuning::kMostlyBusy ? Cause::kBackup : Cause::kLink;
+}
+
+checkpoint::Throttle Controller::resync_throttle() const {
+  using checkpoint::Throttle;
+  if (!throttles_resync()) return Throttle::kNone;
+  const bool is_harmless = network_delay_ + release_wait_ < tuning::kResyncMayDelayBy;
+  return is_harmless && !has_backlog() ? Throttle::kForQueue : Throttle::kForBacklog;
 }
 
 Duration Controller::checkpoint_rest(Duration pause) const {

@@ -17,6 +17,7 @@
 #include <map>
 #include <optional>
 
+#include "protocol/checkpoint/throttle.h"
 #include "protocol/environment/settings.h"
 #include "protocol/flow/average.h"
 
@@ -89,6 +90,7 @@ class Controller {
   // How long to leave after a checkpoint that held all output up for `pause`.
   Duration checkpoint_rest(Duration pause) const;
   bool throttles_resync() const { return network_delay_ > tuning::kThrottleResyncAt; }
+  checkpoint::Throttle resync_throttle() const;
   // Whether there is room for the backup to hear the clients too.
   bool floods() const { return flood_valve_.is_open(); }
   // The queueing that the Pacer is to answer.
@@ -190,6 +192,7 @@ class Controller {
   Duration network_delay_{};
   Duration links_delay_{};  // as far as that can be what keeps the backup behind
   Duration paced_queueing_{};
+  Duration release_wait_{};
   Duration checkpoint_wait_{};
   Duration checkpoints_network_delay_{};  // the longest during that wait
   Duration own_delay_{};

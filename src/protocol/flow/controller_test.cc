@@ -103,6 +103,15 @@ TEST_F(ControllerTest, BackupThatIsOnlyALittleSlowerThanItsTwinGetsTheWholeHoldL
   EXPECT_EQ(controller.backup_must_go(), Cause::kBackup);
 }
 
+TEST_F(ControllerTest, ResyncGivesWayAltogetherOnlyOnceClientsWaitLong) {
+  readings.gateway_queueing = 12ms;
+  run(1s);
+  EXPECT_EQ(controller.resync_throttle(), checkpoint::Throttle::kForQueue);
+  readings.release_wait = 90ms;
+  run(1ms);
+  EXPECT_EQ(controller.resync_throttle(), checkpoint::Throttle::kForBacklog);
+}
+
 // It would release into the void again, while the backlog from its first try is still there.
 TEST_F(ControllerTest, MuteBackupThatHadToGoDoesNotJoinAgainAtOnce) {
   run(1min);

@@ -124,6 +124,9 @@ inline constexpr int kRestPerBacklog = 4;
 inline constexpr Duration kLongestRest = 50ms;
 // A resync keeps about 2 ms of its own in the network's queue. Well beyond that, it only trickles.
 inline constexpr Duration kThrottleResyncAt = 8ms;
+// Unless that queue stands, and keeps clients waiting for less than this, pace included. The rest
+// of their 200 ms is for the time that it takes to notice, and for their delayed ACKs.
+inline constexpr Duration kResyncMayDelayBy = 80ms;
 // A feed keeps at most half of a round trip there, so it stops at a queue half as long.
 inline constexpr Duration kThrottleFeedAt = kThrottleResyncAt / 2;
 // A queue of this length is no longer jitter, and may be what clients wait for. At it, frames leave

@@ -63,7 +63,7 @@ Time Primary::advance() {
   controller_.update(readings());
   triage_.examine_primary(symptoms());
   replica_.pacer.set_queueing(controller_.paced_queueing());
-  if (checkpointer_) replica_.environment.throttle_resync(controller_.throttles_resync());
+  if (checkpointer_) replica_.environment.throttle_resync(controller_.resync_throttle());
   keep_session();
   if (successor()) return clocks.now;
   session_.advance(session_.record().backup ? replica_.settings.touch_interval : kTouchEveryAlone);
