@@ -7,4 +7,4 @@ abreast_library(host
           hold_up_log.cc limit_log.cc resident_code.cc supervisor.cc upkeep.cc warm_copies.cc
   USES admin fleet mirror web OpenSSL::Crypto PkgConfig::SYSTEMD)
 
-abreast_test(host_test SOURCES settings_test.cc supervisor_test.cc USES host)
+abreast_test(host_test SOURCES frame_ages_test.cc settings_test.cc supervisor_test.cc USES host)

@@ -1,5 +1,7 @@
 #include "daemon/loop/intake.h"
 
+#include "daemon/loop/frame_ages.h"
+
 namespace abreast::daemon {
 namespace {
 
@@ -15,8 +17,9 @@ bool is_probe(Bytes frame) {
 
 }  // namespace
 
-bool Intake::read(Time now, Duration wall_clock) {
+bool Intake::read(Time now) {
   if (now < resting_until_) return false;
+  const FrameAges ages(now);
   bool traffic = false;
   auto must_read = [&] {
     return node_.reads_frames() || (port_.is_half_full() && node_.has_room_for_frames());
@@ -31,7 +34,7 @@ bool Intake::read(Time now, Duration wall_clock) {
     if (frame->vlan_tagged) {
       ++tagged_;
     } else {
-      node_.on_frame(frame->bytes, frame->checksum_trusted, wall_clock - frame->arrived_at);
+      node_.on_frame(frame->bytes, frame->checksum_trusted, ages.of(frame->arrived_at));
     }
   }
   return traffic;

@@ -11,8 +11,8 @@ class Intake {
   Intake(io::PacketPort& port, Link& link, replica::Node& node)
       : port_(port), link_(link), node_(node) {}
 
-  // Says whether there was any traffic. `wall_clock` is since 1970, as frames are stamped.
-  bool read(Time now, Duration wall_clock);
+  // Says whether there was any traffic. `now` is the node's time, however long ago it was read.
+  bool read(Time now);
 
   // Until then frames are left to gather. The first after a lull never waits.
   Time resting_until() const { return resting_until_; }

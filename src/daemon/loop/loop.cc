@@ -68,7 +68,7 @@ void Loop::run() {
     read_mailboxes();
     if (stop.received()) node_.leave();
     if (leaving_ || node_.may_end()) return;
-    traffic |= intake_.read(now, wall_clock());
+    traffic |= intake_.read(now);
     next = node_.advance();
     note_turn(now);
 

@@ -1,5 +1,7 @@
 #include "protocol/egress/delivery_probe.h"
 
+#include <utility>
+
 #include "protocol/flow/tuning.h"
 
 namespace abreast::replica {
@@ -17,13 +19,26 @@ void DeliveryProbe::advance(const Situation& situation) {
     if (state_ != State::kDetouring) enter(state_, length_);
     return;
   }
+  if (state_ == State::kSettling) return settle();
   if (listens()) return listen(situation);
   if (now_ < entered_at_ + length_) return;
-  if (state_ == State::kSettling || (state_ == State::kResting && situation.repeats != repeats_)) {
+  if (state_ == State::kResting && situation.repeats != repeats_) {
     enter(State::kListening, tuning::kClientsReplyWithin);
   } else if (state_ == State::kDetouring && !situation.has_backlog) {
     enter(State::kSettling, tuning::kRepliesSettleWithin);
   }
+}
+
+// A reply shows nothing yet, but a busy service's silence does. Clients are waiting, and on a tight
+// network for more than twice as long as the try lasts, so that silence counts towards the verdict.
+void DeliveryProbe::settle() {
+  if (std::exchange(is_heard_, false)) quiet_since_ = now_;
+  if (now_ < entered_at_ + length_) return;
+  const Duration counted = awaited_.size() >= tuning::kManyClients
+                               ? std::min(now_ - quiet_since_, tuning::kMostSilenceCarriedOver)
+                               : Duration{};
+  enter(State::kListening, tuning::kClientsReplyWithin);
+  entered_at_ -= counted;
 }
 
 void DeliveryProbe::listen(const Situation& situation) {
@@ -56,7 +71,7 @@ void DeliveryProbe::listen(const Situation& situation) {
 
 void DeliveryProbe::enter(State state, Duration length) {
   state_ = state;
-  entered_at_ = now_;
+  entered_at_ = quiet_since_ = now_;
   length_ = length;
   grace_ = {};
   is_heard_ = asks_ = false;

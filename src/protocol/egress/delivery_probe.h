@@ -47,7 +47,10 @@ class DeliveryProbe {
   void on_backup_gone();
 
   // Only while it listens does it need the next three.
-  bool listens() const { return state_ == State::kListening || state_ == State::kTryingDetour; }
+  bool listens() const {
+    return state_ == State::kListening || state_ == State::kTryingDetour ||
+           state_ == State::kSettling;
+  }
   void on_output(const lockstep::Report& report, Bytes payload);
   void on_segment(const wire::Segment& segment);
   // A client has sent an ACK that only a segment of ours can have drawn.
@@ -78,12 +81,14 @@ class DeliveryProbe {
   };
 
   void enter(State state, Duration length);
+  void settle();
   void listen(const Situation& situation);
 
   State state_ = State::kResting;
   Time now_{};
   Time entered_at_{};
   Time first_awaited_at_{};
+  Time quiet_since_{};  // while it settles
   Duration length_{};
   Duration grace_{};      // the most that queues have called for in this state
   uint64_t repeats_ = 0;  // at the last verdict

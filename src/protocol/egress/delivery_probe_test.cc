@@ -85,6 +85,37 @@ TEST_F(Delivery, SegmentThatWasLostLateInTheWaitGetsItsRepeat) {
   EXPECT_GT(run(100ms), 0);
 }
 
+// A busy service, whose backup was dropped for being mute and has just joined again.
+struct DeliveryAfterARejoin : Delivery {
+  DeliveryAfterARejoin() {
+    run(3s);
+    probe.on_backup_gone();
+    situation.backup_detours = false;
+  }
+
+  // For how long the backup's own way is tried, up to a second, if clients reply as given.
+  Duration try_own_way(bool (*replies_at)(Duration)) {
+    Duration passed{};
+    for (uint16_t port = 1; passed < 1s && !probe.wants_detour(); passed += 1ms, ++port) {
+      situation.now += 1ms;
+      probe.advance(situation);
+      if (!probe.listens()) continue;
+      probe.on_output({.tuple = {{1}, port, 1}}, Buffer(10));
+      if (replies_at(passed)) probe.on_reply();
+    }
+    return passed;
+  }
+};
+
+TEST_F(DeliveryAfterARejoin, ClientsWaitNoLongerThanItTakesToMissTheirReplies) {
+  EXPECT_LT(try_own_way([](Duration passed) { return passed < 40ms; }), 360ms);
+}
+
+TEST_F(DeliveryAfterARejoin, DistantClientsStillHaveTheirTimeToReply) {
+  EXPECT_EQ(try_own_way([](Duration passed) { return passed > 280ms; }), 1s);
+  EXPECT_FALSE(probe.doubts_backup());
+}
+
 TEST_F(Delivery, FindingOutlastsARejoin) {
   run(3s);
   probe.on_backup_gone();

@@ -288,7 +288,8 @@ bool Controller::lets_joiner_cut() const {
 
 void Controller::on_backup_gone() {
   const bool short_lived = !paired_at_ || now_ < *paired_at_ + tuning::kLongestBackoff;
-  backoff_ = backup_must_go() && short_lived
+  // One that clients don't hear will be no better for having lasted until then.
+  backoff_ = backup_must_go() && (short_lived || verdict_ == Cause::kDetour)
                  ? std::clamp(2 * backoff_, tuning::kFirstBackoff, tuning::kLongestBackoff)
                  : Duration{};
   admit_at_ = now_ + backoff_;

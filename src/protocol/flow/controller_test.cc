@@ -5,7 +5,6 @@
 #include <functional>
 
 #include "protocol/flow/pacer.h"
-#include "support/known_bug.h"
 #include "support/pair_fixture.h"
 
 namespace abreast::replica {
@@ -123,7 +122,7 @@ TEST_F(ControllerTest, MuteBackupThatHadToGoDoesNotJoinAgainAtOnce) {
   readings.backup_detours = false;
   readings.gateway_queueing = {};
   run(900ms);
-  support::known_bug(67, [&] { EXPECT_FALSE(controller.admits_backup()); });
+  EXPECT_FALSE(controller.admits_backup());
 }
 
 TEST_F(ControllerTest, JoinerIsNotBlamedForWhatItsMachineDidBefore) {

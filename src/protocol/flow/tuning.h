@@ -173,6 +173,10 @@ inline constexpr size_t kClientsAskedAtOnce = 32;
 // Delayed ACKs are over by then. With the wait for a reply it also exceeds the 500 ms in which
 // Linux answers only one keepalive.
 inline constexpr Duration kRepliesSettleWithin = 250ms;
+// If this many clients were sent something meanwhile and all fell silent, the wait for a reply is
+// taken to have begun then. That still leaves time for two rounds of keepalives.
+inline constexpr size_t kManyClients = 128;
+inline constexpr Duration kMostSilenceCarriedOver = kClientsReplyWithin - 2 * kAskClientsEvery;
 // Each try of the backup's own way that fails stalls clients for about 0.6 s, so tries get rare: a
 // detour lasts this many times as long as the fault has so far, within these bounds.
 inline constexpr int kDetourPerDoubt = 2;
