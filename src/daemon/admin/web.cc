@@ -31,9 +31,19 @@ class Router : public httplib::Server {
     std::string bare = std::string(line) + "\r\n\r\n";
     httplib::detail::BufferStream stream;
     stream.write(bare.data(), bare.size());
-    bool closed = false;
-    process_request(stream, true, closed, nullptr);
+    process(*this, stream);
     return stream.get_buffer().substr(bare.size());
+  }
+
+ private:
+  // Debian 13's cpp-httplib wants the addresses of both ends, and Debian 12's doesn't.
+  static void process(auto& router, httplib::Stream& stream) {
+    bool closed = false;
+    if constexpr (requires { router.process_request(stream, true, closed, nullptr); }) {
+      router.process_request(stream, true, closed, nullptr);
+    } else {
+      router.process_request(stream, "", 0, "", 0, true, closed, nullptr);
+    }
   }
 };
 

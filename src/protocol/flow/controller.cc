@@ -40,6 +40,8 @@ const char* describe(Cause cause) {
       return "the backup could not keep up";
     case Cause::kImage:
       return "the guest changes its memory faster than the link carries it";
+    case Cause::kCapture:
+      return "each checkpoint stops the guest for too long, to find what it has written";
     case Cause::kLink:
       return "the link to the backup is too slow";
     case Cause::kSilence:
@@ -246,6 +248,7 @@ Cause Controller::replications_cause(const Readings& readings, Duration delay) c
   if (guest_is_behind) return Cause::kBackup;
   // Each of the link's connections comes back at its own next retransmission.
   if (held(readings) > now_ - silent_at_) return Cause::kSilence;
+  if (readings.captures) return Cause::kCapture;
   // A link that carries nothing is no fault of the guest's writes.
   if (readings.image_is_behind && now_ - image_moved_at_ < delay / 2) return Cause::kImage;
   return backups_guest_busy_.per_second() > tuning::kMostlyBusy ? Cause::kBackup : Cause::kLink;
@@ -287,7 +290,11 @@ bool Controller::lets_joiner_cut() const {
 }
 
 void Controller::on_backup_gone() {
-  const bool short_lived = !paired_at_ || now_ < *paired_at_ + tuning::kLongestBackoff;
+  const bool short_lived = !has_lasted();
+  // What goes with the guest will meet any backup. Anything else must first be seen to recur.
+  const bool recurs = verdict_ == Cause::kTracking || verdict_ == Cause::kImage ||
+                      verdict_ == Cause::kCapture || (short_lived && backoff_ > Duration{});
+  recurring_cause_ = recurs && verdict_ != Cause::kDetour ? verdict_ : std::nullopt;
   // One that clients don't hear will be no better for having lasted until then.
   backoff_ = backup_must_go() && (short_lived || verdict_ == Cause::kDetour)
                  ? std::clamp(2 * backoff_, tuning::kFirstBackoff, tuning::kLongestBackoff)

@@ -35,7 +35,8 @@ struct Readings {
   Duration checkpoint_wait{};  // for how long output has been waiting for a checkpoint
   Duration checkpoint_head_start{};  // and how old it was before the primary knew that
   bool image_is_behind = false;      // and that can't even be cut yet
-  uint64_t image_bytes = 0;          // that have reached the backup
+  bool captures = false;     // or the guest stands still, while the last of its writes are found
+  uint64_t image_bytes = 0;  // that have reached the backup
   // The delay after that: how long agreed output is waiting for the pace.
   Duration release_wait{};
 
@@ -68,6 +69,7 @@ enum class Cause : uint8_t {
   kTracking,  // the primary's guest takes more write faults than packets
   kBackup,    // its guest is behind the primary's
   kImage,     // the guest's writes don't fit the link
+  kCapture,   // the primary takes too long to find and copy them
   kLink,      // it is slow, though heartbeats pass
   kSilence,   // some of the link has yet to recover from one
   kDetour,    // the network is full, and the backup's answers come back through the primary
@@ -114,6 +116,10 @@ class Controller {
   Duration longest_lease() const;
   bool admits_backup() const;
   bool lets_joiner_cut() const;
+  // Why the last backup went, if this one will likely go the same way, and has yet to outlast that.
+  std::optional<Cause> backup_is_on_trial() const {
+    return has_lasted() ? std::nullopt : recurring_cause_;
+  }
 
   // A joiner has its first cut, and from now on holds output up.
   void on_paired() { paired_at_ = now_; }
@@ -168,6 +174,7 @@ class Controller {
   }
   // The lease that is left would run out on its way.
   bool is_overdue() const { return longest_lease() < round_trip_; }
+  bool has_lasted() const { return paired_at_ && now_ >= *paired_at_ + tuning::kLongestBackoff; }
   void follow_rates(const Readings& readings);
   void follow_delays(const Readings& readings);
   void follow_network(const Readings& readings, Duration elapsed);
@@ -212,6 +219,7 @@ class Controller {
 
   std::optional<Time> paired_at_;
   Duration backoff_{};
+  std::optional<Cause> recurring_cause_;
   std::optional<Time> admit_at_;
 };
 

@@ -111,6 +111,21 @@ TEST_F(ControllerTest, ResyncGivesWayAltogetherOnlyOnceClientsWaitLong) {
   EXPECT_EQ(controller.resync_throttle(), checkpoint::Throttle::kForBacklog);
 }
 
+TEST_F(ControllerTest, BackupIsOnTrialOnlyOnceTwoInARowCouldNotBeKept) {
+  for (int lost = 0; lost < 2; ++lost) {
+    EXPECT_FALSE(controller.backup_is_on_trial());
+    run(1s, [&] { readings.backup_lag += 1ms; });
+    controller.on_backup_gone();
+    readings.backup_lag = 2ms;
+    run(5s);
+    controller.on_paired();
+  }
+  run(3s);
+  EXPECT_EQ(controller.backup_is_on_trial(), Cause::kLink);
+  run(1s);
+  EXPECT_FALSE(controller.backup_is_on_trial());
+}
+
 // It would release into the void again, while the backlog from its first try is still there.
 TEST_F(ControllerTest, MuteBackupThatHadToGoDoesNotJoinAgainAtOnce) {
   run(1min);

@@ -17,6 +17,7 @@ enum class Obstacle : uint8_t {
   kUnlikeSettings,
   kBackupUndialable,
   kBackupLossy,
+  kBackupOnTrial,
 };
 
 // The backup then sends what it releases by way of the primary, without being told to.
@@ -29,7 +30,7 @@ struct ObstacleWords {
   const char* sentence;
 };
 
-inline constexpr std::array<ObstacleWords, 10> kObstacleWords = {{
+inline constexpr std::array<ObstacleWords, 11> kObstacleWords = {{
     {"none", ""},
     {"backup_untested", "The backup has yet to show that it can reach the clients."},
     {"backup_cut_off",
@@ -55,6 +56,7 @@ inline constexpr std::array<ObstacleWords, 10> kObstacleWords = {{
     {"backup_lossy",
      "The backup loses frames on the clients' network, and the primary does not, so clients would "
      "suffer after a takeover. Check its card, its cable and its port on the switch."},
+    {"backup_on_trial", "The pair has been unable to keep a backup, and this one has yet to last."},
 }};
 
 inline ObstacleWords words_for(Obstacle obstacle) {

@@ -1,6 +1,7 @@
 // The pair's record at the arbiter: who may speak for the service, and who may take over.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>

@@ -96,6 +96,8 @@ Obstacle Node::obstacle() const {
 
 std::string Node::note_on(Obstacle obstacle) const {
   const char* sentence = words_for(obstacle).sentence;
+  if (auto cause = role_->cause_of_trial(); cause && obstacle == Obstacle::kBackupOnTrial)
+    return fmt::format("{} The last one went because {}.", sentence, describe(*cause));
   if (obstacle != Obstacle::kUnlikeSettings) return sentence;
   return fmt::format("{} They differ in {}.", sentence,
                      differences(terms_, replica_.partners_terms));
@@ -138,9 +140,10 @@ void Node::keep_switchover() {
 std::optional<std::string> Node::request_switchover(bool confirmed) {
   if (replica_.switchover.under_way()) return "A switchover is under way already.";
   Status now = status();
-  // Handing over is the cure for a primary that has lost the arbiter.
-  const bool is_allowed =
-      now.obstacle == Obstacle::kPrimaryWithoutArbiter || now.obstacle == Obstacle::kUnlikeSettings;
+  // Handing over is the cure for a primary that has lost the arbiter, or that can't keep a backup.
+  const bool is_allowed = now.obstacle == Obstacle::kBackupOnTrial ||
+                          now.obstacle == Obstacle::kPrimaryWithoutArbiter ||
+                          now.obstacle == Obstacle::kUnlikeSettings;
   if (is_allowed && replica_.has_unlike_partner && !confirmed)
     return note_on(Obstacle::kUnlikeSettings);
   if (now.is_protected || is_allowed) {

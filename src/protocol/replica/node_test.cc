@@ -99,6 +99,24 @@ TEST_F(NodeTest, JoinerIsGivenUpOnlyOnceItsCopyStandsStill) {
   EXPECT_TRUE(pair.run_until_protected());
 }
 
+// As when a large image has to be compared whole.
+TEST_F(NodeTest, PairThatCannotKeepABackupSaysWhyAndIsNotProtectedUntilOneLasts) {
+  const size_t captures = a().captures.size();
+  b().image_held = true;
+  send("?");
+  ASSERT_TRUE(pair.run_until([&] { return a().captures.size() > captures; }));
+  a().copy_held = true;
+  ASSERT_TRUE(pair.run_until([&] { return !pair.arbiter.record().backup; }));
+  EXPECT_EQ(pair.arbiter.record().reason, describe(Cause::kCapture));
+
+  a().copy_held = b().image_held = false;
+  auto either_is_protected = [&] { return a().status().is_protected || b().status().is_protected; };
+  EXPECT_FALSE(pair.run_until(either_is_protected, 3500ms));
+  ASSERT_TRUE(pair.arbiter.record().backup);
+  EXPECT_TRUE(a().status().note.ends_with(pair.arbiter.record().reason + "."));
+  EXPECT_TRUE(pair.run_until(either_is_protected, 4s));
+}
+
 // These guests have no timers, so their repeats have to be asked for.
 void have_guests_repeat(support::ScriptedPair& pair) {
   pair.machine('A').node().on_message(

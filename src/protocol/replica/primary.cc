@@ -317,6 +317,7 @@ Readings Primary::readings() const {
   readings.checkpoint_head_start = checkpointer_->head_start();
   readings.image_bytes = replica_.environment.delivered_image_bytes();
   readings.image_is_behind = checkpointer_->is_preparing();
+  readings.captures = checkpointer_->is_capturing();
   readings.round_trip = peer_->round_trip().recent();
   readings.queueing = peer_->round_trip().queueing();
   readings.lease_has_lapsed = peer_->lease_until() < clocks.now;
@@ -813,9 +814,9 @@ Obstacle Primary::own_obstacle() const {
   if (delivery_probe_.backup_is_unheard()) return Obstacle::kBackupUnheard;
   if (dial_back_ && !dial_back_->has_answered()) return Obstacle::kBackupUndialable;
   if (replica_.echo_probe.backup_is_deaf()) return Obstacle::kBackupCutOff;
-  return session_.is_out_of_touch(replica_.settings.touch_interval)
-             ? Obstacle::kPrimaryWithoutArbiter
-             : Obstacle::kNone;
+  if (session_.is_out_of_touch(replica_.settings.touch_interval))
+    return Obstacle::kPrimaryWithoutArbiter;
+  return controller_.backup_is_on_trial() ? Obstacle::kBackupOnTrial : Obstacle::kNone;
 }
 
 Obstacle Primary::obstacle() const {

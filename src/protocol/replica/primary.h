@@ -40,6 +40,7 @@ class Primary : public Role {
   bool set_limit(const wire::NewLimit& limit) override { return !paused() && batcher_.add(limit); }
   bool may_end() const override;
   Obstacle obstacle() const override;
+  std::optional<Cause> cause_of_trial() const override { return controller_.backup_is_on_trial(); }
   void describe(Status& status) const override;
 
  private:

@@ -6,6 +6,7 @@
 #include "protocol/egress/outflow.h"
 #include "protocol/egress/recent_resets.h"
 #include "protocol/egress/shared_mac.h"
+#include "protocol/flow/controller.h"
 #include "protocol/flow/pacer.h"
 #include "protocol/lockstep/comparator.h"
 #include "protocol/membership/canvass.h"
@@ -132,6 +133,8 @@ class Role {
   virtual bool is_in_step() const { return false; }
   // Only of a pair that is otherwise protected.
   virtual Obstacle obstacle() const { return Obstacle::kNone; }
+  // Of Obstacle::kBackupOnTrial. Only a primary knows it.
+  virtual std::optional<Cause> cause_of_trial() const { return std::nullopt; }
   virtual void describe(Status& status) const = 0;
 
   // The role that this one has asked to be replaced by. It then gets no more events.
