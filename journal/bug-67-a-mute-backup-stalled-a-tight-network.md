@@ -1,12 +1,26 @@
-# Bug 67: a mute backup stalls clients on a tight network
+# Bug 67: a mute backup stalled clients on a tight network
 
 Found by: outside testing.
 
-**How it shows.** Clients stop hearing the backup, at the main load, on machines that carry 200,000 packets a second. They stall for up to 3.2 s, and again every few seconds.
+**How it showed.** Clients stopped hearing the backup, at the main load, on machines that carry 200,000 packets a second. They stalled for up to 3.2 s, and again every few seconds.
 
-**Cause.** The loop reads the time of day later than its own clock, so the answer to a probe of the queue seems to have come before its request, and is thrown away. The primary is then blind for 0.7 s, floods the network,
-and afterwards trickles into an empty one. And the mute machine joins again at once, and releases into the void.
+**Causes.**
 
-**Open.**
+- The loop read the time of day later than its own clock. So the answer to a probe of the queue could seem to have come before its request, and was thrown away. The primary was then blind for 0.7 s, flooded the network, and afterwards trickled into an empty one.
+- The mute machine joined again as soon as it could, and released into the void for 0.55 s: 0.25 s for replies to the primary's last frames to end, and 0.3 s for one of its own. On such a network clients wait for three times as long as the void lasts.
 
-**Test.** `ControllerTest.MuteBackupThatHadToGoDoesNotJoinAgainAtOnce` in [controller_test.cc](../src/protocol/flow/controller_test.cc), which is expected to fail.
+**Fix.** [Frames' ages](../src/daemon/loop/frame_ages.h) are taken at the node's own time. A backup that goes for want of room for its detour always meets the backoff.
+And where many clients are being answered, their silence counts from their last reply, so a try fails 0.2 s sooner.
+
+| the main load, one run each | the first stall, s | at each rejoin, s | answers trickled for, s |
+|---|---|---|---|
+| before | 2.1, the longest of both | | 0.9 |
+| the clocks mended | 1.6 | 1.8 to 2.0 | 0.1 |
+| and the shorter try | 1.5 | 1.0 to 1.2 | |
+
+A joiner could instead send the primary a packet from the service's address, before its first cut. That shows nothing beyond the switch, and a filter may drop just that packet, so the tries would still be needed. It was not built.
+
+**Cost.** The first rejoin comes at least 1 s later. For as long as the machine stays mute, clients still stall for about a second in every six. A longer backoff would keep a sound spare out too. Stop that machine, or mend its network.
+
+**Tests.** [frame_ages_test.cc](../src/daemon/loop/frame_ages_test.cc), `DeliveryAfterARejoin` in [delivery_probe_test.cc](../src/protocol/egress/delivery_probe_test.cc),
+and `ControllerTest.MuteBackupThatHadToGoDoesNotJoinAgainAtOnce` in [controller_test.cc](../src/protocol/flow/controller_test.cc).

@@ -102,15 +102,15 @@ struct ThrottledResync : testing::Test, TestPair {
 };
 
 TEST_F(ThrottledResync, DoesNotTrickleForAsLongAsAShortQueueStands) {
-  sender.throttle(Throttle::kForQueue);
+  sender.throttle(Throttle::kPartly);
   EXPECT_LT(mebibytes_in(500ms), 2);
   EXPECT_GT(mebibytes_in(5s), 128);
 }
 
 TEST_F(ThrottledResync, TricklesAtOnceAndForAsLongAsClientsHaveABacklog) {
-  sender.throttle(Throttle::kForQueue);
+  sender.throttle(Throttle::kPartly);
   mebibytes_in(5s);
-  sender.throttle(Throttle::kForBacklog);
+  sender.throttle(Throttle::kFully);
   EXPECT_LT(mebibytes_in(5s), 16);
 }
 

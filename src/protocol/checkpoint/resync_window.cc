@@ -40,7 +40,7 @@ size_t ResyncWindow::size_bytes(Time now, uint64_t sent_bytes) {
 
 void ResyncWindow::follow(Time now, Throttle throttle) {
   if (std::exchange(throttle_, throttle) != throttle) steady_since_ = now;
-  if (throttle == Throttle::kForBacklog) {
+  if (throttle == Throttle::kFully) {
     share_ = 1;
   } else if (now >= steady_since_ + kQueueStandsAfter) {
     share_ = std::clamp(throttle == Throttle::kNone ? share_ / 2 : share_ * 2, 1, kGreatestShare);

@@ -7,8 +7,8 @@ namespace abreast::checkpoint {
 
 enum class Throttle : uint8_t {
   kNone,
-  kForQueue,    // their packets wait in a queue, but not for long enough to harm them
-  kForBacklog,  // a little longer, and they would repeat themselves
+  kPartly,  // their own packets have made a queue, in which they don't wait for long
+  kFully,   // they do, or the queue is none that a backup would end
 };
 
 }  // namespace abreast::checkpoint

@@ -258,7 +258,8 @@ checkpoint::Throttle Controller::resync_throttle() const {
   using checkpoint::Throttle;
   if (!throttles_resync()) return Throttle::kNone;
   const bool is_harmless = network_delay_ + release_wait_ < tuning::kResyncMayDelayBy;
-  return is_harmless && !has_backlog() ? Throttle::kForQueue : Throttle::kForBacklog;
+  const bool may_be_ours = packets_.per_second() > tuning::kPacketsThatMayFillANetwork;
+  return is_harmless && may_be_ours && !has_backlog() ? Throttle::kPartly : Throttle::kFully;
 }
 
 Duration Controller::checkpoint_rest(Duration pause) const {

@@ -105,10 +105,10 @@ TEST_F(ControllerTest, BackupThatIsOnlyALittleSlowerThanItsTwinGetsTheWholeHoldL
 TEST_F(ControllerTest, ResyncGivesWayAltogetherOnlyOnceClientsWaitLong) {
   readings.gateway_queueing = 12ms;
   run(1s);
-  EXPECT_EQ(controller.resync_throttle(), checkpoint::Throttle::kForQueue);
+  EXPECT_EQ(controller.resync_throttle(), checkpoint::Throttle::kPartly);
   readings.release_wait = 90ms;
   run(1ms);
-  EXPECT_EQ(controller.resync_throttle(), checkpoint::Throttle::kForBacklog);
+  EXPECT_EQ(controller.resync_throttle(), checkpoint::Throttle::kFully);
 }
 
 TEST_F(ControllerTest, BackupIsOnTrialOnlyOnceTwoInARowCouldNotBeKept) {
@@ -124,6 +124,13 @@ TEST_F(ControllerTest, BackupIsOnTrialOnlyOnceTwoInARowCouldNotBeKept) {
   EXPECT_EQ(controller.backup_is_on_trial(), Cause::kLink);
   run(1s);
   EXPECT_FALSE(controller.backup_is_on_trial());
+}
+
+TEST_F(ControllerTest, ResyncGivesWayAltogetherToAQueueThatClientsCannotHaveMade) {
+  readings.gateway_queueing = 12ms;
+  packets = 1;
+  run(1s);
+  EXPECT_EQ(controller.resync_throttle(), checkpoint::Throttle::kFully);
 }
 
 // It would release into the void again, while the backlog from its first try is still there.

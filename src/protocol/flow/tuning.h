@@ -127,6 +127,9 @@ inline constexpr Duration kThrottleResyncAt = 8ms;
 // Unless that queue stands, and keeps clients waiting for less than this, pace included. The rest
 // of their 200 ms is for the time that it takes to notice, and for their delayed ACKs.
 inline constexpr Duration kResyncMayDelayBy = 80ms;
+// But not if clients send fewer than this each second. The queue is then somebody else's, and the
+// resync's full share would outweigh all that a backup could take off the primary.
+inline constexpr double kPacketsThatMayFillANetwork = 20'000;
 // A feed keeps at most half of a round trip there, so it stops at a queue half as long.
 inline constexpr Duration kThrottleFeedAt = kThrottleResyncAt / 2;
 // A queue of this length is no longer jitter, and may be what clients wait for. At it, frames leave
