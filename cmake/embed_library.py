@@ -17,6 +17,7 @@ WORD_BYTES = 8
 PT_LOAD, PT_TLS, PF_W = 1, 7, 2
 SHT_RELA, SHT_DYNSYM, SHT_RELR = 4, 11, 19
 STB_WEAK = 2
+UNUSED = "vde_"  # what Debian 13's lwIP imports for a kind of interface that the runtime never makes
 SYMBOL_TYPES = {1: "@object", 2: "@function"}
 R_X86_64_64, R_X86_64_GLOB_DAT, R_X86_64_JUMP_SLOT, R_X86_64_RELATIVE = 1, 6, 7, 8
 
@@ -65,7 +66,7 @@ class Library:
                 if kind == R_X86_64_RELATIVE:
                     yield address, self.place_of(addend)
                 elif kind in (R_X86_64_64, R_X86_64_GLOB_DAT, R_X86_64_JUMP_SLOT):
-                    optional = symbol.section == 0 and symbol.info >> 4 == STB_WEAK
+                    optional = symbol.section == 0 and (symbol.info >> 4 == STB_WEAK or symbol.name.startswith(UNUSED))
                     yield address, "0" if optional else f"{symbol.name} + {addend}"
                 else:
                     sys.exit(f"A relocation of type {kind} can't be embedded.")

@@ -12,7 +12,7 @@ Debian 13 has a kernel that would do, but the build failed there.
 - The reason is now the true one: each checkpoint stops the guest for too long. The runbook says what to do.
 - After a drop for the guest's writes, or two in a row for any other slowness, the next backup is on trial for 4 s. Meanwhile the status gives `backup_on_trial` and that reason, and not `protected`.
   A switchover is allowed, since that is how the pair gets to a newer kernel.
-- For Debian 13, `./run` installs Boost by its name there, `record.h` includes `<cstdint>`, and the web server calls either version of cpp-httplib.
+- For Debian 13, `./run` installs Boost by its name there, `record.h` includes `<cstdint>`, the web server calls either version of cpp-httplib, and the embedded lwIP is linked without the VDE library that it imports there.
 
 **Cost.** After such drops, `protected` comes 4 s later, also where that backup turns out to last. The heartbeat has one more obstacle.
 
