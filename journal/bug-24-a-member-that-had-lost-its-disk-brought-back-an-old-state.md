@@ -15,7 +15,7 @@ And `ArbiterSession::can_follow`: a replica gives up its state only for a record
 |---|---|
 | At every takeover | The dead machine often takes a member with it. |
 | After some time without a write | A slow election would then stop the service for as long as that member is dead. |
-| **After 1.5 s without an answer from most members** | Chosen. A member says what it remembers without a leader, so an election is no gap. It assumes that no member takes a write, loses it, and votes again within that time. |
+| **After 1.5 s without an answer from most members** | Chosen. A member says what it remembers without a leader, so an election is no gap. Even its refusal of a login counts: at first it didn't, and with a password a long election stopped the takeover for good. It assumes that no member takes a write, loses it, and votes again within that time. |
 
 A primary without a backup needs no extra member, since only an operator can have gone on without it. docs/deployment.md now has a command line with which an empty member can't start, and says how to replace one.
 

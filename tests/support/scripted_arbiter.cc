@@ -5,7 +5,8 @@
 namespace abreast::support {
 
 replica::ArbiterReply ScriptedArbiter::answer(const replica::ArbiterRequest& request) {
-  replica::ArbiterReply reply = apply(request);
+  replica::ArbiterReply reply{.id = request.id, .is_complaint = true};
+  if (!only_complains) reply = apply(request);
   if (request.member == kMembers - 1 && lacks_member) reply = {.id = request.id};
   if (request.member == kMembers - 1 && last_member_recalls) reply.text = last_member_recalls;
   reply.members = kMembers;

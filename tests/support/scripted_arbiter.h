@@ -15,6 +15,7 @@ struct ScriptedArbiter {
   std::vector<std::string> notices;
   // The last of its three members may be silent, or remember something else.
   bool lacks_member = false;
+  bool only_complains = false;  // as one does that wants a login, and has no leader
   std::optional<std::string> last_member_recalls;
   std::map<std::string, int64_t> tallies;
   std::string term;

@@ -82,8 +82,11 @@ replica::ArbiterReply from_etcd(uint64_t id, io::EtcdReply reply) {
   replica::ArbiterReply told{id, outcome, std::move(reply.value), reply.version, {}, reply.members};
   told.error = std::move(reply.error);
   told.tally = reply.tally;
-  told.term = reply.cluster + '/' + reply.term;
   told.is_late = reply.is_late;
+  told.is_complaint = reply.is_complaint;
+  // `etcdctl snapshot restore` counts terms from 1 again, so one of a single digit may be that of a
+  // restored etcd although it hasn't changed. It then passes for a new one each time.
+  told.term = fmt::format("{}/{}/{}", reply.cluster, reply.term, reply.term.size() > 1 ? 0 : id);
   for (auto& [key, value] : reply.listing) {
     if (is_notice(key)) {
       told.notices.push_back(std::move(value));

@@ -88,7 +88,7 @@ void Etcd::start(uint64_t id, Request request) {
   }
   std::shared_ptr<Member> member = recalls ? members_[request.member] : choose_member();
   auto call = calls_.insert(calls_.end(), {id, std::move(request), member, Clock::now()});
-  login_&& token_.empty() ? log_in(call) : ask(call);
+  login_&& token_.empty() && may_log_in(call) ? log_in(call) : ask(call);
 }
 
 std::vector<Etcd::Finished> Etcd::wait() {
@@ -126,6 +126,11 @@ bool Etcd::believes(Member& member, const std::string& cluster) {
   return cluster == cluster_;
 }
 
+// A login takes a leader. A recall that can't have one should at least show that the member is up.
+bool Etcd::may_log_in(CallPosition call) const {
+  return call->request.kind != Request::Kind::kRecall || failing_since_ == Time::max();
+}
+
 void Etcd::log_in(CallPosition call) {
   http_.start(
       {call->member->url + login_->path, {kNeedsLeader}, login_->body, timeout_ + kLoginAllowance},
@@ -156,7 +161,7 @@ void Etcd::ask(CallPosition call) {
   http_.start(post, [this, call, token = token_](const HttpClient::Response& response) {
     if (login_ && token_was_refused(response)) {
       if (token_ == token) token_.clear();
-      if (call->request.only_reads() && !call->logged_in) return log_in(call);
+      if (call->request.only_reads() && !call->logged_in && may_log_in(call)) return log_in(call);
     }
     if (response.status != kSuccess) return fail(call, response);
     finish(call, decode_reply(call->request.kind, response.body));
@@ -165,8 +170,9 @@ void Etcd::ask(CallPosition call) {
 
 void Etcd::fail(CallPosition call, const HttpClient::Response& response) {
   if (response.status == 0) return finish(call, {.error = response.error});
-  finish(call, {.error = decode_error(response.body) + " (HTTP " + std::to_string(response.status) +
-                         ")"});
+  finish(call,
+         {.error = decode_error(response.body) + " (HTTP " + std::to_string(response.status) + ")",
+          .is_complaint = true});
 }
 
 void Etcd::finish(CallPosition call, Reply reply) {

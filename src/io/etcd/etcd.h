@@ -69,6 +69,7 @@ class Etcd {
   std::shared_ptr<Member> choose_member();
   bool is_of_most_members(const std::string& cluster) const;
   bool believes(Member& member, const std::string& cluster);
+  bool may_log_in(CallPosition call) const;
   void log_in(CallPosition call);
   Duration patience() const;
   void ask(CallPosition call);

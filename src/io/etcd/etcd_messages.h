@@ -58,6 +58,7 @@ struct EtcdReply {
   size_t members = 1;                          // how many endpoints there are, whatever the outcome
   std::string term;                            // Raft's
   std::optional<int64_t> tally;
+  bool is_complaint = false;  // the outcome is unknown, but the member is up
 };
 
 struct GatewayCall {

@@ -69,8 +69,9 @@ struct ArbiterReply {
   size_t members = 1;                // how many the arbiter has, whatever the outcome
   std::string error;                 // why the outcome is unknown, for an operator
   std::optional<int64_t> tally;      // the writer's, as the request left it
-  std::string term;      // changes whenever the arbiter has been restarted, and at other times
-  bool is_late = false;  // true all the same, but a takeover could not rely on such answers
+  std::string term;           // changes whenever the arbiter has been restarted, and at other times
+  bool is_late = false;       // true all the same, but a takeover could not rely on such answers
+  bool is_complaint = false;  // the outcome is unknown, but a member said so
 };
 
 class GuestPort {

@@ -88,23 +88,26 @@ bool Canvass::on_reply(const ArbiterReply& reply) {
     return true;
   }
   Round* round = answer_in_round(reply.id);
-  if (round == nullptr || !succeeded) return round != nullptr;
+  if (round == nullptr) return false;
+  if (succeeded || reply.is_complaint) count_member_that_is_up(*round);
+  if (!succeeded) return true;
   if (auto record = decode_record(reply.text.value_or(""))) session_->on_evidence(*record);
   for (const std::string& text : reply.notices) {
     auto notice = decode_testimony(text);
     if (notice && notice->record) session_->on_evidence(*notice->record);
   }
-  count_member(*round);
+  // A later record was written to a majority. One member more than a majority has two of that, and
+  // one of those may have forgotten.
+  const size_t enough = (members_ + 1) / 2 + 1;
+  if (++round->members_that_recalled >= std::min(enough, members_))
+    members_vouched_at_ = std::max(members_vouched_at_, round->asked_at);
   return true;
 }
 
-// A later record was written to a majority. Any other majority has one member of that, which
-// remembers it unless it has had the time to forget. One member more makes two.
-void Canvass::count_member(Round& round) {
-  const size_t enough = members_vouch() ? members_ / 2 + 1 : (members_ + 1) / 2 + 1;
-  if (++round.members_that_answered >= std::min(enough, members_))
-    members_vouched_at_ = std::max(members_vouched_at_, round.asked_at);
-  if (round.members_that_answered != members_ / 2 + 1) return;
+// Members that have never been away have forgotten nothing, even if they won't say what they know.
+void Canvass::count_member_that_is_up(Round& round) {
+  if (++round.members_that_are_up != members_ / 2 + 1) return;
+  if (members_vouch()) members_vouched_at_ = std::max(members_vouched_at_, round.asked_at);
   // Members that were away, and are in a new term, may be back from a snapshot this very moment.
   const Time last_heard_at = std::max(in_touch_at_, most_members_answered_at_);
   if (clocks_.now > last_heard_at + kArbiterMayForgetWithin && term_changed_at_ > last_heard_at)

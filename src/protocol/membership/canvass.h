@@ -49,12 +49,13 @@ class Canvass {
     uint64_t first_id = 0;
     uint64_t last_id = 0;
     size_t unanswered = 0;
-    size_t members_that_answered = 0;
+    size_t members_that_are_up = 0;
+    size_t members_that_recalled = 0;
   };
 
   void ask_everybody();
   Round* answer_in_round(uint64_t id);
-  void count_member(Round& round);
+  void count_member_that_is_up(Round& round);
   bool members_vouch() const;
   bool has_asked_everybody() const;
 

@@ -113,6 +113,16 @@ TEST_F(LostRecordTest, BareMajorityIsEnoughForATakeoverAndForALonePrimary) {
   EXPECT_TRUE(serves_within('B', 200ms));
 }
 
+TEST_F(LostRecordTest, BareMajorityIsEnoughAfterALongElection) {
+  pair.arbiter.lacks_member = pair.arbiter.only_complains = true;
+  pair.kill('A');
+  pair.run(5s);
+  pair.arbiter.only_complains = false;
+  pair.arbiter.term = "the next";
+  // After any outage it first leaves 400 ms to a primary that may live.
+  EXPECT_TRUE(serves_within('B', 600ms));
+}
+
 TEST_F(LostRecordTest, NoStateIsDiscardedForARecordOfAnotherBranch) {
   Record other_branch = leave_behind(a()).record();
   other_branch.backup.reset();
