@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "client.h"
 #include "io/launch/user.h"
@@ -74,10 +75,16 @@ TEST(Launch, NoOtherProcessOfTheGuestsUserGetsAtItEvenWhileItIsBeingLoaded) {
   ASSERT_EQ(mkfifo(fifo.c_str(), 0600) | chmod(fifo.c_str(), 0644), 0);
   auto options = sample_options();
   options.environment = {"LD_PRELOAD=" + fifo};
-  GuestProcess guest(options);
-  Descriptor library(open(fifo.c_str(), O_WRONLY));  // the loader now waits to read it
+  std::atomic<pid_t> launcher_id = 0;
+  const std::jthread launcher([&] {  // A launch lasts until the libraries are loaded.
+    launcher_id = gettid();
+    const GuestProcess guest(options);
+  });
+  Descriptor library(open(fifo.c_str(), O_WRONLY | O_CLOEXEC));  // the loader now waits to read it
   unlink(fifo.c_str());
-  EXPECT_EXIT(pry(guest.pid(), find_user(options.user)), testing::ExitedWithCode(0), "");
+  pid_t pid = 0;
+  ASSERT_TRUE(std::ifstream("/proc/self/task/" + std::to_string(launcher_id) + "/children") >> pid);
+  EXPECT_EXIT(pry(pid, find_user(options.user)), testing::ExitedWithCode(0), "");
 }
 
 // A change of user sets the flag to fs.suid_dumpable: 0 by default, but 2 under systemd, which lets

@@ -3,6 +3,7 @@
 import json
 import shutil
 import tomllib
+from pathlib import Path
 
 from lab.machines import write_toml
 from support import Load, SystemTest
@@ -112,10 +113,11 @@ class BadSetUps(SystemTest):
 
     def test_twins_with_different_programs(self):
         def rebuild(command):
-            changed = shutil.copy(command[0], command[0] + ".new")
-            with open(changed, "ab") as file:
-                file.write(b"another build")
-            shutil.move(changed, command[0])
+            changed = Path(shutil.copy(command[0], command[0] + ".new"))
+            changed.write_bytes(changed.read_bytes().replace(b"--cards", b"--Cards", 1))
+            changed.rename(command[0])
+            # As on a new machine. One that has kept the old program would run that.
+            shutil.rmtree(changed.with_name("state-b"))
             return command
 
         self.refuse_twin(rebuild)

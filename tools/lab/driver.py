@@ -139,7 +139,10 @@ class Lab:
         """Runs a command on any node, "clients" and "switch" included, to its end."""
         self._wait_for_boot(node, timeout_s)
         words = self.layout.inside(node, command)
-        return subprocess.run(words, capture_output=True, text=True, timeout=timeout_s)
+        environment = os.environ | self.layout.own_folders(node)
+        return subprocess.run(
+            words, capture_output=True, text=True, timeout=timeout_s, env=environment
+        )
 
     def _wait_for_boot(self, name, timeout_s):
         """`restart` returns at once, and a boot begins by ending all that runs on the node."""

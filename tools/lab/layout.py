@@ -74,6 +74,13 @@ class Layout:
     def configuration(self, machine):
         return self.file(f"{machine}.toml")
 
+    def state_folder(self, machine):
+        return os.path.join(self.scratch, f"state-{machine}")
+
+    def own_folders(self, machine):
+        """The variables by which systemd would name them. The lab's machines share one disk."""
+        return {"STATE_DIRECTORY": self.state_folder(machine)}
+
     def admin_socket(self, machine):
         return f"{self.scratch}/{machine}.sock"
 

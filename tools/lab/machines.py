@@ -140,5 +140,6 @@ def replica_nodes(state, options, guest):
     nodes = {}
     for machine in state.machines:
         write_toml(layout.configuration(machine), _settings(state, options, machine, guest))
-        nodes[machine] = Node([program, "run", layout.configuration(machine)])
+        command = [program, "run", layout.configuration(machine)]
+        nodes[machine] = Node(command, layout.own_folders(machine))
     return nodes

@@ -247,7 +247,9 @@ Loop::Answer Loop::describe(bool with_histograms) {
       .guest_log_lines_dropped = environment_.guest().log_lines_dropped(),
       .capture_packets_dropped = capture_ ? capture_->packets_dropped() : 0};
   if (!node_.arbiter_trouble().empty()) machine.advice.push_back(node_.arbiter_trouble());
-  return [status = std::move(status), machine = std::move(machine), with_histograms]() mutable {
+  return [status = std::move(status), machine = std::move(machine), with_histograms,
+          on_files = environment_.origin().adviser()]() mutable {
+    std::ranges::copy(on_files(), std::back_inserter(machine.advice));
     machine.machine_memory = config::machine_memory();
     return (with_histograms ? admin::measures_json : admin::status_json)(status, machine);
   };

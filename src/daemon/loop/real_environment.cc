@@ -37,7 +37,13 @@ void RealEnvironment::keep_interface() const {
 void RealEnvironment::start_guest() {
   link_.end_feed();
   image_.reset();
-  guest_.emplace(guest_options(config_, port_.mtu()));
+  origin_.start(guest_, guest_options(config_, port_.mtu()));
+}
+
+replica::Fingerprint RealEnvironment::guest_fingerprint() {
+  replica::Fingerprint print = guest_->fingerprint();
+  print.files = origin_.folder();
+  return print;
 }
 
 dirty::TrackedImage& RealEnvironment::image() {

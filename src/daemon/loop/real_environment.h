@@ -1,6 +1,7 @@
 // replica::Environment, on real sockets and a real process. The loop that drives it is in loop.h.
 #pragma once
 
+#include "daemon/loop/guest_origin.h"
 #include "daemon/loop/link.h"
 #include "daemon/loop/upkeep.h"
 #include "daemon/loop/wall_clock_reader.h"
@@ -23,9 +24,11 @@ class RealEnvironment final : public replica::Environment {
   io::EtcdWorker& etcd() { return etcd_; }
   const Upkeep& upkeep() const { return upkeep_; }
   launch::GuestProcess& guest() { return *guest_; }
+  const GuestOrigin& origin() const { return origin_; }
 
   void start_guest() override;
-  replica::Fingerprint guest_fingerprint() override { return guest_->fingerprint(); }
+  bool choose_guest_files(const std::string& twins) override { return origin_.choose(twins); }
+  replica::Fingerprint guest_fingerprint() override;
   void seed_guest() override;
   void resume_guest() override { guest_->resume(); }
   void guard_cut(uint64_t batch, uint8_t runaway_threads) override {
@@ -98,6 +101,7 @@ class RealEnvironment final : public replica::Environment {
   io::PacketPort port_;
   io::InterfaceWatch interface_watch_{[this] { keep_interface(); }};
   io::EtcdWorker etcd_;
+  GuestOrigin origin_;
   std::optional<launch::GuestProcess> guest_;
   // Outlives any one guest, so a replica that rejoins is sent only what has changed since.
   // It is mapped at once, so a machine that refuses the addresses does so before it holds a state.

@@ -1,7 +1,3 @@
-#include <fcntl.h>
-#include <sys/mman.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <string_view>
 
@@ -14,14 +10,13 @@ namespace {
 
 void mix(Digest& hash, Bytes bytes) { hash = digest_of(bytes, hash); }
 
-void mix_file(Digest& hash, const char* path) {
-  long fd = or_die(kernel(SYS_open, path, O_RDONLY), "read the server's program and libraries");
-  size_t bytes = kernel(SYS_lseek, fd, 0, SEEK_END);
-  long address =
-      or_die(kernel(SYS_mmap, nullptr, bytes, PROT_READ, MAP_PRIVATE, fd, 0), "map a library");
-  mix(hash, {reinterpret_cast<const uint8_t*>(address), bytes});
-  kernel(SYS_munmap, address, bytes);
-  kernel(SYS_close, fd);
+// As they are in memory, since the disk may have others by now. What is writable is in the image.
+void mix_constants(Digest& hash, const dl_phdr_info& object, std::span<const Elf64_Phdr> segments) {
+  for (const Elf64_Phdr& segment : segments) {
+    if (segment.p_type != PT_LOAD || (segment.p_flags & (PF_R | PF_W)) != PF_R) continue;
+    mix(hash,
+        {reinterpret_cast<const uint8_t*>(object.dlpi_addr + segment.p_vaddr), segment.p_filesz});
+  }
 }
 
 }  // namespace
@@ -29,13 +24,13 @@ void mix_file(Digest& hash, const char* path) {
 void take_fingerprint() {
   Control& shared = control();
   size_t count = 0;
-  for_each_loaded_object([&](const dl_phdr_info& object, auto) {
+  for_each_loaded_object([&](const dl_phdr_info& object, auto segments) {
     mix(shared.addresses_hash, bytes_of(object.dlpi_addr));
     if (is_vdso(object)) return;
     if (count == kMaxBinaries) die("The server loads too many libraries.");
     Binary& binary = shared.binaries[count++];
     std::string_view path = object.dlpi_name;
-    mix_file(binary.hash, path.empty() ? "/proc/self/exe" : object.dlpi_name);
+    mix_constants(binary.hash, object, segments);
     path.remove_prefix(path.rfind('/') + 1);
     if (path.empty()) path = "the program";
     if (std::string_view(object.dlpi_name).starts_with("/proc/self/fd/"))

@@ -104,6 +104,8 @@ long look(Place& place, bool keep_link) {
   return 0;
 }
 
+std::array<char, PATH_MAX> programs_path;
+
 bool is_own_folder_in_proc(std::string_view name) {
   int number = 0;
   bool numeric = std::from_chars(name.begin(), name.end(), number).ptr == name.end();
@@ -195,6 +197,10 @@ long find_existing(int folder_fd, const char* path, LastLink last, Place& place)
   return place.exists() ? 0 : -ENOENT;
 }
 
+void note_programs_path() {
+  kernel(SYS_readlink, "/proc/self/exe", programs_path.data(), programs_path.size() - 1);
+}
+
 long read_link(const Place& place, MutableBytes target) {
   std::string_view path = place.path.view();
   if (is_inside(path, "/proc/self/fd")) {
@@ -203,6 +209,8 @@ long read_link(const Place& place, MutableBytes target) {
   if (!S_ISLNK(place.status.st_mode)) return -EINVAL;
   auto* text = reinterpret_cast<char*>(target.data());
   if (path == "/proc/self") return std::to_chars(text, text + target.size(), process_id).ptr - text;
+  if (path == "/proc/self/exe")
+    return std::string_view(programs_path.data()).copy(text, target.size());
   if (path == "/proc/self/cwd") {
     return std::string_view(working_folder().for_kernel()).copy(text, target.size());
   }

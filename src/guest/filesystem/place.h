@@ -38,5 +38,7 @@ long adopt_folder(Place& place);
 void note_change_of_folder(const Place& place);
 
 FolderPath& working_folder();
+// Call at the start. A twin may have been started from a copy, which its /proc/self/exe would name.
+void note_programs_path();
 
 }  // namespace abreast::guest

@@ -109,8 +109,11 @@ GuestProcess::GuestProcess(const Options& options)
   control_->features_shown = processor_.shown;
   control_->injection_seed = random_number();
   if (!logs.empty()) log_files_.emplace(control_, logs, find_user(options.user));
-  pid_ = spawn(options, processor_,
-               {.control = control_fd_.get(), .image = image_.get(), .wake = wake_.fd()});
+  Spawned spawned =
+      spawn(options, processor_,
+            {.control = control_fd_.get(), .image = image_.get(), .wake = wake_.fd()});
+  pid_ = spawned.pid;
+  files_ = std::move(spawned.files);
   pidfd_ = Descriptor(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
   if (!pidfd_) kill(pid_, SIGKILL);
   or_throw(pidfd_.get(), "watch the guest's process");

@@ -18,6 +18,7 @@
 #include "base/scheduling.h"
 #include "base/time.h"
 #include "guest/control.h"
+#include "io/launch/guest_files.h"
 #include "io/launch/log_files.h"
 #include "io/launch/processor.h"
 #include "protocol/environment/fingerprint.h"
@@ -64,6 +65,7 @@ class GuestProcess {
     std::vector<std::filesystem::path> logs;            // files, or folders of them
     Inject inject = Inject::kNone;
     std::string runtime;  // the path of libabreast-guest.so
+    GuestFiles copies;    // to start from, if not from the disk's program, runtime and libraries
     wire::Ipv4Address service;
     std::vector<wire::Destination> destinations;  // at most wire::kMaxDestinations
     uint32_t mtu_bytes = 1500;
@@ -81,6 +83,9 @@ class GuestProcess {
   ~GuestProcess();
   GuestProcess(const GuestProcess&) = delete;
   GuestProcess& operator=(const GuestProcess&) = delete;
+
+  // What it was started from, once. None if its loader could not be followed.
+  GuestFiles take_files() { return std::move(files_); }
 
   pid_t pid() const { return pid_; }
   // How many processes the guest has. Each is a core, and pid() is core 0, which the others die
@@ -185,6 +190,7 @@ class GuestProcess {
   ProcessorMask processor_;
   pid_t pid_ = -1;
   Descriptor pidfd_;
+  GuestFiles files_;
   std::optional<LogFiles> log_files_;  // if there are any
 };
 

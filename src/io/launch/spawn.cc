@@ -6,13 +6,16 @@
 #include <sys/personality.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <csignal>
+#include <future>
 
 #include "io/launch/dumpable.h"
+#include "io/launch/loading.h"
 #include "io/launch/program.h"
 #include "io/launch/user.h"
 
@@ -33,6 +36,8 @@ struct Plan {
   char* const* arguments;
   char* const* environment;
   int failure_fd;
+  std::span<const int> inherited;  // under their own numbers, for the loader
+  int tracer_fd;                   // see follow_child()
 };
 
 struct Failure {
@@ -87,6 +92,9 @@ long keep_only_shielding_capability() {
   auto move_clear = [&](int& fd) {
     fd = check(fcntl(fd, F_DUPFD_CLOEXEC, kFirstSpareFd), "copy a descriptor for the guest");
   };
+  auto pid = static_cast<pid_t>(syscall(SYS_getpid));
+  check(syscall(SYS_write, plan.tracer_fd, &pid, sizeof pid), "have the guest's loader followed");
+  check(syscall(SYS_read, plan.tracer_fd, &pid, sizeof pid), "have the guest's loader followed");
   move_clear(plan.failure_fd);
   for (int& fd : plan.descriptors) move_clear(fd);
   for (int fd = 0; fd < kFirstSpareFd; ++fd) {
@@ -94,6 +102,7 @@ long keep_only_shielding_capability() {
   }
   check(syscall(SYS_close_range, kProgramFd, ~0U, CLOSE_RANGE_CLOEXEC),
         "keep descriptors from the guest (Linux 5.11 or later is needed)");
+  for (int fd : plan.inherited) check(fcntl(fd, F_SETFD, 0), "give the guest its files");
 
   rlimit stack{guest::kStackBytes, guest::kStackBytes};
   rlimit no_core{0, 0};
@@ -143,15 +152,31 @@ pid_t start_child(const Plan& plan) {
   return or_throw(pid, "start the guest");
 }
 
+// On a thread of its own, since vfork() holds the parent's until the exec. The child first says
+// who it is, and waits until `socket` is shut.
+GuestFiles follow_child(Loading& loading, const Descriptor& socket, bool must_follow) {
+  pid_t pid = 0;
+  if (TEMP_FAILURE_RETRY(read(socket.get(), &pid, sizeof pid)) != sizeof pid) return {};
+  const std::optional<Tracee> child = Tracee::seize(pid);
+  if (!child && must_follow) {
+    kill(pid, SIGKILL);
+    throw Error("Cannot start the guest from kept files: that needs ptrace, with CAP_SYS_PTRACE.");
+  }
+  shutdown(socket.get(), SHUT_WR);
+  return child ? loading.follow(*child, pid) : GuestFiles{};
+}
+
 }  // namespace
 
-pid_t spawn(const GuestProcess::Options& options, const ProcessorMask& processor,
-            const SharedDescriptors& shared) {
+Spawned spawn(const GuestProcess::Options& options, const ProcessorMask& processor,
+              const SharedDescriptors& shared) {
   if (options.command.empty()) throw Error("The guest's command is empty.");
   Descriptor program = open_program(options.command.front());
   Descriptor runtime = open_runtime(options.runtime);
   Descriptor no_input(or_throw(open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"));
   User user = find_user(options.user);
+  const bool is_of_copies = !options.copies.empty();
+  Loading loading = is_of_copies ? Loading(options.copies) : Loading(program);
 
   std::string runtime_path = "/proc/self/fd/" + std::to_string(guest::kRuntimeFd);
   std::vector<std::string> arguments = options.command;
@@ -166,9 +191,17 @@ pid_t spawn(const GuestProcess::Options& options, const ProcessorMask& processor
   or_throw(pipe2(ends.data(), O_CLOEXEC), "create a pipe");
   Descriptor failures(ends[0]);
   Descriptor failure_writer(ends[1]);
+  or_throw(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "create a socket");
+  const Descriptor to_child(ends[0]);
+  std::future<GuestFiles> files;  // it waits for its thread, which `to_tracer` must end first
+  Descriptor to_tracer(ends[1]);
+  const std::vector<int> inherited = loading.inherited_fds();
+  const int program_fd = loading.program_fd();
+  files =
+      std::async(std::launch::async, [&] { return follow_child(loading, to_child, is_of_copies); });
   pid_t pid =
       start_child({.descriptors = {no_input.get(), options.log_fd, options.log_fd, shared.control,
-                                   shared.image, shared.wake, runtime.get(), program.get()},
+                                   shared.image, shared.wake, runtime.get(), program_fd},
                    .user = user.id,
                    .group = user.group,
                    .parent = getpid(),
@@ -176,15 +209,19 @@ pid_t spawn(const GuestProcess::Options& options, const ProcessorMask& processor
                    .runtime_path = runtime_path.c_str(),
                    .arguments = pointers_to(arguments).data(),
                    .environment = pointers_to(environment).data(),
-                   .failure_fd = failure_writer.get()});
+                   .failure_fd = failure_writer.get(),
+                   .inherited = inherited,
+                   .tracer_fd = to_tracer.get()});
+  to_tracer = Descriptor();
   failure_writer = Descriptor();
   Failure failure{};
   if (TEMP_FAILURE_RETRY(read(failures.get(), &failure, sizeof failure)) != sizeof failure) {
-    return pid;
+    return {pid, files.get()};
   }
+  files.wait();
   waitpid(pid, nullptr, 0);
   errno = failure.error;
-  return or_throw(-1, failure.action);
+  return {or_throw(-1, failure.action)};
 }
 
 }  // namespace abreast::launch

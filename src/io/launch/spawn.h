@@ -12,8 +12,13 @@ struct SharedDescriptors {
   int wake;
 };
 
-// Returns once the program has been executed. Throws Error if it could not be.
-pid_t spawn(const GuestProcess::Options& options, const ProcessorMask& processor,
-            const SharedDescriptors& shared);
+struct Spawned {
+  pid_t pid;
+  GuestFiles files;  // none if its loader could not be followed, or has failed
+};
+
+// Returns once the program and its libraries are loaded. Throws Error if it could not be executed.
+Spawned spawn(const GuestProcess::Options& options, const ProcessorMask& processor,
+              const SharedDescriptors& shared);
 
 }  // namespace abreast::launch

@@ -80,6 +80,9 @@ class GuestPort {
 
   // A new one soon parks. Starting one ends the last, of which nothing more is heard.
   virtual void start_guest() = 0;
+  // Later guests are to start from this machine's copy of a twin's Fingerprint::files, or failing
+  // that from its disk's files. Says whether those differ from the present guest's.
+  virtual bool choose_guest_files(const std::string& /*twins*/) { return false; }
   virtual Fingerprint guest_fingerprint() = 0;
   // For a guest that starts empty, or is revived: gives it fresh entropy, and keeps no copy.
   virtual void seed_guest() = 0;

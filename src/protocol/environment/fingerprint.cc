@@ -10,6 +10,13 @@ namespace abreast::replica {
 // Another program brings other libraries and another layout, and listing them all helps nobody.
 constexpr size_t kMaxNamed = 4;
 
+static std::string what_to_copy(std::string_view ours, std::string_view theirs) {
+  const size_t slash = ours.rfind('/');
+  if (slash == ours.npos || theirs.empty() || theirs.ends_with(ours.substr(slash))) return "";
+  return fmt::format("; to run the same files here, copy the folder {} from there into {}", theirs,
+                     ours.substr(0, slash));
+}
+
 std::optional<std::string> obstacle_to_joining(const Fingerprint& joiner,
                                                const Fingerprint& primary) {
   std::vector<std::pair<std::string, Digest>> unmatched;
@@ -20,7 +27,8 @@ std::optional<std::string> obstacle_to_joining(const Fingerprint& joiner,
     if (differing.size() < kMaxNamed) differing.insert(what);
   }
   if (!differing.empty()) {
-    return fmt::format("the two guests' {} differ", fmt::join(differing, ", and their "));
+    return fmt::format("the two guests' {} differ{}", fmt::join(differing, ", and their "),
+                       what_to_copy(joiner.files, primary.files));
   }
 
   std::vector<std::string> lacking;

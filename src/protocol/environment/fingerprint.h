@@ -15,6 +15,9 @@ struct Fingerprint {
   std::map<std::string, Digest> hashes;
   std::set<std::string> features_used;     // of the processor, by the guest's image
   std::set<std::string> features_offered;  // by its machine, to an image from another
+  // The folder in which its machine keeps its program and libraries. The last part is their name,
+  // which is the same on every machine.
+  std::string files;
 
   bool operator==(const Fingerprint&) const = default;
 };

@@ -6,7 +6,7 @@
 
 namespace abreast::replica {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fingerprint, hashes, features_used, features_offered)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fingerprint, hashes, features_used, features_offered, files)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Event, unix_ms, kind, epoch, primary, backup, reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Welcome, record, version, secret, fingerprint, mode, history,
                                    terms)

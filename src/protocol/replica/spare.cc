@@ -156,6 +156,9 @@ void Spare::start_empty(const Record& record, int64_t version) {
   if (guest_is_overwritten_) {
     return become(RoleName::kSpare, "Throwing away the copy of a service that has ended.");
   }
+  if (environment.choose_guest_files("")) {
+    return become(RoleName::kSpare, "Starting a guest from the files that are on the disk now.");
+  }
   environment.random_bytes(replica_.secret);
   environment.seed_guest();
   replica_.history.clear();
@@ -200,10 +203,19 @@ std::optional<std::string> Spare::obstacle_to_twin(const Fingerprint& theirs, Mo
   return obstacle_to_joining(replica_.environment.guest_fingerprint(), theirs);
 }
 
+// The service may be older than an update of this machine's files. The next spare dials again.
+bool Spare::starts_guest_like(const Fingerprint& theirs) {
+  if (!replica_.environment.choose_guest_files(theirs.files)) return false;
+  become(RoleName::kSpare,
+         "The service runs other files than this machine's guest, so another is started.");
+  return true;
+}
+
 bool Spare::on_welcome(const Welcome& welcome, uint64_t epoch) {
   Environment& environment = replica_.environment;
   const std::string& primary = welcome.record.primary.name;
   if (auto obstacle = obstacle_to_twin(welcome.fingerprint, welcome.mode)) {
+    if (starts_guest_like(welcome.fingerprint)) return true;
     environment.fail(fmt::format("This machine cannot be the twin of {}: {}.", primary, *obstacle));
     return true;
   }
@@ -220,6 +232,7 @@ bool Spare::on_welcome(const Welcome& welcome, uint64_t epoch) {
 bool Spare::on_feed_offer(const FeedOffer& offer, uint64_t epoch) {
   const std::string& source = call_->source->name;
   if (auto obstacle = obstacle_to_twin(offer.fingerprint, offer.mode)) {
+    if (starts_guest_like(offer.fingerprint)) return true;
     unlike_pair_ = fmt::format("This machine cannot be the twin of {}: {}.", source, *obstacle);
     next_feed_dial_ = replica_.clocks.now + kAskAgainIfUnlike;
     hang_up();

@@ -1,0 +1,84 @@
+#include "daemon/loop/guest_origin.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+namespace abreast::daemon {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMostNamed = 4;
+
+fs::path store_folder() {
+  const char* given = std::getenv("STATE_DIRECTORY");
+  const std::string_view folders = given != nullptr ? given : "/var/lib/abreast";
+  return fs::path(folders.substr(0, folders.find(':'))) / "files";
+}
+
+// Where a guest that started now would find its like.
+fs::path path_on_disk(const launch::GuestFiles& files, size_t index,
+                      const launch::GuestProcess::Options& options) {
+  const std::string& path = files[index].path();
+  const std::string& command = options.command.front();
+  if (index == launch::kProgramFile) return command.find('/') != std::string::npos ? command : path;
+  if (path == fmt::format("/proc/self/fd/{}", guest::kRuntimeFd)) return options.runtime;
+  return fs::path(options.folder) / path;
+}
+
+}  // namespace
+
+GuestOrigin::GuestOrigin() : store_(store_folder()) {}
+
+void GuestOrigin::start(std::optional<launch::GuestProcess>& guest,
+                        launch::GuestProcess::Options options) {
+  if (!chosen_.empty()) options.copies = store_.find(chosen_).value_or(launch::GuestFiles{});
+  is_of_copies_ = !options.copies.empty();
+  const launch::GuestFiles files = guest.emplace(options).take_files();
+  name_ = files.empty() ? "" : name_of(files);
+  updates_ = std::make_shared<launch::UpdateWatch>();
+  for (size_t index = 0; index < files.size(); ++index) {
+    if (files[index].is_elf())
+      updates_->add(path_on_disk(files, index, options), files[index].digest());
+  }
+  not_kept_.reset();
+  try {
+    if (files.empty())
+      throw Error("Cannot follow the guest's loader, which needs ptrace and CAP_SYS_PTRACE.");
+    if (!is_of_copies_) store_.keep(files);
+  } catch (const Error& error) {
+    not_kept_ = fmt::format(
+        "This machine keeps no copy of the server's program and libraries, so after an update of "
+        "those it can't be a backup. {}",
+        error.what());
+    spdlog::warn(*not_kept_);
+  }
+}
+
+bool GuestOrigin::choose(const std::string& twins_folder) {
+  const std::string name = fs::path(twins_folder).filename();
+  if (!name.empty() && name == name_) return false;
+  chosen_ = !name.empty() && store_.find(name) ? name : "";
+  if (!chosen_.empty() || is_of_copies_) return true;
+  return !updates_->replaced().empty() && std::exchange(found_outdated_, name_) != name_;
+}
+
+std::function<std::vector<std::string>()> GuestOrigin::adviser() const {
+  return [updates = updates_, not_kept = not_kept_] {
+    std::vector<std::string> advice;
+    if (not_kept) advice.push_back(*not_kept);
+    std::vector<std::string> replaced = updates->replaced();
+    if (replaced.empty()) return advice;
+    if (replaced.size() > kMostNamed) {
+      replaced[kMostNamed - 1] = fmt::format("and {} more", replaced.size() - kMostNamed + 1);
+      replaced.resize(kMostNamed);
+    }
+    advice.push_back(fmt::format(
+        "The server still runs the old {}. This machine's disk has been updated since, and the "
+        "service takes the new files only when it is started afresh.",
+        fmt::join(replaced, ", ")));
+    return advice;
+  };
+}
+
+}  // namespace abreast::daemon

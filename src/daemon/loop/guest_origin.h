@@ -1,0 +1,41 @@
+// Decides which files this machine's guests are started from: those on its disk or, for a service
+// that is older than an update, the copies that it kept of the earlier ones.
+#pragma once
+
+#include <functional>
+
+#include "io/launch/file_store.h"
+#include "io/launch/guest_process.h"
+#include "io/launch/update_watch.h"
+
+namespace abreast::daemon {
+
+class GuestOrigin {
+ public:
+  // The store is in the folder that systemd gives a service for its state.
+  GuestOrigin();
+
+  // Ends the guest that is there, starts another, and keeps its files. Throws as GuestProcess does.
+  void start(std::optional<launch::GuestProcess>& guest, launch::GuestProcess::Options options);
+  // See GuestPort::choose_guest_files().
+  bool choose(const std::string& twins_folder);
+
+  // Where the present guest's files are kept, or nothing if they are not known.
+  std::string folder() const { return name_.empty() ? "" : store_.folder_of(name_).string(); }
+  // Gives sentences for the status. It looks at the disk, and any thread may call it at any time.
+  std::function<std::vector<std::string>()> adviser() const;
+
+ private:
+  const launch::FileStore store_;
+  std::string chosen_;  // the name of a kept set, or empty for the disk's files
+
+  // Of the present guest.
+  std::string name_;
+  bool is_of_copies_ = false;
+  std::optional<std::string> not_kept_;
+  std::shared_ptr<launch::UpdateWatch> updates_ = std::make_shared<launch::UpdateWatch>();
+
+  std::string found_outdated_;  // a name. Should the disk give it again, a new start won't help
+};
+
+}  // namespace abreast::daemon

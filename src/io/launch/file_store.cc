@@ -1,0 +1,69 @@
+#include "io/launch/file_store.h"
+
+#include <fcntl.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "base/error.h"
+#include "base/random.h"
+
+namespace abreast::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kList = "list";
+// Stands for all that a host and its runtime must agree on. It is the list's first line.
+constexpr std::string_view kInterface = GUEST_INTERFACE;
+
+void write_whole(const fs::path& path, Bytes bytes) {
+  const fs::path draft = fs::path(path).concat(".new" + std::to_string(random_number()));
+  std::ofstream file(draft, std::ios::binary);
+  file.write(reinterpret_cast<const char*>(bytes.data()), std::ssize(bytes));
+  file.close();
+  if (file && rename(draft.c_str(), path.c_str()) == 0) return;
+  const int error = errno;
+  unlink(draft.c_str());
+  errno = error;
+  or_throw(-1, "write " + path.string());
+}
+
+}  // namespace
+
+// Nothing is synced, since a slow disk must not hold up a start. After a power cut, the next start
+// finds the set damaged, and writes it again.
+void FileStore::keep(const GuestFiles& files) const {
+  const std::string name = name_of(files);
+  if (find(name)) return;
+  const fs::path folder = folder_of(name);
+  std::error_code error;
+  fs::create_directories(folder, error);
+  errno = error.value();
+  or_throw(error ? -1 : 0, "create " + folder.string());
+  std::string list = std::string(kInterface) + "\n";
+  for (const GuestFile& file : files) {
+    write_whole(folder / hex_of(file.digest()), file.bytes());
+    list += hex_of(file.digest()) + " " + file.path() + "\n";
+  }
+  write_whole(folder / kList, Buffer(list.begin(), list.end()));
+}
+
+std::optional<GuestFiles> FileStore::find(const std::string& name) const {
+  std::ifstream list(folder_of(name) / kList);
+  std::string line;
+  if (!std::getline(list, line) || line != kInterface) return std::nullopt;
+  GuestFiles files;
+  for (std::string hex, path; std::getline(list, hex, ' ') && std::getline(list, path);) {
+    const Descriptor file(open((folder_of(name) / hex).c_str(), O_RDONLY | O_CLOEXEC));
+    try {
+      if (hex_of(files.emplace_back(path, file).digest()) != hex) return std::nullopt;
+    } catch (const Error&) {
+      return std::nullopt;
+    }
+  }
+  if (files.size() <= kFirstOpenedFile || name_of(files) != name) return std::nullopt;
+  return files;
+}
+
+}  // namespace abreast::launch

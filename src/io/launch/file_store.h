@@ -1,0 +1,29 @@
+// A folder in which a machine keeps a copy of each set of files that it has started a guest from. A
+// service may outlive them on the disk by years, and needs them for each new backup.
+//
+// A set is a folder, with a list and the files, each named by its digest. So one that is damaged,
+// or was only partly copied here by hand, is never used. Several processes may share the store.
+#pragma once
+
+#include <filesystem>
+
+#include "io/launch/guest_files.h"
+
+namespace abreast::launch {
+
+class FileStore {
+ public:
+  explicit FileStore(std::filesystem::path folder) : folder_(std::move(folder)) {}
+
+  // Of a set, whether or not it is here.
+  std::filesystem::path folder_of(const std::string& name) const { return folder_ / name; }
+  // Throws Error if they are not here already, and can't be written.
+  void keep(const GuestFiles& files) const;
+  // Nothing, unless the set is whole, and its runtime is one that this program can be the host of.
+  std::optional<GuestFiles> find(const std::string& name) const;
+
+ private:
+  std::filesystem::path folder_;
+};
+
+}  // namespace abreast::launch

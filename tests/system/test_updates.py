@@ -1,0 +1,145 @@
+"""A service outlives updates of the machines' packages, and can still be given a new backup."""
+
+import os
+import re
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+from lab.state import State
+from support import SystemTest
+
+LOADER = "/lib64/ld-linux-x86-64.so.2"
+# Counts its client's lines. Its answers also show what it was made of.
+SERVER = r"""
+#include <arpa/inet.h>
+#include <stdio.h>
+#include <unistd.h>
+int library_version(void);
+int main(void) {
+  struct sockaddr_in address = {AF_INET, htons(8583)};
+  int listener = socket(AF_INET, SOCK_STREAM, 0), count = 0;
+  if (bind(listener, (struct sockaddr*)&address, sizeof address) || listen(listener, 8)) return 1;
+  for (;;) {
+    int client = accept(listener, NULL, NULL);
+    for (char letter; read(client, &letter, 1) == 1;) {
+      char path[256] = "";
+      readlink("/proc/self/exe", path, sizeof path - 1);
+      dprintf(client, "%d %d %d %s\n", ++count, VERSION, library_version(), path);
+    }
+    close(client);
+  }
+}
+"""
+# Each version has another size, and is large enough for Linux to align it on some file systems.
+LIBRARY = """
+const char table[(2 << 20) + VERSION * 10000] = {VERSION};
+int library_version(void) { return *(volatile const char*)table; }
+"""
+
+
+class Updates(SystemTest):
+    cores = 3
+
+    def setUp(self):
+        super().setUp()
+        self.root = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.root.chmod(0o755)
+        self.install(1)
+
+    def install(self, version):
+        """The program, its library and its loader. By renaming, as dpkg does."""
+        new = self.root / "new"
+
+        def build(source, path, *options):
+            command = ["gcc", "-w", f"-DVERSION={version}", "-o", new, "-xc", "-", *options]
+            subprocess.run(command, input=source, text=True, check=True)
+            path.parent.mkdir(exist_ok=True)
+            new.rename(path)
+
+        folder, loader = self.root / f"lib{version}", self.root / "loader"
+        for old in self.root.glob("lib*"):
+            shutil.rmtree(old)
+        build(LIBRARY, folder / "libversion.so", "-shared", "-fPIC")
+        linking = f"-Wl,-rpath,$ORIGIN/{folder.name},-dynamic-linker,{loader}"
+        build(SERVER, self.root / "server", f"-L{folder}", "-lversion", linking)
+        new.write_bytes(Path(LOADER).read_bytes().replace(b"Usage:", b"Use %d:" % version))
+        new.chmod(0o755)
+        new.rename(loader)
+
+    def start(self, **options):
+        lab = self.start_lab(guest=[str(self.root / "server")], **options)
+        self.begin_asking(lab)
+        return lab
+
+    def begin_asking(self, lab, version=1):
+        self.client, self.count = self.connect(lab, timeout_s=10), 0
+        self.assert_runs(version)
+
+    def assert_runs(self, version):
+        self.count += 1
+        self.client.sendall(b"?")
+        expected = f"{self.count} {version} {version} {self.root}/server\n"
+        self.assertEqual(self.client.recv(1024).decode(), expected)
+
+    def reboot_each_in_turn(self, lab):
+        for role in ("backup", "primary", "primary"):
+            lab.kill(role)
+            self.assert_runs(1)
+            lab.restart(20)
+
+    def test_machines_whose_program_library_and_loader_are_replaced_join_again(self):
+        lab = self.start()
+        self.assertEqual(lab.status()["advice"], [])
+        self.install(2)
+        self.reboot_each_in_turn(lab)
+        (advice,) = lab.status()["advice"]
+        self.assertRegex(advice, "still runs the old .*server, .*loader, .*libversion.so")
+
+    def test_a_service_that_is_started_afresh_takes_the_new_files(self):
+        lab = self.start()
+        self.install(2)
+        lab.kill("backup")
+        lab.restart(20)
+        # The survivor's guest is of the old files, and so is the one that it then starts to wait.
+        lab.fault("pause arbiter")
+        lab.fault("kill a")
+        lab.fault("kill-guest b")
+        lab.wait_for("a spare", lambda now: now["machines"]["b"]["role"] == "spare")
+        lab.fault("resume")
+        # It is refused while the replicas' last writes are still reaching the arbiter.
+        create = "b", "create", "--discard-state", "--yes"
+        lab.wait_for("a new record", lambda _: lab.abreast(*create).returncode == 0, 30)
+        lab.restart(20)
+        self.begin_asking(lab, version=2)
+        self.assertEqual(lab.status()["advice"], [])
+
+    def test_a_machine_without_the_old_files_says_what_to_copy(self):
+        lab = self.start()
+        self.install(2)
+        before = lab.status()
+        lab.stop("b")
+        lab.wait_new_epoch(before)
+        shutil.rmtree(lab.layout.state_folder("b"))
+        refusal = lab.abreast("b", "run")
+        self.assertEqual(refusal.returncode, 1)
+        advice = re.search(r"copy the folder (\S+) from there into (\S+)\.", refusal.stderr)
+        source, target = advice.groups()
+        shutil.copytree(source, Path(target, os.path.basename(source)))
+        lab.restart(20)
+        lab.kill("primary")
+        self.assert_runs(1)
+
+    def test_a_new_machine_with_more_packages_needs_no_copies(self):
+        lab = self.start()
+        cache = self.root / "ld.so.cache"
+        cache.write_bytes(Path("/etc/ld.so.cache").read_bytes() + bytes(3 * 4096))
+        lab.kill("backup")
+        shutil.rmtree(lab.layout.state_folder("b"))
+        with State.edit(lab.layout) as state:
+            script = f'mount --bind {cache} /etc/ld.so.cache && exec "$@"'
+            state.nodes["b"].command[:0] = ["sh", "-c", script, "sh"]  # in its own namespace
+        lab.restart(20)
+        lab.kill("primary")
+        self.assert_runs(1)
