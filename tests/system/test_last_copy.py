@@ -4,11 +4,15 @@ import os
 import pty
 import re
 import resource
+import signal
+import socket
 import sys
 import time
 from pathlib import Path
 
 from lab import power, processes
+from lab.fleet import SMALL_PAIRS
+from lab.layout import SERVICE_PORT
 from lab.state import State
 from support import SystemTest, talk
 
@@ -123,4 +127,23 @@ class StoppedGuest(LastCopyTest):
             lab.fault(fault)
         time.sleep(1.5)
         lab.fault("resume")
+        self.assert_state_lives()
+
+
+class FleetAgent(LastCopyTest):
+    def test_a_lone_replica_outlives_it_and_is_given_a_backup_by_the_next(self):
+        lab = self.start_lab(pairs=1, cards=4096, set=SMALL_PAIRS)
+        with lab.inside("clients"):
+            address = lab.state().services["pair1"], SERVICE_PORT
+            self.client = self.enterContext(socket.create_connection(address, 10))
+        primary = lab.kill("backup")["primary"]
+        agent, replica, *_ = processes.family(lab.state().nodes[primary].process)
+        processes.send([agent], signal.SIGKILL)
+        processes.wait_until_gone([agent], 10)
+        self.assert_state_lives()
+        with State.edit(lab.layout) as state:
+            power.start(state, primary)  # as systemd would, with no reboot
+        lab.fault("restart")
+        lab.wait_for("its handing over", lambda _: not processes.is_alive(replica), 30)
+        lab.wait_protected(30)
         self.assert_state_lives()

@@ -50,6 +50,10 @@ class Package(SystemTest):
         unit = root / "abreast.service"
         packed = (root / "lib/systemd/system/abreast.service").read_text()
         self.assertNotRegex(packed, "(?m)^WatchdogSec=")  # it would kill a paused pair
+        self.assertIn("\nKillMode=process\n", packed)  # a lone replica outlives its agent
+        for target in ("poweroff", "reboot"):
+            added = root / f"lib/systemd/system/{target}.target.d/abreast.conf"
+            self.assertIn("JobTimeoutSec=infinity", added.read_text())
         self.assertIn("daemon-reload", output_of("dpkg-deb", "--info", package, "postinst"))
         unit.write_text(packed.replace("=/usr/bin/", f"={root}/usr/bin/"))
         self.assertNotIn("abreast", output_of("systemd-analyze", "verify", "--man=no", unit))

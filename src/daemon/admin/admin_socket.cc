@@ -72,6 +72,16 @@ AdminServer::AdminServer(Path path, Handler handler)
 
 AdminServer::~AdminServer() { unlink(path_.c_str()); }
 
+std::optional<pid_t> server_at(const Path& path) {
+  const Descriptor socket = open_socket(SOCK_NONBLOCK);
+  if (attach(connect, socket, path) < 0) return std::nullopt;
+  ucred server{};
+  socklen_t bytes = sizeof server;
+  or_throw(getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &server, &bytes),
+           "ask who serves " + path.string());
+  return server.pid;
+}
+
 std::string ask(const Path& path, std::string_view command, Duration timeout) {
   std::string action = "get an answer from abreast at " + path.string();
   auto checked = [&](ssize_t result) {

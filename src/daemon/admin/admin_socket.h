@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "daemon/admin/request_server.h"
 
@@ -30,5 +31,8 @@ class AdminServer {
 
 // Sends a command and returns the whole answer. Throws Error if there is none within `timeout`.
 std::string ask(const std::filesystem::path& path, std::string_view command, Duration timeout = 5s);
+
+// The process that listens there, if any, even if it is stalled.
+std::optional<pid_t> server_at(const std::filesystem::path& path);
 
 }  // namespace abreast::admin

@@ -108,6 +108,8 @@ void FleetAgentLoop::look_at_replica(fleet::Sight& sight) {
     spdlog::info(ending->empty() ? fmt::format("Left {}.", replica_->service()) : note_);
     replica_.reset();
   }
+  if (!replica_ && (replica_ = ReplicaProcess::adopt(replica_socket(config_))))
+    spdlog::info("Adopted the replica of {}, which has outlived its agent.", replica_->service());
   Json status = own_status(replica_ ? "waiting" : "spare", replica_ ? replica_->service() : "");
   if (replica_) {
     // One that has no state must not take a place with settings that have since been changed. It

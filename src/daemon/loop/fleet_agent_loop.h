@@ -25,7 +25,7 @@ class FleetAgentLoop {
   // it.
   FleetAgentLoop(const config::Config& config, const config::Path& file);
 
-  // Throws Error only before it has started a replica, which would die with it. SIGTERM is
+  // Throws Error only before it has started a replica, which would leave with it. SIGTERM is
   // passed on to the replica, and this returns once that has ended.
   void run();
   // For any thread: no step has begun for much longer than any call in one should take.

@@ -1,20 +1,25 @@
 #include "daemon/loop/replica_process.h"
 
 #include <fmt/core.h>
+#include <poll.h>
 #include <spawn.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
 #include <sstream>
 
 #include "base/error.h"
+#include "daemon/admin/admin_socket.h"
 #include "io/log/process_log.h"
 
 namespace abreast::daemon {
 
 constexpr size_t kMaxLastWordsBytes = 1024;
+constexpr size_t kServiceWord = 4;  // of a replica's command
 
 config::Path replica_socket(const config::Config& config) {
   if (!config.fleet.copy_socket.empty()) return config.fleet.copy_socket;
@@ -60,11 +65,32 @@ bool ReplicaProcess::has_old_settings() const {
   return config::digest_of_settings(file_, service_) != settings_;
 }
 
-void ReplicaProcess::ask_to_stop() const { kill(pid_, SIGTERM); }
+ReplicaProcess::ReplicaProcess(std::string service, Descriptor pidfd)
+    : service_(std::move(service)), adopted_(std::move(pidfd)) {}
+
+// It may be stalled, so it is asked nothing.
+std::unique_ptr<ReplicaProcess> ReplicaProcess::adopt(const config::Path& socket) {
+  const std::optional<pid_t> pid = admin::server_at(socket);
+  if (!pid) return nullptr;
+  Descriptor pidfd(static_cast<int>(or_throw(syscall(SYS_pidfd_open, *pid, 0), "adopt a replica")));
+  std::ifstream command(fmt::format("/proc/{}/cmdline", *pid));
+  std::array<std::string, kServiceWord + 1> words;
+  for (std::string& word : words) std::getline(command, word, '\0');
+  if (words[1] != "replica") return nullptr;
+  return std::unique_ptr<ReplicaProcess>(new ReplicaProcess(words[kServiceWord], std::move(pidfd)));
+}
+
+void ReplicaProcess::ask_to_stop() const {
+  if (!adopted_) kill(pid_, SIGTERM);  // the other had one as its agent ended
+}
 
 void ReplicaProcess::kill_copy() const { kill(pid_, SIGKILL); }
 
 std::optional<std::string> ReplicaProcess::ending() {
+  if (adopted_) {
+    pollfd exit{adopted_.get(), POLLIN};
+    return poll(&exit, 1, 0) == 1 ? std::optional<std::string>("") : std::nullopt;
+  }
   int status = 0;
   if (waitpid(pid_, &status, WNOHANG) != pid_) return std::nullopt;
   if (status == 0) return "";
@@ -78,7 +104,7 @@ std::optional<std::string> ReplicaProcess::ending() {
 }
 
 void be_replica_process(pid_t agent, const std::function<void()>& body) {
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  prctl(PR_SET_PDEATHSIG, SIGTERM);
   if (getppid() != agent) _exit(1);
   int status = 0;
   try {

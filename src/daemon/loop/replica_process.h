@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 
 #include "base/descriptor.h"
 #include "config/config.h"
@@ -26,10 +27,13 @@ std::optional<ReplicaOrder> decode_order(const std::string& command);
 // The agent's end. It can't kill a replica, which may hold the only copy of a service's state.
 class ReplicaProcess {
  public:
-  // Throws Error if it can't be started. It dies with the calling thread. With a `copy_socket` it
-  // only keeps a warm copy, until its first order.
+  // Throws Error if it can't be started. It is asked to stop when the calling thread ends. With a
+  // `copy_socket` it only keeps a warm copy, until its first order.
   ReplicaProcess(const config::Path& program, const config::Path& file, std::string service,
                  const config::Path& copy_socket = {});
+  // The one that listens there, if any. It has outlived an earlier agent because the service can't
+  // do without it, and needs this one to offer its empty place.
+  static std::unique_ptr<ReplicaProcess> adopt(const config::Path& socket);
 
   const std::string& service() const { return service_; }
   // The machine's file or the service's is no longer what it read at its start.
@@ -41,7 +45,10 @@ class ReplicaProcess {
 
  private:
   const config::Path file_;
+  ReplicaProcess(std::string service, Descriptor pidfd);
+
   const std::string service_;
+  const Descriptor adopted_;  // a pidfd, in the place of the other two
   const Digest settings_ = config::digest_of_settings(file_, service_);  // before it reads them
   const Descriptor last_words_;
   pid_t pid_ = 0;
