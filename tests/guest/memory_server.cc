@@ -64,6 +64,16 @@ uint64_t roam() {
   return roamings;
 }
 
+// Touches pages that are `stride_bytes` apart, and lets go of each at once.
+uint64_t purge(size_t stride_bytes) {
+  static size_t offset = kHalf;
+  for (size_t page = 0; page < kScatteredPages; ++page) {
+    uint8_t* place = reserved + kHalf + (offset -= stride_bytes);
+    ABREAST_CHECK((*place)++ == 0 && madvise(place, stride_bytes / 2, MADV_DONTNEED) == 0);
+  }
+  return 0;
+}
+
 // Takes a MiB at a time until malloc fails, and says how many it has.
 uint64_t fill() {
   for (void* block = nullptr; blocks.size() < kMaxBlocks && (block = std::malloc(kMib));) {
@@ -75,6 +85,8 @@ uint64_t fill() {
 uint64_t obey(const std::string& line) {
   if (line == "scatter\n") return scatter();
   if (line == "roam\n") return roam();
+  if (line == "purge\n") return purge(2 * kPage);
+  if (line == "stride\n") return purge(2 * kMib);
   if (line == "fill\n") return fill();
   if (line == "rush\n") {
     for (int turn = 0; turn < 200; ++turn) roam();

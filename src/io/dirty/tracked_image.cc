@@ -13,6 +13,11 @@ using config::Tracking;
 constexpr Duration kLogPeriod = 400us;
 constexpr Duration kScanPeriod = 50ms;
 
+bool is_zeros(const uint8_t* page) {
+  static constexpr std::array<uint8_t, kPageBytes> kZeros{};
+  return std::memcmp(page, kZeros.data(), kPageBytes) == 0;
+}
+
 uint64_t sum_over(const std::deque<WriteLog>& logs, uint64_t (WriteLog::*count)() const) {
   uint64_t sum = 0;
   for (const WriteLog& log : logs) sum += (log.*count)();
@@ -142,7 +147,6 @@ void TrackedImage::populate_guest(Extent extent) const {
 }
 
 void TrackedImage::take_holes(PageList& pages) {
-  static constexpr std::array<uint8_t, kPageBytes> kZeros{};
   guest::HoleQueue& queue = guest_.hole_queue();
   const uint64_t end = holes_taken_ + std::min(queue.pushed - holes_taken_, queue.entries.size());
   if (holes_taken_ == end) return;
@@ -157,13 +161,31 @@ void TrackedImage::take_holes(PageList& pages) {
     }
     uint64_t zeros_from = offset;
     for (uint64_t at = offset; at < offset + bytes; at += kPageBytes) {
-      if (std::memcmp(&shadow_[at], kZeros.data(), kPageBytes) == 0) continue;
+      if (is_zeros(&shadow_[at])) continue;
       free_in_shadow(std::exchange(zeros_from, at + kPageBytes), at);
       pages.push_back(at / kPageBytes);
     }
     free_in_shadow(zeros_from, offset + bytes);
   }
   queue.taken = end;
+}
+
+void TrackedImage::give_back_zeros(PageList& pages) {
+  const PageNumber first_free = (window_.image_offset + guest::kNotedBytes) / kPageBytes;
+  const checkpoint::Image both = image();
+  std::erase_if(pages, [&](PageNumber page) {
+    return page < first_free || !is_zeros(both.shadow_page(page)) ||
+           !is_zeros(both.live_page(page));
+  });
+  std::ranges::sort(pages);
+  pages.erase(std::unique(pages.begin(), pages.end()), pages.end());
+  Extents extents;
+  for (PageNumber page : pages) append_page(page, extents);
+  for (const Extent& extent : extents) {
+    const MutableBytes live = extent.in(live_.bytes());
+    madvise(live.data(), live.size(), MADV_REMOVE);
+    madvise(extent.in(shadow_).data(), live.size(), MADV_DONTNEED);
+  }
 }
 
 void TrackedImage::take_all(PageList& pages) {
@@ -210,7 +232,7 @@ bool TrackedImage::can_hurry_for_cut() const {
 }
 
 std::optional<Duration> TrackedImage::period() const {
-  if (protections_.empty()) return std::nullopt;
+  // Even with nothing to scan there are holes to take, or the guest would stop making them.
   return follows_writes() ? kLogPeriod : kScanPeriod;
 }
 

@@ -75,7 +75,8 @@ void ImageReceiver::review_all() {
 
 void ImageReceiver::finish_install() {
   ABREAST_CHECK(guest_ == Guest::kParkedAndReviewed && page_messages_owed_ == 0);
-  restorer_.install();
+  install_changes();
+  if (!guest_runs_) restorer_.list_changes_in(changed_);
   if (checker_ != nullptr) checker_->judge(checkpoint_);
   tell(ImageEvent::kInstalled);
   ++checkpoint_;
@@ -84,6 +85,17 @@ void ImageReceiver::finish_install() {
   owes_caught_up_ = false;
   hurry_until_ = alert_until_ = {};
   progress_ = {};
+}
+
+// The pages that the server has let go of arrive as zeros.
+void ImageReceiver::install_changes() {
+  restorer_.install();
+  tracker_.give_back_zeros(changed_);
+  // Or its join would read them all again. Only a replica's log is asked when a page changed.
+  for (PageNumber page : changed_) {
+    if (is_fed_) log_.forget(page);
+  }
+  changed_.clear();
 }
 
 bool ImageReceiver::reads_messages() const {
@@ -114,7 +126,7 @@ bool ImageReceiver::listen(Time now) {
     return true;
   }
   // Before the first checkpoint the guest has never run, and there is nothing to keep whole.
-  if (checkpoint_ == 1) restorer_.install();
+  if (checkpoint_ == 1) install_changes();
   if (state_ != State::kAwaitingExtents && page_messages_owed_ == 0) log_.settle();
   if (state_ == State::kAwaitingPages && page_messages_owed_ == 0) {
     state_ = State::kArrived;
@@ -171,6 +183,7 @@ void ImageReceiver::take_key(const Message& message) {
   require_of_peer((is_fed_ || header.kind == Kind::kKey) && message.body.size() == key_.size());
   require_of_peer(!setup_.switched_over || (!is_fed_ && header.number == log_.position()));
   history_ = header.number;
+  if (is_fed_) restorer_.list_changes_in(changed_);
   copy_bytes(message.body, key_.data());
   state_ = setup_.switched_over ? State::kListening : State::kAwaitingExtents;
 }

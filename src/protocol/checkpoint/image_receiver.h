@@ -60,6 +60,7 @@ class ImageReceiver final : public ImageEndpoint {
   void review_some();
   void review_all();
   void finish_install();
+  void install_changes();
 
   bool reads_messages() const;
   // Says whether it got anywhere.
@@ -88,6 +89,7 @@ class ImageReceiver final : public ImageEndpoint {
   bool owes_caught_up_ = false;
   Time hurry_until_{};
   PageList pages_;
+  PageList changed_;  // since the last install, if the guest doesn't run
 };
 
 }  // namespace abreast::checkpoint

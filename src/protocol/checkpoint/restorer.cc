@@ -34,7 +34,7 @@ bool Restorer::apply(const std::vector<Bytes>& parts) {
   for (size_t index = 0; index < changes_.size(); ++index) {
     const PageChange& change = changes_[index];
     set_stale(change.page, differing_[index], change.replaces ? 0 : ~change.lines);
-    if (log_ != nullptr) log_->note(change.page, change.replaces ? kAllLines : change.lines);
+    note_change(change.page, change.replaces ? kAllLines : change.lines);
   }
   return true;
 }
@@ -108,7 +108,7 @@ std::optional<PageList> Restorer::judge_hashes(Bytes hashes, const PageHashKey& 
   PageList misses;
   for (size_t index = 0; index < parsed.size(); ++index) {
     set_stale(parsed[index].page, differing[index].value_or(0));
-    if (log_ != nullptr) log_->note(parsed[index].page, kAllLines);
+    note_change(parsed[index].page, kAllLines);
     if (!differing[index]) misses.push_back(parsed[index].page);
   }
   return misses;
@@ -150,6 +150,11 @@ PageList Restorer::stale_pages() const {
   pages.reserve(stale_.size());
   for (const auto& [page, lines] : stale_) pages.push_back(page);
   return pages;
+}
+
+void Restorer::note_change(PageNumber page, LineMask lines) {
+  if (log_ != nullptr) log_->note(page, lines);
+  if (changed_ != nullptr) changed_->push_back(page);
 }
 
 void Restorer::prefetch(PageNumber page, LineMask lines) const {

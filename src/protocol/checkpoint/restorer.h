@@ -36,6 +36,9 @@ class Restorer {
   // Makes the guest equal to the shadow. It must be parked, with all its writes reviewed.
   void install();
 
+  // From now on, each page of the shadow that is changed is appended to `pages`.
+  void list_changes_in(PageList& pages) { changed_ = &pages; }
+
   // What install() would copy now.
   size_t stale_bytes() const { return stale_lines_ * kLineBytes; }
   PageList stale_pages() const;
@@ -47,6 +50,7 @@ class Restorer {
   bool read(const std::vector<Bytes>& parts);
   // Gives those of its lines that now differ, or of the whole page if it replaces it.
   LineMask apply_change(const PageChange& change) const;
+  void note_change(PageNumber page, LineMask lines);
   void prefetch(PageNumber page, LineMask lines) const;
   // Those of `kept` that were stale stay so too.
   void set_stale(PageNumber page, LineMask lines, LineMask kept = 0);
@@ -54,6 +58,7 @@ class Restorer {
   Image image_;
   WorkerPool& pool_;
   ShadowLog* log_;
+  PageList* changed_ = nullptr;
   // Only the pages that have any. A table of all pages takes milliseconds to make and to free, for
   // which a switchover's clients would wait.
   boost::unordered_flat_map<PageNumber, LineMask> stale_;

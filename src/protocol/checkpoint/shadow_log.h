@@ -62,6 +62,8 @@ class ShadowLog {
   void advance(uint64_t messages = 1) { position_ += messages; }
   // The shadow's page has changed by the present position. A backup says in which lines.
   void note(PageNumber page, LineMask lines = 0);
+  // The shadow's page is zeros, and it doesn't matter since when.
+  void forget(PageNumber page) { block_of(page).entry(page).position.store(0, kRelaxed); }
   // This shadow is now as the sender's was at the present position, and no missed page is owed.
   void settle() { settled_.store(position_, std::memory_order_release); }
   // Whether that version is from this history.

@@ -27,6 +27,9 @@ class Tracker {
   // A resync is about to write `extents` of the shadow, and of the guest too if that is `joining`.
   // Makes the shadow zeros everywhere else.
   virtual void prepare_for_resync(const Extents& extents, bool joining) = 0;
+  // Frees those of `pages` that are zeros in both guest and shadow, and leaves only them in the
+  // list. It is for a guest that is parked and stays so: one that runs gives back its own.
+  virtual void give_back_zeros(PageList& pages) { pages.clear(); }
 
   // Gives at least the pages written since they were last given. The guest may be running: whatever
   // it writes is either there to be read on return, or leads to the page being given again.
