@@ -4,12 +4,12 @@
 
 **Cause.** Code and constants are mapped from their files, and are in no checkpoint. A joiner's guest was started from whatever its disk had by then.
 
-**Fix.** [`Loading`](../src/io/launch/loading.h) follows the loader, and copies each file that it opens. [`FileStore`](../src/io/launch/file_store.h) keeps the set under a name that is made of their digests, and the fingerprint carries that name. A spare whose guest is unlike the service's starts another from the set of that name: its loader is given the copies under their old paths, and so does just what it did before. A service that starts empty always takes the disk's files. The status names the files that are out of date, and a machine without the set says which folder to copy.
+**Fix.** [`Loading`](../src/io/launch/loading.h) follows the loader, and copies each file that it opens. [`FileStore`](../src/io/launch/file_store.h) keeps the set under a name that is made of their digests, and the fingerprint carries that name. A spare whose guest is unlike the service's starts another from the set of that name: its loader is given the copies under their old paths, and so does just what it did before. A machine in a fleet's pool keeps the files of every service. A service that starts empty always takes the disk's files. The status names the files that are out of date, and a machine without the set says which folder to copy.
 
 A mount namespace would have been simpler, but needs `CAP_SYS_ADMIN`, which the unit must not have. Running every guest from copies would have changed what `$ORIGIN`, `dladdr` and `/proc/self/exe` tell the server.
 
 **Cost.** The fingerprint has a new field, so the link's version is raised. The unit allows `ptrace`, and has a state folder, which grows by the size of the loaded files at each update. Each start of a guest reads and hashes those once more. After an update, a restarted machine's first call is wasted. Twins are now compared by what is loaded, so a difference in symbols or in appended bytes no longer parts them. Without `ptrace` nothing is kept, and the status says so. A new kernel can still change the layout.
 
-**Test.** [test_updates.py](../tests/system/test_updates.py).
+**Test.** [test_updates.py](../tests/system/test_updates.py). It was not tried under a real systemd, since no container could be booted where this was done.
 
 Found by: outside testing.

@@ -7,8 +7,9 @@ import subprocess
 import tempfile
 from pathlib import Path
 
+from lab.fleet import SMALL_PAIRS
 from lab.state import State
-from support import SystemTest
+from support import Load, SystemTest
 
 LOADER = "/lib64/ld-linux-x86-64.so.2"
 # Counts its client's lines. Its answers also show what it was made of.
@@ -143,3 +144,28 @@ class Updates(SystemTest):
         lab.restart(20)
         lab.kill("primary")
         self.assert_runs(1)
+
+    def test_a_fleets_spare_that_has_never_run_the_service_joins_it_after_an_update(self):
+        settings = [*SMALL_PAIRS, "machine.warm_spare=false"]
+        lab = self.start_lab(guest=[str(self.root / "server")], pairs=1, spares=1, set=settings)
+        (spare,) = lab.wait_for("a spare", lambda now: len(now["spares"]) == 1)["spares"]
+        store = Path(lab.layout.state_folder(spare))
+        lab.wait_for("its copies", lambda _: any(store.glob("files/*/list")))
+        self.install(2)
+        lab.kill("backup")
+        self.assertIn(spare, map(lab.wait_protected(20).get, ("primary", "backup")))
+
+    def test_a_loaded_service_outlives_an_update_of_libc_and_a_reboot_of_each_machine(self):
+        lab = self.start_lab()
+        libc, new = Path("/lib/x86_64-linux-gnu/libc.so.6"), self.root / "libc.so.6"
+        new.write_bytes(libc.read_bytes().replace(b"stable release", b"update release"))
+        new.chmod(0o755)
+        with State.edit(lab.layout) as state:
+            for machine in "ab":
+                script = f'mount --bind {new} {libc} && exec "$@"'
+                state.nodes[machine].command[:0] = ["sh", "-c", script, "sh"]
+        with Load(lab, connections=50, rate=500, hw_share=0.01):
+            for role in ("backup", "primary", "primary"):
+                lab.kill(role)
+                lab.restart(20)
+        self.assertIn(f"still runs the old {libc}", str(lab.status()["advice"]))

@@ -11,6 +11,7 @@
 #include "daemon/admin/admin_socket.h"
 #include "daemon/admin/web.h"
 #include "daemon/loop/arbiter.h"
+#include "daemon/loop/fleet_files.h"
 #include "daemon/loop/upkeep.h"
 #include "daemon/loop/warm_copies.h"
 #include "io/etcd/etcd.h"
@@ -60,6 +61,7 @@ class FleetAgentLoop {
   std::unique_ptr<ReplicaProcess> replica_;
   bool replica_is_member_ = false;  // when it was last asked
   WarmCopies copies_{config_, program_, file_};
+  FleetFiles files_{config_, file_};
   bool stopping_ = false;
   bool start_failed_ = false;
   std::optional<std::string> arbiter_error_;  // unless it answered the last request
