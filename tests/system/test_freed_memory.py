@@ -75,3 +75,11 @@ class FreedMemory(SystemTest):
         self.ask("roam", ROAMINGS)
         for machine in "ab":
             self.wait_until_it_holds(machine, most)
+
+    def test_addresses_that_it_has_left_cost_nothing(self):
+        self.start()
+        most = {machine: self.held_bytes(machine) + 32 * MIB for machine in "ab"}
+        self.ask("stride", 20)  # a page in each of 5,120 stretches of 2 MiB
+        with self.known_bug(22):
+            for machine in "ab":
+                self.wait_until_it_holds(machine, most[machine])

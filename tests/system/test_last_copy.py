@@ -7,6 +7,7 @@ import resource
 import signal
 import socket
 import sys
+import tempfile
 import time
 from pathlib import Path
 
@@ -147,3 +148,30 @@ class FleetAgent(LastCopyTest):
         lab.wait_for("its handing over", lambda _: not processes.is_alive(replica), 30)
         lab.wait_protected(30)
         self.assert_state_lives()
+
+
+class UnlikeJoiner(LastCopyTest):
+    def never_enters_the_record(self, mode):
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        folder.chmod(0o755)
+        (folder / "rates").write_bytes(bytes(2 << 20))  # too large to be copied into the image
+        lab = self.start_lab(guest=["tests/file_server"], mode=mode, set=["guest.files_mib=1"])
+        client = self.connect(lab, port=7000)
+        client.sendall(f"open {folder}/rates\n".encode())
+        self.assertEqual(client.recv(100), b"ok\n")
+        primary = lab.kill("backup")["primary"]
+        joiner, earlier = "b" if primary == "a" else "a", len(lab.log(primary))
+        with State.edit(lab.layout) as state:
+            script = f'mount -t tmpfs none {folder} && exec "$@"'
+            state.nodes[joiner].command[:0] = ["sh", "-c", script, "sh"]
+        lab.fault("restart")
+        ending = "enters the record|could not join: the backup had other files"
+        lab.wait_for("a verdict", lambda _: re.search(ending, lab.log(primary)[earlier:]))
+        with self.known_bug(90):
+            self.assertNotIn("enters the record", lab.log(primary)[earlier:])
+
+    def test_one_that_lacks_an_open_file_never_enters_the_record(self):
+        self.never_enters_the_record("lockstep")
+
+    def test_nor_in_periodic_mode(self):
+        self.never_enters_the_record("periodic")

@@ -1,0 +1,16 @@
+# Memory that the server had freed was never given back
+
+**How it showed.** A server that never held more than 8 MiB made its machines grow without end, in step, so that they would have run out together. It did so in three ways.
+
+**Cause.** 
+1. Only a running guest gives pages back. A warm spare, and a backup in periodic mode, were sent each freed page as zeros, and kept it twice.
+2. With `tracking = "compare"`, the queue of the guest's holes was read only at a checkpoint. Once it was full, the guest made no more holes.
+3. Each 2 MiB of addresses that was ever used keeps three page tables, a block of the shadow's log, and a history of dirty pages: 22 KiB.
+
+**Fix.** The receiver frees each changed page that has become zeros, if its guest doesn't run. The queue is read every 50 ms, however writes are tracked. The third is open.
+
+**Cost.** Two system calls for each run of pages that has become zeros, on such a machine.
+
+**Test.** [test_freed_memory.py](../tests/system/test_freed_memory.py).
+
+Found by: outside testing.
