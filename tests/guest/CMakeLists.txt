@@ -31,6 +31,7 @@ abreast_test(guest_test
   SOURCES clock_test.cc cores_test.cc libraries_test.cc memory_test.cc
           buffers_test.cc dial_test.cc entropy_test.cc files_test.cc hostile_test.cc launch_test.cc
           processor_test.cc servers_test.cc tcp_test.cc threads_test.cc twins_test.cc
+          patching_test.cc
   USES guest_driver)
 
 abreast_test(tracking_test SOURCES page_hashes_test.cc tracking_test.cc
@@ -45,4 +46,3 @@ add_dependencies(guest_cost authorizer)
 set_target_properties(guest_cost PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 target_link_options(stack_plugin PRIVATE LINKER:-z,execstack)
-abreast_test(patching_test SOURCES patching_test.cc USES guest_driver)
