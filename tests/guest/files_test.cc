@@ -654,6 +654,22 @@ TEST_F(Files, AnOpenFileIsReadOnWhateverTheNextMachinesDiskHas) {
   EXPECT_EQ(twin.process().unlike_twin(), std::nullopt);
 }
 
+TEST_F(Files, AnOpenFileFollowsItsRewritingOnTheNextMachineToo) {
+  put("prices", "abcdef");
+  Session session(in_folder());
+  Client& client = session.client;
+  client.ask("open prices");
+  client.run(wire::Batch::kCut);
+  put("prices", "ABCDEF");
+  fs::last_write_time(folder_ / "prices", fs::file_time_type::clock::now() + 1h);
+  client.wait(1500ms);
+  Driver twin(in_folder());
+  fail_over(session, twin);
+  EXPECT_EQ(client.ask("read 2"), "AB\n");
+  put("prices", "uvwxyz");
+  EXPECT_EQ(client.ask("read 2"), "wx\n");
+}
+
 TEST_F(Files, ABackupKeepsOpenAFileThatWasOpenedAfterItsFirstCut) {
   put("prices", "abc" + kTooMuchToSpare);
   Session session(in_folder());

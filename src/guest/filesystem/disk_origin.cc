@@ -207,7 +207,14 @@ bool DiskOrigin::notice_rewriting() {
   const int64_t written_at_ns = to_nanoseconds(status.st_mtim);
   if (std::exchange(copy->written_at_ns, written_at_ns) == written_at_ns) return false;
   unchanged_since_ns_ = now_ns();
-  return true;
+  return key_is_stale_ = true;
+}
+
+void DiskOrigin::sign_again_if_rewritten() {
+  struct stat status {};
+  if (!key_is_stale_ || kernel(SYS_lstat, path_.for_kernel(), &status) != 0) return;
+  const int64_t since_ns = unchanged_since_ns_;
+  if (follow_change_in_place(status)) unchanged_since_ns_ = since_ns;
 }
 
 bool DiskOrigin::has_equal_copy() const {
@@ -310,6 +317,7 @@ bool DiskOrigin::follow_change_in_place(const struct stat& status) {
   users_like(key_) += open_count_;
   size_ = open.st_size;
   changed_in_place_ = true;
+  key_is_stale_ = false;
   return true;
 }
 

@@ -50,6 +50,8 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   bool is_replaced() const;
   // Whether another program has written to this machine's copy since this was last asked.
   bool notice_rewriting();
+  // So that other machines know the rewritten file for equal. It drops the node's copy.
+  void sign_again_if_rewritten();
   // By the agreed clock: when it was opened, or last seen to have been written to.
   int64_t unchanged_since_ns() const { return unchanged_since_ns_; }
   // Whether this machine's copy is known to be equal in every byte, which a large one never is.
@@ -93,6 +95,7 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   int open_count_ = 0;
   int64_t unchanged_since_ns_ = 0;
   bool changed_in_place_ = false;
+  bool key_is_stale_ = false;
   bool superseded_ = false;
 };
 

@@ -49,7 +49,12 @@ class Rescuer final : public Timer {
     int64_t count = 0;
     uint64_t spare_bytes = 0;
     DiskOrigin::open_files().visit_while([&](DiskOrigin& origin) {
-      if (origin.notice_rewriting()) origin.node().drop_copy();
+      if (origin.notice_rewriting()) {
+        origin.node().drop_copy();
+      } else if (origin.node().has_whole_copy()) {
+        // The writer has finished, and a spare copy will do for a machine that it has yet to reach.
+        origin.sign_again_if_rewritten();
+      }
       spare_bytes += origin.node().copy_bytes();
       return ++count, true;
     });
