@@ -8,12 +8,11 @@ even if that one ends sooner.
 
 **Fix.** The guest drops a segment whose timestamp is over 2,000 ticks older than the newest that it has taken in the last 255 s (PAWS, RFC 7323). The margin is for what a takeover replays.
 A segment that lies wholly within a kept one is given to lwIP as a bare ACK.
+Our own timestamp is now the service's clock, in seconds. A backup uses the reading that came with its latest heartbeat, and never its own estimate, so no successor's is lower.
 
-**Open.** Our own timestamp still stands still, so a client can't tell an old duplicate of ours.
-
-**Cost.** Eight bytes of each connection, which were padding.
+**Cost.** Eight bytes of each connection, which were padding. Clients' echoes now change each second, so their headers compress a little less on the link.
 
 **Test.** `Tcp.AnOldDuplicateIsKnownByItsTimestampUnlessTheClientsClockMayHaveWrapped` and `Tcp.LwipFaultAShortRepeatTakesBackWhatWasHeldBeyondAGap`.
-`TimestampEchoTest.TheServicesTimestampMovesOn` is expected to fail.
+`NodeTest.TheServicesTimestampCountsSecondsWhicheverMachineSends`, and the simulator's `backups_timestamp_stands_still`.
 
 Found by: outside testing.

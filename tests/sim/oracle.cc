@@ -223,7 +223,9 @@ void Oracle::on_frame(const Host& sender, Bytes bytes) {
   bool sound =
       packet && wire::ip_checksum_is_right(*packet) && wire::tcp_checksum_is_right(*packet);
   world_.require(sound, "contract: {} sent a malformed frame", sender.name());
-  if (sound) check_segment(sender, packet->segment);
+  if (!sound) return;
+  check_segment(sender, packet->segment);
+  if (is_current && !sender.sends_late()) check_timestamp_never_falls(packet->segment);
 }
 
 void Oracle::on_detour(const Host& backup, Bytes packet) {
@@ -400,6 +402,15 @@ void Oracle::check_window_is_kept(Stream& stream, const wire::Segment& segment) 
   stream.acknowledged = ack;
   const uint32_t offered = std::exchange(stream.offered, ack + segment.window);
   world_.require(stream.offered >= offered, "P1: port {} had an offer of window taken back",
+                 stream.tuple.client_port);
+}
+
+// A client would drop the segment, as an old duplicate.
+void Oracle::check_timestamp_never_falls(const wire::Segment& segment) {
+  if (!segment.timestamps || segment.has(wire::kRst)) return;
+  Stream& stream = streams_.at(identify(segment, true));
+  const uint32_t before = std::exchange(stream.timestamp, segment.timestamps->value);
+  world_.require(stream.timestamp >= before, "P2: port {}'s timestamp went back",
                  stream.tuple.client_port);
 }
 

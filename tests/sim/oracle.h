@@ -91,6 +91,7 @@ class Oracle {
     std::optional<wire::Sequence> first_ack;    // that was released
     uint32_t acknowledged = 0;                  // these two count from that
     uint32_t offered = 0;
+    uint32_t timestamp = 0;
     Term term = kNoTerm;       // the latest, when it was first on the wire
     bool was_aborted = false;  // a RST that answers a stray segment doesn't count
     bool lost_frames = false;
@@ -109,6 +110,7 @@ class Oracle {
   Duration timeout_of(const Host& leader);
   void check_lease(const Host& sender);
   void check_window_is_kept(Stream& stream, const wire::Segment& segment);
+  void check_timestamp_never_falls(const wire::Segment& segment);
   void check_segment(const Host& sender, const wire::Segment& segment);
   void check_same_as_before(Stream& stream, const wire::Segment& segment);
   void check_contained(const Host& host, wire::Incarnation incarnation, const Stream& stream,

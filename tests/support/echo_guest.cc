@@ -92,7 +92,8 @@ void EchoGuest::send(const wire::Tuple& tuple, uint8_t flags, size_t from, uint8
                          .next_hop = kClientMac,
                          .incarnation = connection.incarnation,
                          .written_end = (connection.first + 1 + connection.sent.size()).value,
-                         .client_mss = 1460};
+                         .client_mss = 1460,
+                         .has_timestamps = has_timestamps};
   outbox.push_back(joined({bytes_of(header), packet_of(segment)}));
 }
 

@@ -36,6 +36,7 @@ class EchoGuest {
   std::deque<Buffer> outbox;
   bool parked = true;
   bool aborts = true;           // a connection that sends "!"
+  bool has_timestamps = false;  // on every connection
   uint8_t runaway_threads = 0;  // no checkpoint copies them
   int64_t next_timer_ns = INT64_MAX;
   std::pair<uint64_t, uint8_t> cut_guard;

@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kEagerFor = 1s;
 constexpr Duration kEagerAnnouncing = 20ms;
 constexpr Duration kSteadyAnnouncing = 200ms;
+// The slowest that RFC 7323 allows. Nothing is timed by it.
+constexpr int64_t kTimestampTickNs = 1'000'000'000;
 // As Linux limits its other ICMP.
 constexpr Duration kPingEvery = 1ms;
 constexpr int kPingsAtOnce = 50;
@@ -46,6 +48,7 @@ void Egress::send(const wire::MacAddress& hint, const wire::Segment& segment, bo
   wire::Segment ours = segment;
   ours.source = settings_.service_address;
   ours.ip_id = ++ip_id_;
+  if (ours.timestamps) ours.timestamps->value = static_cast<uint32_t>(stamp_ns_ / kTimestampTickNs);
   auto [mac, hop] = next_hops_.choose(segment.destination, hint, repeat, clocks_.now);
   frame_.clear();
   // From this machine's own MAC address, so no switch learns another's on this port.

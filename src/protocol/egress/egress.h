@@ -20,6 +20,12 @@ class Egress : public lockstep::Outlet {
   void silence();
   bool has_lease() const { return clocks_.now < lease_until_; }
 
+  // Our TCP timestamp is the service's clock as its primary last read it, so that clients can tell
+  // an old duplicate. They also drop whatever seems older than the last, so it must never go back
+  // from one machine to the next. It doesn't, since each lease of a backup's comes with a reading.
+  void follow_clock(int64_t stamp_ns) { stamp_ns_ = std::max(stamp_ns_, stamp_ns); }
+  void forget_clock() { stamp_ns_ = 0; }
+
   // For `hint`, see NextHops. Without one, the guest must be allowed to connect to the destination.
   void release(const wire::MacAddress& hint, const wire::Segment& segment) override {
     send(hint, segment, false);
@@ -58,6 +64,7 @@ class Egress : public lockstep::Outlet {
   Time leased_since_{};
   Time announced_at_ = Time::min();
   Time pings_paid_until_{};
+  int64_t stamp_ns_ = 0;
   uint64_t resets_sent_ = 0;
   uint16_t ip_id_ = 0;
 };

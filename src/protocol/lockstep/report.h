@@ -40,7 +40,8 @@ struct Report {
   bool has(uint8_t flag) const { return (flags & flag) != 0; }
 };
 
-// Where released segments go. The source address and IP ID are left for it to fill in.
+// Where released segments go. The source address, the IP ID and our timestamp are left for it to
+// fill in.
 class Outlet {
  public:
   virtual ~Outlet() = default;

@@ -47,15 +47,11 @@ class TimestampEcho {
   uint32_t value() const { return in_doubt() ? wire::Timestamps::kNoEcho : value_; }
   std::optional<wire::Timestamps> timestamps() const {
     if (!negotiated()) return std::nullopt;
-    return wire::Timestamps{kOurTimestamp, value()};
+    return wire::Timestamps{.echo = value()};
   }
 
  private:
   enum class State : uint8_t { kAbsent, kTrusted, kDoubted, kAwaited, kHeard };
-
-  // Clients drop a segment whose timestamp has gone back, and we time nothing by ours. So it stands
-  // still, and no failover can move it.
-  static constexpr uint32_t kOurTimestamp = 1;
 
   bool in_doubt() const { return doubted() || awaited(); }
 

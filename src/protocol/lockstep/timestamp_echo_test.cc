@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/known_bug.h"
 #include "support/twins.h"
 
 namespace abreast::lockstep {
@@ -29,14 +28,6 @@ class TimestampEchoTest : public ::testing::Test {
   Comparator& comparator = twins.comparator();
   Flow flow;
 };
-
-TEST_F(TimestampEchoTest, TheServicesTimestampMovesOn) {
-  const uint32_t before = twins.last().timestamps.value().value;
-  twins.wait(10s);
-  twins.both_send(flow, {.text = "yes", .echo = 200});
-  twins.release();
-  known_bug(39, [&] { EXPECT_GT(twins.last().timestamps.value().value, before); });
-}
 
 TEST_F(TimestampEchoTest, OnlyAClientThatOfferedThemGetsTimestamps) {
   EXPECT_EQ(last_echo(), 100U);

@@ -119,6 +119,7 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
   // In periodic mode the guest doesn't run, so this is all the sign of a new primary there is.
   if (replica_.settings.mode == Mode::kPeriodic) note_switchover_is_over();
   replica_.service_clock.follow(heartbeat.stamp_ns, replica_.clocks.now);
+  replica_.egress.follow_clock(heartbeat.stamp_ns);
   replica_.service_clock.compare_time_of_day(replica_.environment, replica_.clocks,
                                              heartbeat.stamp_ns, heartbeat.day_offset_ns);
   replica_.gateway_probe.follow(heartbeat.gateway);

@@ -446,6 +446,26 @@ TEST_F(NodeTest, ThePrimaryAnswersAPingButOnlyWithALeaseAndNotAFlood) {
   EXPECT_EQ(replies_to(1), 0);
 }
 
+TEST_F(NodeTest, TheServicesTimestampCountsSecondsWhicheverMachineSends) {
+  a().guest().has_timestamps = b().guest().has_timestamps = true;
+  client = &pair.connect();
+  auto timestamp_from = [&](support::ScriptedEnvironment& machine) {
+    pair.run(5s);
+    const size_t before = machine.frames_out.size();
+    EXPECT_EQ(ask("x"), "x");
+    uint32_t timestamp = 0;
+    for (Bytes frame : std::span(machine.frames_out).subspan(before)) {
+      auto packet = wire::parse_packet(frame.subspan(wire::kEthernetHeaderBytes));
+      if (packet && packet->segment.timestamps) timestamp = packet->segment.timestamps->value;
+    }
+    return timestamp;
+  };
+  const uint32_t first = timestamp_from(b());
+  EXPECT_NEAR(timestamp_from(b()) - first, 5, 1);
+  pair.kill('B');
+  EXPECT_NEAR(timestamp_from(a()) - first, 10, 1);
+}
+
 TEST_F(NodeTest, OnlyTheBackupOfAPairSendsSegments) {
   EXPECT_EQ(ask("?"), "A");
   EXPECT_EQ(segments_from(a()), 0U);

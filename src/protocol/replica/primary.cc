@@ -67,6 +67,7 @@ Time Primary::advance() {
   keep_session();
   if (successor()) return clocks.now;
   session_.advance(session_.record().backup ? replica_.settings.touch_interval : kTouchEveryAlone);
+  clients.follow_clock(replica_.service_clock.stamp(clocks.now));
   clients.set_lease(lease_until());
   announce();
   if (is_resending()) rto_recovery_.ask_no_sooner_than(clocks.now + replica_.settings.heartbeat);

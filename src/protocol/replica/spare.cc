@@ -25,6 +25,7 @@ constexpr Duration kWarmSpareJoinsWithin = 500ms;
 
 Spare::Spare(Replica& replica) : Role(replica), first_request_id_(replica.last_request_id + 1) {
   replica.egress.silence();
+  replica.egress.forget_clock();
   replica.gateway_probe.forget();
   replica.environment.hang_up();
   replica.switchover.fail("this replica lost its place in the pair");
