@@ -4,7 +4,7 @@
 
 **Cause.** The guest probes a shut window with a real byte. The comparator numbered the RST after that byte, outside the window, so Linux dropped it in silence. As for faults: recent RSTs were sent again only by a replica that went on alone, only once, and only those of the last second. So none was when a mute backup began a detour, nor any that it had lost earlier, and a client that lacked the last bytes had one chance to ask what the RST meant.
 
-**Fix.** A RST takes the number that the primary's guest gave it, if that is lower. After everything that makes the guest send again, the primary repeats the RSTs of the last 10 s: at once, after 1 s and after 3 s. If its backup releases, it sends them there, and the comparator passes a primary's RST for a connection that it no longer has, since that end was agreed. A tuple that is in use again is left alone, unless the RST may never have left at all.
+**Fix.** A RST takes the number that the primary's guest gave it, if that is lower. After everything that makes the guest send again, the primary repeats the RSTs of the last 10 s: at once, after 1 s and after 3 s. If its backup releases, it sends them there, and the comparator passes a primary's RST for a connection that it no longer has, since that end was agreed. It passes without its ACK, which was not: the simulator's seed 114187280397562 showed that. A tuple that is in use again is left alone, unless the RST may never have left at all.
 
 **Cost.** Up to three times 4,096 more frames after a failure, if the server resets that many. They count among a takeover's `resets`.
 

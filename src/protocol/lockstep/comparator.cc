@@ -51,7 +51,9 @@ void Comparator::take(Side side, const Report& report, Bytes payload, Time made_
   // A connection leaves the table only once its end is agreed, so this says nothing new.
   if (report.has(wire::kRst) && side == kPrimary && mode_ != Mode::kAlone &&
       find(report.incarnation) == nullptr) {
-    return stray_resets_.agree(report);
+    Report repeat = report;
+    repeat.flags = wire::kRst;  // its ACK was never compared
+    return stray_resets_.agree(repeat);
   }
   Slot* slot = find_or_open(side, report);
   if (slot == nullptr) return;

@@ -49,6 +49,17 @@ TEST_F(ComparatorTest, ResetAfterAProbeOfAShutWindowIsNumberedInsideThatWindow) 
   EXPECT_EQ(twins.release(), Lines{"4:RST"});
 }
 
+TEST_F(ComparatorTest, ResetOfAConnectionThatIsOverIsRepeatedButAcknowledgesNothing) {
+  twins.both_send(flow, {.flags = wire::kRst});
+  for (Side side : {kPrimary, kBackup}) twins.close(side, flow);
+  ASSERT_EQ(twins.release(), Lines{"0:RST"});
+  twins.comparator().take(
+      kPrimary,
+      {.incarnation = flow.incarnation, .tuple = flow.tuple, .flags = wire::kRst | wire::kAck}, {});
+  ASSERT_EQ(twins.release_segments().size(), 1U);
+  EXPECT_EQ(twins.last().flags, wire::kRst);
+}
+
 TEST_F(ComparatorTest, MismatchHoldsOnlyItsOwnConnection) {
   Flow other = twins.open(nth_flow(1));
   twins.send(kPrimary, flow, {.text = "code 123"});
