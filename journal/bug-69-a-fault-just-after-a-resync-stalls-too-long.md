@@ -12,4 +12,4 @@ clients wait 0.3 s throughout. A joiner is admitted after 4 s all the same. Its 
 **Open.** No fix was built. To keep the joiner out until the backlog has gone would leave the state with one copy for good, which is worse. A fix would have to make a lone primary need fewer packets, or hand its backlog to the joiner without a resend.
 Until then, give each machine's network a fifth more than a lone primary needs.
 
-**Test.** `TightNetwork.test_a_failover_just_after_a_resync_keeps_the_bound` in [test_tight_network.py](../tests/system/test_tight_network.py), which is expected to fail. It shows only in some runs.
+**Test.** `TightNetwork.test_a_failover_just_after_a_resync_keeps_the_bound` in [test_tight_network.py](../tests/system/test_tight_network.py), which is expected to fail. It gave 3.6 s, but may show only in some runs.

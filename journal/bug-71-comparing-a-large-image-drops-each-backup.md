@@ -17,4 +17,4 @@ Debian 13 has a kernel that would do, but the build failed there.
 **Cost.** After such drops, `protected` comes 4 s later, also where that backup turns out to last. The heartbeat has one more obstacle.
 
 **Tests.** `Overload.test_a_large_guest_keeps_its_backup_where_writes_are_found_by_comparing` in [test_overload.py](../tests/system/test_overload.py) is expected to fail.
-`NodeTest.PairThatCannotKeepABackupSaysWhyAndIsNotProtectedUntilOneLasts` in [node_test.cc](../src/protocol/replica/node_test.cc) holds the status. Nothing in CI builds on Debian 13.
+`NodeTest.PairThatCannotKeepABackupSaysWhyAndIsNotProtectedUntilOneLasts` in [node_test.cc](../src/protocol/replica/node_test.cc) holds the status. Nothing in CI builds on Debian 13, and the build was only partly tried there: the runtime links, but npm could not be run, so `abreast` itself was not linked.
