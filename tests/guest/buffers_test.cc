@@ -213,6 +213,28 @@ TEST(Buffers, AClientCannotHaveEachByteMadeASegment) {
   EXPECT_EQ(client.received, letters(1460));
 }
 
+TEST(Buffers, NorByWaitingForAProbeEachTime) {
+  Session session(sample_options(Inject::kNone));
+  Client& client = session.client;
+  client.send("send 1460\n");
+  session.guest.run();
+  auto set_window = [&](uint16_t window) {
+    client.send("x");
+    client.window = window;
+    client.acknowledge();
+    return session.guest.run();
+  };
+  for (uint16_t window = 1459; window > 0; --window) {
+    set_window(0);
+    session.guest.wait(250ms);
+    set_window(window);
+  }
+  set_window(65535);
+  const Output output = client.run(wire::Batch::kResend);
+  EXPECT_LT(output.packets.size(), 200U);
+  EXPECT_EQ(client.received, letters(1460));
+}
+
 // The pools are small, so windows and shares keep changing under lwIP, which aborts on any doubt.
 TEST(Buffers, NonsenseUnderPressureEndsNothingAndLeaksNothing) {
   constexpr uint8_t kUrgent = 0x20;

@@ -161,6 +161,7 @@ void accept_segment(Connection& connection, Segment& segment) {
   connection.next_hop = segment.next_hop;
   bool was_half_open = pcb.state == SYN_RCVD;
   bool was_shut = pcb.snd_wnd == 0;
+  bool was_probed = connection.retransmissions != 0;
   bool was_recovering = (pcb.flags & TF_INFR) != 0;
   uint32_t acknowledged = pcb.lastack;
   const uint32_t timed_since = pcb.rttest;
@@ -193,8 +194,7 @@ void accept_segment(Connection& connection, Segment& segment) {
   if (progressed || reopened) restart_retransmission_timer(connection);
   connection.take_acknowledgement();  // a wider window may have made room too
   continue_recovery(connection, was_recovering, progressed);
-  // The client threw our probe away. If more is in flight, none was sent, and the timer will do.
-  if (reopened && pcb.unacked != nullptr && pcb.unacked->next == nullptr) rewind(connection);
+  if (reopened && was_probed) rewind(connection);  // the client threw our probe away
   flush_later(connection);
 }
 

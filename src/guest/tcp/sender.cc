@@ -121,6 +121,7 @@ void resend(Connection& connection) {
     transmit(connection);
   }
   restart_retransmission_timer(connection);
+  if (pcb.snd_wnd == 0 && !in_handshake(pcb)) connection.retransmissions = 1;  // that probe
   flush_later(connection);
 }
 
