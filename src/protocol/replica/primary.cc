@@ -80,7 +80,8 @@ Time Primary::advance() {
   if (checkpointer_) delivery_probe_.advance(delivery_situation());
 
   Time next = peer_ ? send_heartbeat() : clocks.now + replica_.settings.heartbeat;
-  if (clients.has_lease() || triage_.seeks_evidence())
+  // Acks that come late have ended the lease well before the backup is silent.
+  if (clients.has_lease() || triage_.seeks_evidence() || (peer_ && !peer_->is_silent()))
     next = std::min(next, replica_.gateway_probe.probe(triage_.probe_interval()));
   const bool may_checkpoint =
       checkpointer_ && !triage_.primary_stands_aside() && !session_.swapping() && !paused();
