@@ -148,8 +148,10 @@ void Arbiter::judge_stale_write(const Host& host, const ArbiterRequest& request)
   };
   if (is_in(host, latest) && request.next == request.expected) return;
   // A partner that hasn't heard of the later record has done nothing under it.
-  const bool partner_vouches = std::ranges::any_of(
-      world_.hosts, [&](const auto& other) { return other.get() != &host && is_in(*other, held); });
+  const bool partner_vouches = std::ranges::any_of(world_.hosts, [&](const auto& other) {
+    return other.get() != &host && is_in(*other, held) &&
+           is_in(host, other->status().record.value_or(Record{}));
+  });
   const bool member_remembers = dissent_ && world_.now() < dissent_->until && held.backup &&
                                 !partner_vouches && dissent_->remembered.text == latest_;
   const bool had_witness = world_.now() > unwitnessed_at_.at(host.index()) + kRestoringTakes;

@@ -275,6 +275,14 @@ void Faults::lose_history(Kind kind, Host& victim, Duration length) {
     if (way == 0) victim.pause(away, true);
     if (way >= 2) raise_for(world_.arbiter_cuts.at(victim.index()), kPairPartsWithin);
     if (way >= 2) cut_links(victim, true, true, way == 2 ? kPairPartsWithin : away);
+    // The member that remembers is cut off together with the others.
+    heal_after(kPairPartsWithin, [=, this, &victim] {
+      if (kind != Kind::kMemberForgets || random_.percent(30)) return;
+      cut_links(victim, true, true, down + length);
+      for (size_t other = 0; other < kMaxMachines; ++other) {
+        if (other != victim.index()) raise_for(world_.arbiter_cuts.at(other), down + length);
+      }
+    });
     heal_after(kPairPartsWithin, [=, this] {
       kind == Kind::kMemberForgets ? world_.arbiter->forget(length)
                                    : world_.arbiter->restore_snapshot();
