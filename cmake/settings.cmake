@@ -12,6 +12,9 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
 
 option(ABREAST_TESTS "Build the tests" ON)
+# These two find errors of memory, races, and input that the parsers mishandle. They are off because
+# the programs run far slower, which was not measured. tools/sanitize and tools/fuzz turn them on,
+# in folders of their own, as `./run test` does. journal/fuzzing.md
 set(ABREAST_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 option(ABREAST_FUZZ "Build the libFuzzer targets, which takes clang" OFF)
 if(ABREAST_FUZZ)

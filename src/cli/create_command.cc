@@ -72,6 +72,9 @@ void add_create_command(CLI::App& app) {
   CLI::App* command = add_service_command(
       app, "create", "Creates the pair's record, allowing this machine to start the service empty",
       [=](const Target& target) { create(target, *options); });
+  // This gets a service going again whose state is lost, and --yes lets a script do so. Both are
+  // off because they can't be undone, and have no gain to measure. Use them once no machine has the
+  // state. journal/is-the-state-really-lost.md
   command->add_flag("--discard-state", options->discard_state,
                     "Starts afresh after both replicas are lost. Refused while one lives");
   command->add_flag("--yes", options->confirmed, "Doesn't ask for the service's name");

@@ -143,6 +143,7 @@ void add_init_command(CLI::App& app) {
   add("--gateway,--witness", blanks.gateway, "IP",
       "The clients' router, on that interface; by default its default route's");
   add("--router", blanks.routers, "IP", "On a routed network: the other end of the overlay");
+  // What this and --timing gain, and why they are off, is beside their keys in config/config.h.
   CLI::Option* both_hear =
       command->add_flag("--both-hear,!--no-both-hear", blanks.both_hear,
                         "Shortens failovers, by having the network flood requests to every "

@@ -83,6 +83,9 @@ void add_restore_record_command(CLI::App& app) {
                   "Writes this replica's record back into an etcd that has lost it, if it provably "
                   "has the latest state",
                   [=](const Target& target) { restore_record(target, *options); });
+  // This saves an older state where the latest is lost, and --yes lets a script do so. Both are off
+  // because answers that clients have seen are undone, and have no gain to measure. Use them once
+  // no newer replica can come back. journal/revival-of-a-stale-state.md
   CLI::Option* revive = command->add_flag("--revive", options->revive,
                                           "Serves this replica's state even if it may be stale, "
                                           "with fresh entropy and every connection reset");

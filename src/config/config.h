@@ -47,6 +47,10 @@ struct Machine {
 
 inline constexpr size_t kAllMemoryMib = size_t{1} << 30;
 
+// Off by default: a fleet fills an empty place from a pool of spares, with no operator. Ten pairs
+// were protected again 1.2 to 1.3 s after a loss. A lone pair has no use for the agent and the
+// registry that this takes. Turn it on when several pairs are to share spares.
+// journal/a-thousand-pairs.md
 struct Fleet {
   std::string name;  // empty for a pair on its own
   Path services;
@@ -62,16 +66,50 @@ struct Service {
   std::string name;
   wire::Ipv4Address address;
   std::string interface;
+  // Unset by default, since only the operator knows the clients' router. With one, each replica can
+  // prove that it reaches the clients. That gain was not measured. Set it wherever there is a
+  // router. journal/protected-means-a-takeover-would-work.md
   std::optional<wire::Ipv4Address> gateway;
+  // None by default, since an answer goes back by way of the neighbour that its request came from.
+  // Routes replace that guess, and their gain was not measured. Set them where answers must leave
+  // by another router. journal/next-hops-follow-arp.md
   std::vector<wire::Route> routes;
+  // Periodic mode needs no twins that agree: on six racing cores its p99 was 4.8 ms, where
+  // lockstep's was 2.4, 2.5 and once 1,418. It is off because at the main load it gave 9.6 ms
+  // against 0.4. Turn it on for a server whose answers mostly differ.
+  // journal/checkpoint-spacing.md, journal/a-process-for-each-core.md
+  // Solo mode saves the backup's cost: a p99 of 1.2 ms against 60 on an early build with six cores.
+  // It is off because it protects nothing. Use it as a baseline. journal/a-process-for-each-core.md
   Mode mode = Mode::kLockstep;
+  // Shortens a failover's stall from about 210 ms to 125, and to under 50 with the fast profile. It
+  // is off because it costs packets all the time (p99 5.5 to 6.3 ms against 3.8 on a tight
+  // network), and on a flat network shows card data to every port. Turn it on with the fast
+  // profile, or for clients that are slow to repeat. journal/replay-from-a-flooded-address.md
   bool both_hear = false;
+  // A lower one gets through a path that drops long packets and sends no ICMP. That gain was not
+  // measured. It is off because it takes more packets. Lower it behind such a tunnel.
+  // journal/icmp-is-numbered-input.md
   size_t mss = kMostMss;
+  // A ceiling of 100,000 cut the stall at a backup's loss from 319-422 ms to 151-158, on a network
+  // that dropped bursts. It is off because the pace has since come to follow the load by itself,
+  // and the gain beside that was not measured. Set it where a network polices a known rate.
+  // journal/pacing-a-release.md
   size_t max_frames_per_s = 0;  // 0: no limit
+  // To pause means that no answer rests on one machine's memory alone. It is off because every
+  // fault then stalls clients until a backup has joined, beyond the 2 s bound. Neither was
+  // measured. Turn it on where a lost answer is worse than an outage.
+  // journal/release-from-the-backup.md
   Reaction when_alone = Reaction::kServe;
+  // To pause means that nothing is answered while no failover is possible. It is off because a
+  // healthy pair is safe without etcd, whose outages would become the service's. Neither was
+  // measured. Turn it on where a rule demands that. journal/release-from-the-backup.md
   Reaction when_arbiter_lost = Reaction::kServe;
 };
 
+// Empty by default, so that a server which has been broken into can dial nowhere. `allow` lets it
+// dial, with all the promises of a client's connection, and the other two say by which router.
+// There is no gain to measure. Set them for a server that calls an issuer or a back end.
+// journal/dialling-out.md
 struct Outbound {
   std::vector<wire::Destination> allow;
   std::optional<wire::Ipv4Address> gateway;
@@ -79,6 +117,9 @@ struct Outbound {
 };
 
 struct Overlay {
+  // Lets the address move on a routed network. It is off because it takes 50 bytes of each packet,
+  // a router that joins in, and CAP_NET_ADMIN. Its gain was not measured. Turn it on where ARP
+  // can't move an address, as in a cloud. journal/an-overlay-for-routed-networks.md
   std::vector<wire::Ipv4Address> routers;  // empty on a flat network
   size_t id = 1;
   size_t port = 4789;
@@ -89,6 +130,9 @@ struct Overlay {
 
 struct Link {
   SocketAddress address;
+  // Gathering for 500 us took p99 from 95 ms to 13, on a network that was short of packets. No
+  // fixed time is set by default, since the round trip gives a good one, and a gain over that was
+  // not measured. Set it on a short link that is still short of packets. journal/gathering-input.md
   std::optional<Duration> gather;  // by default it follows the round trip
   Duration dial_timeout = 300ms;
   Path certificate;
@@ -98,6 +142,9 @@ struct Link {
 
 struct Arbiter {
   std::vector<std::string> endpoints;  // at least one
+  // TLS and a login keep strangers from the record. They are off only because etcd must be set up
+  // for them first, and their cost was not measured. Turn them on for anything but a trial.
+  // journal/link-packet-port-and-etcd-client.md
   Path authority;
   Path certificate;
   Path key;
@@ -113,10 +160,24 @@ struct Guest {
   std::vector<std::string> environment;
   std::string user = "nobody";
   Path folder;  // empty for the one that abreast is started in
+  // Lets the server write these files to the real disk, outside the image. That gain was not
+  // measured. None by default, since a log may hold card data. Name the logs that an operator must
+  // read. journal/files-in-the-image.md
   std::vector<Path> logs;
+  // Makes twins differ as far as they may, which shows what comparing can't look past. It gains a
+  // service nothing, and `all` made 134 of 469 TLS handshakes miscompare, against none with
+  // `stack`. Turn it on only in tests. journal/entropy-that-never-repeats.md
   Inject inject = Inject::kNone;
+  // Six cores carried the main load at 45 us of work a request, which one can't. It is off because
+  // threads then race, and 2.5% of answers miscompared. Raise it for a server that computes much
+  // between its calls. journal/a-process-for-each-core.md
   size_t cores = 1;
+  // `native` shows the server this processor's newest features. That gain was not measured. It is
+  // off because a machine without them could then never be its backup. Turn it on if all machines
+  // are alike, and will stay so. journal/unlike-processors.md
   Processor processor = Processor::kPortable;
+  // Hiding more lets an older machine join. None by default, since the server may run slower, which
+  // was not measured. Name what the oldest machine lacks. journal/unlike-processors.md
   std::vector<std::string> hidden_features;
   Path runtime;  // empty for the one beside the program
 };
@@ -124,11 +185,21 @@ struct Guest {
 struct Checkpoint {
   Duration spacing = replica::kDefaultCheckpointSpacing;
   Duration period = 2ms;
+  // `scan` needs no CAP_PERFMON, and `compare` no Linux 6.7. They gain nothing else: with `scan`
+  // the main load's p99 was 40 to 48 ms, where the log now gives 0.3 to 0.4, and `compare` was not
+  // measured. `auto` falls back to them, so name one only to try it. journal/finding-dirty-pages.md
   Tracking tracking = Tracking::kAuto;
+  // Proves at each checkpoint that the two images are equal. It is off because 1 GiB holds all
+  // output for 1.5 s or more, and a backup is then borne for 60 s. Turn it on only in tests.
+  // journal/the-wait-for-a-reply-follows-the-hold-limit.md
   bool verify = false;
 };
 
 struct Timing {
+  // `fast` replaces a silent primary after 20 ms for 120, and with `both_hear` gave stalls of 30 to
+  // 60 ms. It is off because a machine that waits 18 ms for a core is then taken for dead. Turn it
+  // on for machines with cores of their own, if `abreast doctor` agrees.
+  // journal/the-fast-profile-waits-18-ms.md
   TimingProfile profile = TimingProfile::kDefault;  // gives the others their defaults
   Duration heartbeat = replica::kDefaultHeartbeat;
   Duration peer_timeout = replica::kDefaultPeerTimeout;
@@ -143,6 +214,9 @@ struct Http {
 };
 
 struct Debug {
+  // Writes the headers of the guest's own packets, which shows why twins differ. It is off because
+  // it fills a disk, and its cost in speed was not measured. Turn it on to find the cause of
+  // miscompares. journal/logs-drop-lines-and-never-wait.md
   Path capture;
 };
 

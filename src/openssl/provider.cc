@@ -3,6 +3,10 @@
 //
 // OpenSSL's own generator is one stream for all connections, so twins that take two handshakes in
 // different orders make different keys. In a guest, getrandom() has a stream for each connection.
+//
+// With `inject = "all"` it took miscompares from 134 of 469 handshakes to 0 of 884. It is off
+// because nobody's cryptography should change unasked. Turn it on for a TLS server whose handshakes
+// miscompare. journal/entropy-that-never-repeats.md
 #include <openssl/core_dispatch.h>
 #include <openssl/core_names.h>
 #include <openssl/evp.h>
