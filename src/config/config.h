@@ -98,11 +98,11 @@ struct Service {
   // To pause means that no answer rests on one machine's memory alone. It is off because every
   // fault then stalls clients until a backup has joined, beyond the 2 s bound. Neither was
   // measured. Turn it on where a lost answer is worse than an outage.
-  // journal/release-from-the-backup.md
+  // journal/the-second-vote.md
   Reaction when_alone = Reaction::kServe;
   // To pause means that nothing is answered while no failover is possible. It is off because a
   // healthy pair is safe without etcd, whose outages would become the service's. Neither was
-  // measured. Turn it on where a rule demands that. journal/release-from-the-backup.md
+  // measured. Turn it on where a rule demands that. journal/the-second-vote.md
   Reaction when_arbiter_lost = Reaction::kServe;
 };
 

@@ -17,6 +17,7 @@ def main(names):
         checks.check_format(tally)
         checks.check_layers(tally)
         checks.check_links(tally)
+        checks.check_known_issues(tally)
     if checks.build(tally, only_for_labs=bool(names)):
         if not names:
             checks.run_unit_tests(tally)

@@ -46,6 +46,11 @@ def check_links(tally):
     tally.record("links", not complaints, 0, complaints)
 
 
+def check_known_issues(tally):
+    complaints = "\n".join(known_bugs.complaints())
+    tally.record("known issues", not complaints, 0, complaints)
+
+
 def build(tally, only_for_labs):
     print("Building")
     cmake = ["flock", BUILD, "cmake", "--build", BUILD]

@@ -1,9 +1,17 @@
 """Tests that are expected to fail, each for a numbered bug of the README's known issues."""
 
 import re
+from pathlib import Path
+
+from lab.layout import ROOT
 
 # What `SystemTest.known_bug` and tests/support/known_bug.h print.
 REPORT = re.compile(r"Known bug (\d+) (showed|did not show)")
+MARK = re.compile(r"known_bug\((\d+)")
+KNOWN_ISSUES = re.compile(r"^## Known issues\n(.*?)^## ", re.MULTILINE | re.DOTALL)
+LISTED = re.compile(r"\[(\d+)\]\(journal/bug-")
+# These show how a mark is written.
+EXAMPLES = ("tests/support/known_bug.h", "tests/system/support/__init__.py")
 
 
 def met_in(output):
@@ -12,3 +20,14 @@ def met_in(output):
     for number, words in REPORT.findall(output):
         showed[int(number)] = showed.get(int(number), False) or words == "showed"
     return showed
+
+
+def complaints():
+    """Each bug that a test is marked for must be among the known issues."""
+    section = KNOWN_ISSUES.search(Path(ROOT, "README.md").read_text())
+    listed = set(LISTED.findall(section[1] if section else ""))
+    for path in sorted(path for top in ("src", "tests") for path in Path(ROOT, top).rglob("*")):
+        name = str(path.relative_to(ROOT))
+        if path.suffix in (".cc", ".h", ".py") and name not in EXAMPLES:
+            for number in sorted(set(MARK.findall(path.read_text())) - listed):
+                yield f"{name} is marked for bug {number}, which the README's known issues lack."
