@@ -66,6 +66,15 @@ class Pausing(FaultTest):
             lab.fault("heal")
             self.fail_over(lab)
 
+    def test_without_a_lease_not_even_a_probe_leaves(self):
+        lab = self.start_lab(set="service.when_arbiter_lost=pause")
+        lab.fault("cut arbiter")
+        self.assert_silent(lab, seconds=1)
+        with Capture(lab, "clients", received=True) as capture:
+            time.sleep(1)
+        with self.known_bug(95):
+            self.assertEqual(sum(frame.is_arp for frame in capture.frames), 0)
+
 
 class OldPrimary(FaultTest):
     def speech_on_waking(self, lab):
