@@ -1,0 +1,118 @@
+# The bugs
+
+Each entry says how the bug showed, what caused it, how it was fixed, which test shows it and who found it. Outside testing found 1 to 84, at `6b8b72c`.
+Those that are open are also in [the README's known issues](../README.md#known-issues). [The list of promises](promises.md) says which each one broke.
+
+| bug | what went wrong | now |
+|---|---|---|
+| 1 | [A primary whose network card failed dropped its healthy backup](bug-01-a-primary-whose-card-failed-dropped-its-backup.md) | fixed |
+| 2 | [A primary that lost a fifth of its frames dropped its healthy backup](bug-02-a-lossy-primary-dropped-its-backup.md) | fixed |
+| 3 | [A crawling primary dropped its healthy backup, if the server had work on a timer](bug-03-a-crawling-primary-dropped-its-backup.md) | fixed |
+| 4 | [A primary whose machine stuttered never yielded, and dropped its healthy backup](bug-04-a-stuttering-primary-dropped-its-backup.md) | fixed |
+| 5 | [With a long guest timeout, a primary whose guest was frozen dropped its healthy backup](bug-05-a-frozen-primary-dropped-its-backup.md) | fixed |
+| 6 | [A deadlock on the primary alone was copied over its healthy twin](bug-06-a-deadlock-was-copied-over-the-healthy-twin.md) | fixed |
+| 7 | [A healthy backup was dropped for a false alarm, again and again](bug-07-false-alarms-cost-the-backup-again-and-again.md) | **open**, wholly or in part |
+| 8 | [A backup whose network card failed replaced its healthy primary](bug-08-a-backup-whose-card-failed-took-over.md) | fixed |
+| 9 | [A primary whose network passed ARP but not IP never yielded](bug-09-a-primary-whose-ip-was-filtered-stayed.md) | fixed |
+| 10 | [In periodic mode a primary whose guest crawled never yielded](bug-10-a-crawling-primary-stayed-in-periodic-mode.md) | fixed |
+| 11 | [The watchdog killed the last replica](bug-11-the-watchdog-killed-the-last-replica.md) | fixed |
+| 12 | [An unrelated package kept every backup out](bug-12-an-unrelated-package-kept-every-backup-out.md) | fixed |
+| 13 | [An update of a library kept every backup out](bug-13-an-update-of-a-library-kept-every-backup-out.md) | fixed |
+| 14 | [A joiner ended a lone primary that was short of descriptors](bug-14-a-joiner-ended-a-lone-primary.md) | fixed |
+| 15 | [Many cores outgrew the locked memory](bug-15-many-cores-outgrew-locked-memory.md) | fixed |
+| 16 | [A backup threw away a stopped guest that had the last state](bug-16-a-backup-threw-away-a-stopped-guest.md) | fixed |
+| 17 | [Ctrl-C ended the last replica](bug-17-ctrl-c-ended-the-last-replica.md) | fixed |
+| 18 | [A fleet's agent took the last replica with it](bug-18-a-fleets-agent-took-the-last-replica-with-it.md) | fixed |
+| 19 | [A helper program ended a server that works over a link of its own](bug-19-a-helper-program-ended-a-server-that-dials.md) | fixed |
+| 20 | [A plugin ended both replicas](bug-20-a-plugin-ended-both-replicas.md) | fixed |
+| 21 | [The GS base was in no checkpoint](bug-21-the-gs-base-was-in-no-checkpoint.md) | fixed |
+| 22 | [Memory that the server had freed was never given back](bug-22-freed-memory-was-never-given-back.md) | **open**, wholly or in part |
+| 23 | [A member of etcd that was rebuilt as a cluster of its own made two primaries](bug-23-a-stray-member-of-etcd-made-two-primaries.md) | fixed |
+| 24 | [A member of etcd that had lost its disk brought back an old state](bug-24-a-member-that-had-lost-its-disk-brought-back-an-old-state.md) | fixed |
+| 25 | [`create` started an empty service beside a living one](bug-25-create-started-an-empty-service-beside-a-living-one.md) | fixed |
+| 26 | [`restore-record --revive` overwrote a living pair](bug-26-restore-record-overwrote-a-living-pair.md) | fixed |
+| 27 | [A backup took over after a rollback without asking its primary](bug-27-a-backup-took-over-after-a-rollback-without-asking-its-primary.md) | fixed |
+| 28 | [A dropped backup hid a rollback](bug-28-a-dropped-backup-hid-a-rollback.md) | fixed |
+| 29 | [A copy of a lone primary served its old state](bug-29-a-copy-of-a-lone-primary-served-its-old-state.md) | fixed |
+| 30 | [lwIP's functions took the place of a server's own](bug-30-lwip-took-the-servers-names.md) | fixed |
+| 31 | [Unmapping addresses that were unmapped already wiped a file](bug-31-munmap-wiped-a-file.md) | fixed |
+| 32 | [A server that was built for AVX-512 gave wrong sums](bug-32-avx-512-registers-were-spoilt.md) | fixed |
+| 33 | [A removed file came back at a failover](bug-33-removed-file-came-back.md) | fixed |
+| 34 | [An open file that was replaced on the disks could not be read after a failover](bug-34-replaced-file-was-lost.md) | **open**, wholly or in part |
+| 35 | [After a failover the server no longer owned its files](bug-35-user-changed-at-failover.md) | fixed |
+| 36 | [Another thread's `dup2` or `close` changed or cut a call that was under way](bug-36-sendfile-changed-files.md) | fixed |
+| 37 | [On several cores, signals to the process were lost](bug-37-cores-lost-signals.md) | fixed |
+| 38 | [A library's wrapper of `write` was never called](bug-38-wrapper-library-was-bypassed.md) | fixed |
+| 39a | [A scan of a dead guest could succeed, and find nothing](bug-39a-a-dead-guest-seemed-to-have-written-nothing.md) | fixed |
+| 39b | [Large files with one size, time and beginning pass for equal](bug-39b-large-files-pass-for-equal.md) | **open**, wholly or in part |
+| 39c | [A library that looked up the vDSO read this machine's clocks](bug-39c-the-vdso-gave-the-machines-time.md) | fixed |
+| 39d | [Threads could see memory half cleared, and a touch of unmapped memory doesn't fault](bug-39d-pages-were-cleared-word-by-word.md) | **open**, wholly or in part |
+| 39e | [A read from FUSE could escape the checkpoint, and two more ways for files to differ](bug-39e-three-ways-for-a-file-to-differ.md) | **open**, wholly or in part |
+| 39f | [An old duplicate could pass for new bytes, and SACKed bytes could be taken back](bug-39f-old-duplicates-and-sacked-bytes.md) | fixed |
+| 39g | [Handlers saw no floating-point registers, and two more slips with the processor](bug-39g-registers-in-handlers-and-after-a-cut.md) | fixed |
+| 39h | [A limit that was set during a switchover's pause was lost](bug-39h-a-limit-was-lost-in-a-switchover.md) | fixed |
+| 40 | [A primary with a busy thread waited for ever for a dead backup](bug-40-a-busy-primary-waited-for-a-dead-backup.md) | fixed |
+| 41 | [With etcd away, a background job stopped all answers](bug-41-a-busy-primary-waited-for-the-arbiter.md) | fixed |
+| 42 | [In periodic mode a long request caused one failover after another](bug-42-a-long-request-caused-one-failover-after-another.md) | fixed |
+| 43 | [Renewed certificates were never read](bug-43-renewed-certificates-were-never-read.md) | fixed |
+| 44 | [Routine upkeep of etcd locked the pair out of it for good](bug-44-upkeep-of-etcd-locked-the-pair-out.md) | fixed |
+| 45 | [An interface that was made anew was never used again](bug-45-an-interface-made-anew-was-never-used.md) | fixed |
+| 46 | [A backup with other settings counted as protection](bug-46-a-backup-with-other-settings-counted-as-protection.md) | fixed |
+| 47 | [A backup that nobody could dial counted as protection](bug-47-a-backup-that-nobody-could-dial-counted-as-protection.md) | fixed |
+| 48 | [A stuck joiner kept sound spares out](bug-48-a-stuck-joiner-kept-sound-spares-out.md) | fixed |
+| 49 | [A rollback silenced a healthy pair](bug-49-a-rollback-silenced-a-healthy-pair.md) | fixed |
+| 50 | [With slow heartbeats, a primary that was cut off never yielded](bug-50-with-slow-heartbeats-a-cut-off-primary-stayed.md) | fixed |
+| 51 | [With a short hold limit, each lease had run out when it came](bug-51-leases-ran-out-before-they-came.md) | fixed |
+| 52 | [A client could wait for ever for a RST](bug-52-a-reset-never-arrived.md) | fixed |
+| 53 | [A client that waited to be greeted could wait for ever](bug-53-a-greeting-never-came.md) | fixed |
+| 54 | [`select` never lowered its timeout](bug-54-select-never-counted-down.md) | fixed |
+| 55 | [A download stopped for good after the path's MTU fell](bug-55-a-download-stuck-after-a-small-mtu.md) | fixed |
+| 56 | [From epoch 2^23 on, no connection was accepted](bug-56-no-connections-after-many-epochs.md) | fixed |
+| 57 | [A replica that had outlived a fresh start ignored SIGTERM](bug-57-a-stale-replica-never-stopped.md) | fixed |
+| 58 | [Redis retried its rewrite for ever, and three more ways for a server to stall](bug-58-redis-rewrites-and-three-more-stalls.md) | **open**, wholly or in part |
+| 59 | [A neighbour could connect from 127.0.0.1](bug-59-a-neighbour-could-be-localhost.md) | fixed |
+| 60 | [Any process of the guest's user could read the image](bug-60-the-guests-user-could-read-the-image.md) | fixed |
+| 61 | [One client's flapping window stalled all the others](bug-61-a-flapping-window-stalled-everybody.md) | fixed |
+| 62 | [One stranger's costly certificates kept every backup out](bug-62-costly-certificates-kept-backups-out.md) | fixed |
+| 63 | [Starting a guest let `abreast` dump core again](bug-63-starting-a-guest-allowed-core-dumps.md) | fixed |
+| 64 | [`abreast` was not hardened, and its server still has no address randomization](bug-64-hardening.md) | **open**, wholly or in part |
+| 65 | [A single failure reset idle connections whose keepalive allowed one probe](bug-65-a-failure-reset-idle-clients.md) | fixed |
+| 66 | [A backup whose port lost a fifth of its frames went on sending every answer by it](bug-66-a-lossy-backup-went-on-sending.md) | fixed |
+| 67 | [A mute backup stalled clients on a tight network](bug-67-a-mute-backup-stalled-a-tight-network.md) | fixed |
+| 68 | [A resync trickled behind its primary's own queue](bug-68-a-resync-trickled-behind-its-primarys-queue.md) | fixed |
+| 69 | [A fault just after a resync stalls clients for too long](bug-69-a-fault-just-after-a-resync-stalls-too-long.md) | **open**, wholly or in part |
+| 70 | [Late answers from etcd were thrown away](bug-70-late-answers-from-etcd-were-thrown-away.md) | fixed |
+| 71 | [Before Linux 6.7, a large guest loses each backup](bug-71-comparing-a-large-image-drops-each-backup.md) | **open**, wholly or in part |
+| 72 | [With a distant etcd, no switchover ever began](bug-72-no-switchover-with-a-distant-etcd.md) | fixed |
+| 73 | [A switchover that met a wipe could not be restored](bug-73-a-switchover-that-met-a-wipe-could-not-be-restored.md) | fixed |
+| 74 | [A spare said "Protected." of a pair that was not](bug-74-a-spare-said-protected-of-a-pair-that-was-not.md) | fixed |
+| 75a | [A dial that ICMP rejected waited for a minute, and pings got no answer](bug-75a-icmp-went-unheeded.md) | fixed |
+| 75b | [A socket's timeout began again with each byte](bug-75b-socket-timeout-began-again.md) | fixed |
+| 75c | [A plugin that named a missing function did not load](bug-75c-lazy-plugin-did-not-load.md) | fixed |
+| 75d | [`truncate` dropped locks, and a Unix socket kept quiet about a reset](bug-75d-small-differences-from-linux.md) | fixed |
+| 76 | [Seven things that operators were told were not so](bug-76-seven-things-that-were-said-were-not-so.md) | fixed |
+| 77 | [The simulator's check of replays accused sound runs](bug-77-the-replay-check-accused-sound-runs.md) | fixed |
+| 78 | [Nothing was sent again as a detour ended](bug-78-nothing-was-sent-again-as-a-detour-ended.md) | fixed |
+| 79 | [A backup was blamed for a thin link](bug-79-a-backup-was-blamed-for-a-thin-link.md) | fixed |
+| 80 | [A simulated network sometimes drains too slowly](bug-80-a-simulated-network-drains-too-slowly.md) | **open**, wholly or in part |
+| 81 | [The state is lost with its last copy](bug-81-the-state-is-lost-with-its-last-copy.md) | **open**, wholly or in part |
+| 82 | [A server's own bug ends both twins](bug-82-a-servers-own-bug-ends-both-twins.md) | **open**, wholly or in part |
+| 83 | [An old state comes back when nothing is left to tell of the newer](bug-83-nothing-is-left-to-tell-of-a-newer-state.md) | **open**, wholly or in part |
+| 84 | [A lost request waits for its client's timer](bug-84-a-lost-request-waits-for-its-clients-timer.md) | **open**, wholly or in part |
+| 85 | [`abreast limits --reload` lifted the server's own limit on descriptors](bug-85-reload-lifted-the-servers-own-limit.md) | fixed |
+| 86 | [A rollback past a fresh start silenced a pair](bug-86-a-rollback-past-a-fresh-start-silenced-a-pair.md) | fixed |
+| 87 | [A fleet's spare filled a place with old settings](bug-87-a-fleets-spare-filled-a-place-with-old-settings.md) | fixed |
+| 88 | [A lone primary whose guest was frozen said that it was serving](bug-88-a-lone-primary-with-a-frozen-guest-said-serving.md) | fixed |
+| 89 | [With no gateway set, one connection from the backup's machine left the pair unprotected for good](bug-89-the-backups-own-machine-was-taken-for-the-gateway.md) | fixed |
+| 90 | [A joiner was enrolled before its open files were checked](bug-90-a-joiner-was-enrolled-before-its-files-were-checked.md) | **open**, wholly or in part |
+| 91 | [`create --discard-state` missed a lone primary that had lost only etcd](bug-91-create-missed-a-primary-that-had-lost-only-etcd.md) | fixed |
+| 92 | [A restarted `connect` failed with EISCONN](bug-92-a-restarted-connect-said-eisconn.md) | fixed |
+| 93 | [`TCP_USER_TIMEOUT` ran out early after a `shutdown`](bug-93-a-user-timeout-came-early.md) | fixed |
+| 94 | [A second `connect` forgot the port that its socket was bound to](bug-94-a-second-dial-forgot-its-port.md) | fixed |
+| 95 | [A replica without a lease still sends ARP probes](bug-95-a-replica-without-a-lease-still-probes.md) | **open**, wholly or in part |
+| 96 | [A spare kept trying to start a running service](bug-96-a-spare-kept-trying-to-start-a-running-service.md) | fixed |
+| 97 | [A machine that woke reported a failover that had not happened](bug-97-a-machine-that-woke-reported-a-failover.md) | fixed |
+| 98 | [A peer's RST that died with the primary was never asked for again](bug-98-a-peers-reset-died-with-the-primary.md) | fixed |
+| 99 | [A late heartbeat after a long silence cost the server's clock time](bug-99-a-late-heartbeat-set-the-clock-back.md) | fixed |
+| 100 | [A late answer from etcd passed for being in touch with it](bug-100-a-late-answer-passed-for-being-in-touch.md) | fixed |
+| 101 | [A takeover just after a join waited for threads of the lowest priority](bug-101-a-takeover-waited-for-threads-of-the-lowest-priority.md) | fixed |
