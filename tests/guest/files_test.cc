@@ -670,6 +670,37 @@ TEST_F(Files, AnOpenFileFollowsItsRewritingOnTheNextMachineToo) {
   EXPECT_EQ(client.ask("read 2"), "wx\n");
 }
 
+TEST_F(Files, ASpareCopyGivesWayToTheServersOwnFiles) {
+  put("prices", letters(60'000));
+  auto options = in_folder();
+  options.limits[Limit::kFiles] = 1;
+  Session session(options);
+  Client& client = session.client;
+  client.ask("open prices");
+  client.run(wire::Batch::kCut);
+  client.ask("append journal");
+  EXPECT_EQ(client.ask("allocate 900000"), "ok\n");
+  client.wait(1s);
+  EXPECT_EQ(client.ask("allocate 1048576"), "ok\n");
+}
+
+TEST_F(Files, ABackupThatLacksAFileDoesNotStopOverAHalfMadeSpareCopy) {
+  put("prices", letters(40 << 20));
+  Session session(in_folder());
+  Driver twin(in_folder());
+  session.client.run(wire::Batch::kCut);
+  twin.overwrite_with(session.guest);
+  twin.run(wire::Batch::kCut);
+  session.client.ask("open prices");
+  session.guest.skip(20s);
+  session.client.run(wire::Batch::kCut);
+  put("new", "another");
+  fs::rename(folder_ / "new", folder_ / "prices");
+  twin.overwrite_with(session.guest);
+  twin.wait(100ms);
+  EXPECT_EQ(twin.process().unlike_twin(), std::nullopt);
+}
+
 TEST_F(Files, ABackupKeepsOpenAFileThatWasOpenedAfterItsFirstCut) {
   put("prices", "abc" + kTooMuchToSpare);
   Session session(in_folder());

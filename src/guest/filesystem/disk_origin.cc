@@ -149,7 +149,7 @@ Node* DiskOrigin::find_node(const Path& path, const struct stat& status) {
 
 void DiskOrigin::check_open_files() {
   large->visit_while([](const DiskOrigin& origin) {
-    const bool is_read = origin.open_count_ > 0 && !origin.node_.has_whole_copy();
+    const bool is_read = origin.open_count_ > 0 && !origin.node_.has_begun_copy();
     OpenedFile* copy = is_read ? origin.own_copy() : nullptr;
     if (copy != nullptr && !origin.blocks_.catch_up(*copy, origin.size_)) {
       report_unlike_file(origin.path_.for_kernel());

@@ -32,6 +32,12 @@ bool deserves_spare(const DiskOrigin& origin, uint64_t spare_bytes) {
          files.used <= files.limit / 2 && origin.is_open_here();
 }
 
+// The server's own files come first.
+bool must_give_way(const DiskOrigin& origin) {
+  const Gauge& files = gauge(Limit::kFiles);
+  return files.used > files.limit / 4 * 3 && origin.is_open_here() && !origin.is_replaced();
+}
+
 class Rescuer final : public Timer {
  public:
   void work(int64_t bytes) {
@@ -49,7 +55,7 @@ class Rescuer final : public Timer {
     int64_t count = 0;
     uint64_t spare_bytes = 0;
     DiskOrigin::open_files().visit_while([&](DiskOrigin& origin) {
-      if (origin.notice_rewriting()) {
+      if (origin.notice_rewriting() || must_give_way(origin)) {
         origin.node().drop_copy();
       } else if (origin.node().has_whole_copy()) {
         // The writer has finished, and a spare copy will do for a machine that it has yet to reach.
@@ -72,6 +78,8 @@ class Rescuer final : public Timer {
   // Returns how many bytes.
   static int64_t copy_part(DiskOrigin& origin, int64_t most) {
     Node& file = origin.node();
+    // A twin that is handed a half-made copy need not have the file: a deployment may be under way.
+    if (!origin.is_open_here()) return file.drop_copy(), 0;
     const long count = file.copy_more(most);
     if (file.has_whole_copy()) {
       origin.rescue_link.unlink();
