@@ -53,7 +53,7 @@ target_compile_options(abreast-guest PRIVATE
   "$<$<COMPILE_LANGUAGE:CXX>:-fno-exceptions;-fno-rtti;-fno-threadsafe-statics>")
 target_link_options(abreast-guest PRIVATE
   -fno-sanitize=all -static-libstdc++ -static-libgcc
-  LINKER:-z,initfirst,-z,now,-z,defs,--exclude-libs,ALL
+  LINKER:--as-needed,-z,initfirst,-z,now,-z,defs,--exclude-libs,ALL
   LINKER:--script=${embedded_layout},--version-script=${exports})
 # A packet passes through many small functions in many small files.
 if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
