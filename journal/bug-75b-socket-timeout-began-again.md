@@ -5,7 +5,7 @@
 
 **The cause.** Each wait within a call worked out a deadline of its own.
 
-**The fix.** The first wait sets the deadline for the whole call.
+**The fix.** The first wait sets the deadline for the whole call. A write to a Unix socket is the exception: there Linux too begins again whenever it gets further.
 
 **The cost.** None.
 

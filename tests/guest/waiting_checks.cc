@@ -95,6 +95,24 @@ void check_unix_edges() {
   }
 }
 
+// The whole write takes longer than its timeout, but no wait in it does.
+void check_steady_unix_reader() {
+  constexpr int kPieces = 40;
+  std::string piece(256 << 10, 0);
+  const std::string text(kPieces * piece.size(), 's');
+  const auto ends = make_pair();
+  const timeval timeout{3, 0};
+  ABREAST_CHECK(setsockopt(ends[0], SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof timeout) == 0);
+  std::thread reader([&] {
+    for (int left = kPieces; left > 0; --left) {
+      std::this_thread::sleep_for(100ms);
+      recv(ends[1], piece.data(), piece.size(), MSG_WAITALL);
+    }
+  });
+  ABREAST_CHECK(write(ends[0], text.data(), text.size()) == std::ssize(text));
+  reader.join();
+}
+
 }  // namespace
 }  // namespace abreast
 
@@ -104,5 +122,6 @@ int main(int count, char** arguments) {
                     {{"closing_under_a_writer", check_closing_under_a_writer},
                      {"counting_down", check_counting_down},
                      {"unix_resets", check_unix_resets},
-                     {"unix_edges", check_unix_edges}});
+                     {"unix_edges", check_unix_edges},
+                     {"steady_unix_reader", check_steady_unix_reader}});
 }

@@ -83,6 +83,8 @@ class File : public heap::Allocated {
   virtual long describe(struct stat& status);
   // How long a blocking read or write may wait; 0 for ever.
   virtual int64_t timeout_ns(bool /*writing*/) const { return 0; }
+  // Whether a write may wait so long again each time that it gets further.
+  virtual bool renews_write_timeout() const { return false; }
   // The commands of fcntl() that concern the file and not the descriptor.
   virtual long serve_fcntl(int command, long argument);
   // flock(), with a valid operation.

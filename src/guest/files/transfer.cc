@@ -57,6 +57,7 @@ long send(File* file, const iovec* vectors, size_t vector_count, int flags) {
     if (count == -EPIPE && (flags & MSG_NOSIGNAL) == 0) raise_signal(SIGPIPE);
     if (count < 0) return count;
     total += count;
+    if (deadline_ns && file->renews_write_timeout()) deadline_ns.reset();
   } while (buffers.remaining() > 0);
   return total;
 }

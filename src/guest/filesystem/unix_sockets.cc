@@ -53,6 +53,7 @@ class UnixSocket final : public Socket {
     return queue_.empty() ? 0 : uint32_t{EPOLLIN};
   }
   size_t unread_bytes() const override { return end_.unread_bytes(); }
+  bool renews_write_timeout() const override { return true; }  // as on Linux, and unlike TCP
 
   long bind(const SocketAddress& address) override;
   long connect(int, const SocketAddress& address) override;
