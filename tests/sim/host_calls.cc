@@ -204,8 +204,8 @@ void Host::send(replica::Channel channel, std::initializer_list<Bytes> message) 
   if (std::holds_alternative<replica::Confirm>(body)) world_.reached(Step::kConfirmSent, *this);
   if (std::holds_alternative<replica::Withdraw>(body)) world_.reached(Step::kWithdrawn, *this);
   if (std::holds_alternative<replica::Demoted>(body)) world_.reached(Step::kDemoted, *this);
-  if (std::holds_alternative<replica::Relay>(body)) {
-    world_.replays->on_relayed();
+  if (const auto* relay = std::get_if<replica::Relay>(&body)) {
+    world_.replays->on_relayed(relay->packet);
     world_.reached(Step::kRelayed, *this);
   }
   const auto* cut = std::get_if<replica::Cut>(&body);

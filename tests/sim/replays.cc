@@ -8,7 +8,6 @@ namespace {
 
 // Whatever is younger must be replayed. This is the longest that a takeover may take.
 constexpr Duration kOwedFor = 1400ms;
-constexpr Duration kRelayArrivesWithin = 200ms;
 
 Bytes packet_in(Bytes frame) { return wire::parse_frame(frame).value_or(wire::Frame{}).payload; }
 
@@ -101,11 +100,13 @@ void Replays::on_given_to_guest(size_t host, Bytes packet) {
   note_order(*span);
 }
 
-void Replays::on_relayed() { relays_arrive_until_ = world_.now() + kRelayArrivesWithin; }
+void Replays::on_relayed(Bytes packet) {
+  if (auto span = span_of(packet)) relayed_.insert(*span);
+}
 
 // Even a sound network reorders, when a machine that has switched over is slow to relay.
 void Replays::note_order(const Span& span) {
-  if (!given_to_any_.insert(span).second || world_.now() >= relays_arrive_until_) return;
+  if (!given_to_any_.insert(span).second || !relayed_.contains(span)) return;
   for (const Span& given : given_to_any_) {
     const bool is_later = given.start - span.start - 1 < Tcp::kBufferBytes;
     if (given.tuple == span.tuple && is_later) overtakers_.insert(given);

@@ -22,7 +22,7 @@ class Replays {
   // A cut has kept a flooded frame from one machine.
   void on_gap() { has_gaps_ = true; }
   // A machine that has switched over passes a packet on.
-  void on_relayed();
+  void on_relayed(Bytes packet);
   void on_given_to_guest(size_t host, Bytes packet);
   // `replayed` is how many segments the replica says that it has queued.
   void on_takeover(size_t host, uint64_t replayed);
@@ -59,7 +59,7 @@ class Replays {
   std::map<Span, size_t> copies_sent_;
   std::map<Span, Time> first_sent_at_;  // by anyone
   std::set<Span> given_to_any_;
-  Time relays_arrive_until_{};
+  std::set<Span> relayed_;
   std::set<Span> overtakers_;  // that a guest was given before an earlier one, which was relayed
   std::array<Machine, kMaxMachines> machines_;
 };

@@ -81,7 +81,7 @@ TEST_F(ReplaysTest, WhatTheGuestHadInOrderMayNotBeReplayed) {
 TEST_F(ReplaysTest, WhatOvertookARelayedSegmentMayBe) {
   const wire::Segment relayed = send(segment(1, "a"));
   give(hear(send(segment(2, "b"))));
-  replays.on_relayed();
+  replays.on_relayed(support::packet_of(relayed));
   give(relayed);
   take_over(1);
   EXPECT_FALSE(world.result.failure);
@@ -90,9 +90,29 @@ TEST_F(ReplaysTest, WhatOvertookARelayedSegmentMayBe) {
 TEST_F(ReplaysTest, ButNotWhatFollowedInOrder) {
   const wire::Segment relayed = send(segment(1, "a"));
   give(send(segment(2, "b")));
-  replays.on_relayed();
+  replays.on_relayed(support::packet_of(relayed));
   give(relayed);
   give(hear(send(segment(3, "c"))));
+  take_over(1);
+  EXPECT_TRUE(world.result.failure);
+}
+
+TEST_F(ReplaysTest, NorWhatOvertookASegmentThatWasNotRelayed) {
+  const wire::Segment late = send(segment(1, "a"));
+  wire::Segment of_another_port = late;
+  ++of_another_port.source_port;
+  give(hear(send(segment(2, "b"))));
+  replays.on_relayed(support::packet_of(of_another_port));
+  give(late);
+  take_over(1);
+  EXPECT_TRUE(world.result.failure);
+}
+
+TEST_F(ReplaysTest, NorWhatCameBeforeARelayedSegment) {
+  give(hear(send(segment(1, "a"))));
+  const wire::Segment relayed = send(segment(2, "b"));
+  replays.on_relayed(support::packet_of(relayed));
+  give(relayed);
   take_over(1);
   EXPECT_TRUE(world.result.failure);
 }
