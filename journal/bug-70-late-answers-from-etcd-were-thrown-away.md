@@ -9,6 +9,8 @@ Found by: outside testing.
 **Fix.** There is now a margin between what `protected` demands and what a takeover can use. For 5 s after any answer has taken half of the timeout, requests are awaited for twice the timeout.
 Such a late answer counts for a swap or a lease, but not as being in touch. So `protected` still takes answers within the timeout. With a prompt etcd nothing changes.
 
-**Cost.** If a slow etcd then fails altogether, each request to it hangs for twice as long.
+A tester then showed the same stalls with syncs of 135 to 150 ms, where one lucky answer still made the pair `protected`. So an answer now counts only if none has been late for 600 ms.
 
-**Test.** `SlowEtcd.test_a_takeover_uses_answers_that_come_a_little_late` in [test_arbiter.py](../tests/system/test_arbiter.py).
+**Cost.** One late answer can take `protected` away for a moment. If a slow etcd then fails altogether, each request to it hangs for twice as long.
+
+**Test.** `SlowEtcd.test_a_takeover_uses_answers_that_come_a_little_late` in [test_arbiter.py](../tests/system/test_arbiter.py), and `ArbiterSessionTest.NorDoesALuckyAnswerAmongLateOnes`.

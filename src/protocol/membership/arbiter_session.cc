@@ -13,6 +13,8 @@ constexpr Duration kOvertakeAfter = 60ms;
 constexpr Duration kLookEveryWhileHeld = 100ms;
 constexpr Duration kForgetAfter = 2s;
 constexpr Duration kElectionTakes = 1s;
+// A takeover needs several answers in a row, so a lucky one among late ones shows nothing.
+constexpr Duration kPromptAgainAfter = 600ms;
 constexpr size_t kMaxUnanswered = 8;
 // How long an operator waits for the other replica to be heard, before it is taken to be gone.
 constexpr Duration kPartnerAnswersWithin = 500ms;
@@ -104,7 +106,8 @@ void ArbiterSession::vouch(const ArbiterReply& reply, const Asked& asked) {
   if (rival_) return;
   vouched_at_ = std::max(vouched_at_, asked.at);
   round_trip_ = clocks_.now - asked.at;
-  if (!reply.is_late) in_touch_at_ = std::max(in_touch_at_, asked.at);
+  if (reply.is_late) late_at_ = clocks_.now;
+  if (clocks_.now > late_at_ + kPromptAgainAfter) in_touch_at_ = std::max(in_touch_at_, asked.at);
 }
 
 bool ArbiterSession::is_out_of_touch(Duration interval) const {

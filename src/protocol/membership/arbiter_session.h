@@ -167,6 +167,7 @@ class ArbiterSession {
   std::optional<Time> wanted_since_;
   Time vouched_at_ = Time::min();
   Duration round_trip_{};
+  Time late_at_ = Time::min();
   Time in_touch_at_ = clocks_.now;  // outlasts a change of the record
   Time asked_at_ = Time::min();
   std::map<uint64_t, Asked> unanswered_;

@@ -53,6 +53,18 @@ TEST_F(ArbiterSessionTest, LateAnswerDoesNotShowThatItIsStillInTouch) {
   EXPECT_TRUE(session.is_out_of_touch(100ms));
 }
 
+TEST_F(ArbiterSessionTest, NorDoesALuckyAnswerAmongLateOnes) {
+  for (int turn = 0; turn < 30; ++turn) {
+    ArbiterReply reply = arbiter.answer(next_request());
+    reply.is_late = turn % 2 == 0;
+    session.on_reply(reply);
+  }
+  EXPECT_TRUE(vouched());
+  EXPECT_TRUE(session.is_out_of_touch(100ms));
+  for (int turn = 0; turn < 10; ++turn) exchange();
+  EXPECT_FALSE(session.is_out_of_touch(100ms));
+}
+
 TEST_F(ArbiterSessionTest, ArbiterMustAnswerAfterASwapIsWanted) {
   ArbiterRequest earlier = next_request();
   clocks.now += 1ms;
