@@ -19,9 +19,19 @@ class TightNetwork(SystemTest):
         with Load(lab, **LOAD, hw_share=0.001, patience=10, may_fail=True) as load:
             lab.fault("kill backup")
             time.sleep(1)
-            with self.known_bug(69):  # The backlog may also cost the joiner its place.
-                lab.restart(timeout_s=30)
-                lab.kill("primary")
-                time.sleep(3)
-                self.assertLess(load.finish()["longest_stall_ms"], MOST_STALL_MS)
+            lab.fault("restart")
+            joined = None
+            with self.known_bug(69):  # Behind such a backlog a resync only trickles.
+                joined = lab.wait_protected(30)
+            if joined:
+                self.fail_over_and_time_it(lab, load, joined)
         self.assertEqual(load.result["wrong"], 0)
+
+    def fail_over_and_time_it(self, lab, load, joined):
+        lab.fault("kill primary")
+        with self.known_bug(7):  # The backlog may cost the joiner its place just before the kill.
+            lab.wait_new_epoch(joined)
+        time.sleep(3)
+        stall_ms = load.finish()["longest_stall_ms"]
+        with self.known_bug(69):
+            self.assertLess(stall_ms, MOST_STALL_MS)
