@@ -18,6 +18,8 @@ constexpr Duration kPromptAgainAfter = 600ms;
 constexpr size_t kMaxUnanswered = 8;
 // How long an operator waits for the other replica to be heard, before it is taken to be gone.
 constexpr Duration kPartnerAnswersWithin = 500ms;
+// So a primary's last promise has run out before an operator can revive it.
+constexpr Duration kPrimarysPromiseLasts = 350ms;
 
 }  // namespace
 
@@ -237,7 +239,11 @@ bool ArbiterSession::on_testimony(const Testimony& testimony) {
   const Record& theirs = testimony.record.value();
   on_evidence(theirs);
   if (partner() == nullptr || testimony.witness != *partner() || !theirs.names(self_)) return false;
-  if (theirs == record_ || theirs == next_) on_backup_heard(testimony.awaited_restoration);
+  if ((theirs == record_ || theirs == next_) &&
+      testimony.awaited_restoration == record_.restoration + 1) {
+    partner_awaits_ = true;
+    partner_testified_at_ = clocks_.now;
+  }
   return true;
 }
 
@@ -323,16 +329,26 @@ void ArbiterSession::on_backup_heard(uint64_t awaited_restoration) {
 // may have named one. A backup can never be sure: its primary may have restored the record and gone
 // on alone, and the arbiter have lost that too. But one whose own swap is unsettled has promised
 // nothing, so its primary can't have. It then restores that swap, on the primary's promise.
-ArbiterSession::Standing ArbiterSession::inquire() {
+ArbiterSession::Standing ArbiterSession::inquire(bool may_revive) {
   if (forked_) return Standing::kMayBeStale;
   const bool leads = next_.value_or(record_).primary == self_;
-  if (leads && (partner() == nullptr || partner_awaits_)) return Standing::kLatest;
-  if (!inquiry_ || clocks_.awake > inquiry_->asked_at + kPartnerAnswersWithin) {
-    inquiry_ = {.began_at = clocks_.awake};
-  }
+  const bool has_promise =
+      partner_awaits_ &&
+      (record_.primary == self_ || clocks_.now < partner_testified_at_ + kPrimarysPromiseLasts);
+  if (leads && (partner() == nullptr || has_promise)) return Standing::kLatest;
+  if (!is_inquired_of() || (may_revive && !inquiry_->may_revive))
+    inquiry_ = {.began_at = clocks_.awake, .may_revive = may_revive};
   inquiry_->asked_at = clocks_.awake;
   bool waiting = clocks_.awake < inquiry_->began_at + kPartnerAnswersWithin;
   return waiting ? Standing::kAwaitsPartner : Standing::kMayBeStale;
+}
+
+bool ArbiterSession::is_inquired_of() const {
+  return inquiry_ && clocks_.awake <= inquiry_->asked_at + kPartnerAnswersWithin;
+}
+
+uint64_t ArbiterSession::restoration_to_testify() const {
+  return is_inquired_of() && inquiry_->may_revive ? 0 : awaited_restoration();
 }
 
 // It must count as later than whatever it is revived in spite of.

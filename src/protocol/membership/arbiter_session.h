@@ -100,7 +100,10 @@ class ArbiterSession {
     kAwaitsPartner,  // a primary for its backup's word; a backup for its primary to fall silent
     kMayBeStale,
   };
-  Standing inquire();
+  // `may_revive` if the operator has confirmed that.
+  Standing inquire(bool may_revive);
+  // What it awaits, for its testimony. It promises nothing there while it may be about to revive.
+  uint64_t restoration_to_testify() const;
   // The backup will write nothing until this replica has restored the record.
   bool partner_awaits() const { return partner_awaits_ && !forked_; }
 
@@ -127,10 +130,12 @@ class ArbiterSession {
   struct Inquiry {
     Time began_at;
     Time asked_at;
+    bool may_revive = false;
   };
 
   bool is_alone() const { return record_.primary == self_ && !record_.backup; }
   bool is_joining() const { return record_.epoch > 0 && !record_.names(self_); }
+  bool is_inquired_of() const;
   bool is_rival(const Record& other) const;
   bool can_follow(const Record& found) const;
   size_t unanswered_writes() const;
@@ -162,6 +167,7 @@ class ArbiterSession {
   bool writes_are_held_ = false;
   Time shown_record_at_ = Time::min();
   std::optional<Inquiry> inquiry_;
+  Time partner_testified_at_ = Time::min();  // that it awaits
   bool partner_awaits_ = false;  // so it can't go on unless this replica restores the record
   std::optional<Record> next_;
   std::optional<Time> wanted_since_;

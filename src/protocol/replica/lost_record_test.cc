@@ -24,6 +24,17 @@ class LostRecordTest : public support::PairFixture {
     return snapshot;
   }
 
+  void wipe_during_switchover() {
+    ASSERT_FALSE(a().node().request_switchover());
+    ASSERT_TRUE(pair.run_until([&] {
+      return std::ranges::any_of(b().requests, [](const ArbiterRequest& request) {
+        return request.next != request.expected;
+      });
+    }));
+    pair.arbiter = {};
+    pair.run(2s);
+  }
+
   bool is_restored_from(ScriptedEnvironment& machine) {
     return pair.run_until(
         [&] { return machine.node().restore_record(false) == Restoration::kNotNeeded; });
@@ -197,15 +208,15 @@ TEST_F(LostRecordTest, ReplicaThatMayHaveTheLatestStateStaysAndNamesTheSignalTha
   EXPECT_THAT(a().status().note, HasSubstr("SIGKILL"));
 }
 
+TEST_F(LostRecordTest, BackupDoesNotRestoreItsSwapWhileItsPrimaryIsBeingRevived) {
+  wipe_during_switchover();
+  ASSERT_TRUE(
+      pair.run_until([&] { return a().node().restore_record(true) == Restoration::kUnderWay; }));
+  EXPECT_NE(b().node().restore_record(false), Restoration::kUnderWay);
+}
+
 TEST_F(LostRecordTest, SwitchoverThatMeetsAWipeIsRestoredWithItsConnections) {
-  ASSERT_FALSE(a().node().request_switchover());
-  ASSERT_TRUE(pair.run_until([&] {
-    return std::ranges::any_of(b().requests, [](const ArbiterRequest& request) {
-      return request.next != request.expected;
-    });
-  }));
-  pair.arbiter = {};
-  pair.run(2s);
+  wipe_during_switchover();
   ASSERT_TRUE(is_restored_from(b()));
   ASSERT_TRUE(pair.run_until_protected());
   EXPECT_EQ(ask("x"), "x");

@@ -270,7 +270,7 @@ Testimony Node::testify() const {
   own.record = replica_.session->record();
   own.serves = replica_.egress.has_lease();
   own.is_protected = status().is_protected;
-  own.awaited_restoration = replica_.session->awaited_restoration();
+  own.awaited_restoration = replica_.session->restoration_to_testify();
   return own;
 }
 
@@ -300,7 +300,7 @@ Restoration Node::restore_record(bool confirmed) {
     session->give_up_on_record();
   }
   if (!session || session->trust() == ArbiterSession::Trust::kSound) return Restoration::kNotNeeded;
-  switch (session->inquire()) {
+  switch (session->inquire(confirmed)) {
     case ArbiterSession::Standing::kLatest:
       session->restore();
       break;
@@ -349,15 +349,13 @@ std::string Node::note_on_lost_record() const {
   if (session.is_superseded()) {
     return fmt::format(
         "The service has gone on at {0}, from another state, so this replica stays silent and "
-        "keeps "
-        "its own. If {0} has lost its record, run `abreast restore-record` there. Once the service "
-        "is served, restart this replica, which discards what it has.",
+        "keeps its own. If {0} has lost its record, run `abreast restore-record` there. Once the "
+        "service is served, restart this replica, which discards what it has.",
         session.rival()->primary.name);
   }
   if (session.trust() == ArbiterSession::Trust::kForeign) {
     return "The arbiter's record can't follow from this replica's, so it stays silent and keeps "
-           "its "
-           "state. Another may be serving. See the runbook before `abreast restore-record`.";
+           "its state. Another may be serving. See the runbook before `abreast restore-record`.";
   }
   return "The arbiter no longer has this pair's record, so no failover is possible. Run `abreast "
          "restore-record` on the primary, which refuses unless that has the latest state.";
