@@ -127,7 +127,10 @@ void Arbiter::write(const Host& host, const ArbiterRequest& request) {
   const Record next = record_in(request.next);
   const Record overwritten = record_in(request.expected);
   const bool restores = next.restoration > overwritten.restoration;
-  if (hides_loss_ && !restores && request.next != latest_) judge_stale_write(host, request);
+  // Unless another's writes have raised it since, a version that is too low is evidence enough.
+  const bool version_shows_loss = version_shows_loss_.at(host.index()) && states.size() == 1;
+  const bool may_be_excused = hides_loss_ && &states == &cluster_.states && !version_shows_loss;
+  if (may_be_excused && !restores && request.next != latest_) judge_stale_write(host, request);
   states.push_back({request.next, states.back().version + 1, states.back().tallies});
   if (request.most_tally) ++states.back().tallies.at(host.index());
   if (changed) {
@@ -212,7 +215,6 @@ void Arbiter::roll_back() {
 void Arbiter::restore_snapshot() {
   const State old = choose_snapshot();
   if (!could_be_noticed(old)) world_.count("rollbacks that no version shows");
-  hides_loss_ = old.text != latest_;
   down_until_ = std::max(down_until_, world_.now() + kRestoringTakes);
   restart_from(old);
 }
@@ -228,14 +230,18 @@ void Arbiter::forget(Duration length) {
 void Arbiter::split(const Host& host, Duration length) {
   const std::vector<State>& states = cluster_.states;
   State copy = states[world_.random.below(states.size())];
-  const State& seen = last_seen_.at(host.index());
-  const bool is_behind = std::pair(record_in(copy.text).restoration, copy.version) <
-                         std::pair(record_in(seen.text).restoration, seen.version);
-  if (!is_behind || !could_be_noticed(copy) || world_.random.percent(20)) copy = {};
+  if (!has_seen_later_than(host, copy) || !could_be_noticed(copy) || world_.random.percent(20))
+    copy = {};
   world_.trace("arbiter: {} has version {} of {}", host.name(), copy.version,
                copy.text.value_or("nothing"));
   world_.oracle->on_record_lost();
   split_ = {host.index(), world_.now() + length, {{copy}, {}, ++splits_}};
+}
+
+bool Arbiter::has_seen_later_than(const Host& host, const State& old) const {
+  const State& seen = last_seen_.at(host.index());
+  return std::pair(record_in(old.text).restoration, old.version) <
+         std::pair(record_in(seen.text).restoration, seen.version);
 }
 
 bool Arbiter::could_be_noticed(const State& old) const {
@@ -244,17 +250,17 @@ bool Arbiter::could_be_noticed(const State& old) const {
   return std::ranges::none_of(world_.hosts, [&](const auto& host) {
     bool named = record.epoch == 0 || host->is(record.primary) ||
                  (record.backup && host->is(*record.backup));
-    const State& seen = last_seen_.at(host->index());
-    uint64_t restoration = record_in(seen.text).restoration;
     // One whose guest has just died may not know it yet, and can still swap.
-    return named && host->running() && host->has_caught_up() &&
-           std::pair(restoration, seen.version) <= std::pair(record.restoration, old.version);
+    return named && host->running() && host->has_caught_up() && !has_seen_later_than(*host, old);
   });
 }
 
 void Arbiter::restart_from(State state) {
   world_.trace("arbiter: now has version {} of {}", state.version, state.text.value_or("nothing"));
   if (state.text != latest_) world_.oracle->on_record_lost();
+  hides_loss_ = !could_be_noticed(state);
+  for (const auto& host : world_.hosts)
+    version_shows_loss_.at(host->index()) = has_seen_later_than(*host, state);
   cluster_ = {{std::move(state)}};
   dissent_.reset();
   ++restarts_;

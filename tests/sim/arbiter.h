@@ -66,6 +66,7 @@ class Arbiter {
   bool has_witness(const Host& host) const;
   State choose_snapshot();
   std::optional<State> choose_noticeable_snapshot();
+  bool has_seen_later_than(const Host& host, const State& old) const;
   bool could_be_noticed(const State& old) const;
   void restart_from(State state);
   bool loses(const Host& host);
@@ -81,6 +82,7 @@ class Arbiter {
   std::array<State, kMaxMachines> last_seen_;  // as each machine's requests show
   std::array<Time, kMaxMachines>
       unwitnessed_at_{};  // when nobody could have told it of a later record
+  std::array<bool, kMaxMachines> version_shows_loss_{};  // to that machine, at the last restart
   uint64_t restarts_ = 0;
   uint64_t splits_ = 0;
   std::string latest_;  // the last record written, even if it has been lost
