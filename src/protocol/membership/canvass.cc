@@ -107,7 +107,8 @@ bool Canvass::on_reply(const ArbiterReply& reply) {
 // Members that have never been away have forgotten nothing, even if they won't say what they know.
 void Canvass::count_member_that_is_up(Round& round) {
   if (++round.members_that_are_up != members_ / 2 + 1) return;
-  if (members_vouch()) members_vouched_at_ = std::max(members_vouched_at_, round.asked_at);
+  if (members_cannot_have_forgotten())
+    members_vouched_at_ = std::max(members_vouched_at_, round.asked_at);
   // Members that were away, and are in a new term, may be back from a snapshot this very moment.
   const Time last_heard_at = std::max(in_touch_at_, most_members_answered_at_);
   if (clocks_.now > last_heard_at + kArbiterMayForgetWithin && term_changed_at_ > last_heard_at)
@@ -123,10 +124,14 @@ void Canvass::on_testimony(uint64_t id, const std::optional<Testimony>& testimon
   if (session_->on_testimony(*testimony)) note_in_touch(round->asked_at);
 }
 
-// Only an operator could have gone on without a replica that has no partner.
+bool Canvass::members_cannot_have_forgotten() const {
+  return clocks_.now < std::max(in_touch_at_, members_vouched_at_) + kMemberMayForgetWithin;
+}
+
+// Only an operator could have gone on without a replica that has no partner. But a joiner may yet
+// learn that it has one.
 bool Canvass::members_vouch() const {
-  return !session_->partner() ||
-         clocks_.now < std::max(in_touch_at_, members_vouched_at_) + kMemberMayForgetWithin;
+  return session_->partner() == nullptr || members_cannot_have_forgotten();
 }
 
 bool Canvass::has_asked_everybody() const {

@@ -56,6 +56,7 @@ class Canvass {
   void ask_everybody();
   Round* answer_in_round(uint64_t id);
   void count_member_that_is_up(Round& round);
+  bool members_cannot_have_forgotten() const;
   bool members_vouch() const;
   bool has_asked_everybody() const;
 

@@ -103,6 +103,20 @@ TEST_F(LostRecordTest, BareMajorityIsNotEnoughAfterAGap) {
   EXPECT_TRUE(serves_within('B', 1s));
 }
 
+TEST_F(LostRecordTest, BareMajorityIsNotEnoughForAJoinerThatLearnsOfItsPlaceAfterAGap) {
+  pair.restart('B');
+  ASSERT_TRUE(pair.run_until([&] { return !pair.arbiter.record().backup; }));
+  ASSERT_TRUE(pair.run_until([&] { return pair.arbiter.record().backup.has_value(); }));
+  ASSERT_EQ(b().status().role, "joining");
+  b().requests.clear();
+  const ScriptedArbiter outvoting = leave_behind(b());
+  pair.kill('A');
+  pair.arbiter = outvoting;
+  pair.arbiter.lacks_member = true;
+  b().frozen = false;
+  EXPECT_FALSE(serves_within('B', 5s));
+}
+
 TEST_F(LostRecordTest, BareMajorityIsEnoughForAnOperatorsRevival) {
   pair.kill('A');
   b().frozen = pair.arbiter.lacks_member = true;
