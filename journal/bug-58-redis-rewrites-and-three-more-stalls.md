@@ -10,7 +10,10 @@ Logs were said to exist because each machine has its own.
 **The fix.** A log now exists if the machine's disk has it, or the server has opened it on any machine.
 
 The rest is open. Nothing that the runtime could answer to `fork` would make Redis rewrite its file, short of a second process in the image. The
-example's configuration turns automatic rewrites off. The long call and the frozen guest were not tried.
+example's configuration turns automatic rewrites off. The frozen guest was not tried.
+
+The long call was tried once, by opening a file of 700 MiB for writing. That took 1.4 s, in which nobody was served, and the backup was dropped because memory changed too
+fast to be tracked. The answer was right, and the backup began to join again. It has no test, which would take gigabytes.
 
 **The cost.** Twins whose disks have different logs may answer differently, which costs a checkpoint.
 
