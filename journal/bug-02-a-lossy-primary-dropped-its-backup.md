@@ -6,6 +6,8 @@
 
 **Fix.** Each replica counts the probes that it misses, less three for each that its partner misses. One makes it doubtful, and 14 sick, on which a primary yields. Only a queue that an *answered* probe has shown excuses it. Comparing the misses in a fixed window was rejected on paper: on a path that loses 1% for both, four against none is common.
 
+A tester then still had the backup dropped, at 45% loss and 60,000 requests/s, and often with the fast profile. The link fell silent before any miss had been counted: late acks had ended the primary's lease, so it had stopped probing, and it was leaving the answers unread behind the input that it pushed back. Now it probes for as long as it hears its backup, and reads the answers whenever input waits for the backup. And once a partner is overdue, 13 probes go out in quick succession, all of which must be answered.
+
 A policer may lose the frames of whichever machine is the primary. So a replica that has twice taken over for loss, and not been well since, no longer yields for it.
 
 **Cost.** At 20% loss the verdict takes about 0.7 s, and at 2% several seconds. A machine that was put out for loss stays out while that lasts, for up to 10 s.

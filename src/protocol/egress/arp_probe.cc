@@ -12,6 +12,13 @@ constexpr Duration kAnswerCountsFor = 100ms;
 constexpr Duration kLostAfter = 250ms;
 constexpr Duration kSteadyAfter = 150ms;
 constexpr size_t kMostMissedInOneGap = 3;
+constexpr Duration kRememberedFor = 1s;
+constexpr size_t kMostRemembered = 1024;
+
+void remember(std::deque<Time>& times, Time time) {
+  if (times.size() == kMostRemembered) times.pop_front();
+  times.push_back(time);
+}
 
 }  // namespace
 
@@ -20,6 +27,7 @@ std::optional<wire::MacAddress> ArpProbe::advance(Time now, Duration longest_int
   if (now > probed_at_ + kAnswerCountsFor) excuse(now);  // we weren't asking
   probed_at_ = now;
   ++probes_since_answer_;
+  remember(recent_probes_, now);
   // To all only if it may have moved, since broadcasts cost a fleet the square of its size.
   return now < answered_at_ + kBroadcastAfter ? mac_ : wire::kBroadcastMac;
 }
@@ -40,12 +48,25 @@ void ArpProbe::on_arp(const wire::Arp& arp, Time now, Duration waited) {
 // An answer doesn't say which probe it is for. But however far away the neighbour is, one comes for
 // each that leaves, and those that are only late come in a bunch.
 void ArpProbe::count_answer(Time now, Duration waited) {
+  remember(recent_answers_, now - waited);
   const size_t probes = std::exchange(probes_since_answer_, 0);
   if (probes == 0) {
+    has_spare_answer_ |= gaps_.empty();
     if (!gaps_.empty()) gaps_.pop_back();
-  } else if (has_ever_answered() && waited < kProbeEvery / 2) {
-    gaps_.insert(gaps_.end(), std::min(probes - 1, kMostMissedInOneGap), now);
+  } else if (probes > 1) {
+    const size_t missed = probes - (std::exchange(has_spare_answer_, false) ? 2 : 1);
+    if (has_ever_answered() && waited < kProbeEvery / 2)
+      gaps_.insert(gaps_.end(), std::min(missed, kMostMissedInOneGap), now);
   }
+}
+
+int ArpProbe::shortfall_since(Time since) const {
+  if (recent_probes_.empty()) return 0;
+  const auto is_recent = [from = std::max(since, probed_at_ - kRememberedFor)](Time time) {
+    return time >= from;
+  };
+  return static_cast<int>(std::ranges::count_if(recent_probes_, is_recent) -
+                          std::ranges::count_if(recent_answers_, is_recent));
 }
 
 uint32_t ArpProbe::take_missed(Time now) {

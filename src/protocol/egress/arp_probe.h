@@ -3,6 +3,7 @@
 // Probes come from no address (RFC 5227), so they change nobody's cache and need no lease.
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -39,6 +40,8 @@ class ArpProbe {
   uint32_t take_missed(Time now);
   // Or their answers are only late, which will soon be known.
   bool may_have_missed() const { return !gaps_.empty(); }
+  // How many more probes have left since then than answers have arrived. It sees back for a second.
+  int shortfall_since(Time since) const;
 
  private:
   void count_answer(Time now, Duration waited);
@@ -51,7 +54,10 @@ class ArpProbe {
   Time came_back_at_ = Time::min();
   Time answer_arrived_at_ = Time::min();
   size_t probes_since_answer_ = 0;
-  std::vector<Time> gaps_;  // when each probe was found to lack its answer
+  std::vector<Time> gaps_;         // when each probe was found to lack its answer
+  bool has_spare_answer_ = false;  // it came early, so the next gap is none
+  std::deque<Time> recent_probes_;
+  std::deque<Time> recent_answers_;  // by when they arrived
 };
 
 }  // namespace abreast::replica

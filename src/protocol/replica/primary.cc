@@ -355,8 +355,12 @@ bool Primary::wants_packets() {
   return wants;
 }
 
+// Whenever input waits because of the backup, the fault may be this machine's.
 bool Primary::awaits_probes() const {
-  return triage_.seeks_evidence() || (session_.record().backup && peer_ && peer_->is_overdue());
+  if (triage_.seeks_evidence()) return true;
+  return session_.record().backup && peer_ &&
+         (peer_->is_overdue() || peer_->lease_until() < replica_.clocks.now ||
+          batcher_.backup_lag() > tuning::kCongestedAt);
 }
 
 void Primary::on_packet(const wire::MacAddress& next_hop, const wire::Packet& packet,

@@ -124,6 +124,17 @@ bool Triage::lacks_gateways_answer() const {
           gateway->answer_arrived_at() < partner_heard_at_ + settings_.peer_timeout / 3);
 }
 
+// A silence may be the first sign of loss, and then one lucky answer proves nothing. No queue
+// excuses these, since an answer that is only late makes up for its probe as it comes.
+int Triage::missed_in_silence() const {
+  const ArpProbe* gateway = gateway_.gateway();
+  if (!partner_ || partner_->reaches_gateway == 0 || gateway == nullptr ||
+      clocks_.awake < partner_heard_at_ + settings_.peer_timeout) {
+    return 0;
+  }
+  return gateway->shortfall_since(partner_heard_at_ + settings_.peer_timeout / 2);
+}
+
 // Putting the partner out.
 
 Duration Triage::forbearance() const {
@@ -140,15 +151,16 @@ Duration Triage::probe_interval() const {
 }
 
 Triage::Grade Triage::grade() const {
-  if (health_ != Health::kHealthy || has_runaway_ || is_lossy_ || lacks_gateways_answer() ||
-      excess_held_up() >= tuning::kSickHeldUp) {
+  const int missed = missed_in_silence();
+  if (health_ != Health::kHealthy || missed >= tuning::kSuspectLoss || has_runaway_ || is_lossy_ ||
+      lacks_gateways_answer() || excess_held_up() >= tuning::kSickHeldUp) {
     return Grade::kSick;
   }
   const bool has_missed = loss_ > 0 || gateway_.has_just_missed_a_probe();
   const bool loses_more = has_missed && partner_ && partner_->reaches_gateway != 0 &&
                           partner_->loss <= loss_ && !gateway_.is_behind_a_queue();
-  return loses_more || excess_held_up() >= tuning::kDoubtfulHeldUp ? Grade::kDoubtful
-                                                                   : Grade::kWell;
+  return missed > 0 || loses_more || excess_held_up() >= tuning::kDoubtfulHeldUp ? Grade::kDoubtful
+                                                                                 : Grade::kWell;
 }
 
 bool Triage::may_put_out() {

@@ -101,6 +101,7 @@ class Triage {
   void follow_loss();
   Grade grade() const;
   bool lacks_gateways_answer() const;
+  int missed_in_silence() const;
   bool guest_stands_still() const;
   double excess_held_up() const;
   bool hears_partner() const;

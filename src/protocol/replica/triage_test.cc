@@ -112,6 +112,18 @@ TEST_F(SickMachine, AndDoesNotDropItsBackupForASilenceMeanwhile) {
   EXPECT_EQ(winner_within(200ms), "B");
 }
 
+TEST_F(SickMachine, NorIfTheFewAnswersThatItGetsHaveLainUnread) {
+  a().probes_lost_percent = 100;
+  cut_link();
+  Buffer answer;
+  wire::append_frame(answer, {{}, support::kClientMac, wire::kEtherTypeArp});
+  wire::append_arp(answer, {true, support::kClientMac, support::kClientAddress, {}, {}});
+  for (int step = 0; step < 20 && epoch() == 1; ++step, pair.run(10ms)) {
+    if (step % 3 == 0) a().node().on_frame(answer, false, 10ms);
+  }
+  EXPECT_EQ(pair.arbiter.record().primary.name, "B");
+}
+
 TEST_F(SickMachine, BackupThatLosesFramesSendsByWayOfThePrimaryUntilItIsMended) {
   b().probes_lost_percent = 36;
   ASSERT_TRUE(pair.run_until([&] { return !a().status().is_protected; }, 1400ms));
