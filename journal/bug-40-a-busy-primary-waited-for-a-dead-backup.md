@@ -6,8 +6,10 @@
 
 **Fix.** The hold ends 500 ms after the backup was asked to take over, and a sick primary drops a dead backup after 600 ms: see [bug 1](bug-01-a-primary-whose-card-failed-dropped-its-backup.md). A guest may also pass a cut with as many busy threads as its twin has had in the last second, unless it had already had more than the twin for 100 ms.
 
+In periodic mode there is no twin to compare with, and a tester still saw that Redis fail over. There a busy thread is no longer counted if it was last woken from a mutex, and has answered a client since. In lockstep the parked helper counts as [a wait for a mutex](bug-06-a-deadlock-was-copied-over-the-healthy-twin.md), so the twins' counts are equal whichever of them spins.
+
 **Cost.** A thread that really hangs is copied to the backup if that can't take over in time, or if it hangs just at a cut, within a second of a busy thread in the twin.
 
-**Test.** `PrimaryThatIsHeldAtACutStillDropsADeadBackup` and `HelperThreadThatHasJustSpunInTheTwinTooIsNoHang` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
+**Test.** `PrimaryThatIsHeldAtACutStillDropsADeadBackup` and `HelperThreadThatHasJustSpunInTheTwinTooIsNoHang` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc). `test_helper_threads_that_spin_cost_no_failover_in_periodic_mode` in [`test_redis.py`](../tests/system/test_redis.py).
 
 Found by: outside testing.

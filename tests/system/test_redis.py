@@ -69,6 +69,16 @@ class Redis(ServerTest):
         with self.known_bug(58):
             self.assertLess(after - before, 5)
 
+    def test_helper_threads_that_spin_cost_no_failover_in_periodic_mode(self):
+        lab = self.start_server([*redis_server.command(), "--io-threads", "2"], mode="periodic")
+        words = "-q -c 50 -n 1000 -t incr".split()
+        benchmark, _ = self.start_client(lab, "benchmark", "redis-benchmark", *words)
+        self.assertEqual(benchmark.wait(60), 0)
+        redis = self.open(lab)
+        self.assertEqual(redis("GET", "counter:__rand_int__"), "1000")
+        self.assertGreater(self.figure(redis, "io_threaded_writes_processed"), 0)
+        self.assertNotIn("guest was stuck", lab.log("b"))
+
     def test_counters_spop_pubsub_and_blocked_clients_carry_on(self):
         # Without a delay on the link, an answer that left too early would be caught only by luck.
         lab = self.start_server(redis_server.command(), link_rtt=5)

@@ -15,12 +15,18 @@ namespace {
 // An error is reported only once, so a call that has moved some bytes leaves it for the next.
 bool has_failed(File& file) { return (file.readiness() & EPOLLERR) != 0; }
 
+void note_transfer(const File& file, Errand errand) {
+  if (running_thread->errand != Errand::kNone && file.kind == File::Kind::kSocket)
+    running_thread->errand = errand;
+}
+
 long receive(File* file, const iovec* vectors, size_t vector_count, int flags) {
   if (file == nullptr || !file->may_read()) return -EBADF;
   if (vector_count > IOV_MAX) return -EINVAL;
   if ((flags & MSG_ERRQUEUE) != 0) return -EAGAIN;
   Buffers buffers(vectors, vector_count);
   if ((flags & MSG_OOB) != 0) return file->read_urgent(buffers, flags);
+  note_transfer(*file, Errand::kBegun);
   bool wait_for_all = (flags & MSG_WAITALL) != 0;
   long total = 0;
   std::optional<int64_t> deadline_ns;
@@ -46,6 +52,7 @@ long send(File* file, const iovec* vectors, size_t vector_count, int flags) {
   if (vector_count > IOV_MAX) return -EINVAL;
   if ((flags & MSG_OOB) != 0) return refuse("send", "urgent data is not supported", EOPNOTSUPP);
   if ((flags & MSG_FASTOPEN) != 0) return refuse("send", "Fast Open is not supported", EOPNOTSUPP);
+  note_transfer(*file, Errand::kDone);
   Buffers buffers(vectors, vector_count);
   long total = 0;
   std::optional<int64_t> deadline_ns;

@@ -48,6 +48,7 @@ MutexWait::MutexWait(const uint32_t* word, uint32_t expected) : word_(word) {
 }
 
 MutexWait::~MutexWait() {
+  if (link.is_linked()) running_thread->errand = Errand::kBegun;
   wait_count -= link.is_linked() ? 1 : 0;
   deadlock_count -= is_deadlocked_ ? 1 : 0;
 }

@@ -40,6 +40,14 @@ struct KeptByCall {
   ~KeptByCall() = default;
 };
 
+// A helper thread may be parked at a mutex while there is no work, and otherwise spin between jobs,
+// as Redis's do. One that has done its last job is no runaway. Any wait or poll ends an errand.
+enum class Errand : uint8_t {
+  kNone,
+  kBegun,  // its last wait was for a mutex
+  kDone,   // and it has written to a socket since, and not read from one after that
+};
+
 struct Thread final : Timer, heap::Allocated {
   ~Thread();
   void fire(uint64_t) override;  // the deadline of its wait
@@ -62,6 +70,7 @@ struct Thread final : Timer, heap::Allocated {
   int glances_left = kGlancesBetweenPolls;
   bool waiting = false;
   Woken woken = Woken::kByEvent;
+  Errand errand = Errand::kNone;
   uint8_t last_core = 0;  // 0 if it has had no turn on one of several
   ThreadSignals signals;
   EntropyChoice entropy;

@@ -96,11 +96,22 @@ void ready_one_busy() {
 
 size_t busy_threads() { return busy_count + dispatcher->background(); }
 
+size_t idle_helpers() {
+  size_t count = 0;
+  busy->find([&](const Thread& thread) {
+    count += thread.errand == Errand::kDone ? 1 : 0;
+    return false;
+  });
+  return count;
+}
+
 // What would make this guest a bad one to copy, unless its twin has as many.
-// A wait for a mutex is mostly no fault, so it takes a twin that runs to show that one is.
 size_t runaway_threads() {
-  return busy_threads() + (now_ns() < crashing_until_ns ? 1 : 0) + MutexWait::deadlocks() +
-         (twin_runs_batch() && MutexWait::any() ? 1 : 0);
+  const size_t count =
+      busy_threads() + (now_ns() < crashing_until_ns ? 1 : 0) + MutexWait::deadlocks();
+  // A wait for a mutex is mostly no fault, so it takes a twin that runs to show that one is. Either
+  // way a helper counts the same whether it is parked or spins.
+  return twin_runs_batch() ? count + (MutexWait::any() ? 1 : 0) : count - idle_helpers();
 }
 
 void begin_batch() {
@@ -246,6 +257,7 @@ Woken suspend_until(int64_t deadline_ns) {
   if (thread.signals.need_attention && thread.signals.due() != 0) return Woken::kBySignal;
   if (deadline_ns != kNever) thread.set(deadline_ns);
   thread.waiting = true;
+  thread.errand = Errand::kNone;
   thread.glances_left = kGlancesBetweenPolls;
   thread.effort_left -= static_cast<int>(Effort::kPoll);
   run_others();

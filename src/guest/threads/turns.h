@@ -43,6 +43,7 @@ inline void spend(Effort effort) {
     if (--thread.glances_left < 0) pause_glancing();
     return;
   }
+  thread.errand = Errand::kNone;
   thread.glances_left = kGlancesBetweenPolls;
   thread.effort_left -= static_cast<int>(effort);
   if (thread.effort_left < 0 || effort == Effort::kFruitless) yield_turn();
