@@ -10,7 +10,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 3 | [A crawling primary dropped its healthy backup, if the server had work on a timer](bug-03-a-crawling-primary-dropped-its-backup.md) | fixed |
 | 4 | [A primary whose machine stuttered never yielded, and dropped its healthy backup](bug-04-a-stuttering-primary-dropped-its-backup.md) | fixed |
 | 5 | [With a long guest timeout, a primary whose guest was frozen dropped its healthy backup](bug-05-a-frozen-primary-dropped-its-backup.md) | fixed |
-| 6 | [A deadlock on the primary alone was copied over its healthy twin](bug-06-a-deadlock-was-copied-over-the-healthy-twin.md) | fixed |
+| 6 | [A deadlock on the primary alone was copied over its healthy twin](bug-06-a-deadlock-was-copied-over-the-healthy-twin.md) | **open**, wholly or in part |
 | 7 | [A healthy backup was dropped for a false alarm, again and again](bug-07-false-alarms-cost-the-backup-again-and-again.md) | **open**, wholly or in part |
 | 8 | [A backup whose network card failed replaced its healthy primary](bug-08-a-backup-whose-card-failed-took-over.md) | fixed |
 | 9 | [A primary whose network passed ARP but not IP never yielded](bug-09-a-primary-whose-ip-was-filtered-stayed.md) | fixed |

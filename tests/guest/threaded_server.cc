@@ -1,4 +1,5 @@
 // An ordinary server on port 7000, with a thread for each connection, that obeys lines of text.
+#include <semaphore.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -75,6 +76,11 @@ std::string answer(const std::string& command) {
   if (command == "deadlock" && fuse) {
     mutex.lock();
     mutex.lock();
+  }
+  if (command == "oversleep" && fuse) {
+    sem_t never;
+    sem_init(&never, 0, 0);
+    sem_wait(&never);
   }
   if (command == "forget") {
     std::thread([] {

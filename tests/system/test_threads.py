@@ -51,13 +51,25 @@ class Threads(ServerTest):
     def test_and_one_that_has_forgotten_to_unlock_a_mutex(self):
         self.hang_primary_by("forget", self.start_threaded())
 
+    def test_and_one_whose_thread_has_missed_its_wake_up(self):
+        lab = self.start_threaded()
+        before = lab.status()
+        self.light_fuse(before, int(self.asker(lab)("fuse")))
+        self.connect(lab, port=PORT).sendall(b"oversleep\n")
+        with self.known_bug(6):
+            self.assertEqual(lab.wait_new_epoch(before, 2)["primary"], before["backup"])
+
+    def light_fuse(self, status, address):
+        """In the primary's guest alone."""
+        with open(f"/proc/{status['guest_pid']}/mem", "r+b", buffering=0) as memory:
+            memory.seek(address)
+            memory.write(b"\1")
+
     def hang_primary_by(self, command, lab):
         ask = self.asker(lab)
         address, before = int(ask("fuse")), lab.status()
         with self.counting(lab) as counter:
-            with open(f"/proc/{before['guest_pid']}/mem", "r+b", buffering=0) as memory:
-                memory.seek(address)
-                memory.write(b"\1")
+            self.light_fuse(before, address)
             began = time.monotonic()
             self.assertEqual(ask(command), command)
             self.assertLess(time.monotonic() - began, 2)
