@@ -4,7 +4,7 @@
 
 **Cause.** A primary judged its reach by ARP alone. And `init` set no gateway, so there was often nobody to probe.
 
-**Fix.** Both replicas ping the gateway from the service's address, and both answers come to the primary. It yields if it hears no IP at all for 450 ms while ARP passes, or if for 1 s only the backup's pings are answered. That needs a gateway which has answered pings before, and after such a takeover has to do so again, so one that stops answering costs at most one failover.
+**Fix.** Both replicas ping the gateway from the service's address, and both answers come to the primary. It yields if it hears no IP at all for 450 ms while ARP passes, or if for 1 s only the backup's pings are answered. That needs a gateway which has answered eight pings in a row before (at first one was enough, and a tester saw that a gateway which limits their rate would swap the roles for ever), and after such a takeover has to do so again, so one that stops answering costs at most one failover.
 
 Probes between the replicas alone can't do it: when one is lost, either the sender is mute or the receiver deaf. But with the gateway as the third party, a copy of each ping to the partner shows a backup that is deaf, which is then no protection.
 

@@ -13,6 +13,9 @@ constexpr Duration kDeafAfter = 450ms;
 // Nobody suffers from these two until the other replica fails.
 constexpr Duration kMuteAfter = 1s;
 constexpr Duration kCopiesLostAfter = 1500ms;
+// A gateway may answer only a few pings a second, and then whose they are is chance. So a verdict
+// needs so many answers: to the primary in a row beforehand, and to the backup alone meanwhile.
+constexpr int kAnswersThatCount = 8;
 
 constexpr size_t kEchoBytes = 8;
 constexpr uint8_t kEchoReply = 0;
@@ -28,9 +31,10 @@ void EchoProbe::advance(bool is_primary) {
   const Time now = clocks_.awake;
   const bool is_missed = is_primary && gateway_echoes_ && now > answered_at_ + 2 * kPingEvery &&
                          now < answered_at_ + kMuteAfter;
-  if (now < pinged_at_ + (is_missed ? kPingAgainEvery : kPingEvery)) return;
+  const bool is_new = is_primary && !gateway_echoes_ && now < pinging_since_ + kDeafAfter;
+  if (now < pinged_at_ + (is_missed || is_new ? kPingAgainEvery : kPingEvery)) return;
   const bool is_another = std::exchange(target_, gateway->target()) != gateway->target();
-  if (is_another) gateway_echoes_ = false;
+  if (is_another) doubt_gateway();
   if (is_another || now > pinged_at_ + 2 * kPingEvery || gateway_.is_behind_a_queue() ||
       !gateway_.answers()) {
     pinging_since_ = now;
@@ -69,8 +73,16 @@ bool EchoProbe::on_icmp(Bytes packet) {
     return true;
   }
   if (echo[0] != kEchoReply || header->source != target_) return false;
-  gateway_echoes_ = true;
-  (id == kPrimarysId ? answered_at_ : backup_answered_at_) = clocks_.awake;
+  if (id == kBackupsId) {
+    backup_answered_at_ = clocks_.awake;
+    backups_answers_ = std::min(backups_answers_ + 1, kAnswersThatCount);
+    return true;
+  }
+  if (clocks_.awake > answered_at_ + kPingEvery * 3 / 2) answers_in_a_row_ = 0;
+  answers_in_a_row_ = std::min(answers_in_a_row_ + 1, kAnswersThatCount);
+  gateway_echoes_ |= answers_in_a_row_ == kAnswersThatCount;
+  answered_at_ = clocks_.awake;
+  backups_answers_ = 0;
   return true;
 }
 
@@ -92,7 +104,8 @@ bool EchoProbe::primary_is_blocked() const {
   const Time since = std::max(pinging_since_, answered_at_);
   const Time until = std::min(gateway_.gateway()->answer_arrived_at(), pinged_at_);
   const bool is_deaf = until > std::max(since, heard_at_) + kDeafAfter;
-  const bool is_mute = std::min(backup_answered_at_, until) > since + kMuteAfter;
+  const bool is_mute = backups_answers_ == kAnswersThatCount &&
+                       std::min(backup_answered_at_, until) > since + kMuteAfter;
   return is_deaf || is_mute;
 }
 

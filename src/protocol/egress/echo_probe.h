@@ -14,7 +14,7 @@ namespace abreast::replica {
 struct EchoNews {
   wire::MacAddress mac{};
   uint8_t hears_copies = 0;
-  uint8_t gateway_echoes = 0;  // it has been known to
+  uint8_t gateway_echoes = 0;  // it has been known to answer every ping
 };
 
 class EchoProbe {
@@ -37,7 +37,10 @@ class EchoProbe {
   void on_news(const EchoNews& news, bool is_primary);
   void on_partner_gone() { partner_.reset(); }
   // A primary has yielded for this, so it may be the gateway that has stopped answering.
-  void doubt_gateway() { gateway_echoes_ = false; }
+  void doubt_gateway() {
+    gateway_echoes_ = false;
+    answers_in_a_row_ = 0;
+  }
 
   // These two are for the primary. It is deaf or mute.
   bool primary_is_blocked() const;
@@ -57,6 +60,8 @@ class EchoProbe {
   std::optional<EchoNews> partner_;
   wire::Ipv4Address target_;
   bool gateway_echoes_ = false;
+  int answers_in_a_row_ = 0;
+  int backups_answers_ = 0;  // since the primary's last
   Buffer frame_;
   // All by the awake clock.
   Time pinged_at_ = Time::min();

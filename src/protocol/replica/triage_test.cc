@@ -1,4 +1,5 @@
 // Whole pairs with one sick machine, which must be the one that goes.
+#include "protocol/wire/big_endian.h"
 #include "support/known_bug.h"
 #include "support/pair_fixture.h"
 
@@ -97,6 +98,22 @@ TEST_F(SickMachine, GatewayThatIsDownChangesNoRoleAndDelaysNoTakeover) {
   EXPECT_EQ(winner_within(10s), "nobody");
   pair.kill('A');
   EXPECT_EQ(winner_within(140ms), "B");
+}
+
+TEST_F(SickMachine, NorDoesOneThatAnswersOnlyAPingASecond) {
+  for (int second = 0; second < 30; ++second) {
+    Buffer reply(wire::kIpHeaderBytes + 8);
+    wire::store_ip_header(reply.data(),
+                          {.source = support::kClientAddress,
+                           .destination = support::kServiceAddress,
+                           .protocol = wire::kProtocolIcmp,
+                           .total_bytes = reply.size()},
+                          false);
+    // Most go to the backup's pings.
+    wire::store16(&reply[wire::kIpHeaderBytes + 4], second % 4 == 0 ? 0xab01 : 0xab02);
+    a().frames_in.push_back(support::client_frame(wire::kEtherTypeIpv4, reply));
+    ASSERT_EQ(winner_within(1s), "nobody");
+  }
 }
 
 TEST_F(SickMachine, PrimaryThatLosesFramesYields) {
