@@ -408,7 +408,9 @@ void Oracle::check_window_is_kept(Stream& stream, const wire::Segment& segment) 
 // A client would drop the segment, as an old duplicate.
 void Oracle::check_timestamp_never_falls(const wire::Segment& segment) {
   if (!segment.timestamps || segment.has(wire::kRst)) return;
-  Stream& stream = streams_.at(identify(segment, true));
+  const wire::Incarnation incarnation = identify(segment, true);
+  if (incarnation == 0) return;  // check_segment() has complained of that
+  Stream& stream = streams_.at(incarnation);
   const uint32_t before = std::exchange(stream.timestamp, segment.timestamps->value);
   world_.require(stream.timestamp >= before, "P2: port {}'s timestamp went back",
                  stream.tuple.client_port);
