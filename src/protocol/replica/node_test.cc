@@ -378,7 +378,7 @@ TEST_F(NodeTest, AfterAnOutageThePrimaryStaysThoughTheBackupReachesTheArbiterFir
 
 TEST_F(NodeTest, ResetFromLongBeforeIsNotSentAgain) {
   send("!");
-  pair.run(RecentResets::kLongestUnnoticed + 1s);
+  pair.run(11s);
   ASSERT_EQ(resets_from(b()), 1U);
   pair.kill('A');
   ASSERT_TRUE(serves_within('B', 200ms));

@@ -33,7 +33,7 @@ TEST(Releaser, AckWaitsForAFreshTimestampOnlyIfTheBackupSeesTheInput) {
   EXPECT_EQ(acked_after_outage(Mode::kPeriodic), 10U);
 }
 
-// Of one that only the backup's guest made, twice as long before as one is kept. Both guests keep
+// Of one that only the backup's guest made, 11 s before. Both guests keep
 // finishing batches.
 size_t resets_kept_for_a_takeover(Health primarys_health) {
   support::Twins twins;
@@ -42,7 +42,7 @@ size_t resets_kept_for_a_takeover(Health primarys_health) {
   Releaser releaser(twins.comparator(), resets, clocks, Mode::kLockstep);
   releaser.commit(1);
   resets.note({.incarnation = 1, .flags = wire::kRst}, clocks.now);
-  for (uint64_t batch = 2; clocks.now < Time(2 * RecentResets::kLongestUnnoticed); ++batch) {
+  for (uint64_t batch = 2; clocks.now < Time(11s); ++batch) {
     clocks.now += 10ms;
     releaser.on_primarys({.consumed = batch});
     releaser.on_own_consumed(batch);
