@@ -319,6 +319,23 @@ TEST_F(OneClientMachine, OrWithinASecondIfNothingIsHeardOfIt) {
   EXPECT_EQ(repeated.size(), kConnections);
 }
 
+TEST_F(Tcp, DownloadsBehindOneAddressThatAllLoseAWindowRecoverWithoutAnotherTimeout) {
+  std::vector<Client> clients;
+  for (uint32_t number = 2; number < 402; ++number) clients.emplace_back(guest, number).connect();
+  for (Client& each : clients) each.send("send 14000\n");
+  guest.run();  // all lost
+  Output output = guest.wait(230ms);
+  for (int round = 0; round < 12; ++round) {
+    for (const Sent& sent : output.packets) {
+      Client& receiver = clients.at(sent.record.incarnation - 2);
+      receiver.take(sent);
+      receiver.acknowledge();
+    }
+    output = guest.run();
+  }
+  EXPECT_EQ(std::ranges::count(clients, letters(14000), &Client::received), 400);
+}
+
 TEST_F(Tcp, ALargeAnswerBacksOffAtOnce) {
   client.send("send 10000\n");
   guest.run();

@@ -32,12 +32,13 @@ class ClientBudgets {
       return;
     }
     int64_t& full_at_ns = full_at_ns_[place_of(client)];
-    if (full_at_ns > now_ns()) full_at_ns -= bytes * kNsPerRepeat / mss;
+    if (full_at_ns > now_ns()) full_at_ns -= kRepeatsEarned * bytes * kNsPerRepeat / mss;
   }
 
  private:
   static constexpr int64_t kNsPerRepeat = kSecond / 1000;
   static constexpr int64_t kBurst = 500;
+  static constexpr int64_t kRepeatsEarned = 2;  // by a segment's ACK, as many as slow start sends
   static constexpr size_t kPlaces = 1024;
 
   // Keyed, so that no client can choose whose budget it shares.
