@@ -4,7 +4,7 @@
 
 **Cause.** Each time that the window opened, the guest sent again all that was in flight, up to 256 KiB, as if it had all been a probe. Only timers' repeats had a budget, and the comparator sent every repeat at once, ahead of answers. ICMP that lowers the MTU byte by byte, and ACKs of one byte each during a recovery, drew repeats in the same way.
 
-**Fix.** An opening window takes back only a probe. Every repeat that no timer or takeover has caused is charged, in the one place where segments leave the guest, to a budget for its client's address: 500 segments, and 1,000 a second. Each segment that the client acknowledges earns two, which is what slow start sends after a timeout, so real losses cost it nothing. Beyond the budget a repeat is dropped, and left to the timer. Those within it are marked, and the comparator sends each after the answers that were waiting when it came. It does not make them wait for later answers too, or a network that is always full would starve every lossy download.
+**Fix.** An opening window takes back only a probe. Every repeat that no timer or takeover has caused is charged, in the one place where segments leave the guest, to a budget for its client's address: 500 segments, and 1,000 a second. Each segment that the client acknowledges earns two, which is what slow start sends after a timeout, so real losses cost it nothing. Beyond the budget a repeat is dropped, and left to the timer. Those within it are marked, and the comparator sends each after the answers that were waiting when it came. It does not make them wait for later answers too, or a network that is always full would starve every lossy download. A client can also draw repeats by silence, on many connections. So timers' repeats have such a budget too, from a connection's seventh in a row, which no single failure reaches.
 
 **Cost.** A client that shrinks its window to nothing over bytes in flight, and opens it within 200 ms, waits for the timer. A spare byte of the link's reports now has a meaning.
 

@@ -319,6 +319,24 @@ TEST_F(OneClientMachine, OrWithinASecondIfNothingIsHeardOfIt) {
   EXPECT_EQ(repeated.size(), kConnections);
 }
 
+TEST_F(OneClientMachine, ThatStaysSilentIsSentOnlyItsBudgetAndIsSoonServedOnceItIsBack) {
+  guest.wait(8s);
+  EXPECT_LT(guest.wait(5s).packets.size(), 5600U);
+  std::set<wire::Incarnation> served;
+  for (int step = 0; step < 200; ++step) {
+    for (const Sent& sent : guest.wait(10ms).packets) {
+      Client receiver(guest, sent.record.incarnation);
+      wire::Segment ack = receiver.segment();
+      ack.sequence = sent.segment.ack;
+      ack.ack = sent.segment.sequence + sent.payload.size();
+      receiver.queue(ack);
+      served.insert(sent.record.incarnation);
+    }
+    guest.run();
+  }
+  EXPECT_EQ(served.size(), kConnections);
+}
+
 TEST_F(Tcp, DownloadsBehindOneAddressThatAllLoseAWindowRecoverWithoutAnotherTimeout) {
   std::vector<Client> clients;
   for (uint32_t number = 2; number < 402; ++number) clients.emplace_back(guest, number).connect();

@@ -1,6 +1,7 @@
 #include "guest/tcp/timers.h"
 
 #include "guest/core/machine.h"
+#include "guest/tcp/client_budgets.h"
 #include "guest/tcp/delivery_clock.h"
 #include "guest/tcp/listener.h"
 #include "guest/tcp/output.h"
@@ -31,6 +32,8 @@ constexpr int64_t kPatientTimeoutNs = 5 * kSecond;
 constexpr int kEagerSynAckRetransmissions = 5;
 constexpr int kMaxSynAckRetransmissions = 8;
 constexpr int64_t kFirstPatientSynAckTimeoutNs = 4 * kSecond;
+// So many take longer than any single failure lasts.
+constexpr int kRetransmissionsBeforeSilent = 6;
 constexpr int kRetransmissionsBeforeRouting = 2;
 
 // How long a silent client is borne with. This counts checks rather than time, so that a jump of
@@ -50,6 +53,8 @@ TimerWheel<kTransmissionTickNs, &WheelTicks::transmission> transmission_wheel;
 TimerWheel<kSecond, &WheelTicks::lifetime> lifetime_wheel;
 
 RepeatBudget repeat_budget;
+// Apart from `client_budgets`, so that an address's silent connections can't hinder its others.
+ClientBudgets silent_client_budgets;
 DeliveryClock delivery_clock;
 RollCall roll_call;
 
@@ -82,10 +87,26 @@ bool holds_back_repeat(const Connection& connection, bool backlog) {
          !delivery_clock.has_reached(connection.tuple.client, sent_by_ns + kAcksReorderByNs);
 }
 
+// A client with many connections can draw repeats by saying nothing at all. So once it has been
+// silent for long, each needs room in a budget for its address. Takes that room if there is some.
+bool may_repeat_to_silent_client(const Connection& connection) {
+  if (connection.retransmissions < kRetransmissionsBeforeSilent ||
+      connection.pcb.state < ESTABLISHED)
+    return true;
+  if (!silent_client_budgets.can_afford(connection.tuple.client, 1)) return false;
+  silent_client_budgets.spend(connection.tuple.client, 1);
+  return true;
+}
+
 void check_transmission(Connection& connection, bool backlog) {
   int64_t retransmit_at_ns = connection.retransmit_at_ns;
   if (retransmit_at_ns <= now_ns() && holds_back_repeat(connection, backlog)) {
     retransmit_at_ns = after(kMinTimeoutNs / 2);
+  } else if (retransmit_at_ns <= now_ns() && !may_repeat_to_silent_client(connection)) {
+    // Those that were refused together must not all come back together.
+    const uint64_t spread =
+        keyed_hash(HashUse::kConnectionTable, connection.incarnation() + now_ns());
+    retransmit_at_ns = after(kTransmissionTickNs + static_cast<int64_t>(spread % kEagerTimeoutNs));
   }
   int64_t due_ns = std::min(retransmit_at_ns, connection.acknowledge_at_ns);
   if (due_ns > now_ns()) return transmission_wheel.remind_by(connection, due_ns);
@@ -190,6 +211,11 @@ void arm_transmission_timers(Connection& connection) {
 }
 
 void restart_retransmission_timer(Connection& connection) {
+  // However short its answer was, so that a client that is back soon gets all of them.
+  if (connection.retransmissions >= kRetransmissionsBeforeSilent) {
+    silent_client_budgets.on_acknowledged(connection.tuple.client, connection.pcb.mss,
+                                          connection.pcb.mss);
+  }
   connection.retransmissions = 0;
   connection.retransmit_at_ns = kNever;
 }
