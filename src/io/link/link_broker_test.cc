@@ -221,6 +221,22 @@ TEST_F(Links, ACurveGivenInFullOrALongChainIsRefusedUnread) {
   EXPECT_THAT(refusal_of("named_curve", 10), HasSubstr("too many"));
 }
 
+// OpenSSL looks for each of its key shares among all of its groups.
+TEST_F(Links, ALongHelloIsRefusedUnread) {
+  TlsContext c(authority_.issue("c"));
+  const std::vector<uint8_t> protocols(20 << 10, 255);  // each is its length, and so many letters
+  Descriptor socket = connect_to(b_.address());
+  std::unique_ptr<SSL, void (*)(SSL*)> ssl(SSL_new(c.get()), SSL_free);
+  ASSERT_EQ(SSL_set_alpn_protos(ssl.get(), protocols.data(), protocols.size()), 0);
+  SSL_set_fd(ssl.get(), socket.get());
+  int result = 0;
+  eventually([&] {
+    return SSL_get_error(ssl.get(), result = SSL_connect(ssl.get())) != SSL_ERROR_WANT_READ;
+  });
+  take_tls_error();
+  EXPECT_NE(result, 1);
+}
+
 TEST_F(Links, AKeyExchangeThatIsSlowToComputeIsRefused) {
   TlsContext c(authority_.issue("c"));
   SSL_CTX_set1_groups_list(c.get(), "ffdhe8192:P-521:P-256");

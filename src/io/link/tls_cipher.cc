@@ -23,6 +23,7 @@ constexpr size_t kMaxRecordsPerKey = 1 << 16;
 // Anyone may begin a handshake, so none may cost more than some milliseconds. Depending on its
 // version, OpenSSL would also accept groups that take far longer than these.
 constexpr const char* kKeyExchanges = "X25519:P-256:P-384";
+constexpr size_t kMaxHelloBytes = 4 << 10;  // parsing one takes time as its length squared
 constexpr long kMaxChainBytes = 16 << 10;
 constexpr int kMaxChainCertificates = 6;
 
@@ -60,14 +61,14 @@ const char* objection_to_chain(Bytes message) {
 void screen_message(int is_ours, int, int type, const void* data, size_t size, SSL*,
                     void* failure) {
   MutableBytes message(static_cast<uint8_t*>(const_cast<void*>(data)), size);
-  if (is_ours != 0 || type != SSL3_RT_HANDSHAKE || size < SSL3_HM_HEADER_LENGTH ||
-      message[0] != SSL3_MT_CERTIFICATE) {
+  if (is_ours != 0 || type != SSL3_RT_HANDSHAKE || size < SSL3_HM_HEADER_LENGTH) return;
+  const char* objection = message[0] == SSL3_MT_CERTIFICATE ? objection_to_chain(message) : nullptr;
+  if (objection == nullptr && (message[0] != SSL3_MT_CLIENT_HELLO || size <= kMaxHelloBytes))
     return;
-  }
-  if (const char* objection = objection_to_chain(message)) {
-    *static_cast<std::string*>(failure) = std::string(kCertificateRefused) + objection;
-    std::ranges::fill(message.subspan(SSL3_HM_HEADER_LENGTH), 0xff);
-  }
+  *static_cast<std::string*>(failure) = objection != nullptr
+                                            ? std::string(kCertificateRefused) + objection
+                                            : "the peer's hello was too long";
+  std::ranges::fill(message.subspan(SSL3_HM_HEADER_LENGTH), 0xff);
 }
 
 TlsCipher& owner(BIO* bio) { return *static_cast<TlsCipher*>(BIO_get_data(bio)); }
@@ -115,6 +116,9 @@ TlsCipher::TlsCipher(const TlsContext& context, bool is_dialler) : ssl_(SSL_new(
   SSL_set_bio(ssl_, queues, queues);
   ABREAST_CHECK(SSL_set1_groups_list(ssl_, kKeyExchanges) == 1);
   SSL_set_max_cert_list(ssl_, kMaxChainBytes);
+#ifdef SSL_OP_NO_RX_CERTIFICATE_COMPRESSION
+  SSL_set_options(ssl_, SSL_OP_NO_RX_CERTIFICATE_COMPRESSION);  // which would hide the chain
+#endif
   SSL_set_msg_callback(ssl_, screen_message);
   SSL_set_msg_callback_arg(ssl_, &failure_);
   is_dialler ? SSL_set_connect_state(ssl_) : SSL_set_accept_state(ssl_);
