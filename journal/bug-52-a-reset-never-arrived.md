@@ -6,6 +6,8 @@
 
 **Fix.** A RST takes the number that the primary's guest gave it, if that is lower. After everything that makes the guest send again, the primary repeats the RSTs of the last 10 s: at once, after 1 s and after 3 s. If its backup releases, it sends them there, and the comparator passes a primary's RST for a connection that it no longer has, since that end was agreed. It passes without its ACK, which was not: the simulator's seed 114187280397562 showed that. A tuple that is in use again is left alone, unless the RST may never have left at all.
 
+**Open.** Only the latest 4,096 are kept. When a server reset 6,000 connections as its backup went mute, 1,904 never heard. Keeping more needs the repeats to be paced. That was written, but not tested enough to keep. `RecentResets.AllOfAServersConnectionsAreResetAgainButNotAllAtOnce` is expected to fail.
+
 **Cost.** Up to three times 4,096 more frames after a failure, if the server resets that many. They count among a takeover's `resets`.
 
 **Test.** `ComparatorTest.ResetAfterAProbeOfAShutWindowIsNumberedInsideThatWindow`, and in `node_test.cc` `ResetThatAMuteBackupLostIsSentAgainByTheDetour` and its neighbours. The simulator's `reset` check catches `reset_lost_at_failover`.
