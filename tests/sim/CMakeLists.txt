@@ -35,8 +35,9 @@ sim_catches(primary_releases_early "(P1|P5)")
 sim_catches(ack_ahead_of_backup "P1: port [0-9]+ was sent an ACK")
 sim_catches(sack_ahead_of_backup "P1: port [0-9]+ was sent a SACK block")
 sim_catches(stale_offset_after_checkpoint "(P2|P3)" 500 --most-failures 150)
-# In later seeds its wrong positions trip the comparator's own assertions.
-sim_catches(stale_offset_after_failover "(P1|P2|P3)" 500 --most-failures 1 --threads 1)
+# In some seeds `recovery` finds it first, and in later ones its wrong positions trip the comparator's
+# own assertions.
+sim_catches(stale_offset_after_failover "(P1|P2|P3)" 500 --most-failures 3 --threads 1)
 sim_catches(missing_fence "P5: . spoke without a lease")
 sim_catches(backup_keeps_lease "P5: . spoke without a lease" 2000)
 sim_catches(alone_before_lease_ends "P5: . released after its successor" 3000)
