@@ -217,6 +217,9 @@ struct Control {
   std::atomic<uint64_t> other_bytes;                  // see memory_in_use()
   alignas(128) std::atomic<uint64_t> finished_batch;  // from the guest
   alignas(128) std::atomic<uint32_t> resumes;
+  // The host sets it while the guest is parked, and the guest clears it once it has held this
+  // machine's files to the image. See `unlike_twin`.
+  std::atomic<uint32_t> checks_files;
   std::atomic<CutGuard> cut_guard;  // from the host
   // The host sets it before it sleeps, and the guest clears it when it rings.
   alignas(128) std::atomic<uint32_t> host_asleep;

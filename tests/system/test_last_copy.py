@@ -167,8 +167,7 @@ class UnlikeJoiner(LastCopyTest):
         lab.fault("restart")
         ending = "enters the record|could not join: the backup had other files"
         lab.wait_for("a verdict", lambda _: re.search(ending, lab.log(primary)[earlier:]))
-        with self.known_bug(90):
-            self.assertNotIn("enters the record", lab.log(primary)[earlier:])
+        self.assertNotIn("enters the record", lab.log(primary)[earlier:])
 
     def test_one_that_lacks_an_open_file_never_enters_the_record(self):
         self.never_enters_the_record("lockstep")

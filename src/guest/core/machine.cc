@@ -51,12 +51,18 @@ void look_for_gs_base() {
   if (abreast_has_gs_base != has) abreast_has_gs_base = has;
 }
 
-// Runs on the machine's stack, and writes nothing to the image until it is resumed.
+// Runs on the machine's stack, and writes nothing to the image unless the host asks.
 void stay_parked() {
   machine().parked = true;
   send_record({bytes_of(wire::Parked{})});
   publish_records();
-  wait_while_protecting([] { return control().resumes != machine().resumes_seen; });
+  auto is_resumed = [] { return control().resumes != machine().resumes_seen; };
+  while (!is_resumed()) {
+    wait_while_protecting([&] { return is_resumed() || control().checks_files != 0; });
+    if (control().checks_files == 0) continue;
+    machine().check_files();
+    control().checks_files = 0;
+  }
   ++machine().resumes_seen;
   machine().parked = false;
   look_for_gs_base();
@@ -123,7 +129,8 @@ void publish_records() {
   }
 }
 
-void park() {
+void park(void (*check_files)()) {
+  machine().check_files = check_files;
   call_on_machine_stack(stay_parked);
   report_features();
 }

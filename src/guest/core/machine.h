@@ -84,6 +84,7 @@ struct Machine {
   uintptr_t local_storage;  // as last given to the processor
   uint64_t hardware_capabilities;
   uint32_t resumes_seen;
+  void (*check_files)();  // see park()
   uint64_t injection_state;
   int64_t started_at_ns;  // by the real clock
   uint32_t user;          // the real ones: see identity.h
@@ -133,7 +134,8 @@ void send_record(std::initializer_list<Bytes> parts);
 void publish_records();
 
 // Sends Parked and waits to be resumed. By then the image, and so the caller, may be the twin's.
-void park();
+// Meanwhile the host may ask for `check_files`, and then leaves the image alone until that is done.
+void park(void (*check_files)());
 
 // Nondeterminism on purpose. Below `level` these give 0 and false.
 uint32_t injected_below(uint32_t bound, Inject level = Inject::kStack);

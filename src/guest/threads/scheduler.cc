@@ -92,7 +92,7 @@ void finish_batch(int64_t deadline_ns, size_t runaway_threads) {
   int64_t next_ns = std::min({deadline_ns, hooks.next_timer_ns(), next_timer_ns()});
   while (open_count > 0) report_oldest(next_ns, runaway_threads);
   if (!at_cut()) return;
-  park();
+  park(hooks.after_cut);
   cores::load_local_storage(running_thread->local_storage);  // it may be the twin's thread now
   publish_progress();
   apply_protections();
@@ -103,7 +103,7 @@ void finish_batch(int64_t deadline_ns, size_t runaway_threads) {
 
 void start_scheduler(const BatchHooks& given) {
   hooks = given;
-  park();
+  park(hooks.after_cut);
   // Only a guest that starts empty gets here. One that was overwritten wakes in finish_batch().
   seed_entropy(control().secret);
   control().secret = {};

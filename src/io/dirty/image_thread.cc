@@ -12,6 +12,7 @@ using checkpoint::ImageEndpoint;
 
 constexpr Duration kCheckGuestEvery = 100ms;
 constexpr Duration kCheckDeliveryEvery = 20ms;  // it takes a system call for each stream
+constexpr Duration kAskAfterFilesEvery = 50us;
 constexpr int kMaxStoppedChecks = 5;
 
 ImageThread::ImageThread(Setup setup, Role role, uint64_t epoch, bool switched_over)
@@ -109,7 +110,23 @@ void ImageThread::publish(ImageEndpoint& endpoint) {
   resynced_bytes_.store(progress.done_bytes, std::memory_order_relaxed);
   resync_bytes_.store(progress.total_bytes, std::memory_order_relaxed);
   if (receiver_) stale_bytes_.store(receiver_->stale_bytes(), std::memory_order_relaxed);
-  while (auto news = endpoint.take_news()) news_.post({std::move(*news)});
+  while (auto news = endpoint.take_news()) {
+    if (!news->failure && news->event == checkpoint::ImageEvent::kInstalled &&
+        news->checkpoint == 1)
+      check_joiners_files();
+    news_.post({std::move(*news)});
+  }
+}
+
+// As part of the first install, so that the verdict is in before the joiner is enrolled. In
+// periodic mode its guest would not run until a takeover.
+void ImageThread::check_joiners_files() {
+  image_.guest().check_files();
+  while (image_.guest().is_checking_files()) {
+    check_stopping();
+    check_guest_can_run(Clock::now());
+    std::this_thread::sleep_for(kAskAfterFilesEvery);
+  }
 }
 
 void ImageThread::check_delivery(Time now) {
@@ -124,7 +141,7 @@ void ImageThread::check_delivery(Time now) {
 Time ImageThread::check_guest_can_run(Time now) {
   if (now >= guest_checked_at_ + kCheckGuestEvery) {
     guest_checked_at_ = now;
-    stopped_checks_ = image_.guest_is_stopped() ? stopped_checks_ + 1 : 0;
+    stopped_checks_ = image_.guest().is_stopped() ? stopped_checks_ + 1 : 0;
     // The thread carries on, since this guest may yet turn out to have the last state.
     if (stopped_checks_ == kMaxStoppedChecks + 1)
       news_.post({{.event = checkpoint::ImageEvent::kGuestStopped}});

@@ -66,6 +66,7 @@ class ImageThread {
   void run();
   void obey(const Command& command);
   void publish(checkpoint::ImageEndpoint& endpoint);
+  void check_joiners_files();
   void check_delivery(Time now);
   Time check_guest_can_run(Time now);
   void wait(const checkpoint::ImageEndpoint::Wait& what, Time alert_until);

@@ -37,7 +37,7 @@ class TrackedImage final : public checkpoint::Tracker {
   bool can_hurry_for_cut() const override;
 
   uint64_t finished_batch() const override { return guest_.finished_batch(); }
-  bool guest_is_stopped() const { return guest_.is_stopped(); }
+  const launch::GuestProcess& guest() const { return guest_; }
   // These two are for any thread.
   uint64_t faults() const;
   uint64_t batched_protects() const;

@@ -168,6 +168,13 @@ class GuestProcess {
   }
   guest::HoleQueue& hole_queue() const { return control_->holes; }
   uint64_t finished_batch() const { return control_->finished_batch; }
+  // Has a parked guest look for the server's open files on this machine, which may give
+  // unlike_twin() a reason. The image must stay as it is meanwhile.
+  void check_files() const {
+    control_->checks_files = 1;
+    wake_core(0);
+  }
+  bool is_checking_files() const { return control_->checks_files != 0; }
   void wake_core(size_t core) const;
   std::span<std::atomic<uint8_t>, guest::kNotedPages> noted_pages() const {
     return control_->noted;

@@ -520,7 +520,7 @@ bool Backup::ready_for_switchover() const {
   const Time asked_at = replica_.session->vouched_at();
   // The arbiter's silence is counted from its last answer, however far away it is.
   const Time answered_at = asked_at + replica_.session->round_trip();
-  return switchover_is_wanted() && enrolled() && (paused() || !wants_to_leave()) &&
+  return switchover_is_wanted() && enrolled() && !unlike_twin_ && (paused() || !wants_to_leave()) &&
          asked_at >= switchover_wanted_since_ &&
          replica_.clocks.now <
              answered_at + std::max(replica_.settings.peer_timeout, replica_.session->round_trip());
