@@ -15,6 +15,7 @@
 #include "daemon/loop/resident_code.h"
 #include "daemon/loop/stray_signals.h"
 #include "daemon/loop/supervisor.h"
+#include "daemon/loop/watchdog.h"
 #include "io/log/process_log.h"
 #include "io/packet/overlay.h"
 
@@ -68,10 +69,10 @@ void run_replica(const config::Config& config) {
   // In a fleet the agent has just heard from etcd, and is the one that systemd listens to.
   if (!config.in_fleet()) {
     daemon::wait_for_arbiter(config);
-    supervisor.emplace(config.machine.admin_socket,
-                       daemon::Supervisor::Loop{[&] { return loop.is_stuck(); },
-                                                [&] { return loop.is_left_out(); }});
+    supervisor.emplace(config.machine.admin_socket, [&] { return loop.is_stuck(); });
   }
+  const daemon::Watchdog watchdog(
+      {[&] { return loop.is_stuck(); }, [&] { return loop.is_left_out(); }});
   loop.run();
 }
 
@@ -81,8 +82,8 @@ void run(const config::Config& config, const config::Path& file) {
   begin_running(config);
   const daemon::StraySignals stray_signals;
   daemon::FleetAgentLoop agent(config, file);
-  daemon::Supervisor supervisor(
-      config.machine.admin_socket,
+  daemon::Supervisor supervisor(config.machine.admin_socket, [&] { return agent.is_stuck(); });
+  const daemon::Watchdog watchdog(
       {[&] { return agent.is_stuck(); }, [&] { return agent.can_be_spared(); }});
   agent.run();
 }

@@ -68,16 +68,18 @@ void FleetAgentLoop::run() {
 
 bool FleetAgentLoop::is_stuck() const { return Clock::now() > stepped_at_.load() + kStuckAfter; }
 
-// Never with a primary, though it has a backup: whatever stopped this agent may have stopped that
-// one.
 bool FleetAgentLoop::can_be_spared() {
   {
     std::lock_guard lock(mutex_);
     if (status_.at("role") == "spare" && !exists(replica_socket(config_))) return true;
   }
-  const Json status = Json::parse(answer("status"));
-  return status.at("role") == "backup" ? status.at("protected").get<bool>()
-                                       : status.at("role") != "primary";
+  return can_spare_replica(Json::parse(answer("status")));
+}
+
+// Never a primary, though it has a backup: whatever stopped this agent may have stopped that one.
+bool FleetAgentLoop::can_spare_replica(const Json& status) {
+  if (status.at("role") == "backup") return status.at("protected");
+  return status.at("role") != "primary";
 }
 
 Duration FleetAgentLoop::step() {

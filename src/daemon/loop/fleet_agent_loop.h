@@ -33,6 +33,8 @@ class FleetAgentLoop {
   bool is_stuck() const;
   // For any thread: no state would be lost with the agent. Throws Error if that can't be told.
   bool can_be_spared();
+  // The rule for that, by the status of the agent's replica.
+  static bool can_spare_replica(const nlohmann::ordered_json& status);
 
  private:
   using Json = nlohmann::ordered_json;

@@ -12,8 +12,7 @@
 namespace abreast::daemon {
 namespace {
 
-// Counted, and not timed, so that a pause of the whole machine adds nothing.
-constexpr int kStuckReportsBeforeRestart = 60;
+constexpr Duration kReportEvery = 1s;
 constexpr Duration kStatusComesWithin = 500ms;
 
 void report_status(const std::filesystem::path& admin_socket, bool is_stuck) {
@@ -32,39 +31,26 @@ struct Supervisor::Reporter {
   void run() {
     // The operator's own unit, or one from an earlier package, may have set a watchdog.
     if (sd_notify(0, "READY=1\nWATCHDOG_USEC=0") <= 0) return;
-    int stuck_reports = 0;
     for (std::unique_lock lock(mutex); !stopped;) {
-      stuck_reports = loop.is_stuck() ? stuck_reports + 1 : 0;
-      const bool restarts = stuck_reports > kStuckReportsBeforeRestart && loop_can_be_spared();
+      const bool stuck = is_stuck();
       lock.unlock();
-      if (restarts) sd_notify(0, "WATCHDOG=trigger");
-      report_status(admin_socket, stuck_reports > 0);
+      report_status(admin_socket, stuck);
       lock.lock();
-      stop.wait_for(lock, report_every, [this] { return stopped; });
-    }
-  }
-
-  bool loop_can_be_spared() const {
-    try {
-      return loop.can_be_spared() && loop.is_stuck();  // still, since asking takes time
-    } catch (const std::exception&) {
-      return false;
+      stop.wait_for(lock, kReportEvery, [this] { return stopped; });
     }
   }
 
   std::filesystem::path admin_socket;
-  Loop loop;  // only until it is stopped
-  Duration report_every;
+  IsStuck is_stuck;  // only until it is stopped
   std::mutex mutex;
   std::condition_variable stop;
   bool stopped = false;
 };
 
-Supervisor::Supervisor(const std::filesystem::path& admin_socket, Loop loop, Duration report_every)
+Supervisor::Supervisor(const std::filesystem::path& admin_socket, IsStuck loop_is_stuck)
     : reporter_(std::make_shared<Reporter>()) {
   reporter_->admin_socket = admin_socket;
-  reporter_->loop = std::move(loop);
-  reporter_->report_every = report_every;
+  reporter_->is_stuck = std::move(loop_is_stuck);
   std::thread(&Reporter::run, reporter_).detach();
 }
 

@@ -1,31 +1,22 @@
-// Keeps systemd informed, if it started this process: readiness, a line of status, and when to
-// restart it.
+// Keeps systemd informed, if it started this process: readiness, and a line of status.
 #pragma once
 
 #include <filesystem>
 #include <functional>
 #include <memory>
 
-#include "base/time.h"
-
 namespace abreast::daemon {
 
 // Its thread asks the admin socket for the status, so the main loop never waits for systemd.
 //
-// Silence never gets the process killed: a machine that is paused, or has lost its socket's file,
-// may have the only state. So systemd's watchdog is turned off, and is triggered only for a loop
-// that has been stuck for a minute of this thread's own time, and that the service can do without.
+// It turns systemd's watchdog off: a machine that is paused, or has lost its socket's file, may
+// have the only state. See watchdog.h for what takes its place.
 class Supervisor {
  public:
-  // Both are called on the supervisor's thread, and only while it exists.
-  struct Loop {
-    std::function<bool()> is_stuck;
-    // Asked only of one that is stuck. It may throw, which means no.
-    std::function<bool()> can_be_spared;
-  };
+  using IsStuck = std::function<bool()>;
 
-  // Says that the process is ready.
-  Supervisor(const std::filesystem::path& admin_socket, Loop loop, Duration report_every = 1s);
+  // Says that the process is ready. `loop_is_stuck` is called on the supervisor's thread.
+  Supervisor(const std::filesystem::path& admin_socket, IsStuck loop_is_stuck);
   ~Supervisor();
   Supervisor(const Supervisor&) = delete;
   Supervisor& operator=(const Supervisor&) = delete;
