@@ -68,6 +68,7 @@ uint64_t roam() {
 uint64_t purge(size_t stride_bytes) {
   static size_t offset = kHalf;
   for (size_t page = 0; page < kScatteredPages; ++page) {
+    for (int step = 0; step < 20'000; ++step) asm volatile("");  // so that it runs on another core
     uint8_t* place = reserved + kHalf + (offset -= stride_bytes);
     ABREAST_CHECK((*place)++ == 0 && madvise(place, stride_bytes / 2, MADV_DONTNEED) == 0);
   }

@@ -6,6 +6,7 @@ import re
 import time
 from pathlib import Path
 
+from lab import processes
 from support import SystemTest
 
 MIB = 1 << 20
@@ -76,10 +77,33 @@ class FreedMemory(SystemTest):
         for machine in "ab":
             self.wait_until_it_holds(machine, most)
 
+    def stride(self, **options):
+        """Uses a page in each of 10,240 stretches of 2 MiB. Gives each machine's bytes before."""
+        self.start(**options)
+        before = {machine: self.held_bytes(machine) for machine in self.lab.state().machines}
+        for _ in range(40):
+            self.ask("stride")
+            time.sleep(0.05)
+        return before
+
     def test_addresses_that_it_has_left_cost_nothing(self):
-        self.start()
-        most = {machine: self.held_bytes(machine) + 32 * MIB for machine in "ab"}
-        self.ask("stride", 20)  # a page in each of 5,120 stretches of 2 MiB
+        # Before Linux 6.14, their three page tables stay.
+        linux = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
+        allowed = 32 * MIB + (0 if linux >= (6, 14) else 120 * MIB)
+        for machine, before in self.stride(spares=1).items():
+            self.wait_until_it_holds(machine, before + allowed)
+        for count in (1, 2):  # The spare's copy is still a true one.
+            self.lab.wait_protected()
+            self.lab.kill("primary")
+            self.assertEqual((self.ask("scatter"), self.ask("stride")), (count, 0))
+
+    def test_nor_on_several_cores(self):
+        self.stride(cores=2, set=["machine.spin_us=0"])
+        guest = processes.identify(self.lab.status()["machines"]["a"]["guest_pid"])
+
+        def page_tables_kib():
+            statuses = (Path(f"/proc/{pid}/status").read_text() for pid, _ in processes.family(guest))
+            return sum(int(re.search(r"VmPTE:\s*(\d+)", status)[1]) for status in statuses)
+
         with self.known_bug(22):
-            for machine in "ab":
-                self.wait_until_it_holds(machine, most[machine])
+            self.lab.wait_for("small page tables", lambda _: page_tables_kib() < 8192, 6)

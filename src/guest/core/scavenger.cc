@@ -9,6 +9,7 @@
 #include "guest/core/machine.h"
 #include "guest/core/stretches.h"
 #include "guest/core/timer.h"
+#include "guest/core/tracking.h"
 #include "guest/core/window.h"
 
 namespace abreast::guest::scavenger {
@@ -160,6 +161,13 @@ class Scavenger final : public Timer {
            copy == kZeros;
   }
 
+  static void release_empty_page_tables(uintptr_t begin, uintptr_t end) {
+    for (uintptr_t table = begin & -kHugePageBytes; table < end; table += kHugePageBytes) {
+      const uintptr_t table_end = table + kHugePageBytes;
+      if (window::next_existing(table, table_end) == table_end) release_page_table(table);
+    }
+  }
+
   void punch(uintptr_t begin, uintptr_t end, bool is_first_visit) {
     HoleQueue& queue = control().holes;
     uint64_t offset = window::offset_of(begin);
@@ -167,6 +175,7 @@ class Scavenger final : public Timer {
         kernel(SYS_fallocate, kImageFd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset,
                end - begin) == 0) {
       queue.push({offset, end - begin});
+      release_empty_page_tables(begin, end);
     }
     if (!is_first_visit) return;
     second_.waiting += Stretch(begin, end);

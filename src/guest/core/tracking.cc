@@ -40,6 +40,12 @@ bool protect_next() {
   return true;
 }
 
+void release_page_table(uintptr_t address) {
+  uffdio_writeprotect request{.range = {address, kHugePageBytes}};
+  kernel(SYS_ioctl, own_core().userfault_fd, UFFDIO_WRITEPROTECT, &request);  // fails if untracked
+  kernel(SYS_madvise, address, kHugePageBytes, MADV_DONTNEED);
+}
+
 void protect_urgent() {
   ProtectionQueue& queue = own_core().protection;
   for (uint64_t urgent = queue.urgent; queue.done < urgent;) protect_next();

@@ -166,8 +166,26 @@ void TrackedImage::take_holes(PageList& pages) {
       pages.push_back(at / kPageBytes);
     }
     free_in_shadow(zeros_from, offset + bytes);
+    forget_empty_stretches({static_cast<PageNumber>(offset / kPageBytes),
+                            static_cast<PageNumber>((offset + bytes) / kPageBytes)});
   }
   queue.taken = end;
+}
+
+// From Linux 6.14, to let go of all that a page table maps frees the table too.
+void TrackedImage::forget_empty_stretches(Extent extent) {
+  constexpr PageNumber kPages = checkpoint::ShadowLog::Block::kPages;
+  auto give_back = [](MutableBytes bytes) { madvise(bytes.data(), bytes.size(), MADV_DONTNEED); };
+  for (PageNumber first = extent.first / kPages * kPages; first < extent.end; first += kPages) {
+    const Extent stretch{first, first + kPages};
+    if (next_existing_page(guest_.image_fd(), first).value_or(stretch.end) < stretch.end) continue;
+    auto is_zeros_in_shadow = [&](PageNumber page) { return is_zeros(image().shadow_page(page)); };
+    if (!std::ranges::all_of(shadow_log().pages_in_block(first), is_zeros_in_shadow)) continue;
+    give_back(shadow_log().retire(first));
+    give_back(stretch.in(shadow_));
+    give_back(stretch.in(live_.bytes()));
+    for (WriteProtection& protection : protections_) protection.uncover(stretch);
+  }
 }
 
 void TrackedImage::give_back_zeros(PageList& pages) {
@@ -185,6 +203,7 @@ void TrackedImage::give_back_zeros(PageList& pages) {
     const MutableBytes live = extent.in(live_.bytes());
     madvise(live.data(), live.size(), MADV_REMOVE);
     madvise(extent.in(shadow_).data(), live.size(), MADV_DONTNEED);
+    forget_empty_stretches(extent);
   }
 }
 

@@ -49,6 +49,8 @@ class TrackedImage final : public checkpoint::Tracker {
   void populate_guest(Extent extent) const;
   // Adds the pages that the guest's holes have changed, and frees the rest of them in the shadow.
   void take_holes(PageList& pages);
+  // Gives back what is kept about each 2 MiB that `extent` touches, if all of that is zeros.
+  void forget_empty_stretches(Extent extent);
   void scan(PageList& pages);
 
   const launch::GuestProcess& guest_;

@@ -34,6 +34,8 @@ class WriteProtection {
   // Also where the host is about to fill the image. The guest must not have run since
   // protect_all().
   void protect_ahead(const checkpoint::Extents& extents);
+  // The image has no page there, so no scan need look until it has one again.
+  void uncover(checkpoint::Extent extent) { covered_ -= Stretch(extent.first, extent.end); }
   // For any thread, while nothing else is called. It gives up if asked to, or if the guest is gone.
   void unprotect_all(const std::stop_token& stop);
   // Appends the pages that are unprotected, and protects them. The guest may be running, but is

@@ -1,6 +1,7 @@
 #include "protocol/checkpoint/dirty_pages.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 
@@ -12,6 +13,7 @@ constexpr uint32_t kTickMask = (1 << 30) - 1;
 constexpr uint32_t kQuickReturnTicks = 1500us / kTick;
 // One quick return is usual: a request, and then the ACK of its answer.
 constexpr uint32_t kQuickReturnsOfHotPage = 2;
+constexpr Duration kSweepEvery = 500ms;
 constexpr Duration kHotPageStaysDirty = 25ms;
 // A call across this many protected pages takes as long as another call does.
 constexpr PageNumber kMaxGapInStretch = 768;
@@ -22,10 +24,19 @@ uint32_t ticks_at(Time time) { return time.time_since_epoch() / kTick & kTickMas
 }  // namespace
 
 DirtyPages::History& DirtyPages::history_of(PageNumber page) {
-  constexpr size_t kPages = std::tuple_size_v<Histories>;
+  constexpr size_t kPages = std::tuple_size_v<decltype(Histories::of_pages)>;
   std::unique_ptr<Histories>& histories = histories_[page / kPages];
   if (!histories) histories = std::make_unique<Histories>();
-  return (*histories)[page % kPages];
+  histories->is_used = true;
+  return histories->of_pages[page % kPages];
+}
+
+// A history says something only for a millisecond or two.
+void DirtyPages::forget_unused_histories(Time now) {
+  if (now < swept_at_ + kSweepEvery) return;
+  swept_at_ = now;
+  erase_if(histories_,
+           [](const auto& entry) { return !std::exchange(entry.second->is_used, false); });
 }
 
 void DirtyPages::dirtied(PageNumber page, Time now) {
@@ -43,6 +54,7 @@ void DirtyPages::dirtied(PageNumber page, Time now) {
 }
 
 void DirtyPages::start_protecting(Time now, size_t most, Extents& stretches) {
+  forget_unused_histories(now);
   end_hot_spells(now);
   for (; most > 0 && !fresh_.empty(); --most) protect_first(1, now, stretches);
 }

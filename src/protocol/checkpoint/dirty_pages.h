@@ -52,14 +52,19 @@ class DirtyPages {
     Time until;
   };
 
-  using Histories = std::array<History, 1024>;  // of consecutive pages
+  struct Histories {
+    std::array<History, 1024> of_pages;  // consecutive ones
+    bool is_used = true;                 // since the last sweep
+  };
 
   History& history_of(PageNumber page);
+  void forget_unused_histories(Time now);
   void end_hot_spells(Time now);
   void protect_first(size_t count, Time now, Extents& stretches);
 
-  // An image is mostly holes, so only the stretches that were ever written have any.
+  // An image is mostly holes, so only the stretches that were lately written have any.
   boost::unordered_flat_map<PageNumber, std::unique_ptr<Histories>> histories_;
+  Time swept_at_{};
   PageNumber first_batched_;
   // A page can be in more than one of these: its fault may be heard of before its protecting is.
   std::deque<PageNumber> fresh_;

@@ -120,8 +120,8 @@ void FeedSender::survey_block() {
   ShadowLog::Block& block = *blocks_[next_block_++];
   for (PageNumber index = 0; index < ShadowLog::Block::kPages; ++index) {
     const PageNumber page = block.first_page() + index;
-    if (!block.has(page)) continue;
     block.take_unfed(page);
+    if (!block.has(page)) continue;
     if (std::memcmp(image_.shadow_page(page), kZeros.data(), kPageBytes) != 0)
       append_page(page, extents_);
   }

@@ -93,6 +93,23 @@ TEST_F(WarmSpare, IsFedOnlyTheLinesThatChange) {
   EXPECT_TRUE(spare.live == primary.live);
 }
 
+TEST_F(WarmSpare, IsFedZerosOfWhichTheLogHasRetiredTheEntries) {
+  drive(*feed, 200ms);
+  primary.write(0, Buffer(ShadowLog::Block::kPages * kPageBytes));
+  EXPECT_TRUE(checkpoint());
+  backup.shadow_log().retire(0);
+  drive(*feed, 200ms);
+  EXPECT_TRUE(spare.live == primary.live);
+}
+
+TEST_F(WarmSpare, AndIsSentThemAsItJoinsIfItWasNot) {
+  drive(*feed, 200ms);
+  primary.write(0, Buffer(ShadowLog::Block::kPages * kPageBytes));
+  EXPECT_TRUE(checkpoint());
+  backup.shadow_log().retire(0);
+  join(backup);
+}
+
 // Words that were there before are not to be added to, whatever the new ones are.
 TEST_F(WarmSpare, IsFedLinesThatAreNearlyAllZeros) {
   drive(*feed, 200ms);

@@ -5,18 +5,31 @@
 namespace abreast::checkpoint {
 namespace {
 
+// One at a time, each would waste a page on its alignment.
+constexpr size_t kMostBlocksInSlab = 64;
+
+uint64_t bit_of(PageNumber page) { return uint64_t{1} << page % 64; }
+
 PageNumber first_of_block(PageNumber page) { return page - page % ShadowLog::Block::kPages; }
 
 }  // namespace
 
 LineMask ShadowLog::Block::take_unfed(PageNumber page) {
   std::atomic<LineMask>& unfed = entry(page).unfed;
-  return unfed.load(kRelaxed) == 0 ? 0 : unfed.exchange(0, std::memory_order_acquire);
+  const LineMask lines =
+      unfed.load(std::memory_order_acquire) == 0 ? 0 : unfed.exchange(0, std::memory_order_acquire);
+  // In this order, since retire() sets the bit before it clears the lines.
+  std::atomic<uint64_t>& retired = retired_word(page);
+  if ((retired.load(std::memory_order_acquire) & bit_of(page)) == 0) return lines;
+  retired.fetch_and(~bit_of(page));
+  return kAllLines;
 }
 
 void ShadowLog::begin(uint64_t history, const Extents& extents) {
   newest_ = nullptr;
   blocks_.clear();
+  slabs_.clear();
+  unused_ = {};
   history_ = history;
   position_ = kFirstPosition;
   settled_ = 0;
@@ -42,12 +55,51 @@ Extents ShadowLog::extents() const {
 ShadowLog::Block& ShadowLog::block_of(PageNumber page) {
   std::unique_ptr<Block>& block = blocks_[first_of_block(page)];
   if (!block) {
+    if (unused_.empty()) {
+      const size_t count = std::min(blocks_.size(), kMostBlocksInSlab);
+      unused_ = {slabs_.emplace_back(std::make_unique<Block::Entries[]>(count)).get(), count};
+    }
     block = std::make_unique<Block>();
+    block->entries_ = unused_.data();
+    unused_ = unused_.subspan(1);
     block->first_page_ = first_of_block(page);
     block->older_ = newest_.load(kRelaxed);
     newest_.store(block.get(), std::memory_order_release);
   }
   return *block;
+}
+
+ShadowLog::Block* ShadowLog::find_block(PageNumber page) const {
+  const auto found = blocks_.find(first_of_block(page));
+  return found == blocks_.end() ? nullptr : found->second.get();
+}
+
+void ShadowLog::forget(PageNumber page) {
+  Block& block = block_of(page);
+  if (block.has(page))
+    block.entry(page).position.store(0, kRelaxed);  // or it would take memory again
+}
+
+PageList ShadowLog::pages_in_block(PageNumber page) const {
+  PageList pages;
+  const Block* block = find_block(page);
+  for (PageNumber index = 0; block != nullptr && index < Block::kPages; ++index) {
+    if (block->has(index)) pages.push_back(block->first_page() + index);
+  }
+  return pages;
+}
+
+MutableBytes ShadowLog::retire(PageNumber page) {
+  Block* block = find_block(page);
+  if (block == nullptr) return {};
+  for (PageNumber index = 0; index < Block::kPages; ++index) {
+    Block::Entry& entry = block->entry(index);
+    block->retired_at_ = std::max(block->retired_at_, entry.position.exchange(0, kRelaxed));
+    if (entry.unfed.load(kRelaxed) == 0) continue;
+    block->retired_word(index).fetch_or(bit_of(index));
+    entry.unfed = 0;
+  }
+  return {reinterpret_cast<uint8_t*>(block->entries_), sizeof(Block::Entries)};
 }
 
 void ShadowLog::note(PageNumber page, LineMask lines) {
@@ -65,11 +117,9 @@ PageList ShadowLog::changed_since(ShadowVersion version, const Extents& extents)
   for (const auto [first, end] : extents) {
     const Block* block = nullptr;
     for (PageNumber page = first; page < end; ++page) {
-      if (page == first || page == first_of_block(page)) {
-        const auto found = blocks_.find(first_of_block(page));
-        block = found == blocks_.end() ? nullptr : found->second.get();
-      }
-      if (block != nullptr && block->entry(page).position.load(kRelaxed) > version.position)
+      if (page == first || page == first_of_block(page)) block = find_block(page);
+      if (block != nullptr && std::max(block->entry(page).position.load(kRelaxed),
+                                       block->retired_at_) > version.position)
         changed.push_back(page);
     }
   }

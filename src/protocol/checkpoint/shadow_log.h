@@ -44,12 +44,23 @@ class ShadowLog {
       std::atomic<uint64_t> position;
       std::atomic<LineMask> unfed;
     };
-    const Entry& entry(PageNumber page) const { return entries_[page % kPages]; }
-    Entry& entry(PageNumber page) { return entries_[page % kPages]; }
+    // Whole pages, so that their memory can be given back.
+    struct alignas(kPageBytes) Entries {
+      std::array<Entry, kPages> of_pages{};
+    };
+    static constexpr size_t kPagesInWord = 64;
+
+    Entry& entry(PageNumber page) const { return entries_->of_pages[page % kPages]; }
+    std::atomic<uint64_t>& retired_word(PageNumber page) {
+      return retired_unfed_[page % kPages / kPagesInWord];
+    }
 
     PageNumber first_page_ = 0;
     Block* older_ = nullptr;
-    std::array<Entry, kPages> entries_{};
+    Entries* entries_ = nullptr;
+    // What retire() has left of them: their last position, and a bit for each with unfed lines.
+    uint64_t retired_at_ = 0;
+    std::array<std::atomic<uint64_t>, kPages / kPagesInWord> retired_unfed_{};
   };
 
   // For the writer.
@@ -63,7 +74,12 @@ class ShadowLog {
   // The shadow's page has changed by the present position. A backup says in which lines.
   void note(PageNumber page, LineMask lines = 0);
   // The shadow's page is zeros, and it doesn't matter since when.
-  void forget(PageNumber page) { block_of(page).entry(page).position.store(0, kRelaxed); }
+  void forget(PageNumber page);
+  // Of the block that has `page`: those of its pages that may not be zeros.
+  PageList pages_in_block(PageNumber page) const;
+  // That whole block of the shadow is zeros. Gives the memory of its entries, which are now zeros
+  // too, for the caller to give back. So addresses that a server has left cost nearly nothing.
+  MutableBytes retire(PageNumber page);
   // This shadow is now as the sender's was at the present position, and no missed page is owed.
   void settle() { settled_.store(position_, std::memory_order_release); }
   // Whether that version is from this history.
@@ -82,12 +98,15 @@ class ShadowLog {
   static constexpr uint64_t kFirstPosition = 1;
 
   Block& block_of(PageNumber page);
+  Block* find_block(PageNumber page) const;
 
   uint64_t history_ = 0;
   uint64_t position_ = kFirstPosition;
   std::atomic<uint64_t> settled_ = 0;
   boost::unordered_flat_map<PageNumber, std::unique_ptr<Block>> blocks_;  // by their first pages
   std::atomic<Block*> newest_ = nullptr;
+  std::vector<std::unique_ptr<Block::Entries[]>> slabs_;
+  std::span<Block::Entries> unused_;  // of the last slab
 };
 
 }  // namespace abreast::checkpoint
