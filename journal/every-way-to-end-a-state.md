@@ -1,0 +1,64 @@
+# Every way to end a state
+
+Abreast must never end the last copy of a service's state. Bugs 11 to 22 were each a way in which it did, so this lists all the others: each exit, uncaught
+exception, kill and change to spare, in `abreast`, a fleet's agent and the unit. They were found by searching `src/` for `fail(`, `become(`, `throw`, `or_throw`,
+`_exit`, `abort`, `kill(` and `die(`. Add a row with each new one.
+
+## A replica becomes a spare, which ends its guest
+
+| where | when | can it be the only copy? |
+|---|---|---|
+| `Backup::keep_session` | The record has left it out. | No: the primary that wrote that has the state. |
+| `Backup::keep_session` | A join has failed. | No: the arbiter has just shown that it is not enrolled, so it never had a claim. |
+| `Primary::step_down` | The record names another primary. | No: that one took over with the state. |
+| `Primary::claim_first_epoch` | The record changed before the service had started. | No: no client has been answered. |
+| `Backup::on_guest_lost`, `Primary::on_guest_lost` | The guest has died, or has broken its rings or queues. | The state has gone already, or the server has overwritten the runtime's memory. A guest that is only [stopped](bug-16-a-backup-threw-away-a-stopped-guest.md) is kept. |
+| `Spare`, in three places | It needs another guest. | No: a spare has no state. A warm copy is none. |
+
+## `abreast` ends
+
+| where | when | can it be the only copy? |
+|---|---|---|
+| `Node::may_end` | SIGTERM, [SIGINT](bug-17-ctrl-c-ended-the-last-replica.md), or [the death of its agent](bug-18-a-fleets-agent-took-the-last-replica-with-it.md). | Only in `solo` mode, which promises no backup. Any other waits until it is a spare. |
+| `Loop::answer` | A fleet's agent orders it to leave. | No: only a spare obeys. |
+| `Watchdog` | [Its main loop is stuck.](bug-11-the-watchdog-killed-the-last-replica.md) | No: only a spare, or a replica that a later epoch's record leaves out. |
+| `Primary::on_guest_lost` | A lone primary's guest is lost. | The state has gone already. |
+| `Backup::advance` | It has other files than its primary. | No: only once the record has left it out. |
+| `Spare::on_welcome`, `Spare::on_guest_lost`, `Node::on_message` | It is no twin, its guest can't start, or the primary speaks another version. | No: it is a spare. |
+| `Loop::read_guest` | The server forked as it started. | No: [it has had no connection](bug-19-a-helper-program-ended-a-server-that-dials.md). |
+| Constructors, `wait_for_arbiter`, `start_guest`, `discard_shadow` | Something that it needs can't be had. | No: these run only before it has a state, or after it has given that up. |
+| `forget_permit` | The permit to start empty can't be removed. | No: that is before the first lease. |
+| A join's tracker, threads and descriptors | They can't be had. | It doesn't end: [the join fails](bug-14-a-joiner-ended-a-lone-primary.md). So does a feed. |
+| Any signal but those above | | It doesn't end: they are logged. SIGKILL, and the kernel's killer, are a machine's failure. |
+| `ABREAST_CHECK`, a real fault | One of its own invariants is broken. | **Yes.** To go on could give wrong answers. Fuzzers look for input that leads there. |
+| `std::bad_alloc`, and checks of OpenSSL's allocations | `malloc` fails. | **Yes,** but Linux fails it only under `vm.overcommit_memory = 2`, with which `abreast` can't start, or under a limit on addresses that is set later. Then 256 MiB of heap are reserved already. |
+
+## The runtime ends its guest
+
+| when | can it be the only copy? |
+|---|---|
+| Something that it needs at the start is missing. | No: the server has not run. |
+| The server exits, or faults with no handler. | **Yes,** as on Linux. |
+| The host's rings are broken, or Linux refuses to protect a page that it has protected before. | **Yes.** The first means that the server has overwritten them. For the second, the limit on protected ranges keeps below Linux's own. |
+| Its host, or its first core, has ended. | That host was the replica. |
+
+## The agent, and the unit
+
+| what | can it be the only copy? |
+|---|---|
+| `WarmCopies::end` kills a copy. | No: a copy that has had no order is a spare. |
+| `FleetFiles` ends a guest. | No: that has never run. |
+| The agent ends, or its watchdog ends it. | No: its replica takes that as SIGTERM, and `KillMode=process` leaves it running. |
+| `systemctl stop`, a restart, a shutdown | No: each sends SIGTERM, and has no limit on its wait. |
+| An upgrade of the package, `needrestart` | No: nothing is restarted. |
+| systemd's watchdog | No: the unit has none, and `abreast` turns off any other. |
+
+## No backup can join
+
+That leaves the last copy to the next reboot.
+
+| cause | now |
+|---|---|
+| [Another package](bug-12-an-unrelated-package-kept-every-backup-out.md), or [an update of the server's files](bug-13-an-update-of-a-library-kept-every-backup-out.md) | It joins. A machine that never had the files says what to copy. |
+| [Too little locked memory](bug-15-many-cores-outgrew-locked-memory.md) | It joins. |
+| A kernel with another layout, or a release of Abreast with other messages | It is refused, with the reason. Go back to the old one on that machine. |
