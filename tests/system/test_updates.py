@@ -134,6 +134,15 @@ class Updates(SystemTest):
 
     def test_a_new_machine_with_more_packages_needs_no_copies(self):
         lab = self.start()
+        self.rejoin_with_a_larger_cache(lab)
+        lab.kill("primary")
+        self.assert_runs(1)
+
+    def test_nor_for_a_server_whose_relocations_make_the_loader_take_memory(self):
+        redis = ["/usr/bin/redis-server", "--port", "8583", "--save", ""]
+        self.rejoin_with_a_larger_cache(self.start_lab(guest=redis))
+
+    def rejoin_with_a_larger_cache(self, lab):
         cache = self.root / "ld.so.cache"
         cache.write_bytes(Path("/etc/ld.so.cache").read_bytes() + bytes(3 * 4096))
         lab.kill("backup")
@@ -142,8 +151,6 @@ class Updates(SystemTest):
             script = f'mount --bind {cache} /etc/ld.so.cache && exec "$@"'
             state.nodes["b"].command[:0] = ["sh", "-c", script, "sh"]  # in its own namespace
         lab.restart(20)
-        lab.kill("primary")
-        self.assert_runs(1)
 
     def test_a_fleets_spare_that_has_never_run_the_service_joins_it_after_an_update(self):
         settings = [*SMALL_PAIRS, "machine.warm_spare=false"]

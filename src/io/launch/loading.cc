@@ -19,6 +19,8 @@ using checkpoint::kPageBytes;
 // Linux's own choices go down from just under the stack, and have 128 MiB before they come to this.
 // The vDSO is among them, and must be within a jump of the runtime.
 constexpr uint64_t kLibrariesEnd = 0x7fff'f000'0000;
+// Far from both. The loader takes more memory after it has been let go, before it unmaps the cache.
+constexpr uint64_t kCacheAddress = 0x7f00'0000'0000;
 // Clear of the numbers that the child gives its own descriptors.
 constexpr int kLeastCopysFd = 64;
 constexpr unsigned kMayBeExecuted = 0x10;  // MFD_EXEC, which Debian 12's headers lack
@@ -192,11 +194,12 @@ void Loading::look_at_folder(const Tracee& child, Registers call) const {
   child.finish_call(call);
 }
 
-// The cache is unmapped again before the runtime starts, so it may lie anywhere else.
 void Loading::place_mapping(const Tracee& child, Registers call) {
-  const bool maps_cache = (call.r10 & MAP_ANONYMOUS) == 0 && static_cast<int>(call.r8) == cache_fd_;
-  if ((call.r10 & MAP_FIXED) == 0 && !maps_cache) {
-    call.rdi = mapped_from_ = (mapped_from_ - call.rsi) & -kPageBytes;
+  if ((call.r10 & MAP_FIXED) == 0) {
+    const bool maps_cache =
+        (call.r10 & MAP_ANONYMOUS) == 0 && static_cast<int>(call.r8) == cache_fd_;
+    if (!maps_cache) mapped_from_ = (mapped_from_ - call.rsi) & -kPageBytes;
+    call.rdi = maps_cache ? kCacheAddress : mapped_from_;
     call.r10 |= MAP_FIXED_NOREPLACE;
   }
   child.finish_call(call);
