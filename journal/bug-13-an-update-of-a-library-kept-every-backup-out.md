@@ -4,7 +4,7 @@
 
 **Cause.** Code and constants are mapped from their files, and are in no checkpoint. A joiner's guest was started from whatever its disk had by then.
 
-**Fix.** [`Loading`](../src/io/launch/loading.h) follows the loader, and copies each file that it opens. [`FileStore`](../src/io/launch/file_store.h) keeps the set under a name that is made of their digests, and the fingerprint carries that name. A spare whose guest is unlike the service's starts another from the set of that name: its loader is given the copies under their old paths, and so does just what it did before. A machine in a fleet's pool keeps the files of every service. A service that starts empty always takes the disk's files. The status names the files that are out of date, and a machine without the set says which folder to copy.
+**Fix.** [`Loading`](../src/io/launch/loading.h) follows the loader, and copies each file that it opens. [`FileStore`](../src/io/launch/file_store.h) keeps the set under a name that is made of their digests, the command and its environment, and the fingerprint carries that name. A spare whose guest is unlike the service's starts another from the set of that name: its loader is given the copies under their old paths, and so does just what it did before. If the disk's files can't be started at all, the spare begins with its newest set. A machine in a fleet's pool keeps the files of every service. A service that starts empty always takes the disk's files. The status names the files that are out of date, and a machine without the set says which folder to copy.
 
 A mount namespace would have been simpler, but needs `CAP_SYS_ADMIN`, which the unit must not have. Running every guest from copies would have changed what `$ORIGIN`, `dladdr` and `/proc/self/exe` tell the server.
 

@@ -98,6 +98,13 @@ class Updates(SystemTest):
         (advice,) = lab.status()["advice"]
         self.assertRegex(advice, "still runs the old .*server, .*loader, .*libversion.so")
 
+    def test_so_do_those_that_have_lost_the_library_and_then_the_program(self):
+        lab = self.start()
+        shutil.rmtree(self.root / "lib1")
+        self.reboot_each_in_turn(lab)
+        (self.root / "server").unlink()
+        self.reboot_each_in_turn(lab)
+
     def test_a_service_that_is_started_afresh_takes_the_new_files(self):
         lab = self.start()
         self.install(2)

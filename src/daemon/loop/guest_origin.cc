@@ -16,6 +16,14 @@ fs::path store_folder() {
   return fs::path(folders.substr(0, folders.find(':'))) / "files";
 }
 
+// The loader is given copies by their paths, which these decide.
+std::string prefix_for(const launch::GuestProcess::Options& options) {
+  constexpr size_t kLetters = 8;
+  Digest digest = digest_of(options.command.at(0));
+  for (const std::string& variable : options.environment) digest = digest_of(variable, digest);
+  return launch::hex_of(digest).substr(0, kLetters) + "-";
+}
+
 // Where a guest that started now would find its like.
 fs::path path_on_disk(const launch::GuestFiles& files, size_t index,
                       const launch::GuestProcess::Options& options) {
@@ -32,35 +40,70 @@ GuestOrigin::GuestOrigin() : store_(store_folder()) {}
 
 void GuestOrigin::start(std::optional<launch::GuestProcess>& guest,
                         launch::GuestProcess::Options options) {
-  if (!chosen_.empty()) options.copies = store_.find(chosen_).value_or(launch::GuestFiles{});
+  prefix_ = prefix_for(options);
+  for (guest.reset(); !guest;) {
+    options.copies = chosen_.empty() ? launch::GuestFiles{}
+                                     : store_.find(chosen_).value_or(launch::GuestFiles{});
+    try {
+      guest.emplace(options);
+    } catch (const Error& error) {
+      if (!fall_back()) throw;
+      spdlog::warn("{} Trying files that were kept earlier.", error.what());
+    }
+  }
+  has_started_ = false;
   is_of_copies_ = !options.copies.empty();
-  const launch::GuestFiles files = guest.emplace(options).take_files();
-  name_ = files.empty() ? "" : name_of(files);
+  const launch::GuestFiles files = guest->take_files();
+  name_ = files.empty() ? "" : prefix_ + contents_name(files);
+  tried_.insert(name_);
   updates_ = std::make_shared<launch::UpdateWatch>();
   for (size_t index = 0; index < files.size(); ++index) {
     if (files[index].is_elf())
       updates_->add(path_on_disk(files, index, options), files[index].digest());
   }
+  keep(files);
+}
+
+void GuestOrigin::keep(const launch::GuestFiles& files) {
   not_kept_.reset();
   try {
     if (files.empty())
       throw Error("Cannot follow the guest's loader, which needs ptrace and CAP_SYS_PTRACE.");
-    if (!is_of_copies_) store_.keep(files);
+    if (!is_of_copies_) store_.keep(name_, files);
   } catch (const Error& error) {
     not_kept_ = fmt::format(
         "This machine keeps no copy of the server's program and libraries, so after an update of "
         "those it can't be a backup. {}",
         error.what());
-    spdlog::warn(*not_kept_);
   }
+}
+
+// Until now, there may have been no files because the loader has failed, and says so itself.
+void GuestOrigin::on_started() {
+  needs_disks_ = false;
+  tried_.clear();
+  if (not_kept_) spdlog::warn(*not_kept_);
 }
 
 bool GuestOrigin::choose(const std::string& twins_folder) {
   const std::string name = fs::path(twins_folder).filename();
   if (!name.empty() && name == name_) return false;
-  chosen_ = !name.empty() && store_.find(name) ? name : "";
-  if (!chosen_.empty() || is_of_copies_) return true;
-  return !updates_->replaced().empty() && std::exchange(found_outdated_, name_) != name_;
+  chosen_ = name.starts_with(prefix_) && store_.find(name) ? name : "";
+  if (!chosen_.empty()) return true;
+  needs_disks_ = is_of_copies_ ||
+                 (!updates_->replaced().empty() && std::exchange(found_outdated_, name_) != name_);
+  return needs_disks_;
+}
+
+// Any that starts will do, since it is then told which one the service runs.
+bool GuestOrigin::fall_back() {
+  if (needs_disks_) return false;
+  for (const std::string& name : store_.names(prefix_)) {
+    if (!tried_.insert(name).second) continue;
+    chosen_ = name;
+    return true;
+  }
+  return false;
 }
 
 std::function<std::vector<std::string>()> GuestOrigin::adviser() const {

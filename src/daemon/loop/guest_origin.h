@@ -3,6 +3,8 @@
 #pragma once
 
 #include <functional>
+#include <set>
+#include <utility>
 
 #include "io/launch/file_store.h"
 #include "io/launch/guest_process.h"
@@ -19,6 +21,13 @@ class GuestOrigin {
   void start(std::optional<launch::GuestProcess>& guest, launch::GuestProcess::Options options);
   // See GuestPort::choose_guest_files().
   bool choose(const std::string& twins_folder);
+  // See GuestPort::fall_back_on_kept_files().
+  bool fall_back();
+
+  // The present guest has said something, and so has come to its first park.
+  void note_started() {
+    if (!std::exchange(has_started_, true)) on_started();
+  }
 
   // Where the present guest's files are kept, or nothing if they are not known.
   std::string folder() const { return name_.empty() ? "" : store_.folder_of(name_).string(); }
@@ -26,12 +35,21 @@ class GuestOrigin {
   std::function<std::vector<std::string>()> adviser() const;
 
  private:
+  void on_started();
+  void keep(const launch::GuestFiles& files);
+
   const launch::FileStore store_;
+  std::string prefix_;  // of the names of this server's sets
   std::string chosen_;  // the name of a kept set, or empty for the disk's files
+
+  // These two last until a guest has started.
+  bool needs_disks_ = false;     // the service that is wanted has no kept set
+  std::set<std::string> tried_;  // the sets that have had their turn
 
   // Of the present guest.
   std::string name_;
   bool is_of_copies_ = false;
+  bool has_started_ = false;
   std::optional<std::string> not_kept_;
   std::shared_ptr<launch::UpdateWatch> updates_ = std::make_shared<launch::UpdateWatch>();
 

@@ -146,6 +146,7 @@ bool Loop::read_guest(Time now) {
         record->front() == static_cast<uint8_t>(wire::RecordKind::kOutPacket)) {
       capture_->write(record->subspan(sizeof(wire::OutPacket)));
     }
+    environment_.origin().note_started();
     node_.on_guest_record(*record);
   }
   if (environment_.guest().output().broken()) node_.on_guest_lost("broke its ring");

@@ -24,10 +24,11 @@ class RealEnvironment final : public replica::Environment {
   io::EtcdWorker& etcd() { return etcd_; }
   const Upkeep& upkeep() const { return upkeep_; }
   launch::GuestProcess& guest() { return *guest_; }
-  const GuestOrigin& origin() const { return origin_; }
+  GuestOrigin& origin() { return origin_; }
 
   void start_guest() override;
   bool choose_guest_files(const std::string& twins) override { return origin_.choose(twins); }
+  bool fall_back_on_kept_files() override { return origin_.fall_back(); }
   replica::Fingerprint guest_fingerprint() override;
   void seed_guest() override;
   void resume_guest() override { guest_->resume(); }

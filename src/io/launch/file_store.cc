@@ -2,8 +2,8 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <fstream>
-#include <sstream>
 
 #include "base/error.h"
 #include "base/random.h"
@@ -33,8 +33,7 @@ void write_whole(const fs::path& path, Bytes bytes) {
 
 // Nothing is synced, since a slow disk must not hold up a start. After a power cut, the next start
 // finds the set damaged, and writes it again.
-void FileStore::keep(const GuestFiles& files) const {
-  const std::string name = name_of(files);
+void FileStore::keep(const std::string& name, const GuestFiles& files) const {
   if (find(name)) return;
   const fs::path folder = folder_of(name);
   std::error_code error;
@@ -47,6 +46,18 @@ void FileStore::keep(const GuestFiles& files) const {
     list += hex_of(file.digest()) + " " + file.path() + "\n";
   }
   write_whole(folder / kList, Buffer(list.begin(), list.end()));
+}
+
+std::vector<std::string> FileStore::names(const std::string& prefix) const {
+  std::vector<std::string> found;
+  std::error_code ignored;
+  for (const fs::directory_entry& set : fs::directory_iterator(folder_, ignored)) {
+    if (std::string name = set.path().filename(); name.starts_with(prefix)) found.push_back(name);
+  }
+  std::ranges::sort(found, std::greater{}, [&](const std::string& name) {
+    return fs::last_write_time(folder_of(name), ignored);
+  });
+  return found;
 }
 
 std::optional<GuestFiles> FileStore::find(const std::string& name) const {
@@ -62,7 +73,8 @@ std::optional<GuestFiles> FileStore::find(const std::string& name) const {
       return std::nullopt;
     }
   }
-  if (files.size() <= kFirstOpenedFile || name_of(files) != name) return std::nullopt;
+  if (files.size() <= kFirstOpenedFile || !name.ends_with(contents_name(files)))
+    return std::nullopt;
   return files;
 }
 

@@ -18,7 +18,10 @@ class FileStore {
   // Of a set, whether or not it is here.
   std::filesystem::path folder_of(const std::string& name) const { return folder_ / name; }
   // Throws Error if they are not here already, and can't be written.
-  void keep(const GuestFiles& files) const;
+  // `name` must end with their contents_name().
+  void keep(const std::string& name, const GuestFiles& files) const;
+  // Of the sets that are here, whole or not, and whose names begin so. The newest comes first.
+  std::vector<std::string> names(const std::string& prefix) const;
   // Nothing, unless the set is whole, and its runtime is one that this program can be the host of.
   std::optional<GuestFiles> find(const std::string& name) const;
 

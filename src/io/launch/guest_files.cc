@@ -86,7 +86,7 @@ std::string hex_of(const Digest& digest) {
   return fmt::format("{:02x}", fmt::join(digest, "")).substr(0, kLettersInName);
 }
 
-std::string name_of(const GuestFiles& files) {
+std::string contents_name(const GuestFiles& files) {
   Digest all{};
   for (const GuestFile& file : files) {
     if (file.is_elf()) all = digest_of(file.digest(), all);

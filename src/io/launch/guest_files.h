@@ -43,6 +43,6 @@ inline constexpr size_t kFirstOpenedFile = 2;
 
 std::string hex_of(const Digest& digest);
 // The same on every machine that has the same program and libraries.
-std::string name_of(const GuestFiles& files);
+std::string contents_name(const GuestFiles& files);
 
 }  // namespace abreast::launch

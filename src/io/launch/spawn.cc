@@ -171,12 +171,13 @@ GuestFiles follow_child(Loading& loading, const Descriptor& socket, bool must_fo
 Spawned spawn(const GuestProcess::Options& options, const ProcessorMask& processor,
               const SharedDescriptors& shared) {
   if (options.command.empty()) throw Error("The guest's command is empty.");
-  Descriptor program = open_program(options.command.front());
-  Descriptor runtime = open_runtime(options.runtime);
-  Descriptor no_input(or_throw(open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"));
-  User user = find_user(options.user);
+  // With copies, the disk need have neither the program nor the runtime.
   const bool is_of_copies = !options.copies.empty();
-  Loading loading = is_of_copies ? Loading(options.copies) : Loading(program);
+  Loading loading =
+      is_of_copies ? Loading(options.copies) : Loading(open_program(options.command.front()));
+  Descriptor no_input(or_throw(open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"));
+  Descriptor runtime = is_of_copies ? Descriptor() : open_runtime(options.runtime);
+  User user = find_user(options.user);
 
   std::string runtime_path = "/proc/self/fd/" + std::to_string(guest::kRuntimeFd);
   std::vector<std::string> arguments = options.command;
@@ -199,19 +200,19 @@ Spawned spawn(const GuestProcess::Options& options, const ProcessorMask& process
   const int program_fd = loading.program_fd();
   files =
       std::async(std::launch::async, [&] { return follow_child(loading, to_child, is_of_copies); });
-  pid_t pid =
-      start_child({.descriptors = {no_input.get(), options.log_fd, options.log_fd, shared.control,
-                                   shared.image, shared.wake, runtime.get(), program_fd},
-                   .user = user.id,
-                   .group = user.group,
-                   .parent = getpid(),
-                   .folder = options.folder.c_str(),
-                   .runtime_path = runtime_path.c_str(),
-                   .arguments = pointers_to(arguments).data(),
-                   .environment = pointers_to(environment).data(),
-                   .failure_fd = failure_writer.get(),
-                   .inherited = inherited,
-                   .tracer_fd = to_tracer.get()});
+  pid_t pid = start_child(
+      {.descriptors = {no_input.get(), options.log_fd, options.log_fd, shared.control, shared.image,
+                       shared.wake, (runtime ? runtime : no_input).get(), program_fd},
+       .user = user.id,
+       .group = user.group,
+       .parent = getpid(),
+       .folder = options.folder.c_str(),
+       .runtime_path = runtime_path.c_str(),
+       .arguments = pointers_to(arguments).data(),
+       .environment = pointers_to(environment).data(),
+       .failure_fd = failure_writer.get(),
+       .inherited = inherited,
+       .tracer_fd = to_tracer.get()});
   to_tracer = Descriptor();
   failure_writer = Descriptor();
   Failure failure{};

@@ -263,7 +263,7 @@ Warmth Spare::warmth() const {
 }
 
 void Spare::on_guest_lost(const std::string& how) {
-  if (!replica_.guest) {
+  if (!replica_.guest && !replica_.environment.fall_back_on_kept_files()) {
     return replica_.environment.fail(fmt::format("The guest {} before it could start.", how));
   }
   become(RoleName::kSpare, fmt::format("The waiting guest {}; starting another.", how));
