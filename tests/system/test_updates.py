@@ -51,7 +51,7 @@ class Updates(SystemTest):
 
     def install(self, version):
         """The program, its library and its loader. By renaming, as dpkg does."""
-        new = self.root / "new"
+        self.version, new = version, self.root / "new"
 
         def build(source, path, *options):
             command = ["gcc", "-w", f"-DVERSION={version}", "-o", new, "-xc", "-", *options]
@@ -81,7 +81,9 @@ class Updates(SystemTest):
     def assert_runs(self, version):
         self.count += 1
         self.client.sendall(b"?")
-        expected = f"{self.count} {version} {version} {self.root}/server\n"
+        is_replaced = version != self.version or not (self.root / "server").exists()
+        path = f"{self.root}/server{' (deleted)' if is_replaced else ''}"
+        expected = f"{self.count} {version} {version} {path}\n"
         self.assertEqual(self.client.recv(1024).decode(), expected)
 
     def reboot_each_in_turn(self, lab):

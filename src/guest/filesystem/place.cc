@@ -105,6 +105,23 @@ long look(Place& place, bool keep_link) {
 }
 
 std::array<char, PATH_MAX> programs_path;
+Digest programs_start;
+
+// Of the first page of the file that has the program's path now, where a build's own id is.
+Digest start_of_program_on_disk() {
+  const MutableBytes page = std::span(machine().file_block).first(kPageBytes);
+  const long fd = kernel(SYS_open, programs_path.data(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+  const long count = kernel(SYS_pread64, fd, page.data(), page.size(), 0);
+  kernel(SYS_close, fd);
+  return digest_of(page.first(std::max(count, 0L)));
+}
+
+// With Linux's mark once it has been replaced, so that the link never leads to another program.
+long read_programs_link(char* text, size_t room) {
+  const size_t length = std::string_view(programs_path.data()).copy(text, room);
+  if (start_of_program_on_disk() == programs_start) return length;
+  return length + std::string_view(" (deleted)").copy(text + length, room - length);
+}
 
 bool is_own_folder_in_proc(std::string_view name) {
   int number = 0;
@@ -199,6 +216,7 @@ long find_existing(int folder_fd, const char* path, LastLink last, Place& place)
 
 void note_programs_path() {
   kernel(SYS_readlink, "/proc/self/exe", programs_path.data(), programs_path.size() - 1);
+  programs_start = start_of_program_on_disk();
 }
 
 long read_link(const Place& place, MutableBytes target) {
@@ -209,8 +227,7 @@ long read_link(const Place& place, MutableBytes target) {
   if (!S_ISLNK(place.status.st_mode)) return -EINVAL;
   auto* text = reinterpret_cast<char*>(target.data());
   if (path == "/proc/self") return std::to_chars(text, text + target.size(), process_id).ptr - text;
-  if (path == "/proc/self/exe")
-    return std::string_view(programs_path.data()).copy(text, target.size());
+  if (path == "/proc/self/exe") return read_programs_link(text, target.size());
   if (path == "/proc/self/cwd") {
     return std::string_view(working_folder().for_kernel()).copy(text, target.size());
   }
