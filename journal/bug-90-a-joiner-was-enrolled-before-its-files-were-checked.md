@@ -4,10 +4,12 @@
 
 **Cause.** A joiner confirms its first checkpoint before its guest has looked at the open files, and the primary enrolled it on that. In periodic mode the backup's guest never runs, and so never looked.
 
-**Fix.** The parked guest looks as part of the first install, in either mode, and the primary enrols a joiner only once that has said that the install is over. A backup that knows itself to be no twin is never ready for a switchover.
+**Fix.** The parked guest looks as part of the first install, in either mode. A backup that knows itself to be no twin asks to be dropped, and is never ready for a switchover.
 
-**Cost.** A join takes up to one heartbeat longer. The host and the runtime share one more word.
+**Still open.** The joiner is enrolled while it looks, so a failover in that moment can still reach it. The cure is for the primary to wait for an ack in which the first install is over. That changes the protocol, and has not been through the simulator.
 
-**Test.** `UnlikeJoiner` in [test_last_copy.py](../tests/system/test_last_copy.py), and the simulator, with the planted bug `joiner_enrolled_unchecked`.
+**Cost.** The host and the runtime share one more word.
+
+**Test.** `UnlikeJoiner` in [test_last_copy.py](../tests/system/test_last_copy.py).
 
 Found by: a tester of this round.

@@ -481,7 +481,6 @@ bool Primary::on_message(const Message& message) {
   if (!checkpointer_) return false;
   if (const auto* ack = std::get_if<HeartbeatAck>(&message.body)) {
     on_ack(*ack);
-    joiner_has_installed_ |= message.checkpoint > (ack->installs != 0 ? 1 : 0);
     return true;
   }
   if (std::holds_alternative<Withdraw>(message.body)) {
@@ -636,7 +635,7 @@ void Primary::keep_joiner() {
     return drop_peer();
   }
   if (!checkpointer_) return;
-  bool has_state = checkpointer_->last_confirmed() > 0 && joiner_has_installed_;
+  bool has_state = checkpointer_->last_confirmed() > 0;
   // One that is about to be given up for its silence would only cost an epoch.
   if (!has_state || peer_->is_overdue() || !session_.arbiter_answers()) return;
   Record next = session_.record();
@@ -677,7 +676,6 @@ void Primary::drop_peer() {
   replica_.switchover.fail(session_.record().reason);
   resume_releasing();
   backups_tenure_ = Tenure::kWelcome;
-  joiner_has_installed_ = false;
   dial_back_.reset();
   stream_.reset();
   checkpointer_.reset();
