@@ -12,7 +12,6 @@ using replica::Record;
 
 constexpr Duration kLongestDelay = 2500ms;
 constexpr Duration kLongestTimeout = 500ms;
-constexpr size_t kMembers = 3;
 
 Record record_in(const std::optional<std::string>& text) {
   return replica::decode_record(text.value_or("")).value_or(Record{});

@@ -32,6 +32,7 @@ class Arbiter {
   // Call it every few milliseconds.
   void watch_witnesses();
 
+  static constexpr size_t kMembers = 3;
   static constexpr Duration kRestoringTakes = 1100ms;
   static constexpr Duration kForgettingTakes = 1600ms;
 

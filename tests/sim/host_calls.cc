@@ -359,7 +359,10 @@ void Host::ask_arbiter(const replica::ArbiterRequest& request) {
   auto answer = [this, post = mailbox()](const replica::ArbiterReply& reply) {
     post([this, reply] { process_->node->on_arbiter_reply(reply); });
   };
-  act([this, request, answer] { world_.arbiter->ask(*this, request, answer); });
+  act([this, request, answer] {
+    if (clock() > request.send_by) return answer({.id = request.id, .members = Arbiter::kMembers});
+    world_.arbiter->ask(*this, request, answer);
+  });
 }
 
 void Host::random_bytes(MutableBytes out) {

@@ -71,6 +71,7 @@ io::EtcdRequest to_etcd(const config::Config& config, const replica::ArbiterRequ
   if (!request.writer.empty())
     asked.tally_key = fmt::format("{}{}{} tally", asked.key, kBeforeNoticesMachine, request.writer);
   asked.most_tally = request.most_tally;
+  asked.send_by = request.send_by;
   return asked;
 }
 

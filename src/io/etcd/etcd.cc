@@ -81,6 +81,11 @@ void Etcd::start(uint64_t id, Request request) {
         id, Reply{.error = "too many requests are waiting for etcd", .members = members_.size()});
     return;
   }
+  if (Clock::now() > request.send_by) {
+    finished_.emplace_back(id,
+                           Reply{.error = "this process was held up", .members = members_.size()});
+    return;
+  }
   const bool recalls = request.kind == Request::Kind::kRecall;
   if (recalls && request.member >= members_.size()) {
     finished_.emplace_back(id, Reply{.error = "no such member", .members = members_.size()});

@@ -7,6 +7,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/time.h"
+
 namespace abreast::io {
 
 struct EtcdRequest {
@@ -33,6 +35,7 @@ struct EtcdRequest {
   // `most_tally` that is a further condition, and the key is written together with the first.
   std::string tally_key;
   std::optional<int64_t> most_tally;
+  Time send_by = Time::max();  // or it is dropped, with an unknown outcome
 
   bool only_reads() const {
     return kind == Kind::kRead || kind == Kind::kList || kind == Kind::kRecall;

@@ -56,6 +56,7 @@ struct ArbiterRequest {
   // no higher, and adds one to it.
   std::string writer;
   std::optional<int64_t> most_tally;
+  Time send_by = Time::max();  // or it is dropped, with an unknown outcome
 };
 
 struct ArbiterReply {

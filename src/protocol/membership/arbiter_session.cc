@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kRetryAfter = 10ms;
 constexpr Duration kOvertakeAfter = 60ms;
 constexpr Duration kLookEveryWhileHeld = 100ms;
+// One that waits through a pause of this process would get past the canvass.
+constexpr Duration kWriteLeavesWithin = 250ms;
 constexpr Duration kForgetAfter = 2s;
 constexpr Duration kElectionTakes = 1s;
 // A takeover needs several answers in a row, so a lucky one among late ones shows nothing.
@@ -69,6 +71,7 @@ void ArbiterSession::write() {
                          .expected = encode_record(record_),
                          .least_version = version_,
                          .next = encode_record(next_.value_or(record_))};
+  request.send_by = clocks_.now + kWriteLeavesWithin;
   if (record_.names(self_)) {
     const int64_t most = own_writes_.bound_write(last_request_id_ + 1);
     (is_alone() ? request.most_version : request.most_tally) = most;
