@@ -35,8 +35,7 @@ void EchoProbe::advance(bool is_primary) {
   if (now < pinged_at_ + (is_missed || is_new ? kPingAgainEvery : kPingEvery)) return;
   const bool is_another = std::exchange(target_, gateway->target()) != gateway->target();
   if (is_another) doubt_gateway();
-  if (is_another || now > pinged_at_ + 2 * kPingEvery || gateway_.is_behind_a_queue() ||
-      !gateway_.answers()) {
+  if (is_another || now > pinged_at_ + 2 * kPingEvery || !gateway_.answers()) {
     pinging_since_ = now;
   }
   pinged_at_ = now;
@@ -103,7 +102,9 @@ bool EchoProbe::primary_is_blocked() const {
   if (!gateway_echoes_ || !partner_ || !gateway_.answers()) return false;
   const Time since = std::max(pinging_since_, answered_at_);
   const Time until = std::min(gateway_.gateway()->answer_arrived_at(), pinged_at_);
-  const bool is_deaf = until > std::max(since, heard_at_) + kDeafAfter;
+  const bool is_deaf =
+      !gateway_.is_behind_a_queue() && until > std::max(since, heard_at_) + kDeafAfter;
+  // No queue would hold up only the primary's pings.
   const bool is_mute = backups_answers_ == kAnswersThatCount &&
                        std::min(backup_answered_at_, until) > since + kMuteAfter;
   return is_deaf || is_mute;
