@@ -1,10 +1,12 @@
 """The controller in a real pair: what it does and says when something has too much to carry."""
 
+import select
 import time
 
 from lab import relay
 from lab.network import set_packet_rate
 from lab.single_faults import wait_steady
+from support import SystemTest, talk
 from support.faults import FaultTest
 
 AMPLE_PPS = 100_000
@@ -90,3 +92,22 @@ class Overload(FaultTest):
             lab.fault("resume")
             self.assertRegex(lab.wait_new_epoch(after)["reason"], SILENCE)
             lab.fault("heal")
+
+
+class ManyDownloads(SystemTest):
+    cores = 12
+
+    def test_downloads_at_full_speed_do_not_part_a_healthy_pair(self):
+        lab = self.start_lab()
+        clients = [self.connect(lab) for _ in range(100)]
+        before = lab.wait_protected()["epoch"]
+        for client in clients:
+            for trace in range(1, 21):
+                talk.ask_for_download(client, trace, 9999)
+        room, until = bytearray(1 << 20), time.monotonic() + 6
+        while time.monotonic() < until:
+            for client in select.select(clients, [], [], 0.05)[0]:
+                client.recv_into(room)
+        after = lab.status()["epoch"]
+        with self.known_bug(102):
+            self.assertEqual(after, before)

@@ -282,6 +282,21 @@ TEST_F(SickMachine, PauseThatWasAFalseAlarmIsBorneTheNextTimeButNotForEver) {
   EXPECT_EQ(winner_within(140ms), "B");
 }
 
+TEST_F(SickMachine, TakeoverSoonAfterAPauseIsAsQuickAsAny) {
+  for (int pauses = 0; pauses < 2; ++pauses) {
+    b().frozen = true;
+    pair.run(150ms);
+    b().frozen = false;
+    pair.run(2s);
+    ASSERT_TRUE(pair.run_until_protected());
+  }
+  const uint64_t before = epoch();
+  auto has_taken_over = [&] { return epoch() > before; };
+  pair.kill('A');
+  support::known_bug(103, [&] { EXPECT_TRUE(pair.run_until(has_taken_over, 200ms)); });
+  EXPECT_TRUE(pair.run_until(has_taken_over, 1s));
+}
+
 TEST_F(SickMachine, PrimaryWhoseOwnCopyingIsStarvedDoesNotDropItsBackup) {
   a().copy_held = true;
   send("?");
