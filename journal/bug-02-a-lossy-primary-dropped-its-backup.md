@@ -15,3 +15,6 @@ A policer may lose the frames of whichever machine is the primary. So a replica 
 **Test.** `PrimaryThatLosesFramesYields`, `AndDoesNotDropItsBackupForASilenceMeanwhile` and the two tests of loss that must change nothing, in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
 
 Found by: outside testing.
+
+**A slip in the second fix.** It had the primary read past pushed-back input whenever the backup lagged, to find the gateway's answers, even where no gateway had ever answered. `Case11.InputIsPushedBackWhileOutputIsHeld` failed for that.
+Now it does so only with a gateway. That input then waits in the replica's own bounded queue, and `Case11.InputIsPushedBackThoughTheGatewayIsProbed` shows that the guest is still given none of it.

@@ -118,3 +118,4 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 101 | [A takeover just after a join waited for threads of the lowest priority](bug-101-a-takeover-waited-for-threads-of-the-lowest-priority.md) | fixed |
 | 102 | [Many downloads at full speed part a healthy pair](bug-102-many-downloads-part-a-healthy-pair.md) | **open**, wholly or in part |
 | 103 | [A takeover soon after a pause takes over 200 ms](bug-103-a-takeover-after-a-pause-is-slow.md) | **open**, wholly or in part |
+| 104 | [A joiner gave up at its first cut](bug-104-a-joiner-gave-up-at-its-first-cut.md) | fixed |

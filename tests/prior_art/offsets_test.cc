@@ -129,6 +129,23 @@ TEST(Case11, InputIsPushedBackWhileOutputIsHeld) {
   EXPECT_GT(pair.machine('A').frames_in.size(), 25000U);
 }
 
+// The primary then reads past that input, for the gateway's answers, but gives its guest none of
+// it.
+TEST(Case11, InputIsPushedBackThoughTheGatewayIsProbed) {
+  ScriptedPair pair({.probed_gateway = support::kClientAddress});
+  pair.machine('A').probes_lost_percent = pair.machine('B').probes_lost_percent = 0;
+  ASSERT_TRUE(pair.run_until_protected());
+  Client& client = pair.connect();
+  pair.machine('B').guest_hung = true;
+  for (int i = 0; i < 50000; ++i) pair.send(client, "x");
+  pair.run(150ms);
+  size_t held = pair.machine('A').status().held_bytes;
+  EXPECT_GT(held, 0U);
+  pair.run(150ms);
+  EXPECT_EQ(pair.machine('A').status().held_bytes, held);
+  EXPECT_LT(held, 25000U);
+}
+
 // The scripted machines' wall clock stands still for ever.
 TEST(Case11, TimeoutsDoNotUseTheWallClock) {
   ScriptedPair pair;

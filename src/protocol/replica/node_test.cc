@@ -117,6 +117,20 @@ TEST_F(NodeTest, PairThatCannotKeepABackupSaysWhyAndIsNotProtectedUntilOneLasts)
   EXPECT_TRUE(pair.run_until(either_is_protected, 4s));
 }
 
+TEST_F(NodeTest, JoinerWhoseFirstCutComesBeforeAnyHeartbeatDoesNotGiveUp) {
+  pair.kill('B');
+  pair.run(1s);
+  pair.restart('B');
+  a().stream_held = true;  // and with it the joiner's hello
+  ASSERT_TRUE(pair.run_until([&] { return b().status().role == "joining"; }));
+  b().control_held = true;
+  pair.run(150ms);
+  a().stream_held = false;
+  EXPECT_FALSE(pair.run_until([&] { return b().status().role == "spare"; }, 40ms));
+  b().control_held = false;
+  EXPECT_TRUE(pair.run_until_protected());
+}
+
 // These guests have no timers, so their repeats have to be asked for.
 void have_guests_repeat(support::ScriptedPair& pair) {
   pair.machine('A').node().on_message(

@@ -358,9 +358,10 @@ bool Primary::wants_packets() {
 // Whenever input waits because of the backup, the fault may be this machine's.
 bool Primary::awaits_probes() const {
   if (triage_.seeks_evidence()) return true;
-  return session_.record().backup && peer_ &&
-         (peer_->is_overdue() || peer_->lease_until() < replica_.clocks.now ||
-          batcher_.backup_lag() > tuning::kCongestedAt);
+  if (!session_.record().backup || !peer_) return false;
+  const bool has_gateway = replica_.gateway_probe.gateway() != nullptr;
+  return peer_->is_overdue() || peer_->lease_until() < replica_.clocks.now ||
+         (has_gateway && batcher_.backup_lag() > tuning::kCongestedAt);
 }
 
 void Primary::on_packet(const wire::MacAddress& next_hop, const wire::Packet& packet,
