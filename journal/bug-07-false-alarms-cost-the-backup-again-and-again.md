@@ -13,3 +13,5 @@
 **Test.** `PauseThatWasAFalseAlarmIsBorneTheNextTimeButNotForEver` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc). `PrimaryWhoseOwnCopyingIsStarvedDoesNotDropItsBackup` is expected to fail.
 
 Found by: outside testing.
+
+**Also open, with no test yet.** Loss on the primary's link port alone still drops the backup, since neither end can tell whose fault it is. And Redis with `io-threads 2` failed over twice with no fault in a soak of 100 faults, which was not repeated after the last fixes.
