@@ -65,10 +65,10 @@ uint64_t roam() {
 }
 
 // Touches pages that are `stride_bytes` apart, and lets go of each at once.
-uint64_t purge(size_t stride_bytes) {
+uint64_t purge(size_t stride_bytes, int idle_steps = 0) {
   static size_t offset = kHalf;
   for (size_t page = 0; page < kScatteredPages; ++page) {
-    for (int step = 0; step < 20'000; ++step) asm volatile("");  // so that it runs on another core
+    for (int step = 0; step < idle_steps; ++step) asm volatile("");
     uint8_t* place = reserved + kHalf + (offset -= stride_bytes);
     ABREAST_CHECK((*place)++ == 0 && madvise(place, stride_bytes / 2, MADV_DONTNEED) == 0);
   }
@@ -87,7 +87,7 @@ uint64_t obey(const std::string& line) {
   if (line == "scatter\n") return scatter();
   if (line == "roam\n") return roam();
   if (line == "purge\n") return purge(2 * kPage);
-  if (line == "stride\n") return purge(2 * kMib);
+  if (line == "stride\n") return purge(2 * kMib, 20'000);  // so that it runs on another core
   if (line == "fill\n") return fill();
   if (line == "rush\n") {
     for (int turn = 0; turn < 200; ++turn) roam();

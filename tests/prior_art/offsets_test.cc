@@ -137,13 +137,15 @@ TEST(Case11, InputIsPushedBackThoughTheGatewayIsProbed) {
   ASSERT_TRUE(pair.run_until_protected());
   Client& client = pair.connect();
   pair.machine('B').guest_hung = true;
-  for (int i = 0; i < 50000; ++i) pair.send(client, "x");
+  for (int i = 0; i < 300000; ++i) pair.send(client, "x");
   pair.run(150ms);
   size_t held = pair.machine('A').status().held_bytes;
   EXPECT_GT(held, 0U);
   pair.run(150ms);
   EXPECT_EQ(pair.machine('A').status().held_bytes, held);
   EXPECT_LT(held, 25000U);
+  // Its own queue takes 262,144, and the rest stays unread.
+  EXPECT_GT(pair.machine('A').frames_in.size(), 12000U);
 }
 
 // The scripted machines' wall clock stands still for ever.

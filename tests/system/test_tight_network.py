@@ -29,9 +29,13 @@ class TightNetwork(SystemTest):
 
     def fail_over_and_time_it(self, lab, load, joined):
         lab.fault("kill primary")
-        with self.known_bug(7):  # The backlog may cost the joiner its place just before the kill.
-            lab.wait_new_epoch(joined)
         time.sleep(3)
+        # The backlog may have cost the joiner its place just before the kill.
+        if "Dropped from the pair" in lab.log(joined["backup"]):
+            with self.known_bug(7):
+                self.fail("The healthy backup was dropped.")
+        else:
+            lab.wait_new_epoch(joined)
         stall_ms = load.finish()["longest_stall_ms"]
         with self.known_bug(69):
             self.assertLess(stall_ms, MOST_STALL_MS)
