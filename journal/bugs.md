@@ -63,7 +63,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 49 | [A rollback silenced a healthy pair](bug-49-a-rollback-silenced-a-healthy-pair.md) | fixed |
 | 50 | [With slow heartbeats, a primary that was cut off never yielded](bug-50-with-slow-heartbeats-a-cut-off-primary-stayed.md) | fixed |
 | 51 | [With a short hold limit, each lease had run out when it came](bug-51-leases-ran-out-before-they-came.md) | fixed |
-| 52 | [A client could wait for ever for a RST](bug-52-a-reset-never-arrived.md) | **open**, wholly or in part |
+| 52 | [A client could wait for ever for a RST](bug-52-a-reset-never-arrived.md) | fixed |
 | 53 | [A client that waited to be greeted could wait for ever](bug-53-a-greeting-never-came.md) | fixed |
 | 54 | [`select` never lowered its timeout](bug-54-select-never-counted-down.md) | fixed |
 | 55 | [A download stopped for good after the path's MTU fell](bug-55-a-download-stuck-after-a-small-mtu.md) | fixed |
