@@ -1,5 +1,7 @@
 #include "support/echo_guest.h"
 
+#include <utility>
+
 #include "protocol/lockstep/report.h"
 
 namespace abreast::support {
@@ -29,7 +31,7 @@ void EchoGuest::run() {
           joined({bytes_of(wire::Closed{.incarnation = connection.incarnation, .tuple = tuple})}));
       image.erase(tuple);
     }
-    if ((batch.flags & wire::Batch::kResend) != 0) {
+    if (std::exchange(timers_are_due, false) || (batch.flags & wire::Batch::kResend) != 0) {
       for (const auto& [tuple, connection] : image) {
         send(tuple, 0, connection.sent.size(), wire::OutPacket::kQuiet);
         if (connection.acked < connection.sent.size()) send(tuple, 0, connection.acked);

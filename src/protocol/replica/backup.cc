@@ -15,6 +15,7 @@ constexpr Duration kDeferFor = 500ms;
 // The primary's call to the arbiter may have hung just before that came back, for 300 ms.
 constexpr Duration kDeferAfterOutageFor = 400ms;
 constexpr Duration kQuietBeforeLeaving = 100ms;
+constexpr size_t kMaxWaitingRepeats = 1024;
 
 Backup::Backup(Replica& replica)
     : Role(replica),
@@ -27,7 +28,7 @@ Backup::Backup(Replica& replica)
       installer_(replica.environment, guest_, replica.inherited_link ? 1 : 0),
       heard_at_(replica.clocks.awake) {
   replica.egress.silence();
-  replica.outflow.direct_to(replica.egress);
+  replica.outflow.direct_to(*this);
   if (replica.settings.shared_mac) replay_log_.emplace(random_number(replica.environment));
   if (replica.inherited_link) {
     carry_on(*replica.inherited_link);
@@ -135,6 +136,7 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
     replica_.egress.set_lease(acked_at + heartbeat.lease_ms * 1ms);
   }
   choose_way();
+  send_waiting_repeats();
   if (heartbeat.delivery.asks != 0 && installer_.confirmed() > 0) ask_clients();
   replica_.environment.throttle_feed(heartbeat.throttles_feed != 0);
   const Warmth spare = replica_.environment.fed_spare();
@@ -183,7 +185,25 @@ Hearing Backup::hearing() const {
 void Backup::choose_way() {
   const bool detours = forces_detour(own_obstacle()) || heartbeat_.delivery.detours != 0;
   if (std::exchange(detours_, detours)) detour_ended_at_ = replica_.clocks.now;
-  replica_.outflow.direct_to(detours ? static_cast<Outlet&>(*this) : replica_.egress);
+}
+
+// The comparator holds no repeat. But after a pause of the primary's its guest's timers fire at
+// once, ahead of the next lease, so under a stutter every repeat would be lost.
+void Backup::repeat(const wire::MacAddress& next_hop, const wire::Segment& segment) {
+  if (replica_.egress.has_lease())
+    return detours_ ? detour(next_hop, segment, true) : replica_.egress.repeat(next_hop, segment);
+  if (heartbeat_.lease_ms == 0 || waiting_repeats_.size() == kMaxWaitingRepeats) return;
+  waiting_repeats_.push_back({replica_.clocks.now, next_hop, segment,
+                              Buffer(segment.payload.begin(), segment.payload.end())});
+}
+
+void Backup::send_waiting_repeats() {
+  if (!replica_.egress.has_lease()) return;
+  for (WaitingRepeat& each : std::exchange(waiting_repeats_, {})) {
+    each.segment.payload = each.payload;
+    if (replica_.clocks.now < each.made_at + tuning::kRepeatComesWithin)
+      repeat(each.next_hop, each.segment);
+  }
 }
 
 // Nothing new leaves from here meanwhile, or both machines would be sending. But a primary that can

@@ -62,14 +62,14 @@ class Backup : public Role, private lockstep::Outlet {
   bool on_checkpoint_part(const Message& message);
   Time report_progress();
 
-  // The detour by way of the primary, for as long as this machine can't reach the clients.
+  // The way to the clients: a detour by way of the primary, for as long as this machine can't reach
+  // them.
   void release(const wire::MacAddress& next_hop, const wire::Segment& segment) override {
-    detour(next_hop, segment, false);
+    detours_ ? detour(next_hop, segment, false) : replica_.egress.release(next_hop, segment);
   }
-  void repeat(const wire::MacAddress& next_hop, const wire::Segment& segment) override {
-    detour(next_hop, segment, true);
-  }
-  bool has_room() const override { return true; }
+  void repeat(const wire::MacAddress& next_hop, const wire::Segment& segment) override;
+  bool has_room() const override { return detours_ || replica_.egress.has_room(); }
+  void send_waiting_repeats();
   void detour(const wire::MacAddress& next_hop, const wire::Segment& segment, bool repeat);
   void choose_way();
   bool detour_is_emptying() const;
@@ -110,6 +110,13 @@ class Backup : public Role, private lockstep::Outlet {
   Releaser releaser_{comparator_, replica_.recent_resets, replica_.clocks, replica_.settings.mode};
   std::optional<ReplayLog> replay_log_;  // if both replicas are to hear
   HearingCheck hearing_check_;
+  struct WaitingRepeat {
+    Time made_at;
+    wire::MacAddress next_hop;
+    wire::Segment segment;  // but for its payload
+    Buffer payload;
+  };
+  std::vector<WaitingRepeat> waiting_repeats_;  // for a lease
   Buffer detoured_;
   bool detours_ = false;
   uint32_t detoured_frames_ = 0;

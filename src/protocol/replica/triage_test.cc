@@ -175,6 +175,25 @@ TEST_F(SickMachine, PrimaryThatStuttersYieldsOnceClientsWait) {
   EXPECT_EQ(pair.arbiter.record().reason, "the primary's machine kept standing still");
 }
 
+// Timers fire as a machine wakes, so under a stutter each repeat would meet the same fate.
+TEST_F(SickMachine, RepeatThatOvertakesAHeartbeatAfterAPauseStillLeaves) {
+  b().frames_lost = true;
+  send("x");
+  pair.run(5ms);
+  b().frames_lost = false;
+  b().stream_held = true;
+  a().guest().timers_are_due = b().guest().timers_are_due = true;
+  pair.run(55ms);
+  a().frozen = true;
+  pair.run(100ms);
+  b().stream_held = false;
+  pair.run(2ms);
+  ASSERT_EQ(received(), "");
+  a().frozen = false;
+  EXPECT_TRUE(receives_within("x", 30ms));
+  EXPECT_EQ(epoch(), 1U);
+}
+
 TEST_F(SickMachine, BackupThatStuttersIsDroppedOnceClientsWait) {
   stutter({&b()}, 1s);
   EXPECT_EQ(epoch(), 2U);
