@@ -120,3 +120,4 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 103 | [A takeover soon after a pause takes over 200 ms](bug-103-a-takeover-after-a-pause-is-slow.md) | **open**, wholly or in part |
 | 104 | [A joiner gave up at its first cut](bug-104-a-joiner-gave-up-at-its-first-cut.md) | fixed |
 | 105 | [A stuttering primary's repeats were all lost](bug-105-repeats-were-lost-under-a-stutter.md) | fixed |
+| 106 | [A sudden queue passed for a primary's loss of frames](bug-106-a-sudden-queue-passed-for-loss.md) | fixed |

@@ -42,6 +42,8 @@ class ArpProbe {
   bool may_have_missed() const { return !gaps_.empty(); }
   // How many more probes have left since then than answers have arrived. It sees back for a second.
   int shortfall_since(Time since) const;
+  // For how long the latest probe before it had been out, when an answer arrived.
+  Duration since_probe(Time arrived_at) const;
 
  private:
   void count_answer(Time now, Duration waited);

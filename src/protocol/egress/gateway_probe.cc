@@ -114,6 +114,11 @@ void GatewayProbe::follow(const GatewayNews& news) {
 
 void GatewayProbe::on_arp(const wire::Arp& arp, Duration waited) {
   if (gateway_) gateway_->on_arp(arp, clocks_.awake, waited);
+  // A sudden queue ends the primary's lease, and with it the requests that would time that queue.
+  if (clocks_.awake < excused_at_ + tuning::kQueueProbeEvery && gateway_ && arp.is_reply &&
+      arp.sender == gateway_->target() && arp.target == wire::Ipv4Address{}) {
+    queue_.on_other_answer(clocks_.now, gateway_->since_probe(clocks_.awake - waited));
+  }
   primary_.on_arp(arp, clocks_.awake);
   on_shared_arp(arp, waited);
 }
