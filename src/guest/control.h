@@ -165,6 +165,10 @@ struct CutGuard {
   uint64_t runaway_threads : 8;
 };
 
+// The host asks a parked guest to look for the server's open files on this machine. It may take
+// that back until the guest has begun, and leaves the image alone from then until it is over.
+enum class FileCheck : uint32_t { kOver, kAsked, kBegun };
+
 // Signals from other processes, which the guest has dropped. Signal 1 comes first in both.
 struct DroppedSignals {
   std::atomic<uint64_t> dropped;  // a bit for each, which the host clears as it logs
@@ -217,10 +221,8 @@ struct Control {
   std::atomic<uint64_t> other_bytes;                  // see memory_in_use()
   alignas(128) std::atomic<uint64_t> finished_batch;  // from the guest
   alignas(128) std::atomic<uint32_t> resumes;
-  // The host sets it while the guest is parked, and the guest clears it once it has held this
-  // machine's files to the image. See `unlike_twin`.
-  std::atomic<uint32_t> checks_files;
-  std::atomic<CutGuard> cut_guard;  // from the host
+  std::atomic<FileCheck> file_check;  // see `unlike_twin`
+  std::atomic<CutGuard> cut_guard;    // from the host
   // The host sets it before it sleeps, and the guest clears it when it rings.
   alignas(128) std::atomic<uint32_t> host_asleep;
 

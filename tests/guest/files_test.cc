@@ -24,7 +24,7 @@ using testing::Field;
 using testing::HasSubstr;
 using testing::Optional;
 
-// The image has no spare copy of a file that ends so, until it has been open for a while.
+// The image has no spare copy of a file that ends so, if its options are short_of_room().
 const std::string kTooMuchToSpare(1 << 20, '.');
 
 class Files : public testing::Test {
@@ -36,6 +36,39 @@ class Files : public testing::Test {
     auto options = options_for(std::move(command));
     options.folder = folder_;
     return options;
+  }
+
+  // The image can't hold a file of over a MiB, so the server depends on the disks for that.
+  GuestProcess::Options short_of_room() const {
+    auto options = in_folder();
+    options.limits[Limit::kFiles] = 1;
+    return options;
+  }
+
+  // For a call that takes many batches. Says how many.
+  static int await_answer(Client& client, const std::string& line, const std::string& answer) {
+    const size_t before = client.received.size();
+    int batches = 0;
+    for (client.ask(line); client.received.size() == before && batches < 10'000; ++batches) {
+      client.run();
+    }
+    client.acknowledge();
+    client.run();
+    EXPECT_EQ(client.received.substr(before), answer) << line;
+    return batches;
+  }
+
+  void replace(const fs::path& name, const std::string& text) const {
+    put("new", text);
+    fs::rename(folder_ / "new", folder_ / name);
+  }
+
+  // Plays a periodic backup, whose guest is given a checkpoint and doesn't run.
+  static void stand_by(Session& session, Driver& twin) {
+    session.client.run(wire::Batch::kCut);
+    twin.overwrite_with(session.guest);
+    twin.process().check_files();
+    while (twin.process().is_checking_files()) std::this_thread::sleep_for(1ms);
   }
 
   void put(const fs::path& name, const std::string& text) const {
@@ -422,7 +455,7 @@ TEST_F(Files, ALogIsWrittenWithNoMoreRightsThanTheGuestHas) {
 
 TEST_F(Files, AnOpenFileIsReadOnOnlyFromAnEqualCopy) {
   put("prices", "abcdef" + kTooMuchToSpare);
-  Session session(in_folder());
+  Session session(short_of_room());
   session.client.ask("open prices");
   EXPECT_EQ(session.client.ask("read 2"), "ab\n");
   Client before = session.client;
@@ -449,7 +482,7 @@ class LargeFile : public Files {
  protected:
   LargeFile() {
     replace_ending("abcd");
-    session_.emplace(in_folder());
+    session_.emplace(short_of_room());
     client().ask("open cards");
     EXPECT_EQ(read_at(kEndingAt), "ab\n");
   }
@@ -525,11 +558,11 @@ TEST_F(Files, NoOtherFileHasAnOpenOnesNumberThoughTheNextMachinesDiskSaysSo) {
   session.client.ask("open cards");
   session.client.ask("keep");
 
+  Driver twin(in_folder());
+  fail_over(session, twin);
   fs::rename(folder_ / "cards", folder_ / "stores");
   put("stores", "uvw");
   put("cards", "abc");
-  Driver twin(in_folder());
-  fail_over(session, twin);
   EXPECT_EQ(session.client.ask("kept cards"), "abc abc same\n");
   EXPECT_EQ(session.client.ask("kept stores"), "abc abc another\n");
   session.client.ask("append stores");
@@ -616,7 +649,7 @@ TEST_F(Files, ALargeOpenFileThatIsRemovedIsCopiedInBetweenCuts) {
   Session session(in_folder());
   Client& client = session.client;
   client.run(wire::Batch::kCut);
-  client.ask("open cards");
+  await_answer(client, "open cards", "ok\n");
   fs::remove(folder_ / "cards");
   client.wait(2s);
   Driver twin(in_folder());
@@ -690,7 +723,7 @@ TEST_F(Files, ABackupThatLacksAFileDoesNotStopOverAHalfMadeSpareCopy) {
   session.client.run(wire::Batch::kCut);
   twin.overwrite_with(session.guest);
   twin.run(wire::Batch::kCut);
-  session.client.ask("open prices");
+  await_answer(session.client, "open prices", "ok\n");
   session.guest.skip(20s);
   session.client.run(wire::Batch::kCut);
   put("new", "another");
@@ -702,7 +735,7 @@ TEST_F(Files, ABackupThatLacksAFileDoesNotStopOverAHalfMadeSpareCopy) {
 
 TEST_F(Files, ABackupKeepsOpenAFileThatWasOpenedAfterItsFirstCut) {
   put("prices", "abc" + kTooMuchToSpare);
-  Session session(in_folder());
+  Session session(short_of_room());
   Driver twin(in_folder());
   session.client.run(wire::Batch::kCut);
   twin.overwrite_with(session.guest);
@@ -717,7 +750,7 @@ TEST_F(Files, ABackupKeepsOpenAFileThatWasOpenedAfterItsFirstCut) {
 // Its last thread's local storage is out of bounds in the image that it is given.
 TEST_F(Files, ABackupThatRanAnotherThreadLastCanStillNameAnUnequalCopy) {
   put("prices", "abc" + kTooMuchToSpare);
-  Session primary(in_folder());
+  Session primary(short_of_room());
   primary.client.ask("open prices");
   primary.client.ask("reserve 100000000");
   primary.client.run(wire::Batch::kCut);
@@ -768,8 +801,106 @@ TEST_F(Files, AnOpenFileWithNoSpareCopyOutlastsADeploymentThatReachesTheBackupFi
   Driver twin(in_folder());
   fail_over(session, twin);
   put("prices", "xyz");
+  EXPECT_EQ(session.client.ask("read 3"), "abc\n");
+}
+
+TEST_F(Files, ABackupThatStandsByKeepsOpenWhatTheImageHasNoRoomFor) {
+  put("cards", letters(5 << 20) + "old");
+  Session session(short_of_room());
+  Driver twin(in_folder());
+  stand_by(session, twin);
+  session.client.ask("open cards");
+  stand_by(session, twin);
+  replace("cards", "new");
+  session.client.guest = &twin;
+  session.client.ask("seek " + std::to_string(5 << 20));
+  EXPECT_EQ(session.client.ask("read 3"), "old\n");
+  EXPECT_EQ(twin.process().unlike_twin(), std::nullopt);
+}
+
+TEST_F(Files, ABackupThatStandsByAndLacksSuchAFileForLongSaysThatItIsNoTwin) {
+  put("cards", "old" + kTooMuchToSpare);
+  Session session(short_of_room());
+  Driver twin(in_folder());
+  stand_by(session, twin);
+  session.client.ask("open cards");
+  replace("cards", "new");
+  stand_by(session, twin);
+  EXPECT_EQ(twin.process().unlike_twin(), std::nullopt);
+  session.client.wait(5s);
+  stand_by(session, twin);
+  EXPECT_THAT(twin.process().unlike_twin(), Optional(HasSubstr("/cards")));
+}
+
+TEST_F(Files, ABackupThatStandsByReadsTheSpareCopyOfWhatWasWrittenOverThere) {
+  put("prices", "abcdef");
+  Session session(in_folder());
+  Driver twin(in_folder());
+  session.client.ask("open prices");
+  stand_by(session, twin);
+  put("prices", "uvwx");
+  session.client.guest = &twin;
+  EXPECT_EQ(session.client.ask("read 2"), "ab\n");
+  put("prices", "UVWXYZ!");
+  EXPECT_EQ(session.client.ask("read 9"), "WXYZ!\n");
+}
+
+TEST_F(Files, ALargeOpenFileSoonHasASpareCopy) {
+  constexpr size_t kBytes = 70 << 20;
+  put("cards", letters(kBytes) + "old");
+  Session session(in_folder());
+  session.client.run(wire::Batch::kCut);
+  await_answer(session.client, "open cards", "ok\n");
+  session.client.wait(4s);
+  Driver twin(in_folder());
+  fail_over(session, twin);
+  put("cards", "new");
+  session.client.ask("seek " + std::to_string(kBytes));
+  EXPECT_EQ(session.client.ask("read 3"), "old\n");
+}
+
+TEST_F(Files, ALargeFileThatTheBackupNeverHadCanBeReadJustAfterItWasOpened) {
+  put("cards", "old" + letters(30 << 20));
+  Session session(in_folder());
+  await_answer(session.client, "open cards", "ok\n");
+  Driver twin(in_folder());
+  fail_over(session, twin);
+  replace("cards", "new");
   const std::string read = session.client.ask("read 3");
-  support::known_bug(34, [&] { EXPECT_EQ(read, "abc\n"); });
+  support::known_bug(34, [&] { EXPECT_EQ(read, "old\n"); });
+}
+
+TEST_F(Files, ADescriptorSeesEachRewritingAtOnce) {
+  for (const std::string& rest : {std::string(), letters(5 << 20)}) {
+    put("prices", rest + "ab");
+    Session session(in_folder());
+    Client& client = session.client;
+    client.ask("open prices");
+    client.run(wire::Batch::kCut);
+    std::ofstream(folder_ / "prices", std::ios::app) << "cd";
+    client.ask("seek " + std::to_string(rest.size()));
+    EXPECT_EQ(client.ask("read 3"), "abc\n");
+    client.run(wire::Batch::kCut);
+    std::this_thread::sleep_for(20ms);  // files' times are coarse
+    const auto time = fs::last_write_time(folder_ / "prices");
+    put("prices", rest + "wxyz");
+    fs::last_write_time(folder_ / "prices", time);
+    EXPECT_EQ(client.ask("read 3"), "z\n");
+  }
+}
+
+TEST_F(Files, AMachineThatJoinsDuringARewritingSeesTheNextOne) {
+  put("prices", "abcdef");
+  Session session(in_folder());
+  Client& client = session.client;
+  client.ask("open prices");
+  client.run(wire::Batch::kCut);
+  put("prices", "ABCDE");
+  Driver twin(in_folder());
+  fail_over(session, twin);
+  EXPECT_EQ(client.ask("read 2"), "AB\n");
+  put("prices", "uvwxyz");
+  EXPECT_EQ(client.ask("read 9"), "wxyz\n");
 }
 
 TEST_F(LargeFile, ACopyThatDiffersOnlyInWhatWasNotReadIsNotRead) {
@@ -780,8 +911,60 @@ TEST_F(LargeFile, ACopyThatDiffersOnlyInWhatWasNotReadIsNotRead) {
   fail_over(*session_, twin);
   replace_ending("abcd" + more + "new");
   const std::string read = read_at(kEndingAt + 4 + more.size());
-  support::known_bug(39, [&] { EXPECT_NE(read, "ne\n"); });
+  EXPECT_NE(read, "ne\n");
 }
+
+TEST_F(LargeFile, ACopyThatDiffersIsAnotherFileToWhoeverOpensItAfresh) {
+  const std::string first = client().ask("number");
+  replace_ending("wxyz");
+  client().ask("open cards");
+  EXPECT_EQ(read_at(kEndingAt), "wx\n");
+  client().ask("use " + first.substr(0, first.size() - 1));
+  EXPECT_EQ(client().ask("read 2"), "cd\n");
+
+  Driver twin(in_folder());
+  fail_over(*session_, twin);
+  replace_ending("1234");
+  await_answer(client(), "open cards", "ok\n");
+  EXPECT_EQ(read_at(kEndingAt), "12\n");
+}
+
+TEST_F(LargeFile, OneThatWasRewrittenIsKnownWhollyAgain) {
+  const std::string more(1 << 20, '.');
+  auto rewrite = [&](const std::string& ending) {
+    put("cards", letters(kEndingAt) + more + ending);
+    fs::last_write_time(folder_ / "cards", time_);
+  };
+  rewrite("old");
+  client().run(wire::Batch::kCut);
+  client().wait(3s);
+  Driver twin(in_folder());
+  fail_over(*session_, twin);
+  rewrite("new");
+  EXPECT_EQ(read_at(kEndingAt + more.size()), "EIO\n");
+}
+
+// The parameter is the line that makes the call.
+class LongCall : public Files, public testing::WithParamInterface<const char*> {};
+
+TEST_P(LongCall, LetsBatchesEndAndGoesOnInTheTwin) {
+  constexpr size_t kBytes = 40 << 20;
+  put("cards", letters(kBytes) + "end");
+  Session session(in_folder());
+  Client& client = session.client;
+  const std::string line = GetParam();
+  if (line == "whole") await_answer(client, "open cards", "ok\n");
+  EXPECT_EQ(client.ask(line), "");
+  Driver twin(in_folder());
+  fail_over(session, twin);
+  client.wait(1s);
+  EXPECT_THAT(client.received, testing::EndsWith(line == "whole" ? "end\n" : "ok\n"));
+  await_answer(client, "open cards", "ok\n");
+  client.ask("seek " + std::to_string(kBytes));
+  EXPECT_EQ(client.ask("read 9"), "end\n");
+}
+
+INSTANTIATE_TEST_SUITE_P(On, LongCall, testing::Values("open cards", "append cards", "whole"));
 
 TEST_F(Files, AFileThatABindMountShowsTwiceIsOneFile) {
   put("prices", "abc");

@@ -3,7 +3,9 @@
 import contextlib
 import os
 import sqlite3
+import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 from support import obliging
@@ -43,3 +45,43 @@ class Files(ServerTest):
 
         with Repeating(step) as client:
             self.ordeal(lab, client.progress)
+
+
+class LargeFiles(ServerTest):
+    def start(self, **options):
+        self.disk = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.disk.chmod(0o755)
+        lab = self.start_server(obliging.COMMAND, mode="periodic", **options)
+        self.client = self.connect(lab, timeout_s=60)
+        return lab
+
+    def own_disk(self, lab, machine):
+        """Gives the machine a folder of its own in the place of `disk`, and says where that is."""
+        pid = lab.state().nodes[machine].process[0]
+        mount = f"nsenter -m -t {pid} mount -t tmpfs -o mode=755 none {self.disk}"
+        subprocess.run(mount.split(), check=True)
+        return Path(f"/proc/{pid}/root{self.disk}")
+
+    def test_one_that_is_replaced_on_the_backups_disk_first_is_read_on_after_a_failover(self):
+        lab = self.start(set=["guest.files_mib=1"])  # so the image has no copy
+        disks = {machine: self.own_disk(lab, machine) for machine in "ab"}
+        for disk in disks.values():
+            (disk / "cards").write_bytes(b"old" * (2 << 20))
+            os.utime(disk / "cards", (0, 0))
+        fd = ask(self.client, f"os.open('{self.disk}/cards', os.O_RDONLY)")
+        time.sleep(1)
+        backups = disks[lab.wait_protected()["backup"]]
+        (backups / "new").write_bytes(b"new" * (2 << 20))
+        (backups / "new").rename(backups / "cards")
+        lab.kill("primary")
+        self.assertEqual(ask(self.client, f"os.pread({fd}, 6, 3 << 21 >> 1)"), b"oldold")
+
+    def test_mapping_one_is_not_taken_for_a_hang(self):
+        lab = self.start()
+        with (self.disk / "cards").open("wb") as file:
+            file.seek(600 << 20)
+            file.write(b"end")
+        mapping = f"__import__('mmap').mmap(os.open('{self.disk}/cards', 0), 0, prot=1)"
+        self.assertEqual(ask(self.client, f"globals().setdefault('all', {mapping})[-3:]"), b"end")
+        for machine in "ab":
+            self.assertNotIn("guest was stuck", lab.log(machine))

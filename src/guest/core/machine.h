@@ -24,19 +24,38 @@ inline constexpr uintptr_t kMailboxesAddress = 0x6002'0000'0000;
 
 using BlockTag = std::array<uint64_t, 2>;
 
+// What changes when another program writes to a file.
+struct FileVersion {
+  int64_t size = 0;
+  int64_t written_at_ns = 0;
+  int64_t changed_at_ns = 0;
+  uint64_t links = 0;
+
+  bool operator==(const FileVersion&) const = default;
+};
+
 // A real descriptor for one of the server's files.
 struct OpenedFile {
   // How far this copy has been held to the image: see filesystem/read_blocks.h.
   struct Blocks {
     std::span<BlockTag> tags;
+    int64_t size = 0;          // that the file was taken to have
     int64_t next = 0;          // to be checked
     uint64_t equal_sum = 0;    // of a set of blocks in which the copy is known to be equal
     uint64_t unequal_sum = 0;  // of one in which it is not
   };
 
+  enum class State : uint8_t {
+    kAsSigned,
+    kRewritten,  // in place, and the server follows that
+    kSetAside,   // it differs from the image's spare copy, and is only watched
+  };
+
   Digest key{};  // zeros if the entry is empty
   int fd = 0;
-  int64_t written_at_ns = 0;  // as last seen
+  State state = State::kAsSigned;
+  FileVersion version;       // as last seen
+  uint64_t seen_in_era = 0;  // see Machine::file_era
   Blocks blocks;
 };
 
@@ -92,6 +111,7 @@ struct Machine {
   std::array<OpenedFile, 16384> opened_files;
   size_t usable_opened_files;
   std::array<SignedFile, 16384> signed_files;
+  uint64_t file_era;                 // a new one begins whenever this machine has only stood by
   int64_t files_checked_at_ns;       // by the agreed clock
   ProtectedRanges protected_ranges;  // as last given to the kernel
   Digest published_remarks_hash;

@@ -103,6 +103,8 @@ long sys_linkat(int from_fd, const char* from_path, int to_fd, const char* to_pa
   }
   LastLink last = last_link((flags & AT_SYMLINK_FOLLOW) == 0);
   if (long failure = find_existing(from_fd, from_path, last, from)) return failure;
+  const HeldNode prepared = copy_ahead(from);
+  if (long failure = prepared ? find_existing(from_fd, from_path, last, from) : 0) return failure;
   if (long failure = find_place(to_fd, to_path, LastLink::kKeep, to)) return failure;
   if (to.exists()) return -EEXIST;
   if (from.is_folder()) return -EPERM;
@@ -134,6 +136,8 @@ long sys_renameat2(int from_fd, const char* from_path, int to_fd, const char* to
   Place from;
   Place to;
   if (long failure = find_changeable(from_fd, from_path, from)) return failure;
+  const HeldNode prepared = copy_ahead(from);
+  if (long failure = prepared ? find_changeable(from_fd, from_path, from) : 0) return failure;
   if (long failure = find_changeable(to_fd, to_path, to)) return failure;
   if (!from.exists()) return -ENOENT;
   if (to.exists() && flags == RENAME_NOREPLACE) return -EEXIST;

@@ -6,6 +6,7 @@
 #include "guest/core/immortal.h"
 #include "guest/core/refusals.h"
 #include "guest/filesystem/aliases.h"
+#include "guest/threads/long_call.h"
 
 namespace abreast::guest {
 namespace {
@@ -104,6 +105,28 @@ long protect_mapping(Mapping& mapping, int protection) {
   return result;
 }
 
+long fill_in_steps(const MappedRange& range) {
+  const HeldNode file(&range.file->hold());
+  LongCall call;
+  for (uintptr_t at = range.begin; at < range.end;) {
+    const Mapping* mapping = mapping_at(at);
+    if (mapping == nullptr || mapping->file != file.get()) return 0;  // another thread's doing
+    Mapping step;
+    static_cast<MappedRange&>(step) = *mapping;
+    step.offset = mapping->offset_of(at);
+    step.begin = at;
+    auto bytes_in = [&](size_t most) {
+      return static_cast<int64_t>(file->stored_bytes(step.offset, std::min(most, step.end - at)));
+    };
+    size_t most = LongCall::kStepBytes;
+    while (most < step.end - at && bytes_in(2 * most) <= LongCall::kStepBytes) most *= 2;  // holes
+    at = step.end = std::min(step.end, at + most);
+    if (long failure = file->fill(step)) return failure;
+    if (at < range.end) call.count(file->stored_bytes(step.offset, at - step.begin));
+  }
+  return 0;
+}
+
 }  // namespace
 
 Mapping* mapping_at(uintptr_t address) {
@@ -132,13 +155,17 @@ std::optional<MappedRange> find_repeatable_mapping(uintptr_t address, size_t byt
   return whole.end == address + bytes ? std::optional(whole) : std::nullopt;
 }
 
-long map_file(const MappedRange& range) {
+long map_file(const MappedRange& range, bool may_pause) {
   aliases::settle(*range.file);
   auto& mapping = *new Mapping;
   static_cast<MappedRange&>(mapping) = range;
   mapping.protection = PROT_NONE;
   mapping.aliased = false;
   add(mapping);
+  // What is stored through such a mapping would not reach the parts that are filled already.
+  auto keeps_stores = [&](const Mapping& other) { return range.shared && other.holds_bytes(); };
+  if (may_pause && range.file->mappings().find(keeps_stores) == nullptr)
+    return fill_in_steps(range);
   return range.file->fill(mapping);
 }
 

@@ -14,8 +14,9 @@ bool maps_files(uintptr_t address, size_t bytes);
 // The stretch as one mapping, if another made like it would have the same bytes.
 std::optional<MappedRange> find_repeatable_mapping(uintptr_t address, size_t bytes);
 
-// Fills fresh memory from the file. Follow it with protect_memory().
-long map_file(const MappedRange& range);
+// Fills fresh memory from the file. Follow it with protect_memory(). With `may_pause` it is a
+// LongCall.
+long map_file(const MappedRange& range, bool may_pause);
 
 // Like set_protection(), for memory that may map files.
 long protect_memory(uintptr_t address, size_t bytes, int protection);

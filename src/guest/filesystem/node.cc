@@ -83,6 +83,7 @@ void Node::drop_copy() {
 }
 
 long Node::copy_into_image(bool emptied) {
+  look_at_disk();
   if (emptied) {
     drop_copy();
   } else if (!reads_copy()) {
@@ -153,6 +154,7 @@ size_t Node::stored_bytes(int64_t offset, size_t bytes) const {
 
 long Node::read(MutableBytes destination, int64_t offset) {
   if (is_on_disk()) {
+    look_at_disk();
     return reads_copy() ? contents_.read(destination, offset) : origin_->read(destination, offset);
   }
   aliases::settle(*this);

@@ -1,6 +1,7 @@
 #include "guest/filesystem/regular_file.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
@@ -9,6 +10,7 @@
 #include "guest/filesystem/devices.h"
 #include "guest/filesystem/rescue.h"
 #include "guest/filesystem/stored_file.h"
+#include "guest/threads/long_call.h"
 
 namespace abreast::guest {
 namespace {
@@ -55,6 +57,28 @@ long hold_disk_file(const Place& place, HeldNode& node) {
   return 0;
 }
 
+// Works in steps for as long as `step` says that it has done something.
+template <typename Step>
+HeldNode prepare(const Place& place, Step step) {
+  HeldNode node;
+  if (hold_disk_file(place, node) != 0) return nullptr;
+  node->origin().count_open(1);
+  for (LongCall call; node->is_on_disk();) {
+    const int64_t bytes = step(*node);
+    if (bytes <= 0) break;
+    call.count(bytes);
+    node->look_at_disk();
+  }
+  if (node->is_on_disk()) node->origin().count_open(-1);
+  return node;
+}
+
+bool is_large_on_disk(const Place& place) {
+  return place.holder == Place::kDisk && S_ISREG(place.status.st_mode) &&
+         DiskOrigin::is_large(place.status.st_size) && !is_inside(place.path.view(), "/proc") &&
+         !is_inside(place.path.view(), "/sys");
+}
+
 long copy_link(Place& place) {
   std::array<uint8_t, PATH_MAX> target;
   long length = read_link(place, target);
@@ -69,6 +93,21 @@ long copy_link(Place& place) {
 
 long open_regular_file(Node& node, int flags) {
   return install(new RegularFile(node, flags), flags);
+}
+
+HeldNode tag_ahead(const Place& place) {
+  if (!is_large_on_disk(place)) return nullptr;
+  return prepare(place, [](Node& file) { return file.origin().tag_more(); });
+}
+
+// A copy that is dropped meanwhile is not begun again, or the call might never end.
+HeldNode copy_ahead(const Place& place) {
+  if (!is_large_on_disk(place)) return nullptr;
+  return prepare(place, [is_first = true](Node& file) mutable -> int64_t {
+    if (std::exchange(is_first, false) && !file.has_begun_copy()) file.begin_copy();
+    const bool goes_on = file.has_begun_copy() && file.origin().is_open_here();
+    return goes_on ? file.copy_more(LongCall::kStepBytes) : 0;
+  });
 }
 
 long open_disk_file(const Place& place, int flags) {

@@ -17,19 +17,21 @@ constexpr int64_t kRestPerFileNs = 80'000;
 constexpr int64_t kBytesAtCut = 16 << 20;
 constexpr int64_t kBytesInStep = 256 << 10;
 constexpr int64_t kStepEveryNs = 2 * kMillisecond;
-// A larger file has a spare copy once it has been open for a while, so a download has none.
-constexpr int64_t kBytesSparedAtOnce = 256 << 10;
-constexpr int64_t kBytesSparedPerMillisecond = 4 << 10;
-constexpr uint64_t kMaxSpareBytes = 64 << 20;
+// A larger file has a spare copy once it has been open for a while, so a quick download has none.
+constexpr int64_t kBytesSparedAtOnce = 8 << 20;
+constexpr int64_t kBytesSparedPerMillisecond = 32 << 10;
 constexpr uint64_t kSpareShareOfLimit = 16;
 
-bool deserves_spare(const DiskOrigin& origin, uint64_t spare_bytes) {
+bool has_room_for(const DiskOrigin& origin, uint64_t spare_bytes) {
   const Gauge& files = gauge(Limit::kFiles);
+  return spare_bytes + origin.size() <= files.limit / kSpareShareOfLimit &&
+         files.used <= files.limit / 2;
+}
+
+bool deserves_spare(const DiskOrigin& origin) {
   const int64_t age_ms = (now_ns() - origin.unchanged_since_ns()) / kMillisecond;
   return origin.size() <= kBytesSparedAtOnce + age_ms * kBytesSparedPerMillisecond &&
-         spare_bytes + origin.size() <=
-             std::min(kMaxSpareBytes, files.limit / kSpareShareOfLimit) &&
-         files.used <= files.limit / 2 && origin.is_open_here();
+         origin.has_room_for_spare && origin.is_open_here();
 }
 
 // The server's own files come first.
@@ -55,21 +57,29 @@ class Rescuer final : public Timer {
     int64_t count = 0;
     uint64_t spare_bytes = 0;
     DiskOrigin::open_files().visit_while([&](DiskOrigin& origin) {
-      if (origin.notice_rewriting() || must_give_way(origin)) {
-        origin.node().drop_copy();
-      } else if (origin.node().has_whole_copy()) {
-        // The writer has finished, and a spare copy will do for a machine that it has yet to reach.
+      origin.notice_rewriting();
+      if (must_give_way(origin)) origin.node().drop_copy();
+      // A spare copy will do for a machine that the writer has yet to reach. Without one, it is
+      // better to be sure that the writer has finished.
+      if (origin.node().has_whole_copy() || now_ns() >= origin.unchanged_since_ns() + kLookEveryNs)
         origin.sign_again_if_rewritten();
-      }
       spare_bytes += origin.node().copy_bytes();
       return ++count, true;
     });
     DiskOrigin::open_files().visit_while([&](DiskOrigin& origin) {
       Node& file = origin.node();
-      const bool wants_spare = !file.has_begun_copy() && deserves_spare(origin, spare_bytes);
-      if (origin.rescue_link.is_linked() || (!wants_spare && !origin.is_replaced())) return true;
-      if (file.has_begun_copy() || file.begin_copy() == 0) copying_.push_back(origin);
+      const bool has_room = file.has_begun_copy() || has_room_for(origin, spare_bytes);
+      if (origin.has_room_for_spare != has_room) origin.has_room_for_spare = has_room;
+      const bool wants_spare = !file.has_begun_copy() && deserves_spare(origin);
+      if (wants_spare || (!file.has_begun_copy() && origin.is_replaced())) file.begin_copy();
       if (wants_spare) spare_bytes += file.copy_bytes();
+      const bool has_work = file.has_whole_copy() ? origin.is_replaced()
+                                                  : file.has_begun_copy() || origin.lacks_tags();
+      if (has_work && !origin.rescue_link.is_linked()) {
+        // A small one must not wait for a large one.
+        origin.size() <= kBytesSparedAtOnce ? copying_.push_front(origin)
+                                            : copying_.push_back(origin);
+      }
       return true;
     });
     if (count > kFewFiles) rests_until_ns_ = after(count * kRestPerFileNs);
@@ -79,7 +89,15 @@ class Rescuer final : public Timer {
   static int64_t copy_part(DiskOrigin& origin, int64_t most) {
     Node& file = origin.node();
     // A twin that is handed a half-made copy need not have the file: a deployment may be under way.
-    if (!origin.is_open_here()) return file.drop_copy(), 0;
+    if (!origin.is_open_here()) {
+      file.has_whole_copy() ? origin.rescue_link.unlink() : file.drop_copy();
+      return 0;
+    }
+    if (!file.has_begun_copy()) {
+      const int64_t tagged = origin.tag_more();
+      if (tagged == 0) origin.rescue_link.unlink();
+      return tagged;
+    }
     const long count = file.copy_more(most);
     if (file.has_whole_copy()) {
       origin.rescue_link.unlink();

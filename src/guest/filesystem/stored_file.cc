@@ -80,6 +80,7 @@ StoredFile::~StoredFile() {
 }
 
 long StoredFile::describe(struct stat& status) {
+  node_.look_at_disk();
   node_.describe(status);
   return 0;
 }
@@ -177,6 +178,7 @@ long StoredFile::write(Buffers& buffers) {
 }
 
 long StoredFile::seek(int64_t offset, int whence) {
+  if (whence != SEEK_SET && whence != SEEK_CUR) node_.look_at_disk();
   if (whence == SEEK_DATA || whence == SEEK_HOLE) {
     if (offset < 0 || offset >= size()) return -ENXIO;
     return position_ = whence == SEEK_DATA ? offset : size();

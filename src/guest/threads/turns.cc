@@ -250,6 +250,11 @@ void run_others() {
   abreast_switch_stack(&std::exchange(running_thread, &next)->stack, next.stack);
 }
 
+void defer_running_thread() {
+  deferred->push_back(*running_thread);
+  run_others();
+}
+
 }  // namespace
 
 Woken suspend_until(int64_t deadline_ns) {
@@ -308,8 +313,11 @@ void yield_turn() {
 
 void pause_glancing() {
   running_thread->glances_left = kGlancesPerBatch;
-  deferred->push_back(*running_thread);
-  run_others();
+  defer_running_thread();
+}
+
+void wait_for_next_batch() {
+  if (patience_ticks() != UINT32_MAX) defer_running_thread();
 }
 
 __attribute__((noinline)) void move_to_own_core(const Frame* frame) {

@@ -23,6 +23,9 @@ Woken suspend_until(const Deadline& deadline);
 // Does nothing unless the thread is waiting.
 void wake_thread(Thread& thread, Woken reason);
 
+// For a call that has more to do. A server that is still starting just goes on.
+void wait_for_next_batch();
+
 // For a thread that is in no queue.
 void give_turn(Thread& thread);
 [[noreturn]] void end_running_thread();

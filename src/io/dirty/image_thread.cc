@@ -64,6 +64,7 @@ void ImageThread::start(Role role, uint64_t epoch, bool switched_over) {
     } catch (const std::exception& error) {
       news_.post({{.failure = error.what()}});
     }
+    image_.guest().call_off_file_check();  // whoever has the image next may change it
   });
 }
 
@@ -79,6 +80,7 @@ ImageEndpoint& ImageThread::endpoint() {
 
 void ImageThread::run() {
   ImageEndpoint& endpoint = this->endpoint();
+  if (receiver_) await_file_check();  // that an earlier one asked for
   for (;;) {
     check_stopping();
     while (std::optional<Command> command = commands_.take()) obey(*command);
@@ -101,6 +103,8 @@ void ImageThread::obey(const Command& command) {
     case Order::kReview:
       return receiver_.value().review();
     case Order::kInstall:
+      image_.guest().call_off_file_check();
+      await_file_check();
       return receiver_.value().install();
   }
 }
@@ -111,17 +115,21 @@ void ImageThread::publish(ImageEndpoint& endpoint) {
   resync_bytes_.store(progress.total_bytes, std::memory_order_relaxed);
   if (receiver_) stale_bytes_.store(receiver_->stale_bytes(), std::memory_order_relaxed);
   while (auto news = endpoint.take_news()) {
-    if (!news->failure && news->event == checkpoint::ImageEvent::kInstalled &&
-        news->checkpoint == 1)
-      check_joiners_files();
+    if (!news->failure && news->event == checkpoint::ImageEvent::kInstalled)
+      check_files(news->checkpoint);
     news_.post({std::move(*news)});
   }
 }
 
-// As part of the first install, so that the verdict is in before the joiner is enrolled. In
-// periodic mode its guest would not run until a takeover.
-void ImageThread::check_joiners_files() {
-  image_.guest().check_files();
+// A joiner's check is part of its first install, so that the verdict is in before it is enrolled. A
+// guest that doesn't run is asked after each later one too, so that it has the server's files open
+// before a deployment replaces them.
+void ImageThread::check_files(uint64_t installed) {
+  if (installed == 1 || !backup_runs_) image_.guest().check_files();
+  if (installed == 1) await_file_check();
+}
+
+void ImageThread::await_file_check() {
   while (image_.guest().is_checking_files()) {
     check_stopping();
     check_guest_can_run(Clock::now());
@@ -141,12 +149,21 @@ void ImageThread::check_delivery(Time now) {
 Time ImageThread::check_guest_can_run(Time now) {
   if (now >= guest_checked_at_ + kCheckGuestEvery) {
     guest_checked_at_ = now;
-    stopped_checks_ = image_.guest().is_stopped() ? stopped_checks_ + 1 : 0;
+    const bool is_stopped = image_.guest().is_stopped() || (!backup_runs_ && !guest_stirs());
+    stopped_checks_ = is_stopped ? stopped_checks_ + 1 : 0;
     // The thread carries on, since this guest may yet turn out to have the last state.
     if (stopped_checks_ == kMaxStoppedChecks + 1)
       news_.post({{.event = checkpoint::ImageEvent::kGuestStopped}});
   }
   return guest_checked_at_ + kCheckGuestEvery;
+}
+
+// A control group or a debugger stops a process without a word to its parent. So the guest is woken
+// at each look, and must have used some processor time by the next.
+bool ImageThread::guest_stirs() {
+  const std::optional<Duration> used = image_.guest().processor_time();
+  image_.guest().wake_core(0);
+  return std::exchange(guests_time_, used) != used || !used;
 }
 
 void ImageThread::wait(const ImageEndpoint::Wait& what, Time alert_until) {

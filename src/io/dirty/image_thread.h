@@ -66,9 +66,11 @@ class ImageThread {
   void run();
   void obey(const Command& command);
   void publish(checkpoint::ImageEndpoint& endpoint);
-  void check_joiners_files();
+  void check_files(uint64_t installed);
+  void await_file_check();
   void check_delivery(Time now);
   Time check_guest_can_run(Time now);
+  bool guest_stirs();
   void wait(const checkpoint::ImageEndpoint::Wait& what, Time alert_until);
   void check_stopping() const;
 
@@ -84,6 +86,7 @@ class ImageThread {
   Time guest_checked_at_{};
   Time delivery_checked_at_{};
   int stopped_checks_ = 0;
+  std::optional<Duration> guests_time_;  // at the last check
   std::vector<pollfd> watched_;
 
   Doorbell wakeup_;

@@ -171,10 +171,15 @@ class GuestProcess {
   // Has a parked guest look for the server's open files on this machine, which may give
   // unlike_twin() a reason. The image must stay as it is meanwhile.
   void check_files() const {
-    control_->checks_files = 1;
+    control_->file_check = guest::FileCheck::kAsked;
     wake_core(0);
   }
-  bool is_checking_files() const { return control_->checks_files != 0; }
+  bool is_checking_files() const { return control_->file_check != guest::FileCheck::kOver; }
+  // Unless the guest has begun.
+  void call_off_file_check() const {
+    auto asked = guest::FileCheck::kAsked;
+    control_->file_check.compare_exchange_strong(asked, guest::FileCheck::kOver);
+  }
   void wake_core(size_t core) const;
   std::span<std::atomic<uint8_t>, guest::kNotedPages> noted_pages() const {
     return control_->noted;
