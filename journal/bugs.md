@@ -121,3 +121,4 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 104 | [A joiner gave up at its first cut](bug-104-a-joiner-gave-up-at-its-first-cut.md) | fixed |
 | 105 | [A stuttering primary's repeats were all lost](bug-105-repeats-were-lost-under-a-stutter.md) | fixed |
 | 106 | [A sudden queue passed for a primary's loss of frames](bug-106-a-sudden-queue-passed-for-loss.md) | fixed |
+| 108 | [A backup's write was the first thing to reach a restored etcd](bug-108-a-write-was-first-to-reach-a-restored-etcd.md) | fixed |

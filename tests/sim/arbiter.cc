@@ -28,6 +28,13 @@ std::optional<Step> step_of(const ArbiterRequest& request) {
   return to->primary == from->primary ? Step::kAloneAsked : Step::kTakeoverAsked;
 }
 
+bool has_gone_on_without(const Host& other, const Host& host) {
+  const std::optional<Record> held = host.status().record;
+  const std::optional<Record> theirs = other.status().record;
+  return held && theirs && other.is(theirs->primary) && theirs->epoch > held->epoch &&
+         theirs->is_later_than(*held) && !(theirs->backup && host.is(*theirs->backup));
+}
+
 }  // namespace
 
 Arbiter::Arbiter(World& world) : world_(world) {
@@ -58,9 +65,10 @@ void Arbiter::ask(const Host& host, const ArbiterRequest& request, const Answer&
     world_.scheduler.after(world_.random.up_to(kLongestTimeout),
                            [=] { answer({.id = id, .members = kMembers}); });
   };
+  const Told known = told(host);
   auto arrive = [=, this, &host, restarts = restarts_, cluster = cluster_of(host).number] {
     if (restarts != restarts_ || cluster != cluster_of(host).number) return give_up();
-    ArbiterReply reply = apply(host, request);
+    ArbiterReply reply = apply(host, request, known);
     reply.term = std::to_string(restarts_);
     bool swapped = step && reply.outcome == ArbiterReply::Outcome::kDone;
     if (swapped) world_.reached(static_cast<Step>(static_cast<int>(*step) + 1), host);
@@ -73,12 +81,28 @@ void Arbiter::ask(const Host& host, const ArbiterRequest& request, const Answer&
   world_.scheduler.after(delay(), arrive);
 }
 
+Arbiter::Progress Arbiter::progress_of(const std::optional<std::string>& text, int64_t version) {
+  return {record_in(text).restoration, version};
+}
+
+Arbiter::Told& Arbiter::told(const Host& host) {
+  Told& told = told_.at(host.index());
+  if (told.incarnation != host.incarnation()) told = {.incarnation = host.incarnation()};
+  return told;
+}
+
+void Arbiter::note_told(const Host& host, const ArbiterReply& reply) {
+  Told& known = told(host);
+  known.furthest = std::max(known.furthest, progress_of(reply.text, reply.version));
+  known.tally = std::max(known.tally, progress_of(reply.text, reply.tally.value_or(0)));
+}
+
 Arbiter::Cluster& Arbiter::cluster_of(const Host& host) {
   const bool strays = split_ && split_->machine == host.index() && world_.now() < split_->until;
   return strays ? split_->stray : cluster_;
 }
 
-ArbiterReply Arbiter::apply(const Host& host, const ArbiterRequest& request) {
+ArbiterReply Arbiter::apply(const Host& host, const ArbiterRequest& request, const Told& known) {
   using Kind = ArbiterRequest::Kind;
   if (request.kind == Kind::kRecall) return recall(host, request);
   Cluster& cluster = cluster_of(host);
@@ -96,7 +120,7 @@ ArbiterReply Arbiter::apply(const Host& host, const ArbiterRequest& request) {
                      state.version <= request.most_version.value_or(state.version);
     done &= state.tallies.at(host.index()) <= request.most_tally.value_or(INT64_MAX);
     if (done) {
-      write(host, request);
+      write(host, request, known);
       state = cluster.states.back();
     }
   }
@@ -120,21 +144,26 @@ ArbiterReply Arbiter::recall(const Host& host, const ArbiterRequest& request) {
   return reply;
 }
 
-void Arbiter::write(const Host& host, const ArbiterRequest& request) {
+// `known` is what the writer had been told when it sent this.
+void Arbiter::write(const Host& host, const ArbiterRequest& request, const Told& known) {
   std::vector<State>& states = cluster_of(host).states;
+  const bool strays = &states != &cluster_.states;
   const bool changed = states.back().text != request.next;
   const Record next = record_in(request.next);
   const Record overwritten = record_in(request.expected);
   const bool restores = next.restoration > overwritten.restoration;
-  // Unless another's writes have raised it since, a version that is too low is evidence enough.
-  const bool version_shows_loss = version_shows_loss_.at(host.index()) && states.size() == 1;
-  const bool may_be_excused = hides_loss_ && &states == &cluster_.states && !version_shows_loss;
-  if (may_be_excused && !restores && request.next != latest_) judge_stale_write(host, request);
+  if (hides_loss_ && !strays && !restores && request.next != latest_) {
+    const State& old = states.back();
+    world_.require(known.furthest <= progress_of(old.text, old.version) &&
+                       known.tally <= progress_of(old.text, old.tallies.at(host.index())),
+                   "P5: {} went on from an old record, though a version knew better", host.name());
+    judge_stale_write(host, request);
+  }
   states.push_back({request.next, states.back().version + 1, states.back().tallies});
   if (request.most_tally) ++states.back().tallies.at(host.index());
   if (changed) {
     latest_ = request.next;
-    hides_loss_ = false;
+    hides_loss_ &= strays;
     world_.trace("arbiter: {} writes {}", host.name(), request.next);
     world_.oracle->on_new_record(next, restores);
   }
@@ -160,6 +189,9 @@ void Arbiter::judge_stale_write(const Host& host, const ArbiterRequest& request)
   world_.require(!had_witness && (!member_remembers || is_in(host, latest)),
                  "P5: {} went on from an old record, though a {} knew better", host.name(),
                  had_witness ? "machine" : "member");
+  world_.require(world_.now() <= without_notice_at_.at(host.index()) + kRestoringTakes,
+                 "P5: {} went on from an old record, though a notice knew better", host.name());
+  world_.trace("arbiter: {} goes on from an old record, and no evidence was left", host.name());
   world_.count("runs in which the arbiter forgot, and no evidence was left");
   world_.no_evidence_was_left = true;
 }
@@ -170,16 +202,26 @@ bool Arbiter::has_witness(const Host& host) const {
   return held && std::ranges::any_of(world_.hosts, [&](const auto& other) {
            const bool is_known = held->primary.name == other->name() ||
                                  (held->backup && held->backup->name == other->name());
-           if (other.get() == &host || !is_known || !other->answers(host)) return false;
-           const std::optional<Record> theirs = other->status().record;
-           return theirs && other->is(theirs->primary) && theirs->epoch > held->epoch &&
-                  theirs->is_later_than(*held) && !(theirs->backup && host.is(*theirs->backup));
+           return is_known && other->answers(host) && has_gone_on_without(*other, host);
          });
+}
+
+// Any replica that has gone on without it has said so here, or will once the arbiter is up.
+bool Arbiter::could_read_notice(const Host& host) {
+  auto reaches = [&](const Host& one) {
+    return one.is_awake() && world_.arbiter_cuts[one.index()] == 0 && &cluster_of(one) == &cluster_;
+  };
+  if (world_.arbiter_troubles > 0 || !reaches(host)) return false;
+  return std::ranges::any_of(world_.hosts, [&](const auto& other) {
+    return reaches(*other) && has_gone_on_without(*other, host);
+  });
 }
 
 void Arbiter::watch_witnesses() {
   for (const auto& host : world_.hosts) {
     if (!hides_loss_ || !has_witness(*host)) unwitnessed_at_.at(host->index()) = world_.now();
+    if (!hides_loss_ || !could_read_notice(*host))
+      without_notice_at_.at(host->index()) = world_.now();
   }
 }
 
@@ -239,8 +281,7 @@ void Arbiter::split(const Host& host, Duration length) {
 
 bool Arbiter::has_seen_later_than(const Host& host, const State& old) const {
   const State& seen = last_seen_.at(host.index());
-  return std::pair(record_in(old.text).restoration, old.version) <
-         std::pair(record_in(seen.text).restoration, seen.version);
+  return progress_of(old.text, old.version) < progress_of(seen.text, seen.version);
 }
 
 bool Arbiter::could_be_noticed(const State& old) const {
@@ -258,8 +299,6 @@ void Arbiter::restart_from(State state) {
   world_.trace("arbiter: now has version {} of {}", state.version, state.text.value_or("nothing"));
   if (state.text != latest_) world_.oracle->on_record_lost();
   hides_loss_ = !could_be_noticed(state);
-  for (const auto& host : world_.hosts)
-    version_shows_loss_.at(host->index()) = has_seen_later_than(*host, state);
   cluster_ = {{std::move(state)}};
   dissent_.reset();
   ++restarts_;

@@ -35,6 +35,8 @@ class Host final : public replica::Environment {
   bool is_stopped() const {
     return world_.now() < std::max(process_->paused_until, process_->guest->hung_until());
   }
+  bool is_awake() const { return running() && process_->paused_until <= world_.now(); }
+  uint64_t incarnation() const { return process_->incarnation; }
   // It would answer a question of the other's at once.
   bool answers(const Host& other) const;
   bool has_connection(wire::Incarnation incarnation) const;

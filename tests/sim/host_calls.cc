@@ -112,7 +112,7 @@ void Host::dial(const std::string& address) {
 }
 
 bool Host::answers(const Host& other) const {
-  return running() && process_->paused_until <= world_.now() &&
+  return is_awake() &&
          world_.link_cuts[index_][other.index_] + world_.link_cuts[other.index_][index_] == 0;
 }
 
@@ -357,7 +357,10 @@ void Host::end_feed() {
 
 void Host::ask_arbiter(const replica::ArbiterRequest& request) {
   auto answer = [this, post = mailbox()](const replica::ArbiterReply& reply) {
-    post([this, reply] { process_->node->on_arbiter_reply(reply); });
+    post([this, reply] {
+      world_.arbiter->note_told(*this, reply);
+      process_->node->on_arbiter_reply(reply);
+    });
   };
   act([this, request, answer] {
     if (clock() > request.send_by) return answer({.id = request.id, .members = Arbiter::kMembers});

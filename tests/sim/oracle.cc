@@ -147,7 +147,8 @@ void Oracle::on_new_record(const replica::Record& record, bool restores) {
                  record.epoch, record_.epoch);
   if (!follows) undo_epoch();
   bool exchanged = record.backup == record_.primary;
-  was_exchanged_ = exchanged;
+  const bool is_same_pair = record.primary == record_.primary && record.backup == record_.backup;
+  was_exchanged_ = exchanged || (was_exchanged_ && restores && is_same_pair);
   if (record.primary != record_.primary && !exchanged) primary_since_epoch_ = record.epoch;
   switchovers_ += exchanged ? 1 : 0;
   if (record.primary != record_.primary) holds_.excuse();

@@ -94,9 +94,15 @@ size_t ArbiterSession::unanswered_writes() const {
 
 void ArbiterSession::on_reply(const ArbiterReply& reply) {
   auto entry = unanswered_.extract(reply.id);
-  if (entry.empty() || reply.outcome == ArbiterReply::Outcome::kUnknown) return;
-  const Asked& asked = entry.mapped();
+  if (reply.outcome == ArbiterReply::Outcome::kUnknown) return;
   auto found = reply.text ? decode_record(*reply.text) : std::nullopt;
+  // Any answer, however late, shows how far the arbiter had got, and so exposes a rollback.
+  if (found == record_) version_ = std::max(version_, reply.version);
+  if (entry.empty()) {
+    if (found) on_evidence(*found);
+    return;
+  }
+  const Asked& asked = entry.mapped();
   if (!asked.writes || reply.outcome != ArbiterReply::Outcome::kDone || !found) {
     return judge(found, reply, asked);
   }

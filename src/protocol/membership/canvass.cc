@@ -54,7 +54,8 @@ void Canvass::advance() {
   const bool is_due = rounds_.empty() || now >= rounds_.back().asked_at + kAskEvery;
   if (now > in_touch_at_ + kAskAfter && (is_due || arbiter_is_back)) ask_everybody();
   const bool was_out_of_touch = now > in_touch_at_ + kArbiterMayForgetWithin;
-  session_->hold_writes(was_out_of_touch && !(has_asked_everybody() && members_vouch()));
+  session_->hold_writes(was_out_of_touch &&
+                        !(has_asked_everybody() && members_vouch() && hears_most_members()));
 }
 
 void Canvass::ask_everybody() {
@@ -132,6 +133,12 @@ bool Canvass::members_cannot_have_forgotten() const {
 // learn that it has one.
 bool Canvass::members_vouch() const {
   return session_->partner() == nullptr || members_cannot_have_forgotten();
+}
+
+// A write that is tried while the arbiter is away would be the first thing to reach a restored one.
+bool Canvass::hears_most_members() const {
+  return session_->partner() == nullptr ||
+         clocks_.now <= most_members_answered_at_ + kArbiterMayForgetWithin;
 }
 
 bool Canvass::has_asked_everybody() const {

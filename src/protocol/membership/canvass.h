@@ -58,6 +58,7 @@ class Canvass {
   void count_member_that_is_up(Round& round);
   bool members_cannot_have_forgotten() const;
   bool members_vouch() const;
+  bool hears_most_members() const;
   bool has_asked_everybody() const;
 
   Environment& environment_;

@@ -81,6 +81,21 @@ TEST_F(LostRecordTest, BackupThatWakesAsTheArbiterComesBackWaitsForItsPrimarysNo
   EXPECT_FALSE(serves_within('B', 5s));
 }
 
+TEST_F(LostRecordTest, BackupThatKeptTryingWhileTheArbiterWasRestoredWaitsForItsPrimarysNotice) {
+  ScriptedArbiter snapshot = pair.arbiter;
+  snapshot.term = "after a restart";
+  a().control_held = b().control_held = b().arbiter_cut = true;
+  pair.run(1200ms);
+  ASSERT_FALSE(pair.arbiter.record().backup);
+  pair.arbiter = snapshot;
+  a().arbiter_cut = true;
+  b().arbiter_cut = false;
+  pair.run(400ms);
+  EXPECT_EQ(pair.arbiter.version, snapshot.version);
+  a().arbiter_cut = false;
+  EXPECT_FALSE(serves_within('B', 5s));
+}
+
 TEST_F(LostRecordTest, ReplacedPrimaryHeedsTheOneMemberThatRemembers) {
   ScriptedArbiter outvoting = leave_behind(a());
   outvoting.last_member_recalls = pair.arbiter.text;
