@@ -323,6 +323,7 @@ void Host::report(const checkpoint::ImageNews& news) {
   if (news.event == ImageEvent::kReadyToCut) world_.reached(Step::kReadyToCut, *this);
   if (news.event == ImageEvent::kCaptured) world_.reached(Step::kCaptured, *this);
   if (news.event == ImageEvent::kArrived) world_.reached(Step::kArrived, *this);
+  if (news.event == ImageEvent::kInstalled) process_->is_unchecked = false;
   if (news.event == ImageEvent::kInstalled) world_.reached(Step::kInstalled, *this);
   if (news.event == ImageEvent::kCopyAdvanced) world_.reached(Step::kCopyAdvanced, *this);
   if (news.event == ImageEvent::kJoinerIsWarm) world_.count("resyncs of a warm spare");

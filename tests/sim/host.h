@@ -46,6 +46,7 @@ class Host final : public replica::Environment {
   const GuestMemory* state() const;
   // Its guest has had that state, though it may have died since.
   bool has_caught_up() const { return process_->has_state; }
+  bool is_unchecked() const { return process_->is_unchecked; }
   // Even if its guest has just been killed.
   const Books& books() const { return memory().books; }
 
@@ -136,6 +137,7 @@ class Host final : public replica::Environment {
     uint64_t incarnation = 0;
     uint64_t last_batch = 0;
     bool has_state = false;
+    bool is_unchecked = false;  // its first install has begun, and not ended
     bool guest_killed = false;
     bool stopping = false;
     bool hears_shared_mac = false;

@@ -16,7 +16,7 @@ void Host::start_guest() {
   process_->copier.reset();
   process_->tracker.reset();
   process_->guest.emplace(world_, *this);
-  process_->has_state = process_->guest_killed = false;
+  process_->has_state = process_->is_unchecked = process_->guest_killed = false;
   process_->last_batch = 0;
   process_->is_overhearing = false;
   world_.replays->on_new_guest(index_);
@@ -302,6 +302,7 @@ void Host::start_receiving_image(uint64_t epoch) {
 
 void Host::install_image() {
   process_->copier->install();
+  process_->is_unchecked = !process_->has_state;
   process_->has_state = true;
   world_.reached(Step::kInstalling, *this);
 }

@@ -166,6 +166,8 @@ void Oracle::on_new_record(const replica::Record& record, bool restores) {
     bool named = host->is(record.primary) || (record.backup && host->is(*record.backup));
     world_.require(!named || host->has_caught_up(), "P6: the record names {}, which has no state",
                    host->name());
+    world_.require(!named || !host->is_unchecked(),
+                   "twin: the record names {}, which has not checked its files", host->name());
   }
 }
 

@@ -62,6 +62,7 @@ void Loop::run() {
     hold_ups.look(now, next);
     node_.set_time(now);
 
+    // In this order, no ack tells of a joiner's install without its guest's verdict on the files.
     bool traffic = read_guest(now);
     link.deliver_messages(Channel::kControl, ready(kControl), node_);
     traffic |= link.deliver_messages(Channel::kStream, ready(kStream), node_);

@@ -547,6 +547,18 @@ TEST_F(NodeTest, BackupWhoseGuestIsStoppedIsDropped) {
   EXPECT_EQ(pair.arbiter.record().reason, "the backup's guest was stopped");
 }
 
+TEST_F(NodeTest, JoinerStaysOutOfTheRecordUntilItHasCheckedItsFiles) {
+  pair.restart('B');
+  b().install_held = true;
+  ASSERT_TRUE(pair.run_until([&] { return b().installing; }));
+  const auto is_enrolled = [&] { return pair.arbiter.record().backup.has_value(); };
+  EXPECT_FALSE(pair.run_until(is_enrolled, 100ms));
+  b().node().on_guest_unlike_twin("its files differ");
+  b().install_held = false;
+  EXPECT_FALSE(pair.run_until(is_enrolled));
+  EXPECT_EQ(ask("x"), "x");
+}
+
 TEST_F(NodeTest, BackupThatIsUnfitKeepsItsStateUntilTheRecordHasChanged) {
   a().arbiter_cut = b().arbiter_cut = true;
   b().node().on_image(ImageEvent::kGuestStopped, 0);

@@ -482,6 +482,9 @@ bool Primary::on_message(const Message& message) {
   if (!checkpointer_) return false;
   if (const auto* ack = std::get_if<HeartbeatAck>(&message.body)) {
     on_ack(*ack);
+    // A checkpoint counts as confirmed from when its install begins.
+    const uint64_t installing = ack->installs != 0 ? 1 : 0;
+    joiner_has_installed_ |= message.checkpoint > installing;
     return true;
   }
   if (std::holds_alternative<Withdraw>(message.body)) {
@@ -636,7 +639,7 @@ void Primary::keep_joiner() {
     return drop_peer();
   }
   if (!checkpointer_) return;
-  bool has_state = checkpointer_->last_confirmed() > 0;
+  bool has_state = checkpointer_->last_confirmed() > 0 && joiner_has_installed_;
   // One that is about to be given up for its silence would only cost an epoch.
   if (!has_state || peer_->is_overdue() || !session_.arbiter_answers()) return;
   Record next = session_.record();
@@ -677,6 +680,7 @@ void Primary::drop_peer() {
   replica_.switchover.fail(session_.record().reason);
   resume_releasing();
   backups_tenure_ = Tenure::kWelcome;
+  joiner_has_installed_ = false;
   dial_back_.reset();
   stream_.reset();
   checkpointer_.reset();

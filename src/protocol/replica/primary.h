@@ -146,6 +146,8 @@ class Primary : public Role {
   uint64_t backups_held_bytes_ = 0;
   uint64_t miscompares_ = 0;
   Tenure backups_tenure_ = Tenure::kWelcome;
+  // Its first checkpoint, by its own word. Only then does it know whether it is a twin.
+  bool joiner_has_installed_ = false;
   // Until the last frame that this machine released has left it, a joiner gets no lease.
   bool is_releasing_ = true;
   SwitchoverPhase switchover_phase_ = SwitchoverPhase::kNone;
