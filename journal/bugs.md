@@ -122,3 +122,5 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 105 | [A stuttering primary's repeats were all lost](bug-105-repeats-were-lost-under-a-stutter.md) | fixed |
 | 106 | [A sudden queue passed for a primary's loss of frames](bug-106-a-sudden-queue-passed-for-loss.md) | fixed |
 | 108 | [A backup's write was the first thing to reach a restored etcd](bug-108-a-write-was-first-to-reach-a-restored-etcd.md) | fixed |
+| 109 | [A proxy's error, or too few endpoints, hid that members of etcd were missing](bug-109-a-proxy-hid-that-members-were-missing.md) | fixed |
+| 110 | [A backup waited for an operator after a member of etcd had only stood still](bug-110-a-backup-waited-after-a-member-stood-still.md) | fixed |

@@ -12,6 +12,7 @@ using replica::Record;
 
 constexpr Duration kLongestDelay = 2500ms;
 constexpr Duration kLongestTimeout = 500ms;
+constexpr uint64_t kInspectionsAtFirst = 1000;
 
 Record record_in(const std::optional<std::string>& text) {
   return replica::decode_record(text.value_or("")).value_or(Record{});
@@ -40,6 +41,7 @@ bool has_gone_on_without(const Host& other, const Host& host) {
 Arbiter::Arbiter(World& world) : world_(world) {
   const uint64_t lineage = world.random.next();
   cluster_.states.push_back({encode_record(Record{.lineage = lineage, .primary = {"a"}}), 1});
+  lives_.fill({"0", kInspectionsAtFirst});
   // No single fault may cost more for that.
   lacks_member_ = world.scenario.weather != Weather::kOverlapping && lineage % 2 == 0;
 }
@@ -104,7 +106,7 @@ Arbiter::Cluster& Arbiter::cluster_of(const Host& host) {
 
 ArbiterReply Arbiter::apply(const Host& host, const ArbiterRequest& request, const Told& known) {
   using Kind = ArbiterRequest::Kind;
-  if (request.kind == Kind::kRecall) return recall(host, request);
+  if (request.kind == Kind::kRecall || request.kind == Kind::kInspect) return recall(host, request);
   Cluster& cluster = cluster_of(host);
   State state = cluster.states.back();
   bool done = true;
@@ -138,6 +140,13 @@ ArbiterReply Arbiter::recall(const Host& host, const ArbiterRequest& request) {
   const bool is_last = request.member == kMembers - 1;
   const bool dissents = is_last && dissent_ && world_.now() < dissent_->until;
   if ((is_last && lacks_member_) || (dissents && !dissent_->answers)) return reply;
+  reply.member_id = std::to_string(request.member);
+  if (request.kind == ArbiterRequest::Kind::kInspect) {
+    replica::MemberLife& life = lives_.at(request.member);
+    ++life.asked;
+    if (&cluster == &cluster_) reply.life = life;
+    return reply;
+  }
   reply.outcome = ArbiterReply::Outcome::kDone;
   reply.text = dissents ? dissent_->remembered.text : cluster.states.back().text;
   for (const auto& [machine, notice] : cluster.notices) reply.notices.push_back(notice);
@@ -262,7 +271,11 @@ void Arbiter::restore_snapshot() {
 
 void Arbiter::forget(Duration length) {
   const State remembered = cluster_.states.back();
+  const auto lives = lives_;
   restore_snapshot();
+  std::copy(lives.begin() + 1, lives.end(), lives_.begin() + 1);
+  const bool was_reverted = remembered.version % 2 == 0 && lives[0].asked >= kInspectionsAtFirst;
+  if (was_reverted) lives_[0] = {lives[0].start, 0};
   down_until_ = std::max(down_until_, world_.now() + kForgettingTakes);
   dissent_ = {remembered, world_.random.percent(30), down_until_ + length};
 }
@@ -302,6 +315,7 @@ void Arbiter::restart_from(State state) {
   cluster_ = {{std::move(state)}};
   dissent_.reset();
   ++restarts_;
+  lives_.fill({std::to_string(restarts_), kInspectionsAtFirst});
 }
 
 }  // namespace abreast::sim

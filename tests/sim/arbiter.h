@@ -25,8 +25,8 @@ class Arbiter {
   void roll_back();
   // To any earlier state at all. It is down for kRestoringTakes first.
   void restore_snapshot();
-  // The same, because one member has lost its disk and the one that remembers is outvoted. That
-  // lasts for `length`, and then it has forgotten too.
+  // The same, because the first member has lost its disk or been reverted, and the last, which
+  // remembers, is outvoted. That lasts for `length`, and then it has forgotten too.
   void forget(Duration length);
   // For `length`, `host` has an arbiter to itself: an empty one, or one from a snapshot.
   void split(const Host& host, Duration length);
@@ -92,6 +92,7 @@ class Arbiter {
   Cluster cluster_;
   std::optional<Split> split_;
   std::optional<Dissent> dissent_;
+  std::array<replica::MemberLife, kMembers> lives_;
   bool lacks_member_;  // throughout the run
   Time down_until_{};
   bool hides_loss_ = false;  // cluster_ is behind latest_, and some replica's version can't show it

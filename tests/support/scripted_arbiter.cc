@@ -6,7 +6,12 @@ namespace abreast::support {
 
 replica::ArbiterReply ScriptedArbiter::answer(const replica::ArbiterRequest& request) {
   replica::ArbiterReply reply{.id = request.id, .is_complaint = true};
-  if (!only_complains) reply = apply(request);
+  if (request.kind == replica::ArbiterRequest::Kind::kInspect) {
+    reply = {.id = request.id, .life = lives.at(request.member)};
+  } else if (!only_complains) {
+    reply = apply(request);
+  }
+  reply.member_id = std::to_string(is_behind_one_address ? 0 : request.member);
   if (request.member == kMembers - 1 && lacks_member) reply = {.id = request.id};
   if (request.member == kMembers - 1 && last_member_recalls) reply.text = last_member_recalls;
   reply.members = kMembers;

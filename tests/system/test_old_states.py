@@ -70,6 +70,16 @@ class Members(CounterTest):
         self.fail_over(lab)
         self.assertEqual(count(client), 1)
 
+    def test_one_that_stands_still_as_the_primary_dies_with_another_only_delays_the_takeover(self):
+        lab, client = self.start_counter()
+        self.assertEqual(count(client), 1)
+        primary = lab.status()["primary"]
+        lab.fault("pause etcd2")
+        lab.fault(f"kill {primary},etcd1")
+        time.sleep(2)
+        lab.fault("resume")
+        self.assertEqual(count(client), 2)
+
     def test_one_that_votes_with_an_empty_disk_does_not_bring_back_a_replaced_primary(self):
         lab, client = self.start_counter()
         before = lab.status()

@@ -61,6 +61,7 @@ io::EtcdRequest to_etcd(const config::Config& config, const replica::ArbiterRequ
             .kind = Kind::kOverwrite,
             .new_value = request.next};
   }
+  if (request.kind == Asked::kInspect) return {.kind = Kind::kInspect, .member = request.member};
   Kind kind = request.kind == Asked::kRead     ? Kind::kRead
               : request.kind == Asked::kSwap   ? Kind::kSwap
               : request.kind == Asked::kRecall ? Kind::kRecall
@@ -85,6 +86,8 @@ replica::ArbiterReply from_etcd(uint64_t id, io::EtcdReply reply) {
   told.tally = reply.tally;
   told.is_late = reply.is_late;
   told.is_complaint = reply.is_complaint;
+  told.member_id = std::move(reply.member_id);
+  if (!reply.process_start.empty()) told.life = {reply.process_start, reply.inspections};
   // `etcdctl snapshot restore` counts terms from 1 again, so one of a single digit may be that of a
   // restored etcd although it hasn't changed. It then passes for a new one each time.
   told.term = fmt::format("{}/{}/{}", reply.cluster, reply.term, reply.term.size() > 1 ? 0 : id);

@@ -41,6 +41,7 @@ struct ArbiterRequest {
     kCreate,
     kRecall,      // what one `member` remembers, which takes no majority and may be out of date
     kPostNotice,  // `next` replaces this machine's notice, which stands beside the record
+    kInspect,     // the life of one `member`
   };
 
   uint64_t id = 0;
@@ -59,6 +60,12 @@ struct ArbiterRequest {
   Time send_by = Time::max();  // or it is dropped, with an unknown outcome
 };
 
+// One process of a member of the arbiter.
+struct MemberLife {
+  std::string start;   // differs after a restart
+  uint64_t asked = 0;  // by anybody, since then
+};
+
 struct ArbiterReply {
   enum class Outcome { kDone, kRefused, kUnknown };
 
@@ -73,6 +80,8 @@ struct ArbiterReply {
   std::string term;           // changes whenever the arbiter has been restarted, and at other times
   bool is_late = false;       // true all the same, but a takeover could not rely on such answers
   bool is_complaint = false;  // the outcome is unknown, but a member said so
+  std::string member_id;      // of the one that recalled, or was inspected
+  std::optional<MemberLife> life;  // all that an inspection gives: its outcome stays unknown
 };
 
 class GuestPort {

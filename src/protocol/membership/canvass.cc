@@ -18,6 +18,9 @@ static_assert(std::max(kAskAfter, kAskEvery) + kSilentAfter < kArbiterMayForgetW
 // From an arbiter's return until a lone primary has found its record lost, and said so there.
 constexpr Duration kNoticeIsPostedWithin = 600ms;
 constexpr Duration kRenewNoticeEvery = 2s;  // the arbiter may lose that too
+// Each costs a member of etcd some milliseconds.
+constexpr Duration kInspectEvery = 10s;
+constexpr Duration kInspectAgainAfter = 2s;
 constexpr size_t kMaxAcquaintances = 4;
 
 }  // namespace
@@ -48,6 +51,7 @@ void Canvass::advance() {
     return note_in_touch(now);  // a spare has nothing that could be stale
   }
   note_in_touch(session_->vouched_at());
+  inspect_members();
   while (!rounds_.empty() && rounds_.front().asked_at + kForgetAfter < now) rounds_.pop_front();
   const bool is_held_back = session_->is_held_back();
   const bool arbiter_is_back = !std::exchange(was_held_back_, is_held_back) && is_held_back;
@@ -58,12 +62,26 @@ void Canvass::advance() {
                         !(has_asked_everybody() && members_vouch() && hears_most_members()));
 }
 
+void Canvass::inspect_members() {
+  inspections_.resize(members_);
+  for (size_t member = 0; member < members_; ++member) {
+    if (clocks_.now < inspections_[member].due_at) continue;
+    ask_member(ArbiterRequest::Kind::kInspect, member);
+    inspections_[member] = {last_request_id_, clocks_.now, clocks_.now + kInspectAgainAfter};
+  }
+}
+
+void Canvass::ask_member(ArbiterRequest::Kind kind, size_t member) {
+  environment_.ask_arbiter({.id = ++last_request_id_, .kind = kind, .member = member});
+}
+
 void Canvass::ask_everybody() {
   meet(session_->record());
   Round round{.asked_at = clocks_.now, .first_id = last_request_id_ + 1};
+  const bool needs_lives = session_->is_held_back() && !members_vouch();
   for (size_t member = 0; member < members_; ++member) {
-    environment_.ask_arbiter(
-        {.id = ++last_request_id_, .kind = ArbiterRequest::Kind::kRecall, .member = member});
+    ask_member(ArbiterRequest::Kind::kRecall, member);
+    if (needs_lives) ask_member(ArbiterRequest::Kind::kInspect, member);
   }
   for (const std::string& address : acquaintances_)
     environment_.ask_machine(++last_request_id_, address);
@@ -88,21 +106,41 @@ bool Canvass::on_reply(const ArbiterReply& reply) {
     if (succeeded) next_notice_ = clocks_.now + kRenewNoticeEvery;
     return true;
   }
+  if (auto routine = std::ranges::find(inspections_, reply.id, &Inspection::id);
+      routine != inspections_.end()) {
+    if (!reply.life) return true;
+    lives_.note(reply.member_id, *reply.life, routine->asked_at, clocks_.now);
+    routine->due_at = clocks_.now + kInspectEvery;
+    return true;
+  }
   Round* round = answer_in_round(reply.id);
-  if (round == nullptr) return false;
-  if (succeeded || reply.is_complaint) count_member_that_is_up(*round);
-  if (!succeeded) return true;
+  if (round == nullptr) return reply.life.has_value();
+  const bool never_forgot = reply.life && lives_.note(reply.member_id, *reply.life, round->asked_at,
+                                                      clocks_.now) <= in_touch_at_;
+  if (never_forgot) round->never_forgot.insert(reply.member_id);
+  if (reply.is_complaint) count_member_that_is_up(*round);
+  if (succeeded) on_recall(*round, reply);
+  count_members_that_remember(*round);
+  return true;
+}
+
+void Canvass::on_recall(Round& round, const ArbiterReply& reply) {
+  if (round.recalled.insert(reply.member_id).second) count_member_that_is_up(round);
   if (auto record = decode_record(reply.text.value_or(""))) session_->on_evidence(*record);
   for (const std::string& text : reply.notices) {
     auto notice = decode_testimony(text);
     if (notice && notice->record) session_->on_evidence(*notice->record);
   }
-  // A later record was written to a majority. One member more than a majority has two of that, and
-  // one of those may have forgotten.
+}
+
+// A later record was written to a majority. One member more than a majority has two of that, and
+// one of those may have forgotten. A bare majority will do if none of it can have.
+void Canvass::count_members_that_remember(const Round& round) {
   const size_t enough = (members_ + 1) / 2 + 1;
-  if (++round->members_that_recalled >= std::min(enough, members_))
-    members_vouched_at_ = std::max(members_vouched_at_, round->asked_at);
-  return true;
+  const size_t reliable = std::ranges::count_if(
+      round.recalled, [&](const std::string& id) { return round.never_forgot.contains(id); });
+  if (round.recalled.size() >= std::min(enough, members_) || reliable > members_ / 2)
+    members_vouched_at_ = std::max(members_vouched_at_, round.asked_at);
 }
 
 // Members that have never been away have forgotten nothing, even if they won't say what they know.

@@ -118,6 +118,45 @@ TEST_F(LostRecordTest, BareMajorityIsNotEnoughAfterAGap) {
   EXPECT_TRUE(serves_within('B', 1s));
 }
 
+TEST_F(LostRecordTest, OneMemberThatAnswersAtEveryAddressIsNotEnoughAfterAGap) {
+  pair.kill('A');
+  b().frozen = pair.arbiter.is_behind_one_address = true;
+  pair.run(2s);
+  b().frozen = false;
+  EXPECT_FALSE(serves_within('B', 5s));
+}
+
+// The primary dies with one member, and a second member is silent for a while.
+class SilentMemberTest : public LostRecordTest {
+ protected:
+  bool takes_over_if_it_is_back_as(const MemberLife& life, Duration silence = 2s) {
+    pair.arbiter.lives.fill(MemberLife{"at first", 100});
+    pair.run(3s);
+    pair.kill('A');
+    b().arbiter_cut = pair.arbiter.lacks_member = true;
+    pair.run(silence);
+    pair.arbiter.lives[1] = life;
+    b().arbiter_cut = false;
+    return serves_within('B', 2s);
+  }
+};
+
+TEST_F(SilentMemberTest, BackupTakesOverIfThatOnlyStoodStill) {
+  EXPECT_TRUE(takes_over_if_it_is_back_as({"at first", 101}));
+}
+
+TEST_F(SilentMemberTest, BackupWaitsIfThatWasRestarted) {
+  EXPECT_FALSE(takes_over_if_it_is_back_as({"later", 101}));
+}
+
+TEST_F(SilentMemberTest, BackupWaitsIfThatWasReverted) {
+  EXPECT_FALSE(takes_over_if_it_is_back_as({"at first", 99}));
+}
+
+TEST_F(SilentMemberTest, BackupWaitsIfThatHadTimeToHideARevert) {
+  EXPECT_FALSE(takes_over_if_it_is_back_as({"at first", 101}, MemberLives::kLongestSilence));
+}
+
 TEST_F(LostRecordTest, BareMajorityIsNotEnoughForAJoinerThatLearnsOfItsPlaceAfterAGap) {
   pair.restart('B');
   ASSERT_TRUE(pair.run_until([&] { return !pair.arbiter.record().backup; }));
