@@ -113,7 +113,7 @@ void refuse_if_recorded(const config::Config& config) {
 }
 
 void create_record(const config::Config& config, bool discard_state,
-                   const std::vector<replica::Record>& ended) {
+                   const std::deque<replica::Record>& ended) {
   std::optional<std::string> old = insist(config, {.key = record_key(config)}).value;
   if (old && !discard_state) throw already_recorded(config);
   if (auto other = read_permit(config);

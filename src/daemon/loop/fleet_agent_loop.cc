@@ -186,7 +186,7 @@ void FleetAgentLoop::start_replica() {
 }
 
 void FleetAgentLoop::publish() {
-  fleet::Presence presence{.host = config_.machine.host};
+  fleet::Presence presence{.host = config_.machine.host, .address = config_.link.address.text()};
   {
     std::lock_guard lock(mutex_);
     presence.take_status(json_text(status_));

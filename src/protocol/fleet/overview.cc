@@ -12,7 +12,8 @@ namespace abreast::fleet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Presence, host, service, role, serving,
                                                 is_protected, epoch, note, connections, interval_ms,
-                                                written_unix_ms, spare, image_bytes, copies)
+                                                written_unix_ms, spare, image_bytes, copies,
+                                                address)
 
 namespace {
 
@@ -110,7 +111,9 @@ Json Overview::describe_pair(const std::string& service) const {
   auto record = find_record(reading_.records, service);
   if (!record) {
     pair["state"] = "unrecorded";
-    pair["note"] = "There is no record: see `abreast create` and `abreast restore-record`.";
+    pair["note"] =
+        "There is no record. Run `abreast restore-record` on its primary, or `abreast create` if "
+        "the service is new.";
     return pair;
   }
   pair["epoch"] = record->epoch;

@@ -34,7 +34,8 @@ struct Presence {
   int64_t written_unix_ms = 0;
   std::string spare;  // as a pair's replica sees that
   uint64_t image_bytes = 0;
-  Copies copies;  // of a spare's
+  Copies copies;        // of a spare's
+  std::string address;  // of its link
 
   // From an answer of the admin socket's.
   void take_status(const std::string& status);

@@ -132,7 +132,20 @@ void ArbiterSession::judge(const std::optional<Record>& found, const ArbiterRepl
   if (!found) return distrust(Trust::kForeign);
   if (found->lineage == record_.lineage) return judge_own_lineage(*found, reply, asked);
   on_evidence(*found);
-  distrust(record_.replaces(*found) ? Trust::kRolledBack : Trust::kForeign);
+  if (record_.replaces(*found)) return distrust(Trust::kRolledBack);
+  distrust(predates_self(*found) ? Trust::kWiped : Trust::kForeign);
+}
+
+// A history that names an earlier life of this machine's began before this replica did. So it is
+// no fresh start without this one, though a service that was created on an empty arbiter can't list
+// it among its predecessors. It says as little as an empty arbiter does.
+bool ArbiterSession::predates_self(const Record& other) const {
+  const auto is_earlier_life = [&](const Member& member) {
+    return member.name == self_.name && member.address == self_.address &&
+           member.incarnation != self_.incarnation;
+  };
+  return other.epoch > 0 &&
+         (is_earlier_life(other.primary) || (other.backup && is_earlier_life(*other.backup)));
 }
 
 void ArbiterSession::judge_own_lineage(const Record& found, const ArbiterReply& reply,

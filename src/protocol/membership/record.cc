@@ -11,8 +11,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Predecessor, lineage, restoration)
 void Record::end(const Record& other) {
   auto add = [&](Predecessor ended) {
     auto known = std::ranges::find(predecessors, ended.lineage, &Predecessor::lineage);
-    if (known == predecessors.end()) return predecessors.push_back(ended);
-    known->restoration = std::max(known->restoration, ended.restoration);
+    if (known != predecessors.end()) {
+      ended.restoration = std::max(known->restoration, ended.restoration);
+      predecessors.erase(known);
+    }
+    predecessors.push_back(ended);
   };
   std::ranges::for_each(other.predecessors, add);
   add({other.lineage, other.restoration});

@@ -329,5 +329,36 @@ TEST(LostRecord, PairRepairsARollbackToTheHistoryThatItReplaced) {
   EXPECT_TRUE(pair.run_until_protected());
 }
 
+TEST(LostRecord, FreshStartListsTheHistoryThatItEndsHoweverManyThereHaveBeen) {
+  std::vector<Record> histories{{.lineage = 1}};
+  while (histories.size() < 3 * kMaxPredecessors) {
+    Record afresh{.lineage = histories.size() + 1};
+    afresh.end(histories[std::min(histories.size() - 1, kMaxPredecessors - 1)]);  // an old notice
+    for (size_t member = 0; member < ScriptedArbiter::kMembers; ++member)
+      afresh.end(histories.back());
+    for (size_t back = 1; back <= std::min(histories.size(), kMaxPredecessors); ++back)
+      EXPECT_TRUE(afresh.replaces(histories[histories.size() - back]));
+    histories.push_back(afresh);
+  }
+}
+
+TEST(LostRecord, PairThatWasCreatedOnAnEmptyArbiterOutlivesASnapshotOfItsMachinesPast) {
+  support::ScriptedPair pair;
+  ASSERT_TRUE(pair.run_until_protected());
+  const ScriptedArbiter snapshot = pair.arbiter;
+  pair.arbiter = {};
+  pair.arbiter.write({.lineage = 5, .primary = {"A"}});
+  pair.restart('A');
+  pair.restart('B');
+  ASSERT_TRUE(pair.run_until_protected());
+  pair.arbiter = snapshot;
+  pair.run(2s);
+  EXPECT_TRUE(pair.machine('A').status().serving);
+  EXPECT_TRUE(pair.run_until(
+      [&] { return pair.machine('A').node().restore_record(false) == Restoration::kNotNeeded; }));
+  EXPECT_EQ(pair.arbiter.record().lineage, 5U);
+  EXPECT_TRUE(pair.run_until_protected());
+}
+
 }  // namespace
 }  // namespace abreast::replica
