@@ -158,11 +158,13 @@ struct Verdict {
   Sentence reason;
 };
 
-// The guest must not finish this cut with more runaway threads (see wire::Consumed) than these. So
-// a server that has hung is never copied over a twin that hasn't, and the host sees it stuck.
+// The guest must not finish this cut with more runaway threads or deadlocks (see wire::Consumed)
+// than these. So a server that has hung is never copied over a twin that hasn't, and the host sees
+// it stuck.
 struct CutGuard {
-  uint64_t batch : 56;
+  uint64_t batch : 48;
   uint64_t runaway_threads : 8;
+  uint64_t deadlocks : 8;
 };
 
 // The host asks a parked guest to look for the server's open files on this machine. It may take

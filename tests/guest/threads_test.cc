@@ -132,6 +132,15 @@ TEST(Threads, OneThatIsHandlingAFaultCountsAsARunaway) {
   EXPECT_EQ(server.guest.runaway_threads(), 1);
 }
 
+TEST(Threads, ThatWaitOnlyForTheirClientsCannotHaveHung) {
+  Threaded server;
+  for (const char* command : {"count", "delegate"}) {
+    server.guest.wait(2s);
+    server.ask(command);
+    EXPECT_EQ(server.guest.has_inner_waits(), std::string(command) == "delegate");
+  }
+}
+
 TEST(GuardPages, ComeAndGoWithACheckpoint) {
   Threaded guarded;
   Threaded open;

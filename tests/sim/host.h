@@ -74,7 +74,8 @@ class Host final : public replica::Environment {
   replica::Fingerprint guest_fingerprint() override { return {.hashes = {{"programs", {1}}}}; }
   void seed_guest() override;
   void resume_guest() override;
-  void guard_cut(uint64_t /*batch*/, uint8_t /*runaway_threads*/) override {}  // its guest has none
+  // Its guest has no threads.
+  void guard_cut(uint64_t /*batch*/, uint8_t /*runaway_threads*/, uint8_t /*deadlocks*/) override {}
   std::optional<Duration> guest_processor_time() override;
   bool guest_has_room(size_t records, size_t bytes) override;
   void write_to_guest(std::initializer_list<Bytes> record) override;

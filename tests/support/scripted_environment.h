@@ -61,8 +61,9 @@ class ScriptedEnvironment : public replica::Environment {
   replica::Fingerprint guest_fingerprint() override { return fingerprint; }
   void seed_guest() override {}
   void resume_guest() override { guest_->parked = false; }
-  void guard_cut(uint64_t batch, uint8_t runaway_threads) override {
-    guest_->cut_guard = {batch, runaway_threads};
+  void guard_cut(uint64_t batch, uint8_t runaway_threads, uint8_t deadlocks) override {
+    guest_->cut_guard = {
+        .runaway_threads = runaway_threads, .deadlocks = deadlocks, .batch = batch};
   }
   std::optional<Duration> guest_processor_time() override { return guest_ran; }
   bool guest_has_room(size_t /*records*/, size_t /*bytes*/) override {

@@ -32,8 +32,8 @@ class RealEnvironment final : public replica::Environment {
   replica::Fingerprint guest_fingerprint() override;
   void seed_guest() override;
   void resume_guest() override { guest_->resume(); }
-  void guard_cut(uint64_t batch, uint8_t runaway_threads) override {
-    guest_->guard_cut(batch, runaway_threads);
+  void guard_cut(uint64_t batch, uint8_t runaway_threads, uint8_t deadlocks) override {
+    guest_->guard_cut(batch, runaway_threads, deadlocks);
   }
   std::optional<Duration> guest_processor_time() override { return guest_->processor_time(); }
   bool guest_has_room(size_t records, size_t bytes) override;

@@ -7,6 +7,8 @@
 #include "guest/core/protection.h"
 #include "guest/core/refusals.h"
 #include "guest/core/timer.h"
+#include "guest/threads/inner_waits.h"
+#include "guest/threads/mutex_waits.h"
 #include "guest/threads/process_id.h"
 #include "guest/threads/thread.h"
 
@@ -35,11 +37,13 @@ void publish_progress() {
   control().finished_batch.store(batch.number - open_count, std::memory_order_release);
 }
 
-uint8_t as_reported(size_t runaway_threads) { return std::min<size_t>(runaway_threads, UINT8_MAX); }
+uint8_t as_reported(size_t count) { return std::min<size_t>(count, UINT8_MAX); }
 
 void report_oldest(int64_t next_ns, size_t runaway_threads) {
   send_record({bytes_of(wire::Consumed{.not_listening = !hooks.is_listening(),
                                        .runaway_threads = as_reported(runaway_threads),
+                                       .deadlocks = as_reported(MutexWait::deadlocks()),
+                                       .has_inner_waits = inner_waits::any(),
                                        .batch = batch.number - --open_count,
                                        .next_timer_ns = next_ns})});
   publish_records();
@@ -76,7 +80,8 @@ bool twin_runs_batch() { return (batch.flags & wire::Batch::kMirrored) != 0; }
 bool may_finish_batch(size_t runaway_threads) {
   if (runaway_threads == 0) return true;
   CutGuard guard = control().cut_guard;
-  return guard.batch != batch.number || as_reported(runaway_threads) <= guard.runaway_threads;
+  return guard.batch != batch.number || (as_reported(runaway_threads) <= guard.runaway_threads &&
+                                         as_reported(MutexWait::deadlocks()) <= guard.deadlocks);
 }
 
 uint32_t open_batches() { return open_count; }

@@ -140,8 +140,8 @@ class GuestProcess {
   // Ends a park. Call it once for each Parked record.
   void resume();
   // See guest::CutGuard.
-  void guard_cut(uint64_t batch, uint8_t runaway_threads) {
-    control_->cut_guard = {batch, runaway_threads};
+  void guard_cut(uint64_t batch, uint8_t runaway_threads, uint8_t deadlocks = UINT8_MAX) {
+    control_->cut_guard = {batch, runaway_threads, deadlocks};
   }
 
   // The image: a sealed, sparse memfd. Fixed regions come first, the mmap window last.

@@ -100,8 +100,8 @@ class GuestPort {
   // For a guest that starts empty, or is revived: gives it fresh entropy, and keeps no copy.
   virtual void seed_guest() = 0;
   virtual void resume_guest() = 0;
-  // The guest must not finish that cut with more runaway threads than these: see runaway_guard.h.
-  virtual void guard_cut(uint64_t batch, uint8_t runaway_threads) = 0;
+  // The guest must not finish that cut with more of either than these: see runaway_guard.h.
+  virtual void guard_cut(uint64_t batch, uint8_t runaway_threads, uint8_t deadlocks) = 0;
   // For how long it has had a processor, if that can be told.
   virtual std::optional<Duration> guest_processor_time() { return std::nullopt; }
   virtual bool guest_has_room(size_t records, size_t bytes) = 0;

@@ -196,6 +196,24 @@ bool Comparator::needs_checkpoint() const {
   return needs_checkpoint_;
 }
 
+Comparator::Differences Comparator::differences() const {
+  Differences found;
+  for (const Unsettled& each : unsettled_) {
+    const Connection& connection = each.slot->connection;
+    if (connection.owes_answer(kPrimary)) {
+      found.primary_owes_answers = true;
+    } else if (connection.diverged()) {
+      found.has_others = true;
+      found.backup_owes_answers |= connection.owes_answer(kBackup);
+    }
+  }
+  return found;
+}
+
+void Comparator::preview(const Report& report) {
+  if (Slot* slot = find(report.incarnation)) slot->connection.note_answer(kPrimary, report);
+}
+
 // A second connection on one tuple is left alone: it is rare, and only a timer is at stake.
 void Comparator::doubt_once(Slot& slot) {
   if (doubted_.try_emplace(slot.connection.tuple().packed(), slot.incarnation).second) {

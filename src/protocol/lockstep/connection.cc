@@ -69,6 +69,7 @@ Summary Connection::summary(Incarnation name) const {
 
 void Connection::take(Side side, const Report& report, Bytes payload, Outlet& outlet) {
   Stream& stream = sides_[side];
+  if (diverged_) note_answer(side, report);
   stream.closed |= report.kind == Report::Kind::kClosed;
   if (stream.closed || (diverged_ && side == kBackup)) return;
   if (report.has(wire::kRst)) {
@@ -218,12 +219,23 @@ void Connection::expect(Side side, Position position) {
   if (diverged_ || std::max(sides_[side].written_end, reach(side)) >= position) return;
   Cause cause = side == kBackup ? Cause::kOnlyPrimaryWrote : Cause::kOnlyBackupWrote;
   diverge(position == kReset ? Cause::kResetting : cause);
+  Stream& stream = sides_[side];
+  stream.owes_answer = position != kReset && stream.opened && !stream.closed && !has_unsent(side);
+}
+
+void Connection::note_answer(Side side, const Report& report) {
+  Stream& stream = sides_[side];
+  if (report.kind == Report::Kind::kClosed || report.has(wire::kRst) ||
+      wire::unwrap(report.written_end, stream.data_end) > reach(side)) {
+    stream.owes_answer = false;
+  }
 }
 
 void Connection::follow_primary() {
   held_.keep_first(sides_[kPrimary].data_end - released_.data_end);
   // What only the backup opened, the restored backup has never heard of.
   if (!sides_[kPrimary].opened) sides_[kPrimary].closed = true;
+  sides_[kPrimary].owes_answer = false;
   sides_[kBackup] = sides_[kPrimary];
   diverged_ = false;
 }

@@ -98,6 +98,10 @@ class Connection {
   Divergence divergence(Incarnation name) const {
     return {name, tuple_, wire::sequence_at(agreed_end()), cause_};
   }
+  // They differ in that only its twin has written, and its server has done nothing here since.
+  bool owes_answer(Side side) const { return sides_[side].owes_answer; }
+  // take() does this too.
+  void note_answer(Side side, const Report& report);
   // Neither side waits for the other.
   bool settled() const;
   // Changes whenever an unsettled connection gets nearer to being settled.
@@ -117,6 +121,7 @@ class Connection {
     bool reset = false;
     bool closed = false;
     bool blocked = false;  // see note_blocked()
+    bool owes_answer = false;
   };
 
   // All that a SYN decides, for as long as none has been released.

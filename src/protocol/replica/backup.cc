@@ -38,6 +38,11 @@ Backup::Backup(Replica& replica)
   send(Hello{replica.self, terms_of(replica.settings)});
 }
 
+Backup::~Backup() {
+  replica_.outflow.discard();
+  replica_.answer_guard.on_primary_gone();
+}
+
 void Backup::send(Body body) {
   if (agreeing() && !link_lost_) {
     send_message(replica_.environment, {epoch_, installer_.confirmed(), std::move(body)});
@@ -100,6 +105,7 @@ bool Backup::on_checkpoint_part(const Message& message) {
   installer_.on_cut(*cut);
   releaser_.on_cut();
   if (cut->last != 0) {
+    last_cut_ = *cut;
     switchover_phase_ = SwitchoverPhase::kPaused;
     replica_.switchover.pause(replica_.clocks.now);
   }
@@ -240,7 +246,8 @@ Time Backup::report_progress() {
       .consumed = consumed_,
       .held_bytes = releaser_.held_bytes(),
       .new_miscompares = static_cast<uint32_t>(comparator_.miscompares() - miscompares_reported_),
-      .needs_checkpoint = comparator_.needs_checkpoint()};
+      .needs_checkpoint = comparator_.needs_checkpoint(),
+      .suspects_primary = replica_.answer_guard.suspects_primary()};
   // The primary may be waiting for the last two at a cut: see RunawayGuard.
   bool urgent = progress.needs_checkpoint > reported_.needs_checkpoint ||
                 consumed_.runaway_threads != reported_.consumed.runaway_threads ||
@@ -285,8 +292,11 @@ void Backup::on_image(ImageEvent event, uint64_t checkpoint) {
 }
 
 void Backup::install_if_whole() {
-  std::optional<Cut> cut = agreeing() && !link_lost_ ? installer_.install_if_whole() : std::nullopt;
+  std::optional<Cut> cut = agreeing() && !link_lost_ ? installer_.whole() : std::nullopt;
   if (!cut) return;
+  const bool may_hang = cut->has_inner_waits != 0 || consumed_.has_inner_waits != 0;
+  if (may_hang && replica_.answer_guard.holds_checkpoint(releaser_.differences())) return;
+  installer_.install();
   send(Confirm{});
   start_from(cut->batch);
 }
@@ -341,6 +351,8 @@ std::optional<std::string> Backup::doubt() const {
   if (link_lost_) return link_lost_;
   if (patience_left() <= Duration{}) return "the primary was silent";
   if (heartbeat_.health != Health::kHealthy) return replica::describe(heartbeat_.health);
+  if (replica_.answer_guard.primary_has_hung())
+    return "the primary's guest left a client waiting that its twin had answered";
   return std::nullopt;
 }
 
@@ -426,12 +438,14 @@ void Backup::promote_table() {
 void Backup::take_over() {
   const Record& record = replica_.session->record();
   if (record.backup && primary_is_demoted()) {
-    replica_.inherited_link.emplace(InheritedLink{link_lost_.has_value(), demoted_, demoted_at_});
+    replica_.inherited_link.emplace(
+        InheritedLink{link_lost_.has_value(), demoted_, demoted_at_, last_cut_});
     replica_.primary_heard_at =
         replica_.clocks.now - replica_.switchover.in_state_for(replica_.clocks.now);
   } else {
     promote_table();
     replica_.triage.on_took_over(heartbeat_.health);
+    replica_.answer_guard.on_takeover();
     if (heartbeat_.health == Health::kBlocked) replica_.echo_probe.doubt_gateway();
     replica_.took_over_from_stuck_guest = heartbeat_.health == Health::kGuestStuck;
     replica_.switchover.fail(record.reason);
@@ -447,6 +461,7 @@ void Backup::take_over() {
 
 Time Backup::advance() {
   guest_.pump();
+  if (replica_.answer_guard.suspects_primary()) install_if_whole();
   if (paused()) releaser_.drain();
   Time next =
       releaser_.advance(replica_.egress.has_lease() && !detour_is_emptying(), heartbeat_.health);

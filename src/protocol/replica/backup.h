@@ -16,7 +16,7 @@ class Backup : public Role, private lockstep::Outlet {
   // The link is up, the primary has sent its Welcome, and the guest is in its first park. Or this
   // replica has just switched over, and its guest is parked at the last cut.
   explicit Backup(Replica& replica);
-  ~Backup() override { replica_.outflow.discard(); }
+  ~Backup() override;
 
   Time advance() override;
   bool wants_packets() override { return !primary_is_demoted(); }
@@ -140,6 +140,7 @@ class Backup : public Role, private lockstep::Outlet {
 
   Time switchover_wanted_since_ = Time::max();
   SwitchoverPhase switchover_phase_ = SwitchoverPhase::kNone;
+  Cut last_cut_;
   Demoted demoted_;
   Time demoted_at_{};
   // Clients' packets may come here for a while after this replica has switched over.

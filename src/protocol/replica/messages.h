@@ -84,7 +84,11 @@ struct Cut {
   uint64_t batch = 0;
   int64_t stamp_ns = 0;
   uint8_t last = 0;  // a switchover's: the guests stay parked
-  uint8_t unused[7] = {};
+  // As in the batch's wire::Consumed.
+  uint8_t runaway_threads = 0;
+  uint8_t deadlocks = 0;
+  uint8_t has_inner_waits = 0;
+  uint8_t unused[4] = {};
 };
 
 // Some of its table of connections, ahead of the first cut. It has released all that is in there.
@@ -155,7 +159,8 @@ struct Progress {
   uint64_t held_bytes = 0;
   uint32_t new_miscompares = 0;
   uint8_t needs_checkpoint = 0;
-  uint8_t unused[3] = {};
+  uint8_t suspects_primary = 0;  // see AnswerGuard
+  uint8_t unused[2] = {};
 };
 
 // Where some of those miscompares were.
@@ -202,7 +207,7 @@ struct Message {
 };
 
 // Rises whenever any message changes, those of the image included.
-inline constexpr uint32_t kLinkVersion = 20;
+inline constexpr uint32_t kLinkVersion = 21;
 
 void send_message(LinkPort& link, const Message& message);
 

@@ -266,6 +266,7 @@ void Primary::resume_releasing() {
   replica_.outflow.direct_to(replica_.egress);
   is_releasing_ = true;
   hold_timer_.on_released_through(UINT64_MAX, replica_.clocks.now);
+  is_suspected_ = false;
   backups_held_bytes_ = 0;
   owed_batch_ = wire::Batch::kResend;
 }
@@ -286,8 +287,10 @@ size_t Primary::held_bytes() const {
 
 // Without a lease the guest gets no batches, so its connections can't time out during an outage.
 bool Primary::takes_input() const {
+  // A guest that is suspected needs its time to pass, to show that it has not hung.
+  const bool pushes_back = controller_.pushes_back() && !is_suspected_;
   return replica_.egress.has_lease() && !owed_batch_ && batcher_.has_room() &&
-         held_bytes() < tuning::kMaxHeldBytes && !controller_.pushes_back() && !paused();
+         held_bytes() < tuning::kMaxHeldBytes && !pushes_back && !paused();
 }
 
 void Primary::read_processor_time() {
@@ -434,7 +437,7 @@ void Primary::on_guest_consumed(const wire::Consumed& consumed) {
   runaway_guard_.primary_consumed(consumed);
   batcher_.primary_consumed(consumed.batch, replica_.settings.guest_timeout / 2);
   comparator_.consumed(lockstep::kPrimary, consumed.batch);
-  if (checkpointer_) checkpointer_->on_guest_consumed();
+  if (checkpointer_) checkpointer_->on_guest_consumed(consumed);
   if (replica_.outflow.discards()) stream_->end_batch(consumed.batch);
 }
 
@@ -530,6 +533,7 @@ bool Primary::on_progress(const Progress& progress) {
   backup_lag_.add(lag);
   hold_timer_.on_released_through(progress.consumed.batch, replica_.clocks.now);
   runaway_guard_.backup_consumed(progress.consumed);
+  is_suspected_ = progress.suspects_primary != 0;
   backups_held_bytes_ = progress.held_bytes;
   miscompares_ += progress.new_miscompares;
   // Its guest may have finished a batch, and said so, before our output from that was compared.
@@ -714,7 +718,7 @@ std::optional<Triage::Symptoms> Primary::symptoms() const {
                                                 : std::nullopt,
                           .parking_for = checkpointer_->parking_for(),
                           .guest_crawls = controller_.primary_must_step_down(),
-                          .has_runaway = runaway_guard_.suspects_primary(),
+                          .has_runaway = runaway_guard_.suspects_primary() || is_suspected_,
                           .clients_wait = controller_.has_backlog(),
                           .backup_reaches_clients = peer_->last_ack().reaches_clients != 0,
                           .is_blocked = replica_.echo_probe.primary_is_blocked(),
@@ -749,7 +753,7 @@ void Primary::inherit(const InheritedLink& link) {
   if (link.lost) on_link_down(kLostInSwitchover);
   start_checkpointer(Checkpointer::Start::kEqual);
   runaway_guard_.backup_consumed(
-      {.runaway_threads = UINT8_MAX});  // it is a twin, until it says otherwise
+      {.runaway_threads = link.cut.runaway_threads, .deadlocks = link.cut.deadlocks});
   replica_.outflow.discard();
   is_releasing_ = false;
   comparator_.commit(lockstep::Comparator::Mode::kAlone);

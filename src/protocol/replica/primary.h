@@ -144,6 +144,7 @@ class Primary : public Role {
   Time released_at_ = replica_.primary_heard_at;  // when output was last known to be leaving
   Duration lag_at_last_progress_{};
   uint64_t backups_held_bytes_ = 0;
+  bool is_suspected_ = false;  // by the backup's AnswerGuard
   uint64_t miscompares_ = 0;
   Tenure backups_tenure_ = Tenure::kWelcome;
   // Its first checkpoint, by its own word. Only then does it know whether it is a twin.

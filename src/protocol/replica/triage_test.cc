@@ -385,6 +385,25 @@ TEST_F(Periodic, RequestThatComputesForLongCostsOneFailoverAtMost) {
   EXPECT_EQ(winner_within(2s), "nobody");
 }
 
+TEST_F(Periodic, ButADeadlockIsNoSuchRequest) {
+  a().guest().runaway_threads = 1;
+  send("x");
+  ASSERT_EQ(winner_within(1s), "B");
+  ASSERT_TRUE(pair.run_until_protected());
+  b().guest().runaway_threads = b().guest().deadlocks = 1;
+  ASSERT_TRUE(b().node().request_checkpoint());
+  EXPECT_EQ(winner_within(1s), "A");
+}
+
+TEST_F(Periodic, FirstCheckpointAfterASwitchoverIsGuardedToo) {
+  ASSERT_FALSE(a().node().request_switchover());
+  ASSERT_EQ(winner_within(1s), "B");
+  ASSERT_TRUE(pair.run_until_protected());
+  b().guest().runaway_threads = 1;
+  ASSERT_TRUE(b().node().request_checkpoint());
+  EXPECT_EQ(winner_within(1s), "A");
+}
+
 TEST_F(Periodic, PrimaryWhoseGuestIsStarvedOfTheProcessorYields) {
   for (int step = 0; step < 1000 && epoch() == 1; ++step, pair.run(1ms)) {
     a().guest_hung = step % 20 != 0;
