@@ -18,6 +18,7 @@ A large file still gave `EIO` if a periodic backup's disk had it replaced first,
 - A periodic backup's parked guest opens the server's files after each checkpoint, and so keeps the old one whatever its size.
 - Spare copies are made at the first cut for up to 8 MiB, and may take a sixteenth of `files_mib`, by default 256 MiB.
 - A backup that lacks a file for which the image has no room stops after 3 s and names it, where it used to say `protected`.
+- The guest asks for a checkpoint when either is due, since an idle periodic pair makes none.
 - Each read looks whether another program has written to the file. A machine that reads a spare copy watches its own all the same.
 
 **Open.** If the backup's disk has another version already when the server opens a file of over 8 MiB, only the primary has the bytes until the spare

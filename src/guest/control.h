@@ -216,6 +216,8 @@ struct Control {
   std::atomic<uint64_t> log_lines_dropped;
   std::atomic<uint16_t> listening_port;  // the last that clients could reach
   std::atomic<uint16_t> has_accepted;
+  // The backup should have a change that no output will ask for. The host clears it.
+  std::atomic<uint32_t> wants_checkpoint;
   DroppedSignals stray_signals;
   std::atomic<uint32_t> has_stopped_core;  // and core 0 is waiting for it
 

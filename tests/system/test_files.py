@@ -62,19 +62,40 @@ class LargeFiles(ServerTest):
         subprocess.run(mount.split(), check=True)
         return Path(f"/proc/{pid}/root{self.disk}")
 
+    def open_cards(self, lab, is_on_backup=True):
+        """Gives the server's descriptor, and the file's path on the backup's disk."""
+        status = lab.wait_protected()
+        paths = [self.own_disk(lab, status[role]) / "cards" for role in ("primary", "backup")]
+        for path in paths if is_on_backup else paths[:1]:
+            path.write_bytes(b"old" * (4 << 20))
+            os.utime(path, (0, 0))
+        return ask(self.client, f"os.open('{self.disk}/cards', os.O_RDONLY)"), paths[1]
+
+    def assert_read_after_failover(self, lab, fd):
+        lab.kill("primary")
+        self.assertEqual(ask(self.client, f"os.pread({fd}, 6, 9 << 20)"), b"oldold")
+
     def test_one_that_is_replaced_on_the_backups_disk_first_is_read_on_after_a_failover(self):
         lab = self.start(set=["guest.files_mib=1"])  # so the image has no copy
-        disks = {machine: self.own_disk(lab, machine) for machine in "ab"}
-        for disk in disks.values():
-            (disk / "cards").write_bytes(b"old" * (2 << 20))
-            os.utime(disk / "cards", (0, 0))
-        fd = ask(self.client, f"os.open('{self.disk}/cards', os.O_RDONLY)")
+        fd, backups = self.open_cards(lab)
         time.sleep(1)
-        backups = disks[lab.wait_protected()["backup"]]
-        (backups / "new").write_bytes(b"new" * (2 << 20))
-        (backups / "new").rename(backups / "cards")
-        lab.kill("primary")
-        self.assertEqual(ask(self.client, f"os.pread({fd}, 6, 3 << 21 >> 1)"), b"oldold")
+        backups.unlink()
+        backups.write_bytes(b"new" * (4 << 20))
+        self.assert_read_after_failover(lab, fd)
+
+    def test_the_spare_copy_reaches_the_backup_although_the_server_is_idle(self):
+        lab = self.start()
+        fd, _ = self.open_cards(lab, is_on_backup=False)
+        before = lab.status()["checkpoints_total"]
+        lab.wait_for("a checkpoint", lambda status: status["checkpoints_total"] > before, 20)
+        time.sleep(2)
+        self.assert_read_after_failover(lab, fd)
+
+    def test_a_backup_that_lacks_one_for_which_the_image_has_no_room_stops_and_names_it(self):
+        lab = self.start(set=["guest.files_mib=1"])
+        backup = lab.status()["backup"]
+        self.open_cards(lab, is_on_backup=False)
+        lab.wait_for("its refusal", lambda _: f"has {self.disk}/cards open" in lab.log(backup), 20)
 
     def test_mapping_one_is_not_taken_for_a_hang(self):
         lab = self.start()

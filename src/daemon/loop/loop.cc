@@ -138,6 +138,7 @@ bool Loop::read_guest(Time now) {
     node_.on_guest_lost(*how);
   }
   if (auto why = environment_.guest().unlike_twin()) node_.on_guest_unlike_twin(*why);
+  if (environment_.guest().take_wish_for_checkpoint()) node_.request_checkpoint();
   size_t count = 0;
   const Time until = now + replica::tuning::kLongestReading;
   for (; (count + 1) % kRecordsForEachLook != 0 || Clock::now() < until; ++count) {

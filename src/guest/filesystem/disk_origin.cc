@@ -195,11 +195,10 @@ void DiskOrigin::check_open_files() {
   const bool is_new_second = checked_at_ns / kSecond != now_ns() / kSecond;
   opened->visit_while([&](const DiskOrigin& origin) {
     const bool has_copy = origin.node_.has_whole_copy();
-    const bool is_overdue = !origin.has_room_for_spare && !origin.key_is_stale_ &&
-                            now_ns() > origin.unchanged_since_ns_ + kDeploymentTakesNs;
+    const bool is_overdue = origin.is_due_on_backup(now_ns());
     const bool must_have = !has_copy && (is_first || is_overdue);
-    const bool is_due =
-        is_first || origin.unchanged_since_ns_ >= checked_at_ns || (is_overdue && is_new_second);
+    const bool is_due = is_first || origin.unchanged_since_ns_ >= checked_at_ns ||
+                        (is_overdue && (is_new_second || !origin.is_due_on_backup(checked_at_ns)));
     if (!is_due && origin.blocks_.empty()) return true;
     OpenedFile* copy = is_due || origin.is_open_here() ? origin.look_for_own_copy() : nullptr;
     const bool is_unlike = copy == nullptr ? is_due && must_have
@@ -288,6 +287,10 @@ void DiskOrigin::sign_again_if_rewritten() {
 
 bool DiskOrigin::has_equal_copy() const {
   return size_ <= kMaxSignedBytes && look_for_own_copy() != nullptr && !key_is_stale_;
+}
+
+bool DiskOrigin::is_due_on_backup(int64_t at_ns) const {
+  return !has_room_for_spare && !key_is_stale_ && at_ns > unchanged_since_ns_ + kDeploymentTakesNs;
 }
 
 bool DiskOrigin::is_large(int64_t size) { return size > kMaxSignedBytes; }

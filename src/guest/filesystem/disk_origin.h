@@ -61,6 +61,8 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   // Less than size() if another program has cut it short.
   int64_t readable_size() const;
 
+  // Whether by then a backup must have its own copy, since the image has no room for one.
+  bool is_due_on_backup(int64_t at_ns) const;
   // Whether a signature covers only the beginning of a file of that size.
   static bool is_large(int64_t size);
   // Whether some of its bytes are covered by neither that nor a tag.

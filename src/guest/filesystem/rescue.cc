@@ -1,9 +1,12 @@
 #include "guest/filesystem/rescue.h"
 
+#include <utility>
+
 #include "guest/core/gauges.h"
 #include "guest/core/immortal.h"
 #include "guest/core/timer.h"
 #include "guest/filesystem/node.h"
+#include "guest/threads/scheduler.h"
 
 namespace abreast::guest::rescue {
 namespace {
@@ -40,6 +43,11 @@ bool must_give_way(const DiskOrigin& origin) {
   return files.used > files.limit / 4 * 3 && origin.is_open_here() && !origin.is_replaced();
 }
 
+// A periodic pair makes a checkpoint only for output, and an idle server has none.
+void ask_for_checkpoint() {
+  if (!at_cut() && !twin_runs_batch()) control().wants_checkpoint = 1;
+}
+
 class Rescuer final : public Timer {
  public:
   void work(int64_t bytes) {
@@ -54,6 +62,7 @@ class Rescuer final : public Timer {
 
   void look() {
     if (now_ns() < rests_until_ns_) return;
+    const int64_t looked_at_ns = std::exchange(looked_at_ns_, now_ns());
     int64_t count = 0;
     uint64_t spare_bytes = 0;
     DiskOrigin::open_files().visit_while([&](DiskOrigin& origin) {
@@ -70,6 +79,8 @@ class Rescuer final : public Timer {
       Node& file = origin.node();
       const bool has_room = file.has_begun_copy() || has_room_for(origin, spare_bytes);
       if (origin.has_room_for_spare != has_room) origin.has_room_for_spare = has_room;
+      if (origin.is_due_on_backup(now_ns()) && !origin.is_due_on_backup(looked_at_ns))
+        ask_for_checkpoint();
       const bool wants_spare = !file.has_begun_copy() && deserves_spare(origin);
       if (wants_spare || (!file.has_begun_copy() && origin.is_replaced())) file.begin_copy();
       if (wants_spare) spare_bytes += file.copy_bytes();
@@ -102,12 +113,14 @@ class Rescuer final : public Timer {
     if (file.has_whole_copy()) {
       origin.rescue_link.unlink();
       if (origin.is_replaced()) file.forsake_disk();
+      ask_for_checkpoint();
     }
     return std::max(count, 0L);
   }
 
   List<DiskOrigin, &DiskOrigin::rescue_link> copying_;
   int64_t rests_until_ns_ = 0;
+  int64_t looked_at_ns_ = 0;
 };
 
 Immortal<Rescuer> rescuer;

@@ -168,6 +168,9 @@ class GuestProcess {
   }
   guest::HoleQueue& hole_queue() const { return control_->holes; }
   uint64_t finished_batch() const { return control_->finished_batch; }
+  bool take_wish_for_checkpoint() const {
+    return control_->wants_checkpoint != 0 && control_->wants_checkpoint.exchange(0) != 0;
+  }
   // Has a parked guest look for the server's open files on this machine, which may give
   // unlike_twin() a reason. The image must stay as it is meanwhile.
   void check_files() const {
