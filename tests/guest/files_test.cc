@@ -362,6 +362,61 @@ TEST_P(Leftover, DoesNotBringBackARemovedFileButALaterOneShows) {
 
 INSTANTIATE_TEST_SUITE_P(After, Leftover, testing::Values(0, 3000));
 
+class Spool : public Files {
+ protected:
+  Spool() : session_(in_folder()) { tell_time(); }
+
+  void tell_time() {
+    const auto now = std::chrono::system_clock::now().time_since_epoch();
+    session_.guest.set_time({.unix_ns = now / 1ns});
+  }
+  std::string contents_of(const std::string& name) {
+    const std::string opened = client().ask("open " + name);
+    return opened == "ok\n" ? client().ask("read 99") : opened;
+  }
+  Client& client() { return session_.client; }
+
+  Session session_;
+};
+
+TEST_F(Spool, AFileThatTakesTheNameOfARemovedOneShows) {
+  for (const char* day : {"monday", "monday", "tuesday"}) {
+    replace("job", day);
+    EXPECT_EQ(client().ask("list"), "./job\n");
+    EXPECT_EQ(contents_of("job"), day + std::string("\n"));
+    EXPECT_EQ(client().ask("remove job"), "ok\n");
+    fs::permissions(folder_ / "job", fs::perms::others_read);
+    EXPECT_EQ(contents_of("job"), "ENOENT\n");
+  }
+  put("job", "friday");
+  EXPECT_EQ(contents_of("job"), "friday\n");
+}
+
+TEST_F(Spool, ALateCopyOfARemovedFileStaysHiddenOnTheNextMachineButAnotherShows) {
+  put("job", "monday");
+  tell_time();
+  EXPECT_EQ(client().ask("remove job"), "ok\n");
+  Driver twin(in_folder());
+  fail_over(session_, twin);
+  const auto time = fs::last_write_time(folder_ / "job");
+  replace("job", "monday");
+  fs::last_write_time(folder_ / "job", time + 1s);
+  EXPECT_EQ(contents_of("job"), "ENOENT\n");
+  replace("job", "sunday");
+  EXPECT_EQ(contents_of("job"), "sunday\n");
+}
+
+TEST_F(Spool, AFileThatIsMadeJustAfterARemovalShows) {
+  for (int round = 0; round < 50; ++round) {
+    const std::string name = std::to_string(round);
+    client().ask("append " + name);
+    tell_time();
+    client().ask("remove " + name);
+    put(name, "new");
+    ASSERT_EQ(contents_of(name), "new\n");
+  }
+}
+
 TEST_F(Files, AreLimitedByFilesMib) {
   auto options = in_folder();
   options.limits[Limit::kFiles] = 1;

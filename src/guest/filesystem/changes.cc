@@ -33,8 +33,16 @@ long find_changeable(int folder_fd, const char* path, Place& place) {
 long hide_disk(Place& place) {
   if (!tree::shows_disk(folder_of(place.path.view()))) return 0;
   struct stat status {};
-  if (kernel(SYS_lstat, place.path.for_kernel(), &status) == 0) return give_name(place, nullptr);
-  leftovers::note_removal(place.path.view());
+  if (kernel(SYS_lstat, place.path.for_kernel(), &status) != 0) {
+    leftovers::note_removal(place.path.view());
+    return 0;
+  }
+  if (long failure = give_name(place, nullptr)) return failure;
+  // A folder that showed again would bring back all that was in it.
+  if (!S_ISDIR(status.st_mode)) {
+    tree::find(place.path.view())->removed =
+        std::make_unique<leftovers::RemovedFile>(place.path, status);
+  }
   return 0;
 }
 

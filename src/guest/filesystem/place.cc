@@ -94,7 +94,7 @@ long look(Place& place, bool keep_link) {
   if (is_device(path)) {
     place.holder = Place::kDevice;
     place.status = {.st_nlink = 1, .st_mode = S_IFCHR | 0666};
-  } else if (Entry* entry = tree::find(path)) {
+  } else if (Entry* entry = tree::find_current(place.path)) {
     if (entry->node == nullptr) return 0;
     hold_in_image(place, *entry->node);
     if (entry->node->is_on_disk()) look_at_adopted(place);
