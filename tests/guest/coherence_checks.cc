@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/sendfile.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
@@ -260,6 +261,25 @@ void check_names() {
   ABREAST_CHECK(text_at(open("late", O_RDONLY), 0, 9) == "named");
 }
 
+void check_endings_of_paths() {
+  auto gives = [](int error, long result) { return result == -1 && errno == error; };
+  ABREAST_CHECK(mkdir("empty/", 0700) == 0 && symlink("empty", "link") == 0);
+  ABREAST_CHECK(symlink("nowhere", "dangling") == 0);
+  ABREAST_CHECK(gives(ENOTDIR, rename("old", "missing/")) && gives(ENOTDIR, rename("old/", "new")));
+  ABREAST_CHECK(gives(ENOTDIR, rename("link/", "new")) && gives(ENOTDIR, rename("empty", "link/")));
+  ABREAST_CHECK(gives(EBUSY, rename("empty/.", "new")) && gives(EBUSY, rename("old", "empty/.")));
+  ABREAST_CHECK(gives(ENOTDIR, rmdir("link/")) && gives(EINVAL, rmdir("empty/./")));
+  ABREAST_CHECK(gives(ENOTEMPTY, rmdir("empty/..")) && gives(ENOENT, rmdir("missing/.")));
+  ABREAST_CHECK(gives(ENOTDIR, unlink("link/")) && gives(ENOTDIR, unlink("old/")));
+  ABREAST_CHECK(gives(EISDIR, unlink("empty/")) && gives(EISDIR, unlink("empty/.")));
+  ABREAST_CHECK(gives(ENOENT, link("old", "missing/")) &&
+                gives(ENOENT, symlink("old", "missing/")));
+  ABREAST_CHECK(gives(EEXIST, mkdir("dangling/", 0700)) && gives(EEXIST, mkdir("old/", 0700)));
+  ABREAST_CHECK(rename("empty//", "moved/") == 0 && rmdir("moved/") == 0);
+  const int appended = open("other", O_WRONLY | O_APPEND);
+  ABREAST_CHECK(gives(EINVAL, sendfile(appended, open("old", O_RDONLY), nullptr, 1)));
+}
+
 void check_hard_links() {
   int second = open("second", O_RDONLY);
   ABREAST_CHECK(rename("first", "second") == 0 && status_of("first").st_nlink == 2);
@@ -399,6 +419,7 @@ int main(int count, char** arguments) {
                      {"many_mappings", check_many_mappings},
                      {"growing_mappings", check_growing_mappings},
                      {"names", check_names},
+                     {"endings_of_paths", check_endings_of_paths},
                      {"hard_links", check_hard_links},
                      {"unopened_hard_links", check_unopened_hard_links},
                      {"attributes", check_attributes},

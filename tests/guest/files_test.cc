@@ -188,7 +188,8 @@ INSTANTIATE_TEST_SUITE_P(
         "waiting_checks closing_under_a_writer", "waiting_checks counting_down",
         "lock_checks truncation", "waiting_checks unix_resets", "waiting_checks unix_edges",
         "waiting_checks steady_unix_reader", "sqlite_checks journal", "sqlite_checks mapped",
-        "sqlite_checks write_ahead_log", "sqlite_checks reader_is_respected"),
+        "sqlite_checks write_ahead_log", "sqlite_checks reader_is_respected",
+        "coherence_checks endings_of_paths"),
     [](const auto& words) {
       std::string name = words.param;
       std::ranges::replace(name, ' ', '_');

@@ -190,11 +190,8 @@ HeldNode hold_if_counted(const Place& place) {
   return HeldNode(new Node(place.path.view(), status, readable ? &key : nullptr));
 }
 
-}  // namespace
-
-long find_place(int folder_fd, const char* path, LastLink last, Place& place) {
-  if (path == nullptr) return -EFAULT;
-  if (path[0] == 0) return -ENOENT;
+long walk_from(int folder_fd, std::string_view path, LastLink last, Place& place) {
+  if (path.empty()) return -ENOENT;
   const FolderPath* start = path[0] == '/' ? nullptr : &working_folder();
   if (start != nullptr && folder_fd != AT_FDCWD) {
     auto* file = find_file_of<StoredFile>(folder_fd);
@@ -203,10 +200,30 @@ long find_place(int folder_fd, const char* path, LastLink last, Place& place) {
   }
   if (start != nullptr && start->is_removed()) return -ENOENT;
   place.path.cut_to(0);
-  if (strnlen(path, PATH_MAX) == PATH_MAX ||
-      !place.path.append(start != nullptr ? start->view() : ""))
-    return -ENAMETOOLONG;
+  if (!place.path.append(start != nullptr ? start->view() : "")) return -ENAMETOOLONG;
   return walk(place, path, last);
+}
+
+long check_text(const char* path) {
+  if (path == nullptr) return -EFAULT;
+  return strnlen(path, PATH_MAX) == PATH_MAX ? -ENAMETOOLONG : 0;
+}
+
+}  // namespace
+
+long find_place(int folder_fd, const char* path, LastLink last, Place& place) {
+  if (long failure = check_text(path)) return failure;
+  return walk_from(folder_fd, path, last, place);
+}
+
+long find_name(int folder_fd, const char* path, Place& place) {
+  if (long failure = check_text(path)) return failure;
+  std::string_view text = path;
+  place.ending = text.ends_with('/') ? Place::Ending::kSlash : Place::Ending::kName;
+  while (text.size() > 1 && text.ends_with('/')) text.remove_suffix(1);
+  if (name_of(text) == ".") place.ending = Place::Ending::kDot;
+  if (name_of(text) == "..") place.ending = Place::Ending::kTwoDots;
+  return walk_from(folder_fd, text, LastLink::kKeep, place);
 }
 
 long find_existing(int folder_fd, const char* path, LastLink last, Place& place) {

@@ -234,6 +234,8 @@ long sys_sendfile(int fd, int source_fd, int64_t* offset, size_t count) {
   File* destination = find_file(fd);
   if (!source->may_read() || destination == nullptr || !destination->may_write()) return -EBADF;
   if (offset != nullptr && *offset < 0) return -EINVAL;
+  if (find_file_of<StoredFile>(fd) != nullptr && (destination->status_flags & O_APPEND) != 0)
+    return -EINVAL;
   int64_t start = offset != nullptr ? *offset : source->seek(0, SEEK_CUR);
   keep_until_call_ends(*source);
   constexpr size_t kBlockBytes = 16 << 10;
