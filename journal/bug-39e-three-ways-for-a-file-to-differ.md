@@ -14,13 +14,15 @@ links. A private page is taken to be the server's own only if it differs from th
 
 **The fix.** For the first, the kernel reads into a block of the machine's, and the runtime copies from there. So it can't happen on any file system.
 
-The other two are open. Finding a file by its number would mend only files that exist, on the machine that numbered them, and not names that the
-server makes in such a folder. To know of a store that changes nothing would take a fault for each page of each private mapping, and a protected range
+For the second, each machine [reads its table of mounts](../src/guest/filesystem/bind_mounts.h), and again when that changes. A path that the image doesn't
+know is looked up by its other paths too, and the first that the server used stays the one by which the image knows it. To turn every path into its
+mount's source would be simpler, but the next machine may have another source.
+
+The third is open. To know of a store that changes nothing would take a fault for each page of each private mapping, and a protected range
 for each, of which there are only 24,576. POSIX leaves that case open.
 
-**The cost.** One more copy of what is read from the disk.
+**The cost.** One more copy of what is read from the disk, and one `poll` for each path.
 
-**The test.** For the open two, `Files.AFileThatABindMountShowsTwiceIsOneFile` and `InAFolder.APrivatePageThatWasStoredToNoLongerFollowsItsFile`, which
-are expected to fail.
+**The test.** The two of `BindMount`. For the open part, `InAFolder.APrivatePageThatWasStoredToNoLongerFollowsItsFile`, which is expected to fail.
 
 Found by: outside testing.

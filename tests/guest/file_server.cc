@@ -117,7 +117,8 @@ std::string answer(int fd, const std::string& line) {
   }
   if (verb == "list") {
     std::string names;
-    for (const auto& entry : std::filesystem::directory_iterator(".")) names += entry.path();
+    for (const auto& entry : std::filesystem::directory_iterator(word.empty() ? "." : word))
+      names += entry.path();
     return names;
   }
   if (verb == "receive" || verb == "flood") return transfer_for_a_second(fd, verb == "flood");

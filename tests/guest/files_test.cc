@@ -1022,21 +1022,65 @@ TEST_P(LongCall, LetsBatchesEndAndGoesOnInTheTwin) {
 
 INSTANTIATE_TEST_SUITE_P(On, LongCall, testing::Values("open cards", "append cards", "whole"));
 
-TEST_F(Files, AFileThatABindMountShowsTwiceIsOneFile) {
+class BindMount : public Files {
+ protected:
+  // A thread has the new mounts to itself, and its guest ends with it.
+  void with_own_mounts(const std::function<void(Client&)>& test) {
+    bool has_run = false;
+    std::thread([&] {
+      if (unshare(CLONE_NEWNS) != 0 || mount("", "/", "", MS_REC | MS_PRIVATE, nullptr) != 0)
+        return;
+      has_run = true;
+      Session session(in_folder());
+      session.client.ask("list");
+      test(session.client);
+    }).join();
+    if (!has_run) GTEST_SKIP() << "Only root can mount.";
+  }
+
+  void bind(const fs::path& from, const fs::path& to) const {
+    ASSERT_EQ(mount((folder_ / from).c_str(), (folder_ / to).c_str(), "", MS_BIND, nullptr), 0);
+  }
+
+  static std::string last_answer(Client& client, std::initializer_list<const char*> lines) {
+    std::string answer;
+    for (const char* line : lines) answer = client.ask(line);
+    return answer;
+  }
+};
+
+TEST_F(BindMount, AFileThatItShowsTwiceIsOneFile) {
   put("prices", "abc");
   put("again", "");
-  std::string read;
-  // A thread has the new mounts to itself, and its guest ends with it.
-  std::thread([&] {
-    if (unshare(CLONE_NEWNS) != 0 || mount("", "/", "", MS_REC | MS_PRIVATE, nullptr) != 0) return;
-    ASSERT_EQ(
-        mount((folder_ / "prices").c_str(), (folder_ / "again").c_str(), "", MS_BIND, nullptr), 0);
-    Session session(in_folder());
-    for (const char* line : {"append prices", "write def", "open again"}) session.client.ask(line);
-    read = session.client.ask("read 9");
-  }).join();
-  if (read.empty()) GTEST_SKIP() << "Only root can mount.";
-  support::known_bug(39, [&] { EXPECT_EQ(read, "abcdef\n"); });
+  with_own_mounts([&](Client& client) {
+    bind("prices", "again");
+    EXPECT_EQ(last_answer(client, {"append prices", "write def", "open again", "read 9"}),
+              "abcdef\n");
+  });
+}
+
+TEST_F(BindMount, AFolderThatItShowsTwiceIsOneFolder) {
+  for (const char* folder : {"the data/inner", "view", "elsewhere"})
+    fs::create_directories(folder_ / folder);
+  fs::create_directory_symlink("the data", folder_ / "data");
+  put("data/prices", "abc");
+  put("data/gone", "");
+  put("elsewhere/own", "uvw");
+  with_own_mounts([&](Client& client) {
+    bind("data", "view");
+    bind("elsewhere", "view/inner");
+    auto after = [&](std::initializer_list<const char*> lines) {
+      return last_answer(client, lines);
+    };
+    EXPECT_EQ(
+        after({"open view/prices", "keep", "append data/prices", "write def", "kept data/prices"}),
+        "abcdef abcdef same\n");
+    EXPECT_EQ(after({"append data/made", "write new", "open view/made", "read 9"}), "new\n");
+    EXPECT_EQ(after({"remove view/gone", "open data/gone"}), "ENOENT\n");
+    EXPECT_EQ(client.ask("list view"), "view/innerview/madeview/prices\n");
+    EXPECT_EQ(after({"remove view/prices", "list data"}), "data/innerdata/made\n");
+    EXPECT_EQ(after({"append data/inner/own", "open view/inner/own", "read 9"}), "uvw\n");
+  });
 }
 
 TEST_F(InAFolder, APrivatePageThatWasStoredToNoLongerFollowsItsFile) {

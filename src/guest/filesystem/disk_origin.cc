@@ -181,6 +181,11 @@ Digest DiskOrigin::describe_contents(const Path& path, struct stat status) {
   return key;
 }
 
+bool DiskOrigin::is_in_use(const Path& path) {
+  auto found = origins->find(path.view());
+  return found != origins->end() && S_ISREG(found->type_);
+}
+
 Node* DiskOrigin::find_node(const Path& path, const struct stat& status) {
   for (auto [at, end] = origins->equal_range(path.view()); at != end; ++at) {
     at->follow_change_in_place(status);

@@ -30,6 +30,9 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   // The same on each machine that has an equal file at `path`, of which lstat() has given `status`.
   static Digest describe_contents(const Path& path, struct stat status);
 
+  // Whether the server has a regular file open or mapped by that path.
+  static bool is_in_use(const Path& path);
+
   // The node, if there is one, for what this machine's disk has at `path`, of which lstat() has
   // given `status`. That may be another hard link than the one by which the node was found.
   static Node* find_node(const Path& path, const struct stat& status);

@@ -9,6 +9,7 @@
 #include "guest/core/machine.h"
 #include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
+#include "guest/filesystem/bind_mounts.h"
 #include "guest/filesystem/devices.h"
 #include "guest/filesystem/leftovers.h"
 #include "guest/filesystem/log.h"
@@ -86,7 +87,7 @@ long look_on_disk(Place& place, bool keep_link) {
 }
 
 // Fills in the rest of `place` from its path, whose folder exists.
-long look(Place& place, bool keep_link) {
+long look_at_path(Place& place, bool keep_link) {
   std::string_view path = place.path.view();
   place.holder = Place::kNothing;
   place.node = nullptr;
@@ -102,6 +103,34 @@ long look(Place& place, bool keep_link) {
     return look_on_disk(place, keep_link);
   }
   return 0;
+}
+
+// Whether the image knows the place at `path` by another that a bind mount gives it.
+bool find_known_path(const Path& path, Path& known) {
+  auto is_entered = [](const Path& one) { return tree::find(one.view()) != nullptr; };
+  auto is_in_entered_folder = [](const Path& one) {
+    return tree::find(folder_of(one.view())) != nullptr;
+  };
+  if (machine().bind_mounts.bytes == 0) return false;
+  for (auto is_known : {+is_entered, &DiskOrigin::is_in_use, +is_in_entered_folder}) {
+    if (is_known(path)) return false;
+    if (bind_mounts::find_other_path(path, known, is_known)) return true;
+  }
+  return false;
+}
+
+// The path stays as it was given, so that a walk can go on from it.
+long look(Place& place, bool keep_link) {
+  Path known;
+  if (!find_known_path(place.path, known)) return look_at_path(place, keep_link);
+  std::swap(place.path, known);
+  const long result = look_at_path(place, keep_link);
+  place.path = known;
+  return result;
+}
+
+void take_known_path(Place& place) {
+  if (Path known; find_known_path(place.path, known)) place.path = known;
 }
 
 std::array<char, PATH_MAX> programs_path;
@@ -201,7 +230,10 @@ long walk_from(int folder_fd, std::string_view path, LastLink last, Place& place
   if (start != nullptr && start->is_removed()) return -ENOENT;
   place.path.cut_to(0);
   if (!place.path.append(start != nullptr ? start->view() : "")) return -ENAMETOOLONG;
-  return walk(place, path, last);
+  bind_mounts::refresh();
+  if (long failure = walk(place, path, last)) return failure;
+  take_known_path(place);
+  return 0;
 }
 
 long check_text(const char* path) {
@@ -274,6 +306,7 @@ void note_change_of_folder(const Place& place) {
   Place folder;
   if (!folder.path.append(folder_of(place.path.view())) || look(folder, false) != 0) return;
   if (!folder.is_folder()) return;
+  take_known_path(folder);
   bool room = gauge(Limit::kFileNames).has_room();
   if (folder.holder == Place::kImage || (room && adopt_folder(folder) == 0))
     folder.node->note_write();
