@@ -5,7 +5,7 @@ import shutil
 import time
 
 from lab import arbiter, processes
-from lab.layout import ARBITER, address
+from lab.layout import ARBITER, LINK, address
 from lab.single_faults import wait_steady
 from lab.state import State
 from support.faults import FaultTest
@@ -146,8 +146,8 @@ class Commands(CounterTest):
         self.assert_silent(lab, 1)
         self.assert_refused(lab.abreast("b", *AFRESH), "a is alive")
 
-    def test_a_replica_that_was_given_up_is_not_revived_over_its_successor_and_can_be_stopped(self):
-        lab, _ = self.start_counter()
+    def wake_after_a_fresh_start(self, **options):
+        lab, _ = self.start_counter(**options)
         stale = lab.kill("a")["primary"]
         lab.fault(f"pause {stale}")
         lab.fault("restart")
@@ -157,6 +157,17 @@ class Commands(CounterTest):
         self.assertEqual(count(client), 1)
         lab.fault("resume")
         self.wait_record_lost(lab, stale)
+        return lab, client, stale
+
+    def test_a_replica_that_has_lost_its_links_address_is_not_revived_over_its_successor(self):
+        lab, client, stale = self.wake_after_a_fresh_start(routed=True)
+        self.assert_succeeds(lab.run_on(stale, ["ip", "address", "flush", "dev", LINK]))
+        revival = lab.abreast(stale, "restore-record", "--revive", "--yes")
+        self.assert_refused(revival, "still writing")
+        self.assertEqual(count(client), 2)
+
+    def test_a_replica_that_was_given_up_is_not_revived_over_its_successor_and_can_be_stopped(self):
+        lab, client, stale = self.wake_after_a_fresh_start()
         self.assert_refused(lab.abreast(stale, "restore-record", "--revive", "--yes"), "a is alive")
         self.assertEqual(count(client), 2)
         lab.fault(f"stop {stale}")

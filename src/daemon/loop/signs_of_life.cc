@@ -89,6 +89,13 @@ std::string sign_of(const replica::Testimony& holder) {
                      holder.record.value().epoch);
 }
 
+std::optional<std::string> sign_of_other(const config::Config& config, const Census& census) {
+  if (auto sign = sign_of_writer(config, read_record(config))) return sign;
+  if (auto sign = sign_of_server(config)) return sign;
+  if (!census.holders.empty()) return sign_of(census.holders.front());
+  return std::nullopt;
+}
+
 // Gives the addresses of the machines that the members know of.
 std::set<std::string> ask_members(const config::Config& config, Census& census) {
   io::Etcd etcd(config.arbiter, config.arbiter.timeout);
@@ -194,15 +201,13 @@ Census take_census(const config::Config& config) {
 
 std::optional<std::string> sign_of_life(const config::Config& config, const Census& census) {
   if (holds_state_here(config)) return "this machine holds it";
-  if (auto sign = sign_of_writer(config, read_record(config))) return sign;
-  if (auto sign = sign_of_server(config)) return sign;
-  if (!census.holders.empty()) return sign_of(census.holders.front());
-  return std::nullopt;
+  return sign_of_other(config, census);
 }
 
 std::optional<std::string> sign_of_rival(const config::Config& config, const Census& census,
                                          bool revives) {
-  if (!census.own) return sign_of_server(config);
+  // Without this replica's own word, no other can be shown to be its partner, or older.
+  if (!census.own) return sign_of_other(config, census);
   const replica::Member& self = census.own->witness;
   const replica::Record& ours = census.own->record.value();
   bool pair_serves = census.own->serves;
