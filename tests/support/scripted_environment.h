@@ -3,6 +3,7 @@
 #pragma once
 
 #include <random>
+#include <set>
 
 #include "protocol/replica/node.h"
 #include "support/echo_guest.h"
@@ -51,6 +52,7 @@ class ScriptedEnvironment : public replica::Environment {
   std::vector<Buffer> frames_out;  // never shorten it: the pair keeps its place in it
   std::vector<replica::ArbiterRequest> requests;  // asked, and not yet passed on
   std::vector<Time> captures;
+  std::optional<std::set<uint64_t>> permits;  // the lineages that it may start: by default, any
   int guests_started = 0;
   int shadows_discarded = 0;
   std::string logged;
@@ -102,8 +104,10 @@ class ScriptedEnvironment : public replica::Environment {
   void throttle_feed(bool /*throttled*/) override {}
   replica::Warmth fed_spare() override { return replica::Warmth::kNone; }
   void ask_arbiter(const replica::ArbiterRequest& request) override { requests.push_back(request); }
-  bool may_start_empty(uint64_t /*lineage*/) override { return true; }
-  void started_empty() override {}
+  bool may_start_empty(uint64_t lineage) override { return !permits || permits->contains(lineage); }
+  void started_empty() override {
+    if (permits) permits->clear();
+  }
   void random_bytes(MutableBytes out) override;
   uint32_t keyed_hash(const replica::Secret& secret, uint64_t value) override;
   int64_t wall_clock_ns() override { return 1'700'000'000'000'000'000; }

@@ -191,7 +191,7 @@ class ArbiterPort {
   virtual void ask_arbiter(const ArbiterRequest& request) = 0;
   // An operator has allowed this machine to start `lineage` empty, and it has not done so yet.
   virtual bool may_start_empty(uint64_t lineage) = 0;
-  virtual void started_empty() = 0;
+  virtual void started_empty() = 0;  // or never will: either way the permit is used up
 };
 
 // The process that the replica is.

@@ -329,6 +329,20 @@ TEST(LostRecord, PairRepairsARollbackToTheHistoryThatItReplaced) {
   EXPECT_TRUE(pair.run_until_protected());
 }
 
+TEST(LostRecord, MachineThatWasPassedOverDoesNotStartEmptyAfterARollback) {
+  support::ScriptedPair pair;
+  pair.kill('A');
+  const Record passed_over{.lineage = 4, .primary = {"B"}};
+  pair.machine('B').permits = std::set{passed_over.lineage};
+  Record afresh{.lineage = 5, .primary = {"A"}};
+  afresh.end(passed_over);
+  pair.arbiter.write(afresh);
+  pair.run(1s);
+  pair.arbiter.write(passed_over);
+  pair.run(1s);
+  EXPECT_EQ(pair.arbiter.record(), passed_over);
+}
+
 TEST(LostRecord, FreshStartListsTheHistoryThatItEndsHoweverManyThereHaveBeen) {
   std::vector<Record> histories{{.lineage = 1}};
   while (histories.size() < 3 * kMaxPredecessors) {

@@ -69,6 +69,7 @@ void Spare::on_arbiter_reply(const ArbiterReply& reply) {
               "its primary. If no machine is one, see the runbook.");
   }
   replica_.canvass.meet(*record_);
+  if (std::exchange(lineage_, record_->lineage) != record_->lineage) forget_void_permit(*record_);
   if (std::exchange(version_, reply.version) != reply.version) written_at_ = replica_.clocks.now;
   if (is_being_fed() && call_->source != record_->backup) hang_up();
   if (record_->backup) {
@@ -79,6 +80,13 @@ void Spare::on_arbiter_reply(const ArbiterReply& reply) {
   if (replica_.guest && (!call_ || is_being_fed())) look_for_place(*record_, reply.version);
 }
 
+// A rollback of the arbiter could bring back the record that it was given for.
+void Spare::forget_void_permit(const Record& record) {
+  for (const Predecessor& ended : record.predecessors) {
+    if (replica_.environment.may_start_empty(ended.lineage)) replica_.environment.started_empty();
+  }
+}
+
 void Spare::look_for_place(const Record& record, int64_t version) {
   bool names_us = record.primary.name == replica_.settings.name;
   if (record.epoch == 0 && names_us && !replica_.only_keeps_copy &&
@@ -86,8 +94,9 @@ void Spare::look_for_place(const Record& record, int64_t version) {
     start_empty(record, version);
   } else if (names_us && !record.backup) {
     set_note(
-        "The service's state was only on this machine, and is lost. To start it empty, run "
-        "`abreast create --discard-state`.");
+        "The service's state was only on this machine, and is lost, unless etcd has been rolled "
+        "back: then run `abreast restore-record` on the primary. If no machine is one, `abreast "
+        "create --discard-state` starts it empty.");
   } else if (record.epoch == 0) {
     set_note(fmt::format("Waiting for {} to start the service.", record.primary.name));
   } else if (record.backup) {
