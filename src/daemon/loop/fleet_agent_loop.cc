@@ -192,6 +192,7 @@ void FleetAgentLoop::publish() {
     presence.take_status(json_text(status_));
   }
   if (presence.is_like(published_) && Clock::now() < publish_at_) return;
+  presence.files = config::list_services(config_.fleet);
   presence.interval_ms = config_.arbiter.touch_interval / 1ms;
   presence.written_unix_ms = wall_clock() / 1ms;
   std::string key = etcd_folder(config_) + fleet::kMachinesFolder + config_.machine.name;
