@@ -125,4 +125,5 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 109 | [A proxy's error, or too few endpoints, hid that members of etcd were missing](bug-109-a-proxy-hid-that-members-were-missing.md) | fixed |
 | 110 | [A backup waited for an operator after a member of etcd had only stood still](bug-110-a-backup-waited-after-a-member-stood-still.md) | fixed |
 | 111 | [Calls went ahead on paths that ended in a slash or a dot](bug-111-a-paths-last-slash-was-forgotten.md) | fixed |
+| 112 | [`create` named a fleet's machine that had meanwhile taken another place](bug-112-create-named-a-busy-machine.md) | fixed |
 | 116 | [The filter of removed names filled, and then hid deployed files](bug-116-the-filter-of-removed-names-filled.md) | fixed |

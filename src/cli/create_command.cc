@@ -67,6 +67,8 @@ void create(const Target& target, const Options& options) {
     // A replica may have woken while the operator was thinking.
     census = refuse_if_state_lives(config);
   }
+  // All that took seconds, in which a spare may have filled a place.
+  if (config.in_fleet()) refuse_if_busy(config);
   daemon::create_record(config, options.discard_state, census.remembered);
   fmt::print("Created the record of {}. `abreast run` on {} starts it, empty.\n",
              config.service.name, config.machine.name);

@@ -369,6 +369,25 @@ class Pool(FleetTest):
         result = lab.abreast(spare, "create", "--service", "pair1")
         self.assertIn("is not lost", result.stderr)
 
+    def test_create_is_refused_on_a_spare_that_takes_a_place_meanwhile(self):
+        lab = self.start_lab(pairs=2, spares=1)
+        [spare] = lab.status()["spares"]
+        lab.fault("kill pair1:primary,pair1:backup")
+        said, may_type = (Path(lab.layout.file(name)) for name in ("said", "may-type"))
+        said.touch()
+        self.addCleanup(may_type.touch)
+        typist = f'(until [ -e {may_type} ]; do sleep 0.1; done; echo pair1) | "$@" 2>{said}'
+        words = spare, "create", "--service", "pair1", "--discard-state"
+        options = {"wrapper": ["sh", "-c", typist, "sh"]}
+        create = threading.Thread(target=lab.abreast, args=words, kwargs=options)
+        create.start()
+        lab.wait_for("the question", lambda _: "Type the service's name" in said.read_text(), 30)
+        lab.fault("kill pair2:backup")
+        lab.wait_for("the spare to join", lambda now: now["pairs"]["pair2"]["backup"] == spare, 30)
+        may_type.touch()
+        create.join()
+        self.assertIn("start the service on a spare", said.read_text())
+
     def test_a_service_that_lost_both_replicas_waits_for_an_operator(self):
         lab = self.start_lab(pairs=2, spares=2)
         with self.loads(lab, ["pair2"]):
