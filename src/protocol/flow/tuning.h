@@ -209,6 +209,11 @@ inline constexpr size_t kMaxPacketsBeforeGuest = 2048;
 // Bytes alone would let tiny packets, each with an answer to hold, run several times as far.
 inline constexpr size_t kMaxPacketsInFlight = 16384;
 inline constexpr size_t kMaxBytesInFlight = 4 << 20;
+// Downloads grow until they fill whatever is slowest, and that is the backup, which compares and
+// sends them. Input waits while this much output is on its way there, so that their windows queue
+// as ACKs. As output they would pass for a backup that can't keep up, and fill fresh memory faster
+// than the main loop can fault it in.
+inline constexpr size_t kMaxOutputInFlight = 4 << 20;
 inline constexpr size_t kMaxHeldBytes = 64 << 20;
 // Guests drift apart without any miscompare, and it all has to be put back in one pause some day.
 inline constexpr uint64_t kMaxStaleBytes = 48 << 20;

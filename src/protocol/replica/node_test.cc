@@ -178,6 +178,23 @@ TEST_F(NodeTest, MuteBackupIsFoundThoughTheGuestsNeverHaveRoomForAllInput) {
   EXPECT_EQ(received(), "x");
 }
 
+// As with many downloads, whose every ACK draws far more than itself.
+TEST_F(NodeTest, InputWaitsWhileMuchOutputIsOnItsWayToTheBackup) {
+  const std::string text(50'000, 'x');
+  for (int count = 0; count < 10; ++count) ASSERT_EQ(pair.ask(pair.connect(), text), text);
+  b().stream_held = true;
+  int rounds = 0;
+  for (; rounds < 40 && a().node().wants_frames(); ++rounds) {
+    a().guest().timers_are_due = true;
+    send("");
+    pair.run(2ms);
+  }
+  EXPECT_LT(rounds * 10 * text.size(), 6U << 20);
+  b().stream_held = false;
+  EXPECT_EQ(ask("y"), "y");
+  EXPECT_EQ(pair.arbiter.record().epoch, 1U);
+}
+
 // As when images are verified: a checkpoint may take seconds, while input is pushed back.
 struct PatientPair : support::PairFixture {
   PatientPair() : PairFixture({.hold_limit = 60s}) {}

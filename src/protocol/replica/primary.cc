@@ -427,6 +427,7 @@ void Primary::on_guest_output(const Output& output) {
   if (!output.payload.empty()) hold_timer_.on_response(guest_.consumed() + 1, replica_.clocks.now);
   if (delivery_probe_.listens()) delivery_probe_.on_output(output.report, output.payload);
   stream_->add(output);
+  batcher_.primary_made(output.payload.size());
   if (!batcher_.mirroring()) checkpointer_->need();
 }
 
