@@ -94,7 +94,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 77 | [The simulator's check of replays accused sound runs](bug-77-the-replay-check-accused-sound-runs.md) | fixed |
 | 78 | [Nothing was sent again as a detour ended](bug-78-nothing-was-sent-again-as-a-detour-ended.md) | fixed |
 | 79 | [A backup was blamed for a thin link](bug-79-a-backup-was-blamed-for-a-thin-link.md) | fixed |
-| 80 | [A simulated network sometimes drains too slowly](bug-80-a-simulated-network-drains-too-slowly.md) | **open**, wholly or in part |
+| 80 | [A simulated network sometimes drained too slowly](bug-80-a-simulated-network-drains-too-slowly.md) | fixed |
 | 81 | [The state is lost with its last copy](bug-81-the-state-is-lost-with-its-last-copy.md) | **open**, wholly or in part |
 | 82 | [A server's own bug ends both twins](bug-82-a-servers-own-bug-ends-both-twins.md) | **open**, wholly or in part |
 | 83 | [An old state comes back when nothing is left to tell of the newer](bug-83-nothing-is-left-to-tell-of-a-newer-state.md) | **open**, wholly or in part |

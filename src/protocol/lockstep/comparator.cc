@@ -161,7 +161,7 @@ void Comparator::release_drawn_repeats() {
 // Says about how many frames that took.
 size_t Comparator::release_one(Slot& slot, Time now) {
   Connection& connection = slot.connection;
-  Position end = connection.released_end();
+  const size_t held = connection.held_bytes();
   Position ack = connection.released_ack();
   if (ready_.is_backed_up()) connection.drop_needless_duplicates();
   connection.release(outlet_);
@@ -173,7 +173,7 @@ size_t Comparator::release_one(Slot& slot, Time now) {
     slot.unheard = false;
     ++measures_.inherited_heard;
   }
-  return 1 + (connection.released_end() - end) / connection.mss();
+  return 1 + (held - connection.held_bytes()) / connection.mss();
 }
 
 void Comparator::look_for_stuck(Time now) {

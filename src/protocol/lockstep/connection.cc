@@ -108,7 +108,8 @@ void Connection::take(Side side, const Report& report, Bytes payload, Outlet& ou
     options_ = report.options;
     outlet.repeat(next_hop_, segment(wire::kSyn, start, {}));
   } else if (!empty && report.is_drawn == 0) {
-    resend(report, payload, outlet);
+    if (auto part = released_part(report, payload))
+      repeats_.add(part->start, part->payload, part->fin, mss_);
   }
 }
 
@@ -176,18 +177,27 @@ void Connection::take_data(Side side, Position start, Bytes payload, bool fin) {
 }
 
 void Connection::resend(const Report& report, Bytes payload, Outlet& outlet) {
-  if (!released_.opened || released_.reset) return;
+  if (auto part = released_part(report, payload)) send_again(*part, outlet);
+}
+
+std::optional<Connection::Repeat> Connection::released_part(const Report& report,
+                                                            Bytes payload) const {
+  if (!released_.opened || released_.reset) return std::nullopt;
   Position start = wire::unwrap(report.sequence, sides_[kPrimary].data_end);
   const bool fin = report.has(wire::kFin);
   // A promoted replica may count a FIN that was sent before its time as one more position.
   Position end = std::min(start + payload.size(), released_.data_end);
   bool with_fin = fin && (released_.fin || start + payload.size() < released_.data_end);
-  if (start > end || (start == end && !with_fin)) return;
+  if (start > end || (start == end && !with_fin)) return std::nullopt;
+  return Repeat{start, payload.first(end - start), with_fin};
+}
+
+void Connection::send_again(Repeat repeat, Outlet& outlet) {
+  auto [start, left, with_fin] = repeat;
   // A primary that has just gone alone doesn't know how much its backup had acknowledged or
   // offered.
   catch_up(!echo_.doubted() && !echo_.awaited());
   // A guest sends a segment again as it first cut it, which may have been for a larger MTU.
-  Bytes left = payload.first(end - start);
   for (; left.size() > mss_; left = left.subspan(mss_), start += mss_) {
     outlet.repeat(next_hop_, segment(0, start, left.first(mss_)));
   }
@@ -245,6 +255,7 @@ void Connection::promote_backup() {
   sides_[kPrimary] = released_;
   sides_[kPrimary].closed = closed;
   small_writes_ = {};
+  repeats_ = {};
   bare_ack_start_ = UINT64_MAX;
   repeated_acks_ = 0;
   follow_primary();
@@ -317,7 +328,7 @@ bool Connection::has_output() const {
   if (released_.reset) return false;
   if (!released_.opened) return agreed(&Stream::opened);
   return releasable_end() > released_.data_end || ack_due() || repeats_due() || sack_due() ||
-         (agreed(&Stream::fin) && !released_.fin) || agreed(&Stream::reset);
+         (agreed(&Stream::fin) && !released_.fin) || agreed(&Stream::reset) || !repeats_.empty();
 }
 
 void Connection::catch_up(bool with_ack) {
@@ -329,6 +340,10 @@ void Connection::catch_up(bool with_ack) {
 }
 
 void Connection::release(Outlet& outlet) {
+  if (!repeats_.empty()) [[unlikely]] {
+    for (const auto& [start, payload, fin] : repeats_.take())
+      send_again({start, payload, fin}, outlet);
+  }
   if (!has_output()) return;
   bool ack_owed = ack_due();
   if (echo_.doubted() && released_.opened && agreed_ack() > released_.ack) [[unlikely]] {
