@@ -127,3 +127,4 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 111 | [Calls went ahead on paths that ended in a slash or a dot](bug-111-a-paths-last-slash-was-forgotten.md) | fixed |
 | 112 | [`create` named a fleet's machine that had meanwhile taken another place](bug-112-create-named-a-busy-machine.md) | fixed |
 | 116 | [The filter of removed names filled, and then hid deployed files](bug-116-the-filter-of-removed-names-filled.md) | fixed |
+| 115 | [A joiner over 100 ms away was called silent](bug-115-a-distant-joiner-was-called-silent.md) | fixed |

@@ -34,7 +34,8 @@ class ScriptedEnvironment : public replica::Environment {
   bool control_held = false;        // these three are the link's channels towards this machine
   bool stream_held = false;
   bool image_held = false;
-  bool copy_held = false;  // this machine's own work on the image
+  bool copy_held = false;    // this machine's own work on the image
+  Duration link_distance{};  // only as far as the node can tell
   uint64_t resynced = 0;
   bool install_held = false;
   bool frames_held = false;  // only as far as the node can tell
@@ -85,6 +86,7 @@ class ScriptedEnvironment : public replica::Environment {
     questions_.push_back(id);
   }
   void hang_up() override;
+  Duration distance() const override { return link_distance; }
   void send(replica::Channel channel, std::initializer_list<Bytes> message) override;
   void start_sending_image(uint64_t /*epoch*/) override {}
   void throttle_resync(checkpoint::Throttle /*throttle*/) override {}

@@ -180,9 +180,9 @@ void Link::deliver_events(replica::Node& node) {
 
 void Link::connect(io::PeerLink peer, replica::Node& node) {
   peer_ = std::move(peer);
+  distance_ = io::least_round_trip(peer_->control.fd());
   gather_ = config_.link.gather.value_or(
-      std::min(io::least_round_trip(peer_->control.fd()) / replica::tuning::kGathersInRoundTrip,
-               replica::tuning::kLongestGather));
+      std::min(distance_ / replica::tuning::kGathersInRoundTrip, replica::tuning::kLongestGather));
   more_ = {true, true};
   node.on_link_up();
 }

@@ -54,6 +54,7 @@ class Link {
 
   // How long clients' packets should gather, so that they cross the link together.
   Duration gather() const { return gather_; }
+  Duration distance() const { return distance_; }  // see replica::LinkPort
 
   // What to poll, and whether there is more to deliver even if nothing is ready.
   pollfd watch(replica::Channel channel) const;
@@ -79,6 +80,7 @@ class Link {
   std::optional<io::PeerLink> peer_;
   std::optional<io::PeerLink> hung_up_;  // kept until the node has done with its last message
   Duration gather_{};
+  Duration distance_{};
   bool down_ = false;
   std::array<bool, 2> more_{};
   dirty::Verdicts verdicts_;

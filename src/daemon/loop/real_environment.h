@@ -52,6 +52,7 @@ class RealEnvironment final : public replica::Environment {
   void dial(const std::string& address) override { link_.dial(address); }
   void ask_machine(uint64_t id, const std::string& address) override { link_.ask(id, address); }
   void hang_up() override;
+  Duration distance() const override { return link_.distance(); }
   void send(replica::Channel channel, std::initializer_list<Bytes> message) override {
     link_.send(channel, message);
   }

@@ -139,6 +139,8 @@ class LinkPort {
   virtual void send(Channel channel, std::initializer_list<Bytes> message) = 0;
   // Asks any machine for its Node::testimony(), whatever links either has. It may never come.
   virtual void ask_machine(uint64_t id, const std::string& address) = 0;
+  // The least round trip that the link's handshakes took, or 0 if that isn't known.
+  virtual Duration distance() const { return {}; }
 };
 
 class ImagePort {

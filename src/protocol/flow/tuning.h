@@ -25,6 +25,9 @@ inline constexpr int kOverdueAtOneIn = 2;
 // Before its first cut no client waits for a joiner, and to give it up would waste the copy so far.
 // A resync may keep its machine from answering for several timeouts.
 inline constexpr Duration kResyncBearsSilenceFor = 1s;
+// A joiner's first answer may be later by the link's round trip, up to this. Much further away, a
+// checkpoint's round trips would not fit into the time that output may be held.
+inline constexpr Duration kFurthestJoiner = 150ms;
 // A resync that only trickles is still of use. One that stands still for this long, which is
 // several of TCP's timeouts, is on a path that drops its packets, and keeps other spares out.
 inline constexpr Duration kResyncIsStuckAfter = 8s;

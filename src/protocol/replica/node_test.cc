@@ -735,6 +735,32 @@ TEST_F(NodeTest, ResyncOutlastsASilenceThatABackupWouldNot) {
   EXPECT_TRUE(pair.run_until_protected());
 }
 
+struct DistantJoiner : NodeTest {
+  // Its first answer takes one round trip.
+  void join_from(Duration distance) {
+    pair.restart('B');
+    a().link_distance = distance;
+    a().copy_held = true;
+    a().logged.clear();
+    ASSERT_TRUE(pair.run_until([&] { return a().logged.ends_with("Resyncing B.\n"); }));
+    a().logged.clear();
+    a().control_held = true;
+    pair.run(distance);
+    a().copy_held = a().control_held = false;
+  }
+};
+
+TEST_F(DistantJoiner, IsNotTakenForSilent) {
+  join_from(130ms);
+  EXPECT_TRUE(pair.run_until_protected());
+  EXPECT_EQ(a().logged.find("could not join"), std::string::npos) << a().logged;
+}
+
+TEST_F(DistantJoiner, IsToldIfItIsTooFarAway) {
+  join_from(400ms);
+  EXPECT_NE(a().logged.find("too far away"), std::string::npos) << a().logged;
+}
+
 TEST_F(NodeTest, TwinThatDiffersStopsWithASentence) {
   pair.restart('B');
   b().fingerprint.hashes["programs"] = {2};

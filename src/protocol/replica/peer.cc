@@ -122,8 +122,10 @@ Duration Peer::timeout() const {
 
 // A joiner whose very first answer is late has not paused, but is too far or behind a queue.
 Duration Peer::patience() const {
-  const bool is_resyncing = !has_had_cut_ && answered_beat_ != Time::min();
-  return !member_ || is_resyncing ? tuning::kResyncBearsSilenceFor : timeout();
+  const bool is_resyncing = !has_had_cut_ && has_answered();
+  if (!member_ || is_resyncing) return tuning::kResyncBearsSilenceFor;
+  return timeout() +
+         (has_answered() ? Duration{} : std::min(link_.distance(), tuning::kFurthestJoiner));
 }
 
 std::optional<std::string> Peer::fault() const {
@@ -131,8 +133,10 @@ std::optional<std::string> Peer::fault() const {
   if (last_ack_.leaving == Leaving::kUnlikeTwin) return "the backup had other files";
   if (last_ack_.leaving != Leaving::kNo) return "the backup was asked to stop";
   if (lost_) return lost_;
-  if (unheard_for() > patience()) return "the backup was silent";
-  return std::nullopt;
+  if (unheard_for() <= patience()) return std::nullopt;
+  const bool is_too_far = !has_answered() && link_.distance() > tuning::kFurthestJoiner;
+  return is_too_far ? "the backup was too far away for timing.peer_timeout_ms"
+                    : "the backup was silent";
 }
 
 }  // namespace abreast::replica

@@ -62,6 +62,7 @@ class Peer {
 
  private:
   Duration unheard_for() const { return clocks_.awake - heard_at_; }
+  bool has_answered() const { return answered_beat_ != Time::min(); }
   bool is_enrolled() const { return answered_beat_ > enrolled_at_; }
   Time next_look() const;
   Duration timeout() const;

@@ -828,7 +828,10 @@ void Primary::note_miscompares(const Divergences& found) {
 
 Obstacle Primary::own_obstacle() const {
   if (delivery_probe_.backup_is_unheard()) return Obstacle::kBackupUnheard;
-  if (dial_back_ && !dial_back_->has_answered()) return Obstacle::kBackupUndialable;
+  if (dial_back_ && !dial_back_->has_answered()) {
+    return dial_back_->is_overdue(replica_.clocks.now) ? Obstacle::kBackupUndialable
+                                                       : Obstacle::kBackupUntested;
+  }
   if (replica_.echo_probe.backup_is_deaf()) return Obstacle::kBackupCutOff;
   if (session_.is_out_of_touch(replica_.settings.touch_interval))
     return Obstacle::kPrimaryWithoutArbiter;
