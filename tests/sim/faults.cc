@@ -8,10 +8,10 @@
 namespace abreast::sim {
 
 // In the order of Faults::Kind.
-constexpr std::array kKindNames = {"kill",    "power",   "stop",     "pause",  "g-kill", "g-hang",
-                                   "link",    "one-way", "reset",    "slow",   "lane",   "g-slow",
-                                   "mute",    "clients", "arbiter",  "flaky",  "wipe",   "rollback",
-                                   "isolate", "all-cut", "snapshot", "forget", "split"};
+constexpr std::array kKindNames = {"kill",     "power",   "stop",    "pause",    "g-kill", "g-hang",
+                                   "link",     "one-way", "reset",   "slow",     "lane",   "g-slow",
+                                   "mute",     "path",    "clients", "arbiter",  "flaky",  "wipe",
+                                   "rollback", "isolate", "all-cut", "snapshot", "forget", "split"};
 constexpr Duration kWaitForStep = 700ms;
 constexpr uint64_t kLooksPerClockStep = 200;
 
@@ -205,6 +205,10 @@ void Faults::inflict(Kind kind, Host& victim, Duration length) {
           (&victim == world_.oracle->backup() || (was_protected_ && settings.probed_gateway)) &&
           between_switchovers_ == 0s;
       return raise_for(world_.muted.at(index), 2 * length);  // long enough for a second verdict
+    case Kind::kBreakPath:
+      // Nobody sends for a primary that is alone, or is left alone.
+      stalls_are_limited_ &= &victim == world_.oracle->backup() && between_switchovers_ == 0s;
+      return raise_for(world_.broken_paths.at(index), 2s + length);
     case Kind::kCutClients: {
       // A backup that is cut off must cost a healthy primary nothing, with or without a gateway.
       bool may_lead = &victim == world_.oracle->primary() || between_switchovers_ != 0s;

@@ -41,6 +41,7 @@ class Faults {
     kBlockLane,
     kSlowGuest,
     kMute,
+    kBreakPath,
     kCutClients,
     kCutArbiter,
     kTroubleArbiter,

@@ -14,15 +14,24 @@ constexpr Duration kProbeDelay = 200us;
 constexpr Duration kLongestDetour = 30ms;
 constexpr uint32_t kWrapsWithinBytes = 600;
 
+static bool is_ip_for(Bytes frame, wire::Ipv4Address address) {
+  const wire::Frame parsed = wire::parse_frame(frame).value_or(wire::Frame{});
+  return parsed.type == wire::kEtherTypeIpv4 &&
+         wire::parse_ip_header(parsed.payload).value_or(wire::IpHeader{}).destination == address;
+}
+
 void Network::from_host(const Host& host, const Buffer& frame) {
   world_.require(wire::parse_frame(frame).value_or(wire::Frame{}).source != kSharedMac,
                  "contract: {} taught the switch where the shared MAC address is", host.name());
-  if (world_.cuts_to_clients[host.index()] > 0 ||
+  const bool meets_break =
+      world_.broken_paths[host.index()] > 0 && is_ip_for(frame, world_.clients.front()->address());
+  if (world_.cuts_to_clients[host.index()] > 0 || meets_break ||
       port_loses(host, frame, world_.muted[host.index()])) {
     if (is_ping(frame)) return;
     world_.some_backup_was_unheard |= host.follows();
     auto packet = wire::parse_packet(Bytes(frame).subspan(wire::kEthernetHeaderBytes));
-    if (world_.muted[host.index()] > 0 && packet && packet->segment.has(wire::kRst))
+    if ((world_.muted[host.index()] > 0 || meets_break) && packet &&
+        packet->segment.has(wire::kRst))
       world_.faults->on_reset_muted();
     cut_at_ = world_.now();
     return;
@@ -92,10 +101,15 @@ bool is_ping(Bytes frame) {
              wire::kProtocolIcmp;
 }
 
-// Only the configured gateway answers. A replica looks at no checksum of the answer's.
+// Only the configured gateway and the first client answer. A replica looks at no checksum of the
+// answer's.
 void Network::pass_ping(const Buffer& frame) {
   const wire::Frame request = wire::parse_frame(frame).value();
-  if (request.destination != kGatewayMac) return to_hosts_soon(frame);
+  const bool is_for_client = is_ip_for(frame, world_.clients.front()->address()) &&
+                             std::ranges::none_of(world_.hosts, [&](const auto& host) {
+                               return host->mac() == request.destination;
+                             });
+  if (request.destination != kGatewayMac && !is_for_client) return to_hosts_soon(frame);
   Buffer reply(request.payload.begin(), request.payload.end());
   wire::IpHeader header = wire::parse_ip_header(reply).value();
   std::swap(header.source, header.destination);

@@ -71,6 +71,7 @@ struct World {
   std::array<std::array<int, kMaxMachines>, kMaxMachines> link_cuts{};  // from, to
   std::array<int, kMaxMachines> arbiter_cuts{};
   std::array<int, kMaxMachines> cuts_to_clients{};
+  std::array<int, kMaxMachines> broken_paths{};       // its IP reaches all but the first client
   std::array<int, kMaxMachines> muted{};              // only its ARP reaches the clients
   std::array<int, kMaxMachines> deafened{};           // only ARP reaches it
   std::array<uint32_t, kMaxMachines> loss_percent{};  // on the link too

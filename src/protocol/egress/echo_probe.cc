@@ -1,7 +1,5 @@
 #include "protocol/egress/echo_probe.h"
 
-#include "protocol/wire/big_endian.h"
-
 namespace abreast::replica {
 namespace {
 
@@ -17,9 +15,6 @@ constexpr Duration kCopiesLostAfter = 1500ms;
 // needs so many answers: to the primary in a row beforehand, and to the backup alone meanwhile.
 constexpr int kAnswersThatCount = 8;
 
-constexpr size_t kEchoBytes = 8;
-constexpr uint8_t kEchoReply = 0;
-constexpr uint8_t kEchoRequest = 8;
 constexpr uint16_t kPrimarysId = 0xab01;
 constexpr uint16_t kBackupsId = 0xab02;
 
@@ -45,33 +40,20 @@ void EchoProbe::advance(bool is_primary) {
 }
 
 void EchoProbe::ping(const wire::MacAddress& to, uint16_t id) {
-  std::array<uint8_t, wire::kIpHeaderBytes + kEchoBytes> packet{};
-  wire::store_ip_header(packet.data(),
-                        {.source = settings_.service_address,
-                         .destination = target_,
-                         .protocol = wire::kProtocolIcmp,
-                         .total_bytes = packet.size()},
-                        false);
-  uint8_t* echo = &packet[wire::kIpHeaderBytes];
-  echo[0] = kEchoRequest;
-  wire::store16(echo + 2, static_cast<uint16_t>(~((kEchoRequest << 8) + id)));
-  wire::store16(echo + 4, id);
+  const auto packet = wire::make_ping(settings_.service_address, target_, uint32_t{id} << 16);
   frame_.clear();
   wire::append_frame(frame_, {to, settings_.mac, wire::kEtherTypeIpv4, packet});
   port_.send_frame_ahead(frame_);
 }
 
-bool EchoProbe::on_icmp(Bytes packet) {
-  const auto header = wire::parse_ip_header(packet);
-  if (!header || packet.size() < header->header_bytes + kEchoBytes) return false;
-  const uint8_t* echo = &packet[header->header_bytes];
-  const uint16_t id = wire::load16(echo + 4);
+bool EchoProbe::on_echo(const wire::Echo& echo) {
+  const uint32_t id = echo.token >> 16;
   if (id != kPrimarysId && id != kBackupsId) return false;
-  if (echo[0] == kEchoRequest && header->source == settings_.service_address) {
+  if (!echo.is_reply && echo.source == settings_.service_address) {
     copy_heard_at_ = clocks_.awake;
     return true;
   }
-  if (echo[0] != kEchoReply || header->source != target_) return false;
+  if (!echo.is_reply || echo.source != target_) return false;
   if (id == kBackupsId) {
     backup_answered_at_ = clocks_.awake;
     backups_answers_ = std::min(backups_answers_ + 1, kAnswersThatCount);

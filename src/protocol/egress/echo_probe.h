@@ -6,7 +6,7 @@
 #pragma once
 
 #include "protocol/egress/gateway_probe.h"
-#include "protocol/wire/ipv4.h"
+#include "protocol/wire/ping.h"
 
 namespace abreast::replica {
 
@@ -26,12 +26,10 @@ class EchoProbe {
 
   // A replica of a pair calls it in each round in which it has a lease.
   void advance(bool is_primary);
-  // For each IPv4 packet that arrives. True if it was one of this class's own.
-  bool on_packet(Bytes packet) {
-    heard_at_ = clocks_.awake;
-    return packet.size() > wire::kIpHeaderBytes && packet[kProtocolAt] == wire::kProtocolIcmp &&
-           on_icmp(packet);
-  }
+  // For each IPv4 packet that arrives.
+  void on_packet() { heard_at_ = clocks_.awake; }
+  // True if it was one of this class's own.
+  bool on_echo(const wire::Echo& echo);
 
   EchoNews news() const;
   void on_news(const EchoNews& news, bool is_primary);
@@ -47,9 +45,6 @@ class EchoProbe {
   bool backup_is_deaf() const;
 
  private:
-  static constexpr size_t kProtocolAt = 9;
-
-  bool on_icmp(Bytes packet);
   void ping(const wire::MacAddress& to, uint16_t id);
   bool hears_copies() const;
 

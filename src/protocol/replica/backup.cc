@@ -64,6 +64,10 @@ bool Backup::on_message(const Message& message) {
     on_heartbeat(*heartbeat);
     return true;
   }
+  if (const auto* ping = std::get_if<Ping>(&message.body)) {
+    replica_.egress.ping(*ping);
+    return true;
+  }
   if (!paused()) return on_stream(message);
   const auto* demoted = std::get_if<Demoted>(&message.body);
   if (demoted == nullptr || primary_is_demoted() || installer_.last_cut() != installer_.confirmed())

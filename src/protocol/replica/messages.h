@@ -10,6 +10,7 @@
 #include "protocol/egress/delivery_probe.h"
 #include "protocol/egress/echo_probe.h"
 #include "protocol/egress/gateway_probe.h"
+#include "protocol/egress/path_probe.h"
 #include "protocol/environment/environment.h"
 #include "protocol/environment/settings.h"
 #include "protocol/lockstep/divergence.h"
@@ -198,7 +199,7 @@ struct GuestLost {};
 
 using Body = std::variant<Welcome, Heartbeat, Input, Offsets, Cut, Hello, HeartbeatAck, Progress,
                           Divergences, Confirm, Withdraw, Summaries, Demoted, Promoted, Relay,
-                          Reports, Detour, GuestLost, FeedOffer>;
+                          Reports, Detour, GuestLost, FeedOffer, Ping>;
 
 struct Message {
   uint64_t epoch = 0;

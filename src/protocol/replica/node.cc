@@ -183,7 +183,13 @@ void Node::on_frame(Bytes bytes, bool checksum_trusted, Duration waited) {
       return replica_.egress.on_arp(*arp);
     }
   } else if (frame && frame->type == wire::kEtherTypeIpv4) {
-    if (replica_.echo_probe.on_packet(frame->payload)) return;
+    replica_.echo_probe.on_packet();
+    if (const auto echo = wire::parse_echo(frame->payload)) [[unlikely]] {
+      if (replica_.path_probe.on_echo(*echo, replica_.clocks.awake) ||
+          replica_.echo_probe.on_echo(*echo)) {
+        return;
+      }
+    }
     auto packet = ingress_.take(frame->payload, checksum_trusted, replica_.clocks.now);
     if (!packet) return replica_.egress.answer_ping(frame->source, ingress_.echo_reply());
     replica_.gateway_probe.on_client_packet({frame->source, packet->segment.source});

@@ -37,6 +37,7 @@ Primary::Primary(Replica& replica)
       has_listened_(!founding_),
       knows_table_(replica.hands_on_table) {
   replica.outflow.direct_to(replica.egress);
+  replica.path_probe.on_backup_gone();
   replica.inherited_link ? inherit(*replica.inherited_link) : replica.environment.hang_up();
   for (const wire::NewLimit& limit : replica.settings.least_limits) batcher_.add(limit);
   guest_.set_follows(false);
@@ -77,9 +78,10 @@ Time Primary::advance() {
   if (clients.has_lease() && session_.record().backup) replica_.echo_probe.advance(true);
   runaway_guard_.advance();
   if (dial_back_) dial_back_->advance(replica_.environment, clocks.now, replica_.last_request_id);
-  if (checkpointer_) delivery_probe_.advance(delivery_situation());
+  const Time next_ping = checkpointer_ ? probe_delivery() : Time::max();
 
   Time next = peer_ ? send_heartbeat() : clocks.now + replica_.settings.heartbeat;
+  next = std::min(next, next_ping);
   // Acks that come late have ended the lease well before the backup is silent.
   if (clients.has_lease() || triage_.seeks_evidence() || (peer_ && !peer_->is_silent()))
     next = std::min(next, replica_.gateway_probe.probe(triage_.probe_interval()));
@@ -156,7 +158,8 @@ Time Primary::send_heartbeat() {
        .gateway = replica_.gateway_probe.news(
            peer_->latest_queueing(), peer_->round_trip().queueing() >= tuning::kCongestedAt),
        .delivery = {.detoured_frames_left = peer_->detoured_frames_left(),
-                    .detours = delivery_probe_.wants_detour(),
+                    .detours =
+                        delivery_probe_.wants_detour() || replica_.path_probe.has_found_a_break(),
                     // A keepalive names the end of all that has been released.
                     .asks = delivery_probe_.asks() && !is_resending()},
        .queueing_ns = controller_.paced_queueing().count(),
@@ -164,6 +167,21 @@ Time Primary::send_heartbeat() {
        .vitals = triage_.vitals(),
        .echo = replica_.echo_probe.news()},
       grant_until());
+}
+
+// Says when to call again at the latest.
+Time Primary::probe_delivery() {
+  const DeliveryProbe::Situation situation = delivery_situation();
+  delivery_probe_.advance(situation);
+  PathProbe& paths = replica_.path_probe;
+  const auto ping =
+      paths.advance({.now = situation.now,
+                     .both_may_send = situation.backup_may_send && !situation.congested,
+                     .others_hear = delivery_probe_.is_content() && !situation.backup_detours,
+                     .transit = situation.transit},
+                    replica_.environment);
+  if (ping) ping->by_backup != 0 ? peer_->send(0, *ping) : replica_.egress.ping(*ping);
+  return replica_.clocks.now + paths.idle_for(situation.now);
 }
 
 DeliveryProbe::Situation Primary::delivery_situation() const {
@@ -328,7 +346,8 @@ Readings Primary::readings() const {
   readings.lease_has_lapsed = peer_->lease_until() < clocks.now;
   readings.drop_has_begun = backups_tenure_ == Tenure::kEnding;
   readings.backup_detours = replica_.outflow.discards() && ack.detours != 0 &&
-                            (forces_detour(ack.obstacle) || delivery_probe_.doubts_backup());
+                            (forces_detour(ack.obstacle) || delivery_probe_.doubts_backup() ||
+                             replica_.path_probe.has_found_a_break());
   readings.backup_installs = ack.installs != 0;
   readings.backup_stutters = replica_.outflow.discards() && triage_.partner_stutters();
   readings.backup_only_waits = replica_.settings.mode == Mode::kPeriodic;
@@ -466,8 +485,10 @@ bool Primary::on_message(const Message& message) {
   if (!peer_ || peer_->lost()) return false;
   if (message.epoch != peer_->epoch()) {
     if (const auto* promoted = std::get_if<Promoted>(&message.body)) return on_promoted(*promoted);
-    // The old primary's heartbeats go on until it hears of the switchover.
-    return message.epoch + 1 == peer_->epoch() && std::holds_alternative<Heartbeat>(message.body);
+    // The old primary's heartbeats and pings go on until it hears of the switchover.
+    return message.epoch + 1 == peer_->epoch() &&
+           (std::holds_alternative<Heartbeat>(message.body) ||
+            std::holds_alternative<Ping>(message.body));
   }
   if (const auto* hello = std::get_if<Hello>(&message.body)) {
     if (!peer_->on_hello(*hello, replica_.self)) return false;
@@ -676,6 +697,7 @@ void Primary::drop_peer() {
   if (controller_.backup_must_go()) replica_.other_spare_fed_at = Time::min();
   controller_.on_backup_gone();
   delivery_probe_.on_backup_gone();
+  replica_.path_probe.on_backup_gone();
   triage_.on_partner_gone();
   replica_.echo_probe.on_partner_gone();
   replica_.environment.log(note_);
@@ -827,7 +849,8 @@ void Primary::note_miscompares(const Divergences& found) {
 }
 
 Obstacle Primary::own_obstacle() const {
-  if (delivery_probe_.backup_is_unheard()) return Obstacle::kBackupUnheard;
+  if (delivery_probe_.backup_is_unheard() || replica_.path_probe.has_found_a_break())
+    return Obstacle::kBackupUnheard;
   if (dial_back_ && !dial_back_->has_answered()) {
     return dial_back_->is_overdue(replica_.clocks.now) ? Obstacle::kBackupUndialable
                                                        : Obstacle::kBackupUntested;

@@ -58,6 +58,7 @@ class Primary : public Role {
   Time send_heartbeat();
   void read_processor_time();
   Readings readings() const;
+  Time probe_delivery();
   DeliveryProbe::Situation delivery_situation() const;
   void start_checkpointer(Checkpointer::Start start);
   Time keep_checkpoints();

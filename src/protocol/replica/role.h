@@ -53,7 +53,8 @@ struct Replica {
   Triage triage{settings, clocks, gateway_probe};
   AnswerGuard answer_guard{clocks};
   SharedMac shared_mac{environment, settings, clocks};
-  Outflow outflow;
+  PathProbe path_probe;
+  Outflow outflow{path_probe};
   Pacer pacer{settings.drains_fast ? tuning::kFastPaceOverLoad : tuning::kPaceOverLoad};
   uint64_t last_request_id = 0;
   Time primary_heard_at{};             // before the last takeover; in a switchover, its cut

@@ -1,0 +1,94 @@
+#include "protocol/egress/path_probe.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace abreast::replica {
+namespace {
+
+// A client that tossed a coin would deceive one trial in 65,536, and then only for a moment.
+constexpr int kAnswersThatCount = 16;
+constexpr int kMostPings = 4 * kAnswersThatCount;
+// On average, a ping follows the last after half of these.
+constexpr Duration kLongestGap = 12ms;
+constexpr Duration kLongestGapOnceBroken = 200ms;
+// Many clients answer no ping. Each costs one pair, and this long.
+constexpr Duration kAnswerComesWithin = 250ms;
+constexpr Duration kClientIsGoneAfter = 3s;
+constexpr Duration kRestAfterAcquittal = 50ms;
+
+}  // namespace
+
+// Clients that have gone draw repeats too, and must not use up the trials.
+void PathProbe::on_repeat(const wire::MacAddress& next_hop, const wire::Segment& segment) {
+  const bool is_alive = segment.payload.empty() && !segment.has(wire::kSyn | wire::kFin);
+  if (!suspect_ || is_alive || !suspect_->is_alive)
+    suspect_ = {next_hop, segment.destination, is_alive};
+}
+
+std::optional<Ping> PathProbe::advance(const Situation& situation, Platform& platform) {
+  const Time now = situation.now;
+  if (!situation.both_may_send) {
+    if (!has_found_a_break()) trial_.reset();
+    if (trial_) trial_->answered_at = now;
+    return std::nullopt;
+  }
+  if (trial_ && is_fruitless(situation)) trial_.reset();
+  if (now < next_ping_at_) return std::nullopt;
+  if (!trial_) {
+    if (!suspect_ || !situation.others_hear) return std::nullopt;
+    trial_ = {.client = *std::exchange(suspect_, {}), .began_at = now, .answered_at = now};
+  }
+  trial_->is_broken |=
+      trial_->answers >= kAnswersThatCount && situation.others_hear &&
+      now > trial_->began_at + kLongestGap * kAnswersThatCount / 2 + situation.transit;
+  if (!has_more_pings()) return std::nullopt;
+  return next_ping(now, random_number(platform));
+}
+
+Duration PathProbe::idle_for(Time now) const {
+  return trial_ && has_more_pings() && next_ping_at_ > now ? next_ping_at_ - now
+                                                           : kLongestGapOnceBroken;
+}
+
+bool PathProbe::has_more_pings() const {
+  return trial_->is_broken || trial_->pings < (trial_->answers == 0 ? 2 : kMostPings);
+}
+
+bool PathProbe::is_fruitless(const Situation& situation) const {
+  const Duration patience = trial_->is_broken ? kClientIsGoneAfter : kAnswerComesWithin;
+  return situation.now > trial_->answered_at + patience + situation.transit;
+}
+
+// They go in pairs, one from each machine.
+Ping PathProbe::next_ping(Time now, uint64_t random) {
+  Trial& trial = *trial_;
+  const bool by_backup = trial.pings % 2 == 0 ? (random >> 63) != 0 : trial.backup_goes_next;
+  trial.backup_goes_next = !by_backup;
+  trial.pings = trial.is_broken ? (trial.pings + 1) % 2 : trial.pings + 1;
+  const auto share = static_cast<int64_t>(random >> 32 & 0xff);
+  next_ping_at_ =
+      now + 1us + (trial.is_broken ? kLongestGapOnceBroken : kLongestGap) * share / 0x100;
+  if (std::ssize(trial.unanswered) == kMostPings) trial.unanswered.pop_front();
+  return trial.unanswered.emplace_back(Ping{.next_hop = trial.client.next_hop,
+                                            .by_backup = by_backup,
+                                            .target = trial.client.address,
+                                            .token = static_cast<uint32_t>(random)});
+}
+
+bool PathProbe::on_echo(const wire::Echo& echo, Time now) {
+  if (!trial_ || !echo.is_reply || echo.source != trial_->client.address) return false;
+  const auto ping = std::ranges::find(trial_->unanswered, echo.token, &Ping::token);
+  if (ping == trial_->unanswered.end()) return false;
+  if (ping->by_backup != 0) {
+    trial_.reset();
+    next_ping_at_ = now + kRestAfterAcquittal;
+    return true;
+  }
+  trial_->unanswered.erase(ping);
+  trial_->answers = std::min(trial_->answers + 1, kAnswersThatCount);
+  trial_->answered_at = now;
+  return true;
+}
+
+}  // namespace abreast::replica
