@@ -8,6 +8,8 @@ constexpr Duration kPingEvery = 100ms;
 constexpr Duration kPingAgainEvery = 25ms;
 // No client is served by a deaf primary, so it must go before their second repeat, or soon after.
 constexpr Duration kDeafAfter = 450ms;
+// By clients that are waiting: see DeliveryProbe.
+constexpr Duration kMuteBackupIsDoubtedWithin = 650ms;
 // Nobody suffers from these two until the other replica fails.
 constexpr Duration kMuteAfter = 1s;
 constexpr Duration kCopiesLostAfter = 1500ms;
@@ -90,6 +92,14 @@ bool EchoProbe::primary_is_blocked() const {
   const bool is_mute = backups_answers_ == kAnswersThatCount &&
                        std::min(backup_answered_at_, until) > since + kMuteAfter;
   return is_deaf || is_mute;
+}
+
+// If the gateway answers no ping, no wait would show the primary to be blocked.
+Time EchoProbe::primary_passed_at() const { return gateway_echoes_ ? answered_at_ : clocks_.awake; }
+
+Time EchoProbe::backup_passed_at() const {
+  if (gateway_echoes_) return backup_answered_at_;
+  return std::max(backup_answered_at_, clocks_.awake - kMuteBackupIsDoubtedWithin);
 }
 
 bool EchoProbe::backup_is_deaf() const {

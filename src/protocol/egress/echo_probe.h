@@ -43,6 +43,10 @@ class EchoProbe {
   // These two are for the primary. It is deaf or mute.
   bool primary_is_blocked() const;
   bool backup_is_deaf() const;
+  // The latest time at which each machine's IP is known to have passed, as far as anything can
+  // tell.
+  Time primary_passed_at() const;
+  Time backup_passed_at() const;
 
  private:
   void ping(const wire::MacAddress& to, uint16_t id);

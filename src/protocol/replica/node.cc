@@ -131,10 +131,13 @@ void Node::keep_switchover() {
     switchover.fail(
         "the backup was not ready: it must be hearing from the arbiter, and from the gateway");
   }
-  if (!replica_.leaving || switchover.under_way() || !replica_.session) return;
-  const Record& record = replica_.session->record();
+  const Record* record = replica_.session ? &replica_.session->record() : nullptr;
+  primarys_parting_.advance(
+      replica_.leaving && record != nullptr && record->primary == replica_.self && record->backup,
+      replica_.clocks.awake, replica_.echo_probe.backup_passed_at());
   // The backup's settings would apply all the same, once this machine had been switched off.
-  if (record.primary == replica_.self && record.backup) request_switchover(/*confirmed=*/true);
+  if (primarys_parting_.is_safe() && !switchover.under_way())
+    request_switchover(/*confirmed=*/true);
 }
 
 std::optional<std::string> Node::request_switchover(bool confirmed) {

@@ -128,10 +128,10 @@ Duration Peer::patience() const {
          (has_answered() ? Duration{} : std::min(link_.distance(), tuning::kFurthestJoiner));
 }
 
-std::optional<std::string> Peer::fault() const {
+std::optional<std::string> Peer::fault(bool may_leave) const {
   if (last_ack_.leaving == Leaving::kGuestStopped) return "the backup's guest was stopped";
   if (last_ack_.leaving == Leaving::kUnlikeTwin) return "the backup had other files";
-  if (last_ack_.leaving != Leaving::kNo) return "the backup was asked to stop";
+  if (last_ack_.leaving != Leaving::kNo && may_leave) return "the backup was asked to stop";
   if (lost_) return lost_;
   if (unheard_for() <= patience()) return std::nullopt;
   const bool is_too_far = !has_answered() && link_.distance() > tuning::kFurthestJoiner;

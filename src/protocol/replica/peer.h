@@ -57,8 +57,8 @@ class Peer {
   bool is_overdue() const { return unheard_for() > timeout() / tuning::kOverdueAtOneIn; }
   // Between two of its acks, since it entered the record.
   Duration longest_silence() const { return longest_silence_; }
-  // Why it should be dropped, if it should, whatever the load.
-  std::optional<std::string> fault() const;
+  // Why it should be dropped, if it should, whatever the load. For `may_leave`, see Parting.
+  std::optional<std::string> fault(bool may_leave) const;
 
  private:
   Duration unheard_for() const { return clocks_.awake - heard_at_; }

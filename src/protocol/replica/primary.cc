@@ -65,6 +65,8 @@ Time Primary::advance() {
   triage_.examine_primary(symptoms());
   replica_.pacer.set_queueing(controller_.paced_queueing());
   if (checkpointer_) replica_.environment.throttle_resync(controller_.resync_throttle());
+  backups_parting_.advance(peer_ && peer_->last_ack().leaving != Leaving::kNo, clocks.awake,
+                           std::min(guest_consumed_at_, replica_.echo_probe.primary_passed_at()));
   keep_session();
   if (successor()) return clocks.now;
   session_.advance(session_.record().backup ? replica_.settings.touch_interval : kTouchEveryAlone);
@@ -452,6 +454,7 @@ void Primary::on_guest_output(const Output& output) {
 
 void Primary::on_guest_consumed(const wire::Consumed& consumed) {
   has_listened_ |= consumed.not_listening == 0;
+  guest_consumed_at_ = replica_.clocks.awake;
   if (consumed.batch == first_batch_) replica_.switchover.finish(replica_.clocks.now);
   if (consumed.batch >= resend_batch_ && !owed_batch_) repeat_resets();
   runaway_guard_.primary_consumed(consumed);
@@ -724,7 +727,7 @@ bool Primary::prepare_to_revive() {
 
 std::optional<std::string> Primary::peer_fault() const {
   if (!peer_) return "the backup was gone";
-  if (auto fault = peer_->fault()) return fault;
+  if (auto fault = peer_->fault(backups_parting_.is_safe())) return fault;
   if (checkpointer_ && checkpointer_->resync_is_stuck()) return kResyncStoodStill;
   if (paused() && checkpointer_->still_for() > replica_.settings.hold_limit) {
     return "a switchover took too long";

@@ -7,6 +7,7 @@
 #include "protocol/replica/checkpointer.h"
 #include "protocol/replica/dial_back.h"
 #include "protocol/replica/hold_timer.h"
+#include "protocol/replica/parting.h"
 #include "protocol/replica/replication_stream.h"
 #include "protocol/replica/role.h"
 #include "protocol/replica/runaway_guard.h"
@@ -119,6 +120,7 @@ class Primary : public Role {
   lockstep::Comparator& comparator_;
   RtoRecovery rto_recovery_{comparator_, replica_.primary_heard_at};
   DeliveryProbe delivery_probe_{random_number(replica_.environment)};
+  Parting backups_parting_{replica_.settings.guest_timeout};
   std::optional<Peer> peer_;
   std::optional<Checkpointer> checkpointer_;  // once the peer has said hello
   std::optional<ReplicationStream> stream_;   // likewise
@@ -141,6 +143,7 @@ class Primary : public Role {
   Time next_table_copy_{};
   std::optional<Duration> guest_ran_;
   Time guest_ran_read_at_ = Time::min();
+  Time guest_consumed_at_{};  // by the awake clock
   Time took_input_at_ = replica_.clocks.now;
   Time released_at_ = replica_.primary_heard_at;  // when output was last known to be leaving
   Duration lag_at_last_progress_{};
