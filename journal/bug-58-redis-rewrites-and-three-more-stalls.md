@@ -13,13 +13,17 @@ A call that maps a large file, or copies or tags one, now takes [a step in each 
 and so agree. A periodic backup wakes its guest ten times a second, and leaves the pair if that uses no processor time for half a second, whatever holds it.
 That was tried with a debugger's hold, and not with a control group.
 
-**Open.** Redis's rewrites. The example's configuration turns automatic ones off.
+A fork that is tried again at once, with a new file in between, [is given a child that was killed before it ran](../src/guest/calls/fork.h). Linux may do that, and
+Redis then backs off as it does there: four tries, and then one after 1, 2, 4 and up to 60 minutes. Its file is still never compacted, since that needs a
+second process, so the example's configuration keeps automatic rewrites off.
+
+**Open.** Other long calls still count as a hang: one `read` or `write` of a GiB, or moving or unmapping as much. Other threads may not see those half done.
 
 **The cost.** Twins whose disks have different logs may answer differently, which costs a checkpoint. A large mapping takes longer. A periodic backup
 whose guest gets no processor for half a second leaves the pair.
 
 **The test.** `Files.AFolderOfLogsHasFreeNames`, `On/LongCall`, `test_mapping_one_is_not_taken_for_a_hang` in `tests/system/test_files.py`, and `Frozen`
-in `tests/system/test_faults_single.py`. For Redis, `test_a_rewrite_that_cannot_fork_leaves_no_files_behind` in `tests/system/test_redis.py`, which is
-expected to fail.
+in `tests/system/test_faults_single.py`. For Redis, `test_a_rewrite_that_cannot_fork_leaves_no_files_behind` in `tests/system/test_redis.py`. For the open part,
+`test_nor_is_reading_one_at_one_go`, which is expected to fail.
 
 Found by: outside testing.

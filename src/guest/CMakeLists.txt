@@ -40,7 +40,7 @@ add_library(abreast-guest SHARED
   tcp/lookahead.cc tcp/lwip.cc tcp/output.cc tcp/receive_buffer.cc tcp/roll_call.cc
   tcp/sender.cc tcp/socket.cc tcp/stack.cc tcp/table.cc
   tcp/timers.cc
-  calls/dispatch.cc calls/filesystem.cc calls/interposed.cc calls/memory.cc calls/process.cc
+  calls/dispatch.cc calls/filesystem.cc calls/fork.cc calls/interposed.cc calls/memory.cc calls/process.cc
   calls/residence.cc calls/scheduling.cc calls/time.cc)
 target_include_directories(abreast-guest PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_include_directories(abreast-guest SYSTEM PRIVATE ${LWIP_INCLUDE_DIRS})

@@ -106,3 +106,13 @@ class LargeFiles(ServerTest):
         self.assertEqual(ask(self.client, f"globals().setdefault('all', {mapping})[-3:]"), b"end")
         for machine in "ab":
             self.assertNotIn("guest was stuck", lab.log(machine))
+
+    def test_nor_is_reading_one_at_one_go(self):
+        lab = self.start()
+        with (self.disk / "cards").open("wb") as file:
+            file.seek(600 << 20)
+            file.write(b"end")
+        reading = f"os.read(os.open('{self.disk}/cards', 0), 601 << 20)"
+        self.assertEqual(ask(self.client, f"{reading}[-3:]"), b"end")
+        with self.known_bug(58):
+            self.assertNotIn("guest was stuck", lab.log("a") + lab.log("b"))
