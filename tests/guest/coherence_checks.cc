@@ -15,6 +15,7 @@
 #include <filesystem>
 #include <random>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "checking.h"
@@ -387,12 +388,40 @@ void check_holes() {
   ABREAST_CHECK(text_at(fd, 5 * kPage, 1) == "c");
 }
 
+// More pages lie apart than the runtime keeps writable, and several threads store to them.
 void check_equal_stores() {
+  constexpr size_t kPages = 6000;
   const int fd = open("old", O_RDWR);
-  void* mapped = mmap(nullptr, kPage, PROT_READ | PROT_WRITE, MAP_PRIVATE, fd, 0);
-  volatile char& first = *static_cast<char*>(mapped);
-  first = 'o';
-  ABREAST_CHECK(write(fd, "n", 1) == 1 && first == 'o');
+  ABREAST_CHECK(ftruncate(fd, 0) == 0 && ftruncate(fd, kPages * kPage) == 0);
+  void* mapped = mmap(nullptr, kPages * kPage, kReadWrite, MAP_PRIVATE, fd, 0);
+  auto* bytes = static_cast<volatile char*>(mapped);
+  auto store = [&] {
+    for (size_t page = 0; page < kPages; page += 2) bytes[page * kPage] = 0;
+  };
+  std::thread other(store);
+  store();
+  other.join();
+  ABREAST_CHECK(pread(fd, static_cast<char*>(mapped) + kPage, 1, 0) == 1);
+  ABREAST_CHECK(mprotect(mapped, kPages * kPage, PROT_READ) == 0);
+  ABREAST_CHECK(mprotect(mapped, kPages * kPage, kReadWrite) == 0);
+  put_at(fd, 0, std::string(kPages * kPage, 'n'));
+  for (size_t page = 0; page < kPages; ++page) {
+    ABREAST_CHECK(bytes[page * kPage] == (page % 2 == 0 || page == 1 ? 0 : 'n'));
+  }
+
+  ABREAST_CHECK(madvise(mapped, kPage, MADV_DONTNEED) == 0 && ftruncate(fd, 2 * kPage) == 0);
+  put_at(fd, 0, std::string(3 * kPage, 'p'));
+  ABREAST_CHECK(bytes[0] == 'p' && bytes[kPage] == 0 && bytes[2 * kPage] == 'p');
+
+  // A store that is the server's own mistake still reaches its handler.
+  std::signal(SIGSEGV, [](int) { _exit(0); });
+  ABREAST_CHECK(mprotect(mapped, kPage, PROT_READ) == 0);
+  std::thread spinning([] {
+    for (volatile bool ever = true; ever;) continue;
+  });
+  for (volatile int left = 10'000'000; left > 0;) left = left - 1;
+  bytes[0] = 1;
+  _exit(1);
 }
 
 void check_unmapped() {

@@ -25,6 +25,7 @@
 #include "guest/signals/alarms.h"
 #include "guest/signals/delivery.h"
 #include "guest/signals/signals.h"
+#include "guest/signals/traps.h"
 #include "guest/tcp/socket.h"
 #include "guest/threads/futex.h"
 
@@ -241,6 +242,7 @@ long dispatch(const Frame& frame) {
 
 extern "C" Frame* abreast_serve_frame(Frame& frame) {
   enter_runtime();
+  if (frame.cause == Frame::Cause::kStore) return serve_store(frame);
   bool is_call = frame.cause == Frame::Cause::kCall;
   return leave_frame(frame, is_call ? run_call([&] { return dispatch(frame); }) : 0);
 }

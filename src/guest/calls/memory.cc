@@ -163,7 +163,9 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
                         .end = stretch.upper(),
                         .offset = offset,
                         .shared = shared,
-                        .may_write = file->may_write()},
+                        .may_write = file->may_write(),
+                        // Only the loader says so, and nobody writes to a library.
+                        .watched = !shared && (flags & MAP_DENYWRITE) == 0},
                        may_pause);
   }
   if (failure == 0) failure = sys_mprotect(mapped, bytes, protection);

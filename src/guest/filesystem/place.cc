@@ -281,7 +281,12 @@ long read_link(const Place& place, MutableBytes target) {
     return std::string_view(working_folder().for_kernel()).copy(text, target.size());
   }
   if (place.node != nullptr) return place.node->read(target, 0);
-  return kernel(SYS_readlink, place.path.for_kernel(), target.data(), target.size());
+  // The kernel's stores would not be trapped, where the runtime needs that.
+  const MutableBytes block = machine().file_block;
+  const long length = kernel(SYS_readlink, place.path.for_kernel(), block.data(),
+                             std::min(block.size(), target.size()));
+  if (length > 0) std::memcpy(target.data(), block.data(), length);
+  return length;
 }
 
 HeldNode hold_node(const Place& place) {
