@@ -14,12 +14,13 @@ Bloom filter of 2 MiB, only a name that it may have is hidden, and the machine t
 
 A tester found two ways in which a later file stayed hidden. The removal of a file that the disk had was obeyed for good, so a flag file worked only once. The
 entry now knows which file it hides: on the same machine by its number, size and time, and on another by its time of change and its contents, since a copy may
-arrive there late. And files' times lag by a tick, so one that was made just after a removal seemed older. The machine that saw a name free now hides nothing
+arrive there late. A first version allowed 2 s for that, and a deployment of the same release brought the file back; now an equal file shows only if it was
+written since the takeover. One that is only touched or added to stays hidden, and is named, since its old bytes would come back. And files' times lag by a tick, so one that was made just after a removal seemed older. The machine that saw a name free now hides nothing
 there, and the others allow 20 ms. A folder that the server has removed from the disk stays hidden, since all that was in it would come back.
 
 The filter filled in time: see [bug 116](bug-116-the-filter-of-removed-names-filled.md).
 
-**The cost.** Removing a disk's file digests up to 4 MiB of it. A digest or two for each lookup on the disk, once the server has removed anything, and a listing for every 1,024 removals. It rests on
+**The cost.** Removing a disk's file digests up to 1 MiB of it. A digest or two for each lookup on the disk, once the server has removed anything, and a listing for every 1,024 removals. It rests on
 files' times of change, and so on the machines' clocks being closer than a leftover is old. A folder that the guest's user can't list remembers only
 its latest removals.
 

@@ -27,7 +27,8 @@ whole copy, so that every download or range request sent its file over the link 
 confirmed it.
 
 **The cost.** Three calls for each open file before a cut, and at most a twentieth of the guest's time if there are many. One `fstat` for each read from
-the disk. Up to a sixteenth of `files_mib` more in the image, and a download of up to 8 MiB that spans a checkpoint crosses the link once more. A periodic
+the disk. Up to a sixteenth of `files_mib` more in the image, and a download of up to 8 MiB that spans a checkpoint crosses the link once more. In periodic mode, on a crowded machine,
+a tester's nginx served 213 short ranges of 7 MiB files in 10 s, and 1,230 before. A periodic
 backup's guest wakes at each checkpoint. A replaced file counts towards `files_mib` until it is closed. If it doesn't fit, that is named as a refusal,
 and no backup can join.
 

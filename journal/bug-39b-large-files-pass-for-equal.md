@@ -13,7 +13,8 @@ up to 1 MiB. Holes are not read. A file that another program rewrites in place i
 
 A file that takes the path of an open one with the same signature is now another file, to whoever opens it afresh. And a backup opens new files at each cut.
 
-**The cost.** The first `open` of a large file on a machine reads all of it, and its thread waits one batch for each 512 KiB beyond 8 MiB. A backup that
+**The cost.** The first `open` of a large file on a machine reads all of it, and its thread waits one batch for each 512 KiB beyond 8 MiB. A tester's nginx, which has one thread, answered nobody
+for 1.6 s at the first request for a cached file of 1.5 GiB, and again after a `chmod` of it, and after a failover to a machine that had joined since. A backup that
 joined later may take longer over that than the primary, which costs a checkpoint. An open large file that is replaced by an equal one is copied into the image.
 
 **The test.** `LargeFile.ACopyThatDiffersOnlyInWhatWasNotReadIsNotRead`, `ACopyThatDiffersIsAnotherFileToWhoeverOpensItAfresh` and

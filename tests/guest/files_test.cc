@@ -407,6 +407,33 @@ TEST_F(Spool, ALateCopyOfARemovedFileStaysHiddenOnTheNextMachineButAnotherShows)
   EXPECT_EQ(contents_of("job"), "sunday\n");
 }
 
+TEST_F(Spool, TheSameReleaseAgainShowsOnlyIfItComesAfterTheTakeover) {
+  put("page", "old");
+  EXPECT_EQ(client().ask("remove page"), "ok\n");
+  replace("page", "old");
+  fs::last_write_time(folder_ / "page", fs::file_time_type::clock::now() + 1h);
+  const auto later = std::chrono::system_clock::now().time_since_epoch() + 2h;
+  session_.guest.set_time({.unix_ns = later / 1ns});
+  client().run(wire::Batch::kResend);
+  EXPECT_EQ(contents_of("page"), "ENOENT\n");
+  replace("page", "old");
+  fs::last_write_time(folder_ / "page", fs::file_time_type::clock::now() + 3h);
+  EXPECT_EQ(contents_of("page"), "old\n");
+}
+
+TEST_F(Spool, TouchingARemovedFileBringsBackNoneOfItsBytes) {
+  put("jobs", "old");
+  put("reload", "");
+  for (const char* name : {"jobs", "reload"}) {
+    client().ask(std::string("remove ") + name);
+    fs::last_write_time(folder_ / name, fs::file_time_type::clock::now() + 1h);
+  }
+  EXPECT_EQ(client().ask("list"), "./reload\n");
+  std::ofstream(folder_ / "jobs", std::ios::app) << "new";
+  EXPECT_EQ(contents_of("jobs"), "ENOENT\n");
+  EXPECT_THAT(session_.guest.log(), HasSubstr("stays hidden"));
+}
+
 TEST_F(Spool, AFileThatIsMadeJustAfterARemovalShows) {
   for (int round = 0; round < 50; ++round) {
     const std::string name = std::to_string(round);

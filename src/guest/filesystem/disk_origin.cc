@@ -173,14 +173,6 @@ long DiskOrigin::sign(const char* path, struct stat& status, Digest& key) {
   return fd;
 }
 
-Digest DiskOrigin::describe_contents(const Path& path, struct stat status) {
-  // A large one's signature has its time, which a copy need not keep.
-  Digest key = digest_of(bytes_of(status.st_size));
-  if (!S_ISREG(status.st_mode) || is_large(status.st_size)) return key;
-  if (const long fd = open_and_sign(path.for_kernel(), status, key); fd >= 0) kernel(SYS_close, fd);
-  return key;
-}
-
 bool DiskOrigin::is_in_use(const Path& path) {
   auto found = origins->find(path.view());
   return found != origins->end() && S_ISREG(found->type_);

@@ -27,9 +27,6 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   // Opens a regular file, and gives its key and its status.
   static long sign(const char* path, struct stat& status, Digest& key);
 
-  // The same on each machine that has an equal file at `path`, of which lstat() has given `status`.
-  static Digest describe_contents(const Path& path, struct stat status);
-
   // Whether the server has a regular file open or mapped by that path.
   static bool is_in_use(const Path& path);
 

@@ -9,9 +9,10 @@
 #include "base/digest.h"
 #include "guest/core/clock.h"
 #include "guest/core/immortal.h"
+#include "guest/core/refusals.h"
 #include "guest/filesystem/disk_listing.h"
-#include "guest/filesystem/disk_origin.h"
 #include "guest/filesystem/forgotten_names.h"
+#include "guest/threads/scheduler.h"
 
 namespace abreast::guest::leftovers {
 namespace {
@@ -20,8 +21,8 @@ namespace {
 constexpr size_t kRemovalsBeforeListing = 1024;
 // Files' times are coarse, and one that is made just after a removal must not seem older.
 constexpr int64_t kFileTimesLagNs = 20 * kMillisecond;
-// A file is put on the machines in turn, and the server may have removed the first copy by then.
-constexpr int64_t kCopiesArriveWithinNs = 2 * kSecond;
+// A removed file is known by its size, and so much of its beginning.
+constexpr int64_t kKnownBytes = 1 << 20;
 
 template <typename Value>
 using ByPath = boost::container::map<Digest, Value, std::less<>,
@@ -99,10 +100,28 @@ void replace_by_listing(std::string_view folder, History& history) {
              .listed_by = this_guest()};
 }
 
-// Of one file on one machine, until it is written to.
-Digest identity_of(const struct stat& status) {
-  return digest_of(bytes_of(std::array<int64_t, 3>{
-      static_cast<int64_t>(status.st_ino), status.st_size, to_nanoseconds(status.st_mtim)}));
+// Zero if the file system doesn't say.
+int64_t born_at_ns(const Path& path) {
+  struct statx status {};
+  kernel(SYS_statx, AT_FDCWD, path.for_kernel(), AT_SYMLINK_NOFOLLOW, STATX_BTIME, &status);
+  return (status.stx_mask & STATX_BTIME) != 0
+             ? to_nanoseconds(timespec{status.stx_btime.tv_sec, status.stx_btime.tv_nsec})
+             : 0;
+}
+
+Digest digest_beginning(const Path& path, const struct stat& status, int64_t bytes) {
+  Digest digest{};
+  if (!S_ISREG(status.st_mode)) return digest;
+  const long fd = kernel(SYS_open, path.for_kernel(), O_RDONLY | O_NONBLOCK | O_NOCTTY);
+  const MutableBytes block = machine().file_block;
+  const int64_t end = std::min(bytes, kKnownBytes);
+  for (int64_t at = 0; at < end; at += std::ssize(block)) {
+    const long count =
+        kernel(SYS_pread64, fd, block.data(), std::min(std::ssize(block), end - at), at);
+    digest = digest_of(block.first(std::max(count, 0L)), digest);
+  }
+  kernel(SYS_close, fd);
+  return digest;
 }
 
 void note_vacancy(std::string_view path, int64_t at_ns, int64_t seen_by) {
@@ -116,17 +135,32 @@ void note_vacancy(std::string_view path, int64_t at_ns, int64_t seen_by) {
 RemovedFile::RemovedFile(const Path& path, const struct stat& status)
     : removed_at_ns_(time_of_day_ns()),
       removed_by_(this_guest()),
-      identity_(identity_of(status)),
-      contents_(DiskOrigin::describe_contents(path, status)) {}
+      takeovers_before_(takeovers().count),
+      number_(status.st_ino),
+      born_at_ns_(born_at_ns(path)),
+      written_at_ns_(to_nanoseconds(status.st_mtim)),
+      size_(status.st_size),
+      beginning_(digest_beginning(path, status, size_)) {}
 
 bool RemovedFile::has_given_way(const Path& path) const {
   struct stat status {};
-  if (kernel(SYS_lstat, path.for_kernel(), &status) != 0 || identity_of(status) == identity_)
-    return false;
-  if (removed_by_ != this_guest()) {
-    if (to_nanoseconds(status.st_ctim) <= removed_at_ns_ - kFileTimesLagNs) return false;
-    if (to_nanoseconds(status.st_mtim) <= removed_at_ns_ + kCopiesArriveWithinNs &&
-        DiskOrigin::describe_contents(path, status) == contents_) {
+  if (kernel(SYS_lstat, path.for_kernel(), &status) != 0) return false;
+  const bool is_here = removed_by_ == this_guest();
+  const int64_t written_at_ns = to_nanoseconds(status.st_mtim);
+  const bool has_its_number = status.st_ino == number_;
+  if (has_its_number && status.st_size == size_ && written_at_ns == written_at_ns_) return false;
+  if (!is_here && to_nanoseconds(status.st_ctim) <= removed_at_ns_ - kFileTimesLagNs) return false;
+
+  if (status.st_size >= size_ && digest_beginning(path, status, size_) == beginning_) {
+    // The same again is new only if it came to the disk of the machine that was then the primary.
+    const bool came_to_a_backup =
+        takeovers().count != takeovers_before_ ? written_at_ns <= takeovers().last_at_ns : !is_here;
+    if (status.st_size == size_ && came_to_a_backup) return false;
+    const int64_t born_ns = born_at_ns(path);
+    const bool is_the_same_file = is_here ? has_its_number && born_ns == born_at_ns_
+                                          : born_ns != 0 && born_ns <= removed_at_ns_;
+    if (is_the_same_file && size_ > 0) {
+      refuse("open", "a removed file that another program has touched or added to stays hidden", 0);
       return false;
     }
   }

@@ -25,8 +25,12 @@ class RemovedFile : public heap::Allocated {
  private:
   int64_t removed_at_ns_;  // of the day
   int64_t removed_by_;
-  Digest identity_;
-  Digest contents_;
+  uint64_t takeovers_before_;
+  ino_t number_;  // these three are of that machine's copy
+  int64_t born_at_ns_;
+  int64_t written_at_ns_;
+  int64_t size_;
+  Digest beginning_;
 };
 
 // For a name that the disk doesn't have. The folder of `path` must show the disk.

@@ -21,6 +21,7 @@ constexpr uint32_t kMaxInjectedPauses = 128;  // a few microseconds
 BatchHooks hooks;
 wire::Batch batch;  // the latest
 uint32_t open_count = 0;
+Takeovers seen_takeovers;
 
 void inject_delay() {
   if (!injected_one_in(kBatchesPerInjectedDelay)) return;
@@ -65,6 +66,8 @@ void take_batch() {
   if (time && set_time_of_day(*time)) hooks.after_clock_step();
   while (auto change = header.take<wire::NewLimit>()) move_limit(*change);
   renew_entropy(batch.stamp_ns, (batch.flags & wire::Batch::kResend) != 0);
+  if ((batch.flags & wire::Batch::kResend) != 0)
+    seen_takeovers = {seen_takeovers.count + 1, time_of_day_ns()};
   if ((batch.flags & wire::Batch::kRevived) != 0) revive();
   inject_delay();
   hooks.take_packets(batch);
@@ -72,6 +75,8 @@ void take_batch() {
 }
 
 bool at_cut() { return (batch.flags & wire::Batch::kCut) != 0; }
+
+const Takeovers& takeovers() { return seen_takeovers; }
 
 bool batch_has_packets() { return batch.packet_count > 0; }
 
