@@ -94,12 +94,15 @@ class Host final : public replica::Environment {
   void ask_machine(uint64_t id, const std::string& address) override;
   void hang_up() override;
   void send(replica::Channel channel, std::initializer_list<Bytes> message) override;
+  uint64_t control_acknowledged() override;
   void start_sending_image(uint64_t epoch) override;
   void throttle_resync(checkpoint::Throttle throttle) override;
   void prepare_cut() override;
   void capture_image(uint64_t checkpoint) override;
   uint64_t resynced_bytes() override { return 0; }
   uint64_t delivered_image_bytes() override;
+  bool copier_has_work() override;
+  Duration copier_processor_time() override;
   uint64_t guest_faults() override;
   void start_receiving_image(uint64_t epoch) override;
   void review_image() override { process_->copier->review(); }
@@ -149,6 +152,7 @@ class Host final : public replica::Environment {
 
     std::shared_ptr<Link> link;
     bool link_down = false;
+    uint64_t acknowledged = 0;
     std::optional<uint64_t> follows_in;  // an epoch
     Term term = kNoTerm;                 // in which it releases as a primary
     Time lease_regained_at{};
@@ -165,14 +169,18 @@ class Host final : public replica::Environment {
 
     Duration guest_ran{};
     Time guest_ran_until{};
+    Duration copier_ran{};
+    Time copier_ran_until{};
 
     Time paused_until{};
+    Time kernel_paused_until{};
     std::vector<Scheduler::Action> put_off;  // what it was about to do when it was paused
   };
 
   const GuestMemory& memory() const;  // as it will be after any install
   Time clock() const;
   Time when_clock_shows(Time time) const;
+  bool copier_is_starved() const;
   void go_round();
   void read_frames();
   void notice_takeover();

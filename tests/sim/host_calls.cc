@@ -212,6 +212,18 @@ void Host::send(replica::Channel channel, std::initializer_list<Bytes> message) 
   if (cut != nullptr && cut->last != 0) world_.reached(Step::kLastCutSent, *this);
 }
 
+// A kernel acknowledges every fourth heartbeat, or after 40 ms.
+uint64_t Host::control_acknowledged() {
+  const std::shared_ptr<Link>& link = process_->link;
+  if (link && peer().running() && peer().process_->link == link &&
+      world_.now() >= peer().process_->kernel_paused_until &&
+      link->passes(peer().index_, Lane::kControl) && world_.link_cuts[peer().index_][index_] == 0) {
+    process_->acknowledged =
+        world_.now().time_since_epoch() / std::min<Duration>(4 * settings_.heartbeat, 40ms);
+  }
+  return process_->acknowledged;
+}
+
 // Who may release is read from the messages, which is all that the other replica has to go by.
 void Host::note_sent(const replica::Message& message) {
   Process& process = *process_;
@@ -278,6 +290,15 @@ std::optional<Duration> Host::guest_processor_time() {
   const bool is_starved = world_.slow_guests.at(index_) > 0 || world_.overload->starves(*this);
   if (!is_stopped()) process_->guest_ran += is_starved ? elapsed / 10 : elapsed;
   return process_->guest_ran;
+}
+
+bool Host::copier_has_work() {
+  return process_->copier && process_->copier->next_step() <= world_.now();
+}
+
+Duration Host::copier_processor_time() {
+  const Duration elapsed = world_.now() - std::exchange(process_->copier_ran_until, world_.now());
+  return process_->copier_ran += copier_is_starved() ? Duration{} : elapsed;
 }
 
 uint64_t Host::guest_faults() { return world_.overload->write_faults(); }

@@ -52,11 +52,20 @@ void Link::lose_in_flight(size_t from) {
   }
 }
 
+bool Link::is_cut(size_t to, Lane lane) const {
+  const size_t from = peer_of(to);
+  return world_.link_cuts[from][to] + world_.blocked_lanes[from][static_cast<size_t>(lane)] > 0;
+}
+
 Time Link::next_due(size_t to, Lane lane) const {
   const std::deque<Parcel>& queue = queues_[index(to, lane)];
-  size_t from = peer_of(to);
-  int cuts = world_.link_cuts[from][to] + world_.blocked_lanes[from][static_cast<size_t>(lane)];
-  return queue.empty() || cuts > 0 ? kNever : queue.front().due;
+  return queue.empty() || is_cut(to, lane) ? kNever : queue.front().due;
+}
+
+bool Link::passes(size_t to, Lane lane) const {
+  const Time usual = world_.now() + delays_[index(to, lane)];
+  auto is_late = [&](const Parcel& parcel) { return parcel.due > usual; };
+  return !is_cut(to, lane) && std::ranges::none_of(queues_[index(to, lane)], is_late);
 }
 
 Parcel Link::take(size_t to, Lane lane) {

@@ -46,8 +46,10 @@ enum class Ailment {
   kLoss,  // that card loses frames
   kStutter,
   kCrawl,
-  kDeaf,  // to all but ARP
-  kMute,  // likewise
+  kStarvedCopier,
+  kPause,  // of its replica alone, once
+  kDeaf,   // to all but ARP
+  kMute,   // likewise
 };
 
 struct Scenario {

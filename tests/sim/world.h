@@ -78,6 +78,7 @@ struct World {
   std::array<int, kMaxMachines> cuts_from_clients{};
   std::array<std::array<int, 3>, kMaxMachines> blocked_lanes{};  // from, lane
   std::array<int, kMaxMachines> slow_guests{};
+  std::array<int, kMaxMachines> starved_copiers{};
   bool some_backup_was_unheard = false;
   std::set<uint64_t> evicted_by_one_guest;  // from TIME_WAIT, since its twin had room
   int arbiter_troubles = 0;

@@ -131,6 +131,10 @@ void ScriptedEnvironment::send(replica::Channel channel, std::initializer_list<B
     decoded->checkpoint = *forged_checkpoint;
     bytes = encode(*decoded);
   }
+  if (channel == replica::Channel::kControl && !control_held && !peer_->control_held &&
+      (!peer_->frozen || peer_->kernel_runs)) {
+    ++acknowledged_;
+  }
   (channel == replica::Channel::kControl ? peer_->control_ : peer_->stream_).push_back(bytes);
 }
 

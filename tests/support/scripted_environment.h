@@ -28,14 +28,16 @@ class ScriptedEnvironment : public replica::Environment {
 
   // What is held up arrives once the switch is off again.
   bool frozen = false;
+  bool kernel_runs = false;  // even while it is frozen
   bool guest_hung = false;
   bool guest_ring_full = false;
   bool room_for_one_batch = false;  // although it is full
   bool control_held = false;        // these three are the link's channels towards this machine
   bool stream_held = false;
   bool image_held = false;
-  bool copy_held = false;    // this machine's own work on the image
-  Duration link_distance{};  // only as far as the node can tell
+  bool copy_held = false;       // this machine's own work on the image
+  bool copier_starved = false;  // or else that work is only long
+  Duration link_distance{};     // only as far as the node can tell
   uint64_t resynced = 0;
   bool install_held = false;
   bool frames_held = false;  // only as far as the node can tell
@@ -88,12 +90,17 @@ class ScriptedEnvironment : public replica::Environment {
   void hang_up() override;
   Duration distance() const override { return link_distance; }
   void send(replica::Channel channel, std::initializer_list<Bytes> message) override;
+  uint64_t control_acknowledged() override { return acknowledged_; }
   void start_sending_image(uint64_t /*epoch*/) override {}
   void throttle_resync(checkpoint::Throttle /*throttle*/) override {}
   void prepare_cut() override { image_events_.push_back(replica::ImageEvent::kReadyToCut); }
   void capture_image(uint64_t checkpoint) override;
   uint64_t resynced_bytes() override { return resynced; }
   uint64_t delivered_image_bytes() override { return 0; }
+  bool copier_has_work() override { return copy_held && !image_events_.empty(); }
+  Duration copier_processor_time() override {
+    return copier_starved ? Duration{} : now_.time_since_epoch();
+  }
   uint64_t guest_faults() override { return faults; }
   void start_receiving_image(uint64_t /*epoch*/) override {}
   void review_image() override {}
@@ -131,6 +138,7 @@ class ScriptedEnvironment : public replica::Environment {
   std::optional<EchoGuest> guest_;
 
   ScriptedEnvironment* peer_ = nullptr;
+  uint64_t acknowledged_ = 0;
   bool dialling_ = false;
   std::vector<uint64_t> questions_;
   bool peer_hung_up_ = false;

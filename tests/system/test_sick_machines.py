@@ -1,5 +1,7 @@
 """One machine is sick, and then it dies. The other must have been left with the state."""
 
+import os
+import signal
 import time
 
 from lab.layout import FRONT, LINK, port
@@ -44,6 +46,19 @@ class SickMachine(FaultTest):
 
     def test_the_primary_sends_arp_but_no_ip(self):
         self.outlive("primary", self.filter_ip("iifname"))
+
+    def test_a_backup_that_is_held_up_for_a_moment_keeps_its_place(self):
+        lab = self.start_lab()
+        with self.load(lab):
+            wait_steady(lab)
+            before = lab.status()
+            replica = lab.state().nodes[before["backup"]].process[0]
+            os.kill(replica, signal.SIGSTOP)
+            time.sleep(0.2)
+            os.kill(replica, signal.SIGCONT)
+            time.sleep(0.5)
+            self.assertEqual(lab.status()["epoch"], before["epoch"])
+            lab.kill("primary")
 
     def test_a_backup_that_hears_arp_but_no_ip_is_no_protection(self):
         lab = self.start_lab()

@@ -63,6 +63,10 @@ void Link::send(Channel channel, std::initializer_list<Bytes> message) {
   if (peer_) connection(channel).send(message);
 }
 
+uint64_t Link::control_acknowledged() const {
+  return peer_ ? io::acknowledged_bytes(peer_->control.fd()) : 0;
+}
+
 io::TlsStream& Link::connection(Channel channel) {
   return channel == Channel::kControl ? peer_->control : peer_->stream;
 }

@@ -56,6 +56,7 @@ class RealEnvironment final : public replica::Environment {
   void send(replica::Channel channel, std::initializer_list<Bytes> message) override {
     link_.send(channel, message);
   }
+  uint64_t control_acknowledged() override { return link_.control_acknowledged(); }
 
   void start_sending_image(uint64_t epoch) override { start_image(Role::kSender, epoch); }
   void throttle_resync(checkpoint::Throttle throttle) override { link_.throttle_resync(throttle); }
@@ -63,6 +64,8 @@ class RealEnvironment final : public replica::Environment {
   void capture_image(uint64_t number) override { link_.command_image({Order::kCapture, number}); }
   uint64_t resynced_bytes() override { return link_.resync_progress().done_bytes; }
   uint64_t delivered_image_bytes() override { return link_.delivered_image_bytes(); }
+  bool copier_has_work() override { return link_.copier_has_work(); }
+  Duration copier_processor_time() override { return link_.copier_processor_time(); }
   uint64_t guest_faults() override { return image_ ? image_->faults() : 0; }
   void start_receiving_image(uint64_t epoch) override { start_image(Role::kReceiver, epoch); }
   void review_image() override { link_.command_image({Order::kReview}); }

@@ -37,6 +37,14 @@ checkpoint::ResyncProgress ImageThread::resync_progress() const {
   return {std::min<uint64_t>(resynced_bytes_, total_bytes), total_bytes};
 }
 
+Duration ImageThread::processor_time() {
+  clockid_t clock{};
+  timespec time{};
+  if (thread_.joinable() && pthread_getcpuclockid(thread_.native_handle(), &clock) == 0)
+    clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 void ImageThread::start(Role role, uint64_t epoch, bool switched_over) {
   sender_.reset();
   receiver_.reset();
@@ -89,7 +97,9 @@ void ImageThread::run() {
     ImageEndpoint::Wait next = endpoint.step(now);
     publish(endpoint);
     if (sender_) check_delivery(now);
-    if (receiver_) next.until = std::min(next.until, check_guest_can_run(now));
+    // A sender that is woken and then not run would otherwise seem to be waiting for the link.
+    next.until =
+        std::min(next.until, receiver_ ? check_guest_can_run(now) : now + kCheckDeliveryEvery);
     if (next.until > now) wait(next, endpoint.alert_until());
   }
 }
@@ -170,9 +180,11 @@ void ImageThread::wait(const ImageEndpoint::Wait& what, Time alert_until) {
   watched_ = {{wakeup_.fd(), POLLIN}};
   link_.add_waits(watched_, what.for_message, what.for_room);
   const Time spin_until = spin_ > Duration{} ? alert_until : Time{};
+  rests_until_.store(what.until, std::memory_order_relaxed);
   while (!poll_until(watched_, Clock::now() < spin_until ? Time{} : what.until)) {
     if (Clock::now() >= what.until) break;
   }
+  rests_until_.store({}, std::memory_order_relaxed);
   if (watched_[0].revents != 0) wakeup_.clear();
 }
 

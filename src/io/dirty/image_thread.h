@@ -53,6 +53,9 @@ class ImageThread {
   checkpoint::ResyncProgress resync_progress() const;
   size_t stale_bytes() const { return stale_bytes_.load(std::memory_order_relaxed); }
   uint64_t delivered_bytes() const { return delivered_bytes_.load(std::memory_order_relaxed); }
+  // It is working, or would be if it had a processor.
+  bool has_work() const { return Clock::now() > rests_until_.load(std::memory_order_relaxed); }
+  Duration processor_time();
   uint64_t guest_batched_protects() const { return sender_ ? image_.batched_protects() : 0; }
 
  private:
@@ -98,6 +101,7 @@ class ImageThread {
   std::atomic<uint64_t> resync_bytes_ = 0;
   std::atomic<size_t> stale_bytes_ = 0;
   std::atomic<uint64_t> delivered_bytes_ = 0;
+  std::atomic<Time> rests_until_ = Time{};
   std::thread thread_;
 };
 

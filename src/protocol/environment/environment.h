@@ -137,6 +137,9 @@ class LinkPort {
   virtual void dial(const std::string& address) = 0;
   virtual void hang_up() = 0;
   virtual void send(Channel channel, std::initializer_list<Bytes> message) = 0;
+  // Rises as the other machine's kernel acknowledges the control channel, which it does even while
+  // its replica is kept from running.
+  virtual uint64_t control_acknowledged() = 0;
   // Asks any machine for its Node::testimony(), whatever links either has. It may never come.
   virtual void ask_machine(uint64_t id, const std::string& address) = 0;
   // The least round trip that the link's handshakes took, or 0 if that isn't known.
@@ -155,6 +158,10 @@ class ImagePort {
   virtual uint64_t guest_faults() = 0;                  // so far, or 0 if they aren't counted
   virtual uint64_t resynced_bytes() = 0;                // whether they were sent, or found equal
   virtual uint64_t delivered_image_bytes() = 0;         // so far; it may be a few milliseconds old
+  // Whether the thread that does this has work, and waits neither for the link nor for a timer. And
+  // for how long it has had a processor.
+  virtual bool copier_has_work() = 0;
+  virtual Duration copier_processor_time() = 0;
 
   // The backup's image, or a warm spare's. Once a checkpoint has arrived, the next waits until it
   // is installed.

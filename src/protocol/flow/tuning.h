@@ -101,15 +101,21 @@ inline constexpr Duration kHoldUpsAveragedOver = 400ms;
 // By this share of the time more than its partner.
 inline constexpr double kDoubtfulHeldUp = 0.15;
 inline constexpr double kSickHeldUp = 0.35;
-// A machine that has paused is likely to again. So for a while both replicas bear a silence that is
-// half as long again, up to a limit that leaves room for a sick replica's wait.
+// A machine that has paused is likely to again. So for a while a silence is borne that is half as
+// long again, up to a limit that leaves room for a sick replica's wait. The last limit is for the
+// backup of a primary that may be dead, and leaves room for a takeover within 200 ms.
 inline constexpr Duration kPauseIsRememberedFor = 30s;
 inline constexpr Duration kLongestForbearance = 400ms;
+inline constexpr Duration kLongestBeforeTakeover = 140ms;
+// Linux delays an ACK by 40 ms, and a tick of its clock.
+inline constexpr Duration kMachineAnswersWithin = 60ms;
 // From when its partner is overdue a replica probes this many times in each `peer_timeout`, so that
 // a card which has only just begun to lose frames shows by the end of that.
 inline constexpr int kProbesInTimeout = 32;
 // A guest that has had the processor for less than this part of its busy time is starved of it.
 inline constexpr double kStarvedAtOneIn = 3;
+// The image's thread also waits for its helpers, and for the guest's page tables.
+inline constexpr double kCopierStarvedAtOneIn = 5;
 inline constexpr Duration kReadProcessorTimeEvery = 10ms;
 // An ailment goes with the role, and not with the machine, if a replica has taken over for it this
 // often, and never been well beside a backup for this long.

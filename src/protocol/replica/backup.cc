@@ -342,13 +342,26 @@ void Backup::on_guest_lost(const std::string& how) {
 Duration Backup::patience_left() const {
   const Time until = installer_.last_cut() == 0
                          ? heard_at_ + tuning::kResyncBearsSilenceFor
-                         : bears_silence_until_ + 2 * replica_.settings.heartbeat;
+                         : std::max(bears_silence_until_ + 2 * replica_.settings.heartbeat,
+                                    heard_at_ + forbearance_);
   return until - replica_.clocks.awake;
 }
 
 bool Backup::primary_is_overdue() const {
   return replica_.clocks.awake - heard_at_ >
          (bears_silence_until_ - heard_at_) / tuning::kOverdueAtOneIn;
+}
+
+// A backup otherwise speaks only when it is spoken to.
+void Backup::listen_for_primarys_machine() {
+  const Clocks& clocks = replica_.clocks;
+  forbearance_ = replica_.triage.backups_forbearance();
+  if (!replica_.triage.backup_may_forbear() || !primary_is_overdue() || !is_in_step() ||
+      clocks.now < knocked_at_ + replica_.settings.heartbeat) {
+    return;
+  }
+  knocked_at_ = clocks.now;
+  send(Knock{});
 }
 
 std::optional<std::string> Backup::doubt() const {
@@ -475,6 +488,7 @@ Time Backup::advance() {
   if (replica_.egress.has_lease() && enrolled()) replica_.echo_probe.advance(false);
   if (replay_log_) replay_log_->advance(replica_.clocks.now);
   hearing_check_.advance(replica_.clocks.awake);
+  listen_for_primarys_machine();
   keep_session();
   if (unlike_twin_ && successor() == RoleName::kSpare) {
     replica_.environment.fail(

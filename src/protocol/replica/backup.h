@@ -83,6 +83,7 @@ class Backup : public Role, private lockstep::Outlet {
   bool enrolled() const { return replica_.session->record().backup == replica_.self; }
   Duration patience_left() const;  // with the primary's silence
   bool primary_is_overdue() const;
+  void listen_for_primarys_machine();
   std::optional<std::string> doubt() const;
   bool is_in_step() const override { return enrolled() && agreeing() && !doubt(); }
   Obstacle own_obstacle() const;
@@ -126,6 +127,8 @@ class Backup : public Role, private lockstep::Outlet {
   Time heard_at_;
   Time bears_silence_until_ =
       heard_at_ + replica_.settings.joiner_timeout();  // both by the awake clock
+  Duration forbearance_{};                             // see Triage
+  Time knocked_at_ = Time::min();
   Time cut_off_at_ = Time::min();  // when it last heard neither the primary nor the arbiter
   Heartbeat heartbeat_;
   std::optional<std::string> link_lost_;

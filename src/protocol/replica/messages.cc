@@ -33,7 +33,7 @@ template <typename T>
 void send_body(LinkPort& link, Bytes envelope, const T& body) {
   if constexpr (std::is_same_v<T, Promoted>)
     link.send(Channel::kStream, {envelope, bytes_of(body)});
-  Channel channel = kIsOneOf<T, Heartbeat, HeartbeatAck, Withdraw, Promoted, GuestLost, Ping>
+  Channel channel = kIsOneOf<T, Heartbeat, HeartbeatAck, Withdraw, Promoted, GuestLost, Ping, Knock>
                         ? Channel::kControl
                     : std::is_same_v<T, FeedOffer> ? Channel::kFeed
                                                    : Channel::kStream;

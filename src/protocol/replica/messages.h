@@ -49,9 +49,9 @@ struct Heartbeat {
   int64_t day_offset_ns = 0;  // the guests' time of day, less that
   uint64_t restoration_to_await = 0;  // see ArbiterSession
   Health health = Health::kHealthy;
-  uint8_t enrolled = 0;                 // the record names the backup
-  uint16_t unheard_ms = 0;              // since the primary last had a lease from the backup
-  uint8_t wants_switchover = 0;         // a switchover is wanted, or under way
+  uint8_t enrolled = 0;          // the record names the backup
+  uint16_t unheard_ms = 0;       // since it last had a lease, less what it bears of that by itself
+  uint8_t wants_switchover = 0;  // a switchover is wanted, or under way
   Obstacle obstacle = Obstacle::kNone;  // the primary's own
   // The backup's lease: it may release for this long from when it sent that ack. 0 takes it back.
   uint16_t lease_ms = 0;
@@ -185,6 +185,9 @@ struct Confirm {};
 // It has stopped agreeing, and is about to try to take over.
 struct Withdraw {};
 
+// For the machine of a silent primary to acknowledge, if that lives: see Triage.
+struct Knock {};
+
 // To a spare that has dialled the backup: a feed follows, if the spare starts to receive it.
 struct FeedOffer {
   Record record;
@@ -199,7 +202,7 @@ struct GuestLost {};
 
 using Body = std::variant<Welcome, Heartbeat, Input, Offsets, Cut, Hello, HeartbeatAck, Progress,
                           Divergences, Confirm, Withdraw, Summaries, Demoted, Promoted, Relay,
-                          Reports, Detour, GuestLost, FeedOffer, Ping>;
+                          Reports, Detour, GuestLost, FeedOffer, Ping, Knock>;
 
 struct Message {
   uint64_t epoch = 0;
@@ -208,7 +211,7 @@ struct Message {
 };
 
 // Rises whenever any message changes, those of the image included.
-inline constexpr uint32_t kLinkVersion = 21;
+inline constexpr uint32_t kLinkVersion = 22;
 
 void send_message(LinkPort& link, const Message& message);
 

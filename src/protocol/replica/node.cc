@@ -243,6 +243,7 @@ void Node::on_message(Bytes bytes) {
     replica_.input_queue.push(relay->next_hop, relay->packet, replica_.clocks.now);
     return;
   }
+  if (message && std::holds_alternative<Knock>(message->body)) return;
   if (message) note_partner(*message);
   if (!message || !role_->on_message(*message)) {
     std::optional<std::string> mismatch = version_mismatch(bytes);

@@ -90,7 +90,9 @@ Time Peer::beat(uint64_t checkpoint, Heartbeat news, Time grant_until) {
     revoked_at_ = now;
   }
   if (member_) {
-    Duration unheard = std::min<Duration>(clocks_.awake - heard_at_, 1min);
+    // Or a backup whose acks are being lost would take over, just because the primary is patient.
+    const Duration forborne = std::max(own_forbearance_ - timeout, Duration{});
+    const Duration unheard = std::clamp<Duration>(unheard_for() - forborne, 0s, 1min);
     news.sent_ns = now.time_since_epoch().count();
     news.unheard_ms = static_cast<uint16_t>(unheard / 1ms);
     send(checkpoint, news);
@@ -116,7 +118,7 @@ Time Peer::next_look() const {
 
 // A resync keeps both machines busy, and to notice a joiner's death sooner would gain nothing.
 Duration Peer::timeout() const {
-  return std::max({round_trip_.timeout(settings_), forbearance_,
+  return std::max({round_trip_.timeout(settings_), shared_forbearance_,
                    is_enrolled() ? Duration{} : settings_.joiner_timeout()});
 }
 
@@ -124,7 +126,7 @@ Duration Peer::timeout() const {
 Duration Peer::patience() const {
   const bool is_resyncing = !has_had_cut_ && has_answered();
   if (!member_ || is_resyncing) return tuning::kResyncBearsSilenceFor;
-  return timeout() +
+  return std::max(timeout(), own_forbearance_) +
          (has_answered() ? Duration{} : std::min(link_.distance(), tuning::kFurthestJoiner));
 }
 

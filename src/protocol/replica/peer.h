@@ -23,8 +23,11 @@ class Peer {
   void on_ack(const HeartbeatAck& ack);
   // After a switchover: the old primary's last word, which came `at`, gave each of them a lease.
   void on_demoted(const Demoted& demoted, Time at);
-  // See Triage::forbearance().
-  void bear_at_least(Duration silence) { forbearance_ = silence; }
+  // See Triage. The backup is asked to bear only the `shared` silence.
+  void bear_at_least(Duration shared, Duration own) {
+    shared_forbearance_ = shared;
+    own_forbearance_ = own;
+  }
   // It is taking over, and its lease is void. Should it fail to, it will be dropped as silent.
   void withdraw() { lease_until_ = Time::min(); }
   // It has gone for good, though the record may name it still.
@@ -52,7 +55,9 @@ class Peer {
   const RoundTrip& round_trip() const { return round_trip_; }
   // A queue that has only just built up shows here first, by the heartbeats that are still in it.
   Duration latest_queueing() const;
-  bool is_silent() const { return member_ && unheard_for() > timeout(); }
+  bool is_silent() const {
+    return member_ && unheard_for() > std::max(timeout(), own_forbearance_);
+  }
   // It may soon be silent, so it is time to ask whether the arbiter answers.
   bool is_overdue() const { return unheard_for() > timeout() / tuning::kOverdueAtOneIn; }
   // Between two of its acks, since it entered the record.
@@ -87,7 +92,8 @@ class Peer {
   Time next_beat_{};
   Time enrolled_at_ = Time::min();  // when it was last seen not to be in the record
   Duration longest_silence_{};
-  Duration forbearance_{};
+  Duration shared_forbearance_{};
+  Duration own_forbearance_{};
   uint32_t detoured_frames_ = 0;
   uint32_t detoured_frames_left_ = 0;
   Health told_health_ = Health::kHealthy;

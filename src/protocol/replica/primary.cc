@@ -61,6 +61,7 @@ Time Primary::advance() {
   Egress& clients = replica_.egress;
   guest_.pump();
   read_processor_time();
+  if (peer_) peer_->bear_at_least(triage_.shared_forbearance(), triage_.primarys_forbearance());
   controller_.update(readings());
   triage_.examine_primary(symptoms());
   replica_.pacer.set_queueing(controller_.paced_queueing());
@@ -317,6 +318,7 @@ void Primary::read_processor_time() {
   if (replica_.clocks.now < guest_ran_read_at_ + tuning::kReadProcessorTimeEvery) return;
   guest_ran_read_at_ = replica_.clocks.now;
   guest_ran_ = replica_.environment.guest_processor_time();
+  copier_ran_ = replica_.environment.copier_processor_time();
 }
 
 Readings Primary::readings() const {
@@ -341,6 +343,8 @@ Readings Primary::readings() const {
   readings.checkpoint_wait = checkpointer_->output_wait();
   readings.checkpoint_head_start = checkpointer_->head_start();
   readings.image_bytes = replica_.environment.delivered_image_bytes();
+  readings.copier_has_work = replica_.environment.copier_has_work();
+  readings.copier_ran = copier_ran_;
   readings.image_is_behind = checkpointer_->is_preparing();
   readings.captures = checkpointer_->is_capturing();
   readings.round_trip = peer_->round_trip().recent();
@@ -544,7 +548,6 @@ void Primary::on_ack(const HeartbeatAck& ack) {
   const bool changes_way = ack.detours != peer_->last_ack().detours;
   peer_->on_ack(ack);
   triage_.on_partner(ack.vitals);
-  peer_->bear_at_least(triage_.forbearance());
   if (ack.vitals.hears_only_partner != 0) replica_.gateway_probe.shun_neighbour();
   replica_.echo_probe.on_news(ack.echo, true);
   if (ack.spare == Warmth::kWarm) replica_.other_spare_fed_at = replica_.clocks.now;
@@ -744,6 +747,7 @@ std::optional<Triage::Symptoms> Primary::symptoms() const {
                                                 : std::nullopt,
                           .parking_for = checkpointer_->parking_for(),
                           .guest_crawls = controller_.primary_must_step_down(),
+                          .copier_is_starved = controller_.copier_is_starved(),
                           .has_runaway = runaway_guard_.suspects_primary() || is_suspected_,
                           .clients_wait = controller_.has_backlog(),
                           .backup_reaches_clients = peer_->last_ack().reaches_clients != 0,

@@ -142,6 +142,7 @@ class Primary : public Role {
   uint64_t resend_batch_ = 0;
   Time next_table_copy_{};
   std::optional<Duration> guest_ran_;
+  Duration copier_ran_{};
   Time guest_ran_read_at_ = Time::min();
   Time guest_consumed_at_{};  // by the awake clock
   Time took_input_at_ = replica_.clocks.now;

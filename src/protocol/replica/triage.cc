@@ -23,6 +23,8 @@ const char* describe(Health health) {
       return "the primary's machine kept standing still";
     case Health::kBlocked:
       return "the primary's network passed ARP but not IP";
+    case Health::kCopierStarved:
+      return "the primary's copying of its image was starved of the processor";
     default:
       return "the primary could not reach the clients";
   }
@@ -33,6 +35,7 @@ const char* describe(Health health) {
 void Triage::on_round(Duration late, bool guest_is_busy, bool is_in_pair) {
   if (!guest_is_busy) on_guest_progress();
   follow_loss();
+  listen_to_partners_machine();
   const Duration elapsed = clocks_.now - std::min(round_at_, clocks_.now);
   round_at_ = clocks_.now;
   auto fade = [](Duration time) { return std::exp(-1.0 * time / tuning::kHoldUpsAveragedOver); };
@@ -65,6 +68,13 @@ void Triage::follow_loss() {
   if (gateway_.is_behind_a_queue()) loss_ = 0;
   if (gateway_.may_be_behind_a_queue() && !is_lossy_) loss_ = std::min(loss_, tuning::kSuspectLoss);
   is_lossy_ = loss_ >= (is_lossy_ ? tuning::kSuspectLoss : tuning::kSickLoss);
+}
+
+void Triage::listen_to_partners_machine() {
+  const bool is_quiet = partner_ && clocks_.awake > partner_heard_at_ + settings_.peer_timeout / 3;
+  const std::optional<uint64_t> before = std::exchange(
+      acknowledged_, is_quiet ? std::optional(link_.control_acknowledged()) : std::nullopt);
+  if (before && acknowledged_ > before) machine_answered_at_ = clocks_.awake;
 }
 
 Vitals Triage::vitals() const {
@@ -137,9 +147,35 @@ int Triage::missed_in_silence() const {
 
 // Putting the partner out.
 
-Duration Triage::forbearance() const {
-  const Duration partners = partner_ ? partner_->longest_pause_ms * 1ms : 0ms;
-  return std::min(std::max(longest_pause_, partners) * 3 / 2, tuning::kLongestForbearance);
+Duration Triage::bearable(Duration pause) {
+  return std::min(pause * 3 / 2, tuning::kLongestForbearance);
+}
+
+Duration Triage::partners_longest_pause() const {
+  return partner_ ? partner_->longest_pause_ms * 1ms : 0ms;
+}
+
+// Its machine has answered well into its silence, and still does. So it has power, the link works,
+// and the process has not ended.
+bool Triage::partner_is_only_held_up() const {
+  return partner_ && machine_answered_at_ > partner_heard_at_ &&
+         clocks_.awake < machine_answered_at_ + settings_.heartbeat + tuning::kMachineAnswersWithin;
+}
+
+Duration Triage::shared_forbearance() const {
+  return std::min(bearable(std::max(longest_pause_, partners_longest_pause())),
+                  tuning::kLongestBeforeTakeover);
+}
+
+// A machine that stands still as a whole looks dead, so only its past speaks for it.
+Duration Triage::primarys_forbearance() const {
+  return partner_is_only_held_up() ? tuning::kLongestForbearance
+                                   : bearable(partners_longest_pause());
+}
+
+// A primary that pauses is the sick one, unless its backup does so too.
+Duration Triage::backups_forbearance() const {
+  return backup_may_forbear() && partner_is_only_held_up() ? bearable(longest_pause_) : Duration{};
 }
 
 // It ends a little early, since an answer that is still on its way looks like one that was lost.
@@ -202,6 +238,7 @@ void Triage::examine_primary(const std::optional<Symptoms>& symptoms) {
 
   // Nothing shows beforehand whether these would befall any machine that had the role.
   const bool may_go_with_role = found == Health::kLossy || found == Health::kHeldUp ||
+                                found == Health::kCopierStarved ||
                                 (found == Health::kGuestSlow && !symptoms->twin_ahead_for);
   if (!symptoms || found != Health::kHealthy) ailing_at_ = now;
   if (now > ailing_at_ + tuning::kTakeoverHelpedAfter) futile_takeovers_ = 0;
@@ -229,6 +266,7 @@ Health Triage::machines_health(const Symptoms& symptoms) const {
   if (symptoms.is_blocked && symptoms.backup_reaches_clients) return Health::kBlocked;
   if (!partner_ || partner_->guest_stands_still != 0) return Health::kHealthy;
   const bool must_part = verdict_since_ && hears_partner() && !is_cleared_;
+  if (must_part && symptoms.copier_is_starved) return Health::kCopierStarved;
   const bool stays_in_doubt = must_part && symptoms.backup_must_go != Cause::kBackup &&
                               clocks_.now > *verdict_since_ + tuning::kDoubtfulReplicaWaits / 2;
   if (symptoms.backup_reaches_clients && (is_lossy_ || (stays_in_doubt && loss_ > partner_->loss)))
@@ -247,7 +285,8 @@ bool Triage::primary_stands_aside() const {
 }
 
 void Triage::on_took_over(Health primarys) {
-  if (primarys == Health::kLossy || primarys == Health::kHeldUp || primarys == Health::kGuestSlow)
+  if (primarys == Health::kLossy || primarys == Health::kHeldUp || primarys == Health::kGuestSlow ||
+      primarys == Health::kCopierStarved)
     ++futile_takeovers_;  // until this replica has been well beside a backup
 }
 

@@ -26,6 +26,7 @@ enum class Health : uint8_t {
   kLossy,
   kHeldUp,
   kBlocked,
+  kCopierStarved,
 };
 // Of a primary that isn't healthy. Completes "... because".
 const char* describe(Health health);
@@ -50,6 +51,7 @@ class Triage {
     std::optional<Duration> twin_ahead_for;  // nothing in periodic mode, where it doesn't run
     Duration parking_for{};
     bool guest_crawls = false;
+    bool copier_is_starved = false;
     bool has_runaway = false;  // see RunawayGuard
     bool clients_wait = false;
     bool backup_reaches_clients = false;
@@ -58,8 +60,9 @@ class Triage {
   };
 
   // All of these must outlive it.
-  Triage(const Settings& settings, const Clocks& clocks, const GatewayProbe& gateway)
-      : settings_(settings), clocks_(clocks), gateway_(gateway) {}
+  Triage(LinkPort& link, const Settings& settings, const Clocks& clocks,
+         const GatewayProbe& gateway)
+      : link_(link), settings_(settings), clocks_(clocks), gateway_(gateway) {}
 
   // A round of the driver begins, `late` after it was due.
   void on_round(Duration late, bool guest_is_busy, bool is_in_pair);
@@ -70,8 +73,13 @@ class Triage {
   // This replica's own signs stay, or a sick machine would rejoin as a healthy one.
   void on_partner_gone();
 
-  // The silence that both replicas should bear, if that is more than they would anyway.
-  Duration forbearance() const;
+  // How long a silence to bear, if that is more than the settings say. The primary can be the more
+  // patient, since clients' requests wait safely for it meanwhile.
+  Duration shared_forbearance() const;  // leases last as long
+  Duration primarys_forbearance() const;
+  Duration backups_forbearance() const;
+  // Then the backup must send something while the primary is silent, for its machine to answer.
+  bool backup_may_forbear() const { return bearable(longest_pause_) > shared_forbearance(); }
   // How often to probe the gateway, if more often than usual.
   Duration probe_interval() const;
 
@@ -98,7 +106,12 @@ class Triage {
  private:
   enum class Grade { kWell, kDoubtful, kSick };
 
+  static Duration bearable(Duration pause);
+
   void follow_loss();
+  void listen_to_partners_machine();
+  Duration partners_longest_pause() const;
+  bool partner_is_only_held_up() const;
   Grade grade() const;
   bool lacks_gateways_answer() const;
   int missed_in_silence() const;
@@ -109,6 +122,7 @@ class Triage {
   Health machines_health(const Symptoms& symptoms) const;
   bool takeovers_are_futile() const;
 
+  LinkPort& link_;
   const Settings& settings_;
   const Clocks& clocks_;
   const GatewayProbe& gateway_;
@@ -125,6 +139,8 @@ class Triage {
 
   std::optional<Vitals> partner_;
   Time partner_heard_at_{};
+  std::optional<uint64_t> acknowledged_;  // while the partner is quiet
+  Time machine_answered_at_ = Time::min();
   double last_partners_held_up_ = 0;
   Time parted_at_ = Time::min();
   std::optional<Time> wanted_since_;

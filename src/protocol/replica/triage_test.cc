@@ -42,6 +42,12 @@ class SickMachine : public support::PairFixture {
       for (int step = 0; step < 20; ++step, pair.run(1ms)) give_late_packet();
     }
   }
+  void pause(ScriptedEnvironment& machine, Duration time) {
+    machine.frozen = true;
+    pair.run(time);
+    machine.frozen = false;
+    pair.run(2s);
+  }
   void give_late_packet() {
     wire::Segment segment = support::segment_from({support::kClientAddress, 9, 9});
     segment.flags = wire::kAck;
@@ -312,14 +318,71 @@ TEST_F(SickMachine, TakeoverSoonAfterAPauseIsAsQuickAsAny) {
   const uint64_t before = epoch();
   auto has_taken_over = [&] { return epoch() > before; };
   pair.kill('A');
-  support::known_bug(103, [&] { EXPECT_TRUE(pair.run_until(has_taken_over, 200ms)); });
-  EXPECT_TRUE(pair.run_until(has_taken_over, 1s));
+  EXPECT_TRUE(pair.run_until(has_taken_over, 200ms));
+}
+
+TEST_F(SickMachine, FirstPauseOfABackupWhoseMachineStillAnswersIsBorne) {
+  b().kernel_runs = true;
+  send("x");
+  pause(b(), 350ms);
+  EXPECT_EQ(received(), "x");
+  pair.kill('A');
+  EXPECT_EQ(winner_within(200ms), "B");
+  EXPECT_EQ(epoch(), 2U);
+}
+
+TEST_F(SickMachine, ButNotOneThatLasts) {
+  b().kernel_runs = b().frozen = true;
+  EXPECT_EQ(winner_within(420ms), "A");
+}
+
+TEST_F(SickMachine, NorOneThatEndsInItsDeath) {
+  b().kernel_runs = b().frozen = true;
+  pair.run(150ms);
+  pair.kill('B');
+  EXPECT_EQ(winner_within(90ms), "A");
+}
+
+TEST_F(SickMachine, BackupKeepsItsPlaceThroughAFirstPauseOfItsWholeMachine) {
+  pause(b(), 150ms);
+  support::known_bug(7, [&] { EXPECT_EQ(epoch(), 1U); });
+}
+
+TEST_F(SickMachine, BackupKeepsItsPlaceThroughOneLongCopy) {
+  a().copy_held = true;
+  send("?");
+  pair.run(700ms);
+  support::known_bug(7, [&] { EXPECT_EQ(epoch(), 1U); });
+}
+
+TEST_F(SickMachine, BackupKeepsItsPlaceThroughLossOnThePrimarysLinkPortAlone) {
+  cut_link();  // until TCP's third repeat gets through
+  pair.run(150ms);
+  support::known_bug(7, [&] { EXPECT_EQ(epoch(), 1U); });
+}
+
+TEST_F(SickMachine, PrimaryThatPausesIsReplacedAsQuicklyThoughItHasPausedBefore) {
+  a().kernel_runs = true;
+  pause(a(), 100ms);
+  pause(a(), 140ms);
+  ASSERT_EQ(epoch(), 1U);
+  a().frozen = true;
+  EXPECT_EQ(winner_within(200ms), "B");
+}
+
+TEST_F(SickMachine, PausesThatBothSufferInTurnChangeNoRole) {
+  a().kernel_runs = b().kernel_runs = true;
+  for (int turn = 0; turn < 10; ++turn) {
+    pause(b(), 250ms);
+    pause(a(), 300ms);
+  }
+  EXPECT_EQ(epoch(), 1U);
 }
 
 TEST_F(SickMachine, PrimaryWhoseOwnCopyingIsStarvedDoesNotDropItsBackup) {
-  a().copy_held = true;
+  a().copy_held = a().copier_starved = true;
   send("?");
-  support::known_bug(7, [&] { EXPECT_EQ(winner_within(2s), "B"); });
+  EXPECT_EQ(winner_within(2s), "B");
 }
 
 struct FastProfile : SickMachine {
