@@ -123,6 +123,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 104 | [A joiner gave up at its first cut](bug-104-a-joiner-gave-up-at-its-first-cut.md) | fixed |
 | 105 | [A stuttering primary's repeats were all lost](bug-105-repeats-were-lost-under-a-stutter.md) | fixed |
 | 106 | [A sudden queue passed for a primary's loss of frames](bug-106-a-sudden-queue-passed-for-loss.md) | fixed |
+| 107 | [A primary whose card had fallen back to a low speed never yielded](bug-107-a-primary-with-a-slow-card-never-yielded.md) | fixed |
 | 108 | [A backup's write was the first thing to reach a restored etcd](bug-108-a-write-was-first-to-reach-a-restored-etcd.md) | fixed |
 | 109 | [A proxy's error, or too few endpoints, hid that members of etcd were missing](bug-109-a-proxy-hid-that-members-were-missing.md) | fixed |
 | 110 | [A backup waited for an operator after a member of etcd had only stood still](bug-110-a-backup-waited-after-a-member-stood-still.md) | fixed |
@@ -133,3 +134,4 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 114 | [Clients that only the backup couldn't reach waited for ever](bug-114-clients-that-only-the-backup-could-not-reach.md) | **open**, wholly or in part |
 | 119 | [The simulated issuer reused its sequence numbers](bug-119-the-simulated-issuer-reused-its-numbers.md) | fixed |
 | 118 | [A stop left the service on a sick machine](bug-118-a-stop-left-the-service-on-a-sick-machine.md) | fixed |
+| 113 | [A reset of one of the link's idle connections went unnoticed](bug-113-a-reset-of-an-idle-connection-went-unnoticed.md) | fixed |

@@ -81,6 +81,7 @@ sim_catches(put_out_without_evidence "P6: a single fault lost" 2000 --most-failu
 sim_catches(blocked_primary_stays "sick" 3000 --most-failures 20)
 sim_catches(held_up_backup_dropped "sick: a backup was dropped" 3000 --most-failures 4)
 sim_catches(starved_copier_blames_link "P6: a single fault lost" 3000 --most-failures 4)
+sim_catches(bad_card_blames_link "P6: a single fault lost" 3000 --most-failures 4)
 sim_catches(fixed_timeouts "(blame|needless)" 100 --overload)
 sim_catches(repeats_not_held_back "collapse" 400 --overload)
 sim_catches(network_blamed_on_backup "blame" 100 --overload)

@@ -9,6 +9,8 @@ constexpr Duration kSlowDelay = 150ms;
 // TCP mends most losses at once, and the rest when its timer runs out.
 constexpr Duration kFastRepeat = 10ms;
 constexpr Duration kTimedRepeat = 200ms;
+// In proportion to what the few clients here need.
+constexpr int kBadCardsBytesPerSecond = 5000;
 
 Link::Link(World& world, size_t one, size_t other) : world_(world), ends_{one, other} {
   for (Duration& delay : delays_)
@@ -30,7 +32,11 @@ void Link::send(size_t from, Lane lane, Parcel parcel) {
   }
   Overload& overload = *world_.overload;
   for (size_t end : ends_) parcel.due += overload.network_of(end).pass_parcel(parcel.bytes.size());
-  if (auto rate = overload.link_rate(); rate && lane != Lane::kControl) {
+  auto rate = overload.link_rate();
+  for (size_t end : ends_) {
+    if (world_.bit_errors.at(end) + world_.slow_cards.at(end) > 0) rate = kBadCardsBytesPerSecond;
+  }
+  if (rate && lane != Lane::kControl) {
     Time& busy_until = busy_until_[index(to, lane)];
     parcel.due = busy_until = std::max(busy_until, parcel.due) +
                               duration_cast<Duration>(1s * parcel.bytes.size() / *rate);

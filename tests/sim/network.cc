@@ -13,6 +13,15 @@ constexpr wire::MacAddress kGatewayMac = {2, 0, 0, 0, 2, 0};
 constexpr Duration kProbeDelay = 200us;
 constexpr Duration kLongestDetour = 30ms;
 constexpr uint32_t kWrapsWithinBytes = 600;
+constexpr size_t kSmallFrameBytes = 100;
+constexpr Duration kSlowCardTakesPerByte = 400ns;
+
+static bool is_probe(Bytes frame) {
+  const wire::Frame parsed = wire::parse_frame(frame).value_or(wire::Frame{});
+  const auto arp =
+      parsed.type == wire::kEtherTypeArp ? wire::parse_arp(parsed.payload) : std::nullopt;
+  return arp && !arp->is_reply && arp->sender == wire::Ipv4Address{};
+}
 
 static bool is_ip_for(Bytes frame, wire::Ipv4Address address) {
   const wire::Frame parsed = wire::parse_frame(frame).value_or(wire::Frame{});
@@ -23,6 +32,7 @@ static bool is_ip_for(Bytes frame, wire::Ipv4Address address) {
 void Network::from_host(const Host& host, const Buffer& frame) {
   world_.require(wire::parse_frame(frame).value_or(wire::Frame{}).source != kSharedMac,
                  "contract: {} taught the switch where the shared MAC address is", host.name());
+  if (is_probe(frame) && strains_card(host, frame)) return;
   const bool meets_break =
       world_.broken_paths[host.index()] > 0 && is_ip_for(frame, world_.clients.front()->address());
   if (world_.cuts_to_clients[host.index()] > 0 || meets_break ||
@@ -40,6 +50,19 @@ void Network::from_host(const Host& host, const Buffer& frame) {
     if (wire::parse_frame(frame).value_or(wire::Frame{}).source == kAckMac) ack_mac_is_at_ = index;
     switch_frame(frame);
   });
+}
+
+// Clients' segments are too few and too small here to show a bad card. True if the probe is lost,
+// or will pass later.
+bool Network::strains_card(const Host& host, const Buffer& probe) {
+  const size_t index = host.index();
+  if (world_.bit_errors[index] > 0)
+    return probe.size() > kSmallFrameBytes && world_.random.percent(15);
+  if (world_.slow_cards[index] == 0) return false;
+  Time& free_at = card_free_at_.at(index);
+  free_at = std::max(free_at, world_.now()) + kSlowCardTakesPerByte * probe.size();
+  world_.scheduler.after(free_at - world_.now(), [this, probe] { switch_frame(probe); });
+  return true;
 }
 
 // Its `filters` pass only ARP.

@@ -114,8 +114,10 @@ std::string Scenario::text() const {
   constexpr std::array kStrains = {": a full network",    ": one guest crawls",
                                    ": both guests crawl", ": write faults",
                                    ": a thin link",       ": writes outrun the link"};
-  constexpr std::array kAilments = {": a card fails",     ": loss",    ": a stutter", ": a crawl",
-                                    ": a starved copier", ": a pause", ": deafness",  ": muteness"};
+  constexpr std::array kAilments = {": a card fails",     ": loss",      ": bit errors",
+                                    ": a slow card",      ": a stutter", ": a crawl",
+                                    ": a starved copier", ": a pause",   ": deafness",
+                                    ": muteness"};
   const char* detail = strain    ? kStrains.at(static_cast<size_t>(*strain))
                        : ailment ? kAilments.at(static_cast<size_t>(*ailment))
                                  : "";

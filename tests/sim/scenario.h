@@ -42,8 +42,10 @@ enum class Strain {
 
 // Of one machine: see Sickness.
 enum class Ailment {
-  kCard,  // the one that carries both its clients and its link fails
-  kLoss,  // that card loses frames
+  kCard,       // the one that carries both its clients and its link fails
+  kLoss,       // that card loses frames
+  kBitErrors,  // that card loses only large frames
+  kSlowCard,   // it falls back to a low speed
   kStutter,
   kCrawl,
   kStarvedCopier,

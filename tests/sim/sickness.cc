@@ -40,6 +40,9 @@ void Sickness::begin() {
   world_.true_causes = {Cause::kPrimary, Cause::kBackup};
   if (world_.scenario.ailment == Ailment::kStarvedCopier)
     world_.true_causes = {Cause::kLink, Cause::kImage, Cause::kBackup};
+  if (world_.scenario.ailment == Ailment::kBitErrors ||
+      world_.scenario.ailment == Ailment::kSlowCard)
+    world_.true_causes = {Cause::kNetwork, Cause::kLink, Cause::kImage};
   if (world_.scenario.ailment == Ailment::kLoss)
     world_.true_causes = {Cause::kNetwork, Cause::kLink};
   afflict(1);
@@ -59,6 +62,12 @@ void Sickness::afflict(int change) {
       break;
     case Ailment::kLoss:
       world_.loss_percent.at(index) = change > 0 ? random.one_of({30, 50}) : 0;
+      break;
+    case Ailment::kBitErrors:
+      world_.bit_errors.at(index) += change;
+      break;
+    case Ailment::kSlowCard:
+      world_.slow_cards.at(index) += change;
       break;
     case Ailment::kStutter:
       if (change > 0) stutter(random.between(40ms, 95ms), random.between(5ms, 30ms));

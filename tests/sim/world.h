@@ -78,6 +78,9 @@ struct World {
   std::array<int, kMaxMachines> cuts_from_clients{};
   std::array<std::array<int, 3>, kMaxMachines> blocked_lanes{};  // from, lane
   std::array<int, kMaxMachines> slow_guests{};
+  // Either makes the link thin too.
+  std::array<int, kMaxMachines> bit_errors{};
+  std::array<int, kMaxMachines> slow_cards{};
   std::array<int, kMaxMachines> starved_copiers{};
   bool some_backup_was_unheard = false;
   std::set<uint64_t> evicted_by_one_guest;  // from TIME_WAIT, since its twin had room

@@ -42,7 +42,11 @@ class ScriptedEnvironment : public replica::Environment {
   bool install_held = false;
   bool frames_held = false;  // only as far as the node can tell
   bool frames_lost = false;
-  unsigned probes_lost_percent = 100;  // of the gateway, if the settings name one
+  unsigned probes_lost_percent = 100;        // of the gateway, if the settings name one
+  std::optional<wire::Ipv4Address> gateway;  // the one neighbour that answers probes
+  unsigned large_probes_lost_percent = 0;
+  Duration card_takes_per_byte{};  // of a probe
+  Duration card_takes_per_frame{};
   bool arbiter_cut = false;
   std::optional<Duration> guest_ran;
   std::optional<ScriptedArbiter> stray_arbiter;  // it answers in place of the pair's
@@ -130,12 +134,12 @@ class ScriptedEnvironment : public replica::Environment {
   void step_guest();
 
   char name_;
-  std::optional<wire::Ipv4Address> gateway_;
   std::minstd_rand random_;
   ScriptedArbiter& arbiter_;
   Time now_;
   Time speak_until_ = Time::min();
   std::optional<EchoGuest> guest_;
+  std::deque<std::pair<Time, Buffer>> slow_answers_;  // and when each arrives
 
   ScriptedEnvironment* peer_ = nullptr;
   uint64_t acknowledged_ = 0;

@@ -1,10 +1,11 @@
 """One machine is sick, and then it dies. The other must have been left with the state."""
 
 import os
+import re
 import signal
 import time
 
-from lab.layout import FRONT, LINK, port
+from lab.layout import FRONT, LINK, LINK_PORT, port
 from lab.single_faults import wait_steady
 from support.faults import FaultTest
 
@@ -40,6 +41,25 @@ class SickMachine(FaultTest):
 
     def test_the_backups_card_fails(self):
         self.outlive("backup", self.fail_card)
+
+    def test_the_primarys_card_falls_back_to_a_low_speed(self):
+        def slow_down(lab, machine):
+            for network in (FRONT, LINK):
+                for node, device in ((machine, network), ("switch", port(machine, network))):
+                    shaper = f"tc qdisc replace dev {device} root tbf rate 5mbit burst 16k limit 64k"
+                    self.assert_succeeds(lab.run_on(node, shaper.split()))
+
+        self.outlive("primary", slow_down)
+
+    def test_an_idle_connection_of_the_link_that_is_reset_is_noticed(self):
+        lab = self.start_lab()
+        before = lab.wait_protected()
+        listing = lab.run_on(before["backup"], f"ss -Htni dport = :{LINK_PORT}".split()).stdout
+        ends = re.findall(r":(\d+) +\S+\s+.*bytes_received:(\d+)", listing)
+        idlest = min(ends, key=lambda end: int(end[1]))[0]
+        lab.run_on(before["backup"], f"ss -Kt sport = :{idlest}".split())
+        lab.wait_new_epoch(before)
+        lab.wait_protected()
 
     def test_the_primary_hears_arp_but_no_ip(self):
         self.outlive("primary", self.filter_ip("oifname"))

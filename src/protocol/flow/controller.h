@@ -90,6 +90,11 @@ class Controller {
   Cause cause() const { return cause_; }
   // The network, and not a guest, is what clients wait for.
   bool congested() const { return now_ < congested_until_; }
+  // Or the link is, for all that shows.
+  bool waits_for_network() const {
+    return congested() || cause_ == Cause::kLink || cause_ == Cause::kImage ||
+           cause_ == Cause::kSilence;
+  }
 
   // How long to leave after a checkpoint that held all output up for `pause`.
   Duration checkpoint_rest(Duration pause) const;

@@ -112,6 +112,11 @@ inline constexpr Duration kMachineAnswersWithin = 60ms;
 // From when its partner is overdue a replica probes this many times in each `peer_timeout`, so that
 // a card which has only just begun to lose frames shows by the end of that.
 inline constexpr int kProbesInTimeout = 32;
+// Both replicas check their cards for this long after clients last waited for the link or the
+// network, or either missed probes, since the delays that loss causes come and go.
+inline constexpr Duration kCardsAreCheckedFor = 250ms;
+// One check that goes wrong hides it for two.
+inline constexpr Duration kSlowCardCountsFor = 3s;
 // A guest that has had the processor for less than this part of its busy time is starved of it.
 inline constexpr double kStarvedAtOneIn = 3;
 // The image's thread also waits for its helpers, and for the guest's page tables.

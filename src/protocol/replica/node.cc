@@ -27,6 +27,7 @@ void Node::set_time(Time now) {
                              guest_is_busy());
   replica_.triage.on_round(late, guest_is_busy(),
                            replica_.session && replica_.session->record().backup);
+  replica_.gateway_probe.check_card(replica_.triage.checks_card());
 }
 
 Time Node::advance() {

@@ -36,9 +36,11 @@ void Peer::on_ack(const HeartbeatAck& ack) {
   if (revoked_at_ && sent >= *revoked_at_) granted_until_ = Time::min();
   // However many come, acks that are too late for any lease leave the pair unable to serve.
   bool in_time = clocks_.now - sent + 2 * settings_.heartbeat < settings_.longest_timeout();
+  // Heartbeats that have waited through a pause of the backup's were in no queue.
+  if (own_forbearance_ > timeout() && unheard_for() > timeout()) woke_at_ = clocks_.now;
   if (in_time) heard_at_ = clocks_.awake;
   acked_at_ = in_time ? clocks_.now : Time::min();
-  round_trip_.add(clocks_.now - sent);
+  if (sent >= woke_at_) round_trip_.add(clocks_.now - sent);
   lease_until_ =
       sent + std::clamp(Duration(ack.timeout_ns), Duration{}, settings_.longest_timeout());
 }

@@ -85,6 +85,7 @@ class Peer {
   Time lease_until_ = Time::min();
   Time heard_at_;  // by the awake clock
   Time acked_at_ = Time::min();
+  Time woke_at_ = Time::min();        // from a silence that only forbearance let pass
   Time answered_beat_ = Time::min();  // when that heartbeat was sent
   Time granted_since_{};
   Time granted_until_ = Time::min();

@@ -389,7 +389,8 @@ bool Primary::awaits_probes() const {
   if (!session_.record().backup || !peer_) return false;
   const bool has_gateway = replica_.gateway_probe.gateway() != nullptr;
   return peer_->is_overdue() || peer_->lease_until() < replica_.clocks.now ||
-         (has_gateway && batcher_.backup_lag() > tuning::kCongestedAt);
+         (has_gateway && batcher_.backup_lag() > tuning::kCongestedAt) ||
+         (controller_.pushes_back() && replica_.gateway_probe.card().is_under_way());
 }
 
 void Primary::on_packet(const wire::MacAddress& next_hop, const wire::Packet& packet,
@@ -548,6 +549,7 @@ void Primary::on_ack(const HeartbeatAck& ack) {
   const bool changes_way = ack.detours != peer_->last_ack().detours;
   peer_->on_ack(ack);
   triage_.on_partner(ack.vitals);
+  replica_.gateway_probe.on_backups_word(ack.vitals.reaches_gateway != 0);
   if (ack.vitals.hears_only_partner != 0) replica_.gateway_probe.shun_neighbour();
   replica_.echo_probe.on_news(ack.echo, true);
   if (ack.spare == Warmth::kWarm) replica_.other_spare_fed_at = replica_.clocks.now;
@@ -750,6 +752,8 @@ std::optional<Triage::Symptoms> Primary::symptoms() const {
                           .copier_is_starved = controller_.copier_is_starved(),
                           .has_runaway = runaway_guard_.suspects_primary() || is_suspected_,
                           .clients_wait = controller_.has_backlog(),
+                          .is_congested = controller_.congested(),
+                          .waits_for_network = controller_.waits_for_network(),
                           .backup_reaches_clients = peer_->last_ack().reaches_clients != 0,
                           .is_blocked = replica_.echo_probe.primary_is_blocked(),
                           .backup_must_go = controller_.backup_must_go()};

@@ -27,6 +27,7 @@ enum class Health : uint8_t {
   kHeldUp,
   kBlocked,
   kCopierStarved,
+  kSlowCard,
 };
 // Of a primary that isn't healthy. Completes "... because".
 const char* describe(Health health);
@@ -40,7 +41,8 @@ struct Vitals {
   uint8_t guest_stands_still = 0;
   uint16_t longest_pause_ms = 0;   // lately, in a pair
   uint8_t hears_only_partner = 0;  // see GatewayProbe::shun_neighbour()
-  uint8_t unused[5] = {};
+  uint8_t doubts_cards = 0;        // so both are to check theirs
+  CardCheck::Finding card;
 };
 
 class Triage {
@@ -54,6 +56,8 @@ class Triage {
     bool copier_is_starved = false;
     bool has_runaway = false;  // see RunawayGuard
     bool clients_wait = false;
+    bool is_congested = false;
+    bool waits_for_network = false;  // see Controller
     bool backup_reaches_clients = false;
     bool is_blocked = false;  // see EchoProbe
     std::optional<Cause> backup_must_go;
@@ -98,7 +102,9 @@ class Triage {
   // The backup has taken over from a primary that said this of itself.
   void on_took_over(Health primarys);
 
-  bool is_lossy() const { return is_lossy_; }
+  // A card that is too slow loses frames too.
+  bool is_lossy() const { return is_lossy_ || clocks_.now < card_is_too_slow_until_; }
+  bool checks_card() const { return doubts_cards() || (partner_ && partner_->doubts_cards != 0); }
   bool partner_stutters() const;
   // False for a spare that still has what it was put out for: clients would suffer from that again.
   bool is_fit_to_join() const;
@@ -109,12 +115,18 @@ class Triage {
   static Duration bearable(Duration pause);
 
   void follow_loss();
+  void follow_card();
   void listen_to_partners_machine();
   Duration partners_longest_pause() const;
   bool partner_is_only_held_up() const;
   Grade grade() const;
   bool lacks_gateways_answer() const;
   int missed_in_silence() const;
+  bool doubts_cards() const {
+    return clocks_.awake < cards_doubted_at_ + tuning::kCardsAreCheckedFor;
+  }
+  bool card_is_slower() const;
+  bool card_loses_more() const;
   bool guest_stands_still() const;
   double excess_held_up() const;
   bool hears_partner() const;
@@ -136,6 +148,8 @@ class Triage {
   int loss_ = 0;
   bool is_lossy_ = false;
   Time loss_halved_at_{};
+  Time cards_doubted_at_ = Time::min();
+  Time card_is_too_slow_until_ = Time::min();  // by the other clock
 
   std::optional<Vitals> partner_;
   Time partner_heard_at_{};

@@ -9,7 +9,7 @@ namespace {
 using support::ScriptedEnvironment;
 
 Settings with_gateway(Settings settings = {}) {
-  settings.probed_gateway = support::kClientAddress;
+  if (!settings.probed_gateway) settings.probed_gateway = support::kClientAddress;
   return settings;
 }
 
@@ -157,6 +157,52 @@ TEST_F(SickMachine, BackupThatLosesFramesSendsByWayOfThePrimaryUntilItIsMended) 
   b().probes_lost_percent = 0;
   EXPECT_TRUE(pair.run_until([&] { return a().status().is_protected; }, 4s));
   EXPECT_EQ(epoch(), 1U);
+}
+
+// Heartbeats and ordinary probes are small enough to pass, but the image is not.
+struct SlowImage : SickMachine {
+  std::string winner() {
+    b().image_held = true;
+    send("?");
+    return winner_within(1s);
+  }
+};
+
+TEST_F(SlowImage, PrimaryWhoseCardLosesOnlyLargeFramesYields) {
+  a().large_probes_lost_percent = 8;
+  EXPECT_EQ(winner(), "B");
+}
+
+TEST_F(SlowImage, AndOneWhoseCardHasFallenBackToALowSpeed) {
+  a().card_takes_per_byte = 80ns;
+  EXPECT_EQ(winner(), "B");
+}
+
+TEST_F(SlowImage, ButNotIfTheBackupsIsNoBetter) {
+  a().large_probes_lost_percent = b().large_probes_lost_percent = 30;
+  a().card_takes_per_byte = b().card_takes_per_byte = 80ns;
+  EXPECT_EQ(winner(), "A");
+}
+
+TEST_F(SlowImage, NorIfTheGatewayIgnoresLargeProbes) {
+  a().large_probes_lost_percent = b().large_probes_lost_percent = 100;
+  EXPECT_EQ(winner(), "A");
+}
+
+TEST_F(SlowImage, NorForALimitOnPackets) {
+  a().card_takes_per_frame = 200us;
+  EXPECT_EQ(winner(), "A");
+}
+
+TEST_F(SlowImage, SlowCardIsNoProtectionUntilItIsFastAgain) {
+  a().card_takes_per_byte = 800ns;
+  ASSERT_EQ(winner(), "B");
+  b().image_held = false;
+  EXPECT_FALSE(pair.run_until([&] { return b().status().is_protected; }, 30s));
+  EXPECT_TRUE(pair.arbiter.record().backup);
+  a().card_takes_per_byte = {};
+  pair.run(3s);
+  EXPECT_TRUE(pair.run_until_protected());
 }
 
 TEST_F(SickMachine, LossThatBothSufferChangesNoRole) {
@@ -331,6 +377,13 @@ TEST_F(SickMachine, FirstPauseOfABackupWhoseMachineStillAnswersIsBorne) {
   EXPECT_EQ(epoch(), 2U);
 }
 
+TEST_F(SickMachine, AndItsLateAcksAreNotTakenForAFullNetwork) {
+  b().kernel_runs = b().frozen = true;
+  pair.run(380ms);
+  b().frozen = false;
+  for (int step = 0; step < 100; ++step, pair.run(1ms)) ASSERT_FALSE(a().status().congested);
+}
+
 TEST_F(SickMachine, ButNotOneThatLasts) {
   b().kernel_runs = b().frozen = true;
   EXPECT_EQ(winner_within(420ms), "A");
@@ -383,6 +436,34 @@ TEST_F(SickMachine, PrimaryWhoseOwnCopyingIsStarvedDoesNotDropItsBackup) {
   a().copy_held = a().copier_starved = true;
   send("?");
   EXPECT_EQ(winner_within(2s), "B");
+}
+
+struct GatewayIsDown : SickMachine {
+  static constexpr wire::Ipv4Address kGateway{0xc61200fe};
+
+  GatewayIsDown() : SickMachine({.probed_gateway = kGateway, .replicas_are_neighbours = true}) {}
+  void SetUp() override {
+    SickMachine::SetUp();
+    a().gateway = b().gateway = support::kClientAddress;
+    ASSERT_EQ(winner_within(2s), "nobody");
+  }
+};
+
+TEST_F(GatewayIsDown, ClientStandsInSoThatAPrimaryWhoseCardFailsIsStillReplaced) {
+  fail_card(a());
+  EXPECT_EQ(winner_within(200ms), "B");
+}
+
+TEST_F(GatewayIsDown, AndOneThatIsCutOffFromClients) {
+  a().probes_lost_percent = 100;
+  EXPECT_EQ(winner_within(500ms), "B");
+}
+
+TEST_F(GatewayIsDown, UntilItAnswersAgain) {
+  a().gateway = b().gateway = kGateway;
+  ASSERT_EQ(winner_within(2s), "nobody");
+  fail_card(a());
+  EXPECT_EQ(winner_within(200ms), "B");
 }
 
 struct FastProfile : SickMachine {
