@@ -135,3 +135,5 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 119 | [The simulated issuer reused its sequence numbers](bug-119-the-simulated-issuer-reused-its-numbers.md) | fixed |
 | 118 | [A stop left the service on a sick machine](bug-118-a-stop-left-the-service-on-a-sick-machine.md) | fixed |
 | 113 | [A reset of one of the link's idle connections went unnoticed](bug-113-a-reset-of-an-idle-connection-went-unnoticed.md) | fixed |
+| 116 | [The filter of removed names filled, and then hid deployed files](bug-116-the-filter-of-removed-names-filled.md) | fixed |
+| 117 | [A gateway that begins to limit pings costs an idle pair one failover](bug-117-a-gateway-that-stops-echoing-costs-a-failover.md) | **open**, wholly or in part |

@@ -48,6 +48,17 @@ class SickMachine : public support::PairFixture {
     machine.frozen = false;
     pair.run(2s);
   }
+  void answer_ping(bool primarys) {
+    Buffer reply(wire::kIpHeaderBytes + 8);
+    wire::store_ip_header(reply.data(),
+                          {.source = support::kClientAddress,
+                           .destination = support::kServiceAddress,
+                           .protocol = wire::kProtocolIcmp,
+                           .total_bytes = reply.size()},
+                          false);
+    wire::store16(&reply[wire::kIpHeaderBytes + 4], primarys ? 0xab01 : 0xab02);
+    a().frames_in.push_back(support::client_frame(wire::kEtherTypeIpv4, reply));
+  }
   void give_late_packet() {
     wire::Segment segment = support::segment_from({support::kClientAddress, 9, 9});
     segment.flags = wire::kAck;
@@ -108,18 +119,17 @@ TEST_F(SickMachine, GatewayThatIsDownChangesNoRoleAndDelaysNoTakeover) {
 
 TEST_F(SickMachine, NorDoesOneThatAnswersOnlyAPingASecond) {
   for (int second = 0; second < 30; ++second) {
-    Buffer reply(wire::kIpHeaderBytes + 8);
-    wire::store_ip_header(reply.data(),
-                          {.source = support::kClientAddress,
-                           .destination = support::kServiceAddress,
-                           .protocol = wire::kProtocolIcmp,
-                           .total_bytes = reply.size()},
-                          false);
-    // Most go to the backup's pings.
-    wire::store16(&reply[wire::kIpHeaderBytes + 4], second % 4 == 0 ? 0xab01 : 0xab02);
-    a().frames_in.push_back(support::client_frame(wire::kEtherTypeIpv4, reply));
+    answer_ping(/*primarys=*/second % 4 == 0);  // most go to the backup's pings
     ASSERT_EQ(winner_within(1s), "nobody");
   }
+}
+
+TEST_F(SickMachine, NorOneThatOnlyBeginsToIgnorePingsWhileThePairIsIdle) {
+  for (int ping = 0; ping < 20; ++ping) {
+    answer_ping(/*primarys=*/true);
+    ASSERT_EQ(winner_within(100ms), "nobody");
+  }
+  support::known_bug(117, [&] { EXPECT_EQ(winner_within(2s), "nobody"); });
 }
 
 TEST_F(SickMachine, PrimaryThatLosesFramesYields) {
