@@ -18,6 +18,7 @@ constexpr size_t kResultsThatCount = 4;
 // The rest are lost once another probe's answer has come this much later than the train's last.
 constexpr Duration kTrainEndsAfter = 30ms;
 constexpr size_t kLeastAnswersToTime = 16;
+constexpr size_t kMostLostByAFastCard = 4;
 
 constexpr int kWorseByFar = 4;
 // A card of 100 Mbit/s takes 96 us.
@@ -34,14 +35,16 @@ Duration usual_gap(std::span<const Time> times) {
 
 }  // namespace
 
-bool CardCheck::Finding::is_slow() const { return frame_time_us >= kSlowFrameTimeUs; }
+bool CardCheck::Finding::is_slow() const {
+  return is_spaced_by_size != 0 && frame_time_us >= kSlowFrameTimeUs;
+}
 
 bool CardCheck::Finding::is_slower_than(const Finding& other) const {
   return other.is_known != 0 && is_slow() && frame_time_us > kWorseByFar * other.frame_time_us;
 }
 
 bool CardCheck::Finding::loses_more_than(const Finding& other) const {
-  return other.is_known != 0 && lost_percent >= kLeastLostPercent &&
+  return other.is_known != 0 && met_a_queue == 0 && lost_percent >= kLeastLostPercent &&
          lost_percent > kWorseByFar * other.lost_percent;
 }
 
@@ -75,14 +78,18 @@ bool CardCheck::on_answer(Time arrived_at, bool surplus) {
 
 void CardCheck::finish() {
   const std::span<const Time> answers = train_->answers;
-  Result result{.sent_at = train_->sent_at};
-  // A full queue loses frames on any card.
-  if (answers[kLeastAnswersToTime / 4] < train_->sent_at + tuning::kCongestedAt)
-    result.lost = kFrames - answers.size();
+  Result result{
+      .sent_at = train_->sent_at,
+      .lost = kFrames - answers.size(),
+      .met_a_queue = answers[kLeastAnswersToTime / 4] >= train_->sent_at + tuning::kCongestedAt};
   if (answers.size() >= kLeastAnswersToTime) {
     const Duration large = usual_gap(answers.last(answers.size() / 2));
-    if (large > kWorseByFar * usual_gap(answers.first(answers.size() / 4)))
+    result.is_spaced_by_size = large > kWorseByFar * usual_gap(answers.first(answers.size() / 4));
+    // The first few frames to reach a full queue may be all that pass, and they pass quickly.
+    if ((result.is_spaced_by_size && large >= kSlowFrameTimeUs * 1us) ||
+        result.lost <= kMostLostByAFastCard)
       result.frame_time = large;
+    result.is_spaced_by_size &= result.frame_time == large;
   }
   if (results_.size() == kResultsThatCount) results_.pop_front();
   results_.push_back(result);
@@ -94,9 +101,15 @@ CardCheck::Finding CardCheck::finding() const {
   if (results_.size() < 2) return {};
   size_t lost = 0;
   for (const Result& result : results_) lost += result.lost;
-  const Duration frame_time = std::min(results_.back().frame_time, results_.rbegin()[1].frame_time);
+  const Result& last = results_.back();
+  const Result& before = results_.rbegin()[1];
+  const bool by_size = last.is_spaced_by_size && before.is_spaced_by_size;
+  const Duration frame_time = by_size ? std::min(last.frame_time, before.frame_time)
+                                      : std::max(last.frame_time, before.frame_time);
   return {.is_known = 1,
           .lost_percent = static_cast<uint8_t>(100 * lost / (results_.size() * kFrames)),
+          .met_a_queue = std::ranges::any_of(results_, &Result::met_a_queue),
+          .is_spaced_by_size = by_size,
           .frame_time_us = static_cast<uint16_t>(std::min<int64_t>(frame_time / 1us, UINT16_MAX))};
 }
 

@@ -23,7 +23,10 @@ class CardCheck {
   struct Finding {
     uint8_t is_known = 0;
     uint8_t lost_percent = 0;
-    uint16_t frame_time_us = 0;  // of a large frame, or 0 if small ones take as long
+    uint8_t met_a_queue = 0;        // which loses frames on any card
+    uint8_t is_spaced_by_size = 0;  // or else something other than a speed may have spaced them
+    uint16_t frame_time_us = 0;     // of a large frame. The most if too many were lost to tell
+    uint8_t unused[6] = {};
 
     bool is_slow() const;
     // By far, so that a gateway's own limits, which both replicas meet, count for nothing.
@@ -47,7 +50,9 @@ class CardCheck {
   struct Result {
     Time sent_at;
     size_t lost = 0;
-    Duration frame_time{};
+    bool met_a_queue = false;
+    bool is_spaced_by_size = false;
+    Duration frame_time = Duration::max();
   };
 
   void finish();

@@ -83,11 +83,11 @@ void Triage::follow_loss() {
 // A slow card may be all that the load needs. But once it has done harm, it counts until it is fast
 // again: it would look well as soon as it had been relieved.
 void Triage::follow_card() {
-  const CardCheck::Finding found = gateway_.card().finding();
+  const bool is_slow = partner_ ? card_is_slower() : gateway_.card().finding().is_slow();
   const bool was_too_slow = clocks_.now < card_is_too_slow_until_;
   const bool misses = loss_ >= tuning::kSuspectLoss;
   if (was_too_slow || misses) cards_doubted_at_ = clocks_.awake;
-  if (was_too_slow ? found.is_slow() : (misses && card_is_slower()) || health_ == Health::kSlowCard)
+  if (((was_too_slow || misses) && is_slow) || health_ == Health::kSlowCard)
     card_is_too_slow_until_ = clocks_.now + tuning::kSlowCardCountsFor;
 }
 

@@ -194,6 +194,19 @@ TEST_F(SlowImage, ButNotIfTheBackupsIsNoBetter) {
   EXPECT_EQ(winner(), "A");
 }
 
+// Both trains pass a thin uplink, where the backup's meets the answers that it sends.
+TEST_F(SlowImage, NorIfTheBackupsTrainIsSpacedByOtherFrames) {
+  a().card_takes_per_byte = 80ns;
+  b().card_takes_per_frame = 200us;
+  EXPECT_EQ(winner(), "A");
+}
+
+TEST_F(SlowImage, NorIfItsLargeFramesAreLost) {
+  a().card_takes_per_byte = 80ns;
+  b().large_probes_lost_percent = 100;
+  EXPECT_EQ(winner(), "A");
+}
+
 TEST_F(SlowImage, NorIfTheGatewayIgnoresLargeProbes) {
   a().large_probes_lost_percent = b().large_probes_lost_percent = 100;
   EXPECT_EQ(winner(), "A");
