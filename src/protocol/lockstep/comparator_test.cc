@@ -40,7 +40,7 @@ TEST_F(ComparatorTest, RepeatThatAClientDrewWaitsForEarlierAnswersButNotForLater
   EXPECT_EQ(twins.release(), (Lines{"0:earlier", "0:again", "0:later"}));
 }
 
-TEST_F(ComparatorTest, RepeatsWaitForRoomAndMergeAndLeaveOnceAheadOfNewBytes) {
+TEST_F(ComparatorTest, RepeatsWaitForRoomAndMergeAndLeaveOnceWithNewBytes) {
   twins.both_send(flow, {.text = "onetwo"});
   ASSERT_EQ(twins.release(), Lines{"0:onetwo"});
   twins.set_room(false);
@@ -51,7 +51,7 @@ TEST_F(ComparatorTest, RepeatsWaitForRoomAndMergeAndLeaveOnceAheadOfNewBytes) {
   twins.both_send(flow, {.at = 6, .text = "new"});
   EXPECT_EQ(twins.release(), Lines{});
   twins.set_room(true);
-  EXPECT_EQ(twins.release(), (Lines{"0:onetwo", "6:new"}));
+  EXPECT_EQ(twins.release(), Lines{"0:onetwonew"});
   EXPECT_EQ(twins.comparator().held_bytes(), 0U);
 }
 

@@ -339,10 +339,29 @@ void Connection::catch_up(bool with_ack) {
   released_.window_end = std::max(released_.window_end, lesser(&Stream::window_end));
 }
 
+// New bytes go in the same segment if all of them fit, which saves a frame and its ACK.
+void Connection::release_repeats(Outlet& outlet) {
+  const size_t count = releasable_end() - released_.data_end;
+  if (count != 0 && repeats_.has_room_at(released_.data_end, count, mss_)) {
+    repeats_.add(released_.data_end, held_.bytes().first(count), false, mss_);
+    count_as_released(count);
+    small_writes_.forget_through(released_.data_end);
+  }
+  for (const auto& [start, payload, fin] : repeats_.take())
+    send_again({start, payload, fin}, outlet);
+}
+
+void Connection::count_as_released(size_t bytes) {
+  held_.consume(bytes);
+  // Kept, it would be cold by the next response. The allocator hands out one that is still warm.
+  if (held_.empty()) held_ = {};
+  released_.data_end += bytes;
+  may_end_in_probe_ = bytes == 1;
+}
+
 void Connection::release(Outlet& outlet) {
   if (!repeats_.empty()) [[unlikely]] {
-    for (const auto& [start, payload, fin] : repeats_.take())
-      send_again({start, payload, fin}, outlet);
+    release_repeats(outlet);
   }
   if (!has_output()) return;
   bool ack_owed = ack_due();
@@ -371,11 +390,7 @@ void Connection::release(Outlet& outlet) {
     }
     send((last ? wire::kPush : 0) | (last && fin ? wire::kFin : 0), released_.data_end,
          held_.bytes().first(count), outlet);
-    held_.consume(count);
-    // Kept, it would be cold by the next response. The allocator hands out one that is still warm.
-    if (held_.empty()) held_ = {};
-    released_.data_end += count;
-    may_end_in_probe_ = count == 1;
+    count_as_released(count);
     released_.fin |= last && fin;
     ack_owed = false;
   }

@@ -144,6 +144,8 @@ class Connection {
   void take_data(Side side, Position start, Bytes payload, bool fin);
   std::optional<Repeat> released_part(const Report& report, Bytes payload) const;
   void send_again(Repeat repeat, Outlet& outlet);
+  void release_repeats(Outlet& outlet);
+  void count_as_released(size_t bytes);
   void send_keepalive(Outlet& outlet) const;
   void catch_up(bool with_ack);  // what is sent from now on offers all that is agreed
   void diverge(Cause cause);

@@ -35,6 +35,12 @@ class WaitingRepeats {
     segments_.back().fin |= fin;
   }
 
+  // Whether so many bytes from `start` on would join the last segment. Only if there is one.
+  bool has_room_at(wire::Position start, size_t bytes, size_t mss) const {
+    const Segment& last = segments_.back();
+    return start == end() && !last.fin && last.payload.size() + bytes <= mss;
+  }
+
   std::vector<Segment> take() { return std::exchange(segments_, {}); }
   bool empty() const { return segments_.empty(); }
   size_t bytes() const { return empty() ? 0 : end() - segments_.front().start; }
