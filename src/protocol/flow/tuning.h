@@ -300,5 +300,11 @@ inline constexpr double kLeastPaceOverLoad = 0.125;
 inline constexpr Duration kPaceAveragingTime = 1s;
 // The pace of a quiet service: what the weakest network tried could take without loss.
 inline constexpr double kLeastFramesPerSecond = 100'000;
+// For this long after a queue, frames leave only as fast as the guest makes them, and a backlog
+// drains by merging. News of a queue takes 0.1 s, so a faster pace would make a long one again, and
+// the slow pace that answers that would leave the network idle: the backlog would stay for good.
+inline constexpr Duration kPaceIsCautiousFor = 2s;
+// The queue may have been a hiccup, and a quiet service may have a frame for each connection.
+inline constexpr double kLeastCautiousFramesPerSecond = kLeastFramesPerSecond / 2;
 
 }  // namespace abreast::replica::tuning
