@@ -11,3 +11,5 @@
 **Test.** `BackupThatLosesFramesSendsByWayOfThePrimaryUntilItIsMended` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
 
 Found by: outside testing.
+
+**Open.** At 5% each way, 14 missed probes take 2 s, and at 60,000 requests/s clients waited 2.2 s. A periodic primary that lost 10% took 2 to 5 s to yield. `BackupThatLosesAFewFramesIsFoundWithinASecond` is expected to fail.

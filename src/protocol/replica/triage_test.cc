@@ -169,6 +169,13 @@ TEST_F(SickMachine, BackupThatLosesFramesSendsByWayOfThePrimaryUntilItIsMended) 
   EXPECT_EQ(epoch(), 1U);
 }
 
+// At the main load some client loses three segments in a row within two seconds.
+TEST_F(SickMachine, BackupThatLosesAFewFramesIsFoundWithinASecond) {
+  b().probes_lost_percent = 10;
+  auto is_found = [&] { return !a().status().is_protected; };
+  support::known_bug(66, [&] { EXPECT_TRUE(pair.run_until(is_found, 1s)); });
+}
+
 // Heartbeats and ordinary probes are small enough to pass, but the image is not.
 struct SlowImage : SickMachine {
   std::string winner() {
