@@ -16,7 +16,7 @@ A tester found two ways in which a later file stayed hidden. The removal of a fi
 entry now knows which file it hides: on the same machine by its number, size and time, and on another by its time of change and its contents, since a copy may
 arrive there late. A first version allowed 2 s for that, and a deployment of the same release brought the file back; now an equal file shows only if it was
 written since the takeover. One that is only touched or added to stays hidden, and is named, since its old bytes would come back. And files' times lag by a tick, so one that was made just after a removal seemed older. The machine that saw a name free now hides nothing
-there, and the others allow 20 ms. A folder that the server has removed from the disk stays hidden, since all that was in it would come back.
+there, and once it has seen the new file, nor do the others. To allow 20 ms on every machine was tried, and brought back a leftover that was as young. A folder that the server has removed from the disk stays hidden, since all that was in it would come back.
 
 The filter filled in time: see [bug 116](bug-116-the-filter-of-removed-names-filled.md).
 

@@ -443,6 +443,23 @@ TEST_F(Spool, AFileThatIsMadeJustAfterARemovalShows) {
     put(name, "new");
     ASSERT_EQ(contents_of(name), "new\n");
   }
+  Driver twin(in_folder());
+  fail_over(session_, twin);
+  for (int round = 0; round < 50; ++round) ASSERT_EQ(contents_of(std::to_string(round)), "new\n");
+}
+
+TEST_F(Spool, ALeftoverThatWasMadeJustBeforeARemovalStaysHidden) {
+  // A rename would give the file a later time of change, so its whole folder is moved.
+  fs::create_directories(folder_ / "spool");
+  fs::create_directories(folder_ / "backups");
+  put("backups/job", "stale");
+  client().ask("append spool/job");
+  tell_time();
+  EXPECT_EQ(client().ask("remove spool/job"), "ok\n");
+  Driver twin(in_folder());
+  fail_over(session_, twin);
+  fs::rename(folder_ / "backups", folder_ / "spool");
+  EXPECT_EQ(contents_of("spool/job"), "ENOENT\n");
 }
 
 TEST_F(Files, AreLimitedByFilesMib) {

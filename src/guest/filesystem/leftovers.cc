@@ -19,7 +19,7 @@ namespace {
 
 // A folder with more names than this on the disk may have as many, so a listing is always paid for.
 constexpr size_t kRemovalsBeforeListing = 1024;
-// Files' times are coarse, and one that is made just after a removal must not seem older.
+// Files' times are coarse, so one that is made just after a removal may seem older.
 constexpr int64_t kFileTimesLagNs = 20 * kMillisecond;
 // A removed file is known by its size, and so much of its beginning.
 constexpr int64_t kKnownBytes = 1 << 20;
@@ -75,10 +75,14 @@ Immortal<ByPath<History>> folders;
 std::optional<Vacancy> judge(History& history, const Path& path) {
   const std::optional<Vacancy> vacancy = history.vacancy_of(path.view());
   struct stat status {};
-  const bool is_older = vacancy && vacancy->seen_by != this_guest() &&
-                        kernel(SYS_lstat, path.for_kernel(), &status) == 0 &&
-                        to_nanoseconds(status.st_ctim) <= vacancy->at_ns - kFileTimesLagNs;
-  return is_older ? vacancy : std::nullopt;
+  if (!vacancy || kernel(SYS_lstat, path.for_kernel(), &status) != 0) return std::nullopt;
+  const int64_t changed_at_ns = to_nanoseconds(status.st_ctim);
+  if (vacancy->seen_by != this_guest())
+    return changed_at_ns <= vacancy->at_ns ? vacancy : std::nullopt;
+  // Its copies on other disks may seem as old as it does.
+  if (changed_at_ns - kFileTimesLagNs < vacancy->at_ns)
+    history.removals[digest_of(path.view())].at_ns = changed_at_ns - kFileTimesLagNs;
+  return std::nullopt;
 }
 
 // Only the removals that hide something on this disk are kept as they are.
@@ -149,7 +153,7 @@ bool RemovedFile::has_given_way(const Path& path) const {
   const int64_t written_at_ns = to_nanoseconds(status.st_mtim);
   const bool has_its_number = status.st_ino == number_;
   if (has_its_number && status.st_size == size_ && written_at_ns == written_at_ns_) return false;
-  if (!is_here && to_nanoseconds(status.st_ctim) <= removed_at_ns_ - kFileTimesLagNs) return false;
+  if (!is_here && to_nanoseconds(status.st_ctim) <= removed_at_ns_) return false;
 
   if (status.st_size >= size_ && digest_beginning(path, status, size_) == beginning_) {
     // The same again is new only if it came to the disk of the machine that was then the primary.
