@@ -57,9 +57,10 @@ TEST_F(ComparatorTest, RepeatsWaitForRoomAndMergeAndLeaveOnceWithNewBytes) {
 
 TEST_F(ComparatorTest, RepeatsThatMergePartNoSegment) {
   const std::string text(600, 'x');
+  const Lines segments{"0:" + text + text, "1200:" + text};
   for (int time = 0; time < 2; ++time) {
     for (int64_t at : {0, 600, 1200}) twins.both_send(flow, {.at = at, .text = text});
-    EXPECT_EQ(twins.release(), (Lines{"0:" + text + text, "1200:" + text}));
+    EXPECT_EQ(twins.release(), segments);
   }
 }
 
