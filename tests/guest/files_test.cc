@@ -1044,6 +1044,43 @@ TEST_F(LargeFile, OneThatWasRewrittenIsKnownWhollyAgain) {
   EXPECT_EQ(read_at(kEndingAt + more.size()), "EIO\n");
 }
 
+// It is too large to be tagged while its `open` waits.
+class HugeFile : public Files {
+ protected:
+  static constexpr size_t kEndingAt = 200 << 20;
+
+  void replace_ending(const std::string& ending) {
+    put("new", "");
+    fs::resize_file(folder_ / "new", kEndingAt);
+    std::ofstream(folder_ / "new", std::ios::app) << ending;
+    fs::last_write_time(folder_ / "new", time_);
+    fs::rename(folder_ / "new", folder_ / "cards");
+  }
+
+  // What is read from an unequal copy, if the failover comes so long after the `open`.
+  std::string ending_after(Duration open_for) {
+    replace_ending("old");
+    Session session(short_of_room());
+    session.client.run(wire::Batch::kCut);
+    EXPECT_EQ(session.client.ask("open cards"), "ok\n");
+    session.client.wait(open_for);
+    Driver twin(in_folder());
+    fail_over(session, twin);
+    replace_ending("new");
+    session.client.ask("seek " + std::to_string(kEndingAt));
+    return session.client.ask("read 3");
+  }
+
+  const fs::file_time_type time_ = fs::file_time_type::clock::now();
+};
+
+TEST_F(HugeFile, IsOpenedAtOnceAndKnownWhollySoonAfter) { EXPECT_EQ(ending_after(4s), "EIO\n"); }
+
+TEST_F(HugeFile, IsKnownWhollyFromTheStart) {
+  const std::string read = ending_after(0s);
+  support::known_bug(39, [&] { EXPECT_NE(read, "new\n"); });
+}
+
 // The parameter is the line that makes the call.
 class LongCall : public Files, public testing::WithParamInterface<const char*> {};
 

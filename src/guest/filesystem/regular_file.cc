@@ -57,6 +57,12 @@ long hold_disk_file(const Place& place, HeldNode& node) {
   return 0;
 }
 
+// A server with one thread answers nobody while it waits, which is about 0.1 s for so much. A
+// larger file gets the tags that this machine has of it, and the rest in the background: see
+// rescue.h.
+constexpr int64_t kMaxBytesTaggedAhead = 64 << 20;
+constexpr int64_t kBytesTaggedOfLarger = 4 << 20;
+
 // Works in steps for as long as `step` says that it has done something.
 template <typename Step>
 HeldNode prepare(const Place& place, Step step) {
@@ -97,7 +103,12 @@ long open_regular_file(Node& node, int flags) {
 
 HeldNode tag_ahead(const Place& place) {
   if (!is_large_on_disk(place)) return nullptr;
-  return prepare(place, [](Node& file) { return file.origin().tag_more(); });
+  int64_t left = place.status.st_size <= kMaxBytesTaggedAhead ? INT64_MAX : kBytesTaggedOfLarger;
+  return prepare(place, [&](Node& file) {
+    const int64_t bytes = left > 0 ? file.origin().tag_more() : 0;
+    left -= bytes;
+    return bytes;
+  });
 }
 
 // A copy that is dropped meanwhile is not begun again, or the call might never end.
