@@ -12,7 +12,7 @@ In periodic mode a circle is never taken for [bug 42](bug-42-a-long-request-caus
 
 Twins that race can look the same: one gives a queue's last item to a client that polls, and the other to one that waits. A first try guarded every server in which one thread had lately woken another.
 Redis, with `BLPOP` against `LPOP`, `SUBSCRIBE` against `PUBLISH`, and `UNLINK`, on several cores or with `io-threads`, then failed over four times in its first seconds. So the guard now needs a thread that uses sockets and is waiting for something else, or an answer from a thread that another had woken.
-The same three loads then had no failover in 28,000 miscompares. For other servers the guard stands aside if the backup has left a client waiting too, or has done so in the last five minutes and the twins now differ in more. And each machine takes over for this at most twice, until five minutes have passed without it.
+The same three loads then had no failover in 28,000 miscompares. A tester got memcached to fail over, with quiet gets and new connections, so an answer no longer counts if its thread has read from a socket since it was woken. For other servers the guard stands aside if the backup has left a client waiting too, or has done so in the last five minutes and the twins now differ in more. And each machine takes over for this at most twice, until five minutes have passed without it.
 
 **Open:** a wait that no twin shows to be wrong. In periodic mode no twin runs. In lockstep, a checkpoint may come for another reason before any client has missed the thread, or while the guard stands aside.
 The primary then has a thread that waits for a condition and a client that has no answer yet, and so has a healthy server that is asked to wait for an item. Nothing outside the server tells the two apart.

@@ -133,6 +133,10 @@ void converse(int fd) {
   FILE* input = fdopen(fd, "r");
   for (std::array<char, 256> line; std::fscanf(input, "%255[^\n]%*c", line.data()) == 1;) {
     std::string reply = answer(line.data()) + "\n";
+    if (reply == "reread\n") {  // as a worker does that has just been given the connection
+      std::thread([] {}).join();
+      recv(fd, line.data(), 1, MSG_PEEK | MSG_DONTWAIT);
+    }
     if (send(fd, reply.data(), reply.size(), MSG_NOSIGNAL) < 0) break;
   }
   std::fclose(input);

@@ -134,11 +134,10 @@ TEST(Threads, OneThatIsHandlingAFaultCountsAsARunaway) {
 
 TEST(Threads, ThatWaitOnlyForTheirClientsCannotHaveHung) {
   Threaded server;
-  for (const char* command : {"count", "delegate"}) {
-    server.guest.wait(2s);
-    server.ask(command);
-    EXPECT_EQ(server.guest.has_inner_waits(), std::string(command) == "delegate");
-  }
+  for (const char* command : {"count", "reread"}) server.ask(command);
+  EXPECT_FALSE(server.guest.has_inner_waits());
+  server.ask("delegate");
+  EXPECT_TRUE(server.guest.has_inner_waits());
 }
 
 TEST(GuardPages, ComeAndGoWithACheckpoint) {

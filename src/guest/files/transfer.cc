@@ -20,7 +20,7 @@ void note_transfer(const File& file, Errand errand) {
   if (file.kind != File::Kind::kSocket) return;
   Thread& thread = *running_thread;
   thread.uses_sockets = true;
-  if (errand == Errand::kDone) inner_waits::note_answer(thread);
+  errand == Errand::kDone ? inner_waits::note_answer(thread) : inner_waits::note_request(thread);
   if (thread.errand != Errand::kNone) thread.errand = errand;
 }
 

@@ -40,6 +40,9 @@ inline void note_turn(Thread& thread, bool is_from_thread) {
                                : is_from_thread;
 }
 
+// What it answers now it has from a client, whoever gave it the connection.
+inline void note_request(Thread& thread) { thread.was_handed_work = false; }
+
 inline void note_answer(const Thread& thread) {
   if (thread.was_handed_work) handover_counts_until_ns = now_ns() + kHandoverCountsForNs;
 }
