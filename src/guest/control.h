@@ -192,7 +192,8 @@ struct Control {
   std::array<wire::Destination, wire::kMaxDestinations> destinations;
   uint32_t mtu_bytes;
   uint32_t server_cores;
-  Features features_offered;  // see io/launch/processor.h
+  uint32_t linux_keeps_page_tables;  // see page_table.h
+  Features features_offered;         // see io/launch/processor.h
   Features features_shown;
 
   // From the host, before the first resume. The guest takes it and leaves zeros.

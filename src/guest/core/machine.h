@@ -106,6 +106,7 @@ struct Machine {
   uint8_t core;          // whose copy this is
   uint8_t server_cores;
   uint32_t protection_changes;  // that this core has made, or caught up with
+  uint64_t page_tables_seen;    // of those that core 0 has released
   Watchdog watchdog;
   uintptr_t local_storage;  // as last given to the processor
   uint64_t hardware_capabilities;

@@ -163,8 +163,7 @@ class Scavenger final : public Timer {
 
   static void release_empty_page_tables(uintptr_t begin, uintptr_t end) {
     for (uintptr_t table = begin & -kHugePageBytes; table < end; table += kHugePageBytes) {
-      const uintptr_t table_end = table + kHugePageBytes;
-      if (window::next_existing(table, table_end) == table_end) release_page_table(table);
+      if (release_page_table(table)) cores::note_released_page_table(table);
     }
   }
 

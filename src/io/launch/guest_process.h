@@ -209,4 +209,7 @@ class GuestProcess {
   std::optional<LogFiles> log_files_;  // if there are any
 };
 
+// See guest/page_table.h.
+bool linux_keeps_page_tables();
+
 }  // namespace abreast::launch
