@@ -28,6 +28,9 @@ class RealEnvironment final : public replica::Environment {
 
   void start_guest() override;
   bool choose_guest_files(const std::string& twins) override { return origin_.choose(twins); }
+  bool keeps_other_guest_files(const std::string& twins) override {
+    return origin_.keeps_other(twins);
+  }
   bool fall_back_on_kept_files() override { return origin_.fall_back(); }
   replica::Fingerprint guest_fingerprint() override;
   void seed_guest() override;

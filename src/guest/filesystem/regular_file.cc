@@ -1,5 +1,8 @@
 #include "guest/filesystem/regular_file.h"
 
+#include <elf.h>
+#include <sys/auxv.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -43,6 +46,18 @@ long read_report(const Place& place, Node& copy) {
   } while (result > 0 && copy.size() <= kMaxReportBytes);
   kernel(SYS_close, fd);
   return result > 0 ? refuse("open", "a file in /proc or /sys can't exceed 64 MiB", EFBIG) : result;
+}
+
+// A guest that was started from copies runs one that names another loader: see io/launch/loading.h.
+// Its memory has the true name.
+void restore_loaders_name(Node& program) {
+  const std::span segments(reinterpret_cast<const Elf64_Phdr*>(getauxval(AT_PHDR)),
+                           getauxval(AT_PHNUM));
+  const auto table = std::ranges::find(segments, PT_PHDR, &Elf64_Phdr::p_type);
+  const auto name = std::ranges::find(segments, PT_INTERP, &Elf64_Phdr::p_type);
+  if (table == segments.end() || name == segments.end()) return;
+  const uintptr_t address = getauxval(AT_PHDR) - table->p_vaddr + name->p_vaddr;
+  program.write({reinterpret_cast<const uint8_t*>(address), name->p_filesz}, name->p_offset);
 }
 
 // The node of the regular file that the disk has at `place`, ready to be read.
@@ -133,6 +148,7 @@ long open_report(const Place& place, int flags) {
   copy->exempt_from_limit();
   if (!make_up_report(place.path.view(), *copy)) {
     if (long failure = read_report(place, *copy)) return failure;
+    if (place.path.view() == "/proc/self/exe") restore_loaders_name(*copy);
   }
   return open_regular_file(*copy, flags);
 }

@@ -93,6 +93,8 @@ class GuestPort {
   // Later guests are to start from this machine's copy of a twin's Fingerprint::files, or failing
   // that from its disk's files. Says whether those differ from the present guest's.
   virtual bool choose_guest_files(const std::string& /*twins*/) { return false; }
+  // Whether it has such a copy, and the present guest is not of that.
+  virtual bool keeps_other_guest_files(const std::string& /*twins*/) { return false; }
   // The guest has ended before its first park, as it does if an update has removed a library.
   // Chooses an earlier copy for the next, and says whether there is one.
   virtual bool fall_back_on_kept_files() { return false; }

@@ -214,8 +214,12 @@ std::optional<std::string> Spare::obstacle_to_twin(const Fingerprint& theirs, Mo
 }
 
 // The service may be older than an update of this machine's files. The next spare dials again.
-bool Spare::starts_guest_like(const Fingerprint& theirs) {
-  if (!replica_.environment.choose_guest_files(theirs.files)) return false;
+// Files that would make a twin may still differ in what the server can read of them.
+bool Spare::starts_guest_like(const Fingerprint& theirs, Mode mode) {
+  Environment& environment = replica_.environment;
+  const bool wants_others =
+      obstacle_to_twin(theirs, mode) || environment.keeps_other_guest_files(theirs.files);
+  if (!wants_others || !environment.choose_guest_files(theirs.files)) return false;
   become(RoleName::kSpare,
          "The service runs other files than this machine's guest, so another is started.");
   return true;
@@ -224,8 +228,8 @@ bool Spare::starts_guest_like(const Fingerprint& theirs) {
 bool Spare::on_welcome(const Welcome& welcome, uint64_t epoch) {
   Environment& environment = replica_.environment;
   const std::string& primary = welcome.record.primary.name;
+  if (starts_guest_like(welcome.fingerprint, welcome.mode)) return true;
   if (auto obstacle = obstacle_to_twin(welcome.fingerprint, welcome.mode)) {
-    if (starts_guest_like(welcome.fingerprint)) return true;
     environment.fail(fmt::format("This machine cannot be the twin of {}: {}.", primary, *obstacle));
     return true;
   }
@@ -241,8 +245,8 @@ bool Spare::on_welcome(const Welcome& welcome, uint64_t epoch) {
 // A spare that is unlike the pair may be the first machine of an upgrade, so it only says so.
 bool Spare::on_feed_offer(const FeedOffer& offer, uint64_t epoch) {
   const std::string& source = call_->source->name;
+  if (starts_guest_like(offer.fingerprint, offer.mode)) return true;
   if (auto obstacle = obstacle_to_twin(offer.fingerprint, offer.mode)) {
-    if (starts_guest_like(offer.fingerprint)) return true;
     unlike_pair_ = fmt::format("This machine cannot be the twin of {}: {}.", source, *obstacle);
     next_feed_dial_ = replica_.clocks.now + kAskAgainIfUnlike;
     hang_up();

@@ -45,7 +45,7 @@ class Spare : public Role {
   bool on_welcome(const Welcome& welcome, uint64_t epoch);
   bool on_feed_offer(const FeedOffer& offer, uint64_t epoch);
   std::optional<std::string> obstacle_to_twin(const Fingerprint& theirs, Mode mode) const;
-  bool starts_guest_like(const Fingerprint& theirs);
+  bool starts_guest_like(const Fingerprint& theirs, Mode mode);
   Warmth warmth() const;
   void start_empty(const Record& record, int64_t version);
   void set_note(const std::string& note);
