@@ -219,6 +219,13 @@ TEST_F(Arbiter, ARequestThatHangsDelaysNeitherTheNextNorDestruction) {
   EXPECT_LT(Clock::now() - started_at, 50s);
 }
 
+TEST_F(Arbiter, WorkerThatFallsFarBehindDoesNotEndTheProcess) {
+  EtcdWorker worker({.endpoints = {"http://127.0.0.1:2600"}}, kPatient, nullptr);
+  std::vector<EtcdRequest> requests(4 * EtcdWorker::kMaxUnanswered, read());
+  for (EtcdRequest& request : requests) worker.submit(1, std::move(request));
+  eventually([&] { return worker.poll().has_value(); });
+}
+
 TEST_F(Arbiter, UsesTlsAndCredentialsAndRenewsItsToken) {
   TestAuthority authority;
   config::Link server = authority.issue("etcd");

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/json_text.h"
 #include "protocol/membership/record_json.h"
 
 namespace abreast::replica {
@@ -64,7 +65,7 @@ void from_json(const nlohmann::json& json, Record& record) {
   if (json.contains("predecessors")) json.at("predecessors").get_to(record.predecessors);
 }
 
-std::string encode_record(const Record& record) { return nlohmann::json(record).dump(); }
+std::string encode_record(const Record& record) { return json_text(nlohmann::json(record)); }
 
 std::optional<Record> decode_record(std::string_view text) { return parse_json<Record>(text); }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/json_text.h"
 #include "protocol/membership/record_json.h"
 
 namespace abreast::replica {
@@ -38,7 +39,7 @@ void send_body(LinkPort& link, Bytes envelope, const T& body) {
                     : std::is_same_v<T, FeedOffer> ? Channel::kFeed
                                                    : Channel::kStream;
   if constexpr (kIsOneOf<T, Welcome, Hello, FeedOffer>) {
-    std::string text = nlohmann::json(body).dump();
+    std::string text = json_text(nlohmann::json(body));
     link.send(channel, {envelope, Buffer(text.begin(), text.end())});
   } else if constexpr (kEndsInBytes<T>) {
     const auto& [head, bytes] = body;
