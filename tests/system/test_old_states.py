@@ -70,6 +70,46 @@ class Members(CounterTest):
         self.fail_over(lab)
         self.assertEqual(count(client), 1)
 
+    def test_one_that_has_lost_its_disk_stays_out_until_it_is_replaced_as_the_documents_say(self):
+        lab, client = self.start_counter()
+        self.assertEqual(count(client), 1)
+        first = lab.state().nodes["etcd1"].command
+        cluster = [word for word in first if word.startswith("--initial-cluster=")]
+        usual = [word for word in first if word not in cluster]
+        usual.append("--initial-cluster-state=existing")
+
+        def etcdctl(member, *words):
+            return lab.run_on(
+                "a", ["etcdctl", f"--endpoints={arbiter.client_url(member, False)}", *words]
+            )
+
+        def insist(member, *words):
+            lab.wait_for(" ".join(words), lambda _: etcdctl(member, *words).returncode == 0, 30)
+
+        def start(command):
+            with State.edit(lab.layout) as state:
+                state.nodes["etcd1"].command = command
+            lab.fault("restart")
+
+        insist("etcd2", "member", "list")
+        listed = etcdctl("etcd2", "member", "list").stdout.splitlines()
+        [old] = [line.split(",")[0] for line in listed if "etcd1" in line]
+        self.take_disk(lab, "etcd1")
+        start(usual)
+        processes.wait_until_gone([lab.state().nodes["etcd1"].process], 20)
+        self.take_disk(lab, "etcd1")
+        insist("etcd2", "member", "remove", old)
+        peer_url = f"--peer-urls=http://{address('etcd1', ARBITER)}:2380"
+        insist("etcd2", "member", "add", "etcd1", peer_url)
+        start(usual + cluster)
+        insist("etcd1", "endpoint", "health")
+        lab.fault("kill etcd1")
+        start(usual)
+        insist("etcd1", "endpoint", "health")
+        wait_steady(lab)
+        lab.fault("kill primary,etcd2")
+        self.assertEqual(count(client), 2)
+
     def test_one_that_stands_still_as_the_primary_dies_with_another_only_delays_the_takeover(self):
         lab, client = self.start_counter()
         self.assertEqual(count(client), 1)
