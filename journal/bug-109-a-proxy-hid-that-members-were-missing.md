@@ -8,10 +8,11 @@ Found by: a tester of this round, by reading.
 - several endpoints led to the same member;
 - there were fewer endpoints than members, such as one load balancer. With two endpoints of three, the death of one also silenced the backup after a long election.
 
-**Fix.** Only an error in etcd's own words counts. Members that recall are counted by their own IDs. And `Etcd` reads the cluster's list of members: if that is longer than the endpoints, recalls go to the addresses that the members advertise. Writes go only to the endpoints.
+**Fix.** Only an error in etcd's own words counts. Members that recall are counted by their own IDs. And `Etcd` reads the cluster's list of members: if the endpoints don't name them all, recalls go to the addresses that the members advertise. Writes go only to the endpoints.
+At first a majority was still reckoned from the endpoints, so with more of those than members, a takeover after a long election never came. It is now reckoned from the list.
 
 If most of those addresses don't work from a replica, it still counts endpoints. To demand members that it can never reach would stop every takeover that waits a second for an election. It is then as safe as etcd itself: [no member may start from an empty or old disk](../docs/deployment.md#replacing-a-member).
 
-**Cost.** One request for the list every 10 s from each replica, and one more to each member if there are too few endpoints.
+**Cost.** One request for the list every 10 s from each replica, and one more to each member if the endpoints don't name them.
 
-**Tests.** `AProxysErrorDoesNotShowThatAMemberIsUp` and `RecallsFromMembersThatNoEndpointNames` in [etcd_test.cc](../src/io/etcd/etcd_test.cc); `OneMemberThatAnswersAtEveryAddressIsNotEnoughAfterAGap` in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc).
+**Tests.** `AProxysErrorDoesNotShowThatAMemberIsUp` and `RecallsFromMembersThatNoEndpointNames` in [etcd_test.cc](../src/io/etcd/etcd_test.cc); `OneMemberThatAnswersAtEveryAddressIsNotEnoughAfterAGap` and the next in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc).

@@ -5,16 +5,18 @@
 namespace abreast::support {
 
 replica::ArbiterReply ScriptedArbiter::answer(const replica::ArbiterRequest& request) {
+  const size_t member = is_behind_one_address || request.member >= kMembers ? 0 : request.member;
   replica::ArbiterReply reply{.id = request.id, .is_complaint = true};
   if (request.kind == replica::ArbiterRequest::Kind::kInspect) {
-    reply = {.id = request.id, .life = lives.at(request.member)};
+    reply = {.id = request.id, .life = lives.at(member)};
   } else if (!only_complains) {
     reply = apply(request);
   }
-  reply.member_id = std::to_string(is_behind_one_address ? 0 : request.member);
+  reply.member_id = std::to_string(member);
   if (request.member == kMembers - 1 && lacks_member) reply = {.id = request.id};
   if (request.member == kMembers - 1 && last_member_recalls) reply.text = last_member_recalls;
-  reply.members = kMembers;
+  reply.members = kMembers + more_addresses;
+  reply.cluster_size = kMembers;
   reply.term = term;
   if (!request.writer.empty()) reply.tally = tallies[request.writer];
   return reply;

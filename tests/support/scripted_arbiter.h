@@ -22,6 +22,7 @@ struct ScriptedArbiter {
   std::string term;
   static constexpr size_t kMembers = 3;
   std::array<std::optional<replica::MemberLife>, kMembers> lives;  // none are told by default
+  size_t more_addresses = 0;           // that lead to the first member too
   bool is_behind_one_address = false;  // whichever member is asked, the first answers
 
   replica::ArbiterReply answer(const replica::ArbiterRequest& request);

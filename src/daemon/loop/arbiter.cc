@@ -86,6 +86,7 @@ replica::ArbiterReply from_etcd(uint64_t id, io::EtcdReply reply) {
   told.tally = reply.tally;
   told.is_late = reply.is_late;
   told.is_complaint = reply.is_complaint;
+  told.cluster_size = reply.cluster_size;
   told.member_id = std::move(reply.member_id);
   if (!reply.process_start.empty()) told.life = {reply.process_start, reply.inspections};
   // `etcdctl snapshot restore` counts terms from 1 again, so one of a single digit may be that of a

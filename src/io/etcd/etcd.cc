@@ -40,6 +40,7 @@ Etcd::Etcd(const EtcdAccess& access, Duration timeout) : timeout_(timeout), http
 void Etcd::take_up(const EtcdAccess& access) {
   const auto known = std::exchange(members_, {});
   roll_is_due_at_ = Time::min();
+  advertised_.clear();
   for (const std::string& url : access.endpoints) {
     auto same = std::ranges::find(known, url, [](const auto& member) { return member->url; });
     members_.push_back(same != known.end() ? *same : std::make_shared<Member>(Member{.url = url}));
@@ -104,7 +105,7 @@ void Etcd::start(uint64_t id, Request request) {
 // It needs no login, and says nothing of the member's health.
 void Etcd::inspect(CallPosition call) {
   const GatewayCall gateway = encode_request(call->request);
-  http_.start({call->member->url + gateway.path, {}, gateway.body, kLongestRecall},
+  http_.start({call->member->url + gateway.path, {}, gateway.body, kLongestRecall, true},
               [this, call](const HttpClient::Response& response) {
                 Reply reply = decode_reply(call->request.kind, response.body);
                 reply.members = voters().size();
@@ -128,7 +129,15 @@ void Etcd::call_roll(const std::string& url, const std::function<void(const Etcd
 }
 
 void Etcd::look_for_unnamed_members(const EtcdRoll& roll) {
-  if (roll.urls.size() <= members_.size()) return advertised_.clear();
+  cluster_size_ = roll.urls.size();
+  const auto is_named = [&](const auto& listed) {
+    return std::ranges::any_of(members_, [&](const auto& member) {
+      return std::ranges::count(listed.second, member->url) != 0;
+    });
+  };
+  if (std::ranges::all_of(roll.urls, is_named)) return advertised_.clear();
+  // Endpoints that are as many as the members may lead to each of them, by other addresses.
+  const size_t needed = cluster_size_ > members_.size() ? cluster_size_ / 2 + 1 : cluster_size_;
   // A token must not travel in the clear where the endpoints have TLS.
   const std::string scheme = members_.front()->url.starts_with("https:") ? "https:" : "http:";
   auto found = std::make_shared<Members>();
@@ -136,14 +145,16 @@ void Etcd::look_for_unnamed_members(const EtcdRoll& roll) {
   for (const auto& [id, urls] : roll.urls) {
     auto url = std::ranges::find_if(urls, [&](auto& each) { return each.starts_with(scheme); });
     found->push_back(std::make_shared<Member>(Member{.url = url == urls.end() ? "" : *url}));
-    call_roll(found->back()->url, [this, found, reached, expected = id](const EtcdRoll& its) {
-      if (its.member_id == expected && 2 * ++*reached > found->size()) advertised_ = *found;
-    });
+    call_roll(found->back()->url,
+              [this, found, reached, needed, expected = id](const EtcdRoll& its) {
+                if (its.member_id == expected && ++*reached == needed) advertised_ = *found;
+              });
   }
 }
 
 std::vector<Etcd::Finished> Etcd::wait() {
   if (finished_.empty()) http_.advance();
+  for (Finished& each : finished_) each.second.cluster_size = cluster_size_;
   return std::exchange(finished_, {});
 }
 
@@ -175,6 +186,7 @@ bool Etcd::believes(Member& member, const std::string& cluster) {
   member.cluster = cluster;
   if (cluster != cluster_ && (cluster_.empty() || is_of_most_members(cluster))) {
     cluster_ = cluster;
+    cluster_size_ = SIZE_MAX;
     advertised_.clear();
   }
   return cluster == cluster_;

@@ -20,9 +20,9 @@ namespace abreast::io {
 // Only one cluster is believed: the last to which most of the endpoints were found to belong, or
 // until then the first to answer. What any other says is an unknown outcome.
 //
-// Recalls and inspections are for each member. So if the cluster has more members than there are
-// endpoints, as behind a load balancer, those go to the addresses that the members advertise. That
-// begins after an inspection, and only if most of those addresses work from here.
+// Recalls and inspections are for each member. So if the endpoints don't name them all, as behind a
+// load balancer, those go to the addresses that the members advertise. That begins after an
+// inspection, and only if those addresses work from here.
 class Etcd {
  public:
   using Request = EtcdRequest;
@@ -95,6 +95,7 @@ class Etcd {
   Time failing_since_ = Time::max();  // no member has answered since
   Members members_;                   // the endpoints
   Members advertised_;                // empty unless they stand in for those
+  size_t cluster_size_ = SIZE_MAX;
   Time roll_is_due_at_ = Time::min();
   std::list<Call> calls_;
   std::vector<Finished> finished_;

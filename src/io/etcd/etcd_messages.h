@@ -69,6 +69,7 @@ struct EtcdReply {
   // began, or empty, and how often that has been inspected.
   std::string process_start;
   uint64_t inspections = 0;
+  size_t cluster_size = SIZE_MAX;  // by its own list, once that has been read
 };
 
 // A cluster's voting members, as one of them lists them.

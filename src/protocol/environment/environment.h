@@ -82,6 +82,7 @@ struct ArbiterReply {
   bool is_complaint = false;  // the outcome is unknown, but a member said so
   std::string member_id;      // of the one that recalled, or was inspected
   std::optional<MemberLife> life;  // all that an inspection gives: its outcome stays unknown
+  size_t cluster_size = SIZE_MAX;  // less than `members` if some of those are one and the same
 };
 
 class GuestPort {

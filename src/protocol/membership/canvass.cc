@@ -20,7 +20,7 @@ constexpr Duration kNoticeIsPostedWithin = 600ms;
 constexpr Duration kRenewNoticeEvery = 2s;  // the arbiter may lose that too
 // Each costs a member of etcd some milliseconds.
 constexpr Duration kInspectEvery = 10s;
-constexpr Duration kInspectAgainAfter = 2s;
+constexpr Duration kInspectionTakes = 1s;
 constexpr size_t kMaxAcquaintances = 4;
 
 }  // namespace
@@ -62,13 +62,16 @@ void Canvass::advance() {
                         !(has_asked_everybody() && members_vouch() && hears_most_members()));
 }
 
+// One at a time, since the answers are long enough to hold up a write on a thin line.
 void Canvass::inspect_members() {
-  inspections_.resize(members_);
-  for (size_t member = 0; member < members_; ++member) {
-    if (clocks_.now < inspections_[member].due_at) continue;
-    ask_member(ArbiterRequest::Kind::kInspect, member);
-    inspections_[member] = {last_request_id_, clocks_.now, clocks_.now + kInspectAgainAfter};
-  }
+  inspections_.resize(addresses_);
+  const auto due = std::ranges::min_element(inspections_, {}, &Inspection::due_at);
+  const Record& record = session_->record();
+  const bool is_alone = !record.backup && record.primary.name == settings_.name;
+  if (is_alone || clocks_.now < std::max(due->due_at, may_inspect_at_)) return;
+  ask_member(ArbiterRequest::Kind::kInspect, due - inspections_.begin());
+  *due = {last_request_id_, clocks_.now, clocks_.now + kInspectEvery, due->retry_after};
+  may_inspect_at_ = clocks_.now + kInspectionTakes;
 }
 
 void Canvass::ask_member(ArbiterRequest::Kind kind, size_t member) {
@@ -79,7 +82,7 @@ void Canvass::ask_everybody() {
   meet(session_->record());
   Round round{.asked_at = clocks_.now, .first_id = last_request_id_ + 1};
   const bool needs_lives = session_->is_held_back() && !members_vouch();
-  for (size_t member = 0; member < members_; ++member) {
+  for (size_t member = 0; member < addresses_; ++member) {
     ask_member(ArbiterRequest::Kind::kRecall, member);
     if (needs_lives) ask_member(ArbiterRequest::Kind::kInspect, member);
   }
@@ -99,7 +102,8 @@ Canvass::Round* Canvass::answer_in_round(uint64_t id) {
 }
 
 bool Canvass::on_reply(const ArbiterReply& reply) {
-  members_ = reply.members;
+  addresses_ = reply.members;
+  members_ = std::clamp<size_t>(reply.cluster_size, 1, addresses_);
   const bool succeeded = reply.outcome != ArbiterReply::Outcome::kUnknown;
   if (succeeded && std::exchange(term_, reply.term) != reply.term) term_changed_at_ = clocks_.now;
   if (reply.id == notice_id_) {
@@ -108,9 +112,12 @@ bool Canvass::on_reply(const ArbiterReply& reply) {
   }
   if (auto routine = std::ranges::find(inspections_, reply.id, &Inspection::id);
       routine != inspections_.end()) {
-    if (!reply.life) return true;
-    lives_.note(reply.member_id, *reply.life, routine->asked_at, clocks_.now);
-    routine->due_at = clocks_.now + kInspectEvery;
+    if (reply.life) lives_.note(reply.member_id, *reply.life, routine->asked_at, clocks_.now);
+    routine->retry_after =
+        reply.life ? Duration{}
+                   : std::clamp(2 * routine->retry_after, kInspectionTakes, kInspectEvery);
+    if (!reply.life) routine->due_at = clocks_.now + routine->retry_after;
+    may_inspect_at_ = clocks_.now;
     return true;
   }
   Round* round = answer_in_round(reply.id);

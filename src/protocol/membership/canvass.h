@@ -61,6 +61,7 @@ class Canvass {
     uint64_t id = 0;
     Time asked_at{};
     Time due_at{};
+    Duration retry_after{};  // doubles with each failure in a row
   };
 
   void inspect_members();
@@ -81,9 +82,11 @@ class Canvass {
   uint64_t& last_request_id_;
   std::optional<ArbiterSession>& session_;
   std::vector<std::string> acquaintances_;  // the latest last
+  size_t addresses_ = 1;                    // at which members can be asked
   size_t members_ = 1;
   std::deque<Round> rounds_;
   std::vector<Inspection> inspections_;  // the last of each member
+  Time may_inspect_at_{};
   MemberLives lives_;
   Time in_touch_at_ = Time::min();
   Time members_vouched_at_ = Time::min();

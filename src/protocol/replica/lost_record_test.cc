@@ -126,6 +126,15 @@ TEST_F(LostRecordTest, OneMemberThatAnswersAtEveryAddressIsNotEnoughAfterAGap) {
   EXPECT_FALSE(serves_within('B', 5s));
 }
 
+TEST_F(LostRecordTest, MembersAreCountedByTheirOwnListWhereThereAreMoreAddresses) {
+  pair.arbiter.more_addresses = 3;
+  pair.kill('A');
+  b().frozen = true;
+  pair.run(2s);
+  b().frozen = false;
+  EXPECT_TRUE(serves_within('B', 2s));
+}
+
 // The primary dies with one member, and a second member is silent for a while.
 class SilentMemberTest : public LostRecordTest {
  protected:
