@@ -10,9 +10,12 @@ SIGTERM did the same to either replica within about 0.6 s after the other had hu
 **Fix.** It now [needs a proof that is newer than its wish](../src/protocol/replica/parting.h). A primary lets its backup go once its own guest has finished a batch and the gateway has answered its ping. A primary that is
 leaving hands over once the gateway has answered the backup's. Without such a proof each waits until a sickness would have been found, and then the usual rules apply.
 
+A tester then showed that an idle primary still handed over to a mute backup once that wait was over, took the service back, and did so again every 3 s. Only waiting clients could show a backup to be mute.
+Now the gateway can too: if it answers only the primary's pings for a second, the status says `backup_unheard`, and no switchover begins.
+
 A fixed wait of 1.5 s would have been simpler, but would have made every stop of a primary take 3 s.
 
 **Cost.** A stop takes about 0.1 s longer for each of its steps, and 0.7 s where the gateway answers no ping. Clients don't wait for that.
 
-**Test.** `Stopping.test_a_replica_does_not_leave_the_service_to_one_that_has_just_gone_mute` in [test_switchover.py](../tests/system/test_switchover.py), and
+**Test.** `Stopping.test_a_replica_does_not_leave_the_service_to_one_that_has_just_gone_mute` and the next in [test_switchover.py](../tests/system/test_switchover.py), and
 `SwitchoverTest.BackupThatIsLeavingTakesOverFromAGuestThatHasJustHung`.

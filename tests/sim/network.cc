@@ -37,8 +37,8 @@ void Network::from_host(const Host& host, const Buffer& frame) {
       world_.broken_paths[host.index()] > 0 && is_ip_for(frame, world_.clients.front()->address());
   if (world_.cuts_to_clients[host.index()] > 0 || meets_break ||
       port_loses(host, frame, world_.muted[host.index()])) {
-    if (is_ping(frame)) return;
     world_.some_backup_was_unheard |= host.follows();
+    if (is_ping(frame)) return;
     auto packet = wire::parse_packet(Bytes(frame).subspan(wire::kEthernetHeaderBytes));
     if ((world_.muted[host.index()] > 0 || meets_break) && packet &&
         packet->segment.has(wire::kRst))

@@ -133,6 +133,18 @@ class Stopping(SwitchoverTest):
                     self.assertEqual(lab.status()["primary"], well)
                     lab.fault("heal")
 
+    def test_nor_does_an_idle_primary_hand_over_to_a_mute_backup(self):
+        lab = self.start_lab()
+        connection = self.connect(lab)
+        time.sleep(2)
+        lab.fault("mute b")
+        lab.fault("stop a")
+        time.sleep(4)
+        status = lab.status()
+        self.assertEqual((status["primary"], status["protected"]), ("a", False))
+        self.assertNotIn("switchover", [event["kind"] for event in lab.report("a", "history")["events"]])
+        talk.echo(connection)
+
     def test_a_lone_primary_serves_on_until_it_can_switch_over(self):
         lab = self.start_lab()
         with self.load(lab):

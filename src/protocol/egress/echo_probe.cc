@@ -31,7 +31,10 @@ void EchoProbe::advance(bool is_primary) {
   const bool is_new = is_primary && !gateway_echoes_ && now < pinging_since_ + kDeafAfter;
   if (now < pinged_at_ + (is_missed || is_new ? kPingAgainEvery : kPingEvery)) return;
   const bool is_another = std::exchange(target_, gateway->target()) != gateway->target();
-  if (is_another) doubt_gateway();
+  if (is_another) {
+    doubt_gateway();
+    primarys_answers_ = 0;
+  }
   if (is_another || now > pinged_at_ + 2 * kPingEvery || !gateway_.answers()) {
     pinging_since_ = now;
   }
@@ -58,6 +61,7 @@ bool EchoProbe::on_echo(const wire::Echo& echo) {
   if (!echo.is_reply || echo.source != target_) return false;
   if (id == kBackupsId) {
     backup_answered_at_ = clocks_.awake;
+    primarys_answers_ = 0;
     backups_answers_ = std::min(backups_answers_ + 1, kAnswersThatCount);
     return true;
   }
@@ -66,6 +70,8 @@ bool EchoProbe::on_echo(const wire::Echo& echo) {
   gateway_echoes_ |= answers_in_a_row_ == kAnswersThatCount;
   answered_at_ = clocks_.awake;
   backups_answers_ = 0;
+  if (primarys_answers_ == 0) backup_missed_at_ = clocks_.awake;
+  primarys_answers_ = std::min(primarys_answers_ + 1, kAnswersThatCount);
   return true;
 }
 
@@ -92,6 +98,11 @@ bool EchoProbe::primary_is_blocked() const {
   const bool is_mute = backups_answers_ == kAnswersThatCount &&
                        std::min(backup_answered_at_, until) > since + kMuteAfter;
   return is_deaf || is_mute;
+}
+
+bool EchoProbe::backup_is_mute() const {
+  return gateway_echoes_ && primarys_answers_ == kAnswersThatCount &&
+         answered_at_ > backup_missed_at_ + kMuteAfter;
 }
 
 // If the gateway answers no ping, no wait would show the primary to be blocked.

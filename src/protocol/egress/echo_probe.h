@@ -33,16 +33,20 @@ class EchoProbe {
 
   EchoNews news() const;
   void on_news(const EchoNews& news, bool is_primary);
-  void on_partner_gone() { partner_.reset(); }
+  void on_partner_gone() {
+    partner_.reset();
+    primarys_answers_ = 0;
+  }
   // A primary has yielded for this, so it may be the gateway that has stopped answering.
   void doubt_gateway() {
     gateway_echoes_ = false;
     answers_in_a_row_ = 0;
   }
 
-  // These two are for the primary. It is deaf or mute.
+  // The rest are for the primary. It is deaf or mute.
   bool primary_is_blocked() const;
   bool backup_is_deaf() const;
+  bool backup_is_mute() const;
   // The latest time at which each machine's IP is known to have passed, as far as anything can
   // tell.
   Time primary_passed_at() const;
@@ -60,7 +64,8 @@ class EchoProbe {
   wire::Ipv4Address target_;
   bool gateway_echoes_ = false;
   int answers_in_a_row_ = 0;
-  int backups_answers_ = 0;  // since the primary's last
+  int backups_answers_ = 0;   // since the primary's last
+  int primarys_answers_ = 0;  // since the backup's last
   Buffer frame_;
   // All by the awake clock.
   Time pinged_at_ = Time::min();
@@ -68,6 +73,7 @@ class EchoProbe {
   Time heard_at_{};
   Time answered_at_{};
   Time backup_answered_at_{};
+  Time backup_missed_at_{};  // the first of those answers of the primary's
   Time copy_heard_at_ = Time::min();
   Time copy_reached_partner_at_{};
 };

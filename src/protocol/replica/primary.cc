@@ -867,6 +867,7 @@ Obstacle Primary::own_obstacle() const {
                                                        : Obstacle::kBackupUntested;
   }
   if (replica_.echo_probe.backup_is_deaf()) return Obstacle::kBackupCutOff;
+  if (replica_.echo_probe.backup_is_mute()) return Obstacle::kBackupUnheard;
   if (session_.is_out_of_touch(replica_.settings.touch_interval))
     return Obstacle::kPrimaryWithoutArbiter;
   return controller_.backup_is_on_trial() ? Obstacle::kBackupOnTrial : Obstacle::kNone;
