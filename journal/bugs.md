@@ -116,9 +116,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 99 | [A late heartbeat after a long silence cost the server's clock time](bug-99-a-late-heartbeat-set-the-clock-back.md) | fixed |
 | 100 | [A late answer from etcd passed for being in touch with it](bug-100-a-late-answer-passed-for-being-in-touch.md) | fixed |
 | 101 | [A takeover just after a join waited for threads of the lowest priority](bug-101-a-takeover-waited-for-threads-of-the-lowest-priority.md) | fixed |
-| 102 | [Many downloads at full speed parted a healthy pair](bug-102-many-downloads-part-a-healthy-pair.md) | fixed |
-| 103 | [A takeover soon after a pause takes over 200 ms](bug-103-a-takeover-after-a-pause-is-slow.md) | **open**, wholly or in part |
-| 102 | [Many downloads at full speed part a healthy pair](bug-102-many-downloads-part-a-healthy-pair.md) | **open**, wholly or in part |
+| 102 | [Many downloads at full speed part a healthy pair](bug-102-many-downloads-part-a-healthy-pair.md) | fixed |
 | 103 | [A takeover soon after a pause takes over 200 ms](bug-103-a-takeover-after-a-pause-is-slow.md) | fixed |
 | 104 | [A joiner gave up at its first cut](bug-104-a-joiner-gave-up-at-its-first-cut.md) | fixed |
 | 105 | [A stuttering primary's repeats were all lost](bug-105-repeats-were-lost-under-a-stutter.md) | fixed |
@@ -129,11 +127,10 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 110 | [A backup waited for an operator after a member of etcd had only stood still](bug-110-a-backup-waited-after-a-member-stood-still.md) | fixed |
 | 111 | [Calls went ahead on paths that ended in a slash or a dot](bug-111-a-paths-last-slash-was-forgotten.md) | fixed |
 | 112 | [`create` named a fleet's machine that had meanwhile taken another place](bug-112-create-named-a-busy-machine.md) | fixed |
-| 116 | [The filter of removed names filled, and then hid deployed files](bug-116-the-filter-of-removed-names-filled.md) | fixed |
-| 115 | [A joiner over 100 ms away was called silent](bug-115-a-distant-joiner-was-called-silent.md) | fixed |
-| 114 | [Clients that only the backup couldn't reach waited for ever](bug-114-clients-that-only-the-backup-could-not-reach.md) | **open**, wholly or in part |
-| 119 | [The simulated issuer reused its sequence numbers](bug-119-the-simulated-issuer-reused-its-numbers.md) | fixed |
-| 118 | [A stop left the service on a sick machine](bug-118-a-stop-left-the-service-on-a-sick-machine.md) | fixed |
 | 113 | [A reset of one of the link's idle connections went unnoticed](bug-113-a-reset-of-an-idle-connection-went-unnoticed.md) | fixed |
+| 114 | [Clients that only the backup couldn't reach waited for ever](bug-114-clients-that-only-the-backup-could-not-reach.md) | **open**, wholly or in part |
+| 115 | [A joiner over 100 ms away was called silent](bug-115-a-distant-joiner-was-called-silent.md) | fixed |
 | 116 | [The filter of removed names filled, and then hid deployed files](bug-116-the-filter-of-removed-names-filled.md) | fixed |
 | 117 | [A gateway that begins to limit pings costs an idle pair one failover](bug-117-a-gateway-that-stops-echoing-costs-a-failover.md) | **open**, wholly or in part |
+| 118 | [A stop left the service on a sick machine](bug-118-a-stop-left-the-service-on-a-sick-machine.md) | fixed |
+| 119 | [The simulated issuer reused its sequence numbers](bug-119-the-simulated-issuer-reused-its-numbers.md) | fixed |
