@@ -116,7 +116,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 99 | [A late heartbeat after a long silence cost the server's clock time](bug-99-a-late-heartbeat-set-the-clock-back.md) | fixed |
 | 100 | [A late answer from etcd passed for being in touch with it](bug-100-a-late-answer-passed-for-being-in-touch.md) | fixed |
 | 101 | [A takeover just after a join waited for threads of the lowest priority](bug-101-a-takeover-waited-for-threads-of-the-lowest-priority.md) | fixed |
-| 102 | [Many downloads at full speed part a healthy pair](bug-102-many-downloads-part-a-healthy-pair.md) | fixed |
+| 102 | [Many downloads at full speed part a healthy pair](bug-102-many-downloads-part-a-healthy-pair.md) | **open**, wholly or in part |
 | 103 | [A takeover soon after a pause takes over 200 ms](bug-103-a-takeover-after-a-pause-is-slow.md) | fixed |
 | 104 | [A joiner gave up at its first cut](bug-104-a-joiner-gave-up-at-its-first-cut.md) | fixed |
 | 105 | [A stuttering primary's repeats were all lost](bug-105-repeats-were-lost-under-a-stutter.md) | fixed |
