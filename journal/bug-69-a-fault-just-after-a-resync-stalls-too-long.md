@@ -28,6 +28,9 @@ These are single runs at the main load, on a host so busy that the lab's shaper 
 **Open.** On that host the test's own load still stalled for 4.7 s, with the first and third changes, and its resync took 19 s. Its network then carries less than a lone primary needs, and no pace can mend that.
 Give each machine's network a fifth more than a lone primary needs.
 
+The audits at the main load with that limit of 200,000 failed on that host too, with about 1% of the processor stolen. `main-mute` with seed 90103 stalled for 2.2 s before these changes and 2.1 s after, and then a resync took over 15 s.
+`main-tight` with seed 954043, with only the first change, stalled for 2.7 s, and most of its resyncs took over 15 s. Neither has been run on a quiet machine.
+
 **Cost.** For 2 s after any queue of 20 ms, a backlog drains only by merging, or at 50,000 frames a second. A load that is rising just then waits too: 0.15 s, as 40,000 connections began to ask.
 Each takeover walks the guest's table once more, and up to ten times more if over 4,096 clients wait.
 
