@@ -39,6 +39,7 @@ void EchoProbe::advance(bool is_primary) {
     pinging_since_ = now;
   }
   pinged_at_ = now;
+  ++pings_;
   const uint16_t id = is_primary ? kPrimarysId : kBackupsId;
   ping(gateway->mac(), id);
   if (settings_.replicas_are_neighbours) ping(partner_->mac, id);
@@ -70,18 +71,26 @@ bool EchoProbe::on_echo(const wire::Echo& echo) {
   gateway_echoes_ |= answers_in_a_row_ == kAnswersThatCount;
   answered_at_ = clocks_.awake;
   backups_answers_ = 0;
-  if (primarys_answers_ == 0) backup_missed_at_ = clocks_.awake;
+  if (primarys_answers_ == 0) {
+    backup_missed_at_ = clocks_.awake;
+    backups_pings_at_miss_ = partner_ ? partner_->pings : 0;
+  }
   primarys_answers_ = std::min(primarys_answers_ + 1, kAnswersThatCount);
   return true;
 }
 
 bool EchoProbe::hears_copies() const { return clocks_.awake < copy_heard_at_ + kDeafAfter; }
 
-EchoNews EchoProbe::news() const { return {settings_.mac, hears_copies(), gateway_echoes_}; }
+EchoNews EchoProbe::news() const {
+  return {settings_.mac, hears_copies(), gateway_echoes_, pings_};
+}
 
 void EchoProbe::on_news(const EchoNews& news, bool is_primary) {
   if (!partner_ || news.hears_copies != 0) copy_reached_partner_at_ = clocks_.awake;
-  if (!partner_) pinging_since_ = clocks_.awake;
+  if (!partner_) {
+    pinging_since_ = clocks_.awake;
+    primarys_answers_ = 0;
+  }
   partner_ = news;
   // A backup that is deaf could not find that out for itself once it had taken over.
   if (!is_primary) gateway_echoes_ = news.gateway_echoes != 0;
@@ -100,9 +109,11 @@ bool EchoProbe::primary_is_blocked() const {
   return is_deaf || is_mute;
 }
 
+// One that stutters hardly pings.
 bool EchoProbe::backup_is_mute() const {
-  return gateway_echoes_ && primarys_answers_ == kAnswersThatCount &&
-         answered_at_ > backup_missed_at_ + kMuteAfter;
+  return gateway_echoes_ && partner_ &&
+         partner_->pings >= backups_pings_at_miss_ + kAnswersThatCount &&
+         primarys_answers_ == kAnswersThatCount && answered_at_ > backup_missed_at_ + kMuteAfter;
 }
 
 // If the gateway answers no ping, no wait would show the primary to be blocked.
