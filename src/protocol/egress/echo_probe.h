@@ -45,6 +45,8 @@ class EchoProbe {
   bool primary_is_blocked() const;
   bool backup_is_deaf() const;
   bool backup_is_mute() const;
+  // A full network may drop just the backup's pings.
+  void excuse_backup() { primarys_answers_ = 0; }
   // The latest time at which each machine's IP is known to have passed, as far as anything can
   // tell.
   Time primary_passed_at() const;

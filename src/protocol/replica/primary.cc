@@ -79,6 +79,7 @@ Time Primary::advance() {
   clients.has_lease() ? replica_.gateway_probe.lead(controller_.congested())
                       : replica_.gateway_probe.excuse();
   if (clients.has_lease() && session_.record().backup) replica_.echo_probe.advance(true);
+  if (controller_.congested()) replica_.echo_probe.excuse_backup();
   runaway_guard_.advance();
   if (dial_back_) dial_back_->advance(replica_.environment, clocks.now, replica_.last_request_id);
   const Time next_ping = checkpointer_ ? probe_delivery() : Time::max();
