@@ -134,3 +134,4 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 117 | [A gateway that begins to limit pings costs an idle pair one failover](bug-117-a-gateway-that-stops-echoing-costs-a-failover.md) | **open**, wholly or in part |
 | 118 | [A stop left the service on a sick machine](bug-118-a-stop-left-the-service-on-a-sick-machine.md) | fixed |
 | 119 | [The simulated issuer reused its sequence numbers](bug-119-the-simulated-issuer-reused-its-numbers.md) | fixed |
+| 121 | [A test raced its clients' limit on ARP](bug-121-a-test-raced-the-clients-arp.md) | fixed |
