@@ -206,8 +206,9 @@ void Faults::inflict(Kind kind, Host& victim, Duration length) {
           between_switchovers_ == 0s;
       return raise_for(world_.muted.at(index), 2 * length);  // long enough for a second verdict
     case Kind::kBreakPath:
-      // Nobody sends for a primary that is alone.
-      stalls_are_limited_ &= &victim != world_.oracle->primary() || was_protected_;
+      // Nobody sends for a primary that is alone, and each switchover begins the search anew.
+      stalls_are_limited_ &=
+          (&victim != world_.oracle->primary() || was_protected_) && between_switchovers_ == 0s;
       return raise_for(world_.broken_paths.at(index), 2s + length);
     case Kind::kCutClients: {
       // A backup that is cut off must cost a healthy primary nothing, with or without a gateway.
