@@ -16,19 +16,19 @@ A backup that is in the pair no longer stops because it can't open a file at a c
 A large file still gave `EIO` if a periodic backup's disk had it replaced first, and a descriptor could miss a rewriting for good. So now:
 
 - A periodic backup's parked guest opens the server's files after each checkpoint, and so keeps the old one whatever its size.
-- Spare copies are made at the first cut for up to 8 MiB, and may take a sixteenth of `files_mib`, by default 256 MiB.
+- Spare copies are made at the first cut for up to 8 MiB in 2 s, and may take a sixteenth of `files_mib`, by default 256 MiB.
 - A backup that lacks a file for which the image has no room stops after 3 s and names it, where it used to say `protected`.
 - The guest asks for a checkpoint when either is due, since an idle periodic pair makes none.
 - Each read looks whether another program has written to the file. A machine that reads a spare copy watches its own all the same.
 
-**Open.** If the backup's disk has another version already when the server opens a file of over 8 MiB, only the primary has the bytes until the spare
+**Open.** If the backup's disk has another version already when the server opens a file that gets no spare copy at once, only the primary has the bytes until the spare
 copy is whole, or the backup has stopped. A failover in those seconds gives `EIO`. To close that, each `open` of a large file would have to wait for a
 whole copy, so that every download or range request sent its file over the link first, or the backup would have to check each checkpoint before it
 confirmed it.
 
 **The cost.** Three calls for each open file before a cut, and at most a twentieth of the guest's time if there are many. One `fstat` for each read from
-the disk. Up to a sixteenth of `files_mib` more in the image, and a download of up to 8 MiB that spans a checkpoint crosses the link once more. In periodic mode, on a crowded machine,
-a tester's nginx served 213 short ranges of 7 MiB files in 10 s, and 1,230 before. A periodic
+the disk. Up to a sixteenth of `files_mib` more in the image, and a slow download crosses the link once more. A first version copied every file of up to 8 MiB at once, and a tester's periodic
+nginx then served a fifth as many short ranges of such files. A periodic
 backup's guest wakes at each checkpoint. A replaced file counts towards `files_mib` until it is closed. If it doesn't fit, that is named as a refusal,
 and no backup can join.
 

@@ -945,6 +945,19 @@ TEST_F(Files, ABackupThatStandsByReadsTheSpareCopyOfWhatWasWrittenOverThere) {
   EXPECT_EQ(session.client.ask("read 9"), "WXYZ!\n");
 }
 
+TEST_F(Files, ManyThatAreOpenedAtOnceAreNotAllCopiedAtTheNextCut) {
+  Session session(in_folder());
+  auto copied = [&] { return session.guest.process().gauges()[Limit::kFiles].used; };
+  for (const std::string name : {"1", "2", "3", "4"}) {
+    put(name, letters(3 << 20));
+    session.client.ask("open " + name);
+  }
+  session.client.run(wire::Batch::kCut);
+  EXPECT_EQ(copied(), 6U << 20);
+  session.client.wait(1500ms);
+  EXPECT_EQ(copied(), 12U << 20);
+}
+
 TEST_F(Files, ALargeOpenFileSoonHasASpareCopy) {
   constexpr size_t kBytes = 70 << 20;
   put("cards", letters(kBytes) + "old");

@@ -20,9 +20,12 @@ constexpr int64_t kRestPerFileNs = 80'000;
 constexpr int64_t kBytesAtCut = 16 << 20;
 constexpr int64_t kBytesInStep = 256 << 10;
 constexpr int64_t kStepEveryNs = 2 * kMillisecond;
-// A larger file has a spare copy once it has been open for a while, so a quick download has none.
-constexpr int64_t kBytesSparedAtOnce = 8 << 20;
+// A file has a spare copy once it has been open for a while, so a quick download has none.
+constexpr int64_t kBytesSparedAtOnce = 256 << 10;
 constexpr int64_t kBytesSparedPerMillisecond = 32 << 10;
+// Unless files are seldom opened: so much may be copied early, and is earned again at this rate.
+constexpr int64_t kMaxEarlyBytes = 8 << 20;
+constexpr int64_t kEarlyBytesPerMillisecond = 4 << 10;
 constexpr uint64_t kSpareShareOfLimit = 16;
 
 bool has_room_for(const DiskOrigin& origin, uint64_t spare_bytes) {
@@ -31,10 +34,9 @@ bool has_room_for(const DiskOrigin& origin, uint64_t spare_bytes) {
          files.used <= files.limit / 2;
 }
 
-bool deserves_spare(const DiskOrigin& origin) {
+bool has_been_open_for_long(const DiskOrigin& origin) {
   const int64_t age_ms = (now_ns() - origin.unchanged_since_ns()) / kMillisecond;
-  return origin.size() <= kBytesSparedAtOnce + age_ms * kBytesSparedPerMillisecond &&
-         origin.has_room_for_spare && origin.is_open_here();
+  return origin.size() <= kBytesSparedAtOnce + age_ms * kBytesSparedPerMillisecond;
 }
 
 // The server's own files come first.
@@ -81,19 +83,31 @@ class Rescuer final : public Timer {
       if (origin.has_room_for_spare != has_room) origin.has_room_for_spare = has_room;
       if (origin.is_due_on_backup(now_ns()) && !origin.is_due_on_backup(looked_at_ns))
         ask_for_checkpoint();
-      const bool wants_spare = !file.has_begun_copy() && deserves_spare(origin);
+      const bool wants_spare = !file.has_begun_copy() && has_room && origin.is_open_here() &&
+                               (has_been_open_for_long(origin) || take_early_bytes(origin.size()));
       if (wants_spare || (!file.has_begun_copy() && origin.is_replaced())) file.begin_copy();
       if (wants_spare) spare_bytes += file.copy_bytes();
       const bool has_work = file.has_whole_copy() ? origin.is_replaced()
                                                   : file.has_begun_copy() || origin.lacks_tags();
       if (has_work && !origin.rescue_link.is_linked()) {
         // A small one must not wait for a large one.
-        origin.size() <= kBytesSparedAtOnce ? copying_.push_front(origin)
-                                            : copying_.push_back(origin);
+        origin.size() <= kMaxEarlyBytes ? copying_.push_front(origin) : copying_.push_back(origin);
       }
       return true;
     });
     if (count > kFewFiles) rests_until_ns_ = after(count * kRestPerFileNs);
+  }
+
+  bool take_early_bytes(int64_t bytes) {
+    auto time_to_earn = [](int64_t some) {
+      return some * kMillisecond / kEarlyBytesPerMillisecond;
+    };
+    if (bytes > kMaxEarlyBytes) return false;
+    const int64_t earned_at_ns =
+        std::max(early_bytes_earned_at_ns_, now_ns()) + time_to_earn(bytes);
+    if (earned_at_ns > after(time_to_earn(kMaxEarlyBytes))) return false;
+    early_bytes_earned_at_ns_ = earned_at_ns;
+    return true;
   }
 
   // Returns how many bytes.
@@ -121,6 +135,7 @@ class Rescuer final : public Timer {
   List<DiskOrigin, &DiskOrigin::rescue_link> copying_;
   int64_t rests_until_ns_ = 0;
   int64_t looked_at_ns_ = 0;
+  int64_t early_bytes_earned_at_ns_ = 0;  // all that have been taken
 };
 
 Immortal<Rescuer> rescuer;
