@@ -1077,6 +1077,7 @@ class HugeFile : public Files {
     session.client.run(wire::Batch::kCut);
     EXPECT_EQ(session.client.ask("open cards"), "ok\n");
     session.client.wait(open_for);
+    EXPECT_EQ(session.guest.process().take_wish_for_checkpoint(), open_for > 0s);
     Driver twin(in_folder());
     fail_over(session, twin);
     replace_ending("new");
@@ -1087,7 +1088,7 @@ class HugeFile : public Files {
   const fs::file_time_type time_ = fs::file_time_type::clock::now();
 };
 
-TEST_F(HugeFile, IsOpenedAtOnceAndKnownWhollySoonAfter) { EXPECT_EQ(ending_after(4s), "EIO\n"); }
+TEST_F(HugeFile, IsOpenedAtOnceAndKnownWhollySoonAfter) { EXPECT_EQ(ending_after(2900ms), "EIO\n"); }
 
 TEST_F(HugeFile, IsKnownWhollyFromTheStart) {
   const std::string read = ending_after(0s);

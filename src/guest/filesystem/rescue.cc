@@ -121,6 +121,7 @@ class Rescuer final : public Timer {
     if (!file.has_begun_copy()) {
       const int64_t tagged = origin.tag_more();
       if (tagged == 0) origin.rescue_link.unlink();
+      if (tagged == 0 && !origin.lacks_tags()) ask_for_checkpoint();
       return tagged;
     }
     const long count = file.copy_more(most);
