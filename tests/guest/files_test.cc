@@ -980,6 +980,7 @@ TEST_F(Files, ALargeFileThatTheBackupNeverHadCanBeReadJustAfterItWasOpened) {
   fail_over(session, twin);
   replace("cards", "new");
   const std::string read = session.client.ask("read 3");
+  EXPECT_THAT(read, testing::AnyOf("old\n", "EIO\n"));
   support::known_bug(34, [&] { EXPECT_EQ(read, "old\n"); });
 }
 
@@ -1024,7 +1025,7 @@ TEST_F(LargeFile, ACopyThatDiffersOnlyInWhatWasNotReadIsNotRead) {
   fail_over(*session_, twin);
   replace_ending("abcd" + more + "new");
   const std::string read = read_at(kEndingAt + 4 + more.size());
-  EXPECT_NE(read, "ne\n");
+  EXPECT_EQ(read, "EIO\n");
 }
 
 TEST_F(LargeFile, ACopyThatDiffersIsAnotherFileToWhoeverOpensItAfresh) {
@@ -1092,7 +1093,8 @@ TEST_F(HugeFile, IsOpenedAtOnceAndKnownWhollySoonAfter) { EXPECT_EQ(ending_after
 
 TEST_F(HugeFile, IsKnownWhollyFromTheStart) {
   const std::string read = ending_after(0s);
-  support::known_bug(39, [&] { EXPECT_NE(read, "new\n"); });
+  EXPECT_THAT(read, testing::AnyOf("new\n", "EIO\n"));
+  support::known_bug(39, [&] { EXPECT_EQ(read, "EIO\n"); });
 }
 
 // The parameter is the line that makes the call.
