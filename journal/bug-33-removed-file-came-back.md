@@ -20,6 +20,10 @@ there, and once it has seen the new file, nor do the others. To allow 20 ms on e
 
 The filter filled in time: see [bug 116](bug-116-the-filter-of-removed-names-filled.md).
 
+**Open.** An equal file that is put back on both disks stays hidden if the takeover comes before the server has asked for it, since the new primary can't
+tell that it came to the old one's disk too. A lost backup looks like a takeover to the guest. The primary would have to look for such files by itself.
+`Spool.ARemovedFileThatWasPutBackShowsAfterAFailoverThoughNobodyHadAsked` is expected to fail.
+
 **The cost.** Removing a disk's file digests up to 1 MiB of it. A digest or two for each lookup on the disk, once the server has removed anything, and a listing for every 1,024 removals. It rests on
 files' times of change, and so on the machines' clocks being closer than a leftover is old. A folder that the guest's user can't list remembers only
 its latest removals.

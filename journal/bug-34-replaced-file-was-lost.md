@@ -28,7 +28,7 @@ confirmed it.
 
 **The cost.** Three calls for each open file before a cut, and at most a twentieth of the guest's time if there are many. One `fstat` for each read from
 the disk. Up to a sixteenth of `files_mib` more in the image, and a slow download crosses the link once more. A first version copied every file of up to 8 MiB at once, and a tester's periodic
-nginx then served a fifth as many short ranges of such files. A periodic
+nginx then served a fifth as many short ranges of such files. Now it served 734 in 10 s, against 952 at 2c098f5, in one run of each. A periodic
 backup's guest wakes at each checkpoint. A replaced file counts towards `files_mib` until it is closed. If it doesn't fit, that is named as a refusal,
 and no backup can join.
 

@@ -18,6 +18,8 @@ Redis then backs off as it does there: four tries, and then one after 1, 2, 4 an
 second process, so the example's configuration keeps automatic rewrites off.
 
 **Open.** Other long calls still count as a hang: one `read` or `write` of a GiB, or moving or unmapping as much. Other threads may not see those half done.
+On crowded cores, renaming a disk's file of 300 MiB, though done in steps, cost a periodic pair its backup in two tries of two, since memory changed faster than the link
+carried it. A tester also saw it taken for a hang, which was not traced.
 
 **The cost.** Twins whose disks have different logs may answer differently, which costs a checkpoint. A large mapping takes longer. A periodic backup
 whose guest gets no processor for half a second leaves the pair.

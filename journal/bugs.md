@@ -37,7 +37,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 30 | [lwIP's functions took the place of a server's own](bug-30-lwip-took-the-servers-names.md) | fixed |
 | 31 | [Unmapping addresses that were unmapped already wiped a file](bug-31-munmap-wiped-a-file.md) | fixed |
 | 32 | [A server that was built for AVX-512 gave wrong sums](bug-32-avx-512-registers-were-spoilt.md) | fixed |
-| 33 | [A removed file came back at a failover](bug-33-removed-file-came-back.md) | fixed |
+| 33 | [A removed file came back at a failover](bug-33-removed-file-came-back.md) | **open**, wholly or in part |
 | 34 | [An open file that was replaced on the disks could not be read after a failover](bug-34-replaced-file-was-lost.md) | **open**, wholly or in part |
 | 35 | [After a failover the server no longer owned its files](bug-35-user-changed-at-failover.md) | fixed |
 | 36 | [Another thread's `dup2` or `close` changed or cut a call that was under way](bug-36-sendfile-changed-files.md) | fixed |
@@ -125,7 +125,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 108 | [A backup's write was the first thing to reach a restored etcd](bug-108-a-write-was-first-to-reach-a-restored-etcd.md) | fixed |
 | 109 | [A proxy's error, or too few endpoints, hid that members of etcd were missing](bug-109-a-proxy-hid-that-members-were-missing.md) | fixed |
 | 110 | [A backup waited for an operator after a member of etcd had only stood still](bug-110-a-backup-waited-after-a-member-stood-still.md) | fixed |
-| 111 | [Calls went ahead on paths that ended in a slash or a dot](bug-111-a-paths-last-slash-was-forgotten.md) | fixed |
+| 111 | [Calls went ahead on paths that ended in a slash or a dot](bug-111-a-paths-last-slash-was-forgotten.md) | **open**, wholly or in part |
 | 112 | [`create` named a fleet's machine that had meanwhile taken another place](bug-112-create-named-a-busy-machine.md) | fixed |
 | 113 | [A reset of one of the link's idle connections went unnoticed](bug-113-a-reset-of-an-idle-connection-went-unnoticed.md) | fixed |
 | 114 | [Clients that only the backup couldn't reach waited for ever](bug-114-clients-that-only-the-backup-could-not-reach.md) | **open**, wholly or in part |

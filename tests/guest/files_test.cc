@@ -421,6 +421,27 @@ TEST_F(Spool, TheSameReleaseAgainShowsOnlyIfItComesAfterTheTakeover) {
   EXPECT_EQ(contents_of("page"), "old\n");
 }
 
+TEST_F(Spool, ARemovedFileThatWasPutBackShowsAfterAFailoverThoughNobodyHadAsked) {
+  put("page", "old");
+  EXPECT_EQ(client().ask("remove page"), "ok\n");
+  replace("page", "old");
+  client().wait(1500ms);
+  Driver twin(in_folder());
+  fail_over(session_, twin);
+  client().run(wire::Batch::kResend);
+  const std::string contents = contents_of("page");
+  EXPECT_THAT(contents, testing::AnyOf("old\n", "ENOENT\n"));
+  support::known_bug(33, [&] { EXPECT_EQ(contents, "old\n"); });
+}
+
+TEST_F(Files, MakingOneByAPathThatEndsInASlashGivesEisdir) {
+  put("prices", "abc");
+  Session session(in_folder());
+  const std::string answer = session.client.ask("append prices/");
+  EXPECT_THAT(answer, testing::AnyOf("EISDIR\n", "ENOTDIR\n"));
+  support::known_bug(111, [&] { EXPECT_EQ(answer, "EISDIR\n"); });
+}
+
 TEST_F(Spool, TouchingARemovedFileBringsBackNoneOfItsBytes) {
   put("jobs", "old");
   put("reload", "");
@@ -894,7 +915,7 @@ TEST_F(Files, AFolderOfLogsHasFreeNames) {
   EXPECT_NE(client.ask("owner named.log"), "ENOENT\n");
 }
 
-TEST_F(Files, AnOpenFileWithNoSpareCopyOutlastsADeploymentThatReachesTheBackupFirst) {
+TEST_F(Files, AFileThatWasJustOpenedOutlastsADeploymentThatReachesTheBackupFirst) {
   put("prices", "abc" + kTooMuchToSpare);
   Session session(in_folder());
   session.client.ask("open prices");
@@ -1089,7 +1110,9 @@ class HugeFile : public Files {
   const fs::file_time_type time_ = fs::file_time_type::clock::now();
 };
 
-TEST_F(HugeFile, IsOpenedAtOnceAndKnownWhollySoonAfter) { EXPECT_EQ(ending_after(2900ms), "EIO\n"); }
+TEST_F(HugeFile, IsOpenedAtOnceAndKnownWhollySoonAfter) {
+  EXPECT_EQ(ending_after(2900ms), "EIO\n");
+}
 
 TEST_F(HugeFile, IsKnownWhollyFromTheStart) {
   const std::string read = ending_after(0s);
