@@ -11,7 +11,7 @@ SIGTERM did the same to either replica within about 0.6 s after the other had hu
 leaving hands over once the gateway has answered the backup's. Without such a proof each waits until a sickness would have been found, and then the usual rules apply.
 
 A tester then showed that an idle primary still handed over to a mute backup once that wait was over, took the service back, and did so again every 3 s. Only waiting clients could show a backup to be mute.
-Now the gateway can too: if it answers only the primary's pings for a second, the status says `backup_unheard`, and no switchover begins. The backup says how many pings it has sent, since the simulator found that one which stutters sends too few to be judged by. Nor is it judged while the network is full.
+Now the gateway can too: if it answers only the primary's pings for a second, the status says `backup_unheard`, and no switchover begins. The backup says how many pings it has sent, since the simulator found that one which stutters sends too few to be judged by. Nor is it judged while the network is full. And a gateway that answered just ten pings a second gave a tester false alarms, so the primary leaves gaps before its verdict.
 That finding, and [bug 114](bug-114-clients-that-only-the-backup-could-not-reach.md)'s, made up for the planted bugs `false_protection` and `mute_backup_trusted`, so those now take them out too.
 
 A fixed wait of 1.5 s would have been simpler, but would have made every stop of a primary take 3 s.

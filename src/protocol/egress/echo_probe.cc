@@ -4,6 +4,7 @@ namespace abreast::replica {
 namespace {
 
 constexpr Duration kPingEvery = 100ms;
+constexpr Duration kGiveWayFor = 180ms;
 // So that a path which only loses some has a dozen chances before a verdict.
 constexpr Duration kPingAgainEvery = 25ms;
 // No client is served by a deaf primary, so it must go before their second repeat, or soon after.
@@ -29,7 +30,11 @@ void EchoProbe::advance(bool is_primary) {
   const bool is_missed = is_primary && gateway_echoes_ && now > answered_at_ + 2 * kPingEvery &&
                          now < answered_at_ + kMuteAfter;
   const bool is_new = is_primary && !gateway_echoes_ && now < pinging_since_ + kDeafAfter;
-  if (now < pinged_at_ + (is_missed || is_new ? kPingAgainEvery : kPingEvery)) return;
+  // A gateway that answers as many as one machine sends may give all its answers to the primary.
+  const bool gives_way = is_primary && primarys_answers_ > 1 &&
+                         primarys_answers_ < kAnswersThatCount && primarys_answers_ % 2 == 0;
+  const Duration usual = gives_way ? kGiveWayFor : kPingEvery;
+  if (now < pinged_at_ + (is_missed || is_new ? kPingAgainEvery : usual)) return;
   const bool is_another = std::exchange(target_, gateway->target()) != gateway->target();
   if (is_another) {
     doubt_gateway();
