@@ -92,7 +92,7 @@ class FreedMemory(SystemTest):
         statuses = (Path(f"/proc/{pid}/status").read_text() for pid, _ in family)
         return sum(int(kib) << 10 for kib in re.findall(r"VmPTE:\s*(\d+)", "".join(statuses)))
 
-    def stride(self, command="stride"):
+    def stride(self, command="stride", tables_go_within_s=20):
         """Uses a page in each of 10,240 stretches of 2 MiB, which must then cost nothing."""
         machines = self.lab.state().machines
         before = {each: (self.held_bytes(each), self.page_table_bytes(each)) for each in machines}
@@ -102,7 +102,7 @@ class FreedMemory(SystemTest):
         for machine, (held, tables) in before.items():
             self.wait_until_it_holds(machine, held + 32 * MIB)
             are_small = lambda _: self.page_table_bytes(machine) < tables + 8 * MIB
-            self.lab.wait_for(f"{machine} to free its page tables", are_small, 20)
+            self.lab.wait_for(f"{machine} to free its page tables", are_small, tables_go_within_s)
 
     def test_addresses_that_it_has_left_cost_nothing(self):
         self.start(spares=1)
@@ -114,7 +114,7 @@ class FreedMemory(SystemTest):
 
     def test_nor_on_several_cores(self):
         self.start(cores=2, set=["machine.spin_us=0"])
-        self.stride("stride together")
+        self.stride("stride together", tables_go_within_s=6)
 
     def test_nor_on_a_linux_that_keeps_empty_page_tables(self):
         self.stride_on_older_linux("auto")
