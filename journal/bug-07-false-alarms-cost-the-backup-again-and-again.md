@@ -22,6 +22,6 @@ The backup can't keep a usable state through a drop: as soon as the primary has 
 **Cost.** When a backup's process is stopped, or dies within 30 s of a pause, clients wait for up to 400 ms and not 100. If only the link fails in those 30 s, the backup may be the one to stay. Heartbeats and acks are 8 bytes longer, and the link has a new version.
 
 **Test.** In [`triage_test.cc`](../src/protocol/replica/triage_test.cc): `FirstPauseOfABackupWhoseMachineStillAnswersIsBorne`, `PauseThatWasAFalseAlarmIsBorneTheNextTimeButNotForEver` and `PrimaryWhoseOwnCopyingIsStarvedDoesNotDropItsBackup`. The first is also in [`test_sick_machines.py`](../tests/system/test_sick_machines.py).
-The simulator has `sim_catches_held_up_backup_dropped` and `_starved_copier_blames_link`. The three tests that begin with `BackupKeepsItsPlace` are expected to fail.
+The simulator has `sim_catches_held_up_backup_dropped` and `_starved_copier_blames_link`. The two tests that begin with `BackupKeepsItsPlace` are expected to fail, as is the system test of loss on the link port alone.
 
 Found by: outside testing.

@@ -38,8 +38,10 @@ void Sickness::begin() {
   world_.trace("SICK: {}", victim_->name());
   world_.count(is_primary ? "primaries that were sick" : "backups that were sick");
   world_.true_causes = {Cause::kPrimary, Cause::kBackup};
-  if (world_.scenario.ailment == Ailment::kStarvedCopier)
+  if (world_.scenario.ailment == Ailment::kStarvedCopier) {
     world_.true_causes = {Cause::kLink, Cause::kImage, Cause::kBackup};
+    if (is_primary) world_.true_causes.clear();
+  }
   if (world_.scenario.ailment == Ailment::kBitErrors ||
       world_.scenario.ailment == Ailment::kSlowCard)
     world_.true_causes = {Cause::kNetwork, Cause::kLink, Cause::kImage};

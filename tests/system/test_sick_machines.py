@@ -51,6 +51,15 @@ class SickMachine(FaultTest):
 
         self.outlive("primary", slow_down)
 
+    def test_a_primary_whose_link_port_alone_loses_frames_is_not_left_with_the_only_state(self):
+        lab = self.start_lab()
+        before = lab.wait_protected()
+        lossy = f'"{port(before["primary"], LINK)}" numgen random mod 100 < 70 drop'
+        self.drop(lab, f"iifname {lossy}", f"oifname {lossy}")
+        after = lab.wait_new_epoch(before, timeout_s=20)
+        with self.known_bug(7):
+            self.assertEqual(after["primary"], before["backup"])
+
     def test_an_idle_connection_of_the_link_that_is_reset_is_noticed(self):
         lab = self.start_lab()
         before = lab.wait_protected()

@@ -414,6 +414,15 @@ TEST_F(SickMachine, AndItsLateAcksAreNotTakenForAFullNetwork) {
   for (int step = 0; step < 100; ++step, pair.run(1ms)) ASSERT_FALSE(a().status().congested);
 }
 
+TEST_F(SickMachine, AndATakeoverJustAfterItIsAsQuickAsAny) {
+  b().kernel_runs = b().frozen = true;
+  pair.run(350ms);
+  b().frozen = false;
+  pair.run(20ms);
+  pair.kill('A');
+  EXPECT_EQ(winner_within(200ms), "B");
+}
+
 TEST_F(SickMachine, ButNotOneThatLasts) {
   b().kernel_runs = b().frozen = true;
   EXPECT_EQ(winner_within(420ms), "A");
@@ -435,12 +444,6 @@ TEST_F(SickMachine, BackupKeepsItsPlaceThroughOneLongCopy) {
   a().copy_held = true;
   send("?");
   pair.run(700ms);
-  support::known_bug(7, [&] { EXPECT_EQ(epoch(), 1U); });
-}
-
-TEST_F(SickMachine, BackupKeepsItsPlaceThroughLossOnThePrimarysLinkPortAlone) {
-  cut_link();  // until TCP's third repeat gets through
-  pair.run(150ms);
   support::known_bug(7, [&] { EXPECT_EQ(epoch(), 1U); });
 }
 
