@@ -15,6 +15,7 @@
 
 - *The first time that the backup's whole machine stands still* for longer than the timeout, as a virtual one may. Until it wakes, all that the primary can see is the same as at its death. A longer wait only moves the line, and every death pays for it: `timing.peer_timeout_ms` sets it.
 - *One request writes more than can be copied before output has been held for 0.6 s.* The other machine would take as long, and rule 8 lets no output wait for a second.
+  Of six requests that each filled 200 MiB with random bytes, the two that were first in their labs cost the backup. They took 0.9 s, and the others 0.5.
 - *Only the primary's link port loses frames.* The link has two ends and no third party, so both replicas see exactly what they would if the backup's port were the lossy one. Either machine can serve alone.
   A card that loses the clients' frames too looks the same if, by luck, its probes pass. In simulations of 30 and 50% loss, about one run in 4,000 lost the state. In the one that was traced, with the fast profile, a lossy backup took over 41 ms into its sickness. More probes would make that rarer, but were not tried.
 

@@ -13,7 +13,7 @@ constexpr size_t kFrames = CardCheck::kSmallFrames + CardCheck::kLargeFrames;
 constexpr Duration kTrainEvery = 100ms;
 constexpr int kQuickTrains = 8;
 constexpr Duration kRareTrainEvery = 1s;
-constexpr Duration kResultCountsFor = 2500ms;
+constexpr Duration kResultCountsFor = 4500ms;
 constexpr size_t kResultsThatCount = 4;
 // The rest are lost once another probe's answer has come this much later than the train's last.
 constexpr Duration kTrainEndsAfter = 30ms;
@@ -24,6 +24,7 @@ constexpr int kWorseByFar = 4;
 // A card of 100 Mbit/s takes 96 us.
 constexpr int kSlowFrameTimeUs = 60;
 constexpr int kLeastLostPercent = 2;
+constexpr int kSurelyLostPercent = 5;
 
 // The median, since the sender may have been held up in the middle of its train.
 Duration usual_gap(std::span<const Time> times) {
@@ -40,12 +41,18 @@ bool CardCheck::Finding::is_slow() const {
 }
 
 bool CardCheck::Finding::is_slower_than(const Finding& other) const {
-  return other.is_known != 0 && is_slow() && frame_time_us > kWorseByFar * other.frame_time_us;
+  return other.trains != 0 && is_slow() && frame_time_us > kWorseByFar * other.frame_time_us;
 }
 
 bool CardCheck::Finding::loses_more_than(const Finding& other) const {
-  return other.is_known != 0 && met_a_queue == 0 && lost_percent >= kLeastLostPercent &&
+  return other.trains != 0 && met_a_queue == 0 && lost_percent >= kLeastLostPercent &&
          lost_percent > kWorseByFar * other.lost_percent;
+}
+
+bool CardCheck::Finding::surely_loses_more_than(const Finding& other) const {
+  return loses_more_than(other) && trains == kResultsThatCount &&
+         other.trains == kResultsThatCount && lost_percent >= kSurelyLostPercent &&
+         other.lost_percent == 0;
 }
 
 bool CardCheck::advance(Time now, bool wanted) {
@@ -106,7 +113,7 @@ CardCheck::Finding CardCheck::finding() const {
   const bool by_size = last.is_spaced_by_size && before.is_spaced_by_size;
   const Duration frame_time = by_size ? std::min(last.frame_time, before.frame_time)
                                       : std::max(last.frame_time, before.frame_time);
-  return {.is_known = 1,
+  return {.trains = static_cast<uint8_t>(results_.size()),
           .lost_percent = static_cast<uint8_t>(100 * lost / (results_.size() * kFrames)),
           .met_a_queue = std::ranges::any_of(results_, &Result::met_a_queue),
           .is_spaced_by_size = by_size,

@@ -21,7 +21,7 @@ class CardCheck {
   static constexpr size_t kLargeFrameBytes = 1200;  // any overlay has room for it
 
   struct Finding {
-    uint8_t is_known = 0;
+    uint8_t trains = 0;  // that it rests on
     uint8_t lost_percent = 0;
     uint8_t met_a_queue = 0;        // which loses frames on any card
     uint8_t is_spaced_by_size = 0;  // or else something other than a speed may have spaced them
@@ -32,11 +32,12 @@ class CardCheck {
     // By far, so that a gateway's own limits, which both replicas meet, count for nothing.
     bool is_slower_than(const Finding& other) const;
     bool loses_more_than(const Finding& other) const;
+    // Loss that both suffer hardly ever looks so, by chance.
+    bool surely_loses_more_than(const Finding& other) const;
   };
 
   // Says whether to send a train now. Trains get rare if they stay `wanted`.
   bool advance(Time now, bool wanted);
-  bool is_under_way() const { return train_.has_value(); }
   // For each answer to a probe. An answer doesn't say which it is for, so it is the train's if it
   // is `surplus`, and the train lacks any. True if it was taken.
   bool on_answer(Time arrived_at, bool surplus);

@@ -89,6 +89,7 @@ inline constexpr Duration kAnswerIsEvidenceFor = 50ms;
 // path that loses as much of both's stays near 0, and reaches the third about once in 5,000 misses.
 // A fifth of all frames lost reaches it in 0.7 s.
 inline constexpr int kPartnersMissWeighs = 3;
+inline constexpr int kLossThatDrawsACheck = 2;
 inline constexpr int kSuspectLoss = 3;
 inline constexpr int kSickLoss = 14;
 inline constexpr int kMostLoss = 20;

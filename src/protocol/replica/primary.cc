@@ -391,7 +391,7 @@ bool Primary::awaits_probes() const {
   const bool has_gateway = replica_.gateway_probe.gateway() != nullptr;
   return peer_->is_overdue() || peer_->lease_until() < replica_.clocks.now ||
          (has_gateway && batcher_.backup_lag() > tuning::kCongestedAt) ||
-         (controller_.pushes_back() && replica_.gateway_probe.card().is_under_way());
+         (controller_.pushes_back() && has_gateway && triage_.checks_card());
 }
 
 void Primary::on_packet(const wire::MacAddress& next_hop, const wire::Packet& packet,

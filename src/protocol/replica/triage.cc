@@ -77,7 +77,10 @@ void Triage::follow_loss() {
   }
   if (gateway_.is_behind_a_queue()) loss_ = 0;
   if (gateway_.may_be_behind_a_queue() && !is_lossy_) loss_ = std::min(loss_, tuning::kSuspectLoss);
-  is_lossy_ = loss_ >= (is_lossy_ ? tuning::kSuspectLoss : tuning::kSickLoss);
+  // Ordinary probes alone would take 2 s to prove a loss of 5%, which is too long for P3.
+  const bool is_proved =
+      is_lossy_ || (partner_ && gateway_.card().finding().surely_loses_more_than(partner_->card));
+  is_lossy_ = loss_ >= (is_proved ? tuning::kSuspectLoss : tuning::kSickLoss);
 }
 
 // A slow card may be all that the load needs. But once it has done harm, it counts until it is fast
@@ -86,7 +89,7 @@ void Triage::follow_card() {
   const bool is_slow = partner_ ? card_is_slower() : gateway_.card().finding().is_slow();
   const bool was_too_slow = clocks_.now < card_is_too_slow_until_;
   const bool misses = loss_ >= tuning::kSuspectLoss;
-  if (was_too_slow || misses) cards_doubted_at_ = clocks_.awake;
+  if (was_too_slow || loss_ >= tuning::kLossThatDrawsACheck) cards_doubted_at_ = clocks_.awake;
   if (((was_too_slow || misses) && is_slow) || health_ == Health::kSlowCard)
     card_is_too_slow_until_ = clocks_.now + tuning::kSlowCardCountsFor;
 }

@@ -173,7 +173,7 @@ TEST_F(SickMachine, BackupThatLosesFramesSendsByWayOfThePrimaryUntilItIsMended) 
 TEST_F(SickMachine, BackupThatLosesAFewFramesIsFoundWithinASecond) {
   b().probes_lost_percent = 10;
   auto is_found = [&] { return !a().status().is_protected; };
-  support::known_bug(66, [&] { EXPECT_TRUE(pair.run_until(is_found, 1s)); });
+  EXPECT_TRUE(pair.run_until(is_found, 1s));
 }
 
 // Heartbeats and ordinary probes are small enough to pass, but the image is not.
