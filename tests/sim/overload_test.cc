@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/run.h"
+#include "support/known_bug.h"
 
 namespace abreast::sim {
 namespace {
@@ -12,6 +13,14 @@ TEST(Overload, DeepQueueDrainsOnceTheLoadFitsAgain) {
     Coverage coverage;
     EXPECT_EQ(run(seed, true, false, coverage).failure.value_or(""), "") << seed;
   }
+}
+
+// The primary's card is slow, and the link carries 5 kB/s.
+TEST(Overload, OutputIsNotHeldForASecondBehindAVeryThinLink) {
+  Coverage coverage;
+  const std::string failure = run(66087805166229, false, false, coverage).failure.value_or("");
+  ASSERT_TRUE(failure.empty() || failure.starts_with("held")) << failure;
+  support::known_bug(122, [&] { EXPECT_EQ(failure, ""); });
 }
 
 }  // namespace
