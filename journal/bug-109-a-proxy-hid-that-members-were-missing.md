@@ -10,9 +10,10 @@ Found by: a tester of this round, by reading.
 
 **Fix.** Only an error in etcd's own words counts. Members that recall are counted by their own IDs. And `Etcd` reads the cluster's list of members: if the endpoints don't name them all, recalls go to the addresses that the members advertise. Writes go only to the endpoints.
 At first a majority was still reckoned from the endpoints, so with more of those than members, a takeover after a long election never came. It is now reckoned from the list.
+And at first any list was believed, so a member that had been started with `--force-new-cluster` was a majority by itself, and made two primaries. A shorter list must now keep most of the last one's members, unless the endpoints have been changed.
 
 If most of those addresses don't work from a replica, it still counts endpoints. To demand members that it can never reach would stop every takeover that waits a second for an election. It is then as safe as etcd itself: [no member may start from an empty or old disk](../docs/deployment.md#replacing-a-member).
 
 **Cost.** One request for the list every 10 s from each replica, and one more to each member if the endpoints don't name them.
 
-**Tests.** `AProxysErrorDoesNotShowThatAMemberIsUp` and `RecallsFromMembersThatNoEndpointNames` in [etcd_test.cc](../src/io/etcd/etcd_test.cc); `OneMemberThatAnswersAtEveryAddressIsNotEnoughAfterAGap` and the next in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc).
+**Tests.** `RecallsFromMembersThatNoEndpointNames` and the two after it in [etcd_test.cc](../src/io/etcd/etcd_test.cc); `OneMemberThatAnswersAtEveryAddressIsNotEnoughAfterAGap` and the next in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc).

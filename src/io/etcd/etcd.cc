@@ -39,12 +39,11 @@ Etcd::Etcd(const EtcdAccess& access, Duration timeout) : timeout_(timeout), http
 
 void Etcd::take_up(const EtcdAccess& access) {
   const auto known = std::exchange(members_, {});
-  roll_is_due_at_ = Time::min();
-  advertised_.clear();
   for (const std::string& url : access.endpoints) {
     auto same = std::ranges::find(known, url, [](const auto& member) { return member->url; });
     members_.push_back(same != known.end() ? *same : std::make_shared<Member>(Member{.url = url}));
   }
+  if (members_ != known) forget_roll();
   http_.set_tls(access.tls);
   const std::optional<GatewayCall> earlier = std::exchange(login_, std::nullopt);
   if (!access.user.empty()) login_ = encode_login(access.user, access.password);
@@ -128,8 +127,24 @@ void Etcd::call_roll(const std::string& url, const std::function<void(const Etcd
   });
 }
 
+// A member that is forced to be a cluster of its own keeps the ID, and lists only itself.
+bool Etcd::can_follow(const EtcdRoll& roll) const {
+  if (!roll_ || roll.urls.size() >= roll_->urls.size()) return true;
+  const size_t kept = std::ranges::count_if(
+      roll.urls, [&](const auto& listed) { return roll_->urls.contains(listed.first); });
+  return 2 * kept > roll_->urls.size();
+}
+
+void Etcd::forget_roll() {
+  roll_.reset();
+  advertised_.clear();
+  roll_is_due_at_ = Time::min();
+}
+
 void Etcd::look_for_unnamed_members(const EtcdRoll& roll) {
-  cluster_size_ = roll.urls.size();
+  if (!can_follow(roll)) return;
+  roll_ = roll;
+  const size_t size = roll.urls.size();
   const auto is_named = [&](const auto& listed) {
     return std::ranges::any_of(members_, [&](const auto& member) {
       return std::ranges::count(listed.second, member->url) != 0;
@@ -137,7 +152,7 @@ void Etcd::look_for_unnamed_members(const EtcdRoll& roll) {
   };
   if (std::ranges::all_of(roll.urls, is_named)) return advertised_.clear();
   // Endpoints that are as many as the members may lead to each of them, by other addresses.
-  const size_t needed = cluster_size_ > members_.size() ? cluster_size_ / 2 + 1 : cluster_size_;
+  const size_t needed = size > members_.size() ? size / 2 + 1 : size;
   // A token must not travel in the clear where the endpoints have TLS.
   const std::string scheme = members_.front()->url.starts_with("https:") ? "https:" : "http:";
   auto found = std::make_shared<Members>();
@@ -154,7 +169,7 @@ void Etcd::look_for_unnamed_members(const EtcdRoll& roll) {
 
 std::vector<Etcd::Finished> Etcd::wait() {
   if (finished_.empty()) http_.advance();
-  for (Finished& each : finished_) each.second.cluster_size = cluster_size_;
+  for (Finished& each : finished_) each.second.cluster_size = roll_ ? roll_->urls.size() : SIZE_MAX;
   return std::exchange(finished_, {});
 }
 
@@ -186,8 +201,7 @@ bool Etcd::believes(Member& member, const std::string& cluster) {
   member.cluster = cluster;
   if (cluster != cluster_ && (cluster_.empty() || is_of_most_members(cluster))) {
     cluster_ = cluster;
-    cluster_size_ = SIZE_MAX;
-    advertised_.clear();
+    forget_roll();
   }
   return cluster == cluster_;
 }

@@ -73,6 +73,8 @@ class Etcd {
 
   const Members& voters() const { return advertised_.empty() ? members_ : advertised_; }
   void call_roll(const std::string& url, const std::function<void(const EtcdRoll&)>& done);
+  bool can_follow(const EtcdRoll& roll) const;
+  void forget_roll();
   void look_for_unnamed_members(const EtcdRoll& roll);
   void inspect(CallPosition call);
   void start_recalls(const std::string& key);
@@ -95,7 +97,7 @@ class Etcd {
   Time failing_since_ = Time::max();  // no member has answered since
   Members members_;                   // the endpoints
   Members advertised_;                // empty unless they stand in for those
-  size_t cluster_size_ = SIZE_MAX;
+  std::optional<EtcdRoll> roll_;
   Time roll_is_due_at_ = Time::min();
   std::list<Call> calls_;
   std::vector<Finished> finished_;

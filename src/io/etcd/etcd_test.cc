@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <set>
+#include <thread>
 
 #include "io/etcd/etcd_worker.h"
 #include "io/etcd/test_etcd.h"
@@ -183,6 +184,24 @@ TEST_F(Arbiter, RecallsFromMembersThatNoEndpointNames) {
       return reply.outcome == Outcome::kDone && ids.insert(reply.member_id).second;
     });
   }
+}
+
+TEST_F(Arbiter, AMemberThatIsForcedToBeAClusterOfItsOwnDoesNotBecomeTheMajority) {
+  std::array<TestEtcd, 3> members{TestEtcd(0, 3), TestEtcd(1, 3), TestEtcd(2, 3)};
+  for (const TestEtcd& member : members) await_member(member);
+  Etcd etcd({.endpoints = {members[0].url()}}, kPatient);
+  await_answer(etcd);
+  const auto counts_all = [&] {
+    const EtcdReply reply = etcd.execute({.kind = Kind::kInspect});
+    return reply.members == members.size() && reply.cluster_size == members.size();
+  };
+  eventually(counts_all);
+  for (TestEtcd& member : members) member.stop();
+  members[0].start("--force-new-cluster");
+  await_member(members[0]);
+  // Long enough for the next call of the roll.
+  for (const Time end = Clock::now() + 6s; Clock::now() < end; std::this_thread::sleep_for(200ms))
+    ASSERT_TRUE(counts_all());
 }
 
 TEST_F(Arbiter, AProxysErrorDoesNotShowThatAMemberIsUp) {
