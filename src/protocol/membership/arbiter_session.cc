@@ -23,6 +23,15 @@ constexpr Duration kPartnerAnswersWithin = 500ms;
 // So a primary's last promise has run out before an operator can revive it.
 constexpr Duration kPrimarysPromiseLasts = 350ms;
 
+bool names_other_life(const Record& record, const Member& living) {
+  const auto is_other_life = [&](const Member& member) {
+    return member.name == living.name && member.address == living.address &&
+           member.incarnation != living.incarnation;
+  };
+  return record.epoch > 0 &&
+         (is_other_life(record.primary) || (record.backup && is_other_life(*record.backup)));
+}
+
 }  // namespace
 
 ArbiterSession::ArbiterSession(Environment& environment, const Clocks& clocks,
@@ -133,19 +142,9 @@ void ArbiterSession::judge(const std::optional<Record>& found, const ArbiterRepl
   if (found->lineage == record_.lineage) return judge_own_lineage(*found, reply, asked);
   on_evidence(*found);
   if (record_.replaces(*found)) return distrust(Trust::kRolledBack);
-  distrust(predates_self(*found) ? Trust::kWiped : Trust::kForeign);
-}
-
-// A history that names an earlier life of this machine's began before this replica did. So it is
-// no fresh start without this one, though a service that was created on an empty arbiter can't list
-// it among its predecessors. It says as little as an empty arbiter does.
-bool ArbiterSession::predates_self(const Record& other) const {
-  const auto is_earlier_life = [&](const Member& member) {
-    return member.name == self_.name && member.address == self_.address &&
-           member.incarnation != self_.incarnation;
-  };
-  return other.epoch > 0 &&
-         (is_earlier_life(other.primary) || (other.backup && is_earlier_life(*other.backup)));
+  // A history that names an earlier life of this machine's began before this replica did, though a
+  // service that was created on an empty arbiter can't list it. It says as little as a wipe does.
+  distrust(names_other_life(*found, self_) ? Trust::kWiped : Trust::kForeign);
 }
 
 void ArbiterSession::judge_own_lineage(const Record& found, const ArbiterReply& reply,
@@ -252,7 +251,11 @@ void ArbiterSession::on_evidence(const Record& record) {
       greatest_restoration_ = std::max(greatest_restoration_, ended.restoration);
   }
   if (!is_rival(record) || (rival_ && !record.is_later_than(*rival_))) return;
-  rival_ = record;
+  yield_to(record);
+}
+
+void ArbiterSession::yield_to(const Record& rival) {
+  rival_ = rival;
   vouched_at_ = asked_at_ = Time::min();
   if (trust_ != Trust::kSound) distrust(Trust::kForeign);
 }
@@ -260,6 +263,9 @@ void ArbiterSession::on_evidence(const Record& record) {
 bool ArbiterSession::on_testimony(const Testimony& testimony) {
   const Record& theirs = testimony.record.value();
   on_evidence(theirs);
+  // A machine of this record has since been restarted, and taken up another history.
+  const bool is_unrelated = theirs.lineage != record_.lineage && !record_.replaces(theirs);
+  if (is_unrelated && !rival_ && names_other_life(record_, testimony.witness)) yield_to(theirs);
   if (partner() == nullptr || testimony.witness != *partner() || !theirs.names(self_)) return false;
   if ((theirs == record_ || theirs == next_) &&
       testimony.awaited_restoration == record_.restoration + 1) {

@@ -137,7 +137,7 @@ class ArbiterSession {
   bool is_joining() const { return record_.epoch > 0 && !record_.names(self_); }
   bool is_inquired_of() const;
   bool is_rival(const Record& other) const;
-  bool predates_self(const Record& other) const;
+  void yield_to(const Record& rival);
   bool can_follow(const Record& found) const;
   size_t unanswered_writes() const;
   void look();

@@ -96,6 +96,20 @@ TEST_F(LostRecordTest, BackupThatKeptTryingWhileTheArbiterWasRestoredWaitsForIts
   EXPECT_FALSE(serves_within('B', 5s));
 }
 
+TEST_F(LostRecordTest, BackupThatWakesHeedsAServiceThatWasCreatedOnAnEmptyArbiterWithoutIt) {
+  b().frozen = true;
+  const ScriptedArbiter snapshot = pair.arbiter;
+  pair.arbiter = {};
+  pair.arbiter.write({.lineage = 5, .primary = {"A"}});
+  pair.restart('A');
+  pair.run(2s);
+  ASSERT_EQ(pair.arbiter.record().epoch, 1U);
+  pair.arbiter = snapshot;
+  b().frozen = false;
+  EXPECT_FALSE(serves_within('B', 5s));
+  EXPECT_EQ(pair.arbiter.record(), snapshot.record());
+}
+
 TEST_F(LostRecordTest, ReplacedPrimaryHeedsTheOneMemberThatRemembers) {
   ScriptedArbiter outvoting = leave_behind(a());
   outvoting.last_member_recalls = pair.arbiter.text;
