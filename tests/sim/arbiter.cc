@@ -121,6 +121,7 @@ ArbiterReply Arbiter::apply(const Host& host, const ArbiterRequest& request, con
                : state.text == request.expected && state.version >= request.least_version &&
                      state.version <= request.most_version.value_or(state.version);
     done &= state.tallies.at(host.index()) <= request.most_tally.value_or(INT64_MAX);
+    done &= !request.most_tally || state.tallies.at(host.index()) >= request.least_tally;
     if (done) {
       write(host, request, known);
       state = cluster.states.back();

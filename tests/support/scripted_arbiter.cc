@@ -36,6 +36,7 @@ replica::ArbiterReply ScriptedArbiter::apply(const replica::ArbiterRequest& requ
                      : text == request.expected && version >= request.least_version &&
                            version <= request.most_version.value_or(version);
   allowed &= tallies[request.writer] <= request.most_tally.value_or(INT64_MAX);
+  allowed &= !request.most_tally || tallies[request.writer] >= request.least_tally;
   if (allowed) {
     if (request.most_tally) ++tallies[request.writer];
     text = request.next;

@@ -71,6 +71,7 @@ io::EtcdRequest to_etcd(const config::Config& config, const replica::ArbiterRequ
                         request.member};
   if (!request.writer.empty())
     asked.tally_key = fmt::format("{}{}{} tally", asked.key, kBeforeNoticesMachine, request.writer);
+  asked.least_tally = request.least_tally;
   asked.most_tally = request.most_tally;
   asked.send_by = request.send_by;
   return asked;

@@ -54,6 +54,8 @@ Json conditions(const EtcdRequest& request) {
   if (request.most_tally) {
     all.push_back(condition("VERSION", "LESS", "version", *request.most_tally + 1));
     all.back()["key"] = to_base64(request.tally_key);
+    all.push_back(condition("VERSION", "GREATER", "version", request.least_tally - 1));
+    all.back()["key"] = to_base64(request.tally_key);
   }
   return all;
 }

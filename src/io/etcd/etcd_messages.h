@@ -38,6 +38,7 @@ struct EtcdRequest {
   std::string tally_key;
   std::optional<int64_t> most_tally;
   Time send_by = Time::max();  // or it is dropped, with an unknown outcome
+  int64_t least_tally = 0;     // with `most_tally`, the lower bound
 
   bool only_reads() const {
     return kind == Kind::kRead || kind == Kind::kList || kind == Kind::kRecall;

@@ -58,6 +58,7 @@ struct ArbiterRequest {
   std::string writer;
   std::optional<int64_t> most_tally;
   Time send_by = Time::max();  // or it is dropped, with an unknown outcome
+  int64_t least_tally = 0;     // with `most_tally`, nor may it be lower than this
 };
 
 // One process of a member of the arbiter.

@@ -23,6 +23,10 @@ constexpr Duration kPartnerAnswersWithin = 500ms;
 // So a primary's last promise has run out before an operator can revive it.
 constexpr Duration kPrimarysPromiseLasts = 350ms;
 
+bool is_same_restoration(const Record& one, const Record& other) {
+  return one.lineage == other.lineage && one.restoration == other.restoration;
+}
+
 bool names_other_life(const Record& record, const Member& living) {
   const auto is_other_life = [&](const Member& member) {
     return member.name == living.name && member.address == living.address &&
@@ -80,6 +84,7 @@ void ArbiterSession::write() {
                          .expected = encode_record(record_),
                          .least_version = version_,
                          .next = encode_record(next_.value_or(record_))};
+  request.least_tally = tally_;
   request.send_by = clocks_.now + kWriteLeavesWithin;
   if (record_.names(self_)) {
     const int64_t most = own_writes_.bound_write(last_request_id_ + 1);
@@ -93,7 +98,7 @@ void ArbiterSession::ask(ArbiterRequest request) {
   if (request.kind != ArbiterRequest::Kind::kRead) request.writer = self_.name;
   asked_at_ = clocks_.now;
   const bool writes = request.kind != ArbiterRequest::Kind::kRead && request.most_version != 0;
-  unanswered_[request.id] = {clocks_.now, version_, writes, rival_.has_value()};
+  unanswered_[request.id] = {clocks_.now, version_, writes, rival_.has_value(), tally_};
   environment_.ask_arbiter(request);
 }
 
@@ -107,6 +112,8 @@ void ArbiterSession::on_reply(const ArbiterReply& reply) {
   auto found = reply.text ? decode_record(*reply.text) : std::nullopt;
   // Any answer, however late, shows how far the arbiter had got, and so exposes a rollback.
   if (found == record_) version_ = std::max(version_, reply.version);
+  if (found && is_same_restoration(*found, record_))
+    tally_ = std::max(tally_, reply.tally.value_or(0));
   if (entry.empty()) {
     if (found) on_evidence(*found);
     return;
@@ -161,7 +168,9 @@ void ArbiterSession::judge_own_lineage(const Record& found, const ArbiterReply& 
     on_evidence(found);
     return distrust(Trust::kForeign);
   }
-  if (is_earlier || reply.version < asked.least_version || trust_ != Trust::kSound) {
+  const bool went_back = reply.version < asked.least_version ||
+                         reply.tally.value_or(asked.least_tally) < asked.least_tally;
+  if (is_earlier || went_back || trust_ != Trust::kSound) {
     on_evidence(found);
     // Unless it is our own swap, a later epoch was won from a record that we no longer believe.
     bool forked =
@@ -180,6 +189,7 @@ void ArbiterSession::judge_own_lineage(const Record& found, const ArbiterReply& 
 
 // For an answer that shows record().
 bool ArbiterSession::accounts_for(const ArbiterReply& reply) {
+  tally_ = std::max(tally_, reply.tally.value_or(0));
   const std::optional<int64_t> count = is_alone() ? reply.version : reply.tally;
   if (!count || !record_.names(self_)) return true;
   const bool was_written = reply.outcome == ArbiterReply::Outcome::kDone;
@@ -203,6 +213,7 @@ bool ArbiterSession::can_follow(const Record& found) const {
 }
 
 void ArbiterSession::adopt(const Record& record, int64_t version) {
+  if (!is_same_restoration(record, record_)) tally_ = 0;
   record_ = record;
   version_ = version;
   own_writes_ = is_alone() ? WriteCount(version) : WriteCount();

@@ -76,6 +76,16 @@ TEST_F(ArbiterSessionTest, VersionThatItHasOnlyLookedAtExposesARollback) {
   EXPECT_EQ(session.trust(), Trust::kRolledBack);
 }
 
+TEST_F(ArbiterSessionTest, PartnersWritesDoNotHideARollback) {
+  exchange();
+  const ScriptedArbiter snapshot = arbiter;
+  exchange();
+  arbiter = snapshot;
+  arbiter.write(kPaired);
+  exchange();
+  EXPECT_EQ(session.trust(), Trust::kRolledBack);
+}
+
 TEST_F(ArbiterSessionTest, AnswerThatItHadGivenUpStillTellsOfALaterRecord) {
   const ScriptedArbiter snapshot = arbiter;
   arbiter.write(kTheyTookOver);
