@@ -16,3 +16,5 @@ The stalls are those of `./run bench failover --seconds 30`, and did not change.
 |---|---|---|---|---|---|---|---|
 | `6b8b72c` | 0.12, 0.10, 0.11 | 0.61, 0.86, 0.36 | 3.1, 3.2, 1.1 | 327, 337, 327 | 116, 127, 120 | 319 to 332 | 113 to 122 |
 | `8008899` | 0.13, 0.15, 0.10 | 0.53, 6.55, 0.34 | 3.0, 13, 1.2 | 334, 329, 340 | 122, 122, 118 | 315 to 336 | 111 to 124 |
+
+Apart from the main load, the fixes of bugs [109](bug-109-a-proxy-hid-that-members-were-missing.md) and [110](bug-110-a-backup-waited-after-a-member-stood-still.md) have each replica of a pair read etcd's list of members, and each member's metrics, every 10 s.
