@@ -15,7 +15,17 @@ The backup's memory, every member's disk, and every answer that any machine can 
 | Look at etcd's term or revision | A restart raises the term in both runs, and other services raise the revision. |
 | Ask the clients | Only one with a connection that moved on could tell, by an ACK for bytes never sent, and any stranger can forge that. |
 
-Wherever evidence is left, it is used: see [bug 24](bug-24-a-member-that-had-lost-its-disk-brought-back-an-old-state.md) and [bug 27](bug-27-a-backup-took-over-after-a-rollback-without-asking-its-primary.md).
+Wherever a living replica or a member remembers the newer record, that is used: see [bug 24](bug-24-a-member-that-had-lost-its-disk-brought-back-an-old-state.md) and [bug 27](bug-27-a-backup-took-over-after-a-rollback-without-asking-its-primary.md).
+The argument needs the two runs to be the same in everything: etcd's folders are copied back whole, and the primary's machine stays away. Where they differ a little, a fix is possible, and not every such case has one yet:
+
+| what differs | what is made of it |
+|---|---|
+| A version, or the replica's own tally, is lower than it has seen | It notices: [bug 108](bug-108-a-write-was-first-to-reach-a-restored-etcd.md). |
+| `etcdctl snapshot restore` has given the cluster another ID | A replica with a partner gives up its record. |
+| It has kept the ID, but begun the log again, so the term or the place in the log is lower | **Not used.** |
+| A machine that it knows has no state, but has seen a later record | **Not used.** A spare's testimony would have to give that record. To outlast a restart it would have to be on the disk. |
+| The newer replica is of a history that was created on an empty etcd, and can reach only etcd | **Not used.** Its notice can't be told from one of an older history that came back with a snapshot, which would silence a sound replica for good. |
+
 Before restoring etcd from a snapshot, stop any replica that has been out of touch since it was taken.
 
 **Test.** `BackupServesNoOldStateEvenIfNothingIsLeftOfTheNewer` in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc), which is expected to fail. The simulator counts such runs, and the model has `limit_any_snapshot`.

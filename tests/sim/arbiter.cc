@@ -193,8 +193,13 @@ void Arbiter::judge_stale_write(const Host& host, const ArbiterRequest& request)
     return other.get() != &host && is_in(*other, held) &&
            is_in(host, other->status().record.value_or(Record{}));
   });
+  // The latest may since have been written to an arbiter that has split off.
+  const auto tells_of_later = [&](const State& state) {
+    const Record record = record_in(state.text);
+    return state.text == latest_ || (record.is_later_than(held) && !is_in(host, record));
+  };
   const bool member_remembers = dissent_ && world_.now() < dissent_->until && held.backup &&
-                                !partner_vouches && dissent_->remembered.text == latest_;
+                                !partner_vouches && tells_of_later(dissent_->remembered);
   const bool had_witness = world_.now() > unwitnessed_at_.at(host.index()) + kRestoringTakes;
   world_.require(!had_witness && (!member_remembers || is_in(host, latest)),
                  "P5: {} went on from an old record, though a {} knew better", host.name(),
