@@ -4,6 +4,7 @@ Found by: outside testing.
 
 **How it shows.** A backup is paused, and its primary goes on alone. The primary dies or is cut off from everything, and all of etcd is then put back to a snapshot from just before it went alone. The backup wakes, takes over, and serves a state that clients have seen overtaken.
 A revival that is followed by a wipe does the same to a lone primary that was away for both.
+So does a revival that is written to a copy of etcd, while the old backup still reaches the first etcd and not its primary. The simulator has no excuse for that, and failed on it once in some 200,000 runs.
 
 **Open: no fix is possible.** Compare two runs. In the first, the backup is paused, the primary dies at that very moment, and etcd is merely restarted. In the second, the primary first goes alone and answers clients, then dies, and etcd is restored from a snapshot of that moment.
 The backup's memory, every member's disk, and every answer that any machine can give are the same in both. So the backup does the same in both. In the first it has the only copy of all that clients were told, and must serve: a pause may cost time, but not the service. So it serves in the second.
