@@ -8,7 +8,7 @@ The status said `protected`. A lone server on the primary's machine would have s
 **Cause.** [Any one client that hears the backup acquits it](some-client-must-hear-the-backup.md).
 
 **Fix.** When something has had to be sent again to a client, [both machines ping it](../src/protocol/egress/path_probe.h). If it answers 16 of the primary's pings and none of the backup's, the backup's frames take the detour,
-and the status says `backup_unheard`. The pings go on, so the detour ends as soon as the path is mended, and no client has to wait for a try.
+and the status says `backup_unheard`. A client that answers none is left alone for 5 s, or those would use up the trials. The pings go on, so the detour ends as soon as the path is mended, and no client has to wait for a try.
 
 | not chosen | why |
 |---|---|
@@ -17,6 +17,7 @@ and the status says `backup_unheard`. The pings go on, so the detour ends as soo
 | Pings with fixed identifiers, as for the gateway. | Any client could answer only the primary's, and so keep the pair unprotected. |
 
 **Open.** A client that answers no ping, or whose pings pass where its TCP doesn't, still shows nothing. Only a segment from the primary's own port could test that path, and two machines must not send at once.
+And each switchover begins the search anew. With one every 0.1 s the simulator's client waited for over 2 s, in one seed of 1,200 (106486904788554 among them), so it excuses such runs, as it does for a mute machine.
 
 **Cost.** A client that has missed something may be pinged from the service's address: once or twice as a rule, and at most about 170 times a second, one client at a time. The link has a new message.
 

@@ -14,6 +14,8 @@ A tester then showed that an idle primary still handed over to a mute backup onc
 Now the gateway can too: if it answers only the primary's pings for a second, the status says `backup_unheard`, and no switchover begins. The backup says how many pings it has sent, since the simulator found that one which stutters sends too few to be judged by. Nor is it judged while the network is full. And a gateway that answered just ten pings a second gave a tester false alarms, so the primary leaves gaps before its verdict.
 That finding, and [bug 114](bug-114-clients-that-only-the-backup-could-not-reach.md)'s, made up for the planted bugs `false_protection` and `mute_backup_trusted`, so those now take them out too.
 
+A gateway that faltered for 0.2 s also put off the verdict on a mute primary until the wait was over. So that wait doesn't run while the gateway's last answers were all the backup's.
+
 A fixed wait of 1.5 s would have been simpler, but would have made every stop of a primary take 3 s.
 
 **Cost.** A stop takes about 0.1 s longer for each of its steps, and 0.7 s where the gateway answers no ping. Clients don't wait for that.

@@ -114,6 +114,10 @@ bool EchoProbe::primary_is_blocked() const {
   return is_deaf || is_mute;
 }
 
+bool EchoProbe::primary_is_missed() const {
+  return gateway_echoes_ && backup_answered_at_ > answered_at_ + 3 * kPingEvery;
+}
+
 // One that stutters hardly pings.
 bool EchoProbe::backup_is_mute() const {
   return gateway_echoes_ && partner_ &&

@@ -43,6 +43,8 @@ class EchoProbe {
 
   // The rest are for the primary. It is deaf or mute.
   bool primary_is_blocked() const;
+  // The gateway's last few answers were all the backup's, which may or may not come to that.
+  bool primary_is_missed() const;
   bool backup_is_deaf() const;
   bool backup_is_mute() const;
   // A full network may drop just the backup's pings.

@@ -14,13 +14,18 @@ constexpr Duration kLongestGap = 12ms;
 constexpr Duration kLongestGapOnceBroken = 200ms;
 // Many clients answer no ping. Each costs one pair, and this long.
 constexpr Duration kAnswerComesWithin = 250ms;
+constexpr Duration kSilentIsLeftAloneFor = 5s;
 constexpr Duration kClientIsGoneAfter = 3s;
 constexpr Duration kRestAfterAcquittal = 50ms;
 
 }  // namespace
 
-// Clients that have gone draw repeats too, and must not use up the trials.
+// Clients that have gone, or that answer no ping, draw repeats too, and must not use up the trials.
 void PathProbe::on_repeat(const wire::MacAddress& next_hop, const wire::Segment& segment) {
+  if (std::ranges::any_of(silent_,
+                          [&](const auto& each) { return each.first == segment.destination; }))
+    return;
+  if (trial_ && trial_->client.address == segment.destination && trial_->answers == 0) return;
   const bool is_alive = segment.payload.empty() && !segment.has(wire::kSyn | wire::kFin);
   if (!suspect_ || is_alive || !suspect_->is_alive)
     suspect_ = {next_hop, segment.destination, is_alive};
@@ -33,7 +38,12 @@ std::optional<Ping> PathProbe::advance(const Situation& situation, Platform& pla
     if (trial_) trial_->answered_at = now;
     return std::nullopt;
   }
-  if (trial_ && is_fruitless(situation)) trial_.reset();
+  if (trial_ && is_fruitless(situation)) {
+    if (trial_->answers == 0) silent_.emplace_back(trial_->client.address, now);
+    trial_.reset();
+  }
+  while (!silent_.empty() && now > silent_.front().second + kSilentIsLeftAloneFor)
+    silent_.pop_front();
   if (now < next_ping_at_) return std::nullopt;
   if (!trial_) {
     if (!suspect_ || !situation.others_hear) return std::nullopt;

@@ -70,6 +70,7 @@ class PathProbe {
 
   std::optional<Client> suspect_;  // for the next trial
   std::optional<Trial> trial_;
+  std::deque<std::pair<wire::Ipv4Address, Time>> silent_;  // when each answered no ping, lately
   Time next_ping_at_{};
 };
 

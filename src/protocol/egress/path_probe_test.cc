@@ -57,7 +57,7 @@ TEST_F(PathProbeTest, NorIsAClientThatAnswersTheFirstOfEachPair) {
 
 TEST_F(PathProbeTest, ClientsThatAnswerNoPingAreSentFew) {
   EXPECT_EQ(run(10s, [](const Ping&) { return false; }), 0s);
-  EXPECT_LE(pings_, 80);
+  EXPECT_LE(pings_, 4);
 }
 
 }  // namespace

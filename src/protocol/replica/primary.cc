@@ -66,7 +66,9 @@ Time Primary::advance() {
   triage_.examine_primary(symptoms());
   replica_.pacer.set_queueing(controller_.paced_queueing());
   if (checkpointer_) replica_.environment.throttle_resync(controller_.resync_throttle());
-  backups_parting_.advance(peer_ && peer_->last_ack().leaving != Leaving::kNo, clocks.awake,
+  backups_parting_.advance(peer_ && peer_->last_ack().leaving != Leaving::kNo &&
+                               !replica_.echo_probe.primary_is_missed(),
+                           clocks.awake,
                            std::min(guest_consumed_at_, replica_.echo_probe.primary_passed_at()));
   keep_session();
   if (successor()) return clocks.now;

@@ -132,6 +132,18 @@ TEST_F(SickMachine, NorOneThatOnlyBeginsToIgnorePingsWhileThePairIsIdle) {
   support::known_bug(117, [&] { EXPECT_EQ(winner_within(2s), "nobody"); });
 }
 
+TEST_F(SickMachine, MutePrimaryKeepsABackupThatIsLeavingThoughTheGatewayFalters) {
+  std::string winner = "nobody";
+  for (int ping = 0; ping < 50 && winner == "nobody"; ++ping) {
+    if (ping == 20) b().node().leave();
+    a().probes_lost_percent = b().probes_lost_percent = ping >= 27 && ping < 30 ? 100 : 0;
+    if (ping < 20) answer_ping(/*primarys=*/true);
+    answer_ping(/*primarys=*/false);
+    winner = winner_within(100ms);
+  }
+  EXPECT_EQ(winner, "B");
+}
+
 TEST_F(SickMachine, PrimaryThatLosesFramesYields) {
   a().probes_lost_percent = 36;
   EXPECT_EQ(winner_within(1400ms), "B");
