@@ -366,6 +366,21 @@ TEST(LostRecord, MachineThatWasPassedOverDoesNotStartEmptyAfterARollback) {
   EXPECT_EQ(pair.arbiter.record(), passed_over);
 }
 
+TEST(LostRecord, NorDoesItIfTheArbiterWasWipedBetweenTheTwoRecords) {
+  support::ScriptedPair pair;
+  pair.kill('A');
+  const Record passed_over{.lineage = 4, .primary = {"B"}};
+  pair.machine('B').permits = std::set{passed_over.lineage};
+  pair.arbiter.write({.lineage = 5, .primary = {"A"}});
+  pair.restart('A');
+  ASSERT_TRUE(pair.run_until([&] { return pair.arbiter.record().epoch == 1; }));
+  pair.kill('A');
+  pair.run(1s);
+  pair.arbiter.write(passed_over);
+  pair.run(2s);
+  support::known_bug(96, [&] { EXPECT_EQ(pair.arbiter.record().epoch, 0U); });
+}
+
 TEST(LostRecord, FreshStartListsTheHistoryThatItEndsHoweverManyThereHaveBeen) {
   std::vector<Record> histories{{.lineage = 1}};
   while (histories.size() < 3 * kMaxPredecessors) {
