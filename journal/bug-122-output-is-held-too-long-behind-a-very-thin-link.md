@@ -7,5 +7,6 @@
 **Open.** No fix has been tried.
 
 **Test.** `OutputIsNotHeldForASecondBehindAVeryThinLink` in [`overload_test.cc`](../tests/sim/overload_test.cc) is expected to fail.
+`sim_sick_machines` was meant to draw fresh seeds, and has fixed ones only because this bug would often fail it. Make them fresh with the fix. `sim_fresh_seeds` still draws sick machines too.
 
 Found by: the simulator, with seed 66087805166229.

@@ -438,6 +438,14 @@ void Oracle::check_contained(const Host& host, wire::Incarnation incarnation, co
     if (segment.flags == wire::kRst) return;  // a RST for what is indeed no connection
     const auto* ended =
         std::ranges::find(memory.ended, incarnation, &GuestMemory::Ended::incarnation);
+    // A guest lists only its latest ends, and a RST is repeated for longer than that may last.
+    if (segment.has(wire::kRst)) {
+      const bool is_repeat =
+          !checked_resets_.insert({host.index(), incarnation, start, ack_from(wire::Sequence{})})
+               .second;
+      if (is_repeat && ended == memory.ended.end() && memory.ended_count > memory.ended.size())
+        return;
+    }
     return require(ended != memory.ended.end() && end <= ended->written_end &&
                        ack_from(ended->peer_initial) <= ended->received,
                    "part of a connection");

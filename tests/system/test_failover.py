@@ -64,6 +64,7 @@ class Failover(SystemTest):
             # A machine wakes before, during and after the swap that replaces it.
             for role, frozen_ms in itertools.product(("primary", "backup"), (22, 28, 45)):
                 freeze(role, frozen_ms)
+            self.assertGreater(lab.wait_protected()["epoch"], first_epoch)
             # The pair bears more after any pause, even one of the host's own making, so those may
             # have raised too few alarms. The last two are longer than it ever bears.
             for frozen_ms in (90, 180, 500, 500):
