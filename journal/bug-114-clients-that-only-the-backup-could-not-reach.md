@@ -8,7 +8,7 @@ The status said `protected`. A lone server on the primary's machine would have s
 **Cause.** [Any one client that hears the backup acquits it](some-client-must-hear-the-backup.md).
 
 **Fix.** When something has had to be sent again to a client, [both machines ping it](../src/protocol/egress/path_probe.h). If it answers 16 of the primary's pings and none of the backup's, the backup's frames take the detour,
-and the status says `backup_unheard`. A client that answers none is left alone for 5 s, or those would use up the trials. The pings go on, so the detour ends as soon as the path is mended, and no client has to wait for a try.
+and the status says `backup_unheard`. The backup says how many it has sent, since the simulator found that a slow link keeps it from sending them. A client that answers none is left alone for 5 s, or those would use up the trials. The pings go on, so the detour ends as soon as the path is mended, and no client has to wait for a try.
 
 | not chosen | why |
 |---|---|

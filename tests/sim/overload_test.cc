@@ -23,5 +23,12 @@ TEST(Overload, OutputIsNotHeldForASecondBehindAVeryThinLink) {
   support::known_bug(122, [&] { EXPECT_EQ(failure, ""); });
 }
 
+TEST(Overload, AJoinerWithABadCardStallsNobody) {
+  Coverage coverage;
+  const std::string failure = run(57640133768063, false, false, coverage).failure.value_or("");
+  ASSERT_TRUE(failure.empty() || failure.starts_with("P3")) << failure;
+  support::known_bug(124, [&] { EXPECT_EQ(failure, ""); });
+}
+
 }  // namespace
 }  // namespace abreast::sim

@@ -86,8 +86,8 @@ bool EchoProbe::on_echo(const wire::Echo& echo) {
 
 bool EchoProbe::hears_copies() const { return clocks_.awake < copy_heard_at_ + kDeafAfter; }
 
-EchoNews EchoProbe::news() const {
-  return {settings_.mac, hears_copies(), gateway_echoes_, pings_};
+EchoNews EchoProbe::news(uint32_t client_pings) const {
+  return {settings_.mac, hears_copies(), gateway_echoes_, pings_, client_pings};
 }
 
 void EchoProbe::on_news(const EchoNews& news, bool is_primary) {
@@ -121,7 +121,7 @@ bool EchoProbe::primary_is_missed() const {
 // One that stutters hardly pings.
 bool EchoProbe::backup_is_mute() const {
   return gateway_echoes_ && partner_ &&
-         partner_->pings >= backups_pings_at_miss_ + kAnswersThatCount &&
+         partner_->pings - backups_pings_at_miss_ >= uint32_t{kAnswersThatCount} &&
          primarys_answers_ == kAnswersThatCount && answered_at_ > backup_missed_at_ + kMuteAfter;
 }
 

@@ -15,7 +15,8 @@ struct EchoNews {
   wire::MacAddress mac{};
   uint8_t hears_copies = 0;
   uint8_t gateway_echoes = 0;  // it has been known to answer every ping
-  uint64_t pings = 0;          // so far
+  uint32_t pings = 0;          // so far
+  uint32_t client_pings = 0;   // likewise, for PathProbe
 };
 
 class EchoProbe {
@@ -32,7 +33,7 @@ class EchoProbe {
   // True if it was one of this class's own.
   bool on_echo(const wire::Echo& echo);
 
-  EchoNews news() const;
+  EchoNews news(uint32_t client_pings = 0) const;
   void on_news(const EchoNews& news, bool is_primary);
   void on_partner_gone() { partner_.reset(); }
   // A primary has yielded for this, so it may be the gateway that has stopped answering.
@@ -68,8 +69,8 @@ class EchoProbe {
   int answers_in_a_row_ = 0;
   int backups_answers_ = 0;   // since the primary's last
   int primarys_answers_ = 0;  // since the backup's last
-  uint64_t pings_ = 0;
-  uint64_t backups_pings_at_miss_ = 0;
+  uint32_t pings_ = 0;
+  uint32_t backups_pings_at_miss_ = 0;
   Buffer frame_;
   // All by the awake clock.
   Time pinged_at_ = Time::min();

@@ -43,6 +43,7 @@ class Egress : public lockstep::Outlet {
   void answer_ping(const wire::MacAddress& from, Bytes reply);
   // By the way that a segment would take.
   void ping(const Ping& ping);
+  uint32_t pings_sent() const { return pings_sent_; }
   // Keeps telling the network where the address is: often at first, in case some are lost.
   // Only a replica that does so, and until silence(), speaks ARP in the service's name.
   // `mac` is where clients are to send: this machine's own address, or the shared one.
@@ -69,6 +70,7 @@ class Egress : public lockstep::Outlet {
   Time pings_paid_until_{};
   int64_t stamp_ns_ = 0;
   uint64_t resets_sent_ = 0;
+  uint32_t pings_sent_ = 0;
   uint16_t ip_id_ = 0;
 };
 

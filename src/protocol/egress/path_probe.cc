@@ -47,11 +47,17 @@ std::optional<Ping> PathProbe::advance(const Situation& situation, Platform& pla
   if (now < next_ping_at_) return std::nullopt;
   if (!trial_) {
     if (!suspect_ || !situation.others_hear) return std::nullopt;
-    trial_ = {.client = *std::exchange(suspect_, {}), .began_at = now, .answered_at = now};
+    trial_ = {.client = *std::exchange(suspect_, {}),
+              .began_at = now,
+              .answered_at = now,
+              .backups_pings_before = situation.backups_pings};
   }
+  // A slow link holds the backup's pings up, and costs it the lease that they need.
+  if (situation.backups_pings - trial_->backups_pings_before >= uint32_t{kAnswersThatCount})
+    trial_->backup_has_tried_at = std::min(trial_->backup_has_tried_at, now);
   trial_->is_broken |=
       trial_->answers >= kAnswersThatCount && situation.others_hear &&
-      now > trial_->began_at + kLongestGap * kAnswersThatCount / 2 + situation.transit;
+      now - 2 * trial_->round_trip - situation.transit > trial_->backup_has_tried_at;
   if (!has_more_pings()) return std::nullopt;
   return next_ping(now, random_number(platform));
 }
@@ -96,6 +102,7 @@ bool PathProbe::on_echo(const wire::Echo& echo, Time now) {
     return true;
   }
   trial_->unanswered.erase(ping);
+  if (trial_->answers == 0) trial_->round_trip = now - trial_->began_at;
   trial_->answers = std::min(trial_->answers + 1, kAnswersThatCount);
   trial_->answered_at = now;
   return true;

@@ -31,6 +31,7 @@ class PathProbe {
     bool both_may_send = false;  // and their network isn't full
     bool others_hear = false;    // the backup's own frames
     Duration transit{};          // see DeliveryProbe
+    uint32_t backups_pings = 0;  // that it says it has sent, so far
   };
 
   // The backup has been given that to send again.
@@ -57,6 +58,9 @@ class PathProbe {
     Client client;
     Time began_at{};
     Time answered_at{};  // the primary, as are the answers counted next
+    uint32_t backups_pings_before = 0;
+    Duration round_trip{};  // to the first answer
+    Time backup_has_tried_at = Time::max();
     int answers = 0;
     int pings = 0;
     bool is_broken = false;

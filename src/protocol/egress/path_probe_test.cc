@@ -17,8 +17,9 @@ class PathProbeTest : public testing::Test {
     Duration broken_for{};
     for (const Time end = now_ + length; now_ < end; now_ += 1ms) {
       probe_.on_repeat({}, {.destination = kClient});
-      const auto ping = probe_.advance({now_, true, true}, environment_);
+      const auto ping = probe_.advance({now_, true, true, {}, backups_pings_}, environment_);
       pings_ += ping ? 1 : 0;
+      backups_pings_ += ping && !is_primarys(*ping) && backup_sends_ ? 1 : 0;
       if (ping && answers(*ping)) probe_.on_echo({kClient, true, ping->token}, now_);
       if (probe_.has_found_a_break()) broken_for += 1ms;
     }
@@ -33,6 +34,8 @@ class PathProbeTest : public testing::Test {
   support::ScriptedEnvironment environment_{settings_, 1, arbiter_, now_};
   PathProbe probe_;
   int pings_ = 0;
+  uint32_t backups_pings_ = 0;
+  bool backup_sends_ = true;
 };
 
 TEST_F(PathProbeTest, ABreakIsFoundAtOnceAndLastsUntilTheBackupIsAnswered) {
@@ -53,6 +56,11 @@ TEST_F(PathProbeTest, LossIsNoBreak) {
 
 TEST_F(PathProbeTest, NorIsAClientThatAnswersTheFirstOfEachPair) {
   EXPECT_EQ(run(10min, [&](const Ping&) { return pings_ % 2 == 1; }), 0s);
+}
+
+TEST_F(PathProbeTest, NorIsABackupThatCouldNotSendItsPings) {
+  backup_sends_ = false;
+  EXPECT_EQ(run(1min, is_primarys), 0s);
 }
 
 TEST_F(PathProbeTest, ClientsThatAnswerNoPingAreSentFew) {

@@ -169,7 +169,7 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
                     .spare = spare,
                     .installs = installer_.installing(),
                     .vitals = replica_.triage.vitals(),
-                    .echo = replica_.echo_probe.news()});
+                    .echo = replica_.echo_probe.news(replica_.egress.pings_sent())});
 }
 
 void Backup::on_shared_packet(const wire::MacAddress& next_hop, const wire::Packet& packet,

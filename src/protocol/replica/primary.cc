@@ -184,7 +184,8 @@ Time Primary::probe_delivery() {
       paths.advance({.now = situation.now,
                      .both_may_send = situation.backup_may_send && !situation.congested,
                      .others_hear = delivery_probe_.is_content() && !situation.backup_detours,
-                     .transit = situation.transit},
+                     .transit = situation.transit,
+                     .backups_pings = peer_->last_ack().echo.client_pings},
                     replica_.environment);
   if (ping) ping->by_backup != 0 ? peer_->send(0, *ping) : replica_.egress.ping(*ping);
   return replica_.clocks.now + paths.idle_for(situation.now);
