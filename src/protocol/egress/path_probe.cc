@@ -8,6 +8,7 @@ namespace {
 
 // A client that tossed a coin would deceive one trial in 65,536, and then only for a moment.
 constexpr int kAnswersThatCount = 16;
+constexpr size_t kMostSuspects = 8;
 constexpr int kMostPings = 4 * kAnswersThatCount;
 // On average, a ping follows the last after half of these.
 constexpr Duration kLongestGap = 12ms;
@@ -26,9 +27,11 @@ void PathProbe::on_repeat(const wire::MacAddress& next_hop, const wire::Segment&
                           [&](const auto& each) { return each.first == segment.destination; }))
     return;
   if (trial_ && trial_->client.address == segment.destination && trial_->answers == 0) return;
+  if (std::ranges::count(suspects_, segment.destination, &Client::address) != 0) return;
+  // A bare ACK answers a client that has repeated itself, and so is alive.
   const bool is_alive = segment.payload.empty() && !segment.has(wire::kSyn | wire::kFin);
-  if (!suspect_ || is_alive || !suspect_->is_alive)
-    suspect_ = {next_hop, segment.destination, is_alive};
+  suspects_.insert(is_alive ? suspects_.begin() : suspects_.end(), {next_hop, segment.destination});
+  if (suspects_.size() > kMostSuspects) suspects_.pop_back();
 }
 
 std::optional<Ping> PathProbe::advance(const Situation& situation, Platform& platform) {
@@ -46,11 +49,12 @@ std::optional<Ping> PathProbe::advance(const Situation& situation, Platform& pla
     silent_.pop_front();
   if (now < next_ping_at_) return std::nullopt;
   if (!trial_) {
-    if (!suspect_ || !situation.others_hear) return std::nullopt;
-    trial_ = {.client = *std::exchange(suspect_, {}),
+    if (suspects_.empty() || !situation.others_hear) return std::nullopt;
+    trial_ = {.client = suspects_.front(),
               .began_at = now,
               .answered_at = now,
               .backups_pings_before = situation.backups_pings};
+    suspects_.pop_front();
   }
   // A slow link holds the backup's pings up, and costs it the lease that they need.
   if (situation.backups_pings - trial_->backups_pings_before >= uint32_t{kAnswersThatCount})

@@ -52,7 +52,6 @@ class PathProbe {
   struct Client {
     wire::MacAddress next_hop{};
     wire::Ipv4Address address;
-    bool is_alive = false;  // it has repeated itself
   };
   struct Trial {
     Client client;
@@ -72,7 +71,7 @@ class PathProbe {
   bool has_more_pings() const;
   Ping next_ping(Time now, uint64_t random);
 
-  std::optional<Client> suspect_;  // for the next trial
+  std::deque<Client> suspects_;  // in the order of their trials
   std::optional<Trial> trial_;
   std::deque<std::pair<wire::Ipv4Address, Time>> silent_;  // when each answered no ping, lately
   Time next_ping_at_{};
