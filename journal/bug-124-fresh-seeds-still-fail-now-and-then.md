@@ -14,6 +14,6 @@ Found by: about 320,000 fresh seeds of the simulator, on several builds. A chang
 
 **Open.** No fix has been tried for the first three.
 
-Two more seeds failed `blame`, and were the checker's fault. Since [bug 7](bug-07-false-alarms-cost-the-backup-again-and-again.md)'s fix a backup's pause may be borne, so "the backup could not keep up" can be true after one. The checker now accepts that reason after a pause of any machine but the primary.
+Seed 57640133768276 failed `blame` by the checker's fault. One machine had paused three times, and was rightly dropped for its stutter, with "the backup could not keep up". The checker now accepts that reason when a machine other than the primary pauses again within a second. Seed 264545937195955 of an earlier build also failed `blame` after a pause, and was not looked into.
 
 **Test.** `AJoinerWithABadCardStallsNobody` in [overload_test.cc](../tests/sim/overload_test.cc) is expected to fail.

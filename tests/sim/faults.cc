@@ -120,9 +120,13 @@ void Faults::strike(const std::string& moment) {
   ++world_.coverage.faults_by_step[moment][name];
   // Strain adds up, so the fault before may have had the greater part in a drop.
   world_.true_causes = std::exchange(last_causes_, true_causes_of(kind));
-  // A backup's pause may be borne, and it is then the one that has fallen behind.
-  if (kind == Kind::kPause && &victim != world_.oracle->primary())
-    last_causes_.insert(replica::Cause::kBackup);
+  // Pauses in quick succession are a stutter, for which a backup is dropped.
+  if (kind == Kind::kPause) {
+    const auto [last, is_first] = woke_at_.try_emplace(victim.index());
+    if (!is_first && world_.now() < last->second + 1s && &victim != world_.oracle->primary())
+      world_.true_causes.insert(replica::Cause::kBackup);
+    last->second = world_.now() + length;
+  }
   world_.true_causes.insert(last_causes_.begin(), last_causes_.end());
   inflict(kind, victim, length);
   // At once, because what a fault sets off may be over in a millisecond.
