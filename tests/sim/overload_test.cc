@@ -24,10 +24,10 @@ TEST(Overload, OutputIsNotHeldForASecondBehindAVeryThinLink) {
 }
 
 TEST(Overload, AJoinerWithABadCardStallsNobody) {
-  Coverage coverage;
-  const std::string failure = run(57640133768063, false, false, coverage).failure.value_or("");
-  ASSERT_TRUE(failure.empty() || failure.starts_with("P3")) << failure;
-  support::known_bug(124, [&] { EXPECT_EQ(failure, ""); });
+  for (uint64_t seed : {57640133768063, 1240888942866, 86668239768055}) {
+    Coverage coverage;
+    EXPECT_EQ(run(seed, false, false, coverage).failure.value_or(""), "") << seed;
+  }
 }
 
 }  // namespace

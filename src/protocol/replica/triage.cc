@@ -90,7 +90,9 @@ void Triage::follow_card() {
   const bool was_too_slow = clocks_.now < card_is_too_slow_until_;
   const bool misses = loss_ >= tuning::kSuspectLoss;
   if (was_too_slow || loss_ >= tuning::kLossThatDrawsACheck) cards_doubted_at_ = clocks_.awake;
-  if (((was_too_slow || misses) && is_slow) || health_ == Health::kSlowCard)
+  // So does one with bit errors, which small probes hardly show.
+  const bool has_done_harm = health_ == Health::kSlowCard || health_ == Health::kLossy;
+  if (((was_too_slow || misses) && is_slow) || has_done_harm)
     card_is_too_slow_until_ = clocks_.now + tuning::kSlowCardCountsFor;
 }
 
