@@ -18,7 +18,6 @@
 #include "guest/files/timer_file.h"
 #include "guest/filesystem/aliases.h"
 #include "guest/filesystem/disk_origin.h"
-#include "guest/filesystem/file_mappings.h"
 #include "guest/filesystem/paths.h"
 #include "guest/filesystem/rescue.h"
 #include "guest/signals/delivery.h"
@@ -74,8 +73,7 @@ ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start() {
   start_filesystem();
   start_threads();
   watchdog::create();
-  set_traps(
-      {.any = aliases::resolve_fault, .store = let_store, .has_use_for_stores = watches_stores});
+  set_traps(aliases::resolve_fault);
   cores::start(prepare_core);
   prepare_core();
   take_first_turn({.start = tcp::start,

@@ -12,7 +12,6 @@ class Issuer {
   explicit Issuer(World& world);
 
   void forget_links() { links_.clear(); }
-  std::set<uint16_t> ports_seen_;
   void deliver(Bytes frame);
 
  private:

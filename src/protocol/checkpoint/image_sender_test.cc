@@ -1,7 +1,6 @@
 // The sender and the receiver together. The simulator runs them under faults.
 #include <gtest/gtest.h>
 
-#include <algorithm>
 #include <random>
 
 #include "protocol/checkpoint/test_pair.h"

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/json_text.h"
 #include "protocol/membership/record_json.h"
 
 namespace abreast::replica {
@@ -12,11 +11,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Predecessor, lineage, restoration)
 void Record::end(const Record& other) {
   auto add = [&](Predecessor ended) {
     auto known = std::ranges::find(predecessors, ended.lineage, &Predecessor::lineage);
-    if (known != predecessors.end()) {
-      ended.restoration = std::max(known->restoration, ended.restoration);
-      predecessors.erase(known);
-    }
-    predecessors.push_back(ended);
+    if (known == predecessors.end()) return predecessors.push_back(ended);
+    known->restoration = std::max(known->restoration, ended.restoration);
   };
   std::ranges::for_each(other.predecessors, add);
   add({other.lineage, other.restoration});
@@ -65,7 +61,7 @@ void from_json(const nlohmann::json& json, Record& record) {
   if (json.contains("predecessors")) json.at("predecessors").get_to(record.predecessors);
 }
 
-std::string encode_record(const Record& record) { return json_text(nlohmann::json(record)); }
+std::string encode_record(const Record& record) { return nlohmann::json(record).dump(); }
 
 std::optional<Record> decode_record(std::string_view text) { return parse_json<Record>(text); }
 

@@ -1,6 +1,5 @@
 #include "protocol/membership/testimony.h"
 
-#include "base/json_text.h"
 #include "protocol/membership/record_json.h"
 
 namespace abreast::replica {
@@ -23,7 +22,7 @@ std::string encode_testimony(const Testimony& testimony) {
                          {"awaited_restoration", testimony.awaited_restoration},
                          {"acquaintances", testimony.acquaintances}};
   if (testimony.record) json["record"] = *testimony.record;
-  return json_text(json);
+  return json.dump();
 }
 
 std::optional<Testimony> decode_testimony(std::string_view text) {

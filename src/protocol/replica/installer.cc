@@ -21,17 +21,14 @@ bool Installer::on_arrived(uint64_t checkpoint) {
   return true;
 }
 
-std::optional<Cut> Installer::whole() const {
-  return arrived_ != confirmed_ && guest_.parked() ? cut_ : std::nullopt;
-}
-
-void Installer::install() {
-  ABREAST_CHECK(whole() && !installing());
+std::optional<Cut> Installer::install_if_whole() {
+  if (!cut_ || arrived_ == confirmed_ || !guest_.parked()) return std::nullopt;
+  ABREAST_CHECK(!installing());
   guest_.restore(cut_->batch, std::exchange(offsets_, {}));
   guest_state_ = GuestState::kBeingOverwritten;
   image_.install_image();
   ++confirmed_;
-  cut_.reset();
+  return std::exchange(cut_, std::nullopt);
 }
 
 }  // namespace abreast::replica
