@@ -4,6 +4,12 @@ function(abreast_library name)
   add_library(${name} STATIC ${ARG_SOURCES})
   target_include_directories(${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(${name} PUBLIC ${ARG_USES})
+  # `abreast` is made of the libraries in src/. It reads strangers' bytes, and has privileges.
+  string(FIND "${CMAKE_CURRENT_SOURCE_DIR}" "${PROJECT_SOURCE_DIR}/src/" place)
+  if(place EQUAL 0 AND NOT ABREAST_SANITIZE)
+    target_compile_options(${name} PRIVATE -fstack-protector-strong -fstack-clash-protection
+      "$<$<CONFIG:Release>:-U_FORTIFY_SOURCE;-D_FORTIFY_SOURCE=2>")
+  endif()
 endfunction()
 
 # All GoogleTest programs. Their tests have the label "gtest".

@@ -13,3 +13,6 @@ Any other replica waits, and a partner that is well wins the record meanwhile. T
 **Test.** `PrimaryWhoseCardFailsIsReplacedAtOnce` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
 
 Found by: outside testing.
+
+**While the gateway was down,** or the neighbour that stood for it had left, a tester lost the state in the same way. Now a client that answers ARP stands in, as the tests of `GatewayIsDown` show.
+Clients' own packets can't serve as the evidence: they also stop when the backup's card fails, since nobody is answered. With no neighbour at all that answers, both replicas see the same whichever card has failed, and the primary stays.

@@ -18,3 +18,6 @@ Found by: outside testing.
 
 **A slip in the second fix.** It had the primary read past pushed-back input whenever the backup lagged, to find the gateway's answers, even where no gateway had ever answered. `Case11.InputIsPushedBackWhileOutputIsHeld` failed for that.
 Now it does so only with a gateway. That input then waits in the replica's own bounded queue, and `Case11.InputIsPushedBackThoughTheGatewayIsProbed` shows that the guest is still given none of it.
+
+**Bit errors,** which spare small frames, got past the probes: a tester lost the state with 10% of full-sized frames lost. [The check of the cards](bug-107-a-primary-with-a-slow-card-never-yielded.md) sends large ones, and a primary that loses 2% of those, and four times as many as its backup, yields when the pair must part.
+That sees only the way out. `PrimaryWhoseCardLosesOnlyLargeFramesYields` shows it.

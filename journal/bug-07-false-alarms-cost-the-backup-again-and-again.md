@@ -2,16 +2,32 @@
 
 **How it showed.** On crowded machines the main load alone changed the epoch, and a fault in the time that followed would have lost the state.
 
-**Cause.** A silence was borne for the same time, however often the machine had turned out only to have paused. And the primary blamed the backup for delays that were its own.
+**Cause.** A silence was borne for the same time, whether the machine had died or was only held up. And the primary blamed the backup for delays that were its own.
 
-**Fix.** In part. Each replica tells the other its longest pause of the last 30 s, and both bear a silence half as long again, up to 400 ms. So a pause that nearly raised an alarm guards against the next one too. A primary that is itself held up, or whose guest stands still or is starved, no longer drops its backup: see [bug 1](bug-01-a-primary-whose-card-failed-dropped-its-backup.md).
+**Fix.** In part.
 
-**Open:** a primary whose own copying of the image is starved or too slow, as when one request fills 200 MiB, still blames the link, and drops its backup. The first pause that outlasts the timeout also still costs the backup, since nothing tells it from a death.
+- A kernel acknowledges the control channel even while its replica gets no processor. So the primary bears a silence of up to 400 ms while those acknowledgements go on, from the very first pause.
+- Each replica tells the other its longest pause of the last 30 s, and a silence half as long again is borne. That also covers a machine that stands still as a whole. [Bug 103](bug-103-a-takeover-after-a-pause-is-slow.md) has the backup's limits.
+- A primary that is itself held up, or whose guest stands still or is starved, no longer drops its backup: see [bug 1](bug-01-a-primary-whose-card-failed-dropped-its-backup.md).
+- The image's thread says when it has work, and the controller compares that with its processor time. A primary whose copying is starved yields, where it would have dropped its backup.
 
-**Cost.** For 30 s after a pause of over two thirds of `peer_timeout_ms`, a takeover or a drop takes up to 400 ms. Heartbeats and acks are 8 bytes longer.
+**Open.** In each of these the pair has to part, and nothing shows that the primary is the worse machine.
 
-**Test.** `PauseThatWasAFalseAlarmIsBorneTheNextTimeButNotForEver` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc). `PrimaryWhoseOwnCopyingIsStarvedDoesNotDropItsBackup` is expected to fail.
+- *The first time that the backup's whole machine stands still* for longer than the timeout, as a virtual one may. Until it wakes, all that the primary can see is the same as at its death. A longer wait only moves the line, and every death pays for it: `timing.peer_timeout_ms` sets it.
+- *One request writes more than can be copied before output has been held for 0.6 s.* The other machine would take as long, and rule 8 lets no output wait for a second.
+  Of six requests that each filled 200 MiB with random bytes, the two that were first in their labs cost the backup. They took 0.9 s, and the others 0.5.
+- *Only the primary's link port loses frames.* The link has two ends and no third party, so both replicas see exactly what they would if the backup's port were the lossy one. Either machine can serve alone.
+  A card that loses the clients' frames too looks the same if, by luck, its probes pass. In simulations of 30 and 50% loss, about one run in 4,000 lost the state. In the one that was traced, with the fast profile, a lossy backup took over 41 ms into its sickness. More probes would make that rarer, but were not tried.
+
+The backup can't keep a usable state through a drop: as soon as the primary has answered alone, that state is an older one (rule 17). It does keep its pages, so that it rejoins sooner. `when_alone = "pause"` closes the gap, at the price of a stall until then.
+
+Testers saw two more on crowded cores, which have no test yet. A new backup was dropped in 9 of 17 rounds, probably since [bug 101](bugs.md)'s threads outlive its enrolment. And Redis with `io-threads 4` on four cores was taken to be stuck in 5 of 7 runs, and in 1 of 5 at `2c098f5`.
+
+The test of the fast profile's false alarms now demands one from its short pauses, and not two, since pauses are remembered. Longer pauses make up the second.
+
+**Cost.** When a backup's process is stopped, or dies within 30 s of a pause, clients wait for up to 400 ms and not 100. If only the link fails in those 30 s, the backup may be the one to stay. Heartbeats and acks are 8 bytes longer, and the link has a new version.
+
+**Test.** In [`triage_test.cc`](../src/protocol/replica/triage_test.cc): `FirstPauseOfABackupWhoseMachineStillAnswersIsBorne`, `PauseThatWasAFalseAlarmIsBorneTheNextTimeButNotForEver` and `PrimaryWhoseOwnCopyingIsStarvedDoesNotDropItsBackup`. The first is also in [`test_sick_machines.py`](../tests/system/test_sick_machines.py).
+The simulator has `sim_catches_held_up_backup_dropped` and `_starved_copier_blames_link`. The two tests that begin with `BackupKeepsItsPlace` are expected to fail, as is the system test of loss on the link port alone.
 
 Found by: outside testing.
-
-**Also open, with no test yet.** Loss on the primary's link port alone still drops the backup, since neither end can tell whose fault it is. And Redis with `io-threads 2` failed over twice with no fault in a soak of 100 faults, which was not repeated after the last fixes.

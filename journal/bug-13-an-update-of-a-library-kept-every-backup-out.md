@@ -6,9 +6,13 @@
 
 **Fix.** [`Loading`](../src/io/launch/loading.h) follows the loader, and copies each file that it opens. [`FileStore`](../src/io/launch/file_store.h) keeps the set under a name that is made of their digests, the command and its environment, and the fingerprint carries that name. A spare whose guest is unlike the service's starts another from the set of that name: its loader is given the copies under their old paths, and so does just what it did before. If the disk's files can't be started at all, the spare begins with its newest set. A machine in a fleet's pool keeps the files of every service. A service that starts empty always takes the disk's files. The status names the files that are out of date, and a machine without the set says which folder to copy.
 
+A tester of this round then found five holes. An auditor (`LD_AUDIT`) ended the following before any library was loaded, so it now goes on until the runtime starts. Whether `/etc/ld.so.preload` exists is answered from the set.
+Two equal libraries were one in the copies, so the set now says which paths led to one file. `/proc/self/exe` gave a copy that was cut short and named another loader, or the new program if only its end differed: the whole program is kept, up to the 64 MiB that
+can be opened there, and a joiner prefers the service's very set. And nothing was ever removed: a joiner outside a fleet now keeps its own set, any that another process runs, and the server's newest eight.
+
 A mount namespace would have been simpler, but needs `CAP_SYS_ADMIN`, which the unit must not have. Running every guest from copies would have changed what `$ORIGIN`, `dladdr` and `/proc/self/exe` tell the server.
 
-**Cost.** The fingerprint has a new field, so the link's version is raised. The unit allows `ptrace`, and has a state folder, which grows by the size of the loaded files at each update. Each start of a guest reads and hashes those once more. After an update, a restarted machine's first call is wasted. Twins are now compared by what is loaded, so a difference in symbols or in appended bytes no longer parts them. Without `ptrace` nothing is kept, and the status says so. A new kernel can still change the layout.
+**Cost.** The fingerprint has a new field, so the link's version is raised. The unit allows `ptrace`, and has a state folder, which grows by the size of the loaded files at each update: without end in a fleet, where a machine may be given any service. Each start of a guest reads and hashes those once more. After an update, a restarted machine's first call is wasted. Twins are now compared by what is loaded, so a difference in symbols or in appended bytes no longer parts them. Nor does one in an auditor's code, on a machine that lacks the set. Without `ptrace` nothing is kept, and the status says so. A new kernel can still change the layout.
 
 **Test.** [test_updates.py](../tests/system/test_updates.py). It was not tried under a real systemd, since no container could be booted where this was done.
 

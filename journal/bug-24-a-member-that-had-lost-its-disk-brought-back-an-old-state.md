@@ -15,11 +15,11 @@ And `ArbiterSession::can_follow`: a replica gives up its state only for a record
 |---|---|
 | At every takeover | The dead machine often takes a member with it. |
 | After some time without a write | A slow election would then stop the service for as long as that member is dead. |
-| Only if a member's process has restarted, by its metrics | It would spare the wait when a second member only paused. But a member on a virtual machine that is reverted forgets without a restart, and a wrong answer is worse than a wait. |
+| Only if a member's process has restarted, by its metrics | It would spare the wait when a second member only paused. But a member on a virtual machine that is reverted forgets without a restart, and a wrong answer is worse than a wait. [Bug 110](bug-110-a-backup-waited-after-a-member-stood-still.md) later found a way to notice that, and added this. |
 | **After 1.5 s without an answer from most members** | Chosen. A member says what it remembers without a leader, so an election is no gap. Even its refusal of a login counts: at first it didn't, and with a password a long election stopped the takeover for good. It assumes that no member takes a write, loses it, and votes again within that time. |
 
 A primary without a backup needs no extra member, since only an operator can have gone on without it. At first a joiner kept that exemption when it then found itself in the record, which the simulator caught. It also caught a swap that was decided before a pause and sent after it, so a write that has not left within 250 ms is dropped. docs/deployment.md now has a command line with which an empty member can't start, and says how to replace one.
 
-**Cost.** After a gap of a second, up to 0.5 s more before serving. A replica that was cut off from most of etcd for 1.5 s, whose partner is gone, and that lacks one member of three, waits until either is back, or for `--revive`. That includes a machine that dies with its member while a second member stands still for 2 s, after which the backup used to take over. The link has a new kind of call, and a new version.
+**Cost.** After a gap of a second, up to 0.5 s more before serving. A replica that was cut off from most of etcd for 1.5 s, whose partner is gone, and that lacks one member of three, waits until either is back, or for `--revive`. Since bug 110 that is only if a second member was restarted, or away for a minute. The link has a new kind of call, and a new version.
 
 **Tests.** `Members` in [test_old_states.py](../tests/system/test_old_states.py); [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc); the simulator's `forget`, with `sim_catches_bare_majority_believed`.

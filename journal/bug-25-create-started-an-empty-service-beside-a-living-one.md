@@ -9,6 +9,8 @@ Found by: outside testing.
 **Fix.** `create` always looks, and now also asks the machines at their links' addresses what they hold. It learns of them from each member of etcd, from this machine's replica, and from those that answer.
 After a wipe and a restart nobody may know of the survivor, so a replica whose record is lost posts a *notice* beside it, under the record's key, a space, and its machine's name. Silent machines are named, and take a confirmation or `--yes`.
 
-**Cost.** A first `create` takes 0.3 s longer. One small key for each machine that has ever found its record lost stays in etcd.
+It showed again in a fleet, whose spares know nobody, and whose replicas take seconds to post a notice, or a minute if etcd has new addresses. Each agent now gives its link's address where it says what it works for, and `create` asks those that work for the service. On a machine whose agent runs, it first gives the others two `arbiter.touch_ms` to be heard.
 
-**Tests.** `Commands` in [test_old_states.py](../tests/system/test_old_states.py).
+**Cost.** In a running fleet, creating a new service takes 4 s longer, and a machine's entry in etcd has one more field. A first `create` takes 0.3 s longer. One small key for each machine that has ever found its record lost stays in etcd.
+
+**Tests.** `Commands` in [test_old_states.py](../tests/system/test_old_states.py); `test_create_finds_a_lone_primary_that_has_yet_to_miss_its_record` in [test_fleet.py](../tests/system/test_fleet.py).

@@ -12,10 +12,22 @@ give way to one list of what the primary's disk has there, and any other file th
 The first version hid every old file that the list lacked. A tester moved a staged folder into place, and its files were gone. So the forgotten names now go into a
 Bloom filter of 2 MiB, only a name that it may have is hidden, and the machine that made the list hides nothing by it, but adds what it finds.
 
-**The cost.** A digest or two for each lookup on the disk, once the server has removed anything, and a listing for every 1,024 removals. It rests on
+A tester found two ways in which a later file stayed hidden. The removal of a file that the disk had was obeyed for good, so a flag file worked only once. The
+entry now knows which file it hides: on the same machine by its number, size and time, and on another by its time of change and its contents, since a copy may
+arrive there late. A first version allowed 2 s for that, and a deployment of the same release brought the file back; now an equal file shows only if it was
+written since the takeover. One that is only touched or added to stays hidden, and is named, since its old bytes would come back. And files' times lag by a tick, so one that was made just after a removal seemed older. The machine that saw a name free now hides nothing
+there, and once it has seen the new file, nor do the others. To allow 20 ms on every machine was tried, and brought back a leftover that was as young. A folder that the server has removed from the disk stays hidden, since all that was in it would come back.
+
+The filter filled in time: see [bug 116](bug-116-the-filter-of-removed-names-filled.md).
+
+**Open.** An equal file that is put back on both disks stays hidden if the takeover comes before the server has asked for it, since the new primary can't
+tell that it came to the old one's disk too. A lost backup looks like a takeover to the guest. The primary would have to look for such files by itself.
+`Spool.ARemovedFileThatWasPutBackShowsAfterAFailoverThoughNobodyHadAsked` is expected to fail.
+
+**The cost.** Removing a disk's file digests up to 1 MiB of it. A digest or two for each lookup on the disk, once the server has removed anything, and a listing for every 1,024 removals. It rests on
 files' times of change, and so on the machines' clocks being closer than a leftover is old. A folder that the guest's user can't list remembers only
 its latest removals.
 
-**The test.** `After/Leftover.DoesNotBringBackARemovedFileButALaterOneShows`, with one removal and with 3,001.
+**The test.** `After/Leftover.DoesNotBringBackARemovedFileButALaterOneShows`, with one removal and with 3,001, and the tests of `Spool`.
 
 Found by: outside testing.

@@ -13,12 +13,28 @@ That was not enough. A deployment may reach the backup's disk first, and a perio
 no path changes. So the image also keeps a spare copy of each open file that is small, or has been open for long, up to 64 MiB in all. A machine reads that if its own copy is unequal.
 A backup that is in the pair no longer stops because it can't open a file at a cut, as the first version had it do: that cost the backup in every rolling deployment.
 
-**Open.** A file with no spare copy, and that is replaced on a periodic backup's disk before the primary's, gives `EIO` after a failover in between.
+A large file still gave `EIO` if a periodic backup's disk had it replaced first, and a descriptor could miss a rewriting for good. So now:
 
-**The cost.** Three calls for each open file before a cut, and at most a twentieth of the guest's time if there are many. Up to 64 MiB more in the image. A replaced file counts
-towards `files_mib` until it is closed. If it doesn't fit, that is named as a refusal, and no backup can join.
+- A periodic backup's parked guest opens the server's files after each checkpoint, and so keeps the old one whatever its size.
+- Spare copies are made at the first cut for up to 8 MiB in 2 s, and may take a sixteenth of `files_mib`, by default 256 MiB.
+- A backup that lacks a file for which the image has no room stops after 3 s and names it, where it used to say `protected`.
+- The guest asks for a checkpoint when either is due, since an idle periodic pair makes none.
+- Each read looks whether another program has written to the file. A machine that reads a spare copy watches its own all the same.
+
+**Open.** If the backup's disk has another version already when the server opens a file that gets no spare copy at once, only the primary has the bytes until the spare
+copy is whole, or the backup has stopped. A failover in those seconds gives `EIO`. To close that, each `open` of a large file would have to wait for a
+whole copy, so that every download or range request sent its file over the link first, or the backup would have to check each checkpoint before it
+confirmed it.
+
+**The cost.** Three calls for each open file before a cut, and at most a twentieth of the guest's time if there are many. One `fstat` for each read from
+the disk. Up to a sixteenth of `files_mib` more in the image, and a slow download crosses the link once more. A first version copied every file of up to 8 MiB at once, and a tester's periodic
+nginx then served a fifth as many short ranges of such files. Now it served 734 in 10 s, against 952 at 2c098f5, in one run of each. A periodic
+backup's guest wakes at each checkpoint. A replaced file counts towards `files_mib` until it is closed. If it doesn't fit, that is named as a refusal,
+and no backup can join.
 
 **The test.** `Files.AnOpenFileThatIsReplacedOrRemovedCanBeReadOnTheNextMachine`, `ALargeOpenFileThatIsRemovedIsCopiedInBetweenCuts`,
-`AnOpenFileIsReadOnWhateverTheNextMachinesDiskHas` and `ABackupKeepsOpenAFileThatWasOpenedAfterItsFirstCut`.
+`AnOpenFileIsReadOnWhateverTheNextMachinesDiskHas`, `ABackupKeepsOpenAFileThatWasOpenedAfterItsFirstCut`, the three named `ABackupThatStandsBy...`,
+`ADescriptorSeesEachRewritingAtOnce`, and `LargeFiles` in `tests/system/test_files.py`. For the open part,
+`ALargeFileThatTheBackupNeverHadCanBeReadJustAfterItWasOpened`, which is expected to fail.
 
 Found by: outside testing.

@@ -3,17 +3,26 @@
 **How it showed.** It was read in the code, and then shown: after a failover the server read, from an unequal copy, blocks that it had not read
 before. A backup also looked for small open files only at its first cut.
 
-**The cause.** Above 4 MiB a file is known by its size, its time, its beginning and the blocks that have been read, since digesting it whole would
+**The cause.** Above 4 MiB a file was known by its size, its time, its beginning and the blocks that had been read, since digesting it whole would
 hold the guest up.
 
-**The fix.** A backup opens new files at each cut. A file of which the image has [a spare copy](bug-34-replaced-file-was-lost.md) is read from that,
-so this can't befall files of up to 64 MiB once they have been open for some seconds.
+**The fix.** `open` now tags every block of a file of up to 64 MiB before it returns. It does so [in steps](../src/guest/threads/long_call.h), between which batches and
+checkpoints go on. The tags are in the image, and a machine holds each block to its tag as it reads, so one that takes over need not read the whole
+file first. Each machine remembers its own tags, so the next `open` of the same file only copies them. For that to stay quick, blocks grow with the file
+up to 1 MiB. Holes are not read. A file that another program rewrites in place is tagged anew, in the background, once it has been still for a second.
 
-For the rest it is open. The primary would have to read all of each large file, and a backup all of its own before it counted as protecting.
+A file that takes the path of an open one with the same signature is now another file, to whoever opens it afresh. And a backup opens new files at each cut.
 
-**The cost.** See bug 34.
+**Open.** At first every `open` waited for all the tags. A tester's nginx, which has one thread, then answered nobody for 4.4 s at the first request for a
+file of 2.7 GiB. So above 64 MiB the tags are made in the background while the file is open, at 128 MiB a second, and a failover before they are whole can still serve
+unread blocks of an unequal copy. To know a file's bytes takes reading them, so either the server waits or that window stays.
 
-**The test.** `Files.ABackupKeepsOpenAFileThatWasOpenedAfterItsFirstCut`. For the open part,
-`LargeFile.ACopyThatDiffersOnlyInWhatWasNotReadIsNotRead`, which is expected to fail.
+**The cost.** The first `open` of a file of up to 64 MiB on a machine reads all of it, and its thread waits one batch for each 512 KiB beyond 8 MiB. A backup that
+joined later may take longer over that than the primary, which costs a checkpoint. A larger file takes about a tenth of the guest's time until it is tagged. An open
+large file that is replaced by an equal one is copied into the image.
+
+**The test.** `LargeFile.ACopyThatDiffersOnlyInWhatWasNotReadIsNotRead`, `ACopyThatDiffersIsAnotherFileToWhoeverOpensItAfresh` and
+`OneThatWasRewrittenIsKnownWhollyAgain`; `Files.ABackupKeepsOpenAFileThatWasOpenedAfterItsFirstCut`; and the two of `HugeFile`, of which
+`IsKnownWhollyFromTheStart` is expected to fail.
 
 Found by: outside testing.

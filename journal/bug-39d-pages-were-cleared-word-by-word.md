@@ -12,6 +12,9 @@ The second part is open. Each gap would need a protected range, and a server may
 `mmap` and `munmap` would also interrupt every core. What is stored in a gap is cleared before it is mapped again, so only a server that relies on the
 fault, or has a bug, is affected.
 
+Protecting up to 4,096 gaps was tried, and the touch then faulted. But each other core lifts a whole changed range and protects it again, which made
+`memory_checks` ten times as slow on several cores. That would have to be mended first.
+
 **The cost.** On several cores, `MADV_DONTNEED` interrupts the other threads, as `mprotect` does.
 
 **The test.** `check_clearing_at_one_stroke` in `tests/guest/memory_checks.cc`. For the open part, `InAFolder.ATouchOfWhatWasUnmappedFaults`, which is

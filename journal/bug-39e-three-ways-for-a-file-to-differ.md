@@ -14,13 +14,17 @@ links. A private page is taken to be the server's own only if it differs from th
 
 **The fix.** For the first, the kernel reads into a block of the machine's, and the runtime copies from there. So it can't happen on any file system.
 
-The other two are open. Finding a file by its number would mend only files that exist, on the machine that numbered them, and not names that the
-server makes in such a folder. To know of a store that changes nothing would take a fault for each page of each private mapping, and a protected range
-for each, of which there are only 24,576. POSIX leaves that case open.
+For the second, each machine [reads its table of mounts](../src/guest/filesystem/bind_mounts.h), and again when that changes. A path that the image doesn't
+know is looked up by its other paths too, and the first that the server used stays the one by which the image knows it. To turn every path into its
+mount's source would be simpler, but the next machine may have another source.
 
-**The cost.** One more copy of what is read from the disk.
+For the third, a private mapping [can't be written at first](../src/guest/filesystem/own_pages.h), and the fault of the first store marks the page as the
+server's own. Pages that lie apart take a protected range each, so after 2,048 all are protected again, and the marks stay. The loader's mappings of
+libraries are not watched, nor any that is made when half of the protected ranges are in use: those are still compared.
 
-**The test.** For the open two, `Files.AFileThatABindMountShowsTwiceIsOneFile` and `InAFolder.APrivatePageThatWasStoredToNoLongerFollowsItsFile`, which
-are expected to fail.
+**The cost.** One more copy of what is read from the disk, and one `poll` for each path. A fault for each page of a private mapping that is stored to,
+and more if its stores are scattered over thousands of pages. On several cores each such fault interrupts the other threads.
+
+**The test.** The two of `BindMount`, and `InAFolder.APrivatePageThatWasStoredToNoLongerFollowsItsFile`, on one core, on three, and on bare Linux.
 
 Found by: outside testing.

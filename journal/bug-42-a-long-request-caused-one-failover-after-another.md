@@ -6,7 +6,7 @@
 
 **Fix.** A replica that has taken over from a stuck guest lets busy threads through its cuts, until it has had no new one for a minute. If the request does the same there, it was no hang.
 
-**Cost.** Such a request still costs one failover. A second, real hang within that minute is copied to the backup.
+**Cost.** Such a request still costs one failover. A second, real hang within that minute is copied to the backup, unless it is [a deadlock](bug-06-a-deadlock-was-copied-over-the-healthy-twin.md).
 
 **Test.** `RequestThatComputesForLongCostsOneFailoverAtMost` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
 

@@ -9,15 +9,23 @@ Logs were said to exist because each machine has its own.
 
 **The fix.** A log now exists if the machine's disk has it, or the server has opened it on any machine.
 
-The rest is open. Nothing that the runtime could answer to `fork` would make Redis rewrite its file, short of a second process in the image. The
-example's configuration turns automatic rewrites off. The frozen guest was not tried.
+A call that maps a large file, or copies or tags one, now takes [a step in each batch](../src/guest/threads/long_call.h). Twins count the steps in bytes,
+and so agree. A periodic backup wakes its guest ten times a second, and leaves the pair if that uses no processor time for half a second, whatever holds it.
+That was tried with a debugger's hold, and not with a control group.
 
-The long call was tried once, by opening a file of 700 MiB for writing. That took 1.4 s, in which nobody was served, and the backup was dropped because memory changed too
-fast to be tracked. The answer was right, and the backup began to join again. It has no test, which would take gigabytes.
+A fork that is tried again at once, with a new file in between, [is given a child that was killed before it ran](../src/guest/calls/fork.h). Linux may do that, and
+Redis then backs off as it does there: four tries, and then one after 1, 2, 4 and up to 60 minutes. Its file is still never compacted, since that needs a
+second process, so the example's configuration keeps automatic rewrites off.
 
-**The cost.** Twins whose disks have different logs may answer differently, which costs a checkpoint.
+**Open.** Other long calls still count as a hang: one `read` or `write` of a GiB, or moving or unmapping as much. Other threads may not see those half done.
+On crowded cores, renaming a disk's file of 300 MiB, though done in steps, cost a periodic pair its backup in two tries of two, since memory changed faster than the link
+carried it. A tester also saw it taken for a hang, which was not traced.
 
-**The test.** `Files.AFolderOfLogsHasFreeNames`. For Redis, `test_a_rewrite_that_cannot_fork_leaves_no_files_behind` in `tests/system/test_redis.py`,
-which is expected to fail.
+**The cost.** Twins whose disks have different logs may answer differently, which costs a checkpoint. A large mapping takes longer. A periodic backup
+whose guest gets no processor for half a second leaves the pair.
+
+**The test.** `Files.AFolderOfLogsHasFreeNames`, `On/LongCall`, `test_mapping_one_is_not_taken_for_a_hang` in `tests/system/test_files.py`, and `Frozen`
+in `tests/system/test_faults_single.py`. For Redis, `test_a_rewrite_that_cannot_fork_leaves_no_files_behind` in `tests/system/test_redis.py`. For the open part,
+`test_nor_is_reading_one_at_one_go`, which is expected to fail.
 
 Found by: outside testing.

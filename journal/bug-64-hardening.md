@@ -5,19 +5,19 @@
 
 **Cause.** Debian's compiler turns neither protection on by itself, and the package is built without `dpkg-buildflags`. A certificate is usually public.
 
-**Fix.** Only its owner can read `ca.pem`.
+**Fix.** Every library of `abreast`'s is built with stack protectors, stack clash protection and `_FORTIFY_SOURCE`. The guest runtime still has none, since a canary
+would change under a parked guest. Only its owner can read `ca.pem`. A list of revocations in the link's authority's file is heeded, where it used to be ignored.
+Only the certificates that it names are refused: a list that is missing or out of date bars nobody, or it would one day keep every backup out.
 
 **Open.**
 
-- *`abreast` has no stack protectors or fortified calls.*
 - *The server has no address randomization.* Twins need the same addresses, and Linux can only randomize each process afresh, or not at all. A layout drawn for each
   service would have to reach a spare before its guest is loaded, but a spare's guest is loaded, and its layout compared, before it meets a primary. Not tried.
 - *etcd needs no login, and the overlay has none,* unless the operator sees to it. Requiring one would stop every pair that runs without, and VXLAN has none to turn on.
-- *No certificate can be revoked.* A list of revocations in the authority's file is ignored. Replace the authority instead.
 
-**Cost.** None.
+**Cost.** A check at the end of most functions, which was not measured.
 
-**Test.** [test_security_hardening.py](../tests/system/test_security_hardening.py), whose tests of the open parts are expected to fail, as is
-`Links.ACertificateThatTheAuthoritysFileRevokesIsRefused`; and the test of `init`.
+**Test.** [test_security_hardening.py](../tests/system/test_security_hardening.py), whose tests of the open parts are expected to fail;
+the `Revocation` tests in [link_broker_test.cc](../src/io/link/link_broker_test.cc); and the test of `init`.
 
 Found by: outside testing.

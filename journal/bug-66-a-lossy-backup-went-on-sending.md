@@ -11,3 +11,7 @@
 **Test.** `BackupThatLosesFramesSendsByWayOfThePrimaryUntilItIsMended` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
 
 Found by: outside testing.
+
+**Slight loss was found too late.** At 5% each way, 14 missed probes take 2 s, and at 60,000 requests/s clients waited 2.2 s. A periodic primary that lost 10% took 2 to 5 s to yield, since it left the answers unread behind input that it pushed back.
+Now two missed probes draw [trains of them](bug-107-a-primary-with-a-slow-card-never-yielded.md) from both replicas, and the primary reads on meanwhile. Three are enough if four trains lost 5%, and the partner's under 1%.
+`BackupThatLosesAFewFramesIsFoundWithinASecond` shows it.

@@ -7,7 +7,8 @@ Debian 13 has a kernel that would do, but the build failed there.
 
 **Cause.** Such a kernel can't say which pages were written, so each checkpoint stops the guest and compares its whole image. That takes about as long as output may be held.
 
-**Open.** The pair still can't keep its backup: in 35 s it dropped five, with stalls of up to 1.3 s. No other way of tracking writes was tried. What changed:
+**Open.** The pair still can't keep its backup: in 35 s it dropped five, with stalls of up to 1.3 s. No other way of tracking writes was built. Soft-dirty bits, or dropping the guest's mapping of each page in place of protecting it, might serve.
+But a write that either missed would lose data, and neither such a kernel nor one with soft-dirty bits was at hand to try them on. What changed:
 
 - The reason is now the true one: each checkpoint stops the guest for too long. The runbook says what to do.
 - After a drop for the guest's writes, or two in a row for any other slowness, the next backup is on trial for 4 s. Meanwhile the status gives `backup_on_trial` and that reason, and not `protected`.
@@ -17,4 +18,4 @@ Debian 13 has a kernel that would do, but the build failed there.
 **Cost.** After such drops, `protected` comes 4 s later, also where that backup turns out to last. The heartbeat has one more obstacle.
 
 **Tests.** `Overload.test_a_large_guest_keeps_its_backup_where_writes_are_found_by_comparing` in [test_overload.py](../tests/system/test_overload.py) is expected to fail.
-`NodeTest.PairThatCannotKeepABackupSaysWhyAndIsNotProtectedUntilOneLasts` in [node_test.cc](../src/protocol/replica/node_test.cc) holds the status. Nothing in CI builds on Debian 13, and the build was only partly tried there: the runtime links, but npm could not be run, so `abreast` itself was not linked.
+`NodeTest.PairThatCannotKeepABackupSaysWhyAndIsNotProtectedUntilOneLasts` in [node_test.cc](../src/protocol/replica/node_test.cc) holds the status. Nothing in CI builds on Debian 13. In a fresh Debian 13.8, made by `debootstrap`, `./run build` succeeds.

@@ -1,19 +1,29 @@
-# Bug 80: a simulated network sometimes drains too slowly
+# Bug 80: a simulated network sometimes drained too slowly
 
 Found by: outside testing.
 
-**How it shows.** About one fresh overload in 50,000 fails `collapse`: 5 s after the load fits the network again, a queue is left. At `6b8b72c` the seeds were
-280217100096192, 280217100096620, 420000000056448 and 420000000094257. In all four the primary is alone and the queue is 300 ms deep. In three it is draining at the deadline.
+**How it showed.** About one fresh overload in 50,000 failed `collapse`: 5 s after the load fitted the network again, a queue was left. At `6b8b72c` the seeds were
+280217100096192, 280217100096620, 420000000056448 and 420000000094257, and at `2c098f5` 235942552355270. In all of them the primary is alone, and the queue is 300 ms deep.
 
-**Cause.** Not known. The simulated guest has no budget for repeats, as the real one has, and that was the suspect.
+**Cause.** It was the system's fault, and not the model's. New answers wait in the comparator and [merge there](a-backlog-waits-where-it-merges.md), but the guest's repeats went straight out, each segment as it came.
+One lost answer on a connection with several behind it drew up to six frames, each of those a duplicate ACK, and those drew more repeats.
+On a real network they also went past the pace, into the senders' rings. After a fault that is all that the guest has unacknowledged, so it was a cause of [bug 69](bug-69-a-fault-just-after-a-resync-stalls-too-long.md) too.
 
-**Open. What was tried.** The simulated guest was given the sample's share of the real budget. With the deadline at 2 s, to make the tail large enough to count,
-50 of 3,000 overloads missed it, against 54 without the budget. So that is not the cause, and the change was dropped. What remains are the clients' own repeats,
-of which each of the seven simulated clients stands for a seventh of the crowd, so that chance among them is magnified.
+**Fix.** Repeats wait for their connection's turn, in [`WaitingRepeats`](../src/protocol/lockstep/waiting_repeats.h). There they merge, and what is asked for twice leaves once. The simulator and its check are unchanged.
 
-A second suspect was that the simulated clients never learn the round trip, so that behind such a queue each request is repeated. Those with timestamps were given a timer that follows the queue exactly.
-With the deadline at 2 s, 31 of 1,500 overloads missed it, against 32 without. At 3 s, in runs that were cut short after 75 s, it was 6 against 8. So that is not the cause either, and the change was dropped.
-In the trace of the first seed, the queue stays full for 3.6 s after the overload, while clients' repeats, the guest's, and the duplicate ACKs that both draw all pass it.
+To count the tail, every overload was made one of the kind that fails: a full network, a queue of 300 ms and a load of 60%. That is one in 36 of the usual runs.
 
-**Test.** `Overload.DeepQueueDrainsOnceTheLoadFitsAgain` in [overload_test.cc](../tests/sim/overload_test.cc) runs the four seeds, and is expected to fail. They still failed after bug 79's fix, but later changes to the protocol
-drew them anew, and they now pass by chance. Put the next seed that fails in their place.
+| | runs | drained after 3 s or more | 3.5 s | 4 s | 4.5 s | the guest's repeats, in each run |
+|---|---|---|---|---|---|---|
+| before | 3,000 | 204 | 60 | 11 | 1 | 3.9 |
+| after, the same seeds | 3,000 | 40 | 5 | 0 | 0 | 2.0 |
+| after, other seeds | 20,000 | 242 | 35 | 1 | 0 | |
+
+The clients' repeats are still a matter of chance, so the tail has no end. Going by its slope, a fresh overload fails once in several million.
+
+**What was tried before.** A budget for the simulated guest's repeats, and simulated clients that learn the round trip. Neither changed the tail, and both were dropped.
+
+**Cost.** After a takeover the first repeat leaves once the guest has made them all, and not as it makes it. Each connection takes 24 bytes more.
+
+**Tests.** `ComparatorTest.RepeatsWaitForRoomAndMergeAndLeaveOnceWithNewBytes` and the two after it, in [comparator_test.cc](../src/protocol/lockstep/comparator_test.cc).
+`Overload.DeepQueueDrainsOnceTheLoadFitsAgain` in [overload_test.cc](../tests/sim/overload_test.cc) runs the five seeds, though a change to the protocol draws them anew. The planted bug is `waiting_repeats_dropped`.

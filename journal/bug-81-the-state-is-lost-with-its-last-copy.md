@@ -7,13 +7,14 @@ Found by: outside testing.
 
 **Cause.** The state is in the memory of two machines, or of one while it is alone, and nowhere else.
 
-**Open. Why no fix is possible.** There are two losses here, and the argument is not equally strong for both.
+**Open. Why no fix is possible.** There are three losses here, and the argument doesn't reach the last.
 
 - *A lone replica's machine is lost for good.* One failure may stall clients for 2 s at most. The survivor may have no other machine to copy to, and where it has one, 4 GiB take longer than that.
   So it must confirm writes that only it holds, and nothing on that machine, its disk included, outlasts the machine. One promise or the other has to give. `when_alone = "pause"` lets the operator give up the 2 s.
   No number of copies survives the loss of all of them.
-- *The machines come back, with their disks.* **Here a fix is possible in principle, and the project has ruled it out.** A copy on disk would have to hold each response's state before the response leaves. A log of inputs
-  won't do, since the server is not deterministic. So every response would wait for a checkpoint and a sync, which is the periodic mode that lockstepping is there to avoid, and slower. And the image is full of card numbers,
+- *Both machines of a pair lose power, and come back with their disks.* A copy on disk would have to hold each response's state before the response leaves. A log of inputs
+  won't do, since the server is not deterministic. So every response would wait for a checkpoint and a sync, and the pair would no longer be in lockstep, which is the method that was asked for.
+- *A lone replica's machine comes back with its disk.* **Here a fix is possible in principle, and the project has ruled it out.** It is not in lockstep anyway, so it could sync a checkpoint before each release. But the image is full of card numbers,
   which [never reach a disk](../docs/promises.md#security). Encrypting it needs a key that outlasts both machines, and is kept on neither. That is a store of its own, and none was attempted.
 
 What is promised is that the pair never hides the loss: it does not start again from an empty or an older state by itself. A service that must outlast both machines has to send what it confirms to a durable store, over [a connection that it dials](dialling-out.md).

@@ -6,11 +6,12 @@ Found by: outside testing.
 
 **Cause.** The twins are the same program with the same input. That is the method.
 
-**Open. Why no fix is possible.** To survive, a replica would need a state that has everything that clients were told, has not met the request, and never will.
+**Open. Why no fix keeps the promises.** To survive, a replica would need a state that has everything that clients were told, has not met the request, and never will.
 
-- In lockstep there is no such state. Output leaves once *both* guests have made it, so the backup can't be kept behind. Its last checkpoint lacks what was released since, and to run that input again may give other answers.
-- In periodic mode the backup has such a state, and takes over. But the request was never acknowledged, so its client sends it again. To keep it out, Abreast would have to know which of the requests in flight was to blame, in a protocol
-  that it doesn't read, and then reset that connection. The cause may also be a timer, or damage that was done long before and is in the checkpoint.
+- In periodic mode the backup has such a state, and takes over. In lockstep it could have one, if it ran each batch only once the primary had survived that, at a cost to every answer.
+- But the request was never acknowledged, so its client sends it again. Abreast doesn't read the protocol, so to keep it out it would have to reset every connection that had a request in flight.
+  That would break the promise about resets, for clients that did nothing wrong, to save the state from some crashes. It has not been built.
+- The cause may also be a timer, or damage that was done long before and is in every state. Nothing helps there.
 
 A connection is promised exactly what a single server would send, and a single server would have ended here too.
 

@@ -6,10 +6,10 @@
 
 **Fix.** The parked guest looks as part of the first install, in either mode. A backup that knows itself to be no twin asks to be dropped, and is never ready for a switchover.
 
-**Still open.** The joiner is enrolled while it looks, so a failover in that moment can still reach it. The cure is for the primary to wait for an ack in which the first install is over. That changes the protocol, and has not been through the simulator.
+The primary enrols a joiner only on an ack which says that its first install is over. That same ack carries the verdict, so a machine that lacks a file is never in the record, and no failover can reach it.
 
-**Cost.** The host and the runtime share one more word.
+**Cost.** A pair is protected later, by the first install and up to one heartbeat. No message has changed. The host and the runtime share one more word.
 
-**Test.** `UnlikeJoiner` in [test_last_copy.py](../tests/system/test_last_copy.py).
+**Test.** `UnlikeJoiner` in [test_last_copy.py](../tests/system/test_last_copy.py); `JoinerStaysOutOfTheRecordUntilItHasCheckedItsFiles` in [node_test.cc](../src/protocol/replica/node_test.cc); the simulator, with `sim_catches_joiner_enrolled_unchecked`.
 
 Found by: a tester of this round.

@@ -37,7 +37,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 30 | [lwIP's functions took the place of a server's own](bug-30-lwip-took-the-servers-names.md) | fixed |
 | 31 | [Unmapping addresses that were unmapped already wiped a file](bug-31-munmap-wiped-a-file.md) | fixed |
 | 32 | [A server that was built for AVX-512 gave wrong sums](bug-32-avx-512-registers-were-spoilt.md) | fixed |
-| 33 | [A removed file came back at a failover](bug-33-removed-file-came-back.md) | fixed |
+| 33 | [A removed file came back at a failover](bug-33-removed-file-came-back.md) | **open**, wholly or in part |
 | 34 | [An open file that was replaced on the disks could not be read after a failover](bug-34-replaced-file-was-lost.md) | **open**, wholly or in part |
 | 35 | [After a failover the server no longer owned its files](bug-35-user-changed-at-failover.md) | fixed |
 | 36 | [Another thread's `dup2` or `close` changed or cut a call that was under way](bug-36-sendfile-changed-files.md) | fixed |
@@ -47,7 +47,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 39b | [Large files with one size, time and beginning pass for equal](bug-39b-large-files-pass-for-equal.md) | **open**, wholly or in part |
 | 39c | [A library that looked up the vDSO read this machine's clocks](bug-39c-the-vdso-gave-the-machines-time.md) | fixed |
 | 39d | [Threads could see memory half cleared, and a touch of unmapped memory doesn't fault](bug-39d-pages-were-cleared-word-by-word.md) | **open**, wholly or in part |
-| 39e | [A read from FUSE could escape the checkpoint, and two more ways for files to differ](bug-39e-three-ways-for-a-file-to-differ.md) | **open**, wholly or in part |
+| 39e | [A read from FUSE could escape the checkpoint, and two more ways for files to differ](bug-39e-three-ways-for-a-file-to-differ.md) | fixed |
 | 39f | [An old duplicate could pass for new bytes, and SACKed bytes could be taken back](bug-39f-old-duplicates-and-sacked-bytes.md) | fixed |
 | 39g | [Handlers saw no floating-point registers, and two more slips with the processor](bug-39g-registers-in-handlers-and-after-a-cut.md) | fixed |
 | 39h | [A limit that was set during a switchover's pause was lost](bug-39h-a-limit-was-lost-in-a-switchover.md) | fixed |
@@ -63,7 +63,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 49 | [A rollback silenced a healthy pair](bug-49-a-rollback-silenced-a-healthy-pair.md) | fixed |
 | 50 | [With slow heartbeats, a primary that was cut off never yielded](bug-50-with-slow-heartbeats-a-cut-off-primary-stayed.md) | fixed |
 | 51 | [With a short hold limit, each lease had run out when it came](bug-51-leases-ran-out-before-they-came.md) | fixed |
-| 52 | [A client could wait for ever for a RST](bug-52-a-reset-never-arrived.md) | **open**, wholly or in part |
+| 52 | [A client could wait for ever for a RST](bug-52-a-reset-never-arrived.md) | fixed |
 | 53 | [A client that waited to be greeted could wait for ever](bug-53-a-greeting-never-came.md) | fixed |
 | 54 | [`select` never lowered its timeout](bug-54-select-never-counted-down.md) | fixed |
 | 55 | [A download stopped for good after the path's MTU fell](bug-55-a-download-stuck-after-a-small-mtu.md) | fixed |
@@ -94,7 +94,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 77 | [The simulator's check of replays accused sound runs](bug-77-the-replay-check-accused-sound-runs.md) | fixed |
 | 78 | [Nothing was sent again as a detour ended](bug-78-nothing-was-sent-again-as-a-detour-ended.md) | fixed |
 | 79 | [A backup was blamed for a thin link](bug-79-a-backup-was-blamed-for-a-thin-link.md) | fixed |
-| 80 | [A simulated network sometimes drains too slowly](bug-80-a-simulated-network-drains-too-slowly.md) | **open**, wholly or in part |
+| 80 | [A simulated network sometimes drained too slowly](bug-80-a-simulated-network-drains-too-slowly.md) | fixed |
 | 81 | [The state is lost with its last copy](bug-81-the-state-is-lost-with-its-last-copy.md) | **open**, wholly or in part |
 | 82 | [A server's own bug ends both twins](bug-82-a-servers-own-bug-ends-both-twins.md) | **open**, wholly or in part |
 | 83 | [An old state comes back when nothing is left to tell of the newer](bug-83-nothing-is-left-to-tell-of-a-newer-state.md) | **open**, wholly or in part |
@@ -104,18 +104,37 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 87 | [A fleet's spare filled a place with old settings](bug-87-a-fleets-spare-filled-a-place-with-old-settings.md) | fixed |
 | 88 | [A lone primary whose guest was frozen said that it was serving](bug-88-a-lone-primary-with-a-frozen-guest-said-serving.md) | fixed |
 | 89 | [With no gateway set, one connection from the backup's machine left the pair unprotected for good](bug-89-the-backups-own-machine-was-taken-for-the-gateway.md) | fixed |
-| 90 | [A joiner was enrolled before its open files were checked](bug-90-a-joiner-was-enrolled-before-its-files-were-checked.md) | **open**, wholly or in part |
+| 90 | [A joiner was enrolled before its open files were checked](bug-90-a-joiner-was-enrolled-before-its-files-were-checked.md) | fixed |
 | 91 | [`create --discard-state` missed a lone primary that had lost only etcd](bug-91-create-missed-a-primary-that-had-lost-only-etcd.md) | fixed |
 | 92 | [A restarted `connect` failed with EISCONN](bug-92-a-restarted-connect-said-eisconn.md) | fixed |
 | 93 | [`TCP_USER_TIMEOUT` ran out early after a `shutdown`](bug-93-a-user-timeout-came-early.md) | fixed |
 | 94 | [A second `connect` forgot the port that its socket was bound to](bug-94-a-second-dial-forgot-its-port.md) | fixed |
 | 95 | [A replica without a lease still sends ARP probes](bug-95-a-replica-without-a-lease-still-probes.md) | **open**, wholly or in part |
-| 96 | [A spare kept trying to start a running service](bug-96-a-spare-kept-trying-to-start-a-running-service.md) | fixed |
+| 96 | [A spare kept trying to start a running service](bug-96-a-spare-kept-trying-to-start-a-running-service.md) | **open**, wholly or in part |
 | 97 | [A machine that woke reported a failover that had not happened](bug-97-a-machine-that-woke-reported-a-failover.md) | fixed |
 | 98 | [A peer's RST that died with the primary was never asked for again](bug-98-a-peers-reset-died-with-the-primary.md) | fixed |
 | 99 | [A late heartbeat after a long silence cost the server's clock time](bug-99-a-late-heartbeat-set-the-clock-back.md) | fixed |
 | 100 | [A late answer from etcd passed for being in touch with it](bug-100-a-late-answer-passed-for-being-in-touch.md) | fixed |
 | 101 | [A takeover just after a join waited for threads of the lowest priority](bug-101-a-takeover-waited-for-threads-of-the-lowest-priority.md) | fixed |
 | 102 | [Many downloads at full speed part a healthy pair](bug-102-many-downloads-part-a-healthy-pair.md) | **open**, wholly or in part |
-| 103 | [A takeover soon after a pause takes over 200 ms](bug-103-a-takeover-after-a-pause-is-slow.md) | **open**, wholly or in part |
+| 103 | [A takeover soon after a pause takes over 200 ms](bug-103-a-takeover-after-a-pause-is-slow.md) | fixed |
 | 104 | [A joiner gave up at its first cut](bug-104-a-joiner-gave-up-at-its-first-cut.md) | fixed |
+| 105 | [A stuttering primary's repeats were all lost](bug-105-repeats-were-lost-under-a-stutter.md) | fixed |
+| 106 | [A sudden queue passed for a primary's loss of frames](bug-106-a-sudden-queue-passed-for-loss.md) | fixed |
+| 107 | [A primary whose card had fallen back to a low speed never yielded](bug-107-a-primary-with-a-slow-card-never-yielded.md) | fixed |
+| 108 | [A backup's write was the first thing to reach a restored etcd](bug-108-a-write-was-first-to-reach-a-restored-etcd.md) | fixed |
+| 109 | [A proxy's error, or too few endpoints, hid that members of etcd were missing](bug-109-a-proxy-hid-that-members-were-missing.md) | fixed |
+| 110 | [A backup waited for an operator after a member of etcd had only stood still](bug-110-a-backup-waited-after-a-member-stood-still.md) | fixed |
+| 111 | [Calls went ahead on paths that ended in a slash or a dot](bug-111-a-paths-last-slash-was-forgotten.md) | **open**, wholly or in part |
+| 112 | [`create` named a fleet's machine that had meanwhile taken another place](bug-112-create-named-a-busy-machine.md) | fixed |
+| 113 | [A reset of one of the link's idle connections went unnoticed](bug-113-a-reset-of-an-idle-connection-went-unnoticed.md) | fixed |
+| 114 | [Clients that only the backup couldn't reach waited for ever](bug-114-clients-that-only-the-backup-could-not-reach.md) | **open**, wholly or in part |
+| 115 | [A joiner over 100 ms away was called silent](bug-115-a-distant-joiner-was-called-silent.md) | fixed |
+| 116 | [The filter of removed names filled, and then hid deployed files](bug-116-the-filter-of-removed-names-filled.md) | fixed |
+| 117 | [A gateway that begins to limit pings costs an idle pair one failover](bug-117-a-gateway-that-stops-echoing-costs-a-failover.md) | **open**, wholly or in part |
+| 118 | [A stop left the service on a sick machine](bug-118-a-stop-left-the-service-on-a-sick-machine.md) | fixed |
+| 119 | [The simulated issuer reused its sequence numbers](bug-119-the-simulated-issuer-reused-its-numbers.md) | fixed |
+| 121 | [A test raced its clients' limit on ARP](bug-121-a-test-raced-the-clients-arp.md) | fixed |
+| 122 | [Behind a very thin link, output is now and then held for over a second](bug-122-output-is-held-too-long-behind-a-very-thin-link.md) | **open**, wholly or in part |
+| 123 | [The oracle forgot a connection whose RST was still being repeated](bug-123-the-oracle-forgot-a-reset-connection.md) | fixed |
+| 124 | [A sick joiner can stall clients, and other rare seeds fail](bug-124-fresh-seeds-still-fail-now-and-then.md) | **open**, wholly or in part |

@@ -2,7 +2,7 @@
 
 Abreast must never end the last copy of a service's state. Bugs 11 to 22 were each a way in which it did, so this lists all the others: each exit, uncaught
 exception, kill and change to spare, in `abreast`, a fleet's agent and the unit. They were found by searching `src/` for `fail(`, `become(`, `throw`, `or_throw`,
-`_exit`, `abort`, `kill(` and `die(`. Add a row with each new one.
+`_exit`, `abort`, `kill(` and `die(`. A reviewer then held it against the code, and added the rows that are marked †. Add a row with each new one.
 
 ## A replica becomes a spare, which ends its guest
 
@@ -15,11 +15,19 @@ exception, kill and change to spare, in `abreast`, a fleet's agent and the unit.
 | `Backup::on_guest_lost`, `Primary::on_guest_lost` | The guest has died, or has broken its rings or queues. | The state has gone already, or the server has overwritten the runtime's memory. A guest that is only [stopped](bug-16-a-backup-threw-away-a-stopped-guest.md) is kept. |
 | `Spare`, in three places | It needs another guest. | No: a spare has no state. A warm copy is none. |
 
+## A state is overwritten
+
+| where | when | can it be the only copy? |
+|---|---|---|
+| † `Backup::install_if_whole` | A checkpoint is whole. | The primary has it too. But it may be the only one that is *well*: see [bug 6](bug-06-a-deadlock-was-copied-over-the-healthy-twin.md). |
+| † `Primary::keep_session` | A stale state is revived, which resets its connections. | Only after an operator's confirmation. |
+
 ## `abreast` ends
 
 | where | when | can it be the only copy? |
 |---|---|---|
 | `Node::may_end` | SIGTERM, [SIGINT](bug-17-ctrl-c-ended-the-last-replica.md), or [the death of its agent](bug-18-a-fleets-agent-took-the-last-replica-with-it.md). | Only in `solo` mode, which promises no backup. Any other waits until it is a spare. |
+| † `Node::is_dispensable` | SIGTERM, to a replica that knows that the service has gone on from another state. | It is the only copy of a history that has been given up. Its status says so beforehand. |
 | `Loop::answer` | A fleet's agent orders it to leave. | No: only a spare obeys. |
 | `Watchdog` | [Its main loop is stuck.](bug-11-the-watchdog-killed-the-last-replica.md) | No: only a spare, or a replica that a later epoch's record leaves out. |
 | `Primary::on_guest_lost` | A lone primary's guest is lost. | The state has gone already. |
@@ -29,7 +37,12 @@ exception, kill and change to spare, in `abreast`, a fleet's agent and the unit.
 | Constructors, `wait_for_arbiter`, `start_guest`, `discard_shadow` | Something that it needs can't be had. | No: these run only before it has a state, or after it has given that up. |
 | `forget_permit` | The permit to start empty can't be removed. | No: that is before the first lease. |
 | A join's tracker, threads and descriptors | They can't be had. | It doesn't end: [the join fails](bug-14-a-joiner-ended-a-lone-primary.md). So does a feed. |
-| Any signal but those above | | It doesn't end: they are logged. SIGKILL, and the kernel's killer, are a machine's failure. |
+| † `EtcdWorker` | Its thread is stuck until 4,096 requests wait, as it may be in looking up a name. | It was. The requests are now lost, as on a network. |
+| † `encode_record`, `send_message`, `encode_testimony` | Some text is not UTF-8, such as the state folder's path in a `Welcome`. | It was. Such bytes are now replaced. |
+| † The image's thread takes the guest for gone | Four million writes wait to be protected, or a read of the page map fails. | It was, though the guest lived. Now only the link fails. These two were found by reading, and have no test. |
+| † The image's thread takes the guest for gone | Its memory has gone, or its list of holes makes no sense. | The state has gone already, or the server has overwritten the runtime's memory. |
+| † Linux's killer | The guest and its shadow fill the machine, as they grow, or as a resync fills a lone primary's shadow. | **Yes,** and on both machines together. That is [what is left of bug 22](bug-22-freed-memory-was-never-given-back.md). |
+| Any signal but those above | | It doesn't end: they are logged. SIGKILL is a machine's failure. |
 | `ABREAST_CHECK`, a real fault | One of its own invariants is broken. | **Yes.** To go on could give wrong answers. Fuzzers look for input that leads there. |
 | `std::bad_alloc`, and checks of OpenSSL's allocations | `malloc` fails. | **Yes,** but Linux fails it only under `vm.overcommit_memory = 2`, with which `abreast` can't start, or under a limit on addresses that is set later. Then 256 MiB of heap are reserved already. |
 
@@ -40,6 +53,7 @@ exception, kill and change to spare, in `abreast`, a fleet's agent and the unit.
 | Something that it needs at the start is missing. | No: the server has not run. |
 | The server exits, or faults with no handler. | **Yes,** as on Linux. |
 | The host's rings are broken, or Linux refuses to protect a page that it has protected before. | **Yes.** The first means that the server has overwritten them. For the second, the limit on protected ranges keeps below Linux's own. |
+| † One of the runtime's own invariants is broken, or another core's process has ended. | **Yes,** as for `abreast`'s invariants, and as when Linux kills one thread. |
 | Its host, or its first core, has ended. | That host was the replica. |
 
 ## The agent, and the unit

@@ -41,6 +41,6 @@ and for a full network to clear, which may be why. The first is now bounded, [by
 
 ## Limits
 
-- One client that hears the backup, or says so, acquits it. So a filter on some clients goes unnoticed, and so does one stuck sending thread of two, until its queue is full and stops the other.
+- One client that hears the backup, or says so, acquits it. So a filter on some clients goes unnoticed [unless they answer pings](bug-114-clients-that-only-the-backup-could-not-reach.md), and so does one stuck sending thread of two, until its queue is full and stops the other.
 - Nobody acknowledges a RST, so a client that waits for nothing else shows nothing.
 - If every client is over 300 ms away, their late replies may pass for replies to the detour.

@@ -1,4 +1,4 @@
-# What the fixes of bugs 1 to 101 cost at the main load
+# What the fixes cost at the main load
 
 Each [bug's entry](bugs.md) has its own costs. These are their sum, by `./run bench main --seconds 10`, on an otherwise idle virtual machine with 32 EPYC cores. The two commits ran in turn, three times each. Times are in ms.
 
@@ -9,4 +9,12 @@ Each [bug's entry](bugs.md) has its own costs. These are their sum, by `./run be
 
 The median is unchanged. **The tail was worse in each pair of runs,** though the ranges of p99 overlap, and runs of 10 s are short. Why is not known.
 
-The stalls at a kill were not compared in this way. In [the checks of the promises](promises.md), on a shared machine, the longest at the main load was 0.73 s before and 0.72 s after.
+A second comparison, of 15 s a run, did not bear that out. One run, in which the host kept the processors waiting for 12 s in all, had a p99 of 6.6 ms, and the other two were within the old range.
+The stalls are those of `./run bench failover --seconds 30`, and did not change.
+
+| | p50 | p99 | p99.9 | primary killed | backup killed | primary paused or cut off | backup paused or cut off |
+|---|---|---|---|---|---|---|---|
+| `6b8b72c` | 0.12, 0.10, 0.11 | 0.61, 0.86, 0.36 | 3.1, 3.2, 1.1 | 327, 337, 327 | 116, 127, 120 | 319 to 332 | 113 to 122 |
+| `8008899` | 0.13, 0.15, 0.10 | 0.53, 6.55, 0.34 | 3.0, 13, 1.2 | 334, 329, 340 | 122, 122, 118 | 315 to 336 | 111 to 124 |
+
+Apart from the main load, the fixes of bugs [109](bug-109-a-proxy-hid-that-members-were-missing.md) and [110](bug-110-a-backup-waited-after-a-member-stood-still.md) have each replica of a pair read etcd's list of members, and each member's metrics, every 10 s.

@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include <thread>
+
 #include "cli/command.h"
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/signs_of_life.h"
@@ -7,20 +9,23 @@
 namespace abreast::cli {
 namespace {
 
+constexpr int kAgentsAreHeardWithinTouches = 2;
+
 struct Options {
   bool discard_state = false;
   bool confirmed = false;
 };
 
 // A fleet's machine starts a service only when it is free, which one with a role may never be.
-void refuse_if_busy(const config::Config& config) {
+// Says whether its agent runs.
+bool refuse_if_busy(const config::Config& config) {
   nlohmann::json status;
   try {
     status = ask(config, "status");
   } catch (const Error&) {
-    return;  // It isn't running yet.
+    return false;
   }
-  if (status["role"] == "spare") return;
+  if (status["role"] == "spare") return true;
   throw Error(fmt::format("This machine works for {}: start the service on a spare.",
                           status["service"].get<std::string>()));
 }
@@ -47,7 +52,9 @@ void create(const Target& target, const Options& options) {
   if (config.in_fleet()) {
     if (config.service.name.empty()) throw Error("In a fleet, say which service with --service.");
     config::check_services(target.file);
-    refuse_if_busy(config);
+    // etcd may have come back empty just now, and the other agents have yet to say what they do.
+    if (refuse_if_busy(config) && !daemon::read_record(config).record)
+      std::this_thread::sleep_for(kAgentsAreHeardWithinTouches * config.arbiter.touch_interval);
   }
   if (!options.discard_state) daemon::refuse_if_recorded(config);
   daemon::Census census = refuse_if_state_lives(config);
@@ -60,6 +67,8 @@ void create(const Target& target, const Options& options) {
     // A replica may have woken while the operator was thinking.
     census = refuse_if_state_lives(config);
   }
+  // All that took seconds, in which a spare may have filled a place.
+  if (config.in_fleet()) refuse_if_busy(config);
   daemon::create_record(config, options.discard_state, census.remembered);
   fmt::print("Created the record of {}. `abreast run` on {} starts it, empty.\n",
              config.service.name, config.machine.name);

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "cli/command.h"
+#include "daemon/loop/arbiter.h"
 
 namespace abreast::cli {
 namespace {
@@ -50,6 +51,11 @@ void restore_record(Target target, const Options& options) {
   std::string command = "restore-record";
   nlohmann::json answer = ask(config, command);
   if (answer["restoring"] == false && answer["may_be_stale"] == false) {
+    if (status["role"] != "spare" && !daemon::read_record(config).record) {
+      throw Error(
+          "etcd has no record, but this replica has yet to see that. Try again soon, and if this "
+          "lasts, see the advice in `abreast status`. Don't run `abreast create`.");
+    }
     throw Error("This replica has no record that the arbiter lacks.");
   }
   for (Time deadline = Clock::now() + 5s;; answer = ask(config, command)) {

@@ -98,7 +98,7 @@ struct Service {
   // To pause means that no answer rests on one machine's memory alone. It is off because every
   // fault then stalls clients until a backup has joined, beyond the 2 s bound. Neither was
   // measured. Turn it on where a lost answer is worse than an outage.
-  // journal/the-second-vote.md
+  // journal/bug-81-the-state-is-lost-with-its-last-copy.md
   Reaction when_alone = Reaction::kServe;
   // To pause means that nothing is answered while no failover is possible. It is off because a
   // healthy pair is safe without etcd, whose outages would become the service's. Neither was

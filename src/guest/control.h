@@ -158,12 +158,18 @@ struct Verdict {
   Sentence reason;
 };
 
-// The guest must not finish this cut with more runaway threads (see wire::Consumed) than these. So
-// a server that has hung is never copied over a twin that hasn't, and the host sees it stuck.
+// The guest must not finish this cut with more runaway threads or deadlocks (see wire::Consumed)
+// than these. So a server that has hung is never copied over a twin that hasn't, and the host sees
+// it stuck.
 struct CutGuard {
-  uint64_t batch : 56;
+  uint64_t batch : 48;
   uint64_t runaway_threads : 8;
+  uint64_t deadlocks : 8;
 };
+
+// The host asks a parked guest to look for the server's open files on this machine. It may take
+// that back until the guest has begun, and leaves the image alone from then until it is over.
+enum class FileCheck : uint32_t { kOver, kAsked, kBegun };
 
 // Signals from other processes, which the guest has dropped. Signal 1 comes first in both.
 struct DroppedSignals {
@@ -186,7 +192,8 @@ struct Control {
   std::array<wire::Destination, wire::kMaxDestinations> destinations;
   uint32_t mtu_bytes;
   uint32_t server_cores;
-  Features features_offered;  // see io/launch/processor.h
+  uint32_t linux_keeps_page_tables;  // see page_table.h
+  Features features_offered;         // see io/launch/processor.h
   Features features_shown;
 
   // From the host, before the first resume. The guest takes it and leaves zeros.
@@ -210,6 +217,8 @@ struct Control {
   std::atomic<uint64_t> log_lines_dropped;
   std::atomic<uint16_t> listening_port;  // the last that clients could reach
   std::atomic<uint16_t> has_accepted;
+  // The backup should have a change that no output will ask for. The host clears it.
+  std::atomic<uint32_t> wants_checkpoint;
   DroppedSignals stray_signals;
   std::atomic<uint32_t> has_stopped_core;  // and core 0 is waiting for it
 
@@ -217,10 +226,8 @@ struct Control {
   std::atomic<uint64_t> other_bytes;                  // see memory_in_use()
   alignas(128) std::atomic<uint64_t> finished_batch;  // from the guest
   alignas(128) std::atomic<uint32_t> resumes;
-  // The host sets it while the guest is parked, and the guest clears it once it has held this
-  // machine's files to the image. See `unlike_twin`.
-  std::atomic<uint32_t> checks_files;
-  std::atomic<CutGuard> cut_guard;  // from the host
+  std::atomic<FileCheck> file_check;  // see `unlike_twin`
+  std::atomic<CutGuard> cut_guard;    // from the host
   // The host sets it before it sleeps, and the guest clears it when it rings.
   alignas(128) std::atomic<uint32_t> host_asleep;
 

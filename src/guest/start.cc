@@ -18,6 +18,7 @@
 #include "guest/files/timer_file.h"
 #include "guest/filesystem/aliases.h"
 #include "guest/filesystem/disk_origin.h"
+#include "guest/filesystem/file_mappings.h"
 #include "guest/filesystem/paths.h"
 #include "guest/filesystem/rescue.h"
 #include "guest/signals/delivery.h"
@@ -73,7 +74,8 @@ ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start() {
   start_filesystem();
   start_threads();
   watchdog::create();
-  set_traps(aliases::resolve_fault);
+  set_traps(
+      {.any = aliases::resolve_fault, .store = let_store, .has_use_for_stores = watches_stores});
   cores::start(prepare_core);
   prepare_core();
   take_first_turn({.start = tcp::start,

@@ -1,6 +1,6 @@
 # Programs that run as guests, where no sanitizer can.
 set(programs coherence_checks lock_checks process_checks sqlite_checks memory_checks memory_server
-    clock_server cloned_program signal_checks thread_checks threaded_server
+    clock_server cloned_program older_linux signal_checks thread_checks threaded_server
     file_checks file_server library_checks page_writer racing_server register_checks
     sample_dialler sample_server posix_checks static_program patching_server waiting_checks)
 foreach(program ${programs})
@@ -31,8 +31,8 @@ abreast_test(guest_test
   SOURCES clock_test.cc cores_test.cc libraries_test.cc memory_test.cc
           buffers_test.cc dial_test.cc entropy_test.cc files_test.cc hostile_test.cc launch_test.cc
           processor_test.cc servers_test.cc tcp_test.cc threads_test.cc twins_test.cc
-          patching_test.cc
-  USES guest_driver)
+          forgotten_names_test.cc patching_test.cc
+  USES digest guest_driver)
 
 abreast_test(tracking_test SOURCES page_hashes_test.cc tracking_test.cc
   USES guest_driver mirror)

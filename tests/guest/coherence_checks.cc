@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/sendfile.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
@@ -14,6 +15,7 @@
 #include <filesystem>
 #include <random>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "checking.h"
@@ -260,6 +262,25 @@ void check_names() {
   ABREAST_CHECK(text_at(open("late", O_RDONLY), 0, 9) == "named");
 }
 
+void check_endings_of_paths() {
+  auto gives = [](int error, long result) { return result == -1 && errno == error; };
+  ABREAST_CHECK(mkdir("empty/", 0700) == 0 && symlink("empty", "link") == 0);
+  ABREAST_CHECK(symlink("nowhere", "dangling") == 0);
+  ABREAST_CHECK(gives(ENOTDIR, rename("old", "missing/")) && gives(ENOTDIR, rename("old/", "new")));
+  ABREAST_CHECK(gives(ENOTDIR, rename("link/", "new")) && gives(ENOTDIR, rename("empty", "link/")));
+  ABREAST_CHECK(gives(EBUSY, rename("empty/.", "new")) && gives(EBUSY, rename("old", "empty/.")));
+  ABREAST_CHECK(gives(ENOTDIR, rmdir("link/")) && gives(EINVAL, rmdir("empty/./")));
+  ABREAST_CHECK(gives(ENOTEMPTY, rmdir("empty/..")) && gives(ENOENT, rmdir("missing/.")));
+  ABREAST_CHECK(gives(ENOTDIR, unlink("link/")) && gives(ENOTDIR, unlink("old/")));
+  ABREAST_CHECK(gives(EISDIR, unlink("empty/")) && gives(EISDIR, unlink("empty/.")));
+  ABREAST_CHECK(gives(ENOENT, link("old", "missing/")) &&
+                gives(ENOENT, symlink("old", "missing/")));
+  ABREAST_CHECK(gives(EEXIST, mkdir("dangling/", 0700)) && gives(EEXIST, mkdir("old/", 0700)));
+  ABREAST_CHECK(rename("empty//", "moved/") == 0 && rmdir("moved/") == 0);
+  const int appended = open("other", O_WRONLY | O_APPEND);
+  ABREAST_CHECK(gives(EINVAL, sendfile(appended, open("old", O_RDONLY), nullptr, 1)));
+}
+
 void check_hard_links() {
   int second = open("second", O_RDONLY);
   ABREAST_CHECK(rename("first", "second") == 0 && status_of("first").st_nlink == 2);
@@ -367,12 +388,40 @@ void check_holes() {
   ABREAST_CHECK(text_at(fd, 5 * kPage, 1) == "c");
 }
 
+// More pages lie apart than the runtime keeps writable, and several threads store to them.
 void check_equal_stores() {
+  constexpr size_t kPages = 6000;
   const int fd = open("old", O_RDWR);
-  void* mapped = mmap(nullptr, kPage, PROT_READ | PROT_WRITE, MAP_PRIVATE, fd, 0);
-  volatile char& first = *static_cast<char*>(mapped);
-  first = 'o';
-  ABREAST_CHECK(write(fd, "n", 1) == 1 && first == 'o');
+  ABREAST_CHECK(ftruncate(fd, 0) == 0 && ftruncate(fd, kPages * kPage) == 0);
+  void* mapped = mmap(nullptr, kPages * kPage, kReadWrite, MAP_PRIVATE, fd, 0);
+  auto* bytes = static_cast<volatile char*>(mapped);
+  auto store = [&] {
+    for (size_t page = 0; page < kPages; page += 2) bytes[page * kPage] = 0;
+  };
+  std::thread other(store);
+  store();
+  other.join();
+  ABREAST_CHECK(pread(fd, static_cast<char*>(mapped) + kPage, 1, 0) == 1);
+  ABREAST_CHECK(mprotect(mapped, kPages * kPage, PROT_READ) == 0);
+  ABREAST_CHECK(mprotect(mapped, kPages * kPage, kReadWrite) == 0);
+  put_at(fd, 0, std::string(kPages * kPage, 'n'));
+  for (size_t page = 0; page < kPages; ++page) {
+    ABREAST_CHECK(bytes[page * kPage] == (page % 2 == 0 || page == 1 ? 0 : 'n'));
+  }
+
+  ABREAST_CHECK(madvise(mapped, kPage, MADV_DONTNEED) == 0 && ftruncate(fd, 2 * kPage) == 0);
+  put_at(fd, 0, std::string(3 * kPage, 'p'));
+  ABREAST_CHECK(bytes[0] == 'p' && bytes[kPage] == 0 && bytes[2 * kPage] == 'p');
+
+  // A store that is the server's own mistake still reaches its handler.
+  std::signal(SIGSEGV, [](int) { _exit(0); });
+  ABREAST_CHECK(mprotect(mapped, kPage, PROT_READ) == 0);
+  std::thread spinning([] {
+    for (volatile bool ever = true; ever;) continue;
+  });
+  for (volatile int left = 10'000'000; left > 0;) left = left - 1;
+  bytes[0] = 1;
+  _exit(1);
 }
 
 void check_unmapped() {
@@ -399,6 +448,7 @@ int main(int count, char** arguments) {
                      {"many_mappings", check_many_mappings},
                      {"growing_mappings", check_growing_mappings},
                      {"names", check_names},
+                     {"endings_of_paths", check_endings_of_paths},
                      {"hard_links", check_hard_links},
                      {"unopened_hard_links", check_unopened_hard_links},
                      {"attributes", check_attributes},

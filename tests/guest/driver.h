@@ -64,6 +64,7 @@ class Driver {
   int64_t next_timer_ns() const { return next_timer_ns_; }
   uint64_t last_batch() const { return batch_; }
   int runaway_threads() const { return runaway_threads_; }
+  bool has_inner_waits() const { return has_inner_waits_; }
   std::string log() const;
 
  private:
@@ -79,6 +80,7 @@ class Driver {
   bool parked_ = true;
   uint64_t batch_ = 0;
   int runaway_threads_ = 0;
+  bool has_inner_waits_ = false;
   int64_t now_ns_ = kFirstStampNs;
   int64_t next_timer_ns_ = kFirstStampNs;
 };

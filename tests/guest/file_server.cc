@@ -47,6 +47,14 @@ std::string view_of_kept(const std::string& path) {
   return text.data() + (" " + mapped) + (same ? " same" : " another");
 }
 
+// The last letters of the file, by a mapping of all of it.
+std::string ending_when_mapped() {
+  const off_t bytes = lseek(file, 0, SEEK_END);
+  void* mapped = mmap(nullptr, bytes, PROT_READ, MAP_SHARED, file, 0);
+  return mapped == MAP_FAILED ? outcome(-1)
+                              : std::string(static_cast<char*>(mapped) + bytes - 3, 3);
+}
+
 // Says how many bytes one call moved, in its log too.
 std::string transfer_for_a_second(int fd, bool sending) {
   const timeval second{1, 0};
@@ -89,6 +97,7 @@ std::string answer(int fd, const std::string& line) {
     writable_mapping = static_cast<char*>(mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, file, 0));
     return outcome(writable_mapping == MAP_FAILED ? -1 : 0);
   }
+  if (verb == "whole") return ending_when_mapped();
   if (verb == "store") return outcome(word.copy(writable_mapping, word.size()));
   if (verb == "lock") return outcome(flock(file, LOCK_EX | LOCK_NB));
   if (verb == "kept") return view_of_kept(word);
@@ -108,7 +117,8 @@ std::string answer(int fd, const std::string& line) {
   }
   if (verb == "list") {
     std::string names;
-    for (const auto& entry : std::filesystem::directory_iterator(".")) names += entry.path();
+    for (const auto& entry : std::filesystem::directory_iterator(word.empty() ? "." : word))
+      names += entry.path();
     return names;
   }
   if (verb == "receive" || verb == "flood") return transfer_for_a_second(fd, verb == "flood");

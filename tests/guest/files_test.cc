@@ -24,7 +24,7 @@ using testing::Field;
 using testing::HasSubstr;
 using testing::Optional;
 
-// The image has no spare copy of a file that ends so, until it has been open for a while.
+// The image has no spare copy of a file that ends so, if its options are short_of_room().
 const std::string kTooMuchToSpare(1 << 20, '.');
 
 class Files : public testing::Test {
@@ -36,6 +36,39 @@ class Files : public testing::Test {
     auto options = options_for(std::move(command));
     options.folder = folder_;
     return options;
+  }
+
+  // The image can't hold a file of over a MiB, so the server depends on the disks for that.
+  GuestProcess::Options short_of_room() const {
+    auto options = in_folder();
+    options.limits[Limit::kFiles] = 1;
+    return options;
+  }
+
+  // For a call that takes many batches. Says how many.
+  static int await_answer(Client& client, const std::string& line, const std::string& answer) {
+    const size_t before = client.received.size();
+    int batches = 0;
+    for (client.ask(line); client.received.size() == before && batches < 10'000; ++batches) {
+      client.run();
+    }
+    client.acknowledge();
+    client.run();
+    EXPECT_EQ(client.received.substr(before), answer) << line;
+    return batches;
+  }
+
+  void replace(const fs::path& name, const std::string& text) const {
+    put("new", text);
+    fs::rename(folder_ / "new", folder_ / name);
+  }
+
+  // Plays a periodic backup, whose guest is given a checkpoint and doesn't run.
+  static void stand_by(Session& session, Driver& twin) {
+    session.client.run(wire::Batch::kCut);
+    twin.overwrite_with(session.guest);
+    twin.process().check_files();
+    while (twin.process().is_checking_files()) std::this_thread::sleep_for(1ms);
   }
 
   void put(const fs::path& name, const std::string& text) const {
@@ -155,7 +188,8 @@ INSTANTIATE_TEST_SUITE_P(
         "waiting_checks closing_under_a_writer", "waiting_checks counting_down",
         "lock_checks truncation", "waiting_checks unix_resets", "waiting_checks unix_edges",
         "waiting_checks steady_unix_reader", "sqlite_checks journal", "sqlite_checks mapped",
-        "sqlite_checks write_ahead_log", "sqlite_checks reader_is_respected"),
+        "sqlite_checks write_ahead_log", "sqlite_checks reader_is_respected",
+        "coherence_checks endings_of_paths"),
     [](const auto& words) {
       std::string name = words.param;
       std::ranges::replace(name, ' ', '_');
@@ -329,6 +363,126 @@ TEST_P(Leftover, DoesNotBringBackARemovedFileButALaterOneShows) {
 
 INSTANTIATE_TEST_SUITE_P(After, Leftover, testing::Values(0, 3000));
 
+class Spool : public Files {
+ protected:
+  Spool() : session_(in_folder()) { tell_time(); }
+
+  void tell_time() {
+    const auto now = std::chrono::system_clock::now().time_since_epoch();
+    session_.guest.set_time({.unix_ns = now / 1ns});
+  }
+  std::string contents_of(const std::string& name) {
+    const std::string opened = client().ask("open " + name);
+    return opened == "ok\n" ? client().ask("read 99") : opened;
+  }
+  Client& client() { return session_.client; }
+
+  Session session_;
+};
+
+TEST_F(Spool, AFileThatTakesTheNameOfARemovedOneShows) {
+  for (const char* day : {"monday", "monday", "tuesday"}) {
+    replace("job", day);
+    EXPECT_EQ(client().ask("list"), "./job\n");
+    EXPECT_EQ(contents_of("job"), day + std::string("\n"));
+    EXPECT_EQ(client().ask("remove job"), "ok\n");
+    fs::permissions(folder_ / "job", fs::perms::others_read);
+    EXPECT_EQ(contents_of("job"), "ENOENT\n");
+  }
+  put("job", "friday");
+  EXPECT_EQ(contents_of("job"), "friday\n");
+}
+
+TEST_F(Spool, ALateCopyOfARemovedFileStaysHiddenOnTheNextMachineButAnotherShows) {
+  put("job", "monday");
+  tell_time();
+  EXPECT_EQ(client().ask("remove job"), "ok\n");
+  Driver twin(in_folder());
+  fail_over(session_, twin);
+  const auto time = fs::last_write_time(folder_ / "job");
+  replace("job", "monday");
+  fs::last_write_time(folder_ / "job", time + 1s);
+  EXPECT_EQ(contents_of("job"), "ENOENT\n");
+  replace("job", "sunday");
+  EXPECT_EQ(contents_of("job"), "sunday\n");
+}
+
+TEST_F(Spool, TheSameReleaseAgainShowsOnlyIfItComesAfterTheTakeover) {
+  put("page", "old");
+  EXPECT_EQ(client().ask("remove page"), "ok\n");
+  replace("page", "old");
+  fs::last_write_time(folder_ / "page", fs::file_time_type::clock::now() + 1h);
+  const auto later = std::chrono::system_clock::now().time_since_epoch() + 2h;
+  session_.guest.set_time({.unix_ns = later / 1ns});
+  client().run(wire::Batch::kResend);
+  EXPECT_EQ(contents_of("page"), "ENOENT\n");
+  replace("page", "old");
+  fs::last_write_time(folder_ / "page", fs::file_time_type::clock::now() + 3h);
+  EXPECT_EQ(contents_of("page"), "old\n");
+}
+
+TEST_F(Spool, ARemovedFileThatWasPutBackShowsAfterAFailoverThoughNobodyHadAsked) {
+  put("page", "old");
+  EXPECT_EQ(client().ask("remove page"), "ok\n");
+  replace("page", "old");
+  client().wait(1500ms);
+  Driver twin(in_folder());
+  fail_over(session_, twin);
+  client().run(wire::Batch::kResend);
+  const std::string contents = contents_of("page");
+  EXPECT_THAT(contents, testing::AnyOf("old\n", "ENOENT\n"));
+  support::known_bug(33, [&] { EXPECT_EQ(contents, "old\n"); });
+}
+
+TEST_F(Files, MakingOneByAPathThatEndsInASlashGivesEisdir) {
+  put("prices", "abc");
+  Session session(in_folder());
+  const std::string answer = session.client.ask("append prices/");
+  EXPECT_THAT(answer, testing::AnyOf("EISDIR\n", "ENOTDIR\n"));
+  support::known_bug(111, [&] { EXPECT_EQ(answer, "EISDIR\n"); });
+}
+
+TEST_F(Spool, TouchingARemovedFileBringsBackNoneOfItsBytes) {
+  put("jobs", "old");
+  put("reload", "");
+  for (const char* name : {"jobs", "reload"}) {
+    client().ask(std::string("remove ") + name);
+    fs::last_write_time(folder_ / name, fs::file_time_type::clock::now() + 1h);
+  }
+  EXPECT_EQ(client().ask("list"), "./reload\n");
+  std::ofstream(folder_ / "jobs", std::ios::app) << "new";
+  EXPECT_EQ(contents_of("jobs"), "ENOENT\n");
+  EXPECT_THAT(session_.guest.log(), HasSubstr("stays hidden"));
+}
+
+TEST_F(Spool, AFileThatIsMadeJustAfterARemovalShows) {
+  for (int round = 0; round < 50; ++round) {
+    const std::string name = std::to_string(round);
+    client().ask("append " + name);
+    tell_time();
+    client().ask("remove " + name);
+    put(name, "new");
+    ASSERT_EQ(contents_of(name), "new\n");
+  }
+  Driver twin(in_folder());
+  fail_over(session_, twin);
+  for (int round = 0; round < 50; ++round) ASSERT_EQ(contents_of(std::to_string(round)), "new\n");
+}
+
+TEST_F(Spool, ALeftoverThatWasMadeJustBeforeARemovalStaysHidden) {
+  // A rename would give the file a later time of change, so its whole folder is moved.
+  fs::create_directories(folder_ / "spool");
+  fs::create_directories(folder_ / "backups");
+  put("backups/job", "stale");
+  client().ask("append spool/job");
+  tell_time();
+  EXPECT_EQ(client().ask("remove spool/job"), "ok\n");
+  Driver twin(in_folder());
+  fail_over(session_, twin);
+  fs::rename(folder_ / "backups", folder_ / "spool");
+  EXPECT_EQ(contents_of("spool/job"), "ENOENT\n");
+}
+
 TEST_F(Files, AreLimitedByFilesMib) {
   auto options = in_folder();
   options.limits[Limit::kFiles] = 1;
@@ -422,7 +576,7 @@ TEST_F(Files, ALogIsWrittenWithNoMoreRightsThanTheGuestHas) {
 
 TEST_F(Files, AnOpenFileIsReadOnOnlyFromAnEqualCopy) {
   put("prices", "abcdef" + kTooMuchToSpare);
-  Session session(in_folder());
+  Session session(short_of_room());
   session.client.ask("open prices");
   EXPECT_EQ(session.client.ask("read 2"), "ab\n");
   Client before = session.client;
@@ -449,7 +603,7 @@ class LargeFile : public Files {
  protected:
   LargeFile() {
     replace_ending("abcd");
-    session_.emplace(in_folder());
+    session_.emplace(short_of_room());
     client().ask("open cards");
     EXPECT_EQ(read_at(kEndingAt), "ab\n");
   }
@@ -525,11 +679,11 @@ TEST_F(Files, NoOtherFileHasAnOpenOnesNumberThoughTheNextMachinesDiskSaysSo) {
   session.client.ask("open cards");
   session.client.ask("keep");
 
+  Driver twin(in_folder());
+  fail_over(session, twin);
   fs::rename(folder_ / "cards", folder_ / "stores");
   put("stores", "uvw");
   put("cards", "abc");
-  Driver twin(in_folder());
-  fail_over(session, twin);
   EXPECT_EQ(session.client.ask("kept cards"), "abc abc same\n");
   EXPECT_EQ(session.client.ask("kept stores"), "abc abc another\n");
   session.client.ask("append stores");
@@ -616,7 +770,7 @@ TEST_F(Files, ALargeOpenFileThatIsRemovedIsCopiedInBetweenCuts) {
   Session session(in_folder());
   Client& client = session.client;
   client.run(wire::Batch::kCut);
-  client.ask("open cards");
+  await_answer(client, "open cards", "ok\n");
   fs::remove(folder_ / "cards");
   client.wait(2s);
   Driver twin(in_folder());
@@ -690,7 +844,7 @@ TEST_F(Files, ABackupThatLacksAFileDoesNotStopOverAHalfMadeSpareCopy) {
   session.client.run(wire::Batch::kCut);
   twin.overwrite_with(session.guest);
   twin.run(wire::Batch::kCut);
-  session.client.ask("open prices");
+  await_answer(session.client, "open prices", "ok\n");
   session.guest.skip(20s);
   session.client.run(wire::Batch::kCut);
   put("new", "another");
@@ -702,7 +856,7 @@ TEST_F(Files, ABackupThatLacksAFileDoesNotStopOverAHalfMadeSpareCopy) {
 
 TEST_F(Files, ABackupKeepsOpenAFileThatWasOpenedAfterItsFirstCut) {
   put("prices", "abc" + kTooMuchToSpare);
-  Session session(in_folder());
+  Session session(short_of_room());
   Driver twin(in_folder());
   session.client.run(wire::Batch::kCut);
   twin.overwrite_with(session.guest);
@@ -717,7 +871,7 @@ TEST_F(Files, ABackupKeepsOpenAFileThatWasOpenedAfterItsFirstCut) {
 // Its last thread's local storage is out of bounds in the image that it is given.
 TEST_F(Files, ABackupThatRanAnotherThreadLastCanStillNameAnUnequalCopy) {
   put("prices", "abc" + kTooMuchToSpare);
-  Session primary(in_folder());
+  Session primary(short_of_room());
   primary.client.ask("open prices");
   primary.client.ask("reserve 100000000");
   primary.client.run(wire::Batch::kCut);
@@ -761,15 +915,127 @@ TEST_F(Files, AFolderOfLogsHasFreeNames) {
   EXPECT_NE(client.ask("owner named.log"), "ENOENT\n");
 }
 
-TEST_F(Files, AnOpenFileWithNoSpareCopyOutlastsADeploymentThatReachesTheBackupFirst) {
+TEST_F(Files, AFileThatWasJustOpenedOutlastsADeploymentThatReachesTheBackupFirst) {
   put("prices", "abc" + kTooMuchToSpare);
   Session session(in_folder());
   session.client.ask("open prices");
   Driver twin(in_folder());
   fail_over(session, twin);
   put("prices", "xyz");
+  EXPECT_EQ(session.client.ask("read 3"), "abc\n");
+}
+
+TEST_F(Files, ABackupThatStandsByKeepsOpenWhatTheImageHasNoRoomFor) {
+  put("cards", letters(5 << 20) + "old");
+  Session session(short_of_room());
+  Driver twin(in_folder());
+  stand_by(session, twin);
+  session.client.ask("open cards");
+  stand_by(session, twin);
+  replace("cards", "new");
+  session.client.guest = &twin;
+  session.client.ask("seek " + std::to_string(5 << 20));
+  EXPECT_EQ(session.client.ask("read 3"), "old\n");
+  EXPECT_EQ(twin.process().unlike_twin(), std::nullopt);
+}
+
+TEST_F(Files, ABackupThatStandsByAndLacksSuchAFileForLongSaysThatItIsNoTwin) {
+  put("cards", "old" + kTooMuchToSpare);
+  Session session(short_of_room());
+  Driver twin(in_folder());
+  stand_by(session, twin);
+  session.client.ask("open cards");
+  replace("cards", "new");
+  stand_by(session, twin);
+  EXPECT_EQ(twin.process().unlike_twin(), std::nullopt);
+  session.client.wait(5s);
+  stand_by(session, twin);
+  EXPECT_THAT(twin.process().unlike_twin(), Optional(HasSubstr("/cards")));
+}
+
+TEST_F(Files, ABackupThatStandsByReadsTheSpareCopyOfWhatWasWrittenOverThere) {
+  put("prices", "abcdef");
+  Session session(in_folder());
+  Driver twin(in_folder());
+  session.client.ask("open prices");
+  stand_by(session, twin);
+  put("prices", "uvwx");
+  session.client.guest = &twin;
+  EXPECT_EQ(session.client.ask("read 2"), "ab\n");
+  put("prices", "UVWXYZ!");
+  EXPECT_EQ(session.client.ask("read 9"), "WXYZ!\n");
+}
+
+TEST_F(Files, ManyThatAreOpenedAtOnceAreNotAllCopiedAtTheNextCut) {
+  Session session(in_folder());
+  auto copied = [&] { return session.guest.process().gauges()[Limit::kFiles].used; };
+  for (const std::string name : {"1", "2", "3", "4"}) {
+    put(name, letters(3 << 20));
+    session.client.ask("open " + name);
+  }
+  session.client.run(wire::Batch::kCut);
+  EXPECT_EQ(copied(), 6U << 20);
+  session.client.wait(1500ms);
+  EXPECT_EQ(copied(), 12U << 20);
+}
+
+TEST_F(Files, ALargeOpenFileSoonHasASpareCopy) {
+  constexpr size_t kBytes = 70 << 20;
+  put("cards", letters(kBytes) + "old");
+  Session session(in_folder());
+  session.client.run(wire::Batch::kCut);
+  await_answer(session.client, "open cards", "ok\n");
+  session.client.wait(4s);
+  Driver twin(in_folder());
+  fail_over(session, twin);
+  put("cards", "new");
+  session.client.ask("seek " + std::to_string(kBytes));
+  EXPECT_EQ(session.client.ask("read 3"), "old\n");
+}
+
+TEST_F(Files, ALargeFileThatTheBackupNeverHadCanBeReadJustAfterItWasOpened) {
+  put("cards", "old" + letters(30 << 20));
+  Session session(in_folder());
+  await_answer(session.client, "open cards", "ok\n");
+  Driver twin(in_folder());
+  fail_over(session, twin);
+  replace("cards", "new");
   const std::string read = session.client.ask("read 3");
-  support::known_bug(34, [&] { EXPECT_EQ(read, "abc\n"); });
+  EXPECT_THAT(read, testing::AnyOf("old\n", "EIO\n"));
+  support::known_bug(34, [&] { EXPECT_EQ(read, "old\n"); });
+}
+
+TEST_F(Files, ADescriptorSeesEachRewritingAtOnce) {
+  for (const std::string& rest : {std::string(), letters(5 << 20)}) {
+    put("prices", rest + "ab");
+    Session session(in_folder());
+    Client& client = session.client;
+    client.ask("open prices");
+    client.run(wire::Batch::kCut);
+    std::ofstream(folder_ / "prices", std::ios::app) << "cd";
+    client.ask("seek " + std::to_string(rest.size()));
+    EXPECT_EQ(client.ask("read 3"), "abc\n");
+    client.run(wire::Batch::kCut);
+    std::this_thread::sleep_for(20ms);  // files' times are coarse
+    const auto time = fs::last_write_time(folder_ / "prices");
+    put("prices", rest + "wxyz");
+    fs::last_write_time(folder_ / "prices", time);
+    EXPECT_EQ(client.ask("read 3"), "z\n");
+  }
+}
+
+TEST_F(Files, AMachineThatJoinsDuringARewritingSeesTheNextOne) {
+  put("prices", "abcdef");
+  Session session(in_folder());
+  Client& client = session.client;
+  client.ask("open prices");
+  client.run(wire::Batch::kCut);
+  put("prices", "ABCDE");
+  Driver twin(in_folder());
+  fail_over(session, twin);
+  EXPECT_EQ(client.ask("read 2"), "AB\n");
+  put("prices", "uvwxyz");
+  EXPECT_EQ(client.ask("read 9"), "wxyz\n");
 }
 
 TEST_F(LargeFile, ACopyThatDiffersOnlyInWhatWasNotReadIsNotRead) {
@@ -780,30 +1046,171 @@ TEST_F(LargeFile, ACopyThatDiffersOnlyInWhatWasNotReadIsNotRead) {
   fail_over(*session_, twin);
   replace_ending("abcd" + more + "new");
   const std::string read = read_at(kEndingAt + 4 + more.size());
-  support::known_bug(39, [&] { EXPECT_NE(read, "ne\n"); });
+  EXPECT_EQ(read, "EIO\n");
 }
 
-TEST_F(Files, AFileThatABindMountShowsTwiceIsOneFile) {
+TEST_F(LargeFile, ACopyThatDiffersIsAnotherFileToWhoeverOpensItAfresh) {
+  const std::string first = client().ask("number");
+  replace_ending("wxyz");
+  client().ask("open cards");
+  EXPECT_EQ(read_at(kEndingAt), "wx\n");
+  client().ask("use " + first.substr(0, first.size() - 1));
+  EXPECT_EQ(client().ask("read 2"), "cd\n");
+
+  Driver twin(in_folder());
+  fail_over(*session_, twin);
+  replace_ending("1234");
+  await_answer(client(), "open cards", "ok\n");
+  EXPECT_EQ(read_at(kEndingAt), "12\n");
+}
+
+TEST_F(LargeFile, OneThatWasRewrittenIsKnownWhollyAgain) {
+  const std::string more(1 << 20, '.');
+  auto rewrite = [&](const std::string& ending) {
+    put("cards", letters(kEndingAt) + more + ending);
+    fs::last_write_time(folder_ / "cards", time_);
+  };
+  rewrite("old");
+  client().run(wire::Batch::kCut);
+  client().wait(3s);
+  Driver twin(in_folder());
+  fail_over(*session_, twin);
+  rewrite("new");
+  EXPECT_EQ(read_at(kEndingAt + more.size()), "EIO\n");
+}
+
+// It is too large to be tagged while its `open` waits.
+class HugeFile : public Files {
+ protected:
+  static constexpr size_t kEndingAt = 200 << 20;
+
+  void replace_ending(const std::string& ending) {
+    put("new", "");
+    fs::resize_file(folder_ / "new", kEndingAt);
+    std::ofstream(folder_ / "new", std::ios::app) << ending;
+    fs::last_write_time(folder_ / "new", time_);
+    fs::rename(folder_ / "new", folder_ / "cards");
+  }
+
+  // What is read from an unequal copy, if the failover comes so long after the `open`.
+  std::string ending_after(Duration open_for) {
+    replace_ending("old");
+    Session session(short_of_room());
+    session.client.run(wire::Batch::kCut);
+    EXPECT_EQ(session.client.ask("open cards"), "ok\n");
+    session.client.wait(open_for);
+    EXPECT_EQ(session.guest.process().take_wish_for_checkpoint(), open_for > 0s);
+    Driver twin(in_folder());
+    fail_over(session, twin);
+    replace_ending("new");
+    session.client.ask("seek " + std::to_string(kEndingAt));
+    return session.client.ask("read 3");
+  }
+
+  const fs::file_time_type time_ = fs::file_time_type::clock::now();
+};
+
+TEST_F(HugeFile, IsOpenedAtOnceAndKnownWhollySoonAfter) {
+  EXPECT_EQ(ending_after(2900ms), "EIO\n");
+}
+
+TEST_F(HugeFile, IsKnownWhollyFromTheStart) {
+  const std::string read = ending_after(0s);
+  EXPECT_THAT(read, testing::AnyOf("new\n", "EIO\n"));
+  support::known_bug(39, [&] { EXPECT_EQ(read, "EIO\n"); });
+}
+
+// The parameter is the line that makes the call.
+class LongCall : public Files, public testing::WithParamInterface<const char*> {};
+
+TEST_P(LongCall, LetsBatchesEndAndGoesOnInTheTwin) {
+  constexpr size_t kBytes = 40 << 20;
+  put("cards", letters(kBytes) + "end");
+  Session session(in_folder());
+  Client& client = session.client;
+  const std::string line = GetParam();
+  if (line == "whole") await_answer(client, "open cards", "ok\n");
+  EXPECT_EQ(client.ask(line), "");
+  Driver twin(in_folder());
+  fail_over(session, twin);
+  client.wait(1s);
+  EXPECT_THAT(client.received, testing::EndsWith(line == "whole" ? "end\n" : "ok\n"));
+  await_answer(client, "open cards", "ok\n");
+  client.ask("seek " + std::to_string(kBytes));
+  EXPECT_EQ(client.ask("read 9"), "end\n");
+}
+
+INSTANTIATE_TEST_SUITE_P(On, LongCall, testing::Values("open cards", "append cards", "whole"));
+
+class BindMount : public Files {
+ protected:
+  // A thread has the new mounts to itself, and its guest ends with it.
+  void with_own_mounts(const std::function<void(Client&)>& test) {
+    bool has_run = false;
+    std::thread([&] {
+      if (unshare(CLONE_NEWNS) != 0 || mount("", "/", "", MS_REC | MS_PRIVATE, nullptr) != 0)
+        return;
+      has_run = true;
+      Session session(in_folder());
+      session.client.ask("list");
+      test(session.client);
+    }).join();
+    if (!has_run) GTEST_SKIP() << "Only root can mount.";
+  }
+
+  void bind(const fs::path& from, const fs::path& to) const {
+    ASSERT_EQ(mount((folder_ / from).c_str(), (folder_ / to).c_str(), "", MS_BIND, nullptr), 0);
+  }
+
+  static std::string last_answer(Client& client, std::initializer_list<const char*> lines) {
+    std::string answer;
+    for (const char* line : lines) answer = client.ask(line);
+    return answer;
+  }
+};
+
+TEST_F(BindMount, AFileThatItShowsTwiceIsOneFile) {
   put("prices", "abc");
   put("again", "");
-  std::string read;
-  // A thread has the new mounts to itself, and its guest ends with it.
-  std::thread([&] {
-    if (unshare(CLONE_NEWNS) != 0 || mount("", "/", "", MS_REC | MS_PRIVATE, nullptr) != 0) return;
-    ASSERT_EQ(
-        mount((folder_ / "prices").c_str(), (folder_ / "again").c_str(), "", MS_BIND, nullptr), 0);
-    Session session(in_folder());
-    for (const char* line : {"append prices", "write def", "open again"}) session.client.ask(line);
-    read = session.client.ask("read 9");
-  }).join();
-  if (read.empty()) GTEST_SKIP() << "Only root can mount.";
-  support::known_bug(39, [&] { EXPECT_EQ(read, "abcdef\n"); });
+  with_own_mounts([&](Client& client) {
+    bind("prices", "again");
+    EXPECT_EQ(last_answer(client, {"append prices", "write def", "open again", "read 9"}),
+              "abcdef\n");
+  });
+}
+
+TEST_F(BindMount, AFolderThatItShowsTwiceIsOneFolder) {
+  for (const char* folder : {"the data/inner", "view", "elsewhere"})
+    fs::create_directories(folder_ / folder);
+  fs::create_directory_symlink("the data", folder_ / "data");
+  put("data/prices", "abc");
+  put("data/gone", "");
+  put("elsewhere/own", "uvw");
+  with_own_mounts([&](Client& client) {
+    bind("data", "view");
+    bind("elsewhere", "view/inner");
+    auto after = [&](std::initializer_list<const char*> lines) {
+      return last_answer(client, lines);
+    };
+    EXPECT_EQ(
+        after({"open view/prices", "keep", "append data/prices", "write def", "kept data/prices"}),
+        "abcdef abcdef same\n");
+    EXPECT_EQ(after({"append data/made", "write new", "open view/made", "read 9"}), "new\n");
+    EXPECT_EQ(after({"remove view/gone", "open data/gone"}), "ENOENT\n");
+    EXPECT_EQ(client.ask("list view"), "view/innerview/madeview/prices\n");
+    EXPECT_EQ(after({"remove view/prices", "list data"}), "data/innerdata/made\n");
+    EXPECT_EQ(after({"append data/inner/own", "open view/inner/own", "read 9"}), "uvw\n");
+  });
 }
 
 TEST_F(InAFolder, APrivatePageThatWasStoredToNoLongerFollowsItsFile) {
-  const std::string end = Driver(in_folder({"coherence_checks", "equal_stores"})).run_to_exit();
+  for (size_t cores : {1, 3}) {
+    auto options = in_folder({"coherence_checks", "equal_stores"});
+    options.cores = cores;
+    Driver guest(options);
+    EXPECT_EQ(guest.run_to_exit(), "exited with status 0") << cores << guest.log();
+  }
   EXPECT_EQ(run_bare("coherence_checks equal_stores"), 0);
-  support::known_bug(39, [&] { EXPECT_EQ(end, "exited with status 0"); });
 }
 
 TEST_F(InAFolder, ATouchOfWhatWasUnmappedFaults) {

@@ -2,9 +2,11 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdint>
 #include <cstdlib>
 #include <span>
+#include <thread>
 #include <vector>
 
 #include "serving.h"
@@ -65,14 +67,29 @@ uint64_t roam() {
 }
 
 // Touches pages that are `stride_bytes` apart, and lets go of each at once.
-uint64_t purge(size_t stride_bytes, int idle_steps = 0) {
+uint64_t purge(size_t stride_bytes) {
   static size_t offset = kHalf;
   for (size_t page = 0; page < kScatteredPages; ++page) {
-    for (int step = 0; step < idle_steps; ++step) asm volatile("");
     uint8_t* place = reserved + kHalf + (offset -= stride_bytes);
     ABREAST_CHECK((*place)++ == 0 && madvise(place, stride_bytes / 2, MADV_DONTNEED) == 0);
   }
   return 0;
+}
+
+// The same from two threads that make no call meanwhile, so that one is not on the first core.
+uint64_t stride_together() {
+  constexpr size_t kBytes = kScatteredPages * 2 * kMib;
+  static size_t offset = kHalf;
+  uint8_t* const first = reserved + kHalf + (offset -= kBytes);
+  std::atomic<int> arrived = 0;
+  auto touch = [&](size_t byte) {
+    for (++arrived; arrived < 2;) continue;
+    for (size_t at = byte; at < kBytes; at += 2 * kMib) ABREAST_CHECK(first[at]++ == 0);
+  };
+  std::thread other(touch, 1);
+  touch(0);
+  other.join();
+  return madvise(first, kBytes, MADV_DONTNEED);
 }
 
 // Takes a MiB at a time until malloc fails, and says how many it has.
@@ -87,7 +104,9 @@ uint64_t obey(const std::string& line) {
   if (line == "scatter\n") return scatter();
   if (line == "roam\n") return roam();
   if (line == "purge\n") return purge(2 * kPage);
-  if (line == "stride\n") return purge(2 * kMib, 20'000);  // so that it runs on another core
+  if (line == "stride\n") return purge(2 * kMib);
+  if (line == "stride together\n") return stride_together();
+  if (line == "return\n") return ++reserved[2 * kHalf - 2 * kMib];  // to the first stride's page
   if (line == "fill\n") return fill();
   if (line == "rush\n") {
     for (int turn = 0; turn < 200; ++turn) roam();

@@ -451,6 +451,26 @@ TEST_F(Tcp, ResendReportsEveryConnection) {
   EXPECT_EQ(output.packets.back().record.incarnation, 1U);
 }
 
+TEST(TcpResend, OfManyAnswersThoseThatHaveWaitedLongestGoFirst) {
+  constexpr uint32_t kEach = 1500;
+  Driver guest(sample_options(Inject::kNone));
+  guest.run();
+  std::vector<Client> clients = connect_clients(guest, 3 * kEach);
+  for (uint32_t index = 0; index < clients.size(); ++index) {
+    clients[index].send("hello\n");
+    if (index % 100 == 99) guest.run();
+    if (index % kEach == kEach - 1) guest.skip(250ms);
+  }
+  for (int time = 0; time < 2; ++time) {
+    std::vector<uint64_t> groups;
+    for (const Sent& sent : guest.run(wire::Batch::kResend).packets) {
+      if (!sent.payload.empty()) groups.push_back((sent.record.incarnation - 1) / kEach);
+    }
+    EXPECT_EQ(groups.size(), clients.size());
+    EXPECT_TRUE(std::ranges::is_sorted(groups));
+  }
+}
+
 // A peer's RST may have died with the primary, and it sends another only if it is spoken to.
 TEST_F(Tcp, AfterAResendEachPeerThatStaysSilentIsProbedOnceAndNotAllAtOnce) {
   constexpr uint32_t kSilent = 3000;

@@ -1,15 +1,19 @@
 // An ordinary server on port 7000, with a thread for each connection, that obeys lines of text.
+#include <poll.h>
 #include <semaphore.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 #include <array>
 #include <atomic>
+#include <condition_variable>
 #include <csignal>
 #include <cstdio>
 #include <mutex>
+#include <shared_mutex>
 #include <string>
 #include <thread>
+#include <utility>
 
 #include "serving.h"
 
@@ -46,6 +50,29 @@ void watch_the_clock() {
   for (timespec now; spinning && clock_gettime(CLOCK_MONOTONIC, &now) == 0;) ++spins;
 }
 
+// Hands a job to a worker, and waits for that as an event loop would.
+void delegate() {
+  static std::condition_variable has_job;
+  static int job = -1;
+  static std::once_flag started;
+  std::call_once(started, [] {
+    std::thread([] {
+      for (std::unique_lock lock(mutex);; close(std::exchange(job, -1)))
+        has_job.wait(lock, [] { return job >= 0; });
+    }).detach();
+  });
+  std::array<int, 2> ends{};
+  ABREAST_CHECK(pipe(ends.data()) == 0);
+  {
+    std::lock_guard lock(mutex);
+    job = ends[1];
+  }
+  if (!fuse) has_job.notify_one();
+  pollfd done{.fd = ends[0], .events = POLLIN, .revents = 0};
+  poll(&done, 1, -1);
+  close(ends[0]);
+}
+
 std::string answer(const std::string& command) {
   if (command == "count") {
     std::lock_guard lock(mutex);
@@ -73,7 +100,14 @@ std::string answer(const std::string& command) {
     spinning = true;
     spin(0);
   }
-  if (command == "deadlock" && fuse) {
+  if ((command == "dawdle" || command == "later") && fuse) usleep(100'000);
+  if (command == "delegate") delegate();
+  if (command == "upgrade" && fuse) {
+    std::shared_mutex shared;
+    shared.lock_shared();
+    shared.lock();
+  }
+  if ((command == "deadlock" || command == "later") && fuse) {
     mutex.lock();
     mutex.lock();
   }
@@ -99,6 +133,10 @@ void converse(int fd) {
   FILE* input = fdopen(fd, "r");
   for (std::array<char, 256> line; std::fscanf(input, "%255[^\n]%*c", line.data()) == 1;) {
     std::string reply = answer(line.data()) + "\n";
+    if (reply == "reread\n") {  // as a worker does that has just been given the connection
+      std::thread([] {}).join();
+      recv(fd, line.data(), 1, MSG_PEEK | MSG_DONTWAIT);
+    }
     if (send(fd, reply.data(), reply.size(), MSG_NOSIGNAL) < 0) break;
   }
   std::fclose(input);

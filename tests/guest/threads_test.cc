@@ -132,6 +132,14 @@ TEST(Threads, OneThatIsHandlingAFaultCountsAsARunaway) {
   EXPECT_EQ(server.guest.runaway_threads(), 1);
 }
 
+TEST(Threads, ThatWaitOnlyForTheirClientsCannotHaveHung) {
+  Threaded server;
+  for (const char* command : {"count", "reread"}) server.ask(command);
+  EXPECT_FALSE(server.guest.has_inner_waits());
+  server.ask("delegate");
+  EXPECT_TRUE(server.guest.has_inner_waits());
+}
+
 TEST(GuardPages, ComeAndGoWithACheckpoint) {
   Threaded guarded;
   Threaded open;

@@ -12,6 +12,7 @@ using replica::Record;
 
 constexpr Duration kLongestDelay = 2500ms;
 constexpr Duration kLongestTimeout = 500ms;
+constexpr uint64_t kInspectionsAtFirst = 1000;
 
 Record record_in(const std::optional<std::string>& text) {
   return replica::decode_record(text.value_or("")).value_or(Record{});
@@ -28,11 +29,19 @@ std::optional<Step> step_of(const ArbiterRequest& request) {
   return to->primary == from->primary ? Step::kAloneAsked : Step::kTakeoverAsked;
 }
 
+bool has_gone_on_without(const Host& other, const Host& host) {
+  const std::optional<Record> held = host.status().record;
+  const std::optional<Record> theirs = other.status().record;
+  return held && theirs && other.is(theirs->primary) && theirs->epoch > held->epoch &&
+         theirs->is_later_than(*held) && !(theirs->backup && host.is(*theirs->backup));
+}
+
 }  // namespace
 
 Arbiter::Arbiter(World& world) : world_(world) {
   const uint64_t lineage = world.random.next();
   cluster_.states.push_back({encode_record(Record{.lineage = lineage, .primary = {"a"}}), 1});
+  lives_.fill({"0", kInspectionsAtFirst});
   // No single fault may cost more for that.
   lacks_member_ = world.scenario.weather != Weather::kOverlapping && lineage % 2 == 0;
 }
@@ -58,9 +67,10 @@ void Arbiter::ask(const Host& host, const ArbiterRequest& request, const Answer&
     world_.scheduler.after(world_.random.up_to(kLongestTimeout),
                            [=] { answer({.id = id, .members = kMembers}); });
   };
+  const Told known = told(host);
   auto arrive = [=, this, &host, restarts = restarts_, cluster = cluster_of(host).number] {
     if (restarts != restarts_ || cluster != cluster_of(host).number) return give_up();
-    ArbiterReply reply = apply(host, request);
+    ArbiterReply reply = apply(host, request, known);
     reply.term = std::to_string(restarts_);
     bool swapped = step && reply.outcome == ArbiterReply::Outcome::kDone;
     if (swapped) world_.reached(static_cast<Step>(static_cast<int>(*step) + 1), host);
@@ -73,14 +83,30 @@ void Arbiter::ask(const Host& host, const ArbiterRequest& request, const Answer&
   world_.scheduler.after(delay(), arrive);
 }
 
+Arbiter::Progress Arbiter::progress_of(const std::optional<std::string>& text, int64_t version) {
+  return {record_in(text).restoration, version};
+}
+
+Arbiter::Told& Arbiter::told(const Host& host) {
+  Told& told = told_.at(host.index());
+  if (told.incarnation != host.incarnation()) told = {.incarnation = host.incarnation()};
+  return told;
+}
+
+void Arbiter::note_told(const Host& host, const ArbiterReply& reply) {
+  Told& known = told(host);
+  known.furthest = std::max(known.furthest, progress_of(reply.text, reply.version));
+  known.tally = std::max(known.tally, progress_of(reply.text, reply.tally.value_or(0)));
+}
+
 Arbiter::Cluster& Arbiter::cluster_of(const Host& host) {
   const bool strays = split_ && split_->machine == host.index() && world_.now() < split_->until;
   return strays ? split_->stray : cluster_;
 }
 
-ArbiterReply Arbiter::apply(const Host& host, const ArbiterRequest& request) {
+ArbiterReply Arbiter::apply(const Host& host, const ArbiterRequest& request, const Told& known) {
   using Kind = ArbiterRequest::Kind;
-  if (request.kind == Kind::kRecall) return recall(host, request);
+  if (request.kind == Kind::kRecall || request.kind == Kind::kInspect) return recall(host, request);
   Cluster& cluster = cluster_of(host);
   State state = cluster.states.back();
   bool done = true;
@@ -95,8 +121,9 @@ ArbiterReply Arbiter::apply(const Host& host, const ArbiterRequest& request) {
                : state.text == request.expected && state.version >= request.least_version &&
                      state.version <= request.most_version.value_or(state.version);
     done &= state.tallies.at(host.index()) <= request.most_tally.value_or(INT64_MAX);
+    done &= !request.most_tally || state.tallies.at(host.index()) >= request.least_tally;
     if (done) {
-      write(host, request);
+      write(host, request, known);
       state = cluster.states.back();
     }
   }
@@ -114,27 +141,39 @@ ArbiterReply Arbiter::recall(const Host& host, const ArbiterRequest& request) {
   const bool is_last = request.member == kMembers - 1;
   const bool dissents = is_last && dissent_ && world_.now() < dissent_->until;
   if ((is_last && lacks_member_) || (dissents && !dissent_->answers)) return reply;
+  reply.member_id = std::to_string(request.member);
+  if (request.kind == ArbiterRequest::Kind::kInspect) {
+    replica::MemberLife& life = lives_.at(request.member);
+    ++life.asked;
+    if (&cluster == &cluster_) reply.life = life;
+    return reply;
+  }
   reply.outcome = ArbiterReply::Outcome::kDone;
   reply.text = dissents ? dissent_->remembered.text : cluster.states.back().text;
   for (const auto& [machine, notice] : cluster.notices) reply.notices.push_back(notice);
   return reply;
 }
 
-void Arbiter::write(const Host& host, const ArbiterRequest& request) {
+// `known` is what the writer had been told when it sent this.
+void Arbiter::write(const Host& host, const ArbiterRequest& request, const Told& known) {
   std::vector<State>& states = cluster_of(host).states;
+  const bool strays = &states != &cluster_.states;
   const bool changed = states.back().text != request.next;
   const Record next = record_in(request.next);
   const Record overwritten = record_in(request.expected);
   const bool restores = next.restoration > overwritten.restoration;
-  // Unless another's writes have raised it since, a version that is too low is evidence enough.
-  const bool version_shows_loss = version_shows_loss_.at(host.index()) && states.size() == 1;
-  const bool may_be_excused = hides_loss_ && &states == &cluster_.states && !version_shows_loss;
-  if (may_be_excused && !restores && request.next != latest_) judge_stale_write(host, request);
+  if (hides_loss_ && !strays && !restores && request.next != latest_) {
+    const State& old = states.back();
+    world_.require(known.furthest <= progress_of(old.text, old.version) &&
+                       known.tally <= progress_of(old.text, old.tallies.at(host.index())),
+                   "P5: {} went on from an old record, though a version knew better", host.name());
+    judge_stale_write(host, request);
+  }
   states.push_back({request.next, states.back().version + 1, states.back().tallies});
   if (request.most_tally) ++states.back().tallies.at(host.index());
   if (changed) {
     latest_ = request.next;
-    hides_loss_ = false;
+    hides_loss_ &= strays;
     world_.trace("arbiter: {} writes {}", host.name(), request.next);
     world_.oracle->on_new_record(next, restores);
   }
@@ -154,12 +193,20 @@ void Arbiter::judge_stale_write(const Host& host, const ArbiterRequest& request)
     return other.get() != &host && is_in(*other, held) &&
            is_in(host, other->status().record.value_or(Record{}));
   });
+  // The latest may since have been written to an arbiter that has split off.
+  const auto tells_of_later = [&](const State& state) {
+    const Record record = record_in(state.text);
+    return state.text == latest_ || (record.is_later_than(held) && !is_in(host, record));
+  };
   const bool member_remembers = dissent_ && world_.now() < dissent_->until && held.backup &&
-                                !partner_vouches && dissent_->remembered.text == latest_;
+                                !partner_vouches && tells_of_later(dissent_->remembered);
   const bool had_witness = world_.now() > unwitnessed_at_.at(host.index()) + kRestoringTakes;
   world_.require(!had_witness && (!member_remembers || is_in(host, latest)),
                  "P5: {} went on from an old record, though a {} knew better", host.name(),
                  had_witness ? "machine" : "member");
+  world_.require(world_.now() <= without_notice_at_.at(host.index()) + kRestoringTakes,
+                 "P5: {} went on from an old record, though a notice knew better", host.name());
+  world_.trace("arbiter: {} goes on from an old record, and no evidence was left", host.name());
   world_.count("runs in which the arbiter forgot, and no evidence was left");
   world_.no_evidence_was_left = true;
 }
@@ -170,16 +217,26 @@ bool Arbiter::has_witness(const Host& host) const {
   return held && std::ranges::any_of(world_.hosts, [&](const auto& other) {
            const bool is_known = held->primary.name == other->name() ||
                                  (held->backup && held->backup->name == other->name());
-           if (other.get() == &host || !is_known || !other->answers(host)) return false;
-           const std::optional<Record> theirs = other->status().record;
-           return theirs && other->is(theirs->primary) && theirs->epoch > held->epoch &&
-                  theirs->is_later_than(*held) && !(theirs->backup && host.is(*theirs->backup));
+           return is_known && other->answers(host) && has_gone_on_without(*other, host);
          });
+}
+
+// Any replica that has gone on without it has said so here, or will once the arbiter is up.
+bool Arbiter::could_read_notice(const Host& host) {
+  auto reaches = [&](const Host& one) {
+    return one.is_awake() && world_.arbiter_cuts[one.index()] == 0 && &cluster_of(one) == &cluster_;
+  };
+  if (world_.arbiter_troubles > 0 || !reaches(host)) return false;
+  return std::ranges::any_of(world_.hosts, [&](const auto& other) {
+    return reaches(*other) && has_gone_on_without(*other, host);
+  });
 }
 
 void Arbiter::watch_witnesses() {
   for (const auto& host : world_.hosts) {
     if (!hides_loss_ || !has_witness(*host)) unwitnessed_at_.at(host->index()) = world_.now();
+    if (!hides_loss_ || !could_read_notice(*host))
+      without_notice_at_.at(host->index()) = world_.now();
   }
 }
 
@@ -220,7 +277,11 @@ void Arbiter::restore_snapshot() {
 
 void Arbiter::forget(Duration length) {
   const State remembered = cluster_.states.back();
+  const auto lives = lives_;
   restore_snapshot();
+  std::copy(lives.begin() + 1, lives.end(), lives_.begin() + 1);
+  const bool was_reverted = remembered.version % 2 == 0 && lives[0].asked >= kInspectionsAtFirst;
+  if (was_reverted) lives_[0] = {lives[0].start, 0};
   down_until_ = std::max(down_until_, world_.now() + kForgettingTakes);
   dissent_ = {remembered, world_.random.percent(30), down_until_ + length};
 }
@@ -239,8 +300,7 @@ void Arbiter::split(const Host& host, Duration length) {
 
 bool Arbiter::has_seen_later_than(const Host& host, const State& old) const {
   const State& seen = last_seen_.at(host.index());
-  return std::pair(record_in(old.text).restoration, old.version) <
-         std::pair(record_in(seen.text).restoration, seen.version);
+  return progress_of(old.text, old.version) < progress_of(seen.text, seen.version);
 }
 
 bool Arbiter::could_be_noticed(const State& old) const {
@@ -258,11 +318,10 @@ void Arbiter::restart_from(State state) {
   world_.trace("arbiter: now has version {} of {}", state.version, state.text.value_or("nothing"));
   if (state.text != latest_) world_.oracle->on_record_lost();
   hides_loss_ = !could_be_noticed(state);
-  for (const auto& host : world_.hosts)
-    version_shows_loss_.at(host->index()) = has_seen_later_than(*host, state);
   cluster_ = {{std::move(state)}};
   dissent_.reset();
   ++restarts_;
+  lives_.fill({std::to_string(restarts_), kInspectionsAtFirst});
 }
 
 }  // namespace abreast::sim

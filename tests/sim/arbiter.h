@@ -17,13 +17,16 @@ class Arbiter {
 
   void ask(const Host& host, const replica::ArbiterRequest& request, const Answer& answer);
 
+  // The machine's process is taking this answer in.
+  void note_told(const Host& host, const replica::ArbiterReply& reply);
+
   void wipe();
   // To any earlier state that a replica could tell from the present one: see docs/simulator.md.
   void roll_back();
   // To any earlier state at all. It is down for kRestoringTakes first.
   void restore_snapshot();
-  // The same, because one member has lost its disk and the one that remembers is outvoted. That
-  // lasts for `length`, and then it has forgotten too.
+  // The same, because the first member has lost its disk or been reverted, and the last, which
+  // remembers, is outvoted. That lasts for `length`, and then it has forgotten too.
   void forget(Duration length);
   // For `length`, `host` has an arbiter to itself: an empty one, or one from a snapshot.
   void split(const Host& host, Duration length);
@@ -58,13 +61,25 @@ class Arbiter {
     bool answers;
     Time until;
   };
+  // How far a state has got. A restoration begins the versions anew.
+  using Progress = std::pair<uint64_t, int64_t>;
+  // What the arbiter's own answers have told one process, whatever that has made of them.
+  struct Told {
+    uint64_t incarnation = 0;
+    Progress furthest;
+    Progress tally;  // its own
+  };
 
+  static Progress progress_of(const std::optional<std::string>& text, int64_t version);
+  Told& told(const Host& host);
   Cluster& cluster_of(const Host& host);
-  replica::ArbiterReply apply(const Host& host, const replica::ArbiterRequest& request);
+  replica::ArbiterReply apply(const Host& host, const replica::ArbiterRequest& request,
+                              const Told& known);
   replica::ArbiterReply recall(const Host& host, const replica::ArbiterRequest& request);
-  void write(const Host& host, const replica::ArbiterRequest& request);
+  void write(const Host& host, const replica::ArbiterRequest& request, const Told& known);
   void judge_stale_write(const Host& host, const replica::ArbiterRequest& request);
   bool has_witness(const Host& host) const;
+  bool could_read_notice(const Host& host);
   State choose_snapshot();
   std::optional<State> choose_noticeable_snapshot();
   bool has_seen_later_than(const Host& host, const State& old) const;
@@ -77,13 +92,15 @@ class Arbiter {
   Cluster cluster_;
   std::optional<Split> split_;
   std::optional<Dissent> dissent_;
+  std::array<replica::MemberLife, kMembers> lives_;
   bool lacks_member_;  // throughout the run
   Time down_until_{};
-  bool hides_loss_ = false;                    // no version shows that it is behind latest_
+  bool hides_loss_ = false;  // cluster_ is behind latest_, and some replica's version can't show it
   std::array<State, kMaxMachines> last_seen_;  // as each machine's requests show
   std::array<Time, kMaxMachines>
       unwitnessed_at_{};  // when nobody could have told it of a later record
-  std::array<bool, kMaxMachines> version_shows_loss_{};  // to that machine, at the last restart
+  std::array<Time, kMaxMachines> without_notice_at_{};  // the same, by way of the arbiter
+  std::array<Told, kMaxMachines> told_;
   uint64_t restarts_ = 0;
   uint64_t splits_ = 0;
   std::string latest_;  // the last record written, even if it has been lost

@@ -8,10 +8,10 @@
 namespace abreast::sim {
 
 // In the order of Faults::Kind.
-constexpr std::array kKindNames = {"kill",    "power",   "stop",     "pause",  "g-kill", "g-hang",
-                                   "link",    "one-way", "reset",    "slow",   "lane",   "g-slow",
-                                   "mute",    "clients", "arbiter",  "flaky",  "wipe",   "rollback",
-                                   "isolate", "all-cut", "snapshot", "forget", "split"};
+constexpr std::array kKindNames = {"kill",     "power",   "stop",    "pause",    "g-kill", "g-hang",
+                                   "link",     "one-way", "reset",   "slow",     "lane",   "g-slow",
+                                   "mute",     "path",    "clients", "arbiter",  "flaky",  "wipe",
+                                   "rollback", "isolate", "all-cut", "snapshot", "forget", "split"};
 constexpr Duration kWaitForStep = 700ms;
 constexpr uint64_t kLooksPerClockStep = 200;
 
@@ -120,6 +120,13 @@ void Faults::strike(const std::string& moment) {
   ++world_.coverage.faults_by_step[moment][name];
   // Strain adds up, so the fault before may have had the greater part in a drop.
   world_.true_causes = std::exchange(last_causes_, true_causes_of(kind));
+  // Pauses in quick succession are a stutter, for which a backup is dropped.
+  if (kind == Kind::kPause) {
+    const auto [last, is_first] = woke_at_.try_emplace(victim.index());
+    if (!is_first && world_.now() < last->second + 1s && &victim != world_.oracle->primary())
+      world_.true_causes.insert(replica::Cause::kBackup);
+    last->second = world_.now() + length;
+  }
   world_.true_causes.insert(last_causes_.begin(), last_causes_.end());
   inflict(kind, victim, length);
   // At once, because what a fault sets off may be over in a millisecond.
@@ -205,6 +212,11 @@ void Faults::inflict(Kind kind, Host& victim, Duration length) {
           (&victim == world_.oracle->backup() || (was_protected_ && settings.probed_gateway)) &&
           between_switchovers_ == 0s;
       return raise_for(world_.muted.at(index), 2 * length);  // long enough for a second verdict
+    case Kind::kBreakPath:
+      // Nobody sends for a primary that is alone, and each switchover begins the search anew.
+      stalls_are_limited_ &=
+          (&victim != world_.oracle->primary() || was_protected_) && between_switchovers_ == 0s;
+      return raise_for(world_.broken_paths.at(index), 2s + length);
     case Kind::kCutClients: {
       // A backup that is cut off must cost a healthy primary nothing, with or without a gateway.
       bool may_lead = &victim == world_.oracle->primary() || between_switchovers_ != 0s;

@@ -41,6 +41,7 @@ class Faults {
     kBlockLane,
     kSlowGuest,
     kMute,
+    kBreakPath,
     kCutClients,
     kCutArbiter,
     kTroubleArbiter,
@@ -81,6 +82,7 @@ class Faults {
   int unhealed_ = 0;
   std::optional<Aim> aim_;
   std::set<replica::Cause> last_causes_;
+  std::map<size_t, Time> woke_at_;  // from each machine's last pause
   bool stalls_are_limited_;
   bool was_protected_ = false;  // at the last advance()
   Time operator_comes_at_ = kNever;

@@ -90,6 +90,7 @@ void Host::pause(Duration length, bool with_guest) {
   if (!running()) return;
   process_->paused_until = std::max(process_->paused_until, world_.now() + length);
   if (with_guest) guest_paused_until_ = process_->paused_until;
+  if (with_guest && length.count() % 2 == 0) process_->kernel_paused_until = process_->paused_until;
   wake_by(process_->paused_until);
 }
 
@@ -254,7 +255,7 @@ Time Host::next_due(Lane lane) const {
 
 Time Host::next_work() const {
   if (!process_->guest->output().empty()) return world_.now();
-  Time next = process_->copier ? process_->copier->next_step() : kNever;
+  Time next = process_->copier && !copier_is_starved() ? process_->copier->next_step() : kNever;
   for (Lane lane : kLanes) next = std::min(next, next_due(lane));
   if (!process_->feeder) return next;
   next = std::min(
@@ -293,9 +294,11 @@ void Host::read_link() {
   }
 }
 
+bool Host::copier_is_starved() const { return world_.starved_copiers.at(index_) > 0; }
+
 void Host::run_copier() {
   std::optional<Copier>& copier = process_->copier;
-  while (running() && copier && copier->next_step() <= world_.now()) {
+  while (running() && copier && !copier_is_starved() && copier->next_step() <= world_.now()) {
     copier->step();
     while (auto news = copier ? copier->take_news() : std::nullopt) report(*news);
   }
@@ -323,6 +326,7 @@ void Host::report(const checkpoint::ImageNews& news) {
   if (news.event == ImageEvent::kReadyToCut) world_.reached(Step::kReadyToCut, *this);
   if (news.event == ImageEvent::kCaptured) world_.reached(Step::kCaptured, *this);
   if (news.event == ImageEvent::kArrived) world_.reached(Step::kArrived, *this);
+  if (news.event == ImageEvent::kInstalled) process_->is_unchecked = false;
   if (news.event == ImageEvent::kInstalled) world_.reached(Step::kInstalled, *this);
   if (news.event == ImageEvent::kCopyAdvanced) world_.reached(Step::kCopyAdvanced, *this);
   if (news.event == ImageEvent::kJoinerIsWarm) world_.count("resyncs of a warm spare");

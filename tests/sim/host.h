@@ -35,6 +35,8 @@ class Host final : public replica::Environment {
   bool is_stopped() const {
     return world_.now() < std::max(process_->paused_until, process_->guest->hung_until());
   }
+  bool is_awake() const { return running() && process_->paused_until <= world_.now(); }
+  uint64_t incarnation() const { return process_->incarnation; }
   // It would answer a question of the other's at once.
   bool answers(const Host& other) const;
   bool has_connection(wire::Incarnation incarnation) const;
@@ -44,6 +46,7 @@ class Host final : public replica::Environment {
   const GuestMemory* state() const;
   // Its guest has had that state, though it may have died since.
   bool has_caught_up() const { return process_->has_state; }
+  bool is_unchecked() const { return process_->is_unchecked; }
   // Even if its guest has just been killed.
   const Books& books() const { return memory().books; }
 
@@ -71,7 +74,8 @@ class Host final : public replica::Environment {
   replica::Fingerprint guest_fingerprint() override { return {.hashes = {{"programs", {1}}}}; }
   void seed_guest() override;
   void resume_guest() override;
-  void guard_cut(uint64_t /*batch*/, uint8_t /*runaway_threads*/) override {}  // its guest has none
+  // Its guest has no threads.
+  void guard_cut(uint64_t /*batch*/, uint8_t /*runaway_threads*/, uint8_t /*deadlocks*/) override {}
   std::optional<Duration> guest_processor_time() override;
   bool guest_has_room(size_t records, size_t bytes) override;
   void write_to_guest(std::initializer_list<Bytes> record) override;
@@ -90,12 +94,15 @@ class Host final : public replica::Environment {
   void ask_machine(uint64_t id, const std::string& address) override;
   void hang_up() override;
   void send(replica::Channel channel, std::initializer_list<Bytes> message) override;
+  uint64_t control_acknowledged() override;
   void start_sending_image(uint64_t epoch) override;
   void throttle_resync(checkpoint::Throttle throttle) override;
   void prepare_cut() override;
   void capture_image(uint64_t checkpoint) override;
   uint64_t resynced_bytes() override { return 0; }
   uint64_t delivered_image_bytes() override;
+  bool copier_has_work() override;
+  Duration copier_processor_time() override;
   uint64_t guest_faults() override;
   void start_receiving_image(uint64_t epoch) override;
   void review_image() override { process_->copier->review(); }
@@ -134,6 +141,7 @@ class Host final : public replica::Environment {
     uint64_t incarnation = 0;
     uint64_t last_batch = 0;
     bool has_state = false;
+    bool is_unchecked = false;  // its first install has begun, and not ended
     bool guest_killed = false;
     bool stopping = false;
     bool hears_shared_mac = false;
@@ -144,6 +152,7 @@ class Host final : public replica::Environment {
 
     std::shared_ptr<Link> link;
     bool link_down = false;
+    uint64_t acknowledged = 0;
     std::optional<uint64_t> follows_in;  // an epoch
     Term term = kNoTerm;                 // in which it releases as a primary
     Time lease_regained_at{};
@@ -160,14 +169,18 @@ class Host final : public replica::Environment {
 
     Duration guest_ran{};
     Time guest_ran_until{};
+    Duration copier_ran{};
+    Time copier_ran_until{};
 
     Time paused_until{};
+    Time kernel_paused_until{};
     std::vector<Scheduler::Action> put_off;  // what it was about to do when it was paused
   };
 
   const GuestMemory& memory() const;  // as it will be after any install
   Time clock() const;
   Time when_clock_shows(Time time) const;
+  bool copier_is_starved() const;
   void go_round();
   void read_frames();
   void notice_takeover();

@@ -16,7 +16,7 @@ void Host::start_guest() {
   process_->copier.reset();
   process_->tracker.reset();
   process_->guest.emplace(world_, *this);
-  process_->has_state = process_->guest_killed = false;
+  process_->has_state = process_->is_unchecked = process_->guest_killed = false;
   process_->last_batch = 0;
   process_->is_overhearing = false;
   world_.replays->on_new_guest(index_);
@@ -112,7 +112,7 @@ void Host::dial(const std::string& address) {
 }
 
 bool Host::answers(const Host& other) const {
-  return running() && process_->paused_until <= world_.now() &&
+  return is_awake() &&
          world_.link_cuts[index_][other.index_] + world_.link_cuts[other.index_][index_] == 0;
 }
 
@@ -212,6 +212,18 @@ void Host::send(replica::Channel channel, std::initializer_list<Bytes> message) 
   if (cut != nullptr && cut->last != 0) world_.reached(Step::kLastCutSent, *this);
 }
 
+// A kernel acknowledges every fourth heartbeat, or after 40 ms.
+uint64_t Host::control_acknowledged() {
+  const std::shared_ptr<Link>& link = process_->link;
+  if (link && peer().running() && peer().process_->link == link &&
+      world_.now() >= peer().process_->kernel_paused_until &&
+      link->passes(peer().index_, Lane::kControl) && world_.link_cuts[peer().index_][index_] == 0) {
+    process_->acknowledged =
+        world_.now().time_since_epoch() / std::min<Duration>(4 * settings_.heartbeat, 40ms);
+  }
+  return process_->acknowledged;
+}
+
 // Who may release is read from the messages, which is all that the other replica has to go by.
 void Host::note_sent(const replica::Message& message) {
   Process& process = *process_;
@@ -280,6 +292,15 @@ std::optional<Duration> Host::guest_processor_time() {
   return process_->guest_ran;
 }
 
+bool Host::copier_has_work() {
+  return process_->copier && process_->copier->next_step() <= world_.now();
+}
+
+Duration Host::copier_processor_time() {
+  const Duration elapsed = world_.now() - std::exchange(process_->copier_ran_until, world_.now());
+  return process_->copier_ran += copier_is_starved() ? Duration{} : elapsed;
+}
+
 uint64_t Host::guest_faults() { return world_.overload->write_faults(); }
 
 void Host::prepare_cut() {
@@ -302,6 +323,7 @@ void Host::start_receiving_image(uint64_t epoch) {
 
 void Host::install_image() {
   process_->copier->install();
+  process_->is_unchecked = !process_->has_state;
   process_->has_state = true;
   world_.reached(Step::kInstalling, *this);
 }
@@ -357,7 +379,10 @@ void Host::end_feed() {
 
 void Host::ask_arbiter(const replica::ArbiterRequest& request) {
   auto answer = [this, post = mailbox()](const replica::ArbiterReply& reply) {
-    post([this, reply] { process_->node->on_arbiter_reply(reply); });
+    post([this, reply] {
+      world_.arbiter->note_told(*this, reply);
+      process_->node->on_arbiter_reply(reply);
+    });
   };
   act([this, request, answer] {
     if (clock() > request.send_by) return answer({.id = request.id, .members = Arbiter::kMembers});

@@ -42,11 +42,9 @@ void Issuer::take_segment(const wire::Segment& segment) {
                    segment.source_port);
     serve(tcp);
   } else if (segment.dials()) {
-    // A tuple that comes round again must not get nearly the same numbers.
-    const Scenario& scenario = world_.scenario;
-    uint32_t wrap_percent = scenario.dialling_ports > kMaxAdvices && !scenario.duplicate_percent
-                                ? scenario.wrap_percent
-                                : 0;
+    // A tuple that comes round again, if only by a late SYN, must not get nearly the same numbers.
+    const bool is_first = ports_seen_.insert(segment.source_port).second;
+    const uint32_t wrap_percent = is_first ? world_.scenario.wrap_percent : 0;
     tcp.accept({initial_sequence(world_.random, wrap_percent),
                 Tcp::kBufferBytes,
                 {.mss = 536, .window_shift = world_.random.one_of<uint8_t>({0, 3, 0xff})}},

@@ -12,6 +12,7 @@ class Issuer {
   explicit Issuer(World& world);
 
   void forget_links() { links_.clear(); }
+  std::set<uint16_t> ports_seen_;
   void deliver(Bytes frame);
 
  private:

@@ -9,6 +9,8 @@ constexpr Duration kSlowDelay = 150ms;
 // TCP mends most losses at once, and the rest when its timer runs out.
 constexpr Duration kFastRepeat = 10ms;
 constexpr Duration kTimedRepeat = 200ms;
+// In proportion to what the few clients here need.
+constexpr int kBadCardsBytesPerSecond = 5000;
 
 Link::Link(World& world, size_t one, size_t other) : world_(world), ends_{one, other} {
   for (Duration& delay : delays_)
@@ -30,7 +32,11 @@ void Link::send(size_t from, Lane lane, Parcel parcel) {
   }
   Overload& overload = *world_.overload;
   for (size_t end : ends_) parcel.due += overload.network_of(end).pass_parcel(parcel.bytes.size());
-  if (auto rate = overload.link_rate(); rate && lane != Lane::kControl) {
+  auto rate = overload.link_rate();
+  for (size_t end : ends_) {
+    if (world_.bit_errors.at(end) + world_.slow_cards.at(end) > 0) rate = kBadCardsBytesPerSecond;
+  }
+  if (rate && lane != Lane::kControl) {
     Time& busy_until = busy_until_[index(to, lane)];
     parcel.due = busy_until = std::max(busy_until, parcel.due) +
                               duration_cast<Duration>(1s * parcel.bytes.size() / *rate);
@@ -52,11 +58,20 @@ void Link::lose_in_flight(size_t from) {
   }
 }
 
+bool Link::is_cut(size_t to, Lane lane) const {
+  const size_t from = peer_of(to);
+  return world_.link_cuts[from][to] + world_.blocked_lanes[from][static_cast<size_t>(lane)] > 0;
+}
+
 Time Link::next_due(size_t to, Lane lane) const {
   const std::deque<Parcel>& queue = queues_[index(to, lane)];
-  size_t from = peer_of(to);
-  int cuts = world_.link_cuts[from][to] + world_.blocked_lanes[from][static_cast<size_t>(lane)];
-  return queue.empty() || cuts > 0 ? kNever : queue.front().due;
+  return queue.empty() || is_cut(to, lane) ? kNever : queue.front().due;
+}
+
+bool Link::passes(size_t to, Lane lane) const {
+  const Time usual = world_.now() + delays_[index(to, lane)];
+  auto is_late = [&](const Parcel& parcel) { return parcel.due > usual; };
+  return !is_cut(to, lane) && std::ranges::none_of(queues_[index(to, lane)], is_late);
 }
 
 Parcel Link::take(size_t to, Lane lane) {

@@ -36,6 +36,8 @@ class Link {
 
   // A cut loses nothing: TCP delivers it all after the healing.
   Time next_due(size_t to, Lane lane) const;
+  // It is not cut, and nothing on it waits to be sent again.
+  bool passes(size_t to, Lane lane) const;
   Parcel take(size_t to, Lane lane);  // one must be due
 
   std::array<uint64_t, kMaxMachines> image_bytes_taken{};
@@ -46,6 +48,7 @@ class Link {
 
  private:
   size_t index(size_t to, Lane lane) const;
+  bool is_cut(size_t to, Lane lane) const;
 
   World& world_;
   std::array<size_t, 2> ends_;

@@ -14,6 +14,7 @@
 #include "base/cores.h"
 #include "sim/run.h"
 #include "sim/rungs.h"
+#include "sim/scenario.h"
 
 namespace abreast::sim {
 namespace {
@@ -24,6 +25,7 @@ struct Options {
   unsigned threads = std::min(usable_cores(), 8U);
   uint64_t most_failures = 1;
   bool overload = false;
+  bool only_sick = false;
   bool trace = false;
   bool twice = false;
 };
@@ -40,6 +42,11 @@ void name_seed(int signal) {
   *end++ = '\n';
   std::ignore = write(STDERR_FILENO, text.data(), end - text.data());
   std::signal(signal, SIG_DFL);
+}
+
+bool has_ailment(uint64_t seed) {
+  Random random(seed);
+  return Scenario(random, false).ailment.has_value();
 }
 
 Result run_seed(const Options& options, uint64_t seed, Coverage& coverage) {
@@ -93,6 +100,7 @@ int run_all(const Options& options) {
     for (uint64_t index = 0;
          failures < options.most_failures && (index = begun++) < options.runs;) {
       uint64_t seed = options.first_seed + index;
+      if (options.only_sick && !has_ailment(seed)) continue;
       if (auto failure = run_seed(options, seed, coverage).failure) {
         ++failures;
         fmt::print("FAILED seed {}: {}\n", seed, *failure);
@@ -130,6 +138,7 @@ int main(int argc, char** argv) try {
   app.add_option("--most-failures", options.most_failures, "Stop after this many")
       ->check(CLI::PositiveNumber);
   app.add_flag("--overload", options.overload, "Overload the pair, in place of faults");
+  app.add_flag("--sick", options.only_sick, "Skip the seeds in which no machine is sick");
   app.add_flag("--trace", options.trace, "Print all that happens");
   app.add_flag("--twice", options.twice, "Check that each seed replays exactly");
   CLI11_PARSE(app, argc, argv);

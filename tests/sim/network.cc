@@ -13,16 +13,35 @@ constexpr wire::MacAddress kGatewayMac = {2, 0, 0, 0, 2, 0};
 constexpr Duration kProbeDelay = 200us;
 constexpr Duration kLongestDetour = 30ms;
 constexpr uint32_t kWrapsWithinBytes = 600;
+constexpr size_t kSmallFrameBytes = 100;
+constexpr Duration kSlowCardTakesPerByte = 400ns;
+
+static bool is_probe(Bytes frame) {
+  const wire::Frame parsed = wire::parse_frame(frame).value_or(wire::Frame{});
+  const auto arp =
+      parsed.type == wire::kEtherTypeArp ? wire::parse_arp(parsed.payload) : std::nullopt;
+  return arp && !arp->is_reply && arp->sender == wire::Ipv4Address{};
+}
+
+static bool is_ip_for(Bytes frame, wire::Ipv4Address address) {
+  const wire::Frame parsed = wire::parse_frame(frame).value_or(wire::Frame{});
+  return parsed.type == wire::kEtherTypeIpv4 &&
+         wire::parse_ip_header(parsed.payload).value_or(wire::IpHeader{}).destination == address;
+}
 
 void Network::from_host(const Host& host, const Buffer& frame) {
   world_.require(wire::parse_frame(frame).value_or(wire::Frame{}).source != kSharedMac,
                  "contract: {} taught the switch where the shared MAC address is", host.name());
-  if (world_.cuts_to_clients[host.index()] > 0 ||
+  if (is_probe(frame) && strains_card(host, frame)) return;
+  const bool meets_break =
+      world_.broken_paths[host.index()] > 0 && is_ip_for(frame, world_.clients.front()->address());
+  if (world_.cuts_to_clients[host.index()] > 0 || meets_break ||
       port_loses(host, frame, world_.muted[host.index()])) {
-    if (is_ping(frame)) return;
     world_.some_backup_was_unheard |= host.follows();
+    if (is_ping(frame)) return;
     auto packet = wire::parse_packet(Bytes(frame).subspan(wire::kEthernetHeaderBytes));
-    if (world_.muted[host.index()] > 0 && packet && packet->segment.has(wire::kRst))
+    if ((world_.muted[host.index()] > 0 || meets_break) && packet &&
+        packet->segment.has(wire::kRst))
       world_.faults->on_reset_muted();
     cut_at_ = world_.now();
     return;
@@ -31,6 +50,19 @@ void Network::from_host(const Host& host, const Buffer& frame) {
     if (wire::parse_frame(frame).value_or(wire::Frame{}).source == kAckMac) ack_mac_is_at_ = index;
     switch_frame(frame);
   });
+}
+
+// Clients' segments are too few and too small here to show a bad card. True if the probe is lost,
+// or will pass later.
+bool Network::strains_card(const Host& host, const Buffer& probe) {
+  const size_t index = host.index();
+  if (world_.bit_errors[index] > 0)
+    return probe.size() > kSmallFrameBytes && world_.random.percent(15);
+  if (world_.slow_cards[index] == 0) return false;
+  Time& free_at = card_free_at_.at(index);
+  free_at = std::max(free_at, world_.now()) + kSlowCardTakesPerByte * probe.size();
+  world_.scheduler.after(free_at - world_.now(), [this, probe] { switch_frame(probe); });
+  return true;
 }
 
 // Its `filters` pass only ARP.
@@ -92,10 +124,15 @@ bool is_ping(Bytes frame) {
              wire::kProtocolIcmp;
 }
 
-// Only the configured gateway answers. A replica looks at no checksum of the answer's.
+// Only the configured gateway and the first client answer. A replica looks at no checksum of the
+// answer's.
 void Network::pass_ping(const Buffer& frame) {
   const wire::Frame request = wire::parse_frame(frame).value();
-  if (request.destination != kGatewayMac) return to_hosts_soon(frame);
+  const bool is_for_client = is_ip_for(frame, world_.clients.front()->address()) &&
+                             std::ranges::none_of(world_.hosts, [&](const auto& host) {
+                               return host->mac() == request.destination;
+                             });
+  if (request.destination != kGatewayMac && !is_for_client) return to_hosts_soon(frame);
   Buffer reply(request.payload.begin(), request.payload.end());
   wire::IpHeader header = wire::parse_ip_header(reply).value();
   std::swap(header.source, header.destination);

@@ -23,6 +23,7 @@ class Network {
   void queue(const Host& host, const Buffer& frame, const Scheduler::Action& then);
   void switch_frame(const Buffer& frame);
   void carry(const Buffer& frame, size_t way, const std::function<void(Buffer)>& deliver);
+  bool strains_card(const Host& host, const Buffer& probe);
   bool port_loses(const Host& host, Bytes frame, int filters);
   void pass_ping(const Buffer& frame);
   void pass_probe(const Buffer& frame, const wire::Arp& probe);
@@ -31,6 +32,7 @@ class Network {
   void flood_to(Host& host, const Buffer& bytes);
 
   World& world_;
+  std::array<Time, kMaxMachines> card_free_at_{};
   wire::MacAddress announced_mac_{};     // as the gateway has it
   std::optional<size_t> ack_mac_is_at_;  // the machine that an overlay's router last heard it from
   Time cut_at_{};

@@ -147,7 +147,8 @@ void Oracle::on_new_record(const replica::Record& record, bool restores) {
                  record.epoch, record_.epoch);
   if (!follows) undo_epoch();
   bool exchanged = record.backup == record_.primary;
-  was_exchanged_ = exchanged;
+  const bool is_same_pair = record.primary == record_.primary && record.backup == record_.backup;
+  was_exchanged_ = exchanged || (was_exchanged_ && restores && is_same_pair);
   if (record.primary != record_.primary && !exchanged) primary_since_epoch_ = record.epoch;
   switchovers_ += exchanged ? 1 : 0;
   if (record.primary != record_.primary) holds_.excuse();
@@ -165,6 +166,8 @@ void Oracle::on_new_record(const replica::Record& record, bool restores) {
     bool named = host->is(record.primary) || (record.backup && host->is(*record.backup));
     world_.require(!named || host->has_caught_up(), "P6: the record names {}, which has no state",
                    host->name());
+    world_.require(!named || !host->is_unchecked(),
+                   "twin: the record names {}, which has not checked its files", host->name());
   }
 }
 
@@ -435,6 +438,14 @@ void Oracle::check_contained(const Host& host, wire::Incarnation incarnation, co
     if (segment.flags == wire::kRst) return;  // a RST for what is indeed no connection
     const auto* ended =
         std::ranges::find(memory.ended, incarnation, &GuestMemory::Ended::incarnation);
+    // A guest lists only its latest ends, and a RST is repeated for longer than that may last.
+    if (segment.has(wire::kRst)) {
+      const bool is_repeat =
+          !checked_resets_.insert({host.index(), incarnation, start, ack_from(wire::Sequence{})})
+               .second;
+      if (is_repeat && ended == memory.ended.end() && memory.ended_count > memory.ended.size())
+        return;
+    }
     return require(ended != memory.ended.end() && end <= ended->written_end &&
                        ack_from(ended->peer_initial) <= ended->received,
                    "part of a connection");

@@ -138,6 +138,7 @@ class Oracle {
   std::optional<Term> resent_in_;
   Time disturbed_at_{};
   std::map<wire::Incarnation, Stream> streams_;
+  std::set<std::tuple<size_t, wire::Incarnation, uint32_t, uint32_t>> checked_resets_;  // by host
   std::map<uint64_t, wire::Sequence> tuple_hashes_;  // of those that were dialled
   std::multimap<wire::Tuple, wire::Incarnation> incarnations_;
   std::array<std::optional<Time>, kMaxMachines> echoed_at_;

@@ -8,11 +8,25 @@ namespace {
 
 // In each, a lone primary's queue is 300 ms deep. A change to the protocol may draw them anew.
 TEST(Overload, DeepQueueDrainsOnceTheLoadFitsAgain) {
-  for (uint64_t seed : {280217100096192, 280217100096620, 420000000056448, 420000000094257}) {
+  for (uint64_t seed :
+       {280217100096192, 280217100096620, 420000000056448, 420000000094257, 235942552355270}) {
     Coverage coverage;
-    const std::string failure = run(seed, true, false, coverage).failure.value_or("");
-    ASSERT_TRUE(failure.empty() || failure.starts_with("collapse")) << seed << ": " << failure;
-    support::known_bug(80, [&] { EXPECT_EQ(failure, "") << seed; });
+    EXPECT_EQ(run(seed, true, false, coverage).failure.value_or(""), "") << seed;
+  }
+}
+
+// The primary's card is slow, and the link carries 5 kB/s.
+TEST(Overload, OutputIsNotHeldForASecondBehindAVeryThinLink) {
+  Coverage coverage;
+  const std::string failure = run(66087805166229, false, false, coverage).failure.value_or("");
+  ASSERT_TRUE(failure.empty() || failure.starts_with("held")) << failure;
+  support::known_bug(122, [&] { EXPECT_EQ(failure, ""); });
+}
+
+TEST(Overload, AJoinerWithABadCardStallsNobody) {
+  for (uint64_t seed : {57640133768063, 1240888942866, 86668239768055}) {
+    Coverage coverage;
+    EXPECT_EQ(run(seed, false, false, coverage).failure.value_or(""), "") << seed;
   }
 }
 

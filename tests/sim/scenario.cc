@@ -57,7 +57,7 @@ void Scenario::choose_ailment(Random random) {
   random = Random(random.next() + 1);
   if (!random.percent(20)) return;
   ailment = static_cast<Ailment>(random.below(static_cast<int>(Ailment::kMute) + 1));
-  if (ailment != Ailment::kStutter && ailment != Ailment::kCrawl)
+  if (ailment < Ailment::kStutter || ailment > Ailment::kPause)
     settings.probed_gateway = kProbedGateway;
 }
 
@@ -114,8 +114,10 @@ std::string Scenario::text() const {
   constexpr std::array kStrains = {": a full network",    ": one guest crawls",
                                    ": both guests crawl", ": write faults",
                                    ": a thin link",       ": writes outrun the link"};
-  constexpr std::array kAilments = {": a card fails", ": loss",     ": a stutter",
-                                    ": a crawl",      ": deafness", ": muteness"};
+  constexpr std::array kAilments = {": a card fails",     ": loss",      ": bit errors",
+                                    ": a slow card",      ": a stutter", ": a crawl",
+                                    ": a starved copier", ": a pause",   ": deafness",
+                                    ": muteness"};
   const char* detail = strain    ? kStrains.at(static_cast<size_t>(*strain))
                        : ailment ? kAilments.at(static_cast<size_t>(*ailment))
                                  : "";

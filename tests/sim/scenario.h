@@ -42,12 +42,16 @@ enum class Strain {
 
 // Of one machine: see Sickness.
 enum class Ailment {
-  kCard,  // the one that carries both its clients and its link fails
-  kLoss,  // that card loses frames
+  kCard,       // the one that carries both its clients and its link fails
+  kLoss,       // that card loses frames
+  kBitErrors,  // that card loses only large frames
+  kSlowCard,   // it falls back to a low speed
   kStutter,
   kCrawl,
-  kDeaf,  // to all but ARP
-  kMute,  // likewise
+  kStarvedCopier,
+  kPause,  // of its replica alone, once
+  kDeaf,   // to all but ARP
+  kMute,   // likewise
 };
 
 struct Scenario {

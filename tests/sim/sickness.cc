@@ -11,6 +11,7 @@ using replica::Cause;
 constexpr Duration kSettledAfter = 500ms;
 // It takes that long to find a primary that nothing hears.
 constexpr Duration kMuteGoesWithin = 1500ms;
+constexpr Duration kLongestBornePause = 300ms;
 
 void Sickness::advance() {
   if (phase_ == Phase::kBefore) {
@@ -28,12 +29,22 @@ void Sickness::begin() {
   Random& random = world_.random;
   const bool is_primary = random.percent(60);
   victim_ = is_primary ? world_.oracle->primary() : world_.oracle->backup();
+  kept_backup_ = world_.scenario.ailment == Ailment::kPause && !is_primary
+                     ? world_.oracle->record().backup
+                     : std::nullopt;
   phase_ = Phase::kSick;
   const bool is_mute = world_.scenario.ailment == Ailment::kMute;
   until_ = world_.now() + random.between(is_mute ? kMuteGoesWithin : 50ms, 4s);
   world_.trace("SICK: {}", victim_->name());
   world_.count(is_primary ? "primaries that were sick" : "backups that were sick");
   world_.true_causes = {Cause::kPrimary, Cause::kBackup};
+  if (world_.scenario.ailment == Ailment::kStarvedCopier) {
+    world_.true_causes = {Cause::kLink, Cause::kImage, Cause::kBackup};
+    if (is_primary) world_.true_causes.clear();
+  }
+  if (world_.scenario.ailment == Ailment::kBitErrors ||
+      world_.scenario.ailment == Ailment::kSlowCard)
+    world_.true_causes = {Cause::kNetwork, Cause::kLink, Cause::kImage};
   if (world_.scenario.ailment == Ailment::kLoss)
     world_.true_causes = {Cause::kNetwork, Cause::kLink};
   afflict(1);
@@ -54,11 +65,26 @@ void Sickness::afflict(int change) {
     case Ailment::kLoss:
       world_.loss_percent.at(index) = change > 0 ? random.one_of({30, 50}) : 0;
       break;
+    case Ailment::kBitErrors:
+      world_.bit_errors.at(index) += change;
+      break;
+    case Ailment::kSlowCard:
+      world_.slow_cards.at(index) += change;
+      break;
     case Ailment::kStutter:
       if (change > 0) stutter(random.between(40ms, 95ms), random.between(5ms, 30ms));
       break;
     case Ailment::kCrawl:
       world_.slow_guests.at(index) += change;
+      break;
+    case Ailment::kStarvedCopier:
+      world_.starved_copiers.at(index) += change;
+      victim_->wake_by(world_.now());
+      break;
+    case Ailment::kPause:
+      if (change < 0) break;
+      victim_->pause(random.between(50ms, kLongestBornePause), false);
+      until_ = world_.now() + 1s;
       break;
     case Ailment::kDeaf:
       world_.deafened.at(index) += change;
@@ -79,6 +105,8 @@ void Sickness::stutter(Duration stopped, Duration running) {
 void Sickness::end() {
   world_.require(world_.scenario.ailment != Ailment::kMute || world_.oracle->primary() != victim_,
                  "sick: a primary that no client could hear has not gone");
+  world_.require(!kept_backup_ || world_.oracle->record().backup == kept_backup_,
+                 "sick: a backup was dropped for a short pause, though its machine answered");
   afflict(-1);
   phase_ = Phase::kDead;
   until_ = world_.now() + 500ms;

@@ -2,6 +2,7 @@
 // not cost the state: the director holds these runs to what it does any with single faults.
 #pragma once
 
+#include "protocol/membership/record.h"
 #include "sim/world.h"
 
 namespace abreast::sim {
@@ -27,6 +28,7 @@ class Sickness {
   Phase phase_;
   Time until_ = kNever;  // the phase's end
   Host* victim_ = nullptr;
+  std::optional<replica::Member> kept_backup_;  // if the sickness must not cost it its place
 };
 
 }  // namespace abreast::sim

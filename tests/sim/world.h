@@ -71,12 +71,17 @@ struct World {
   std::array<std::array<int, kMaxMachines>, kMaxMachines> link_cuts{};  // from, to
   std::array<int, kMaxMachines> arbiter_cuts{};
   std::array<int, kMaxMachines> cuts_to_clients{};
+  std::array<int, kMaxMachines> broken_paths{};       // its IP reaches all but the first client
   std::array<int, kMaxMachines> muted{};              // only its ARP reaches the clients
   std::array<int, kMaxMachines> deafened{};           // only ARP reaches it
   std::array<uint32_t, kMaxMachines> loss_percent{};  // on the link too
   std::array<int, kMaxMachines> cuts_from_clients{};
   std::array<std::array<int, 3>, kMaxMachines> blocked_lanes{};  // from, lane
   std::array<int, kMaxMachines> slow_guests{};
+  // Either makes the link thin too.
+  std::array<int, kMaxMachines> bit_errors{};
+  std::array<int, kMaxMachines> slow_cards{};
+  std::array<int, kMaxMachines> starved_copiers{};
   bool some_backup_was_unheard = false;
   std::set<uint64_t> evicted_by_one_guest;  // from TIME_WAIT, since its twin had room
   int arbiter_troubles = 0;

@@ -1,5 +1,7 @@
 #include "support/echo_guest.h"
 
+#include <utility>
+
 #include "protocol/lockstep/report.h"
 
 namespace abreast::support {
@@ -20,7 +22,10 @@ Buffer EchoGuest::take_record() {
 void EchoGuest::run() {
   while (!parked && !inbox.empty()) {
     wire::Batch batch = Reader(inbox.front()).take<wire::Batch>().value();
-    if (batch.number == cut_guard.first && runaway_threads > cut_guard.second) return;
+    if (batch.number == cut_guard.batch &&
+        (runaway_threads > cut_guard.runaway_threads || deadlocks > cut_guard.deadlocks)) {
+      return;
+    }
     inbox.pop_front();
     while ((batch.flags & wire::Batch::kRevived) != 0 && !image.empty()) {
       auto [tuple, connection] = *image.begin();
@@ -29,7 +34,7 @@ void EchoGuest::run() {
           joined({bytes_of(wire::Closed{.incarnation = connection.incarnation, .tuple = tuple})}));
       image.erase(tuple);
     }
-    if ((batch.flags & wire::Batch::kResend) != 0) {
+    if (std::exchange(timers_are_due, false) || (batch.flags & wire::Batch::kResend) != 0) {
       for (const auto& [tuple, connection] : image) {
         send(tuple, 0, connection.sent.size(), wire::OutPacket::kQuiet);
         if (connection.acked < connection.sent.size()) send(tuple, 0, connection.acked);
@@ -42,6 +47,8 @@ void EchoGuest::run() {
       take_packet(header, wire::parse_packet(reader.rest()).value().segment);
     }
     outbox.push_back(joined({bytes_of(wire::Consumed{.runaway_threads = runaway_threads,
+                                                     .deadlocks = deadlocks,
+                                                     .has_inner_waits = has_inner_waits,
                                                      .batch = batch.number,
                                                      .next_timer_ns = next_timer_ns})}));
     parked = (batch.flags & wire::Batch::kCut) != 0;

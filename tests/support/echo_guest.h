@@ -37,9 +37,12 @@ class EchoGuest {
   bool parked = true;
   bool aborts = true;           // a connection that sends "!"
   bool has_timestamps = false;  // on every connection
+  bool timers_are_due = false;  // so the next batch repeats all that is unacknowledged
   uint8_t runaway_threads = 0;  // no checkpoint copies them
+  uint8_t deadlocks = 0;        // nor these
+  bool has_inner_waits = false;
   int64_t next_timer_ns = INT64_MAX;
-  std::pair<uint64_t, uint8_t> cut_guard;
+  wire::Consumed cut_guard;  // the most that it may report
 
  private:
   Buffer take_record();

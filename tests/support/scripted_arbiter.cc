@@ -5,11 +5,18 @@
 namespace abreast::support {
 
 replica::ArbiterReply ScriptedArbiter::answer(const replica::ArbiterRequest& request) {
+  const size_t member = is_behind_one_address || request.member >= kMembers ? 0 : request.member;
   replica::ArbiterReply reply{.id = request.id, .is_complaint = true};
-  if (!only_complains) reply = apply(request);
+  if (request.kind == replica::ArbiterRequest::Kind::kInspect) {
+    reply = {.id = request.id, .life = lives.at(member)};
+  } else if (!only_complains) {
+    reply = apply(request);
+  }
+  reply.member_id = std::to_string(member);
   if (request.member == kMembers - 1 && lacks_member) reply = {.id = request.id};
   if (request.member == kMembers - 1 && last_member_recalls) reply.text = last_member_recalls;
-  reply.members = kMembers;
+  reply.members = kMembers + more_addresses;
+  reply.cluster_size = kMembers;
   reply.term = term;
   if (!request.writer.empty()) reply.tally = tallies[request.writer];
   return reply;
@@ -29,6 +36,7 @@ replica::ArbiterReply ScriptedArbiter::apply(const replica::ArbiterRequest& requ
                      : text == request.expected && version >= request.least_version &&
                            version <= request.most_version.value_or(version);
   allowed &= tallies[request.writer] <= request.most_tally.value_or(INT64_MAX);
+  allowed &= !request.most_tally || tallies[request.writer] >= request.least_tally;
   if (allowed) {
     if (request.most_tally) ++tallies[request.writer];
     text = request.next;

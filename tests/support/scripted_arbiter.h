@@ -1,6 +1,7 @@
 // One key of an arbiter, with the meaning that etcd gives to its versions.
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "protocol/environment/environment.h"
@@ -20,6 +21,9 @@ struct ScriptedArbiter {
   std::map<std::string, int64_t> tallies;
   std::string term;
   static constexpr size_t kMembers = 3;
+  std::array<std::optional<replica::MemberLife>, kMembers> lives;  // none are told by default
+  size_t more_addresses = 0;           // that lead to the first member too
+  bool is_behind_one_address = false;  // whichever member is asked, the first answers
 
   replica::ArbiterReply answer(const replica::ArbiterRequest& request);
   void write(const replica::Record& record);

@@ -10,6 +10,8 @@ namespace {
 
 using replica::ImageEvent;
 
+constexpr size_t kSmallFrameBytes = 100;
+
 template <typename T>
 T take_front(std::deque<T>& queue) {
   T front = std::move(queue.front());
@@ -21,8 +23,8 @@ T take_front(std::deque<T>& queue) {
 
 ScriptedEnvironment::ScriptedEnvironment(replica::Settings settings, uint32_t seed,
                                          ScriptedArbiter& arbiter, Time now)
-    : name_(settings.name.at(0)),
-      gateway_(settings.probed_gateway),
+    : gateway(settings.probed_gateway),
+      name_(settings.name.at(0)),
       random_(seed),
       arbiter_(arbiter),
       now_(now) {
@@ -48,6 +50,10 @@ void ScriptedEnvironment::step(Time now, ScriptedEnvironment* other) {
     node_->on_arbiter_reply(arbiter_cut ? unknown : arbiter.answer(request));
   }
   while (!frames_in.empty() && node_->reads_frames()) node_->on_frame(take_front(frames_in), false);
+  while (!slow_answers_.empty() && slow_answers_.front().first <= now) {
+    const auto [arrived_at, answer] = take_front(slow_answers_);
+    node_->on_frame(answer, false, now - arrived_at);
+  }
   node_->advance();
 }
 
@@ -104,8 +110,13 @@ void ScriptedEnvironment::send_frame(Bytes frame, uint32_t /*flow*/) {
 
 void ScriptedEnvironment::send_probe(Bytes frame) {
   auto probe = wire::parse_arp(wire::parse_frame(frame).value().payload);
-  if (!probe || probe->target != gateway_ || random_() % 100 < probes_lost_percent) return;
-  Buffer& answer = frames_in.emplace_back();
+  if (!probe || probe->target != gateway || random_() % 100 < probes_lost_percent) return;
+  if (frame.size() > kSmallFrameBytes && random_() % 100 < large_probes_lost_percent) return;
+  const Duration takes = card_takes_per_frame + card_takes_per_byte * frame.size();
+  const Time begins = slow_answers_.empty() ? now_ : slow_answers_.back().first;
+  Buffer& answer = takes == Duration{}
+                       ? frames_in.emplace_back()
+                       : slow_answers_.emplace_back(begins + takes, Buffer{}).second;
   wire::append_frame(answer, {probe->sender_mac, kClientMac, wire::kEtherTypeArp});
   wire::append_arp(answer, {true, kClientMac, probe->target, probe->sender_mac, probe->sender});
 }
@@ -130,6 +141,10 @@ void ScriptedEnvironment::send(replica::Channel channel, std::initializer_list<B
   if (forged_checkpoint && decoded && std::holds_alternative<replica::Reports>(decoded->body)) {
     decoded->checkpoint = *forged_checkpoint;
     bytes = encode(*decoded);
+  }
+  if (channel == replica::Channel::kControl && !control_held && !peer_->control_held &&
+      (!peer_->frozen || peer_->kernel_runs)) {
+    ++acknowledged_;
   }
   (channel == replica::Channel::kControl ? peer_->control_ : peer_->stream_).push_back(bytes);
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <random>
+#include <set>
 
 #include "protocol/replica/node.h"
 #include "support/echo_guest.h"
@@ -27,18 +28,25 @@ class ScriptedEnvironment : public replica::Environment {
 
   // What is held up arrives once the switch is off again.
   bool frozen = false;
+  bool kernel_runs = false;  // even while it is frozen
   bool guest_hung = false;
   bool guest_ring_full = false;
   bool room_for_one_batch = false;  // although it is full
   bool control_held = false;        // these three are the link's channels towards this machine
   bool stream_held = false;
   bool image_held = false;
-  bool copy_held = false;  // this machine's own work on the image
+  bool copy_held = false;       // this machine's own work on the image
+  bool copier_starved = false;  // or else that work is only long
+  Duration link_distance{};     // only as far as the node can tell
   uint64_t resynced = 0;
   bool install_held = false;
   bool frames_held = false;  // only as far as the node can tell
   bool frames_lost = false;
-  unsigned probes_lost_percent = 100;  // of the gateway, if the settings name one
+  unsigned probes_lost_percent = 100;        // of the gateway, if the settings name one
+  std::optional<wire::Ipv4Address> gateway;  // the one neighbour that answers probes
+  unsigned large_probes_lost_percent = 0;
+  Duration card_takes_per_byte{};  // of a probe
+  Duration card_takes_per_frame{};
   bool arbiter_cut = false;
   std::optional<Duration> guest_ran;
   std::optional<ScriptedArbiter> stray_arbiter;  // it answers in place of the pair's
@@ -51,6 +59,7 @@ class ScriptedEnvironment : public replica::Environment {
   std::vector<Buffer> frames_out;  // never shorten it: the pair keeps its place in it
   std::vector<replica::ArbiterRequest> requests;  // asked, and not yet passed on
   std::vector<Time> captures;
+  std::optional<std::set<uint64_t>> permits;  // the lineages that it may start: by default, any
   int guests_started = 0;
   int shadows_discarded = 0;
   std::string logged;
@@ -61,8 +70,9 @@ class ScriptedEnvironment : public replica::Environment {
   replica::Fingerprint guest_fingerprint() override { return fingerprint; }
   void seed_guest() override {}
   void resume_guest() override { guest_->parked = false; }
-  void guard_cut(uint64_t batch, uint8_t runaway_threads) override {
-    guest_->cut_guard = {batch, runaway_threads};
+  void guard_cut(uint64_t batch, uint8_t runaway_threads, uint8_t deadlocks) override {
+    guest_->cut_guard = {
+        .runaway_threads = runaway_threads, .deadlocks = deadlocks, .batch = batch};
   }
   std::optional<Duration> guest_processor_time() override { return guest_ran; }
   bool guest_has_room(size_t /*records*/, size_t /*bytes*/) override {
@@ -82,13 +92,19 @@ class ScriptedEnvironment : public replica::Environment {
     questions_.push_back(id);
   }
   void hang_up() override;
+  Duration distance() const override { return link_distance; }
   void send(replica::Channel channel, std::initializer_list<Bytes> message) override;
+  uint64_t control_acknowledged() override { return acknowledged_; }
   void start_sending_image(uint64_t /*epoch*/) override {}
   void throttle_resync(checkpoint::Throttle /*throttle*/) override {}
   void prepare_cut() override { image_events_.push_back(replica::ImageEvent::kReadyToCut); }
   void capture_image(uint64_t checkpoint) override;
   uint64_t resynced_bytes() override { return resynced; }
   uint64_t delivered_image_bytes() override { return 0; }
+  bool copier_has_work() override { return copy_held && !image_events_.empty(); }
+  Duration copier_processor_time() override {
+    return copier_starved ? Duration{} : now_.time_since_epoch();
+  }
   uint64_t guest_faults() override { return faults; }
   void start_receiving_image(uint64_t /*epoch*/) override {}
   void review_image() override {}
@@ -101,8 +117,10 @@ class ScriptedEnvironment : public replica::Environment {
   void throttle_feed(bool /*throttled*/) override {}
   replica::Warmth fed_spare() override { return replica::Warmth::kNone; }
   void ask_arbiter(const replica::ArbiterRequest& request) override { requests.push_back(request); }
-  bool may_start_empty(uint64_t /*lineage*/) override { return true; }
-  void started_empty() override {}
+  bool may_start_empty(uint64_t lineage) override { return !permits || permits->contains(lineage); }
+  void started_empty() override {
+    if (permits) permits->clear();
+  }
   void random_bytes(MutableBytes out) override;
   uint32_t keyed_hash(const replica::Secret& secret, uint64_t value) override;
   int64_t wall_clock_ns() override { return 1'700'000'000'000'000'000; }
@@ -116,14 +134,15 @@ class ScriptedEnvironment : public replica::Environment {
   void step_guest();
 
   char name_;
-  std::optional<wire::Ipv4Address> gateway_;
   std::minstd_rand random_;
   ScriptedArbiter& arbiter_;
   Time now_;
   Time speak_until_ = Time::min();
   std::optional<EchoGuest> guest_;
+  std::deque<std::pair<Time, Buffer>> slow_answers_;  // and when each arrives
 
   ScriptedEnvironment* peer_ = nullptr;
+  uint64_t acknowledged_ = 0;
   bool dialling_ = false;
   std::vector<uint64_t> questions_;
   bool peer_hung_up_ = false;

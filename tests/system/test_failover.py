@@ -52,14 +52,24 @@ class Failover(SystemTest):
     def test_false_alarms_of_the_fast_profile_cost_no_answer(self):
         lab = self.start_lab(timing="fast")
         first_epoch = lab.status()["epoch"]
+
+        def freeze(role, frozen_ms):
+            machine = processes.family(lab.state().nodes[lab.wait_protected()[role]].process)
+            processes.send(machine, signal.SIGSTOP)
+            time.sleep(frozen_ms / 1000)
+            processes.send(machine[::-1], signal.SIGCONT)
+            time.sleep(0.3)
+
         with Load(lab, connections=500, rate=5000, hw_share=0.01, trickle=20):
             # A machine wakes before, during and after the swap that replaces it.
             for role, frozen_ms in itertools.product(("primary", "backup"), (22, 28, 45)):
-                machine = processes.family(lab.state().nodes[lab.wait_protected()[role]].process)
-                processes.send(machine, signal.SIGSTOP)
-                time.sleep(frozen_ms / 1000)
-                processes.send(machine[::-1], signal.SIGCONT)
-                time.sleep(0.3)
+                freeze(role, frozen_ms)
+            self.assertGreater(lab.wait_protected()["epoch"], first_epoch)
+            # The pair bears more after any pause, even one of the host's own making, so those may
+            # have raised too few alarms. The last two are longer than it ever bears.
+            for frozen_ms in (90, 180, 500, 500):
+                if lab.wait_protected()["epoch"] < first_epoch + 2:
+                    freeze("primary", frozen_ms)
         self.assertGreaterEqual(lab.wait_protected()["epoch"], first_epoch + 2)
 
         program = lab.state().nodes["a"].command[0]

@@ -1,10 +1,20 @@
 """No single fault shows to a client as more than a stall of 2 s."""
 
 import random
+import subprocess
+import sys
 
 from lab.single_faults import ARBITER_FAULTS, LASTING_S, REPLICA_FAULTS, SINGLE_FAULTS
 from lab.single_faults import Step, endure, random_schedule
 from support.faults import FaultTest
+
+# Holds a process, by PTRACE_SEIZE and PTRACE_INTERRUPT, until its own input ends.
+HOLD = """
+import ctypes, sys
+for request in (0x4206, 0x4207):
+    assert ctypes.CDLL(None).ptrace(request, int(sys.argv[1]), None, None) == 0
+sys.stdin.read()
+"""
 
 
 class SingleFaultTest(FaultTest):
@@ -74,3 +84,16 @@ class Schedules(SingleFaultTest):
 
     def test_random_faults_in_periodic_mode(self):
         self.endure_all(random_schedule(self.generator(), 12), mode="periodic")
+
+
+class Frozen(FaultTest):
+    def test_a_periodic_backup_whose_guest_is_held_without_a_signal_leaves_the_pair(self):
+        """A debugger's hold, like a control group's freezing, is not told to the guest's parent."""
+        lab = self.start_lab(mode="periodic", set="checkpoint.tracking=compare")
+        before = lab.wait_protected()
+        guest = lab.report(before["backup"], "status")["guest_pid"]
+        hold = [sys.executable, "-c", HOLD, str(guest)]
+        with subprocess.Popen(hold, stdin=subprocess.PIPE):
+            after = lab.wait_new_epoch(before)
+        self.assertEqual(after["primary"], before["primary"])
+        lab.wait_protected(30)

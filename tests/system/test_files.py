@@ -3,7 +3,9 @@
 import contextlib
 import os
 import sqlite3
+import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 from support import obliging
@@ -43,3 +45,74 @@ class Files(ServerTest):
 
         with Repeating(step) as client:
             self.ordeal(lab, client.progress)
+
+
+class LargeFiles(ServerTest):
+    def start(self, **options):
+        self.disk = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.disk.chmod(0o755)
+        lab = self.start_server(obliging.COMMAND, mode="periodic", **options)
+        self.client = self.connect(lab, timeout_s=60)
+        return lab
+
+    def own_disk(self, lab, machine):
+        """Gives the machine a folder of its own in the place of `disk`, and says where that is."""
+        pid = lab.state().nodes[machine].process[0]
+        mount = f"nsenter -m -t {pid} mount -t tmpfs -o mode=755 none {self.disk}"
+        subprocess.run(mount.split(), check=True)
+        return Path(f"/proc/{pid}/root{self.disk}")
+
+    def open_cards(self, lab, is_on_backup=True):
+        """Gives the server's descriptor, and the file's path on the backup's disk."""
+        status = lab.wait_protected()
+        paths = [self.own_disk(lab, status[role]) / "cards" for role in ("primary", "backup")]
+        for path in paths if is_on_backup else paths[:1]:
+            path.write_bytes(b"old" * (4 << 20))
+            os.utime(path, (0, 0))
+        return ask(self.client, f"os.open('{self.disk}/cards', os.O_RDONLY)"), paths[1]
+
+    def assert_read_after_failover(self, lab, fd):
+        lab.kill("primary")
+        self.assertEqual(ask(self.client, f"os.pread({fd}, 6, 9 << 20)"), b"oldold")
+
+    def test_one_that_is_replaced_on_the_backups_disk_first_is_read_on_after_a_failover(self):
+        lab = self.start(set=["guest.files_mib=1"])  # so the image has no copy
+        fd, backups = self.open_cards(lab)
+        time.sleep(1)
+        backups.unlink()
+        backups.write_bytes(b"new" * (4 << 20))
+        self.assert_read_after_failover(lab, fd)
+
+    def test_the_spare_copy_reaches_the_backup_although_the_server_is_idle(self):
+        lab = self.start()
+        fd, _ = self.open_cards(lab, is_on_backup=False)
+        before = lab.status()["checkpoints_total"]
+        lab.wait_for("a checkpoint", lambda status: status["checkpoints_total"] > before, 20)
+        time.sleep(2)
+        self.assert_read_after_failover(lab, fd)
+
+    def test_a_backup_that_lacks_one_for_which_the_image_has_no_room_stops_and_names_it(self):
+        lab = self.start(set=["guest.files_mib=1"])
+        backup = lab.status()["backup"]
+        self.open_cards(lab, is_on_backup=False)
+        lab.wait_for("its refusal", lambda _: f"has {self.disk}/cards open" in lab.log(backup), 20)
+
+    def test_mapping_one_is_not_taken_for_a_hang(self):
+        lab = self.start()
+        with (self.disk / "cards").open("wb") as file:
+            file.seek(600 << 20)
+            file.write(b"end")
+        mapping = f"__import__('mmap').mmap(os.open('{self.disk}/cards', 0), 0, prot=1)"
+        self.assertEqual(ask(self.client, f"globals().setdefault('all', {mapping})[-3:]"), b"end")
+        for machine in "ab":
+            self.assertNotIn("guest was stuck", lab.log(machine))
+
+    def test_nor_is_reading_one_at_one_go(self):
+        lab = self.start()
+        with (self.disk / "cards").open("wb") as file:
+            file.seek(600 << 20)
+            file.write(b"end")
+        reading = f"os.read(os.open('{self.disk}/cards', 0), 601 << 20)"
+        self.assertEqual(ask(self.client, f"{reading}[-3:]"), b"end")
+        with self.known_bug(58):
+            self.assertNotIn("guest was stuck", lab.log("a") + lab.log("b"))

@@ -11,6 +11,7 @@ from pathlib import Path
 from lab import processes
 from lab.fleet import SMALL_PAIRS, changed_pairs, loads
 from lab.single_faults import LASTING_S, wait_steady
+from lab.state import State
 from support import SystemTest
 
 CARDS = 4096
@@ -348,6 +349,44 @@ class Pool(FleetTest):
         lab.restart(20)
         lab.wait_for("the permit to go", lambda _: not permit.exists(), 30)
         self.assertNotIn("could not be started", lab.log("m3"))
+
+    def test_create_finds_a_lone_primary_that_has_yet_to_miss_its_record(self):
+        lab = self.start_lab(pairs=1, spares=1)
+        [spare] = lab.status()["spares"]
+        lab.fault("kill arbiter")
+        lab.fault(f"kill {spare},pair1:backup")
+        # At new addresses, to which an agent moves at once, and its replica only after a minute.
+        with State.edit(lab.layout) as state:
+            for member in state.members:
+                command = state.nodes[member].command
+                command[:] = [word.replace(":2379", ":2479") for word in command]
+        for machine in lab.state().machines:
+            file = Path(lab.layout.configuration(machine))
+            file.write_text(file.read_text().replace(":2379", ":2479"))
+        lab.fault("wipe arbiter")
+        lab.fault("restart")
+        self.wait_in_pool(lab, spare)
+        result = lab.abreast(spare, "create", "--service", "pair1")
+        self.assertIn("is not lost", result.stderr)
+
+    def test_create_is_refused_on_a_spare_that_takes_a_place_meanwhile(self):
+        lab = self.start_lab(pairs=2, spares=1)
+        [spare] = lab.status()["spares"]
+        lab.fault("kill pair1:primary,pair1:backup")
+        said, may_type = (Path(lab.layout.file(name)) for name in ("said", "may-type"))
+        said.touch()
+        self.addCleanup(may_type.touch)
+        typist = f'(until [ -e {may_type} ]; do sleep 0.1; done; echo pair1) | "$@" 2>{said}'
+        words = spare, "create", "--service", "pair1", "--discard-state"
+        options = {"wrapper": ["sh", "-c", typist, "sh"]}
+        create = threading.Thread(target=lab.abreast, args=words, kwargs=options)
+        create.start()
+        lab.wait_for("the question", lambda _: "Type the service's name" in said.read_text(), 30)
+        lab.fault("kill pair2:backup")
+        lab.wait_for("the spare to join", lambda now: now["pairs"]["pair2"]["backup"] == spare, 30)
+        may_type.touch()
+        create.join()
+        self.assertIn("start the service on a spare", said.read_text())
 
     def test_a_service_that_lost_both_replicas_waits_for_an_operator(self):
         lab = self.start_lab(pairs=2, spares=2)

@@ -7,6 +7,8 @@ import time
 from pathlib import Path
 
 from lab import processes
+from lab.layout import built
+from lab.state import State
 from support import SystemTest
 
 MIB = 1 << 20
@@ -16,8 +18,15 @@ ROAMINGS = 150  # each takes a new MiB, and lets go of the last
 class FreedMemory(SystemTest):
     cores = 3
 
-    def start(self, **options):
-        self.lab = self.start_lab(guest=["tests/memory_server"], **options)
+    def start(self, wrapper=(), **options):
+        self.lab = self.start_lab(guest=["tests/memory_server"], unstarted=True, **options)
+        with State.edit(self.lab.layout) as state:
+            for machine in state.machines:
+                state.nodes[machine].command[:0] = wrapper
+        self.lab.restart(20)
+        with State.edit(self.lab.layout) as state:  # The lab finds `abreast` by these.
+            for machine in state.machines:
+                del state.nodes[machine].command[: len(wrapper)]
         self.connection = self.connect(self.lab, timeout_s=20, port=7000)
         self.answers = self.enterContext(self.connection.makefile())
 
@@ -77,33 +86,68 @@ class FreedMemory(SystemTest):
         for machine in "ab":
             self.wait_until_it_holds(machine, most)
 
-    def stride(self, **options):
-        """Uses a page in each of 10,240 stretches of 2 MiB. Gives each machine's bytes before."""
-        self.start(**options)
-        before = {machine: self.held_bytes(machine) for machine in self.lab.state().machines}
+    def page_table_bytes(self, machine):
+        """Of `abreast`, and of each of the guest's cores."""
+        family = processes.family(self.lab.state().nodes[machine].process)
+        statuses = (Path(f"/proc/{pid}/status").read_text() for pid, _ in family)
+        return sum(int(kib) << 10 for kib in re.findall(r"VmPTE:\s*(\d+)", "".join(statuses)))
+
+    def stride(self, command="stride", tables_go_within_s=20):
+        """Uses a page in each of 10,240 stretches of 2 MiB, which must then cost nothing."""
+        machines = self.lab.state().machines
+        before = {each: (self.held_bytes(each), self.page_table_bytes(each)) for each in machines}
         for _ in range(40):
-            self.ask("stride")
+            self.assertEqual(self.ask(command), 0)
             time.sleep(0.05)
-        return before
+        for machine, (held, tables) in before.items():
+            self.wait_until_it_holds(machine, held + 32 * MIB)
+            are_small = lambda _: self.page_table_bytes(machine) < tables + 8 * MIB
+            self.lab.wait_for(f"{machine} to free its page tables", are_small, tables_go_within_s)
 
     def test_addresses_that_it_has_left_cost_nothing(self):
-        # Before Linux 6.14, their three page tables stay.
-        linux = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
-        allowed = 32 * MIB + (0 if linux >= (6, 14) else 120 * MIB)
-        for machine, before in self.stride(spares=1).items():
-            self.wait_until_it_holds(machine, before + allowed)
+        self.start(spares=1)
+        self.stride()
         for count in (1, 2):  # The spare's copy is still a true one.
             self.lab.wait_protected()
             self.lab.kill("primary")
             self.assertEqual((self.ask("scatter"), self.ask("stride")), (count, 0))
 
     def test_nor_on_several_cores(self):
-        self.stride(cores=2, set=["machine.spin_us=0"])
-        guest = processes.identify(self.lab.status()["machines"]["a"]["guest_pid"])
+        self.start(cores=2, set=["machine.spin_us=0"])
+        self.stride("stride together", tables_go_within_s=6)
 
-        def page_tables_kib():
-            statuses = (Path(f"/proc/{pid}/status").read_text() for pid, _ in processes.family(guest))
-            return sum(int(re.search(r"VmPTE:\s*(\d+)", status)[1]) for status in statuses)
+    def test_nor_on_a_linux_that_keeps_empty_page_tables(self):
+        self.stride_on_older_linux("auto")
 
+    def test_nor_on_one_that_cannot_track_writes_either(self):
+        self.stride_on_older_linux("compare")
+
+    def stride_on_older_linux(self, tracking):
+        self.start([built("tests/older_linux")], verify=True, set=[f"checkpoint.tracking={tracking}"])
+        self.stride()
+        # Writes are still tracked where the tables were.
+        for count in (1, 2):
+            self.assertEqual(self.ask("return"), count)
+            self.lab.checkpoint()
+        status = self.lab.status()
+        self.assertEqual(status["machines"][status["backup"]]["images_differed_total"], 0)
+        self.lab.kill("primary")
+        self.assertEqual(self.ask("return"), 3)
+
+    def test_a_server_that_outgrows_both_machines_is_left_all_of_one(self):
+        meminfo = Path(self.folder, "meminfo")
+
+        def leave_available(mib):
+            with meminfo.open("r+") as file:  # in place, since it is mounted
+                file.write(f"MemTotal: {600 << 10} kB\nMemAvailable: {mib << 10:9} kB\n")
+
+        meminfo.touch()
+        leave_available(500)
+        mount = ["sh", "-c", f'mount --bind {meminfo} /proc/meminfo && exec "$@"', "sh"]
+        self.start(mount, set=["guest.memory_mib=256"])
+        filled = self.ask("fill")
+        self.lab.checkpoint()
+        self.assertGreater(self.held_bytes("a"), 2 * filled * MIB)
+        leave_available(10)
         with self.known_bug(22):
-            self.lab.wait_for("small page tables", lambda _: page_tables_kib() < 8192, 6)
+            self.lab.wait_for("less in use", lambda _: self.held_bytes("a") < 1.5 * filled * MIB, 5)

@@ -166,8 +166,7 @@ class UnlikeJoiner(LastCopyTest):
             state.nodes[joiner].command[:0] = ["sh", "-c", script, "sh"]
         lab.fault("restart")
         lab.wait_for("its refusal", lambda _: "cannot be the twin" in lab.log(joiner))
-        with self.known_bug(90):
-            self.assertNotIn("enters the record", lab.log(primary)[earlier:])
+        self.assertNotIn("enters the record", lab.log(primary)[earlier:])
 
     def test_one_that_lacks_an_open_file_never_enters_the_record(self):
         self.never_enters_the_record("lockstep")

@@ -5,7 +5,7 @@ import shutil
 import time
 
 from lab import arbiter, processes
-from lab.layout import ARBITER, address
+from lab.layout import ARBITER, LINK, address
 from lab.single_faults import wait_steady
 from lab.state import State
 from support.faults import FaultTest
@@ -69,6 +69,56 @@ class Members(CounterTest):
         self.assertNotIn("lost the pair's record", lab.log(primary))
         self.fail_over(lab)
         self.assertEqual(count(client), 1)
+
+    def test_one_that_has_lost_its_disk_stays_out_until_it_is_replaced_as_the_documents_say(self):
+        lab, client = self.start_counter()
+        self.assertEqual(count(client), 1)
+        first = lab.state().nodes["etcd1"].command
+        cluster = [word for word in first if word.startswith("--initial-cluster=")]
+        usual = [word for word in first if word not in cluster]
+        usual.append("--initial-cluster-state=existing")
+
+        def etcdctl(member, *words):
+            return lab.run_on(
+                "a", ["etcdctl", f"--endpoints={arbiter.client_url(member, False)}", *words]
+            )
+
+        def insist(member, *words):
+            lab.wait_for(" ".join(words), lambda _: etcdctl(member, *words).returncode == 0, 30)
+
+        def start(command):
+            with State.edit(lab.layout) as state:
+                state.nodes["etcd1"].command = command
+            lab.fault("restart")
+
+        insist("etcd2", "member", "list")
+        listed = etcdctl("etcd2", "member", "list").stdout.splitlines()
+        [old] = [line.split(",")[0] for line in listed if "etcd1" in line]
+        self.take_disk(lab, "etcd1")
+        start(usual)
+        processes.wait_until_gone([lab.state().nodes["etcd1"].process], 20)
+        self.take_disk(lab, "etcd1")
+        insist("etcd2", "member", "remove", old)
+        peer_url = f"--peer-urls=http://{address('etcd1', ARBITER)}:2380"
+        insist("etcd2", "member", "add", "etcd1", peer_url)
+        start(usual + cluster)
+        insist("etcd1", "endpoint", "health")
+        lab.fault("kill etcd1")
+        start(usual)
+        insist("etcd1", "endpoint", "health")
+        wait_steady(lab)
+        lab.fault("kill primary,etcd2")
+        self.assertEqual(count(client), 2)
+
+    def test_one_that_stands_still_as_the_primary_dies_with_another_only_delays_the_takeover(self):
+        lab, client = self.start_counter()
+        self.assertEqual(count(client), 1)
+        primary = lab.status()["primary"]
+        lab.fault("pause etcd2")
+        lab.fault(f"kill {primary},etcd1")
+        time.sleep(2)
+        lab.fault("resume")
+        self.assertEqual(count(client), 2)
 
     def test_one_that_votes_with_an_empty_disk_does_not_bring_back_a_replaced_primary(self):
         lab, client = self.start_counter()
@@ -136,8 +186,8 @@ class Commands(CounterTest):
         self.assert_silent(lab, 1)
         self.assert_refused(lab.abreast("b", *AFRESH), "a is alive")
 
-    def test_a_replica_that_was_given_up_is_not_revived_over_its_successor_and_can_be_stopped(self):
-        lab, _ = self.start_counter()
+    def wake_after_a_fresh_start(self, **options):
+        lab, _ = self.start_counter(**options)
         stale = lab.kill("a")["primary"]
         lab.fault(f"pause {stale}")
         lab.fault("restart")
@@ -147,6 +197,17 @@ class Commands(CounterTest):
         self.assertEqual(count(client), 1)
         lab.fault("resume")
         self.wait_record_lost(lab, stale)
+        return lab, client, stale
+
+    def test_a_replica_that_has_lost_its_links_address_is_not_revived_over_its_successor(self):
+        lab, client, stale = self.wake_after_a_fresh_start(routed=True)
+        self.assert_succeeds(lab.run_on(stale, ["ip", "address", "flush", "dev", LINK]))
+        revival = lab.abreast(stale, "restore-record", "--revive", "--yes")
+        self.assert_refused(revival, "still writing")
+        self.assertEqual(count(client), 2)
+
+    def test_a_replica_that_was_given_up_is_not_revived_over_its_successor_and_can_be_stopped(self):
+        lab, client, stale = self.wake_after_a_fresh_start()
         self.assert_refused(lab.abreast(stale, "restore-record", "--revive", "--yes"), "a is alive")
         self.assertEqual(count(client), 2)
         lab.fault(f"stop {stale}")

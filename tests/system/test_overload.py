@@ -108,6 +108,6 @@ class ManyDownloads(SystemTest):
         while time.monotonic() < until:
             for client in select.select(clients, [], [], 0.05)[0]:
                 client.recv_into(room)
-        after = lab.status()["epoch"]
+        after = lab.wait_for("service", lambda status: status["serving"])["epoch"]
         with self.known_bug(102):
             self.assertEqual(after, before)

@@ -66,8 +66,10 @@ class Redis(ServerTest):
         time.sleep(2)
         self.assertEqual(redis("STRLEN", "large"), 5000)
         after = lab.status()["limits"]["file_names"]["used"]
-        with self.known_bug(58):
-            self.assertLess(after - before, 5)
+        self.assertLess(after - before, 5)
+        self.assertIn("aof_last_bgrewrite_status:err", redis("INFO", "persistence"))
+        for _ in range(2):
+            self.assertRegex(redis("BGSAVE"), "^ERR")
 
     def test_helper_threads_that_spin_cost_no_failover_in_periodic_mode(self):
         lab = self.start_server([*redis_server.command(), "--io-threads", "2"], mode="periodic")

@@ -1,6 +1,7 @@
 """The network between the service and its clients: routers, small MTUs, and cables that fail."""
 
 import re
+import select
 import socket
 import time
 from pathlib import Path
@@ -285,6 +286,37 @@ class MuteBackup(FaultTest):
         self.wait_for_the_verdict(lab)
         lab.fault("heal")
         self.assertEqual(lab.wait_protected()["epoch"], 1)
+
+    def break_path_to_one_of_two(self, lab):
+        with lab.inside("clients"):
+            heard, unheard = (
+                self.enterContext(socket.create_connection((SERVICE_ADDRESS, SERVICE_PORT), 2, (each, 0)))
+                for each in CLIENT_ADDRESSES[-2:]
+            )
+        for connection in (heard, unheard):
+            talk.echo(connection)
+        rule = f'iifname "{port("b", FRONT)}" ip daddr {CLIENT_ADDRESSES[-1]} drop'
+        chain = f"table bridge path {{ chain on {{ type filter hook forward priority 0; {rule}; }}; }}"
+        self.assert_succeeds(lab.run_on("switch", ["nft", chain]))
+        return heard, unheard
+
+    def test_a_client_that_only_the_backup_cannot_reach_is_served_by_the_detour(self):
+        lab = self.start_lab()
+        heard, unheard = self.break_path_to_one_of_two(lab)
+        for connection in (heard, unheard) * 3:
+            talk.echo(connection)
+        self.wait_for_the_verdict(lab)
+        self.assert_succeeds(lab.run_on("switch", ["nft", "delete table bridge path"]))
+        self.assertEqual(lab.wait_protected()["epoch"], 1)
+        talk.echo(unheard)
+
+    def test_so_is_such_a_client_that_answers_no_ping(self):
+        lab = self.start_lab()
+        tune(lab.layout, "clients", {"ipv4/icmp_echo_ignore_all": 1})
+        _, unheard = self.break_path_to_one_of_two(lab)
+        unheard.sendall(iso8583.pack(iso8583.echo(1)))
+        with self.known_bug(114):
+            self.assertTrue(select.select([unheard], [], [], 2)[0])
 
     def test_a_client_that_never_acknowledges_starts_no_detour(self):
         lab = self.start_lab()

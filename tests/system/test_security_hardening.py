@@ -21,8 +21,7 @@ class Hardening(SystemTest):
     def test_abreast_has_stack_protectors_and_fortified_calls(self):
         program = Path(built("abreast")).read_bytes()
         for name in (b"__stack_chk_fail\0", b"__memcpy_chk\0"):
-            with self.known_bug(64):
-                self.assertTrue(name in program, name)
+            self.assertTrue(name in program, name)
 
     def test_each_service_has_addresses_of_its_own(self):
         def libc_of(lab):

@@ -1,8 +1,11 @@
 """One machine is sick, and then it dies. The other must have been left with the state."""
 
+import os
+import re
+import signal
 import time
 
-from lab.layout import FRONT, LINK, port
+from lab.layout import FRONT, LINK, LINK_PORT, port
 from lab.single_faults import wait_steady
 from support.faults import FaultTest
 
@@ -39,11 +42,52 @@ class SickMachine(FaultTest):
     def test_the_backups_card_fails(self):
         self.outlive("backup", self.fail_card)
 
+    def test_the_primarys_card_falls_back_to_a_low_speed(self):
+        def slow_down(lab, machine):
+            for network in (FRONT, LINK):
+                for node, device in ((machine, network), ("switch", port(machine, network))):
+                    shaper = f"tc qdisc replace dev {device} root tbf rate 5mbit burst 16k limit 64k"
+                    self.assert_succeeds(lab.run_on(node, shaper.split()))
+
+        self.outlive("primary", slow_down)
+
+    def test_a_primary_whose_link_port_alone_loses_frames_is_not_left_with_the_only_state(self):
+        lab = self.start_lab()
+        before = lab.wait_protected()
+        lossy = f'"{port(before["primary"], LINK)}" numgen random mod 100 < 70 drop'
+        self.drop(lab, f"iifname {lossy}", f"oifname {lossy}")
+        after = lab.wait_new_epoch(before, timeout_s=20)
+        with self.known_bug(7):
+            self.assertEqual(after["primary"], before["backup"])
+
+    def test_an_idle_connection_of_the_link_that_is_reset_is_noticed(self):
+        lab = self.start_lab()
+        before = lab.wait_protected()
+        listing = lab.run_on(before["backup"], f"ss -Htni dport = :{LINK_PORT}".split()).stdout
+        ends = re.findall(r":(\d+) +\S+\s+.*bytes_received:(\d+)", listing)
+        idlest = min(ends, key=lambda end: int(end[1]))[0]
+        lab.run_on(before["backup"], f"ss -Kt sport = :{idlest}".split())
+        lab.wait_new_epoch(before)
+        lab.wait_protected()
+
     def test_the_primary_hears_arp_but_no_ip(self):
         self.outlive("primary", self.filter_ip("oifname"))
 
     def test_the_primary_sends_arp_but_no_ip(self):
         self.outlive("primary", self.filter_ip("iifname"))
+
+    def test_a_backup_that_is_held_up_for_a_moment_keeps_its_place(self):
+        lab = self.start_lab()
+        with self.load(lab):
+            wait_steady(lab)
+            before = lab.status()
+            replica = lab.state().nodes[before["backup"]].process[0]
+            os.kill(replica, signal.SIGSTOP)
+            time.sleep(0.2)
+            os.kill(replica, signal.SIGCONT)
+            time.sleep(0.5)
+            self.assertEqual(lab.status()["epoch"], before["epoch"])
+            lab.kill("primary")
 
     def test_a_backup_that_hears_arp_but_no_ip_is_no_protection(self):
         lab = self.start_lab()

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from lab import processes
 from lab.fleet import SMALL_PAIRS, loads
 from lab.single_faults import UNDOING, wait_steady
-from support import Download
+from support import Download, talk
 from support.faults import FaultTest
 
 
@@ -118,6 +118,32 @@ class Stopping(SwitchoverTest):
                 self.assertEqual(now["reason"], "the backup was asked to stop")
                 self.assertEqual(now["epoch"] - before["epoch"], 2 if role == "primary" else 1)
                 lab.restart()
+
+    def test_a_replica_does_not_leave_the_service_to_one_that_has_just_gone_mute(self):
+        for sick, well in ("ab", "ba"):
+            with self.subTest(sick=sick):
+                lab = self.start_lab()
+                connection = self.connect(lab)
+                time.sleep(2)  # for the gateway to have answered many pings
+                with self.load(lab):
+                    lab.fault(f"mute {sick}")
+                    lab.fault(f"stop {well}")
+                    time.sleep(3)
+                    talk.echo(connection)
+                    self.assertEqual(lab.status()["primary"], well)
+                    lab.fault("heal")
+
+    def test_nor_does_an_idle_primary_hand_over_to_a_mute_backup(self):
+        lab = self.start_lab()
+        connection = self.connect(lab)
+        time.sleep(2)
+        lab.fault("mute b")
+        lab.fault("stop a")
+        time.sleep(4)
+        status = lab.status()
+        self.assertEqual((status["primary"], status["protected"]), ("a", False))
+        self.assertNotIn("switchover", [event["kind"] for event in lab.report("a", "history")["events"]])
+        talk.echo(connection)
 
     def test_a_lone_primary_serves_on_until_it_can_switch_over(self):
         lab = self.start_lab()

@@ -8,8 +8,8 @@ PORT = 7000
 
 
 class Threads(ServerTest):
-    def start_threaded(self):
-        return self.start_server(["tests/threaded_server"], verify=True)
+    def start_threaded(self, **options):
+        return self.start_server(["tests/threaded_server"], verify=True, **options)
 
     def asker(self, lab):
         connection = self.connect(lab, port=PORT)
@@ -52,7 +52,42 @@ class Threads(ServerTest):
         self.hang_primary_by("forget", self.start_threaded())
 
     def test_and_one_whose_thread_has_missed_its_wake_up(self):
+        self.hang_primary_by("oversleep", self.start_threaded())
+
+    def test_and_one_whose_worker_is_never_told_of_its_job(self):
         lab = self.start_threaded()
+        self.assertEqual(self.asker(lab)("delegate"), "delegate")
+        time.sleep(1.5)  # so that only the next job tells of the worker
+        self.hang_primary_by("delegate", lab)
+
+    def test_and_one_that_waits_for_its_own_read_lock_on_several_cores(self):
+        self.hang_primary_by("upgrade", self.start_threaded(cores=2, set=["machine.spin_us=0"]))
+
+    def test_and_one_that_deadlocks_only_after_its_answer_is_missed(self):
+        self.hang_primary_by("later", self.start_threaded())
+
+    def test_but_not_one_that_answers_a_little_later(self):
+        lab = self.start_threaded()
+        ask, before = self.asker(lab), lab.status()
+        self.light_fuse(before, int(ask("fuse")))
+        self.assertEqual(ask("dawdle"), "dawdle")
+        now = lab.status()
+        self.assertEqual((now["protected"], now["epoch"]), (True, before["epoch"]))
+
+    def test_in_periodic_mode_a_second_deadlock_is_not_taken_for_a_long_request(self):
+        lab = self.start_threaded(mode="periodic")
+        ask = self.asker(lab)
+        address = int(ask("fuse"))
+        for _ in range(2):
+            before = lab.wait_protected()
+            # A checkpoint would copy the fuse, so the request must be in the very next one.
+            time.sleep(0.5)
+            self.light_fuse(before, address)
+            self.assertEqual(ask("deadlock"), "deadlock")
+            self.assertEqual(lab.wait_new_epoch(before)["primary"], before["backup"])
+
+    def test_in_periodic_mode_a_primary_that_has_missed_a_wake_up_steps_down(self):
+        lab = self.start_threaded(mode="periodic")
         before = lab.status()
         self.light_fuse(before, int(self.asker(lab)("fuse")))
         self.connect(lab, port=PORT).sendall(b"oversleep\n")

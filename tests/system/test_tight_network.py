@@ -28,10 +28,11 @@ class TightNetwork(SystemTest):
         self.assertEqual(load.result["wrong"], 0)
 
     def fail_over_and_time_it(self, lab, load, joined):
+        earlier = lab.log(joined["backup"]).rindex("Joining ")
         lab.fault("kill primary")
         time.sleep(3)
         # The backlog may have cost the joiner its place just before the kill.
-        if "Dropped from the pair" in lab.log(joined["backup"]):
+        if "Dropped from the pair" in lab.log(joined["backup"])[earlier:]:
             with self.known_bug(7):
                 self.fail("The healthy backup was dropped.")
         else:

@@ -1,5 +1,6 @@
 """A service outlives updates of the machines' packages, and can still be given a new backup."""
 
+import functools
 import os
 import re
 import shutil
@@ -25,6 +26,14 @@ int main(void) {
   for (;;) {
     int client = accept(listener, NULL, NULL);
     for (char letter; read(client, &letter, 1) == 1;) {
+      if (letter == '#') {
+        unsigned sum = 0;
+        FILE* own = fopen("/proc/self/exe", "r");
+        for (int byte; (byte = getc(own)) != EOF;) sum = (sum * 31 + byte) % 1000003;
+        fclose(own);
+        dprintf(client, "%u\n", sum);
+        continue;
+      }
       char path[256] = "";
       readlink("/proc/self/exe", path, sizeof path - 1);
       dprintf(client, "%d %d %d %s\n", ++count, VERSION, library_version(), path);
@@ -38,6 +47,7 @@ LIBRARY = """
 const char table[(2 << 20) + VERSION * 10000] = {VERSION};
 int library_version(void) { return *(volatile const char*)table; }
 """
+AUDITOR = "unsigned la_version(unsigned version) { return version; }"
 
 
 class Updates(SystemTest):
@@ -52,22 +62,22 @@ class Updates(SystemTest):
     def install(self, version):
         """The program, its library and its loader. By renaming, as dpkg does."""
         self.version, new = version, self.root / "new"
-
-        def build(source, path, *options):
-            command = ["gcc", "-w", f"-DVERSION={version}", "-o", new, "-xc", "-", *options]
-            subprocess.run(command, input=source, text=True, check=True)
-            path.parent.mkdir(exist_ok=True)
-            new.rename(path)
-
         folder, loader = self.root / f"lib{version}", self.root / "loader"
         for old in self.root.glob("lib*"):
             shutil.rmtree(old)
-        build(LIBRARY, folder / "libversion.so", "-shared", "-fPIC")
+        self.build(LIBRARY, folder / "libversion.so", "-shared", "-fPIC")
         linking = f"-Wl,-rpath,$ORIGIN/{folder.name},-dynamic-linker,{loader}"
-        build(SERVER, self.root / "server", f"-L{folder}", "-lversion", linking)
+        self.build(SERVER, self.root / "server", f"-L{folder}", "-lversion", linking)
         new.write_bytes(Path(LOADER).read_bytes().replace(b"Usage:", b"Use %d:" % version))
         new.chmod(0o755)
         new.rename(loader)
+
+    def build(self, source, path, *options):
+        new = self.root / "new"
+        command = ["gcc", "-w", f"-DVERSION={self.version}", "-o", new, "-xc", "-", *options]
+        subprocess.run(command, input=source, text=True, check=True)
+        path.parent.mkdir(exist_ok=True)
+        new.rename(path)
 
     def start(self, **options):
         lab = self.start_lab(guest=[str(self.root / "server")], **options)
@@ -106,6 +116,69 @@ class Updates(SystemTest):
         self.reboot_each_in_turn(lab)
         (self.root / "server").unlink()
         self.reboot_each_in_turn(lab)
+
+    def test_and_those_whose_loader_has_an_auditor(self):
+        auditor = self.root / "auditor.so"
+        self.build(AUDITOR, auditor, "-shared", "-fPIC")
+        lab = self.start(set=[f'guest.environment=["LD_AUDIT={auditor}"]'])
+        self.install(2)
+        self.reboot_each_in_turn(lab)
+
+    def test_and_those_that_have_two_equal_libraries_and_one_with_two_names(self):
+        first, equal, same = (self.root / f"{name}.so" for name in ("first", "equal", "same"))
+        self.build("int count;", first, "-shared", "-fPIC")
+        shutil.copy(first, equal)
+        same.hardlink_to(first)
+        lab = self.start(set=[f'guest.environment=["LD_PRELOAD={first}:{equal}:{same}"]'])
+        self.install(2)
+        self.reboot_each_in_turn(lab)
+
+    def test_and_those_that_no_longer_preload_a_library_into_every_program(self):
+        library, upper = self.root / "preloaded.so", self.root / "etc"
+        self.build("int count;", library, "-shared", "-fPIC")
+        upper.mkdir(0o755)
+        (upper / "ld.so.preload").write_text(f"{library}\n")
+        lab = self.start_lab(guest=[str(self.root / "server")], unstarted=True)
+        with State.edit(lab.layout) as state:
+            for machine in "ab":
+                script = f'mount -t overlay -o lowerdir={upper}:/etc overlay /etc && exec "$@"'
+                state.nodes[machine].command[:0] = ["sh", "-c", script, "sh"]
+        lab.restart(20)
+        self.begin_asking(lab)
+        self.assertIn(str(library), Path(f"/proc/{lab.status()['guest_pid']}/maps").read_text())
+        (upper / "ld.so.preload").unlink()
+        self.reboot_each_in_turn(lab)
+
+    def test_a_server_that_reads_its_own_program_still_gets_the_old_one(self):
+        program, new = self.root / "server", self.root / "new"
+
+        def append(data):
+            new.write_bytes(program.read_bytes() + data)
+            new.chmod(0o755)
+            new.rename(program)
+
+        append(b"an archive" * 1000)
+        expected = functools.reduce(lambda sum, byte: (sum * 31 + byte) % 1000003, program.read_bytes())
+        lab = self.start()
+        append(b"an update")
+        for role in ("backup", "primary", "primary"):
+            lab.kill(role)
+            self.client.sendall(b"#")
+            self.assertEqual(int(self.client.recv(1024)), expected)
+            lab.restart(20)
+
+    def test_a_machine_keeps_the_services_files_and_the_latest_few_sets(self):
+        lab = self.start()
+        store = Path(lab.layout.state_folder("b"), "files")
+        (needed,) = store.iterdir()
+        for number in range(20):  # as after so many updates and reboots
+            (store / f"{needed.name.split('-')[0]}-{number}").mkdir()
+        (store / "another-server").mkdir()
+        os.utime(store / "another-server", (0, 0))
+        self.install(2)
+        self.reboot_each_in_turn(lab)
+        self.assertEqual(len(list(store.iterdir())), 8 + 2)
+        self.assertTrue(needed.exists() and (store / "another-server").exists())
 
     def test_a_service_that_is_started_afresh_takes_the_new_files(self):
         lab = self.start()

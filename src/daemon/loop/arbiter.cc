@@ -61,6 +61,7 @@ io::EtcdRequest to_etcd(const config::Config& config, const replica::ArbiterRequ
             .kind = Kind::kOverwrite,
             .new_value = request.next};
   }
+  if (request.kind == Asked::kInspect) return {.kind = Kind::kInspect, .member = request.member};
   Kind kind = request.kind == Asked::kRead     ? Kind::kRead
               : request.kind == Asked::kSwap   ? Kind::kSwap
               : request.kind == Asked::kRecall ? Kind::kRecall
@@ -70,6 +71,7 @@ io::EtcdRequest to_etcd(const config::Config& config, const replica::ArbiterRequ
                         request.member};
   if (!request.writer.empty())
     asked.tally_key = fmt::format("{}{}{} tally", asked.key, kBeforeNoticesMachine, request.writer);
+  asked.least_tally = request.least_tally;
   asked.most_tally = request.most_tally;
   asked.send_by = request.send_by;
   return asked;
@@ -85,6 +87,9 @@ replica::ArbiterReply from_etcd(uint64_t id, io::EtcdReply reply) {
   told.tally = reply.tally;
   told.is_late = reply.is_late;
   told.is_complaint = reply.is_complaint;
+  told.cluster_size = reply.cluster_size;
+  told.member_id = std::move(reply.member_id);
+  if (!reply.process_start.empty()) told.life = {reply.process_start, reply.inspections};
   // `etcdctl snapshot restore` counts terms from 1 again, so one of a single digit may be that of a
   // restored etcd although it hasn't changed. It then passes for a new one each time.
   told.term = fmt::format("{}/{}/{}", reply.cluster, reply.term, reply.term.size() > 1 ? 0 : id);
@@ -110,7 +115,7 @@ void refuse_if_recorded(const config::Config& config) {
 }
 
 void create_record(const config::Config& config, bool discard_state,
-                   const std::vector<replica::Record>& ended) {
+                   const std::deque<replica::Record>& ended) {
   std::optional<std::string> old = insist(config, {.key = record_key(config)}).value;
   if (old && !discard_state) throw already_recorded(config);
   if (auto other = read_permit(config);

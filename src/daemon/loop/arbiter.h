@@ -1,6 +1,8 @@
 // Where the pair's record is in etcd, and what an operator does to it.
 #pragma once
 
+#include <deque>
+
 #include "config/config.h"
 #include "io/etcd/etcd_messages.h"
 #include "protocol/environment/environment.h"
@@ -37,7 +39,7 @@ void refuse_if_recorded(const config::Config& config);
 // Starts a new history, which this machine may begin with an empty guest. Throws Error if there is
 // a record already, unless it is to be discarded. `ended` are the earlier records that are known.
 void create_record(const config::Config& config, bool discard_state,
-                   const std::vector<replica::Record>& ended);
+                   const std::deque<replica::Record>& ended);
 
 // The operator's word is also kept in a file on this machine, and is used up by starting. Otherwise
 // an etcd that was rolled back to a new record would let the machine start empty a second time.

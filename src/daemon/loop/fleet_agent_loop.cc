@@ -186,12 +186,13 @@ void FleetAgentLoop::start_replica() {
 }
 
 void FleetAgentLoop::publish() {
-  fleet::Presence presence{.host = config_.machine.host};
+  fleet::Presence presence{.host = config_.machine.host, .address = config_.link.address.text()};
   {
     std::lock_guard lock(mutex_);
     presence.take_status(json_text(status_));
   }
   if (presence.is_like(published_) && Clock::now() < publish_at_) return;
+  presence.files = config::list_services(config_.fleet);
   presence.interval_ms = config_.arbiter.touch_interval / 1ms;
   presence.written_unix_ms = wall_clock() / 1ms;
   std::string key = etcd_folder(config_) + fleet::kMachinesFolder + config_.machine.name;

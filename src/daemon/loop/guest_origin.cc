@@ -62,6 +62,7 @@ void GuestOrigin::start(std::optional<launch::GuestProcess>& guest,
       updates_->add(path_on_disk(files, index, options), files[index].digest());
   }
   keep(files);
+  held_ = name_.empty() ? Descriptor() : store_.hold(name_);
 }
 
 void GuestOrigin::keep(const launch::GuestFiles& files) {
@@ -93,6 +94,11 @@ bool GuestOrigin::choose(const std::string& twins_folder) {
   needs_disks_ = is_of_copies_ ||
                  (!updates_->replaced().empty() && std::exchange(found_outdated_, name_) != name_);
   return needs_disks_;
+}
+
+bool GuestOrigin::keeps_other(const std::string& twins_folder) const {
+  const std::string name = fs::path(twins_folder).filename();
+  return !name_.empty() && name != name_ && name.starts_with(prefix_) && store_.find(name);
 }
 
 // Any that starts will do, since it is then told which one the service runs.

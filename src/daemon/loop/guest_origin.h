@@ -21,8 +21,15 @@ class GuestOrigin {
   void start(std::optional<launch::GuestProcess>& guest, launch::GuestProcess::Options options);
   // See GuestPort::choose_guest_files().
   bool choose(const std::string& twins_folder);
+  // See GuestPort::keeps_other_guest_files().
+  bool keeps_other(const std::string& twins_folder) const;
   // See GuestPort::fall_back_on_kept_files().
   bool fall_back();
+
+  // The present guest is known to be like the service's, so this server's older sets are of no use.
+  void prune() const {
+    if (held_) store_.prune(prefix_);
+  }
 
   // The present guest has said something, and so has come to its first park.
   void note_started() {
@@ -48,6 +55,7 @@ class GuestOrigin {
 
   // Of the present guest.
   std::string name_;
+  Descriptor held_;  // its set
   bool is_of_copies_ = false;
   bool has_started_ = false;
   std::optional<std::string> not_kept_;

@@ -63,6 +63,10 @@ void Link::send(Channel channel, std::initializer_list<Bytes> message) {
   if (peer_) connection(channel).send(message);
 }
 
+uint64_t Link::control_acknowledged() const {
+  return peer_ ? io::acknowledged_bytes(peer_->control.fd()) : 0;
+}
+
 io::TlsStream& Link::connection(Channel channel) {
   return channel == Channel::kControl ? peer_->control : peer_->stream;
 }
@@ -180,9 +184,9 @@ void Link::deliver_events(replica::Node& node) {
 
 void Link::connect(io::PeerLink peer, replica::Node& node) {
   peer_ = std::move(peer);
+  distance_ = io::least_round_trip(peer_->control.fd());
   gather_ = config_.link.gather.value_or(
-      std::min(io::least_round_trip(peer_->control.fd()) / replica::tuning::kGathersInRoundTrip,
-               replica::tuning::kLongestGather));
+      std::min(distance_ / replica::tuning::kGathersInRoundTrip, replica::tuning::kLongestGather));
   more_ = {true, true};
   node.on_link_up();
 }

@@ -21,6 +21,7 @@ class Link {
   void ask(uint64_t id, const std::string& address);
   void hang_up();
   void send(replica::Channel channel, std::initializer_list<Bytes> message);
+  uint64_t control_acknowledged() const;
 
   // What `image` gives must last until hang_up(). If it throws, or this machine lacks anything else
   // that the image needs, the link goes down: this may be the only replica, and must serve on.
@@ -36,6 +37,8 @@ class Link {
   }
   size_t stale_bytes() const { return image_ ? image_->stale_bytes() : 0; }
   uint64_t delivered_image_bytes() const { return image_ ? image_->delivered_bytes() : 0; }
+  bool copier_has_work() const { return image_ && image_->has_work(); }
+  Duration copier_processor_time() const { return image_ ? image_->processor_time() : Duration{}; }
   uint64_t guest_batched_protects() const { return image_ ? image_->guest_batched_protects() : 0; }
   checkpoint::ResyncProgress resync_progress() const {
     return image_ ? image_->resync_progress() : checkpoint::ResyncProgress{};
@@ -54,6 +57,7 @@ class Link {
 
   // How long clients' packets should gather, so that they cross the link together.
   Duration gather() const { return gather_; }
+  Duration distance() const { return distance_; }  // see replica::LinkPort
 
   // What to poll, and whether there is more to deliver even if nothing is ready.
   pollfd watch(replica::Channel channel) const;
@@ -79,6 +83,7 @@ class Link {
   std::optional<io::PeerLink> peer_;
   std::optional<io::PeerLink> hung_up_;  // kept until the node has done with its last message
   Duration gather_{};
+  Duration distance_{};
   bool down_ = false;
   std::array<bool, 2> more_{};
   dirty::Verdicts verdicts_;

@@ -62,6 +62,7 @@ void Loop::run() {
     hold_ups.look(now, next);
     node_.set_time(now);
 
+    // In this order, no ack tells of a joiner's install without its guest's verdict on the files.
     bool traffic = read_guest(now);
     link.deliver_messages(Channel::kControl, ready(kControl), node_);
     traffic |= link.deliver_messages(Channel::kStream, ready(kStream), node_);
@@ -137,6 +138,7 @@ bool Loop::read_guest(Time now) {
     node_.on_guest_lost(*how);
   }
   if (auto why = environment_.guest().unlike_twin()) node_.on_guest_unlike_twin(*why);
+  if (environment_.guest().take_wish_for_checkpoint()) node_.request_checkpoint();
   size_t count = 0;
   const Time until = now + replica::tuning::kLongestReading;
   for (; (count + 1) % kRecordsForEachLook != 0 || Clock::now() < until; ++count) {

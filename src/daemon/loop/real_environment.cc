@@ -52,6 +52,8 @@ dirty::TrackedImage& RealEnvironment::image() {
 }
 
 void RealEnvironment::start_image(Role role, uint64_t epoch) {
+  // A machine in a fleet's pool may be given any service next.
+  if (role == Role::kReceiver && !config_.in_fleet()) origin_.prune();
   link_.start_image(std::bind_front(&RealEnvironment::image, this), role, epoch);
 }
 

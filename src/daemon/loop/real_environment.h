@@ -28,12 +28,15 @@ class RealEnvironment final : public replica::Environment {
 
   void start_guest() override;
   bool choose_guest_files(const std::string& twins) override { return origin_.choose(twins); }
+  bool keeps_other_guest_files(const std::string& twins) override {
+    return origin_.keeps_other(twins);
+  }
   bool fall_back_on_kept_files() override { return origin_.fall_back(); }
   replica::Fingerprint guest_fingerprint() override;
   void seed_guest() override;
   void resume_guest() override { guest_->resume(); }
-  void guard_cut(uint64_t batch, uint8_t runaway_threads) override {
-    guest_->guard_cut(batch, runaway_threads);
+  void guard_cut(uint64_t batch, uint8_t runaway_threads, uint8_t deadlocks) override {
+    guest_->guard_cut(batch, runaway_threads, deadlocks);
   }
   std::optional<Duration> guest_processor_time() override { return guest_->processor_time(); }
   bool guest_has_room(size_t records, size_t bytes) override;
@@ -52,9 +55,11 @@ class RealEnvironment final : public replica::Environment {
   void dial(const std::string& address) override { link_.dial(address); }
   void ask_machine(uint64_t id, const std::string& address) override { link_.ask(id, address); }
   void hang_up() override;
+  Duration distance() const override { return link_.distance(); }
   void send(replica::Channel channel, std::initializer_list<Bytes> message) override {
     link_.send(channel, message);
   }
+  uint64_t control_acknowledged() override { return link_.control_acknowledged(); }
 
   void start_sending_image(uint64_t epoch) override { start_image(Role::kSender, epoch); }
   void throttle_resync(checkpoint::Throttle throttle) override { link_.throttle_resync(throttle); }
@@ -62,6 +67,8 @@ class RealEnvironment final : public replica::Environment {
   void capture_image(uint64_t number) override { link_.command_image({Order::kCapture, number}); }
   uint64_t resynced_bytes() override { return link_.resync_progress().done_bytes; }
   uint64_t delivered_image_bytes() override { return link_.delivered_image_bytes(); }
+  bool copier_has_work() override { return link_.copier_has_work(); }
+  Duration copier_processor_time() override { return link_.copier_processor_time(); }
   uint64_t guest_faults() override { return image_ ? image_->faults() : 0; }
   void start_receiving_image(uint64_t epoch) override { start_image(Role::kReceiver, epoch); }
   void review_image() override { link_.command_image({Order::kReview}); }

@@ -14,6 +14,7 @@
 #include "io/etcd/etcd.h"
 #include "io/link/link_broker.h"
 #include "io/packet/packet_port.h"
+#include "protocol/fleet/overview.h"
 #include "protocol/wire/ethernet.h"
 
 namespace abreast::daemon {
@@ -22,6 +23,7 @@ namespace {
 constexpr Duration kLeastWatch = 1s;
 constexpr int kTouchesWatched = 2;
 constexpr Duration kReadEvery = 100ms;
+constexpr Duration kListingTakes = 2s;
 constexpr size_t kMaxAsked = 32;
 constexpr int kProbes = 3;
 constexpr Duration kProbeAnsweredWithin = 100ms;
@@ -87,6 +89,13 @@ std::string sign_of(const replica::Testimony& holder) {
                      holder.record.value().epoch);
 }
 
+std::optional<std::string> sign_of_other(const config::Config& config, const Census& census) {
+  if (auto sign = sign_of_writer(config, read_record(config))) return sign;
+  if (auto sign = sign_of_server(config)) return sign;
+  if (!census.holders.empty()) return sign_of(census.holders.front());
+  return std::nullopt;
+}
+
 // Gives the addresses of the machines that the members know of.
 std::set<std::string> ask_members(const config::Config& config, Census& census) {
   io::Etcd etcd(config.arbiter, config.arbiter.timeout);
@@ -102,7 +111,7 @@ std::set<std::string> ask_members(const config::Config& config, Census& census) 
       census.remembered.push_back(*record);
     for (const std::string& text : reply.notices) {
       auto notice = replica::decode_testimony(text);
-      if (notice && notice->record) census.remembered.push_back(*notice->record);
+      if (notice && notice->record) census.remembered.push_front(*notice->record);
     }
   }
   std::set<std::string> addresses;
@@ -111,6 +120,17 @@ std::set<std::string> ask_members(const config::Config& config, Census& census) 
     if (record.backup) addresses.insert(record.backup->address);
   }
   return addresses;
+}
+
+// A fleet's spare knows nobody, and its replicas are slow to post their notices. But their agents
+// say what they work for, even to an etcd that the replicas don't use yet.
+void add_fleets_machines(const config::Config& config, std::set<std::string>& addresses) {
+  const std::string folder = etcd_folder(config) + fleet::kMachinesFolder;
+  const io::EtcdReply reply = insist(config, {folder, io::EtcdRequest::Kind::kList}, kListingTakes);
+  for (const auto& [key, text] : reply.listing) {
+    const std::optional<fleet::Presence> presence = fleet::decode_presence(text);
+    if (presence && presence->service == config.service.name) addresses.insert(presence->address);
+  }
 }
 
 io::Answered next_answer(io::LinkBroker& broker, const Doorbell& doorbell) {
@@ -173,21 +193,21 @@ std::optional<replica::Testimony> ask_machine(const config::Config& config,
 Census take_census(const config::Config& config) {
   wait_for_arbiter(config);
   Census census;
-  ask_machines(config, ask_members(config, census), census);
+  std::set<std::string> addresses = ask_members(config, census);
+  if (config.in_fleet()) add_fleets_machines(config, addresses);
+  ask_machines(config, addresses, census);
   return census;
 }
 
 std::optional<std::string> sign_of_life(const config::Config& config, const Census& census) {
   if (holds_state_here(config)) return "this machine holds it";
-  if (auto sign = sign_of_writer(config, read_record(config))) return sign;
-  if (auto sign = sign_of_server(config)) return sign;
-  if (!census.holders.empty()) return sign_of(census.holders.front());
-  return std::nullopt;
+  return sign_of_other(config, census);
 }
 
 std::optional<std::string> sign_of_rival(const config::Config& config, const Census& census,
                                          bool revives) {
-  if (!census.own) return sign_of_server(config);
+  // Without this replica's own word, no other can be shown to be its partner, or older.
+  if (!census.own) return sign_of_other(config, census);
   const replica::Member& self = census.own->witness;
   const replica::Record& ours = census.own->record.value();
   bool pair_serves = census.own->serves;

@@ -3,6 +3,8 @@
 // no sign. All of these throw Error if etcd can't be reached.
 #pragma once
 
+#include <deque>
+
 #include "config/config.h"
 #include "protocol/membership/testimony.h"
 
@@ -10,7 +12,7 @@ namespace abreast::daemon {
 
 // What every member of etcd remembers, and what the machines say that anybody knows of.
 struct Census {
-  std::vector<replica::Record> remembered;
+  std::deque<replica::Record> remembered;   // notices first, since those may be of long ago
   std::optional<replica::Testimony> own;    // this machine's, if it has the state
   std::vector<replica::Testimony> holders;  // of the others that have a state of this service
   std::vector<std::string> silent;          // machines and members, by their addresses

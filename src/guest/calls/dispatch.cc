@@ -1,6 +1,7 @@
 // Every system call that the server makes comes here, unless interposed.cc took a short cut.
 #include "guest/calls/call.h"
 #include "guest/calls/filesystem.h"
+#include "guest/calls/fork.h"
 #include "guest/calls/memory.h"
 #include "guest/calls/process.h"
 #include "guest/calls/residence.h"
@@ -24,6 +25,7 @@
 #include "guest/signals/alarms.h"
 #include "guest/signals/delivery.h"
 #include "guest/signals/signals.h"
+#include "guest/signals/traps.h"
 #include "guest/tcp/socket.h"
 #include "guest/threads/futex.h"
 
@@ -47,7 +49,6 @@ long refuse_call(long number) {
     case SYS_clone3:  // libc then tries clone
     case SYS_rseq:
       return -ENOSYS;
-    case SYS_fork:
     case SYS_vfork:
     case SYS_execve:
     case SYS_execveat:
@@ -144,6 +145,8 @@ long dispatch(const Frame& frame) {
     ABREAST_SERVE(timer_delete);
 
     ABREAST_SERVE(exit_group);
+    ABREAST_SERVE(wait4);
+    ABREAST_SERVE(waitid);
     ABREAST_SERVE(uname);
     ABREAST_SERVE(sysinfo);
     ABREAST_SERVE(getrlimit);
@@ -187,7 +190,10 @@ long dispatch(const Frame& frame) {
     ABREAST_SERVE(setsockopt);
     ABREAST_SERVE(getsockopt);
 
+    case SYS_fork:
+      return refuse_fork(frame);
     case SYS_clone:
+      if ((arguments[0] & CLONE_VM) == 0) return refuse_fork(frame);
       return sys_clone(frame, arguments[0], arguments[1], reinterpret_cast<int*>(arguments[2]),
                        reinterpret_cast<int*>(arguments[3]), arguments[4]);
     case SYS_exit:
@@ -206,8 +212,6 @@ long dispatch(const Frame& frame) {
       return call(sys_getsid, arguments);
     case SYS_getppid:
       return kParentProcessId;
-    case SYS_wait4:
-      return -ECHILD;
 
     case SYS_setuid:
     case SYS_setresuid:
@@ -238,6 +242,7 @@ long dispatch(const Frame& frame) {
 
 extern "C" Frame* abreast_serve_frame(Frame& frame) {
   enter_runtime();
+  if (frame.cause == Frame::Cause::kStore) return serve_store(frame);
   bool is_call = frame.cause == Frame::Cause::kCall;
   return leave_frame(frame, is_call ? run_call([&] { return dispatch(frame); }) : 0);
 }

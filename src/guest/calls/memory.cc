@@ -16,6 +16,7 @@
 #include "guest/core/stretches.h"
 #include "guest/core/window.h"
 #include "guest/files/descriptors.h"
+#include "guest/files/waiting.h"
 #include "guest/filesystem/file_mappings.h"
 #include "guest/filesystem/stored_file.h"
 
@@ -105,7 +106,7 @@ long grow_file_mapping(uintptr_t address, size_t bytes, size_t new_bytes, int fl
   range->begin = moved;
   range->end = moved + new_bytes;
   *backed += Stretch(range->begin, range->end);
-  if (long failure = map_file(*range)) return sys_munmap(moved, new_bytes), failure;
+  if (long failure = map_file(*range, false)) return sys_munmap(moved, new_bytes), failure;
   sys_munmap(address, bytes);
   protect_memory(moved, new_bytes, range->protection);
   return moved;
@@ -143,6 +144,10 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
     size_t needed = file == nullptr ? bytes : file->node().stored_bytes(offset, bytes);
     if (long failure = commit("mmap", needed, is_sparse && file == nullptr)) return failure;
   }
+  // Other threads may be using what it replaces, and must not find that half filled.
+  const Stretch wanted(address, address + bytes);
+  const bool may_pause =
+      !fixed || window::is_free(address, bytes) || contains(*uncommitted, wanted);
   long mapped = fixed ? map_at(address, bytes, (flags & MAP_FIXED_NOREPLACE) == 0)
                       : map_anywhere("mmap", address, bytes);
   if (mapped < 0) return mapped;
@@ -152,12 +157,16 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
   if (is_sparse) *sparse += stretch;
   long failure = 0;
   if (file != nullptr) {
+    keep_until_call_ends(*file);
     failure = map_file({.file = &file->node(),
                         .begin = stretch.lower(),
                         .end = stretch.upper(),
                         .offset = offset,
                         .shared = shared,
-                        .may_write = file->may_write()});
+                        .may_write = file->may_write(),
+                        // Only the loader says so, and nobody writes to a library.
+                        .watched = !shared && (flags & MAP_DENYWRITE) == 0},
+                       may_pause);
   }
   if (failure == 0) failure = sys_mprotect(mapped, bytes, protection);
   if (fixed) after_release(bytes);

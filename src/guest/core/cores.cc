@@ -16,6 +16,7 @@ namespace abreast::guest::cores {
 namespace {
 
 constexpr size_t kReturningFramesBytes = 384;
+constexpr int kPageTablesBeforeLoan = 32;
 constexpr int64_t kInterruptAgainAfterNs = 100'000;
 // Core 0 has interrupts to repeat, and turns to time.
 constexpr timespec kLongestSleep = {.tv_sec = 0, .tv_nsec = 500'000};
@@ -30,12 +31,28 @@ struct alignas(128) Mailbox {
   Loan loan;
 };
 
-using Mailboxes = std::array<Mailbox, kMaxCores + 1>;
+struct Mailboxes {
+  std::array<Mailbox, kMaxCores + 1> of_cores;
+  // The latest that core 0 has released. A core that is further behind keeps the rest of its own.
+  std::atomic<uint64_t> page_table_count;
+  std::array<std::atomic<uintptr_t>, 1 << 16> page_tables;
+};
 
 void (*prepare_core)() = nullptr;
 
-Mailbox& mailbox_of(size_t core) {
-  return (*reinterpret_cast<Mailboxes*>(kMailboxesAddress))[core];
+Mailboxes& mailboxes() { return *reinterpret_cast<Mailboxes*>(kMailboxesAddress); }
+
+Mailbox& mailbox_of(size_t core) { return mailboxes().of_cores[core]; }
+
+bool has_page_tables_to_release() {
+  return machine().page_tables_seen != mailboxes().page_table_count;
+}
+
+void release_some_page_tables() {
+  const auto& tables = mailboxes().page_tables;
+  for (int left = kPageTablesBeforeLoan; left > 0 && has_page_tables_to_release(); --left) {
+    release_page_table(tables[machine().page_tables_seen++ % tables.size()]);
+  }
 }
 
 bool change_state(size_t core, State from, State to) {
@@ -60,8 +77,9 @@ SuspendedStack* fetched(SuspendedStack* stack) {
   while (true) {
     wait_for_work([] {
       const State state = mailbox_of(machine().core).state;
-      return state == State::kLent || state == State::kWithdrawn;
+      return state == State::kLent || state == State::kWithdrawn || has_page_tables_to_release();
     });
+    release_some_page_tables();
     if (!change_state(machine().core, State::kLent, State::kRunning)) {
       change_state(machine().core, State::kWithdrawn, State::kEmpty);
       continue;
@@ -175,6 +193,14 @@ void stop_others() {
 }
 
 void note_changed_protections() { ++machine().protection_changes; }
+
+void note_released_page_table(uintptr_t address) {
+  if (!are_several()) return;
+  Mailboxes& shared = mailboxes();
+  shared.page_tables[shared.page_table_count % shared.page_tables.size()] = address;
+  ++shared.page_table_count;
+  for (size_t core = 1; core <= count(); ++core) wake(core);
+}
 
 bool Patience::wait() {
   constexpr uint32_t kPollsPerLookAtClock = 64;

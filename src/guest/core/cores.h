@@ -51,6 +51,8 @@ int64_t time_used_ns(size_t core);
 void stop_others();
 // The other cores call apply_protections() before they next run a thread.
 void note_changed_protections();
+// They call release_page_table() too, when they have no thread.
+void note_released_page_table(uintptr_t address);
 
 // For a loop in which core 0 waits for the others.
 class Patience {

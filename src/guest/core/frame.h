@@ -14,7 +14,8 @@ namespace abreast::guest {
 inline constexpr greg_t kTrapFlag = 0x100;
 
 struct Frame {
-  enum class Cause : uint8_t { kNone, kCall, kFault, kSignal };
+  // kStore is a fault that may be the runtime's own doing, which only core 0 can tell.
+  enum class Cause : uint8_t { kNone, kCall, kFault, kSignal, kStore };
 
   std::array<greg_t, NGREG> registers;  // by REG_RAX and so on. entry.S relies on their place
   Cause cause = Cause::kNone;

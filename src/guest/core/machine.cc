@@ -58,11 +58,14 @@ void stay_parked() {
   publish_records();
   auto is_resumed = [] { return control().resumes != machine().resumes_seen; };
   while (!is_resumed()) {
-    wait_while_protecting([&] { return is_resumed() || control().checks_files != 0; });
-    if (control().checks_files == 0) continue;
+    wait_while_protecting(
+        [&] { return is_resumed() || control().file_check == FileCheck::kAsked; });
+    FileCheck asked = FileCheck::kAsked;
+    if (!control().file_check.compare_exchange_strong(asked, FileCheck::kBegun)) continue;
     machine().check_files();
-    control().checks_files = 0;
+    control().file_check = FileCheck::kOver;
   }
+  control().file_check = FileCheck::kOver;  // one that came with the resume is not for a later park
   ++machine().resumes_seen;
   machine().parked = false;
   look_for_gs_base();

@@ -24,19 +24,38 @@ inline constexpr uintptr_t kMailboxesAddress = 0x6002'0000'0000;
 
 using BlockTag = std::array<uint64_t, 2>;
 
+// What changes when another program writes to a file.
+struct FileVersion {
+  int64_t size = 0;
+  int64_t written_at_ns = 0;
+  int64_t changed_at_ns = 0;
+  uint64_t links = 0;
+
+  bool operator==(const FileVersion&) const = default;
+};
+
 // A real descriptor for one of the server's files.
 struct OpenedFile {
   // How far this copy has been held to the image: see filesystem/read_blocks.h.
   struct Blocks {
     std::span<BlockTag> tags;
+    int64_t size = 0;          // that the file was taken to have
     int64_t next = 0;          // to be checked
     uint64_t equal_sum = 0;    // of a set of blocks in which the copy is known to be equal
     uint64_t unequal_sum = 0;  // of one in which it is not
   };
 
+  enum class State : uint8_t {
+    kAsSigned,
+    kRewritten,  // in place, and the server follows that
+    kSetAside,   // it differs from the image's spare copy, and is only watched
+  };
+
   Digest key{};  // zeros if the entry is empty
   int fd = 0;
-  int64_t written_at_ns = 0;  // as last seen
+  State state = State::kAsSigned;
+  FileVersion version;       // as last seen
+  uint64_t seen_in_era = 0;  // see Machine::file_era
   Blocks blocks;
 };
 
@@ -52,6 +71,13 @@ struct Machine {
     size_t count;
     std::bitset<kNotedPages> listed;
     std::array<uint32_t, kNotedPages> pages;
+  };
+
+  // See filesystem/bind_mounts.h.
+  struct BindMounts {
+    int fd;  // of the table of mounts; 0 until that is first read
+    size_t bytes;
+    std::array<char, 256 << 10> pairs;  // of paths that are one place. Each ends with a zero
   };
 
   // See threads/watchdog.h. What is volatile is shared with a real signal's handler.
@@ -80,6 +106,7 @@ struct Machine {
   uint8_t core;          // whose copy this is
   uint8_t server_cores;
   uint32_t protection_changes;  // that this core has made, or caught up with
+  uint64_t page_tables_seen;    // of those that core 0 has released
   Watchdog watchdog;
   uintptr_t local_storage;  // as last given to the processor
   uint64_t hardware_capabilities;
@@ -92,6 +119,8 @@ struct Machine {
   std::array<OpenedFile, 16384> opened_files;
   size_t usable_opened_files;
   std::array<SignedFile, 16384> signed_files;
+  BindMounts bind_mounts;
+  uint64_t file_era;                 // a new one begins whenever this machine has only stood by
   int64_t files_checked_at_ns;       // by the agreed clock
   ProtectedRanges protected_ranges;  // as last given to the kernel
   Digest published_remarks_hash;

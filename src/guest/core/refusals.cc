@@ -86,10 +86,20 @@ void remark_at_start(const char* format, const char* text) {
   warn(remark.text.data());
 }
 
+// Not by snprintf(), which uses the thread's local storage.
+void name_unlike_file(std::string_view path) {
+  Sentence sentence{};
+  size_t length = 0;
+  for (std::string_view part : {std::string_view("the server has "),
+                                path,
+                                {" open, and this machine's copy is missing or different"}}) {
+    length += part.copy(&sentence[length], sentence.size() - 1 - length);
+  }
+  give(control().unlike_twin, sentence);
+}
+
 long report_unlike_file(const char* path) {
-  give(control().unlike_twin, sentence_of("the server has %s open, and this machine's copy is "
-                                          "missing or different",
-                                          path));
+  name_unlike_file(path);
   return refuse("read", "an open file is missing or different on this machine", EIO);
 }
 

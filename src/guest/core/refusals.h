@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cerrno>
+#include <string_view>
 
 namespace abreast::guest {
 
@@ -25,6 +26,8 @@ void remark_at_start(const char* format, const char* text = "");
 
 // This machine's copy of a file that the server has open is not the twin's. Returns -EIO.
 long report_unlike_file(const char* path);
+// The same without a call that is refused, so it writes nothing to the image.
+void name_unlike_file(std::string_view path);
 
 // Call after a park, when the image may be the twin's.
 void publish_remarks();

@@ -24,6 +24,8 @@ constexpr size_t kAssistedPagesForEachFreed = 4;
 constexpr size_t kMaxAssistedPages = 4096;
 // Under a tenth of a second, so that no call looks like a hang.
 constexpr size_t kMaxPagesInCall = 65536;
+// A page that is alone in its page table takes this much longer, or a sparse server would stall.
+constexpr size_t kPagesLikeAPageTable = 32;
 constexpr size_t kUnlimited = SIZE_MAX;
 
 // Work ends when either is used up.
@@ -131,7 +133,8 @@ class Scavenger final : public Timer {
     uintptr_t end = begin;
     bool run_is_garbage = false;
     auto end_run = [&] {
-      run_is_garbage ? punch(begin, end, is_first_visit) : void(unused_ -= Stretch(begin, end));
+      run_is_garbage ? punch(begin, end, budget, is_first_visit)
+                     : void(unused_ -= Stretch(begin, end));
     };
     uintptr_t page = window::next_existing(begin, stretch.upper());
     while (page < stretch.upper()) {
@@ -161,21 +164,22 @@ class Scavenger final : public Timer {
            copy == kZeros;
   }
 
-  static void release_empty_page_tables(uintptr_t begin, uintptr_t end) {
+  static void release_empty_page_tables(uintptr_t begin, uintptr_t end, Budget& budget) {
     for (uintptr_t table = begin & -kHugePageBytes; table < end; table += kHugePageBytes) {
-      const uintptr_t table_end = table + kHugePageBytes;
-      if (window::next_existing(table, table_end) == table_end) release_page_table(table);
+      if (!release_page_table(table)) continue;
+      cores::note_released_page_table(table);
+      budget.pages_to_look_at -= std::min(budget.pages_to_look_at, kPagesLikeAPageTable);
     }
   }
 
-  void punch(uintptr_t begin, uintptr_t end, bool is_first_visit) {
+  void punch(uintptr_t begin, uintptr_t end, Budget& budget, bool is_first_visit) {
     HoleQueue& queue = control().holes;
     uint64_t offset = window::offset_of(begin);
     if (queue.has_room() &&
         kernel(SYS_fallocate, kImageFd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset,
                end - begin) == 0) {
       queue.push({offset, end - begin});
-      release_empty_page_tables(begin, end);
+      release_empty_page_tables(begin, end, budget);
     }
     if (!is_first_visit) return;
     second_.waiting += Stretch(begin, end);

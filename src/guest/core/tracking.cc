@@ -5,6 +5,8 @@
 
 #include "guest/core/kernel.h"
 #include "guest/core/noted.h"
+#include "guest/core/window.h"
+#include "guest/page_table.h"
 #include "guest/pagemap_scan.h"
 
 namespace abreast::guest {
@@ -40,10 +42,22 @@ bool protect_next() {
   return true;
 }
 
-void release_page_table(uintptr_t address) {
-  uffdio_writeprotect request{.range = {address, kHugePageBytes}};
-  kernel(SYS_ioctl, own_core().userfault_fd, UFFDIO_WRITEPROTECT, &request);  // fails if untracked
+bool release_page_table(uintptr_t address) {
+  const uintptr_t end = address + kHugePageBytes;
+  if (window::next_existing(address, end) != end) return false;
+  const int userfault_fd = own_core().userfault_fd;
+  uffdio_writeprotect unprotect{.range = {address, kHugePageBytes}};
+  const bool is_tracked = kernel(SYS_ioctl, userfault_fd, UFFDIO_WRITEPROTECT, &unprotect) == 0;
   kernel(SYS_madvise, address, kHugePageBytes, MADV_DONTNEED);
+  if (control().linux_keeps_page_tables == 0) return true;
+  // The host allows for the moment in which the stretch is not tracked.
+  uffdio_register track{.range = unprotect.range, .mode = UFFDIO_REGISTER_MODE_WP};
+  if (is_tracked && kernel(SYS_ioctl, userfault_fd, UFFDIO_UNREGISTER, &track.range) != 0)
+    return true;
+  move_page_table_away(address, [](auto... call) { return kernel(call...); });
+  if (is_tracked)
+    or_die(kernel(SYS_ioctl, userfault_fd, UFFDIO_REGISTER, &track), "track its writes again");
+  return true;
 }
 
 void protect_urgent() {

@@ -14,8 +14,8 @@ bool protect_next();
 // Takes those that come before input.
 void protect_urgent();
 
-// Lets Linux free this core's page table for the 2 MiB from `address`, in which the image has no
-// page. The next touch there is a fault anyway, so nothing needs protecting.
-void release_page_table(uintptr_t address);
+// Frees this core's page table for the 2 MiB from `address`, if the image has no page there, and
+// says so. The next touch there is a fault anyway, so nothing needs protecting.
+bool release_page_table(uintptr_t address);
 
 }  // namespace abreast::guest

@@ -8,6 +8,7 @@
 #include "guest/files/descriptors.h"
 #include "guest/files/waiting.h"
 #include "guest/signals/signals.h"
+#include "guest/threads/inner_waits.h"
 
 namespace abreast::guest {
 namespace {
@@ -16,8 +17,11 @@ namespace {
 bool has_failed(File& file) { return (file.readiness() & EPOLLERR) != 0; }
 
 void note_transfer(const File& file, Errand errand) {
-  if (running_thread->errand != Errand::kNone && file.kind == File::Kind::kSocket)
-    running_thread->errand = errand;
+  if (file.kind != File::Kind::kSocket) return;
+  Thread& thread = *running_thread;
+  thread.uses_sockets = true;
+  errand == Errand::kDone ? inner_waits::note_answer(thread) : inner_waits::note_request(thread);
+  if (thread.errand != Errand::kNone) thread.errand = errand;
 }
 
 long receive(File* file, const iovec* vectors, size_t vector_count, int flags) {

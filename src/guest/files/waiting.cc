@@ -33,7 +33,8 @@ long wait_for_file(File& file, uint32_t events, int64_t deadline_ns) {
   ++file.descriptor_count;  // as on Linux
   KeptOpen kept{file};
   kept_open->push_back(kept);
-  Woken woken = suspend_until(deadline_ns);
+  Woken woken = suspend_until(
+      deadline_ns, file.kind == File::Kind::kSocket ? Awaited::kClients : Awaited::kOther);
   kept.link.unlink();
   // No other thread can close it before this one waits again.
   if (--noted(file).descriptor_count == 0) keep_until_call_ends(file);

@@ -77,7 +77,7 @@ long poll_until(int64_t deadline_ns, CountReady count_ready, AwaitAll await_all)
     if (now_ns() >= deadline_ns) return 0;
     Interests interests;
     await_all(interests);
-    woken = suspend_until(deadline_ns);
+    woken = suspend_until(deadline_ns, interests.empty() ? Awaited::kOther : Awaited::kClients);
   }
 }
 

@@ -22,19 +22,37 @@ long refuse_change_of_log() {
 }
 
 long find_changeable(int folder_fd, const char* path, Place& place) {
-  if (long failure = find_place(folder_fd, path, LastLink::kKeep, place)) return failure;
+  if (long failure = find_name(folder_fd, path, place)) return failure;
   if (place.holder == Place::kLog) return refuse_change_of_log();
   bool fixed = place.holder == Place::kDevice || place.path.view().empty() ||
                is_inside(place.path.view(), "/proc");
   return fixed ? -EPERM : 0;
 }
 
+long find_free_name(int folder_fd, const char* path, bool is_for_folder, Place& place) {
+  if (long failure = find_name(folder_fd, path, place)) return failure;
+  if (place.exists()) return -EEXIST;
+  return place.ending == Place::Ending::kName || is_for_folder ? 0 : -ENOENT;
+}
+
+bool ends_in_dots(const Place& place) {
+  return place.ending == Place::Ending::kDot || place.ending == Place::Ending::kTwoDots;
+}
+
 // Keeps any machine's disk from showing something there.
 long hide_disk(Place& place) {
   if (!tree::shows_disk(folder_of(place.path.view()))) return 0;
   struct stat status {};
-  if (kernel(SYS_lstat, place.path.for_kernel(), &status) == 0) return give_name(place, nullptr);
-  leftovers::note_removal(place.path.view());
+  if (kernel(SYS_lstat, place.path.for_kernel(), &status) != 0) {
+    leftovers::note_removal(place.path.view());
+    return 0;
+  }
+  if (long failure = give_name(place, nullptr)) return failure;
+  // A folder that showed again would bring back all that was in it.
+  if (!S_ISDIR(status.st_mode)) {
+    tree::find(place.path.view())->removed =
+        std::make_unique<leftovers::RemovedFile>(place.path, status);
+  }
   return 0;
 }
 
@@ -73,8 +91,8 @@ long check_replaceable(const Place& from, const Place& to) {
 }  // namespace
 
 long create_at(int folder_fd, const char* path, mode_t mode, Place& place) {
-  if (long failure = find_place(folder_fd, path, LastLink::kKeep, place)) return failure;
-  return place.exists() ? -EEXIST : create_node(place, mode);
+  if (long failure = find_free_name(folder_fd, path, S_ISDIR(mode), place)) return failure;
+  return create_node(place, mode);
 }
 
 long sys_mkdirat(int folder_fd, const char* path, mode_t mode) {
@@ -103,8 +121,9 @@ long sys_linkat(int from_fd, const char* from_path, int to_fd, const char* to_pa
   }
   LastLink last = last_link((flags & AT_SYMLINK_FOLLOW) == 0);
   if (long failure = find_existing(from_fd, from_path, last, from)) return failure;
-  if (long failure = find_place(to_fd, to_path, LastLink::kKeep, to)) return failure;
-  if (to.exists()) return -EEXIST;
+  const HeldNode prepared = copy_ahead(from);
+  if (long failure = prepared ? find_existing(from_fd, from_path, last, from) : 0) return failure;
+  if (long failure = find_free_name(to_fd, to_path, false, to)) return failure;
   if (from.is_folder()) return -EPERM;
   if (to.is_for_log) return refuse_change_of_log();
   if (long failure = copy_into_image(from)) return failure;
@@ -122,6 +141,8 @@ long sys_unlinkat(int folder_fd, const char* path, int flags) {
   if (place.is_folder() != ((flags & AT_REMOVEDIR) != 0)) {
     return place.is_folder() ? -EISDIR : -ENOTDIR;
   }
+  if (ends_in_dots(place)) return place.ending == Place::Ending::kDot ? -EINVAL : -ENOTEMPTY;
+  if (place.ending == Place::Ending::kSlash && !place.is_folder()) return -ENOTDIR;
   if (long failure = place.is_folder() ? check_empty(place) : 0) return failure;
   return remove(place);
 }
@@ -134,9 +155,15 @@ long sys_renameat2(int from_fd, const char* from_path, int to_fd, const char* to
   Place from;
   Place to;
   if (long failure = find_changeable(from_fd, from_path, from)) return failure;
+  const HeldNode prepared = copy_ahead(from);
+  if (long failure = prepared ? find_changeable(from_fd, from_path, from) : 0) return failure;
   if (long failure = find_changeable(to_fd, to_path, to)) return failure;
+  if (ends_in_dots(from)) return -EBUSY;
   if (!from.exists()) return -ENOENT;
   if (to.exists() && flags == RENAME_NOREPLACE) return -EEXIST;
+  if (ends_in_dots(to)) return -EBUSY;
+  if (!from.is_folder() && (from.ending != Place::Ending::kName || to.ending != from.ending))
+    return -ENOTDIR;
   if (from.path.view() == to.path.view()) return 0;
   if (to.is_for_log && !from.is_folder()) return refuse_change_of_log();
   if (long failure = check_replaceable(from, to)) return failure;

@@ -10,14 +10,14 @@
 namespace abreast::guest {
 
 // Calls `visit(path, record)` for all that this machine's disk has in `folder`, but for the dots.
-// The path is empty if it would be too long. `visit` may not use the machine's file block.
+// The path is empty if it would be too long. `visit` may not use the machine's read block.
 template <typename Visit>
 long list_disk(std::string_view folder, Visit visit) {
   Path path;
   if (!path.append(folder)) return -ENAMETOOLONG;
   long fd = kernel(SYS_open, path.for_kernel(), O_RDONLY | O_DIRECTORY);
   if (fd < 0) return fd;
-  MutableBytes block = machine().file_block;
+  MutableBytes block = machine().read_block;
   long count = 0;
   while ((count = kernel(SYS_getdents64, fd, block.data(), block.size())) > 0) {
     for (long at = 0; at < count;) {

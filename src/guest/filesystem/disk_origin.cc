@@ -20,12 +20,23 @@ namespace {
 
 // Reading more of a cold file could keep the guest from its batches for too long.
 constexpr int64_t kMaxSignedBytes = 4 << 20;
+// A backup may lack a file for so long, though the image has no room for it.
+constexpr int64_t kDeploymentTakesNs = 3 * kSecond;
 constexpr size_t kSlotsPerKey = 32;
 constexpr rlim_t kRuntimesDescriptors = 64;
 constexpr int kAlways = O_NONBLOCK | O_NOCTTY;
 
+using State = OpenedFile::State;
+
+// Its last byte tells apart large files that have had one path and one signature.
 Digest key_for(std::string_view path, const Digest& signature) {
-  return digest_of(path, signature);
+  Digest key = digest_of(path, signature);
+  key.back() = 0;
+  return key;
+}
+
+bool are_alike(const Digest& first, const Digest& second) {
+  return std::equal(first.begin(), first.end() - 1, second.begin());
 }
 
 // Spreads keys over a table.
@@ -53,19 +64,39 @@ bool is_open_at(const OpenedFile& slot, const struct stat& status) {
          open.st_ino == status.st_ino;
 }
 
+FileVersion version_in(const struct stat& status) {
+  return {status.st_size, to_nanoseconds(status.st_mtim), to_nanoseconds(status.st_ctim),
+          status.st_nlink};
+}
+
+// `cp -p` may leave only the time of change to show it. So do removing and renaming, which are no
+// rewriting, and `chmod`, which is taken for one.
+bool was_rewritten(const OpenedFile& slot, const struct stat& status, const char* path) {
+  const FileVersion now = version_in(status);
+  const FileVersion& before = slot.version;
+  if (now.size != before.size || now.written_at_ns != before.written_at_ns) return true;
+  struct stat named {};
+  return now.changed_at_ns != before.changed_at_ns && now.links == before.links &&
+         kernel(SYS_lstat, path, &named) == 0 && is_open_at(slot, named);
+}
+
 // Spares the files that the server has open: one that has been replaced can't be opened again.
 // Those that it has closed go before an empty slot is taken, since they may pin a disk's space.
-void keep_open(const Digest& key, long fd, const struct stat& status) {
+OpenedFile& keep_open(const Digest& key, long fd, const struct stat& status) {
   OpenedFile& slot = *std::ranges::min_element(slots_for(key), {}, [&](const OpenedFile& other) {
     return other.key == key ? -1L : other.key == Digest{} ? 1L : 2L * users_like(other.key);
   });
-  if (!slot.blocks.tags.empty() && (slot.key != key || !is_open_at(slot, status))) {
+  if (!slot.blocks.tags.empty() &&
+      (slot.key != key || slot.version != version_in(status) || !is_open_at(slot, status))) {
     ReadBlocks::forget(slot);
   }
   if (slot.key != Digest{}) kernel(SYS_close, slot.fd);
   slot.key = key;
   slot.fd = static_cast<int>(fd);
-  slot.written_at_ns = to_nanoseconds(status.st_mtim);
+  slot.state = State::kAsSigned;
+  slot.version = version_in(status);
+  slot.seen_in_era = machine().file_era;
+  return slot;
 }
 
 // Of one version of one file on this machine.
@@ -98,6 +129,14 @@ Digest signature_of(long fd, const struct stat& status) {
   return signature;
 }
 
+long open_and_sign(const char* path, struct stat& status, Digest& key) {
+  long fd = kernel(SYS_open, path, O_RDONLY | kAlways);
+  if (fd < 0) return fd;
+  kernel(SYS_fstat, fd, &status);
+  key = key_for(path, signature_of(fd, status));
+  return fd;
+}
+
 struct PathOfOrigin {
   using type = std::string_view;
   std::string_view operator()(const DiskOrigin& origin) const { return origin.path().view(); }
@@ -107,7 +146,6 @@ struct PathOfOrigin {
 Immortal<boost::intrusive::multiset<DiskOrigin, boost::intrusive::key_of_value<PathOfOrigin>>>
     origins;
 Immortal<List<DiskOrigin, &DiskOrigin::link>> hard_linked;
-Immortal<List<DiskOrigin, &DiskOrigin::large_link>> large;
 Immortal<List<DiskOrigin, &DiskOrigin::open_link>> opened;
 
 }  // namespace
@@ -123,18 +161,27 @@ void DiskOrigin::start() {
 }
 
 long DiskOrigin::sign(const char* path, struct stat& status, Digest& key) {
-  long fd = kernel(SYS_open, path, O_RDONLY | kAlways);
+  long fd = open_and_sign(path, status, key);
   if (fd < 0) return fd;
-  kernel(SYS_fstat, fd, &status);
-  translate_owner(status);
-  key = key_for(path, signature_of(fd, status));
+  auto [first, end] = origins->equal_range(std::string_view(path));
+  auto has_key_for_another = [&](const DiskOrigin& origin) {
+    return origin.key_ == key && !origin.stands_for(status);
+  };
+  while (key.back() < UINT8_MAX && std::any_of(first, end, has_key_for_another)) ++key.back();
   keep_open(key, fd, status);
+  translate_owner(status);
   return fd;
+}
+
+bool DiskOrigin::is_in_use(const Path& path) {
+  auto found = origins->find(path.view());
+  return found != origins->end() && S_ISREG(found->type_);
 }
 
 Node* DiskOrigin::find_node(const Path& path, const struct stat& status) {
   for (auto [at, end] = origins->equal_range(path.view()); at != end; ++at) {
-    if (at->stands_for(status) || at->follow_change_in_place(status)) return &at->node_;
+    at->follow_change_in_place(status);
+    if (at->stands_for(status)) return &at->node_;
   }
   if (!S_ISREG(status.st_mode) || status.st_nlink < 2) return nullptr;
   DiskOrigin* linked = hard_linked->find([&](const DiskOrigin& origin) {
@@ -148,20 +195,25 @@ Node* DiskOrigin::find_node(const Path& path, const struct stat& status) {
 }
 
 void DiskOrigin::check_open_files() {
-  large->visit_while([](const DiskOrigin& origin) {
-    const bool is_read = origin.open_count_ > 0 && !origin.node_.has_begun_copy();
-    OpenedFile* copy = is_read ? origin.own_copy() : nullptr;
-    if (copy != nullptr && !origin.blocks_.catch_up(*copy, origin.size_)) {
-      report_unlike_file(origin.path_.for_kernel());
-    }
-    return true;
-  });
   const int64_t checked_at_ns = std::exchange(machine().files_checked_at_ns, now_ns());
+  const bool is_first = checked_at_ns == 0;
+  const bool is_new_second = checked_at_ns / kSecond != now_ns() / kSecond;
   opened->visit_while([&](const DiskOrigin& origin) {
-    if (checked_at_ns == 0 && !origin.node_.has_whole_copy()) return origin.own_copy() != nullptr;
-    if (origin.unchanged_since_ns_ >= checked_at_ns) origin.look_for_own_copy();
+    const bool has_copy = origin.node_.has_whole_copy();
+    const bool is_overdue = origin.is_due_on_backup(now_ns());
+    const bool must_have = !has_copy && (is_first || is_overdue);
+    const bool is_due = is_first || origin.unchanged_since_ns_ >= checked_at_ns ||
+                        (is_overdue && (is_new_second || !origin.is_due_on_backup(checked_at_ns)));
+    if (!is_due && origin.blocks_.empty()) return true;
+    OpenedFile* copy = is_due || origin.is_open_here() ? origin.look_for_own_copy() : nullptr;
+    const bool is_unlike = copy == nullptr ? is_due && must_have
+                                           : !origin.node_.has_begun_copy() &&
+                                                 !origin.blocks_.catch_up(*copy, origin.size_) &&
+                                                 (must_have || !machine().parked);
+    if (is_unlike) name_unlike_file(origin.path_.for_kernel());
     return true;
   });
+  if (machine().parked) ++machine().file_era;
 }
 
 List<DiskOrigin, &DiskOrigin::open_link>& DiskOrigin::open_files() { return *opened; }
@@ -183,42 +235,79 @@ DiskOrigin::~DiskOrigin() {
   origins->erase(origins->iterator_to(*this));
 }
 
-bool DiskOrigin::is_open_here() const { return find_open(key_) != nullptr; }
-
-bool DiskOrigin::is_replaced() const {
+bool DiskOrigin::is_open_here() const {
   const OpenedFile* copy = find_open(key_);
-  if (copy == nullptr) return false;
-  struct stat status {};
-  if (kernel(SYS_lstat, path_.for_kernel(), &status) != 0 || !S_ISREG(status.st_mode)) return true;
-  if (is_open_at(*copy, status)) return false;
-  // An equal copy is as good. This keeps the descriptor that it has, unlike sign().
-  const long fd = kernel(SYS_open, path_.for_kernel(), O_RDONLY | kAlways);
-  if (fd < 0) return true;
-  kernel(SYS_fstat, fd, &status);
-  const bool equal = key_for(path_.view(), signature_of(fd, status)) == key_;
-  kernel(SYS_close, fd);
-  return !equal;
+  return copy != nullptr && copy->state != State::kSetAside;
 }
 
-bool DiskOrigin::notice_rewriting() {
-  OpenedFile* copy = find_open(key_);
+bool DiskOrigin::is_replaced() const {
+  if (!is_open_here()) return false;
   struct stat status {};
-  if (copy == nullptr || kernel(SYS_fstat, copy->fd, &status) != 0) return false;
-  const int64_t written_at_ns = to_nanoseconds(status.st_mtim);
-  if (std::exchange(copy->written_at_ns, written_at_ns) == written_at_ns) return false;
+  return kernel(SYS_lstat, path_.for_kernel(), &status) != 0 ||
+         (!is_open_at(*find_open(key_), status) && !stands_for(status));
+}
+
+void DiskOrigin::notice_rewriting() {
+  OpenedFile* copy = signed_ && !superseded_ ? find_open(key_) : nullptr;
+  struct stat status {};
+  if (copy == nullptr || kernel(SYS_fstat, copy->fd, &status) != 0) return;
+  const bool stood_by = std::exchange(copy->seen_in_era, machine().file_era) != machine().file_era;
+  if (was_rewritten(*copy, status, path_.for_kernel())) {
+    ReadBlocks::forget(*copy);
+    // If this machine stood by, the server's own file never changed, as far as is known.
+    copy->state = stood_by ? State::kSetAside : State::kRewritten;
+  }
+  copy->version = version_in(status);
+  if (copy->state == State::kSetAside && !node_.has_whole_copy()) copy->state = State::kRewritten;
+  if (copy->state != State::kRewritten || followed_ == copy->version) return;
+  followed_ = copy->version;
+  blocks_.clear();
+  node_.drop_copy();
+  translate_owner(status);
+  node_.refresh(status);
+  size_ = status.st_size;
   unchanged_since_ns_ = now_ns();
-  return key_is_stale_ = true;
+  changed_in_place_ = key_is_stale_ = true;
 }
 
 void DiskOrigin::sign_again_if_rewritten() {
+  if (!key_is_stale_ || !is_open_here()) return;
   struct stat status {};
-  if (!key_is_stale_ || kernel(SYS_lstat, path_.for_kernel(), &status) != 0) return;
-  const int64_t since_ns = unchanged_since_ns_;
-  if (follow_change_in_place(status)) unchanged_since_ns_ = since_ns;
+  Digest key{};
+  const long fd = open_and_sign(path_.for_kernel(), status, key);
+  if (fd < 0) return;
+  const OpenedFile& copy = *find_open(key_);
+  if (!is_open_at(copy, status) || copy.version != version_in(status)) {
+    kernel(SYS_close, fd);
+    return;
+  }
+  key.back() = key_.back();
+  users_like(key_) -= open_count_;
+  key_ = key;
+  users_like(key_) += open_count_;
+  keep_open(key_, fd, status);
+  key_is_stale_ = false;
+  unchanged_since_ns_ = now_ns();  // so that a backup opens it by its new key
 }
 
 bool DiskOrigin::has_equal_copy() const {
-  return size_ <= kMaxSignedBytes && look_for_own_copy() != nullptr;
+  return size_ <= kMaxSignedBytes && look_for_own_copy() != nullptr && !key_is_stale_;
+}
+
+bool DiskOrigin::is_due_on_backup(int64_t at_ns) const {
+  return !has_room_for_spare && !key_is_stale_ && at_ns > unchanged_since_ns_ + kDeploymentTakesNs;
+}
+
+bool DiskOrigin::is_large(int64_t size) { return size > kMaxSignedBytes; }
+
+bool DiskOrigin::lacks_tags() const {
+  return is_large(size_) && !key_is_stale_ && !blocks_.is_whole(size_);
+}
+
+int64_t DiskOrigin::tag_more() {
+  OpenedFile* copy = is_large(size_) && !key_is_stale_ ? look_for_own_copy() : nullptr;
+  if (copy == nullptr) return 0;
+  return blocks_.tag_more(*copy, size_);
 }
 
 int64_t DiskOrigin::readable_size() const {
@@ -235,7 +324,6 @@ long DiskOrigin::read(MutableBytes destination, int64_t offset) {
   // Whatever has been added since it was signed may be on this machine alone.
   size_t count = std::min<size_t>(destination.size(), std::max(size_ - offset, 0L));
   if (int64_t end = offset + count; count > 0 && end > kMaxSignedBytes) {
-    if (!large_link.is_linked()) large->push_back(*this);
     if (!blocks_.admit(*copy, size_, std::max(offset, kMaxSignedBytes), end)) {
       return report_unlike_file(path_.for_kernel());
     }
@@ -279,20 +367,23 @@ void DiskOrigin::supersede() {
   count_open(-open_count_);
   superseded_ = true;
   rescue_link.unlink();
-  forget_blocks();
-}
-
-void DiskOrigin::forget_blocks() {
   blocks_.clear();
-  large_link.unlink();
 }
 
 OpenedFile* DiskOrigin::look_for_own_copy() const {
-  if (OpenedFile* copy = find_open(key_)) return copy;
+  if (is_open_here()) return find_open(key_);
   struct stat status {};
   Digest found{};
-  sign(path_.for_kernel(), status, found);
-  return find_open(key_);
+  const long fd = open_and_sign(path_.for_kernel(), status, found);
+  if (fd < 0) return nullptr;
+  if (are_alike(found, key_)) return &keep_open(key_, fd, status);
+  // Where a file is changed in place, this is another version of it, and more may follow.
+  if (changed_in_place_ && node_.has_whole_copy() && find_open(key_) == nullptr) {
+    keep_open(key_, fd, status).state = State::kSetAside;
+  } else {
+    kernel(SYS_close, fd);
+  }
+  return nullptr;
 }
 
 OpenedFile* DiskOrigin::own_copy() const {
@@ -302,36 +393,35 @@ OpenedFile* DiskOrigin::own_copy() const {
 }
 
 // Another program may have changed the very file that the server has open, and not replaced it.
-bool DiskOrigin::follow_change_in_place(const struct stat& status) {
-  const OpenedFile* copy = signed_ && !superseded_ ? find_open(key_) : nullptr;
-  struct stat open {};
-  Digest key{};
-  if (copy == nullptr || !is_open_at(*copy, status) || sign(path_.for_kernel(), open, key) < 0) {
-    return false;
-  }
-  forget_blocks();
-  node_.drop_copy();
-  unchanged_since_ns_ = now_ns();
-  users_like(key_) -= open_count_;
-  key_ = key;
-  users_like(key_) += open_count_;
-  size_ = open.st_size;
-  changed_in_place_ = true;
-  key_is_stale_ = false;
-  return true;
+// Whoever asks by the path gets what this disk has, and so all the file's descriptors do.
+void DiskOrigin::follow_change_in_place(const struct stat& status) {
+  OpenedFile* copy = signed_ && !superseded_ ? find_open(key_) : nullptr;
+  if (copy == nullptr || !is_open_at(*copy, status)) return;
+  copy->seen_in_era = machine().file_era;
+  // The image may have followed another machine's copy, which this one's need not be like.
+  if (copy->state == State::kSetAside || key_is_stale_) copy->state = State::kRewritten;
+  notice_rewriting();
+  sign_again_if_rewritten();
 }
 
 // Whether this is the origin of what its own path names now.
 bool DiskOrigin::stands_for(const struct stat& status) const {
   if ((status.st_mode & S_IFMT) != type_) return false;
   if (superseded_ || !signed_) return true;
+  if (const OpenedFile* copy = find_open(key_)) {
+    if (is_open_at(*copy, status)) return !blocks_.rule_out(*copy);
+    // An equal copy would be as good, but the signature of a large one doesn't show that it is.
+    if (is_large(size_) || key_is_stale_) return false;
+  }
   Digest version = version_of(status);
   if (const SignedFile& known = remembered(version); known.key == version) {
-    return key_for(path_.view(), known.signature) == key_;
+    return are_alike(key_for(path_.view(), known.signature), key_);
   }
   struct stat unused {};
   Digest found{};
-  return sign(path_.for_kernel(), unused, found) >= 0 && found == key_;
+  const long fd = open_and_sign(path_.for_kernel(), unused, found);
+  if (fd >= 0) kernel(SYS_close, fd);
+  return fd >= 0 && are_alike(found, key_);
 }
 
 }  // namespace abreast::guest

@@ -27,13 +27,17 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   // Opens a regular file, and gives its key and its status.
   static long sign(const char* path, struct stat& status, Digest& key);
 
+  // Whether the server has a regular file open or mapped by that path.
+  static bool is_in_use(const Path& path);
+
   // The node, if there is one, for what this machine's disk has at `path`, of which lstat() has
   // given `status`. That may be another hard link than the one by which the node was found.
   static Node* find_node(const Path& path, const struct stat& status);
 
-  // Call after a park. Opens the files that the server has opened without this machine. The first
-  // time, reports any that it can't read, so that a machine that joins is found out at once. Later
-  // ones may be in the middle of a deployment. Each time, checks more of the large ones.
+  // Call after a park, or in one: it writes nothing to the image. Opens the files that the server
+  // has opened without this machine, and checks more of the large ones. The first time, names any
+  // that it can't read, so that a machine that joins is found out at once. Later a deployment may
+  // be under way, so it names only those for which the image has no room, and only after a while.
   static void check_open_files();
 
   // `key` is from sign(), or null for what is never read.
@@ -48,9 +52,10 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   bool is_open_here() const;
   // Whether this machine has it open, and its path now names something else, or nothing.
   bool is_replaced() const;
-  // Whether another program has written to this machine's copy since this was last asked.
-  bool notice_rewriting();
-  // So that other machines know the rewritten file for equal. It drops the node's copy.
+  // Follows what another program has written to this machine's copy, as a descriptor does on Linux.
+  // That drops the node's copy.
+  void notice_rewriting();
+  // So that other machines know the rewritten file for equal.
   void sign_again_if_rewritten();
   // By the agreed clock: when it was opened, or last seen to have been written to.
   int64_t unchanged_since_ns() const { return unchanged_since_ns_; }
@@ -58,6 +63,15 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   bool has_equal_copy() const;
   // Less than size() if another program has cut it short.
   int64_t readable_size() const;
+
+  // Whether by then a backup must have its own copy, since the image has no room for one.
+  bool is_due_on_backup(int64_t at_ns) const;
+  // Whether a signature covers only the beginning of a file of that size.
+  static bool is_large(int64_t size);
+  // Whether some of its bytes are covered by neither that nor a tag.
+  bool lacks_tags() const;
+  // See ReadBlocks::tag_more().
+  int64_t tag_more();
 
   long read(MutableBytes destination, int64_t offset);
   // The first stretch of [offset, end) that is no hole on this disk. Empty if there is none.
@@ -69,10 +83,10 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   void supersede();
   bool is_superseded() const { return superseded_; }
 
-  ListLink link;        // among those that have several names
-  ListLink large_link;  // among those that have ReadBlocks
+  bool has_room_for_spare = true;  // as rescue.h last found
+  ListLink link;                   // among those that have several names
   ListLink open_link;
-  ListLink rescue_link;  // among those that are being copied in: see rescue.h
+  ListLink rescue_link;  // among those that are being copied in or tagged: see rescue.h
 
   // The regular files that the server has open on the disk.
   static List<DiskOrigin, &DiskOrigin::open_link>& open_files();
@@ -81,8 +95,7 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   // Null if this machine's is missing or different. The second has then reported that.
   OpenedFile* look_for_own_copy() const;
   OpenedFile* own_copy() const;
-  void forget_blocks();
-  bool follow_change_in_place(const struct stat& status);
+  void follow_change_in_place(const struct stat& status);
   bool stands_for(const struct stat& status) const;
 
   Node& node_;
@@ -94,6 +107,7 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   bool signed_;
   int open_count_ = 0;
   int64_t unchanged_since_ns_ = 0;
+  FileVersion followed_;  // the latest rewriting, on whichever machine saw it
   bool changed_in_place_ = false;
   bool key_is_stale_ = false;
   bool superseded_ = false;

@@ -1,11 +1,14 @@
 #include "guest/filesystem/file_mappings.h"
 
 #include <boost/range/iterator_range.hpp>
+#include <utility>
 
 #include "guest/core/cores.h"
+#include "guest/core/gauges.h"
 #include "guest/core/immortal.h"
 #include "guest/core/refusals.h"
 #include "guest/filesystem/aliases.h"
+#include "guest/threads/long_call.h"
 
 namespace abreast::guest {
 namespace {
@@ -14,6 +17,12 @@ struct EndOfMapping {
   using type = uintptr_t;
   uintptr_t operator()(const Mapping& mapping) const { return mapping.end; }
 };
+
+// Own pages that lie apart take a protected range each. Beyond so many they are all protected
+// again, and each costs one more fault.
+constexpr size_t kMaxRangesOfOwnPages = 2048;
+size_t ranges_of_own_pages = 0;
+bool has_watched = false;
 
 // None overlap.
 Immortal<boost::intrusive::set<Mapping, boost::intrusive::key_of_value<EndOfMapping>>> by_address;
@@ -85,6 +94,11 @@ long protect_mapping(Mapping& mapping, int protection) {
   const MappedRange before = mapping;
   mapping.protection = protection;
   mapping.aliased = must_be_aliased(mapping);
+  // The server's own protections come first.
+  const Gauge& ranges = gauge(Limit::kProtectedRanges);
+  if (!mapping.was_writable && ranges.used > ranges.limit / 2) mapping.watched = false;
+  if (mapping.watched && (protection & PROT_WRITE) != 0 && !std::exchange(has_watched, true))
+    own_pages::prepare();
   if (mapping.aliased && cores::are_several()) {
     static_cast<MappedRange&>(mapping) = before;
     return refuse("mmap", "shared mappings of the same writable bytes need guest.cores = 1",
@@ -104,11 +118,66 @@ long protect_mapping(Mapping& mapping, int protection) {
   return result;
 }
 
+void protect_own_pages_again() {
+  for (Mapping& mapping : *by_address) {
+    if (mapping.watched && (mapping.protection & PROT_WRITE) != 0)
+      set_protection(mapping.begin, mapping.end - mapping.begin, mapping.protection_at_rest());
+  }
+  ranges_of_own_pages = 0;
+}
+
+long fill_in_steps(const MappedRange& range) {
+  const HeldNode file(&range.file->hold());
+  LongCall call;
+  for (uintptr_t at = range.begin; at < range.end;) {
+    const Mapping* mapping = mapping_at(at);
+    if (mapping == nullptr || mapping->file != file.get()) return 0;  // another thread's doing
+    Mapping step;
+    static_cast<MappedRange&>(step) = *mapping;
+    step.offset = mapping->offset_of(at);
+    step.begin = at;
+    auto bytes_in = [&](size_t most) {
+      return static_cast<int64_t>(file->stored_bytes(step.offset, std::min(most, step.end - at)));
+    };
+    size_t most = LongCall::kStepBytes;
+    while (most < step.end - at && bytes_in(2 * most) <= LongCall::kStepBytes) most *= 2;  // holes
+    at = step.end = std::min(step.end, at + most);
+    if (long failure = file->fill(step)) return failure;
+    if (at < range.end) call.count(file->stored_bytes(step.offset, at - step.begin));
+  }
+  return 0;
+}
+
 }  // namespace
 
 Mapping* mapping_at(uintptr_t address) {
   auto found = by_address->upper_bound(address);
   return found != by_address->end() && found->begin <= address ? &*found : nullptr;
+}
+
+bool watches_stores() { return has_watched; }
+
+bool let_store(uintptr_t address) {
+  Mapping* mapping = mapping_at(address);
+  if (mapping == nullptr || !mapping->watched || (mapping->protection & PROT_WRITE) == 0)
+    return false;
+  const Gauge& ranges = gauge(Limit::kProtectedRanges);
+  if (ranges_of_own_pages >= kMaxRangesOfOwnPages || !ranges.has_room()) protect_own_pages_again();
+  uintptr_t begin = address / kPageBytes * kPageBytes;
+  uintptr_t end = begin + kPageBytes;
+  if (!ranges.has_room()) {
+    // Its later stores will be known only by what they change.
+    begin = mapping->begin;
+    end = mapping->end;
+  } else if (own_pages::include(begin)) {
+    while (begin > mapping->begin && own_pages::include(begin - kPageBytes)) begin -= kPageBytes;
+    while (end < mapping->end && own_pages::include(end)) end += kPageBytes;
+  }
+  own_pages::add(address / kPageBytes * kPageBytes);
+  const uint64_t before = ranges.used;
+  if (set_protection(begin, end - begin, mapping->protection) != 0) return false;
+  if (ranges.used > before) ++ranges_of_own_pages;
+  return true;
 }
 
 bool maps_files(uintptr_t address, size_t bytes) {
@@ -132,13 +201,17 @@ std::optional<MappedRange> find_repeatable_mapping(uintptr_t address, size_t byt
   return whole.end == address + bytes ? std::optional(whole) : std::nullopt;
 }
 
-long map_file(const MappedRange& range) {
+long map_file(const MappedRange& range, bool may_pause) {
   aliases::settle(*range.file);
   auto& mapping = *new Mapping;
   static_cast<MappedRange&>(mapping) = range;
   mapping.protection = PROT_NONE;
   mapping.aliased = false;
   add(mapping);
+  // What is stored through such a mapping would not reach the parts that are filled already.
+  auto keeps_stores = [&](const Mapping& other) { return range.shared && other.holds_bytes(); };
+  if (may_pause && range.file->mappings().find(keeps_stores) == nullptr)
+    return fill_in_steps(range);
   return range.file->fill(mapping);
 }
 
@@ -162,6 +235,7 @@ long unmap_files(uintptr_t address, size_t bytes) {
   // First all leave their files' lists, so that none is protected again for another's sake.
   for (Mapping& mapping : mappings) {
     if (mapping.holds_bytes()) mapping.file->take_back(mapping);
+    if (mapping.watched && mapping.was_writable) own_pages::remove(mapping.begin, mapping.end);
     mapping.link.unlink();
   }
   by_address->erase_and_dispose(mappings.begin(), mappings.end(), [](Mapping* mapping) {
@@ -177,6 +251,7 @@ void revert_private_files(uintptr_t address, size_t bytes) {
     if (!mapping.may_have_own_pages()) continue;
     mapping.zero(mapping.file->size(), mapping.end_offset());
     mapping.file->fill(mapping);
+    mapping.disown_from(mapping.offset);
   }
 }
 

@@ -14,8 +14,15 @@ bool maps_files(uintptr_t address, size_t bytes);
 // The stretch as one mapping, if another made like it would have the same bytes.
 std::optional<MappedRange> find_repeatable_mapping(uintptr_t address, size_t bytes);
 
-// Fills fresh memory from the file. Follow it with protect_memory().
-long map_file(const MappedRange& range);
+// For a store that has faulted. If it was only the first to a page of a watched mapping, makes that
+// an own page, and returns true. It may interrupt the runtime.
+bool let_store(uintptr_t address);
+// Whether any mapping has ever been. Any core may ask.
+bool watches_stores();
+
+// Fills fresh memory from the file. Follow it with protect_memory(). With `may_pause` it is a
+// LongCall.
+long map_file(const MappedRange& range, bool may_pause);
 
 // Like set_protection(), for memory that may map files.
 long protect_memory(uintptr_t address, size_t bytes, int protection);

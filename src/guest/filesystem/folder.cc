@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "guest/files/descriptors.h"
+#include "guest/filesystem/bind_mounts.h"
 #include "guest/filesystem/disk_listing.h"
 #include "guest/filesystem/leftovers.h"
 #include "guest/filesystem/stored_file.h"
@@ -62,11 +63,13 @@ class Folder final : public StoredFile {
     } else if (tree::shows_disk(path_.view())) {
       if (long failure = gather_from_disk()) return failure;
     }
-    for (Entry* entry = nullptr; (entry = tree::next_inside(path_.view(), entry)) != nullptr;) {
-      std::string_view path = entry->path.view();
-      if (entry->node == nullptr || folder_of(path) != path_.view()) continue;
-      const struct stat& status = entry->node->attributes();
-      items_.insert(*new Item(name_of(path), status.st_ino, IFTODT(status.st_mode)));
+    gather_from_tree(path_.view());
+    if (Path own, other; own.append(path_.view())) {
+      bind_mounts::find_other_path(own, other, [&](const Path& path) {
+        const bool has_names = tree::next_inside(path.view(), nullptr) != nullptr;
+        if (has_names && bind_mounts::coincide(own, path)) gather_from_tree(path.view());
+        return false;
+      });
     }
     for (const char* dots : {".", ".."})
       items_.insert(*new Item(dots, node().attributes().st_ino, DT_DIR));
@@ -94,9 +97,23 @@ class Folder final : public StoredFile {
     }
   }
 
+  void gather_from_tree(std::string_view folder) {
+    for (Entry* entry = nullptr; (entry = tree::next_inside(folder, entry)) != nullptr;) {
+      std::string_view path = entry->path.view();
+      if (folder_of(path) != folder) continue;
+      auto item = std::make_unique<Item>(name_of(path), 0, DT_UNKNOWN);
+      // It may have been found on the disk, by another of the folder's paths.
+      items_.erase_and_dispose(*item, [](Item* found) { delete found; });
+      if (entry->node == nullptr) continue;
+      item->number = entry->node->attributes().st_ino;
+      item->type = IFTODT(entry->node->attributes().st_mode);
+      items_.insert(*item.release());
+    }
+  }
+
   long gather_from_disk() {
     return list_disk(path_.view(), [&](const Path& path, const dirent64& record) {
-      if (!path.view().empty() && (tree::find(path.view()) != nullptr || leftovers::include(path)))
+      if (!path.view().empty() && (tree::find_current(path) != nullptr || leftovers::include(path)))
         return;
       items_.insert(*new Item(record.d_name, record.d_ino, record.d_type));
     });

@@ -9,101 +9,173 @@
 #include "base/digest.h"
 #include "guest/core/clock.h"
 #include "guest/core/immortal.h"
+#include "guest/core/refusals.h"
 #include "guest/filesystem/disk_listing.h"
+#include "guest/filesystem/forgotten_names.h"
+#include "guest/threads/scheduler.h"
 
 namespace abreast::guest::leftovers {
 namespace {
 
 // A folder with more names than this on the disk may have as many, so a listing is always paid for.
 constexpr size_t kRemovalsBeforeListing = 1024;
-// Files' times are coarse, and one that is made just after a listing must not seem older.
-constexpr int64_t kListingMarginNs = kSecond;
+// Files' times are coarse, so one that is made just after a removal may seem older.
+constexpr int64_t kFileTimesLagNs = 20 * kMillisecond;
+// A removed file is known by its size, and so much of its beginning.
+constexpr int64_t kKnownBytes = 1 << 20;
 
 template <typename Value>
 using ByPath = boost::container::map<Digest, Value, std::less<>,
                                      heap::Allocator<std::pair<const Digest, Value>>>;
 using Paths = boost::container::set<Digest, std::less<>, heap::Allocator<Digest>>;
 
-// A Bloom filter. With a million paths in it, it takes one other in 150 for one of them.
-class PathFilter {
- public:
-  void add(const Digest& path) { words_[word_of(path)] |= bits_of(path); }
-  bool may_have(const Digest& path) const {
-    return (words_[word_of(path)] & bits_of(path)) == bits_of(path);
-  }
+// The removals that have given way to listings.
+constinit ForgottenNames forgotten;
 
- private:
-  static constexpr size_t kWords = 1 << 18;
+// A guest is known by when it started.
+int64_t this_guest() { return machine().started_at_ns; }
 
-  static size_t word_of(const Digest& path) {
-    return (path[0] | path[1] << 8 | path[2] << 16) % kWords;
-  }
-  static uint64_t bits_of(const Digest& path) {
-    uint64_t bits = 0;
-    for (uint8_t byte : std::span(path).last(5)) bits |= uint64_t{1} << byte % 64;
-    return bits;
-  }
+Digest shape_of(std::string_view path) {
+  return ForgottenNames::shape_of(digest_of(folder_of(path)), name_of(path));
+}
 
-  std::array<uint64_t, kWords> words_{};
+// A name was free on one machine's disk, at a time of the day.
+struct Vacancy {
+  int64_t at_ns = 0;
+  int64_t seen_by = 0;
+  Digest shape{};
 };
 
-// The removals that have given way to listings.
-constinit PathFilter forgotten;
-
-// All times are of the day.
 struct History {
-  // The last time at which the name is known to have been free.
-  std::optional<int64_t> last_free_ns(const Digest& path) {
-    if (auto found = removed_at_ns.find(path); found != removed_at_ns.end()) return found->second;
-    if (!forgotten.may_have(path) || listed.contains(path)) return std::nullopt;
-    if (listed_by != machine().started_at_ns) return listed_at_ns;
+  // The last that is known of.
+  std::optional<Vacancy> vacancy_of(std::string_view text) {
+    const Digest path = digest_of(text);
+    if (auto found = removals.find(path); found != removals.end()) return found->second;
+    if (listed_by == 0 || listed.contains(path)) return std::nullopt;
+    const Digest shape = shape_of(text);
+    const std::optional<int64_t> removed_ns = forgotten.removed_by_ns(path, shape);
+    if (!removed_ns) return std::nullopt;
+    if (listed_by != this_guest())
+      return Vacancy{std::min(*removed_ns, listed_at_ns), listed_by, shape};
     listed.insert(path);  // it has come to this disk since, however old it seems
     return std::nullopt;
   }
 
-  ByPath<int64_t> removed_at_ns;
+  ByPath<Vacancy> removals;
   size_t removals_since_listing = 0;
   Paths listed;
-  std::optional<int64_t> listed_at_ns;
-  int64_t listed_by = 0;  // a guest, known by when it started
+  int64_t listed_at_ns = 0;
+  int64_t listed_by = 0;
 };
 
 Immortal<ByPath<History>> folders;
 
-// For what the disk has at `path`. Gives the time before which it is a leftover, if it is one.
-std::optional<int64_t> judge(History& history, const Path& path) {
-  const std::optional<int64_t> free_ns = history.last_free_ns(digest_of(path.view()));
+// For what the disk has at `path`. Gives the vacancy that makes it a leftover, if it is one. On the
+// disk where the name was free, whatever has it now has come since.
+std::optional<Vacancy> judge(History& history, const Path& path) {
+  const std::optional<Vacancy> vacancy = history.vacancy_of(path.view());
   struct stat status {};
-  const bool is_older = free_ns && kernel(SYS_lstat, path.for_kernel(), &status) == 0 &&
-                        to_nanoseconds(status.st_ctim) <= *free_ns;
-  return is_older ? free_ns : std::nullopt;
+  if (!vacancy || kernel(SYS_lstat, path.for_kernel(), &status) != 0) return std::nullopt;
+  const int64_t changed_at_ns = to_nanoseconds(status.st_ctim);
+  if (vacancy->seen_by != this_guest())
+    return changed_at_ns <= vacancy->at_ns ? vacancy : std::nullopt;
+  // Its copies on other disks may seem as old as it does.
+  if (changed_at_ns - kFileTimesLagNs < vacancy->at_ns)
+    history.removals[digest_of(path.view())].at_ns = changed_at_ns - kFileTimesLagNs;
+  return std::nullopt;
 }
 
 // Only the removals that hide something on this disk are kept as they are.
 void replace_by_listing(std::string_view folder, History& history) {
   Paths listed;
-  ByPath<int64_t> hiding;
+  ByPath<Vacancy> hiding;
   list_disk(folder, [&](const Path& path, const dirent64&) {
-    if (auto free_ns = judge(history, path)) {
-      hiding.emplace(digest_of(path.view()), *free_ns);
+    if (auto vacancy = judge(history, path)) {
+      hiding.emplace(digest_of(path.view()), *vacancy);
     } else {
       listed.insert(digest_of(path.view()));
     }
   });
-  for (const auto& removal : history.removed_at_ns) forgotten.add(removal.first);
-  history = {.removed_at_ns = std::move(hiding),
+  for (const auto& [path, vacancy] : history.removals)
+    forgotten.add(path, vacancy.shape, vacancy.at_ns);
+  history = {.removals = std::move(hiding),
              .listed = std::move(listed),
-             .listed_at_ns = time_of_day_ns() - kListingMarginNs,
-             .listed_by = machine().started_at_ns};
+             .listed_at_ns = time_of_day_ns(),
+             .listed_by = this_guest()};
+}
+
+// Zero if the file system doesn't say.
+int64_t born_at_ns(const Path& path) {
+  struct statx status {};
+  kernel(SYS_statx, AT_FDCWD, path.for_kernel(), AT_SYMLINK_NOFOLLOW, STATX_BTIME, &status);
+  return (status.stx_mask & STATX_BTIME) != 0
+             ? to_nanoseconds(timespec{status.stx_btime.tv_sec, status.stx_btime.tv_nsec})
+             : 0;
+}
+
+Digest digest_beginning(const Path& path, const struct stat& status, int64_t bytes) {
+  Digest digest{};
+  if (!S_ISREG(status.st_mode)) return digest;
+  const long fd = kernel(SYS_open, path.for_kernel(), O_RDONLY | O_NONBLOCK | O_NOCTTY);
+  const MutableBytes block = machine().file_block;
+  const int64_t end = std::min(bytes, kKnownBytes);
+  for (int64_t at = 0; at < end; at += std::ssize(block)) {
+    const long count =
+        kernel(SYS_pread64, fd, block.data(), std::min(std::ssize(block), end - at), at);
+    digest = digest_of(block.first(std::max(count, 0L)), digest);
+  }
+  kernel(SYS_close, fd);
+  return digest;
+}
+
+void note_vacancy(std::string_view path, int64_t at_ns, int64_t seen_by) {
+  History& history = (*folders)[digest_of(folder_of(path))];
+  history.removals[digest_of(path)] = {at_ns, seen_by, shape_of(path)};
+  ++history.removals_since_listing;
 }
 
 }  // namespace
 
+RemovedFile::RemovedFile(const Path& path, const struct stat& status)
+    : removed_at_ns_(time_of_day_ns()),
+      removed_by_(this_guest()),
+      takeovers_before_(takeovers().count),
+      number_(status.st_ino),
+      born_at_ns_(born_at_ns(path)),
+      written_at_ns_(to_nanoseconds(status.st_mtim)),
+      size_(status.st_size),
+      beginning_(digest_beginning(path, status, size_)) {}
+
+bool RemovedFile::has_given_way(const Path& path) const {
+  struct stat status {};
+  if (kernel(SYS_lstat, path.for_kernel(), &status) != 0) return false;
+  const bool is_here = removed_by_ == this_guest();
+  const int64_t written_at_ns = to_nanoseconds(status.st_mtim);
+  const bool has_its_number = status.st_ino == number_;
+  if (has_its_number && status.st_size == size_ && written_at_ns == written_at_ns_) return false;
+  if (!is_here && to_nanoseconds(status.st_ctim) <= removed_at_ns_) return false;
+
+  if (status.st_size >= size_ && digest_beginning(path, status, size_) == beginning_) {
+    // The same again is new only if it came to the disk of the machine that was then the primary.
+    const bool came_to_a_backup =
+        takeovers().count != takeovers_before_ ? written_at_ns <= takeovers().last_at_ns : !is_here;
+    if (status.st_size == size_ && came_to_a_backup) return false;
+    const int64_t born_ns = born_at_ns(path);
+    const bool is_the_same_file = is_here ? has_its_number && born_ns == born_at_ns_
+                                          : born_ns != 0 && born_ns <= removed_at_ns_;
+    if (is_the_same_file && size_ > 0) {
+      refuse("open", "a removed file that another program has touched or added to stays hidden", 0);
+      return false;
+    }
+  }
+  note_vacancy(path.view(), removed_at_ns_, this_guest());
+  return true;
+}
+
 void note_removal(std::string_view path) {
+  note_vacancy(path, time_of_day_ns(), this_guest());
   History& history = (*folders)[digest_of(folder_of(path))];
-  history.removed_at_ns[digest_of(path)] = time_of_day_ns();
-  ++history.removals_since_listing;
-  if (std::min(history.removals_since_listing, history.removed_at_ns.size()) >
+  if (std::min(history.removals_since_listing, history.removals.size()) >
       std::max(kRemovalsBeforeListing, history.listed.size())) {
     replace_by_listing(folder_of(path), history);
   }

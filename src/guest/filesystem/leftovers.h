@@ -1,17 +1,39 @@
-// Names that the server has removed, and that the disk didn't have. Another machine's disk may have
-// them, left over from some earlier life, and must not bring them back.
+// Names that the server has removed. Another machine's disk may have them, left over from some
+// earlier life, and must not bring them back. But as on Linux, what another program makes after a
+// removal shows.
 //
-// A server may go through names without end, so these are no entries of the tree, which has a
-// limit. Once a folder has had many, they give way to a filter of a fixed size, and to a list of
-// what this disk does have there, which makes up for the filter's mistakes.
-// As on Linux, what another program makes after a removal shows. It is known by its time of change.
+// A server may go through names without end, so those that the disk didn't have are no entries of
+// the tree, which has a limit. Once a folder has had many, they give way to ForgottenNames, and to
+// a list of what this disk does have there, which makes up for that one's mistakes.
 #pragma once
 
+#include <sys/stat.h>
+
+#include "base/digest.h"
 #include "guest/filesystem/path.h"
 
 namespace abreast::guest::leftovers {
 
-// The folder of `path` must show the disk.
+// What the disk had at a name that the server has removed, and still has. It is no folder.
+class RemovedFile : public heap::Allocated {
+ public:
+  RemovedFile(const Path& path, const struct stat& status);
+
+  // Whether this machine's disk now has a later file there. If so, this is needed no longer.
+  bool has_given_way(const Path& path) const;
+
+ private:
+  int64_t removed_at_ns_;  // of the day
+  int64_t removed_by_;
+  uint64_t takeovers_before_;
+  ino_t number_;  // these three are of that machine's copy
+  int64_t born_at_ns_;
+  int64_t written_at_ns_;
+  int64_t size_;
+  Digest beginning_;
+};
+
+// For a name that the disk doesn't have. The folder of `path` must show the disk.
 void note_removal(std::string_view path);
 // Whether what this machine's disk has at `path` is a leftover.
 bool include(const Path& path);

@@ -8,6 +8,7 @@
 #include "guest/core/list.h"
 #include "guest/core/protection.h"
 #include "guest/core/window.h"
+#include "guest/filesystem/own_pages.h"
 
 namespace abreast::guest {
 
@@ -20,8 +21,8 @@ struct MappedRange {
   int64_t end_offset() const { return offset_of(end); }
   // What the list of protections has for it.
   int protection_at_rest() const {
-    return aliased && (protection & PROT_WRITE) != 0 ? (protection & ~PROT_WRITE) | PROT_READ
-                                                     : protection;
+    const bool traps_stores = (aliased || watched) && (protection & PROT_WRITE) != 0;
+    return traps_stores ? (protection & ~PROT_WRITE) | PROT_READ : protection;
   }
 
   Node* file = nullptr;
@@ -33,6 +34,7 @@ struct MappedRange {
   bool may_write = false;  // its descriptor could
   bool was_writable = false;
   bool aliased = false;  // see aliases.h
+  bool watched = false;  // see own_pages.h. Its own pages may be writable
 };
 
 // The memory holds a copy of the file's bytes, which the node keeps up to date. While a mapping is
@@ -68,6 +70,15 @@ struct Mapping : MappedRange, boost::intrusive::set_base_hook<>, heap::Allocated
       window::zero(address + head, body);
       std::ranges::fill(memory.subspan(head + body), 0);
     });
+  }
+
+  // The pages from that offset on are the file's again.
+  void disown_from(int64_t from) const {
+    const MutableBytes memory = part(window::whole_pages(from), end_offset());
+    if (memory.empty() || !watched || !was_writable) return;
+    const auto address = reinterpret_cast<uintptr_t>(memory.data());
+    own_pages::remove(address, end);
+    set_protection(address, memory.size(), protection_at_rest());
   }
 
   ListLink link;  // among its node's

@@ -83,6 +83,7 @@ void Node::drop_copy() {
 }
 
 long Node::copy_into_image(bool emptied) {
+  look_at_disk();
   if (emptied) {
     drop_copy();
   } else if (!reads_copy()) {
@@ -153,6 +154,7 @@ size_t Node::stored_bytes(int64_t offset, size_t bytes) const {
 
 long Node::read(MutableBytes destination, int64_t offset) {
   if (is_on_disk()) {
+    look_at_disk();
     return reads_copy() ? contents_.read(destination, offset) : origin_->read(destination, offset);
   }
   aliases::settle(*this);
@@ -203,7 +205,8 @@ long Node::write(Bytes source, int64_t offset) {
   return source.size();
 }
 
-// As on Linux, a private mapping follows the file except in the pages that the server has changed.
+// As on Linux, a private mapping follows the file except in the pages that the server has stored
+// to.
 void Node::write_to_private(Mapping& mapping, Bytes source, int64_t offset) {
   constexpr int64_t kPage = kPageBytes;
   int64_t end = offset + source.size();
@@ -211,6 +214,7 @@ void Node::write_to_private(Mapping& mapping, Bytes source, int64_t offset) {
   mapping.change(first, window::whole_pages(end), [&](MutableBytes pages, int64_t pages_at) {
     MutableBytes before = MutableBytes(machine().file_block).first(kPage);
     for (int64_t at = pages_at; at < pages_at + std::ssize(pages); at += kPage) {
+      if (mapping.watched && own_pages::include(mapping.begin + (at - mapping.offset))) continue;
       std::ranges::fill(before.subspan(read(before, at)), 0);
       if (std::memcmp(&pages[at - pages_at], before.data(), kPage) != 0) continue;
       int64_t from = std::max(at, offset);
@@ -230,6 +234,7 @@ long Node::resize(int64_t bytes) {
     if (bytes < before || (mapping.shared && mapping.was_writable)) {
       mapping.zero(std::min(before, bytes), std::max(before, bytes));
     }
+    if (bytes < before) mapping.disown_from(bytes);
     return true;
   });
   return 0;

@@ -32,6 +32,10 @@ class Node : public heap::Allocated {
   bool is_on_disk() const { return origin_ != nullptr && !origin_->is_superseded(); }
   // Only if it is on the disk.
   DiskOrigin& origin() { return *origin_; }
+  // Takes note of what another program has written to it, if it is on the disk.
+  void look_at_disk() {
+    if (is_on_disk()) origin_->notice_rewriting();
+  }
   // For a regular file that is on the disk. With `emptied`, its bytes are dropped and not copied.
   long copy_into_image(bool emptied);
 

@@ -20,6 +20,8 @@
 namespace abreast::guest {
 namespace {
 
+constexpr int kMaxPreparations = 3;
+
 mode_t creation_mask = 022;
 
 bool is_report(const Place& place) {
@@ -69,6 +71,15 @@ long sys_openat(int folder_fd, const char* path, int flags, mode_t mode) {
   Place place;
   LastLink last = last_link(exclusive || (flags & O_NOFOLLOW) != 0);
   if (long failure = find_place(folder_fd, path, last, place)) return failure;
+  HeldNode prepared;
+  // Again if the path has come to name another file meanwhile, but not for ever.
+  for (int tries = 0; tries < kMaxPreparations && !exclusive; ++tries) {
+    if ((flags & (O_TRUNC | O_PATH | O_DIRECTORY)) != 0) break;
+    prepared = (flags & O_ACCMODE) == O_RDONLY ? tag_ahead(place) : copy_ahead(place);
+    if (prepared == nullptr) break;
+    if (long failure = find_place(folder_fd, path, last, place)) return failure;
+    if (place.node == prepared.get()) break;
+  }
   if (!place.exists()) {
     if ((flags & O_CREAT) == 0) return -ENOENT;
     if (std::string_view(path).ends_with('/')) return -EISDIR;

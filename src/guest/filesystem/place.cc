@@ -9,6 +9,7 @@
 #include "guest/core/machine.h"
 #include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
+#include "guest/filesystem/bind_mounts.h"
 #include "guest/filesystem/devices.h"
 #include "guest/filesystem/leftovers.h"
 #include "guest/filesystem/log.h"
@@ -86,7 +87,7 @@ long look_on_disk(Place& place, bool keep_link) {
 }
 
 // Fills in the rest of `place` from its path, whose folder exists.
-long look(Place& place, bool keep_link) {
+long look_at_path(Place& place, bool keep_link) {
   std::string_view path = place.path.view();
   place.holder = Place::kNothing;
   place.node = nullptr;
@@ -94,7 +95,7 @@ long look(Place& place, bool keep_link) {
   if (is_device(path)) {
     place.holder = Place::kDevice;
     place.status = {.st_nlink = 1, .st_mode = S_IFCHR | 0666};
-  } else if (Entry* entry = tree::find(path)) {
+  } else if (Entry* entry = tree::find_current(place.path)) {
     if (entry->node == nullptr) return 0;
     hold_in_image(place, *entry->node);
     if (entry->node->is_on_disk()) look_at_adopted(place);
@@ -102,6 +103,34 @@ long look(Place& place, bool keep_link) {
     return look_on_disk(place, keep_link);
   }
   return 0;
+}
+
+// Whether the image knows the place at `path` by another that a bind mount gives it.
+bool find_known_path(const Path& path, Path& known) {
+  auto is_entered = [](const Path& one) { return tree::find(one.view()) != nullptr; };
+  auto is_in_entered_folder = [](const Path& one) {
+    return tree::find(folder_of(one.view())) != nullptr;
+  };
+  if (machine().bind_mounts.bytes == 0) return false;
+  for (auto is_known : {+is_entered, &DiskOrigin::is_in_use, +is_in_entered_folder}) {
+    if (is_known(path)) return false;
+    if (bind_mounts::find_other_path(path, known, is_known)) return true;
+  }
+  return false;
+}
+
+// The path stays as it was given, so that a walk can go on from it.
+long look(Place& place, bool keep_link) {
+  Path known;
+  if (!find_known_path(place.path, known)) return look_at_path(place, keep_link);
+  std::swap(place.path, known);
+  const long result = look_at_path(place, keep_link);
+  place.path = known;
+  return result;
+}
+
+void take_known_path(Place& place) {
+  if (Path known; find_known_path(place.path, known)) place.path = known;
 }
 
 std::array<char, PATH_MAX> programs_path;
@@ -190,11 +219,8 @@ HeldNode hold_if_counted(const Place& place) {
   return HeldNode(new Node(place.path.view(), status, readable ? &key : nullptr));
 }
 
-}  // namespace
-
-long find_place(int folder_fd, const char* path, LastLink last, Place& place) {
-  if (path == nullptr) return -EFAULT;
-  if (path[0] == 0) return -ENOENT;
+long walk_from(int folder_fd, std::string_view path, LastLink last, Place& place) {
+  if (path.empty()) return -ENOENT;
   const FolderPath* start = path[0] == '/' ? nullptr : &working_folder();
   if (start != nullptr && folder_fd != AT_FDCWD) {
     auto* file = find_file_of<StoredFile>(folder_fd);
@@ -203,10 +229,33 @@ long find_place(int folder_fd, const char* path, LastLink last, Place& place) {
   }
   if (start != nullptr && start->is_removed()) return -ENOENT;
   place.path.cut_to(0);
-  if (strnlen(path, PATH_MAX) == PATH_MAX ||
-      !place.path.append(start != nullptr ? start->view() : ""))
-    return -ENAMETOOLONG;
-  return walk(place, path, last);
+  if (!place.path.append(start != nullptr ? start->view() : "")) return -ENAMETOOLONG;
+  bind_mounts::refresh();
+  if (long failure = walk(place, path, last)) return failure;
+  take_known_path(place);
+  return 0;
+}
+
+long check_text(const char* path) {
+  if (path == nullptr) return -EFAULT;
+  return strnlen(path, PATH_MAX) == PATH_MAX ? -ENAMETOOLONG : 0;
+}
+
+}  // namespace
+
+long find_place(int folder_fd, const char* path, LastLink last, Place& place) {
+  if (long failure = check_text(path)) return failure;
+  return walk_from(folder_fd, path, last, place);
+}
+
+long find_name(int folder_fd, const char* path, Place& place) {
+  if (long failure = check_text(path)) return failure;
+  std::string_view text = path;
+  place.ending = text.ends_with('/') ? Place::Ending::kSlash : Place::Ending::kName;
+  while (text.size() > 1 && text.ends_with('/')) text.remove_suffix(1);
+  if (name_of(text) == ".") place.ending = Place::Ending::kDot;
+  if (name_of(text) == "..") place.ending = Place::Ending::kTwoDots;
+  return walk_from(folder_fd, text, LastLink::kKeep, place);
 }
 
 long find_existing(int folder_fd, const char* path, LastLink last, Place& place) {
@@ -232,7 +281,12 @@ long read_link(const Place& place, MutableBytes target) {
     return std::string_view(working_folder().for_kernel()).copy(text, target.size());
   }
   if (place.node != nullptr) return place.node->read(target, 0);
-  return kernel(SYS_readlink, place.path.for_kernel(), target.data(), target.size());
+  // The kernel's stores would not be trapped, where the runtime needs that.
+  const MutableBytes block = machine().file_block;
+  const long length = kernel(SYS_readlink, place.path.for_kernel(), block.data(),
+                             std::min(block.size(), target.size()));
+  if (length > 0) std::memcpy(target.data(), block.data(), length);
+  return length;
 }
 
 HeldNode hold_node(const Place& place) {
@@ -257,6 +311,7 @@ void note_change_of_folder(const Place& place) {
   Place folder;
   if (!folder.path.append(folder_of(place.path.view())) || look(folder, false) != 0) return;
   if (!folder.is_folder()) return;
+  take_known_path(folder);
   bool room = gauge(Limit::kFileNames).has_room();
   if (folder.holder == Place::kImage || (room && adopt_folder(folder) == 0))
     folder.node->note_write();

@@ -8,15 +8,18 @@ namespace abreast::guest {
 
 struct Place {
   enum Holder { kNothing, kImage, kDisk, kLog, kDevice };
+  // How the path was given. kSlash is a name with slashes after it.
+  enum class Ending { kName, kSlash, kDot, kTwoDots };
 
   bool exists() const { return holder != kNothing; }
   bool is_folder() const { return exists() && S_ISDIR(status.st_mode); }
 
   Path path;  // without dots or symbolic links
   Holder holder = kNothing;
-  bool is_for_log = false;  // a regular file there is a log, or would be
-  Node* node = nullptr;     // if the image holds it, or the server has it open or mapped
-  struct stat status {};    // if it exists
+  Ending ending = Ending::kName;  // only from find_name()
+  bool is_for_log = false;        // a regular file there is a log, or would be
+  Node* node = nullptr;           // if the image holds it, or the server has it open or mapped
+  struct stat status {};          // if it exists
 };
 
 enum class LastLink { kFollow, kKeep };
@@ -26,6 +29,8 @@ inline LastLink last_link(bool keep) { return keep ? LastLink::kKeep : LastLink:
 long find_place(int folder_fd, const char* path, LastLink last, Place& place);
 // Succeeds only if all of it does.
 long find_existing(int folder_fd, const char* path, LastLink last, Place& place);
+// For calls that make or remove a name. It follows no last link, even if slashes come after that.
+long find_name(int folder_fd, const char* path, Place& place);
 long read_link(const Place& place, MutableBytes target);
 
 // The node of what exists at `place`. One that has to be made for a regular file can't be read.

@@ -1,7 +1,10 @@
 #include "guest/filesystem/read_blocks.h"
 
 #include <sodium/crypto_onetimeauth_poly1305.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "guest/core/entropy.h"
@@ -9,15 +12,25 @@
 namespace abreast::guest {
 namespace {
 
-constexpr int64_t kBlockBytes = sizeof(Machine::file_block);
+// A larger file has larger blocks, so that entering its tags in the image stays quick.
+constexpr int64_t kPieceBytes = sizeof(Machine::file_block);
+constexpr int64_t kMaxBlockBytes = 1 << 20;
+constexpr int64_t kUsualBlockCount = 1024;
 // A backup does this at each checkpoint, while output is held.
-constexpr int kBlocksPerCatchUp = 16;
+constexpr int64_t kBytesPerCatchUp = 1 << 20;
+// Entering a tag that this machine has already takes as long as tagging so many bytes.
+constexpr int64_t kBytesLikeAnEntry = 512;
+
+int64_t block_bytes_for(int64_t size) {
+  const auto even = static_cast<int64_t>(std::bit_ceil<uint64_t>(size / kUsualBlockCount));
+  return std::clamp(even, kPieceBytes, kMaxBlockBytes);
+}
 
 // Where this machine keeps its own tag of the block: zeros until it has one. Null without memory.
 BlockTag* own_tag(OpenedFile& copy, int64_t size, int64_t block) {
   OpenedFile::Blocks& blocks = copy.blocks;
   if (blocks.tags.empty()) {
-    size_t count = size / kBlockBytes + 1;
+    size_t count = size / block_bytes_for(size) + 1;
     long address = kernel(SYS_mmap, nullptr, count * sizeof(BlockTag), kReadWrite,
                           MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     if (address < 0) return nullptr;
@@ -28,17 +41,34 @@ BlockTag* own_tag(OpenedFile& copy, int64_t size, int64_t block) {
 
 bool is_tagged(const BlockTag* own) { return own != nullptr && *own != BlockTag{}; }
 
+// Pieces of zeros are left out, so that a hole need not be read, and equals zeros that were
+// written.
+BlockTag tag_of_stretch(int fd, int64_t offset, int64_t end) {
+  std::array<uint64_t, 4> key{};
+  for (size_t word = 0; word < key.size(); ++word) key[word] = keyed_hash(HashUse::kFiles, word);
+  Digest all = digest_of(bytes_of(offset));
+  const long data_at = kernel(SYS_lseek, fd, offset, SEEK_DATA);
+  if (data_at == -ENXIO || data_at >= end) offset = end;
+  for (; offset < end; offset += kPieceBytes) {
+    const MutableBytes room = machine().file_block;
+    const long count =
+        kernel(SYS_pread64, fd, room.data(), std::min(kPieceBytes, end - offset), offset);
+    const Bytes piece = room.first(std::max(count, 0L));
+    if (std::ranges::none_of(piece, std::identity())) continue;
+    std::array<uint64_t, 3> entry{0, 0, static_cast<uint64_t>(offset)};
+    crypto_onetimeauth_poly1305(reinterpret_cast<uint8_t*>(entry.data()), piece.data(),
+                                piece.size(), bytes_of(key).data());
+    all = digest_of(bytes_of(entry), all);
+  }
+  return Reader(all).take<BlockTag>().value_or(BlockTag{});
+}
+
 BlockTag tag_of(OpenedFile& copy, int64_t size, int64_t block) {
   BlockTag* own = own_tag(copy, size, block);
   if (is_tagged(own)) return *own;
-  uint8_t* bytes = machine().file_block.data();
-  const int64_t offset = block * kBlockBytes;
-  long count = kernel(SYS_pread64, copy.fd, bytes, std::min(kBlockBytes, size - offset), offset);
-  std::array<uint64_t, 4> key{};
-  for (size_t word = 0; word < key.size(); ++word) key[word] = keyed_hash(HashUse::kFiles, word);
-  BlockTag tag{};
-  crypto_onetimeauth_poly1305(reinterpret_cast<uint8_t*>(tag.data()), bytes, std::max(count, 0L),
-                              bytes_of(key).data());
+  const int64_t offset = block * block_bytes_for(size);
+  const BlockTag tag =
+      tag_of_stretch(copy.fd, offset, std::min(offset + block_bytes_for(size), size));
   if (own != nullptr) *own = tag;
   return tag;
 }
@@ -47,10 +77,12 @@ BlockTag tag_of(OpenedFile& copy, int64_t size, int64_t block) {
 
 bool ReadBlocks::admit(OpenedFile& copy, int64_t size, int64_t from, int64_t to) {
   if (!catch_up(copy, size)) return false;
-  for (int64_t block = from / kBlockBytes; block * kBlockBytes < to; ++block) {
+  const int64_t block_bytes = block_bytes_for(size);
+  for (int64_t block = from / block_bytes; block * block_bytes < to; ++block) {
     const BlockTag tag = tag_of(copy, size, block);
     auto [entry, added] = tags_.try_emplace(block, tag);
     if (entry->second != tag) return false;
+    last_read_ = block;
     if (!added) continue;
     const bool caught_up = tags_.size() == 1 || copy.blocks.equal_sum == sum_;
     sum_ += keyed_hash(HashUse::kFiles, tag[0] + block);
@@ -59,14 +91,33 @@ bool ReadBlocks::admit(OpenedFile& copy, int64_t size, int64_t from, int64_t to)
   return true;
 }
 
+int64_t ReadBlocks::tag_more(OpenedFile& copy, int64_t size) {
+  if (!catch_up(copy, size)) return 0;
+  if (!empty() && copy.blocks.equal_sum != sum_) return kBytesPerCatchUp;
+  if (is_whole(size)) return 0;
+  const int64_t block_bytes = block_bytes_for(size);
+  const bool is_known = is_tagged(own_tag(copy, size, tagged_to_ / block_bytes));
+  if (!admit(copy, size, tagged_to_, tagged_to_ + 1)) return 0;
+  tagged_to_ += block_bytes;
+  return is_known ? kBytesLikeAnEntry : block_bytes;
+}
+
 // Only a walk from the first block to the last in one call shows that all are equal. A shorter one
 // merely tags some of this machine's blocks, which makes the later walks quick.
 bool ReadBlocks::catch_up(OpenedFile& copy, int64_t size) const {
   OpenedFile::Blocks& blocks = copy.blocks;
+  if (blocks.size != size) forget(copy);
+  blocks.size = size;
   if (empty() || blocks.equal_sum == sum_) return true;
-  if (blocks.unequal_sum == sum_) return false;
+  if (rule_out(copy)) return false;
+  // The server is likeliest to go on from there.
+  if (auto latest = tags_.find(last_read_);
+      latest != tags_.end() && tag_of(copy, size, last_read_) != latest->second) {
+    blocks.unequal_sum = sum_;
+    return false;
+  }
   const int64_t first = std::exchange(blocks.next, 0);
-  int left = kBlocksPerCatchUp;
+  int64_t left = kBytesPerCatchUp / block_bytes_for(size);
   for (auto entry = tags_.lower_bound(first); entry != tags_.end(); ++entry) {
     auto [block, tag] = *entry;
     if (!is_tagged(own_tag(copy, size, block)) && left-- == 0) {
@@ -85,6 +136,7 @@ bool ReadBlocks::catch_up(OpenedFile& copy, int64_t size) const {
 void ReadBlocks::clear() {
   tags_.clear();
   sum_ = 0;
+  tagged_to_ = 0;
 }
 
 void ReadBlocks::forget(OpenedFile& copy) {

@@ -1,6 +1,10 @@
 #include "guest/filesystem/regular_file.h"
 
+#include <elf.h>
+#include <sys/auxv.h>
+
 #include <algorithm>
+#include <utility>
 
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
@@ -9,6 +13,7 @@
 #include "guest/filesystem/devices.h"
 #include "guest/filesystem/rescue.h"
 #include "guest/filesystem/stored_file.h"
+#include "guest/threads/long_call.h"
 
 namespace abreast::guest {
 namespace {
@@ -43,6 +48,18 @@ long read_report(const Place& place, Node& copy) {
   return result > 0 ? refuse("open", "a file in /proc or /sys can't exceed 64 MiB", EFBIG) : result;
 }
 
+// A guest that was started from copies runs one that names another loader: see io/launch/loading.h.
+// Its memory has the true name.
+void restore_loaders_name(Node& program) {
+  const std::span segments(reinterpret_cast<const Elf64_Phdr*>(getauxval(AT_PHDR)),
+                           getauxval(AT_PHNUM));
+  const auto table = std::ranges::find(segments, PT_PHDR, &Elf64_Phdr::p_type);
+  const auto name = std::ranges::find(segments, PT_INTERP, &Elf64_Phdr::p_type);
+  if (table == segments.end() || name == segments.end()) return;
+  const uintptr_t address = getauxval(AT_PHDR) - table->p_vaddr + name->p_vaddr;
+  program.write({reinterpret_cast<const uint8_t*>(address), name->p_filesz}, name->p_offset);
+}
+
 // The node of the regular file that the disk has at `place`, ready to be read.
 long hold_disk_file(const Place& place, HeldNode& node) {
   struct stat status {};
@@ -53,6 +70,34 @@ long hold_disk_file(const Place& place, HeldNode& node) {
                                    : new Node(place.path.view(), status, &key));
   node->refresh(status);
   return 0;
+}
+
+// A server with one thread answers nobody while it waits, which is about 0.1 s for so much. A
+// larger file gets the tags that this machine has of it, and the rest in the background: see
+// rescue.h.
+constexpr int64_t kMaxBytesTaggedAhead = 64 << 20;
+constexpr int64_t kBytesTaggedOfLarger = 4 << 20;
+
+// Works in steps for as long as `step` says that it has done something.
+template <typename Step>
+HeldNode prepare(const Place& place, Step step) {
+  HeldNode node;
+  if (hold_disk_file(place, node) != 0) return nullptr;
+  node->origin().count_open(1);
+  for (LongCall call; node->is_on_disk();) {
+    const int64_t bytes = step(*node);
+    if (bytes <= 0) break;
+    call.count(bytes);
+    node->look_at_disk();
+  }
+  if (node->is_on_disk()) node->origin().count_open(-1);
+  return node;
+}
+
+bool is_large_on_disk(const Place& place) {
+  return place.holder == Place::kDisk && S_ISREG(place.status.st_mode) &&
+         DiskOrigin::is_large(place.status.st_size) && !is_inside(place.path.view(), "/proc") &&
+         !is_inside(place.path.view(), "/sys");
 }
 
 long copy_link(Place& place) {
@@ -71,6 +116,26 @@ long open_regular_file(Node& node, int flags) {
   return install(new RegularFile(node, flags), flags);
 }
 
+HeldNode tag_ahead(const Place& place) {
+  if (!is_large_on_disk(place)) return nullptr;
+  int64_t left = place.status.st_size <= kMaxBytesTaggedAhead ? INT64_MAX : kBytesTaggedOfLarger;
+  return prepare(place, [&](Node& file) {
+    const int64_t bytes = left > 0 ? file.origin().tag_more() : 0;
+    left -= bytes;
+    return bytes;
+  });
+}
+
+// A copy that is dropped meanwhile is not begun again, or the call might never end.
+HeldNode copy_ahead(const Place& place) {
+  if (!is_large_on_disk(place)) return nullptr;
+  return prepare(place, [is_first = true](Node& file) mutable -> int64_t {
+    if (std::exchange(is_first, false) && !file.has_begun_copy()) file.begin_copy();
+    const bool goes_on = file.has_begun_copy() && file.origin().is_open_here();
+    return goes_on ? file.copy_more(LongCall::kStepBytes) : 0;
+  });
+}
+
 long open_disk_file(const Place& place, int flags) {
   HeldNode node;
   if (long failure = hold_disk_file(place, node)) return failure;
@@ -83,6 +148,7 @@ long open_report(const Place& place, int flags) {
   copy->exempt_from_limit();
   if (!make_up_report(place.path.view(), *copy)) {
     if (long failure = read_report(place, *copy)) return failure;
+    if (place.path.view() == "/proc/self/exe") restore_loaders_name(*copy);
   }
   return open_regular_file(*copy, flags);
 }

@@ -3,7 +3,7 @@
 // On Linux the server reads on in a file that has been replaced or removed. A machine that has it
 // open can too, but no other could open it. So such a file is copied into the image for good. And
 // since it may be another machine's disk that changes first, the image keeps a spare copy of open
-// files, as far as that is cheap.
+// files, as far as that is cheap. A large one is given the tags that it lacks.
 #pragma once
 
 namespace abreast::guest::rescue {

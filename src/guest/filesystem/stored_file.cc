@@ -80,6 +80,7 @@ StoredFile::~StoredFile() {
 }
 
 long StoredFile::describe(struct stat& status) {
+  node_.look_at_disk();
   node_.describe(status);
   return 0;
 }
@@ -177,6 +178,7 @@ long StoredFile::write(Buffers& buffers) {
 }
 
 long StoredFile::seek(int64_t offset, int whence) {
+  if (whence != SEEK_SET && whence != SEEK_CUR) node_.look_at_disk();
   if (whence == SEEK_DATA || whence == SEEK_HOLE) {
     if (offset < 0 || offset >= size()) return -ENXIO;
     return position_ = whence == SEEK_DATA ? offset : size();
@@ -232,6 +234,8 @@ long sys_sendfile(int fd, int source_fd, int64_t* offset, size_t count) {
   File* destination = find_file(fd);
   if (!source->may_read() || destination == nullptr || !destination->may_write()) return -EBADF;
   if (offset != nullptr && *offset < 0) return -EINVAL;
+  if (find_file_of<StoredFile>(fd) != nullptr && (destination->status_flags & O_APPEND) != 0)
+    return -EINVAL;
   int64_t start = offset != nullptr ? *offset : source->seek(0, SEEK_CUR);
   keep_until_call_ends(*source);
   constexpr size_t kBlockBytes = 16 << 10;

@@ -16,6 +16,7 @@ struct PathOfEntry {
 Immortal<boost::intrusive::set<Entry, boost::intrusive::key_of_value<PathOfEntry>>> entries;
 
 void point(Entry& entry, Node* node) {
+  entry.removed.reset();
   if (node != nullptr) node->hold().add_name();
   if (Node* before = std::exchange(entry.node, node)) {
     before->remove_name();
@@ -37,6 +38,13 @@ namespace tree {
 Entry* find(std::string_view path) {
   auto found = entries->find(path);
   return found == entries->end() ? nullptr : &*found;
+}
+
+Entry* find_current(const Path& path) {
+  Entry* entry = find(path.view());
+  if (entry == nullptr || !entry->removed || !entry->removed->has_given_way(path)) return entry;
+  remove(*entry);
+  return nullptr;
 }
 
 bool shows_disk(std::string_view folder) {

@@ -4,6 +4,7 @@
 
 #include <boost/intrusive/set.hpp>
 
+#include "guest/filesystem/leftovers.h"
 #include "guest/filesystem/node.h"
 #include "guest/filesystem/path.h"
 
@@ -14,11 +15,14 @@ struct Entry : boost::intrusive::set_base_hook<>, heap::Allocated {
 
   KeptPath path;
   Node* node = nullptr;  // null if the server has removed what the disk has here
+  std::unique_ptr<leftovers::RemovedFile> removed;  // that, unless it is a folder
 };
 
 namespace tree {
 
 Entry* find(std::string_view path);
+// The same, but first erases a removal if another program has made a file of that name since.
+Entry* find_current(const Path& path);
 // Whether what the disk has in `folder` shows, apart from the entries here. The folder must exist.
 bool shows_disk(std::string_view folder);
 // The entries inside `folder`, at any depth, in order. Begin with a null `previous`.

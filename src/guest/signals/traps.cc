@@ -25,7 +25,9 @@ namespace {
 constexpr unsigned long kHasRestorer = 0x04000000;  // SA_RESTORER
 constexpr int kFromUserDispatch = 2;                // SYS_USER_DISPATCH
 
-FaultResolver resolve_fault = nullptr;
+constexpr greg_t kWasWrite = 2;  // in the processor's code for a page fault
+
+FaultResolvers resolve;
 
 greg_t* registers_of(void* context) { return static_cast<ucontext_t*>(context)->uc_mcontext.gregs; }
 
@@ -117,11 +119,16 @@ void on_child(int signal, siginfo_t* details, void* context) {
   if (details->si_code <= 0) drop_stray_signal(signal, details, context);
 }
 
+bool is_fatal(int fault) {
+  return !action_for(fault).has_handler() ||
+         (interrupted_thread().signals.blocked & bit_of_signal(fault)) != 0;
+}
+
 void on_fault(int signal, siginfo_t* details, void* context) {
   // Only the kernel can give a positive code.
   if (details->si_code <= 0) return drop_stray_signal(signal, details, context);
   if (machine().core == 0 &&
-      resolve_fault(*details, static_cast<ucontext_t*>(context)->uc_mcontext)) {
+      resolve.any(*details, static_cast<ucontext_t*>(context)->uc_mcontext)) {
     return;
   }
   if (details->si_code == SI_KERNEL &&
@@ -129,13 +136,20 @@ void on_fault(int signal, siginfo_t* details, void* context) {
     return;
   }
   greg_t* registers = registers_of(context);
+  if (signal == SIGSEGV && details->si_code == SEGV_ACCERR &&
+      (registers[REG_ERR] & kWasWrite) != 0 && resolve.has_use_for_stores()) {
+    if (machine().core == 0 && resolve.store(reinterpret_cast<uintptr_t>(details->si_addr))) return;
+    if (machine().core != 0 && !machine().in_runtime) {
+      return divert(context, {.cause = Frame::Cause::kStore,
+                              .signal = signal,
+                              .code = details->si_code,
+                              .address = details->si_addr});
+    }
+  }
   const bool of_data = (signal == SIGSEGV || signal == SIGBUS) &&
                        reinterpret_cast<greg_t>(details->si_addr) != registers[REG_RIP];
   if (machine().in_runtime && machine().core == 0 && of_data && abandon_call(registers)) return;
-  if (machine().in_runtime || !action_for(signal).has_handler() ||
-      (interrupted_thread().signals.blocked & bit_of_signal(signal)) != 0) {
-    die_of_signal(signal);
-  }
+  if (machine().in_runtime || is_fatal(signal)) die_of_signal(signal);
   divert(context, {.cause = Frame::Cause::kFault,
                    .signal = signal,
                    .code = details->si_code,
@@ -154,8 +168,18 @@ void catch_signal(int signal, void (*handler)(int, siginfo_t*, void*)) {
 
 }  // namespace
 
-void set_traps(FaultResolver resolver) {
-  resolve_fault = resolver;
+Frame* serve_store(Frame& frame) {
+  if (resolve.store(reinterpret_cast<uintptr_t>(frame.address))) {
+    frame.cause = Frame::Cause::kNone;
+    return leave_frame(frame, 0);
+  }
+  if (is_fatal(frame.signal)) die_of_signal(frame.signal);
+  frame.cause = Frame::Cause::kFault;
+  return frame.push_below(stack_for_handler(frame.signal, frame.registers[REG_RSP]));
+}
+
+void set_traps(const FaultResolvers& resolvers) {
+  resolve = resolvers;
   stack_t stack{.ss_sp = machine().signal_stack.data(), .ss_size = machine().signal_stack.size()};
   or_die(kernel(SYS_sigaltstack, &stack, nullptr), "set a signal stack");
   for (int signal = 1; signal <= kLastSignal; ++signal) {

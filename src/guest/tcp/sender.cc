@@ -1,5 +1,6 @@
 #include "guest/tcp/sender.h"
 
+#include <numeric>
 #include <utility>
 
 #include "base/check.h"
@@ -22,6 +23,10 @@ constexpr size_t kManySegments = 1 << 18;
 constexpr uint16_t kMaxSegmentsInFlightAmongMany = 4;
 // More are a flood. Their SYN-ACKs would delay every answer, and a real client repeats its SYN.
 constexpr uint64_t kMostHalfOpenToResend = 4096;
+// To send to more connections than this may take a tight network most of a second.
+constexpr size_t kMostResentInAnyOrder = 4096;
+constexpr size_t kWaitClasses = 10;
+constexpr int64_t kWaitClassNs = 100 * kMillisecond;
 constexpr uint32_t kSegmentsPerInjectedCut = 16;
 
 Immortal<List<Connection, &Connection::flush_link>> changed;
@@ -123,6 +128,14 @@ void resend(Connection& connection) {
   restart_retransmission_timer(connection);
   if (pcb.snd_wnd == 0 && !in_handshake(pcb)) connection.retransmissions = 1;  // that probe
   flush_later(connection);
+}
+
+// For how long its client has gone without an answer, going by the segment that is being timed. A
+// resend doesn't change it.
+size_t wait_class(const Connection& connection) {
+  if (connection.pcb.rttest == 0) return 0;
+  const uint32_t ticks = static_cast<uint32_t>(now_ns() / kLwipTickNs) - connection.pcb.rttest;
+  return std::min<size_t>(ticks * kLwipTickNs / kWaitClassNs, kWaitClasses - 1);
 }
 
 // Clients wait for this walk, and nearly every connection is cold. So they are fetched in groups.
@@ -244,15 +257,26 @@ void resend_everything(bool reports_idle) {
     return connection.outstanding() > 0 || connection.peer_awaits_ack;
   };
   const bool is_flooded = table::half_open_count() > kMostHalfOpenToResend;
-  // Clients are waiting for the first kind, so those go ahead of the many idle ones.
-  for_each_connection([&](Connection& connection) {
-    if (!awaited(connection)) return;
+  auto answer = [&](Connection& connection) {
     forget_echo(connection);
     send_empty_segment(connection, EmptySegment::kQuietAck);
     if (is_flooded && connection.pcb.state == SYN_RCVD) return;
     if (connection.outstanding() > 0) resend(connection);
     if (connection.peer_awaits_ack) send_empty_segment(connection, EmptySegment::kAck);
+  };
+  std::array<size_t, kWaitClasses> counts{};
+  for_each_connection([&](const Connection& connection) {
+    if (awaited(connection)) ++counts[wait_class(connection)];
   });
+  // Clients are waiting for the first kind, so those go ahead of the many idle ones. Of many, those
+  // that have waited longest go first, or some would wait for the outage and then for all the rest.
+  const bool sorts = std::reduce(counts.begin(), counts.end()) > kMostResentInAnyOrder;
+  for (size_t next = sorts ? kWaitClasses : 1; next-- > 0;) {
+    if (sorts && counts[next] == 0) continue;
+    for_each_connection([&](Connection& connection) {
+      if (awaited(connection) && (!sorts || wait_class(connection) == next)) answer(connection);
+    });
+  }
   if (!reports_idle) return;
   publish_records();
   for_each_connection([&](Connection& connection) {

@@ -29,7 +29,8 @@ long wait(const uint32_t* word, int operation, uint32_t expected, const timespec
   if (timeout == nullptr) mutex_wait.emplace(word, expected);
   Interest interest;
   interest.start(word, bits);
-  Woken woken = suspend_until(deadline);
+  Woken woken = suspend_until(
+      deadline, mutex_wait && mutex_wait->counts() ? Awaited::kMutex : Awaited::kOther);
   // Whatever came first: its waker has counted it, and won't wake another in its place.
   if (interest.has_happened()) return 0;
   if (woken == Woken::kByDeadline) return -ETIMEDOUT;

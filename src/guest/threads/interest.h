@@ -27,6 +27,7 @@ class Interests {
     while (first_.next != nullptr) delete std::exchange(first_.next, first_.next->next);
   }
   void add(const void* key, uint32_t events);
+  bool empty() const { return first_.key == nullptr; }
 
  private:
   Interest first_;

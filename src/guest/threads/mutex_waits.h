@@ -14,6 +14,7 @@ class MutexWait {
   MutexWait(const uint32_t* word, uint32_t expected);
   ~MutexWait();
 
+  bool counts() const { return link.is_linked(); }
   static bool any();
   // How many circles there are of threads that each wait for the next.
   static size_t deadlocks();

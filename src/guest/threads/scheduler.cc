@@ -7,6 +7,8 @@
 #include "guest/core/protection.h"
 #include "guest/core/refusals.h"
 #include "guest/core/timer.h"
+#include "guest/threads/inner_waits.h"
+#include "guest/threads/mutex_waits.h"
 #include "guest/threads/process_id.h"
 #include "guest/threads/thread.h"
 
@@ -19,6 +21,7 @@ constexpr uint32_t kMaxInjectedPauses = 128;  // a few microseconds
 BatchHooks hooks;
 wire::Batch batch;  // the latest
 uint32_t open_count = 0;
+Takeovers seen_takeovers;
 
 void inject_delay() {
   if (!injected_one_in(kBatchesPerInjectedDelay)) return;
@@ -35,11 +38,13 @@ void publish_progress() {
   control().finished_batch.store(batch.number - open_count, std::memory_order_release);
 }
 
-uint8_t as_reported(size_t runaway_threads) { return std::min<size_t>(runaway_threads, UINT8_MAX); }
+uint8_t as_reported(size_t count) { return std::min<size_t>(count, UINT8_MAX); }
 
 void report_oldest(int64_t next_ns, size_t runaway_threads) {
   send_record({bytes_of(wire::Consumed{.not_listening = !hooks.is_listening(),
                                        .runaway_threads = as_reported(runaway_threads),
+                                       .deadlocks = as_reported(MutexWait::deadlocks()),
+                                       .has_inner_waits = inner_waits::any(),
                                        .batch = batch.number - --open_count,
                                        .next_timer_ns = next_ns})});
   publish_records();
@@ -61,6 +66,8 @@ void take_batch() {
   if (time && set_time_of_day(*time)) hooks.after_clock_step();
   while (auto change = header.take<wire::NewLimit>()) move_limit(*change);
   renew_entropy(batch.stamp_ns, (batch.flags & wire::Batch::kResend) != 0);
+  if ((batch.flags & wire::Batch::kResend) != 0)
+    seen_takeovers = {seen_takeovers.count + 1, time_of_day_ns()};
   if ((batch.flags & wire::Batch::kRevived) != 0) revive();
   inject_delay();
   hooks.take_packets(batch);
@@ -69,6 +76,8 @@ void take_batch() {
 
 bool at_cut() { return (batch.flags & wire::Batch::kCut) != 0; }
 
+const Takeovers& takeovers() { return seen_takeovers; }
+
 bool batch_has_packets() { return batch.packet_count > 0; }
 
 bool twin_runs_batch() { return (batch.flags & wire::Batch::kMirrored) != 0; }
@@ -76,7 +85,8 @@ bool twin_runs_batch() { return (batch.flags & wire::Batch::kMirrored) != 0; }
 bool may_finish_batch(size_t runaway_threads) {
   if (runaway_threads == 0) return true;
   CutGuard guard = control().cut_guard;
-  return guard.batch != batch.number || as_reported(runaway_threads) <= guard.runaway_threads;
+  return guard.batch != batch.number || (as_reported(runaway_threads) <= guard.runaway_threads &&
+                                         as_reported(MutexWait::deadlocks()) <= guard.deadlocks);
 }
 
 uint32_t open_batches() { return open_count; }

@@ -47,4 +47,11 @@ void finish_batch(int64_t deadline_ns, size_t runaway_threads);
 // Sends what the server has written so far.
 void flush_output();
 
+// Failovers and switchovers, as far as the batches tell.
+struct Takeovers {
+  uint64_t count = 0;
+  int64_t last_at_ns = 0;  // of the day
+};
+const Takeovers& takeovers();
+
 }  // namespace abreast::guest

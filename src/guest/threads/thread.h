@@ -16,11 +16,14 @@
 
 namespace abreast::guest {
 
-inline constexpr size_t kCallStackBytes = 64 << 10;  // renaming, the deepest call, takes under half
+inline constexpr size_t kCallStackBytes = 64 << 10;   // the deepest call, rename, takes 42 KiB
 inline constexpr int kGlancesBetweenPolls = 1 << 16;  // see spend()
 inline constexpr long kUsualTimerSlackNs = 50'000;
 
 enum class Woken : uint8_t { kByEvent, kByDeadline, kBySignal };
+
+// A poll counts as a wait for clients, whatever its files are.
+enum class Awaited : uint8_t { kClients, kMutex, kOther };
 
 // What a thread has set for itself, and its children inherit. It is only remembered.
 struct ThreadSettings {
@@ -71,6 +74,11 @@ struct Thread final : Timer, heap::Allocated {
   bool waiting = false;
   Woken woken = Woken::kByEvent;
   Errand errand = Errand::kNone;
+  // These four are for inner_waits.h.
+  Awaited awaited = Awaited::kOther;  // in its latest wait
+  bool uses_sockets = false;
+  bool is_helper = true;
+  bool was_handed_work = false;
   uint8_t last_core = 0;  // 0 if it has had no turn on one of several
   ThreadSignals signals;
   EntropyChoice entropy;

@@ -5,6 +5,7 @@
 #include "guest/core/immortal.h"
 #include "guest/core/kernel.h"
 #include "guest/threads/dispatcher.h"
+#include "guest/threads/inner_waits.h"
 #include "guest/threads/mutex_waits.h"
 #include "guest/threads/watchdog.h"
 
@@ -46,6 +47,12 @@ Immortal<Dispatcher> dispatcher;
 Immortal<Thread> ended;  // stands for a thread that has exited, until another runs
 // So that TCP's work dirties one stack, and not every thread's.
 alignas(64) std::array<uint8_t, 256 << 10> batch_stack;
+
+// Otherwise one of the server's threads is making a call.
+bool is_on_batch_stack() {
+  const auto frame = reinterpret_cast<uintptr_t>(__builtin_frame_address(0));
+  return frame - reinterpret_cast<uintptr_t>(batch_stack.data()) < batch_stack.size();
+}
 
 void renew_effort(Thread& thread) {
   if (std::exchange(thread.effort_batch, batch_count) != batch_count) {
@@ -250,13 +257,19 @@ void run_others() {
   abreast_switch_stack(&std::exchange(running_thread, &next)->stack, next.stack);
 }
 
+void defer_running_thread() {
+  deferred->push_back(*running_thread);
+  run_others();
+}
+
 }  // namespace
 
-Woken suspend_until(int64_t deadline_ns) {
+Woken suspend_until(int64_t deadline_ns, Awaited awaited) {
   Thread& thread = *running_thread;
   if (thread.signals.need_attention && thread.signals.due() != 0) return Woken::kBySignal;
   if (deadline_ns != kNever) thread.set(deadline_ns);
   thread.waiting = true;
+  const inner_waits::Wait wait(thread, awaited);
   thread.errand = Errand::kNone;
   thread.glances_left = kGlancesBetweenPolls;
   thread.effort_left -= static_cast<int>(Effort::kPoll);
@@ -264,11 +277,11 @@ Woken suspend_until(int64_t deadline_ns) {
   return thread.woken;
 }
 
-Woken suspend_until(const Deadline& deadline) {
+Woken suspend_until(const Deadline& deadline, Awaited awaited) {
   Thread& thread = *running_thread;
-  if (deadline.reading_ns == kNever) return suspend_until(kNever);
+  if (deadline.reading_ns == kNever) return suspend_until(kNever, awaited);
   thread.set_for_reading(deadline.clock, deadline.reading_ns);
-  Woken woken = suspend_until(kNever);
+  Woken woken = suspend_until(kNever, awaited);
   thread.cancel();  // a signal may have been due at once
   return woken;
 }
@@ -281,6 +294,7 @@ void wake_thread(Thread& thread, Woken reason) {
 }
 
 void give_turn(Thread& thread) {
+  inner_waits::note_turn(thread, !is_on_batch_stack());
   if (cores::are_several()) {
     const bool is_new_work = dispatcher->is_between_turns() || dispatcher->in_background();
     thread.woken_in_batch = is_new_work ? batch_count : running_thread->woken_in_batch;
@@ -308,8 +322,11 @@ void yield_turn() {
 
 void pause_glancing() {
   running_thread->glances_left = kGlancesPerBatch;
-  deferred->push_back(*running_thread);
-  run_others();
+  defer_running_thread();
+}
+
+void wait_for_next_batch() {
+  if (patience_ticks() != UINT32_MAX) defer_running_thread();
 }
 
 __attribute__((noinline)) void move_to_own_core(const Frame* frame) {

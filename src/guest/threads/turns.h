@@ -18,10 +18,13 @@ namespace abreast::guest {
 
 // Lets others run until this thread is woken, or the deadline comes, or it has a signal to handle.
 // Batches may end meanwhile, and the image may be replaced.
-Woken suspend_until(int64_t deadline_ns);
-Woken suspend_until(const Deadline& deadline);
+Woken suspend_until(int64_t deadline_ns, Awaited awaited = Awaited::kOther);
+Woken suspend_until(const Deadline& deadline, Awaited awaited = Awaited::kOther);
 // Does nothing unless the thread is waiting.
 void wake_thread(Thread& thread, Woken reason);
+
+// For a call that has more to do. A server that is still starting just goes on.
+void wait_for_next_batch();
 
 // For a thread that is in no queue.
 void give_turn(Thread& thread);

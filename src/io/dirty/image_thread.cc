@@ -37,6 +37,14 @@ checkpoint::ResyncProgress ImageThread::resync_progress() const {
   return {std::min<uint64_t>(resynced_bytes_, total_bytes), total_bytes};
 }
 
+Duration ImageThread::processor_time() {
+  clockid_t clock{};
+  timespec time{};
+  if (thread_.joinable() && pthread_getcpuclockid(thread_.native_handle(), &clock) == 0)
+    clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 void ImageThread::start(Role role, uint64_t epoch, bool switched_over) {
   sender_.reset();
   receiver_.reset();
@@ -64,6 +72,7 @@ void ImageThread::start(Role role, uint64_t epoch, bool switched_over) {
     } catch (const std::exception& error) {
       news_.post({{.failure = error.what()}});
     }
+    image_.guest().call_off_file_check();  // whoever has the image next may change it
   });
 }
 
@@ -79,6 +88,7 @@ ImageEndpoint& ImageThread::endpoint() {
 
 void ImageThread::run() {
   ImageEndpoint& endpoint = this->endpoint();
+  if (receiver_) await_file_check();  // that an earlier one asked for
   for (;;) {
     check_stopping();
     while (std::optional<Command> command = commands_.take()) obey(*command);
@@ -87,7 +97,9 @@ void ImageThread::run() {
     ImageEndpoint::Wait next = endpoint.step(now);
     publish(endpoint);
     if (sender_) check_delivery(now);
-    if (receiver_) next.until = std::min(next.until, check_guest_can_run(now));
+    // A sender that is woken and then not run would otherwise seem to be waiting for the link.
+    next.until =
+        std::min(next.until, receiver_ ? check_guest_can_run(now) : now + kCheckDeliveryEvery);
     if (next.until > now) wait(next, endpoint.alert_until());
   }
 }
@@ -101,6 +113,8 @@ void ImageThread::obey(const Command& command) {
     case Order::kReview:
       return receiver_.value().review();
     case Order::kInstall:
+      image_.guest().call_off_file_check();
+      await_file_check();
       return receiver_.value().install();
   }
 }
@@ -111,17 +125,21 @@ void ImageThread::publish(ImageEndpoint& endpoint) {
   resync_bytes_.store(progress.total_bytes, std::memory_order_relaxed);
   if (receiver_) stale_bytes_.store(receiver_->stale_bytes(), std::memory_order_relaxed);
   while (auto news = endpoint.take_news()) {
-    if (!news->failure && news->event == checkpoint::ImageEvent::kInstalled &&
-        news->checkpoint == 1)
-      check_joiners_files();
+    if (!news->failure && news->event == checkpoint::ImageEvent::kInstalled)
+      check_files(news->checkpoint);
     news_.post({std::move(*news)});
   }
 }
 
-// As part of the first install, so that the verdict is in before the joiner is enrolled. In
-// periodic mode its guest would not run until a takeover.
-void ImageThread::check_joiners_files() {
-  image_.guest().check_files();
+// A joiner's check is part of its first install, so that the verdict is in before it is enrolled. A
+// guest that doesn't run is asked after each later one too, so that it has the server's files open
+// before a deployment replaces them.
+void ImageThread::check_files(uint64_t installed) {
+  if (installed == 1 || !backup_runs_) image_.guest().check_files();
+  if (installed == 1) await_file_check();
+}
+
+void ImageThread::await_file_check() {
   while (image_.guest().is_checking_files()) {
     check_stopping();
     check_guest_can_run(Clock::now());
@@ -132,6 +150,7 @@ void ImageThread::check_joiners_files() {
 void ImageThread::check_delivery(Time now) {
   if (now < delivery_checked_at_ + kCheckDeliveryEvery) return;
   delivery_checked_at_ = now;
+  link_.check_connections();
   delivered_bytes_.store(link_.sent_bytes() + link_.unsent_bytes() - link_.undelivered_bytes(),
                          std::memory_order_relaxed);
 }
@@ -141,7 +160,8 @@ void ImageThread::check_delivery(Time now) {
 Time ImageThread::check_guest_can_run(Time now) {
   if (now >= guest_checked_at_ + kCheckGuestEvery) {
     guest_checked_at_ = now;
-    stopped_checks_ = image_.guest().is_stopped() ? stopped_checks_ + 1 : 0;
+    const bool is_stopped = image_.guest().is_stopped() || (!backup_runs_ && !guest_stirs());
+    stopped_checks_ = is_stopped ? stopped_checks_ + 1 : 0;
     // The thread carries on, since this guest may yet turn out to have the last state.
     if (stopped_checks_ == kMaxStoppedChecks + 1)
       news_.post({{.event = checkpoint::ImageEvent::kGuestStopped}});
@@ -149,13 +169,23 @@ Time ImageThread::check_guest_can_run(Time now) {
   return guest_checked_at_ + kCheckGuestEvery;
 }
 
+// A control group or a debugger stops a process without a word to its parent. So the guest is woken
+// at each look, and must have used some processor time by the next.
+bool ImageThread::guest_stirs() {
+  const std::optional<Duration> used = image_.guest().processor_time();
+  image_.guest().wake_core(0);
+  return std::exchange(guests_time_, used) != used || !used;
+}
+
 void ImageThread::wait(const ImageEndpoint::Wait& what, Time alert_until) {
   watched_ = {{wakeup_.fd(), POLLIN}};
   link_.add_waits(watched_, what.for_message, what.for_room);
   const Time spin_until = spin_ > Duration{} ? alert_until : Time{};
+  rests_until_.store(what.until, std::memory_order_relaxed);
   while (!poll_until(watched_, Clock::now() < spin_until ? Time{} : what.until)) {
     if (Clock::now() >= what.until) break;
   }
+  rests_until_.store({}, std::memory_order_relaxed);
   if (watched_[0].revents != 0) wakeup_.clear();
 }
 

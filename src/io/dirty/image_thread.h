@@ -53,6 +53,9 @@ class ImageThread {
   checkpoint::ResyncProgress resync_progress() const;
   size_t stale_bytes() const { return stale_bytes_.load(std::memory_order_relaxed); }
   uint64_t delivered_bytes() const { return delivered_bytes_.load(std::memory_order_relaxed); }
+  // It is working, or would be if it had a processor.
+  bool has_work() const { return Clock::now() > rests_until_.load(std::memory_order_relaxed); }
+  Duration processor_time();
   uint64_t guest_batched_protects() const { return sender_ ? image_.batched_protects() : 0; }
 
  private:
@@ -66,9 +69,11 @@ class ImageThread {
   void run();
   void obey(const Command& command);
   void publish(checkpoint::ImageEndpoint& endpoint);
-  void check_joiners_files();
+  void check_files(uint64_t installed);
+  void await_file_check();
   void check_delivery(Time now);
   Time check_guest_can_run(Time now);
+  bool guest_stirs();
   void wait(const checkpoint::ImageEndpoint::Wait& what, Time alert_until);
   void check_stopping() const;
 
@@ -84,6 +89,7 @@ class ImageThread {
   Time guest_checked_at_{};
   Time delivery_checked_at_{};
   int stopped_checks_ = 0;
+  std::optional<Duration> guests_time_;  // at the last check
   std::vector<pollfd> watched_;
 
   Doorbell wakeup_;
@@ -95,6 +101,7 @@ class ImageThread {
   std::atomic<uint64_t> resync_bytes_ = 0;
   std::atomic<size_t> stale_bytes_ = 0;
   std::atomic<uint64_t> delivered_bytes_ = 0;
+  std::atomic<Time> rests_until_ = Time{};
   std::thread thread_;
 };
 

@@ -35,6 +35,7 @@ class ParallelStreams {
   // Gives those parts, once they have all come. They are valid until the next await().
   std::optional<std::vector<Bytes>> receive();
 
+  const std::vector<io::TlsStream>& streams() const { return streams_; }
   std::vector<io::TlsStream> release() { return std::move(streams_); }
 
   // What receive() is waiting for, and flush() too if `for_room`.

@@ -51,6 +51,13 @@ std::optional<Bytes> TlsImageLink::receive() {
   return message;
 }
 
+void TlsImageLink::check_connections() const {
+  std::vector<pollfd> connections = {{main_.fd()}};
+  for (const io::TlsStream& stream : parallel_.streams()) connections.push_back({stream.fd()});
+  if (poll(connections.data(), connections.size(), 0) > 0)
+    throw Error("one of its connections was reset");
+}
+
 void TlsImageLink::add_waits(std::vector<pollfd>& waits, bool for_message, bool for_room) const {
   if (for_message) waits.push_back({main_.fd(), POLLIN});
   if (for_room && main_.wants_write()) waits.push_back({main_.fd(), POLLOUT});

@@ -29,6 +29,8 @@ class TlsImageLink final : public checkpoint::ImageLink {
   void await_parts(StreamSet streams) override { parallel_.await(streams); }
   std::optional<std::vector<Bytes>> receive_parts() override { return parallel_.receive(); }
 
+  // Throws Error if a connection has been reset, which an idle one would not show.
+  void check_connections() const;
   // What to poll for the awaited parts, and for these two.
   void add_waits(std::vector<pollfd>& waits, bool for_message, bool for_room) const;
 

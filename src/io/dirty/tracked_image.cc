@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/uio.h>
 
+#include "guest/page_table.h"
+
 namespace abreast::dirty {
 namespace {
 
@@ -172,7 +174,6 @@ void TrackedImage::take_holes(PageList& pages) {
   queue.taken = end;
 }
 
-// From Linux 6.14, to let go of all that a page table maps frees the table too.
 void TrackedImage::forget_empty_stretches(Extent extent) {
   constexpr PageNumber kPages = checkpoint::ShadowLog::Block::kPages;
   auto give_back = [](MutableBytes bytes) { madvise(bytes.data(), bytes.size(), MADV_DONTNEED); };
@@ -182,8 +183,11 @@ void TrackedImage::forget_empty_stretches(Extent extent) {
     auto is_zeros_in_shadow = [&](PageNumber page) { return is_zeros(image().shadow_page(page)); };
     if (!std::ranges::all_of(shadow_log().pages_in_block(first), is_zeros_in_shadow)) continue;
     give_back(shadow_log().retire(first));
-    give_back(stretch.in(shadow_));
-    give_back(stretch.in(live_.bytes()));
+    for (MutableBytes bytes : {stretch.in(shadow_), stretch.in(live_.bytes())}) {
+      give_back(bytes);
+      if (launch::linux_keeps_page_tables())
+        guest::move_page_table_away(reinterpret_cast<uintptr_t>(bytes.data()), syscall);
+    }
     for (WriteProtection& protection : protections_) protection.uncover(stretch);
   }
 }

@@ -68,7 +68,8 @@ void WriteLog::read_faults(checkpoint::PageList& pages) {
   // A page takes at most two faults to dirty, unless the guest is meddling with its own mappings.
   if (dirty_.size() <= 4 * most_pages_) return;
   most_pages_ = std::max(most_pages_, guest_.resident_bytes() / kPageBytes);
-  if (dirty_.size() > 4 * most_pages_) throw GuestGone{};
+  if (dirty_.size() > 4 * most_pages_)
+    throw Error("this machine fell too far behind in tracking the guest's writes");
 }
 
 // A scan finds the pages that are dirty. It can't find one that was written and then taken in by a

@@ -72,12 +72,22 @@ std::vector<launch::Region> WriteProtection::pieces_of(const Stretches& stretche
   return pieces;
 }
 
+// The guest takes a stretch out of userfaultfd's watch for a moment, to free its page table.
+int WriteProtection::set_protection(const launch::Region& piece, uint64_t mode) const {
+  uffdio_writeprotect request{.range = {piece.guest_address, piece.bytes}, .mode = mode};
+  uffdio_register track{.range = request.range, .mode = UFFDIO_REGISTER_MODE_WP};
+  while (ioctl(userfault_.get(), UFFDIO_WRITEPROTECT, &request) < 0) {
+    if (errno != ENOENT || !launch::linux_keeps_page_tables() ||
+        ioctl(userfault_.get(), UFFDIO_REGISTER, &track) < 0)
+      return -1;
+  }
+  return 0;
+}
+
 void WriteProtection::protect(const Stretches& stretches,
                               const std::function<void()>& between_steps) {
   for (const launch::Region& piece : pieces_of(stretches, kStepBytes)) {
-    uffdio_writeprotect request{.range = {piece.guest_address, piece.bytes},
-                                .mode = UFFDIO_WRITEPROTECT_MODE_WP};
-    or_throw(ioctl(userfault_.get(), UFFDIO_WRITEPROTECT, &request), "protect the guest's memory");
+    or_throw(set_protection(piece, UFFDIO_WRITEPROTECT_MODE_WP), "protect the guest's memory");
     between_steps();
   }
 }
@@ -101,8 +111,7 @@ void WriteProtection::protect_ahead(const Extents& extents) {
 void WriteProtection::unprotect_all(const std::stop_token& stop) {
   cover_new_pages();
   for (const launch::Region& piece : pieces_of(covered_, kStepBytes)) {
-    uffdio_writeprotect request{.range = {piece.guest_address, piece.bytes}};
-    if (stop.stop_requested() || ioctl(userfault_.get(), UFFDIO_WRITEPROTECT, &request) < 0) return;
+    if (stop.stop_requested() || set_protection(piece, 0) < 0) return;
   }
 }
 
@@ -114,6 +123,8 @@ void WriteProtection::take_written(checkpoint::PageList& pages) {
                      .end = address + bytes,
                      .ranges = ranges.data(),
                      .range_count = ranges.size()};
+    // What is not watched for that moment has no pages, and is passed over.
+    if (launch::linux_keeps_page_tables()) scan.flags = PagemapScan::kProtectMatching;
     for (; scan.start < scan.end; scan.start = scan.walk_end) {
       int count = ioctl(pagemap_.get(), guest::kPagemapScan, &scan);
       if (count < 0 && errno == ESRCH) throw GuestGone{};
@@ -133,7 +144,9 @@ void WriteProtection::take_written(checkpoint::PageList& pages) {
   // Some kernels even say that they have looked at everything. But memory that has gone never comes
   // back, so if there is still some to read of, it was there for the whole scan.
   uint64_t entry = 0;
-  if (pread(pagemap_.get(), &entry, sizeof entry, 0) != sizeof entry) throw GuestGone{};
+  const ssize_t count = pread(pagemap_.get(), &entry, sizeof entry, 0);
+  if (count == 0 || (count < 0 && errno == ESRCH)) throw GuestGone{};
+  or_throw(count, "scan the guest's memory");
 }
 
 }  // namespace abreast::dirty

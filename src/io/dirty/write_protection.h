@@ -50,6 +50,8 @@ class WriteProtection {
   void cover_new_pages();
   // The guest's addresses for `stretches`, in pieces of at most `most_bytes`.
   std::vector<launch::Region> pieces_of(const Stretches& stretches, uint64_t most_bytes) const;
+  // Returns as ioctl() does.
+  int set_protection(const launch::Region& piece, uint64_t mode) const;
   void protect(const Stretches& stretches, const std::function<void()>& between_steps);
 
   const launch::GuestProcess& guest_;

@@ -21,6 +21,8 @@ constexpr Duration kSuspiciouslySlow = 25ms;
 // A recall waits for no disk and no other member, and those that hang must not crowd out the rest.
 constexpr Duration kLongestRecall = 1s;
 
+constexpr Duration kCallRollEvery = 5s;
+
 // A member that has no leader then says so at once, where it would otherwise wait for one.
 constexpr char kNeedsLeader[] = "Grpc-Metadata-Hasleader: true";
 
@@ -41,6 +43,7 @@ void Etcd::take_up(const EtcdAccess& access) {
     auto same = std::ranges::find(known, url, [](const auto& member) { return member->url; });
     members_.push_back(same != known.end() ? *same : std::make_shared<Member>(Member{.url = url}));
   }
+  if (members_ != known) forget_roll();
   http_.set_tls(access.tls);
   const std::optional<GatewayCall> earlier = std::exchange(login_, std::nullopt);
   if (!access.user.empty()) login_ = encode_login(access.user, access.password);
@@ -78,26 +81,95 @@ void Etcd::identify_cluster(const std::string& key) {
 void Etcd::start(uint64_t id, Request request) {
   if (calls_.size() == kMaxInFlight) {
     finished_.emplace_back(
-        id, Reply{.error = "too many requests are waiting for etcd", .members = members_.size()});
+        id, Reply{.error = "too many requests are waiting for etcd", .members = voters().size()});
     return;
   }
   if (Clock::now() > request.send_by) {
     finished_.emplace_back(id,
-                           Reply{.error = "this process was held up", .members = members_.size()});
+                           Reply{.error = "this process was held up", .members = voters().size()});
     return;
   }
-  const bool recalls = request.kind == Request::Kind::kRecall;
-  if (recalls && request.member >= members_.size()) {
-    finished_.emplace_back(id, Reply{.error = "no such member", .members = members_.size()});
+  const bool inspects = request.kind == Request::Kind::kInspect;
+  const bool names_member = inspects || request.kind == Request::Kind::kRecall;
+  if (names_member && request.member >= voters().size()) {
+    finished_.emplace_back(id, Reply{.error = "no such member", .members = voters().size()});
     return;
   }
-  std::shared_ptr<Member> member = recalls ? members_[request.member] : choose_member();
+  std::shared_ptr<Member> member = names_member ? voters()[request.member] : choose_member();
   auto call = calls_.insert(calls_.end(), {id, std::move(request), member, Clock::now()});
+  if (inspects) return inspect(call);
   login_&& token_.empty() && may_log_in(call) ? log_in(call) : ask(call);
+}
+
+// It needs no login, and says nothing of the member's health.
+void Etcd::inspect(CallPosition call) {
+  const GatewayCall gateway = encode_request(call->request);
+  http_.start({call->member->url + gateway.path, {}, gateway.body, kLongestRecall, true},
+              [this, call](const HttpClient::Response& response) {
+                Reply reply = decode_reply(call->request.kind, response.body);
+                reply.members = voters().size();
+                finished_.emplace_back(call->id, std::move(reply));
+                calls_.erase(call);
+              });
+  if (Clock::now() < roll_is_due_at_) return;
+  roll_is_due_at_ = Clock::now() + kCallRollEvery;
+  call_roll(choose_member()->url, [this](const EtcdRoll& roll) { look_for_unnamed_members(roll); });
+}
+
+// `done` hears only of the cluster that is believed.
+void Etcd::call_roll(const std::string& url, const std::function<void(const EtcdRoll&)>& done) {
+  const GatewayCall gateway = encode_roll_call();
+  HttpClient::Post post{url + gateway.path, {}, gateway.body, kCallRollEvery};
+  if (!token_.empty()) post.headers.push_back("Authorization: " + token_);
+  http_.start(post, [this, done](const HttpClient::Response& response) {
+    const std::optional<EtcdRoll> roll = decode_roll(response.body);
+    if (roll && roll->cluster == cluster_) done(*roll);
+  });
+}
+
+// A member that is forced to be a cluster of its own keeps the ID, and lists only itself.
+bool Etcd::can_follow(const EtcdRoll& roll) const {
+  if (!roll_ || roll.urls.size() >= roll_->urls.size()) return true;
+  const size_t kept = std::ranges::count_if(
+      roll.urls, [&](const auto& listed) { return roll_->urls.contains(listed.first); });
+  return 2 * kept > roll_->urls.size();
+}
+
+void Etcd::forget_roll() {
+  roll_.reset();
+  advertised_.clear();
+  roll_is_due_at_ = Time::min();
+}
+
+void Etcd::look_for_unnamed_members(const EtcdRoll& roll) {
+  if (!can_follow(roll)) return;
+  roll_ = roll;
+  const size_t size = roll.urls.size();
+  const auto is_named = [&](const auto& listed) {
+    return std::ranges::any_of(members_, [&](const auto& member) {
+      return std::ranges::count(listed.second, member->url) != 0;
+    });
+  };
+  if (std::ranges::all_of(roll.urls, is_named)) return advertised_.clear();
+  // Endpoints that are as many as the members may lead to each of them, by other addresses.
+  const size_t needed = size > members_.size() ? size / 2 + 1 : size;
+  // A token must not travel in the clear where the endpoints have TLS.
+  const std::string scheme = members_.front()->url.starts_with("https:") ? "https:" : "http:";
+  auto found = std::make_shared<Members>();
+  auto reached = std::make_shared<size_t>(0);
+  for (const auto& [id, urls] : roll.urls) {
+    auto url = std::ranges::find_if(urls, [&](auto& each) { return each.starts_with(scheme); });
+    found->push_back(std::make_shared<Member>(Member{.url = url == urls.end() ? "" : *url}));
+    call_roll(found->back()->url,
+              [this, found, reached, needed, expected = id](const EtcdRoll& its) {
+                if (its.member_id == expected && ++*reached == needed) advertised_ = *found;
+              });
+  }
 }
 
 std::vector<Etcd::Finished> Etcd::wait() {
   if (finished_.empty()) http_.advance();
+  for (Finished& each : finished_) each.second.cluster_size = roll_ ? roll_->urls.size() : SIZE_MAX;
   return std::exchange(finished_, {});
 }
 
@@ -110,7 +182,7 @@ std::shared_ptr<Etcd::Member> Etcd::choose_member() {
     size_t in_flight = 0;
     bool hanging = false;
     for (const Call& call : calls_) {
-      if (call.member != member) continue;
+      if (call.member != member || call.request.kind == Request::Kind::kInspect) continue;
       ++in_flight;
       hanging |= now - call.started_at > kSuspiciouslySlow;
     }
@@ -127,7 +199,10 @@ bool Etcd::is_of_most_members(const std::string& cluster) const {
 // A member that was rebuilt as a cluster of its own would be a second arbiter.
 bool Etcd::believes(Member& member, const std::string& cluster) {
   member.cluster = cluster;
-  if (cluster_.empty() || is_of_most_members(cluster)) cluster_ = cluster;
+  if (cluster != cluster_ && (cluster_.empty() || is_of_most_members(cluster))) {
+    cluster_ = cluster;
+    forget_roll();
+  }
   return cluster == cluster_;
 }
 
@@ -177,7 +252,7 @@ void Etcd::fail(CallPosition call, const HttpClient::Response& response) {
   if (response.status == 0) return finish(call, {.error = response.error});
   finish(call,
          {.error = decode_error(response.body) + " (HTTP " + std::to_string(response.status) + ")",
-          .is_complaint = true});
+          .is_complaint = is_members_complaint(response.body)});
 }
 
 void Etcd::finish(CallPosition call, Reply reply) {
@@ -191,7 +266,7 @@ void Etcd::finish(CallPosition call, Reply reply) {
     if (now > call->started_at + timeout_ / 2) slow_at_ = now;
     reply.is_late = now > call->started_at + timeout_;
   }
-  reply.members = members_.size();
+  reply.members = voters().size();
   finished_.emplace_back(call->id, std::move(reply));
   calls_.erase(call);
 }

@@ -19,6 +19,10 @@ namespace abreast::io {
 //
 // Only one cluster is believed: the last to which most of the endpoints were found to belong, or
 // until then the first to answer. What any other says is an unknown outcome.
+//
+// Recalls and inspections are for each member. So if the endpoints don't name them all, as behind a
+// load balancer, those go to the addresses that the members advertise. That begins after an
+// inspection, and only if those addresses work from here.
 class Etcd {
  public:
   using Request = EtcdRequest;
@@ -65,6 +69,14 @@ class Etcd {
   };
   using CallPosition = std::list<Call>::iterator;
 
+  using Members = std::vector<std::shared_ptr<Member>>;
+
+  const Members& voters() const { return advertised_.empty() ? members_ : advertised_; }
+  void call_roll(const std::string& url, const std::function<void(const EtcdRoll&)>& done);
+  bool can_follow(const EtcdRoll& roll) const;
+  void forget_roll();
+  void look_for_unnamed_members(const EtcdRoll& roll);
+  void inspect(CallPosition call);
   void start_recalls(const std::string& key);
   std::shared_ptr<Member> choose_member();
   bool is_of_most_members(const std::string& cluster) const;
@@ -83,7 +95,10 @@ class Etcd {
   std::string cluster_;
   Time slow_at_ = Time::min();        // when an answer last took over half of the timeout
   Time failing_since_ = Time::max();  // no member has answered since
-  std::vector<std::shared_ptr<Member>> members_;
+  Members members_;                   // the endpoints
+  Members advertised_;                // empty unless they stand in for those
+  std::optional<EtcdRoll> roll_;
+  Time roll_is_due_at_ = Time::min();
   std::list<Call> calls_;
   std::vector<Finished> finished_;
   HttpClient http_;

@@ -54,6 +54,8 @@ Json conditions(const EtcdRequest& request) {
   if (request.most_tally) {
     all.push_back(condition("VERSION", "LESS", "version", *request.most_tally + 1));
     all.back()["key"] = to_base64(request.tally_key);
+    all.push_back(condition("VERSION", "GREATER", "version", request.least_tally - 1));
+    all.back()["key"] = to_base64(request.tally_key);
   }
   return all;
 }
@@ -96,9 +98,27 @@ std::optional<std::string> text_field(std::string_view body, const char* name) {
   return answer[name].get<std::string>();
 }
 
+// The rest of the line of etcd's metrics that starts so. Throws if there is none.
+std::string metric(std::string_view page, const std::string& start) {
+  const size_t line = page.find('\n' + start);
+  if (line == std::string_view::npos) throw std::invalid_argument("no such metric");
+  const std::string_view rest = page.substr(line + 1 + start.size());
+  return std::string(rest.substr(0, rest.find('\n')));
+}
+
+EtcdReply decode_inspection(std::string_view page) {
+  constexpr int kHexadecimal = 16;
+  const std::string id = metric(page, R"(etcd_server_id{server_id=")");
+  const std::string count = metric(page, R"(promhttp_metric_handler_requests_total{code="200"} )");
+  return {.member_id = std::to_string(std::stoull(id, nullptr, kHexadecimal)),
+          .process_start = metric(page, "process_start_time_seconds "),
+          .inspections = static_cast<uint64_t>(std::clamp(std::stod(count), 0.0, 1e18))};
+}
+
 }  // namespace
 
 GatewayCall encode_request(const EtcdRequest& request) {
+  if (request.kind == Kind::kInspect) return {"/metrics", ""};
   Json key = {{"key", to_base64(request.key)}};
   // '0' is the letter after '/'.
   if (request.kind == Kind::kList) {
@@ -129,12 +149,14 @@ GatewayCall encode_request(const EtcdRequest& request) {
 
 EtcdReply decode_reply(Kind kind, std::string_view body) {
   try {
+    if (kind == Kind::kInspect) return decode_inspection(body);
     Json answer = Json::parse(body);
     // Without this, any web server's "{}" would say that there is no record.
     if (answer.at("header").contains("revision")) {
       EtcdReply reply = decode_answer(kind, answer);
       reply.cluster = answer.at("header").value("cluster_id", "");
       reply.term = answer.at("header").value("raft_term", "");
+      reply.member_id = answer.at("header").value("member_id", "");
       return reply;
     }
   } catch (const std::exception&) {
@@ -149,6 +171,27 @@ GatewayCall encode_login(const std::string& user, const std::string& password) {
 }
 
 std::optional<std::string> decode_token(std::string_view body) { return text_field(body, "token"); }
+
+GatewayCall encode_roll_call() { return {"/v3/cluster/member/list", "{}"}; }
+
+std::optional<EtcdRoll> decode_roll(std::string_view body) {
+  try {
+    const Json answer = Json::parse(body);
+    EtcdRoll roll{answer.at("header").at("cluster_id"), answer.at("header").at("member_id")};
+    for (const Json& member : answer.at("members")) {
+      if (member.value("isLearner", false)) continue;
+      roll.urls[member.at("ID")] = member.value("clientURLs", std::vector<std::string>());
+    }
+    return roll;
+  } catch (const std::exception&) {
+    return std::nullopt;
+  }
+}
+
+bool is_members_complaint(std::string_view body) {
+  const std::string error = text_field(body, "error").value_or("");
+  return error.find("etcdserver: ") != std::string::npos || error.starts_with("auth: ");
+}
 
 std::string decode_error(std::string_view body) {
   std::string error = text_field(body, "error").value_or(std::string(body));

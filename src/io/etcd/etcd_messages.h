@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/time.h"
 
@@ -22,6 +23,7 @@ struct EtcdRequest {
     // Lists `key`, and every key that is `key`, a space and more, as `member` alone remembers them.
     // That takes no leader, and may be out of date.
     kRecall,
+    kInspect,  // asks `member` about its process, and has no key
   };
 
   std::string key;
@@ -30,12 +32,13 @@ struct EtcdRequest {
   int64_t least_version = 0;
   std::string new_value;
   std::optional<int64_t> most_version;
-  size_t member = 0;  // its place among the endpoints
+  size_t member = 0;  // below a reply's `members`
   // For a swap or a creation: a second key, whose version comes back as the tally. With
   // `most_tally` that is a further condition, and the key is written together with the first.
   std::string tally_key;
   std::optional<int64_t> most_tally;
   Time send_by = Time::max();  // or it is dropped, with an unknown outcome
+  int64_t least_tally = 0;     // with `most_tally`, the lower bound
 
   bool only_reads() const {
     return kind == Kind::kRead || kind == Kind::kList || kind == Kind::kRecall;
@@ -58,10 +61,23 @@ struct EtcdReply {
   std::string error;                           // a phrase, if the outcome is unknown
   bool is_late = false;                        // it came after the timeout
   std::string cluster;                         // the ID of the one that answered, if it gave any
-  size_t members = 1;                          // how many endpoints there are, whatever the outcome
-  std::string term;                            // Raft's
+  size_t members = 1;  // how many can be asked by number, whatever the outcome
+  std::string term;    // Raft's
   std::optional<int64_t> tally;
   bool is_complaint = false;  // the outcome is unknown, but the member is up
+  std::string member_id;      // of the one that answered
+  // All that an inspection gives: its outcome stays unknown. They are when the member's process
+  // began, or empty, and how often that has been inspected.
+  std::string process_start;
+  uint64_t inspections = 0;
+  size_t cluster_size = SIZE_MAX;  // by its own list, once that has been read
+};
+
+// A cluster's voting members, as one of them lists them.
+struct EtcdRoll {
+  std::string cluster;
+  std::string member_id;                                 // of that one
+  std::map<std::string, std::vector<std::string>> urls;  // for clients, by each member's ID
 };
 
 struct GatewayCall {
@@ -76,6 +92,11 @@ EtcdReply decode_reply(EtcdRequest::Kind kind, std::string_view body);
 GatewayCall encode_login(const std::string& user, const std::string& password);
 std::optional<std::string> decode_token(std::string_view body);
 
+GatewayCall encode_roll_call();
+std::optional<EtcdRoll> decode_roll(std::string_view body);
+
+// Whether a member wrote this body of an answer that is not a success, and not a proxy before it.
+bool is_members_complaint(std::string_view body);
 // The complaint in the body of an answer that is not a success.
 std::string decode_error(std::string_view body);
 

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+#include <thread>
+
 #include "io/etcd/etcd_worker.h"
 #include "io/etcd/test_etcd.h"
 
@@ -143,6 +146,80 @@ TEST_F(Arbiter, CarriesOnThroughTheLossOfEachMemberOfThree) {
   }
 }
 
+TEST_F(Arbiter, TellsAMemberThatStoodStillFromOneThatWasRestarted) {
+  TestEtcd member;
+  Etcd etcd({.endpoints = {member.url()}}, kPatient);
+  const auto inspect = [&] {
+    await_answer(etcd);
+    EtcdReply reply;
+    eventually([&] {
+      reply = etcd.execute({.kind = Kind::kInspect});
+      return !reply.process_start.empty();
+    });
+    return reply;
+  };
+  const EtcdReply first = inspect();
+  EXPECT_EQ(first.member_id, etcd.execute({"pair", Kind::kRecall}).member_id);
+  member.pause();
+  member.resume();
+  const EtcdReply second = inspect();
+  EXPECT_EQ(second.process_start, first.process_start);
+  EXPECT_GT(second.inspections, first.inspections);
+  member.stop();
+  member.start();
+  EXPECT_NE(inspect().process_start, first.process_start);
+}
+
+TEST_F(Arbiter, RecallsFromMembersThatNoEndpointNames) {
+  std::array<TestEtcd, 3> members{TestEtcd(0, 3), TestEtcd(1, 3), TestEtcd(2, 3)};
+  for (const TestEtcd& member : members) await_member(member);
+  Etcd etcd({.endpoints = {members[0].url()}}, kPatient);
+  await_answer(etcd);
+  eventually([&] { return etcd.execute({.kind = Kind::kInspect}).members == members.size(); });
+  std::set<std::string> ids;
+  for (size_t member = 0; member < members.size(); ++member) {
+    eventually([&] {
+      const EtcdReply reply =
+          etcd.execute({.key = "pair", .kind = Kind::kRecall, .member = member});
+      return reply.outcome == Outcome::kDone && ids.insert(reply.member_id).second;
+    });
+  }
+}
+
+TEST_F(Arbiter, AMemberThatIsForcedToBeAClusterOfItsOwnDoesNotBecomeTheMajority) {
+  std::array<TestEtcd, 3> members{TestEtcd(0, 3), TestEtcd(1, 3), TestEtcd(2, 3)};
+  for (const TestEtcd& member : members) await_member(member);
+  Etcd etcd({.endpoints = {members[0].url()}}, kPatient);
+  await_answer(etcd);
+  const auto counts_all = [&] {
+    const EtcdReply reply = etcd.execute({.kind = Kind::kInspect});
+    return reply.members == members.size() && reply.cluster_size == members.size();
+  };
+  eventually(counts_all);
+  for (TestEtcd& member : members) member.stop();
+  members[0].start("--force-new-cluster");
+  await_member(members[0]);
+  // Long enough for the next call of the roll.
+  for (const Time end = Clock::now() + 6s; Clock::now() < end; std::this_thread::sleep_for(200ms))
+    ASSERT_TRUE(counts_all());
+}
+
+TEST_F(Arbiter, AProxysErrorDoesNotShowThatAMemberIsUp) {
+  TestEtcd member;
+  await_member(member);
+  EXPECT_TRUE(Etcd({.endpoints = {member.url()}}, kPatient).execute({.key = ""}).is_complaint);
+  Descriptor listener = listen_on({kLoopback, 2600});
+  EtcdWorker worker({.endpoints = {"http://127.0.0.1:2600"}}, kPatient, nullptr);
+  worker.submit(1, {"pair", Kind::kRecall});
+  Descriptor proxy = accept_from(listener);
+  eventually([&] { return !drain(proxy).empty(); });
+  const std::string_view answer = "HTTP/1.1 502 Bad Gateway\r\nContent-Length: 4\r\n\r\ndown";
+  send(proxy.get(), answer.data(), answer.size(), MSG_NOSIGNAL);
+  const EtcdReply reply = eventually([&] { return worker.poll(); })->second;
+  EXPECT_THAT(reply.error, HasSubstr("502"));
+  EXPECT_FALSE(reply.is_complaint);
+}
+
 TEST_F(Arbiter, ARequestThatHangsDelaysNeitherTheNextNorDestruction) {
   TestEtcd member;
   await_member(member);
@@ -159,6 +236,13 @@ TEST_F(Arbiter, ARequestThatHangsDelaysNeitherTheNextNorDestruction) {
     EXPECT_EQ(describe(reply), "done a 1");
   }
   EXPECT_LT(Clock::now() - started_at, 50s);
+}
+
+TEST_F(Arbiter, WorkerThatFallsFarBehindDoesNotEndTheProcess) {
+  EtcdWorker worker({.endpoints = {"http://127.0.0.1:2600"}}, kPatient, nullptr);
+  std::vector<EtcdRequest> requests(4 * EtcdWorker::kMaxUnanswered, read());
+  for (EtcdRequest& request : requests) worker.submit(1, std::move(request));
+  eventually([&] { return worker.poll().has_value(); });
 }
 
 TEST_F(Arbiter, UsesTlsAndCredentialsAndRenewsItsToken) {

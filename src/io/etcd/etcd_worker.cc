@@ -2,8 +2,6 @@
 
 #include <pthread.h>
 
-#include "base/check.h"
-
 namespace abreast::io {
 
 EtcdWorker::EtcdWorker(const EtcdAccess& access, Duration timeout, const Doorbell* doorbell)
@@ -16,7 +14,7 @@ EtcdWorker::~EtcdWorker() {
 }
 
 void EtcdWorker::submit(uint64_t id, EtcdRequest request) {
-  ABREAST_CHECK(requests_.post({id, std::move(request)}));
+  requests_.post({id, std::move(request)});
   etcd_.interrupt();
 }
 
@@ -30,7 +28,7 @@ void EtcdWorker::run() {
   while (!stopping_) {
     while (auto access = renewals_.take()) etcd_.take_up(*access);
     while (auto request = requests_.take()) etcd_.start(request->first, std::move(request->second));
-    for (Etcd::Finished& finished : etcd_.wait()) ABREAST_CHECK(replies_.post(std::move(finished)));
+    for (Etcd::Finished& finished : etcd_.wait()) replies_.post(std::move(finished));
   }
 }
 

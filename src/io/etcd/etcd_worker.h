@@ -13,7 +13,8 @@ namespace abreast::io {
 // answered in no particular order. Destruction abandons those in flight without waiting.
 class EtcdWorker {
  public:
-  // Submitting with this many replies not yet polled is a bug.
+  // So many requests may wait for the thread, and as many replies for poll(). Any more are lost, as
+  // on a network. The thread may be stuck for minutes, as in looking up a name.
   static constexpr size_t kMaxUnanswered = 4096;
 
   // Rings `doorbell`, which must outlive it, when there is a reply. The rest is as for Etcd.
@@ -22,7 +23,7 @@ class EtcdWorker {
       : EtcdWorker(EtcdAccess(arbiter), timeout, doorbell) {}
   ~EtcdWorker();
 
-  // Leads to exactly one reply.
+  // Leads to one reply, unless it is lost.
   void submit(uint64_t id, EtcdRequest request);
 
   // For any thread.

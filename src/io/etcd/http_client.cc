@@ -115,6 +115,7 @@ void HttpClient::start(const Post& post, Callback done) {
   curl_easy_setopt(easy, CURLOPT_URL, post.url.c_str());
   curl_easy_setopt(easy, CURLOPT_HTTPHEADER, transfer->headers);
   curl_easy_setopt(easy, CURLOPT_COPYPOSTFIELDS, post.body.c_str());
+  if (post.wants_compression) curl_easy_setopt(easy, CURLOPT_ACCEPT_ENCODING, "gzip");
   curl_easy_setopt(easy, CURLOPT_TIMEOUT_MS, whole_milliseconds(post.timeout));
   curl_easy_setopt(easy, CURLOPT_CONNECTTIMEOUT_MS, whole_milliseconds(connect_timeout_));
   curl_easy_setopt(easy, CURLOPT_ERRORBUFFER, transfer->detail);

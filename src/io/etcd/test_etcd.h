@@ -32,11 +32,12 @@ class TestEtcd {
 
   const std::string& url() const { return url_; }
 
-  void start() {
+  void start(const std::string& more_options = "") {
+    const std::string command = fmt::format("{} {}", command_, more_options);
     process_ = or_throw(fork(), "start etcd");
     if (process_ != 0) return;
     prctl(PR_SET_PDEATHSIG, SIGKILL);
-    execl("/bin/sh", "sh", "-c", command_.c_str(), nullptr);
+    execl("/bin/sh", "sh", "-c", command.c_str(), nullptr);
     _exit(1);
   }
 

@@ -1,6 +1,7 @@
 #include "io/launch/file_store.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <fstream>
@@ -14,6 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kList = "list";
+constexpr size_t kNewestSetsKept = 8;
 // Stands for all that a host and its runtime must agree on. It is the list's first line.
 constexpr std::string_view kInterface = GUEST_INTERFACE;
 
@@ -27,6 +29,12 @@ void write_whole(const fs::path& path, Bytes bytes) {
   unlink(draft.c_str());
   errno = error;
   or_throw(-1, "write " + path.string());
+}
+
+// Nothing if another has a lock that is in the way.
+Descriptor lock(const fs::path& folder, int kind) {
+  Descriptor opened(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return opened && flock(opened.get(), kind | LOCK_NB) == 0 ? std::move(opened) : Descriptor();
 }
 
 }  // namespace
@@ -76,6 +84,17 @@ std::optional<GuestFiles> FileStore::find(const std::string& name) const {
   if (files.size() <= kFirstOpenedFile || !name.ends_with(contents_name(files)))
     return std::nullopt;
   return files;
+}
+
+Descriptor FileStore::hold(const std::string& name) const { return lock(folder_of(name), LOCK_SH); }
+
+void FileStore::prune(const std::string& prefix) const {
+  const std::vector<std::string> sets = names(prefix);
+  std::error_code ignored;
+  for (size_t index = kNewestSetsKept; index < sets.size(); ++index) {
+    const fs::path folder = folder_of(sets[index]);
+    if (const Descriptor unheld = lock(folder, LOCK_EX)) fs::remove_all(folder, ignored);
+  }
 }
 
 }  // namespace abreast::launch

@@ -25,6 +25,11 @@ class FileStore {
   // Nothing, unless the set is whole, and its runtime is one that this program can be the host of.
   std::optional<GuestFiles> find(const std::string& name) const;
 
+  // No process prunes the set while the result is open.
+  Descriptor hold(const std::string& name) const;
+  // Removes the sets whose names begin so, but for the newest few and those that are held.
+  void prune(const std::string& prefix) const;
+
  private:
   std::filesystem::path folder_;
 };

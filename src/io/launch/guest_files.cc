@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <charconv>
 #include <cstring>
 
 #include "base/error.h"
@@ -15,6 +16,9 @@ namespace {
 using checkpoint::kPageBytes;
 
 constexpr size_t kLettersInName = 32;
+// A little more than a guest can open in /proc.
+constexpr size_t kMostBytesOfProgram = 65 << 20;
+constexpr std::string_view kLinkText = "the same file as number ";
 
 bool begins_as_elf(Bytes bytes) {
   return bytes.size() >= sizeof(Elf64_Ehdr) && std::memcmp(bytes.data(), ELFMAG, SELFMAG) == 0 &&
@@ -50,12 +54,14 @@ Buffer read_start(const Descriptor& file, const std::string& path, size_t most_b
   return bytes;
 }
 
-// Symbols and debugging information come last, and may be many times the rest.
-Buffer read_loaded_part(const Descriptor& file, const std::string& path) {
+// Symbols and debugging information come last, and may be many times the rest. But a program may
+// read those, or an archive that follows them, through /proc/self/exe.
+Buffer read_needed_part(const Descriptor& file, const std::string& path) {
   const Buffer start = read_start(file, path, kPageBytes);
   size_t end = 0;
   for (const Elf64_Phdr& segment : segments_of(begins_as_elf(start) ? Bytes(start) : Bytes())) {
     end = std::max(end, segment.p_offset + segment.p_filesz);
+    if (segment.p_type == PT_INTERP) end = std::max(end, kMostBytesOfProgram);
   }
   return read_start(file, path, end == 0 ? SIZE_MAX : (end + kPageBytes - 1) & -kPageBytes);
 }
@@ -66,7 +72,20 @@ GuestFile::GuestFile(std::string path, Buffer bytes)
     : path_(std::move(path)), bytes_(std::move(bytes)), digest_(digest_of(bytes_)) {}
 
 GuestFile::GuestFile(const std::string& path, const Descriptor& file)
-    : GuestFile(path, read_loaded_part(file, path)) {}
+    : GuestFile(path, read_needed_part(file, path)) {}
+
+GuestFile GuestFile::link_to(size_t index, std::string path) {
+  const std::string text = fmt::format("{}{}", kLinkText, index);
+  return {std::move(path), Buffer(text.begin(), text.end())};
+}
+
+std::optional<size_t> GuestFile::linked_index() const {
+  const std::string_view text(reinterpret_cast<const char*>(bytes_.data()), bytes_.size());
+  if (!text.starts_with(kLinkText)) return std::nullopt;
+  size_t index = 0;
+  std::from_chars(text.begin() + kLinkText.size(), text.end(), index);
+  return index;
+}
 
 bool GuestFile::is_elf() const { return begins_as_elf(bytes_); }
 

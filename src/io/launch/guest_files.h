@@ -16,13 +16,16 @@ namespace abreast::launch {
 class GuestFile {
  public:
   GuestFile(std::string path, Buffer bytes);
-  // Takes only as much of an ELF file as is loaded. Throws Error if it can't be read.
+  // Takes only as much of a library as is loaded. Throws Error if it can't be read.
   GuestFile(const std::string& path, const Descriptor& file);
+  // Stands for an earlier one of the list, which the loader has met again by this path.
+  static GuestFile link_to(size_t index, std::string path);
 
   const std::string& path() const { return path_; }  // as the loader asked for it
   Bytes bytes() const { return bytes_; }
   const Digest& digest() const { return digest_; }
 
+  std::optional<size_t> linked_index() const;
   // Not so the loader's cache, for one.
   bool is_elf() const;
   // The rest are for an ELF file.

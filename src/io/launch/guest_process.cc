@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/utsname.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -80,6 +81,14 @@ std::string printable(std::span<const char> text) {
 
 }  // namespace
 
+bool linux_keeps_page_tables() {
+  static const bool keeps = [] {
+    utsname system{};
+    return uname(&system) == 0 && strverscmp(system.release, "6.14") < 0;
+  }();
+  return keeps;
+}
+
 GuestProcess::GuestProcess(const Options& options)
     : image_(make_memory("abreast-image", kImageBytes)),
       control_fd_(make_memory("abreast-control", sizeof(Control))),
@@ -105,6 +114,7 @@ GuestProcess::GuestProcess(const Options& options)
   control_->mtu_bytes = mtu_bytes_;
   ABREAST_CHECK(server_cores_ >= 1 && server_cores_ <= guest::kMaxCores);
   control_->server_cores = server_cores_;
+  control_->linux_keeps_page_tables = linux_keeps_page_tables() ? 1 : 0;
   control_->features_offered = processor_.offered;
   control_->features_shown = processor_.shown;
   control_->injection_seed = random_number();

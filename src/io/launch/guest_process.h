@@ -140,8 +140,8 @@ class GuestProcess {
   // Ends a park. Call it once for each Parked record.
   void resume();
   // See guest::CutGuard.
-  void guard_cut(uint64_t batch, uint8_t runaway_threads) {
-    control_->cut_guard = {batch, runaway_threads};
+  void guard_cut(uint64_t batch, uint8_t runaway_threads, uint8_t deadlocks = UINT8_MAX) {
+    control_->cut_guard = {batch, runaway_threads, deadlocks};
   }
 
   // The image: a sealed, sparse memfd. Fixed regions come first, the mmap window last.
@@ -168,13 +168,21 @@ class GuestProcess {
   }
   guest::HoleQueue& hole_queue() const { return control_->holes; }
   uint64_t finished_batch() const { return control_->finished_batch; }
+  bool take_wish_for_checkpoint() const {
+    return control_->wants_checkpoint != 0 && control_->wants_checkpoint.exchange(0) != 0;
+  }
   // Has a parked guest look for the server's open files on this machine, which may give
   // unlike_twin() a reason. The image must stay as it is meanwhile.
   void check_files() const {
-    control_->checks_files = 1;
+    control_->file_check = guest::FileCheck::kAsked;
     wake_core(0);
   }
-  bool is_checking_files() const { return control_->checks_files != 0; }
+  bool is_checking_files() const { return control_->file_check != guest::FileCheck::kOver; }
+  // Unless the guest has begun.
+  void call_off_file_check() const {
+    auto asked = guest::FileCheck::kAsked;
+    control_->file_check.compare_exchange_strong(asked, guest::FileCheck::kOver);
+  }
   void wake_core(size_t core) const;
   std::span<std::atomic<uint8_t>, guest::kNotedPages> noted_pages() const {
     return control_->noted;
@@ -200,5 +208,8 @@ class GuestProcess {
   GuestFiles files_;
   std::optional<LogFiles> log_files_;  // if there are any
 };
+
+// See guest/page_table.h.
+bool linux_keeps_page_tables();
 
 }  // namespace abreast::launch

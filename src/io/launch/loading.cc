@@ -3,13 +3,14 @@
 #include <asm/prctl.h>
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
 #include <filesystem>
 
 #include "base/error.h"
-#include "protocol/checkpoint/page.h"
+#include "guest/control.h"
 
 namespace abreast::launch {
 namespace {
@@ -27,9 +28,9 @@ constexpr unsigned kMayBeExecuted = 0x10;  // MFD_EXEC, which Debian 12's header
 constexpr uint64_t kRedZoneBytes = 128;
 constexpr const char* kCopying = "give the guest copies of its files";
 
-std::string path_of(const Descriptor& file) {
-  return "/proc/self/fd/" + std::to_string(file.get());
-}
+std::string path_of(int fd) { return "/proc/self/fd/" + std::to_string(fd); }
+
+std::string path_of(const Descriptor& file) { return path_of(file.get()); }
 
 Descriptor open_to_read(const std::string& path) {
   return Descriptor(
@@ -97,9 +98,7 @@ Loading::Loading(GuestFiles copies)
 
   for (size_t index = kFirstOpenedFile; index < files_.size(); ++index) {
     // The loader knows a library that it meets again, under another name, by its inode.
-    const auto same = std::ranges::find(copies_, files_[index].digest(), [&](const auto& copy) {
-      return files_[copy.first].digest();
-    });
+    const auto same = copies_.find(files_[index].linked_index().value_or(index));
     copies_[index] = same != copies_.end() ? duplicate(open_to_read(path_of(same->second)))
                                            : in_memory(files_[index].path(), files_[index].bytes());
   }
@@ -118,8 +117,7 @@ GuestFiles Loading::follow(const Tracee& child, pid_t pid) {
   if (is_of_copies_) restore_loaders_name(child, start->rsp);
   while (const std::optional<Registers> call = child.run_to_call()) {
     const uint64_t number = call->orig_rax;
-    // The first thread's storage is set up once it is known what each library needs of it.
-    const bool is_loaded = number == SYS_arch_prctl && call->rdi == ARCH_SET_FS;
+    const bool is_loaded = ends_loading(*call);
     if (is_loaded || number == SYS_exit_group) {
       child.let_go();
       return is_loaded && has_all_files_ ? std::move(files_) : GuestFiles{};
@@ -127,9 +125,12 @@ GuestFiles Loading::follow(const Tracee& child, pid_t pid) {
     if (number == SYS_mmap) {
       place_mapping(child, *call);
     } else if (number == SYS_openat) {
+      has_opened_runtime_ |= child.read_text(call->rsi) == path_of(guest::kRuntimeFd);
       is_of_copies_ ? give_copy(child, *call) : note_opened(child, pid, *call);
     } else if (is_of_copies_ && (number == SYS_readlink || number == SYS_readlinkat)) {
       tell_programs_path(child, *call);
+    } else if (is_of_copies_ && number == SYS_access) {
+      tell_whether_file_exists(child, *call);
     } else if (is_of_copies_ && number == SYS_newfstatat) {
       look_at_folder(child, *call);
     } else {
@@ -137,6 +138,14 @@ GuestFiles Loading::follow(const Tracee& child, pid_t pid) {
     }
   }
   return {};
+}
+
+// The first thread's storage is set up once it is known what each library needs of it. But an
+// auditor needs that before any other is loaded, and then the runtime's first call is the sign.
+bool Loading::ends_loading(const Registers& call) const {
+  if (call.orig_rax == SYS_arch_prctl) return call.rdi == ARCH_SET_FS && has_opened_runtime_;
+  return call.orig_rax == SYS_mmap && static_cast<int>(call.r8) == guest::kControlFd &&
+         (call.r10 & MAP_SHARED) != 0;
 }
 
 // On the stack are the number of arguments, two lists that end with null, and then pairs.
@@ -157,8 +166,13 @@ void Loading::note_opened(const Tracee& child, pid_t pid, const Registers& call)
   if (fd < 0) return;
   cache_fd_ = is_cache(path) ? fd : -1;
   try {
-    files_.emplace_back(path,
-                        open_to_read("/proc/" + std::to_string(pid) + "/fd/" + std::to_string(fd)));
+    const Descriptor file =
+        open_to_read("/proc/" + std::to_string(pid) + "/fd/" + std::to_string(fd));
+    struct stat status {};
+    or_throw(fstat(file.get(), &status), "read " + path);
+    const auto [first, is_new] =
+        first_met_.try_emplace({status.st_dev, status.st_ino}, files_.size());
+    files_.push_back(is_new ? GuestFile(path, file) : GuestFile::link_to(first->second, path));
   } catch (const Error&) {  // As without CAP_SYS_PTRACE. The guest can run all the same.
     has_all_files_ = false;
   }
@@ -180,6 +194,12 @@ void Loading::tell_programs_path(const Tracee& child, Registers call) const {
   child.write(call.orig_rax == SYS_readlink ? call.rsi : call.rdx,
               Buffer(path.begin(), path.end()));
   answer(child, call, std::ssize(path));
+}
+
+// It asks that of /etc/ld.so.preload.
+void Loading::tell_whether_file_exists(const Tracee& child, Registers call) const {
+  const bool exists = std::ranges::count(files_, child.read_text(call.rdi), &GuestFile::path) > 0;
+  answer(child, call, exists ? 0 : -ENOENT);
 }
 
 // The loader gives up searching a folder that isn't there, and a library's may have gone.

@@ -32,16 +32,20 @@ class Loading {
  private:
   using Registers = Tracee::Registers;
 
+  bool ends_loading(const Registers& call) const;
   void restore_loaders_name(const Tracee& child, uint64_t stack) const;
   void note_opened(const Tracee& child, pid_t pid, const Registers& call);
   void give_copy(const Tracee& child, Registers call);
   void tell_programs_path(const Tracee& child, Registers call) const;
+  void tell_whether_file_exists(const Tracee& child, Registers call) const;
   void look_at_folder(const Tracee& child, Registers call) const;
   void place_mapping(const Tracee& child, Registers call);
 
   const bool is_of_copies_;
   GuestFiles files_;
   bool has_all_files_ = true;
+  bool has_opened_runtime_ = false;
+  std::map<std::pair<dev_t, ino_t>, size_t> first_met_;  // places in `files_`
   Descriptor program_;
   Descriptor loader_;
   std::map<size_t, Descriptor> copies_;  // by their place in `files_`, until they are given

@@ -57,6 +57,7 @@ long Tracee::finish_call(const Registers& changed, std::optional<long> result) c
   or_throw(trace(PTRACE_SETREGS, pid_, 0, &changed), kAction);
   const std::optional<Registers> after = run_to_call();
   if (!after) throw Error("The guest ended while its libraries were being loaded.");
+  own.fs_base = after->fs_base;  // which the call may have set
   own.rax = result.value_or(after->rax);
   or_throw(trace(PTRACE_SETREGS, pid_, 0, &own), kAction);
   return static_cast<long>(own.rax);

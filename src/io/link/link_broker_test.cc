@@ -8,7 +8,6 @@
 #include "io/link/link_reception.h"
 #include "io/socket/test_network.h"
 #include "io/socket/test_strangers.h"
-#include "support/known_bug.h"
 
 namespace abreast::io {
 namespace {
@@ -247,21 +246,42 @@ TEST_F(Links, AKeyExchangeThatIsSlowToComputeIsRefused) {
   EXPECT_EQ(SSL_get_negotiated_group(ssl.get()), NID_X9_62_prime256v1);
 }
 
-TEST_F(Links, ACertificateThatTheAuthoritysFileRevokesIsRefused) {
-  const config::Link revoked = authority_.issue("d");
-  const config::Link link = authority_.issue("c");
-  TlsContext diallers(revoked);
-  shell("cd " + link.authority.parent_path().string() +
-        " && : >index && printf "
-        "'[ca]\\ndefault_ca=x\\n[x]\\ndatabase=index\\ndefault_md=sha256\\n' >ca.cnf"
-        " && ca='openssl ca -config ca.cnf -cert authority.pem -keyfile authority.key'"
-        " && $ca -revoke d.pem 2>log && $ca -gencrl -crldays 1 -out list 2>log && cat list "
-        ">>authority.pem");
-  Descriptor listener = listen_on({kLoopback, 0});
-  TlsStream near(diallers, connect_to(local_address(listener)), TlsStream::Side::kDialler);
-  TlsStream far(TlsContext(link), accept_from(listener), TlsStream::Side::kListener);
-  eventually([&] { return near.handshake(), far.handshake() || far.broken(); });
-  support::known_bug(64, [&] { EXPECT_THAT(far.broken_reason(), HasSubstr("revoked")); });
+class Revocation : public Links {
+ protected:
+  // Adds a list that names it to the authority's file, with those options of `openssl ca -gencrl`.
+  void revoke(const config::Link& link, const std::string& options) {
+    shell("cd " + link.authority.parent_path().string() +
+          " && : >index && printf "
+          "'[ca]\\ndefault_ca=x\\n[x]\\ndatabase=index\\ndefault_md=sha256\\n' >ca.cnf"
+          " && ca='openssl ca -config ca.cnf -cert authority.pem -keyfile authority.key'"
+          " && $ca -revoke " +
+          link.certificate.string() + " 2>log && $ca -gencrl " + options +
+          " -out list 2>log && cat list >>authority.pem");
+  }
+  std::string listeners_objection_to(const TlsContext& dialler) {
+    Descriptor listener = listen_on({kLoopback, 0});
+    TlsStream near(dialler, connect_to(local_address(listener)), TlsStream::Side::kDialler);
+    TlsStream far(TlsContext(listeners_), accept_from(listener), TlsStream::Side::kListener);
+    eventually([&] { return near.handshake(), far.handshake() || far.broken(); });
+    return far.broken() ? far.broken_reason() : "";
+  }
+
+  const config::Link listeners_ = authority_.issue("c");
+  const config::Link leaked_ = authority_.issue("d");
+  const TlsContext thief_{leaked_};
+};
+
+TEST_F(Revocation, ACertificateThatTheAuthoritysFileRevokesIsRefused) {
+  revoke(leaked_, "-crldays 1");
+  EXPECT_THAT(listeners_objection_to(thief_), HasSubstr("revoked"));
+  EXPECT_EQ(listeners_objection_to(TlsContext(listeners_)), "");
+  EXPECT_THROW(TlsContext{leaked_}, Error);
+}
+
+TEST_F(Revocation, AListThatIsOutOfDateStillBarsThoseThatItNamesAndNoOthers) {
+  revoke(leaked_, "-crl_lastupdate 20200101000000Z -crl_nextupdate 20200102000000Z");
+  EXPECT_THAT(listeners_objection_to(thief_), HasSubstr("revoked"));
+  EXPECT_EQ(listeners_objection_to(TlsContext(listeners_)), "");
 }
 
 TEST_F(Links, AHandshakeDoesNotGiveAwayTheAuthority) {

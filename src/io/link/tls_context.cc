@@ -23,6 +23,22 @@ Digest digest_of(const X509* certificate) {
   return digest;
 }
 
+// The authority's file may also hold lists of revoked certificates, which are believed for being
+// there. OpenSSL's own check would bar every backup once a list was missing or out of date.
+int refuse_if_revoked(int is_sound, X509_STORE_CTX* check) {
+  if (is_sound == 0) return 0;
+  X509* certificate = X509_STORE_CTX_get_current_cert(check);
+  STACK_OF(X509_CRL)* lists = X509_STORE_CTX_get1_crls(check, X509_get_issuer_name(certificate));
+  bool is_revoked = false;
+  for (int index = 0; index < sk_X509_CRL_num(lists); ++index) {
+    X509_REVOKED* entry = nullptr;
+    is_revoked |= X509_CRL_get0_by_cert(sk_X509_CRL_value(lists, index), &entry, certificate) == 1;
+  }
+  sk_X509_CRL_pop_free(lists, X509_CRL_free);
+  if (is_revoked) X509_STORE_CTX_set_error(check, X509_V_ERR_CERT_REVOKED);
+  return is_revoked ? 0 : 1;
+}
+
 // Peers would refuse it, and say why only in their own logs. Each machine both dials and listens.
 // Gives the root of its chain.
 Digest check_own_certificate(SSL_CTX* context, const config::Link& link) {
@@ -73,6 +89,7 @@ TlsContext::TlsContext(const config::Link& link)
   SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return 0; });
 
   require(SSL_CTX_load_verify_file(context, link.authority.c_str()), "authority", link.authority);
+  X509_STORE_set_verify_cb(SSL_CTX_get_cert_store(context), refuse_if_revoked);
   require(SSL_CTX_use_certificate_chain_file(context, link.certificate.c_str()), "certificate",
           link.certificate);
   require(SSL_CTX_use_PrivateKey_file(context, link.key.c_str(), SSL_FILETYPE_PEM), "key",

@@ -23,6 +23,13 @@ sockaddr_in to_kernel(config::SocketAddress address) {
           .sin_addr = {htonl(address.host.value)}};
 }
 
+tcp_info info_of(int fd) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 }  // namespace
 
 // BBR, which a machine may have as its default, shrinks its window to four packets for 200 ms in
@@ -85,11 +92,11 @@ Descriptor accept_connection(const Descriptor& listener) {
 }
 
 Duration least_round_trip(int fd) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size);
+  const tcp_info info = info_of(fd);
   return std::chrono::microseconds(info.tcpi_min_rtt == UINT32_MAX ? 0 : info.tcpi_min_rtt);
 }
+
+uint64_t acknowledged_bytes(int fd) { return info_of(fd).tcpi_bytes_acked; }
 
 void give_priority(int fd) {
   set_option(fd, IPPROTO_IP, IP_TOS, int{IPTOS_DSCP_EF});

@@ -36,6 +36,8 @@ bool choose_congestion_control(int fd);
 
 // The shortest that the kernel has measured on a TCP connection. Zero if it has not.
 Duration least_round_trip(int fd);
+// How much of what was sent the other machine has acknowledged.
+uint64_t acknowledged_bytes(int fd);
 
 // Lets its packets pass others in this machine's queues, and in those of switches that care.
 void give_priority(int fd);

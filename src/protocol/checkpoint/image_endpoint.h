@@ -21,7 +21,7 @@ enum class ImageEvent {
   kJoinerIsWarm,  // it needs only the pages that have changed since it was last fed
   kSourceHeard,   // on a spare: its feed goes on
   kCopyAdvanced,  // and has finished a round
-  kGuestStopped,  // on a backup or a spare: a signal has kept its guest stopped for a while
+  kGuestStopped,  // on a backup or a spare: its guest has been stopped or frozen for a while
 };
 
 // Each end of a feed hears from the other this often, or gives it up after the second of these.

@@ -1,6 +1,7 @@
 // The sender and the receiver together. The simulator runs them under faults.
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <random>
 
 #include "protocol/checkpoint/test_pair.h"

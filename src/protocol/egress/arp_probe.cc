@@ -69,6 +69,11 @@ int ArpProbe::shortfall_since(Time since) const {
                           std::ranges::count_if(recent_answers_, is_recent));
 }
 
+Duration ArpProbe::since_probe(Time arrived_at) const {
+  const auto next = std::ranges::upper_bound(recent_probes_, arrived_at);
+  return next == recent_probes_.begin() ? Duration{} : arrived_at - *std::prev(next);
+}
+
 uint32_t ArpProbe::take_missed(Time now) {
   return std::erase_if(gaps_, [&](Time gap) { return now > gap + kAnswerCountsFor; });
 }

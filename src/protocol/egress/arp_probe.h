@@ -33,6 +33,7 @@ class ArpProbe {
   // It answers, and has not only just come back: so the other replica has had time to hear it too.
   bool answers_steadily(Time now) const;
   bool has_ever_answered() const { return answered_at_ != Time::min(); }
+  bool awaits_answer() const { return probes_since_answer_ > 0; }
   Time answer_arrived_at() const { return answer_arrived_at_; }
 
   // How many probes have been lost, between others that were answered, since the last call. An
@@ -42,6 +43,8 @@ class ArpProbe {
   bool may_have_missed() const { return !gaps_.empty(); }
   // How many more probes have left since then than answers have arrived. It sees back for a second.
   int shortfall_since(Time since) const;
+  // For how long the latest probe before it had been out, when an answer arrived.
+  Duration since_probe(Time arrived_at) const;
 
  private:
   void count_answer(Time now, Duration waited);

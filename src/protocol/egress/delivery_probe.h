@@ -64,6 +64,8 @@ class DeliveryProbe {
   bool wants_detour() const {
     return state_ == State::kTryingDetour || state_ == State::kDetouring;
   }
+  // Some client heard the backup when that was last in question.
+  bool is_content() const { return state_ == State::kResting && !doubts_backup(); }
   bool asks() const { return asks_; }
   // Clients have heard the detour, and have not heard the backup's own frames since.
   bool doubts_backup() const { return rescues_ > 0; }

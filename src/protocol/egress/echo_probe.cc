@@ -1,15 +1,16 @@
 #include "protocol/egress/echo_probe.h"
 
-#include "protocol/wire/big_endian.h"
-
 namespace abreast::replica {
 namespace {
 
 constexpr Duration kPingEvery = 100ms;
+constexpr Duration kGiveWayFor = 180ms;
 // So that a path which only loses some has a dozen chances before a verdict.
 constexpr Duration kPingAgainEvery = 25ms;
 // No client is served by a deaf primary, so it must go before their second repeat, or soon after.
 constexpr Duration kDeafAfter = 450ms;
+// By clients that are waiting: see DeliveryProbe.
+constexpr Duration kMuteBackupIsDoubtedWithin = 650ms;
 // Nobody suffers from these two until the other replica fails.
 constexpr Duration kMuteAfter = 1s;
 constexpr Duration kCopiesLostAfter = 1500ms;
@@ -17,9 +18,6 @@ constexpr Duration kCopiesLostAfter = 1500ms;
 // needs so many answers: to the primary in a row beforehand, and to the backup alone meanwhile.
 constexpr int kAnswersThatCount = 8;
 
-constexpr size_t kEchoBytes = 8;
-constexpr uint8_t kEchoReply = 0;
-constexpr uint8_t kEchoRequest = 8;
 constexpr uint16_t kPrimarysId = 0xab01;
 constexpr uint16_t kBackupsId = 0xab02;
 
@@ -32,48 +30,44 @@ void EchoProbe::advance(bool is_primary) {
   const bool is_missed = is_primary && gateway_echoes_ && now > answered_at_ + 2 * kPingEvery &&
                          now < answered_at_ + kMuteAfter;
   const bool is_new = is_primary && !gateway_echoes_ && now < pinging_since_ + kDeafAfter;
-  if (now < pinged_at_ + (is_missed || is_new ? kPingAgainEvery : kPingEvery)) return;
+  // A gateway that answers as many as one machine sends may give all its answers to the primary.
+  const bool gives_way = is_primary && primarys_answers_ > 1 &&
+                         primarys_answers_ < kAnswersThatCount && primarys_answers_ % 2 == 0;
+  const Duration usual = gives_way ? kGiveWayFor : kPingEvery;
+  if (now < pinged_at_ + (is_missed || is_new ? kPingAgainEvery : usual)) return;
   const bool is_another = std::exchange(target_, gateway->target()) != gateway->target();
-  if (is_another) doubt_gateway();
+  if (is_another) {
+    doubt_gateway();
+    primarys_answers_ = 0;
+  }
   if (is_another || now > pinged_at_ + 2 * kPingEvery || !gateway_.answers()) {
     pinging_since_ = now;
   }
   pinged_at_ = now;
+  ++pings_;
   const uint16_t id = is_primary ? kPrimarysId : kBackupsId;
   ping(gateway->mac(), id);
   if (settings_.replicas_are_neighbours) ping(partner_->mac, id);
 }
 
 void EchoProbe::ping(const wire::MacAddress& to, uint16_t id) {
-  std::array<uint8_t, wire::kIpHeaderBytes + kEchoBytes> packet{};
-  wire::store_ip_header(packet.data(),
-                        {.source = settings_.service_address,
-                         .destination = target_,
-                         .protocol = wire::kProtocolIcmp,
-                         .total_bytes = packet.size()},
-                        false);
-  uint8_t* echo = &packet[wire::kIpHeaderBytes];
-  echo[0] = kEchoRequest;
-  wire::store16(echo + 2, static_cast<uint16_t>(~((kEchoRequest << 8) + id)));
-  wire::store16(echo + 4, id);
+  const auto packet = wire::make_ping(settings_.service_address, target_, uint32_t{id} << 16);
   frame_.clear();
   wire::append_frame(frame_, {to, settings_.mac, wire::kEtherTypeIpv4, packet});
   port_.send_frame_ahead(frame_);
 }
 
-bool EchoProbe::on_icmp(Bytes packet) {
-  const auto header = wire::parse_ip_header(packet);
-  if (!header || packet.size() < header->header_bytes + kEchoBytes) return false;
-  const uint8_t* echo = &packet[header->header_bytes];
-  const uint16_t id = wire::load16(echo + 4);
+bool EchoProbe::on_echo(const wire::Echo& echo) {
+  const uint32_t id = echo.token >> 16;
   if (id != kPrimarysId && id != kBackupsId) return false;
-  if (echo[0] == kEchoRequest && header->source == settings_.service_address) {
+  if (!echo.is_reply && echo.source == settings_.service_address) {
     copy_heard_at_ = clocks_.awake;
     return true;
   }
-  if (echo[0] != kEchoReply || header->source != target_) return false;
+  if (!echo.is_reply || echo.source != target_) return false;
   if (id == kBackupsId) {
     backup_answered_at_ = clocks_.awake;
+    primarys_answers_ = 0;
     backups_answers_ = std::min(backups_answers_ + 1, kAnswersThatCount);
     return true;
   }
@@ -82,16 +76,26 @@ bool EchoProbe::on_icmp(Bytes packet) {
   gateway_echoes_ |= answers_in_a_row_ == kAnswersThatCount;
   answered_at_ = clocks_.awake;
   backups_answers_ = 0;
+  if (primarys_answers_ == 0) {
+    backup_missed_at_ = clocks_.awake;
+    backups_pings_at_miss_ = partner_ ? partner_->pings : 0;
+  }
+  primarys_answers_ = std::min(primarys_answers_ + 1, kAnswersThatCount);
   return true;
 }
 
 bool EchoProbe::hears_copies() const { return clocks_.awake < copy_heard_at_ + kDeafAfter; }
 
-EchoNews EchoProbe::news() const { return {settings_.mac, hears_copies(), gateway_echoes_}; }
+EchoNews EchoProbe::news(uint32_t client_pings) const {
+  return {settings_.mac, hears_copies(), gateway_echoes_, pings_, client_pings};
+}
 
 void EchoProbe::on_news(const EchoNews& news, bool is_primary) {
   if (!partner_ || news.hears_copies != 0) copy_reached_partner_at_ = clocks_.awake;
-  if (!partner_) pinging_since_ = clocks_.awake;
+  if (!partner_) {
+    pinging_since_ = clocks_.awake;
+    primarys_answers_ = 0;
+  }
   partner_ = news;
   // A backup that is deaf could not find that out for itself once it had taken over.
   if (!is_primary) gateway_echoes_ = news.gateway_echoes != 0;
@@ -108,6 +112,25 @@ bool EchoProbe::primary_is_blocked() const {
   const bool is_mute = backups_answers_ == kAnswersThatCount &&
                        std::min(backup_answered_at_, until) > since + kMuteAfter;
   return is_deaf || is_mute;
+}
+
+bool EchoProbe::primary_is_missed() const {
+  return gateway_echoes_ && backup_answered_at_ > answered_at_ + 3 * kPingEvery;
+}
+
+// One that stutters hardly pings.
+bool EchoProbe::backup_is_mute() const {
+  return gateway_echoes_ && partner_ &&
+         partner_->pings - backups_pings_at_miss_ >= uint32_t{kAnswersThatCount} &&
+         primarys_answers_ == kAnswersThatCount && answered_at_ > backup_missed_at_ + kMuteAfter;
+}
+
+// If the gateway answers no ping, no wait would show the primary to be blocked.
+Time EchoProbe::primary_passed_at() const { return gateway_echoes_ ? answered_at_ : clocks_.awake; }
+
+Time EchoProbe::backup_passed_at() const {
+  if (gateway_echoes_) return backup_answered_at_;
+  return std::max(backup_answered_at_, clocks_.awake - kMuteBackupIsDoubtedWithin);
 }
 
 bool EchoProbe::backup_is_deaf() const {

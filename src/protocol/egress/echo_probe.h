@@ -6,7 +6,7 @@
 #pragma once
 
 #include "protocol/egress/gateway_probe.h"
-#include "protocol/wire/ipv4.h"
+#include "protocol/wire/ping.h"
 
 namespace abreast::replica {
 
@@ -15,6 +15,8 @@ struct EchoNews {
   wire::MacAddress mac{};
   uint8_t hears_copies = 0;
   uint8_t gateway_echoes = 0;  // it has been known to answer every ping
+  uint32_t pings = 0;          // so far
+  uint32_t client_pings = 0;   // likewise, for PathProbe
 };
 
 class EchoProbe {
@@ -26,14 +28,12 @@ class EchoProbe {
 
   // A replica of a pair calls it in each round in which it has a lease.
   void advance(bool is_primary);
-  // For each IPv4 packet that arrives. True if it was one of this class's own.
-  bool on_packet(Bytes packet) {
-    heard_at_ = clocks_.awake;
-    return packet.size() > wire::kIpHeaderBytes && packet[kProtocolAt] == wire::kProtocolIcmp &&
-           on_icmp(packet);
-  }
+  // For each IPv4 packet that arrives.
+  void on_packet() { heard_at_ = clocks_.awake; }
+  // True if it was one of this class's own.
+  bool on_echo(const wire::Echo& echo);
 
-  EchoNews news() const;
+  EchoNews news(uint32_t client_pings = 0) const;
   void on_news(const EchoNews& news, bool is_primary);
   void on_partner_gone() { partner_.reset(); }
   // A primary has yielded for this, so it may be the gateway that has stopped answering.
@@ -42,14 +42,20 @@ class EchoProbe {
     answers_in_a_row_ = 0;
   }
 
-  // These two are for the primary. It is deaf or mute.
+  // The rest are for the primary. It is deaf or mute.
   bool primary_is_blocked() const;
+  // The gateway's last few answers were all the backup's, which may or may not come to that.
+  bool primary_is_missed() const;
   bool backup_is_deaf() const;
+  bool backup_is_mute() const;
+  // A full network may drop just the backup's pings.
+  void excuse_backup() { primarys_answers_ = 0; }
+  // The latest time at which each machine's IP is known to have passed, as far as anything can
+  // tell.
+  Time primary_passed_at() const;
+  Time backup_passed_at() const;
 
  private:
-  static constexpr size_t kProtocolAt = 9;
-
-  bool on_icmp(Bytes packet);
   void ping(const wire::MacAddress& to, uint16_t id);
   bool hears_copies() const;
 
@@ -61,7 +67,10 @@ class EchoProbe {
   wire::Ipv4Address target_;
   bool gateway_echoes_ = false;
   int answers_in_a_row_ = 0;
-  int backups_answers_ = 0;  // since the primary's last
+  int backups_answers_ = 0;   // since the primary's last
+  int primarys_answers_ = 0;  // since the backup's last
+  uint32_t pings_ = 0;
+  uint32_t backups_pings_at_miss_ = 0;
   Buffer frame_;
   // All by the awake clock.
   Time pinged_at_ = Time::min();
@@ -69,6 +78,7 @@ class EchoProbe {
   Time heard_at_{};
   Time answered_at_{};
   Time backup_answered_at_{};
+  Time backup_missed_at_{};  // the first of those answers of the primary's
   Time copy_heard_at_ = Time::min();
   Time copy_reached_partner_at_{};
 };

@@ -103,6 +103,16 @@ void Egress::answer_ping(const wire::MacAddress& from, Bytes reply) {
   port_.send_frame(frame_, 0);
 }
 
+void Egress::ping(const Ping& ping) {
+  const auto mac = next_hops_.choose(ping.target, ping.next_hop, false, clocks_.now).mac;
+  if (!mac || !has_lease()) return;
+  ++pings_sent_;
+  const auto packet = wire::make_ping(settings_.service_address, ping.target, ping.token);
+  frame_.clear();
+  wire::append_frame(frame_, {*mac, settings_.mac, wire::kEtherTypeIpv4, packet});
+  port_.send_frame_ahead(frame_);
+}
+
 void Egress::announce(const wire::MacAddress& mac) {
   holds_address_ = true;
   if (std::exchange(announced_mac_, mac) != mac) moved_at_ = clocks_.now;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/egress/next_hops.h"
+#include "protocol/egress/path_probe.h"
 #include "protocol/environment/clocks.h"
 #include "protocol/environment/environment.h"
 #include "protocol/environment/settings.h"
@@ -40,6 +41,9 @@ class Egress : public lockstep::Outlet {
   void on_arp(const wire::Arp& arp);
   // Only the replica that holds the address does, and only so often. `reply` may be empty.
   void answer_ping(const wire::MacAddress& from, Bytes reply);
+  // By the way that a segment would take.
+  void ping(const Ping& ping);
+  uint32_t pings_sent() const { return pings_sent_; }
   // Keeps telling the network where the address is: often at first, in case some are lost.
   // Only a replica that does so, and until silence(), speaks ARP in the service's name.
   // `mac` is where clients are to send: this machine's own address, or the shared one.
@@ -66,6 +70,7 @@ class Egress : public lockstep::Outlet {
   Time pings_paid_until_{};
   int64_t stamp_ns_ = 0;
   uint64_t resets_sent_ = 0;
+  uint32_t pings_sent_ = 0;
   uint16_t ip_id_ = 0;
 };
 

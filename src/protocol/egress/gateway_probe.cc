@@ -18,14 +18,19 @@ GatewayProbe::GatewayProbe(FramePort& port, const Settings& settings, const Cloc
 void GatewayProbe::lead(bool congested) {
   if (congested) excuse();
   if (std::exchange(hears_only_primary_, false)) shun_neighbour();  // as a backup, it found that
-  std::optional<wire::Ipv4Address> wanted = settings_.probed_gateway;
-  if (!wanted && (!gateway_ || gateway_->is_lost())) wanted = std::exchange(last_asker_, {});
+  std::optional<wire::Ipv4Address> wanted = gateway_ ? std::nullopt : settings_.probed_gateway;
+  if (!settings_.probed_gateway && (!gateway_ || is_lost()))
+    wanted = std::exchange(last_asker_, {});
   if (wanted && (!gateway_ || gateway_->target() != *wanted)) {
     // The least round trip stays, since neighbours are all near. A full network may be what lost
     // the last one, and its queue would pass for distance.
     gateway_.emplace(*wanted, clocks_.awake);
     chosen_at_ = clocks_.awake;
   }
+  const bool needs_stand_in = is_lost() && backup_lacks_gateway_ &&
+                              settings_.replicas_are_neighbours && last_client_ != shunned_;
+  audition(stand_in_, needs_stand_in ? last_client_ : std::nullopt);
+  audition(configured_, is_a_guess() ? settings_.probed_gateway : std::nullopt);
   probe();
   if (gateway() != nullptr) time_queues(congested);
 
@@ -37,10 +42,20 @@ void GatewayProbe::lead(bool congested) {
   }
 }
 
+// Probes `address` on the side, and takes it for the gateway once it answers.
+void GatewayProbe::audition(std::optional<ArpProbe>& candidate,
+                            std::optional<wire::Ipv4Address> address) {
+  if (!address || address == gateway_->target()) return candidate.reset();
+  if (!candidate || (candidate->is_lost() && candidate->target() != *address))
+    candidate.emplace(*address, clocks_.awake);
+  if (!candidate->answers(clocks_.awake)) return advance(*candidate);
+  gateway_ = std::exchange(candidate, std::nullopt);
+  chosen_at_ = clocks_.awake;
+}
+
 // The backup's word may be about the one before, for as long as it would take to lose this one.
 void GatewayProbe::shun_neighbour() {
-  if (settings_.probed_gateway || !gateway_ || clocks_.awake < chosen_at_ + kUnsureAfterExcuseFor)
-    return;
+  if (!is_a_guess() || !gateway_ || clocks_.awake < chosen_at_ + kUnsureAfterExcuseFor) return;
   shunned_ = gateway_->target();
   gateway_.reset();
   if (last_asker_ == shunned_) last_asker_.reset();
@@ -50,7 +65,16 @@ Time GatewayProbe::probe(Duration longest_interval) {
   if (!gateway_) return Time::max();
   advance(*gateway_, longest_interval);
   probes_missed_ += gateway_->take_missed(clocks_.awake);
+  if (card_.advance(clocks_.now, checks_card_ && gateway_->answers(clocks_.awake))) send_train();
   return clocks_.now + (gateway_->next_due(longest_interval) - clocks_.awake);
+}
+
+// What follows ARP in a frame is padding, which its receiver ignores.
+void GatewayProbe::send_train() {
+  request(gateway_->mac(), {}, gateway_->target());
+  for (size_t count = 0; count < CardCheck::kSmallFrames; ++count) port_.send_probe(frame_);
+  frame_.resize(CardCheck::kLargeFrameBytes);
+  for (size_t count = 0; count < CardCheck::kLargeFrames; ++count) port_.send_probe(frame_);
 }
 
 void GatewayProbe::time_queues(bool congested) {
@@ -75,8 +99,7 @@ GatewayNews GatewayProbe::news(Duration link_queueing, bool link_is_full) const 
   bool silent = gateway_ ? is_lost() : clocks_.awake > excused_at_ + kUnsureAfterExcuseFor;
   Sign sign = answers() ? Sign::kAnswers : silent ? Sign::kSilent : Sign::kUnsure;
   if (link_queueing >= tuning::kCongestedAt) sign = Sign::kUnsure;
-  return {gateway_ ? gateway_->target() : wire::Ipv4Address{}, sign, link_is_full,
-          !settings_.probed_gateway};
+  return {gateway_ ? gateway_->target() : wire::Ipv4Address{}, sign, link_is_full, is_a_guess()};
 }
 
 void GatewayProbe::follow(const GatewayNews& news) {
@@ -113,7 +136,16 @@ void GatewayProbe::follow(const GatewayNews& news) {
 }
 
 void GatewayProbe::on_arp(const wire::Arp& arp, Duration waited) {
+  const bool answers_probe = gateway_ && arp.is_reply && arp.sender == gateway_->target() &&
+                             arp.target == wire::Ipv4Address{};
+  if (answers_probe && card_.on_answer(clocks_.now - waited, !gateway_->awaits_answer())) return;
   if (gateway_) gateway_->on_arp(arp, clocks_.awake, waited);
+  // A sudden queue ends the primary's lease, and with it the requests that would time that queue.
+  if (clocks_.awake < excused_at_ + tuning::kQueueProbeEvery && answers_probe) {
+    queue_.on_other_answer(clocks_.now, gateway_->since_probe(clocks_.awake - waited));
+  }
+  if (stand_in_) stand_in_->on_arp(arp, clocks_.awake);
+  if (configured_) configured_->on_arp(arp, clocks_.awake);
   primary_.on_arp(arp, clocks_.awake);
   on_shared_arp(arp, waited);
 }

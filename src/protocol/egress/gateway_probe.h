@@ -3,10 +3,12 @@
 // Both replicas probe one gateway: the configured one, or else a neighbour that has asked the
 // primary for the service. Its silence alone proves nothing, since it may have died. A replica is
 // cut off only if the gateway answers the other. While it answers neither, or there is none, the
-// backup probes the primary instead, across the clients' network.
+// backup probes the primary instead, across the clients' network. That can't tell which of them is
+// at fault, so the primary looks for a client that answers probes, to stand in for the gateway.
 #pragma once
 
 #include "protocol/egress/arp_probe.h"
+#include "protocol/egress/card_check.h"
 #include "protocol/egress/queue_probe.h"
 #include "protocol/egress/second_path.h"
 #include "protocol/environment/clocks.h"
@@ -22,7 +24,7 @@ struct GatewayNews {
   wire::Ipv4Address gateway;  // 0 if there is none
   Sign sign = Sign::kUnsure;
   uint8_t link_queues = 0;
-  uint8_t is_a_guess = 0;  // a neighbour, since no gateway is configured
+  uint8_t is_a_guess = 0;  // a neighbour, since no gateway is configured or that is silent
   uint8_t unused = 0;
 };
 
@@ -44,6 +46,9 @@ class GatewayProbe {
   // Either replica calls it in each round in which it needs to know that the gateway answers. Says
   // when to call again at the latest.
   Time probe(Duration longest_interval = Duration::max());
+  // For as long as it is `wanted`, probe() also checks this machine's card.
+  void check_card(bool wanted) { checks_card_ = wanted; }
+  const CardCheck& card() const { return card_; }
   // The MAC address that the primary announces, which its probes in the service's name must give.
   void speak_as(const wire::MacAddress& mac) { announced_mac_ = mac; }
   // Nor does the silence of the backup's, while the link queues: its network may be the full one.
@@ -54,6 +59,7 @@ class GatewayProbe {
   // backup's frames. The backup then says the first of these, and the primary chooses another.
   bool hears_only_primary() const { return hears_only_primary_; }
   void shun_neighbour();
+  void on_backups_word(bool reaches_gateway) { backup_lacks_gateway_ = !reaches_gateway; }
   // What a replica found in an earlier place in the pair may be long out of date.
   void forget() {
     reach_ = Reach::kUntested;
@@ -66,6 +72,7 @@ class GatewayProbe {
   void on_shared_arp(const wire::Arp& arp, Duration waited);
   void on_client_packet(const SecondPath::Neighbour& from) {
     client_heard_at_ = clocks_.awake;
+    last_client_ = from.address;
     second_path_.on_client_packet(from);
   }
 
@@ -96,16 +103,25 @@ class GatewayProbe {
 
  private:
   void advance(ArpProbe& probe, Duration longest_interval = Duration::max());
+  bool is_a_guess() const { return !gateway_ || gateway_->target() != settings_.probed_gateway; }
+  void audition(std::optional<ArpProbe>& candidate, std::optional<wire::Ipv4Address> address);
   void time_queues(bool congested);
+  void send_train();
   Bytes request(const wire::MacAddress& to, wire::Ipv4Address sender, wire::Ipv4Address target);
 
   FramePort& port_;
   const Settings& settings_;
   const Clocks& clocks_;
   std::optional<ArpProbe> gateway_;
+  std::optional<ArpProbe> stand_in_;    // until it has answered
+  std::optional<ArpProbe> configured_;  // while another stands in for it
+  bool backup_lacks_gateway_ = false;
+  std::optional<wire::Ipv4Address> last_client_;
   ArpProbe primary_;
   QueueProbe queue_;
   SecondPath second_path_;
+  CardCheck card_;
+  bool checks_card_ = false;
   wire::MacAddress announced_mac_ = settings_.mac;
   std::optional<wire::Ipv4Address> last_asker_;
   std::optional<wire::Ipv4Address> shunned_;

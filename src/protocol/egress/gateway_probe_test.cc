@@ -155,6 +155,54 @@ TEST_F(TwoPaths, NorDoesOneThatHasStoppedAnswering) {
   EXPECT_EQ(run(2s), 200ms);
 }
 
+// A primary times the gateway for a second, and then its lease ends.
+struct PrimaryWithoutLease : testing::Test {
+  struct Port : support::ScriptedEnvironment {
+    using ScriptedEnvironment::ScriptedEnvironment;
+    void send_probe(Bytes frame) override { send_frame(frame, 0); }
+  };
+
+  // For half a second each probe takes `growth` longer than the last, and one in `one_in` is lost.
+  void run(Duration growth, int one_in) {
+    environment.speak_until(Time::max());
+    Duration delay = 1ms;
+    for (int step = 0, probes = 0; step < 1500; ++step) {
+      const bool has_lease = step < 1000;
+      clocks.advance_to(clocks.now + 1ms, 10ms);
+      has_lease ? probe.lead(false) : probe.excuse();
+      probe.probe();
+      for (const Buffer& frame : std::exchange(environment.frames_out, {})) {
+        const wire::Arp request = wire::parse_arp(wire::parse_frame(frame).value().payload).value();
+        if (!has_lease) delay += growth;
+        if (has_lease || ++probes % one_in != 0)
+          answers.emplace(clocks.now + delay, wire::Arp{true, {2}, kGateway, {}, request.sender});
+      }
+      for (; !answers.empty() && answers.begin()->first <= clocks.now;
+           answers.erase(answers.begin()))
+        probe.on_arp(answers.begin()->second);
+    }
+  }
+
+  Settings settings{.name = "A", .service_address = kService, .probed_gateway = kGateway};
+  Clocks clocks{Time(1h), Time(1h)};
+  support::ScriptedArbiter arbiter;
+  Port environment{settings, 1, arbiter, clocks.now};
+  GatewayProbe probe{environment, settings, clocks};
+  std::multimap<Time, wire::Arp> answers;
+};
+
+TEST_F(PrimaryWithoutLease, StillFindsAQueueThatGrows) {
+  run(7ms, 1000);
+  EXPECT_GT(probe.probes_missed(), 0U);
+  EXPECT_TRUE(probe.is_behind_a_queue());
+}
+
+TEST_F(PrimaryWithoutLease, DoesNotTakeLossForAQueue) {
+  run(0ms, 2);
+  EXPECT_GT(probe.probes_missed(), 0U);
+  EXPECT_FALSE(probe.is_behind_a_queue());
+}
+
 TEST(QueueProbe, FindingLapsesOnceNothingIsAskedAnyMore) {
   QueueProbe probe;
   Time now(1h);

@@ -2,12 +2,16 @@
 // on the other that is nowhere, and its comparator just keeps track of the streams.
 #pragma once
 
+#include "protocol/egress/path_probe.h"
 #include "protocol/lockstep/report.h"
 
 namespace abreast::replica {
 
 class Outflow : public lockstep::Outlet {
  public:
+  // `path_probe` must outlive it.
+  explicit Outflow(PathProbe& path_probe) : path_probe_(path_probe) {}
+
   // `outlet` must last until the next call of either.
   void direct_to(lockstep::Outlet& outlet) { outlet_ = &outlet; }
   void discard() { outlet_ = nullptr; }
@@ -19,11 +23,14 @@ class Outflow : public lockstep::Outlet {
     if (outlet_ != nullptr) outlet_->release(next_hop, segment);
   }
   void repeat(const wire::MacAddress& next_hop, const wire::Segment& segment) override {
-    outlet_ != nullptr ? outlet_->repeat(next_hop, segment) : void(++repeats_discarded_);
+    if (outlet_ != nullptr) return outlet_->repeat(next_hop, segment);
+    ++repeats_discarded_;
+    path_probe_.on_repeat(next_hop, segment);
   }
   bool has_room() const override { return outlet_ == nullptr || outlet_->has_room(); }
 
  private:
+  PathProbe& path_probe_;
   lockstep::Outlet* outlet_ = nullptr;
   uint64_t repeats_discarded_ = 0;
 };

@@ -53,6 +53,14 @@ class QueueProbe {
       least_ = std::min(least_, std::max(samples_[1], samples_[2]));
   }
 
+  // An answer to another probe, while none of these may be sent. Which probe is unknown, so it took
+  // `at_least` the time since the latest. Loss leaves the answers that do come as prompt as ever.
+  void on_other_answer(Time now, Duration at_least) {
+    const bool is_late = is_queued(at_least) && at_least - least_ >= kLateBy;
+    late_answers_ = std::clamp(late_answers_ + (is_late ? 1 : -1), 0, kLateAnswersInQueue);
+    if (late_answers_ == kLateAnswersInQueue) others_queued_at_ = now;
+  }
+
   // The median, since a router may be slow over one request for reasons of its own, and one answer
   // may be another request's. A full queue loses many, so it stands until the gateway falls silent.
   Duration queueing(Time now) const {
@@ -64,6 +72,7 @@ class QueueProbe {
 
   // By an answer, and not by a request that was lost.
   bool has_shown_a_queue(Time now) const {
+    if (now < others_queued_at_ + tuning::kQueueProbeLostAfter) return true;
     return now < sent_at_ + 3 * tuning::kQueueProbeLostAfter && is_queued(last_trip_) &&
            last_trip_ - least_ >= tuning::kCongestedAt;
   }
@@ -75,6 +84,11 @@ class QueueProbe {
   }
 
  private:
+  // A fifth of the time between two probes, so most answers that have queued seem later than this.
+  static constexpr Duration kLateBy = 3ms;
+  // So many more than were prompt, since a router may be slow over one for reasons of its own.
+  static constexpr int kLateAnswersInQueue = 2;
+
   Duration median() const {
     const auto [low, high] = std::minmax(samples_[0], samples_[1]);
     return std::clamp(samples_[2], low, high);
@@ -91,6 +105,8 @@ class QueueProbe {
   Duration least_ = Duration::max();
   Duration last_trip_{};
   std::array<Duration, 3> samples_{};
+  int late_answers_ = 0;
+  Time others_queued_at_ = Time::min();
 };
 
 }  // namespace abreast::replica

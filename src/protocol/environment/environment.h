@@ -41,6 +41,7 @@ struct ArbiterRequest {
     kCreate,
     kRecall,      // what one `member` remembers, which takes no majority and may be out of date
     kPostNotice,  // `next` replaces this machine's notice, which stands beside the record
+    kInspect,     // the life of one `member`
   };
 
   uint64_t id = 0;
@@ -57,6 +58,13 @@ struct ArbiterRequest {
   std::string writer;
   std::optional<int64_t> most_tally;
   Time send_by = Time::max();  // or it is dropped, with an unknown outcome
+  int64_t least_tally = 0;     // with `most_tally`, nor may it be lower than this
+};
+
+// One process of a member of the arbiter.
+struct MemberLife {
+  std::string start;   // differs after a restart
+  uint64_t asked = 0;  // by anybody, since then
 };
 
 struct ArbiterReply {
@@ -73,6 +81,9 @@ struct ArbiterReply {
   std::string term;           // changes whenever the arbiter has been restarted, and at other times
   bool is_late = false;       // true all the same, but a takeover could not rely on such answers
   bool is_complaint = false;  // the outcome is unknown, but a member said so
+  std::string member_id;      // of the one that recalled, or was inspected
+  std::optional<MemberLife> life;  // all that an inspection gives: its outcome stays unknown
+  size_t cluster_size = SIZE_MAX;  // less than `members` if some of those are one and the same
 };
 
 class GuestPort {
@@ -84,6 +95,8 @@ class GuestPort {
   // Later guests are to start from this machine's copy of a twin's Fingerprint::files, or failing
   // that from its disk's files. Says whether those differ from the present guest's.
   virtual bool choose_guest_files(const std::string& /*twins*/) { return false; }
+  // Whether it has such a copy, and the present guest is not of that.
+  virtual bool keeps_other_guest_files(const std::string& /*twins*/) { return false; }
   // The guest has ended before its first park, as it does if an update has removed a library.
   // Chooses an earlier copy for the next, and says whether there is one.
   virtual bool fall_back_on_kept_files() { return false; }
@@ -91,8 +104,8 @@ class GuestPort {
   // For a guest that starts empty, or is revived: gives it fresh entropy, and keeps no copy.
   virtual void seed_guest() = 0;
   virtual void resume_guest() = 0;
-  // The guest must not finish that cut with more runaway threads than these: see runaway_guard.h.
-  virtual void guard_cut(uint64_t batch, uint8_t runaway_threads) = 0;
+  // The guest must not finish that cut with more of either than these: see runaway_guard.h.
+  virtual void guard_cut(uint64_t batch, uint8_t runaway_threads, uint8_t deadlocks) = 0;
   // For how long it has had a processor, if that can be told.
   virtual std::optional<Duration> guest_processor_time() { return std::nullopt; }
   virtual bool guest_has_room(size_t records, size_t bytes) = 0;
@@ -128,8 +141,13 @@ class LinkPort {
   virtual void dial(const std::string& address) = 0;
   virtual void hang_up() = 0;
   virtual void send(Channel channel, std::initializer_list<Bytes> message) = 0;
+  // Rises as the other machine's kernel acknowledges the control channel, which it does even while
+  // its replica is kept from running.
+  virtual uint64_t control_acknowledged() = 0;
   // Asks any machine for its Node::testimony(), whatever links either has. It may never come.
   virtual void ask_machine(uint64_t id, const std::string& address) = 0;
+  // The least round trip that the link's handshakes took, or 0 if that isn't known.
+  virtual Duration distance() const { return {}; }
 };
 
 class ImagePort {
@@ -144,6 +162,10 @@ class ImagePort {
   virtual uint64_t guest_faults() = 0;                  // so far, or 0 if they aren't counted
   virtual uint64_t resynced_bytes() = 0;                // whether they were sent, or found equal
   virtual uint64_t delivered_image_bytes() = 0;         // so far; it may be a few milliseconds old
+  // Whether the thread that does this has work, and waits neither for the link nor for a timer. And
+  // for how long it has had a processor.
+  virtual bool copier_has_work() = 0;
+  virtual Duration copier_processor_time() = 0;
 
   // The backup's image, or a warm spare's. Once a checkpoint has arrived, the next waits until it
   // is installed.
@@ -182,7 +204,7 @@ class ArbiterPort {
   virtual void ask_arbiter(const ArbiterRequest& request) = 0;
   // An operator has allowed this machine to start `lineage` empty, and it has not done so yet.
   virtual bool may_start_empty(uint64_t lineage) = 0;
-  virtual void started_empty() = 0;
+  virtual void started_empty() = 0;  // or never will: either way the permit is used up
 };
 
 // The process that the replica is.

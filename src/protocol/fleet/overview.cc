@@ -12,7 +12,8 @@ namespace abreast::fleet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Presence, host, service, role, serving,
                                                 is_protected, epoch, note, connections, interval_ms,
-                                                written_unix_ms, spare, image_bytes, copies)
+                                                written_unix_ms, spare, image_bytes, copies,
+                                                address, files)
 
 namespace {
 
@@ -66,10 +67,9 @@ std::optional<Presence> decode_presence(const std::string& text) {
 }
 
 Overview::Overview(std::string fleet, std::set<std::string> services)
-    : fleet_(std::move(fleet)), services_(std::move(services)) {}
+    : fleet_(std::move(fleet)), own_files_(std::move(services)) {}
 
 void Overview::read(Reading reading, Time now, int64_t unix_ms) {
-  for (const auto& [service, text] : reading.records) services_.insert(service);
   for (const auto& [name, text] : reading.machines) {
     auto presence = decode_presence(text);
     if (!presence) continue;
@@ -88,6 +88,26 @@ void Overview::read(Reading reading, Time now, int64_t unix_ms) {
   }
   reading_ = std::move(reading);
   read_at_ = now;
+  services_ = own_files_;
+  for (const auto& [service, text] : reading_.records) {
+    if (!is_retired(service)) services_.insert(service);
+  }
+  // Its record may be lost, and its file only on other machines.
+  for (const auto& [name, machine] : machines_) {
+    const Presence& presence = machine.presence;
+    if (machine.alive && (presence.role == "primary" || presence.role == "backup"))
+      services_.insert(presence.service);
+  }
+}
+
+// Only its record is left. A silent machine may come back with its file, and one that lists no
+// files at all may be of an older version.
+bool Overview::is_retired(const std::string& service) const {
+  return !machines_.empty() && std::ranges::none_of(machines_, [&](const auto& entry) {
+    const Presence& presence = entry.second.presence;
+    return presence.files.empty() || presence.files.contains(service) ||
+           presence.service == service;
+  });
 }
 
 bool Overview::is_settled() const {
@@ -110,7 +130,9 @@ Json Overview::describe_pair(const std::string& service) const {
   auto record = find_record(reading_.records, service);
   if (!record) {
     pair["state"] = "unrecorded";
-    pair["note"] = "There is no record: see `abreast create` and `abreast restore-record`.";
+    pair["note"] =
+        "There is no record. Run `abreast restore-record` on its primary, or `abreast create` if "
+        "the service is new.";
     return pair;
   }
   pair["epoch"] = record->epoch;
@@ -119,9 +141,11 @@ Json Overview::describe_pair(const std::string& service) const {
 
   const Presence* primary = working_for(service, record->primary.name);
   if (primary == nullptr || primary->role != "primary") {
-    pair["note"] = record->epoch == 0
-                       ? fmt::format("Waiting for {} to start it.", record->primary.name)
-                       : "Its primary is gone.";
+    pair["note"] = record->epoch == 0 ? fmt::format(
+                                            "Waiting for {} to start it. If that is busy or gone, "
+                                            "create it again on a spare.",
+                                            record->primary.name)
+                                      : "Its primary is gone.";
     return pair;
   }
   const Presence* backup = record->backup ? working_for(service, record->backup->name) : nullptr;

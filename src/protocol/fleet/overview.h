@@ -34,7 +34,9 @@ struct Presence {
   int64_t written_unix_ms = 0;
   std::string spare;  // as a pair's replica sees that
   uint64_t image_bytes = 0;
-  Copies copies;  // of a spare's
+  Copies copies;                // of a spare's
+  std::string address;          // of its link
+  std::set<std::string> files;  // the services that it has a file for
 
   // From an answer of the admin socket's.
   void take_status(const std::string& status);
@@ -74,12 +76,14 @@ class Overview {
     Time doubted_until;
   };
 
+  bool is_retired(const std::string& service) const;
   Json describe() const;
   Json describe_pair(const std::string& service) const;
   const Presence* working_for(const std::string& service, const std::string& machine) const;
 
   std::string fleet_;
-  std::set<std::string> services_;
+  std::set<std::string> own_files_;
+  std::set<std::string> services_;  // those that are shown
   Reading reading_;
   Time read_at_{};
   std::map<std::string, Machine> machines_;

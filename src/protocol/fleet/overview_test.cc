@@ -61,6 +61,28 @@ TEST_F(OverviewTest, OnlyALivingSpareThatHasCaughtUpIsWarm) {
   EXPECT_EQ(read(1s)["pairs"]["pay"]["warm_spare"], "c");
 }
 
+TEST_F(OverviewTest, AServiceWhoseRecordIsLostIsShownThoughItsFileIsElsewhere) {
+  reading.machines["c"] = encode_presence(
+      {.service = "ship", .role = "primary", .interval_ms = 2000, .written_unix_ms = kNowMs});
+  const nlohmann::json all = read(0s);
+  EXPECT_EQ(all["protected"], false);
+  EXPECT_TRUE(all["pairs"].contains("ship"));
+}
+
+TEST_F(OverviewTest, AServiceIsRetiredOnceNoMachineHasItsFile) {
+  reading.records["old"] = encode_record(replica::Record{.epoch = 1, .primary = {"a"}});
+  auto give_files = [&](const char* name, const std::set<std::string>& files) {
+    Presence presence = decode_presence(reading.machines[name]).value();
+    presence.files = files;
+    reading.machines[name] = encode_presence(presence);
+  };
+  give_files("a", {"pay"});
+  give_files("b", {"pay", "old"});
+  EXPECT_EQ(read(0s)["protected"], false);
+  give_files("b", {"pay"});
+  EXPECT_EQ(read(0s)["protected"], true);
+}
+
 TEST_F(OverviewTest, AWrongClockIsNotTakenForSilence) {
   write("b", "backup", kNowMs - kHourMs);
   read(0s);

@@ -92,7 +92,7 @@ void Controller::FloodValve::update(Time now, bool has_room) {
 void Controller::update(const Readings& readings) {
   if (!admit_at_) admit_at_ = leased_at_ = now_ = readings.now;
   const Duration elapsed = readings.now - std::exchange(now_, readings.now);
-  follow_rates(readings);
+  follow_rates(readings, elapsed);
   follow_delays(readings);
   follow_network(readings, elapsed);
 
@@ -106,7 +106,10 @@ void Controller::update(const Readings& readings) {
   judge_backup(readings, causes, elapsed);
 }
 
-void Controller::follow_rates(const Readings& readings) {
+void Controller::follow_rates(const Readings& readings, Duration elapsed) {
+  if (readings.copier_has_work) copier_busy_for_ += elapsed;
+  copier_busy_.update(now_, seconds(copier_busy_for_));
+  copier_ran_.update(now_, seconds(readings.copier_ran));
   guest_busy_.update(now_, seconds(readings.guest_busy));
   if (readings.guest_ran) guest_ran_.update(now_, seconds(*readings.guest_ran));
   // A joiner's count begins with all that its machine's guests have ever done. It is as busy as its
@@ -269,6 +272,12 @@ Duration Controller::checkpoint_rest(Duration pause) const {
 bool Controller::primary_must_step_down() const {
   return primarys_strain_.built() + settings_.lag_limit >
          std::max(guest_timeout(), tuning::kShortestCrawl);
+}
+
+bool Controller::copier_is_starved() const {
+  return checkpoint_wait_ > settings_.lag_limit &&
+         copier_busy_.per_second() > std::max(tuning::kMostlyBusy, tuning::kCopierStarvedAtOneIn *
+                                                                       copier_ran_.per_second());
 }
 
 Duration Controller::longest_lease() const {

@@ -37,6 +37,8 @@ struct Readings {
   bool image_is_behind = false;      // and that can't even be cut yet
   bool captures = false;     // or the guest stands still, while the last of its writes are found
   uint64_t image_bytes = 0;  // that have reached the backup
+  bool copier_has_work = false;  // see ImagePort
+  Duration copier_ran{};
   // The delay after that: how long agreed output is waiting for the pace.
   Duration release_wait{};
 
@@ -88,6 +90,11 @@ class Controller {
   Cause cause() const { return cause_; }
   // The network, and not a guest, is what clients wait for.
   bool congested() const { return now_ < congested_until_; }
+  // Or the link is, for all that shows.
+  bool waits_for_network() const {
+    return congested() || cause_ == Cause::kLink || cause_ == Cause::kImage ||
+           cause_ == Cause::kSilence;
+  }
 
   // How long to leave after a checkpoint that held all output up for `pause`.
   Duration checkpoint_rest(Duration pause) const;
@@ -110,6 +117,8 @@ class Controller {
                      tuning::kLeastHeartbeatsInHold * settings_.heartbeat});
   }
   bool primary_must_step_down() const;
+  // Output waits for a checkpoint because the primary's own copying gets no processor.
+  bool copier_is_starved() const;
   // Why the backup must be dropped, if it must.
   std::optional<Cause> backup_must_go() const { return verdict_; }
   // A backup can't be dropped while it has a lease, so none may outlast the deadline for output.
@@ -175,7 +184,7 @@ class Controller {
   // The lease that is left would run out on its way.
   bool is_overdue() const { return longest_lease() < round_trip_; }
   bool has_lasted() const { return paired_at_ && now_ >= *paired_at_ + tuning::kLongestBackoff; }
-  void follow_rates(const Readings& readings);
+  void follow_rates(const Readings& readings, Duration elapsed);
   void follow_delays(const Readings& readings);
   void follow_network(const Readings& readings, Duration elapsed);
   void ease_backlog(const Readings& readings, Causes causes);
@@ -187,6 +196,9 @@ class Controller {
   Time now_{};
   AverageRate guest_busy_;
   AverageRate guest_ran_;
+  Duration copier_busy_for_{};
+  AverageRate copier_busy_;
+  AverageRate copier_ran_;
   AverageRate backups_guest_busy_;
   bool knows_backups_guest_ = false;
   AverageRate packets_;

@@ -432,6 +432,23 @@ TEST(Pacer, SlowsAsTheNetworksQueueGrowsButNeverStops) {
   EXPECT_NEAR(pace_at(10s), 7'500, 100);
 }
 
+TEST(Pacer, DoesNotFloodANetworkThatWasFullAMomentAgo) {
+  Pacer pacer;
+  Time now(1h);
+  uint64_t segments = 0;
+  auto pace_after = [&](Duration time, Duration queueing) {
+    pacer.set_queueing(queueing);
+    double pace = 0;
+    for (Time end = now + time; now < end;)
+      pace = pacer.frames_per_second(now += 1ms, segments += 68).value_or(pace);
+    return pace;
+  };
+  ASSERT_NEAR(pace_after(10s, 0ms), 102'000, 100);
+  pace_after(100ms, 40ms);
+  EXPECT_NEAR(pace_after(1s, 0ms), 68'000, 100);
+  EXPECT_NEAR(pace_after(2s, 0ms), 102'000, 100);
+}
+
 class BacklogTest : public support::PairFixture {
  protected:
   // Each millisecond A reads five segments twice over, all 300 ms late, and takes so many faults.

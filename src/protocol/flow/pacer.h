@@ -27,7 +27,10 @@ class Pacer {
     next_look_ = now + tuning::kAveragingTime / 10;
     made_.update(now, static_cast<double>(segments));
     const double load = made_.per_second();
-    const double most = std::max(most_over_load_ * load, tuning::kLeastFramesPerSecond);
+    if (queueing_ >= tuning::kCongestedAt) congested_at_ = now;
+    const double most = now < congested_at_ + tuning::kPaceIsCautiousFor
+                            ? std::max(load, tuning::kLeastCautiousFramesPerSecond)
+                            : std::max(most_over_load_ * load, tuning::kLeastFramesPerSecond);
     if (queueing_ <= Duration{}) return most;
     // This is a window: what the guest makes in `kCongestedAt` leaves in each round trip.
     const double share = std::max(std::chrono::duration<double>(tuning::kCongestedAt) / queueing_,
@@ -40,6 +43,7 @@ class Pacer {
   double most_over_load_;
   AverageRate made_{tuning::kPaceAveragingTime};
   Duration queueing_{};
+  Time congested_at_ = Time::min();
   Time next_look_{};
 };
 

@@ -25,6 +25,9 @@ inline constexpr int kOverdueAtOneIn = 2;
 // Before its first cut no client waits for a joiner, and to give it up would waste the copy so far.
 // A resync may keep its machine from answering for several timeouts.
 inline constexpr Duration kResyncBearsSilenceFor = 1s;
+// A joiner's first answer may be later by the link's round trip, up to this. Much further away, a
+// checkpoint's round trips would not fit into the time that output may be held.
+inline constexpr Duration kFurthestJoiner = 150ms;
 // A resync that only trickles is still of use. One that stands still for this long, which is
 // several of TCP's timeouts, is on a path that drops its packets, and keeps other spares out.
 inline constexpr Duration kResyncIsStuckAfter = 8s;
@@ -86,6 +89,7 @@ inline constexpr Duration kAnswerIsEvidenceFor = 50ms;
 // path that loses as much of both's stays near 0, and reaches the third about once in 5,000 misses.
 // A fifth of all frames lost reaches it in 0.7 s.
 inline constexpr int kPartnersMissWeighs = 3;
+inline constexpr int kLossThatDrawsACheck = 2;
 inline constexpr int kSuspectLoss = 3;
 inline constexpr int kSickLoss = 14;
 inline constexpr int kMostLoss = 20;
@@ -98,15 +102,26 @@ inline constexpr Duration kHoldUpsAveragedOver = 400ms;
 // By this share of the time more than its partner.
 inline constexpr double kDoubtfulHeldUp = 0.15;
 inline constexpr double kSickHeldUp = 0.35;
-// A machine that has paused is likely to again. So for a while both replicas bear a silence that is
-// half as long again, up to a limit that leaves room for a sick replica's wait.
+// A machine that has paused is likely to again. So for a while a silence is borne that is half as
+// long again, up to a limit that leaves room for a sick replica's wait. The last limit is for the
+// backup of a primary that may be dead, and leaves room for a takeover within 200 ms.
 inline constexpr Duration kPauseIsRememberedFor = 30s;
 inline constexpr Duration kLongestForbearance = 400ms;
+inline constexpr Duration kLongestBeforeTakeover = 140ms;
+// Linux delays an ACK by 40 ms, and a tick of its clock.
+inline constexpr Duration kMachineAnswersWithin = 60ms;
 // From when its partner is overdue a replica probes this many times in each `peer_timeout`, so that
 // a card which has only just begun to lose frames shows by the end of that.
 inline constexpr int kProbesInTimeout = 32;
+// Both replicas check their cards for this long after clients last waited for the link or the
+// network, or either missed probes, since the delays that loss causes come and go.
+inline constexpr Duration kCardsAreCheckedFor = 250ms;
+// One check that goes wrong hides it for two.
+inline constexpr Duration kSlowCardCountsFor = 3s;
 // A guest that has had the processor for less than this part of its busy time is starved of it.
 inline constexpr double kStarvedAtOneIn = 3;
+// The image's thread also waits for its helpers, and for the guest's page tables.
+inline constexpr double kCopierStarvedAtOneIn = 5;
 inline constexpr Duration kReadProcessorTimeEvery = 10ms;
 // An ailment goes with the role, and not with the machine, if a replica has taken over for it this
 // often, and never been well beside a backup for this long.
@@ -209,6 +224,11 @@ inline constexpr size_t kMaxPacketsBeforeGuest = 2048;
 // Bytes alone would let tiny packets, each with an answer to hold, run several times as far.
 inline constexpr size_t kMaxPacketsInFlight = 16384;
 inline constexpr size_t kMaxBytesInFlight = 4 << 20;
+// Downloads grow until they fill whatever is slowest, and that is the backup, which compares and
+// sends them. Input waits while this much output is on its way there, so that their windows queue
+// as ACKs. As output they would pass for a backup that can't keep up, and fill fresh memory faster
+// than the main loop can fault it in.
+inline constexpr size_t kMaxOutputInFlight = 4 << 20;
 inline constexpr size_t kMaxHeldBytes = 64 << 20;
 // Guests drift apart without any miscompare, and it all has to be put back in one pause some day.
 inline constexpr uint64_t kMaxStaleBytes = 48 << 20;
@@ -281,5 +301,11 @@ inline constexpr double kLeastPaceOverLoad = 0.125;
 inline constexpr Duration kPaceAveragingTime = 1s;
 // The pace of a quiet service: what the weakest network tried could take without loss.
 inline constexpr double kLeastFramesPerSecond = 100'000;
+// For this long after a queue, frames leave only as fast as the guest makes them, and a backlog
+// drains by merging. News of a queue takes 0.1 s, so a faster pace would make a long one again, and
+// the slow pace that answers that would leave the network idle: the backlog would stay for good.
+inline constexpr Duration kPaceIsCautiousFor = 2s;
+// The queue may have been a hiccup, and a quiet service may have a frame for each connection.
+inline constexpr double kLeastCautiousFramesPerSecond = kLeastFramesPerSecond / 2;
 
 }  // namespace abreast::replica::tuning

@@ -161,7 +161,7 @@ void Comparator::release_drawn_repeats() {
 // Says about how many frames that took.
 size_t Comparator::release_one(Slot& slot, Time now) {
   Connection& connection = slot.connection;
-  Position end = connection.released_end();
+  const size_t held = connection.held_bytes();
   Position ack = connection.released_ack();
   if (ready_.is_backed_up()) connection.drop_needless_duplicates();
   connection.release(outlet_);
@@ -173,7 +173,7 @@ size_t Comparator::release_one(Slot& slot, Time now) {
     slot.unheard = false;
     ++measures_.inherited_heard;
   }
-  return 1 + (connection.released_end() - end) / connection.mss();
+  return 1 + (held - connection.held_bytes()) / connection.mss();
 }
 
 void Comparator::look_for_stuck(Time now) {
@@ -194,6 +194,24 @@ void Comparator::look_for_stuck(Time now) {
 bool Comparator::needs_checkpoint() const {
   if (mode_ == Mode::kHold) return !unsettled_.empty() || stray_resets_.holding();
   return needs_checkpoint_;
+}
+
+Comparator::Differences Comparator::differences() const {
+  Differences found;
+  for (const Unsettled& each : unsettled_) {
+    const Connection& connection = each.slot->connection;
+    if (connection.owes_answer(kPrimary)) {
+      found.primary_owes_answers = true;
+    } else if (connection.diverged()) {
+      found.has_others = true;
+      found.backup_owes_answers |= connection.owes_answer(kBackup);
+    }
+  }
+  return found;
+}
+
+void Comparator::preview(const Report& report) {
+  if (Slot* slot = find(report.incarnation)) slot->connection.note_answer(kPrimary, report);
 }
 
 // A second connection on one tuple is left alone: it is rare, and only a timer is at stake.

@@ -54,6 +54,15 @@ class Comparator {
 
   // Some output can leave only after a checkpoint.
   bool needs_checkpoint() const;
+  // How the connections differ that wait for one: see Connection::owes_answer().
+  struct Differences {
+    bool primary_owes_answers = false;
+    bool backup_owes_answers = false;
+    bool has_others = false;
+  };
+  Differences differences() const;
+  // A report of the primary's from after a cut. It counts only towards what that owes.
+  void preview(const Report& report);
 
   // After an outage, each connection's next ACK waits until hear() has been given something that
   // its client has sent since, or until trust_timestamps(). See timestamp_echo.h.

@@ -40,6 +40,40 @@ TEST_F(ComparatorTest, RepeatThatAClientDrewWaitsForEarlierAnswersButNotForLater
   EXPECT_EQ(twins.release(), (Lines{"0:earlier", "0:again", "0:later"}));
 }
 
+TEST_F(ComparatorTest, RepeatsWaitForRoomAndMergeAndLeaveOnceWithNewBytes) {
+  twins.both_send(flow, {.text = "onetwo"});
+  ASSERT_EQ(twins.release(), Lines{"0:onetwo"});
+  twins.set_room(false);
+  for (int time = 0; time < 2; ++time) {
+    twins.both_send(flow, {.text = "one"});
+    twins.both_send(flow, {.at = 3, .text = "two"});
+  }
+  twins.both_send(flow, {.at = 6, .text = "new"});
+  EXPECT_EQ(twins.release(), Lines{});
+  twins.set_room(true);
+  EXPECT_EQ(twins.release(), Lines{"0:onetwonew"});
+  EXPECT_EQ(twins.comparator().held_bytes(), 0U);
+}
+
+TEST_F(ComparatorTest, RepeatsThatMergePartNoSegment) {
+  const std::string text(600, 'x');
+  const Lines segments{"0:" + text + text, "1200:" + text};
+  for (int time = 0; time < 2; ++time) {
+    for (int64_t at : {0, 600, 1200}) twins.both_send(flow, {.at = at, .text = text});
+    EXPECT_EQ(twins.release(), segments);
+  }
+}
+
+TEST_F(ComparatorTest, RepeatOfLaterBytesTakesThePlaceOfOneThatHasBeenAcknowledged) {
+  twins.both_send(flow, {.text = "onetwosix", .flags = wire::kFin});
+  twins.release();
+  twins.both_send(flow, {.text = "one"});
+  twins.both_send(flow, {.at = 6, .text = "six", .flags = wire::kFin});
+  ASSERT_EQ(twins.release_segments().size(), 1U);
+  EXPECT_EQ(twins.last().text, "six");
+  EXPECT_NE(twins.last().flags & wire::kFin, 0);
+}
+
 // The client has refused the probe's byte, and ignores a RST that is numbered after it.
 TEST_F(ComparatorTest, ResetAfterAProbeOfAShutWindowIsNumberedInsideThatWindow) {
   twins.both_send(flow, {.text = "full"});

@@ -69,6 +69,7 @@ Summary Connection::summary(Incarnation name) const {
 
 void Connection::take(Side side, const Report& report, Bytes payload, Outlet& outlet) {
   Stream& stream = sides_[side];
+  if (diverged_) note_answer(side, report);
   stream.closed |= report.kind == Report::Kind::kClosed;
   if (stream.closed || (diverged_ && side == kBackup)) return;
   if (report.has(wire::kRst)) {
@@ -107,7 +108,8 @@ void Connection::take(Side side, const Report& report, Bytes payload, Outlet& ou
     options_ = report.options;
     outlet.repeat(next_hop_, segment(wire::kSyn, start, {}));
   } else if (!empty && report.is_drawn == 0) {
-    resend(report, payload, outlet);
+    if (auto part = released_part(report, payload))
+      repeats_.add(part->start, part->payload, part->fin, mss_);
   }
 }
 
@@ -175,18 +177,27 @@ void Connection::take_data(Side side, Position start, Bytes payload, bool fin) {
 }
 
 void Connection::resend(const Report& report, Bytes payload, Outlet& outlet) {
-  if (!released_.opened || released_.reset) return;
+  if (auto part = released_part(report, payload)) send_again(*part, outlet);
+}
+
+std::optional<Connection::Repeat> Connection::released_part(const Report& report,
+                                                            Bytes payload) const {
+  if (!released_.opened || released_.reset) return std::nullopt;
   Position start = wire::unwrap(report.sequence, sides_[kPrimary].data_end);
   const bool fin = report.has(wire::kFin);
   // A promoted replica may count a FIN that was sent before its time as one more position.
   Position end = std::min(start + payload.size(), released_.data_end);
   bool with_fin = fin && (released_.fin || start + payload.size() < released_.data_end);
-  if (start > end || (start == end && !with_fin)) return;
+  if (start > end || (start == end && !with_fin)) return std::nullopt;
+  return Repeat{start, payload.first(end - start), with_fin};
+}
+
+void Connection::send_again(Repeat repeat, Outlet& outlet) {
+  auto [start, left, with_fin] = repeat;
   // A primary that has just gone alone doesn't know how much its backup had acknowledged or
   // offered.
   catch_up(!echo_.doubted() && !echo_.awaited());
   // A guest sends a segment again as it first cut it, which may have been for a larger MTU.
-  Bytes left = payload.first(end - start);
   for (; left.size() > mss_; left = left.subspan(mss_), start += mss_) {
     outlet.repeat(next_hop_, segment(0, start, left.first(mss_)));
   }
@@ -218,12 +229,23 @@ void Connection::expect(Side side, Position position) {
   if (diverged_ || std::max(sides_[side].written_end, reach(side)) >= position) return;
   Cause cause = side == kBackup ? Cause::kOnlyPrimaryWrote : Cause::kOnlyBackupWrote;
   diverge(position == kReset ? Cause::kResetting : cause);
+  Stream& stream = sides_[side];
+  stream.owes_answer = position != kReset && stream.opened && !stream.closed && !has_unsent(side);
+}
+
+void Connection::note_answer(Side side, const Report& report) {
+  Stream& stream = sides_[side];
+  if (report.kind == Report::Kind::kClosed || report.has(wire::kRst) ||
+      wire::unwrap(report.written_end, stream.data_end) > reach(side)) {
+    stream.owes_answer = false;
+  }
 }
 
 void Connection::follow_primary() {
   held_.keep_first(sides_[kPrimary].data_end - released_.data_end);
   // What only the backup opened, the restored backup has never heard of.
   if (!sides_[kPrimary].opened) sides_[kPrimary].closed = true;
+  sides_[kPrimary].owes_answer = false;
   sides_[kBackup] = sides_[kPrimary];
   diverged_ = false;
 }
@@ -233,6 +255,7 @@ void Connection::promote_backup() {
   sides_[kPrimary] = released_;
   sides_[kPrimary].closed = closed;
   small_writes_ = {};
+  repeats_ = {};
   bare_ack_start_ = UINT64_MAX;
   repeated_acks_ = 0;
   follow_primary();
@@ -305,7 +328,7 @@ bool Connection::has_output() const {
   if (released_.reset) return false;
   if (!released_.opened) return agreed(&Stream::opened);
   return releasable_end() > released_.data_end || ack_due() || repeats_due() || sack_due() ||
-         (agreed(&Stream::fin) && !released_.fin) || agreed(&Stream::reset);
+         (agreed(&Stream::fin) && !released_.fin) || agreed(&Stream::reset) || !repeats_.empty();
 }
 
 void Connection::catch_up(bool with_ack) {
@@ -316,7 +339,30 @@ void Connection::catch_up(bool with_ack) {
   released_.window_end = std::max(released_.window_end, lesser(&Stream::window_end));
 }
 
+// New bytes go in the same segment if all of them fit, which saves a frame and its ACK.
+void Connection::release_repeats(Outlet& outlet) {
+  const size_t count = releasable_end() - released_.data_end;
+  if (count != 0 && repeats_.has_room_at(released_.data_end, count, mss_)) {
+    repeats_.add(released_.data_end, held_.bytes().first(count), false, mss_);
+    count_as_released(count);
+    small_writes_.forget_through(released_.data_end);
+  }
+  for (const auto& [start, payload, fin] : repeats_.take())
+    send_again({start, payload, fin}, outlet);
+}
+
+void Connection::count_as_released(size_t bytes) {
+  held_.consume(bytes);
+  // Kept, it would be cold by the next response. The allocator hands out one that is still warm.
+  if (held_.empty()) held_ = {};
+  released_.data_end += bytes;
+  may_end_in_probe_ = bytes == 1;
+}
+
 void Connection::release(Outlet& outlet) {
+  if (!repeats_.empty()) [[unlikely]] {
+    release_repeats(outlet);
+  }
   if (!has_output()) return;
   bool ack_owed = ack_due();
   if (echo_.doubted() && released_.opened && agreed_ack() > released_.ack) [[unlikely]] {
@@ -344,11 +390,7 @@ void Connection::release(Outlet& outlet) {
     }
     send((last ? wire::kPush : 0) | (last && fin ? wire::kFin : 0), released_.data_end,
          held_.bytes().first(count), outlet);
-    held_.consume(count);
-    // Kept, it would be cold by the next response. The allocator hands out one that is still warm.
-    if (held_.empty()) held_ = {};
-    released_.data_end += count;
-    may_end_in_probe_ = count == 1;
+    count_as_released(count);
     released_.fin |= last && fin;
     ack_owed = false;
   }

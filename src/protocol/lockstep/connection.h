@@ -9,6 +9,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <tuple>
 
 #include "base/byte_queue.h"
@@ -16,6 +17,7 @@
 #include "protocol/lockstep/small_writes.h"
 #include "protocol/lockstep/summary.h"
 #include "protocol/lockstep/timestamp_echo.h"
+#include "protocol/lockstep/waiting_repeats.h"
 
 namespace abreast::lockstep {
 
@@ -35,8 +37,9 @@ class Connection {
   // Only if it is settled and has no output.
   Summary summary(Incarnation name) const;
 
-  // If the primary sends released bytes again, they go straight to `outlet`, unless the client drew
-  // them. Those are for the caller to resend() in their turn.
+  // If the primary sends released bytes again, they leave with the next release(), unless the
+  // client drew them. Those are for the caller to resend() in their turn. A SYN goes straight to
+  // `outlet`.
   void take(Side side, const Report& report, Bytes payload, Outlet& outlet);
   // Sends as much of a report of the primary's as has been released before.
   void resend(const Report& report, Bytes payload, Outlet& outlet);
@@ -98,12 +101,16 @@ class Connection {
   Divergence divergence(Incarnation name) const {
     return {name, tuple_, wire::sequence_at(agreed_end()), cause_};
   }
+  // They differ in that only its twin has written, and its server has done nothing here since.
+  bool owes_answer(Side side) const { return sides_[side].owes_answer; }
+  // take() does this too.
+  void note_answer(Side side, const Report& report);
   // Neither side waits for the other.
   bool settled() const;
   // Changes whenever an unsettled connection gets nearer to being settled.
   uint64_t progress() const;
   bool finished() const;
-  size_t held_bytes() const { return held_.size(); }
+  size_t held_bytes() const { return held_.size() + repeats_.bytes(); }
 
  private:
   struct Stream {
@@ -117,6 +124,13 @@ class Connection {
     bool reset = false;
     bool closed = false;
     bool blocked = false;  // see note_blocked()
+    bool owes_answer = false;
+  };
+
+  struct Repeat {
+    Position start;
+    Bytes payload;
+    bool fin;
   };
 
   // All that a SYN decides, for as long as none has been released.
@@ -128,6 +142,10 @@ class Connection {
   void take_answer(Side side, const Report& report);
   void take_ack(Side side, const Report& report, bool bare);
   void take_data(Side side, Position start, Bytes payload, bool fin);
+  std::optional<Repeat> released_part(const Report& report, Bytes payload) const;
+  void send_again(Repeat repeat, Outlet& outlet);
+  void release_repeats(Outlet& outlet);
+  void count_as_released(size_t bytes);
   void send_keepalive(Outlet& outlet) const;
   void catch_up(bool with_ack);  // what is sent from now on offers all that is agreed
   void diverge(Cause cause);
@@ -155,6 +173,7 @@ class Connection {
   // From released_.data_end to the further side's data_end. Once diverged, only the primary's.
   ByteQueue held_;  // between the first replica making it and its release
   SmallWrites small_writes_;
+  WaitingRepeats repeats_;
   // A keepalive starts one short of the stream's end. So does any ACK or RST after a probe of a
   // shut window, or the client would ignore it. The primary's stack knows when.
   Position bare_ack_start_ = UINT64_MAX;

@@ -23,6 +23,19 @@ constexpr Duration kPartnerAnswersWithin = 500ms;
 // So a primary's last promise has run out before an operator can revive it.
 constexpr Duration kPrimarysPromiseLasts = 350ms;
 
+bool is_same_restoration(const Record& one, const Record& other) {
+  return one.lineage == other.lineage && one.restoration == other.restoration;
+}
+
+bool names_other_life(const Record& record, const Member& living) {
+  const auto is_other_life = [&](const Member& member) {
+    return member.name == living.name && member.address == living.address &&
+           member.incarnation != living.incarnation;
+  };
+  return record.epoch > 0 &&
+         (is_other_life(record.primary) || (record.backup && is_other_life(*record.backup)));
+}
+
 }  // namespace
 
 ArbiterSession::ArbiterSession(Environment& environment, const Clocks& clocks,
@@ -71,6 +84,7 @@ void ArbiterSession::write() {
                          .expected = encode_record(record_),
                          .least_version = version_,
                          .next = encode_record(next_.value_or(record_))};
+  request.least_tally = tally_;
   request.send_by = clocks_.now + kWriteLeavesWithin;
   if (record_.names(self_)) {
     const int64_t most = own_writes_.bound_write(last_request_id_ + 1);
@@ -84,7 +98,7 @@ void ArbiterSession::ask(ArbiterRequest request) {
   if (request.kind != ArbiterRequest::Kind::kRead) request.writer = self_.name;
   asked_at_ = clocks_.now;
   const bool writes = request.kind != ArbiterRequest::Kind::kRead && request.most_version != 0;
-  unanswered_[request.id] = {clocks_.now, version_, writes, rival_.has_value()};
+  unanswered_[request.id] = {clocks_.now, version_, writes, rival_.has_value(), tally_};
   environment_.ask_arbiter(request);
 }
 
@@ -94,9 +108,17 @@ size_t ArbiterSession::unanswered_writes() const {
 
 void ArbiterSession::on_reply(const ArbiterReply& reply) {
   auto entry = unanswered_.extract(reply.id);
-  if (entry.empty() || reply.outcome == ArbiterReply::Outcome::kUnknown) return;
-  const Asked& asked = entry.mapped();
+  if (reply.outcome == ArbiterReply::Outcome::kUnknown) return;
   auto found = reply.text ? decode_record(*reply.text) : std::nullopt;
+  // Any answer, however late, shows how far the arbiter had got, and so exposes a rollback.
+  if (found == record_) version_ = std::max(version_, reply.version);
+  if (found && is_same_restoration(*found, record_))
+    tally_ = std::max(tally_, reply.tally.value_or(0));
+  if (entry.empty()) {
+    if (found) on_evidence(*found);
+    return;
+  }
+  const Asked& asked = entry.mapped();
   if (!asked.writes || reply.outcome != ArbiterReply::Outcome::kDone || !found) {
     return judge(found, reply, asked);
   }
@@ -126,7 +148,10 @@ void ArbiterSession::judge(const std::optional<Record>& found, const ArbiterRepl
   if (!found) return distrust(Trust::kForeign);
   if (found->lineage == record_.lineage) return judge_own_lineage(*found, reply, asked);
   on_evidence(*found);
-  distrust(record_.replaces(*found) ? Trust::kRolledBack : Trust::kForeign);
+  if (record_.replaces(*found)) return distrust(Trust::kRolledBack);
+  // A history that names an earlier life of this machine's began before this replica did, though a
+  // service that was created on an empty arbiter can't list it. It says as little as a wipe does.
+  distrust(names_other_life(*found, self_) ? Trust::kWiped : Trust::kForeign);
 }
 
 void ArbiterSession::judge_own_lineage(const Record& found, const ArbiterReply& reply,
@@ -143,7 +168,9 @@ void ArbiterSession::judge_own_lineage(const Record& found, const ArbiterReply& 
     on_evidence(found);
     return distrust(Trust::kForeign);
   }
-  if (is_earlier || reply.version < asked.least_version || trust_ != Trust::kSound) {
+  const bool went_back = reply.version < asked.least_version ||
+                         reply.tally.value_or(asked.least_tally) < asked.least_tally;
+  if (is_earlier || went_back || trust_ != Trust::kSound) {
     on_evidence(found);
     // Unless it is our own swap, a later epoch was won from a record that we no longer believe.
     bool forked =
@@ -162,6 +189,7 @@ void ArbiterSession::judge_own_lineage(const Record& found, const ArbiterReply& 
 
 // For an answer that shows record().
 bool ArbiterSession::accounts_for(const ArbiterReply& reply) {
+  tally_ = std::max(tally_, reply.tally.value_or(0));
   const std::optional<int64_t> count = is_alone() ? reply.version : reply.tally;
   if (!count || !record_.names(self_)) return true;
   const bool was_written = reply.outcome == ArbiterReply::Outcome::kDone;
@@ -185,6 +213,7 @@ bool ArbiterSession::can_follow(const Record& found) const {
 }
 
 void ArbiterSession::adopt(const Record& record, int64_t version) {
+  if (!is_same_restoration(record, record_)) tally_ = 0;
   record_ = record;
   version_ = version;
   own_writes_ = is_alone() ? WriteCount(version) : WriteCount();
@@ -233,7 +262,11 @@ void ArbiterSession::on_evidence(const Record& record) {
       greatest_restoration_ = std::max(greatest_restoration_, ended.restoration);
   }
   if (!is_rival(record) || (rival_ && !record.is_later_than(*rival_))) return;
-  rival_ = record;
+  yield_to(record);
+}
+
+void ArbiterSession::yield_to(const Record& rival) {
+  rival_ = rival;
   vouched_at_ = asked_at_ = Time::min();
   if (trust_ != Trust::kSound) distrust(Trust::kForeign);
 }
@@ -241,6 +274,9 @@ void ArbiterSession::on_evidence(const Record& record) {
 bool ArbiterSession::on_testimony(const Testimony& testimony) {
   const Record& theirs = testimony.record.value();
   on_evidence(theirs);
+  // A machine of this record has since been restarted, and taken up another history.
+  const bool is_unrelated = theirs.lineage != record_.lineage && !record_.replaces(theirs);
+  if (is_unrelated && !rival_ && names_other_life(record_, testimony.witness)) yield_to(theirs);
   if (partner() == nullptr || testimony.witness != *partner() || !theirs.names(self_)) return false;
   if ((theirs == record_ || theirs == next_) &&
       testimony.awaited_restoration == record_.restoration + 1) {

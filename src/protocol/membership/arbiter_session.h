@@ -125,6 +125,7 @@ class ArbiterSession {
     int64_t least_version;
     bool writes;
     bool knew_of_rival;
+    int64_t least_tally;
   };
 
   struct Inquiry {
@@ -137,6 +138,7 @@ class ArbiterSession {
   bool is_joining() const { return record_.epoch > 0 && !record_.names(self_); }
   bool is_inquired_of() const;
   bool is_rival(const Record& other) const;
+  void yield_to(const Record& rival);
   bool can_follow(const Record& found) const;
   size_t unanswered_writes() const;
   void look();
@@ -156,6 +158,8 @@ class ArbiterSession {
   const Member self_;
   Record record_;
   int64_t version_;
+  // Its own, since the last restoration. The partner's writes may hide a rollback from the version.
+  int64_t tally_ = 0;
   // Of the record's version while it is alone, and else of its own tally.
   WriteCount own_writes_;
   Trust trust_ = Trust::kSound;

@@ -65,6 +65,39 @@ TEST_F(ArbiterSessionTest, NorDoesALuckyAnswerAmongLateOnes) {
   EXPECT_FALSE(session.is_out_of_touch(100ms));
 }
 
+TEST_F(ArbiterSessionTest, VersionThatItHasOnlyLookedAtExposesARollback) {
+  const ScriptedArbiter snapshot = arbiter;
+  arbiter.write(kPaired);
+  session.hold_writes(true);
+  exchange();
+  arbiter = snapshot;
+  session.hold_writes(false);
+  exchange();
+  EXPECT_EQ(session.trust(), Trust::kRolledBack);
+}
+
+TEST_F(ArbiterSessionTest, PartnersWritesDoNotHideARollback) {
+  exchange();
+  const ScriptedArbiter snapshot = arbiter;
+  exchange();
+  arbiter = snapshot;
+  arbiter.write(kPaired);
+  exchange();
+  EXPECT_EQ(session.trust(), Trust::kRolledBack);
+}
+
+TEST_F(ArbiterSessionTest, AnswerThatItHadGivenUpStillTellsOfALaterRecord) {
+  const ScriptedArbiter snapshot = arbiter;
+  arbiter.write(kTheyTookOver);
+  const ArbiterReply late = arbiter.answer(next_request());
+  clocks.now += 5s;
+  arbiter = snapshot;
+  session.advance(100ms);
+  session.on_reply(late);
+  exchange();
+  EXPECT_FALSE(vouched());
+}
+
 TEST_F(ArbiterSessionTest, ArbiterMustAnswerAfterASwapIsWanted) {
   ArbiterRequest earlier = next_request();
   clocks.now += 1ms;

@@ -18,6 +18,9 @@ static_assert(std::max(kAskAfter, kAskEvery) + kSilentAfter < kArbiterMayForgetW
 // From an arbiter's return until a lone primary has found its record lost, and said so there.
 constexpr Duration kNoticeIsPostedWithin = 600ms;
 constexpr Duration kRenewNoticeEvery = 2s;  // the arbiter may lose that too
+// Each costs a member of etcd some milliseconds.
+constexpr Duration kInspectEvery = 10s;
+constexpr Duration kInspectionTakes = 1s;
 constexpr size_t kMaxAcquaintances = 4;
 
 }  // namespace
@@ -48,21 +51,40 @@ void Canvass::advance() {
     return note_in_touch(now);  // a spare has nothing that could be stale
   }
   note_in_touch(session_->vouched_at());
+  inspect_members();
   while (!rounds_.empty() && rounds_.front().asked_at + kForgetAfter < now) rounds_.pop_front();
   const bool is_held_back = session_->is_held_back();
   const bool arbiter_is_back = !std::exchange(was_held_back_, is_held_back) && is_held_back;
   const bool is_due = rounds_.empty() || now >= rounds_.back().asked_at + kAskEvery;
   if (now > in_touch_at_ + kAskAfter && (is_due || arbiter_is_back)) ask_everybody();
   const bool was_out_of_touch = now > in_touch_at_ + kArbiterMayForgetWithin;
-  session_->hold_writes(was_out_of_touch && !(has_asked_everybody() && members_vouch()));
+  session_->hold_writes(was_out_of_touch &&
+                        !(has_asked_everybody() && members_vouch() && hears_most_members()));
+}
+
+// One at a time, since the answers are long enough to hold up a write on a thin line.
+void Canvass::inspect_members() {
+  inspections_.resize(addresses_);
+  const auto due = std::ranges::min_element(inspections_, {}, &Inspection::due_at);
+  const Record& record = session_->record();
+  const bool is_alone = !record.backup && record.primary.name == settings_.name;
+  if (is_alone || clocks_.now < std::max(due->due_at, may_inspect_at_)) return;
+  ask_member(ArbiterRequest::Kind::kInspect, due - inspections_.begin());
+  *due = {last_request_id_, clocks_.now, clocks_.now + kInspectEvery, due->retry_after};
+  may_inspect_at_ = clocks_.now + kInspectionTakes;
+}
+
+void Canvass::ask_member(ArbiterRequest::Kind kind, size_t member) {
+  environment_.ask_arbiter({.id = ++last_request_id_, .kind = kind, .member = member});
 }
 
 void Canvass::ask_everybody() {
   meet(session_->record());
   Round round{.asked_at = clocks_.now, .first_id = last_request_id_ + 1};
-  for (size_t member = 0; member < members_; ++member) {
-    environment_.ask_arbiter(
-        {.id = ++last_request_id_, .kind = ArbiterRequest::Kind::kRecall, .member = member});
+  const bool needs_lives = session_->is_held_back() && !members_vouch();
+  for (size_t member = 0; member < addresses_; ++member) {
+    ask_member(ArbiterRequest::Kind::kRecall, member);
+    if (needs_lives) ask_member(ArbiterRequest::Kind::kInspect, member);
   }
   for (const std::string& address : acquaintances_)
     environment_.ask_machine(++last_request_id_, address);
@@ -80,28 +102,52 @@ Canvass::Round* Canvass::answer_in_round(uint64_t id) {
 }
 
 bool Canvass::on_reply(const ArbiterReply& reply) {
-  members_ = reply.members;
+  addresses_ = reply.members;
+  members_ = std::clamp<size_t>(reply.cluster_size, 1, addresses_);
   const bool succeeded = reply.outcome != ArbiterReply::Outcome::kUnknown;
   if (succeeded && std::exchange(term_, reply.term) != reply.term) term_changed_at_ = clocks_.now;
   if (reply.id == notice_id_) {
     if (succeeded) next_notice_ = clocks_.now + kRenewNoticeEvery;
     return true;
   }
+  if (auto routine = std::ranges::find(inspections_, reply.id, &Inspection::id);
+      routine != inspections_.end()) {
+    if (reply.life) lives_.note(reply.member_id, *reply.life, routine->asked_at, clocks_.now);
+    routine->retry_after =
+        reply.life ? Duration{}
+                   : std::clamp(2 * routine->retry_after, kInspectionTakes, kInspectEvery);
+    if (!reply.life) routine->due_at = clocks_.now + routine->retry_after;
+    may_inspect_at_ = clocks_.now;
+    return true;
+  }
   Round* round = answer_in_round(reply.id);
-  if (round == nullptr) return false;
-  if (succeeded || reply.is_complaint) count_member_that_is_up(*round);
-  if (!succeeded) return true;
+  if (round == nullptr) return reply.life.has_value();
+  const bool never_forgot = reply.life && lives_.note(reply.member_id, *reply.life, round->asked_at,
+                                                      clocks_.now) <= in_touch_at_;
+  if (never_forgot) round->never_forgot.insert(reply.member_id);
+  if (reply.is_complaint) count_member_that_is_up(*round);
+  if (succeeded) on_recall(*round, reply);
+  count_members_that_remember(*round);
+  return true;
+}
+
+void Canvass::on_recall(Round& round, const ArbiterReply& reply) {
+  if (round.recalled.insert(reply.member_id).second) count_member_that_is_up(round);
   if (auto record = decode_record(reply.text.value_or(""))) session_->on_evidence(*record);
   for (const std::string& text : reply.notices) {
     auto notice = decode_testimony(text);
     if (notice && notice->record) session_->on_evidence(*notice->record);
   }
-  // A later record was written to a majority. One member more than a majority has two of that, and
-  // one of those may have forgotten.
+}
+
+// A later record was written to a majority. One member more than a majority has two of that, and
+// one of those may have forgotten. A bare majority will do if none of it can have.
+void Canvass::count_members_that_remember(const Round& round) {
   const size_t enough = (members_ + 1) / 2 + 1;
-  if (++round->members_that_recalled >= std::min(enough, members_))
-    members_vouched_at_ = std::max(members_vouched_at_, round->asked_at);
-  return true;
+  const size_t reliable = std::ranges::count_if(
+      round.recalled, [&](const std::string& id) { return round.never_forgot.contains(id); });
+  if (round.recalled.size() >= std::min(enough, members_) || reliable > members_ / 2)
+    members_vouched_at_ = std::max(members_vouched_at_, round.asked_at);
 }
 
 // Members that have never been away have forgotten nothing, even if they won't say what they know.
@@ -132,6 +178,12 @@ bool Canvass::members_cannot_have_forgotten() const {
 // learn that it has one.
 bool Canvass::members_vouch() const {
   return session_->partner() == nullptr || members_cannot_have_forgotten();
+}
+
+// A write that is tried while the arbiter is away would be the first thing to reach a restored one.
+bool Canvass::hears_most_members() const {
+  return session_->partner() == nullptr ||
+         clocks_.now <= most_members_answered_at_ + kArbiterMayForgetWithin;
 }
 
 bool Canvass::has_asked_everybody() const {

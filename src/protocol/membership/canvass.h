@@ -10,9 +10,11 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "protocol/environment/settings.h"
 #include "protocol/membership/arbiter_session.h"
+#include "protocol/membership/member_lives.h"
 
 namespace abreast::replica {
 
@@ -50,14 +52,28 @@ class Canvass {
     uint64_t last_id = 0;
     size_t unanswered = 0;
     size_t members_that_are_up = 0;
-    size_t members_that_recalled = 0;
+    // By their own IDs, since two addresses may lead to one member.
+    std::set<std::string> recalled;
+    std::set<std::string> never_forgot;
+  };
+  // A member's life shows nothing after a gap unless it was known before.
+  struct Inspection {
+    uint64_t id = 0;
+    Time asked_at{};
+    Time due_at{};
+    Duration retry_after{};  // doubles with each failure in a row
   };
 
+  void inspect_members();
+  void ask_member(ArbiterRequest::Kind kind, size_t member);
   void ask_everybody();
+  void on_recall(Round& round, const ArbiterReply& reply);
+  void count_members_that_remember(const Round& round);
   Round* answer_in_round(uint64_t id);
   void count_member_that_is_up(Round& round);
   bool members_cannot_have_forgotten() const;
   bool members_vouch() const;
+  bool hears_most_members() const;
   bool has_asked_everybody() const;
 
   Environment& environment_;
@@ -66,8 +82,12 @@ class Canvass {
   uint64_t& last_request_id_;
   std::optional<ArbiterSession>& session_;
   std::vector<std::string> acquaintances_;  // the latest last
+  size_t addresses_ = 1;                    // at which members can be asked
   size_t members_ = 1;
   std::deque<Round> rounds_;
+  std::vector<Inspection> inspections_;  // the last of each member
+  Time may_inspect_at_{};
+  MemberLives lives_;
   Time in_touch_at_ = Time::min();
   Time members_vouched_at_ = Time::min();
   std::string term_;

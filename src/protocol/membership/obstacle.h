@@ -32,7 +32,8 @@ struct ObstacleWords {
 
 inline constexpr std::array<ObstacleWords, 11> kObstacleWords = {{
     {"none", ""},
-    {"backup_untested", "The backup has yet to show that it can reach the clients."},
+    {"backup_untested",
+     "The backup has yet to show that it can reach the clients, and be dialled."},
     {"backup_cut_off",
      "The backup cannot reach the clients, so a takeover would fail. Check its "
      "service.interface and its port on the switch."},

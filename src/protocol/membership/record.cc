@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/json_text.h"
 #include "protocol/membership/record_json.h"
 
 namespace abreast::replica {
@@ -11,8 +12,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Predecessor, lineage, restoration)
 void Record::end(const Record& other) {
   auto add = [&](Predecessor ended) {
     auto known = std::ranges::find(predecessors, ended.lineage, &Predecessor::lineage);
-    if (known == predecessors.end()) return predecessors.push_back(ended);
-    known->restoration = std::max(known->restoration, ended.restoration);
+    if (known != predecessors.end()) {
+      ended.restoration = std::max(known->restoration, ended.restoration);
+      predecessors.erase(known);
+    }
+    predecessors.push_back(ended);
   };
   std::ranges::for_each(other.predecessors, add);
   add({other.lineage, other.restoration});
@@ -61,7 +65,7 @@ void from_json(const nlohmann::json& json, Record& record) {
   if (json.contains("predecessors")) json.at("predecessors").get_to(record.predecessors);
 }
 
-std::string encode_record(const Record& record) { return nlohmann::json(record).dump(); }
+std::string encode_record(const Record& record) { return json_text(nlohmann::json(record)); }
 
 std::optional<Record> decode_record(std::string_view text) { return parse_json<Record>(text); }
 

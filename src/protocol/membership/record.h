@@ -41,7 +41,8 @@ struct Record {
   std::vector<Predecessor> predecessors;  // the latest last
 
   bool names(const Member& member) const { return primary == member || backup == member; }
-  // Counts `other` among the predecessors, and the predecessors of that.
+  // Counts `other` among the predecessors, and the predecessors of that. Where there are too many,
+  // those of the last call stay.
   void end(const Record& other);
   // `other` is of a history that an operator ended by creating this one.
   bool replaces(const Record& other) const;

@@ -1,5 +1,6 @@
 #include "protocol/membership/testimony.h"
 
+#include "base/json_text.h"
 #include "protocol/membership/record_json.h"
 
 namespace abreast::replica {
@@ -22,7 +23,7 @@ std::string encode_testimony(const Testimony& testimony) {
                          {"awaited_restoration", testimony.awaited_restoration},
                          {"acquaintances", testimony.acquaintances}};
   if (testimony.record) json["record"] = *testimony.record;
-  return json.dump();
+  return json_text(json);
 }
 
 std::optional<Testimony> decode_testimony(std::string_view text) {

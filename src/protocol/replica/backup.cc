@@ -15,6 +15,7 @@ constexpr Duration kDeferFor = 500ms;
 // The primary's call to the arbiter may have hung just before that came back, for 300 ms.
 constexpr Duration kDeferAfterOutageFor = 400ms;
 constexpr Duration kQuietBeforeLeaving = 100ms;
+constexpr size_t kMaxWaitingRepeats = 1024;
 
 Backup::Backup(Replica& replica)
     : Role(replica),
@@ -27,7 +28,7 @@ Backup::Backup(Replica& replica)
       installer_(replica.environment, guest_, replica.inherited_link ? 1 : 0),
       heard_at_(replica.clocks.awake) {
   replica.egress.silence();
-  replica.outflow.direct_to(replica.egress);
+  replica.outflow.direct_to(*this);
   if (replica.settings.shared_mac) replay_log_.emplace(random_number(replica.environment));
   if (replica.inherited_link) {
     carry_on(*replica.inherited_link);
@@ -35,6 +36,11 @@ Backup::Backup(Replica& replica)
   }
   replica.environment.start_receiving_image(epoch_);
   send(Hello{replica.self, terms_of(replica.settings)});
+}
+
+Backup::~Backup() {
+  replica_.outflow.discard();
+  replica_.answer_guard.on_primary_gone();
 }
 
 void Backup::send(Body body) {
@@ -56,6 +62,10 @@ bool Backup::on_message(const Message& message) {
   }
   if (const auto* heartbeat = std::get_if<Heartbeat>(&message.body)) {
     on_heartbeat(*heartbeat);
+    return true;
+  }
+  if (const auto* ping = std::get_if<Ping>(&message.body)) {
+    replica_.egress.ping(*ping);
     return true;
   }
   if (!paused()) return on_stream(message);
@@ -99,6 +109,7 @@ bool Backup::on_checkpoint_part(const Message& message) {
   installer_.on_cut(*cut);
   releaser_.on_cut();
   if (cut->last != 0) {
+    last_cut_ = *cut;
     switchover_phase_ = SwitchoverPhase::kPaused;
     replica_.switchover.pause(replica_.clocks.now);
   }
@@ -135,6 +146,7 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
     replica_.egress.set_lease(acked_at + heartbeat.lease_ms * 1ms);
   }
   choose_way();
+  send_waiting_repeats();
   if (heartbeat.delivery.asks != 0 && installer_.confirmed() > 0) ask_clients();
   replica_.environment.throttle_feed(heartbeat.throttles_feed != 0);
   const Warmth spare = replica_.environment.fed_spare();
@@ -157,7 +169,7 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
                     .spare = spare,
                     .installs = installer_.installing(),
                     .vitals = replica_.triage.vitals(),
-                    .echo = replica_.echo_probe.news()});
+                    .echo = replica_.echo_probe.news(replica_.egress.pings_sent())});
 }
 
 void Backup::on_shared_packet(const wire::MacAddress& next_hop, const wire::Packet& packet,
@@ -183,7 +195,25 @@ Hearing Backup::hearing() const {
 void Backup::choose_way() {
   const bool detours = forces_detour(own_obstacle()) || heartbeat_.delivery.detours != 0;
   if (std::exchange(detours_, detours)) detour_ended_at_ = replica_.clocks.now;
-  replica_.outflow.direct_to(detours ? static_cast<Outlet&>(*this) : replica_.egress);
+}
+
+// The comparator holds no repeat of a SYN. But after a pause of the primary's its guest's timers
+// fire at once, ahead of the next lease, so under a stutter each would be lost.
+void Backup::repeat(const wire::MacAddress& next_hop, const wire::Segment& segment) {
+  if (replica_.egress.has_lease())
+    return detours_ ? detour(next_hop, segment, true) : replica_.egress.repeat(next_hop, segment);
+  if (heartbeat_.lease_ms == 0 || waiting_repeats_.size() == kMaxWaitingRepeats) return;
+  waiting_repeats_.push_back({replica_.clocks.now, next_hop, segment,
+                              Buffer(segment.payload.begin(), segment.payload.end())});
+}
+
+void Backup::send_waiting_repeats() {
+  if (!replica_.egress.has_lease()) return;
+  for (WaitingRepeat& each : std::exchange(waiting_repeats_, {})) {
+    each.segment.payload = each.payload;
+    if (replica_.clocks.now < each.made_at + tuning::kRepeatComesWithin)
+      repeat(each.next_hop, each.segment);
+  }
 }
 
 // Nothing new leaves from here meanwhile, or both machines would be sending. But a primary that can
@@ -220,7 +250,8 @@ Time Backup::report_progress() {
       .consumed = consumed_,
       .held_bytes = releaser_.held_bytes(),
       .new_miscompares = static_cast<uint32_t>(comparator_.miscompares() - miscompares_reported_),
-      .needs_checkpoint = comparator_.needs_checkpoint()};
+      .needs_checkpoint = comparator_.needs_checkpoint(),
+      .suspects_primary = replica_.answer_guard.suspects_primary()};
   // The primary may be waiting for the last two at a cut: see RunawayGuard.
   bool urgent = progress.needs_checkpoint > reported_.needs_checkpoint ||
                 consumed_.runaway_threads != reported_.consumed.runaway_threads ||
@@ -265,8 +296,11 @@ void Backup::on_image(ImageEvent event, uint64_t checkpoint) {
 }
 
 void Backup::install_if_whole() {
-  std::optional<Cut> cut = agreeing() && !link_lost_ ? installer_.install_if_whole() : std::nullopt;
+  std::optional<Cut> cut = agreeing() && !link_lost_ ? installer_.whole() : std::nullopt;
   if (!cut) return;
+  const bool may_hang = cut->has_inner_waits != 0 || consumed_.has_inner_waits != 0;
+  if (may_hang && replica_.answer_guard.holds_checkpoint(releaser_.differences())) return;
+  installer_.install();
   send(Confirm{});
   start_from(cut->batch);
 }
@@ -308,7 +342,8 @@ void Backup::on_guest_lost(const std::string& how) {
 Duration Backup::patience_left() const {
   const Time until = installer_.last_cut() == 0
                          ? heard_at_ + tuning::kResyncBearsSilenceFor
-                         : bears_silence_until_ + 2 * replica_.settings.heartbeat;
+                         : std::max(bears_silence_until_ + 2 * replica_.settings.heartbeat,
+                                    heard_at_ + forbearance_);
   return until - replica_.clocks.awake;
 }
 
@@ -317,10 +352,24 @@ bool Backup::primary_is_overdue() const {
          (bears_silence_until_ - heard_at_) / tuning::kOverdueAtOneIn;
 }
 
+// A backup otherwise speaks only when it is spoken to.
+void Backup::listen_for_primarys_machine() {
+  const Clocks& clocks = replica_.clocks;
+  forbearance_ = replica_.triage.backups_forbearance();
+  if (!replica_.triage.backup_may_forbear() || !primary_is_overdue() || !is_in_step() ||
+      clocks.now < knocked_at_ + replica_.settings.heartbeat) {
+    return;
+  }
+  knocked_at_ = clocks.now;
+  send(Knock{});
+}
+
 std::optional<std::string> Backup::doubt() const {
   if (link_lost_) return link_lost_;
   if (patience_left() <= Duration{}) return "the primary was silent";
   if (heartbeat_.health != Health::kHealthy) return replica::describe(heartbeat_.health);
+  if (replica_.answer_guard.primary_has_hung())
+    return "the primary's guest left a client waiting that its twin had answered";
   return std::nullopt;
 }
 
@@ -406,12 +455,14 @@ void Backup::promote_table() {
 void Backup::take_over() {
   const Record& record = replica_.session->record();
   if (record.backup && primary_is_demoted()) {
-    replica_.inherited_link.emplace(InheritedLink{link_lost_.has_value(), demoted_, demoted_at_});
+    replica_.inherited_link.emplace(
+        InheritedLink{link_lost_.has_value(), demoted_, demoted_at_, last_cut_});
     replica_.primary_heard_at =
         replica_.clocks.now - replica_.switchover.in_state_for(replica_.clocks.now);
   } else {
     promote_table();
     replica_.triage.on_took_over(heartbeat_.health);
+    replica_.answer_guard.on_takeover();
     if (heartbeat_.health == Health::kBlocked) replica_.echo_probe.doubt_gateway();
     replica_.took_over_from_stuck_guest = heartbeat_.health == Health::kGuestStuck;
     replica_.switchover.fail(record.reason);
@@ -427,6 +478,7 @@ void Backup::take_over() {
 
 Time Backup::advance() {
   guest_.pump();
+  if (replica_.answer_guard.suspects_primary()) install_if_whole();
   if (paused()) releaser_.drain();
   Time next =
       releaser_.advance(replica_.egress.has_lease() && !detour_is_emptying(), heartbeat_.health);
@@ -436,6 +488,7 @@ Time Backup::advance() {
   if (replica_.egress.has_lease() && enrolled()) replica_.echo_probe.advance(false);
   if (replay_log_) replay_log_->advance(replica_.clocks.now);
   hearing_check_.advance(replica_.clocks.awake);
+  listen_for_primarys_machine();
   keep_session();
   if (unlike_twin_ && successor() == RoleName::kSpare) {
     replica_.environment.fail(

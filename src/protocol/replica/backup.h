@@ -16,7 +16,7 @@ class Backup : public Role, private lockstep::Outlet {
   // The link is up, the primary has sent its Welcome, and the guest is in its first park. Or this
   // replica has just switched over, and its guest is parked at the last cut.
   explicit Backup(Replica& replica);
-  ~Backup() override { replica_.outflow.discard(); }
+  ~Backup() override;
 
   Time advance() override;
   bool wants_packets() override { return !primary_is_demoted(); }
@@ -62,14 +62,14 @@ class Backup : public Role, private lockstep::Outlet {
   bool on_checkpoint_part(const Message& message);
   Time report_progress();
 
-  // The detour by way of the primary, for as long as this machine can't reach the clients.
+  // The way to the clients: a detour by way of the primary, for as long as this machine can't reach
+  // them.
   void release(const wire::MacAddress& next_hop, const wire::Segment& segment) override {
-    detour(next_hop, segment, false);
+    detours_ ? detour(next_hop, segment, false) : replica_.egress.release(next_hop, segment);
   }
-  void repeat(const wire::MacAddress& next_hop, const wire::Segment& segment) override {
-    detour(next_hop, segment, true);
-  }
-  bool has_room() const override { return true; }
+  void repeat(const wire::MacAddress& next_hop, const wire::Segment& segment) override;
+  bool has_room() const override { return detours_ || replica_.egress.has_room(); }
+  void send_waiting_repeats();
   void detour(const wire::MacAddress& next_hop, const wire::Segment& segment, bool repeat);
   void choose_way();
   bool detour_is_emptying() const;
@@ -83,6 +83,7 @@ class Backup : public Role, private lockstep::Outlet {
   bool enrolled() const { return replica_.session->record().backup == replica_.self; }
   Duration patience_left() const;  // with the primary's silence
   bool primary_is_overdue() const;
+  void listen_for_primarys_machine();
   std::optional<std::string> doubt() const;
   bool is_in_step() const override { return enrolled() && agreeing() && !doubt(); }
   Obstacle own_obstacle() const;
@@ -110,6 +111,13 @@ class Backup : public Role, private lockstep::Outlet {
   Releaser releaser_{comparator_, replica_.recent_resets, replica_.clocks, replica_.settings.mode};
   std::optional<ReplayLog> replay_log_;  // if both replicas are to hear
   HearingCheck hearing_check_;
+  struct WaitingRepeat {
+    Time made_at;
+    wire::MacAddress next_hop;
+    wire::Segment segment;  // but for its payload
+    Buffer payload;
+  };
+  std::vector<WaitingRepeat> waiting_repeats_;  // for a lease
   Buffer detoured_;
   bool detours_ = false;
   uint32_t detoured_frames_ = 0;
@@ -119,6 +127,8 @@ class Backup : public Role, private lockstep::Outlet {
   Time heard_at_;
   Time bears_silence_until_ =
       heard_at_ + replica_.settings.joiner_timeout();  // both by the awake clock
+  Duration forbearance_{};                             // see Triage
+  Time knocked_at_ = Time::min();
   Time cut_off_at_ = Time::min();  // when it last heard neither the primary nor the arbiter
   Heartbeat heartbeat_;
   std::optional<std::string> link_lost_;
@@ -133,6 +143,7 @@ class Backup : public Role, private lockstep::Outlet {
 
   Time switchover_wanted_since_ = Time::max();
   SwitchoverPhase switchover_phase_ = SwitchoverPhase::kNone;
+  Cut last_cut_;
   Demoted demoted_;
   Time demoted_at_{};
   // Clients' packets may come here for a while after this replica has switched over.

@@ -81,7 +81,8 @@ Batcher::Issued Batcher::issue(uint8_t flags) {
 bool Batcher::has_room() const {
   return packets_before_guest_ + packet_count_ < most_packets_before_guest_ &&
          packets_in_flight_ < tuning::kMaxPacketsInFlight &&
-         bytes_in_flight_ < tuning::kMaxBytesInFlight;
+         bytes_in_flight_ < tuning::kMaxBytesInFlight &&
+         output_in_flight_ < tuning::kMaxOutputInFlight;
 }
 
 Time Batcher::next_tick() const {
@@ -95,17 +96,25 @@ Time Batcher::next_tick() const {
   return service_clock_.when(timer_ns, issued_at_ + tuning::kIdleTick);
 }
 
+void Batcher::primary_made(size_t bytes) {
+  latest_output_bytes_ += bytes;
+  output_in_flight_ += bytes;
+}
+
 void Batcher::primary_consumed(uint64_t batch, Duration longest_lag) {
   const Duration took = clocks_.awake - std::exchange(progress_at_, clocks_.awake);
   if (!in_flight_.empty() && batch >= in_flight_.front().number) {
     InFlight& consumed = in_flight_[batch - in_flight_.front().number];
     consumed.consumed_at = progress_at_;
+    consumed.output_bytes = std::exchange(latest_output_bytes_, 0);
     packets_before_guest_ -= consumed.packets;
     if (consumed.packets > 0) {
       // One batch may have been all ACKs, so the bound only doubles.
       const size_t would_take = longest_lag * consumed.packets / std::max(took, Duration(1));
+      const size_t would_draw = tuning::kMaxOutputInFlight / 2 * consumed.packets /
+                                std::max<size_t>(consumed.output_bytes, 1);
       most_packets_before_guest_ =
-          std::clamp(std::min(would_take, 2 * most_packets_before_guest_),
+          std::clamp(std::min({would_take, would_draw, 2 * most_packets_before_guest_}),
                      tuning::kMinPacketsBeforeGuest, tuning::kMaxPacketsBeforeGuest);
     }
   }
@@ -142,6 +151,7 @@ void Batcher::retire() {
   for (; !in_flight_.empty() && in_flight_.front().number <= done; in_flight_.pop_front()) {
     packets_in_flight_ -= in_flight_.front().packets;
     bytes_in_flight_ -= in_flight_.front().bytes;
+    output_in_flight_ -= in_flight_.front().output_bytes;
   }
 }
 

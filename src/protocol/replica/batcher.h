@@ -34,7 +34,7 @@ class Batcher {
   };
   Issued issue(uint8_t flags);
 
-  // False while too much input is in flight.
+  // False while too much input is in flight, or too much of the output that it has drawn.
   bool has_room() const;
   // When the guests next need a batch, if only to learn the time.
   Time next_tick() const;
@@ -44,9 +44,11 @@ class Batcher {
   // How long the latest had lain unread.
   Duration last_wait() const { return last_wait_; }
 
+  // Its guest has made so many bytes, which are streamed to the backup.
+  void primary_made(size_t bytes);
   // The guest is then given only as much input as it would get through in `longest_lag`, since a
   // cut queues behind that, and so do the answers that need the cut. Nor may a batch pass for a
-  // hang.
+  // hang. And it is given only as much as would draw half of the output that may be in flight.
   void primary_consumed(uint64_t batch, Duration longest_lag);
   // The backup runs every batch from the next one on, or none.
   void start_mirroring();
@@ -75,6 +77,7 @@ class Batcher {
     size_t bytes;
     Time issued_at;
     Time consumed_at;  // by the primary
+    size_t output_bytes = 0;
   };
 
   void retire();
@@ -100,6 +103,8 @@ class Batcher {
   size_t most_packets_before_guest_ = tuning::kMaxPacketsBeforeGuest;
   size_t packets_in_flight_ = 0;
   size_t bytes_in_flight_ = 0;
+  size_t output_in_flight_ = 0;
+  size_t latest_output_bytes_ = 0;  // of those, since the primary's guest last finished a batch
   Time progress_at_;
   Time backup_passed_at_{};
   std::optional<uint64_t> backup_consumed_;

@@ -74,6 +74,14 @@ void Checkpointer::cut(const wire::Batch& batch, bool last) {
   if (++last_cut_ == 1 && settings_.mode == Mode::kLockstep) batcher_.start_mirroring();
 }
 
+void Checkpointer::on_guest_consumed(const wire::Consumed& consumed) {
+  consumed_at_ = clocks_.awake;
+  if (consumed.batch != cut_.batch) return;
+  cut_.runaway_threads = consumed.runaway_threads;
+  cut_.deadlocks = consumed.deadlocks;
+  cut_.has_inner_waits = consumed.has_inner_waits;
+}
+
 std::optional<Cut> Checkpointer::capture() {
   if (step_ != Step::kParking || guest_.consumed() != cut_.batch) return std::nullopt;
   needed_ = false;

@@ -48,7 +48,7 @@ class Checkpointer {
   void need(Duration waited = {}) {
     if (!std::exchange(needed_, true)) needed_since_ = clocks_.awake - waited;
   }
-  void on_guest_consumed() { consumed_at_ = clocks_.awake; }
+  void on_guest_consumed(const wire::Consumed& consumed);
   // The guest has parked. Gives nothing if that is at some older cut, which nobody wants any more.
   std::optional<Cut> capture();
   void on_image(ImageEvent event);

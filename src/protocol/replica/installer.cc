@@ -21,14 +21,17 @@ bool Installer::on_arrived(uint64_t checkpoint) {
   return true;
 }
 
-std::optional<Cut> Installer::install_if_whole() {
-  if (!cut_ || arrived_ == confirmed_ || !guest_.parked()) return std::nullopt;
-  ABREAST_CHECK(!installing());
+std::optional<Cut> Installer::whole() const {
+  return arrived_ != confirmed_ && guest_.parked() ? cut_ : std::nullopt;
+}
+
+void Installer::install() {
+  ABREAST_CHECK(whole() && !installing());
   guest_.restore(cut_->batch, std::exchange(offsets_, {}));
   guest_state_ = GuestState::kBeingOverwritten;
   image_.install_image();
   ++confirmed_;
-  return std::exchange(cut_, std::nullopt);
+  cut_.reset();
 }
 
 }  // namespace abreast::replica

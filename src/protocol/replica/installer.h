@@ -22,10 +22,11 @@ class Installer {
   // Returns false if it is out of turn.
   bool on_arrived(uint64_t checkpoint);
 
-  // Begins to install the checkpoint if it is whole, and gives its cut. That needs nothing more
-  // from the primary, and must be finished before a takeover, so the checkpoint counts as
-  // confirmed.
-  std::optional<Cut> install_if_whole();
+  // The checkpoint's cut, once it is whole.
+  std::optional<Cut> whole() const;
+  // Begins to install the checkpoint, which must be whole. That needs nothing more from the
+  // primary, and must be finished before a takeover, so the checkpoint counts as confirmed.
+  void install();
   void on_installed() { guest_state_ = GuestState::kSound; }
   bool installing() const { return guest_state_ == GuestState::kBeingOverwritten; }
 

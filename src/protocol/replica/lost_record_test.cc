@@ -81,6 +81,35 @@ TEST_F(LostRecordTest, BackupThatWakesAsTheArbiterComesBackWaitsForItsPrimarysNo
   EXPECT_FALSE(serves_within('B', 5s));
 }
 
+TEST_F(LostRecordTest, BackupThatKeptTryingWhileTheArbiterWasRestoredWaitsForItsPrimarysNotice) {
+  ScriptedArbiter snapshot = pair.arbiter;
+  snapshot.term = "after a restart";
+  a().control_held = b().control_held = b().arbiter_cut = true;
+  pair.run(1200ms);
+  ASSERT_FALSE(pair.arbiter.record().backup);
+  pair.arbiter = snapshot;
+  a().arbiter_cut = true;
+  b().arbiter_cut = false;
+  pair.run(400ms);
+  EXPECT_EQ(pair.arbiter.version, snapshot.version);
+  a().arbiter_cut = false;
+  EXPECT_FALSE(serves_within('B', 5s));
+}
+
+TEST_F(LostRecordTest, BackupThatWakesHeedsAServiceThatWasCreatedOnAnEmptyArbiterWithoutIt) {
+  b().frozen = true;
+  const ScriptedArbiter snapshot = pair.arbiter;
+  pair.arbiter = {};
+  pair.arbiter.write({.lineage = 5, .primary = {"A"}});
+  pair.restart('A');
+  pair.run(2s);
+  ASSERT_EQ(pair.arbiter.record().epoch, 1U);
+  pair.arbiter = snapshot;
+  b().frozen = false;
+  EXPECT_FALSE(serves_within('B', 5s));
+  EXPECT_EQ(pair.arbiter.record(), snapshot.record());
+}
+
 TEST_F(LostRecordTest, ReplacedPrimaryHeedsTheOneMemberThatRemembers) {
   ScriptedArbiter outvoting = leave_behind(a());
   outvoting.last_member_recalls = pair.arbiter.text;
@@ -101,6 +130,54 @@ TEST_F(LostRecordTest, BareMajorityIsNotEnoughAfterAGap) {
   EXPECT_EQ(b().node().restore_record(false), Restoration::kNeedsConfirmation);
   pair.arbiter.lacks_member = false;
   EXPECT_TRUE(serves_within('B', 1s));
+}
+
+TEST_F(LostRecordTest, OneMemberThatAnswersAtEveryAddressIsNotEnoughAfterAGap) {
+  pair.kill('A');
+  b().frozen = pair.arbiter.is_behind_one_address = true;
+  pair.run(2s);
+  b().frozen = false;
+  EXPECT_FALSE(serves_within('B', 5s));
+}
+
+TEST_F(LostRecordTest, MembersAreCountedByTheirOwnListWhereThereAreMoreAddresses) {
+  pair.arbiter.more_addresses = 3;
+  pair.kill('A');
+  b().frozen = true;
+  pair.run(2s);
+  b().frozen = false;
+  EXPECT_TRUE(serves_within('B', 2s));
+}
+
+// The primary dies with one member, and a second member is silent for a while.
+class SilentMemberTest : public LostRecordTest {
+ protected:
+  bool takes_over_if_it_is_back_as(const MemberLife& life, Duration silence = 2s) {
+    pair.arbiter.lives.fill(MemberLife{"at first", 100});
+    pair.run(3s);
+    pair.kill('A');
+    b().arbiter_cut = pair.arbiter.lacks_member = true;
+    pair.run(silence);
+    pair.arbiter.lives[1] = life;
+    b().arbiter_cut = false;
+    return serves_within('B', 2s);
+  }
+};
+
+TEST_F(SilentMemberTest, BackupTakesOverIfThatOnlyStoodStill) {
+  EXPECT_TRUE(takes_over_if_it_is_back_as({"at first", 101}));
+}
+
+TEST_F(SilentMemberTest, BackupWaitsIfThatWasRestarted) {
+  EXPECT_FALSE(takes_over_if_it_is_back_as({"later", 101}));
+}
+
+TEST_F(SilentMemberTest, BackupWaitsIfThatWasReverted) {
+  EXPECT_FALSE(takes_over_if_it_is_back_as({"at first", 99}));
+}
+
+TEST_F(SilentMemberTest, BackupWaitsIfThatHadTimeToHideARevert) {
+  EXPECT_FALSE(takes_over_if_it_is_back_as({"at first", 101}, MemberLives::kLongestSilence));
 }
 
 TEST_F(LostRecordTest, BareMajorityIsNotEnoughForAJoinerThatLearnsOfItsPlaceAfterAGap) {
@@ -271,6 +348,66 @@ TEST(LostRecord, PairRepairsARollbackToTheHistoryThatItReplaced) {
   ASSERT_TRUE(pair.run_until_protected());
   pair.arbiter = snapshot;
   pair.run(2s);
+  EXPECT_EQ(pair.arbiter.record().lineage, 5U);
+  EXPECT_TRUE(pair.run_until_protected());
+}
+
+TEST(LostRecord, MachineThatWasPassedOverDoesNotStartEmptyAfterARollback) {
+  support::ScriptedPair pair;
+  pair.kill('A');
+  const Record passed_over{.lineage = 4, .primary = {"B"}};
+  pair.machine('B').permits = std::set{passed_over.lineage};
+  Record afresh{.lineage = 5, .primary = {"A"}};
+  afresh.end(passed_over);
+  pair.arbiter.write(afresh);
+  pair.run(1s);
+  pair.arbiter.write(passed_over);
+  pair.run(1s);
+  EXPECT_EQ(pair.arbiter.record(), passed_over);
+}
+
+TEST(LostRecord, NorDoesItIfTheArbiterWasWipedBetweenTheTwoRecords) {
+  support::ScriptedPair pair;
+  pair.kill('A');
+  const Record passed_over{.lineage = 4, .primary = {"B"}};
+  pair.machine('B').permits = std::set{passed_over.lineage};
+  pair.arbiter.write({.lineage = 5, .primary = {"A"}});
+  pair.restart('A');
+  ASSERT_TRUE(pair.run_until([&] { return pair.arbiter.record().epoch == 1; }));
+  pair.kill('A');
+  pair.run(1s);
+  pair.arbiter.write(passed_over);
+  pair.run(2s);
+  support::known_bug(96, [&] { EXPECT_EQ(pair.arbiter.record().epoch, 0U); });
+}
+
+TEST(LostRecord, FreshStartListsTheHistoryThatItEndsHoweverManyThereHaveBeen) {
+  std::vector<Record> histories{{.lineage = 1}};
+  while (histories.size() < 3 * kMaxPredecessors) {
+    Record afresh{.lineage = histories.size() + 1};
+    afresh.end(histories[std::min(histories.size() - 1, kMaxPredecessors - 1)]);  // an old notice
+    for (size_t member = 0; member < ScriptedArbiter::kMembers; ++member)
+      afresh.end(histories.back());
+    for (size_t back = 1; back <= std::min(histories.size(), kMaxPredecessors); ++back)
+      EXPECT_TRUE(afresh.replaces(histories[histories.size() - back]));
+    histories.push_back(afresh);
+  }
+}
+
+TEST(LostRecord, PairThatWasCreatedOnAnEmptyArbiterOutlivesASnapshotOfItsMachinesPast) {
+  support::ScriptedPair pair;
+  ASSERT_TRUE(pair.run_until_protected());
+  const ScriptedArbiter snapshot = pair.arbiter;
+  pair.arbiter = {};
+  pair.arbiter.write({.lineage = 5, .primary = {"A"}});
+  pair.restart('A');
+  pair.restart('B');
+  ASSERT_TRUE(pair.run_until_protected());
+  pair.arbiter = snapshot;
+  pair.run(2s);
+  EXPECT_TRUE(pair.machine('A').status().serving);
+  EXPECT_TRUE(pair.run_until(
+      [&] { return pair.machine('A').node().restore_record(false) == Restoration::kNotNeeded; }));
   EXPECT_EQ(pair.arbiter.record().lineage, 5U);
   EXPECT_TRUE(pair.run_until_protected());
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/json_text.h"
 #include "protocol/membership/record_json.h"
 
 namespace abreast::replica {
@@ -33,12 +34,12 @@ template <typename T>
 void send_body(LinkPort& link, Bytes envelope, const T& body) {
   if constexpr (std::is_same_v<T, Promoted>)
     link.send(Channel::kStream, {envelope, bytes_of(body)});
-  Channel channel = kIsOneOf<T, Heartbeat, HeartbeatAck, Withdraw, Promoted, GuestLost>
+  Channel channel = kIsOneOf<T, Heartbeat, HeartbeatAck, Withdraw, Promoted, GuestLost, Ping, Knock>
                         ? Channel::kControl
                     : std::is_same_v<T, FeedOffer> ? Channel::kFeed
                                                    : Channel::kStream;
   if constexpr (kIsOneOf<T, Welcome, Hello, FeedOffer>) {
-    std::string text = nlohmann::json(body).dump();
+    std::string text = json_text(nlohmann::json(body));
     link.send(channel, {envelope, Buffer(text.begin(), text.end())});
   } else if constexpr (kEndsInBytes<T>) {
     const auto& [head, bytes] = body;

@@ -10,6 +10,7 @@
 #include "protocol/egress/delivery_probe.h"
 #include "protocol/egress/echo_probe.h"
 #include "protocol/egress/gateway_probe.h"
+#include "protocol/egress/path_probe.h"
 #include "protocol/environment/environment.h"
 #include "protocol/environment/settings.h"
 #include "protocol/lockstep/divergence.h"
@@ -48,9 +49,9 @@ struct Heartbeat {
   int64_t day_offset_ns = 0;  // the guests' time of day, less that
   uint64_t restoration_to_await = 0;  // see ArbiterSession
   Health health = Health::kHealthy;
-  uint8_t enrolled = 0;                 // the record names the backup
-  uint16_t unheard_ms = 0;              // since the primary last had a lease from the backup
-  uint8_t wants_switchover = 0;         // a switchover is wanted, or under way
+  uint8_t enrolled = 0;          // the record names the backup
+  uint16_t unheard_ms = 0;       // since it last had a lease, less what it bears of that by itself
+  uint8_t wants_switchover = 0;  // a switchover is wanted, or under way
   Obstacle obstacle = Obstacle::kNone;  // the primary's own
   // The backup's lease: it may release for this long from when it sent that ack. 0 takes it back.
   uint16_t lease_ms = 0;
@@ -84,7 +85,11 @@ struct Cut {
   uint64_t batch = 0;
   int64_t stamp_ns = 0;
   uint8_t last = 0;  // a switchover's: the guests stay parked
-  uint8_t unused[7] = {};
+  // As in the batch's wire::Consumed.
+  uint8_t runaway_threads = 0;
+  uint8_t deadlocks = 0;
+  uint8_t has_inner_waits = 0;
+  uint8_t unused[4] = {};
 };
 
 // Some of its table of connections, ahead of the first cut. It has released all that is in there.
@@ -155,7 +160,8 @@ struct Progress {
   uint64_t held_bytes = 0;
   uint32_t new_miscompares = 0;
   uint8_t needs_checkpoint = 0;
-  uint8_t unused[3] = {};
+  uint8_t suspects_primary = 0;  // see AnswerGuard
+  uint8_t unused[2] = {};
 };
 
 // Where some of those miscompares were.
@@ -179,6 +185,9 @@ struct Confirm {};
 // It has stopped agreeing, and is about to try to take over.
 struct Withdraw {};
 
+// For the machine of a silent primary to acknowledge, if that lives: see Triage.
+struct Knock {};
+
 // To a spare that has dialled the backup: a feed follows, if the spare starts to receive it.
 struct FeedOffer {
   Record record;
@@ -193,7 +202,7 @@ struct GuestLost {};
 
 using Body = std::variant<Welcome, Heartbeat, Input, Offsets, Cut, Hello, HeartbeatAck, Progress,
                           Divergences, Confirm, Withdraw, Summaries, Demoted, Promoted, Relay,
-                          Reports, Detour, GuestLost, FeedOffer>;
+                          Reports, Detour, GuestLost, FeedOffer, Ping, Knock>;
 
 struct Message {
   uint64_t epoch = 0;
@@ -202,7 +211,7 @@ struct Message {
 };
 
 // Rises whenever any message changes, those of the image included.
-inline constexpr uint32_t kLinkVersion = 20;
+inline constexpr uint32_t kLinkVersion = 23;
 
 void send_message(LinkPort& link, const Message& message);
 

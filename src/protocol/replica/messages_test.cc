@@ -42,6 +42,12 @@ TEST(Messages, AnotherVersionOrAnUnknownKindIsRefused) {
   }
 }
 
+TEST(Messages, TextThatIsNotUtf8EndsNoPrimary) {
+  const Record record{.reason = "\xe9"};
+  EXPECT_TRUE(decode_record(encode_record(record)));
+  EXPECT_TRUE(decode_message(encode({4, 9, Welcome{.fingerprint = {.files = "/srv/caf\xe9"}}})));
+}
+
 TEST(Record, ComesBackAsItWasWritten) {
   Record record{UINT64_MAX, 1, 2, {"a", "a:1", UINT64_MAX - 1}, std::nullopt, "\"why\""};
   EXPECT_EQ(decode_record(encode_record(record)), record);

@@ -27,6 +27,7 @@ void Node::set_time(Time now) {
                              guest_is_busy());
   replica_.triage.on_round(late, guest_is_busy(),
                            replica_.session && replica_.session->record().backup);
+  replica_.gateway_probe.check_card(replica_.triage.checks_card());
 }
 
 Time Node::advance() {
@@ -131,10 +132,13 @@ void Node::keep_switchover() {
     switchover.fail(
         "the backup was not ready: it must be hearing from the arbiter, and from the gateway");
   }
-  if (!replica_.leaving || switchover.under_way() || !replica_.session) return;
-  const Record& record = replica_.session->record();
+  const Record* record = replica_.session ? &replica_.session->record() : nullptr;
+  primarys_parting_.advance(
+      replica_.leaving && record != nullptr && record->primary == replica_.self && record->backup,
+      replica_.clocks.awake, replica_.echo_probe.backup_passed_at());
   // The backup's settings would apply all the same, once this machine had been switched off.
-  if (record.primary == replica_.self && record.backup) request_switchover(/*confirmed=*/true);
+  if (primarys_parting_.is_safe() && !switchover.under_way())
+    request_switchover(/*confirmed=*/true);
 }
 
 std::optional<std::string> Node::request_switchover(bool confirmed) {
@@ -183,7 +187,13 @@ void Node::on_frame(Bytes bytes, bool checksum_trusted, Duration waited) {
       return replica_.egress.on_arp(*arp);
     }
   } else if (frame && frame->type == wire::kEtherTypeIpv4) {
-    if (replica_.echo_probe.on_packet(frame->payload)) return;
+    replica_.echo_probe.on_packet();
+    if (const auto echo = wire::parse_echo(frame->payload)) [[unlikely]] {
+      if (replica_.path_probe.on_echo(*echo, replica_.clocks.awake) ||
+          replica_.echo_probe.on_echo(*echo)) {
+        return;
+      }
+    }
     auto packet = ingress_.take(frame->payload, checksum_trusted, replica_.clocks.now);
     if (!packet) return replica_.egress.answer_ping(frame->source, ingress_.echo_reply());
     replica_.gateway_probe.on_client_packet({frame->source, packet->segment.source});
@@ -234,6 +244,7 @@ void Node::on_message(Bytes bytes) {
     replica_.input_queue.push(relay->next_hop, relay->packet, replica_.clocks.now);
     return;
   }
+  if (message && std::holds_alternative<Knock>(message->body)) return;
   if (message) note_partner(*message);
   if (!message || !role_->on_message(*message)) {
     std::optional<std::string> mismatch = version_mismatch(bytes);

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "protocol/membership/arbiter_trouble.h"
+#include "protocol/replica/parting.h"
 #include "protocol/replica/role.h"
 #include "protocol/wire/ingress.h"
 
@@ -113,6 +114,7 @@ class Node {
   Time due_ = Time::max();  // the next round
   Obstacle logged_obstacle_ = Obstacle::kNone;
   ArbiterTrouble arbiter_trouble_;
+  Parting primarys_parting_{replica_.settings.guest_timeout};
   wire::Ingress ingress_{replica_.settings.service_address, replica_.settings.subnet};
   uint64_t malformed_frames_ = 0;
 };

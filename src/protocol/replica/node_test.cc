@@ -178,6 +178,23 @@ TEST_F(NodeTest, MuteBackupIsFoundThoughTheGuestsNeverHaveRoomForAllInput) {
   EXPECT_EQ(received(), "x");
 }
 
+// As with many downloads, whose every ACK draws far more than itself.
+TEST_F(NodeTest, InputWaitsWhileMuchOutputIsOnItsWayToTheBackup) {
+  const std::string text(50'000, 'x');
+  for (int count = 0; count < 10; ++count) ASSERT_EQ(pair.ask(pair.connect(), text), text);
+  b().stream_held = true;
+  int rounds = 0;
+  for (; rounds < 40 && a().node().wants_frames(); ++rounds) {
+    a().guest().timers_are_due = true;
+    send("");
+    pair.run(2ms);
+  }
+  EXPECT_LT(rounds * 10 * text.size(), 6U << 20);
+  b().stream_held = false;
+  EXPECT_EQ(ask("y"), "y");
+  EXPECT_EQ(pair.arbiter.record().epoch, 1U);
+}
+
 // As when images are verified: a checkpoint may take seconds, while input is pushed back.
 struct PatientPair : support::PairFixture {
   PatientPair() : PairFixture({.hold_limit = 60s}) {}
@@ -547,6 +564,18 @@ TEST_F(NodeTest, BackupWhoseGuestIsStoppedIsDropped) {
   EXPECT_EQ(pair.arbiter.record().reason, "the backup's guest was stopped");
 }
 
+TEST_F(NodeTest, JoinerStaysOutOfTheRecordUntilItHasCheckedItsFiles) {
+  pair.restart('B');
+  b().install_held = true;
+  ASSERT_TRUE(pair.run_until([&] { return b().installing; }));
+  const auto is_enrolled = [&] { return pair.arbiter.record().backup.has_value(); };
+  EXPECT_FALSE(pair.run_until(is_enrolled, 100ms));
+  b().node().on_guest_unlike_twin("its files differ");
+  b().install_held = false;
+  EXPECT_FALSE(pair.run_until(is_enrolled));
+  EXPECT_EQ(ask("x"), "x");
+}
+
 TEST_F(NodeTest, BackupThatIsUnfitKeepsItsStateUntilTheRecordHasChanged) {
   a().arbiter_cut = b().arbiter_cut = true;
   b().node().on_image(ImageEvent::kGuestStopped, 0);
@@ -704,6 +733,32 @@ TEST_F(NodeTest, ResyncOutlastsASilenceThatABackupWouldNot) {
   EXPECT_FALSE(pair.run_until([&] { return b().status().role != "joining"; }, 600ms));
   a().control_held = b().control_held = false;
   EXPECT_TRUE(pair.run_until_protected());
+}
+
+struct DistantJoiner : NodeTest {
+  // Its first answer takes one round trip.
+  void join_from(Duration distance) {
+    pair.restart('B');
+    a().link_distance = distance;
+    a().copy_held = true;
+    a().logged.clear();
+    ASSERT_TRUE(pair.run_until([&] { return a().logged.ends_with("Resyncing B.\n"); }));
+    a().logged.clear();
+    a().control_held = true;
+    pair.run(distance);
+    a().copy_held = a().control_held = false;
+  }
+};
+
+TEST_F(DistantJoiner, IsNotTakenForSilent) {
+  join_from(130ms);
+  EXPECT_TRUE(pair.run_until_protected());
+  EXPECT_EQ(a().logged.find("could not join"), std::string::npos) << a().logged;
+}
+
+TEST_F(DistantJoiner, IsToldIfItIsTooFarAway) {
+  join_from(400ms);
+  EXPECT_NE(a().logged.find("too far away"), std::string::npos) << a().logged;
 }
 
 TEST_F(NodeTest, TwinThatDiffersStopsWithASentence) {

@@ -36,9 +36,11 @@ void Peer::on_ack(const HeartbeatAck& ack) {
   if (revoked_at_ && sent >= *revoked_at_) granted_until_ = Time::min();
   // However many come, acks that are too late for any lease leave the pair unable to serve.
   bool in_time = clocks_.now - sent + 2 * settings_.heartbeat < settings_.longest_timeout();
+  // Heartbeats that have waited through a pause of the backup's were in no queue.
+  if (own_forbearance_ > timeout() && unheard_for() > timeout()) woke_at_ = clocks_.now;
   if (in_time) heard_at_ = clocks_.awake;
   acked_at_ = in_time ? clocks_.now : Time::min();
-  round_trip_.add(clocks_.now - sent);
+  if (sent >= woke_at_) round_trip_.add(clocks_.now - sent);
   lease_until_ =
       sent + std::clamp(Duration(ack.timeout_ns), Duration{}, settings_.longest_timeout());
 }
@@ -90,7 +92,9 @@ Time Peer::beat(uint64_t checkpoint, Heartbeat news, Time grant_until) {
     revoked_at_ = now;
   }
   if (member_) {
-    Duration unheard = std::min<Duration>(clocks_.awake - heard_at_, 1min);
+    // Or a backup whose acks are being lost would take over, just because the primary is patient.
+    const Duration forborne = std::max(own_forbearance_ - timeout, Duration{});
+    const Duration unheard = std::clamp<Duration>(unheard_for() - forborne, 0s, 1min);
     news.sent_ns = now.time_since_epoch().count();
     news.unheard_ms = static_cast<uint16_t>(unheard / 1ms);
     send(checkpoint, news);
@@ -116,23 +120,27 @@ Time Peer::next_look() const {
 
 // A resync keeps both machines busy, and to notice a joiner's death sooner would gain nothing.
 Duration Peer::timeout() const {
-  return std::max({round_trip_.timeout(settings_), forbearance_,
+  return std::max({round_trip_.timeout(settings_), shared_forbearance_,
                    is_enrolled() ? Duration{} : settings_.joiner_timeout()});
 }
 
 // A joiner whose very first answer is late has not paused, but is too far or behind a queue.
 Duration Peer::patience() const {
-  const bool is_resyncing = !has_had_cut_ && answered_beat_ != Time::min();
-  return !member_ || is_resyncing ? tuning::kResyncBearsSilenceFor : timeout();
+  const bool is_resyncing = !has_had_cut_ && has_answered();
+  if (!member_ || is_resyncing) return tuning::kResyncBearsSilenceFor;
+  return std::max(timeout(), own_forbearance_) +
+         (has_answered() ? Duration{} : std::min(link_.distance(), tuning::kFurthestJoiner));
 }
 
-std::optional<std::string> Peer::fault() const {
+std::optional<std::string> Peer::fault(bool may_leave) const {
   if (last_ack_.leaving == Leaving::kGuestStopped) return "the backup's guest was stopped";
   if (last_ack_.leaving == Leaving::kUnlikeTwin) return "the backup had other files";
-  if (last_ack_.leaving != Leaving::kNo) return "the backup was asked to stop";
+  if (last_ack_.leaving != Leaving::kNo && may_leave) return "the backup was asked to stop";
   if (lost_) return lost_;
-  if (unheard_for() > patience()) return "the backup was silent";
-  return std::nullopt;
+  if (unheard_for() <= patience()) return std::nullopt;
+  const bool is_too_far = !has_answered() && link_.distance() > tuning::kFurthestJoiner;
+  return is_too_far ? "the backup was too far away for timing.peer_timeout_ms"
+                    : "the backup was silent";
 }
 
 }  // namespace abreast::replica

@@ -23,8 +23,11 @@ class Peer {
   void on_ack(const HeartbeatAck& ack);
   // After a switchover: the old primary's last word, which came `at`, gave each of them a lease.
   void on_demoted(const Demoted& demoted, Time at);
-  // See Triage::forbearance().
-  void bear_at_least(Duration silence) { forbearance_ = silence; }
+  // See Triage. The backup is asked to bear only the `shared` silence.
+  void bear_at_least(Duration shared, Duration own) {
+    shared_forbearance_ = shared;
+    own_forbearance_ = own;
+  }
   // It is taking over, and its lease is void. Should it fail to, it will be dropped as silent.
   void withdraw() { lease_until_ = Time::min(); }
   // It has gone for good, though the record may name it still.
@@ -52,16 +55,19 @@ class Peer {
   const RoundTrip& round_trip() const { return round_trip_; }
   // A queue that has only just built up shows here first, by the heartbeats that are still in it.
   Duration latest_queueing() const;
-  bool is_silent() const { return member_ && unheard_for() > timeout(); }
+  bool is_silent() const {
+    return member_ && unheard_for() > std::max(timeout(), own_forbearance_);
+  }
   // It may soon be silent, so it is time to ask whether the arbiter answers.
   bool is_overdue() const { return unheard_for() > timeout() / tuning::kOverdueAtOneIn; }
   // Between two of its acks, since it entered the record.
   Duration longest_silence() const { return longest_silence_; }
-  // Why it should be dropped, if it should, whatever the load.
-  std::optional<std::string> fault() const;
+  // Why it should be dropped, if it should, whatever the load. For `may_leave`, see Parting.
+  std::optional<std::string> fault(bool may_leave) const;
 
  private:
   Duration unheard_for() const { return clocks_.awake - heard_at_; }
+  bool has_answered() const { return answered_beat_ != Time::min(); }
   bool is_enrolled() const { return answered_beat_ > enrolled_at_; }
   Time next_look() const;
   Duration timeout() const;
@@ -79,6 +85,7 @@ class Peer {
   Time lease_until_ = Time::min();
   Time heard_at_;  // by the awake clock
   Time acked_at_ = Time::min();
+  Time woke_at_ = Time::min();        // from a silence that only forbearance let pass
   Time answered_beat_ = Time::min();  // when that heartbeat was sent
   Time granted_since_{};
   Time granted_until_ = Time::min();
@@ -86,7 +93,8 @@ class Peer {
   Time next_beat_{};
   Time enrolled_at_ = Time::min();  // when it was last seen not to be in the record
   Duration longest_silence_{};
-  Duration forbearance_{};
+  Duration shared_forbearance_{};
+  Duration own_forbearance_{};
   uint32_t detoured_frames_ = 0;
   uint32_t detoured_frames_left_ = 0;
   Health told_health_ = Health::kHealthy;

@@ -37,6 +37,7 @@ Primary::Primary(Replica& replica)
       has_listened_(!founding_),
       knows_table_(replica.hands_on_table) {
   replica.outflow.direct_to(replica.egress);
+  replica.path_probe.on_backup_gone();
   replica.inherited_link ? inherit(*replica.inherited_link) : replica.environment.hang_up();
   for (const wire::NewLimit& limit : replica.settings.least_limits) batcher_.add(limit);
   guest_.set_follows(false);
@@ -60,10 +61,15 @@ Time Primary::advance() {
   Egress& clients = replica_.egress;
   guest_.pump();
   read_processor_time();
+  if (peer_) peer_->bear_at_least(triage_.shared_forbearance(), triage_.primarys_forbearance());
   controller_.update(readings());
   triage_.examine_primary(symptoms());
   replica_.pacer.set_queueing(controller_.paced_queueing());
   if (checkpointer_) replica_.environment.throttle_resync(controller_.resync_throttle());
+  backups_parting_.advance(peer_ && peer_->last_ack().leaving != Leaving::kNo &&
+                               !replica_.echo_probe.primary_is_missed(),
+                           clocks.awake,
+                           std::min(guest_consumed_at_, replica_.echo_probe.primary_passed_at()));
   keep_session();
   if (successor()) return clocks.now;
   session_.advance(session_.record().backup ? replica_.settings.touch_interval : kTouchEveryAlone);
@@ -75,11 +81,13 @@ Time Primary::advance() {
   clients.has_lease() ? replica_.gateway_probe.lead(controller_.congested())
                       : replica_.gateway_probe.excuse();
   if (clients.has_lease() && session_.record().backup) replica_.echo_probe.advance(true);
+  if (controller_.congested()) replica_.echo_probe.excuse_backup();
   runaway_guard_.advance();
   if (dial_back_) dial_back_->advance(replica_.environment, clocks.now, replica_.last_request_id);
-  if (checkpointer_) delivery_probe_.advance(delivery_situation());
+  const Time next_ping = checkpointer_ ? probe_delivery() : Time::max();
 
   Time next = peer_ ? send_heartbeat() : clocks.now + replica_.settings.heartbeat;
+  next = std::min(next, next_ping);
   // Acks that come late have ended the lease well before the backup is silent.
   if (clients.has_lease() || triage_.seeks_evidence() || (peer_ && !peer_->is_silent()))
     next = std::min(next, replica_.gateway_probe.probe(triage_.probe_interval()));
@@ -156,7 +164,8 @@ Time Primary::send_heartbeat() {
        .gateway = replica_.gateway_probe.news(
            peer_->latest_queueing(), peer_->round_trip().queueing() >= tuning::kCongestedAt),
        .delivery = {.detoured_frames_left = peer_->detoured_frames_left(),
-                    .detours = delivery_probe_.wants_detour(),
+                    .detours =
+                        delivery_probe_.wants_detour() || replica_.path_probe.has_found_a_break(),
                     // A keepalive names the end of all that has been released.
                     .asks = delivery_probe_.asks() && !is_resending()},
        .queueing_ns = controller_.paced_queueing().count(),
@@ -164,6 +173,22 @@ Time Primary::send_heartbeat() {
        .vitals = triage_.vitals(),
        .echo = replica_.echo_probe.news()},
       grant_until());
+}
+
+// Says when to call again at the latest.
+Time Primary::probe_delivery() {
+  const DeliveryProbe::Situation situation = delivery_situation();
+  delivery_probe_.advance(situation);
+  PathProbe& paths = replica_.path_probe;
+  const auto ping =
+      paths.advance({.now = situation.now,
+                     .both_may_send = situation.backup_may_send && !situation.congested,
+                     .others_hear = delivery_probe_.is_content() && !situation.backup_detours,
+                     .transit = situation.transit,
+                     .backups_pings = peer_->last_ack().echo.client_pings},
+                    replica_.environment);
+  if (ping) ping->by_backup != 0 ? peer_->send(0, *ping) : replica_.egress.ping(*ping);
+  return replica_.clocks.now + paths.idle_for(situation.now);
 }
 
 DeliveryProbe::Situation Primary::delivery_situation() const {
@@ -266,6 +291,7 @@ void Primary::resume_releasing() {
   replica_.outflow.direct_to(replica_.egress);
   is_releasing_ = true;
   hold_timer_.on_released_through(UINT64_MAX, replica_.clocks.now);
+  is_suspected_ = false;
   backups_held_bytes_ = 0;
   owed_batch_ = wire::Batch::kResend;
 }
@@ -286,14 +312,17 @@ size_t Primary::held_bytes() const {
 
 // Without a lease the guest gets no batches, so its connections can't time out during an outage.
 bool Primary::takes_input() const {
+  // A guest that is suspected needs its time to pass, to show that it has not hung.
+  const bool pushes_back = controller_.pushes_back() && !is_suspected_;
   return replica_.egress.has_lease() && !owed_batch_ && batcher_.has_room() &&
-         held_bytes() < tuning::kMaxHeldBytes && !controller_.pushes_back() && !paused();
+         held_bytes() < tuning::kMaxHeldBytes && !pushes_back && !paused();
 }
 
 void Primary::read_processor_time() {
   if (replica_.clocks.now < guest_ran_read_at_ + tuning::kReadProcessorTimeEvery) return;
   guest_ran_read_at_ = replica_.clocks.now;
   guest_ran_ = replica_.environment.guest_processor_time();
+  copier_ran_ = replica_.environment.copier_processor_time();
 }
 
 Readings Primary::readings() const {
@@ -318,6 +347,8 @@ Readings Primary::readings() const {
   readings.checkpoint_wait = checkpointer_->output_wait();
   readings.checkpoint_head_start = checkpointer_->head_start();
   readings.image_bytes = replica_.environment.delivered_image_bytes();
+  readings.copier_has_work = replica_.environment.copier_has_work();
+  readings.copier_ran = copier_ran_;
   readings.image_is_behind = checkpointer_->is_preparing();
   readings.captures = checkpointer_->is_capturing();
   readings.round_trip = peer_->round_trip().recent();
@@ -325,7 +356,8 @@ Readings Primary::readings() const {
   readings.lease_has_lapsed = peer_->lease_until() < clocks.now;
   readings.drop_has_begun = backups_tenure_ == Tenure::kEnding;
   readings.backup_detours = replica_.outflow.discards() && ack.detours != 0 &&
-                            (forces_detour(ack.obstacle) || delivery_probe_.doubts_backup());
+                            (forces_detour(ack.obstacle) || delivery_probe_.doubts_backup() ||
+                             replica_.path_probe.has_found_a_break());
   readings.backup_installs = ack.installs != 0;
   readings.backup_stutters = replica_.outflow.discards() && triage_.partner_stutters();
   readings.backup_only_waits = replica_.settings.mode == Mode::kPeriodic;
@@ -361,7 +393,8 @@ bool Primary::awaits_probes() const {
   if (!session_.record().backup || !peer_) return false;
   const bool has_gateway = replica_.gateway_probe.gateway() != nullptr;
   return peer_->is_overdue() || peer_->lease_until() < replica_.clocks.now ||
-         (has_gateway && batcher_.backup_lag() > tuning::kCongestedAt);
+         (has_gateway && batcher_.backup_lag() > tuning::kCongestedAt) ||
+         (controller_.pushes_back() && has_gateway && triage_.checks_card());
 }
 
 void Primary::on_packet(const wire::MacAddress& next_hop, const wire::Packet& packet,
@@ -424,17 +457,19 @@ void Primary::on_guest_output(const Output& output) {
   if (!output.payload.empty()) hold_timer_.on_response(guest_.consumed() + 1, replica_.clocks.now);
   if (delivery_probe_.listens()) delivery_probe_.on_output(output.report, output.payload);
   stream_->add(output);
+  batcher_.primary_made(output.payload.size());
   if (!batcher_.mirroring()) checkpointer_->need();
 }
 
 void Primary::on_guest_consumed(const wire::Consumed& consumed) {
   has_listened_ |= consumed.not_listening == 0;
+  guest_consumed_at_ = replica_.clocks.awake;
   if (consumed.batch == first_batch_) replica_.switchover.finish(replica_.clocks.now);
   if (consumed.batch >= resend_batch_ && !owed_batch_) repeat_resets();
   runaway_guard_.primary_consumed(consumed);
   batcher_.primary_consumed(consumed.batch, replica_.settings.guest_timeout / 2);
   comparator_.consumed(lockstep::kPrimary, consumed.batch);
-  if (checkpointer_) checkpointer_->on_guest_consumed();
+  if (checkpointer_) checkpointer_->on_guest_consumed(consumed);
   if (replica_.outflow.discards()) stream_->end_batch(consumed.batch);
 }
 
@@ -462,8 +497,10 @@ bool Primary::on_message(const Message& message) {
   if (!peer_ || peer_->lost()) return false;
   if (message.epoch != peer_->epoch()) {
     if (const auto* promoted = std::get_if<Promoted>(&message.body)) return on_promoted(*promoted);
-    // The old primary's heartbeats go on until it hears of the switchover.
-    return message.epoch + 1 == peer_->epoch() && std::holds_alternative<Heartbeat>(message.body);
+    // The old primary's heartbeats and pings go on until it hears of the switchover.
+    return message.epoch + 1 == peer_->epoch() &&
+           (std::holds_alternative<Heartbeat>(message.body) ||
+            std::holds_alternative<Ping>(message.body));
   }
   if (const auto* hello = std::get_if<Hello>(&message.body)) {
     if (!peer_->on_hello(*hello, replica_.self)) return false;
@@ -482,6 +519,9 @@ bool Primary::on_message(const Message& message) {
   if (!checkpointer_) return false;
   if (const auto* ack = std::get_if<HeartbeatAck>(&message.body)) {
     on_ack(*ack);
+    // A checkpoint counts as confirmed from when its install begins.
+    const uint64_t installing = ack->installs != 0 ? 1 : 0;
+    joiner_has_installed_ |= message.checkpoint > installing;
     return true;
   }
   if (std::holds_alternative<Withdraw>(message.body)) {
@@ -513,7 +553,7 @@ void Primary::on_ack(const HeartbeatAck& ack) {
   const bool changes_way = ack.detours != peer_->last_ack().detours;
   peer_->on_ack(ack);
   triage_.on_partner(ack.vitals);
-  peer_->bear_at_least(triage_.forbearance());
+  replica_.gateway_probe.on_backups_word(ack.vitals.reaches_gateway != 0);
   if (ack.vitals.hears_only_partner != 0) replica_.gateway_probe.shun_neighbour();
   replica_.echo_probe.on_news(ack.echo, true);
   if (ack.spare == Warmth::kWarm) replica_.other_spare_fed_at = replica_.clocks.now;
@@ -527,6 +567,7 @@ bool Primary::on_progress(const Progress& progress) {
   backup_lag_.add(lag);
   hold_timer_.on_released_through(progress.consumed.batch, replica_.clocks.now);
   runaway_guard_.backup_consumed(progress.consumed);
+  is_suspected_ = progress.suspects_primary != 0;
   backups_held_bytes_ = progress.held_bytes;
   miscompares_ += progress.new_miscompares;
   // Its guest may have finished a batch, and said so, before our output from that was compared.
@@ -636,7 +677,7 @@ void Primary::keep_joiner() {
     return drop_peer();
   }
   if (!checkpointer_) return;
-  bool has_state = checkpointer_->last_confirmed() > 0;
+  bool has_state = checkpointer_->last_confirmed() > 0 && joiner_has_installed_;
   // One that is about to be given up for its silence would only cost an epoch.
   if (!has_state || peer_->is_overdue() || !session_.arbiter_answers()) return;
   Record next = session_.record();
@@ -668,6 +709,7 @@ void Primary::drop_peer() {
   if (controller_.backup_must_go()) replica_.other_spare_fed_at = Time::min();
   controller_.on_backup_gone();
   delivery_probe_.on_backup_gone();
+  replica_.path_probe.on_backup_gone();
   triage_.on_partner_gone();
   replica_.echo_probe.on_partner_gone();
   replica_.environment.log(note_);
@@ -677,6 +719,7 @@ void Primary::drop_peer() {
   replica_.switchover.fail(session_.record().reason);
   resume_releasing();
   backups_tenure_ = Tenure::kWelcome;
+  joiner_has_installed_ = false;
   dial_back_.reset();
   stream_.reset();
   checkpointer_.reset();
@@ -693,7 +736,7 @@ bool Primary::prepare_to_revive() {
 
 std::optional<std::string> Primary::peer_fault() const {
   if (!peer_) return "the backup was gone";
-  if (auto fault = peer_->fault()) return fault;
+  if (auto fault = peer_->fault(backups_parting_.is_safe())) return fault;
   if (checkpointer_ && checkpointer_->resync_is_stuck()) return kResyncStoodStill;
   if (paused() && checkpointer_->still_for() > replica_.settings.hold_limit) {
     return "a switchover took too long";
@@ -710,8 +753,11 @@ std::optional<Triage::Symptoms> Primary::symptoms() const {
                                                 : std::nullopt,
                           .parking_for = checkpointer_->parking_for(),
                           .guest_crawls = controller_.primary_must_step_down(),
-                          .has_runaway = runaway_guard_.suspects_primary(),
+                          .copier_is_starved = controller_.copier_is_starved(),
+                          .has_runaway = runaway_guard_.suspects_primary() || is_suspected_,
                           .clients_wait = controller_.has_backlog(),
+                          .is_congested = controller_.congested(),
+                          .waits_for_network = controller_.waits_for_network(),
                           .backup_reaches_clients = peer_->last_ack().reaches_clients != 0,
                           .is_blocked = replica_.echo_probe.primary_is_blocked(),
                           .backup_must_go = controller_.backup_must_go()};
@@ -745,7 +791,7 @@ void Primary::inherit(const InheritedLink& link) {
   if (link.lost) on_link_down(kLostInSwitchover);
   start_checkpointer(Checkpointer::Start::kEqual);
   runaway_guard_.backup_consumed(
-      {.runaway_threads = UINT8_MAX});  // it is a twin, until it says otherwise
+      {.runaway_threads = link.cut.runaway_threads, .deadlocks = link.cut.deadlocks});
   replica_.outflow.discard();
   is_releasing_ = false;
   comparator_.commit(lockstep::Comparator::Mode::kAlone);
@@ -818,9 +864,14 @@ void Primary::note_miscompares(const Divergences& found) {
 }
 
 Obstacle Primary::own_obstacle() const {
-  if (delivery_probe_.backup_is_unheard()) return Obstacle::kBackupUnheard;
-  if (dial_back_ && !dial_back_->has_answered()) return Obstacle::kBackupUndialable;
+  if (delivery_probe_.backup_is_unheard() || replica_.path_probe.has_found_a_break())
+    return Obstacle::kBackupUnheard;
+  if (dial_back_ && !dial_back_->has_answered()) {
+    return dial_back_->is_overdue(replica_.clocks.now) ? Obstacle::kBackupUndialable
+                                                       : Obstacle::kBackupUntested;
+  }
   if (replica_.echo_probe.backup_is_deaf()) return Obstacle::kBackupCutOff;
+  if (replica_.echo_probe.backup_is_mute()) return Obstacle::kBackupUnheard;
   if (session_.is_out_of_touch(replica_.settings.touch_interval))
     return Obstacle::kPrimaryWithoutArbiter;
   return controller_.backup_is_on_trial() ? Obstacle::kBackupOnTrial : Obstacle::kNone;

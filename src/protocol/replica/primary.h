@@ -7,6 +7,7 @@
 #include "protocol/replica/checkpointer.h"
 #include "protocol/replica/dial_back.h"
 #include "protocol/replica/hold_timer.h"
+#include "protocol/replica/parting.h"
 #include "protocol/replica/replication_stream.h"
 #include "protocol/replica/role.h"
 #include "protocol/replica/runaway_guard.h"
@@ -58,6 +59,7 @@ class Primary : public Role {
   Time send_heartbeat();
   void read_processor_time();
   Readings readings() const;
+  Time probe_delivery();
   DeliveryProbe::Situation delivery_situation() const;
   void start_checkpointer(Checkpointer::Start start);
   Time keep_checkpoints();
@@ -118,6 +120,7 @@ class Primary : public Role {
   lockstep::Comparator& comparator_;
   RtoRecovery rto_recovery_{comparator_, replica_.primary_heard_at};
   DeliveryProbe delivery_probe_{random_number(replica_.environment)};
+  Parting backups_parting_{replica_.settings.guest_timeout};
   std::optional<Peer> peer_;
   std::optional<Checkpointer> checkpointer_;  // once the peer has said hello
   std::optional<ReplicationStream> stream_;   // likewise
@@ -139,13 +142,18 @@ class Primary : public Role {
   uint64_t resend_batch_ = 0;
   Time next_table_copy_{};
   std::optional<Duration> guest_ran_;
+  Duration copier_ran_{};
   Time guest_ran_read_at_ = Time::min();
+  Time guest_consumed_at_{};  // by the awake clock
   Time took_input_at_ = replica_.clocks.now;
   Time released_at_ = replica_.primary_heard_at;  // when output was last known to be leaving
   Duration lag_at_last_progress_{};
   uint64_t backups_held_bytes_ = 0;
+  bool is_suspected_ = false;  // by the backup's AnswerGuard
   uint64_t miscompares_ = 0;
   Tenure backups_tenure_ = Tenure::kWelcome;
+  // Its first checkpoint, by its own word. Only then does it know whether it is a twin.
+  bool joiner_has_installed_ = false;
   // Until the last frame that this machine released has left it, a joiner gets no lease.
   bool is_releasing_ = true;
   SwitchoverPhase switchover_phase_ = SwitchoverPhase::kNone;

@@ -74,6 +74,16 @@ void Releaser::on_cut() {
   phase_ = Phase::kPastCut;
 }
 
+Comparator::Differences Releaser::differences() {
+  if (auto found = comparator_.differences(); !found.primary_owes_answers) return found;
+  Reader reader(Bytes(after_cut_).subspan(std::exchange(previewed_bytes_, after_cut_.size())));
+  while (auto kept = reader.take<Kept>()) {
+    if (kept->consumed == 0) comparator_.preview(*reader.take<lockstep::Report>());
+    reader.take_bytes(kept->payload_bytes);
+  }
+  return comparator_.differences();
+}
+
 void Releaser::commit(uint64_t batch) {
   phase_ = Phase::kComparing;
   if (!rto_recovery_) rto_recovery_.emplace(comparator_, clocks_.now);
@@ -92,6 +102,7 @@ void Releaser::commit(uint64_t batch) {
     take_primarys(*report, *reader.take_bytes(kept->payload_bytes));
   }
   after_cut_.clear();
+  previewed_bytes_ = 0;
 }
 
 Time Releaser::advance(bool has_lease, Health primarys_health) {

@@ -27,6 +27,8 @@ class Releaser {
 
   // All of the primary's output from before a cut has come.
   void on_cut();
+  // Once both guests are at the cut. What the primary writes after it counts towards what it owes.
+  lockstep::Comparator::Differences differences();
   // This replica holds the primary's state as it was after `batch`.
   void commit(uint64_t batch);
 
@@ -50,6 +52,7 @@ class Releaser {
   ReportDecoder decoder_;
   RecentResets primarys_resets_;             // since the last cut
   Buffer after_cut_;                         // bounded by the primary's limits on input in flight
+  size_t previewed_bytes_ = 0;               // of that
   std::optional<RtoRecovery> rto_recovery_;  // from the first commit on
   std::array<Time, 2> active_at_{};          // by side
   Time next_look_for_stuck_{};

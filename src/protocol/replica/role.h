@@ -10,6 +10,7 @@
 #include "protocol/flow/pacer.h"
 #include "protocol/lockstep/comparator.h"
 #include "protocol/membership/canvass.h"
+#include "protocol/replica/answer_guard.h"
 #include "protocol/replica/guest.h"
 #include "protocol/replica/input_queue.h"
 #include "protocol/replica/messages.h"
@@ -25,6 +26,7 @@ struct InheritedLink {
   bool lost = false;
   Demoted demoted;
   Time demoted_at{};  // when this machine sent that, or got it
+  Cut cut{};          // the last, for the new primary
 };
 inline constexpr const char* kLostInSwitchover = "that was during a switchover";
 
@@ -48,9 +50,11 @@ struct Replica {
   Egress egress{environment, routing, clocks};
   GatewayProbe gateway_probe{environment, settings, clocks};
   EchoProbe echo_probe{environment, settings, clocks, gateway_probe};
-  Triage triage{settings, clocks, gateway_probe};
+  Triage triage{environment, settings, clocks, gateway_probe};
+  AnswerGuard answer_guard{clocks};
   SharedMac shared_mac{environment, settings, clocks};
-  Outflow outflow;
+  PathProbe path_probe;
+  Outflow outflow{path_probe};
   Pacer pacer{settings.drains_fast ? tuning::kFastPaceOverLoad : tuning::kPaceOverLoad};
   uint64_t last_request_id = 0;
   Time primary_heard_at{};             // before the last takeover; in a switchover, its cut

@@ -21,6 +21,7 @@ void RunawayGuard::primary_consumed(const wire::Consumed& consumed) {
   if (primary_runaways_ > backup_runaways_ && expects_long_request()) expect_long_request();
   if (consumed.batch == cut_) {
     backup_runaways_ = consumed.runaway_threads;
+    backup_deadlocks_ = consumed.deadlocks;
     cut_ = 0;
     unheard_since_.reset();
   }
@@ -29,9 +30,9 @@ void RunawayGuard::primary_consumed(const wire::Consumed& consumed) {
 
 void RunawayGuard::backup_consumed(const wire::Consumed& consumed) {
   backup_runaways_ = consumed.runaway_threads;
+  backup_deadlocks_ = consumed.deadlocks;
   compare();
-  // An old primary that has just switched over has yet to say how many it has.
-  if (backup_runaways_ != UINT8_MAX && backup_runaways_ >= twins_most()) {
+  if (backup_runaways_ >= twins_most()) {
     twins_peak_ = backup_runaways_;
     twins_peak_at_ = clocks_.awake;
   }
@@ -67,8 +68,9 @@ void RunawayGuard::guard(uint64_t cut) {
   cut_ = cut;
   moved_at_ = clocks_.awake;
   was_worse_for_long_ = worse_since_.has_value();
-  if (!has_backup() || expects_long_request()) return allow(UINT8_MAX);
-  if (settings_.mode == Mode::kPeriodic) return allow(backup_runaways_);
+  if (!has_backup()) return allow(UINT8_MAX);
+  if (settings_.mode == Mode::kPeriodic)
+    return allow(expects_long_request() ? UINT8_MAX : backup_runaways_, backup_deadlocks_);
   allow(0);
   unheard_since_ = clocks_.awake;
 }
@@ -81,9 +83,9 @@ void RunawayGuard::advance() {
   if (too_slow || was_not_replaced || !has_backup()) allow(UINT8_MAX);
 }
 
-void RunawayGuard::allow(uint8_t runaway_threads) {
+void RunawayGuard::allow(uint8_t runaway_threads, uint8_t deadlocks) {
   unheard_since_.reset();
-  guest_.guard_cut(cut_, runaway_threads);
+  guest_.guard_cut(cut_, runaway_threads, deadlocks);
 }
 
 }  // namespace abreast::replica

@@ -27,7 +27,8 @@ class RunawayGuard {
       : guest_(guest), clocks_(clocks), record_(record), settings_(settings) {}
 
   // This replica has taken over from a guest that was stuck. In periodic mode the request that did
-  // that has died with it, and will come again. If this guest is stuck too, it was no hang.
+  // that has died with it, and will come again. If this guest is stuck too, it was no hang, unless
+  // it is a deadlock.
   void expect_long_request();
 
   void primary_consumed(const wire::Consumed& consumed);
@@ -48,7 +49,7 @@ class RunawayGuard {
   void compare();
   uint8_t twins_most() const;
   bool expects_long_request() const { return clocks_.awake < expects_long_request_until_; }
-  void allow(uint8_t runaway_threads);
+  void allow(uint8_t runaway_threads, uint8_t deadlocks = UINT8_MAX);
 
   GuestPort& guest_;
   const Clocks& clocks_;
@@ -56,6 +57,7 @@ class RunawayGuard {
   const Settings& settings_;
   uint8_t primary_runaways_ = 0;
   uint8_t backup_runaways_ = 0;
+  uint8_t backup_deadlocks_ = 0;
   uint8_t twins_peak_ = 0;
   Time twins_peak_at_{};
   bool was_worse_for_long_ = false;  // when the cut was made

@@ -69,6 +69,7 @@ void Spare::on_arbiter_reply(const ArbiterReply& reply) {
               "its primary. If no machine is one, see the runbook.");
   }
   replica_.canvass.meet(*record_);
+  if (std::exchange(lineage_, record_->lineage) != record_->lineage) forget_void_permit(*record_);
   if (std::exchange(version_, reply.version) != reply.version) written_at_ = replica_.clocks.now;
   if (is_being_fed() && call_->source != record_->backup) hang_up();
   if (record_->backup) {
@@ -79,6 +80,13 @@ void Spare::on_arbiter_reply(const ArbiterReply& reply) {
   if (replica_.guest && (!call_ || is_being_fed())) look_for_place(*record_, reply.version);
 }
 
+// A rollback of the arbiter could bring back the record that it was given for.
+void Spare::forget_void_permit(const Record& record) {
+  for (const Predecessor& ended : record.predecessors) {
+    if (replica_.environment.may_start_empty(ended.lineage)) replica_.environment.started_empty();
+  }
+}
+
 void Spare::look_for_place(const Record& record, int64_t version) {
   bool names_us = record.primary.name == replica_.settings.name;
   if (record.epoch == 0 && names_us && !replica_.only_keeps_copy &&
@@ -86,8 +94,9 @@ void Spare::look_for_place(const Record& record, int64_t version) {
     start_empty(record, version);
   } else if (names_us && !record.backup) {
     set_note(
-        "The service's state was only on this machine, and is lost. To start it empty, run "
-        "`abreast create --discard-state`.");
+        "The service's state was only on this machine, and is lost, unless etcd has been rolled "
+        "back: then run `abreast restore-record` on the primary. If no machine is one, `abreast "
+        "create --discard-state` starts it empty.");
   } else if (record.epoch == 0) {
     set_note(fmt::format("Waiting for {} to start the service.", record.primary.name));
   } else if (record.backup) {
@@ -205,8 +214,12 @@ std::optional<std::string> Spare::obstacle_to_twin(const Fingerprint& theirs, Mo
 }
 
 // The service may be older than an update of this machine's files. The next spare dials again.
-bool Spare::starts_guest_like(const Fingerprint& theirs) {
-  if (!replica_.environment.choose_guest_files(theirs.files)) return false;
+// Files that would make a twin may still differ in what the server can read of them.
+bool Spare::starts_guest_like(const Fingerprint& theirs, Mode mode) {
+  Environment& environment = replica_.environment;
+  const bool wants_others =
+      obstacle_to_twin(theirs, mode) || environment.keeps_other_guest_files(theirs.files);
+  if (!wants_others || !environment.choose_guest_files(theirs.files)) return false;
   become(RoleName::kSpare,
          "The service runs other files than this machine's guest, so another is started.");
   return true;
@@ -215,8 +228,8 @@ bool Spare::starts_guest_like(const Fingerprint& theirs) {
 bool Spare::on_welcome(const Welcome& welcome, uint64_t epoch) {
   Environment& environment = replica_.environment;
   const std::string& primary = welcome.record.primary.name;
+  if (starts_guest_like(welcome.fingerprint, welcome.mode)) return true;
   if (auto obstacle = obstacle_to_twin(welcome.fingerprint, welcome.mode)) {
-    if (starts_guest_like(welcome.fingerprint)) return true;
     environment.fail(fmt::format("This machine cannot be the twin of {}: {}.", primary, *obstacle));
     return true;
   }
@@ -232,8 +245,8 @@ bool Spare::on_welcome(const Welcome& welcome, uint64_t epoch) {
 // A spare that is unlike the pair may be the first machine of an upgrade, so it only says so.
 bool Spare::on_feed_offer(const FeedOffer& offer, uint64_t epoch) {
   const std::string& source = call_->source->name;
+  if (starts_guest_like(offer.fingerprint, offer.mode)) return true;
   if (auto obstacle = obstacle_to_twin(offer.fingerprint, offer.mode)) {
-    if (starts_guest_like(offer.fingerprint)) return true;
     unlike_pair_ = fmt::format("This machine cannot be the twin of {}: {}.", source, *obstacle);
     next_feed_dial_ = replica_.clocks.now + kAskAgainIfUnlike;
     hang_up();

@@ -35,6 +35,7 @@ class Spare : public Role {
     Stage stage = Stage::kDialling;
   };
 
+  void forget_void_permit(const Record& record);
   void look_for_place(const Record& record, int64_t version);
   void look_for_feed(const Record& record);
   std::string note_on_pair(const Record& record) const;
@@ -44,14 +45,15 @@ class Spare : public Role {
   bool on_welcome(const Welcome& welcome, uint64_t epoch);
   bool on_feed_offer(const FeedOffer& offer, uint64_t epoch);
   std::optional<std::string> obstacle_to_twin(const Fingerprint& theirs, Mode mode) const;
-  bool starts_guest_like(const Fingerprint& theirs);
+  bool starts_guest_like(const Fingerprint& theirs, Mode mode);
   Warmth warmth() const;
   void start_empty(const Record& record, int64_t version);
   void set_note(const std::string& note);
 
   std::optional<Record> record_;
   int64_t version_ = 0;
-  Time written_at_{};  // when the version was first seen
+  uint64_t lineage_ = 0;  // of the last record that it saw
+  Time written_at_{};     // when the version was first seen
   std::string note_;
   std::optional<std::string> unlike_pair_;
   uint64_t first_request_id_;

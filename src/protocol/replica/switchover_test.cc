@@ -241,6 +241,14 @@ TEST_F(SwitchoverTest, BackupThatIsLeavingStaysUntilItIsOutOfTheRecord) {
   EXPECT_TRUE(may_end('B'));
 }
 
+TEST_F(SwitchoverTest, BackupThatIsLeavingTakesOverFromAGuestThatHasJustHung) {
+  a().guest_hung = true;
+  b().node().leave();
+  ASSERT_TRUE(serves_within('B', 1s));
+  EXPECT_FALSE(b().node().may_end());
+  EXPECT_EQ(ask("?"), "B");
+}
+
 TEST_F(SwitchoverTest, LonePrimaryThatIsLeavingWaitsForABackup) {
   pair.kill('B');
   a().node().leave();

@@ -9,6 +9,13 @@ namespace {
 
 double share_of(uint8_t percent) { return percent / 100.0; }
 
+// Nothing shows beforehand whether these would befall any machine that had the role. For a guest, a
+// twin that runs does.
+bool may_go_with_role(Health health) {
+  return health == Health::kLossy || health == Health::kHeldUp || health == Health::kGuestSlow ||
+         health == Health::kCopierStarved || health == Health::kSlowCard;
+}
+
 }  // namespace
 
 const char* describe(Health health) {
@@ -23,6 +30,10 @@ const char* describe(Health health) {
       return "the primary's machine kept standing still";
     case Health::kBlocked:
       return "the primary's network passed ARP but not IP";
+    case Health::kCopierStarved:
+      return "the primary's copying of its image was starved of the processor";
+    case Health::kSlowCard:
+      return "the primary's network card was much slower than the backup's";
     default:
       return "the primary could not reach the clients";
   }
@@ -33,6 +44,8 @@ const char* describe(Health health) {
 void Triage::on_round(Duration late, bool guest_is_busy, bool is_in_pair) {
   if (!guest_is_busy) on_guest_progress();
   follow_loss();
+  follow_card();
+  listen_to_partners_machine();
   const Duration elapsed = clocks_.now - std::min(round_at_, clocks_.now);
   round_at_ = clocks_.now;
   auto fade = [](Duration time) { return std::exp(-1.0 * time / tuning::kHoldUpsAveragedOver); };
@@ -64,7 +77,30 @@ void Triage::follow_loss() {
   }
   if (gateway_.is_behind_a_queue()) loss_ = 0;
   if (gateway_.may_be_behind_a_queue() && !is_lossy_) loss_ = std::min(loss_, tuning::kSuspectLoss);
-  is_lossy_ = loss_ >= (is_lossy_ ? tuning::kSuspectLoss : tuning::kSickLoss);
+  // Ordinary probes alone would take 2 s to prove a loss of 5%, which is too long for P3.
+  const bool is_proved =
+      is_lossy_ || (partner_ && gateway_.card().finding().surely_loses_more_than(partner_->card));
+  is_lossy_ = loss_ >= (is_proved ? tuning::kSuspectLoss : tuning::kSickLoss);
+}
+
+// A slow card may be all that the load needs. But once it has done harm, it counts until it is fast
+// again: it would look well as soon as it had been relieved.
+void Triage::follow_card() {
+  const bool is_slow = partner_ ? card_is_slower() : gateway_.card().finding().is_slow();
+  const bool was_too_slow = clocks_.now < card_is_too_slow_until_;
+  const bool misses = loss_ >= tuning::kSuspectLoss;
+  if (was_too_slow || loss_ >= tuning::kLossThatDrawsACheck) cards_doubted_at_ = clocks_.awake;
+  // So does one with bit errors, which small probes hardly show.
+  const bool has_done_harm = health_ == Health::kSlowCard || health_ == Health::kLossy;
+  if (((was_too_slow || misses) && is_slow) || has_done_harm)
+    card_is_too_slow_until_ = clocks_.now + tuning::kSlowCardCountsFor;
+}
+
+void Triage::listen_to_partners_machine() {
+  const bool is_quiet = partner_ && clocks_.awake > partner_heard_at_ + settings_.peer_timeout / 3;
+  const std::optional<uint64_t> before = std::exchange(
+      acknowledged_, is_quiet ? std::optional(link_.control_acknowledged()) : std::nullopt);
+  if (before && acknowledged_ > before) machine_answered_at_ = clocks_.awake;
 }
 
 Vitals Triage::vitals() const {
@@ -74,7 +110,9 @@ Vitals Triage::vitals() const {
           .loss = static_cast<uint8_t>(loss_),
           .guest_stands_still = guest_stands_still(),
           .longest_pause_ms = static_cast<uint16_t>(longest_pause_ / 1ms),
-          .hears_only_partner = gateway_.hears_only_primary()};
+          .hears_only_partner = gateway_.hears_only_primary(),
+          .doubts_cards = doubts_cards(),
+          .card = gateway_.card().finding()};
 }
 
 void Triage::on_partner(const Vitals& vitals) {
@@ -103,6 +141,14 @@ bool Triage::hears_partner() const {
 
 bool Triage::guest_stands_still() const {
   return clocks_.awake > guest_moved_at_ + tuning::kGuestIsSilentAfter;
+}
+
+bool Triage::card_is_slower() const {
+  return partner_ && gateway_.card().finding().is_slower_than(partner_->card);
+}
+
+bool Triage::card_loses_more() const {
+  return partner_ && gateway_.card().finding().loses_more_than(partner_->card);
 }
 
 double Triage::excess_held_up() const {
@@ -137,9 +183,35 @@ int Triage::missed_in_silence() const {
 
 // Putting the partner out.
 
-Duration Triage::forbearance() const {
-  const Duration partners = partner_ ? partner_->longest_pause_ms * 1ms : 0ms;
-  return std::min(std::max(longest_pause_, partners) * 3 / 2, tuning::kLongestForbearance);
+Duration Triage::bearable(Duration pause) {
+  return std::min(pause * 3 / 2, tuning::kLongestForbearance);
+}
+
+Duration Triage::partners_longest_pause() const {
+  return partner_ ? partner_->longest_pause_ms * 1ms : 0ms;
+}
+
+// Its machine has answered well into its silence, and still does. So it has power, the link works,
+// and the process has not ended.
+bool Triage::partner_is_only_held_up() const {
+  return partner_ && machine_answered_at_ > partner_heard_at_ &&
+         clocks_.awake < machine_answered_at_ + settings_.heartbeat + tuning::kMachineAnswersWithin;
+}
+
+Duration Triage::shared_forbearance() const {
+  return std::min(bearable(std::max(longest_pause_, partners_longest_pause())),
+                  tuning::kLongestBeforeTakeover);
+}
+
+// A machine that stands still as a whole looks dead, so only its past speaks for it.
+Duration Triage::primarys_forbearance() const {
+  return partner_is_only_held_up() ? tuning::kLongestForbearance
+                                   : bearable(partners_longest_pause());
+}
+
+// A primary that pauses is the sick one, unless its backup does so too.
+Duration Triage::backups_forbearance() const {
+  return backup_may_forbear() && partner_is_only_held_up() ? bearable(longest_pause_) : Duration{};
 }
 
 // It ends a little early, since an answer that is still on its way looks like one that was lost.
@@ -159,8 +231,10 @@ Triage::Grade Triage::grade() const {
   const bool has_missed = loss_ > 0 || gateway_.has_just_missed_a_probe();
   const bool loses_more = has_missed && partner_ && partner_->reaches_gateway != 0 &&
                           partner_->loss <= loss_ && !gateway_.is_behind_a_queue();
-  return missed > 0 || loses_more || excess_held_up() >= tuning::kDoubtfulHeldUp ? Grade::kDoubtful
-                                                                                 : Grade::kWell;
+  const bool has_worse_card = card_is_slower() || card_loses_more();
+  return missed > 0 || loses_more || has_worse_card || excess_held_up() >= tuning::kDoubtfulHeldUp
+             ? Grade::kDoubtful
+             : Grade::kWell;
 }
 
 bool Triage::may_put_out() {
@@ -183,7 +257,7 @@ void Triage::never_mind() {
 bool Triage::partner_stutters() const { return -excess_held_up() >= tuning::kSickHeldUp; }
 
 bool Triage::is_fit_to_join() const {
-  const bool ails = is_lossy_ || held_up_ - last_partners_held_up_ >= tuning::kSickHeldUp;
+  const bool ails = is_lossy() || held_up_ - last_partners_held_up_ >= tuning::kSickHeldUp;
   return !ails || clocks_.now > parted_at_ + tuning::kSickJoinerWaits;
 }
 
@@ -191,6 +265,7 @@ bool Triage::is_fit_to_join() const {
 
 void Triage::examine_primary(const std::optional<Symptoms>& symptoms) {
   const Time now = clocks_.awake;
+  if (symptoms && symptoms->waits_for_network) cards_doubted_at_ = now;
   has_runaway_ = symptoms && symptoms->has_runaway;
   if (!symptoms || !symptoms->backup_must_go) {
     verdict_since_.reset();
@@ -200,12 +275,11 @@ void Triage::examine_primary(const std::optional<Symptoms>& symptoms) {
   Health found = symptoms ? guests_health(*symptoms) : Health::kHealthy;
   if (symptoms && found == Health::kHealthy) found = machines_health(*symptoms);
 
-  // Nothing shows beforehand whether these would befall any machine that had the role.
-  const bool may_go_with_role = found == Health::kLossy || found == Health::kHeldUp ||
-                                (found == Health::kGuestSlow && !symptoms->twin_ahead_for);
+  const bool may_recur =
+      may_go_with_role(found) && (found != Health::kGuestSlow || !symptoms->twin_ahead_for);
   if (!symptoms || found != Health::kHealthy) ailing_at_ = now;
   if (now > ailing_at_ + tuning::kTakeoverHelpedAfter) futile_takeovers_ = 0;
-  health_ = may_go_with_role && takeovers_are_futile() ? Health::kHealthy : found;
+  health_ = may_recur && takeovers_are_futile() ? Health::kHealthy : found;
   if (health_ == Health::kHealthy) healthy_at_ = now;
 }
 
@@ -229,10 +303,15 @@ Health Triage::machines_health(const Symptoms& symptoms) const {
   if (symptoms.is_blocked && symptoms.backup_reaches_clients) return Health::kBlocked;
   if (!partner_ || partner_->guest_stands_still != 0) return Health::kHealthy;
   const bool must_part = verdict_since_ && hears_partner() && !is_cleared_;
+  if (must_part && symptoms.copier_is_starved) return Health::kCopierStarved;
   const bool stays_in_doubt = must_part && symptoms.backup_must_go != Cause::kBackup &&
                               clocks_.now > *verdict_since_ + tuning::kDoubtfulReplicaWaits / 2;
   if (symptoms.backup_reaches_clients && (is_lossy_ || (stays_in_doubt && loss_ > partner_->loss)))
     return Health::kLossy;
+  if (symptoms.backup_reaches_clients && symptoms.backup_must_go != Cause::kBackup) {
+    if (must_part && card_loses_more()) return Health::kLossy;
+    if ((must_part || symptoms.is_congested) && card_is_slower()) return Health::kSlowCard;
+  }
   const bool stutters = excess_held_up() >= tuning::kSickHeldUp;
   if ((stutters && (symptoms.clients_wait || must_part)) ||
       (stays_in_doubt && excess_held_up() >= tuning::kDoubtfulHeldUp)) {
@@ -247,7 +326,7 @@ bool Triage::primary_stands_aside() const {
 }
 
 void Triage::on_took_over(Health primarys) {
-  if (primarys == Health::kLossy || primarys == Health::kHeldUp || primarys == Health::kGuestSlow)
+  if (may_go_with_role(primarys))
     ++futile_takeovers_;  // until this replica has been well beside a backup
 }
 

@@ -26,6 +26,8 @@ enum class Health : uint8_t {
   kLossy,
   kHeldUp,
   kBlocked,
+  kCopierStarved,
+  kSlowCard,
 };
 // Of a primary that isn't healthy. Completes "... because".
 const char* describe(Health health);
@@ -39,7 +41,8 @@ struct Vitals {
   uint8_t guest_stands_still = 0;
   uint16_t longest_pause_ms = 0;   // lately, in a pair
   uint8_t hears_only_partner = 0;  // see GatewayProbe::shun_neighbour()
-  uint8_t unused[5] = {};
+  uint8_t doubts_cards = 0;        // so both are to check theirs
+  CardCheck::Finding card;
 };
 
 class Triage {
@@ -50,16 +53,20 @@ class Triage {
     std::optional<Duration> twin_ahead_for;  // nothing in periodic mode, where it doesn't run
     Duration parking_for{};
     bool guest_crawls = false;
+    bool copier_is_starved = false;
     bool has_runaway = false;  // see RunawayGuard
     bool clients_wait = false;
+    bool is_congested = false;
+    bool waits_for_network = false;  // see Controller
     bool backup_reaches_clients = false;
     bool is_blocked = false;  // see EchoProbe
     std::optional<Cause> backup_must_go;
   };
 
   // All of these must outlive it.
-  Triage(const Settings& settings, const Clocks& clocks, const GatewayProbe& gateway)
-      : settings_(settings), clocks_(clocks), gateway_(gateway) {}
+  Triage(LinkPort& link, const Settings& settings, const Clocks& clocks,
+         const GatewayProbe& gateway)
+      : link_(link), settings_(settings), clocks_(clocks), gateway_(gateway) {}
 
   // A round of the driver begins, `late` after it was due.
   void on_round(Duration late, bool guest_is_busy, bool is_in_pair);
@@ -70,8 +77,13 @@ class Triage {
   // This replica's own signs stay, or a sick machine would rejoin as a healthy one.
   void on_partner_gone();
 
-  // The silence that both replicas should bear, if that is more than they would anyway.
-  Duration forbearance() const;
+  // How long a silence to bear, if that is more than the settings say. The primary can be the more
+  // patient, since clients' requests wait safely for it meanwhile.
+  Duration shared_forbearance() const;  // leases last as long
+  Duration primarys_forbearance() const;
+  Duration backups_forbearance() const;
+  // Then the backup must send something while the primary is silent, for its machine to answer.
+  bool backup_may_forbear() const { return bearable(longest_pause_) > shared_forbearance(); }
   // How often to probe the gateway, if more often than usual.
   Duration probe_interval() const;
 
@@ -90,7 +102,9 @@ class Triage {
   // The backup has taken over from a primary that said this of itself.
   void on_took_over(Health primarys);
 
-  bool is_lossy() const { return is_lossy_; }
+  // A card that is too slow loses frames too.
+  bool is_lossy() const { return is_lossy_ || clocks_.now < card_is_too_slow_until_; }
+  bool checks_card() const { return doubts_cards() || (partner_ && partner_->doubts_cards != 0); }
   bool partner_stutters() const;
   // False for a spare that still has what it was put out for: clients would suffer from that again.
   bool is_fit_to_join() const;
@@ -98,10 +112,21 @@ class Triage {
  private:
   enum class Grade { kWell, kDoubtful, kSick };
 
+  static Duration bearable(Duration pause);
+
   void follow_loss();
+  void follow_card();
+  void listen_to_partners_machine();
+  Duration partners_longest_pause() const;
+  bool partner_is_only_held_up() const;
   Grade grade() const;
   bool lacks_gateways_answer() const;
   int missed_in_silence() const;
+  bool doubts_cards() const {
+    return clocks_.awake < cards_doubted_at_ + tuning::kCardsAreCheckedFor;
+  }
+  bool card_is_slower() const;
+  bool card_loses_more() const;
   bool guest_stands_still() const;
   double excess_held_up() const;
   bool hears_partner() const;
@@ -109,6 +134,7 @@ class Triage {
   Health machines_health(const Symptoms& symptoms) const;
   bool takeovers_are_futile() const;
 
+  LinkPort& link_;
   const Settings& settings_;
   const Clocks& clocks_;
   const GatewayProbe& gateway_;
@@ -122,9 +148,13 @@ class Triage {
   int loss_ = 0;
   bool is_lossy_ = false;
   Time loss_halved_at_{};
+  Time cards_doubted_at_ = Time::min();
+  Time card_is_too_slow_until_ = Time::min();  // by the other clock
 
   std::optional<Vitals> partner_;
   Time partner_heard_at_{};
+  std::optional<uint64_t> acknowledged_;  // while the partner is quiet
+  Time machine_answered_at_ = Time::min();
   double last_partners_held_up_ = 0;
   Time parted_at_ = Time::min();
   std::optional<Time> wanted_since_;

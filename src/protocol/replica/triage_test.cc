@@ -9,7 +9,7 @@ namespace {
 using support::ScriptedEnvironment;
 
 Settings with_gateway(Settings settings = {}) {
-  settings.probed_gateway = support::kClientAddress;
+  if (!settings.probed_gateway) settings.probed_gateway = support::kClientAddress;
   return settings;
 }
 
@@ -41,6 +41,23 @@ class SickMachine : public support::PairFixture {
       for (ScriptedEnvironment* each : machines) each->frozen = false;
       for (int step = 0; step < 20; ++step, pair.run(1ms)) give_late_packet();
     }
+  }
+  void pause(ScriptedEnvironment& machine, Duration time) {
+    machine.frozen = true;
+    pair.run(time);
+    machine.frozen = false;
+    pair.run(2s);
+  }
+  void answer_ping(bool primarys) {
+    Buffer reply(wire::kIpHeaderBytes + 8);
+    wire::store_ip_header(reply.data(),
+                          {.source = support::kClientAddress,
+                           .destination = support::kServiceAddress,
+                           .protocol = wire::kProtocolIcmp,
+                           .total_bytes = reply.size()},
+                          false);
+    wire::store16(&reply[wire::kIpHeaderBytes + 4], primarys ? 0xab01 : 0xab02);
+    a().frames_in.push_back(support::client_frame(wire::kEtherTypeIpv4, reply));
   }
   void give_late_packet() {
     wire::Segment segment = support::segment_from({support::kClientAddress, 9, 9});
@@ -102,18 +119,29 @@ TEST_F(SickMachine, GatewayThatIsDownChangesNoRoleAndDelaysNoTakeover) {
 
 TEST_F(SickMachine, NorDoesOneThatAnswersOnlyAPingASecond) {
   for (int second = 0; second < 30; ++second) {
-    Buffer reply(wire::kIpHeaderBytes + 8);
-    wire::store_ip_header(reply.data(),
-                          {.source = support::kClientAddress,
-                           .destination = support::kServiceAddress,
-                           .protocol = wire::kProtocolIcmp,
-                           .total_bytes = reply.size()},
-                          false);
-    // Most go to the backup's pings.
-    wire::store16(&reply[wire::kIpHeaderBytes + 4], second % 4 == 0 ? 0xab01 : 0xab02);
-    a().frames_in.push_back(support::client_frame(wire::kEtherTypeIpv4, reply));
+    answer_ping(/*primarys=*/second % 4 == 0);  // most go to the backup's pings
     ASSERT_EQ(winner_within(1s), "nobody");
   }
+}
+
+TEST_F(SickMachine, NorOneThatOnlyBeginsToIgnorePingsWhileThePairIsIdle) {
+  for (int ping = 0; ping < 20; ++ping) {
+    answer_ping(/*primarys=*/true);
+    ASSERT_EQ(winner_within(100ms), "nobody");
+  }
+  support::known_bug(117, [&] { EXPECT_EQ(winner_within(2s), "nobody"); });
+}
+
+TEST_F(SickMachine, MutePrimaryKeepsABackupThatIsLeavingThoughTheGatewayFalters) {
+  std::string winner = "nobody";
+  for (int ping = 0; ping < 50 && winner == "nobody"; ++ping) {
+    if (ping == 20) b().node().leave();
+    a().probes_lost_percent = b().probes_lost_percent = ping >= 27 && ping < 30 ? 100 : 0;
+    if (ping < 20) answer_ping(/*primarys=*/true);
+    answer_ping(/*primarys=*/false);
+    winner = winner_within(100ms);
+  }
+  EXPECT_EQ(winner, "B");
 }
 
 TEST_F(SickMachine, PrimaryThatLosesFramesYields) {
@@ -153,6 +181,72 @@ TEST_F(SickMachine, BackupThatLosesFramesSendsByWayOfThePrimaryUntilItIsMended) 
   EXPECT_EQ(epoch(), 1U);
 }
 
+// At the main load some client loses three segments in a row within two seconds.
+TEST_F(SickMachine, BackupThatLosesAFewFramesIsFoundWithinASecond) {
+  b().probes_lost_percent = 10;
+  auto is_found = [&] { return !a().status().is_protected; };
+  EXPECT_TRUE(pair.run_until(is_found, 1s));
+}
+
+// Heartbeats and ordinary probes are small enough to pass, but the image is not.
+struct SlowImage : SickMachine {
+  std::string winner() {
+    b().image_held = true;
+    send("?");
+    return winner_within(1s);
+  }
+};
+
+TEST_F(SlowImage, PrimaryWhoseCardLosesOnlyLargeFramesYields) {
+  a().large_probes_lost_percent = 8;
+  EXPECT_EQ(winner(), "B");
+}
+
+TEST_F(SlowImage, AndOneWhoseCardHasFallenBackToALowSpeed) {
+  a().card_takes_per_byte = 80ns;
+  EXPECT_EQ(winner(), "B");
+}
+
+TEST_F(SlowImage, ButNotIfTheBackupsIsNoBetter) {
+  a().large_probes_lost_percent = b().large_probes_lost_percent = 30;
+  a().card_takes_per_byte = b().card_takes_per_byte = 80ns;
+  EXPECT_EQ(winner(), "A");
+}
+
+// Both trains pass a thin uplink, where the backup's meets the answers that it sends.
+TEST_F(SlowImage, NorIfTheBackupsTrainIsSpacedByOtherFrames) {
+  a().card_takes_per_byte = 80ns;
+  b().card_takes_per_frame = 200us;
+  EXPECT_EQ(winner(), "A");
+}
+
+TEST_F(SlowImage, NorIfItsLargeFramesAreLost) {
+  a().card_takes_per_byte = 80ns;
+  b().large_probes_lost_percent = 100;
+  EXPECT_EQ(winner(), "A");
+}
+
+TEST_F(SlowImage, NorIfTheGatewayIgnoresLargeProbes) {
+  a().large_probes_lost_percent = b().large_probes_lost_percent = 100;
+  EXPECT_EQ(winner(), "A");
+}
+
+TEST_F(SlowImage, NorForALimitOnPackets) {
+  a().card_takes_per_frame = 200us;
+  EXPECT_EQ(winner(), "A");
+}
+
+TEST_F(SlowImage, SlowCardIsNoProtectionUntilItIsFastAgain) {
+  a().card_takes_per_byte = 800ns;
+  ASSERT_EQ(winner(), "B");
+  b().image_held = false;
+  EXPECT_FALSE(pair.run_until([&] { return b().status().is_protected; }, 30s));
+  EXPECT_TRUE(pair.arbiter.record().backup);
+  a().card_takes_per_byte = {};
+  pair.run(3s);
+  EXPECT_TRUE(pair.run_until_protected());
+}
+
 TEST_F(SickMachine, LossThatBothSufferChangesNoRole) {
   for (int percent : {2, 10, 36}) {
     a().probes_lost_percent = b().probes_lost_percent = percent;
@@ -173,6 +267,25 @@ TEST_F(SickMachine, PrimaryThatStuttersYieldsOnceClientsWait) {
   stutter({&a()}, 1s);
   EXPECT_EQ(pair.arbiter.record().primary.name, "B");
   EXPECT_EQ(pair.arbiter.record().reason, "the primary's machine kept standing still");
+}
+
+// Timers fire as a machine wakes, so under a stutter each repeat would meet the same fate.
+TEST_F(SickMachine, RepeatThatOvertakesAHeartbeatAfterAPauseStillLeaves) {
+  b().frames_lost = true;
+  send("x");
+  pair.run(5ms);
+  b().frames_lost = false;
+  b().stream_held = true;
+  a().guest().timers_are_due = b().guest().timers_are_due = true;
+  pair.run(55ms);
+  a().frozen = true;
+  pair.run(100ms);
+  b().stream_held = false;
+  pair.run(2ms);
+  ASSERT_EQ(received(), "");
+  a().frozen = false;
+  EXPECT_TRUE(receives_within("x", 30ms));
+  EXPECT_EQ(epoch(), 1U);
 }
 
 TEST_F(SickMachine, BackupThatStuttersIsDroppedOnceClientsWait) {
@@ -293,14 +406,109 @@ TEST_F(SickMachine, TakeoverSoonAfterAPauseIsAsQuickAsAny) {
   const uint64_t before = epoch();
   auto has_taken_over = [&] { return epoch() > before; };
   pair.kill('A');
-  support::known_bug(103, [&] { EXPECT_TRUE(pair.run_until(has_taken_over, 200ms)); });
-  EXPECT_TRUE(pair.run_until(has_taken_over, 1s));
+  EXPECT_TRUE(pair.run_until(has_taken_over, 200ms));
+}
+
+TEST_F(SickMachine, FirstPauseOfABackupWhoseMachineStillAnswersIsBorne) {
+  b().kernel_runs = true;
+  send("x");
+  pause(b(), 350ms);
+  EXPECT_EQ(received(), "x");
+  pair.kill('A');
+  EXPECT_EQ(winner_within(200ms), "B");
+  EXPECT_EQ(epoch(), 2U);
+}
+
+TEST_F(SickMachine, AndItsLateAcksAreNotTakenForAFullNetwork) {
+  b().kernel_runs = b().frozen = true;
+  pair.run(380ms);
+  b().frozen = false;
+  for (int step = 0; step < 100; ++step, pair.run(1ms)) ASSERT_FALSE(a().status().congested);
+}
+
+TEST_F(SickMachine, AndATakeoverJustAfterItIsAsQuickAsAny) {
+  b().kernel_runs = b().frozen = true;
+  pair.run(350ms);
+  b().frozen = false;
+  pair.run(20ms);
+  pair.kill('A');
+  EXPECT_EQ(winner_within(200ms), "B");
+}
+
+TEST_F(SickMachine, ButNotOneThatLasts) {
+  b().kernel_runs = b().frozen = true;
+  EXPECT_EQ(winner_within(420ms), "A");
+}
+
+TEST_F(SickMachine, NorOneThatEndsInItsDeath) {
+  b().kernel_runs = b().frozen = true;
+  pair.run(150ms);
+  pair.kill('B');
+  EXPECT_EQ(winner_within(90ms), "A");
+}
+
+TEST_F(SickMachine, BackupKeepsItsPlaceThroughAFirstPauseOfItsWholeMachine) {
+  pause(b(), 150ms);
+  support::known_bug(7, [&] { EXPECT_EQ(epoch(), 1U); });
+}
+
+TEST_F(SickMachine, BackupKeepsItsPlaceThroughOneLongCopy) {
+  a().copy_held = true;
+  send("?");
+  pair.run(700ms);
+  support::known_bug(7, [&] { EXPECT_EQ(epoch(), 1U); });
+}
+
+TEST_F(SickMachine, PrimaryThatPausesIsReplacedAsQuicklyThoughItHasPausedBefore) {
+  a().kernel_runs = true;
+  pause(a(), 100ms);
+  pause(a(), 140ms);
+  ASSERT_EQ(epoch(), 1U);
+  a().frozen = true;
+  EXPECT_EQ(winner_within(200ms), "B");
+}
+
+TEST_F(SickMachine, PausesThatBothSufferInTurnChangeNoRole) {
+  a().kernel_runs = b().kernel_runs = true;
+  for (int turn = 0; turn < 10; ++turn) {
+    pause(b(), 250ms);
+    pause(a(), 300ms);
+  }
+  EXPECT_EQ(epoch(), 1U);
 }
 
 TEST_F(SickMachine, PrimaryWhoseOwnCopyingIsStarvedDoesNotDropItsBackup) {
-  a().copy_held = true;
+  a().copy_held = a().copier_starved = true;
   send("?");
-  support::known_bug(7, [&] { EXPECT_EQ(winner_within(2s), "B"); });
+  EXPECT_EQ(winner_within(2s), "B");
+}
+
+struct GatewayIsDown : SickMachine {
+  static constexpr wire::Ipv4Address kGateway{0xc61200fe};
+
+  GatewayIsDown() : SickMachine({.probed_gateway = kGateway, .replicas_are_neighbours = true}) {}
+  void SetUp() override {
+    SickMachine::SetUp();
+    a().gateway = b().gateway = support::kClientAddress;
+    ASSERT_EQ(winner_within(2s), "nobody");
+  }
+};
+
+TEST_F(GatewayIsDown, ClientStandsInSoThatAPrimaryWhoseCardFailsIsStillReplaced) {
+  fail_card(a());
+  EXPECT_EQ(winner_within(200ms), "B");
+}
+
+TEST_F(GatewayIsDown, AndOneThatIsCutOffFromClients) {
+  a().probes_lost_percent = 100;
+  EXPECT_EQ(winner_within(500ms), "B");
+}
+
+TEST_F(GatewayIsDown, UntilItAnswersAgain) {
+  a().gateway = b().gateway = kGateway;
+  ASSERT_EQ(winner_within(2s), "nobody");
+  fail_card(a());
+  EXPECT_EQ(winner_within(200ms), "B");
 }
 
 struct FastProfile : SickMachine {
@@ -364,6 +572,25 @@ TEST_F(Periodic, RequestThatComputesForLongCostsOneFailoverAtMost) {
   b().guest().runaway_threads = 1;
   ASSERT_TRUE(b().node().request_checkpoint());
   EXPECT_EQ(winner_within(2s), "nobody");
+}
+
+TEST_F(Periodic, ButADeadlockIsNoSuchRequest) {
+  a().guest().runaway_threads = 1;
+  send("x");
+  ASSERT_EQ(winner_within(1s), "B");
+  ASSERT_TRUE(pair.run_until_protected());
+  b().guest().runaway_threads = b().guest().deadlocks = 1;
+  ASSERT_TRUE(b().node().request_checkpoint());
+  EXPECT_EQ(winner_within(1s), "A");
+}
+
+TEST_F(Periodic, FirstCheckpointAfterASwitchoverIsGuardedToo) {
+  ASSERT_FALSE(a().node().request_switchover());
+  ASSERT_EQ(winner_within(1s), "B");
+  ASSERT_TRUE(pair.run_until_protected());
+  b().guest().runaway_threads = 1;
+  ASSERT_TRUE(b().node().request_checkpoint());
+  EXPECT_EQ(winner_within(1s), "A");
 }
 
 TEST_F(Periodic, PrimaryWhoseGuestIsStarvedOfTheProcessorYields) {

@@ -1,0 +1,50 @@
+// Whether the server's answers depend on more than its clients. Only then can it hang and yet look
+// idle: see wire::Consumed::has_inner_waits. An event loop doesn't count, whatever threads keep
+// house beside it.
+#pragma once
+
+#include "guest/core/clock.h"
+#include "guest/threads/thread.h"
+
+namespace abreast::guest::inner_waits {
+
+// A missing answer has had its checkpoint by then.
+inline constexpr int64_t kHandoverCountsForNs = kSecond;
+inline int64_t handover_counts_until_ns = 0;
+inline size_t wait_count = 0;
+
+inline bool any() { return wait_count > 0 || now_ns() < handover_counts_until_ns; }
+
+// For as long as a thread waits. That counts if it uses sockets, and waits for something else. But
+// a helper that has only ever waited for mutexes is parked: see Errand.
+class Wait {
+ public:
+  Wait(Thread& thread, Awaited awaited) {
+    thread.awaited = awaited;
+    thread.is_helper &= awaited == Awaited::kMutex;
+    counts_ = thread.uses_sockets && !thread.is_helper && awaited != Awaited::kClients;
+    if (counts_) ++wait_count;
+  }
+  ~Wait() {
+    if (counts_) --wait_count;
+  }
+
+ private:
+  bool counts_;
+};
+
+// The thread is started or woken, by another or else by a batch. A mutex only delays its work.
+inline void note_turn(Thread& thread, bool is_from_thread) {
+  thread.was_handed_work = thread.awaited == Awaited::kMutex
+                               ? thread.was_handed_work && !thread.is_helper
+                               : is_from_thread;
+}
+
+// What it answers now it has from a client, whoever gave it the connection.
+inline void note_request(Thread& thread) { thread.was_handed_work = false; }
+
+inline void note_answer(const Thread& thread) {
+  if (thread.was_handed_work) handover_counts_until_ns = now_ns() + kHandoverCountsForNs;
+}
+
+}  // namespace abreast::guest::inner_waits

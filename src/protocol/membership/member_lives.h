@@ -1,0 +1,41 @@
+// Which of the arbiter's members have kept their memory, and since when.
+//
+// A member loses its disk only by way of a restart. So one whose process is still the same has
+// forgotten nothing, however long it was silent. A virtual machine that is reverted keeps the
+// process, but takes back its count of the times that it has been asked.
+#pragma once
+
+#include <map>
+
+#include "protocol/environment/environment.h"
+
+namespace abreast::replica {
+
+class MemberLives {
+ public:
+  // A member that was reverted to long ago could catch up with its count in a longer silence.
+  static constexpr Duration kLongestSilence = 60s;
+
+  // Gives the time since which `member` is known to have kept its memory, or Time::max().
+  Time note(const std::string& member, const MemberLife& life, Time asked_at, Time now) {
+    std::erase_if(known_,
+                  [&](const auto& entry) { return entry.second.seen_at + kLongestSilence < now; });
+    Known& known = known_.try_emplace(member, Known{life, now, now}).first->second;
+    // It may have been counted before the last answer was.
+    if (asked_at < known.seen_at) return Time::max();
+    const bool goes_on = life.start == known.life.start && life.asked >= known.life.asked;
+    known = {life, goes_on ? known.since : now, now};
+    return known.since;
+  }
+
+ private:
+  struct Known {
+    MemberLife life;
+    Time since;
+    Time seen_at;
+  };
+
+  std::map<std::string, Known> known_;
+};
+
+}  // namespace abreast::replica

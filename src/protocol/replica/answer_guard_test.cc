@@ -1,0 +1,109 @@
+// Whole pairs. A guest leaves its own name unanswered, as if the thread that had it never woke.
+#include "support/pair_fixture.h"
+
+namespace abreast::replica {
+namespace {
+
+class MissingAnswer : public support::PairFixture {
+ protected:
+  void SetUp() override {
+    PairFixture::SetUp();
+    wait_within_both();
+  }
+
+  void wait_within_both() { a().guest().has_inner_waits = b().guest().has_inner_waits = true; }
+  std::string primary() const { return pair.arbiter.record().primary.name; }
+  // Whether a checkpoint lets another client's differing answer out within `limit`.
+  bool is_copied_within(Duration limit) {
+    const std::string name = primary();
+    support::Client& other = pair.connect();
+    pair.send(other, "?");
+    return pair.run_until([&] { return other.received == name; }, limit);
+  }
+};
+
+TEST_F(MissingAnswer, OfThePrimarysComesFromItsTwin) {
+  send("A");
+  EXPECT_TRUE(receives_within("A", 400ms));
+  EXPECT_EQ(primary(), "B");
+}
+
+TEST_F(MissingAnswer, DoesSoIfOnlyTheTwinsThreadsHaveWoken) {
+  a().guest().has_inner_waits = false;
+  send("A");
+  EXPECT_TRUE(receives_within("A", 400ms));
+}
+
+TEST_F(MissingAnswer, IsNotHiddenByOtherMiscompares) {
+  support::Client& other = pair.connect();
+  pair.send(other, "?");
+  send("A");
+  EXPECT_TRUE(receives_within("A", 400ms));
+  EXPECT_EQ(other.received, "B");
+}
+
+TEST_F(MissingAnswer, IsNoHangIfThePrimaryWritesALittleLater) {
+  send("A");
+  pair.run(250ms);
+  send("x");
+  EXPECT_TRUE(receives_within("x", 20ms));
+  pair.run(2s);
+  EXPECT_EQ(pair.arbiter.record().epoch, 1U);
+}
+
+TEST_F(MissingAnswer, NorIfTheServerWaitsOnlyForItsClients) {
+  a().guest().has_inner_waits = b().guest().has_inner_waits = false;
+  send("A");
+  EXPECT_TRUE(is_copied_within(20ms));
+}
+
+TEST_F(MissingAnswer, NorIfEachTwinHasAnsweredAnotherClient) {
+  support::Client& other = pair.connect();
+  pair.send(other, "B");
+  send("A");
+  EXPECT_TRUE(pair.run_until([&] { return other.received == "B"; }, 20ms));
+  EXPECT_EQ(primary(), "A");
+}
+
+TEST_F(MissingAnswer, NorBesideOtherDifferencesIfTheBackupHasLatelyMissedOne) {
+  send("B");
+  ASSERT_TRUE(receives_within("B", 20ms));
+  pair.run(1s);
+  support::Client& other = pair.connect();
+  pair.send(other, "?");
+  send("A");
+  EXPECT_TRUE(pair.run_until([&] { return other.received == "A"; }, 20ms));
+  pair.run(1s);
+  send("A");
+  EXPECT_TRUE(receives_within("BA", 400ms)) << "by itself it still is one";
+}
+
+TEST_F(MissingAnswer, HoldsNothingUpForASecondIfTheBackupCannotTakeOver) {
+  a().arbiter_cut = b().arbiter_cut = true;
+  send("A");
+  EXPECT_TRUE(is_copied_within(1s));
+}
+
+TEST_F(MissingAnswer, KeepsThePrimaryFromDroppingABackupThatIsSlowToTakeOver) {
+  b().arbiter_cut = true;
+  send("A");
+  pair.run(700ms);
+  b().arbiter_cut = false;
+  EXPECT_TRUE(receives_within("A", 90ms));
+}
+
+TEST_F(MissingAnswer, ThatIsTheServersHabitSoonCostsNoMoreFailovers) {
+  int failovers = 0;
+  for (int round = 0; round < 8; ++round) {
+    const std::string before = primary();
+    wait_within_both();
+    send(before);
+    pair.run(1s);
+    ASSERT_TRUE(pair.run_until_protected());
+    failovers += primary() != before ? 1 : 0;
+  }
+  EXPECT_EQ(failovers, 4);
+}
+
+}  // namespace
+}  // namespace abreast::replica
