@@ -23,7 +23,7 @@ The backup can't keep a usable state through a drop: as soon as the primary has 
 
 Testers saw two more on crowded cores, which have no test yet. A new backup was dropped in 9 of 17 rounds, probably since [bug 101](bugs.md)'s threads outlive its enrolment. And Redis with `io-threads 4` on four cores was taken to be stuck in 5 of 7 runs, and in 1 of 5 at `2c098f5`.
 
-The test of the fast profile's false alarms now demands one from its short pauses, and not two, since pauses are remembered. Longer pauses make up the second.
+The test of the fast profile's false alarms now [allows for the pauses that are remembered](bug-127-a-test-taught-the-pair-to-bear-its-pauses.md). It demands one alarm from its short pauses, and not two. A longer pause makes up the second.
 
 **Cost.** When a backup's process is stopped, or dies within 30 s of a pause, clients wait for up to 400 ms and not 100. If only the link fails in those 30 s, the backup may be the one to stay. Heartbeats and acks are 8 bytes longer, and the link has a new version.
 

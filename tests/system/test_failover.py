@@ -2,14 +2,24 @@
 
 import itertools
 import json
+import re
 import signal
 import time
 
 from lab import processes
+from lab.single_faults import STEADY_S
 from support import Download, IsoClient, Load, SystemTest
 
 CONNECTIONS = 2000
 SETTLE_S = 2
+FAST_TIMEOUT_MS, LONGEST_BORNE_MS = 18, 400
+
+
+def borne_ms(lab):
+    """The longest silence that a fast pair may bear, after the pauses that it has had as a pair."""
+    logs = (re.split("Resyncing|Joining", lab.log(machine), maxsplit=1)[1] for machine in "ab")
+    pauses_ms = [int(ms) for log in logs for ms in re.findall(r"held up for (\d+) ms", log)]
+    return min(max(1.5 * max(pauses_ms, default=0), FAST_TIMEOUT_MS), LONGEST_BORNE_MS)
 
 
 class Failover(SystemTest):
@@ -53,23 +63,23 @@ class Failover(SystemTest):
         lab = self.start_lab(timing="fast")
         first_epoch = lab.status()["epoch"]
 
-        def freeze(role, frozen_ms):
+        def freeze(role, beyond_timeout_ms):
             machine = processes.family(lab.state().nodes[lab.wait_protected()[role]].process)
+            frozen_ms = borne_ms(lab) + beyond_timeout_ms
             processes.send(machine, signal.SIGSTOP)
             time.sleep(frozen_ms / 1000)
             processes.send(machine[::-1], signal.SIGCONT)
-            time.sleep(0.3)
+            # Or one dial could lose its SYN to each of two failovers.
+            time.sleep(STEADY_S if role == "primary" else 0.3)
 
         with Load(lab, connections=500, rate=5000, hw_share=0.01, trickle=20):
             # A machine wakes before, during and after the swap that replaces it.
-            for role, frozen_ms in itertools.product(("primary", "backup"), (22, 28, 45)):
-                freeze(role, frozen_ms)
+            for role, beyond_timeout_ms in itertools.product(("primary", "backup"), (4, 10, 27)):
+                freeze(role, beyond_timeout_ms)
             self.assertGreater(lab.wait_protected()["epoch"], first_epoch)
-            # The pair bears more after any pause, even one of the host's own making, so those may
-            # have raised too few alarms. The last two are longer than it ever bears.
-            for frozen_ms in (90, 180, 500, 500):
-                if lab.wait_protected()["epoch"] < first_epoch + 2:
-                    freeze("primary", frozen_ms)
+            # Those that woke before it have raised no alarm.
+            if lab.wait_protected()["epoch"] < first_epoch + 2:
+                freeze("primary", 100)
         self.assertGreaterEqual(lab.wait_protected()["epoch"], first_epoch + 2)
 
         program = lab.state().nodes["a"].command[0]

@@ -119,7 +119,9 @@ class MariaDb(ServerTest):
         """A data folder that the guest's user can read."""
         folder = self.enterContext(tempfile.TemporaryDirectory())
         options = ["--no-defaults", f"--datadir={folder}"]
-        subprocess.run(["mariadb-install-db", *options], check=True, capture_output=True)
+        # Any MariaDB that starts deletes the temporary tables that it finds in /tmp.
+        command = ["mariadb-install-db", *options, f"--tmpdir={folder}"]
+        subprocess.run(command, check=True, capture_output=True)
         subprocess.run(["chown", "-R", "nobody", folder], check=True)
         return [*options, f"--socket={folder}/socket", "--skip-grant-tables"]
 

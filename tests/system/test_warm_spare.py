@@ -1,10 +1,11 @@
-"""A spare keeps a trailing copy of the image. Whole images are compared at every checkpoint."""
+"""A spare keeps a trailing copy of the image."""
 
 import re
 import time
 from pathlib import Path
 
 from lab import processes
+from lab.single_faults import STEADY_S
 from support import Load, SystemTest
 
 LOAD = {"connections": 200, "rate": 2000, "hw_share": 0.001, "trickle": 20}
@@ -13,9 +14,13 @@ WARM_JOIN = "The joiner is warm"
 
 class WarmSpare(SystemTest):
     usual_s = 20
+    verifies = False
 
     def start_lab(self, **options):
-        return super().start_lab(fill=True, verify=True, **{"spares": 1} | options)
+        return super().start_lab(fill=True, verify=self.verifies, **{"spares": 1} | options)
+
+    def load(self, lab):
+        return Load(lab, **LOAD)
 
     def spares(self, status):
         return {name: it for name, it in status["machines"].items() if it and it["role"] == "spare"}
@@ -27,9 +32,82 @@ class WarmSpare(SystemTest):
         status = lab.wait_for("a warm spare", lambda now: now["spare"] == "warm" and names(now), 20)
         return names(status)[0]
 
-    def assert_is_twin(self, lab):
-        """Returns the status."""
+    def wait_for_twin(self, lab):
+        return lab.wait_protected(20)
 
+    def test_it_takes_either_place_ahead_of_a_cold_one_and_then_serves(self):
+        lab = self.start_lab(spares=2)
+        with self.load(lab):
+            for role in ("backup", "primary"):
+                spare = self.warm_spare(lab)
+                time.sleep(0.5)
+                survivor = lab.kill(role)["primary"]
+                self.assertEqual(self.wait_for_twin(lab)["backup"], spare)
+                self.assertEqual(lab.log(survivor).count(WARM_JOIN), 1)
+            time.sleep(STEADY_S)  # or one dial could lose its SYN to each of the two failovers
+            self.assertEqual(lab.kill("primary")["primary"], spare)
+            time.sleep(0.5)
+
+    def test_it_can_take_over_as_soon_as_it_has_joined(self):
+        lab = self.start_lab()
+        with self.load(lab):
+            spare = self.warm_spare(lab)
+            survivor = lab.kill("backup")["primary"]
+            self.assertEqual(self.wait_for_twin(lab)["backup"], spare)
+            self.assertEqual(lab.kill("primary")["primary"], spare)
+            self.assertIn(WARM_JOIN, lab.log(survivor))
+            time.sleep(0.5)
+
+    def test_it_is_still_warm_for_a_primary_that_is_stopped_for_servicing(self):
+        lab = self.start_lab()
+        with self.load(lab):
+            spare = self.warm_spare(lab)
+            first = lab.status()
+            lab.stop(first["primary"])
+            self.assertEqual(self.wait_for_twin(lab)["backup"], spare)
+            self.assertIn(WARM_JOIN, lab.log(first["backup"]))
+
+    def test_one_that_slept_through_another_pair_is_not_believed(self):
+        lab = self.start_lab()
+        with self.load(lab):
+            spare = self.warm_spare(lab)
+            lab.fault(f"pause {spare}")
+            lab.kill("backup")
+            lab.restart()
+            time.sleep(1)
+            survivor = lab.kill("primary")["primary"]
+            time.sleep(STEADY_S)  # or one dial could lose its SYN to each of the two failovers
+            lab.fault("resume")
+            self.assertEqual(self.wait_for_twin(lab)["backup"], spare)
+            self.assertNotIn(WARM_JOIN, lab.log(survivor))
+            lab.kill("primary")
+            time.sleep(0.5)
+
+    def test_it_never_serves_from_its_copy_and_can_start_the_service_anew(self):
+        lab = self.start_lab()
+        spare = self.warm_spare(lab)
+        with self.load(lab):
+            time.sleep(0.5)
+        lab.fault("kill " + ",".join(set(lab.state().machines) - {spare}))
+        time.sleep(3)
+        status = lab.status()
+        self.assertEqual((status["serving"], list(self.spares(status))), (False, [spare]))
+        lab.output_of(spare, "create", "--discard-state", "--yes")
+        lab.wait_for("the service", lambda now: now["serving"])
+        with self.load(lab):
+            time.sleep(0.5)
+
+
+class VerifiedWarmSpare(WarmSpare):
+    """The same, while whole images are compared at every checkpoint."""
+
+    verifies = True
+
+    def load(self, lab):
+        """Each checkpoint now holds output while the whole image is sent, which P3 excludes."""
+        return Load(lab, **LOAD, max_stall_ms=None)
+
+    def wait_for_twin(self, lab):
         def backups(status):
             return status["machines"].get(status["backup"]) or {}
 
@@ -38,56 +116,6 @@ class WarmSpare(SystemTest):
         )
         self.assertEqual(backups(status)["images_differed_total"], 0)
         return status
-
-    def test_it_takes_either_place_ahead_of_a_cold_one_and_then_serves(self):
-        lab = self.start_lab(spares=2)
-        with Load(lab, **LOAD):
-            for role in ("backup", "primary"):
-                spare = self.warm_spare(lab)
-                time.sleep(0.5)
-                survivor = lab.kill(role)["primary"]
-                self.assertEqual(self.assert_is_twin(lab)["backup"], spare)
-                self.assertEqual(lab.log(survivor).count(WARM_JOIN), 1)
-            self.assertEqual(lab.kill("primary")["primary"], spare)
-            time.sleep(0.5)
-
-    def test_it_is_still_warm_for_a_primary_that_is_stopped_for_servicing(self):
-        lab = self.start_lab()
-        with Load(lab, **LOAD):
-            spare = self.warm_spare(lab)
-            first = lab.status()
-            lab.stop(first["primary"])
-            self.assertEqual(self.assert_is_twin(lab)["backup"], spare)
-            self.assertIn(WARM_JOIN, lab.log(first["backup"]))
-
-    def test_one_that_slept_through_another_pair_is_not_believed(self):
-        lab = self.start_lab()
-        with Load(lab, **LOAD):
-            spare = self.warm_spare(lab)
-            lab.fault(f"pause {spare}")
-            lab.kill("backup")
-            lab.restart()
-            time.sleep(1)
-            survivor = lab.kill("primary")["primary"]
-            lab.fault("resume")
-            self.assertEqual(self.assert_is_twin(lab)["backup"], spare)
-            self.assertNotIn(WARM_JOIN, lab.log(survivor))
-            lab.kill("primary")
-            time.sleep(0.5)
-
-    def test_it_never_serves_from_its_copy_and_can_start_the_service_anew(self):
-        lab = self.start_lab()
-        spare = self.warm_spare(lab)
-        with Load(lab, **LOAD):
-            time.sleep(0.5)
-        lab.fault("kill " + ",".join(set(lab.state().machines) - {spare}))
-        time.sleep(3)
-        status = lab.status()
-        self.assertEqual((status["serving"], list(self.spares(status))), (False, [spare]))
-        lab.output_of(spare, "create", "--discard-state", "--yes")
-        lab.wait_for("the service", lambda now: now["serving"])
-        with Load(lab, **LOAD):
-            time.sleep(0.5)
 
 
 class ColdSpare(SystemTest):
