@@ -34,6 +34,12 @@ class MalformedPackets(SystemTest):
         self.assertEqual(after["malformed_packets_total"], len(MALFORMED))
         self.assertEqual((after["epoch"], after["protected"]), (before["epoch"], True))
 
+    def test_the_broadcast_of_a_machines_own_subnet_is_no_source(self):
+        lab = self.start_lab()
+        send_to_service(lab, forge(("198.18.1.254", 9999)), forge(("198.18.1.255", 9999)))
+        status = lab.wait_for("the drop", lambda now: now["malformed_packets_total"] > 0, 3)
+        self.assertEqual(status["malformed_packets_total"], 1)
+
 
 class BadSetUps(SystemTest):
     cores = 3

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include "base/cores.h"
+#include "io/packet/interface.h"
 
 namespace abreast::daemon {
 namespace {
@@ -48,6 +49,7 @@ replica::Settings replica_settings(const config::Config& config) {
       .destinations = config.outbound.allow,
       .gateway = config.outbound.gateway,
       .subnet = config.outbound.subnet,
+      .local_subnets = io::machines_subnets(),
       .mode = service.mode,
       // The guests keep the limit, which may be raised as they run. This only bounds the tables.
       .max_connections = row_of(guest::Limit::kConnections).most,
@@ -61,6 +63,7 @@ replica::Settings replica_settings(const config::Config& config) {
       .drains_fast = config.timing.profile == config::TimingProfile::kFast,
       .lag_limit = config.timing.lag_limit,
       .hold_limit = config.timing.hold_limit};
+  if (settings.subnet) settings.local_subnets.push_back(*settings.subnet);
   // A pair that pauses without the arbiter needs its word before the last has run out.
   settings.touch_interval = settings.pause_without_arbiter
                                 ? std::min(config.arbiter.touch_interval, settings.touch_interval)

@@ -15,6 +15,31 @@
 #include "base/error.h"
 
 namespace abreast::io {
+namespace {
+
+struct OwnAddress {
+  std::string interface;
+  wire::Ipv4Address address;
+  uint32_t mask;
+};
+
+uint32_t value_of(const sockaddr* address) {
+  return ntohl(reinterpret_cast<const sockaddr_in*>(address)->sin_addr.s_addr);
+}
+
+std::vector<OwnAddress> machines_addresses() {
+  ifaddrs* first = nullptr;
+  or_throw(getifaddrs(&first), "list this machine's addresses");
+  std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> list(first, freeifaddrs);
+  std::vector<OwnAddress> found;
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
+    found.push_back({entry->ifa_name, {value_of(entry->ifa_addr)}, value_of(entry->ifa_netmask)});
+  }
+  return found;
+}
+
+}  // namespace
 
 Interface find_ethernet_interface(const std::string& name) {
   Descriptor control(or_throw(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a socket"));
@@ -31,19 +56,20 @@ Interface find_ethernet_interface(const std::string& name) {
 }
 
 void refuse_if_kernel_owns(wire::Ipv4Address service_address) {
-  ifaddrs* first = nullptr;
-  or_throw(getifaddrs(&first), "list this machine's addresses");
-  std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> list(first, freeifaddrs);
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
-    const auto* address = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr);
-    if (ntohl(address->sin_addr.s_addr) == service_address.value) {
-      throw Error(
-          fmt::format("The service address {} must be removed from the interface {}, or "
-                      "the kernel would reset the service's connections.",
-                      service_address.text(), entry->ifa_name));
-    }
+  for (const OwnAddress& own : machines_addresses()) {
+    if (own.address != service_address) continue;
+    throw Error(
+        fmt::format("The service address {} must be removed from the interface {}, or "
+                    "the kernel would reset the service's connections.",
+                    service_address.text(), own.interface));
   }
+}
+
+std::vector<wire::Subnet> machines_subnets() {
+  std::vector<wire::Subnet> subnets;
+  for (const OwnAddress& own : machines_addresses())
+    subnets.push_back({{own.address.value & own.mask}, own.mask});
+  return subnets;
 }
 
 Descriptor open_packet_socket() {

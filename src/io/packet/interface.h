@@ -2,9 +2,10 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/descriptor.h"
-#include "protocol/wire/address.h"
+#include "protocol/wire/destination.h"
 
 namespace abreast::io {
 
@@ -18,6 +19,9 @@ Interface find_ethernet_interface(const std::string& name);
 
 // The kernel would answer the service's clients itself, with resets.
 void refuse_if_kernel_owns(wire::Ipv4Address service_address);
+
+// Those of the addresses that its interfaces have now.
+std::vector<wire::Subnet> machines_subnets();
 
 // A non-blocking socket that receives nothing until it is bound with an `ether_type` other than 0.
 Descriptor open_packet_socket();

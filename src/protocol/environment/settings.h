@@ -45,6 +45,7 @@ struct Settings {
   std::vector<wire::Destination> destinations;
   std::optional<wire::Ipv4Address> gateway;
   std::optional<wire::Subnet> subnet;
+  std::vector<wire::Subnet> local_subnets;  // that one and the machine's own: see Ingress
   Mode mode = Mode::kLockstep;
   size_t max_connections = kDefaultMaxConnections;
   std::vector<wire::NewLimit> least_limits;  // given to the guests on becoming the primary

@@ -115,7 +115,7 @@ class Node {
   Obstacle logged_obstacle_ = Obstacle::kNone;
   ArbiterTrouble arbiter_trouble_;
   Parting primarys_parting_{replica_.settings.guest_timeout};
-  wire::Ingress ingress_{replica_.settings.service_address, replica_.settings.subnet};
+  wire::Ingress ingress_{replica_.settings.service_address, replica_.settings.local_subnets};
   uint64_t malformed_frames_ = 0;
 };
 

@@ -110,7 +110,8 @@ std::nullopt_t Ingress::take_ping(const IpHeader& header, Bytes message) {
 
 bool Ingress::is_martian(Ipv4Address source) const {
   return source == service_ || !is_remote_host(source) ||
-         (subnet_ && subnet_->has_as_broadcast(source));
+         std::ranges::any_of(local_subnets_,
+                             [&](const Subnet& each) { return each.has_as_broadcast(source); });
 }
 
 std::nullopt_t Ingress::refuse() {

@@ -5,6 +5,8 @@
 // No kernel has looked at these packets, so martians are dropped here: servers trust 127.0.0.1.
 #pragma once
 
+#include <vector>
+
 #include "protocol/wire/destination.h"
 #include "protocol/wire/reassembler.h"
 #include "protocol/wire/tcp.h"
@@ -13,9 +15,8 @@ namespace abreast::wire {
 
 class Ingress {
  public:
-  // `subnet` is the service's own, if that is known.
-  explicit Ingress(Ipv4Address service, std::optional<Subnet> subnet = {})
-      : service_(service), subnet_(subnet) {}
+  explicit Ingress(Ipv4Address service, std::vector<Subnet> local_subnets = {})
+      : service_(service), local_subnets_(std::move(local_subnets)) {}
 
   // The result points into `bytes`, or is valid until the next call.
   std::optional<Packet> take(Bytes bytes, bool checksum_trusted, Time now);
@@ -32,7 +33,7 @@ class Ingress {
   std::nullopt_t refuse();
 
   Ipv4Address service_;
-  std::optional<Subnet> subnet_;
+  std::vector<Subnet> local_subnets_;
   Reassembler reassembler_;
   Buffer notice_;
   Buffer echo_reply_;

@@ -79,7 +79,7 @@ TEST_F(IngressTest, SoIsTheSubnetsBroadcastAddressIfItHasOne) {
     Segment segment = support::segment_from({{0xc61200ff}, 40000, 8583});
     segment.flags = kSyn;
     Buffer syn = packet_of(segment);
-    EXPECT_EQ(Ingress(kServiceAddress, Subnet::parse(subnet)).take(syn, true, now).has_value(),
+    EXPECT_EQ(Ingress(kServiceAddress, {*Subnet::parse(subnet)}).take(syn, true, now).has_value(),
               is_host);
   }
 }
