@@ -201,6 +201,16 @@ TEST_F(Greedy, DrawsOnlyItsOwnBudgetByAcknowledgingByteByByteAndIsStillServed) {
   EXPECT_TRUE(client.received == letters(3'000'000));
 }
 
+TEST_F(Greedy, DrawsOnlyItsBudgetByRepeatingASyn) {
+  Client dialler(guest, 100'000);
+  const wire::Segment syn = dialler.segment(wire::kSyn);
+  for (int copy = 0; copy < 3000; ++copy) dialler.queue(syn);
+  const auto answers = std::ranges::count_if(
+      guest.run().packets, [](const Sent& sent) { return sent.segment.has(wire::kSyn); });
+  EXPECT_GE(answers, 2);
+  EXPECT_LE(answers, kBudget);
+}
+
 TEST_F(Hostile, NonsenseInsideTheWindowLeavesTheGuestSound) {
   std::mt19937 random(1);
   std::string text(65000, 'x');

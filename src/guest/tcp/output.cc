@@ -100,8 +100,8 @@ void send_in_two(Connection& connection, Bytes segment, size_t first_bytes) {
 
 void send_drawn_repeat(Connection& connection, Bytes segment, size_t payload_bytes) {
   // The host cuts it anew if the MSS has fallen.
-  const auto frames =
-      static_cast<int64_t>((payload_bytes + connection.pcb.mss - 1) / connection.pcb.mss);
+  const int64_t frames = std::max<int64_t>(
+      static_cast<int64_t>((payload_bytes + connection.pcb.mss - 1) / connection.pcb.mss), 1);
   if (!client_budgets.can_afford(connection.tuple.client, frames)) return;
   client_budgets.spend(connection.tuple.client, frames);
   send_on(connection, segment, wire::OutPacket::kDrawn);
@@ -134,8 +134,9 @@ void send_segment(Connection& connection, MutableBytes segment) {
     }
   }
   const size_t payload_bytes = segment.size() - TCPH_HDRLEN_BYTES(header);
+  const bool answers_syn = is_syn && (TCPH_FLAGS(header) & TCP_ACK) != 0;
   const bool is_repeat =
-      payload_bytes > 0 && precedes(ntohl(header->seqno), connection.pcb.snd_nxt);
+      (payload_bytes > 0 || answers_syn) && precedes(ntohl(header->seqno), connection.pcb.snd_nxt);
   if (is_repeat && !repeats_are_unasked) [[unlikely]] {
     return send_drawn_repeat(connection, segment, payload_bytes);
   }

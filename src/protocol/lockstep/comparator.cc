@@ -140,9 +140,11 @@ void Comparator::release(Time now) {
         size_t frames = 0;
         update(slot, [&](Connection&) { frames = release_one(slot, now); });
         release_drawn_repeats();
+        // Anybody can draw these, so they get no more of a full outlet than the answers do.
+        stray_resets_.release(outlet_, 1);
         return frames;
       });
-  stray_resets_.release(outlet_);
+  stray_resets_.release(outlet_, SIZE_MAX);
 }
 
 void Comparator::release_drawn_repeats() {

@@ -42,7 +42,9 @@ class Comparator {
 
   // Sends what has been agreed, as far as the outlet has room. Only call it with a lease.
   void release(Time now = {});
-  bool has_output() const { return !ready_.empty() || !drawn_.empty(); }
+  bool has_output() const {
+    return !ready_.empty() || !drawn_.empty() || stray_resets_.has_output();
+  }
   // How long the first connection that the last release() had no room for had been waiting.
   Duration release_wait() const { return ready_.wait(); }
   // All that either side has produced has been agreed and released.

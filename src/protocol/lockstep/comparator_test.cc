@@ -40,6 +40,30 @@ TEST_F(ComparatorTest, RepeatThatAClientDrewWaitsForEarlierAnswersButNotForLater
   EXPECT_EQ(twins.release(), (Lines{"0:earlier", "0:again", "0:later"}));
 }
 
+TEST_F(ComparatorTest, SoDoesASynAckThatItDrew) {
+  Flow dialled = twins.open(nth_flow(1));
+  twins.set_room(false);
+  twins.both_send(flow, {.text = "earlier"});
+  twins.both_send(dialled, {.at = -1, .flags = wire::kSyn, .drawn = true});
+  EXPECT_EQ(twins.release(), Lines{});
+  twins.set_room(true);
+  EXPECT_EQ(twins.release(), (Lines{"0:earlier", "SYN"}));
+}
+
+TEST_F(ComparatorTest, StrayResetsWaitForRoomAndTakeTurnsWithAnswers) {
+  Flow second = twins.open(nth_flow(1));
+  twins.set_room(false);
+  for (int each = 0; each < 3; ++each) {
+    for (Side side : {kPrimary, kBackup}) send_stray_reset(side);
+  }
+  EXPECT_EQ(twins.release(), Lines{});
+  EXPECT_TRUE(twins.comparator().has_output());
+  twins.both_send(flow, {.text = "one"});
+  twins.both_send(second, {.text = "two"});
+  twins.set_room(true);
+  EXPECT_EQ(twins.release(), (Lines{"0:one", "0:RST", "0:two", "0:RST", "0:RST"}));
+}
+
 TEST_F(ComparatorTest, RepeatsWaitForRoomAndMergeAndLeaveOnceWithNewBytes) {
   twins.both_send(flow, {.text = "onetwo"});
   ASSERT_EQ(twins.release(), Lines{"0:onetwo"});

@@ -106,7 +106,7 @@ void Connection::take(Side side, const Report& report, Bytes payload, Outlet& ou
   if (!released_.opened) return;
   if (syn) {
     options_ = report.options;
-    outlet.repeat(next_hop_, segment(wire::kSyn, start, {}));
+    if (report.is_drawn == 0) outlet.repeat(next_hop_, segment(wire::kSyn, start, {}));
   } else if (!empty && report.is_drawn == 0) {
     if (auto part = released_part(report, payload))
       repeats_.add(part->start, part->payload, part->fin, mss_);
@@ -177,7 +177,16 @@ void Connection::take_data(Side side, Position start, Bytes payload, bool fin) {
 }
 
 void Connection::resend(const Report& report, Bytes payload, Outlet& outlet) {
-  if (auto part = released_part(report, payload)) send_again(*part, outlet);
+  if (report.has(wire::kSyn)) {
+    // Once anything more has left, the client has shown that it got the first.
+    const Position start = wire::unwrap(report.sequence, released_.data_end);
+    if (released_.opened && !released_.reset && released_.data_end == start + 1 &&
+        wire::sequence_at(released_.ack) == report.ack) {
+      outlet.repeat(next_hop_, segment(wire::kSyn, start, {}));
+    }
+  } else if (auto part = released_part(report, payload)) {
+    send_again(*part, outlet);
+  }
 }
 
 std::optional<Connection::Repeat> Connection::released_part(const Report& report,

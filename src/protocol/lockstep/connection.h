@@ -38,8 +38,8 @@ class Connection {
   Summary summary(Incarnation name) const;
 
   // If the primary sends released bytes again, they leave with the next release(), unless the
-  // client drew them. Those are for the caller to resend() in their turn. A SYN goes straight to
-  // `outlet`.
+  // client drew them. Those are for the caller to resend() in their turn. Any other SYN goes
+  // straight to `outlet`.
   void take(Side side, const Report& report, Bytes payload, Outlet& outlet);
   // Sends as much of a report of the primary's as has been released before.
   void resend(const Report& report, Bytes payload, Outlet& outlet);

@@ -17,7 +17,9 @@ class StrayResets {
   void follow_primary();
   // It needs no twin.
   void agree(const Report& report);
-  void release(Outlet& outlet);
+  // Sends at most `count` of those that are agreed, as far as there is room.
+  void release(Outlet& outlet, size_t count);
+  bool has_output() const { return !agreed_.empty(); }
   bool holding() const { return !waiting_[kPrimary].empty(); }
 
  private:
@@ -29,7 +31,7 @@ class StrayResets {
   };
 
   std::array<std::deque<Waiting>, 2> waiting_;
-  std::vector<Report> agreed_;
+  std::deque<Report> agreed_;
 };
 
 }  // namespace abreast::lockstep
