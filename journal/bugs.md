@@ -141,3 +141,4 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 126 | [Tests of the warm spare demanded the bound where nothing promises it](bug-126-tests-demanded-the-bound-where-nothing-promises-it.md) | fixed |
 | 127 | [A test taught the pair to bear its pauses](bug-127-a-test-taught-the-pair-to-bear-its-pauses.md) | fixed |
 | 132 | [Repeated SYN-ACKs and stray resets went ahead of every answer](bug-132-syn-acks-and-resets-went-ahead-of-answers.md) | fixed |
+| 134 | [A fleet's spare used new credentials untried](bug-134-a-fleets-spare-used-new-credentials-untried.md) | fixed |

@@ -110,7 +110,10 @@ void add_run_command(CLI::App& app) {
     daemon::be_replica_process(given->agent, [&] {
       config::Config config = given->target.load();
       config.fleet.copy_socket = given->copy_socket;
-      run_replica(config);
+      // Its own upkeep goes on from these to what the machine's files hold, once that works.
+      const std::optional<daemon::Credentials> credentials = daemon::take_agents_credentials();
+      if (!credentials) return run_replica(config);
+      run_replica(daemon::ConfigWithCredentials(config, *credentials).get());
     });
   });
 }

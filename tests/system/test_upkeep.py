@@ -76,19 +76,20 @@ class Etcd(UpkeepTest):
 
     def etcdctl(self, lab, *words, given=""):
         file = lab.layout.file
-        tls = [f"--cacert={file('ca.pem')}", f"--cert={file('a.pem')}", f"--key={file('a.key')}"]
+        own = file(lab.state().machines[0])
+        tls = [f"--cacert={file('ca.pem')}", f"--cert={own}.pem", f"--key={own}.key"]
         command = ["etcdctl", f"--endpoints={arbiter.client_url('etcd1', True)}", *tls, *words]
         self.assert_succeeds(lab.run_on("etcd1", ["sh", "-c", f'echo {given} | "$@"', "sh", *command]))
 
-    def start_lab_with_a_login(self, long_log=False):
-        lab = self.start_lab(arbiter_tls=True, unstarted=True)
+    def start_lab_with_a_login(self, long_log=False, **options):
+        lab = self.start_lab(arbiter_tls=True, unstarted=True, **options)
         file = lab.layout.file
         # With its authentication on, etcd's gateway takes no certificate that has a common name.
         new = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -subj /O=abreast"
         signer = ["-config", os.devnull, "-CA", file("ca.pem"), "-CAkey", file("ca.key")]
         identity = [file("nameless.pem"), file("nameless.key")]
         files = ["-out", identity[0], "-keyout", identity[1]]
-        self.assert_succeeds(lab.run_on("a", [*new.split(), *signer, *files]))
+        self.assert_succeeds(lab.run_on("etcd1", [*new.split(), *signer, *files]))
         if long_log:
             writer = ["/usr/bin/python3", "-c", WRITE_OFTEN, file("ca.pem"), *identity]
             self.assert_succeeds(lab.run_on("etcd1", writer, timeout_s=120))
@@ -104,7 +105,7 @@ class Etcd(UpkeepTest):
             self.etcdctl(lab, *words.split())
         Path(file("password")).write_text("first\n")
         login = {"certificate": identity[0], "key": identity[1], "password_file": "password"}
-        for machine in "ab":
+        for machine in lab.state().machines:
             change_settings(lab, machine, "arbiter", user="abreast", **login)
         lab.restart(timeout_s=20)
         return lab
@@ -121,6 +122,18 @@ class Etcd(UpkeepTest):
                 lab.wait_for("the new password", lambda _: "new settings" in lab.log(machine))
             time.sleep(TAKEN_UP_S)
             self.fail_over(lab)
+
+    def test_a_fleets_spare_fills_a_place_while_its_new_files_do_not_work(self):
+        lab = self.start_lab_with_a_login(pairs=1, spares=1, set=["machine.warm_spare=false"])
+        pair = lab.status()["pairs"]["pair1"]
+        [spare] = set(lab.state().machines) - {pair["primary"], pair["backup"]}
+        Path(lab.layout.file("password")).write_text("second\n")
+        Path(lab.layout.file(f"{spare}.pem")).write_text("half written")
+        time.sleep(TAKEN_UP_S)
+        lab.fault(f"kill {pair['backup']}")
+        lab.wait_for("the spare", lambda now: now["pairs"]["pair1"]["backup"] == spare)
+        lab.wait_protected()
+        self.assertIn("stay in use", lab.log(spare))
 
     def test_replicas_log_in_again_to_an_etcd_that_was_restored(self):
         lab = self.start_lab_with_a_login(long_log=True)

@@ -39,6 +39,10 @@ std::string record_key(const config::Config& config) {
   return etcd_folder(config) + fleet::kRecordsFolder + config.service.name;
 }
 
+std::string presence_key(const config::Config& config) {
+  return etcd_folder(config) + fleet::kMachinesFolder + config.machine.name;
+}
+
 bool is_notice(const std::string& key) {
   return key.find(kBeforeNoticesMachine) != std::string::npos;
 }

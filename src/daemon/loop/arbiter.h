@@ -16,6 +16,7 @@ inline constexpr Duration kTryEachMember = 1s;  // the patience of one who can d
 // What all keys start with: a fleet's own folder, or the one that lone pairs share.
 std::string etcd_folder(const config::Config& config);
 std::string record_key(const config::Config& config);
+std::string presence_key(const config::Config& config);  // of a fleet's machine
 // Beside a record stand the notices of replicas that found it lost, one key for each machine.
 // Their tallies pass for notices that are empty.
 bool is_notice(const std::string& key);

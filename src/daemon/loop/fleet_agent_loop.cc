@@ -178,7 +178,9 @@ void FleetAgentLoop::apply(const fleet::Change& change) {
 void FleetAgentLoop::start_replica() {
   try {
     replica_ = copies_.give_up_for(order_.service);
-    if (!replica_) replica_ = std::make_unique<ReplicaProcess>(program_, file_, order_.service);
+    if (!replica_)
+      replica_ =
+          std::make_unique<ReplicaProcess>(program_, file_, order_.service, upkeep_.credentials());
   } catch (const Error& error) {
     spdlog::info(note_ = error.what());
     start_failed_ = true;
@@ -195,7 +197,7 @@ void FleetAgentLoop::publish() {
   presence.files = config::list_services(config_.fleet);
   presence.interval_ms = config_.arbiter.touch_interval / 1ms;
   presence.written_unix_ms = wall_clock() / 1ms;
-  std::string key = etcd_folder(config_) + fleet::kMachinesFolder + config_.machine.name;
+  const std::string key = presence_key(config_);
   io::EtcdReply reply =
       etcd_.execute({.key = key, .kind = Kind::kOverwrite, .new_value = encode_presence(presence)});
   published_ = presence;
@@ -205,8 +207,9 @@ void FleetAgentLoop::publish() {
 
 FleetAgentLoop::Json FleetAgentLoop::own_status(const std::string& role,
                                                 const std::string& service) const {
-  Json status = Json::parse(
-      admin::status_json({.role = role}, {.name = config_.machine.name, .service = service}));
+  Json status = Json::parse(admin::status_json(
+      {.role = role},
+      {.name = config_.machine.name, .service = service, .advice = upkeep_.advice()}));
   status["note"] = !service.empty() ? "The replica is starting, or has stalled."
                    : arbiter_error_ ? fmt::format("The arbiter is silent: {}.", *arbiter_error_)
                                     : note_;

@@ -62,7 +62,7 @@ class FleetAgentLoop {
   fleet::Order order_;
   std::unique_ptr<ReplicaProcess> replica_;
   bool replica_is_member_ = false;  // when it was last asked
-  WarmCopies copies_{config_, program_, file_};
+  WarmCopies copies_{config_, program_, file_, upkeep_};
   FleetFiles files_{config_, file_};
   bool stopping_ = false;
   bool start_failed_ = false;

@@ -95,7 +95,8 @@ bool Loop::is_stuck() const { return Clock::now() > turned_at_.load() + kStuckAf
 // An arbiter that has been wiped or rolled back leaves out the very replica that has the state.
 bool Loop::is_left_out() const {
   if (lineage_ == 0) return true;
-  const std::optional<replica::Record> record = read_record(config_, kTryEachMember).record;
+  const ConfigWithCredentials present(config_, environment_.upkeep().credentials());
+  const std::optional<replica::Record> record = read_record(present.get(), kTryEachMember).record;
   const std::string& name = config_.machine.name;
   return record && record->lineage == lineage_ && record->epoch > epoch_ &&
          record->primary.name != name && (!record->backup || record->backup->name != name);

@@ -1,5 +1,6 @@
 #include "daemon/loop/replica_process.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <poll.h>
 #include <spawn.h>
@@ -39,7 +40,8 @@ std::optional<ReplicaOrder> decode_order(const std::string& command) {
 }
 
 ReplicaProcess::ReplicaProcess(const config::Path& program, const config::Path& file,
-                               std::string service, const config::Path& copy_socket)
+                               std::string service, const Credentials& credentials,
+                               const config::Path& copy_socket)
     : file_(file),
       service_(std::move(service)),
       last_words_(or_throw(memfd_create("last-words", MFD_CLOEXEC), "create a memfd")) {
@@ -51,8 +53,10 @@ ReplicaProcess::ReplicaProcess(const config::Path& program, const config::Path& 
                                    service_.c_str(),
                                    agent.c_str(),
                                    copy_socket.empty() ? nullptr : copy_socket.c_str()};
+  const Descriptor handed = memory_file_with(encode_credentials(credentials));
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, handed.get(), STDIN_FILENO);
   posix_spawn_file_actions_adddup2(&actions, last_words_.get(), STDOUT_FILENO);
   int error = posix_spawn(&pid_, program.c_str(), &actions, nullptr,
                           const_cast<char* const*>(words.data()), environ);
@@ -101,6 +105,14 @@ std::optional<std::string> ReplicaProcess::ending() {
   words.resize(std::max<ssize_t>(pread(last_words_.get(), words.data(), words.size(), 0), 0));
   if (!words.empty()) return words;
   return fmt::format("The replica exited with status {}.", WEXITSTATUS(status));
+}
+
+std::optional<Credentials> take_agents_credentials() {
+  std::string text(std::max<off_t>(lseek(STDIN_FILENO, 0, SEEK_END), 0), '\0');
+  text.resize(std::max<ssize_t>(pread(STDIN_FILENO, text.data(), text.size(), 0), 0));
+  const Descriptor nothing(or_throw(open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"));
+  or_throw(dup2(nothing.get(), STDIN_FILENO), "close the standard input");
+  return decode_credentials(text);
 }
 
 void be_replica_process(pid_t agent, const std::function<void()>& body) {

@@ -7,6 +7,7 @@
 
 #include "base/descriptor.h"
 #include "config/config.h"
+#include "daemon/loop/credentials.h"
 
 namespace abreast::daemon {
 
@@ -30,7 +31,7 @@ class ReplicaProcess {
   // Throws Error if it can't be started. It is asked to stop when the calling thread ends. With a
   // `copy_socket` it only keeps a warm copy, until its first order.
   ReplicaProcess(const config::Path& program, const config::Path& file, std::string service,
-                 const config::Path& copy_socket = {});
+                 const Credentials& credentials, const config::Path& copy_socket = {});
   // The one that listens there, if any. It has outlived an earlier agent because the service can't
   // do without it, and needs this one to offer its empty place.
   static std::unique_ptr<ReplicaProcess> adopt(const config::Path& socket);
@@ -54,7 +55,9 @@ class ReplicaProcess {
   pid_t pid_ = 0;
 };
 
-// The replica's end: runs `body`, and exits.
+// The replica's end. An agent of an older version hands it none.
+std::optional<Credentials> take_agents_credentials();
+// Runs `body`, and exits.
 [[noreturn]] void be_replica_process(pid_t agent, const std::function<void()>& body);
 
 }  // namespace abreast::daemon

@@ -21,12 +21,17 @@ Upkeep::Upkeep(const config::Config& config, io::EtcdAccess access, Users users)
     : config_(config),
       users_(std::move(users)),
       latest_(config),
-      access_(std::move(access)),
+      in_use_{std::move(access)},
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 std::vector<std::string> Upkeep::advice() const {
   const std::lock_guard lock(mutex_);
   return advice_;
+}
+
+Credentials Upkeep::credentials() const {
+  const std::lock_guard lock(mutex_);
+  return in_use_;
 }
 
 void Upkeep::run(const std::stop_token& stop) {
@@ -54,27 +59,31 @@ std::vector<std::string> Upkeep::look(const std::stop_token& stop) {
   };
   // A mistake elsewhere in the machine's file must not keep a renewed certificate out.
   attempt("The earlier settings", [&] { latest_ = config::load_config(config_.machine.file); });
-  if (users_.link) attempt("The link's earlier certificates", [&] { renew_link(latest_.link); });
+  attempt("The link's earlier certificates", [&] { renew_link(latest_.link); });
   attempt("The earlier settings for etcd", [&] { renew_etcd(latest_.arbiter, stop); });
   return found;
 }
 
 void Upkeep::renew_link(const config::Link& link) {
-  Digest files{};
-  for (const config::Path& file : {link.authority, link.certificate, link.key})
-    files = digest_of(config::read_text_file(file, "the link's file"), files);
-  if (files == link_files_) return;
-  users_.link(io::TlsContext(link));
-  if (std::exchange(link_files_, files)) spdlog::info("The link has new certificates.");
+  auto read = [](const config::Path& file) {
+    return config::read_text_file(file, "the link's file");
+  };
+  const Credentials::LinkFiles files{read(link.authority), read(link.certificate), read(link.key)};
+  if (files == in_use_.link) return;
+  io::TlsContext context(link);
+  if (users_.link) users_.link(std::move(context));
+  if (in_use_.link) spdlog::info("The link has new certificates.");
+  const std::lock_guard lock(mutex_);
+  in_use_.link = files;
 }
 
 void Upkeep::renew_etcd(const config::Arbiter& arbiter, const std::stop_token& stop) {
   io::EtcdAccess access(arbiter);
-  if (access == access_) {
+  if (access == in_use_.etcd) {
     etcd_answered_at_ = Clock::now();  // for all that is known
     return;
   }
-  const io::EtcdReply present = read_record_by(access_, stop);
+  const io::EtcdReply present = read_record_by(in_use_.etcd, stop);
   const io::EtcdReply reply = read_record_by(access, stop);
   if (reply.outcome == Outcome::kUnknown)
     throw Error(fmt::format("The new ones don't work yet: {}.", reply.error));
@@ -92,17 +101,21 @@ void Upkeep::renew_etcd(const config::Arbiter& arbiter, const std::stop_token& s
         "The new ones lead to an etcd without this pair's record, and the old one may yet come "
         "back.");
   if (stop.stop_requested()) return;
-  users_.etcd(access_ = std::move(access));
+  users_.etcd(access);
   spdlog::info("etcd is now reached by new settings.");
+  const std::lock_guard lock(mutex_);
+  in_use_.etcd = std::move(access);
 }
 
-// From the first member that answers.
+// From the first member that answers. A fleet's agent has no pair, so its presence stands in.
 io::EtcdReply Upkeep::read_record_by(const io::EtcdAccess& access,
                                      const std::stop_token& stop) const {
   io::Etcd etcd(access, config_.arbiter.timeout);
+  const std::string key =
+      config_.service.name.empty() ? presence_key(config_) : record_key(config_);
   io::EtcdReply reply;
   for (size_t tries = access.endpoints.size(); tries > 0 && !stop.stop_requested(); --tries) {
-    reply = etcd.execute({.key = record_key(config_)});
+    reply = etcd.execute({.key = key});
     if (reply.outcome != Outcome::kUnknown) break;
   }
   return reply;

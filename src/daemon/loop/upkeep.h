@@ -8,6 +8,7 @@
 #include <mutex>
 #include <thread>
 
+#include "daemon/loop/credentials.h"
 #include "io/etcd/etcd.h"
 #include "io/link/tls_context.h"
 
@@ -15,7 +16,7 @@ namespace abreast::daemon {
 
 class Upkeep {
  public:
-  // They are called on Upkeep's thread. A fleet's agent has no link.
+  // They are called on Upkeep's thread. A fleet's agent has no link of its own.
   struct Users {
     std::function<void(io::TlsContext)> link;
     std::function<void(io::EtcdAccess)> etcd;
@@ -26,6 +27,8 @@ class Upkeep {
 
   // For any thread: a sentence for each new file that can't be used.
   std::vector<std::string> advice() const;
+  // For any thread: those that are in use.
+  Credentials credentials() const;
 
  private:
   void run(const std::stop_token& stop);
@@ -38,9 +41,9 @@ class Upkeep {
   const config::Config& config_;
   const Users users_;
   config::Config latest_;  // that could be read. Only its link's files and its arbiter count
-  // Of the link's files. Empty at first, as they may have changed since the link read them.
-  std::optional<Digest> link_files_;
-  io::EtcdAccess access_;
+  // Changed only under the mutex. The link's are missing at first, as its files may have changed
+  // since it read them.
+  Credentials in_use_;
   Time etcd_answered_at_ = Clock::now();
 
   mutable std::mutex mutex_;

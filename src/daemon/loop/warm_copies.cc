@@ -16,10 +16,11 @@ constexpr Duration kLookEvery = 500ms;
 constexpr Duration kCopyAnswersWithin = 100ms;
 
 WarmCopies::WarmCopies(const config::Config& config, const config::Path& program,
-                       const config::Path& file)
+                       const config::Path& file, const Upkeep& upkeep)
     : config_(config),
       program_(program),
       file_(file),
+      upkeep_(upkeep),
       plan_(config.machine.host, uint64_t{config.fleet.warm_mib} << 20, random_number()) {}
 
 void WarmCopies::keep(io::Etcd& etcd) {
@@ -77,7 +78,8 @@ void WarmCopies::start(const std::string& service) {
     for (size_t number = 1; copy.socket.empty() || sockets.contains(copy.socket); ++number)
       copy.socket =
           config::Path(config_.machine.admin_socket).concat(fmt::format(".copy{}", number));
-    copy.process = std::make_unique<ReplicaProcess>(program_, file_, service, copy.socket);
+    copy.process = std::make_unique<ReplicaProcess>(program_, file_, service, upkeep_.credentials(),
+                                                    copy.socket);
     copies_[service] = std::move(copy);
     spdlog::info("Keeping a copy of {}.", service);
   } catch (const Error& error) {

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "daemon/loop/replica_process.h"
+#include "daemon/loop/upkeep.h"
 #include "io/etcd/etcd.h"
 #include "protocol/fleet/warming_plan.h"
 
@@ -13,8 +14,9 @@ namespace abreast::daemon {
 
 class WarmCopies {
  public:
-  // All three must outlive it. `config` is the machine's, and was read from `file`.
-  WarmCopies(const config::Config& config, const config::Path& program, const config::Path& file);
+  // All four must outlive it. `config` is the machine's, and was read from `file`.
+  WarmCopies(const config::Config& config, const config::Path& program, const config::Path& file,
+             const Upkeep& upkeep);
 
   // For as long as the machine has no replica: looks at the copies, and starts and ends some.
   void keep(io::Etcd& etcd);
@@ -44,6 +46,7 @@ class WarmCopies {
   const config::Config& config_;
   const config::Path& program_;
   const config::Path& file_;
+  const Upkeep& upkeep_;
   fleet::WarmingPlan plan_;
   std::map<std::string, Copy> copies_;
   std::vector<std::unique_ptr<ReplicaProcess>> ending_;
