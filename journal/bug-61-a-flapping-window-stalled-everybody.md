@@ -6,8 +6,15 @@
 
 **Fix.** An opening window takes back only a probe. Every repeat that no timer or takeover has caused is charged, in the one place where segments leave the guest, to a budget for its client's address: 500 segments, and 1,000 a second. Each segment that the client acknowledges earns two, which is what slow start sends after a timeout, so real losses cost it nothing. Beyond the budget a repeat is dropped, and left to the timer. Those within it are marked, and the comparator sends each after the answers that were waiting when it came. It does not make them wait for later answers too, or a network that is always full would starve every lossy download. A client can also draw repeats by silence, on many connections. So timers' repeats have such a budget too, from a connection's seventh in a row, which no single failure reaches.
 
+A tester of this round then found that each opening of the window began that count anew, so 6,000 connections that flapped every 3 s drew 5,000 repeats a second. Now only the first opening since the client last acknowledged something does.
+[SYN-ACKs and resets](bug-132-syn-acks-and-resets-went-ahead-of-answers.md) had been left out too.
+
+**Open.** A host on the machines' own Ethernet can tell [bug 114's pings](bug-114-clients-that-only-the-backup-could-not-reach.md) apart by their MAC addresses, and so make the backup's frames take the detour and leave it at will.
+Each change of way has all that is unacknowledged sent again, outside any budget. With 500 such downloads that was 7,500 repeats a second, and the backup was dropped twice. No fix was tried.
+A longer detour would only space the changes out, and a budget for those repeats would slow every true change of way. Such a host can also take the service's address by ARP.
+
 **Cost.** A client that shrinks its window to nothing over bytes in flight, and opens it within 200 ms, waits for the timer. A spare byte of the link's reports now has a meaning.
 
-**Test.** The `Greedy` tests in `hostile_test.cc`, and `ComparatorTest.RepeatThatAClientDrewWaitsForEarlierAnswersButNotForLaterOnes`.
+**Test.** The open part's, in [path_probe_test.cc](../src/protocol/egress/path_probe_test.cc), is expected to fail. The others are `OneClientMachine.CountsAsSilentThoughItFlapsItsWindows` in `tcp_test.cc`, the `Greedy` tests in `hostile_test.cc`, and `ComparatorTest.RepeatThatAClientDrewWaitsForEarlierAnswersButNotForLaterOnes`.
 
 Found by: outside testing.

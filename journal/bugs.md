@@ -72,7 +72,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 58 | [Redis retried its rewrite for ever, and three more ways for a server to stall](bug-58-redis-rewrites-and-three-more-stalls.md) | **open**, wholly or in part |
 | 59 | [A neighbour could connect from 127.0.0.1](bug-59-a-neighbour-could-be-localhost.md) | fixed |
 | 60 | [Any process of the guest's user could read the image](bug-60-the-guests-user-could-read-the-image.md) | fixed |
-| 61 | [One client's flapping window stalled all the others](bug-61-a-flapping-window-stalled-everybody.md) | fixed |
+| 61 | [One client's flapping window stalled all the others](bug-61-a-flapping-window-stalled-everybody.md) | **open**, wholly or in part |
 | 62 | [One stranger's costly certificates kept every backup out](bug-62-costly-certificates-kept-backups-out.md) | fixed |
 | 63 | [Starting a guest let `abreast` dump core again](bug-63-starting-a-guest-allowed-core-dumps.md) | fixed |
 | 64 | [`abreast` was not hardened, and its server still has no address randomization](bug-64-hardening.md) | **open**, wholly or in part |

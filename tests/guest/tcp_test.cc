@@ -292,13 +292,15 @@ class OneClientMachine : public Tcp {
 
   void SetUp() override {
     for (uint32_t number = 2; number < 2 + kConnections; ++number) {
-      Client other(guest, number);
+      Client& other = others.emplace_back(guest, number);
       other.tuple.client = client.tuple.client;
       other.connect();
       other.send("hello\n");
       guest.run();
     }
   }
+
+  std::vector<Client> others;
 };
 
 TEST_F(OneClientMachine, IsSentFewRepeatsWhileItsAcksMayOnlyBeLate) {
@@ -317,6 +319,27 @@ TEST_F(OneClientMachine, OrWithinASecondIfNothingIsHeardOfIt) {
   std::set<wire::Incarnation> repeated;
   for (const Sent& sent : guest.wait(950ms).packets) repeated.insert(sent.record.incarnation);
   EXPECT_EQ(repeated.size(), kConnections);
+}
+
+TEST_F(OneClientMachine, CountsAsSilentThoughItFlapsItsWindows) {
+  auto repeats_in = [](const Output& output) {
+    return std::ranges::count_if(output.packets,
+                                 [](const Sent& sent) { return !sent.payload.empty(); });
+  };
+  ptrdiff_t last_flaps_repeats = 0;
+  for (int flap = 0; flap < 6; ++flap) {
+    last_flaps_repeats = 0;
+    for (Client& other : others) {
+      other.next = other.next + 1;  // or the smaller window would not be believed
+      for (uint16_t window : {0, 65535}) {
+        other.window = window;
+        other.acknowledge();
+      }
+      last_flaps_repeats += repeats_in(guest.run());
+    }
+    last_flaps_repeats += repeats_in(guest.wait(3s));
+  }
+  EXPECT_LE(last_flaps_repeats, 2 * (500 + 3 * 1000));  // its two budgets
 }
 
 TEST_F(OneClientMachine, ThatStaysSilentIsSentOnlyItsBudgetAndIsSoonServedOnceItIsBack) {

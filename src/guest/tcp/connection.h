@@ -116,7 +116,8 @@ class Connection final : public TcpSocket {
   uint32_t recovery_end = 0;  // how far had been sent when a loss was noticed
   Paws paws;
 
-  uint8_t retransmissions = 0;
+  uint8_t retransmissions : 7 = 0;
+  bool has_reopened : 1 = false;  // the client's window, since it last acknowledged anything
   uint8_t unanswered_checks = 0;
   uint16_t early_syn_place = 0;
   int64_t retransmit_at_ns = kNever;

@@ -191,7 +191,10 @@ void accept_segment(Connection& connection, Segment& segment) {
     note_delivery(connection, timed_since);
   if (progressed)
     client_budgets.on_acknowledged(connection.tuple.client, pcb.lastack - acknowledged, pcb.mss);
-  if (progressed || reopened) restart_retransmission_timer(connection);
+  // Or a client that acknowledges nothing could flap its window, and never count as silent.
+  if (progressed || (reopened && !connection.has_reopened))
+    restart_retransmission_timer(connection);
+  if (progressed || reopened) connection.has_reopened = !progressed;
   connection.take_acknowledgement();  // a wider window may have made room too
   continue_recovery(connection, was_recovering, progressed);
   if (reopened && was_probed) rewind(connection);  // the client threw our probe away

@@ -3,8 +3,8 @@
 //
 // When something has had to be sent again to a client, both machines ping it. It is the backup's
 // path that is broken only if the client answers many of the primary's pings and none of the
-// backup's. Loss, and a client that has gone, hit both alike. So that no client can fake it, their
-// tokens, order and times are drawn at random.
+// backup's. Loss, and a client that has gone, hit both alike. So that no client beyond a router can
+// fake it, their tokens, order and times are drawn at random.
 #pragma once
 
 #include <deque>

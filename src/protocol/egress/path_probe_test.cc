@@ -5,6 +5,7 @@
 #include <functional>
 #include <random>
 
+#include "support/known_bug.h"
 #include "support/scripted_environment.h"
 
 namespace abreast::replica {
@@ -56,6 +57,17 @@ TEST_F(PathProbeTest, LossIsNoBreak) {
 
 TEST_F(PathProbeTest, NorIsAClientThatAnswersTheFirstOfEachPair) {
   EXPECT_EQ(run(10min, [&](const Ping&) { return pings_ % 2 == 1; }), 0s);
+}
+
+// Each change of way has all that is unacknowledged sent again, outside any budget.
+TEST_F(PathProbeTest, ANeighbourThatTellsThePingsApartCannotChangeTheWayAtWill) {
+  int breaks_mended = 0;
+  run(1min, [&](const Ping& ping) {
+    if (is_primarys(ping)) return true;
+    breaks_mended += probe_.has_found_a_break() ? 1 : 0;
+    return probe_.has_found_a_break();
+  });
+  support::known_bug(61, [&] { EXPECT_LE(breaks_mended, 1); });
 }
 
 TEST_F(PathProbeTest, NorIsABackupThatCouldNotSendItsPings) {
