@@ -15,16 +15,28 @@ Bloom filter of 2 MiB, only a name that it may have is hidden, and the machine t
 A tester found two ways in which a later file stayed hidden. The removal of a file that the disk had was obeyed for good, so a flag file worked only once. The
 entry now knows which file it hides: on the same machine by its number, size and time, and on another by its time of change and its contents, since a copy may
 arrive there late. A first version allowed 2 s for that, and a deployment of the same release brought the file back; now an equal file shows only if it was
-written since the takeover. One that is only touched or added to stays hidden, and is named, since its old bytes would come back. And files' times lag by a tick, so one that was made just after a removal seemed older. The machine that saw a name free now hides nothing
+written since the takeover, or if the primary [had found one](../src/guest/filesystem/later_files.h) on its own disk. One that is only touched or added to stays hidden, and is named, since its old bytes would come back. And files' times lag by a tick, so one that was made just after a removal seemed older. The machine that saw a name free now hides nothing
 there, and once it has seen the new file, nor do the others. To allow 20 ms on every machine was tried, and brought back a leftover that was as young. A folder that the server has removed from the disk stays hidden, since all that was in it would come back.
 
 The filter filled in time: see [bug 116](bug-116-the-filter-of-removed-names-filled.md).
 
-**Open.** An equal file that is put back on both disks stays hidden if the takeover comes before the server has asked for it, since the new primary can't
-tell that it came to the old one's disk too. A lost backup looks like a takeover to the guest. The primary would have to look for such files by itself.
-`Spool.ARemovedFileThatWasPutBackShowsAfterAFailoverThoughNobodyHadAsked` is expected to fail.
+An equal file that was put back on both disks stayed hidden if a takeover came before the server had asked for it, since the new primary can't tell that it
+came to the old one's disk too. So the primary looks at 64 removed names each second, and asks for a checkpoint when it finds one. A lockstep backup looks too, since
+it runs the same code, but its finding waits for a cut, where it is overwritten.
 
-**The cost.** Removing a disk's file digests up to 1 MiB of it. A digest or two for each lookup on the disk, once the server has removed anything, and a listing for every 1,024 removals. It rests on
+**Open, and no fix is possible.** A removed file that was not empty, and is only touched or added to, stays hidden. Say that the server has removed `f`, which held `old`,
+and the disk's `f` now holds `oldnew`. Three things leave just that, with the same number and time of birth, and Linux has another answer for each:
+
+| another program has | on Linux `f` |
+|---|---|
+| run `echo new >>f` | holds `new` |
+| written `new` to a descriptor that it had before the removal, as a logger does | doesn't exist |
+| copied `oldnew` over it with `cp` | holds `oldnew` |
+
+To tell them apart the removal would have to reach the disk, and a guest never changes that. Any guess gives the server bytes that it shouldn't have in one of
+the cases, so the runtime gives none, and names the refusal. `Spool.AppendingToTheNameOfARemovedFileMakesANewOne` is expected to fail.
+
+**The cost.** Removing a disk's file digests up to 1 MiB of it, and the guest then looks at its disk once a second. A digest or two for each lookup on the disk, once the server has removed anything, and a listing for every 1,024 removals. It rests on
 files' times of change, and so on the machines' clocks being closer than a leftover is old. A folder that the guest's user can't list remembers only
 its latest removals.
 

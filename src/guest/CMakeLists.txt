@@ -33,7 +33,8 @@ add_library(abreast-guest SHARED
   filesystem/aliases.cc filesystem/bind_mounts.cc
   filesystem/attributes.cc filesystem/changes.cc filesystem/contents.cc filesystem/devices.cc
   filesystem/disk_number.cc filesystem/disk_origin.cc filesystem/file_mappings.cc filesystem/folder.cc filesystem/log.cc
-  filesystem/leftovers.cc filesystem/node.cc filesystem/own_pages.cc
+  filesystem/later_files.cc filesystem/leftovers.cc
+  filesystem/node.cc filesystem/own_pages.cc
   filesystem/paths.cc filesystem/place.cc filesystem/range_locks.cc
   filesystem/read_blocks.cc filesystem/rescue.cc
   filesystem/regular_file.cc filesystem/stored_file.cc filesystem/tree.cc filesystem/unix_sockets.cc

@@ -19,6 +19,7 @@
 #include "guest/filesystem/aliases.h"
 #include "guest/filesystem/disk_origin.h"
 #include "guest/filesystem/file_mappings.h"
+#include "guest/filesystem/later_files.h"
 #include "guest/filesystem/paths.h"
 #include "guest/filesystem/rescue.h"
 #include "guest/signals/delivery.h"
@@ -52,6 +53,7 @@ void prepare_core() {
 
 void prepare_files_for_cut() {
   rescue::before_cut();
+  later_files::before_cut();
   aliases::settle_all();
 }
 

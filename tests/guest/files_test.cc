@@ -429,9 +429,36 @@ TEST_F(Spool, ARemovedFileThatWasPutBackShowsAfterAFailoverThoughNobodyHadAsked)
   Driver twin(in_folder());
   fail_over(session_, twin);
   client().run(wire::Batch::kResend);
-  const std::string contents = contents_of("page");
-  EXPECT_THAT(contents, testing::AnyOf("old\n", "ENOENT\n"));
-  support::known_bug(33, [&] { EXPECT_EQ(contents, "old\n"); });
+  EXPECT_EQ(contents_of("page"), "old\n");
+}
+
+TEST_F(Spool, ARemovedFileThatIsPutBackReachesTheBackupOfAnIdleServer) {
+  put("page", "old");
+  client().run(wire::Batch::kCut);
+  EXPECT_EQ(client().ask("remove page"), "ok\n");
+  client().wait(1500ms);
+  EXPECT_FALSE(session_.guest.process().take_wish_for_checkpoint());
+  std::this_thread::sleep_for(20ms);  // files' times are coarse
+  replace("page", "old");
+  client().wait(1500ms);
+  EXPECT_TRUE(session_.guest.process().take_wish_for_checkpoint());
+  Driver twin(in_folder());
+  fail_over(session_, twin);
+  client().run(wire::Batch::kResend);
+  EXPECT_EQ(contents_of("page"), "old\n");
+}
+
+TEST_F(Spool, ARemovedFileThatOnlyALockstepBackupFindsAgainStaysHiddenWhenThatTakesOver) {
+  put("page", "old");
+  client().run(wire::Batch::kCut);
+  EXPECT_EQ(client().ask("remove page"), "ok\n");
+  replace("page", "old");
+  fs::last_write_time(folder_ / "page", fs::file_time_type::clock::now() - 1h);
+  session_.guest.skip(1500ms);
+  client().run(wire::Batch::kMirrored);
+  client().run(wire::Batch::kResend);
+  client().wait(1500ms);
+  EXPECT_EQ(contents_of("page"), "ENOENT\n");
 }
 
 TEST_F(Files, MakingOneByAPathThatEndsInASlashGivesEisdir) {
@@ -453,6 +480,15 @@ TEST_F(Spool, TouchingARemovedFileBringsBackNoneOfItsBytes) {
   std::ofstream(folder_ / "jobs", std::ios::app) << "new";
   EXPECT_EQ(contents_of("jobs"), "ENOENT\n");
   EXPECT_THAT(session_.guest.log(), HasSubstr("stays hidden"));
+}
+
+TEST_F(Spool, AppendingToTheNameOfARemovedFileMakesANewOne) {
+  put("jobs", "old");
+  EXPECT_EQ(client().ask("remove jobs"), "ok\n");
+  std::ofstream(folder_ / "jobs", std::ios::app) << "new";
+  const std::string contents = contents_of("jobs");
+  EXPECT_THAT(contents, testing::AnyOf("new\n", "ENOENT\n"));
+  support::known_bug(33, [&] { EXPECT_EQ(contents, "new\n"); });
 }
 
 TEST_F(Spool, AFileThatIsMadeJustAfterARemovalShows) {

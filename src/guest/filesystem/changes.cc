@@ -8,6 +8,7 @@
 #include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/folder.h"
+#include "guest/filesystem/later_files.h"
 #include "guest/filesystem/leftovers.h"
 #include "guest/filesystem/paths.h"
 #include "guest/filesystem/regular_file.h"
@@ -50,8 +51,9 @@ long hide_disk(Place& place) {
   if (long failure = give_name(place, nullptr)) return failure;
   // A folder that showed again would bring back all that was in it.
   if (!S_ISDIR(status.st_mode)) {
-    tree::find(place.path.view())->removed =
-        std::make_unique<leftovers::RemovedFile>(place.path, status);
+    Entry& entry = *tree::find(place.path.view());
+    entry.removed = std::make_unique<leftovers::RemovedFile>(place.path, status);
+    later_files::watch(entry);
   }
   return 0;
 }

@@ -146,30 +146,37 @@ RemovedFile::RemovedFile(const Path& path, const struct stat& status)
       size_(status.st_size),
       beginning_(digest_beginning(path, status, size_)) {}
 
-bool RemovedFile::has_given_way(const Path& path) const {
+Finding RemovedFile::look(const Path& path, int64_t& bytes_read) const {
   struct stat status {};
-  if (kernel(SYS_lstat, path.for_kernel(), &status) != 0) return false;
+  if (kernel(SYS_lstat, path.for_kernel(), &status) != 0) return Finding::kTheOld;
   const bool is_here = removed_by_ == this_guest();
   const int64_t written_at_ns = to_nanoseconds(status.st_mtim);
   const bool has_its_number = status.st_ino == number_;
-  if (has_its_number && status.st_size == size_ && written_at_ns == written_at_ns_) return false;
-  if (!is_here && to_nanoseconds(status.st_ctim) <= removed_at_ns_) return false;
+  if (has_its_number && status.st_size == size_ && written_at_ns == written_at_ns_)
+    return Finding::kTheOld;
+  if (!is_here && to_nanoseconds(status.st_ctim) <= removed_at_ns_) return Finding::kTheOld;
 
+  bytes_read += std::min(size_, kKnownBytes);
   if (status.st_size >= size_ && digest_beginning(path, status, size_) == beginning_) {
     // The same again is new only if it came to the disk of the machine that was then the primary.
     const bool came_to_a_backup =
         takeovers().count != takeovers_before_ ? written_at_ns <= takeovers().last_at_ns : !is_here;
-    if (status.st_size == size_ && came_to_a_backup) return false;
+    if (status.st_size == size_ && came_to_a_backup) return Finding::kTheOld;
     const int64_t born_ns = born_at_ns(path);
     const bool is_the_same_file = is_here ? has_its_number && born_ns == born_at_ns_
                                           : born_ns != 0 && born_ns <= removed_at_ns_;
-    if (is_the_same_file && size_ > 0) {
-      refuse("open", "a removed file that another program has touched or added to stays hidden", 0);
-      return false;
-    }
+    if (is_the_same_file && size_ > 0) return Finding::kTheOldTouched;
   }
-  note_vacancy(path.view(), removed_at_ns_, this_guest());
-  return true;
+  return Finding::kALater;
+}
+
+bool RemovedFile::gives_way(const Path& path) const {
+  int64_t bytes_read = 0;
+  const Finding found = look(path, bytes_read);
+  if (found == Finding::kTheOldTouched)
+    refuse("open", "a removed file that another program has touched or added to stays hidden", 0);
+  if (found == Finding::kALater) note_vacancy(path.view(), removed_at_ns_, this_guest());
+  return found == Finding::kALater;
 }
 
 void note_removal(std::string_view path) {

@@ -14,13 +14,18 @@
 
 namespace abreast::guest::leftovers {
 
+// No file at all counts as the old one.
+enum class Finding { kTheOld, kTheOldTouched, kALater };
+
 // What the disk had at a name that the server has removed, and still has. It is no folder.
 class RemovedFile : public heap::Allocated {
  public:
   RemovedFile(const Path& path, const struct stat& status);
 
-  // Whether this machine's disk now has a later file there. If so, this is needed no longer.
-  bool has_given_way(const Path& path) const;
+  // What this machine's disk has there now. It changes nothing, and adds to `bytes_read`.
+  Finding look(const Path& path, int64_t& bytes_read) const;
+  // Whether that is a later file. If so, the caller must drop this.
+  bool gives_way(const Path& path) const;
 
  private:
   int64_t removed_at_ns_;  // of the day

@@ -17,6 +17,7 @@ Immortal<boost::intrusive::set<Entry, boost::intrusive::key_of_value<PathOfEntry
 
 void point(Entry& entry, Node* node) {
   entry.removed.reset();
+  entry.watch_link.unlink();
   if (node != nullptr) node->hold().add_name();
   if (Node* before = std::exchange(entry.node, node)) {
     before->remove_name();
@@ -42,7 +43,7 @@ Entry* find(std::string_view path) {
 
 Entry* find_current(const Path& path) {
   Entry* entry = find(path.view());
-  if (entry == nullptr || !entry->removed || !entry->removed->has_given_way(path)) return entry;
+  if (entry == nullptr || !entry->removed || !entry->removed->gives_way(path)) return entry;
   remove(*entry);
   return nullptr;
 }

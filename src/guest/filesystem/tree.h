@@ -16,6 +16,7 @@ struct Entry : boost::intrusive::set_base_hook<>, heap::Allocated {
   KeptPath path;
   Node* node = nullptr;  // null if the server has removed what the disk has here
   std::unique_ptr<leftovers::RemovedFile> removed;  // that, unless it is a folder
+  ListLink watch_link;                              // see later_files.h
 };
 
 namespace tree {
