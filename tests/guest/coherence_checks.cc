@@ -276,6 +276,10 @@ void check_endings_of_paths() {
   ABREAST_CHECK(gives(ENOENT, link("old", "missing/")) &&
                 gives(ENOENT, symlink("old", "missing/")));
   ABREAST_CHECK(gives(EEXIST, mkdir("dangling/", 0700)) && gives(EEXIST, mkdir("old/", 0700)));
+  for (const char* path : {"old/", "missing/", "dangling/"}) {
+    ABREAST_CHECK(gives(EISDIR, creat(path, 0600)));
+    ABREAST_CHECK(gives(EISDIR, open(path, O_WRONLY | O_CREAT | O_EXCL, 0600)));
+  }
   ABREAST_CHECK(rename("empty//", "moved/") == 0 && rmdir("moved/") == 0);
   const int appended = open("other", O_WRONLY | O_APPEND);
   ABREAST_CHECK(gives(EINVAL, sendfile(appended, open("old", O_RDONLY), nullptr, 1)));

@@ -69,6 +69,10 @@ long sys_openat(int folder_fd, const char* path, int flags, mode_t mode) {
   if ((flags & O_PATH) != 0) flags &= O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
   bool exclusive = (flags & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL);
   Place place;
+  if ((flags & O_CREAT) != 0 && path != nullptr && std::string_view(path).ends_with('/')) {
+    if (long failure = find_name(folder_fd, path, place)) return failure;
+    if (place.ending == Place::Ending::kSlash) return -EISDIR;
+  }
   LastLink last = last_link(exclusive || (flags & O_NOFOLLOW) != 0);
   if (long failure = find_place(folder_fd, path, last, place)) return failure;
   HeldNode prepared;
@@ -82,7 +86,6 @@ long sys_openat(int folder_fd, const char* path, int flags, mode_t mode) {
   }
   if (!place.exists()) {
     if ((flags & O_CREAT) == 0) return -ENOENT;
-    if (std::string_view(path).ends_with('/')) return -EISDIR;
     return place.is_for_log ? open_log(place, flags) : open_regular(place, flags, masked(mode));
   }
   if (exclusive) return -EEXIST;
