@@ -1,4 +1,4 @@
-# Threads could see memory half cleared, and a touch of unmapped memory doesn't fault
+# Threads could see memory half cleared, and a touch of unmapped memory didn't fault
 
 **How it showed.** Both were read in the code, and then shown. On several cores, a thread saw the start of a stretch cleared by another's `MAP_FIXED`,
 and its end not yet. A store to what had been unmapped succeeded.
@@ -8,16 +8,17 @@ only the bookkeeping.
 
 **The fix.** Both calls now stop the other cores first.
 
-The second part is open. Each gap would need a protected range, and a server may have 300,000 gaps where Linux allows the runtime 65,530 ranges. Each
-`mmap` and `munmap` would also interrupt every core. What is stored in a gap is cleared before it is mapped again, so only a server that relies on the
-fault, or has a bug, is affected.
+What the server unmaps is now protected until it is used again. A server may have 300,000 gaps where Linux allows the runtime 65,530 ranges, so up to
+4,096 gaps are protected at a time, apart from the server's own limit on protected ranges. A touch in a further one still goes unnoticed, and what it
+stores is cleared before that is mapped again.
 
-Protecting up to 4,096 gaps was tried, and the touch then faulted. But each other core lifts a whole changed range and protects it again, which made
-`memory_checks` ten times as slow on several cores. That would have to be mended first.
+At first each other core lifted the whole of a changed range and protected it again, which made `memory_checks` ten times as slow on several cores. Each now
+changes only what differs.
 
-**The cost.** On several cores, `MADV_DONTNEED` interrupts the other threads, as `mprotect` does.
+**The cost.** One `mprotect` for each `munmap`, and one for each `mmap` that uses a gap. On several cores those and `MADV_DONTNEED` interrupt the other
+threads, as `mprotect` does.
 
-**The test.** `check_clearing_at_one_stroke` in `tests/guest/memory_checks.cc`. For the open part, `InAFolder.ATouchOfWhatWasUnmappedFaults`, which is
-expected to fail.
+**The test.** `check_clearing_at_one_stroke` in `tests/guest/memory_checks.cc`, and `InAFolder.ATouchOfWhatWasUnmappedFaults`, on one core, on three, and
+on bare Linux.
 
 Found by: outside testing.

@@ -428,12 +428,43 @@ void check_equal_stores() {
   _exit(1);
 }
 
+sigjmp_buf after_fault;
+
+bool is_unmapped(char* byte) {
+  struct sigaction action {};
+  action.sa_flags = SA_SIGINFO;
+  action.sa_sigaction = [](int, siginfo_t* details, void*) {
+    ABREAST_CHECK(details->si_code == SEGV_MAPERR);
+    siglongjmp(after_fault, 1);
+  };
+  sigaction(SIGSEGV, &action, nullptr);
+  if (sigsetjmp(after_fault, 1) != 0) return true;
+  *static_cast<volatile char*>(byte) = 1;
+  return false;
+}
+
+// More gaps than the runtime has ranges for must at least cost the server nothing.
 void check_unmapped() {
-  std::signal(SIGSEGV, [](int) { _exit(0); });
-  void* mapped = mmap(nullptr, kPage, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  ABREAST_CHECK(munmap(mapped, kPage) == 0);
-  *static_cast<volatile char*>(mapped) = 1;
-  _exit(1);
+  constexpr size_t kPages = 12'000;
+  auto map = [](char* at, size_t pages) {
+    const int flags = MAP_PRIVATE | MAP_ANONYMOUS | (at != nullptr ? MAP_FIXED : 0);
+    void* mapped = mmap(at, pages * kPage, kReadWrite, flags, -1, 0);
+    ABREAST_CHECK(mapped != MAP_FAILED);
+    return static_cast<char*>(mapped);
+  };
+  char* const first = map(nullptr, kPages);
+  auto page = [&](size_t number) { return first + number * kPage; };
+  ABREAST_CHECK(munmap(page(1), 5 * kPage) == 0 && is_unmapped(page(1)) && is_unmapped(page(5)));
+  ABREAST_CHECK(!is_unmapped(page(0)) && !is_unmapped(page(6)));
+  ABREAST_CHECK(read(open("old", O_RDONLY), page(2), 1) == -1 && errno == EFAULT);
+  for (size_t number = 7; number < kPages; number += 2) {
+    ABREAST_CHECK(munmap(page(number), kPage) == 0);
+  }
+  ABREAST_CHECK(is_unmapped(page(4001)) && !is_unmapped(map(page(3), 1)));
+  ABREAST_CHECK(mprotect(page(8), kPage, PROT_NONE) == 0);
+  map(page(0), kPages);
+  for (size_t number = 0; number < kPages; ++number) ABREAST_CHECK(*page(number) == 0);
+  ABREAST_CHECK(munmap(first, kPages * kPage) == 0 && is_unmapped(page(kPages - 1)));
 }
 
 }  // namespace

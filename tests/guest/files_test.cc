@@ -1250,9 +1250,13 @@ TEST_F(InAFolder, APrivatePageThatWasStoredToNoLongerFollowsItsFile) {
 }
 
 TEST_F(InAFolder, ATouchOfWhatWasUnmappedFaults) {
-  const std::string end = Driver(in_folder({"coherence_checks", "unmapped"})).run_to_exit();
+  for (size_t cores : {1, 3}) {
+    auto options = in_folder({"coherence_checks", "unmapped"});
+    options.cores = cores;
+    Driver guest(options);
+    EXPECT_EQ(guest.run_to_exit(), "exited with status 0") << cores << guest.log();
+  }
   EXPECT_EQ(run_bare("coherence_checks unmapped"), 0);
-  support::known_bug(39, [&] { EXPECT_EQ(end, "exited with status 0"); });
 }
 
 TEST_F(Files, AServerThatForksAsItStartsIsEndedWithTheReason) {

@@ -13,10 +13,15 @@ namespace {
 
 using Range = ProtectedRanges::Range;
 
+// Like PROT_NONE, but never joined with it.
+constexpr int kUnmapped = 0x100;
+
 ProtectedRanges wanted;
+size_t unmapped_ranges = 0;  // among those
 
 void protect(const Range& range, int protection) {
-  or_die(kernel(SYS_mprotect, range.begin, range.end - range.begin, protection), "protect memory");
+  or_die(kernel(SYS_mprotect, range.begin, range.end - range.begin, protection & ~kUnmapped),
+         "protect memory");
 }
 
 std::span<Range> overlapping(uintptr_t begin, uintptr_t end) {
@@ -25,9 +30,23 @@ std::span<Range> overlapping(uintptr_t begin, uintptr_t end) {
   return {first, std::ranges::lower_bound(first, all.end(), end, {}, &Range::begin)};
 }
 
-bool holds(ProtectedRanges& list, const Range& range) {
-  auto found = std::ranges::lower_bound(list.used(), range.begin, {}, &Range::begin);
-  return found != list.used().end() && *found == range;
+// The stretch from `at` in which the protection stays the same. It takes what is behind off `list`.
+Range stretch_from(uintptr_t at, std::span<Range>& list) {
+  while (!list.empty() && list.front().end <= at) list = list.subspan(1);
+  if (list.empty()) return {at, UINTPTR_MAX, kReadWrite};
+  const Range& next = list.front();
+  return next.begin > at ? Range{at, next.begin, kReadWrite} : Range{at, next.end, next.protection};
+}
+
+// Calls `visit` with each stretch that `to` protects otherwise than `from` does.
+template <typename Visit>
+void for_each_difference(std::span<Range> from, std::span<Range> to, Visit visit) {
+  for (uintptr_t at = 0; at != UINTPTR_MAX;) {
+    const Range before = stretch_from(at, from);
+    Range after = stretch_from(at, to);
+    at = after.end = std::min(before.end, after.end);
+    if (before.protection != after.protection) visit(after);
+  }
 }
 
 void splice(ProtectedRanges& list, size_t at, size_t removed, std::span<const Range> added) {
@@ -40,18 +59,12 @@ void splice(ProtectedRanges& list, size_t at, size_t removed, std::span<const Ra
   list.count += added.size() - removed;
 }
 
-}  // namespace
+bool is_unmapped(const Range& range) { return range.protection == kUnmapped; }
 
-void note_protection(uintptr_t address, size_t bytes, int protection) {
-  if (protection == kReadWrite) return;
-  for (ProtectedRanges* list : {&wanted, &machine().protected_ranges}) {
-    list->ranges[list->count++] = {address, address + bytes, protection};
-  }
-}
-
-long set_protection(uintptr_t address, size_t bytes, int protection) {
-  Range changed{address, address + bytes, protection & (kReadWrite | PROT_EXEC)};
-  if (changed.protection == kReadWrite && overlapping(changed.begin, changed.end).empty()) return 0;
+// Returns false if the list has no room.
+bool change(const Range& changed) {
+  if (changed.protection == kReadWrite && overlapping(changed.begin, changed.end).empty())
+    return true;
 
   // Ranges that only touch it are taken too, so that like ones are joined.
   std::span old = overlapping(changed.begin - 1, changed.end + 1);
@@ -69,9 +82,15 @@ long set_protection(uintptr_t address, size_t bytes, int protection) {
   if (!old.empty()) add({old.front().begin, changed.begin, old.front().protection});
   add(changed);
   if (!old.empty()) add({changed.end, old.back().end, old.back().protection});
-  if (wanted.count - old.size() + count > kMaxProtectedRanges) {
-    return refuse_at(Limit::kProtectedRanges, "mprotect", ENOMEM);
+  const size_t unmapped = unmapped_ranges - std::ranges::count_if(old, is_unmapped) +
+                          std::ranges::count_if(std::span(pieces).first(count), is_unmapped);
+  if (unmapped > kMaxUnmappedRanges) {
+    // Unless this is a new one, it would split one in two. That one is given up instead.
+    return !is_unmapped(changed) && change({old.front().begin, old.front().end, kReadWrite}) &&
+           change(changed);
   }
+  const size_t mapped = wanted.count - old.size() + count - unmapped;
+  if (mapped > kMaxProtectedRanges) return false;
 
   // As on Linux, every thread obeys the change before the call returns.
   cores::stop_others();
@@ -80,9 +99,39 @@ long set_protection(uintptr_t address, size_t bytes, int protection) {
   for (ProtectedRanges* list : {&wanted, &machine().protected_ranges}) {
     splice(*list, at, old.size(), std::span(pieces).first(count));
   }
-  gauge(Limit::kProtectedRanges).used = wanted.count;
+  unmapped_ranges = unmapped;
+  gauge(Limit::kProtectedRanges).used = mapped;
   protect(changed, changed.protection);
-  return 0;
+  return true;
+}
+
+}  // namespace
+
+void note_protection(uintptr_t address, size_t bytes, int protection) {
+  if (protection == kReadWrite) return;
+  for (ProtectedRanges* list : {&wanted, &machine().protected_ranges}) {
+    list->ranges[list->count++] = {address, address + bytes, protection};
+  }
+}
+
+long set_protection(uintptr_t address, size_t bytes, int protection) {
+  const bool fits = change({address, address + bytes, protection & (kReadWrite | PROT_EXEC)});
+  return fits ? 0 : refuse_at(Limit::kProtectedRanges, "mprotect", ENOMEM);
+}
+
+void protect_unmapped(uintptr_t address, size_t bytes) {
+  change({address, address + bytes, kUnmapped});
+}
+
+void unprotect_unmapped(uintptr_t address, size_t bytes) {
+  for (const uintptr_t end = address + bytes; address < end;) {
+    std::span found = overlapping(address, end);
+    auto next = std::ranges::find_if(found, is_unmapped);
+    if (next == found.end()) return;
+    const Range part{std::max(next->begin, address), std::min(next->end, end), kReadWrite};
+    change(part);
+    address = part.end;
+  }
 }
 
 int protection_at(uintptr_t address) {
@@ -131,11 +180,12 @@ void apply_protections() {
   ProtectedRanges& applied = machine().protected_ranges;
   if (std::ranges::equal(applied.used(), wanted.used())) return;
   if (machine().core == 0) cores::note_changed_protections();
-  for (const Range& range : applied.used()) {
-    if (!holds(wanted, range)) protect(range, kReadWrite);
-  }
-  for (const Range& range : wanted.used()) {
-    if (!holds(applied, range)) protect(range, range.protection);
+  // Linux walks all the page tables of what it is given, so that is no more than has changed. What
+  // needs no range comes first, or there could be too many for a moment.
+  for (const bool lifts : {true, false}) {
+    for_each_difference(applied.used(), wanted.used(), [&](const Range& range) {
+      if ((range.protection == kReadWrite) == lifts) protect(range, range.protection);
+    });
   }
   splice(applied, 0, applied.count, wanted.used());
 }

@@ -19,6 +19,9 @@ namespace abreast::guest {
 inline constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 
 inline constexpr size_t kMaxProtectedRanges = row_of(Limit::kProtectedRanges).most;
+// Stretches that the server has unmapped are in the list too, so that a touch faults. They don't
+// count towards its limit. Together the two stay within Linux's limit on a process's mappings.
+inline constexpr size_t kMaxUnmappedRanges = 4096;
 
 struct ProtectedRanges {
   struct Range {
@@ -32,7 +35,7 @@ struct ProtectedRanges {
   std::span<Range> used() { return {ranges.data(), count}; }
 
   size_t count;
-  std::array<Range, kMaxProtectedRanges> ranges;  // in order, and none overlap
+  std::array<Range, kMaxProtectedRanges + kMaxUnmappedRanges> ranges;  // in order, and none overlap
 };
 
 // All of these take whole pages of the image.
@@ -42,10 +45,14 @@ void note_protection(uintptr_t address, size_t bytes, int protection);
 
 // Fails with -ENOMEM if there would be too many ranges.
 long set_protection(uintptr_t address, size_t bytes, int protection);
+// For what the server has just unmapped. It does nothing if the list has no room.
+void protect_unmapped(uintptr_t address, size_t bytes);
+// Call before any of the stretch is used again.
+void unprotect_unmapped(uintptr_t address, size_t bytes);
 int protection_at(uintptr_t address);
 // Whether Linux could read the byte for the server. This one takes any address.
 bool is_readable(const void* byte);
-// How much is PROT_NONE.
+// How much that is mapped is PROT_NONE.
 size_t inaccessible_bytes();
 // Like window::zero(), whatever the protection.
 void zero_protected(uintptr_t address, size_t bytes);

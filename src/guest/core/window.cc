@@ -12,6 +12,7 @@
 #include "guest/core/immortal.h"
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
+#include "guest/core/protection.h"
 #include "guest/core/scavenger.h"
 #include "guest/core/stretches.h"
 
@@ -75,6 +76,7 @@ size_t remove_from_gaps(uintptr_t begin, uintptr_t end) {
 size_t claim(uintptr_t address, size_t bytes) {
   uintptr_t end = address + bytes;
   size_t claimed = remove_from_gaps(address, end);
+  unprotect_unmapped(address, bytes);
   if (address < untouched) zero(address, std::min(end, untouched) - address);
   if (uintptr_t used = std::max(address, lowest_border); used < end) zero(used, end - used);
   if (end > untouched) {
@@ -103,6 +105,7 @@ uintptr_t lower_border(size_t bytes) {
   const bool ends_in_gap = !gaps->empty() && gaps->rbegin()->end == untouched;
   if (bytes > border - (ends_in_gap ? gaps->rbegin()->begin : untouched)) return 0;
   border -= bytes;
+  unprotect_unmapped(border, bytes);
   lowest_border = std::min(lowest_border, border);
   if (border < untouched) remove_from_gaps(border, std::exchange(untouched, border));
   return border;
@@ -192,6 +195,7 @@ size_t give_back(uintptr_t address, size_t bytes) {
   uintptr_t end = std::min(address + bytes, untouched);
   if (begin == end) return 0;
   size_t freed = make_gap(begin, end);
+  protect_unmapped(begin, end - begin);
   gauge(Limit::kAddresses).used -= freed;
   scavenger::add(begin, end - begin);
   return freed;

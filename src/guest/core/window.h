@@ -1,5 +1,6 @@
 // The last and largest region of the image, from which all memory is handed out after the start.
-// It is mapped once, so the server's mmap and munmap change only bookkeeping that is in the image.
+// It is mapped once, so the server's mmap and munmap change only bookkeeping that is in the image,
+// and protections.
 #pragma once
 
 #include <cstddef>

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "guest/core/kernel.h"
+#include "guest/core/window.h"
 #include "guest/signals/signals.h"
 #include "guest/threads/turns.h"
 
@@ -91,6 +92,9 @@ void deliver(const siginfo_t& details, Frame* frame) {
 void handle_fault(Frame& frame) {
   siginfo_t details{.si_signo = frame.signal, .si_code = frame.code};
   details.si_addr = frame.address;
+  const auto page = reinterpret_cast<uintptr_t>(frame.address) / kPageBytes * kPageBytes;
+  if (frame.signal == SIGSEGV && frame.code == SEGV_ACCERR && window::is_free(page, kPageBytes))
+    details.si_code = SEGV_MAPERR;
   suspect_crash_until(after(kLongestCrashNs));
   deliver(details, &frame);
   suspect_crash_until(0);
