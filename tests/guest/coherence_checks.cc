@@ -280,6 +280,8 @@ void check_endings_of_paths() {
     ABREAST_CHECK(gives(EISDIR, creat(path, 0600)));
     ABREAST_CHECK(gives(EISDIR, open(path, O_WRONLY | O_CREAT | O_EXCL, 0600)));
   }
+  ABREAST_CHECK(gives(EBUSY, rename("missing", "shelf/.")));
+  ABREAST_CHECK(gives(ENOTEMPTY, rename("shelf/book", "shelf")));
   ABREAST_CHECK(rename("empty//", "moved/") == 0 && rmdir("moved/") == 0);
   const int appended = open("other", O_WRONLY | O_APPEND);
   ABREAST_CHECK(gives(EINVAL, sendfile(appended, open("old", O_RDONLY), nullptr, 1)));

@@ -464,9 +464,7 @@ TEST_F(Spool, ARemovedFileThatOnlyALockstepBackupFindsAgainStaysHiddenWhenThatTa
 TEST_F(Files, MakingOneByAPathThatEndsInASlashGivesEisdir) {
   put("prices", "abc");
   Session session(in_folder());
-  const std::string answer = session.client.ask("append prices/");
-  EXPECT_THAT(answer, testing::AnyOf("EISDIR\n", "ENOTDIR\n"));
-  support::known_bug(111, [&] { EXPECT_EQ(answer, "EISDIR\n"); });
+  EXPECT_EQ(session.client.ask("append prices/"), "EISDIR\n");
 }
 
 TEST_F(Spool, TouchingARemovedFileBringsBackNoneOfItsBytes) {

@@ -85,6 +85,7 @@ long copy_names(const Place& from, Place& to) {
 
 long check_replaceable(const Place& from, const Place& to) {
   if (is_inside(to.path.view(), from.path.view())) return -EINVAL;
+  if (is_inside(from.path.view(), to.path.view())) return -ENOTEMPTY;
   if (!to.exists()) return 0;
   if (from.is_folder() != to.is_folder()) return to.is_folder() ? -EISDIR : -ENOTDIR;
   return to.is_folder() ? check_empty(to) : 0;
@@ -161,9 +162,9 @@ long sys_renameat2(int from_fd, const char* from_path, int to_fd, const char* to
   if (long failure = prepared ? find_changeable(from_fd, from_path, from) : 0) return failure;
   if (long failure = find_changeable(to_fd, to_path, to)) return failure;
   if (ends_in_dots(from)) return -EBUSY;
+  if (ends_in_dots(to)) return flags == RENAME_NOREPLACE ? -EEXIST : -EBUSY;
   if (!from.exists()) return -ENOENT;
   if (to.exists() && flags == RENAME_NOREPLACE) return -EEXIST;
-  if (ends_in_dots(to)) return -EBUSY;
   if (!from.is_folder() && (from.ending != Place::Ending::kName || to.ending != from.ending))
     return -ENOTDIR;
   if (from.path.view() == to.path.view()) return 0;
