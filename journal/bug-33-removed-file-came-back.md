@@ -16,7 +16,10 @@ A tester found two ways in which a later file stayed hidden. The removal of a fi
 entry now knows which file it hides: on the same machine by its number, size and time, and on another by its time of change and its contents, since a copy may
 arrive there late. A first version allowed 2 s for that, and a deployment of the same release brought the file back; now an equal file shows only if it was
 written since the takeover, or if the primary [had found one](../src/guest/filesystem/later_files.h) on its own disk. One that is only touched or added to stays hidden, and is named, since its old bytes would come back. And files' times lag by a tick, so one that was made just after a removal seemed older. The machine that saw a name free now hides nothing
-there, and once it has seen the new file, nor do the others. To allow 20 ms on every machine was tried, and brought back a leftover that was as young. A folder that the server has removed from the disk stays hidden, since all that was in it would come back.
+there, and once it has seen the new file, nor do the others. To allow 20 ms on every machine was tried, and brought back a leftover that was as young.
+
+A folder that the server had removed from the disk stayed hidden for good, since all that was in it would have come back. The removals inside it are now kept, and
+whatever else another disk had there by then is a leftover. So it shows again when it is made anew, or when a lookup finds something new in it.
 
 The filter filled in time: see [bug 116](bug-116-the-filter-of-removed-names-filled.md).
 
@@ -36,10 +39,10 @@ and the disk's `f` now holds `oldnew`. Three things leave just that, with the sa
 To tell them apart the removal would have to reach the disk, and a guest never changes that. Any guess gives the server bytes that it shouldn't have in one of
 the cases, so the runtime gives none, and names the refusal. `Spool.AppendingToTheNameOfARemovedFileMakesANewOne` is expected to fail.
 
-**The cost.** Removing a disk's file digests up to 1 MiB of it, and the guest then looks at its disk once a second. A digest or two for each lookup on the disk, once the server has removed anything, and a listing for every 1,024 removals. It rests on
+**The cost.** Removing a disk's file digests up to 1 MiB of it, and the guest then looks at its disk once a second. Looking up a removed folder looks at up to 4,096 of its names, and those stay counted in `file_names`. A digest or two for each lookup on the disk, once the server has removed anything, and a listing for every 1,024 removals. It rests on
 files' times of change, and so on the machines' clocks being closer than a leftover is old. A folder that the guest's user can't list remembers only
 its latest removals.
 
-**The test.** `After/Leftover.DoesNotBringBackARemovedFileButALaterOneShows`, with one removal and with 3,001, and the tests of `Spool`.
+**The test.** `After/Leftover.DoesNotBringBackARemovedFileButALaterOneShows`, with one removal and with 3,001, and the tests of `Spool` and `RemovedFolder`.
 
 Found by: outside testing.

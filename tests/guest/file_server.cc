@@ -108,6 +108,8 @@ std::string answer(int fd, const std::string& line) {
     return std::to_string(status.st_uid) + ":" + std::to_string(status.st_gid);
   }
   if (verb == "remove") return outcome(unlink(word.c_str()));
+  if (verb == "clear") return std::to_string(std::filesystem::remove_all(word));
+  if (verb == "make") return outcome(mkdir(word.c_str(), 0700));
   if (verb == "churn") {
     for (int number = std::stoi(word); number > 0; --number) {
       const std::string name = "job" + std::to_string(number);

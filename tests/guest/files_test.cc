@@ -489,6 +489,78 @@ TEST_F(Spool, AppendingToTheNameOfARemovedFileMakesANewOne) {
   support::known_bug(33, [&] { EXPECT_EQ(contents, "new\n"); });
 }
 
+class RemovedFolder : public Spool {
+ protected:
+  RemovedFolder() {
+    deploy("site");
+    deploy("backups");
+    put("backups/inner/stale", "");
+    std::this_thread::sleep_for(20ms);  // files' times are coarse
+    tell_time();
+    EXPECT_EQ(client().ask("clear site"), "4\n");
+    EXPECT_EQ(client().ask("list"), "./backups\n");
+    std::this_thread::sleep_for(20ms);
+  }
+
+  void deploy(const fs::path& site) {
+    fs::create_directories(folder_ / site / "inner");
+    replace(site / "page", "old");
+    replace(site / "inner/job", "old");
+  }
+  void take_over() {
+    fail_over(session_, twin_);
+    twin_.set_time({.unix_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns});
+    client().run(wire::Batch::kResend);
+  }
+
+  Driver twin_{in_folder()};
+};
+
+TEST_F(RemovedFolder, ShowsAgainWithOnlyWhatIsPutIntoIt) {
+  put("site/inner/next", "new");
+  EXPECT_EQ(contents_of("site/inner/next"), "new\n");
+  EXPECT_EQ(client().ask("list site"), "site/inner\n");
+  EXPECT_EQ(client().ask("list site/inner"), "site/inner/next\n");
+  EXPECT_EQ(client().ask("clear site"), "3\n");
+  EXPECT_EQ(client().ask("list"), "./backups\n");
+  put("site/page", "another");
+  EXPECT_EQ(client().ask("list"), "./backups./site\n");
+  EXPECT_EQ(client().ask("list site"), "site/page\n");
+}
+
+TEST_F(RemovedFolder, ShowsAgainWhenItIsMadeAnew) {
+  fs::remove_all(folder_ / "site");
+  fs::create_directory(folder_ / "site");
+  EXPECT_EQ(client().ask("list"), "./backups./site\n");
+  deploy("site");
+  EXPECT_EQ(contents_of("site/inner/job"), "old\n");
+}
+
+TEST_F(RemovedFolder, BringsBackNoLeftoverOfTheNextMachines) {
+  take_over();
+  fs::remove_all(folder_ / "site");
+  fs::rename(folder_ / "backups", folder_ / "site");
+  EXPECT_EQ(client().ask("list"), "\n");
+  put("site/inner/next", "new");
+  ASSERT_EQ(contents_of("site/inner/next"), "new\n");
+  EXPECT_EQ(client().ask("list site/inner"), "site/inner/next\n");
+}
+
+TEST_F(RemovedFolder, StaysRemovedThoughTheSameReleaseCameLateToTheBackup) {
+  fail_over(session_, twin_);
+  fs::remove_all(folder_ / "site");
+  deploy("site");
+  twin_.set_time({.unix_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns});
+  client().run(wire::Batch::kResend);
+  EXPECT_EQ(client().ask("list"), "./backups\n");
+}
+
+TEST_F(RemovedFolder, StaysRemovedWhenTheServerMakesAndRemovesItsLike) {
+  for (const char* line : {"make site", "append site/page"}) EXPECT_EQ(client().ask(line), "ok\n");
+  EXPECT_EQ(client().ask("clear site"), "2\n");
+  EXPECT_EQ(client().ask("list"), "./backups\n");
+}
+
 TEST_F(Spool, AFileThatIsMadeJustAfterARemovalShows) {
   for (int round = 0; round < 50; ++round) {
     const std::string name = std::to_string(round);

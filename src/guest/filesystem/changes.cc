@@ -41,7 +41,7 @@ bool ends_in_dots(const Place& place) {
 }
 
 // Keeps any machine's disk from showing something there.
-long hide_disk(Place& place) {
+long hide_disk(Place& place, bool is_emptied) {
   if (!tree::shows_disk(folder_of(place.path.view()))) return 0;
   struct stat status {};
   if (kernel(SYS_lstat, place.path.for_kernel(), &status) != 0) {
@@ -49,12 +49,11 @@ long hide_disk(Place& place) {
     return 0;
   }
   if (long failure = give_name(place, nullptr)) return failure;
-  // A folder that showed again would bring back all that was in it.
-  if (!S_ISDIR(status.st_mode)) {
-    Entry& entry = *tree::find(place.path.view());
-    entry.removed = std::make_unique<leftovers::RemovedFile>(place.path, status);
-    later_files::watch(entry);
-  }
+  Entry& entry = *tree::find(place.path.view());
+  entry.removed = std::make_unique<leftovers::RemovedFile>(place.path, status);
+  entry.was_emptied = is_emptied;
+  if (is_emptied) leftovers::note_emptying(place.path.view());
+  later_files::watch(entry);
   return 0;
 }
 
@@ -62,9 +61,11 @@ long hide_disk(Place& place) {
 long remove(Place& place) {
   if (place.node != nullptr) place.node->note_change();
   bool is_folder = place.is_folder();
+  // A folder of the server's own may cover one of the disk's, whose names it never saw.
+  const bool is_emptied = is_folder && tree::shows_disk(place.path.view());
   if (tree::find(place.path.view()) != nullptr) place.node = nullptr;  // its disk name has gone
   tree::erase(place.path.view());
-  if (long failure = hide_disk(place)) return failure;
+  if (long failure = hide_disk(place, is_emptied)) return failure;
   if (is_folder) FolderPath::follow_removal(place.path.view());
   note_change_of_folder(place);
   return 0;
@@ -74,6 +75,7 @@ long remove(Place& place) {
 long copy_names(const Place& from, Place& to) {
   std::string_view folder = from.path.view();
   for (Entry* entry = nullptr; (entry = tree::next_inside(folder, entry)) != nullptr;) {
+    if (entry->node == nullptr) continue;
     std::string_view rest = entry->path.view();
     rest.remove_prefix(folder.size());
     Path path;

@@ -3,21 +3,22 @@
 #include <dirent.h>
 #include <fcntl.h>
 
+#include <array>
+
 #include "guest/core/kernel.h"
-#include "guest/core/machine.h"
 #include "guest/filesystem/path.h"
 
 namespace abreast::guest {
 
-// Calls `visit(path, record)` for all that this machine's disk has in `folder`, but for the dots.
-// The path is empty if it would be too long. `visit` may not use the machine's read block.
+// Calls `visit(path, record)` for all that this machine's disk has in `folder`, but for the dots,
+// until that returns false. The path is empty if it would be too long.
 template <typename Visit>
 long list_disk(std::string_view folder, Visit visit) {
   Path path;
   if (!path.append(folder)) return -ENAMETOOLONG;
   long fd = kernel(SYS_open, path.for_kernel(), O_RDONLY | O_DIRECTORY);
   if (fd < 0) return fd;
-  MutableBytes block = machine().read_block;
+  alignas(dirent64) std::array<uint8_t, 2048> block;  // `visit` may list another
   long count = 0;
   while ((count = kernel(SYS_getdents64, fd, block.data(), block.size())) > 0) {
     for (long at = 0; at < count;) {
@@ -27,7 +28,7 @@ long list_disk(std::string_view folder, Visit visit) {
       if (name == "." || name == "..") continue;
       path.cut_to(0);
       if (!path.append(folder) || !path.append("/") || !path.append(name)) path.cut_to(0);
-      visit(path, record);
+      if (!visit(path, record)) return kernel(SYS_close, fd), 0;
     }
   }
   kernel(SYS_close, fd);

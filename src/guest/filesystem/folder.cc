@@ -114,8 +114,9 @@ class Folder final : public StoredFile {
   long gather_from_disk() {
     return list_disk(path_.view(), [&](const Path& path, const dirent64& record) {
       if (!path.view().empty() && (tree::find_current(path) != nullptr || leftovers::include(path)))
-        return;
+        return true;
       items_.insert(*new Item(record.d_name, record.d_ino, record.d_type));
+      return true;
     });
   }
 

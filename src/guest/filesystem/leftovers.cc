@@ -9,6 +9,7 @@
 #include "base/digest.h"
 #include "guest/core/clock.h"
 #include "guest/core/immortal.h"
+#include "guest/core/machine.h"
 #include "guest/core/refusals.h"
 #include "guest/filesystem/disk_listing.h"
 #include "guest/filesystem/forgotten_names.h"
@@ -51,10 +52,11 @@ struct History {
   std::optional<Vacancy> vacancy_of(std::string_view text) {
     const Digest path = digest_of(text);
     if (auto found = removals.find(path); found != removals.end()) return found->second;
-    if (listed_by == 0 || listed.contains(path)) return std::nullopt;
+    if (listed.contains(path)) return std::nullopt;
+    if (listed_by == 0) return emptied;
     const Digest shape = shape_of(text);
     const std::optional<int64_t> removed_ns = forgotten.removed_by_ns(path, shape);
-    if (!removed_ns) return std::nullopt;
+    if (!removed_ns) return emptied;
     if (listed_by != this_guest())
       return Vacancy{std::min(*removed_ns, listed_at_ns), listed_by, shape};
     listed.insert(path);  // it has come to this disk since, however old it seems
@@ -66,6 +68,7 @@ struct History {
   Paths listed;
   int64_t listed_at_ns = 0;
   int64_t listed_by = 0;
+  std::optional<Vacancy> emptied;  // of every name, if the server has removed the folder
 };
 
 Immortal<ByPath<History>> folders;
@@ -95,13 +98,15 @@ void replace_by_listing(std::string_view folder, History& history) {
     } else {
       listed.insert(digest_of(path.view()));
     }
+    return true;
   });
   for (const auto& [path, vacancy] : history.removals)
     forgotten.add(path, vacancy.shape, vacancy.at_ns);
   history = {.removals = std::move(hiding),
              .listed = std::move(listed),
              .listed_at_ns = time_of_day_ns(),
-             .listed_by = this_guest()};
+             .listed_by = this_guest(),
+             .emptied = history.emptied};
 }
 
 // Zero if the file system doesn't say.
@@ -143,6 +148,7 @@ RemovedFile::RemovedFile(const Path& path, const struct stat& status)
       number_(status.st_ino),
       born_at_ns_(born_at_ns(path)),
       written_at_ns_(to_nanoseconds(status.st_mtim)),
+      is_folder_(S_ISDIR(status.st_mode)),
       size_(status.st_size),
       beginning_(digest_beginning(path, status, size_)) {}
 
@@ -152,6 +158,12 @@ Finding RemovedFile::look(const Path& path, int64_t& bytes_read) const {
   const bool is_here = removed_by_ == this_guest();
   const int64_t written_at_ns = to_nanoseconds(status.st_mtim);
   const bool has_its_number = status.st_ino == number_;
+  if (is_folder_) {
+    const bool is_new = takeovers().count != takeovers_before_
+                            ? born_at_ns(path) > takeovers().last_at_ns
+                            : is_here && (!has_its_number || born_at_ns(path) != born_at_ns_);
+    return is_new ? Finding::kALater : Finding::kTheOld;
+  }
   if (has_its_number && status.st_size == size_ && written_at_ns == written_at_ns_)
     return Finding::kTheOld;
   if (!is_here && to_nanoseconds(status.st_ctim) <= removed_at_ns_) return Finding::kTheOld;
@@ -186,6 +198,14 @@ void note_removal(std::string_view path) {
       std::max(kRemovalsBeforeListing, history.listed.size())) {
     replace_by_listing(folder_of(path), history);
   }
+}
+
+void note_emptying(std::string_view folder) {
+  History& history = (*folders)[digest_of(folder)];
+  // This disk may have leftovers that only an earlier emptying has hidden.
+  const bool is_known_here = !history.emptied || history.emptied->seen_by == this_guest();
+  history.emptied = {time_of_day_ns(), is_known_here ? this_guest() : 0};
+  for (auto& [path, vacancy] : history.removals) vacancy.at_ns = time_of_day_ns();
 }
 
 bool include(const Path& path) {

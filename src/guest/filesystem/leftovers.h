@@ -17,7 +17,8 @@ namespace abreast::guest::leftovers {
 // No file at all counts as the old one.
 enum class Finding { kTheOld, kTheOldTouched, kALater };
 
-// What the disk had at a name that the server has removed, and still has. It is no folder.
+// What the disk had at a name that the server has removed, and still has. A folder counts as the
+// old one until it is made anew, whatever is put into it.
 class RemovedFile : public heap::Allocated {
  public:
   RemovedFile(const Path& path, const struct stat& status);
@@ -34,12 +35,15 @@ class RemovedFile : public heap::Allocated {
   ino_t number_;  // these three are of that machine's copy
   int64_t born_at_ns_;
   int64_t written_at_ns_;
+  bool is_folder_;
   int64_t size_;
   Digest beginning_;
 };
 
 // For a name that the disk doesn't have. The folder of `path` must show the disk.
 void note_removal(std::string_view path);
+// For a folder that showed the disk, and that the server has found empty and removed.
+void note_emptying(std::string_view folder);
 // Whether what this machine's disk has at `path` is a leftover.
 bool include(const Path& path);
 

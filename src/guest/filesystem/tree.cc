@@ -4,9 +4,14 @@
 
 #include "guest/core/gauges.h"
 #include "guest/core/immortal.h"
+#include "guest/filesystem/disk_listing.h"
 
 namespace abreast::guest {
 namespace {
+
+// So that looking up a removed folder takes some milliseconds at most.
+constexpr int kMaxNamesInSearch = 4096;
+constexpr int64_t kMaxBytesInSearch = 8 << 20;
 
 struct PathOfEntry {
   using type = std::string_view;
@@ -18,6 +23,7 @@ Immortal<boost::intrusive::set<Entry, boost::intrusive::key_of_value<PathOfEntry
 void point(Entry& entry, Node* node) {
   entry.removed.reset();
   entry.watch_link.unlink();
+  entry.was_emptied = false;
   if (node != nullptr) node->hold().add_name();
   if (Node* before = std::exchange(entry.node, node)) {
     before->remove_name();
@@ -32,6 +38,29 @@ void remove(Entry& entry) {
   --gauge(Limit::kFileNames).used;
 }
 
+// Whether another program has put something into a folder that was emptied, at any depth.
+bool has_later_contents(std::string_view folder) {
+  bool is_found = false;
+  int names = 0;
+  int64_t bytes_read = 0;
+  auto goes_on = [&] {
+    return !is_found && ++names < kMaxNamesInSearch && bytes_read < kMaxBytesInSearch;
+  };
+  auto look_at = [&](const Path& path, const dirent64&) {
+    const Entry* entry = tree::find(path.view());
+    is_found = entry == nullptr ? !leftovers::include(path)
+                                : entry->removed && entry->removed->look(path, bytes_read) ==
+                                                        leftovers::Finding::kALater;
+    return goes_on();
+  };
+  list_disk(folder, look_at);
+  for (Entry* inner = nullptr;
+       goes_on() && (inner = tree::next_inside(folder, inner)) != nullptr;) {
+    if (inner->was_emptied) list_disk(inner->path.view(), look_at);
+  }
+  return is_found;
+}
+
 }  // namespace
 
 namespace tree {
@@ -43,7 +72,9 @@ Entry* find(std::string_view path) {
 
 Entry* find_current(const Path& path) {
   Entry* entry = find(path.view());
-  if (entry == nullptr || !entry->removed || !entry->removed->gives_way(path)) return entry;
+  if (entry == nullptr || !entry->removed) return entry;
+  if (!entry->removed->gives_way(path) && !(entry->was_emptied && has_later_contents(path.view())))
+    return entry;
   remove(*entry);
   return nullptr;
 }
@@ -77,7 +108,9 @@ long put(std::string_view path, Node* node) {
 }
 
 void erase(std::string_view path) {
-  while (Entry* inner = next_inside(path, nullptr)) remove(*inner);
+  for (Entry* kept = nullptr; Entry* inner = next_inside(path, kept);) {
+    inner->removed ? void(kept = inner) : remove(*inner);
+  }
   if (Entry* entry = find(path)) remove(*entry);
 }
 

@@ -15,14 +15,17 @@ struct Entry : boost::intrusive::set_base_hook<>, heap::Allocated {
 
   KeptPath path;
   Node* node = nullptr;  // null if the server has removed what the disk has here
-  std::unique_ptr<leftovers::RemovedFile> removed;  // that, unless it is a folder
+  std::unique_ptr<leftovers::RemovedFile> removed;  // that
   ListLink watch_link;                              // see later_files.h
+  // That is a folder, of which each name has been removed too. So any other is new.
+  bool was_emptied = false;
 };
 
 namespace tree {
 
 Entry* find(std::string_view path);
-// The same, but first erases a removal if another program has made a file of that name since.
+// The same, but first erases a removal if another program has made a file of that name since, or
+// put one into the folder that had it.
 Entry* find_current(const Path& path);
 // Whether what the disk has in `folder` shows, apart from the entries here. The folder must exist.
 bool shows_disk(std::string_view folder);
@@ -33,7 +36,7 @@ Entry* next_inside(std::string_view folder, const Entry* previous);
 long check_room();
 // Gives `path` to `node`, or hides the disk's file if that is null. Gives -ENOSPC at the limit.
 long put(std::string_view path, Node* node);
-// Whatever the disk has at and inside `path` shows again.
+// Whatever the disk has at and inside `path` shows again, but for removals inside it.
 void erase(std::string_view path);
 
 }  // namespace tree
