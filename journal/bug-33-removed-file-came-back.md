@@ -25,7 +25,8 @@ The filter filled in time: see [bug 116](bug-116-the-filter-of-removed-names-fil
 
 An equal file that was put back on both disks stayed hidden if a takeover came before the server had asked for it, since the new primary can't tell that it
 came to the old one's disk too. So the primary looks at 64 removed names each second, and asks for a checkpoint when it finds one. A lockstep backup looks too, since
-it runs the same code, but its finding waits for a cut, where it is overwritten.
+it runs the same code, but its finding waits for a cut, where it is overwritten. And after a switchover such a file never showed, since no guest knew that its machine had become
+the primary. The first batch now says so, which took a new version of the link.
 
 **Open, and no fix is possible.** A removed file that was not empty, and is only touched or added to, stays hidden. Say that the server has removed `f`, which held `old`,
 and the disk's `f` now holds `oldnew`. Three things leave just that, with the same number and time of birth, and Linux has another answer for each:
@@ -43,6 +44,6 @@ the cases, so the runtime gives none, and names the refusal. `Spool.AppendingToT
 files' times of change, and so on the machines' clocks being closer than a leftover is old. A folder that the guest's user can't list remembers only
 its latest removals.
 
-**The test.** `After/Leftover.DoesNotBringBackARemovedFileButALaterOneShows`, with one removal and with 3,001, and the tests of `Spool` and `RemovedFolder`.
+**The test.** `After/Leftover.DoesNotBringBackARemovedFileButALaterOneShows`, with one removal and with 3,001, and the tests of `Spool` and `RemovedFolder`. The simulator's `switchover_is_not_told`.
 
 Found by: outside testing.

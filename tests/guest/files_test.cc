@@ -421,6 +421,19 @@ TEST_F(Spool, TheSameReleaseAgainShowsOnlyIfItComesAfterTheTakeover) {
   EXPECT_EQ(contents_of("page"), "old\n");
 }
 
+TEST_F(Spool, ARemovedFileThatIsPutBackAfterASwitchoverShows) {
+  put("page", "old");
+  EXPECT_EQ(client().ask("remove page"), "ok\n");
+  Driver twin(in_folder());
+  fail_over(session_, twin);
+  twin.set_time({.unix_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns});
+  client().run(wire::Batch::kSwitchedOver);
+  EXPECT_EQ(contents_of("page"), "ENOENT\n");
+  std::this_thread::sleep_for(20ms);  // files' times are coarse
+  replace("page", "old");
+  EXPECT_EQ(contents_of("page"), "old\n");
+}
+
 TEST_F(Spool, ARemovedFileThatWasPutBackShowsAfterAFailoverThoughNobodyHadAsked) {
   put("page", "old");
   EXPECT_EQ(client().ask("remove page"), "ok\n");

@@ -149,6 +149,7 @@ class Host final : public replica::Environment {
     bool changed_role = false;
     uint64_t replayed = 0;
     bool dead = false;
+    bool owes_word_of_switchover = false;  // to its guest
 
     std::shared_ptr<Link> link;
     bool link_down = false;

@@ -18,7 +18,7 @@ void Host::start_guest() {
   process_->guest.emplace(world_, *this);
   process_->has_state = process_->is_unchecked = process_->guest_killed = false;
   process_->last_batch = 0;
-  process_->is_overhearing = false;
+  process_->is_overhearing = process_->owes_word_of_switchover = false;
   world_.replays->on_new_guest(index_);
   // A replica draws its incarnation just before it starts a guest.
   process_->incarnation = last_random_;
@@ -55,6 +55,11 @@ void Host::write_to_guest(std::initializer_list<Bytes> record) {
     process_->cut_at = world_.now();
     world_.reached(Step::kCutIssued, *this);
   }
+  constexpr uint8_t kNewPrimary =
+      wire::Batch::kSwitchedOver | wire::Batch::kResend | wire::Batch::kRevived;
+  world_.require(
+      !std::exchange(process_->owes_word_of_switchover, false) || (batch->flags & kNewPrimary) != 0,
+      "contract: a guest was not told of a switchover");
   if ((batch->flags & wire::Batch::kRevived) != 0) world_.oracle->on_revival();
   if ((batch->flags & wire::Batch::kResend) == 0) return;
   bool backup_releases = process_->term == kNoTerm && process_->link;
@@ -338,6 +343,7 @@ void Host::reverse_image(uint64_t epoch) {
   end_feed();
   if (process_->copier->sender() != nullptr) process_->follows_in = epoch;
   process_->copier->switch_over(epoch);
+  process_->owes_word_of_switchover = true;
   world_.reached(Step::kImageReversed, *this);
 }
 

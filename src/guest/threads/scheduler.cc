@@ -66,7 +66,7 @@ void take_batch() {
   if (time && set_time_of_day(*time)) hooks.after_clock_step();
   while (auto change = header.take<wire::NewLimit>()) move_limit(*change);
   renew_entropy(batch.stamp_ns, (batch.flags & wire::Batch::kResend) != 0);
-  if ((batch.flags & wire::Batch::kResend) != 0)
+  if ((batch.flags & (wire::Batch::kResend | wire::Batch::kSwitchedOver)) != 0)
     seen_takeovers = {seen_takeovers.count + 1, time_of_day_ns()};
   if ((batch.flags & wire::Batch::kRevived) != 0) revive();
   inject_delay();

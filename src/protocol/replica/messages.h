@@ -211,7 +211,7 @@ struct Message {
 };
 
 // Rises whenever any message changes, those of the image included.
-inline constexpr uint32_t kLinkVersion = 23;
+inline constexpr uint32_t kLinkVersion = 24;
 
 void send_message(LinkPort& link, const Message& message);
 

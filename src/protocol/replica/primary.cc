@@ -796,7 +796,7 @@ void Primary::inherit(const InheritedLink& link) {
   is_releasing_ = false;
   comparator_.commit(lockstep::Comparator::Mode::kAlone);
   comparator_.count_all_as_inherited();
-  owed_batch_ = 0;  // nothing was lost, so nothing is sent again
+  owed_batch_ = wire::Batch::kSwitchedOver;  // nothing was lost, so nothing is sent again
 }
 
 // Either replica may have been asked.

@@ -88,6 +88,8 @@ struct Batch {
   static constexpr uint8_t kTableIsKnown = 32;
   // Both twins run it.
   static constexpr uint8_t kMirrored = 64;
+  // It is the first from the primary that a switchover has made. After a failover, kResend says so.
+  static constexpr uint8_t kSwitchedOver = 128;
 
   RecordKind kind = RecordKind::kBatch;
   uint8_t flags = 0;
