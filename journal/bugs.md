@@ -44,7 +44,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 37 | [On several cores, signals to the process were lost](bug-37-cores-lost-signals.md) | fixed |
 | 38 | [A library's wrapper of `write` was never called](bug-38-wrapper-library-was-bypassed.md) | fixed |
 | 39a | [A scan of a dead guest could succeed, and find nothing](bug-39a-a-dead-guest-seemed-to-have-written-nothing.md) | fixed |
-| 39b | [Large files with one size, time and beginning pass for equal](bug-39b-large-files-pass-for-equal.md) | **open**, wholly or in part |
+| 39b | [Large files with one size, time and beginning passed for equal](bug-39b-large-files-pass-for-equal.md) | fixed |
 | 39c | [A library that looked up the vDSO read this machine's clocks](bug-39c-the-vdso-gave-the-machines-time.md) | fixed |
 | 39d | [Threads could see memory half cleared, and a touch of unmapped memory didn't fault](bug-39d-pages-were-cleared-word-by-word.md) | fixed |
 | 39e | [A read from FUSE could escape the checkpoint, and two more ways for files to differ](bug-39e-three-ways-for-a-file-to-differ.md) | fixed |

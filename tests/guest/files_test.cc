@@ -1233,10 +1233,49 @@ TEST_F(HugeFile, IsOpenedAtOnceAndKnownWhollySoonAfter) {
   EXPECT_EQ(ending_after(2900ms), "EIO\n");
 }
 
-TEST_F(HugeFile, IsKnownWhollyFromTheStart) {
-  const std::string read = ending_after(0s);
-  EXPECT_THAT(read, testing::AnyOf("new\n", "EIO\n"));
-  support::known_bug(39, [&] { EXPECT_EQ(read, "EIO\n"); });
+// The server reads the middle of one copy, and just after that the end of the next machine's.
+class HugeFileJustOpened : public HugeFile {
+ protected:
+  std::string ending_after_reading_the_middle(const std::string& next_middle, Duration open_for) {
+    replace_both("old", "old");
+    Session session(short_of_room());
+    Client& client = session.client;
+    client.run(wire::Batch::kCut);
+    EXPECT_EQ(client.ask("open cards"), "ok\n");
+    client.wait(open_for);
+    client.ask("seek " + std::to_string(kEndingAt / 2));
+    EXPECT_EQ(client.ask("read 3"), "old\n");
+    client.ask("seek " + std::to_string(kEndingAt / 4));  // since the last read is checked first
+    client.ask("read 1");
+    client.ask("seek " + std::to_string(kEndingAt));
+    Driver twin(in_folder());
+    fail_over(session, twin);
+    replace_both(next_middle, next_middle);
+    const size_t before = client.received.size();
+    client.ask("read 3");
+    batches_ = 1;
+    for (; client.received.size() == before && batches_ < 10'000; ++batches_) client.run();
+    return client.received.substr(before);
+  }
+
+  void replace_both(const std::string& middle, const std::string& ending) {
+    replace_ending(ending);
+    std::fstream(folder_ / "cards", std::ios::in | std::ios::out).seekp(kEndingAt / 2) << middle;
+    fs::last_write_time(folder_ / "cards", time_);
+  }
+
+  int batches_ = 0;
+};
+
+TEST_F(HugeFileJustOpened, IsNeverReadHalfFromEachOfTwoCopies) {
+  for (const Duration open_for : {0ms, 1200ms}) {
+    EXPECT_EQ(ending_after_reading_the_middle("new", open_for), "EIO\n");
+  }
+}
+
+TEST_F(HugeFileJustOpened, IsReadOnFromAnEqualCopyWhichIsComparedInSteps) {
+  EXPECT_EQ(ending_after_reading_the_middle("old", 1200ms), "old\n");
+  EXPECT_GT(batches_, 2);
 }
 
 // The parameter is the line that makes the call.

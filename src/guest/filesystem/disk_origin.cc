@@ -310,6 +310,12 @@ int64_t DiskOrigin::tag_more() {
   return blocks_.tag_more(*copy, size_);
 }
 
+int64_t DiskOrigin::compare_more(int64_t offset, size_t bytes) const {
+  const int64_t end = offset + std::min<size_t>(bytes, std::max(size_ - offset, 0L));
+  OpenedFile* copy = end > offset && lacks_tags() ? look_for_own_copy() : nullptr;
+  return copy == nullptr ? 0 : blocks_.compare_more(*copy, size_, offset, end);
+}
+
 int64_t DiskOrigin::readable_size() const {
   const OpenedFile* copy = find_open(key_);
   struct stat status {};

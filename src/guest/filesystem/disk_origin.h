@@ -72,6 +72,8 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   bool lacks_tags() const;
   // See ReadBlocks::tag_more().
   int64_t tag_more();
+  // See ReadBlocks::compare_more().
+  int64_t compare_more(int64_t offset, size_t bytes) const;
 
   long read(MutableBytes destination, int64_t offset);
   // The first stretch of [offset, end) that is no hole on this disk. Empty if there is none.

@@ -141,6 +141,10 @@ long fill_in_steps(const MappedRange& range) {
     };
     size_t most = LongCall::kStepBytes;
     while (most < step.end - at && bytes_in(2 * most) <= LongCall::kStepBytes) most *= 2;  // holes
+    if (const int64_t compared = file->compare_more(step.offset, most)) {
+      call.count(compared);
+      continue;
+    }
     at = step.end = std::min(step.end, at + most);
     if (long failure = file->fill(step)) return failure;
     if (at < range.end) call.count(file->stored_bytes(step.offset, at - step.begin));

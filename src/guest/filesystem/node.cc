@@ -67,6 +67,10 @@ long Node::copy_more(int64_t most) {
   int64_t total = 0;
   while (total < most && !has_whole_copy()) {
     auto [from, to] = origin_->next_data(*copied_to_, contents_.size());
+    if (const int64_t compared = compare_more(from, block.size())) {
+      total += compared;
+      continue;
+    }
     long count = origin_->read(block.first(std::min<size_t>(block.size(), to - from)), from);
     if (count < 0) return drop_copy(), count;
     contents_.write(block.first(count), from);

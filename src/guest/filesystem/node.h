@@ -9,6 +9,7 @@
 #include "guest/filesystem/disk_origin.h"
 #include "guest/filesystem/mapping.h"
 #include "guest/filesystem/range_locks.h"
+#include "guest/threads/thread.h"
 
 namespace abreast::guest {
 
@@ -69,6 +70,11 @@ class Node : public heap::Allocated {
   // How much memory a mapping of that part takes at once. Holes take none.
   size_t stored_bytes(int64_t offset, size_t bytes) const;
   long read(MutableBytes destination, int64_t offset);
+  // Just after a takeover, read() may first have to compare much of a large file. This does a step
+  // of that, for a caller that can pause in between, and says for how many bytes: 0 in the end.
+  int64_t compare_more(int64_t offset, size_t bytes) const {
+    return is_on_disk() && !has_whole_copy() ? origin_->compare_more(offset, bytes) : 0;
+  }
   // These three need it to be in the image. They keep its mappings up to date.
   long write(Bytes source, int64_t offset);
   long resize(int64_t bytes);
@@ -82,6 +88,10 @@ class Node : public heap::Allocated {
   // Takes in what the server has stored through a mapping, before that stops being writable.
   void take_back(const Mapping& mapping);
   void take_back(Bytes page, int64_t offset);
+
+  // The thread whose long call has paused while others must keep off: see stored_file.cc.
+  const Thread* turn = nullptr;
+  bool is_anothers_turn() const { return turn != nullptr && turn != running_thread; }
 
   // On Linux these two kinds ignore each other.
   RangeLocks record_locks;  // of fcntl()

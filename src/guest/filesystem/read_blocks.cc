@@ -77,6 +77,8 @@ BlockTag tag_of(OpenedFile& copy, int64_t size, int64_t block) {
 
 bool ReadBlocks::admit(OpenedFile& copy, int64_t size, int64_t from, int64_t to) {
   if (!catch_up(copy, size)) return false;
+  while (compare_more(copy, size, from, to) > 0) continue;
+  if (rule_out(copy)) return false;
   const int64_t block_bytes = block_bytes_for(size);
   for (int64_t block = from / block_bytes; block * block_bytes < to; ++block) {
     const BlockTag tag = tag_of(copy, size, block);
@@ -84,11 +86,19 @@ bool ReadBlocks::admit(OpenedFile& copy, int64_t size, int64_t from, int64_t to)
     if (entry->second != tag) return false;
     last_read_ = block;
     if (!added) continue;
-    const bool caught_up = tags_.size() == 1 || copy.blocks.equal_sum == sum_;
     sum_ += keyed_hash(HashUse::kFiles, tag[0] + block);
-    if (caught_up) copy.blocks.equal_sum = sum_;
+    copy.blocks.equal_sum = sum_;
   }
   return true;
+}
+
+int64_t ReadBlocks::compare_more(OpenedFile& copy, int64_t size, int64_t from, int64_t to) const {
+  if (empty() || is_whole(size) || copy.blocks.equal_sum == sum_) return 0;
+  const int64_t block_bytes = block_bytes_for(size);
+  for (int64_t block = from / block_bytes; block * block_bytes < to; ++block) {
+    if (!tags_.contains(block)) return catch_up(copy, size) ? kBytesPerCatchUp : 0;
+  }
+  return 0;
 }
 
 int64_t ReadBlocks::tag_more(OpenedFile& copy, int64_t size) {
@@ -120,7 +130,8 @@ bool ReadBlocks::catch_up(OpenedFile& copy, int64_t size) const {
   int64_t left = kBytesPerCatchUp / block_bytes_for(size);
   for (auto entry = tags_.lower_bound(first); entry != tags_.end(); ++entry) {
     auto [block, tag] = *entry;
-    if (!is_tagged(own_tag(copy, size, block)) && left-- == 0) {
+    const BlockTag* own = own_tag(copy, size, block);
+    if (own != nullptr && !is_tagged(own) && left-- == 0) {
       blocks.next = block;
       return true;
     }

@@ -12,16 +12,23 @@ namespace abreast::guest {
 // and each machine holds its own copy to those as it reads. So no byte ever has two values, and a
 // machine that takes over need not read the whole file first.
 //
+// A block is given its tag only from a copy that has been held to all the others. So all that the
+// server has read is one copy's, even if it changed machines before the file was wholly tagged.
+//
 // A tag rests on Poly1305 under a key that never leaves the image. Two blocks that were chosen
 // without that key have one tag with a chance of at most 2^-91.
 class ReadBlocks {
  public:
   // These two return false if `copy` is known to differ. `size` is the file's.
 
-  // Call before reading [from, to).
+  // Call before reading [from, to). It may take long, unless compare_more() has given 0.
   bool admit(OpenedFile& copy, int64_t size, int64_t from, int64_t to);
   // Checks a few more of the blocks that only other machines have read.
   bool catch_up(OpenedFile& copy, int64_t size) const;
+
+  // A step of the checking that must come before [from, to) is admitted. Says for how many bytes it
+  // has worked, which is 0 once that is done or `copy` is known to differ.
+  int64_t compare_more(OpenedFile& copy, int64_t size, int64_t from, int64_t to) const;
 
   // A step towards the image having every block's tag, and `copy` having been held to them. Says
   // for how many bytes it has worked, which is 0 once that is done or `copy` is known to differ.

@@ -9,6 +9,7 @@
 #include "guest/files/waiting.h"
 #include "guest/signals/signals.h"
 #include "guest/threads/bad_pointers.h"
+#include "guest/threads/long_call.h"
 
 namespace abreast::guest {
 namespace {
@@ -28,6 +29,35 @@ bool is_too_big(const StoredFile& file, int64_t bytes) {
   return bytes > file.size() && bytes > most_file_bytes();
 }
 
+// As on Linux, a write is not mixed with another, nor a use of a position with another. So whoever
+// pauses in one of those has the file's turn until its call ends, and the others wait for that.
+class Turn final : public KeptByCall, public heap::Allocated {
+ public:
+  static void await(StoredFile& file) {
+    if (!file.node().is_anothers_turn()) return;
+    keep_until_call_ends(file);
+    while (file.node().is_anothers_turn()) wait_for_next_batch();
+  }
+
+  static void take(StoredFile& file) {
+    await(file);
+    if (std::exchange(file.node().turn, running_thread) != nullptr) return;
+    keep_until_call_ends(file);
+    auto* turn = new Turn(file.node());
+    turn->next = std::exchange(running_thread->kept, turn);
+  }
+
+ private:
+  explicit Turn(Node& node) : node_(node) {}
+
+  void let_go() override {
+    node_.turn = nullptr;
+    delete this;
+  }
+
+  Node& node_;
+};
+
 // Goes on until a piece falls short. One that fails is left in `buffers`, so that a caller who
 // tries again doesn't skip it.
 long transfer_at(StoredFile& file, bool writing, Buffers& buffers, int64_t offset) {
@@ -35,9 +65,14 @@ long transfer_at(StoredFile& file, bool writing, Buffers& buffers, int64_t offse
   int64_t room = writing ? most_file_bytes() - offset : INT64_MAX;
   if (room <= 0 && buffers.remaining() > 0) return file_too_big();
   long total = 0;
-  while (buffers.remaining() > 0) {
+  for (LongCall call; buffers.remaining() > 0;) {
     Buffers rest = buffers;
     MutableBytes piece = rest.take(room - total);
+    if (const int64_t compared = file.node().compare_more(offset + total, piece.size())) {
+      Turn::take(file);
+      call.count(compared);
+      continue;
+    }
     if (writing) touch_for_reading(piece);
     long count =
         writing ? file.write_at(piece, offset + total) : file.read_at(piece, offset + total);
@@ -165,6 +200,7 @@ int64_t StoredFile::start_of(int whence) const {
 }
 
 long StoredFile::read(Buffers& buffers, int) {
+  Turn::await(*this);
   long count = transfer_at(*this, false, buffers, position_);
   position_ += std::max(count, 0L);
   return count;
@@ -190,7 +226,10 @@ long StoredFile::seek(int64_t offset, int whence) {
 }
 
 long sys_lseek(int fd, int64_t offset, int whence) {
-  if (auto* file = find_file_of<StoredFile>(fd)) return file->seek(offset, whence);
+  if (auto* file = find_file_of<StoredFile>(fd)) {
+    Turn::await(*file);
+    return file->seek(offset, whence);
+  }
   File* other = find_file(fd);
   return other != nullptr && other->ignores_seeks() ? 0 : wrong_file(fd, ESPIPE);
 }
@@ -242,7 +281,12 @@ long sys_sendfile(int fd, int source_fd, int64_t* offset, size_t count) {
   auto* block = static_cast<uint8_t*>(heap::allocate(kBlockBytes));
   size_t total = 0;
   long moved = 0;
-  while (total < count) {
+  for (LongCall call; total < count;) {
+    if (const int64_t compared = source->node().compare_more(start + total, kBlockBytes)) {
+      keep_until_call_ends(*destination);
+      call.count(compared);
+      continue;
+    }
     long got = source->read_at({block, std::min(kBlockBytes, count - total)}, start + total);
     moved = got <= 0 ? got : write_to(*destination, {block, static_cast<size_t>(got)});
     if (moved > 0) total += moved;

@@ -16,7 +16,7 @@
 
 namespace abreast::guest {
 
-inline constexpr size_t kCallStackBytes = 64 << 10;   // the deepest call, rename, takes 42 KiB
+inline constexpr size_t kCallStackBytes = 64 << 10;   // the deepest call, rename, takes 50 KiB
 inline constexpr int kGlancesBetweenPolls = 1 << 16;  // see spend()
 inline constexpr long kUsualTimerSlackNs = 50'000;
 
