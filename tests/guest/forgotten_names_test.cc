@@ -5,6 +5,8 @@
 #include <cstring>
 #include <memory>
 
+#include "support/known_bug.h"
+
 namespace abreast::guest {
 namespace {
 
@@ -53,6 +55,15 @@ TEST_F(ManyRemovals, AreAllKnownAndHideNoFileThatIsRecentOrNamedOtherwise) {
   }
   const Digest elsewhere = ForgottenNames::shape_of(digest_of("/www"), "job1234567.tmp");
   EXPECT_FALSE(forgotten_->removed_by_ns(name(0), elsewhere));
+}
+
+TEST_F(ManyRemovals, HideNoOldFileThatIsNamedLikeThem) {
+  for (int64_t job = 0; job < kJobs; ++job) forgotten_->add(name(job), jobs_, job);
+  int hidden = 0;
+  for (int64_t other = kJobs; other < kJobs + 100; ++other) {
+    hidden += forgotten_->removed_by_ns(name(other), jobs_) ? 1 : 0;
+  }
+  support::known_bug(116, [&] { EXPECT_EQ(hidden, 0); });
 }
 
 }  // namespace
