@@ -17,15 +17,21 @@ A fork that is tried again at once, with a new file in between, [is given a chil
 Redis then backs off as it does there: four tries, and then one after 1, 2, 4 and up to 60 minutes. Its file is still never compacted, since that needs a
 second process, so the example's configuration keeps automatic rewrites off.
 
-**Open.** Other long calls still count as a hang: one `read` or `write` of a GiB, or moving or unmapping as much. Other threads may not see those half done.
-On crowded cores, renaming a disk's file of 300 MiB, though done in steps, cost a periodic pair its backup in two tries of two, since memory changed faster than the link
-carried it. A tester also saw it taken for a hang, which was not traced.
+One `read` or `write` of a GiB still counted as a hang, and so did moving, clearing or reusing as much memory. Those now take steps too. As on Linux, a file's other writers and the other users of a position
+wait meanwhile. A file in the image no longer clears all the memory that it takes over from a removed one, but each page as it first writes there.
 
-**The cost.** Twins whose disks have different logs may answer differently, which costs a checkpoint. A large mapping takes longer. A periodic backup
+Renaming a disk's file of 300 MiB, though done in steps, cost a periodic pair its backup. A cut is made only when few pages are dirty, and the call dirtied them faster than the link
+carried them. So after each 8 MiB it asks for a checkpoint, and waits for the cut. A guest that has seen no cut since the pair parted doesn't wait.
+
+**Open.** `MAP_FIXED` over memory that other threads may use can't pause, or they would [see it half cleared](bug-39d-pages-were-cleared-word-by-word.md). Nor can a call that takes in
+all the stores to a file's shared mapping, as `mprotect` does. Holding back all other threads while batches go on has not been tried.
+
+**The cost.** Twins whose disks have different logs may answer differently, which costs a checkpoint. A long call takes longer, most of all in periodic mode. Twins may have touched different pages, and then pause differently in a call on over 64 MiB of memory, which can cost a checkpoint. A periodic backup
 whose guest gets no processor for half a second leaves the pair.
 
 **The test.** `Files.AFolderOfLogsHasFreeNames`, `On/LongCall`, `test_mapping_one_is_not_taken_for_a_hang` in `tests/system/test_files.py`, and `Frozen`
-in `tests/system/test_faults_single.py`. For Redis, `test_a_rewrite_that_cannot_fork_leaves_no_files_behind` in `tests/system/test_redis.py`. For the open part,
-`test_nor_is_reading_one_at_one_go`, which is expected to fail.
+in `tests/system/test_faults_single.py`. For Redis, `test_a_rewrite_that_cannot_fork_leaves_no_files_behind` in `tests/system/test_redis.py`. For the other long calls,
+`test_nor_is_reading_one_at_one_go`, `On/LongCallOnMemory`, `check_long_transfers` and `Files.ALongCallWritesNoFasterThanCheckpointsAreMade`. For the open part,
+`LongCallOnMemory.LetsBatchesEndWhenItMapsOverWhatOtherThreadsMayUse`, which is expected to fail.
 
 Found by: outside testing.

@@ -55,6 +55,41 @@ std::string ending_when_mapped() {
                               : std::string(static_cast<char*>(mapped) + bytes - 3, 3);
 }
 
+constexpr size_t kBlockBytes = 112 << 20;
+char* block = nullptr;
+
+char* map_block(char* at, size_t bytes, int flags) {
+  const int fd = (flags & MAP_SHARED) != 0 ? file : -1;
+  return static_cast<char*>(mmap(at, bytes, PROT_READ | PROT_WRITE, flags, fd, 0));
+}
+
+// It is a mapping of a new file, or else anonymous.
+void fill_block(bool of_file) {
+  file = open("block", O_RDWR | O_CREAT, 0600);
+  ABREAST_CHECK(ftruncate(file, kBlockBytes) == 0);
+  // With a page behind it, so that it can't grow in its place.
+  block =
+      map_block(nullptr, kBlockBytes + 4096, of_file ? MAP_SHARED : MAP_PRIVATE | MAP_ANONYMOUS);
+  std::memset(block, 'x', kBlockBytes);
+}
+
+// Makes one call on all of the block, and says what is then at its end.
+std::string work_on_block(const std::string& call) {
+  constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS;
+  if (call == "read") ABREAST_CHECK(pread(file, block, kBlockBytes, 0) == kBlockBytes);
+  if (call == "madvise") madvise(block, kBlockBytes, MADV_DONTNEED);
+  if (call == "fixed") map_block(block, kBlockBytes, kAnonymous | MAP_FIXED);
+  if (call == "mremap")
+    block = static_cast<char*>(mremap(block, kBlockBytes, 2 * kBlockBytes, MREMAP_MAYMOVE));
+  if (call == "mmap" || call == "munmap") munmap(block, kBlockBytes);
+  if (call == "mmap") block = map_block(block, kBlockBytes, kAnonymous);
+  if (call == "write") ABREAST_CHECK(write(file, block, kBlockBytes) == kBlockBytes);
+  const bool is_in_file = call == "write" || call == "munmap";
+  char last = is_in_file ? '?' : block[kBlockBytes - 1];
+  if (is_in_file) ABREAST_CHECK(pread(file, &last, 1, kBlockBytes - 1) == 1);
+  return last == 0 ? "zero" : std::string(1, last);
+}
+
 // Says how many bytes one call moved, in its log too.
 std::string transfer_for_a_second(int fd, bool sending) {
   const timeval second{1, 0};
@@ -98,6 +133,8 @@ std::string answer(int fd, const std::string& line) {
     return outcome(writable_mapping == MAP_FAILED ? -1 : 0);
   }
   if (verb == "whole") return ending_when_mapped();
+  if (verb == "fill") return fill_block(word == "munmap"), outcome(0);
+  if (verb == "block") return work_on_block(word);
   if (verb == "store") return outcome(word.copy(writable_mapping, word.size()));
   if (verb == "lock") return outcome(flock(file, LOCK_EX | LOCK_NB));
   if (verb == "kept") return view_of_kept(word);

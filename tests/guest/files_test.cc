@@ -189,7 +189,7 @@ INSTANTIATE_TEST_SUITE_P(
         "lock_checks truncation", "waiting_checks unix_resets", "waiting_checks unix_edges",
         "waiting_checks steady_unix_reader", "sqlite_checks journal", "sqlite_checks mapped",
         "sqlite_checks write_ahead_log", "sqlite_checks reader_is_respected",
-        "coherence_checks endings_of_paths"),
+        "coherence_checks endings_of_paths", "waiting_checks long_transfers"),
     [](const auto& words) {
       std::string name = words.param;
       std::ranges::replace(name, ' ', '_');
@@ -1299,6 +1299,64 @@ TEST_P(LongCall, LetsBatchesEndAndGoesOnInTheTwin) {
 }
 
 INSTANTIATE_TEST_SUITE_P(On, LongCall, testing::Values("open cards", "append cards", "whole"));
+
+// The parameters are a call on 112 MiB of memory, and what it leaves at the end of those.
+class LongCallOnMemory : public Files,
+                         public testing::WithParamInterface<std::pair<std::string, std::string>> {
+ protected:
+  // A few batches may end in any case, if the server's turn is taken away.
+  static bool outlasts_batches(Client& client, const std::string& call) {
+    await_answer(client, "fill " + call, "ok\n");
+    const size_t before = client.received.size();
+    client.ask("block " + call);
+    for (int left = 10; left > 0; --left) client.run();
+    return client.received.size() == before;
+  }
+};
+
+TEST_P(LongCallOnMemory, LetsBatchesEndAndGoesOnInTheTwin) {
+  Session session(in_folder());
+  ASSERT_TRUE(outlasts_batches(session.client, GetParam().first));
+  Driver twin(in_folder());
+  fail_over(session, twin);
+  session.client.run(wire::Batch::kResend);
+  session.client.wait(400ms);
+  EXPECT_THAT(session.client.received, testing::EndsWith(GetParam().second + "\n"));
+}
+
+INSTANTIATE_TEST_SUITE_P(On, LongCallOnMemory,
+                         testing::ValuesIn(std::vector<LongCallOnMemory::ParamType>{
+                             {"read", "zero"},
+                             {"write", "x"},
+                             {"mremap", "x"},
+                             {"munmap", "x"},
+                             {"mmap", "zero"},
+                             {"madvise", "zero"},
+                             {"fixed", "zero"}}),
+                         [](const auto& call) { return call.param.first; });
+
+TEST_F(LongCallOnMemory, LetsBatchesEndWhenItMapsOverWhatOtherThreadsMayUse) {
+  Session session(in_folder());
+  session.client.ask("thread");
+  const bool outlasts = outlasts_batches(session.client, "fixed");
+  support::known_bug(58, [&] { EXPECT_TRUE(outlasts); });
+}
+
+TEST_F(Files, ALongCallWritesNoFasterThanCheckpointsAreMade) {
+  Session session(in_folder());
+  Client& client = session.client;
+  client.run(wire::Batch::kCut);
+  client.ask("append journal");
+  client.ask("writev 39999998");
+  int cuts = 0;
+  for (; client.received == "ok\n" && cuts < 100; ++cuts) {
+    client.wait(100ms);
+    client.run(wire::Batch::kCut);
+  }
+  EXPECT_TRUE(session.guest.process().take_wish_for_checkpoint());
+  EXPECT_EQ(client.received, "ok\n40000000\n");
+  EXPECT_GT(cuts, 3);
+}
 
 class BindMount : public Files {
  protected:

@@ -3,10 +3,12 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/epoll.h>
+#include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <array>
 #include <string>
 #include <thread>
@@ -45,6 +47,37 @@ void check_closing_under_a_writer() {
   check_that_it_sends_all(text, [&](int to, int) { return write(to, text.data(), text.size()); });
   check_that_it_sends_all(
       text, [&](int to, int from) { return sendfile(to, from, nullptr, text.size()); });
+}
+
+// The runtime pauses in these, and lets other threads run.
+void check_long_transfers() {
+  constexpr size_t kBytes = 12 << 20;
+  const int file = open("long", O_RDWR | O_CREAT | O_APPEND, 0600);
+  std::array texts = {std::string(kBytes, 'a'), std::string(kBytes, 'b')};
+  auto in_two_threads = [&](auto call) {
+    std::thread other([&] { ABREAST_CHECK(call(file, texts[1].data(), kBytes) == kBytes); });
+    ABREAST_CHECK(call(file, texts[0].data(), kBytes) == kBytes);
+    other.join();
+  };
+  in_two_threads(write);
+  lseek(file, 0, SEEK_SET);
+  in_two_threads(read);
+  std::ranges::sort(texts);
+  ABREAST_CHECK(texts[0] == std::string(kBytes, 'a') && texts[1] == std::string(kBytes, 'b'));
+
+  auto* half_bad = static_cast<char*>(
+      mmap(nullptr, 2 * kBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  ABREAST_CHECK(mprotect(half_bad + kBytes, kBytes, PROT_NONE) == 0);
+  ABREAST_CHECK(pread(file, half_bad, 2 * kBytes, 0) == kBytes);
+  ABREAST_CHECK(write(file, half_bad, 2 * kBytes) == kBytes);
+
+  // The memory that this frees is not cleared until it is written to again.
+  for (const off_t kept : {kBytes, size_t{0}}) {
+    ABREAST_CHECK(ftruncate(file, kept) == 0 && ftruncate(file, kept + kBytes - 9) == 0);
+    ABREAST_CHECK(write(file, "c", 1) == 1 && ftruncate(file, kept + kBytes) == 0);
+    ABREAST_CHECK(pread(file, texts[0].data(), kBytes, kept) == kBytes);
+    ABREAST_CHECK(std::ranges::count(texts[0], 0) == kBytes - 1);
+  }
 }
 
 void check_counting_down() {
@@ -120,6 +153,7 @@ int main(int count, char** arguments) {
   using namespace abreast;
   return run_checks(count, arguments,
                     {{"closing_under_a_writer", check_closing_under_a_writer},
+                     {"long_transfers", check_long_transfers},
                      {"counting_down", check_counting_down},
                      {"unix_resets", check_unix_resets},
                      {"unix_edges", check_unix_edges},

@@ -114,5 +114,4 @@ class LargeFiles(ServerTest):
             file.write(b"end")
         reading = f"os.read(os.open('{self.disk}/cards', 0), 601 << 20)"
         self.assertEqual(ask(self.client, f"{reading}[-3:]"), b"end")
-        with self.known_bug(58):
-            self.assertNotIn("guest was stuck", lab.log("a") + lab.log("b"))
+        self.assertNotIn("guest was stuck", lab.log("a") + lab.log("b"))

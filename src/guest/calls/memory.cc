@@ -19,6 +19,7 @@
 #include "guest/files/waiting.h"
 #include "guest/filesystem/file_mappings.h"
 #include "guest/filesystem/stored_file.h"
+#include "guest/threads/long_call.h"
 
 namespace abreast::guest {
 namespace {
@@ -27,6 +28,10 @@ using window::whole_pages;
 
 // When the break can go no further, malloc carries on with mmap.
 constexpr size_t kMaxBreakBytes = 32 << 20;
+
+// Which pages exist may differ between twins, and then so do their pauses. So those are left to
+// calls that would otherwise take a good part of the guest's timeout.
+constexpr size_t kBytesAtOnce = 64 << 20;
 
 // Mappings of files, and shared ones. Linux would find their contents again after MADV_DONTNEED.
 Immortal<Stretches> backed;
@@ -57,20 +62,50 @@ bool within_own_limits(size_t more_mapped_bytes, size_t more_data_bytes) {
   return data_bytes + more_data_bytes <= soft_limit(RLIMIT_DATA);
 }
 
+// As a LongCall, over the parts that have pages. `work(address, bytes)` says how many bytes it
+// wrote.
+template <typename Work>
+void work_in_steps(uintptr_t address, size_t bytes, bool may_pause, Work work) {
+  if (bytes <= kBytesAtOnce || !may_pause) return void(work(address, bytes));
+  LongCall call(kBytesAtOnce);
+  for (const uintptr_t end = address + bytes;
+       (address = window::next_existing(address, end)) < end;) {
+    const size_t step = std::min<size_t>(end - address, LongCall::kStepBytes);
+    call.count_written(work(std::exchange(address, address + step), step));
+  }
+}
+
+void take_zeros_at(uintptr_t address, size_t bytes, bool may_pause = true) {
+  mapped_bytes += window::take_at(address, bytes);
+  work_in_steps(address, bytes, may_pause, window::zero);
+}
+
+// What was stored through a shared mapping is copied to its file as the mapping goes.
+void unmap_stores_in_steps(uintptr_t address, size_t bytes) {
+  work_in_steps(address, bytes, true, [&](uintptr_t at, size_t step) -> size_t {
+    const Mapping* mapping = mapping_at(at);
+    if (mapping == nullptr || !mapping->holds_bytes()) return 0;
+    const uintptr_t begin = std::max(mapping->begin, address);
+    unmap_files(begin, std::min(at + step, mapping->end) - begin);
+    return step;
+  });
+}
+
 long map_anywhere(const char* call, uintptr_t hint, size_t bytes) {
   // A hint lets an arena grow in one piece. One that is far off would split the free addresses.
   if (hint % kPageBytes == 0 && hint <= window::untouched_address() &&
       window::is_free(hint, bytes)) {
-    mapped_bytes += window::take_at(hint, bytes);
+    take_zeros_at(hint, bytes);
     return hint;
   }
   uintptr_t address = window::take(bytes);
   if (address == 0) return refuse_at(Limit::kAddresses, call, ENOMEM);
   mapped_bytes += bytes;
+  work_in_steps(address, bytes, true, window::zero);
   return address;
 }
 
-long map_at(uintptr_t address, size_t bytes, bool replace) {
+long map_at(uintptr_t address, size_t bytes, bool replace, bool may_pause) {
   if (address % kPageBytes != 0) return -EINVAL;
   if (!window::contains(address, bytes)) {
     return refuse("mmap", "a fixed address must lie in an earlier mapping", ENOMEM);
@@ -78,7 +113,7 @@ long map_at(uintptr_t address, size_t bytes, bool replace) {
   if (!replace && !window::is_free(address, bytes)) return -EEXIST;
   if (!window::is_free(address, bytes)) cores::stop_others();  // or they would see half of it
   if (long failure = unmap_files(address, bytes)) return failure;
-  mapped_bytes += window::take_at(address, bytes);
+  take_zeros_at(address, bytes, may_pause);
   forget({address, address + bytes});
   return address;
 }
@@ -101,6 +136,7 @@ long grow_file_mapping(uintptr_t address, size_t bytes, size_t new_bytes, int fl
   if (flags != MREMAP_MAYMOVE) return -ENOMEM;
   size_t needed = range->file->stored_bytes(range->offset, new_bytes);
   if (long failure = commit("mremap", needed, false)) return failure;
+  const HeldNode file(&range->file->hold());
   long moved = map_anywhere("mremap", 0, new_bytes);
   if (moved < 0) return moved;
   range->begin = moved;
@@ -146,9 +182,10 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
   }
   // Other threads may be using what it replaces, and must not find that half filled.
   const Stretch wanted(address, address + bytes);
-  const bool may_pause =
-      !fixed || window::is_free(address, bytes) || contains(*uncommitted, wanted);
-  long mapped = fixed ? map_at(address, bytes, (flags & MAP_FIXED_NOREPLACE) == 0)
+  const bool may_pause = !fixed || thread_count == 1 || window::is_free(address, bytes) ||
+                         contains(*uncommitted, wanted);
+  if (file != nullptr) keep_until_call_ends(*file);
+  long mapped = fixed ? map_at(address, bytes, (flags & MAP_FIXED_NOREPLACE) == 0, may_pause)
                       : map_anywhere("mmap", address, bytes);
   if (mapped < 0) return mapped;
   const Stretch stretch(mapped, mapped + bytes);
@@ -157,7 +194,6 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
   if (is_sparse) *sparse += stretch;
   long failure = 0;
   if (file != nullptr) {
-    keep_until_call_ends(*file);
     failure = map_file({.file = &file->node(),
                         .begin = stretch.lower(),
                         .end = stretch.upper(),
@@ -180,6 +216,8 @@ long sys_munmap(uintptr_t address, size_t bytes) {
   if (address % kPageBytes != 0 || bytes == 0) return -EINVAL;
   std::tie(address, bytes) = window::servers_part_of(address, bytes);
   if (bytes == 0) return 0;
+  if (bytes > kBytesAtOnce && maps_files(address, bytes) && window::is_taken(address, bytes))
+    unmap_stores_in_steps(address, bytes);
   if (long failure = unmap_files(address, bytes)) return failure;
   forget({address, address + bytes});
   mapped_bytes -= window::give_back(address, bytes);
@@ -209,7 +247,7 @@ long sys_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags) {
   if (long failure = committed ? commit("mremap", growth, is_sparse) : 0) return failure;
   long moved = address;
   if (window::is_free(address + bytes, growth)) {
-    mapped_bytes += window::take_at(address + bytes, growth);
+    take_zeros_at(address + bytes, growth);
   } else {
     moved = flags == MREMAP_MAYMOVE ? map_anywhere("mremap", 0, new_bytes) : -ENOMEM;
     if (moved < 0) return moved;
@@ -217,7 +255,9 @@ long sys_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags) {
       sys_munmap(moved, new_bytes);
       return failure;
     }
-    window::copy(address, moved, bytes);
+    work_in_steps(address, bytes, true, [&](uintptr_t at, size_t step) {
+      return window::copy(at, at - address + moved, step);
+    });
     sys_munmap(address, bytes);
   }
   if (!committed) *uncommitted += Stretch(moved, moved + new_bytes);
@@ -258,11 +298,17 @@ long sys_madvise(uintptr_t address, size_t bytes, int advice) {
   if (!window::contains(address, bytes)) {
     return refuse("madvise", "only what the server has mapped can be given back", EINVAL);
   }
-  // On Linux a page goes at one stroke, and here word by word.
-  cores::stop_others();
   Stretches lost(Stretch(address, address + bytes));
   if (advice != MADV_REMOVE) lost -= *backed & Stretch(address, address + bytes);
-  for (const Stretch& part : lost) zero_protected(part.lower(), part.upper() - part.lower());
+  // A gap could become another thread's during a pause.
+  const bool may_pause = window::is_taken(address, bytes);
+  for (const Stretch& part : lost) {
+    work_in_steps(part.lower(), length(part), may_pause, [](uintptr_t at, size_t step) {
+      cores::stop_others();  // on Linux a page goes at one stroke, and here word by word
+      return zero_protected(at, step);
+    });
+  }
+  cores::stop_others();
   if (advice == MADV_DONTNEED) revert_private_files(address, bytes);
   after_release(bytes);
   return window::is_taken(address, bytes) ? 0 : -ENOMEM;

@@ -156,9 +156,9 @@ size_t inaccessible_bytes() {
   return bytes;
 }
 
-void zero_protected(uintptr_t address, size_t bytes) {
+size_t zero_protected(uintptr_t address, size_t bytes) {
   LiftedProtection lifted(address, bytes);
-  window::zero(address, bytes);
+  return window::zero(address, bytes);
 }
 
 void protect_on_this_machine(uintptr_t page, int protection) {

@@ -55,7 +55,7 @@ bool is_readable(const void* byte);
 // How much that is mapped is PROT_NONE.
 size_t inaccessible_bytes();
 // Like window::zero(), whatever the protection.
-void zero_protected(uintptr_t address, size_t bytes);
+size_t zero_protected(uintptr_t address, size_t bytes);
 
 // For one page, and not in the list. The caller must undo it before a park.
 void protect_on_this_machine(uintptr_t page, int protection);

@@ -43,9 +43,10 @@ uintptr_t untouched = kServerAddress;
 Immortal<boost::intrusive::set<Gap, boost::intrusive::key_of_value<EndOfGap>>> gaps;
 // What the runtime has borrowed lies from here up, and never below `untouched`.
 uintptr_t border = kWindowEnd;
-uintptr_t lowest_border = kWindowEnd;  // ever
 // The free stretches above the border. None touches it.
 Immortal<Stretches> returned;
+// What has been borrowed, and may still hold garbage.
+Immortal<Stretches> blank;
 
 uintptr_t server_end() { return std::min(border, kServerEnd); }
 
@@ -77,8 +78,6 @@ size_t claim(uintptr_t address, size_t bytes) {
   uintptr_t end = address + bytes;
   size_t claimed = remove_from_gaps(address, end);
   unprotect_unmapped(address, bytes);
-  if (address < untouched) zero(address, std::min(end, untouched) - address);
-  if (uintptr_t used = std::max(address, lowest_border); used < end) zero(used, end - used);
   if (end > untouched) {
     claimed += end - std::max(address, untouched);
     untouched = end;
@@ -106,7 +105,6 @@ uintptr_t lower_border(size_t bytes) {
   if (bytes > border - (ends_in_gap ? gaps->rbegin()->begin : untouched)) return 0;
   border -= bytes;
   unprotect_unmapped(border, bytes);
-  lowest_border = std::min(lowest_border, border);
   if (border < untouched) remove_from_gaps(border, std::exchange(untouched, border));
   return border;
 }
@@ -144,17 +142,37 @@ void* take_for_runtime(size_t bytes) {
   return reinterpret_cast<void*>(std::exchange(runtime_end, runtime_end + whole_pages(bytes)));
 }
 
-uintptr_t borrow(size_t bytes) {
+uintptr_t borrow_blank(size_t bytes) {
   auto fit = std::ranges::find_if(*returned, [&](Stretch free) { return length(free) >= bytes; });
   const uintptr_t address = fit != returned->end() ? fit->upper() - bytes : lower_border(bytes);
   if (address == 0) return 0;
   *returned -= Stretch(address, address + bytes);
-  zero(address, bytes);
+  *blank += Stretch(address, address + bytes);
   gauge(Limit::kAddresses).used += bytes;
   return address;
 }
 
+uintptr_t borrow(size_t bytes) {
+  const uintptr_t address = borrow_blank(bytes);
+  if (address != 0) begin_using(address, bytes);
+  return address;
+}
+
+void begin_using(uintptr_t address, size_t bytes) {
+  const Stretch stretch(address, address + bytes);
+  for (auto [part, end] = blank->equal_range(stretch); part != end; ++part) {
+    zero((*part & stretch).lower(), length(*part & stretch));
+  }
+  *blank -= stretch;
+}
+
+void stop_using(uintptr_t address, size_t bytes) {
+  *blank += Stretch(address, address + bytes);
+  scavenger::add(address, bytes);
+}
+
 void return_borrowed(uintptr_t address, size_t bytes) {
+  *blank -= Stretch(address, address + bytes);
   *returned += Stretch(address, address + bytes);
   if (const Stretch lowest = *returned->begin(); lowest.lower() == border) {
     border = lowest.upper();
@@ -165,7 +183,8 @@ void return_borrowed(uintptr_t address, size_t bytes) {
 }
 
 bool is_unused(uintptr_t page) {
-  if (page >= border) return boost::icl::contains(*returned, page);
+  if (page >= border)
+    return boost::icl::contains(*returned, page) || boost::icl::contains(*blank, page);
   return page >= untouched || is_free(page, kPageBytes);
 }
 
@@ -201,22 +220,28 @@ size_t give_back(uintptr_t address, size_t bytes) {
   return freed;
 }
 
-void zero(uintptr_t address, size_t bytes) {
+size_t zero(uintptr_t address, size_t bytes) {
   const uintptr_t end = address + bytes;
   const uintptr_t first = next_existing(address, end);
+  size_t existing = 0;
   for (uintptr_t page = first; page < end; page = next_existing(page + kPageBytes, end)) {
     std::span words(reinterpret_cast<uint64_t*>(page), kPageBytes / sizeof(uint64_t));
     if (std::ranges::any_of(words, std::identity())) std::ranges::fill(words, 0);
+    existing += kPageBytes;
   }
   if (first < end) scavenger::add(first, end - first);
+  return existing;
 }
 
-void copy(uintptr_t from, uintptr_t to, size_t bytes) {
+size_t copy(uintptr_t from, uintptr_t to, size_t bytes) {
   const uintptr_t end = from + bytes;
+  size_t existing = 0;
   for (uintptr_t page = from; (page = next_existing(page, end)) < end; page += kPageBytes) {
     std::memcpy(reinterpret_cast<void*>(page - from + to), reinterpret_cast<void*>(page),
                 kPageBytes);
+    existing += kPageBytes;
   }
+  return existing;
 }
 
 uint64_t offset_of(uintptr_t address) { return address - kWindowAddress + region.image_offset; }

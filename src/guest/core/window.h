@@ -27,7 +27,7 @@ std::pair<uintptr_t, size_t> servers_part_of(uintptr_t address, size_t bytes);
 // The server has nothing from there up.
 uintptr_t untouched_address();
 
-// For the server: the lowest free stretch of that size, zeroed; or 0.
+// For the server: the lowest free stretch of that size, or 0. The caller must zero() it.
 uintptr_t take(size_t bytes);
 // Zeros for the runtime's own use, for good. They come from 256 GiB of addresses apart, so the
 // server can't use them up, and twins that take different amounts give their servers the same.
@@ -35,6 +35,11 @@ void* take_for_runtime(size_t bytes);
 // Zeros for the runtime's own use, for a while; or 0. A sparse file may need more than the
 // runtime's part has, so these move the end of the server's part down, as far as that is free.
 uintptr_t borrow(size_t bytes);
+// The same, but it takes no time whatever was there: pages are zeroed only by begin_using(). Until
+// then, and after stop_using(), they count as unused.
+uintptr_t borrow_blank(size_t bytes);
+void begin_using(uintptr_t address, size_t bytes);
+void stop_using(uintptr_t address, size_t bytes);
 void return_borrowed(uintptr_t address, size_t bytes);
 // Whether neither the server nor the runtime has the page.
 bool is_unused(uintptr_t page);
@@ -42,14 +47,14 @@ bool is_unused(uintptr_t page);
 // Of the server's part. All of it, in both.
 bool is_free(uintptr_t address, size_t bytes);
 bool is_taken(uintptr_t address, size_t bytes);
-// These two return how many bytes changed hands. The first zeroes the whole stretch.
+// These two return how many bytes changed hands. After the first, zero() the whole stretch.
 size_t take_at(uintptr_t address, size_t bytes);
 size_t give_back(uintptr_t address, size_t bytes);
 
 // Even to read a page that doesn't exist would allocate it, so these two leave such pages out.
-// The first uses ordinary stores. The second needs zeros at `to`.
-void zero(uintptr_t address, size_t bytes);
-void copy(uintptr_t from, uintptr_t to, size_t bytes);
+// The first uses ordinary stores. The second needs zeros at `to`. Both say how many bytes existed.
+size_t zero(uintptr_t address, size_t bytes);
+size_t copy(uintptr_t from, uintptr_t to, size_t bytes);
 
 uint64_t offset_of(uintptr_t address);  // in the image
 

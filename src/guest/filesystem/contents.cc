@@ -32,12 +32,13 @@ size_t bytes_within(const Stretches& set, Stretch stretch) {
   return bytes;
 }
 
-// These two keep `total`, which is of all files.
-void include(Stretches& set, Stretch stretch, uint64_t& total) {
+// These two keep `total`, which is of all files. The first says whether any of it is new.
+bool include(Stretches& set, Stretch stretch, uint64_t& total) {
   size_t added = length(stretch) - bytes_within(set, stretch);
-  if (added == 0) return;
+  if (added == 0) return false;
   total += added;
   set += stretch;
+  return true;
 }
 
 void exclude(Stretches& set, Stretch stretch, uint64_t& total) {
@@ -62,7 +63,7 @@ long Contents::resize(size_t bytes) {
   if (bytes > start_of(kMaxPieces)) return refuse("write", "a file can't exceed 4 TiB", EFBIG);
   for (size_t piece = 0; start_of(piece) < bytes; ++piece) {
     if (pieces_[piece] != nullptr) continue;
-    pieces_[piece] = reinterpret_cast<uint8_t*>(window::borrow(bytes_in(piece)));
+    pieces_[piece] = reinterpret_cast<uint8_t*>(window::borrow_blank(bytes_in(piece)));
     if (pieces_[piece] != nullptr) continue;
     shrink(size_);
     return refuse_at(Limit::kAddresses, "write", ENOSPC);
@@ -72,7 +73,7 @@ long Contents::resize(size_t bytes) {
   return 0;
 }
 
-// Whatever lies beyond the end is zeros, ready for the file to grow again.
+// Whatever lies beyond the end is zeros or a hole, ready for the file to grow again.
 void Contents::shrink(size_t bytes) {
   const size_t kept = whole_pages(bytes);
   if (bytes < size_ && next_written(bytes) == bytes) {
@@ -84,7 +85,7 @@ void Contents::shrink(size_t bytes) {
       window::return_borrowed(address, bytes_in(piece));
       pieces_[piece] = nullptr;
     } else if (end_of(piece) > kept) {
-      window::zero(address + kept - start_of(piece), end_of(piece) - kept);
+      window::stop_using(address + kept - start_of(piece), end_of(piece) - kept);
     }
   }
   exclude(allocated_, pages_of(kept, size_), gauge(Limit::kFiles).used);
@@ -131,7 +132,13 @@ void Contents::allocate(size_t from, size_t to) {
 
 void Contents::write(Bytes source, size_t offset) {
   allocate(offset, offset + source.size());
-  include(written_, pages_of(offset, offset + source.size()), written_file_bytes);
+  const Stretch pages = pages_of(offset, offset + source.size());
+  if (include(written_, pages, written_file_bytes)) {
+    for (size_t at = pages.lower(); at < pages.upper(); at = end_of(piece_of(at))) {
+      window::begin_using(reinterpret_cast<uintptr_t>(stretch_at(at).data()),
+                          std::min(pages.upper(), end_of(piece_of(at))) - at);
+    }
+  }
   for (size_t done = 0; done < source.size();) {
     MutableBytes stretch = stretch_at(offset + done);
     size_t count = std::min(stretch.size(), source.size() - done);

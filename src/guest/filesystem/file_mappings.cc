@@ -147,7 +147,7 @@ long fill_in_steps(const MappedRange& range) {
     }
     at = step.end = std::min(step.end, at + most);
     if (long failure = file->fill(step)) return failure;
-    if (at < range.end) call.count(file->stored_bytes(step.offset, at - step.begin));
+    if (at < range.end) call.count_written(file->stored_bytes(step.offset, at - step.begin));
   }
   return 0;
 }

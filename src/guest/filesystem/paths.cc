@@ -16,6 +16,7 @@
 #include "guest/filesystem/log.h"
 #include "guest/filesystem/regular_file.h"
 #include "guest/filesystem/stored_file.h"
+#include "guest/threads/turns.h"
 
 namespace abreast::guest {
 namespace {
@@ -75,6 +76,10 @@ long sys_openat(int folder_fd, const char* path, int flags, mode_t mode) {
   }
   LastLink last = last_link(exclusive || (flags & O_NOFOLLOW) != 0);
   if (long failure = find_place(folder_fd, path, last, place)) return failure;
+  while ((flags & O_TRUNC) != 0 && place.node != nullptr && place.node->is_anothers_turn()) {
+    wait_for_next_batch();
+    if (long failure = find_place(folder_fd, path, last, place)) return failure;
+  }
   HeldNode prepared;
   // Again if the path has come to name another file meanwhile, but not for ever.
   for (int tries = 0; tries < kMaxPreparations && !exclusive; ++tries) {

@@ -80,14 +80,14 @@ constexpr int64_t kBytesTaggedOfLarger = 4 << 20;
 
 // Works in steps for as long as `step` says that it has done something.
 template <typename Step>
-HeldNode prepare(const Place& place, Step step) {
+HeldNode prepare(const Place& place, bool writes, Step step) {
   HeldNode node;
   if (hold_disk_file(place, node) != 0) return nullptr;
   node->origin().count_open(1);
   for (LongCall call; node->is_on_disk();) {
     const int64_t bytes = step(*node);
     if (bytes <= 0) break;
-    call.count(bytes);
+    writes ? call.count_written(bytes) : void(call.count(bytes));
     node->look_at_disk();
   }
   if (node->is_on_disk()) node->origin().count_open(-1);
@@ -119,7 +119,7 @@ long open_regular_file(Node& node, int flags) {
 HeldNode tag_ahead(const Place& place) {
   if (!is_large_on_disk(place)) return nullptr;
   int64_t left = place.status.st_size <= kMaxBytesTaggedAhead ? INT64_MAX : kBytesTaggedOfLarger;
-  return prepare(place, [&](Node& file) {
+  return prepare(place, false, [&](Node& file) {
     const int64_t bytes = left > 0 ? file.origin().tag_more() : 0;
     left -= bytes;
     return bytes;
@@ -129,7 +129,7 @@ HeldNode tag_ahead(const Place& place) {
 // A copy that is dropped meanwhile is not begun again, or the call might never end.
 HeldNode copy_ahead(const Place& place) {
   if (!is_large_on_disk(place)) return nullptr;
-  return prepare(place, [is_first = true](Node& file) mutable -> int64_t {
+  return prepare(place, true, [is_first = true](Node& file) mutable -> int64_t {
     if (std::exchange(is_first, false) && !file.has_begun_copy()) file.begin_copy();
     const bool goes_on = file.has_begun_copy() && file.origin().is_open_here();
     return goes_on ? file.copy_more(LongCall::kStepBytes) : 0;

@@ -65,22 +65,33 @@ long transfer_at(StoredFile& file, bool writing, Buffers& buffers, int64_t offse
   int64_t room = writing ? most_file_bytes() - offset : INT64_MAX;
   if (room <= 0 && buffers.remaining() > 0) return file_too_big();
   long total = 0;
+  const bool is_long = buffers.remaining() > LongCall::kBytesAtOnce;
   for (LongCall call; buffers.remaining() > 0;) {
     Buffers rest = buffers;
-    MutableBytes piece = rest.take(room - total);
+    MutableBytes piece = rest.take(std::min(room - total, is_long ? LongCall::kStepBytes : room));
     if (const int64_t compared = file.node().compare_more(offset + total, piece.size())) {
       Turn::take(file);
       call.count(compared);
       continue;
     }
-    if (writing) touch_for_reading(piece);
-    long count =
-        writing ? file.write_at(piece, offset + total) : file.read_at(piece, offset + total);
+    long count = 0;
+    auto move = [&] {
+      if (writing) touch_for_reading(piece);
+      count = writing ? file.write_at(piece, offset + total) : file.read_at(piece, offset + total);
+    };
+    if (!is_long || total == 0) {
+      move();
+    } else if (!unless_it_faults(move)) {
+      rest = Buffers(nullptr, 0);  // others may have seen the earlier steps, so those count
+    }
     if (count < 0) return total > 0 ? total : count;
     buffers = rest;
     total += count;
     if (total == room) buffers = Buffers(nullptr, 0);  // a short write, which raises no signal
     if (static_cast<size_t>(count) < piece.size()) break;
+    if (!is_long || buffers.remaining() == 0) continue;
+    Turn::take(file);
+    call.count_written(count);
   }
   return total;
 }
@@ -90,6 +101,7 @@ long transfer_at(int fd, bool writing, const iovec* vectors, int count, int64_t 
   if (file == nullptr) return wrong_file(fd, ESPIPE);
   if (writing ? !file->may_write() : !file->may_read()) return -EBADF;
   if (offset < 0 || count < 0 || count > IOV_MAX) return -EINVAL;
+  if (writing) Turn::await(*file);
   if (writing && (file->status_flags & O_APPEND) != 0) offset = file->size();  // as Linux does
   Buffers buffers(vectors, count);
   return transfer_at(*file, writing, buffers, offset);
@@ -207,6 +219,7 @@ long StoredFile::read(Buffers& buffers, int) {
 }
 
 long StoredFile::write(Buffers& buffers) {
+  Turn::await(*this);
   if ((status_flags & O_APPEND) != 0 && buffers.remaining() > 0) position_ = size();
   long count = transfer_at(*this, true, buffers, position_);
   position_ += std::max(count, 0L);
@@ -255,6 +268,7 @@ long sys_pwritev(int fd, const iovec* vectors, int count, int64_t offset) {
 long sys_ftruncate(int fd, int64_t bytes) {
   auto* file = find_file_of<StoredFile>(fd);
   if (file == nullptr || !file->may_write() || bytes < 0) return wrong_file(fd, EINVAL);
+  Turn::await(*file);
   return is_too_big(*file, bytes) ? file_too_big() : file->resize(bytes);
 }
 
@@ -264,6 +278,7 @@ long sys_fallocate(int fd, int mode, int64_t offset, int64_t bytes) {
   if (mode != 0) return -EOPNOTSUPP;
   int64_t end = 0;
   if (offset < 0 || bytes <= 0 || __builtin_add_overflow(offset, bytes, &end)) return -EINVAL;
+  Turn::await(*file);
   return is_too_big(*file, end) ? file_too_big() : file->allocate(offset, end);
 }
 
@@ -277,13 +292,13 @@ long sys_sendfile(int fd, int source_fd, int64_t* offset, size_t count) {
     return -EINVAL;
   int64_t start = offset != nullptr ? *offset : source->seek(0, SEEK_CUR);
   keep_until_call_ends(*source);
+  keep_until_call_ends(*destination);
   constexpr size_t kBlockBytes = 16 << 10;
   auto* block = static_cast<uint8_t*>(heap::allocate(kBlockBytes));
   size_t total = 0;
   long moved = 0;
   for (LongCall call; total < count;) {
     if (const int64_t compared = source->node().compare_more(start + total, kBlockBytes)) {
-      keep_until_call_ends(*destination);
       call.count(compared);
       continue;
     }
@@ -291,6 +306,7 @@ long sys_sendfile(int fd, int source_fd, int64_t* offset, size_t count) {
     moved = got <= 0 ? got : write_to(*destination, {block, static_cast<size_t>(got)});
     if (moved > 0) total += moved;
     if (moved <= 0 || moved < got) break;
+    if (destination->kind == File::Kind::kStored) call.count_written(moved);
   }
   heap::release(block, kBlockBytes);
   if (offset != nullptr) {

@@ -1,5 +1,6 @@
-// A call that works through a large file would hold up the whole guest, and count as a hang. So it
-// takes a step in each batch. Steps are counted in bytes, so twins take the same ones.
+// A call that works through a large file, or through much memory, would hold up the whole guest,
+// and count as a hang. So it takes a step in each batch. Steps are counted in bytes, so that twins
+// take the same ones.
 #pragma once
 
 #include "guest/threads/turns.h"
@@ -9,18 +10,21 @@ namespace abreast::guest {
 class LongCall {
  public:
   static constexpr int64_t kStepBytes = 512 << 10;
-  // So much is done before the first pause.
   static constexpr int64_t kBytesAtOnce = 8 << 20;
 
-  // Others may run during this, and the image may be replaced.
-  void count(int64_t bytes) {
-    if ((bytes_left_ -= bytes) > 0) return;
-    bytes_left_ = kStepBytes;
-    wait_for_next_batch();
-  }
+  // So much is done before the first pause.
+  explicit LongCall(int64_t bytes_at_once = kBytesAtOnce) : bytes_left_(bytes_at_once) {}
+
+  // Others may run during these two, and the image may be replaced. The first says if it paused.
+  bool count(int64_t bytes);
+  // For bytes that it has put into the image. If those must cross the link, it keeps to the pace of
+  // the checkpoints, or none could be made until it had ended, and the backup would be dropped.
+  void count_written(int64_t bytes);
 
  private:
-  int64_t bytes_left_ = kBytesAtOnce;
+  int64_t bytes_left_;
+  int64_t written_since_cut_ = 0;
+  uint64_t cuts_seen_ = cuts().count;
 };
 
 }  // namespace abreast::guest

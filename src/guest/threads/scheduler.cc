@@ -22,6 +22,7 @@ BatchHooks hooks;
 wire::Batch batch;  // the latest
 uint32_t open_count = 0;
 Takeovers seen_takeovers;
+Cuts seen_cuts;
 
 void inject_delay() {
   if (!injected_one_in(kBatchesPerInjectedDelay)) return;
@@ -68,6 +69,8 @@ void take_batch() {
   renew_entropy(batch.stamp_ns, (batch.flags & wire::Batch::kResend) != 0);
   if ((batch.flags & (wire::Batch::kResend | wire::Batch::kSwitchedOver)) != 0)
     seen_takeovers = {seen_takeovers.count + 1, time_of_day_ns()};
+  if ((batch.flags & wire::Batch::kResend) != 0) seen_cuts.go_on = false;
+  if (at_cut()) seen_cuts = {seen_cuts.count + 1, true};
   if ((batch.flags & wire::Batch::kRevived) != 0) revive();
   inject_delay();
   hooks.take_packets(batch);
@@ -77,6 +80,8 @@ void take_batch() {
 bool at_cut() { return (batch.flags & wire::Batch::kCut) != 0; }
 
 const Takeovers& takeovers() { return seen_takeovers; }
+
+const Cuts& cuts() { return seen_cuts; }
 
 bool batch_has_packets() { return batch.packet_count > 0; }
 

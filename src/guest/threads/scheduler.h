@@ -54,4 +54,10 @@ struct Takeovers {
 };
 const Takeovers& takeovers();
 
+struct Cuts {
+  uint64_t count = 0;
+  bool go_on = false;  // there has been one since the pair last seemed to part
+};
+const Cuts& cuts();
+
 }  // namespace abreast::guest

@@ -1,0 +1,45 @@
+#include "guest/threads/long_call.h"
+
+#include <utility>
+
+namespace abreast::guest {
+namespace {
+
+constexpr int64_t kMaxBytesBetweenCuts = 8 << 20;
+// A pair that takes longer is about to part anyway.
+constexpr int64_t kCutComesWithinNs = 500 * kMillisecond;
+
+// A cut was awaited in vain when so many had been made.
+uint64_t gave_up_at = 0;
+
+void await_cut() {
+  control().wants_checkpoint = 1;
+  const uint64_t before = cuts().count;
+  const int64_t deadline_ns = after(kCutComesWithinNs);
+  while (cuts().count == before && cuts().go_on && gave_up_at != before) {
+    if (now_ns() >= deadline_ns) gave_up_at = before;
+    if (suspend_until(after(kMillisecond)) == Woken::kBySignal) wait_for_next_batch();
+  }
+}
+
+}  // namespace
+
+bool LongCall::count(int64_t bytes) {
+  if ((bytes_left_ -= bytes) > 0) return false;
+  bytes_left_ = kStepBytes;
+  wait_for_next_batch();
+  return true;
+}
+
+void LongCall::count_written(int64_t bytes) {
+  written_since_cut_ += bytes;
+  if (!count(bytes) || twin_runs_batch()) return;
+  if (cuts_seen_ == cuts().count) {
+    if (written_since_cut_ < kMaxBytesBetweenCuts) return;
+    await_cut();
+  }
+  cuts_seen_ = cuts().count;
+  written_since_cut_ = 0;
+}
+
+}  // namespace abreast::guest
