@@ -25,8 +25,9 @@ The filter filled in time: see [bug 116](bug-116-the-filter-of-removed-names-fil
 
 An equal file that was put back on both disks stayed hidden if a takeover came before the server had asked for it, since the new primary can't tell that it
 came to the old one's disk too. So the primary looks at 64 removed names each second, and asks for a checkpoint when it finds one. A lockstep backup looks too, since
-it runs the same code, but its finding waits for a cut, where it is overwritten. And after a switchover such a file never showed, since no guest knew that its machine had become
-the primary. The first batch now says so, which took a new version of the link.
+it runs the same code, but its finding waits for a cut, where it is overwritten. And no guest knew of a switchover, so after one such a file never showed, or a late copy did.
+The new primary's first batch now says so, which took a new version of the link. A tester also found that a copy which kept its original's time of writing seemed to have come before
+the takeover, so its time of birth counts too.
 
 **Open, and no fix is possible.** A removed file that was not empty, and is only touched or added to, stays hidden. Say that the server has removed `f`, which held `old`,
 and the disk's `f` now holds `oldnew`. Three things leave just that, with the same number and time of birth, and Linux has another answer for each:

@@ -421,11 +421,23 @@ TEST_F(Spool, TheSameReleaseAgainShowsOnlyIfItComesAfterTheTakeover) {
   EXPECT_EQ(contents_of("page"), "old\n");
 }
 
+TEST_F(Spool, ARemovedFileThatIsPutBackWithItsOldTimeAfterATakeoverShows) {
+  put("page", "old");
+  EXPECT_EQ(client().ask("remove page"), "ok\n");
+  tell_time();
+  client().run(wire::Batch::kResend);
+  std::this_thread::sleep_for(20ms);  // files' times are coarse
+  replace("page", "old");
+  fs::last_write_time(folder_ / "page", fs::file_time_type::clock::now() - 1h);
+  EXPECT_EQ(contents_of("page"), "old\n");
+}
+
 TEST_F(Spool, ARemovedFileThatIsPutBackAfterASwitchoverShows) {
   put("page", "old");
   EXPECT_EQ(client().ask("remove page"), "ok\n");
   Driver twin(in_folder());
   fail_over(session_, twin);
+  replace("page", "old");  // it came late to the backup
   twin.set_time({.unix_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns});
   client().run(wire::Batch::kSwitchedOver);
   EXPECT_EQ(contents_of("page"), "ENOENT\n");
@@ -466,8 +478,8 @@ TEST_F(Spool, ARemovedFileThatOnlyALockstepBackupFindsAgainStaysHiddenWhenThatTa
   client().run(wire::Batch::kCut);
   EXPECT_EQ(client().ask("remove page"), "ok\n");
   replace("page", "old");
-  fs::last_write_time(folder_ / "page", fs::file_time_type::clock::now() - 1h);
   session_.guest.skip(1500ms);
+  tell_time();
   client().run(wire::Batch::kMirrored);
   client().run(wire::Batch::kResend);
   client().wait(1500ms);

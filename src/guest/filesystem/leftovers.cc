@@ -171,10 +171,13 @@ Finding RemovedFile::look(const Path& path, int64_t& bytes_read) const {
   bytes_read += std::min(size_, kKnownBytes);
   if (status.st_size >= size_ && digest_beginning(path, status, size_) == beginning_) {
     // The same again is new only if it came to the disk of the machine that was then the primary.
-    const bool came_to_a_backup =
-        takeovers().count != takeovers_before_ ? written_at_ns <= takeovers().last_at_ns : !is_here;
-    if (status.st_size == size_ && came_to_a_backup) return Finding::kTheOld;
+    // A copy may keep its original's time of writing.
     const int64_t born_ns = born_at_ns(path);
+    const int64_t came_at_ns =
+        std::max(written_at_ns, born_ns != 0 ? born_ns : to_nanoseconds(status.st_ctim));
+    const bool came_to_a_backup =
+        takeovers().count != takeovers_before_ ? came_at_ns <= takeovers().last_at_ns : !is_here;
+    if (status.st_size == size_ && came_to_a_backup) return Finding::kTheOld;
     const bool is_the_same_file = is_here ? has_its_number && born_ns == born_at_ns_
                                           : born_ns != 0 && born_ns <= removed_at_ns_;
     if (is_the_same_file && size_ > 0) return Finding::kTheOldTouched;
