@@ -173,6 +173,7 @@ std::string answer(int fd, const std::string& line) {
     limit.rlim_cur = std::stoul(word);
     return outcome(setrlimit(RLIMIT_NOFILE, &limit));
   }
+  if (verb == "loaded") return dlopen(word.c_str(), RTLD_NOW | RTLD_NOLOAD) ? "yes" : "no";
   if (verb == "fork") return outcome(fork());
   if (verb == "crc") {
     static void* function = dlsym(dlopen("libz.so.1", RTLD_NOW), "crc32");

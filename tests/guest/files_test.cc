@@ -293,6 +293,21 @@ TEST_F(Files, WrittenFilesLoadedCodeAndRefusalsOutliveAFailover) {
   EXPECT_THAT(disk(), testing::IsEmpty());
 }
 
+TEST_F(Files, ALinkedLibraryIsNotLoadedAgainOnTheNextMachine) {
+  fs::copy_file("/usr/lib/x86_64-linux-gnu/libgcc_s.so.1", folder_ / "libgcc_s.so.1");
+  auto options = in_folder();
+  options.environment = {"LD_LIBRARY_PATH=" + folder_.string()};
+  Session session(options);
+  Driver twin(options);
+  fail_over(session, twin);
+  // The next machine's copy has another number, and a plugin there has the library's.
+  fs::rename(folder_ / "libgcc_s.so.1", folder_ / "plugin.so");
+  fs::copy_file(folder_ / "plugin.so", folder_ / "libgcc_s.so.1");
+  EXPECT_EQ(session.client.ask("loaded ./libgcc_s.so.1"), "yes\n");
+  std::ofstream(folder_ / "plugin.so", std::ios::app) << "another build";
+  EXPECT_EQ(session.client.ask("loaded ./plugin.so"), "no\n");
+}
+
 TEST_F(Files, StayTheServersOwnWhereItsUserHasAnotherNumber) {
   if (geteuid() != 0) GTEST_SKIP() << "Only root can start guests as two users.";
   auto options = in_folder();

@@ -6,7 +6,12 @@
 #include <boost/intrusive/set_hook.hpp>
 #include <utility>
 
+#include "base/digest.h"
+
 namespace abreast::guest {
+
+// Of the first page of the disk's file, where a program or a library has its build's own id.
+Digest first_page_of(const char* path);
 
 // The number that a node took from a disk, and keeps for as long as it lasts. After a failover the
 // new machine's disk may give that number to another file. A server would then take the two for
@@ -14,10 +19,15 @@ namespace abreast::guest {
 class DiskNumber : public boost::intrusive::set_base_hook<
                        boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
-  // For the status of a file that has no node: changes its number if some node has that one.
-  static void avoid_taken(struct stat& status);
-  // The same, and the number is then this one's.
-  void take(struct stat& status);
+  // Call at the start. The loader knows the libraries that it has mapped by their numbers, so their
+  // copies on other machines must show those too.
+  static void keep_libraries_numbers();
+
+  // For the status of a file that has no node: gives it its library's number, and returns false. Or
+  // else changes its number if that is taken.
+  static bool choose(const char* path, struct stat& status);
+  // The same, and the number is then this one's, unless it is a library's.
+  void take(const char* path, struct stat& status);
 
   bool operator<(const DiskNumber& other) const { return number_ < other.number_; }
 

@@ -35,7 +35,7 @@ Node::Node(std::string_view path, const struct stat& status, const Digest* key)
       // A folder's own count includes the folders in it, which may change. 1 means "unknown".
       disk_names_(S_ISREG(status.st_mode) ? status.st_nlink : 1),
       origin_(new DiskOrigin(*this, path, status, key)) {
-  disk_number_.take(attributes_);
+  disk_number_.take(origin_->path().for_kernel(), attributes_);
 }
 
 Node& Node::hold() {

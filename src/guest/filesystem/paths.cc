@@ -61,6 +61,7 @@ long open_regular(Place& place, int flags, mode_t mode) {
 void start_filesystem() {
   open_standard_streams();
   note_programs_path();
+  DiskNumber::keep_libraries_numbers();
   std::array<char, PATH_MAX> folder;
   bool known = kernel(SYS_getcwd, folder.data(), folder.size()) > 0 && folder[0] == '/';
   if (known && folder[1] != 0) working_folder().assign(folder.data());

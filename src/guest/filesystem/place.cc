@@ -48,7 +48,7 @@ long look_at_descriptor(Place& place) {
 // through one hard link shows through the others.
 void look_for_node(Place& place) {
   Node* node = DiskOrigin::find_node(place.path, place.status);
-  if (node == nullptr) return DiskNumber::avoid_taken(place.status);
+  if (node == nullptr) return void(DiskNumber::choose(place.path.for_kernel(), place.status));
   if (!node->is_on_disk()) return hold_in_image(place, *node);
   place.node = node;
   node->refresh(place.status);
@@ -136,19 +136,10 @@ void take_known_path(Place& place) {
 std::array<char, PATH_MAX> programs_path;
 Digest programs_start;
 
-// Of the first page of the file that has the program's path now, where a build's own id is.
-Digest start_of_program_on_disk() {
-  const MutableBytes page = std::span(machine().file_block).first(kPageBytes);
-  const long fd = kernel(SYS_open, programs_path.data(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
-  const long count = kernel(SYS_pread64, fd, page.data(), page.size(), 0);
-  kernel(SYS_close, fd);
-  return digest_of(page.first(std::max(count, 0L)));
-}
-
 // With Linux's mark once it has been replaced, so that the link never leads to another program.
 long read_programs_link(char* text, size_t room) {
   const size_t length = std::string_view(programs_path.data()).copy(text, room);
-  if (start_of_program_on_disk() == programs_start) return length;
+  if (first_page_of(programs_path.data()) == programs_start) return length;
   return length + std::string_view(" (deleted)").copy(text + length, room - length);
 }
 
@@ -265,7 +256,7 @@ long find_existing(int folder_fd, const char* path, LastLink last, Place& place)
 
 void note_programs_path() {
   kernel(SYS_readlink, "/proc/self/exe", programs_path.data(), programs_path.size() - 1);
-  programs_start = start_of_program_on_disk();
+  programs_start = first_page_of(programs_path.data());
 }
 
 long read_link(const Place& place, MutableBytes target) {
