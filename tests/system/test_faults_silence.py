@@ -5,8 +5,6 @@ import time
 from datetime import datetime
 
 from lab import redis_server, switch
-from lab.layout import FRONT
-from lab.network import tune
 from support.capture import Capture
 from support.faults import LEASE_RUNS_OUT_S, FaultTest
 
@@ -54,9 +52,6 @@ class Pausing(FaultTest):
 
     def test_the_setting_that_pauses_when_alone(self):
         lab = self.start_lab(set="service.when_alone=pause")
-        # The clients are made to ask for the service while it pauses. After three tries Linux would
-        # fail their dials, and the lab alone can take that long to bring a machine back.
-        tune(lab.layout, "clients", {f"ipv4/neigh/{FRONT}/mcast_solicit": 15})
         with self.load_through_an_outage(lab):
             for role in ("backup", "primary"):
                 lab.fault(f"kill {role}")

@@ -3,6 +3,7 @@
 import time
 
 from lab.layout import FRONT
+from lab.network import tune
 from lab.single_faults import wait_steady
 from support import Load, SystemTest
 from support.capture import Capture
@@ -28,6 +29,8 @@ class FaultTest(SystemTest):
 
     def make_clients_ask(self, lab):
         """They forget the service's MAC, and so ask for it."""
+        # After three tries Linux would fail their dials, and nothing bounds an outage to that.
+        tune(lab.layout, "clients", {f"ipv4/neigh/{FRONT}/mcast_solicit": 15})
         self.assert_succeeds(lab.run_on("clients", ["ip", "neighbor", "flush", "dev", FRONT]))
 
     def heard_by_clients(self, lab, seconds):
