@@ -474,6 +474,24 @@ TEST_F(Tcp, ResendReportsEveryConnection) {
   EXPECT_EQ(output.packets.back().record.incarnation, 1U);
 }
 
+TEST_F(Tcp, ResendGivesADownloadThatHasLongBeenSilentOneSegmentAndTheRestOnceItIsBack) {
+  client.send("send 3000000\n");
+  while (client.received.size() < 500'000) client.acknowledge(), client.run();
+  client.acknowledge();
+  guest.run();
+  guest.wait(6s);
+  for (int time = 0; time < 2; ++time) {
+    const Output output = guest.run(wire::Batch::kResend);
+    EXPECT_EQ(std::ranges::count_if(output.packets,
+                                    [](const Sent& sent) { return !sent.payload.empty(); }),
+              1);
+  }
+  client.wait(1s);
+  for (int round = 0; round < 1000 && client.received.size() < 3'000'000; ++round)
+    client.acknowledge(), client.run();
+  EXPECT_TRUE(client.received == letters(3'000'000));
+}
+
 TEST(TcpResend, OfManyAnswersThoseThatHaveWaitedLongestGoFirst) {
   constexpr uint32_t kEach = 1500;
   Driver guest(sample_options(Inject::kNone));

@@ -116,6 +116,13 @@ void forget_echo(Connection& connection) { noted(connection).echo = wire::Timest
 void resend(Connection& connection) {
   Focus focus(connection);
   tcp_pcb& pcb = connection.pcb;
+  // All clients wait for the resend, and this one has probably gone. If not, its ACK draws the
+  // rest.
+  if (pcb.snd_wnd != 0 && is_silent_download(connection)) {
+    retransmit(connection);
+    restart_silent_timer(connection);
+    return flush_later(connection);
+  }
   rewind(connection);
   if (pcb.snd_wnd == 0 || in_handshake(pcb)) {
     probe(connection);

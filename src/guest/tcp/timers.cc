@@ -220,6 +220,16 @@ void restart_retransmission_timer(Connection& connection) {
   connection.retransmit_at_ns = kNever;
 }
 
+bool is_silent_download(const Connection& connection) {
+  return connection.retransmissions >= kRetransmissionsBeforeSilent &&
+         connection.outstanding() > kMaxThinSegments * connection.pcb.mss;
+}
+
+void restart_silent_timer(Connection& connection) {
+  connection.retransmissions = kRetransmissionsBeforeSilent;
+  connection.retransmit_at_ns = kNever;
+}
+
 void note_delivery(const Connection& connection, uint32_t sent_tick) {
   // The ACK of a repeat may be the first copy's.
   if (connection.retransmissions != 0) return;

@@ -11,6 +11,11 @@ namespace abreast::guest::tcp {
 void arm_transmission_timers(Connection& connection);
 // Forgets the backoff. The timer starts afresh when it is next armed.
 void restart_retransmission_timer(Connection& connection);
+// Its client has acknowledged nothing for longer than any single failure lasts, and more than a few
+// segments wait for it.
+bool is_silent_download(const Connection& connection);
+// Like restart_retransmission_timer(), but it still counts as silent.
+void restart_silent_timer(Connection& connection);
 // The segment that lwIP was timing has been acknowledged. Call it before the timer is restarted.
 void note_delivery(const Connection& connection, uint32_t sent_tick);
 
