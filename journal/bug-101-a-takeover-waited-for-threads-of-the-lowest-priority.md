@@ -8,6 +8,9 @@ Found by: a system test, `test_failovers_need_only_two_members`, on a machine wi
 
 **Fix.** The main loop only tells them to stop. The next resync's thread waits for them.
 
-**Cost.** None.
+A tester of this round then found them at work for over 20 s after the join, on busy cores. They held the lock of `abreast`'s address space, for `MADV_POPULATE_WRITE`, and a backup's main loop waited 133 ms in `munmap`.
+So they now touch each page instead, as they already did in the shadow. They begin no further piece once a joiner has installed its first checkpoint, or a primary has copied its image.
 
-**Test.** `StopsWithoutWaitingForThePiecesUnderWay` in [populator_test.cc](../src/io/dirty/populator_test.cc) shows only that stopping doesn't wait. No test starves those threads on purpose.
+**Cost.** Touching is slower, and a backup whose threads were cut short takes more faults at first.
+
+**Test.** [test_joiners.py](../tests/system/test_joiners.py) starves a joiner's threads. `StopsWithoutWaitingForThePiecesUnderWay` in [populator_test.cc](../src/io/dirty/populator_test.cc) shows that stopping doesn't wait, and `NothingOfTheResyncGoesOnOnceClientsWaitForTheJoiner` in [image_sender_test.cc](../src/protocol/checkpoint/image_sender_test.cc) that both replicas' are told to stop.

@@ -83,7 +83,7 @@ Extents TrackedImage::restart(const std::function<void()>& between_steps) {
 void TrackedImage::stop_tracking() {
   if (warm_copy()) return;  // its guest takes no faults, and is about to need its protection
   leftovers().reset();
-  if (populator_) populator_->stop();  // clients may be waiting for a takeover
+  end_resync();
   guest_.hole_queue().heeded = 0;
   if (!std::exchange(tracking_, false) || protections_.empty()) return;
   try {
@@ -110,6 +110,10 @@ void TrackedImage::prepare_for_resync(const Extents& extents, bool joining) {
   });
 }
 
+void TrackedImage::end_resync() {
+  if (populator_) populator_->stop();  // without waiting, since clients may be
+}
+
 void TrackedImage::keep_shadow_only_in(const Extents& extents) {
   auto clear = [&](Extent gap) {
     MutableBytes bytes = gap.in(shadow_);
@@ -127,9 +131,8 @@ void TrackedImage::keep_shadow_only_in(const Extents& extents) {
 }
 
 void TrackedImage::populate_guest(Extent extent) const {
-  // These pages are small, so fault_in() would take longer. And no client waits for a joiner.
   MutableBytes live = extent.in(live_.bytes());
-  madvise(live.data(), live.size(), MADV_POPULATE_WRITE);
+  fault_in(live);
   // As the primary's runtime did when it came to use them.
   size_t stretch = (extent.end * kPageBytes - 1) & -guest::kHugePageBytes;
   if (stretch > window_.image_offset && stretch < window_.image_offset + guest::kNotedBytes) {

@@ -22,6 +22,7 @@ class TrackedImage final : public checkpoint::Tracker {
   Extents restart(const std::function<void()>& between_steps) override;
   void prepare_for_resync(const Extents& extents, bool joining) override;
   void stop_tracking() override;
+  void end_resync() override;
   void give_back_zeros(PageList& pages) override;
 
   void take_all(PageList& pages) override;

@@ -18,6 +18,7 @@ void ImageReceiver::review() {
 
 void ImageReceiver::install() {
   ABREAST_CHECK(state_ == State::kArrived);
+  tracker_.end_resync();
   review();
   state_ = State::kInstalling;
 }

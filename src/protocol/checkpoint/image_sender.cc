@@ -211,6 +211,7 @@ void ImageSender::copy_part() {
 
 // What was written before now is found by comparing every page that guest or shadow may have.
 void ImageSender::start_tracking() {
+  tracker_.end_resync();
   pass_ = {};
   if (leftovers_) {
     pass_.pages = std::move(*leftovers_);

@@ -26,6 +26,11 @@ struct FarPair : testing::Test, TestPair {
   std::mt19937 random{1};
 };
 
+TEST_F(FarPair, NothingOfTheResyncGoesOnOnceClientsWaitForTheJoiner) {
+  EXPECT_FALSE(primary.is_preparing);
+  EXPECT_FALSE(backup.is_preparing);
+}
+
 TEST_F(FarPair, PagesThatAreWrittenAgainAndAgainAreSentOnce) {
   const size_t before_bytes = near.sent_bytes();
   for (int round = 0; round < 20; ++round) {

@@ -28,7 +28,10 @@ class TestImage final : public Tracker {
   }
   Extents restart(const std::function<void()>& /*between_steps*/) override { return existing(); }
   void stop_tracking() override { leftovers().reset(); }
-  void prepare_for_resync(const Extents& /*extents*/, bool /*joining*/) override {}
+  void prepare_for_resync(const Extents& /*extents*/, bool /*joining*/) override {
+    is_preparing = true;
+  }
+  void end_resync() override { is_preparing = false; }
   void take_all(PageList& pages) override {
     pages.assign(written_.begin(), written_.end());
     written_.clear();
@@ -45,6 +48,7 @@ class TestImage final : public Tracker {
   uint64_t finished_batch() const override { return 0; }
 
   Buffer live;
+  bool is_preparing = false;
 
  private:
   Buffer shadow_;

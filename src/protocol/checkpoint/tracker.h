@@ -27,6 +27,9 @@ class Tracker {
   // A resync is about to write `extents` of the shadow, and of the guest too if that is `joining`.
   // Makes the shadow zeros everywhere else.
   virtual void prepare_for_resync(const Extents& extents, bool joining) = 0;
+  // All of that has been written. Whatever prepare_for_resync() has left to do in the background is
+  // given up, since it could hold up a replica that clients wait for. It returns at once.
+  virtual void end_resync() {}
   // Frees those of `pages` that are zeros in both guest and shadow, and leaves only them in the
   // list. It is for a guest that is parked and stays so: one that runs gives back its own.
   virtual void give_back_zeros(PageList& pages) { pages.clear(); }
