@@ -41,7 +41,8 @@ exception, kill and change to spare, in `abreast`, a fleet's agent and the unit.
 | † `encode_record`, `send_message`, `encode_testimony` | Some text is not UTF-8, such as the state folder's path in a `Welcome`. | It was. Such bytes are now replaced. |
 | † The image's thread takes the guest for gone | Four million writes wait to be protected, or a read of the page map fails. | It was, though the guest lived. Now only the link fails. These two were found by reading, and have no test. |
 | † The image's thread takes the guest for gone | Its memory has gone, or its list of holes makes no sense. | The state has gone already, or the server has overwritten the runtime's memory. |
-| † Linux's killer | The guest and its shadow fill the machine, as they grow, or as a resync fills a lone primary's shadow. | **Yes,** and on both machines together. That is [what is left of bug 22](bug-22-freed-memory-was-never-given-back.md). |
+| † Linux's killer | The guest and its shadow fill the machine, as they grow or at a resync. | It was, and on both machines together. Now [the backup and the shadow go first](bug-22-freed-memory-was-never-given-back.md). **Yes,** still, if one burst takes all that is left before they have gone: Linux can't refuse a touch. And if the guest alone fills the machine, as on any Linux. |
+| † `Loop::look_at_memory` | For that reason. | No: it is a backup, and leaves as for SIGTERM. |
 | Any signal but those above | | It doesn't end: they are logged. SIGKILL is a machine's failure. |
 | `ABREAST_CHECK`, a real fault | One of its own invariants is broken. | **Yes.** To go on could give wrong answers. Fuzzers look for input that leads there. |
 | `std::bad_alloc`, and checks of OpenSSL's allocations | `malloc` fails. | **Yes,** but Linux fails it only under `vm.overcommit_memory = 2`, with which `abreast` can't start, or under a limit on addresses that is set later. Then 256 MiB of heap are reserved already. |
@@ -75,4 +76,5 @@ That leaves the last copy to the next reboot.
 |---|---|
 | [Another package](bug-12-an-unrelated-package-kept-every-backup-out.md), or [an update of the server's files](bug-13-an-update-of-a-library-kept-every-backup-out.md) | It joins. A machine that never had the files says what to copy. |
 | [Too little locked memory](bug-15-many-cores-outgrew-locked-memory.md) | It joins. |
+| The primary's machine can't hold the guest twice | It is refused, with the reason, until the server has freed memory. |
 | A kernel with another layout, or a release of Abreast with other messages | It is refused, with the reason. Go back to the old one on that machine. |

@@ -15,6 +15,19 @@ MIB = 1 << 20
 ROAMINGS = 150  # each takes a new MiB, and lets go of the last
 
 
+def held_bytes(host, guest):
+    """The image, and what `abreast` and the guest have beside it, with their page tables."""
+    total = 0
+    for descriptor in Path(f"/proc/{host}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if "abreast-image" in os.readlink(descriptor):
+                total += descriptor.stat().st_blocks * 512
+    for pid in host, guest:
+        status = Path(f"/proc/{pid}/status").read_text()
+        total += sum(int(kib) << 10 for kib in re.findall(r"(?:RssAnon|VmPTE):\s*(\d+)", status))
+    return total
+
+
 class FreedMemory(SystemTest):
     cores = 3
 
@@ -37,17 +50,12 @@ class FreedMemory(SystemTest):
             time.sleep(0.01)
         return answer
 
+    def pids_of(self, machine):
+        host = self.lab.state().nodes[machine].process[0]
+        return host, self.lab.status()["machines"][machine]["guest_pid"]
+
     def held_bytes(self, machine):
-        """The image, and what `abreast` and the guest have beside it, with their page tables."""
-        host, total = self.lab.state().nodes[machine].process[0], 0
-        for descriptor in Path(f"/proc/{host}/fd").iterdir():
-            with contextlib.suppress(FileNotFoundError):
-                if "abreast-image" in os.readlink(descriptor):
-                    total += descriptor.stat().st_blocks * 512
-        for pid in host, self.lab.status()["machines"][machine]["guest_pid"]:
-            status = Path(f"/proc/{pid}/status").read_text()
-            total += sum(int(kib) << 10 for kib in re.findall(r"(?:RssAnon|VmPTE):\s*(\d+)", status))
-        return total
+        return held_bytes(*self.pids_of(machine))
 
     def wait_until_it_holds(self, machine, most_bytes):
         self.lab.wait_for(
@@ -134,20 +142,54 @@ class FreedMemory(SystemTest):
         self.lab.kill("primary")
         self.assertEqual(self.ask("return"), 3)
 
+    def start_with_false_meminfo(self):
+        """No real machine is run out of memory: both are told what `leave_available` says."""
+        self.meminfo = Path(self.folder, "meminfo")
+        self.meminfo.write_text("")
+        self.leave_available(3000, 4000)
+        mount = ["sh", "-c", f'mount --bind {self.meminfo} /proc/meminfo && exec "$@"', "sh"]
+        self.start(mount, verify=True, set=["guest.memory_mib=256"])
+
+    def leave_available(self, mib, total_mib=600):
+        with self.meminfo.open("r+") as file:  # in place, since it is mounted
+            file.write(f"MemTotal: {total_mib << 10:9} kB\nMemAvailable: {mib << 10:9} kB\n")
+
     def test_a_server_that_outgrows_both_machines_is_left_all_of_one(self):
-        meminfo = Path(self.folder, "meminfo")
-
-        def leave_available(mib):
-            with meminfo.open("r+") as file:  # in place, since it is mounted
-                file.write(f"MemTotal: {600 << 10} kB\nMemAvailable: {mib << 10:9} kB\n")
-
-        meminfo.touch()
-        leave_available(500)
-        mount = ["sh", "-c", f'mount --bind {meminfo} /proc/meminfo && exec "$@"', "sh"]
-        self.start(mount, set=["guest.memory_mib=256"])
+        self.start_with_false_meminfo()
         filled = self.ask("fill")
         self.lab.checkpoint()
-        self.assertGreater(self.held_bytes("a"), 2 * filled * MIB)
-        leave_available(10)
+        primary, backup = map(self.lab.wait_protected().get, ("primary", "backup"))
+        backups_process = self.lab.state().nodes[backup].process
+        holds_it_once = lambda *_: self.held_bytes(primary) < 1.5 * filled * MIB
+        self.assertGreater(self.held_bytes(primary), 2 * filled * MIB)
+        self.leave_available(10)
+        self.lab.wait_for("less in use", holds_it_once, 5)
+        self.leave_available(10 + filled)
+        self.assertEqual(self.ask("scatter"), 1)
+        # To fill the shadow again would end the only copy.
+        self.lab.wait_for("the backup to end", lambda _: not processes.is_alive(backups_process))
+        self.lab.fault("restart")
+        refusal = "could not join: .*too little memory"
+        self.lab.wait_for("a refusal", lambda _: re.search(refusal, self.lab.log(primary)))
+        self.assertTrue(holds_it_once())
+        self.leave_available(500)
+        status = self.lab.wait_protected(20)
+        self.assertEqual(status["machines"][backup]["images_differed_total"], 0)
+        self.lab.kill("primary")
+        self.assertEqual(self.ask("scatter"), 2)
+
+    def test_so_is_one_that_does_it_in_one_burst(self):
+        self.start_with_false_meminfo()
+        total_mib, most_mib = 350, 0
+        pids = {machine: self.pids_of(machine) for machine in "ab"}
+        self.leave_available(total_mib - held_bytes(*pids["a"]) // MIB, total_mib)
+        time.sleep(1)
+        self.connection.sendall(b"fill\n")
+        with contextlib.suppress(OSError):  # once the backup has gone
+            for _ in range(300):
+                held_mib = min(held_bytes(*each) for each in pids.values()) // MIB
+                self.leave_available(max(total_mib - held_mib, 0), total_mib)
+                most_mib = max(most_mib, held_mib)
+                time.sleep(0.005)
         with self.known_bug(22):
-            self.lab.wait_for("less in use", lambda _: self.held_bytes("a") < 1.5 * filled * MIB, 5)
+            self.assertLess(most_mib, total_mib)

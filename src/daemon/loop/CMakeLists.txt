@@ -4,8 +4,11 @@ pkg_check_modules(SYSTEMD REQUIRED IMPORTED_TARGET libsystemd)
 abreast_library(host
   SOURCES arbiter.cc credentials.cc fleet_status.cc intake.cc link.cc loop.cc real_environment.cc replica_process.cc
           settings.cc signs_of_life.cc fleet_agent_loop.cc stray_signals.cc
-          fleet_files.cc guest_origin.cc hold_up_log.cc limit_log.cc resident_code.cc supervisor.cc upkeep.cc warm_copies.cc
+          fleet_files.cc guest_origin.cc hold_up_log.cc limit_log.cc memory_watch.cc
+          resident_code.cc supervisor.cc upkeep.cc warm_copies.cc
           watchdog.cc
   USES admin fleet mirror web OpenSSL::Crypto PkgConfig::SYSTEMD)
 
-abreast_test(host_test SOURCES frame_ages_test.cc settings_test.cc supervisor_test.cc watchdog_test.cc USES host)
+abreast_test(host_test
+  SOURCES frame_ages_test.cc memory_watch_test.cc settings_test.cc supervisor_test.cc watchdog_test.cc
+  USES host)

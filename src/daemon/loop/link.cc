@@ -93,6 +93,7 @@ void Link::start_image(const MakeImage& image, dirty::ImageThread::Role role, ui
 // A spare must not be fed what a sender puts in the shadow, which the other replica may never get.
 void Link::turn(uint64_t epoch) {
   if (feed_) feed_->let_go_of_shadow();
+  if (!image_) return;  // The link has failed.
   try {
     image_->switch_over(epoch);
   } catch (const std::exception& error) {
@@ -103,7 +104,12 @@ void Link::turn(uint64_t epoch) {
 void Link::give_up_image(const std::exception& error) {
   std::string_view what = error.what();
   if (what.ends_with('.')) what.remove_suffix(1);
-  image_failure_ = fmt::format("this machine could not start the image's thread ({})", what);
+  fail(fmt::format("this machine could not start the image's thread ({})", what));
+}
+
+void Link::fail(std::string reason) {
+  if (image_) retire_image_thread();
+  image_failure_ = std::move(reason);
   doorbell_.ring();
 }
 

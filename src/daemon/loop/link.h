@@ -28,6 +28,8 @@ class Link {
   using MakeImage = std::function<dirty::TrackedImage&()>;
   void start_image(const MakeImage& image, dirty::ImageThread::Role role, uint64_t epoch);
   bool carries_image() const { return image_ != nullptr; }
+  // Nothing more is done with the image. The node is soon told that the link is down, and why.
+  void fail(std::string reason);
   void turn(uint64_t epoch);
   void throttle_resync(checkpoint::Throttle throttle) {
     if (image_) image_->throttle_resync(throttle);

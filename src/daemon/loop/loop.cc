@@ -26,6 +26,7 @@ using replica::Channel;
 constexpr size_t kRecordsForEachLook = 64;
 // A guest that has input and says nothing for this long may be dying.
 constexpr Duration kLookAtQuietGuestAfter = 5ms;
+constexpr Duration kLookAtMemoryEvery = 5ms;
 constexpr Duration kStuckAfter = 2s;
 constexpr size_t kMaxQuestions = 16;
 constexpr Duration kAnsweringTakes = 100ms;
@@ -68,6 +69,7 @@ void Loop::run() {
     traffic |= link.deliver_messages(Channel::kStream, ready(kStream), node_);
     read_mailboxes();
     if (stop.received()) node_.leave();
+    if (now >= memory_look_at_) look_at_memory(now);
     if (leaving_ || node_.may_end()) return;
     traffic |= intake_.read(now);
     next = node_.advance();
@@ -80,6 +82,27 @@ void Loop::run() {
     guest_limits.look(environment_.guest(), now);
     guest_polling.look(environment_.guest(), now);
     if (traffic) spin_until = now + config_.machine.spin;
+  }
+}
+
+// The backup's machine may be the one with room, so a primary drops it only if time is short.
+void Loop::look_at_memory(Time now) {
+  memory_look_at_ = now + kLookAtMemoryEvery;
+  const replica::Record* record = node_.record();
+  const std::string& name = config_.machine.name;
+  const bool is_primary = record != nullptr && record->primary.name == name;
+  const bool is_backup = record != nullptr && record->backup && record->backup->name == name;
+  MemoryWatch& memory = environment_.memory();
+  memory.note_image(environment_.guest().resident_bytes(), is_primary || is_backup, now);
+  if (record == nullptr || !memory.is_outgrown()) return;
+  if (is_primary) {
+    // A backup that has just won the record may still be installing from its shadow.
+    if ((!record->backup || memory.is_about_to_run_out()) && environment_.uses_shadow() &&
+        node_.status().role == "primary")
+      environment_.give_up_shadow();
+  } else if (!std::exchange(leaves_for_memory_, true)) {
+    spdlog::warn("This machine can no longer hold the guest twice: give it more memory.");
+    node_.leave();
   }
 }
 

@@ -46,6 +46,7 @@ class Loop {
   bool read_guest(Time now);
   void read_mailboxes();
   void note_turn(Time now);
+  void look_at_memory(Time now);
   std::string ask_loop(std::string_view command);
   // Throws Error if the command is refused.
   Answer answer(const std::string& command);
@@ -62,6 +63,8 @@ class Loop {
   Time guest_seen_at_{};
   std::string etcd_cluster_;  // that last answered
   bool leaving_ = false;
+  Time memory_look_at_{};
+  bool leaves_for_memory_ = false;
   std::atomic<Time> turned_at_ = Clock::now();
   std::atomic<uint64_t> lineage_ = 0;  // of the state that it holds, or 0
   std::atomic<uint64_t> epoch_ = 0;

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
+#include "config/machine_memory.h"
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/settings.h"
 #include "io/packet/overlay.h"
@@ -13,10 +14,14 @@
 
 namespace abreast::daemon {
 
+constexpr const char* kNoRoomForShadow =
+    "this machine has too little memory to hold the guest twice";
+
 RealEnvironment::RealEnvironment(const config::Config& config, const io::EtcdAccess& access)
     : config_(config),
       port_(config.service, port_options(config)),
       etcd_(access, config.arbiter.timeout, &doorbell_),
+      memory_([] { return config::machine_memory(); }),
       link_(config, doorbell_),
       upkeep_(config, access,
               {.link = [this](io::TlsContext context) { link_.take_up(std::move(context)); },
@@ -54,7 +59,18 @@ dirty::TrackedImage& RealEnvironment::image() {
 void RealEnvironment::start_image(Role role, uint64_t epoch) {
   // A machine in a fleet's pool may be given any service next.
   if (role == Role::kReceiver && !config_.in_fleet()) origin_.prune();
+  if (role == Role::kSender && !memory_.has_room_for_shadow_of(guest_->resident_bytes()))
+    return link_.fail(kNoRoomForShadow);
+  uses_shadow_ = true;
   link_.start_image(std::bind_front(&RealEnvironment::image, this), role, epoch);
+}
+
+void RealEnvironment::give_up_shadow() {
+  uses_shadow_ = false;
+  if (link_.carries_image()) link_.fail(kNoRoomForShadow);
+  spdlog::warn("No backup can join for now: {}.", kNoRoomForShadow);
+  link_.end_feed();
+  image_ ? image_->discard_shadow() : discard_shadow();
 }
 
 bool RealEnvironment::guest_has_room(size_t records, size_t bytes) {

@@ -3,6 +3,7 @@
 
 #include "daemon/loop/guest_origin.h"
 #include "daemon/loop/link.h"
+#include "daemon/loop/memory_watch.h"
 #include "daemon/loop/upkeep.h"
 #include "daemon/loop/wall_clock_reader.h"
 #include "io/etcd/etcd_worker.h"
@@ -25,6 +26,10 @@ class RealEnvironment final : public replica::Environment {
   const Upkeep& upkeep() const { return upkeep_; }
   launch::GuestProcess& guest() { return *guest_; }
   GuestOrigin& origin() { return origin_; }
+  MemoryWatch& memory() { return memory_; }
+  bool uses_shadow() const { return uses_shadow_; }
+  // Only for a primary. The link to any backup or joiner fails.
+  void give_up_shadow();
 
   void start_guest() override;
   bool choose_guest_files(const std::string& twins) override { return origin_.choose(twins); }
@@ -110,12 +115,14 @@ class RealEnvironment final : public replica::Environment {
   io::InterfaceWatch interface_watch_{[this] { keep_interface(); }};
   io::EtcdWorker etcd_;
   GuestOrigin origin_;
+  MemoryWatch memory_;
   std::optional<launch::GuestProcess> guest_;
   // Outlives any one guest, so a replica that rejoins is sent only what has changed since.
   // It is mapped at once, so a machine that refuses the addresses does so before it holds a state.
   dirty::Mapping shadow_{guest::kImageBytes};
   std::optional<dirty::TrackedImage> image_;  // made when first needed
   bool expects_warm_joiner_ = false;
+  bool uses_shadow_ = false;
   Link link_;      // after the image, which its thread uses
   Upkeep upkeep_;  // and after the link
 };

@@ -114,6 +114,13 @@ void TrackedImage::end_resync() {
   if (populator_) populator_->stop();  // without waiting, since clients may be
 }
 
+void TrackedImage::discard_shadow() {
+  stop_tracking();
+  shadow_log().begin(0, shadow_log().extents());  // with no history, so that no joiner is warm
+  prepared_.clear();
+  madvise(shadow_.data(), shadow_.size(), MADV_DONTNEED);
+}
+
 void TrackedImage::keep_shadow_only_in(const Extents& extents) {
   auto clear = [&](Extent gap) {
     MutableBytes bytes = gap.in(shadow_);

@@ -37,6 +37,10 @@ class TrackedImage final : public checkpoint::Tracker {
   void prepare_for_cut() override;
   bool can_hurry_for_cut() const override;
 
+  // Gives the shadow's memory back, while no sender, receiver or feed is at work. The next joiner
+  // is sent everything.
+  void discard_shadow();
+
   uint64_t finished_batch() const override { return guest_.finished_batch(); }
   const launch::GuestProcess& guest() const { return guest_; }
   // These two are for any thread.

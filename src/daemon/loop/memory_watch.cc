@@ -1,0 +1,91 @@
+#include "daemon/loop/memory_watch.h"
+
+#include <pthread.h>
+
+#include <condition_variable>
+#include <fstream>
+#include <mutex>
+
+#include "protocol/checkpoint/page.h"
+
+namespace abreast::daemon {
+namespace {
+
+constexpr uint64_t kLeastReserveBytes = 64 << 20;
+constexpr uint64_t kReserveIsOneIn = 128;
+// From its own wish until the primary has given up its shadow.
+constexpr Duration kBackupLeavesWithin = 400ms;
+// The next look comes before any guest could have taken much of the room.
+constexpr uint64_t kRoomBytesForEachMs = 16 << 20;
+constexpr uint64_t kLeastMsBetweenLooks = 5;
+constexpr uint64_t kMostMsBetweenLooks = 1000;
+
+// Nearly all of it is the shadow's. See proc_pid_statm(5).
+uint64_t own_private_bytes() {
+  uint64_t mapped_pages = 0;
+  uint64_t resident_pages = 0;
+  uint64_t shared_pages = 0;
+  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages >> shared_pages;
+  return (resident_pages - shared_pages) * checkpoint::kPageBytes;
+}
+
+uint64_t reserve_of(uint64_t limit_bytes) {
+  return std::max(kLeastReserveBytes, limit_bytes / kReserveIsOneIn);
+}
+
+}  // namespace
+
+MemoryWatch::MemoryWatch(std::function<guest::Gauge()> read) : read_(std::move(read)) {
+  look();
+  thread_ = std::jthread([this](const std::stop_token& stop) { watch(stop); });
+}
+
+void MemoryWatch::note_image(uint64_t bytes, bool is_servers_doing, Time now) {
+  image_bytes_ = bytes;
+  const Sample latest{bytes, now};
+  if (newer_ && is_servers_doing && now < newer_->at + kBackupLeavesWithin) return;
+  older_ = is_servers_doing ? newer_.value_or(latest) : latest;
+  newer_ = is_servers_doing ? std::optional(latest) : std::nullopt;
+}
+
+// The image is expected to grow as it lately has, and the shadow with it.
+uint64_t MemoryWatch::expected_bytes() const {
+  return 2 * (image_bytes_ - std::min(image_bytes_, older_.bytes));
+}
+
+bool MemoryWatch::is_outgrown() const {
+  return is_to_blame(image_bytes_) && room_bytes_ < expected_bytes() + reserve_of(limit_bytes_);
+}
+
+bool MemoryWatch::is_about_to_run_out() const {
+  return is_to_blame(image_bytes_) && room_bytes_ < expected_bytes();
+}
+
+bool MemoryWatch::has_room_for_shadow_of(uint64_t image_bytes) const {
+  if (!is_to_blame(image_bytes)) return true;
+  const uint64_t margin_bytes = expected_bytes() + 2 * reserve_of(limit_bytes_);
+  return room_bytes_ + own_private_bytes() >= image_bytes + margin_bytes;
+}
+
+void MemoryWatch::look() {
+  try {
+    const guest::Gauge memory = read_();
+    if (memory.limit == 0) return;
+    room_bytes_ = memory.room();
+    limit_bytes_ = memory.limit;
+  } catch (const std::exception&) {  // This may be the only replica, and must go on.
+  }
+}
+
+void MemoryWatch::watch(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "abreast-memory");
+  std::mutex mutex;
+  std::condition_variable_any stopped;
+  for (std::unique_lock lock(mutex); !stop.stop_requested(); look()) {
+    const std::chrono::milliseconds pause(
+        std::clamp(room_bytes_ / kRoomBytesForEachMs, kLeastMsBetweenLooks, kMostMsBetweenLooks));
+    stopped.wait_for(lock, stop, pause, [] { return false; });
+  }
+}
+
+}  // namespace abreast::daemon

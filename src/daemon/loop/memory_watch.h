@@ -1,0 +1,55 @@
+// Tells when the guest and its shadow no longer both fit into this machine's memory.
+//
+// A touch can't be refused, and twins grow in step, so Linux would kill both replicas when the
+// server had used only half of a machine. The pair does without its backup instead. If other
+// programs have most of the memory, nothing is given up: Linux is told to kill those first.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <optional>
+#include <thread>
+
+#include "base/time.h"
+#include "guest/limits.h"
+
+namespace abreast::daemon {
+
+// For one thread. It reads the machine's figures on another, of its own.
+class MemoryWatch {
+ public:
+  // `read` gives those figures. If it throws, or gives no limit, the last ones stand.
+  explicit MemoryWatch(std::function<guest::Gauge()> read);
+
+  // Call it every few milliseconds. `is_servers_doing` is false for an image that is being copied
+  // here, whose growth says nothing of what is to come.
+  void note_image(uint64_t bytes, bool is_servers_doing, Time now);
+  // The memory has nearly run out, or at this rate nearly will have before a backup could leave.
+  bool is_outgrown() const;
+  // At this rate it will have, and not just nearly: there is no time to part in good order.
+  bool is_about_to_run_out() const;
+  // Whether a resync could fill the rest of the shadow, and leave the machine well short of that.
+  bool has_room_for_shadow_of(uint64_t image_bytes) const;
+
+ private:
+  struct Sample {
+    uint64_t bytes = 0;
+    Time at{};
+  };
+
+  uint64_t expected_bytes() const;
+  bool is_to_blame(uint64_t image_bytes) const { return 2 * image_bytes > limit_bytes_ / 2; }
+  void look();
+  void watch(const std::stop_token& stop);
+
+  const std::function<guest::Gauge()> read_;
+  uint64_t image_bytes_ = 0;
+  // Growth is counted from the older, whose place the newer takes in its turn.
+  Sample older_;
+  std::optional<Sample> newer_;
+  std::atomic<uint64_t> room_bytes_ = UINT64_MAX;
+  std::atomic<uint64_t> limit_bytes_ = UINT64_MAX;
+  std::jthread thread_;
+};
+
+}  // namespace abreast::daemon
