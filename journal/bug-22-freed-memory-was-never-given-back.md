@@ -14,6 +14,9 @@ Linux frees an emptied table only from 6.14. Before that, `mremap` with `MREMAP_
 The scavenger's budget at first counted a page that is alone in its table like any other. A server that let go of thousands then stood still for 300 to 800 ms in one call, and failed over. Each table now counts as 32 pages more.
 No older kernel was at hand: the tests use a filter that keeps this one from freeing tables, and say that it is 2.6. There a table still stays for a stretch whose pages differ in their protection.
 
+`abreast` doesn't hear of holes that are made while it has no partner, so it kept its own tables for the stretches that had been in use at a failover. The next resync now frees those.
+Before Linux 6.14, a replica that starts a new guest still keeps the shadow's tables of the old one: 4 KiB for each such stretch, until `abreast` ends.
+
 A page that the server touches can't be refused, as on Linux. But each machine holds it twice, so Linux would have killed both replicas where a single server had used only half a machine. And a resync could fill the shadow of a lone primary until that was killed.
 [`MemoryWatch`](../src/daemon/loop/memory_watch.h) now finds when the guest and its shadow have most of the memory, and less is left than 64 MiB or a 128th, and twice what the image has grown by in the last 0.4 to 0.8 s. A backup then leaves, as for SIGTERM. A lone primary gives its shadow back, and takes no joiner until there is room for that again.
 That covers connections' floors too, since they are in the image. A server that fills a whole machine is killed, as a single one would be: see [bug 82](bug-82-a-servers-own-bug-ends-both-twins.md).
@@ -21,10 +24,9 @@ The tests give the machines a false `/proc/meminfo`: no real one was run out of 
 
 **Still open.** One burst can take all that is left before the backup has gone. It leaves only once the primary has shown that it can serve, or a sick primary would be left with the last copy.
 Linux has no way to refuse a touch, and to stop the guests would look like a hang of both. A larger reserve only moves the edge, and leaves more pairs unprotected.
-And by reading, `abreast` doesn't hear of holes that are made while it has no partner, so it keeps its own tables for the stretches that were in use at a failover. That is the likely reason why a test once found 32 MiB too much after one.
 
 **Cost.** A pair that is that short of memory is unprotected, and its clients wait while the shadow is freed. One more thread reads the machine's figures: each second with 8 GiB left, and up to 50 times as often with less. A few system calls for each run of pages that has been freed, and on each core for each empty stretch: six more before Linux 6.14. A spare that joins warm is sent all of a block that was emptied since it was last fed.
 
-**Test.** [test_freed_memory.py](../tests/system/test_freed_memory.py). Its three tests of several cores and of older kernels fail at `627292d`, and `test_a_server_that_outgrows_both_machines_is_left_all_of_one` at `2eee30f`. That of a burst is expected to fail. Also [memory_watch_test.cc](../src/daemon/loop/memory_watch_test.cc).
+**Test.** [test_freed_memory.py](../tests/system/test_freed_memory.py). Its three tests of several cores and of older kernels fail at `627292d`, and `test_a_server_that_outgrows_both_machines_is_left_all_of_one` and `test_nor_those_that_it_leaves_while_it_has_no_backup` at `2eee30f`. That of a burst is expected to fail. Also [memory_watch_test.cc](../src/daemon/loop/memory_watch_test.cc).
 
 Found by: outside testing.

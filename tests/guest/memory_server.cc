@@ -7,6 +7,7 @@
 #include <cstdlib>
 #include <span>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "serving.h"
@@ -92,6 +93,15 @@ uint64_t stride_together() {
   return madvise(first, kBytes, MADV_DONTNEED);
 }
 
+// Touches a page in each of many more stretches, or lets go of them all.
+uint64_t squat(bool leaves) {
+  static size_t bytes = 0;
+  uint8_t* const first = reserved + kHalf + kHalf / 2;
+  if (leaves) return madvise(first, std::exchange(bytes, 0), MADV_DONTNEED);
+  for (size_t page = 0; page < kScatteredPages; ++page, bytes += 2 * kMib) first[bytes] = 1;
+  return 0;
+}
+
 // Takes a MiB at a time until malloc fails, and says how many it has.
 uint64_t fill() {
   for (void* block = nullptr; blocks.size() < kMaxBlocks && (block = std::malloc(kMib));) {
@@ -107,6 +117,7 @@ uint64_t obey(const std::string& line) {
   if (line == "stride\n") return purge(2 * kMib);
   if (line == "stride together\n") return stride_together();
   if (line == "return\n") return ++reserved[2 * kHalf - 2 * kMib];  // to the first stride's page
+  if (line == "squat\n" || line == "leave\n") return squat(line == "leave\n");
   if (line == "fill\n") return fill();
   if (line == "rush\n") {
     for (int turn = 0; turn < 200; ++turn) roam();

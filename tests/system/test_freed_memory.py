@@ -120,6 +120,21 @@ class FreedMemory(SystemTest):
             self.lab.kill("primary")
             self.assertEqual((self.ask("scatter"), self.ask("stride")), (count, 0))
 
+    def test_nor_those_that_it_leaves_while_it_has_no_backup(self):
+        self.start()
+        before = {machine: self.page_table_bytes(machine) for machine in "ab"}
+        self.ask("squat", 16)
+        self.lab.checkpoint()
+        alone = self.lab.kill("primary")
+        survivor = alone["primary"]
+        image_bytes = lambda status: status["machines"][survivor]["image_bytes"]
+        self.ask("leave")
+        are_freed = lambda now: image_bytes(now) < image_bytes(alone) - 15 * MIB
+        self.lab.wait_for("the 16 MiB of pages to be freed", are_freed, 30)
+        self.lab.restart(20)
+        are_small = lambda _: self.page_table_bytes(survivor) < before[survivor] + 8 * MIB
+        self.lab.wait_for("its page tables to be freed", are_small, 20)
+
     def test_nor_on_several_cores(self):
         self.start(cores=2, set=["machine.spin_us=0"])
         self.stride("stride together", tables_go_within_s=6)

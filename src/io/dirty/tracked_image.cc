@@ -14,6 +14,9 @@ using config::Tracking;
 
 constexpr Duration kLogPeriod = 400us;
 constexpr Duration kScanPeriod = 50ms;
+constexpr PageNumber kPagesInStretch = checkpoint::ShadowLog::Block::kPages;
+
+void give_back(MutableBytes bytes) { madvise(bytes.data(), bytes.size(), MADV_DONTNEED); }
 
 bool is_zeros(const uint8_t* page) {
   static constexpr std::array<uint8_t, kPageBytes> kZeros{};
@@ -98,6 +101,7 @@ void TrackedImage::stop_tracking() {
 void TrackedImage::prepare_for_resync(const Extents& extents, bool joining) {
   populator_.reset();
   keep_shadow_only_in(extents);
+  free_page_tables_outside(extents);
   // A warm spare has all that matters. The rest are zeros, which the guest may have freed long ago.
   const Extents before = std::exchange(prepared_, extents);
   const Extents fresh = joining && !before.empty() ? Extents{} : without(extents, before);
@@ -118,7 +122,7 @@ void TrackedImage::discard_shadow() {
   stop_tracking();
   shadow_log().begin(0, shadow_log().extents());  // with no history, so that no joiner is warm
   prepared_.clear();
-  madvise(shadow_.data(), shadow_.size(), MADV_DONTNEED);
+  give_back(shadow_);
 }
 
 void TrackedImage::keep_shadow_only_in(const Extents& extents) {
@@ -185,20 +189,32 @@ void TrackedImage::take_holes(PageList& pages) {
 }
 
 void TrackedImage::forget_empty_stretches(Extent extent) {
-  constexpr PageNumber kPages = checkpoint::ShadowLog::Block::kPages;
-  auto give_back = [](MutableBytes bytes) { madvise(bytes.data(), bytes.size(), MADV_DONTNEED); };
-  for (PageNumber first = extent.first / kPages * kPages; first < extent.end; first += kPages) {
-    const Extent stretch{first, first + kPages};
+  for (PageNumber first = extent.first / kPagesInStretch * kPagesInStretch; first < extent.end;
+       first += kPagesInStretch) {
+    const Extent stretch{first, first + kPagesInStretch};
     if (next_existing_page(guest_.image_fd(), first).value_or(stretch.end) < stretch.end) continue;
     auto is_zeros_in_shadow = [&](PageNumber page) { return is_zeros(image().shadow_page(page)); };
     if (!std::ranges::all_of(shadow_log().pages_in_block(first), is_zeros_in_shadow)) continue;
     give_back(shadow_log().retire(first));
-    for (MutableBytes bytes : {stretch.in(shadow_), stretch.in(live_.bytes())}) {
-      give_back(bytes);
-      if (launch::linux_keeps_page_tables())
-        guest::move_page_table_away(reinterpret_cast<uintptr_t>(bytes.data()), syscall);
-    }
+    free_page_tables(stretch);
     for (WriteProtection& protection : protections_) protection.uncover(stretch);
+  }
+}
+
+void TrackedImage::free_page_tables(Extent stretch) const {
+  for (MutableBytes bytes : {stretch.in(shadow_), stretch.in(live_.bytes())}) {
+    give_back(bytes);
+    if (launch::linux_keeps_page_tables())
+      guest::move_page_table_away(reinterpret_cast<uintptr_t>(bytes.data()), syscall);
+  }
+}
+
+void TrackedImage::free_page_tables_outside(const Extents& extents) {
+  for (const checkpoint::ShadowLog::Block* block : shadow_log().blocks()) {
+    const Extent stretch{block->first_page(), block->first_page() + kPagesInStretch};
+    const auto next = std::ranges::upper_bound(extents, stretch.first, {}, &Extent::end);
+    const bool is_kept = next != extents.end() && next->first < stretch.end;
+    if (!is_kept && !shadow_log().pages_in_block(stretch.first).empty()) free_page_tables(stretch);
   }
 }
 

@@ -56,6 +56,11 @@ class TrackedImage final : public checkpoint::Tracker {
   void take_holes(PageList& pages);
   // Gives back what is kept about each 2 MiB that `extent` touches, if all of that is zeros.
   void forget_empty_stretches(Extent extent);
+  // This process's, for 2 MiB of the image and of the shadow. That part of the shadow becomes
+  // zeros.
+  void free_page_tables(Extent stretch) const;
+  // Of the stretches that the guest has left while nobody heeded its holes.
+  void free_page_tables_outside(const Extents& extents);
   void scan(PageList& pages);
 
   const launch::GuestProcess& guest_;

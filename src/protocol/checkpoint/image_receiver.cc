@@ -207,8 +207,8 @@ void ImageReceiver::begin_resync(const Extents& extents) {
   const std::optional<ShadowVersion> warm_copy = std::exchange(tracker_.warm_copy(), std::nullopt);
   // A warm guest equals its shadow, wherever that is kept.
   if (warm_copy) own_extents_ = without(log_.extents(), extents);
-  log_.begin(is_fed_ ? 0 : history_, extents);
   tracker_.prepare_for_resync(extents, true);
+  log_.begin(is_fed_ ? 0 : history_, extents);
   pages_.clear();
   append_pages(std::exchange(own_extents_, {}), pages_);
   restorer_.review(pages_);

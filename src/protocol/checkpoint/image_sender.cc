@@ -188,8 +188,8 @@ void ImageSender::start_resync(Time now, ShadowVersion joiners) {
   send_extents(resync_extents_);
   flush(now);  // so that the joiner prepares meanwhile
   pass_ = {is_warm ? log_.changed_since(joiners, resync_extents_) : pages_in(resync_extents_)};
-  log_.begin(history_, resync_extents_);
   if (!leftovers_) tracker_.prepare_for_resync(resync_extents_, false);
+  log_.begin(history_, resync_extents_);
   progress_.total_bytes = pass_.pages.size() * kPageBytes;
   state_ = State::kResyncCopying;
 }

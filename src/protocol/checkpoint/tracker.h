@@ -25,7 +25,7 @@ class Tracker {
   // and has a backlog, would still take a fault for each page. It returns at once.
   virtual void stop_tracking() = 0;
   // A resync is about to write `extents` of the shadow, and of the guest too if that is `joining`.
-  // Makes the shadow zeros everywhere else.
+  // Makes the shadow zeros everywhere else. shadow_log() must still say where it was not.
   virtual void prepare_for_resync(const Extents& extents, bool joining) = 0;
   // All of that has been written. Whatever prepare_for_resync() has left to do in the background is
   // given up, since it could hold up a replica that clients wait for. It returns at once.
