@@ -1,4 +1,5 @@
 // An ordinary server on port 7000, with a thread for each connection, that obeys lines of text.
+// With any argument it has only one thread, and takes its connections in turn.
 #include <poll.h>
 #include <semaphore.h>
 #include <sys/mman.h>
@@ -27,6 +28,8 @@ thread_local uint64_t own_total = 0;
 std::atomic<uint64_t> spins = 0;
 std::atomic<bool> spinning = false;
 char* guarded_page = nullptr;
+sem_t item;
+sem_t harvest;
 volatile bool fuse = false;  // only a test can set it, from outside
 
 // Keeps counts in each kind of register, and never makes a call.
@@ -111,11 +114,11 @@ std::string answer(const std::string& command) {
     mutex.lock();
     mutex.lock();
   }
-  if (command == "oversleep" && fuse) {
-    sem_t never;
-    sem_init(&never, 0, 0);
-    sem_wait(&never);
-  }
+  if (command == "set alarm") alarm(60);
+  if ((command == "oversleep" && fuse) || command == "await") sem_wait(&item);
+  if (command == "post") sem_post(&item);
+  if (command == "sow") std::thread([] { fuse ? sem_wait(&item) : sem_post(&harvest); }).detach();
+  if (command == "reap") sem_wait(&harvest);
   if (command == "forget") {
     std::thread([] {
       mutex.lock();
@@ -144,9 +147,13 @@ void converse(int fd) {
 
 }  // namespace
 
-int main() {
+int main(int word_count, char** /*words*/) {
+  for (sem_t* semaphore : {&item, &harvest}) sem_init(semaphore, 0, 0);
   guarded_page = static_cast<char*>(
       mmap(nullptr, kPageBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
   int listener = abreast::listen_on_port_7000();
-  while (true) std::thread(converse, accept(listener, nullptr, nullptr)).detach();
+  while (true) {
+    const int fd = accept(listener, nullptr, nullptr);
+    word_count > 1 ? converse(fd) : std::thread(converse, fd).detach();
+  }
 }

@@ -140,6 +140,20 @@ TEST(Threads, ThatWaitOnlyForTheirClientsCannotHaveHung) {
   EXPECT_TRUE(server.guest.has_inner_waits());
 }
 
+TEST(Threads, ThatNothingCanWakeAreADeadlock) {
+  auto runaways_after = [](std::vector<std::string> command, const std::string& first) {
+    Driver guest(options_for(std::move(command)));
+    guest.run();
+    Client client = connect_clients(guest, 1).front();
+    client.ask(first);
+    EXPECT_EQ(client.ask("await"), "");
+    return guest.runaway_threads();
+  };
+  EXPECT_EQ(runaways_after({"threaded_server", "alone"}, "hello"), 1);
+  EXPECT_EQ(runaways_after({"threaded_server", "alone"}, "set alarm"), 0);
+  EXPECT_EQ(runaways_after({"threaded_server"}, "hello"), 0);  // another client may post
+}
+
 TEST(GuardPages, ComeAndGoWithACheckpoint) {
   Threaded guarded;
   Threaded open;

@@ -1,5 +1,6 @@
 """Threads that never wait: a pair lives with them, unless only its primary has one."""
 
+import select
 import time
 
 from support.servers import Repeating, ServerTest
@@ -8,8 +9,8 @@ PORT = 7000
 
 
 class Threads(ServerTest):
-    def start_threaded(self, **options):
-        return self.start_server(["tests/threaded_server"], verify=True, **options)
+    def start_threaded(self, *arguments, **options):
+        return self.start_server(["tests/threaded_server", *arguments], verify=True, **options)
 
     def asker(self, lab):
         connection = self.connect(lab, port=PORT)
@@ -93,6 +94,35 @@ class Threads(ServerTest):
         self.connect(lab, port=PORT).sendall(b"oversleep\n")
         with self.known_bug(6):
             self.assertEqual(lab.wait_new_epoch(before, 2)["primary"], before["backup"])
+
+    def test_but_not_one_that_only_waits_for_another_client(self):
+        """Until the other comes, its guest does just what the last test's does."""
+        lab = self.start_threaded(mode="periodic")
+        before, waiter = lab.status(), self.connect(lab, port=PORT)
+        waiter.sendall(b"await\n")
+        time.sleep(1.5)
+        self.assertEqual(self.asker(lab)("post"), "post")
+        self.assertEqual(waiter.recv(100), b"await\n")
+        self.assertEqual(lab.status()["primary"], before["primary"])
+
+    def test_in_periodic_mode_a_primary_that_nothing_can_wake_steps_down(self):
+        lab = self.start_threaded("alone", mode="periodic")
+        ask, before = self.asker(lab), lab.status()
+        address = int(ask("fuse"))
+        time.sleep(0.5)  # A checkpoint would copy the fuse, so the request must be in the next.
+        self.light_fuse(before, address)
+        self.assertEqual(ask("oversleep"), "oversleep")
+        self.assertEqual(lab.wait_new_epoch(before)["primary"], before["backup"])
+
+    def test_a_thread_that_hangs_before_any_client_needs_it_is_not_copied(self):
+        lab = self.start_threaded()
+        ask, reaper = self.asker(lab), self.connect(lab, port=PORT)
+        self.light_fuse(lab.status(), int(ask("fuse")))
+        ask("sow")
+        lab.checkpoint()
+        reaper.sendall(b"reap\n")
+        with self.known_bug(6):
+            self.assertTrue(select.select([reaper], [], [], 2)[0], "The client had no answer.")
 
     def light_fuse(self, status, address):
         """In the primary's guest alone."""

@@ -81,6 +81,7 @@ class Scavenger final : public Timer {
 
   bool in_round() const { return !first_.due.empty() || !second_.due.empty(); }
 
+  bool keeps_house() const override { return true; }
   void fire(uint64_t) override {
     if (!in_round() && now_ns() >= next_round_ns_) start_round();
     work({.pages_to_look_at = kPagesInStep});

@@ -1,5 +1,6 @@
 #include "guest/core/timer.h"
 
+#include <algorithm>
 #include <array>
 #include <boost/intrusive/set.hpp>
 #include <cerrno>
@@ -78,6 +79,12 @@ void fire_timers() {
     timer.arm(timer.base_, base_now_ns + std::min(wait_ns, kNever - base_now_ns), interval_ns);
     timer.fire(interval_ns == 0 ? 1 : 1 + late_ns / interval_ns);
   }
+}
+
+bool server_has_timer() {
+  return std::ranges::any_of(*armed, [](const Queue& queue) {
+    return std::ranges::any_of(queue, [](const Timer& timer) { return !timer.keeps_house(); });
+  });
 }
 
 int64_t next_timer_ns() {

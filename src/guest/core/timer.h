@@ -27,7 +27,11 @@ class Timer : public boost::intrusive::set_base_hook<
   // `expirations` is more than 1 if whole intervals have passed unseen.
   virtual void fire(uint64_t expirations) = 0;
 
+  // Of the runtime's own, which wake no thread.
+  virtual bool keeps_house() const { return false; }
+
  private:
+  friend bool server_has_timer();
   friend void fire_timers();
   friend int64_t next_timer_ns();
 
@@ -46,5 +50,7 @@ class Timer : public boost::intrusive::set_base_hook<
 
 void fire_timers();
 int64_t next_timer_ns();
+// Whether any is set that could wake a thread.
+bool server_has_timer();
 
 }  // namespace abreast::guest

@@ -34,6 +34,7 @@ class Watcher final : public Timer {
       set(after(kLookEveryNs));
   }
 
+  bool keeps_house() const override { return true; }
   void fire(uint64_t) override {
     if (found_.empty()) look();
     if (!found_.empty()) control().wants_checkpoint = 1;  // which only a primary heeds

@@ -60,6 +60,7 @@ class Rescuer final : public Timer {
   }
 
  private:
+  bool keeps_house() const override { return true; }
   void fire(uint64_t) override { work(kBytesInStep); }
 
   void look() {

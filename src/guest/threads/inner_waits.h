@@ -12,24 +12,36 @@ namespace abreast::guest::inner_waits {
 inline constexpr int64_t kHandoverCountsForNs = kSecond;
 inline int64_t handover_counts_until_ns = 0;
 inline size_t wait_count = 0;
+inline size_t deaf_thread_count = 0;  // of all threads, those whose wait no client can end
 
 inline bool any() { return wait_count > 0 || now_ns() < handover_counts_until_ns; }
+
+// Nothing can ever wake the server: each thread waits for another, and no timer is set. Signals
+// from outside don't reach it. That is a deadlock whatever they wait for, and it takes no twin to
+// tell.
+inline bool are_endless() {
+  return deaf_thread_count == thread_count && !server_has_timer() &&
+         all_threads().find([](const Thread& thread) { return !thread.waiting; }) == nullptr;
+}
 
 // For as long as a thread waits. That counts if it uses sockets, and waits for something else. But
 // a helper that has only ever waited for mutexes is parked: see Errand.
 class Wait {
  public:
-  Wait(Thread& thread, Awaited awaited) {
+  Wait(Thread& thread, Awaited awaited) : is_deaf_(awaited != Awaited::kClients) {
     thread.awaited = awaited;
     thread.is_helper &= awaited == Awaited::kMutex;
-    counts_ = thread.uses_sockets && !thread.is_helper && awaited != Awaited::kClients;
+    counts_ = thread.uses_sockets && !thread.is_helper && is_deaf_;
     if (counts_) ++wait_count;
+    if (is_deaf_) ++deaf_thread_count;
   }
   ~Wait() {
     if (counts_) --wait_count;
+    if (is_deaf_) --deaf_thread_count;
   }
 
  private:
+  const bool is_deaf_;
   bool counts_;
 };
 

@@ -44,7 +44,7 @@ uint8_t as_reported(size_t count) { return std::min<size_t>(count, UINT8_MAX); }
 void report_oldest(int64_t next_ns, size_t runaway_threads) {
   send_record({bytes_of(wire::Consumed{.not_listening = !hooks.is_listening(),
                                        .runaway_threads = as_reported(runaway_threads),
-                                       .deadlocks = as_reported(MutexWait::deadlocks()),
+                                       .deadlocks = as_reported(deadlocks()),
                                        .has_inner_waits = inner_waits::any(),
                                        .batch = batch.number - --open_count,
                                        .next_timer_ns = next_ns})});
@@ -87,11 +87,15 @@ bool batch_has_packets() { return batch.packet_count > 0; }
 
 bool twin_runs_batch() { return (batch.flags & wire::Batch::kMirrored) != 0; }
 
+size_t deadlocks() {
+  return std::max<size_t>(MutexWait::deadlocks(), inner_waits::are_endless() ? 1 : 0);
+}
+
 bool may_finish_batch(size_t runaway_threads) {
   if (runaway_threads == 0) return true;
   CutGuard guard = control().cut_guard;
   return guard.batch != batch.number || (as_reported(runaway_threads) <= guard.runaway_threads &&
-                                         as_reported(MutexWait::deadlocks()) <= guard.deadlocks);
+                                         as_reported(deadlocks()) <= guard.deadlocks);
 }
 
 uint32_t open_batches() { return open_count; }

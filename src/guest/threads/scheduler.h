@@ -38,6 +38,8 @@ void finish_oldest_batch(size_t runaway_threads);
 bool at_cut();
 bool batch_has_packets();
 bool twin_runs_batch();
+// See wire::Consumed::deadlocks.
+size_t deadlocks();
 // See wire::Consumed::runaway_threads and Control::cut_guard.
 bool may_finish_batch(size_t runaway_threads);
 // It finishes any earlier ones first.

@@ -114,8 +114,7 @@ size_t idle_helpers() {
 
 // What would make this guest a bad one to copy, unless its twin has as many.
 size_t runaway_threads() {
-  const size_t count =
-      busy_threads() + (now_ns() < crashing_until_ns ? 1 : 0) + MutexWait::deadlocks();
+  const size_t count = busy_threads() + (now_ns() < crashing_until_ns ? 1 : 0) + deadlocks();
   // A wait for a mutex is mostly no fault, so it takes a twin that runs to show that one is. Either
   // way a helper counts the same whether it is parked or spins.
   return twin_runs_batch() ? count + (MutexWait::any() ? 1 : 0) : count - idle_helpers();

@@ -181,7 +181,8 @@ struct Consumed {
   // deadlock counts too, and so does any wait for a mutex in a batch that is kMirrored. A guest
   // with more of these than its twin may have hung or be crashing.
   uint8_t runaway_threads = 0;
-  uint8_t deadlocks = 0;  // circles of threads that wait for each other's mutexes
+  // Circles of threads that wait for each other's mutexes, or 1 if nothing can wake any thread.
+  uint8_t deadlocks = 0;
   // A thread that serves clients is waiting for something else, or has lately answered when another
   // thread had woken it. Only then may an answer that is missing be a hang.
   uint8_t has_inner_waits = 0;
