@@ -144,3 +144,4 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 134 | [A fleet's spare used new credentials untried](bug-134-a-fleets-spare-used-new-credentials-untried.md) | fixed |
 | 133 | [After a failover, `dlopen` loaded a linked library a second time](bug-133-a-linked-library-was-loaded-twice.md) | fixed |
 | 137 | [Clients that had vanished in mid-download slowed each failover](bug-137-vanished-downloads-slowed-each-failover.md) | fixed |
+| 128 | [One service's broken file kept a fleet's agents from starting](bug-128-a-broken-service-file-stopped-every-agent.md) | fixed |

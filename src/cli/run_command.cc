@@ -76,10 +76,19 @@ void run_replica(const config::Config& config) {
   loop.run();
 }
 
+// The other services need this agent all the same, and one's lone primary may be waiting for it.
+void warn_of_unusable_services(const config::Path& file) {
+  try {
+    config::check_services(file);
+  } catch (const Error& error) {
+    spdlog::warn("{} This machine still works for any service whose file is sound.", error.what());
+  }
+}
+
 void run(const config::Config& config, const config::Path& file) {
   if (!config.in_fleet()) return run_replica(config);
-  config::check_services(file);
   begin_running(config);
+  warn_of_unusable_services(file);
   const daemon::StraySignals stray_signals;
   daemon::FleetAgentLoop agent(config, file);
   daemon::Supervisor supervisor(config.machine.admin_socket, [&] { return agent.is_stuck(); });

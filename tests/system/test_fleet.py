@@ -234,6 +234,14 @@ class ChangedFiles(FleetTest):
         lab.output_of(primary, "limits", "--reload")
         self.assertEqual(lab.report(primary, "limits")["files"]["limit"], 5000 << 20)
 
+    def test_another_services_broken_file_keeps_no_machine_from_coming_back(self):
+        lab = self.start_lab(pairs=1, spares=0)
+        self.service_file(lab).with_name("draft.toml").write_text("[service\n")
+        backup = lab.status()["backup"]
+        self.kill(lab, "pair1:backup")
+        lab.restart(20)
+        self.assertRegex(lab.log(backup), "draft.toml.*still works")
+
     def test_a_copy_does_not_outlast_its_services_file(self):
         lab = self.start_lab(pairs=1, spares=1)
         [spare] = lab.status()["spares"]
