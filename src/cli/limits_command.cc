@@ -20,11 +20,14 @@ struct Options {
   bool as_json = false;
 };
 
+// An upgrade restarts nothing, so the replica may be of a release that tells only `limit`.
+uint64_t given(const Json& gauge) { return gauge.value("given", gauge.at("limit")); }
+
 // As the operator last gave it, in its setting's unit.
 uint64_t value_now(const Json& status, guest::Limit limit) {
   const guest::LimitRow& row = row_of(limit);
   if (!status.at("limits").contains(row.name)) throw Error("This machine runs no guest.");
-  return status.at("limits").at(row.name).at("given").get<uint64_t>() / row.unit;
+  return given(status.at("limits").at(row.name)) / row.unit;
 }
 
 template <typename Condition>
@@ -97,8 +100,7 @@ void run(Target target, const Options& options) {
   for (guest::Limit limit : guest::kEveryLimit) {
     const guest::LimitRow& row = row_of(limit);
     if (row.setting.empty() || !status.at("limits").contains(row.name)) continue;
-    if (const Json& gauge = status.at("limits").at(row.name);
-        gauge.at("limit") < gauge.at("given")) {
+    if (const Json& gauge = status.at("limits").at(row.name); gauge.at("limit") < given(gauge)) {
       fmt::print(
           "The server has set its own limit on {}, below {}. Only the server can raise it.\n",
           row.name, row.setting);

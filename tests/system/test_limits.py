@@ -2,6 +2,8 @@
 
 import re
 import socket
+import socketserver
+import threading
 from pathlib import Path
 
 from lab import relay
@@ -90,6 +92,27 @@ class Limits(SystemTest):
         self.assertEqual(self.fill_files(client), 5)
         lab.switch_over()
         self.assertEqual(lab.status()["limits"]["files"]["limit"], 5 * MIB)
+
+    def test_the_command_works_with_a_replica_of_the_release_before(self):
+        """An upgrade restarts nothing. That release's status had no `given`."""
+        lab, _ = self.start()
+        primary = lab.status()["primary"]
+        path = Path(lab.layout.admin_socket(primary))
+        real = path.rename(path.with_name("real"))
+        self.addCleanup(real.rename, path)
+
+        class Older(socketserver.StreamRequestHandler):
+            def handle(self):
+                with socket.socket(socket.AF_UNIX) as replica:
+                    replica.connect(str(real))
+                    replica.sendall(self.rfile.readline())
+                    self.wfile.write(re.sub(rb'"given":\d+,', b"", replica.makefile("rb").read()))
+
+        server = self.enterContext(socketserver.UnixStreamServer(str(path), Older))
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        table = lab.output_of(primary, "limits", "--set", "guest.files_mib=8")
+        self.assertRegex(table, r"(?m)^files .* 8 MiB")
 
     def test_each_kind_of_call_fails_at_its_limit_until_that_is_raised(self):
         lab, client = self.start()
