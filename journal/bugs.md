@@ -146,3 +146,4 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 137 | [Clients that had vanished in mid-download slowed each failover](bug-137-vanished-downloads-slowed-each-failover.md) | fixed |
 | 128 | [One service's broken file kept a fleet's agents from starting](bug-128-a-broken-service-file-stopped-every-agent.md) | fixed |
 | 129 | [`abreast limits` failed against a replica of the release before](bug-129-limits-failed-against-an-older-replica.md) | fixed |
+| 130 | [`shutdown` of a Unix listener woke no thread in `accept`](bug-130-shutdown-of-a-unix-listener-woke-nobody.md) | fixed |

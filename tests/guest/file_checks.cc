@@ -18,6 +18,7 @@
 #include <random>
 #include <set>
 #include <sstream>
+#include <thread>
 
 #include "checking.h"
 
@@ -169,6 +170,42 @@ void check_unix_sockets() {
   ABREAST_CHECK(fails(bind(socket(AF_UNIX, SOCK_STREAM, 0), address, sizeof name), EADDRINUSE));
 }
 
+void check_shutdown_of_unix_listeners() {
+  sockaddr_un name{.sun_family = AF_UNIX, .sun_path = "shut"};
+  auto* address = reinterpret_cast<sockaddr*>(&name);
+  auto listen_anew = [&] {
+    unlink("shut");
+    int listener = socket(AF_UNIX, SOCK_STREAM, 0);
+    ABREAST_CHECK(bind(listener, address, sizeof name) == 0 && listen(listener, 4) == 0);
+    return listener;
+  };
+  auto dial = [&] { return connect(socket(AF_UNIX, SOCK_STREAM, 0), address, sizeof name); };
+  auto events_of = [](int fd) {
+    pollfd entry{fd, POLLIN | POLLRDHUP};
+    poll(&entry, 1, 0);
+    return entry.revents;
+  };
+  int listener = listen_anew();
+  std::jthread waiter([&] { ABREAST_CHECK(fails(accept(listener, nullptr, nullptr), EINVAL)); });
+  usleep(20'000);
+  ABREAST_CHECK(shutdown(listener, SHUT_RDWR) == 0);
+  waiter.join();
+  ABREAST_CHECK(events_of(listener) == (POLLIN | POLLRDHUP | POLLHUP));
+
+  listener = listen_anew();
+  ABREAST_CHECK(shutdown(listener, SHUT_WR) == 0 && events_of(listener) == 0 && dial() == 0);
+  ABREAST_CHECK(shutdown(listener, SHUT_RD) == 0 && fails(dial(), ECONNREFUSED));
+  ABREAST_CHECK(accept(listener, nullptr, nullptr) >= 0);
+  ABREAST_CHECK(fails(accept(listener, nullptr, nullptr), EINVAL));
+  ABREAST_CHECK(fcntl(listener, F_SETFL, O_NONBLOCK) == 0);
+  ABREAST_CHECK(fails(accept(listener, nullptr, nullptr), EAGAIN));
+
+  listen_anew();
+  int early = socket(AF_UNIX, SOCK_STREAM, 0);
+  ABREAST_CHECK(shutdown(early, SHUT_WR) == 0 && connect(early, address, sizeof name) == 0);
+  ABREAST_CHECK(fails(send(early, "x", 1, MSG_NOSIGNAL), EPIPE));
+}
+
 template <typename Value = int>
 Value option_of(int fd, int name) {
   Value value{};
@@ -226,6 +263,7 @@ int main() {
   ABREAST_CHECK(pthread_create(&thread, &small, check_all, nullptr) == 0);
   pthread_join(thread, nullptr);
   check_unix_sockets();
+  check_shutdown_of_unix_listeners();
   check_any_socket(AF_INET, sizeof(sockaddr_in));
   check_any_socket(AF_UNIX, sizeof(sockaddr));
   check_loading_code();

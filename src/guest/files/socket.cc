@@ -80,7 +80,8 @@ long sys_accept4(int fd, uint8_t* address, socklen_t* length, int flags) {
       if (!listener.listening()) return -EINVAL;
       if (long failure = check_free_descriptor()) return spend(Effort::kGlance), failure;
       Socket* accepted = listener.accept();
-      if (accepted == nullptr) return -EAGAIN;
+      if (accepted == nullptr)
+        return listener.expects_connections() || !listener.blocking() ? -EAGAIN : -EINVAL;
       const SocketAddress peer = accepted->peer_address();
       const long accepted_fd = install(accepted, flags);
       const long failure = with_efault([&] { return report(peer, address, length); });

@@ -51,6 +51,8 @@ class Socket : public File {
   virtual bool listening() const { return false; }
   // The connection that has waited longest, or null. The caller must install it.
   virtual Socket* accept() { return nullptr; }
+  // If not, a listener still gives what it has queued, but nobody waits for more.
+  virtual bool expects_connections() const { return true; }
   // This one may wait, and may put another socket in its own place under `fd`.
   virtual long connect(int fd, const SocketAddress& peer) = 0;
   virtual bool connected() const { return false; }

@@ -42,6 +42,7 @@ class UnixSocket final : public Socket {
     state_ = other.state_ = kConnected;
     peer_ = other.own_;
     other.peer_ = own_;
+    apply_shutdown();
   }
 
   long read(Buffers& buffers, int flags) override {
@@ -50,6 +51,7 @@ class UnixSocket final : public Socket {
   long write(Buffers& buffers) override { return connected() ? end_.write(buffers) : -ENOTCONN; }
   uint32_t readiness() override {
     if (!listening()) return end_.readiness();
+    if (reading_is_shut_) return EPOLLIN | EPOLLRDHUP | (writing_is_shut_ ? uint32_t{EPOLLHUP} : 0);
     return queue_.empty() ? 0 : uint32_t{EPOLLIN};
   }
   size_t unread_bytes() const override { return end_.unread_bytes(); }
@@ -78,11 +80,14 @@ class UnixSocket final : public Socket {
     return &accepted;
   }
 
+  bool expects_connections() const override { return !reading_is_shut_; }
+
+  // Servers do this to a listener to wake a thread in accept(). Unlike TCP's, it keeps its queue.
   long shutdown(int how) override {
     if (how != SHUT_RD && how != SHUT_WR && how != SHUT_RDWR) return -EINVAL;
-    if (!connected()) return -ENOTCONN;
-    if (how != SHUT_RD) end_.stop_writing();
-    if (how != SHUT_WR) end_.stop_reading();
+    writing_is_shut_ |= how != SHUT_RD;
+    reading_is_shut_ |= how != SHUT_WR;
+    connected() ? apply_shutdown() : notify(readiness());
     return 0;
   }
 
@@ -96,11 +101,18 @@ class UnixSocket final : public Socket {
 
   enum State { kFresh, kListening, kConnected };
 
+  void apply_shutdown() {
+    if (writing_is_shut_) end_.stop_writing();
+    if (reading_is_shut_) end_.stop_reading();
+  }
+
   static UnixSocket* find_abstract(const SocketAddress& address);
   static long find_listener(const SocketAddress& address, UnixSocket*& listener);
 
   PipeEnd end_{*this};
   State state_ = kFresh;
+  bool reading_is_shut_ = false;
+  bool writing_is_shut_ = false;
   SocketAddress own_ = unnamed();
   SocketAddress peer_;
   uint32_t inode_number_ = 0;
@@ -130,7 +142,9 @@ long UnixSocket::find_listener(const SocketAddress& address, UnixSocket*& listen
     }
     listener = bound->find([&](const UnixSocket& other) { return other.node_ == place.node; });
   }
-  return listener != nullptr && listener->listening() ? 0 : -ECONNREFUSED;
+  const bool is_open =
+      listener != nullptr && listener->listening() && listener->expects_connections();
+  return is_open ? 0 : -ECONNREFUSED;
 }
 
 long UnixSocket::bind(const SocketAddress& address) {
