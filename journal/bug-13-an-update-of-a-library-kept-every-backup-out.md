@@ -9,10 +9,11 @@
 A tester of this round then found five holes. An auditor (`LD_AUDIT`) ended the following before any library was loaded, so it now goes on until the runtime starts. Whether `/etc/ld.so.preload` exists is answered from the set.
 Two equal libraries were one in the copies, so the set now says which paths led to one file. `/proc/self/exe` gave a copy that was cut short and named another loader, or the new program if only its end differed: the whole program is kept, up to the 64 MiB that
 can be opened there, and a joiner prefers the service's very set. And nothing was ever removed: a joiner outside a fleet now keeps its own set, any that another process runs, and the server's newest eight.
+A fleet's machine may be given any service, so at first it removed nothing. Each machine now tells etcd which set it runs, and one in the pool keeps those too. It removes nothing unless every service's primary has told.
 
 A mount namespace would have been simpler, but needs `CAP_SYS_ADMIN`, which the unit must not have. Running every guest from copies would have changed what `$ORIGIN`, `dladdr` and `/proc/self/exe` tell the server.
 
-**Cost.** The fingerprint has a new field, so the link's version is raised. The unit allows `ptrace`, and has a state folder, which grows by the size of the loaded files at each update: without end in a fleet, where a machine may be given any service. Each start of a guest reads and hashes those once more. After an update, a restarted machine's first call is wasted. Twins are now compared by what is loaded, so a difference in symbols or in appended bytes no longer parts them. Nor does one in an auditor's code, on a machine that lacks the set. Without `ptrace` nothing is kept, and the status says so. A new kernel can still change the layout.
+**Cost.** The fingerprint has a new field, so the link's version is raised. The unit allows `ptrace`, and has a state folder, which grows by the size of the loaded files at each update, up to eight sets and those in use. The status and a machine's entry in etcd have a new field, `kept_files`. Each start of a guest reads and hashes those once more. After an update, a restarted machine's first call is wasted. Twins are now compared by what is loaded, so a difference in symbols or in appended bytes no longer parts them. Nor does one in an auditor's code, on a machine that lacks the set. Without `ptrace` nothing is kept, and the status says so. A new kernel can still change the layout.
 
 **Test.** [test_updates.py](../tests/system/test_updates.py). It was not tried under a real systemd, since no container could be booted where this was done.
 

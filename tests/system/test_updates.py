@@ -234,12 +234,28 @@ class Updates(SystemTest):
             state.nodes["b"].command[:0] = ["sh", "-c", script, "sh"]  # in its own namespace
         lab.restart(20)
 
-    def test_a_fleets_spare_that_has_never_run_the_service_joins_it_after_an_update(self):
+    def start_fleet(self):
+        """Gives the lab, its spare, and that one's store, once that has the service's files."""
         settings = [*SMALL_PAIRS, "machine.warm_spare=false"]
         lab = self.start_lab(guest=[str(self.root / "server")], pairs=1, spares=1, set=settings)
         (spare,) = lab.wait_for("a spare", lambda now: len(now["spares"]) == 1)["spares"]
-        store = Path(lab.layout.state_folder(spare))
-        lab.wait_for("its copies", lambda _: any(store.glob("files/*/list")))
+        store = Path(lab.layout.state_folder(spare), "files")
+        lab.wait_for("its copies", lambda _: any(store.glob("*/list")))
+        return lab, spare, store
+
+    def test_a_fleets_spare_keeps_the_files_that_a_service_runs_and_the_latest_few_sets(self):
+        lab, spare, store = self.start_fleet()
+        (needed,) = store.iterdir()
+        self.install(2)
+        lab.wait_for("the new files", lambda _: len(list(store.glob("*/list"))) > 1, 20)
+        for number in range(20):
+            (store / f"{needed.name.split('-')[0]}-{number}").mkdir()
+        lab.wait_for("fewer sets", lambda _: len(list(store.iterdir())) <= 8 + 2, 20)
+        lab.kill("backup")
+        self.assertIn(spare, map(lab.wait_protected(20).get, ("primary", "backup")))
+
+    def test_a_fleets_spare_that_has_never_run_the_service_joins_it_after_an_update(self):
+        lab, spare, _ = self.start_fleet()
         self.install(2)
         lab.kill("backup")
         self.assertIn(spare, map(lab.wait_protected(20).get, ("primary", "backup")))

@@ -94,6 +94,7 @@ Json status_fields(const replica::Status& status, const MachineStatus& machine) 
                status.longest_silence ? Json(to_milliseconds(*status.longest_silence)) : Json()},
               {"takeover", status.takeover ? takeover_fields(*status.takeover) : Json()},
               {"guest_pid", machine.guest_pid},
+              {"kept_files", machine.kept_files},
               {"refused_calls", refused},
               {"limits", limit_fields(machine)},
               {"advice", advice_of(status, machine)},

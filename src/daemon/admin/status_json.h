@@ -11,6 +11,7 @@ struct MachineStatus {
   std::string name;
   std::string service;  // empty while it is in a fleet's pool
   int guest_pid = 0;
+  std::string kept_files;  // the name of the set that its guest was started from, if it is known
   launch::Remarks remarks;
   std::vector<std::string> advice;  // of the machine's own, beside the guest's
   guest::Gauges gauges{};

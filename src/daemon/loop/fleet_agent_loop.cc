@@ -88,7 +88,7 @@ Duration FleetAgentLoop::step() {
   copies_.reap();
   look_at_replica(sight);
   if (stopping_ && !replica_) return {};
-  if (!replica_) files_.keep();
+  if (!replica_) files_.keep(etcd_);
   const std::optional<Permit> permit = read_permit(config_);
   if ((!permit || look_at_permit(*permit, sight)) && agent_.wants_registry(sight.replica))
     look_at_board(sight);

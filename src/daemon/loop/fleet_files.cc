@@ -2,14 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include "daemon/loop/arbiter.h"
 #include "daemon/loop/settings.h"
+#include "protocol/fleet/overview.h"
 
 namespace abreast::daemon {
 
 constexpr Duration kLookEvery = 5s;
 constexpr size_t kAnyMtuBytes = 1500;
 
-void FleetFiles::keep() {
+void FleetFiles::keep(io::Etcd& etcd) {
   if (Clock::now() < look_at_) return;
   look_at_ = Clock::now() + kLookEvery;
   for (auto& [key, server] : servers_) {
@@ -32,6 +34,19 @@ void FleetFiles::keep() {
     servers_[key].options = std::move(options);
     keep_files_of(servers_[key]);
   }
+  prune(etcd);
+}
+
+// A set that is removed by mistake keeps this machine from a service, so any doubt keeps them all.
+void FleetFiles::prune(io::Etcd& etcd) {
+  auto has_old_sets = [](const auto& entry) { return entry.second.origin.has_old_sets(); };
+  if (std::ranges::none_of(servers_, has_old_sets)) return;
+  const io::EtcdReply machines =
+      etcd.execute({etcd_folder(config_) + fleet::kMachinesFolder, io::EtcdRequest::Kind::kList});
+  const auto in_use =
+      fleet::kept_files_in_use(machines.listing, config::list_services(config_.fleet));
+  if (machines.outcome != io::EtcdReply::Outcome::kDone || !in_use) return;
+  for (const auto& [key, server] : servers_) server.origin.prune(*in_use);
 }
 
 void FleetFiles::keep_files_of(Server& server) {

@@ -7,6 +7,7 @@
 
 #include "config/config.h"
 #include "daemon/loop/guest_origin.h"
+#include "io/etcd/etcd.h"
 
 namespace abreast::daemon {
 
@@ -17,7 +18,8 @@ class FleetFiles {
       : config_(config), file_(file) {}
 
   // Every few seconds it looks for new services, and for updates. Each takes some milliseconds.
-  void keep();
+  // It removes old copies that no service runs.
+  void keep(io::Etcd& etcd);
 
  private:
   struct Server {
@@ -26,6 +28,7 @@ class FleetFiles {
   };
 
   static void keep_files_of(Server& server);
+  void prune(io::Etcd& etcd);
 
   const config::Config& config_;
   const config::Path& file_;

@@ -112,6 +112,13 @@ bool GuestOrigin::fall_back() {
   return false;
 }
 
+void GuestOrigin::prune(const std::set<std::string>& in_use) const {
+  if (!held_) return;
+  for (const std::string& name : store_.old_names(prefix_)) {
+    if (!in_use.contains(name)) store_.remove_unless_held(name);
+  }
+}
+
 std::function<std::vector<std::string>()> GuestOrigin::adviser() const {
   return [updates = updates_, not_kept = not_kept_] {
     std::vector<std::string> advice;

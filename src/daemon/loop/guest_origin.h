@@ -26,17 +26,19 @@ class GuestOrigin {
   // See GuestPort::fall_back_on_kept_files().
   bool fall_back();
 
-  // The present guest is known to be like the service's, so this server's older sets are of no use.
-  void prune() const {
-    if (held_) store_.prune(prefix_);
-  }
+  // Whether prune() could remove anything.
+  bool has_old_sets() const { return held_ && !store_.old_names(prefix_).empty(); }
+  // Removes this server's sets but for the newest few, the present guest's, and those `in_use`. The
+  // caller must know that no service needs any other.
+  void prune(const std::set<std::string>& in_use = {}) const;
 
   // The present guest has said something, and so has come to its first park.
   void note_started() {
     if (!std::exchange(has_started_, true)) on_started();
   }
 
-  // Where the present guest's files are kept, or nothing if they are not known.
+  // The name of the present guest's set, and where it is kept. Nothing if its files are not known.
+  const std::string& name() const { return name_; }
   std::string folder() const { return name_.empty() ? "" : store_.folder_of(name_).string(); }
   // Gives sentences for the status. It looks at the disk, and any thread may call it at any time.
   std::function<std::vector<std::string>()> adviser() const;

@@ -258,6 +258,7 @@ Loop::Answer Loop::describe(bool with_histograms) {
       .name = config_.machine.name,
       .service = config_.service.name,
       .guest_pid = environment_.guest().pid(),
+      .kept_files = environment_.origin().name(),
       .remarks = environment_.guest().remarks(),
       .advice = environment_.upkeep().advice(),
       .gauges = environment_.guest().gauges(),

@@ -57,7 +57,7 @@ dirty::TrackedImage& RealEnvironment::image() {
 }
 
 void RealEnvironment::start_image(Role role, uint64_t epoch) {
-  // A machine in a fleet's pool may be given any service next.
+  // Its guest is now known to be like the service's. A fleet has other services: see FleetFiles.
   if (role == Role::kReceiver && !config_.in_fleet()) origin_.prune();
   if (role == Role::kSender && !memory_.has_room_for_shadow_of(guest_->resident_bytes()))
     return link_.fail(kNoRoomForShadow);

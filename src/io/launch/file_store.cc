@@ -15,7 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kList = "list";
-constexpr size_t kNewestSetsKept = 8;
+constexpr ptrdiff_t kNewestSetsKept = 8;
 // Stands for all that a host and its runtime must agree on. It is the list's first line.
 constexpr std::string_view kInterface = GUEST_INTERFACE;
 
@@ -88,13 +88,16 @@ std::optional<GuestFiles> FileStore::find(const std::string& name) const {
 
 Descriptor FileStore::hold(const std::string& name) const { return lock(folder_of(name), LOCK_SH); }
 
-void FileStore::prune(const std::string& prefix) const {
-  const std::vector<std::string> sets = names(prefix);
+std::vector<std::string> FileStore::old_names(const std::string& prefix) const {
+  std::vector<std::string> sets = names(prefix);
+  sets.erase(sets.begin(), sets.begin() + std::min(std::ssize(sets), kNewestSetsKept));
+  return sets;
+}
+
+void FileStore::remove_unless_held(const std::string& name) const {
   std::error_code ignored;
-  for (size_t index = kNewestSetsKept; index < sets.size(); ++index) {
-    const fs::path folder = folder_of(sets[index]);
-    if (const Descriptor unheld = lock(folder, LOCK_EX)) fs::remove_all(folder, ignored);
-  }
+  if (const Descriptor unheld = lock(folder_of(name), LOCK_EX))
+    fs::remove_all(folder_of(name), ignored);
 }
 
 }  // namespace abreast::launch

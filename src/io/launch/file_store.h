@@ -25,10 +25,11 @@ class FileStore {
   // Nothing, unless the set is whole, and its runtime is one that this program can be the host of.
   std::optional<GuestFiles> find(const std::string& name) const;
 
-  // No process prunes the set while the result is open.
+  // No process removes the set while the result is open.
   Descriptor hold(const std::string& name) const;
-  // Removes the sets whose names begin so, but for the newest few and those that are held.
-  void prune(const std::string& prefix) const;
+  // Those of names() that are not among the newest few.
+  std::vector<std::string> old_names(const std::string& prefix) const;
+  void remove_unless_held(const std::string& name) const;
 
  private:
   std::filesystem::path folder_;

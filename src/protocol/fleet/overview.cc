@@ -13,7 +13,7 @@ namespace abreast::fleet {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Presence, host, service, role, serving,
                                                 is_protected, epoch, note, connections, interval_ms,
                                                 written_unix_ms, spare, image_bytes, copies,
-                                                address, files)
+                                                address, files, kept_files)
 
 namespace {
 
@@ -49,13 +49,14 @@ void Presence::take_status(const std::string& status) {
   connections = fields["connections_tracked"];
   spare = fields["spare"].is_null() ? "" : fields["spare"];
   image_bytes = fields["image_bytes"];
+  kept_files = fields.value("kept_files", "");
   copies = fields.value("copies", Copies{});
 }
 
 bool Presence::is_like(const Presence& other) const {
   auto gist = [](const Presence& of) {
     return std::tie(of.service, of.role, of.serving, of.is_protected, of.epoch, of.note, of.spare,
-                    of.copies);
+                    of.copies, of.kept_files);
   };
   return gist(*this) == gist(other);
 }
@@ -64,6 +65,21 @@ std::string encode_presence(const Presence& presence) { return nlohmann::json(pr
 
 std::optional<Presence> decode_presence(const std::string& text) {
   return replica::parse_json<Presence>(text);
+}
+
+std::optional<std::set<std::string>> kept_files_in_use(const Listing& machines,
+                                                       const std::set<std::string>& services) {
+  std::set<std::string> in_use;
+  std::set<std::string> unheard = services;
+  for (const auto& [name, text] : machines) {
+    const std::optional<Presence> presence = decode_presence(text);
+    if (!presence) continue;
+    in_use.insert(presence->kept_files);
+    if (presence->role != "primary") continue;
+    if (presence->kept_files.empty()) return std::nullopt;
+    unheard.erase(presence->service);
+  }
+  return unheard.empty() ? std::optional(in_use) : std::nullopt;
 }
 
 Overview::Overview(std::string fleet, std::set<std::string> services)

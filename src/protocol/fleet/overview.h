@@ -1,4 +1,4 @@
-// A whole fleet as an operator sees it, worked out from what is in etcd. Nothing acts on it.
+// A whole fleet as an operator sees it, worked out from what is in etcd. No role depends on it.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
@@ -37,6 +37,7 @@ struct Presence {
   Copies copies;                // of a spare's
   std::string address;          // of its link
   std::set<std::string> files;  // the services that it has a file for
+  std::string kept_files;  // the name of the set that its guest was started from, if it is known
 
   // From an answer of the admin socket's.
   void take_status(const std::string& status);
@@ -46,6 +47,11 @@ struct Presence {
 
 std::string encode_presence(const Presence& presence);
 std::optional<Presence> decode_presence(const std::string& text);
+
+// The sets of files that a joiner could need: all that machines have named, even dead ones.
+// Nothing, unless each of `services` has a primary, and every primary has named its set.
+std::optional<std::set<std::string>> kept_files_in_use(const Listing& machines,
+                                                       const std::set<std::string>& services);
 
 class Overview {
  public:

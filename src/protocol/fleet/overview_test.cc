@@ -33,6 +33,17 @@ class OverviewTest : public testing::Test {
   Overview overview{"stores", {"pay"}};
 };
 
+TEST(KeptFilesInUse, AreKnownOnlyIfEachServicesPrimaryHasNamedItsOwn) {
+  auto machine = [](const char* service, const char* role, const char* kept_files) {
+    return encode_presence({.service = service, .role = role, .kept_files = kept_files});
+  };
+  Listing machines{{"a", machine("pay", "primary", "old")}, {"b", machine("bank", "spare", "new")}};
+  EXPECT_EQ(kept_files_in_use(machines, {"pay"}), (std::set<std::string>{"old", "new"}));
+  EXPECT_EQ(kept_files_in_use(machines, {"pay", "bank"}), std::nullopt);
+  machines["c"] = machine("bank", "primary", "");  // of an older release
+  EXPECT_EQ(kept_files_in_use(machines, {"pay", "bank"}), std::nullopt);
+}
+
 TEST_F(OverviewTest, AHealthyFleetTakesOneReading) {
   EXPECT_EQ(read(0s)["protected"], true);
   EXPECT_TRUE(overview.is_settled());
