@@ -102,6 +102,18 @@ uint64_t squat(bool leaves) {
   return 0;
 }
 
+// Touches 200 MiB as fast as four threads can.
+uint64_t burst() {
+  constexpr size_t kBytesEach = 50 * kMib;
+  std::vector<std::jthread> threads;
+  for (size_t part = 0; part < 4; ++part) {
+    threads.emplace_back([first = reserved + kHalf / 2 + part * kBytesEach] {
+      for (size_t at = 0; at < kBytesEach; at += kPage) first[at] = 1;
+    });
+  }
+  return 0;
+}
+
 // Takes a MiB at a time until malloc fails, and says how many it has.
 uint64_t fill() {
   for (void* block = nullptr; blocks.size() < kMaxBlocks && (block = std::malloc(kMib));) {
@@ -118,6 +130,7 @@ uint64_t obey(const std::string& line) {
   if (line == "stride together\n") return stride_together();
   if (line == "return\n") return ++reserved[2 * kHalf - 2 * kMib];  // to the first stride's page
   if (line == "squat\n" || line == "leave\n") return squat(line == "leave\n");
+  if (line == "burst\n") return burst();
   if (line == "fill\n") return fill();
   if (line == "rush\n") {
     for (int turn = 0; turn < 200; ++turn) roam();

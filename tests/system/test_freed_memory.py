@@ -157,17 +157,19 @@ class FreedMemory(SystemTest):
         self.lab.kill("primary")
         self.assertEqual(self.ask("return"), 3)
 
-    def start_with_false_meminfo(self):
-        """No real machine is run out of memory: both are told what `leave_available` says."""
-        self.meminfo = Path(self.folder, "meminfo")
-        self.meminfo.write_text("")
+    def start_with_false_meminfo(self, **options):
+        """No real machine is run out of memory: each is told what `leave_available` says."""
         self.leave_available(3000, 4000)
-        mount = ["sh", "-c", f'mount --bind {self.meminfo} /proc/meminfo && exec "$@"', "sh"]
-        self.start(mount, verify=True, set=["guest.memory_mib=256"])
+        script = f'mount --bind {self.folder}/meminfo-$(basename "$3" .toml) /proc/meminfo && exec "$@"'
+        settings = ["guest.memory_mib=256", "machine.spin_us=0"]
+        self.start(["sh", "-c", script, "sh"], verify=True, set=settings, **options)
 
-    def leave_available(self, mib, total_mib=600):
-        with self.meminfo.open("r+") as file:  # in place, since it is mounted
-            file.write(f"MemTotal: {total_mib << 10:9} kB\nMemAvailable: {mib << 10:9} kB\n")
+    def leave_available(self, mib, total_mib=600, machines="ab"):
+        for machine in machines:
+            path = Path(self.folder, f"meminfo-{machine}")
+            path.touch()
+            with path.open("r+") as file:  # in place, since it is mounted
+                file.write(f"MemTotal: {total_mib << 10:9} kB\nMemAvailable: {mib << 10:9} kB\n")
 
     def test_a_server_that_outgrows_both_machines_is_left_all_of_one(self):
         self.start_with_false_meminfo()
@@ -177,6 +179,7 @@ class FreedMemory(SystemTest):
         backups_process = self.lab.state().nodes[backup].process
         holds_it_once = lambda *_: self.held_bytes(primary) < 1.5 * filled * MIB
         self.assertGreater(self.held_bytes(primary), 2 * filled * MIB)
+        time.sleep(1)  # so that it is not in a hurry
         self.leave_available(10)
         self.lab.wait_for("less in use", holds_it_once, 5)
         self.leave_available(10 + filled)
@@ -193,18 +196,40 @@ class FreedMemory(SystemTest):
         self.lab.kill("primary")
         self.assertEqual(self.ask("scatter"), 2)
 
-    def test_so_is_one_that_does_it_in_one_burst(self):
+    def test_a_primary_whose_server_grows_too_fast_does_not_wait_for_its_backup_to_leave(self):
         self.start_with_false_meminfo()
-        total_mib, most_mib = 350, 0
-        pids = {machine: self.pids_of(machine) for machine in "ab"}
-        self.leave_available(total_mib - held_bytes(*pids["a"]) // MIB, total_mib)
+        primary = self.lab.status()["primary"]
+        self.leave_available(1, 300, primary)
+        time.sleep(0.5)  # until it has looked
+        filled = self.ask("fill")
+        self.lab.wait_for("it to be alone", lambda now: now["serving"] and not now["backup"])
+        self.assertLess(self.held_bytes(primary), 1.5 * filled * MIB)
+        self.leave_available(3000, 4000)
+        status = self.lab.wait_protected(30)
+        self.assertEqual(status["machines"][status["backup"]]["images_differed_total"], 0)
+        self.lab.kill("primary")
+        self.assertEqual(self.ask("fill"), filled)
+
+    def test_a_burst_on_several_cores_does_not_fill_both_machines(self):
+        self.start_with_false_meminfo(cores=4)
+        self.ask("fill")
+        self.lab.checkpoint()
         time.sleep(1)
-        self.connection.sendall(b"fill\n")
-        with contextlib.suppress(OSError):  # once the backup has gone
-            for _ in range(300):
-                held_mib = min(held_bytes(*each) for each in pids.values()) // MIB
-                self.leave_available(max(total_mib - held_mib, 0), total_mib)
-                most_mib = max(most_mib, held_mib)
-                time.sleep(0.005)
+        pids = {machine: self.pids_of(machine) for machine in "ab"}
+        total_mib = {machine: held_bytes(*pids[machine]) // MIB + 66 for machine in pids}
+        filled = set()
+
+        def follow(seconds):
+            for _ in range(int(seconds / 0.002)):
+                for machine, total in total_mib.items():
+                    with contextlib.suppress(OSError):  # once it has gone
+                        left_mib = total - held_bytes(*pids[machine]) // MIB
+                        self.leave_available(max(left_mib, 0), total, machine)
+                        filled.update([machine] if left_mib <= 0 else [])
+                time.sleep(0.002)
+
+        follow(0.4)
+        self.connection.sendall(b"burst\n")
+        follow(1)
         with self.known_bug(22):
-            self.assertLess(most_mib, total_mib)
+            self.assertLess(len(filled), 2, "Linux would have killed both replicas.")

@@ -93,7 +93,6 @@ void Link::start_image(const MakeImage& image, dirty::ImageThread::Role role, ui
 // A spare must not be fed what a sender puts in the shadow, which the other replica may never get.
 void Link::turn(uint64_t epoch) {
   if (feed_) feed_->let_go_of_shadow();
-  if (!image_) return;  // The link has failed.
   try {
     image_->switch_over(epoch);
   } catch (const std::exception& error) {
@@ -107,8 +106,9 @@ void Link::give_up_image(const std::exception& error) {
   fail(fmt::format("this machine could not start the image's thread ({})", what));
 }
 
+// Its connections stay open until hang_up(), or the other replica would be the first to go alone.
 void Link::fail(std::string reason) {
-  if (image_) retire_image_thread();
+  if (image_) image_->stop();
   image_failure_ = std::move(reason);
   doorbell_.ring();
 }
