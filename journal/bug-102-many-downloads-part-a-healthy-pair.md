@@ -19,6 +19,6 @@ The guest is given only as much input at a time as would draw half of that, goin
 - `ManyDownloads`, whose guest is the authorizer, lost its backup twice in one run on a quiet machine, as one that could not keep up. On a busy one it showed in 2 of 3 runs, and in 3 of 3 before the bound.
   The backup then said that it kept standing still, so its own long rounds were probably taken for a stutter. Its comparator holds all that has yet to leave, 17 MB in another run,
   and that is fresh memory too. This was not profiled.
-- With 300 or 1,000 downloads the guest's send buffers alone are 75 or 250 MiB, all rewritten each second. The first checkpoint then takes too long, as in [bug 7](bug-07-false-alarms-cost-the-backup-again-and-again.md).
+- With 300 or 1,000 downloads the guest's send buffers alone are 75 or 250 MiB, all rewritten each second. The first checkpoint then takes too long, as in [bug 7](bug-07-false-alarms-cost-the-backup-again-and-again.md). One such run stalled clients for 2.6 s, with no fault.
 
 **Tests.** `NodeTest.InputWaitsWhileMuchOutputIsOnItsWayToTheBackup` in [node_test.cc](../src/protocol/replica/node_test.cc) holds the bound. `ManyDownloads` in [test_overload.py](../tests/system/test_overload.py) is expected to fail.

@@ -18,3 +18,15 @@ The stalls are those of `./run bench failover --seconds 30`, and did not change.
 | `8008899` | 0.13, 0.15, 0.10 | 0.53, 6.55, 0.34 | 3.0, 13, 1.2 | 334, 329, 340 | 122, 122, 118 | 315 to 336 | 111 to 124 |
 
 Apart from the main load, the fixes of bugs [109](bug-109-a-proxy-hid-that-members-were-missing.md) and [110](bug-110-a-backup-waited-after-a-member-stood-still.md) have each replica of a pair read etcd's list of members, and each member's metrics, every 10 s.
+
+## Availability
+
+These are waits that `6b8b72c` did not have. Each bought an end to lost data or a wrong answer.
+
+| bug | when | what it costs |
+|---|---|---|
+| 1, 8 | A replica has reason to doubt itself as its partner dies. | It acts 300 ms later, or 600 if it is sick. **So the takeover within 200 ms (F3) now holds only for a replica that is well.** The bound of 2 s stays. |
+| 6 | The backup's server has answered a client that the primary's has not. | All output waits for up to 300 ms, or 800 if the backup can't take over. Twins whose threads race can cost up to four needless failovers. |
+| 7 | A backup's process is stopped, or dies within 30 s of a pause. | Clients wait for up to 400 ms, and not 100. |
+| 24 | A replica has been out of touch with etcd for a second. | It serves again up to 0.5 s later. If its partner is gone, one member is away and a second was restarted, it waits for either to be back, or for `--revive`. |
+| 124 | A machine was put out for losing frames. | It stays out for 3 s. |
