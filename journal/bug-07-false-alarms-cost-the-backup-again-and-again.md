@@ -21,7 +21,8 @@
 
 The backup can't keep a usable state through a drop: as soon as the primary has answered alone, that state is an older one (rule 17). It does keep its pages, so that it rejoins sooner. `when_alone = "pause"` closes the gap, at the price of a stall until then.
 
-Testers saw two more on crowded cores, which have no test yet. A new backup was dropped in 9 of 17 rounds, probably since [bug 101](bugs.md)'s threads outlive its enrolment. And Redis with `io-threads 4` on four cores was taken to be stuck in 5 of 7 runs, and in 1 of 5 at `2c098f5`.
+Testers saw one more on crowded cores, which has no test yet. A new backup was dropped in 9 of 17 rounds, probably since [bug 101](bugs.md)'s threads outlive its enrolment.
+Redis with `io-threads 4` on four cores was taken to be stuck in 5 of 7 runs. That was the rest of [bug 40](bug-40-a-busy-primary-waited-for-a-dead-backup.md), and is fixed.
 
 The test of the fast profile's false alarms now [allows for the pauses that are remembered](bug-127-a-test-taught-the-pair-to-bear-its-pauses.md). It demands one alarm from its short pauses, and not two. A longer pause makes up the second.
 

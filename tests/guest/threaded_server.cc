@@ -76,6 +76,14 @@ void delegate() {
   close(ends[0]);
 }
 
+// Three helpers wait at a mutex each, as Redis's do. A fourth queues behind one of them.
+void park_helpers() {
+  static std::array<std::mutex, 3> gates;
+  for (std::mutex& gate : gates) gate.lock();
+  for (size_t index = 0; index <= gates.size(); ++index)
+    std::thread([index] { gates.at(index % gates.size()).lock(); }).detach();
+}
+
 std::string answer(const std::string& command) {
   if (command == "count") {
     std::lock_guard lock(mutex);
@@ -126,6 +134,7 @@ std::string answer(const std::string& command) {
     }).join();
     std::lock_guard lock(mutex);
   }
+  if (command == "park") park_helpers();
   if (command == "stop") spinning = false;
   if (command == "guard") mprotect(guarded_page, kPageBytes, PROT_NONE);
   if (command == "unguard") mprotect(guarded_page, kPageBytes, PROT_READ | PROT_WRITE);

@@ -132,6 +132,16 @@ TEST(Threads, OneThatIsHandlingAFaultCountsAsARunaway) {
   EXPECT_EQ(server.guest.runaway_threads(), 1);
 }
 
+// Or a twin whose helpers spin just then would seem to have hung.
+TEST(Threads, ThatAreParkedAtAMutexEachCountAsIfTheySpun) {
+  Threaded server;
+  server.ask("park");
+  // On a busy machine a timer may end a first turn.
+  for (int round = 0; round < 20; ++round) server.guest.wait(3ms);
+  server.guest.run(Batch::kMirrored);
+  EXPECT_EQ(server.guest.runaway_threads(), 3);
+}
+
 TEST(Threads, ThatWaitOnlyForTheirClientsCannotHaveHung) {
   Threaded server;
   for (const char* command : {"count", "reread"}) server.ask(command);

@@ -15,14 +15,17 @@ class MutexWait {
   ~MutexWait();
 
   bool counts() const { return link.is_linked(); }
-  static bool any();
+  // How many mutexes are waited for, each by however many threads.
+  static size_t mutexes();
   // How many circles there are of threads that each wait for the next.
   static size_t deadlocks();
 
   ListLink link;
+  ListLink mutex_link;
 
  private:
   bool closes_a_circle() const;
+  bool has_company() const;
 
   const uint32_t* const word_;
   const int thread_id_ = running_thread->id;
