@@ -4,9 +4,12 @@
 
 **Cause.** [The fix of bug 9](bug-09-a-primary-whose-ip-was-filtered-stayed.md) takes a primary for deaf if it hears no IP while ARP passes. On one Ethernet it would still hear its backup's copies.
 
-**Open.** A deaf primary sees just the same, and can't know whether clients are waiting. The backup can't ask the gateway for itself, since it has no address of its own there.
-A wait of over a second would outlast a limit of one ping a second, though not a gateway that stops altogether. It was not made, since a deaf primary's clients would then be served only at their third repeat or their fourth, which is after 3 s.
+**Fix.** A primary whose pings go unanswered, and that hears no other IP, also hands the gateway a packet that is addressed to the service itself, as BFD's echo does. A router forwards that back, whatever it does with pings. A deaf primary doesn't hear it, and goes as soon as before.
+A wait of over a second was not chosen: it would not outlast a gateway that stops altogether, and a deaf primary's clients would be served only after 3 s.
 
-**Test.** `NorOneThatOnlyBeginsToIgnorePingsWhileThePairIsIdle` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc) is expected to fail.
+**Cost.** Up to 40 more frames a second, only while the primary hears nothing else. The router may answer with redirects, which are ignored. One that refuses to send a packet back the way it came still costs that one failover.
+
+**Test.** `NorOneThatOnlyBeginsToIgnorePingsWhileThePairIsIdle` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc), whose gateway now forwards, and `test_an_overlays_router_that_begins_to_ignore_pings_changes_no_role` in [`test_routers.py`](../tests/system/test_routers.py).
+The simulator's gateway never stops answering, so it doesn't check this.
 
 Found by: a tester of this round.

@@ -105,7 +105,15 @@ void ScriptedEnvironment::write_to_guest(std::initializer_list<Bytes> record) {
 }
 
 void ScriptedEnvironment::send_frame(Bytes frame, uint32_t /*flow*/) {
-  if (now_ < speak_until_ && !frames_lost) frames_out.emplace_back(frame.begin(), frame.end());
+  if (now_ >= speak_until_ || frames_lost) return;
+  frames_out.emplace_back(frame.begin(), frame.end());
+  if (!gateway_forwards) return;
+  const wire::Frame sent = wire::parse_frame(frame).value();
+  if (sent.type == wire::kEtherTypeIpv4 && sent.destination == kClientMac &&
+      wire::parse_ip_header(sent.payload).value().destination == kServiceAddress) {
+    wire::append_frame(frames_in.emplace_back(),
+                       {sent.source, kClientMac, sent.type, sent.payload});
+  }
 }
 
 void ScriptedEnvironment::send_probe(Bytes frame) {

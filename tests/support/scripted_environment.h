@@ -44,6 +44,7 @@ class ScriptedEnvironment : public replica::Environment {
   bool frames_lost = false;
   unsigned probes_lost_percent = 100;        // of the gateway, if the settings name one
   std::optional<wire::Ipv4Address> gateway;  // the one neighbour that answers probes
+  bool gateway_forwards = false;             // packets for the service's address, as a router does
   unsigned large_probes_lost_percent = 0;
   Duration card_takes_per_byte{};  // of a probe
   Duration card_takes_per_frame{};

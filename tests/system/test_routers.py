@@ -239,6 +239,15 @@ class Protection(RouterTest):
         self.unplug(lab, "b")
         self.both_report(lab, "backup_cut_off", "cannot reach the clients")
 
+    def test_an_overlays_router_that_begins_to_ignore_pings_changes_no_role(self):
+        lab = self.start(routed=True)
+        time.sleep(1.5)  # until it is known to answer them
+        before = lab.wait_protected()
+        tune(lab.layout, "router", {"ipv4/icmp_echo_ignore_all": 1})
+        time.sleep(2)
+        self.assertNotIn("passed ARP but not IP", lab.log(before["backup"]))
+        self.dial(lab, "clients")
+
     def test_either_replica_is_cut_off_from_etcd(self):
         lab = self.start()
         for machine, role in ("b", "backup"), ("a", "primary"):

@@ -20,6 +20,7 @@ constexpr int kAnswersThatCount = 8;
 
 constexpr uint16_t kPrimarysId = 0xab01;
 constexpr uint16_t kBackupsId = 0xab02;
+constexpr uint16_t kHairpinId = 0xab03;
 
 }  // namespace
 
@@ -46,12 +47,16 @@ void EchoProbe::advance(bool is_primary) {
   pinged_at_ = now;
   ++pings_;
   const uint16_t id = is_primary ? kPrimarysId : kBackupsId;
-  ping(gateway->mac(), id);
-  if (settings_.replicas_are_neighbours) ping(partner_->mac, id);
+  ping(gateway->mac(), target_, id);
+  if (settings_.replicas_are_neighbours) ping(partner_->mac, target_, id);
+  const bool hears_nothing =
+      now > answered_at_ + 2 * kPingEvery && now > heard_at_ + kPingEvery / 2;
+  if (is_primary && gateway_echoes_ && hears_nothing)
+    ping(gateway->mac(), settings_.service_address, kHairpinId);
 }
 
-void EchoProbe::ping(const wire::MacAddress& to, uint16_t id) {
-  const auto packet = wire::make_ping(settings_.service_address, target_, uint32_t{id} << 16);
+void EchoProbe::ping(const wire::MacAddress& to, wire::Ipv4Address address, uint16_t id) {
+  const auto packet = wire::make_ping(settings_.service_address, address, uint32_t{id} << 16);
   frame_.clear();
   wire::append_frame(frame_, {to, settings_.mac, wire::kEtherTypeIpv4, packet});
   port_.send_frame_ahead(frame_);
@@ -59,6 +64,8 @@ void EchoProbe::ping(const wire::MacAddress& to, uint16_t id) {
 
 bool EchoProbe::on_echo(const wire::Echo& echo) {
   const uint32_t id = echo.token >> 16;
+  // All that it had to show, on_packet() has noted.
+  if (id == kHairpinId) return echo.source == settings_.service_address;
   if (id != kPrimarysId && id != kBackupsId) return false;
   if (!echo.is_reply && echo.source == settings_.service_address) {
     copy_heard_at_ = clocks_.awake;

@@ -3,6 +3,9 @@
 // Both replicas of a pair ping the gateway from the service's address, so both answers come to the
 // primary. Each also sends the other a copy. A gateway may ignore pings, and a switch may keep the
 // machines apart, so silence alone proves nothing: each verdict needs something else that passes.
+//
+// A primary that hears nothing at all also hands the gateway a packet for the service's own
+// address, as BFD's echo does (RFC 5881). A router forwards that back, whatever it does with pings.
 #pragma once
 
 #include "protocol/egress/gateway_probe.h"
@@ -56,7 +59,7 @@ class EchoProbe {
   Time backup_passed_at() const;
 
  private:
-  void ping(const wire::MacAddress& to, uint16_t id);
+  void ping(const wire::MacAddress& to, wire::Ipv4Address address, uint16_t id);
   bool hears_copies() const;
 
   FramePort& port_;

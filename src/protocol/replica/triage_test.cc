@@ -125,11 +125,14 @@ TEST_F(SickMachine, NorDoesOneThatAnswersOnlyAPingASecond) {
 }
 
 TEST_F(SickMachine, NorOneThatOnlyBeginsToIgnorePingsWhileThePairIsIdle) {
+  a().gateway_forwards = true;
   for (int ping = 0; ping < 20; ++ping) {
     answer_ping(/*primarys=*/true);
     ASSERT_EQ(winner_within(100ms), "nobody");
   }
-  support::known_bug(117, [&] { EXPECT_EQ(winner_within(2s), "nobody"); });
+  EXPECT_EQ(winner_within(2s), "nobody");
+  a().gateway_forwards = false;  // as it seems to a primary that has gone deaf
+  EXPECT_EQ(winner_within(600ms), "B");
 }
 
 TEST_F(SickMachine, MutePrimaryKeepsABackupThatIsLeavingThoughTheGatewayFalters) {
