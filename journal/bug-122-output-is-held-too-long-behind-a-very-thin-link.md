@@ -2,11 +2,13 @@
 
 **How it shows.** In one of some thousands of simulated runs with a bad card, whose link carries 5 kB/s while heartbeats pass, output waited for 1 s and the pair had not yet parted. That breaks rule 8. No answer was wrong.
 
-**Cause.** Not diagnosed. The checkpoint that the output waited for had been begun 0.6 s before, so the output was older than the primary reckoned.
+**Cause.** The backup reported how far its own guest had got, and the primary took all output up to there to be compared. But a large answer crosses a thin link hundreds of milliseconds after its request.
+When it then miscompared, the primary counted its deadline from a later batch.
 
-**Open.** No fix has been tried.
+**Fix.** The backup also reports the last batch for which it has both guests' output. The deadline counts from the oldest answer beyond that.
 
-**Test.** `OutputIsNotHeldForASecondBehindAVeryThinLink` in [`overload_test.cc`](../tests/sim/overload_test.cc) is expected to fail.
-`sim_sick_machines` was meant to draw fresh seeds, and has fixed ones only because this bug would often fail it. Make them fresh with the fix. `sim_fresh_seeds` still draws sick machines too.
+**Cost.** A report of progress is 8 bytes longer, and the link has a new version. A quiet pair may send one more report for each batch. The time for which output is held, in the metrics, now includes that crossing.
+
+**Test.** `OutputThatWasSlowToBeComparedIsStillNotHeldForASecond` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc). The simulator's check is `held`, and `sim_sick_machines` draws fresh seeds again.
 
 Found by: the simulator, with seed 66087805166229.

@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "sim/run.h"
-#include "support/known_bug.h"
 
 namespace abreast::sim {
 namespace {
@@ -15,12 +14,12 @@ TEST(Overload, DeepQueueDrainsOnceTheLoadFitsAgain) {
   }
 }
 
-// The primary's card is slow, and the link carries 5 kB/s.
+// One machine's card is bad, and the link carries 5 kB/s.
 TEST(Overload, OutputIsNotHeldForASecondBehindAVeryThinLink) {
-  Coverage coverage;
-  const std::string failure = run(66087805166229, false, false, coverage).failure.value_or("");
-  ASSERT_TRUE(failure.empty() || failure.starts_with("held")) << failure;
-  support::known_bug(122, [&] { EXPECT_EQ(failure, ""); });
+  for (uint64_t seed : {66087805166229, 78906131218841}) {
+    Coverage coverage;
+    EXPECT_EQ(run(seed, false, false, coverage).failure.value_or(""), "") << seed;
+  }
 }
 
 TEST(Overload, AJoinerWithABadCardStallsNobody) {

@@ -72,6 +72,7 @@ void ScriptedEnvironment::step_link(ScriptedEnvironment* other) {
     other->node().on_link_up();
   }
   while (!failure && !control_held && !control_.empty()) node_->on_message(take_front(control_));
+  while (!failure && !reports_held && !reports_.empty()) node_->on_message(take_front(reports_));
   while (!failure && !stream_held && !stream_.empty()) node_->on_message(take_front(stream_));
   if (!control_held && std::exchange(peer_hung_up_, false)) node_->on_link_down("it hung up");
 }
@@ -137,6 +138,7 @@ void ScriptedEnvironment::hang_up() {
   dialling_ = peer_hung_up_ = installing = false;
   control_.clear();
   stream_.clear();
+  reports_.clear();
   images_.clear();
   image_events_.clear();
   shadow_.reset();
@@ -150,6 +152,8 @@ void ScriptedEnvironment::send(replica::Channel channel, std::initializer_list<B
     decoded->checkpoint = *forged_checkpoint;
     bytes = encode(*decoded);
   }
+  if (peer_->reports_held && decoded && std::holds_alternative<replica::Reports>(decoded->body))
+    return peer_->reports_.push_back(bytes);
   if (channel == replica::Channel::kControl && !control_held && !peer_->control_held &&
       (!peer_->frozen || peer_->kernel_runs)) {
     ++acknowledged_;

@@ -35,6 +35,7 @@ class ScriptedEnvironment : public replica::Environment {
   bool control_held = false;        // these three are the link's channels towards this machine
   bool stream_held = false;
   bool image_held = false;
+  bool reports_held = false;    // only the primary's output, which may be far larger than its input
   bool copy_held = false;       // this machine's own work on the image
   bool copier_starved = false;  // or else that work is only long
   Duration link_distance{};     // only as far as the node can tell
@@ -149,6 +150,7 @@ class ScriptedEnvironment : public replica::Environment {
   bool peer_hung_up_ = false;
   std::deque<Buffer> control_;
   std::deque<Buffer> stream_;
+  std::deque<Buffer> reports_;  // that are held
   std::deque<std::pair<uint64_t, EchoGuest::Image>> images_;
   std::optional<EchoGuest::Image> shadow_;  // has arrived, and is not yet installed
   std::deque<replica::ImageEvent> image_events_;

@@ -31,6 +31,8 @@ class Comparator {
   // A primary's payload that comes with the time when it was made is timed until its release.
   void take(Side side, const Report& report, Bytes payload, Time made_at = {});
   void consumed(Side side, uint64_t batch);
+  // The last of which it has both sides' output.
+  uint64_t compared_batch() const { return std::min(consumed_[kPrimary], consumed_[kBackup]); }
 
   // The backup is now a copy of the primary as it last reported, or has been dropped. Everything
   // that the primary produced counts as agreed, and all that the backup did is forgotten.

@@ -248,6 +248,7 @@ Time Backup::report_progress() {
   if (installer_.confirmed() == 0 || replica_.settings.mode != Mode::kLockstep) return Time::max();
   Progress progress{
       .consumed = consumed_,
+      .compared_batch = comparator_.compared_batch(),
       .held_bytes = releaser_.held_bytes(),
       .new_miscompares = static_cast<uint32_t>(comparator_.miscompares() - miscompares_reported_),
       .needs_checkpoint = comparator_.needs_checkpoint(),
@@ -545,6 +546,7 @@ void Backup::carry_on(InheritedLink& link) {
   start_from(guest_.consumed());
   // The other may not have taken up its new role yet, so it must be the first to speak.
   reported_.consumed = consumed_;
+  reported_.compared_batch = comparator_.compared_batch();
   switched_over_at_ = relayed_at_ = replica_.clocks.awake;
   replica_.environment.reverse_image(epoch_);
   guest_.set_follows(true);

@@ -157,6 +157,7 @@ struct HeartbeatAck {
 // How far its guest has got, and whether comparing has found anything.
 struct Progress {
   wire::Consumed consumed;
+  uint64_t compared_batch = 0;  // less than that, while the primary's output is still on its way
   uint64_t held_bytes = 0;
   uint32_t new_miscompares = 0;
   uint8_t needs_checkpoint = 0;

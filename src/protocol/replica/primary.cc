@@ -454,7 +454,7 @@ void Primary::on_guest_output(const Output& output) {
   Time timed_from = replica_.outflow.discards() ? Time{} : replica_.clocks.now;
   comparator_.take(lockstep::kPrimary, output.report, output.payload, timed_from);
   if (!replica_.outflow.discards()) return;
-  if (!output.payload.empty()) hold_timer_.on_response(guest_.consumed() + 1, replica_.clocks.now);
+  if (!output.payload.empty()) hold_timer_.on_response(guest_.consumed() + 1, replica_.clocks);
   if (delivery_probe_.listens()) delivery_probe_.on_output(output.report, output.payload);
   stream_->add(output);
   batcher_.primary_made(output.payload.size());
@@ -565,13 +565,13 @@ bool Primary::on_progress(const Progress& progress) {
   Duration lag = batcher_.backup_lag();
   if (!batcher_.backup_consumed(progress.consumed)) return false;
   backup_lag_.add(lag);
-  hold_timer_.on_released_through(progress.consumed.batch, replica_.clocks.now);
+  // What has miscompared is no older than the oldest output that had yet to be compared.
+  const Duration waited = std::max(lag, hold_timer_.longest_wait(replica_.clocks.awake));
+  hold_timer_.on_released_through(progress.compared_batch, replica_.clocks.now);
   runaway_guard_.backup_consumed(progress.consumed);
   is_suspected_ = progress.suspects_primary != 0;
   backups_held_bytes_ = progress.held_bytes;
   miscompares_ += progress.new_miscompares;
-  // Its guest may have finished a batch, and said so, before our output from that was compared.
-  const Duration waited = std::max(lag, std::exchange(lag_at_last_progress_, lag));
   if (progress.needs_checkpoint != 0) checkpointer_->need(waited);
   if (batcher_.backup_lag() < lag || batcher_.backup_lag() == Duration{}) note_released();
   return true;

@@ -147,7 +147,6 @@ class Primary : public Role {
   Time guest_consumed_at_{};  // by the awake clock
   Time took_input_at_ = replica_.clocks.now;
   Time released_at_ = replica_.primary_heard_at;  // when output was last known to be leaving
-  Duration lag_at_last_progress_{};
   uint64_t backups_held_bytes_ = 0;
   bool is_suspected_ = false;  // by the backup's AnswerGuard
   uint64_t miscompares_ = 0;

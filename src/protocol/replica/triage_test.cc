@@ -200,6 +200,14 @@ struct SlowImage : SickMachine {
   }
 };
 
+TEST_F(SlowImage, OutputThatWasSlowToBeComparedIsStillNotHeldForASecond) {
+  b().reports_held = b().image_held = true;
+  send("?");
+  pair.run(500ms);
+  b().reports_held = false;
+  EXPECT_TRUE(receives_within("A", 450ms));
+}
+
 TEST_F(SlowImage, PrimaryWhoseCardLosesOnlyLargeFramesYields) {
   a().large_probes_lost_percent = 8;
   EXPECT_EQ(winner(), "B");
