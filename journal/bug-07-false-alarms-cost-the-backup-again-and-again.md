@@ -10,6 +10,9 @@
 - Each replica tells the other its longest pause of the last 30 s, and a silence half as long again is borne. That also covers a machine that stands still as a whole. [Bug 103](bug-103-a-takeover-after-a-pause-is-slow.md) has the backup's limits.
 - A primary that is itself held up, or whose guest stands still or is starved, no longer drops its backup: see [bug 1](bug-01-a-primary-whose-card-failed-dropped-its-backup.md).
 - The image's thread says when it has work, and the controller compares that with its processor time. A primary whose copying is starved yields, where it would have dropped its backup.
+- In simulations of 30 and 50% loss, about one run in 4,000 lost the state. A backup whose acks were lost still heard its primary, so it sent no quick probes, and took over as if it were well. Now it probes in that case too.
+  And the quick probes are about 20, and not 13, which a card that loses 30% passes by luck about once in 500,000 times. On a network that loses some probes anyway, a takeover is more often 300 ms late.
+  `AndBeforeABackupTakesOverThatStillHearsItsPrimary` shows the first.
 
 **Open.** In each of these the pair has to part, and nothing shows that the primary is the worse machine.
 
@@ -17,7 +20,6 @@
 - *One request writes more than can be copied before output has been held for 0.6 s.* The other machine would take as long, and rule 8 lets no output wait for a second.
   Of six requests that each filled 200 MiB with random bytes, the two that were first in their labs cost the backup. They took 0.9 s, and the others 0.5.
 - *Only the primary's link port loses frames.* The link has two ends and no third party, so both replicas see exactly what they would if the backup's port were the lossy one. Either machine can serve alone.
-  A card that loses the clients' frames too looks the same if, by luck, its probes pass. In simulations of 30 and 50% loss, about one run in 4,000 lost the state. In the one that was traced, with the fast profile, a lossy backup took over 41 ms into its sickness. More probes would make that rarer, but were not tried.
 
 The backup can't keep a usable state through a drop: as soon as the primary has answered alone, that state is an older one (rule 17). It does keep its pages, so that it rejoins sooner. `when_alone = "pause"` closes the gap, at the price of a stall until then.
 

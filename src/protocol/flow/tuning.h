@@ -111,8 +111,9 @@ inline constexpr Duration kLongestBeforeTakeover = 140ms;
 // Linux delays an ACK by 40 ms, and a tick of its clock.
 inline constexpr Duration kMachineAnswersWithin = 60ms;
 // From when its partner is overdue a replica probes this many times in each `peer_timeout`, so that
-// a card which has only just begun to lose frames shows by the end of that.
-inline constexpr int kProbesInTimeout = 32;
+// a card which has only just begun to lose frames shows by the end of that. One that loses 30% each
+// way passes them all about once in 500,000 times.
+inline constexpr int kProbesInTimeout = 48;
 // Both replicas check their cards for this long after clients last waited for the link or the
 // network, or either missed probes, since the delays that loss causes come and go.
 inline constexpr Duration kCardsAreCheckedFor = 250ms;

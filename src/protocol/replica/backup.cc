@@ -122,8 +122,9 @@ bool Backup::on_checkpoint_part(const Message& message) {
 void Backup::on_heartbeat(const Heartbeat& heartbeat) {
   // A primary that hears nothing can neither serve nor go alone, however long it can still be
   // heard. So its heartbeats count only from when it last heard us, give or take a few.
-  Duration deaf_for = heartbeat.unheard_ms * 1ms - 2 * replica_.settings.heartbeat;
-  heard_at_ = std::max(heard_at_, replica_.clocks.awake - std::max(deaf_for, Duration{}));
+  const Duration deaf_for =
+      std::max(heartbeat.unheard_ms * 1ms - 2 * replica_.settings.heartbeat, Duration{});
+  heard_at_ = std::max(heard_at_, replica_.clocks.awake - deaf_for);
   Duration timeout = std::clamp(Duration(heartbeat.timeout_ns), replica_.settings.peer_timeout,
                                 replica_.settings.longest_timeout());
   bears_silence_until_ = std::max(bears_silence_until_, heard_at_ + timeout);
@@ -137,7 +138,7 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
   replica_.service_clock.compare_time_of_day(replica_.environment, replica_.clocks,
                                              heartbeat.stamp_ns, heartbeat.day_offset_ns);
   replica_.gateway_probe.follow(heartbeat.gateway);
-  replica_.triage.on_partner(heartbeat.vitals);
+  replica_.triage.on_partner(heartbeat.vitals, deaf_for);
   replica_.echo_probe.on_news(heartbeat.echo, false);
   if (heartbeat.lease_ms == 0) {
     replica_.egress.silence();

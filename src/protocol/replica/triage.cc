@@ -115,7 +115,7 @@ Vitals Triage::vitals() const {
           .card = gateway_.card().finding()};
 }
 
-void Triage::on_partner(const Vitals& vitals) {
+void Triage::on_partner(const Vitals& vitals, Duration deaf_for) {
   if (partner_) {
     const uint32_t added =
         std::min<uint32_t>(vitals.probes_missed - partner_->probes_missed, tuning::kMostLoss);
@@ -123,6 +123,7 @@ void Triage::on_partner(const Vitals& vitals) {
   }
   partner_ = vitals;
   partner_heard_at_ = clocks_.awake;
+  in_touch_at_ = std::max(in_touch_at_, clocks_.awake - deaf_for);
 }
 
 void Triage::on_partner_gone() {
@@ -175,10 +176,10 @@ bool Triage::lacks_gateways_answer() const {
 int Triage::missed_in_silence() const {
   const ArpProbe* gateway = gateway_.gateway();
   if (!partner_ || partner_->reaches_gateway == 0 || gateway == nullptr ||
-      clocks_.awake < partner_heard_at_ + settings_.peer_timeout) {
+      clocks_.awake < in_touch_at_ + settings_.peer_timeout) {
     return 0;
   }
-  return gateway->shortfall_since(partner_heard_at_ + settings_.peer_timeout / 2);
+  return gateway->shortfall_since(in_touch_at_ + settings_.peer_timeout / 2);
 }
 
 // Putting the partner out.
@@ -216,7 +217,7 @@ Duration Triage::backups_forbearance() const {
 
 // It ends a little early, since an answer that is still on its way looks like one that was lost.
 Duration Triage::probe_interval() const {
-  const Duration silence = clocks_.awake - partner_heard_at_;
+  const Duration silence = clocks_.awake - in_touch_at_;
   const Duration timeout = settings_.peer_timeout;
   const bool is_overdue = partner_ && silence > timeout / 2 && silence < timeout * 9 / 10;
   return is_overdue ? timeout / tuning::kProbesInTimeout : Duration::max();

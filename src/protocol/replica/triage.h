@@ -73,7 +73,8 @@ class Triage {
   void on_guest_progress() { guest_moved_at_ = clocks_.awake; }
   Vitals vitals() const;
 
-  void on_partner(const Vitals& vitals);
+  // A partner that is heard may itself have heard nothing for a while, which is a silence too.
+  void on_partner(const Vitals& vitals, Duration deaf_for = {});
   // This replica's own signs stay, or a sick machine would rejoin as a healthy one.
   void on_partner_gone();
 
@@ -153,6 +154,7 @@ class Triage {
 
   std::optional<Vitals> partner_;
   Time partner_heard_at_{};
+  Time in_touch_at_{};                    // both ways
   std::optional<uint64_t> acknowledged_;  // while the partner is quiet
   Time machine_answered_at_ = Time::min();
   double last_partners_held_up_ = 0;

@@ -532,6 +532,19 @@ TEST_F(FastProfile, CardThatHasOnlyJustBegunToLoseFramesShowsBeforeTheBackupIsDr
   EXPECT_EQ(winner_within(50ms), "B");
 }
 
+TEST_F(FastProfile, AndBeforeABackupTakesOverThatStillHearsItsPrimary) {
+  b().probes_lost_percent = 50;
+  a().control_held = a().arbiter_cut = true;
+  EXPECT_EQ(winner_within(100ms), "nobody");
+  a().arbiter_cut = false;
+  EXPECT_EQ(winner_within(100ms), "A");
+}
+
+TEST_F(FastProfile, BackupThatIsWellStillReplacesSuchAPrimaryAtOnce) {
+  a().control_held = a().arbiter_cut = true;
+  EXPECT_EQ(winner_within(30ms), "B");
+}
+
 struct PatientWithGuests : SickMachine {
   PatientWithGuests() : SickMachine({.guest_timeout = 900ms}) {}
 };
