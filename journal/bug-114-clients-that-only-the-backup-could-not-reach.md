@@ -17,6 +17,7 @@ and the status says `backup_unheard`. The backup says how many it has sent, sinc
 | Pings with fixed identifiers, as for the gateway. | Any client could answer only the primary's, and so keep the pair unprotected. |
 
 **Open.** A client that answers no ping, or whose pings pass where its TCP doesn't, still shows nothing. Only a segment from the primary's own port could test that path, and two machines must not send at once.
+Nothing shows the mirror image either, a primary that hears only some clients: it can't know that the others are sending.
 And each switchover begins the search anew. With one every 0.1 s the simulator's client waited for over 2 s, in one seed of 1,200 (106486904788554 among them), so it excuses such runs, as it does for a mute machine.
 
 Three of some 300,000 other fresh seeds also found the break too late, while only the latest client to miss something was remembered. Now eight are. That was taken for their cause from their traces, and not proved.

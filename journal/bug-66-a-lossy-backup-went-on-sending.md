@@ -15,3 +15,6 @@ Found by: outside testing.
 **Slight loss was found too late.** At 5% each way, 14 missed probes take 2 s, and at 60,000 requests/s clients waited 2.2 s. A periodic primary that lost 10% took 2 to 5 s to yield, since it left the answers unread behind input that it pushed back.
 Now two missed probes draw [trains of them](bug-107-a-primary-with-a-slow-card-never-yielded.md) from both replicas, and the primary reads on meanwhile. Three are enough if four trains lost 5%, and the partner's under 1%.
 `BackupThatLosesAFewFramesIsFoundWithinASecond` shows it.
+
+**Open: loss that spares ARP.** A tester had a clients' port lose 30% of IP alone. Clients waited 7 s behind the primary's, and 2.7 to 4.2 s behind the backup's. Lost pings count [only when the pair must part](bug-09-a-primary-whose-ip-was-filtered-stayed.md).
+More was not tried. Both replicas' answers come in by the primary's port, so loss on that way in looks just like a gateway that limits pings. `AndOneThatLosesMuchOfItThoughTheLinkIsSound` is expected to fail.

@@ -13,7 +13,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 6 | [A deadlock on the primary alone was copied over its healthy twin](bug-06-a-deadlock-was-copied-over-the-healthy-twin.md) | **open**, wholly or in part |
 | 7 | [A healthy backup was dropped for a false alarm, again and again](bug-07-false-alarms-cost-the-backup-again-and-again.md) | **open**, wholly or in part |
 | 8 | [A backup whose network card failed replaced its healthy primary](bug-08-a-backup-whose-card-failed-took-over.md) | fixed |
-| 9 | [A primary whose network passed ARP but not IP never yielded](bug-09-a-primary-whose-ip-was-filtered-stayed.md) | fixed |
+| 9 | [A primary whose network passed ARP but not IP never yielded](bug-09-a-primary-whose-ip-was-filtered-stayed.md) | **open**, wholly or in part |
 | 10 | [In periodic mode a primary whose guest crawled never yielded](bug-10-a-crawling-primary-stayed-in-periodic-mode.md) | fixed |
 | 11 | [The watchdog killed the last replica](bug-11-the-watchdog-killed-the-last-replica.md) | fixed |
 | 12 | [An unrelated package kept every backup out](bug-12-an-unrelated-package-kept-every-backup-out.md) | fixed |
@@ -77,7 +77,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 63 | [Starting a guest let `abreast` dump core again](bug-63-starting-a-guest-allowed-core-dumps.md) | fixed |
 | 64 | [`abreast` was not hardened, and its server still has no address randomization](bug-64-hardening.md) | **open**, wholly or in part |
 | 65 | [A single failure reset idle connections whose keepalive allowed one probe](bug-65-a-failure-reset-idle-clients.md) | fixed |
-| 66 | [A backup whose port lost a fifth of its frames went on sending every answer by it](bug-66-a-lossy-backup-went-on-sending.md) | fixed |
+| 66 | [A backup whose port lost a fifth of its frames went on sending every answer by it](bug-66-a-lossy-backup-went-on-sending.md) | **open**, wholly or in part |
 | 67 | [A mute backup stalled clients on a tight network](bug-67-a-mute-backup-stalled-a-tight-network.md) | fixed |
 | 68 | [A resync trickled behind its primary's own queue](bug-68-a-resync-trickled-behind-its-primarys-queue.md) | fixed |
 | 69 | [A fault just after a resync stalls clients for too long](bug-69-a-fault-just-after-a-resync-stalls-too-long.md) | **open**, wholly or in part |
@@ -121,7 +121,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 104 | [A joiner gave up at its first cut](bug-104-a-joiner-gave-up-at-its-first-cut.md) | fixed |
 | 105 | [A stuttering primary's repeats were all lost](bug-105-repeats-were-lost-under-a-stutter.md) | fixed |
 | 106 | [A sudden queue passed for a primary's loss of frames](bug-106-a-sudden-queue-passed-for-loss.md) | fixed |
-| 107 | [A primary whose card had fallen back to a low speed never yielded](bug-107-a-primary-with-a-slow-card-never-yielded.md) | fixed |
+| 107 | [A primary whose card had fallen back to a low speed never yielded](bug-107-a-primary-with-a-slow-card-never-yielded.md) | **open**, wholly or in part |
 | 108 | [A backup's write was the first thing to reach a restored etcd](bug-108-a-write-was-first-to-reach-a-restored-etcd.md) | fixed |
 | 109 | [A proxy's error, or too few endpoints, hid that members of etcd were missing](bug-109-a-proxy-hid-that-members-were-missing.md) | fixed |
 | 110 | [A backup waited for an operator after a member of etcd had only stood still](bug-110-a-backup-waited-after-a-member-stood-still.md) | fixed |

@@ -32,6 +32,8 @@ void Sickness::begin() {
   kept_backup_ = world_.scenario.ailment == Ailment::kPause && !is_primary
                      ? world_.oracle->record().backup
                      : std::nullopt;
+  // Only a primary gets the gateway's echoes, and so can tell.
+  passes_arp_ = world_.scenario.ailment == Ailment::kCard && is_primary && random.percent(40);
   phase_ = Phase::kSick;
   const bool is_mute = world_.scenario.ailment == Ailment::kMute;
   until_ = world_.now() + random.between(is_mute ? kMuteGoesWithin : 50ms, 4s);
@@ -59,8 +61,8 @@ void Sickness::afflict(int change) {
         world_.link_cuts.at(index).at(other) += change;
         world_.link_cuts.at(other).at(index) += change;
       }
-      world_.cuts_to_clients.at(index) += change;
-      world_.cuts_from_clients.at(index) += change;
+      (passes_arp_ ? world_.muted : world_.cuts_to_clients).at(index) += change;
+      (passes_arp_ ? world_.deafened : world_.cuts_from_clients).at(index) += change;
       break;
     case Ailment::kLoss:
       world_.loss_percent.at(index) = change > 0 ? random.one_of({30, 50}) : 0;

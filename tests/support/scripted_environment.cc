@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "protocol/wire/ping.h"
 #include "support/messages.h"
 
 namespace abreast::support {
@@ -108,13 +109,25 @@ void ScriptedEnvironment::write_to_guest(std::initializer_list<Bytes> record) {
 void ScriptedEnvironment::send_frame(Bytes frame, uint32_t /*flow*/) {
   if (now_ >= speak_until_ || frames_lost) return;
   frames_out.emplace_back(frame.begin(), frame.end());
-  if (!gateway_forwards) return;
-  const wire::Frame sent = wire::parse_frame(frame).value();
-  if (sent.type == wire::kEtherTypeIpv4 && sent.destination == kClientMac &&
-      wire::parse_ip_header(sent.payload).value().destination == kServiceAddress) {
-    wire::append_frame(frames_in.emplace_back(),
-                       {sent.source, kClientMac, sent.type, sent.payload});
+  play_gateway(wire::parse_frame(frame).value());
+}
+
+void ScriptedEnvironment::play_gateway(const wire::Frame& sent) {
+  if (sent.type != wire::kEtherTypeIpv4 || sent.destination != kClientMac ||
+      !wire::parse_echo(sent.payload))
+    return;
+  Buffer packet(sent.payload.begin(), sent.payload.end());
+  wire::IpHeader header = wire::parse_ip_header(packet).value();
+  if (header.destination == kServiceAddress) {
+    if (!gateway_forwards) return;
+  } else {
+    if (pings_lost_percent == 100 || random_() % 100 < pings_lost_percent) return;
+    std::swap(header.source, header.destination);
+    wire::store_ip_header(packet.data(), header, false);
+    packet.at(wire::kIpHeaderBytes) = wire::Echo::kReply;
   }
+  wire::append_frame(frames_in.emplace_back(), {sent.source, kClientMac, sent.type, packet});
+  if (peer_ != nullptr) peer_->frames_in.push_back(frames_in.back());  // it may be the primary
 }
 
 void ScriptedEnvironment::send_probe(Bytes frame) {

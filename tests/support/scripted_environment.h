@@ -46,6 +46,7 @@ class ScriptedEnvironment : public replica::Environment {
   unsigned probes_lost_percent = 100;        // of the gateway, if the settings name one
   std::optional<wire::Ipv4Address> gateway;  // the one neighbour that answers probes
   bool gateway_forwards = false;             // packets for the service's address, as a router does
+  unsigned pings_lost_percent = 100;
   unsigned large_probes_lost_percent = 0;
   Duration card_takes_per_byte{};  // of a probe
   Duration card_takes_per_frame{};
@@ -134,6 +135,7 @@ class ScriptedEnvironment : public replica::Environment {
   void step_link(ScriptedEnvironment* other);
   void step_image();
   void step_guest();
+  void play_gateway(const wire::Frame& sent);
 
   char name_;
   std::minstd_rand random_;

@@ -39,6 +39,13 @@ class SickMachine(FaultTest):
     def test_the_primarys_card_fails(self):
         self.outlive("primary", self.fail_card)
 
+    def test_the_primarys_card_passes_only_arp(self):
+        def filter_card(lab, machine):
+            ports = f'{{ "{port(machine, FRONT)}", "{port(machine, LINK)}" }}'
+            self.drop(lab, *(f"{side} {ports} ether type ip drop" for side in ("iifname", "oifname")))
+
+        self.outlive("primary", filter_card)
+
     def test_the_backups_card_fails(self):
         self.outlive("backup", self.fail_card)
 

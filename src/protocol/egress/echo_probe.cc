@@ -17,6 +17,8 @@ constexpr Duration kCopiesLostAfter = 1500ms;
 // A gateway may answer only a few pings a second, and then whose they are is chance. So a verdict
 // needs so many answers: to the primary in a row beforehand, and to the backup alone meanwhile.
 constexpr int kAnswersThatCount = 8;
+constexpr int kLostPingsThatCount = 3;
+constexpr Duration kLostPingsCountFor = 1s;  // without another
 
 constexpr uint16_t kPrimarysId = 0xab01;
 constexpr uint16_t kBackupsId = 0xab02;
@@ -24,7 +26,7 @@ constexpr uint16_t kHairpinId = 0xab03;
 
 }  // namespace
 
-void EchoProbe::advance(bool is_primary) {
+void EchoProbe::advance(bool is_primary, Duration longest_interval) {
   const ArpProbe* gateway = gateway_.gateway();
   if (gateway == nullptr || !partner_) return;
   const Time now = clocks_.awake;
@@ -35,7 +37,9 @@ void EchoProbe::advance(bool is_primary) {
   const bool gives_way = is_primary && primarys_answers_ > 1 &&
                          primarys_answers_ < kAnswersThatCount && primarys_answers_ % 2 == 0;
   const Duration usual = gives_way ? kGiveWayFor : kPingEvery;
-  if (now < pinged_at_ + (is_missed || is_new ? kPingAgainEvery : usual)) return;
+  Duration interval = is_missed || is_new ? kPingAgainEvery : usual;
+  if (gateway_echoes_) interval = std::min(interval, longest_interval);
+  if (now < pinged_at_ + interval) return;
   const bool is_another = std::exchange(target_, gateway->target()) != gateway->target();
   if (is_another) {
     doubt_gateway();
@@ -56,7 +60,8 @@ void EchoProbe::advance(bool is_primary) {
 }
 
 void EchoProbe::ping(const wire::MacAddress& to, wire::Ipv4Address address, uint16_t id) {
-  const auto packet = wire::make_ping(settings_.service_address, address, uint32_t{id} << 16);
+  const auto packet = wire::make_ping(settings_.service_address, address,
+                                      uint32_t{id} << 16 | static_cast<uint16_t>(pings_));
   frame_.clear();
   wire::append_frame(frame_, {to, settings_.mac, wire::kEtherTypeIpv4, packet});
   port_.send_frame_ahead(frame_);
@@ -82,6 +87,7 @@ bool EchoProbe::on_echo(const wire::Echo& echo) {
   answers_in_a_row_ = std::min(answers_in_a_row_ + 1, kAnswersThatCount);
   gateway_echoes_ |= answers_in_a_row_ == kAnswersThatCount;
   answered_at_ = clocks_.awake;
+  count_lost_before(static_cast<uint16_t>(echo.token));
   backups_answers_ = 0;
   if (primarys_answers_ == 0) {
     backup_missed_at_ = clocks_.awake;
@@ -89,6 +95,18 @@ bool EchoProbe::on_echo(const wire::Echo& echo) {
   }
   primarys_answers_ = std::min(primarys_answers_ + 1, kAnswersThatCount);
   return true;
+}
+
+// An answer whose number is not awaited is for the last primary, or has been overtaken.
+void EchoProbe::count_lost_before(uint16_t sequence) {
+  const uint16_t skipped = sequence - answered_sequence_ - 1;
+  if (skipped >= static_cast<uint16_t>(pings_ - answered_sequence_)) return;
+  answered_sequence_ = sequence;
+  if (clocks_.awake > lost_at_ + kLostPingsCountFor) lost_pings_ = 0;
+  if (skipped == 0 || gateway_.is_behind_a_queue()) return;
+  // One outage is no lasting loss.
+  lost_pings_ = std::min(lost_pings_ + 1, kLostPingsThatCount);
+  lost_at_ = clocks_.awake;
 }
 
 bool EchoProbe::hears_copies() const { return clocks_.awake < copy_heard_at_ + kDeafAfter; }
@@ -101,7 +119,8 @@ void EchoProbe::on_news(const EchoNews& news, bool is_primary) {
   if (!partner_ || news.hears_copies != 0) copy_reached_partner_at_ = clocks_.awake;
   if (!partner_) {
     pinging_since_ = clocks_.awake;
-    primarys_answers_ = 0;
+    primarys_answers_ = lost_pings_ = 0;
+    answered_sequence_ = static_cast<uint16_t>(pings_);
   }
   partner_ = news;
   // A backup that is deaf could not find that out for itself once it had taken over.
@@ -123,6 +142,17 @@ bool EchoProbe::primary_is_blocked() const {
 
 bool EchoProbe::primary_is_missed() const {
   return gateway_echoes_ && backup_answered_at_ > answered_at_ + 3 * kPingEvery;
+}
+
+bool EchoProbe::primary_loses_pings() const {
+  return gateway_echoes_ && lost_pings_ == kLostPingsThatCount &&
+         clocks_.awake < lost_at_ + kLostPingsCountFor && !gateway_.is_behind_a_queue();
+}
+
+bool EchoProbe::primary_awaits_answers() const {
+  return gateway_echoes_ &&
+         static_cast<uint16_t>(pings_ - answered_sequence_) >= kLostPingsThatCount &&
+         clocks_.awake < answered_at_ + kLostPingsCountFor && !gateway_.is_behind_a_queue();
 }
 
 // One that stutters hardly pings.

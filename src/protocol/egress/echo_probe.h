@@ -30,7 +30,7 @@ class EchoProbe {
       : port_(port), settings_(settings), clocks_(clocks), gateway_(gateway) {}
 
   // A replica of a pair calls it in each round in which it has a lease.
-  void advance(bool is_primary);
+  void advance(bool is_primary, Duration longest_interval = Duration::max());
   // For each IPv4 packet that arrives.
   void on_packet() { heard_at_ = clocks_.awake; }
   // True if it was one of this class's own.
@@ -49,6 +49,10 @@ class EchoProbe {
   bool primary_is_blocked() const;
   // The gateway's last few answers were all the backup's, which may or may not come to that.
   bool primary_is_missed() const;
+  // Too little for a verdict, but enough for doubt: some of its pings have lately been lost, or the
+  // last few have yet to be answered.
+  bool primary_loses_pings() const;
+  bool primary_awaits_answers() const;
   bool backup_is_deaf() const;
   bool backup_is_mute() const;
   // A full network may drop just the backup's pings.
@@ -60,6 +64,7 @@ class EchoProbe {
 
  private:
   void ping(const wire::MacAddress& to, wire::Ipv4Address address, uint16_t id);
+  void count_lost_before(uint16_t sequence);
   bool hears_copies() const;
 
   FramePort& port_;
@@ -73,6 +78,8 @@ class EchoProbe {
   int backups_answers_ = 0;   // since the primary's last
   int primarys_answers_ = 0;  // since the backup's last
   uint32_t pings_ = 0;
+  uint16_t answered_sequence_ = 0;  // a ping's number is the low half of that count
+  int lost_pings_ = 0;              // of the primary's, lately
   uint32_t backups_pings_at_miss_ = 0;
   Buffer frame_;
   // All by the awake clock.
@@ -80,6 +87,7 @@ class EchoProbe {
   Time pinging_since_{};
   Time heard_at_{};
   Time answered_at_{};
+  Time lost_at_{};
   Time backup_answered_at_{};
   Time backup_missed_at_{};  // the first of those answers of the primary's
   Time copy_heard_at_ = Time::min();

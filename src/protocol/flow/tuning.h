@@ -117,6 +117,8 @@ inline constexpr int kProbesInTimeout = 48;
 // Both replicas check their cards for this long after clients last waited for the link or the
 // network, or either missed probes, since the delays that loss causes come and go.
 inline constexpr Duration kCardsAreCheckedFor = 250ms;
+// Meanwhile the primary pings this often, so that a loss of IP alone shows before the pair parts.
+inline constexpr Duration kPingInDoubtEvery = 20ms;
 // One check that goes wrong hides it for two.
 inline constexpr Duration kSlowCardCountsFor = 3s;
 // A guest that has had the processor for less than this part of its busy time is starved of it.

@@ -80,7 +80,8 @@ Time Primary::advance() {
   rto_recovery_.advance(clocks.now, output_flows());
   clients.has_lease() ? replica_.gateway_probe.lead(controller_.congested())
                       : replica_.gateway_probe.excuse();
-  if (clients.has_lease() && session_.record().backup) replica_.echo_probe.advance(true);
+  if (clients.has_lease() && session_.record().backup)
+    replica_.echo_probe.advance(true, triage_.ping_interval());
   if (controller_.congested()) replica_.echo_probe.excuse_backup();
   runaway_guard_.advance();
   if (dial_back_) dial_back_->advance(replica_.environment, clocks.now, replica_.last_request_id);
@@ -760,6 +761,8 @@ std::optional<Triage::Symptoms> Primary::symptoms() const {
                           .waits_for_network = controller_.waits_for_network(),
                           .backup_reaches_clients = peer_->last_ack().reaches_clients != 0,
                           .is_blocked = replica_.echo_probe.primary_is_blocked(),
+                          .loses_pings = replica_.echo_probe.primary_loses_pings(),
+                          .awaits_pings = replica_.echo_probe.primary_awaits_answers(),
                           .backup_must_go = controller_.backup_must_go()};
 }
 

@@ -223,6 +223,10 @@ Duration Triage::probe_interval() const {
   return is_overdue ? timeout / tuning::kProbesInTimeout : Duration::max();
 }
 
+Duration Triage::ping_interval() const {
+  return std::min(probe_interval(), doubts_cards() ? tuning::kPingInDoubtEvery : Duration::max());
+}
+
 Triage::Grade Triage::grade() const {
   const int missed = missed_in_silence();
   if (health_ != Health::kHealthy || missed >= tuning::kSuspectLoss || has_runaway_ || is_lossy_ ||
@@ -232,7 +236,7 @@ Triage::Grade Triage::grade() const {
   const bool has_missed = loss_ > 0 || gateway_.has_just_missed_a_probe();
   const bool loses_more = has_missed && partner_ && partner_->reaches_gateway != 0 &&
                           partner_->loss <= loss_ && !gateway_.is_behind_a_queue();
-  const bool has_worse_card = card_is_slower() || card_loses_more();
+  const bool has_worse_card = card_is_slower() || card_loses_more() || doubts_ip_;
   return missed > 0 || loses_more || has_worse_card || excess_held_up() >= tuning::kDoubtfulHeldUp
              ? Grade::kDoubtful
              : Grade::kWell;
@@ -268,6 +272,8 @@ void Triage::examine_primary(const std::optional<Symptoms>& symptoms) {
   const Time now = clocks_.awake;
   if (symptoms && symptoms->waits_for_network) cards_doubted_at_ = now;
   has_runaway_ = symptoms && symptoms->has_runaway;
+  const bool is_silent = now > partner_heard_at_ + settings_.peer_timeout;
+  doubts_ip_ = symptoms && (symptoms->loses_pings || (symptoms->awaits_pings && is_silent));
   if (!symptoms || !symptoms->backup_must_go) {
     verdict_since_.reset();
   } else if (!verdict_since_) {
@@ -307,7 +313,8 @@ Health Triage::machines_health(const Symptoms& symptoms) const {
   if (must_part && symptoms.copier_is_starved) return Health::kCopierStarved;
   const bool stays_in_doubt = must_part && symptoms.backup_must_go != Cause::kBackup &&
                               clocks_.now > *verdict_since_ + tuning::kDoubtfulReplicaWaits / 2;
-  if (symptoms.backup_reaches_clients && (is_lossy_ || (stays_in_doubt && loss_ > partner_->loss)))
+  const bool loses_more = loss_ > partner_->loss || (symptoms.loses_pings && partner_->loss == 0);
+  if (symptoms.backup_reaches_clients && (is_lossy_ || (stays_in_doubt && loses_more)))
     return Health::kLossy;
   if (symptoms.backup_reaches_clients && symptoms.backup_must_go != Cause::kBackup) {
     if (must_part && card_loses_more()) return Health::kLossy;

@@ -59,7 +59,9 @@ class Triage {
     bool is_congested = false;
     bool waits_for_network = false;  // see Controller
     bool backup_reaches_clients = false;
-    bool is_blocked = false;  // see EchoProbe
+    bool is_blocked = false;  // see EchoProbe for these three
+    bool loses_pings = false;
+    bool awaits_pings = false;
     std::optional<Cause> backup_must_go;
   };
 
@@ -87,6 +89,8 @@ class Triage {
   bool backup_may_forbear() const { return bearable(longest_pause_) > shared_forbearance(); }
   // How often to probe the gateway, if more often than usual.
   Duration probe_interval() const;
+  // Likewise for the primary's pings, since a card may pass ARP and lose IP.
+  Duration ping_interval() const;
 
   // Ask in each round in which this replica would put its partner out, and the arbiter answers.
   // Once true it stays so, until never_mind().
@@ -164,6 +168,7 @@ class Triage {
 
   Health health_ = Health::kHealthy;
   bool has_runaway_ = false;
+  bool doubts_ip_ = false;
   Time healthy_at_{};
   Time ailing_at_{};  // or it had no backup
   std::optional<Time> verdict_since_;

@@ -258,6 +258,31 @@ TEST_F(SlowImage, SlowCardIsNoProtectionUntilItIsFastAgain) {
   EXPECT_TRUE(pair.run_until_protected());
 }
 
+// ARP passes throughout.
+struct OnlyIpIsLost : SlowImage {
+  void SetUp() override {
+    SlowImage::SetUp();
+    a().pings_lost_percent = b().pings_lost_percent = 0;
+    pair.run(2s);
+  }
+};
+
+TEST_F(OnlyIpIsLost, PrimaryWhoseCardPassesNoneIsReplaced) {
+  a().pings_lost_percent = 100;
+  cut_link();
+  EXPECT_EQ(winner_within(200ms), "B");
+}
+
+TEST_F(OnlyIpIsLost, AndOneWhoseCardLosesSomeIfThePairMustPart) {
+  a().pings_lost_percent = 36;
+  EXPECT_EQ(winner(), "B");
+}
+
+TEST_F(OnlyIpIsLost, ButOnTheLinkAloneThePrimaryStaysAndWaitsForNothing) {
+  cut_link();
+  EXPECT_EQ(winner_within(120ms), "A");
+}
+
 TEST_F(SickMachine, LossThatBothSufferChangesNoRole) {
   for (int percent : {2, 10, 36}) {
     a().probes_lost_percent = b().probes_lost_percent = percent;
