@@ -79,8 +79,10 @@ void GatewayProbe::send_train() {
 
 void GatewayProbe::time_queues(bool congested) {
   const wire::Ipv4Address service = settings_.service_address;
-  if (queue_.advance(clocks_.now, congested))
+  if (queue_.advance(clocks_.now, congested)) {
+    timed_as_ = announced_mac_;
     port_.send_frame_ahead(request(gateway_->mac(), service, gateway_->target()));
+  }
   if (auto second = second_path_.advance(clocks_.now, gateway_->mac(), queue_, congested))
     port_.send_frame_ahead(request(second->mac, service, second->address));
 }
@@ -153,7 +155,10 @@ void GatewayProbe::on_arp(const wire::Arp& arp, Duration waited) {
 void GatewayProbe::on_shared_arp(const wire::Arp& arp, Duration waited) {
   if (gateway_ && arp.is_reply && arp.sender == gateway_->target()) {
     queue_.on_gateway_heard(clocks_.now);
-    if (arp.target == settings_.service_address) queue_.on_answer(clocks_.now - waited);
+    // The answer to the last primary's request would pass for a shorter path, and for good.
+    const bool is_anothers = arp.target_mac == settings_.shared_mac && arp.target_mac != timed_as_;
+    if (arp.target == settings_.service_address && !is_anothers)
+      queue_.on_answer(clocks_.now - waited);
   }
   second_path_.on_arp(arp, arp.is_reply && arp.target == settings_.service_address,
                       clocks_.now - waited);

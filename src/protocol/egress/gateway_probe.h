@@ -123,6 +123,7 @@ class GatewayProbe {
   CardCheck card_;
   bool checks_card_ = false;
   wire::MacAddress announced_mac_ = settings_.mac;
+  wire::MacAddress timed_as_{};  // in the latest request of queue_'s
   std::optional<wire::Ipv4Address> last_asker_;
   std::optional<wire::Ipv4Address> shunned_;
   bool hears_only_primary_ = false;

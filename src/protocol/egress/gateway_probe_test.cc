@@ -61,6 +61,27 @@ TEST_F(BackupsReach, IsShownByThePrimaryIfThatHasChosenTheBackupsOwnMachineToPro
   EXPECT_EQ(leader.gateway(), nullptr);
 }
 
+struct NewPrimary : BackupsReach {};
+
+// The gateway is 40 ms away, and a request of the last primary's is still out.
+TEST_F(NewPrimary, DoesNotTakeTheLastOnesAnswerForAShorterPath) {
+  settings.probed_gateway = kGateway;
+  settings.shared_mac = {wire::kSharedMacPrefix, 0, 0, 0, 0, 1};
+  environment.speak_until(Time::max());
+  std::deque<std::pair<Time, wire::MacAddress>> answers = {
+      {clocks.now + 18ms, *settings.shared_mac}};
+  for (int step = 0; step < 1000; ++step) {
+    clocks.advance_to(clocks.now + 1ms, 1ms);
+    probe.on_arp({.is_reply = true, .sender = kGateway});
+    for (; !answers.empty() && answers.front().first <= clocks.now; answers.pop_front())
+      probe.on_shared_arp({true, {}, kGateway, answers.front().second, kService}, {});
+    const size_t sent = environment.frames_out.size();
+    probe.lead(false);
+    if (environment.frames_out.size() > sent) answers.emplace_back(clocks.now + 40ms, settings.mac);
+  }
+  EXPECT_EQ(probe.queueing(), Duration{});
+}
+
 struct PrimarysReach : BackupsReach {
   void SetUp() override {
     settings.probed_gateway = kGateway;

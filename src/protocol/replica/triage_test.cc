@@ -184,6 +184,17 @@ TEST_F(SickMachine, BackupThatLosesFramesSendsByWayOfThePrimaryUntilItIsMended) 
   EXPECT_EQ(epoch(), 1U);
 }
 
+TEST_F(SickMachine, BackupThatOnlyADetourHasMadeHeardIsNoProtection) {
+  b().frames_lost = true;
+  send("x");
+  a().guest().timers_are_due = b().guest().timers_are_due = true;
+  ASSERT_TRUE(receives_within("x", 1500ms));
+  send("y");
+  pair.run(100ms);
+  EXPECT_FALSE(a().status().is_protected);
+  EXPECT_FALSE(b().status().is_protected);
+}
+
 // At the main load some client loses three segments in a row within two seconds.
 TEST_F(SickMachine, BackupThatLosesAFewFramesIsFoundWithinASecond) {
   b().probes_lost_percent = 10;
