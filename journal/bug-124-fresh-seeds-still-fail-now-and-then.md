@@ -18,4 +18,13 @@ Found by: about 320,000 fresh seeds of the simulator, on several builds. A chang
 
 Seed 57640133768276 failed `blame` by the checker's fault. One machine had paused three times, and was rightly dropped for its stutter, with "the backup could not keep up". The checker now accepts that reason when a machine other than the primary pauses again within a second. Seed 264545937195955 of an earlier build also failed `blame` after a pause, and was not looked into.
 
-**Test.** `AJoinerWithABadCardStallsNobody` in [overload_test.cc](../tests/sim/overload_test.cc) runs the three seeds. Nothing in the suite shows the open part, but for `OutputIsNotHeldForASecondBehindAVeryThinLink`.
+**A second search.** 300,000 fresh seeds at `2eee30f` had seven failures, with four causes.
+
+| seeds | check | cause, and fix |
+|---|---|---|
+| 1066169402744 and two more | `held` | [Bug 122](bug-122-output-is-held-too-long-behind-a-very-thin-link.md). |
+| 1066169394661 and one more | `P3` | [Bug 135](bug-135-a-new-primary-called-its-network-full.md). |
+| 256213325050856 | `P3` | Clients had heard only the detour, and the status still said `protected`, so the primary's path was broken as the next single fault. Now the obstacle is `backup_untested` until the backup's own frames are heard. So a lone client's ill luck can make a sound pair say that for 2 s. |
+| 53330059860806 | `replay` | A slow relay brought an old segment, which made the replay log forget that a later one had been streamed. It was replayed needlessly. Now the log keeps what was displaced until it has been compacted. |
+
+**Test.** `AJoinerWithABadCardStallsNobody` in [overload_test.cc](../tests/sim/overload_test.cc) runs the first three seeds. The last two causes have `BackupThatOnlyADetourHasMadeHeardIsNoProtection` in [triage_test.cc](../src/protocol/replica/triage_test.cc), and `LeavesOutWhatWasStreamedJustBeforeALateCopyOfAnOlderSegment` in [replay_log_test.cc](../src/protocol/replica/replay_log_test.cc).

@@ -11,7 +11,7 @@ abreast_test(simulator_test SOURCES overload_test.cc replays_test.cc USES simula
 # Simulations have no real deadlines, and their many threads would starve the tests that do.
 set(when_idle chrt --idle 0)
 add_test(NAME sim_fresh_seeds COMMAND ${when_idle} $<TARGET_FILE:abreast-sim> --runs 3750)
-add_test(NAME sim_sick_machines COMMAND ${when_idle} $<TARGET_FILE:abreast-sim> --sick --seed 1 --runs 2600)
+add_test(NAME sim_sick_machines COMMAND ${when_idle} $<TARGET_FILE:abreast-sim> --sick --runs 2600)
 add_test(NAME sim_replays_exactly COMMAND ${when_idle} $<TARGET_FILE:abreast-sim> --runs 250 --twice)
 # It fails too if these don't reach each step of the controller's ladder, and each of its reasons.
 add_test(NAME sim_overload COMMAND ${when_idle} $<TARGET_FILE:abreast-sim> --overload --runs 600)

@@ -53,6 +53,7 @@ void ReplayLog::on_streamed(const wire::Segment& segment, Time now) {
   for_each_part(span, [&](const Block& block, uint32_t start, uint32_t end) {
     Run& run = runs_[block];
     const bool joins = start <= run.end && end >= run.start;
+    if (end < run.start) displaced_.try_emplace(block, run);
     run =
         joins ? Run{std::min(start, run.start), std::max(end, run.end), now} : Run{start, end, now};
   });
@@ -61,8 +62,11 @@ void ReplayLog::on_streamed(const wire::Segment& segment, Time now) {
 bool ReplayLog::is_covered(const Span& span) const {
   bool covered = true;
   for_each_part(span, [&](const Block& block, uint32_t start, uint32_t end) {
-    auto found = runs_.find(block);
-    covered &= found != runs_.end() && start >= found->second.start && end <= found->second.end;
+    auto is_in = [&](const Runs& runs) {
+      auto found = runs.find(block);
+      return found != runs.end() && start >= found->second.start && end <= found->second.end;
+    };
+    covered &= is_in(runs_) || (!displaced_.empty() && is_in(displaced_));
   });
   return covered;
 }
@@ -77,6 +81,7 @@ void ReplayLog::advance(Time now) {
   if (now >= aged_at_ + tuning::kStreamedIsKnownFor) {
     compact(now);
     erase_if(runs_, [&](const auto& each) { return each.second.grew_at < aged_at_; });
+    displaced_.clear();
     aged_at_ = now;
   } else if (2 * streamed_ > entries_) {
     compact(now);

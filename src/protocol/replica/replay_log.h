@@ -69,6 +69,7 @@ class ReplayLog {
     uint32_t end = 0;
     Time grew_at{};
   };
+  using Runs = boost::unordered_flat_map<Block, Run, KeyedHasher>;
 
   // Calls `visit` with a block, a start and an end, for each part of the span.
   template <typename Visit>
@@ -82,7 +83,9 @@ class ReplayLog {
   size_t entries_ = 0;
   size_t streamed_ = 0;  // segments, since the last compaction
   Time aged_at_ = Time::min();
-  boost::unordered_flat_map<Block, Run, KeyedHasher> runs_;
+  Runs runs_;
+  // By a late segment, such as a slow relay, until the log has been compacted by age.
+  Runs displaced_{0, runs_.hash_function()};
 };
 
 }  // namespace abreast::replica

@@ -72,6 +72,13 @@ TEST_F(Replay, MatchesSegmentsThatTwoCardsMergedDifferentlyAcrossTheWrap) {
   EXPECT_THAT(replayed(), IsEmpty());
 }
 
+TEST_F(Replay, LeavesOutWhatWasStreamedJustBeforeALateCopyOfAnOlderSegment) {
+  for (uint32_t sequence : {20, 23, 26, 29}) hear(segment(sequence, "abc"));
+  stream(segment(20, "abc"));
+  stream(segment(10, "old"));
+  EXPECT_THAT(replayed(), ElementsAre(23, 26, 29));
+}
+
 TEST_F(Replay, KeepsWhatOnlyThisMachineHeard) {
   for (uint32_t sequence : {10, 13, 16}) {
     hear(segment(sequence, "abc"));

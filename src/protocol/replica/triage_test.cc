@@ -229,6 +229,12 @@ TEST_F(SlowImage, AndOneWhoseCardHasFallenBackToALowSpeed) {
   EXPECT_EQ(winner(), "B");
 }
 
+TEST_F(SlowImage, EvenIfAPolicerCutsTheTrainsShort) {
+  a().card_takes_per_byte = 800ns;
+  a().large_probes_lost_percent = b().large_probes_lost_percent = 100;
+  support::known_bug(107, [&] { EXPECT_EQ(winner(), "B"); });
+}
+
 TEST_F(SlowImage, ButNotIfTheBackupsIsNoBetter) {
   a().large_probes_lost_percent = b().large_probes_lost_percent = 30;
   a().card_takes_per_byte = b().card_takes_per_byte = 80ns;
@@ -287,6 +293,17 @@ TEST_F(OnlyIpIsLost, PrimaryWhoseCardPassesNoneIsReplaced) {
 TEST_F(OnlyIpIsLost, AndOneWhoseCardLosesSomeIfThePairMustPart) {
   a().pings_lost_percent = 36;
   EXPECT_EQ(winner(), "B");
+}
+
+TEST_F(OnlyIpIsLost, AndOneThatLosesMuchOfItThoughTheLinkIsSound) {
+  a().pings_lost_percent = 50;
+  support::known_bug(66, [&] { EXPECT_EQ(winner_within(2s), "B"); });
+}
+
+TEST_F(OnlyIpIsLost, BackupWhoseCardPassesNoneIsDroppedThoughItIsNearerToTheArbiter) {
+  b().frames_lost = a().arbiter_cut = true;
+  cut_link();
+  support::known_bug(9, [&] { EXPECT_EQ(winner_within(300ms), "nobody"); });
 }
 
 TEST_F(OnlyIpIsLost, ButOnTheLinkAloneThePrimaryStaysAndWaitsForNothing) {
