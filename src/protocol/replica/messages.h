@@ -212,7 +212,7 @@ struct Message {
 };
 
 // Rises whenever any message changes, those of the image included.
-inline constexpr uint32_t kLinkVersion = 24;
+inline constexpr uint32_t kLinkVersion = 25;
 
 void send_message(LinkPort& link, const Message& message);
 
