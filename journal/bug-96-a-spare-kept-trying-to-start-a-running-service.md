@@ -7,11 +7,15 @@ Once the first was back, it tried to start the service for 4 s in every 14. Each
 
 **Cause.** Only a start removed the permit, and the agent never compared it with the record.
 
-**Fix.** [The agent](../src/daemon/loop/fleet_agent_loop.cc) heeds a permit only while the record has the permit's lineage and epoch 0. It removes one that the record has contradicted for 10 s.
-It can't do so at once, since `create` writes the permit before the record.
+**Fix.** [The agent](../src/daemon/loop/fleet_agent_loop.cc) heeds a permit only while the record has the permit's lineage and epoch 0. It removes one that the record contradicts.
 
-Outside a fleet the permit stayed for good, and a rollback of etcd to its record started an empty service beside the living one. A spare now removes its permit when it sees a record that has replaced the permit's. If etcd was wiped between the two commands, no record says that, and the permit still stays. That part is **open**, and no fix has been tried: a spare could drop its permit once it sees another history being written. `NorDoesItIfTheArbiterWasWipedBetweenTheTwoRecords` shows it, and is expected to fail.
+Outside a fleet the permit stayed for good, and a rollback of etcd to its record started an empty service beside the living one. At first a spare removed it only for a record that listed the permit's as a predecessor, which one that was created after a wipe does not.
+It could not go by any other record, since `create` wrote the permit first. Now `create` gives the permit once its record is written, so any other record that is read afterwards voids it.
 
-**Cost.** One more read of etcd in each of the agent's steps, while there is a permit.
+A machine may also be down until after the rollback, and never see another record. So a spare with a permit reads the notices together with the record, and a notice now says which record its replica found.
+If a replica has found the permit's record, and is not of a history which that ended, the permit is void. Where no such replica has reached etcd since the rollback, this is [bug 83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md).
 
-**Test.** `test_a_spare_drops_a_permit_to_start_a_service_that_another_has_started` in [test_fleet.py](../tests/system/test_fleet.py); `MachineThatWasPassedOverDoesNotStartEmptyAfterARollback` in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc).
+**Cost.** One more read of etcd in each of the agent's steps, while there is a permit. A spare looks for the permit's file ten times a second. A notice has one more field.
+A `create` that is killed just after it has written the record must be run again, with `--discard-state`.
+
+**Test.** `test_a_spare_drops_a_permit_to_start_a_service_that_another_has_started` in [test_fleet.py](../tests/system/test_fleet.py); `MachineThatWasPassedOverDoesNotStartEmptyAfterARollback` and the four after it in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc).

@@ -110,7 +110,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 93 | [`TCP_USER_TIMEOUT` ran out early after a `shutdown`](bug-93-a-user-timeout-came-early.md) | fixed |
 | 94 | [A second `connect` forgot the port that its socket was bound to](bug-94-a-second-dial-forgot-its-port.md) | fixed |
 | 95 | [A replica without a lease still sends ARP probes](bug-95-a-replica-without-a-lease-still-probes.md) | **open**, wholly or in part |
-| 96 | [A spare kept trying to start a running service](bug-96-a-spare-kept-trying-to-start-a-running-service.md) | **open**, wholly or in part |
+| 96 | [A spare kept trying to start a running service](bug-96-a-spare-kept-trying-to-start-a-running-service.md) | fixed |
 | 97 | [A machine that woke reported a failover that had not happened](bug-97-a-machine-that-woke-reported-a-failover.md) | fixed |
 | 98 | [A peer's RST that died with the primary was never asked for again](bug-98-a-peers-reset-died-with-the-primary.md) | fixed |
 | 99 | [A late heartbeat after a long silence cost the server's clock time](bug-99-a-late-heartbeat-set-the-clock-back.md) | fixed |

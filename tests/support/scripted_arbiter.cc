@@ -25,8 +25,9 @@ replica::ArbiterReply ScriptedArbiter::answer(const replica::ArbiterRequest& req
 replica::ArbiterReply ScriptedArbiter::apply(const replica::ArbiterRequest& request) {
   using Kind = replica::ArbiterRequest::Kind;
   using Outcome = replica::ArbiterReply::Outcome;
+  if (request.kind == Kind::kRecall || request.wants_notices)
+    return {request.id, Outcome::kDone, text, version, notices};
   if (request.kind == Kind::kRead) return {request.id, Outcome::kDone, text, version};
-  if (request.kind == Kind::kRecall) return {request.id, Outcome::kDone, text, version, notices};
   if (request.kind == Kind::kPostNotice) {
     if (std::ranges::count(notices, request.next) == 0) notices.push_back(request.next);
     return {request.id, Outcome::kDone};

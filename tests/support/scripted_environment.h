@@ -121,6 +121,9 @@ class ScriptedEnvironment : public replica::Environment {
   replica::Warmth fed_spare() override { return replica::Warmth::kNone; }
   void ask_arbiter(const replica::ArbiterRequest& request) override { requests.push_back(request); }
   bool may_start_empty(uint64_t lineage) override { return !permits || permits->contains(lineage); }
+  std::optional<uint64_t> permit() override {
+    return permits && !permits->empty() ? std::optional(*permits->begin()) : std::nullopt;
+  }
   void started_empty() override {
     if (permits) permits->clear();
   }

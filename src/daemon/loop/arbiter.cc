@@ -66,6 +66,7 @@ io::EtcdRequest to_etcd(const config::Config& config, const replica::ArbiterRequ
             .new_value = request.next};
   }
   if (request.kind == Asked::kInspect) return {.kind = Kind::kInspect, .member = request.member};
+  if (request.wants_notices) return {.key = record_key(config), .kind = Kind::kReadAround};
   Kind kind = request.kind == Asked::kRead     ? Kind::kRead
               : request.kind == Asked::kSwap   ? Kind::kSwap
               : request.kind == Asked::kRecall ? Kind::kRecall
@@ -132,7 +133,7 @@ void create_record(const config::Config& config, bool discard_state,
                          .reason = "an operator created the record"};
   for (const replica::Record& each : ended) record.end(each);
 
-  config::Path permit = permit_path(config);
+  const config::Path permit = permit_path(config).concat(".new");
   std::error_code ignored;
   std::filesystem::create_directories(permit.parent_path(), ignored);
   if (!(std::ofstream(permit) << record.lineage << ' ' << config.service.name << std::endl)) {
@@ -145,6 +146,8 @@ void create_record(const config::Config& config, bool discard_state,
   if (!found || found->lineage != record.lineage) {
     throw Error("The record changed meanwhile, so some replica of this service is still running.");
   }
+  // Only now, so that whoever sees the permit, and then another record, knows it to be void.
+  or_throw(rename(permit.c_str(), permit_path(config).c_str()), "rename " + permit.string());
 }
 
 std::optional<Permit> read_permit(const config::Config& config) {

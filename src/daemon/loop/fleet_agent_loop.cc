@@ -20,8 +20,6 @@ constexpr Duration kReplicaAnswersWithin = 300ms;
 constexpr Duration kCommandIsSettledWithin = kCommandExpiresAfter + 1s;
 constexpr Duration kPauseAfterError = 1s;
 constexpr Duration kStuckAfter = 10s;
-// `create` writes the permit first, and then insists on the record.
-constexpr Duration kRecordFollowsPermitWithin = 2 * kWaitForArbiter;
 constexpr int kRetriesPerInterval = 4;
 
 Role role_named(const std::string& name) {
@@ -158,10 +156,7 @@ bool FleetAgentLoop::look_at_permit(const Permit& permit, fleet::Sight& sight) {
     sight.permit = permit.service;
     return true;
   }
-  if (!record) return true;
-  const Time now = Clock::now();
-  if (std::exchange(void_permit_, permit.lineage) != permit.lineage) void_permit_since_ = now;
-  if (now > void_permit_since_ + kRecordFollowsPermitWithin && read_permit(config_) == permit) {
+  if (record && read_permit(config_) == permit) {
     forget_permit(config_);
     spdlog::info("This machine is no longer to start {}, whose record has changed.",
                  permit.service);

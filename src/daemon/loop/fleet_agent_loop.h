@@ -68,8 +68,6 @@ class FleetAgentLoop {
   bool start_failed_ = false;
   std::optional<std::string> arbiter_error_;  // unless it answered the last request
   std::string note_;                          // the last thing that went wrong
-  uint64_t void_permit_ = 0;  // the lineage of one that the record was not waiting for
-  Time void_permit_since_{};
   fleet::Presence published_;
   Time publish_at_{};
   std::atomic<Time> stepped_at_ = Clock::now();

@@ -106,9 +106,11 @@ void RealEnvironment::ask_arbiter(const replica::ArbiterRequest& request) {
   etcd_.submit(request.id, to_etcd(config_, request));
 }
 
-bool RealEnvironment::may_start_empty(uint64_t lineage) {
-  std::optional<Permit> permit = read_permit(config_);
-  return permit && permit->lineage == lineage;
+// A fleet's machine may have one for another service.
+std::optional<uint64_t> RealEnvironment::permit() {
+  const std::optional<Permit> permit = read_permit(config_);
+  if (!permit || permit->service != config_.service.name) return std::nullopt;
+  return permit->lineage;
 }
 
 void RealEnvironment::started_empty() { forget_permit(config_); }

@@ -88,7 +88,8 @@ class RealEnvironment final : public replica::Environment {
   replica::Warmth fed_spare() override { return link_.fed_spare(); }
 
   void ask_arbiter(const replica::ArbiterRequest& request) override;
-  bool may_start_empty(uint64_t lineage) override;
+  bool may_start_empty(uint64_t lineage) override { return permit() == lineage; }
+  std::optional<uint64_t> permit() override;
   void started_empty() override;
 
   void random_bytes(MutableBytes out) override;

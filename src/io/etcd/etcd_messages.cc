@@ -82,6 +82,11 @@ EtcdReply decode_listing(const Json& range) {
 EtcdReply decode_answer(Kind kind, const Json& answer) {
   if (kind == Kind::kRead) return decode_range(answer, Outcome::kDone);
   if (kind == Kind::kList || kind == Kind::kRecall) return decode_listing(answer);
+  if (kind == Kind::kReadAround) {
+    EtcdReply reply = decode_listing(answer);
+    reply.version = decode_range(answer, Outcome::kDone).version;
+    return reply;
+  }
   bool written = answer.value("succeeded", false);
   const Json& responses = answer.at("responses");
   const size_t first_range = written ? 1 : 0;
@@ -125,10 +130,9 @@ GatewayCall encode_request(const EtcdRequest& request) {
     key["range_end"] = to_base64(request.key.substr(0, request.key.size() - 1) + '0');
   }
   // And '!' is the one after a space.
-  if (request.kind == Kind::kRecall) {
+  if (request.kind == Kind::kRecall || request.kind == Kind::kReadAround)
     key["range_end"] = to_base64(request.key + '!');
-    key["serializable"] = true;
-  }
+  if (request.kind == Kind::kRecall) key["serializable"] = true;
   if (request.only_reads()) return {"/v3/kv/range", key.dump()};
 
   Json get = {{"request_range", key}};

@@ -23,6 +23,8 @@ struct EtcdRequest {
     // Lists `key`, and every key that is `key`, a space and more, as `member` alone remembers them.
     // That takes no leader, and may be out of date.
     kRecall,
+    // Lists the same keys, but is linearizable. The reply has the version of the first.
+    kReadAround,
     kInspect,  // asks `member` about its process, and has no key
   };
 
@@ -41,7 +43,8 @@ struct EtcdRequest {
   int64_t least_tally = 0;     // with `most_tally`, the lower bound
 
   bool only_reads() const {
-    return kind == Kind::kRead || kind == Kind::kList || kind == Kind::kRecall;
+    return kind == Kind::kRead || kind == Kind::kList || kind == Kind::kRecall ||
+           kind == Kind::kReadAround;
   }
 };
 

@@ -59,6 +59,7 @@ struct ArbiterRequest {
   std::optional<int64_t> most_tally;
   Time send_by = Time::max();  // or it is dropped, with an unknown outcome
   int64_t least_tally = 0;     // with `most_tally`, nor may it be lower than this
+  bool wants_notices = false;  // for a read
 };
 
 // One process of a member of the arbiter.
@@ -74,7 +75,7 @@ struct ArbiterReply {
   Outcome outcome = Outcome::kUnknown;
   std::optional<std::string> text;  // the record as the request left it
   int64_t version = 0;
-  std::vector<std::string> notices;  // for a recall
+  std::vector<std::string> notices;  // for a recall, or a read that wants them
   size_t members = 1;                // how many the arbiter has, whatever the outcome
   std::string error;                 // why the outcome is unknown, for an operator
   std::optional<int64_t> tally;      // the writer's, as the request left it
@@ -204,6 +205,8 @@ class ArbiterPort {
   virtual void ask_arbiter(const ArbiterRequest& request) = 0;
   // An operator has allowed this machine to start `lineage` empty, and it has not done so yet.
   virtual bool may_start_empty(uint64_t lineage) = 0;
+  // That lineage, if there is one. Its record was written before the permit was given.
+  virtual std::optional<uint64_t> permit() { return std::nullopt; }
   virtual void started_empty() = 0;  // or never will: either way the permit is used up
 };
 

@@ -33,6 +33,8 @@ class ArbiterSession {
   const Record& record() const { return record_; }
   int64_t version() const { return version_; }
   Trust trust() const { return trust_; }
+  // What an arbiter that is not sound holds.
+  std::optional<Record> found() const { return decode_record(seen_.value_or("")); }
   // The other replica, or the one that a swap of unknown outcome may have made it. Null if none.
   const Member* partner() const;
   // When the last write of record() that is known to have succeeded was sent. A joiner writes

@@ -203,9 +203,10 @@ bool Canvass::notice_is_due() const {
          clocks_.now >= next_notice_;
 }
 
-void Canvass::post_notice(const Testimony& own) {
+void Canvass::post_notice(Testimony own) {
   next_notice_ = clocks_.now + kAskEvery;
   if (!own.record) return;
+  own.found = session_->found();
   notice_id_ = ++last_request_id_;
   environment_.ask_arbiter(
       {.id = notice_id_, .kind = ArbiterRequest::Kind::kPostNotice, .next = encode_testimony(own)});

@@ -42,7 +42,7 @@ class Canvass {
 
   // A replica whose record is lost says so at the arbiter, where others will look for it.
   bool notice_is_due() const;
-  void post_notice(const Testimony& own);
+  void post_notice(Testimony own);
 
  private:
   // One question to each member and each acquaintance, with consecutive IDs.

@@ -378,7 +378,42 @@ TEST(LostRecord, NorDoesItIfTheArbiterWasWipedBetweenTheTwoRecords) {
   pair.run(1s);
   pair.arbiter.write(passed_over);
   pair.run(2s);
-  support::known_bug(96, [&] { EXPECT_EQ(pair.arbiter.record().epoch, 0U); });
+  EXPECT_EQ(pair.arbiter.record().epoch, 0U);
+}
+
+TEST_F(LostRecordTest, MachineThatWasPassedOverAndIsBackOnlyAfterTheRollbackHeedsTheNotices) {
+  pair.kill('B');
+  const Record passed_over{.lineage = 4, .primary = {"B"}};
+  pair.arbiter.write(passed_over);
+  pair.run(1s);
+  pair.restart('B');
+  b().permits = std::set{passed_over.lineage};
+  EXPECT_FALSE(serves_within('B', 2s));
+  EXPECT_EQ(pair.arbiter.record(), passed_over);
+}
+
+TEST_F(LostRecordTest, NoticeOfTheHistoryThatWasEndedDoesNotHoldUpAFreshStart) {
+  pair.kill('B');
+  Record afresh{.lineage = 4, .primary = {"B"}};
+  afresh.end(pair.arbiter.record());
+  pair.arbiter.write(afresh);
+  pair.run(1s);
+  pair.restart('B');
+  b().permits = std::set{afresh.lineage};
+  EXPECT_TRUE(serves_within('B', 2s));
+}
+
+TEST(LostRecord, AnswerThatIsOlderThanAPermitDoesNotVoidIt) {
+  support::ScriptedPair pair;
+  pair.kill('A');
+  ScriptedEnvironment& spare = pair.machine('B');
+  ASSERT_TRUE(pair.run_until([&] { return !spare.requests.empty(); }));
+  const ArbiterReply late = pair.arbiter.answer(std::exchange(spare.requests, {}).front());
+  pair.arbiter.write({.lineage = 4, .primary = {"B"}});
+  spare.permits = std::set<uint64_t>{4};
+  ASSERT_TRUE(pair.run_until([&] { return !spare.requests.empty(); }));
+  spare.node().on_arbiter_reply(late);
+  EXPECT_TRUE(pair.run_until([&] { return spare.status().serving; }));
 }
 
 TEST(LostRecord, FreshStartListsTheHistoryThatItEndsHoweverManyThereHaveBeen) {

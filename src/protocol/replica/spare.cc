@@ -46,13 +46,18 @@ Time Spare::advance() {
   if (call_ && now > call_->heard_at + std::max(kWelcomeWithin, checkpoint::kFeedSilenceLimit))
     on_link_down(call_->stage == Call::Stage::kFed ? "it was silent" : "it did not answer");
   const Duration read_every = replica_.only_keeps_copy ? kCopyReadsEvery : kReadEvery;
-  if (now >= read_at_ + read_every) {
-    read_at_ = now;
-    replica_.environment.ask_arbiter({.id = ++replica_.last_request_id});
-  }
+  if (now >= read_at_ + read_every) read_record();
   if (replica_.triage.is_fit_to_join()) return read_at_ + read_every;
   // It goes on measuring, and a pause shows only in a round that comes late.
   return std::min(replica_.gateway_probe.probe(), now + kDefaultHeartbeat);
+}
+
+void Spare::read_record() {
+  read_at_ = replica_.clocks.now;
+  const uint64_t id = ++replica_.last_request_id;
+  const std::optional<uint64_t> permit = replica_.environment.permit();
+  if (std::exchange(permit_, permit) != permit) first_read_with_permit_ = id;
+  replica_.environment.ask_arbiter({.id = id, .wants_notices = permit.has_value()});
 }
 
 void Spare::on_arbiter_reply(const ArbiterReply& reply) {
@@ -69,7 +74,7 @@ void Spare::on_arbiter_reply(const ArbiterReply& reply) {
               "its primary. If no machine is one, see the runbook.");
   }
   replica_.canvass.meet(*record_);
-  if (std::exchange(lineage_, record_->lineage) != record_->lineage) forget_void_permit(*record_);
+  if (permit_ && reply.id >= first_read_with_permit_) forget_void_permit(*record_, reply);
   if (std::exchange(version_, reply.version) != reply.version) written_at_ = replica_.clocks.now;
   if (is_being_fed() && call_->source != record_->backup) hang_up();
   if (record_->backup) {
@@ -80,11 +85,18 @@ void Spare::on_arbiter_reply(const ArbiterReply& reply) {
   if (replica_.guest && (!call_ || is_being_fed())) look_for_place(*record_, reply.version);
 }
 
-// A rollback of the arbiter could bring back the record that it was given for.
-void Spare::forget_void_permit(const Record& record) {
-  for (const Predecessor& ended : record.predecessors) {
-    if (replica_.environment.may_start_empty(ended.lineage)) replica_.environment.started_empty();
-  }
+// A rollback of the arbiter could bring back the record that the permit was given for. If one has,
+// the replicas that came after that record have found it, and say so.
+void Spare::forget_void_permit(const Record& record, const ArbiterReply& reply) {
+  const auto is_of_later_history = [&](const std::string& text) {
+    const std::optional<Testimony> notice = decode_testimony(text);
+    return notice && notice->record && notice->found == record && !record.replaces(*notice->record);
+  };
+  const bool is_awaited = record.lineage == permit_ && record.epoch == 0 &&
+                          std::ranges::none_of(reply.notices, is_of_later_history);
+  if (is_awaited || replica_.environment.permit() != permit_) return;
+  replica_.environment.started_empty();
+  replica_.environment.log("This machine is no longer to start the service empty: it has gone on.");
 }
 
 void Spare::look_for_place(const Record& record, int64_t version) {
@@ -92,6 +104,11 @@ void Spare::look_for_place(const Record& record, int64_t version) {
   if (record.epoch == 0 && names_us && !replica_.only_keeps_copy &&
       replica_.environment.may_start_empty(record.lineage)) {
     start_empty(record, version);
+  } else if (record.epoch == 0 && names_us) {
+    set_note(
+        "This machine has no permit to start the service empty. If etcd has been rolled back, run "
+        "`abreast restore-record` on the primary. If no machine is one, `abreast create "
+        "--discard-state` gives a new permit.");
   } else if (names_us && !record.backup) {
     set_note(
         "The service's state was only on this machine, and is lost, unless etcd has been rolled "

@@ -35,7 +35,8 @@ class Spare : public Role {
     Stage stage = Stage::kDialling;
   };
 
-  void forget_void_permit(const Record& record);
+  void read_record();
+  void forget_void_permit(const Record& record, const ArbiterReply& reply);
   void look_for_place(const Record& record, int64_t version);
   void look_for_feed(const Record& record);
   std::string note_on_pair(const Record& record) const;
@@ -52,12 +53,13 @@ class Spare : public Role {
 
   std::optional<Record> record_;
   int64_t version_ = 0;
-  uint64_t lineage_ = 0;  // of the last record that it saw
   Time written_at_{};     // when the version was first seen
   std::string note_;
   std::optional<std::string> unlike_pair_;
   uint64_t first_request_id_;
   Time read_at_ = Time::min();
+  std::optional<uint64_t> permit_;
+  uint64_t first_read_with_permit_ = 0;  // an earlier one may be older than the permit's record
   std::optional<Call> call_;
   Time next_feed_dial_{};
   std::optional<Time> place_open_since_;
