@@ -36,6 +36,13 @@ bool has_gone_on_without(const Host& other, const Host& host) {
          theirs->is_later_than(*held) && !(theirs->backup && host.is(*theirs->backup));
 }
 
+bool has_seen_later_record(Host& other, const Host& host) {
+  const Record held = host.status().record.value_or(Record{});
+  const Record seen = record_in(other.kept_record());
+  return other.status().role == "spare" && seen.is_later_than(held) && !host.is(seen.primary) &&
+         !(seen.backup && host.is(*seen.backup));
+}
+
 }  // namespace
 
 Arbiter::Arbiter(World& world) : world_(world) {
@@ -211,13 +218,14 @@ void Arbiter::judge_stale_write(const Host& host, const ArbiterRequest& request)
   world_.no_evidence_was_left = true;
 }
 
-// A replica that is in its record, is within its reach, and has gone on without it.
+// A machine that is in its record, is within its reach, and has gone on without it or seen that.
 bool Arbiter::has_witness(const Host& host) const {
   const std::optional<Record> held = host.status().record;
   return held && std::ranges::any_of(world_.hosts, [&](const auto& other) {
            const bool is_known = held->primary.name == other->name() ||
                                  (held->backup && held->backup->name == other->name());
-           return is_known && other->answers(host) && has_gone_on_without(*other, host);
+           return is_known && other->answers(host) &&
+                  (has_gone_on_without(*other, host) || has_seen_later_record(*other, host));
          });
 }
 

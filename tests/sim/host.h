@@ -117,6 +117,8 @@ class Host final : public replica::Environment {
   void ask_arbiter(const replica::ArbiterRequest& request) override;
   bool may_start_empty(uint64_t /*lineage*/) override { return may_start_empty_; }
   void started_empty() override { may_start_empty_ = false; }
+  void keep_record(const std::string& text) override { kept_record_ = text; }
+  std::string kept_record() override { return kept_record_; }
   void random_bytes(MutableBytes out) override;
   uint32_t keyed_hash(const replica::Secret& secret, uint64_t value) override;
   int64_t wall_clock_ns() override;
@@ -217,6 +219,7 @@ class Host final : public replica::Environment {
   double clock_rate_ = 1;
   replica::WallClock wall_;
   bool may_start_empty_;
+  std::string kept_record_;
   replica::Secret last_secret_{};
   uint64_t last_random_ = 0;
   Time guest_paused_until_{};

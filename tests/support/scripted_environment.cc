@@ -23,11 +23,12 @@ T take_front(std::deque<T>& queue) {
 }  // namespace
 
 ScriptedEnvironment::ScriptedEnvironment(replica::Settings settings, uint32_t seed,
-                                         ScriptedArbiter& arbiter, Time now)
+                                         ScriptedArbiter& arbiter, Time now, std::string kept_record)
     : gateway(settings.probed_gateway),
       name_(settings.name.at(0)),
       random_(seed),
       arbiter_(arbiter),
+      kept_record_(std::move(kept_record)),
       now_(now) {
   node_.emplace(*this, std::move(settings), now);
 }

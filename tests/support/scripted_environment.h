@@ -15,7 +15,7 @@ class ScriptedEnvironment : public replica::Environment {
  public:
   // `name` is one letter. `arbiter` must outlive the machine.
   ScriptedEnvironment(replica::Settings settings, uint32_t seed, ScriptedArbiter& arbiter,
-                      Time now);
+                      Time now, std::string kept_record = "");
   // The peer hears nothing of it, as when power is lost.
   ~ScriptedEnvironment() override;
 
@@ -127,6 +127,8 @@ class ScriptedEnvironment : public replica::Environment {
   void started_empty() override {
     if (permits) permits->clear();
   }
+  void keep_record(const std::string& text) override { kept_record_ = text; }
+  std::string kept_record() override { return kept_record_; }
   void random_bytes(MutableBytes out) override;
   uint32_t keyed_hash(const replica::Secret& secret, uint64_t value) override;
   int64_t wall_clock_ns() override { return 1'700'000'000'000'000'000; }
@@ -143,6 +145,7 @@ class ScriptedEnvironment : public replica::Environment {
   char name_;
   std::minstd_rand random_;
   ScriptedArbiter& arbiter_;
+  std::string kept_record_;
   Time now_;
   Time speak_until_ = Time::min();
   std::optional<EchoGuest> guest_;

@@ -13,8 +13,10 @@ void ScriptedPair::restart(char name) {
   settings.name = settings.link_address = std::string(1, name);
   settings.service_address = kServiceAddress;
   settings.mac = {2, 0, 0, 0, 0, static_cast<uint8_t>(name)};
-  machines_.at(name - 'A') =
-      std::make_unique<ScriptedEnvironment>(settings, ++boots_, arbiter, now_);
+  // One that was killed comes back with a new disk.
+  auto& machine = machines_.at(name - 'A');
+  machine = std::make_unique<ScriptedEnvironment>(settings, ++boots_, arbiter, now_,
+                                                  machine ? machine->kept_record() : "");
   delivered_.at(name - 'A') = 0;
 }
 

@@ -3,18 +3,14 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "daemon/loop/kept_record.h"
+
 namespace abreast::daemon {
 namespace {
 
 namespace fs = std::filesystem;
 
 constexpr size_t kMostNamed = 4;
-
-fs::path store_folder() {
-  const char* given = std::getenv("STATE_DIRECTORY");
-  const std::string_view folders = given != nullptr ? given : "/var/lib/abreast";
-  return fs::path(folders.substr(0, folders.find(':'))) / "files";
-}
 
 // The loader is given copies by their paths, which these decide.
 std::string prefix_for(const launch::GuestProcess::Options& options) {
@@ -36,7 +32,7 @@ fs::path path_on_disk(const launch::GuestFiles& files, size_t index,
 
 }  // namespace
 
-GuestOrigin::GuestOrigin() : store_(store_folder()) {}
+GuestOrigin::GuestOrigin() : store_(state_folder() / "files") {}
 
 void GuestOrigin::start(std::optional<launch::GuestProcess>& guest,
                         launch::GuestProcess::Options options) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "daemon/loop/guest_origin.h"
+#include "daemon/loop/kept_record.h"
 #include "daemon/loop/link.h"
 #include "daemon/loop/memory_watch.h"
 #include "daemon/loop/upkeep.h"
@@ -91,6 +92,8 @@ class RealEnvironment final : public replica::Environment {
   bool may_start_empty(uint64_t lineage) override { return permit() == lineage; }
   std::optional<uint64_t> permit() override;
   void started_empty() override;
+  void keep_record(const std::string& text) override;
+  std::string kept_record() override { return kept_record_.read(); }
 
   void random_bytes(MutableBytes out) override;
   uint32_t keyed_hash(const replica::Secret& secret, uint64_t value) override;
@@ -115,6 +118,7 @@ class RealEnvironment final : public replica::Environment {
   io::PacketPort port_;
   io::InterfaceWatch interface_watch_{[this] { keep_interface(); }};
   io::EtcdWorker etcd_;
+  KeptRecord kept_record_{state_folder() / "records" / config_.service.name};
   GuestOrigin origin_;
   MemoryWatch memory_;
   std::optional<launch::GuestProcess> guest_;

@@ -208,6 +208,9 @@ class ArbiterPort {
   // That lineage, if there is one. Its record was written before the permit was given.
   virtual std::optional<uint64_t> permit() { return std::nullopt; }
   virtual void started_empty() = 0;  // or never will: either way the permit is used up
+  // The text of one record, which outlasts this process and, some seconds later, a loss of power.
+  virtual void keep_record(const std::string& text) = 0;
+  virtual std::string kept_record() = 0;
 };
 
 // The process that the replica is.

@@ -31,9 +31,15 @@ Canvass::Canvass(Environment& environment, const Settings& settings, const Clock
       settings_(settings),
       clocks_(clocks),
       last_request_id_(last_request_id),
-      session_(session) {}
+      session_(session),
+      latest_seen_(decode_record(environment.kept_record())) {}
 
-void Canvass::meet(const Record& record) {
+void Canvass::meet(const Record& record, bool is_in_use) {
+  const bool is_overtaken = !is_in_use && latest_seen_ && latest_seen_->is_later_than(record);
+  if (record != latest_seen_ && !is_overtaken) {
+    latest_seen_ = record;
+    environment_.keep_record(encode_record(record));
+  }
   auto remember = [&](const Member& member) {
     if (member.address.empty() || member.address == settings_.link_address) return;
     std::erase(acquaintances_, member.address);
@@ -164,9 +170,11 @@ void Canvass::count_member_that_is_up(Round& round) {
 
 void Canvass::on_testimony(uint64_t id, const std::optional<Testimony>& testimony) {
   const Round* round = answer_in_round(id);
-  if (round == nullptr || !testimony || !testimony->record) return;
+  if (round == nullptr || !testimony) return;
   // A fleet's machine may work for another service by now.
   if (testimony->service_address != settings_.service_address.value) return;
+  if (testimony->latest_seen) session_->on_evidence(*testimony->latest_seen);
+  if (!testimony->record) return;
   if (session_->on_testimony(*testimony)) note_in_touch(round->asked_at);
 }
 

@@ -24,8 +24,10 @@ class Canvass {
   Canvass(Environment& environment, const Settings& settings, const Clocks& clocks,
           uint64_t& last_request_id, std::optional<ArbiterSession>& session);
 
-  // Remembers the machines that `record` names.
-  void meet(const Record& record);
+  // Remembers the machines that `record` names. And the record, unless it knows of a later one and
+  // no replica is seen to use this.
+  void meet(const Record& record, bool is_in_use = true);
+  const std::optional<Record>& latest_seen() const { return latest_seen_; }
   const std::vector<std::string>& acquaintances() const { return acquaintances_; }
 
   // The other replica had not gone on alone by then.
@@ -82,6 +84,7 @@ class Canvass {
   uint64_t& last_request_id_;
   std::optional<ArbiterSession>& session_;
   std::vector<std::string> acquaintances_;  // the latest last
+  std::optional<Record> latest_seen_;
   size_t addresses_ = 1;                    // at which members can be asked
   size_t members_ = 1;
   std::deque<Round> rounds_;

@@ -9,6 +9,7 @@ void from_json(const nlohmann::json& json, Testimony& testimony) {
   json.at("witness").get_to(testimony.witness);
   json.at("service_address").get_to(testimony.service_address);
   if (json.contains("record")) testimony.record = json.at("record").get<Record>();
+  if (json.contains("latest_seen")) testimony.latest_seen = json.at("latest_seen").get<Record>();
   if (json.contains("found")) testimony.found = json.at("found").get<Record>();
   json.at("serves").get_to(testimony.serves);
   json.at("awaited_restoration").get_to(testimony.awaited_restoration);
@@ -24,6 +25,7 @@ std::string encode_testimony(const Testimony& testimony) {
                          {"awaited_restoration", testimony.awaited_restoration},
                          {"acquaintances", testimony.acquaintances}};
   if (testimony.record) json["record"] = *testimony.record;
+  if (testimony.latest_seen) json["latest_seen"] = *testimony.latest_seen;
   if (testimony.found) json["found"] = *testimony.found;
   return json_text(json);
 }

@@ -110,6 +110,29 @@ TEST_F(LostRecordTest, BackupThatWakesHeedsAServiceThatWasCreatedOnAnEmptyArbite
   EXPECT_EQ(pair.arbiter.record(), snapshot.record());
 }
 
+TEST_F(LostRecordTest, BackupThatWakesHeedsAMachineThatHasKeptOnlyALaterRecord) {
+  pair.arbiter = leave_behind(b());
+  pair.restart('A');
+  pair.run(1s);
+  b().frozen = false;
+  EXPECT_FALSE(serves_within('B', 5s));
+  EXPECT_TRUE(
+      pair.run_until([&] { return b().node().restore_record(true) == Restoration::kUnderWay; }));
+  EXPECT_TRUE(serves_within('B', 1s));
+}
+
+TEST_F(LostRecordTest, MachineForgetsALaterRecordOnceItSeesAnEarlierOneInUse) {
+  leave_behind(b());
+  Record later = pair.arbiter.record();
+  later.epoch += 5;
+  later.primary = {"C"};
+  b().keep_record(encode_record(later));
+  pair.restart('B');
+  b().image_held = true;
+  pair.run(500ms);
+  EXPECT_EQ(b().node().testify().latest_seen, pair.arbiter.record());
+}
+
 TEST_F(LostRecordTest, ReplacedPrimaryHeedsTheOneMemberThatRemembers) {
   ScriptedArbiter outvoting = leave_behind(a());
   outvoting.last_member_recalls = pair.arbiter.text;

@@ -277,7 +277,10 @@ Testimony Node::testify() const {
   Testimony own{.witness = replica_.self,
                 .service_address = replica_.settings.service_address.value,
                 .acquaintances = replica_.canvass.acquaintances()};
-  if (!replica_.session || !replica_.session->record().names(replica_.self)) return own;
+  if (!replica_.session || !replica_.session->record().names(replica_.self)) {
+    own.latest_seen = replica_.canvass.latest_seen();
+    return own;
+  }
   own.record = replica_.session->record();
   own.serves = replica_.egress.has_lease();
   own.is_protected = status().is_protected;

@@ -63,7 +63,7 @@ void Spare::read_record() {
 void Spare::on_arbiter_reply(const ArbiterReply& reply) {
   if (reply.id < first_request_id_) return;
   if (reply.outcome == ArbiterReply::Outcome::kUnknown) return set_note("The arbiter is silent.");
-  record_ = reply.text ? decode_record(*reply.text) : std::nullopt;
+  const std::optional<Record> last = std::exchange(record_, decode_record(reply.text.value_or("")));
   if (!record_) {
     return set_note(
         replica_.canvass.acquaintances().empty()
@@ -73,7 +73,7 @@ void Spare::on_arbiter_reply(const ArbiterReply& reply) {
             : "The arbiter no longer has the record of this pair: run `abreast restore-record` on "
               "its primary. If no machine is one, see the runbook.");
   }
-  replica_.canvass.meet(*record_);
+  replica_.canvass.meet(*record_, /*is_in_use=*/record_ == last && reply.version > version_);
   if (permit_ && reply.id >= first_read_with_permit_) forget_void_permit(*record_, reply);
   if (std::exchange(version_, reply.version) != reply.version) written_at_ = replica_.clocks.now;
   if (is_being_fed() && call_->source != record_->backup) hang_up();

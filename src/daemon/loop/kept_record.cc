@@ -1,0 +1,49 @@
+#include "daemon/loop/kept_record.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+#include <utility>
+
+namespace abreast::daemon {
+
+config::Path state_folder() {
+  const char* given = std::getenv("STATE_DIRECTORY");
+  const std::string_view folders = given != nullptr ? given : "/var/lib/abreast";
+  return folders.substr(0, folders.find(':'));
+}
+
+std::string KeptRecord::read() const {
+  std::string text;
+  std::getline(std::ifstream(file_), text);
+  return text;
+}
+
+void KeptRecord::keep(std::string text) {
+  const std::lock_guard lock(mutex_);
+  unwritten_ = std::move(text);
+  changed_.notify_one();
+}
+
+void KeptRecord::run(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "abreast-record");
+  std::unique_lock lock(mutex_);
+  while (changed_.wait(lock, stop, [this] { return unwritten_.has_value(); })) {
+    const std::string text = std::exchange(unwritten_, std::nullopt).value_or("");
+    lock.unlock();
+    write(text);
+    lock.lock();
+  }
+}
+
+void KeptRecord::write(const std::string& text) const {
+  const config::Path draft = config::Path(file_).concat(".new");
+  std::error_code error;
+  std::filesystem::create_directories(file_.parent_path(), error);
+  const bool is_drafted = static_cast<bool>(std::ofstream(draft) << text << std::endl);
+  if (is_drafted) std::filesystem::rename(draft, file_, error);
+  if (!is_drafted || error) spdlog::warn("Cannot keep the record in {}.", file_.string());
+}
+
+}  // namespace abreast::daemon

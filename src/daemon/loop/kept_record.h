@@ -1,0 +1,36 @@
+// The last record that this machine has seen, on its disk. If the machine loses its state, and etcd
+// is then restored from a snapshot, nothing else can tell a stale replica that it is stale.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "config/config.h"
+
+namespace abreast::daemon {
+
+// Where a machine keeps what is to outlast a reboot.
+config::Path state_folder();
+
+// It is written on a thread of its own, and not synced, so that no takeover waits for a disk.
+class KeptRecord {
+ public:
+  explicit KeptRecord(config::Path file) : file_(std::move(file)) {}
+
+  // Empty if there is none.
+  std::string read() const;
+  void keep(std::string text);
+
+ private:
+  void run(const std::stop_token& stop);
+  void write(const std::string& text) const;
+
+  const config::Path file_;
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::optional<std::string> unwritten_;
+  std::jthread thread_{[this](const std::stop_token& stop) { run(stop); }};
+};
+
+}  // namespace abreast::daemon
