@@ -271,12 +271,22 @@ void ArbiterSession::yield_to(const Record& rival) {
   if (trust_ != Trust::kSound) distrust(Trust::kForeign);
 }
 
-bool ArbiterSession::on_testimony(const Testimony& testimony) {
-  const Record& theirs = testimony.record.value();
+void ArbiterSession::on_living_replica(const Member& witness, const Record& theirs) {
   on_evidence(theirs);
   // A machine of this record has since been restarted, and taken up another history.
   const bool is_unrelated = theirs.lineage != record_.lineage && !record_.replaces(theirs);
-  if (is_unrelated && !rival_ && names_other_life(record_, testimony.witness)) yield_to(theirs);
+  if (is_unrelated && !rival_ && names_other_life(record_, witness)) yield_to(theirs);
+}
+
+// One that has found this very record has outlived the writing of it.
+void ArbiterSession::on_notice(const Testimony& notice) {
+  const Record& theirs = notice.record.value();
+  notice.found == record_ ? on_living_replica(notice.witness, theirs) : on_evidence(theirs);
+}
+
+bool ArbiterSession::on_testimony(const Testimony& testimony) {
+  const Record& theirs = testimony.record.value();
+  on_living_replica(testimony.witness, theirs);
   if (partner() == nullptr || testimony.witness != *partner() || !theirs.names(self_)) return false;
   if ((theirs == record_ || theirs == next_) &&
       testimony.awaited_restoration == record_.restoration + 1) {

@@ -61,6 +61,8 @@ class ArbiterSession {
   void on_evidence(const Record& record);
   // The same, from a living replica. True if that is the partner, and has not gone on alone.
   bool on_testimony(const Testimony& testimony);
+  // The same, from one that was alive at some time.
+  void on_notice(const Testimony& notice);
   // The record of those who have gone on without this replica. Nothing is written while there is
   // one.
   const std::optional<Record>& rival() const { return rival_; }
@@ -141,6 +143,7 @@ class ArbiterSession {
   bool is_inquired_of() const;
   bool is_rival(const Record& other) const;
   void yield_to(const Record& rival);
+  void on_living_replica(const Member& witness, const Record& theirs);
   bool can_follow(const Record& found) const;
   size_t unanswered_writes() const;
   void look();

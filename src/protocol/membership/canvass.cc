@@ -142,7 +142,7 @@ void Canvass::on_recall(Round& round, const ArbiterReply& reply) {
   if (auto record = decode_record(reply.text.value_or(""))) session_->on_evidence(*record);
   for (const std::string& text : reply.notices) {
     auto notice = decode_testimony(text);
-    if (notice && notice->record) session_->on_evidence(*notice->record);
+    if (notice && notice->record) session_->on_notice(*notice);
   }
 }
 

@@ -24,6 +24,17 @@ class LostRecordTest : public support::PairFixture {
     return snapshot;
   }
 
+  // Likewise, but A starts a new history on an empty arbiter.
+  ScriptedArbiter start_afresh_without_backup() {
+    b().frozen = true;
+    ScriptedArbiter snapshot = std::exchange(pair.arbiter, {});
+    pair.arbiter.write({.lineage = 5, .primary = {"A"}});
+    pair.restart('A');
+    pair.run(2s);
+    EXPECT_EQ(pair.arbiter.record().epoch, 1U);
+    return snapshot;
+  }
+
   void wipe_during_switchover() {
     ASSERT_FALSE(a().node().request_switchover());
     ASSERT_TRUE(pair.run_until([&] {
@@ -97,17 +108,19 @@ TEST_F(LostRecordTest, BackupThatKeptTryingWhileTheArbiterWasRestoredWaitsForIts
 }
 
 TEST_F(LostRecordTest, BackupThatWakesHeedsAServiceThatWasCreatedOnAnEmptyArbiterWithoutIt) {
-  b().frozen = true;
-  const ScriptedArbiter snapshot = pair.arbiter;
-  pair.arbiter = {};
-  pair.arbiter.write({.lineage = 5, .primary = {"A"}});
-  pair.restart('A');
-  pair.run(2s);
-  ASSERT_EQ(pair.arbiter.record().epoch, 1U);
+  const ScriptedArbiter snapshot = start_afresh_without_backup();
   pair.arbiter = snapshot;
   b().frozen = false;
   EXPECT_FALSE(serves_within('B', 5s));
   EXPECT_EQ(pair.arbiter.record(), snapshot.record());
+}
+
+TEST_F(LostRecordTest, BackupThatCannotReachSuchAServiceFindsItsNotice) {
+  pair.arbiter = start_afresh_without_backup();
+  pair.run(1s);
+  pair.kill('A');
+  b().frozen = false;
+  EXPECT_FALSE(serves_within('B', 5s));
 }
 
 TEST_F(LostRecordTest, BackupThatWakesHeedsAMachineThatHasKeptOnlyALaterRecord) {
