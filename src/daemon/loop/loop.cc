@@ -184,9 +184,9 @@ void Loop::read_mailboxes() {
   environment_.link().deliver_events(node_);
   while (auto reply = environment_.etcd().poll()) {
     const std::string& cluster = reply->second.cluster;
-    if (!cluster.empty() && cluster != etcd_cluster_ &&
-        !std::exchange(etcd_cluster_, cluster).empty())
-      node_.on_arbiter_replaced();
+    const bool is_another = !cluster.empty() && cluster != etcd_cluster_ &&
+                            !std::exchange(etcd_cluster_, cluster).empty();
+    if (is_another || reply->second.is_restored) node_.on_arbiter_replaced();
     node_.on_arbiter_reply(from_etcd(reply->first, std::move(reply->second)));
   }
   while (auto question = questions_.take()) {

@@ -22,6 +22,8 @@ constexpr Duration kSuspiciouslySlow = 25ms;
 constexpr Duration kLongestRecall = 1s;
 
 constexpr Duration kCallRollEvery = 5s;
+constexpr Duration kAskProgressEvery = 10s;
+constexpr Duration kProgressIsToldWithin = 400ms;
 
 // A member that has no leader then says so at once, where it would otherwise wait for one.
 constexpr char kNeedsLeader[] = "Grpc-Metadata-Hasleader: true";
@@ -116,11 +118,45 @@ void Etcd::inspect(CallPosition call) {
   call_roll(choose_member()->url, [this](const EtcdRoll& roll) { look_for_unnamed_members(roll); });
 }
 
+HttpClient::Post Etcd::post_to(const std::string& url, const GatewayCall& call,
+                               Duration timeout) const {
+  HttpClient::Post post{url + call.path, {}, call.body, timeout};
+  if (!token_.empty()) post.headers.push_back("Authorization: " + token_);
+  return post;
+}
+
+// `done` is called whether or not the member tells.
+void Etcd::ask_progress(const std::string& url, const std::function<void()>& done) {
+  http_.start(post_to(url, encode_progress_call(), kProgressIsToldWithin),
+              [this, done](const HttpClient::Response& response) {
+                const std::optional<EtcdProgress> progress = decode_progress(response.body);
+                if (progress && progress->cluster == cluster_) log_.note(*progress);
+                done();
+              });
+}
+
+// Passes `reply` on. Only a writer with a tally, which is a replica of a pair, needs the log.
+void Etcd::follow_log(const Call& call, Reply reply) {
+  const bool is_done = reply.outcome == Reply::Outcome::kDone;
+  if (is_done && call.request.kind == Request::Kind::kRecall && log_.is_known()) {
+    return ask_progress(call.member->url, [this, id = call.id, reply]() mutable {
+      reply.is_restored = log_.has_begun_again();
+      finished_.emplace_back(id, std::move(reply));
+    });
+  }
+  if (is_done && !call.request.tally_key.empty()) {
+    if (log_.on_written(call.request.new_value)) progress_is_due_at_ = Time::min();
+    if (call.request.most_tally && Clock::now() >= progress_is_due_at_) {
+      progress_is_due_at_ = Clock::now() + kAskProgressEvery;
+      ask_progress(call.member->url, [] {});
+    }
+  }
+  finished_.emplace_back(call.id, std::move(reply));
+}
+
 // `done` hears only of the cluster that is believed.
 void Etcd::call_roll(const std::string& url, const std::function<void(const EtcdRoll&)>& done) {
-  const GatewayCall gateway = encode_roll_call();
-  HttpClient::Post post{url + gateway.path, {}, gateway.body, kCallRollEvery};
-  if (!token_.empty()) post.headers.push_back("Authorization: " + token_);
+  const HttpClient::Post post = post_to(url, encode_roll_call(), kCallRollEvery);
   http_.start(post, [this, done](const HttpClient::Response& response) {
     const std::optional<EtcdRoll> roll = decode_roll(response.body);
     if (roll && roll->cluster == cluster_) done(*roll);
@@ -267,7 +303,7 @@ void Etcd::finish(CallPosition call, Reply reply) {
     reply.is_late = now > call->started_at + timeout_;
   }
   reply.members = voters().size();
-  finished_.emplace_back(call->id, std::move(reply));
+  follow_log(*call, std::move(reply));
   calls_.erase(call);
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "config/config.h"
+#include "io/etcd/etcd_log.h"
 #include "io/etcd/etcd_messages.h"
 #include "io/etcd/http_client.h"
 
@@ -72,6 +73,9 @@ class Etcd {
   using Members = std::vector<std::shared_ptr<Member>>;
 
   const Members& voters() const { return advertised_.empty() ? members_ : advertised_; }
+  HttpClient::Post post_to(const std::string& url, const GatewayCall& call, Duration timeout) const;
+  void ask_progress(const std::string& url, const std::function<void()>& done);
+  void follow_log(const Call& call, Reply reply);
   void call_roll(const std::string& url, const std::function<void(const EtcdRoll&)>& done);
   bool can_follow(const EtcdRoll& roll) const;
   void forget_roll();
@@ -99,6 +103,8 @@ class Etcd {
   Members advertised_;                // empty unless they stand in for those
   std::optional<EtcdRoll> roll_;
   Time roll_is_due_at_ = Time::min();
+  EtcdLog log_;
+  Time progress_is_due_at_ = Time::min();
   std::list<Call> calls_;
   std::vector<Finished> finished_;
   HttpClient http_;

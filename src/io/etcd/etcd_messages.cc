@@ -192,6 +192,21 @@ std::optional<EtcdRoll> decode_roll(std::string_view body) {
   }
 }
 
+GatewayCall encode_progress_call() { return {"/v3/maintenance/status", "{}"}; }
+
+std::optional<EtcdProgress> decode_progress(std::string_view body) {
+  try {
+    const Json answer = Json::parse(body);
+    const auto number = [](const Json& text) {
+      return std::clamp<int64_t>(std::stoll(text.get<std::string>()), 0, INT64_MAX / 2);
+    };
+    return EtcdProgress{answer.at("header").at("cluster_id"),
+                        number(answer.at("header").at("revision")), number(answer.at("raftIndex"))};
+  } catch (const std::exception&) {
+    return std::nullopt;
+  }
+}
+
 bool is_members_complaint(std::string_view body) {
   const std::string error = text_field(body, "error").value_or("");
   return error.find("etcdserver: ") != std::string::npos || error.starts_with("auth: ");

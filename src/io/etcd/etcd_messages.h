@@ -74,6 +74,7 @@ struct EtcdReply {
   std::string process_start;
   uint64_t inspections = 0;
   size_t cluster_size = SIZE_MAX;  // by its own list, once that has been read
+  bool is_restored = false;        // for a recall: see EtcdLog
 };
 
 // A cluster's voting members, as one of them lists them.
@@ -81,6 +82,13 @@ struct EtcdRoll {
   std::string cluster;
   std::string member_id;                                 // of that one
   std::map<std::string, std::vector<std::string>> urls;  // for clients, by each member's ID
+};
+
+// How far one member has got.
+struct EtcdProgress {
+  std::string cluster;
+  int64_t revision = 0;   // of its keys
+  int64_t log_index = 0;  // of Raft's last committed entry
 };
 
 struct GatewayCall {
@@ -97,6 +105,9 @@ std::optional<std::string> decode_token(std::string_view body);
 
 GatewayCall encode_roll_call();
 std::optional<EtcdRoll> decode_roll(std::string_view body);
+
+GatewayCall encode_progress_call();
+std::optional<EtcdProgress> decode_progress(std::string_view body);
 
 // Whether a member wrote this body of an answer that is not a success, and not a proxy before it.
 bool is_members_complaint(std::string_view body);
