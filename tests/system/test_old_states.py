@@ -3,6 +3,7 @@
 import os
 import shutil
 import time
+from pathlib import Path
 
 from lab import arbiter, processes
 from lab.layout import ARBITER, LINK, address
@@ -155,6 +156,23 @@ class Members(CounterTest):
         self.assert_succeeds(lab.abreast(before["primary"], "restore-record"))
         self.assertEqual(count(client), 2)
         lab.wait_protected()
+
+    def test_a_backup_that_wakes_after_a_rollback_heeds_its_primarys_restarted_machine(self):
+        lab, client = self.start_counter()
+        before = lab.status()
+        old = before["primary"]
+        for words in ("cut arbiter", "snapshot arbiter", "pause backup", "heal"):
+            lab.fault(words)
+        lab.wait_new_epoch(before)
+        self.assertEqual(count(client), 1)
+        kept = Path(lab.layout.state_folder(old), "records", "lab")
+        lab.wait_for("the disk", lambda _: '"backup":null' in kept.read_text())
+        for words in (f"kill {old}", "rollback arbiter", "restart"):
+            lab.fault(words)
+        lab.wait_for("the spare", lambda now: (now["machines"][old] or {}).get("epoch"))
+        lab.fault("resume")
+        self.wait_record_lost(lab, before["backup"])
+        self.assert_silent(lab, 1)
 
 
 class Commands(CounterTest):

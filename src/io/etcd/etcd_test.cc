@@ -170,6 +170,34 @@ TEST_F(Arbiter, TellsAMemberThatStoodStillFromOneThatWasRestarted) {
   EXPECT_NE(inspect().process_start, first.process_start);
 }
 
+TEST_F(Arbiter, TellsARestorationFromASnapshotFromARestart) {
+  TestEtcd member;
+  Etcd etcd({.endpoints = {member.url()}}, kPatient);
+  EtcdRequest touch = write(Kind::kOverwrite, "a");
+  touch.tally_key = "pair tally";
+  touch.most_tally = 1000;
+  const auto is_restored = [&] {
+    await_answer(etcd);
+    // A member that is slow to tell how far it has got is not waited for.
+    bool told = false;
+    for (int times = 0; times < 10; ++times)
+      told |= etcd.execute({"pair", Kind::kRecall}).is_restored;
+    return told;
+  };
+  await_answer(etcd);
+  for (int times = 0; times < 40; ++times) {
+    touch.new_value = std::to_string(times / 4);
+    etcd.execute(touch);
+  }
+  member.stop();
+  member.start();
+  EXPECT_FALSE(is_restored());
+  member.restore_snapshot();
+  EXPECT_TRUE(is_restored());
+  etcd.execute(touch);
+  EXPECT_FALSE(is_restored());
+}
+
 TEST_F(Arbiter, RecallsFromMembersThatNoEndpointNames) {
   std::array<TestEtcd, 3> members{TestEtcd(0, 3), TestEtcd(1, 3), TestEtcd(2, 3)};
   for (const TestEtcd& member : members) await_member(member);

@@ -46,6 +46,19 @@ class TestEtcd {
     process_ = 0;
   }
 
+  // For a cluster of one: from a snapshot of this moment, with the same IDs.
+  void restore_snapshot() {
+    const std::string command = fmt::format(
+        "cd {0} && export ETCDCTL_API=3 && exec >>log 2>&1 && "
+        "etcdctl --command-timeout 60s --endpoints {1} snapshot save saved && "
+        "etcdctl snapshot restore saved --data-dir restored --name 0 --initial-cluster 0={2} "
+        "--initial-advertise-peer-urls {2}",
+        folder_.path().string(), url_, "http://127.0.0.1:2500");
+    if (std::system(command.c_str()) != 0) throw Error("Cannot restore a snapshot.");
+    stop();
+    start("--data-dir restored");
+  }
+
   void pause() { signal_and_wait(SIGSTOP, WUNTRACED); }
   void resume() { signal_and_wait(SIGCONT, WCONTINUED); }
 

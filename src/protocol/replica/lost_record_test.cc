@@ -134,16 +134,15 @@ TEST_F(LostRecordTest, BackupThatWakesHeedsAMachineThatHasKeptOnlyALaterRecord) 
   EXPECT_TRUE(serves_within('B', 1s));
 }
 
-TEST_F(LostRecordTest, MachineForgetsALaterRecordOnceItSeesAnEarlierOneInUse) {
+TEST_F(LostRecordTest, SpareForgetsALaterRecordOnceItSeesAnEarlierOneInUse) {
   leave_behind(b());
   Record later = pair.arbiter.record();
   later.epoch += 5;
-  later.primary = {"C"};
   b().keep_record(encode_record(later));
+  a().control_held = true;  // so nobody can join it
   pair.restart('B');
-  b().image_held = true;
   pair.run(500ms);
-  EXPECT_EQ(b().node().testify().latest_seen, pair.arbiter.record());
+  EXPECT_EQ(b().kept_record(), pair.arbiter.text);
 }
 
 TEST_F(LostRecordTest, ReplacedPrimaryHeedsTheOneMemberThatRemembers) {
