@@ -45,7 +45,10 @@ void Etcd::take_up(const EtcdAccess& access) {
     auto same = std::ranges::find(known, url, [](const auto& member) { return member->url; });
     members_.push_back(same != known.end() ? *same : std::make_shared<Member>(Member{.url = url}));
   }
-  if (members_ != known) forget_roll();
+  if (members_ != known && roll_) {
+    roll_is_outdated_ = true;
+    roll_is_due_at_ = Time::min();
+  }
   http_.set_tls(access.tls);
   const std::optional<GatewayCall> earlier = std::exchange(login_, std::nullopt);
   if (!access.user.empty()) login_ = encode_login(access.user, access.password);
@@ -99,6 +102,7 @@ void Etcd::start(uint64_t id, Request request) {
   }
   std::shared_ptr<Member> member = names_member ? voters()[request.member] : choose_member();
   auto call = calls_.insert(calls_.end(), {id, std::move(request), member, Clock::now()});
+  if (inspects || roll_is_outdated_) renew_roll();
   if (inspects) return inspect(call);
   login_&& token_.empty() && may_log_in(call) ? log_in(call) : ask(call);
 }
@@ -113,6 +117,9 @@ void Etcd::inspect(CallPosition call) {
                 finished_.emplace_back(call->id, std::move(reply));
                 calls_.erase(call);
               });
+}
+
+void Etcd::renew_roll() {
   if (Clock::now() < roll_is_due_at_) return;
   roll_is_due_at_ = Clock::now() + kCallRollEvery;
   call_roll(choose_member()->url, [this](const EtcdRoll& roll) { look_for_unnamed_members(roll); });
@@ -166,6 +173,7 @@ void Etcd::call_roll(const std::string& url, const std::function<void(const Etcd
 // A member that is forced to be a cluster of its own keeps the ID, and lists only itself.
 bool Etcd::can_follow(const EtcdRoll& roll) const {
   if (!roll_ || roll.urls.size() >= roll_->urls.size()) return true;
+  if (roll_is_outdated_ && roll.urls.size() >= members_.size()) return true;
   const size_t kept = std::ranges::count_if(
       roll.urls, [&](const auto& listed) { return roll_->urls.contains(listed.first); });
   return 2 * kept > roll_->urls.size();
@@ -173,12 +181,15 @@ bool Etcd::can_follow(const EtcdRoll& roll) const {
 
 void Etcd::forget_roll() {
   roll_.reset();
+  roll_is_outdated_ = false;
   advertised_.clear();
   roll_is_due_at_ = Time::min();
 }
 
 void Etcd::look_for_unnamed_members(const EtcdRoll& roll) {
   if (!can_follow(roll)) return;
+  if (roll_ && roll_is_outdated_ && roll.urls != roll_->urls) advertised_.clear();
+  roll_is_outdated_ = false;
   roll_ = roll;
   const size_t size = roll.urls.size();
   const auto is_named = [&](const auto& listed) {

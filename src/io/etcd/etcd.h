@@ -77,6 +77,7 @@ class Etcd {
   void ask_progress(const std::string& url, const std::function<void()>& done);
   void follow_log(const Call& call, Reply reply);
   void call_roll(const std::string& url, const std::function<void(const EtcdRoll&)>& done);
+  void renew_roll();
   bool can_follow(const EtcdRoll& roll) const;
   void forget_roll();
   void look_for_unnamed_members(const EtcdRoll& roll);
@@ -102,6 +103,7 @@ class Etcd {
   Members members_;                   // the endpoints
   Members advertised_;                // empty unless they stand in for those
   std::optional<EtcdRoll> roll_;
+  bool roll_is_outdated_ = false;  // the endpoints have changed, and it stands until the next
   Time roll_is_due_at_ = Time::min();
   EtcdLog log_;
   Time progress_is_due_at_ = Time::min();

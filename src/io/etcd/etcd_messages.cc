@@ -103,6 +103,12 @@ std::optional<std::string> text_field(std::string_view body, const char* name) {
   return answer[name].get<std::string>();
 }
 
+// etcd 3.6 has only the second field.
+std::optional<std::string> complaint(std::string_view body) {
+  const std::optional<std::string> error = text_field(body, "error");
+  return error ? error : text_field(body, "message");
+}
+
 // The rest of the line of etcd's metrics that starts so. Throws if there is none.
 std::string metric(std::string_view page, const std::string& start) {
   const size_t line = page.find('\n' + start);
@@ -208,12 +214,12 @@ std::optional<EtcdProgress> decode_progress(std::string_view body) {
 }
 
 bool is_members_complaint(std::string_view body) {
-  const std::string error = text_field(body, "error").value_or("");
+  const std::string error = complaint(body).value_or("");
   return error.find("etcdserver: ") != std::string::npos || error.starts_with("auth: ");
 }
 
 std::string decode_error(std::string_view body) {
-  std::string error = text_field(body, "error").value_or(std::string(body));
+  std::string error = complaint(body).value_or(std::string(body));
   error.resize(std::min({error.size(), error.find_first_of("\r\n"), kMaxErrorBytes}));
   // It ends up in logs and in JSON.
   std::ranges::replace_if(

@@ -232,6 +232,27 @@ TEST_F(Arbiter, AMemberThatIsForcedToBeAClusterOfItsOwnDoesNotBecomeTheMajority)
     ASSERT_TRUE(counts_all());
 }
 
+TEST_F(Arbiter, KeepsTheListOfMembersWhenTheEndpointsChangeUnlessTheyNameASmallerCluster) {
+  std::array<TestEtcd, 3> members{TestEtcd(0, 3), TestEtcd(1, 3), TestEtcd(2, 3)};
+  for (const TestEtcd& member : members) await_member(member);
+  Etcd etcd({.endpoints = {members[1].url()}}, kPatient);
+  await_answer(etcd);
+  eventually([&] { return etcd.execute({.kind = Kind::kInspect}).members == members.size(); });
+  for (TestEtcd& member : members) member.stop();
+  etcd.take_up(EtcdAccess({.endpoints = {members[0].url()}}));
+  const EtcdReply reply = etcd.execute(read());
+  EXPECT_EQ(reply.members, members.size());
+  EXPECT_EQ(reply.cluster_size, members.size());
+  members[0].start("--force-new-cluster");
+  eventually([&] { return etcd.execute(read()).members == 1; });
+}
+
+TEST(EtcdMessages, AComplaintIsKnownByItsMessageAlone) {
+  const std::string_view body = R"({"code":14,"message":"etcdserver: no leader"})";
+  EXPECT_TRUE(is_members_complaint(body));
+  EXPECT_EQ(decode_error(body), "etcdserver: no leader");
+}
+
 TEST_F(Arbiter, AProxysErrorDoesNotShowThatAMemberIsUp) {
   TestEtcd member;
   await_member(member);
