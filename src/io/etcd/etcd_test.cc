@@ -269,6 +269,21 @@ TEST_F(Arbiter, AProxysErrorDoesNotShowThatAMemberIsUp) {
   EXPECT_FALSE(reply.is_complaint);
 }
 
+TEST_F(Arbiter, AsksForAMembersMetricsCompressed) {
+  Descriptor listener = listen_on({kLoopback, 2600});
+  EtcdWorker worker({.endpoints = {"http://127.0.0.1:2600"}}, kPatient, nullptr);
+  std::string asked;
+  eventually([&] {
+    worker.submit(1, {.kind = Kind::kInspect});
+    const Descriptor member = accept_from(listener);
+    // Nothing is read if the request has timed out first.
+    const Time end = Clock::now() + 1s;
+    for (asked.clear(); asked.empty() && Clock::now() < end;) asked = drain(member);
+    return asked.find("/metrics") != std::string::npos;
+  });
+  EXPECT_THAT(asked, HasSubstr("Accept-Encoding: gzip"));
+}
+
 TEST_F(Arbiter, ARequestThatHangsDelaysNeitherTheNextNorDestruction) {
   TestEtcd member;
   await_member(member);

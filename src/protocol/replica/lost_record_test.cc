@@ -215,6 +215,24 @@ TEST_F(SilentMemberTest, BackupWaitsIfThatHadTimeToHideARevert) {
   EXPECT_FALSE(takes_over_if_it_is_back_as({"at first", 101}, MemberLives::kLongestSilence));
 }
 
+TEST_F(LostRecordTest, MembersThatNeverAnswerAreInspectedOneAtATimeAndNotAtAllByALonePrimary) {
+  const auto inspections_by = [&](ScriptedEnvironment& machine) {
+    std::vector<Time> times;
+    for (const Time end = pair.now() + 30s; pair.now() < end; pair.run(1ms)) {
+      times.resize(times.size() + std::erase_if(machine.requests, [](const ArbiterRequest& each) {
+                                    return each.kind == ArbiterRequest::Kind::kInspect;
+                                  }),
+                   pair.now());
+    }
+    return times;
+  };
+  const std::vector<Time> times = inspections_by(b());
+  ASSERT_GE(times.size(), ScriptedArbiter::kMembers);
+  for (size_t next = 1; next < times.size(); ++next) EXPECT_GE(times[next] - times[next - 1], 1s);
+  leave_behind(b());
+  EXPECT_TRUE(inspections_by(a()).empty());
+}
+
 TEST_F(LostRecordTest, BareMajorityIsNotEnoughForAJoinerThatLearnsOfItsPlaceAfterAGap) {
   pair.restart('B');
   ASSERT_TRUE(pair.run_until([&] { return !pair.arbiter.record().backup; }));
