@@ -24,6 +24,7 @@ struct ScriptedArbiter {
   std::array<std::optional<replica::MemberLife>, kMembers> lives;  // none are told by default
   size_t more_addresses = 0;           // that lead to the first member too
   bool is_behind_one_address = false;  // whichever member is asked, the first answers
+  bool has_one_address = false;        // and the replicas know that they can ask no other
 
   replica::ArbiterReply answer(const replica::ArbiterRequest& request);
   void write(const replica::Record& record);

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <cmath>
 #include <fstream>
 #include <thread>
 
@@ -21,6 +22,13 @@ constexpr char kBeforeNoticesMachine = ' ';  // no name has one: see Kind::kReca
 
 config::Path permit_path(const config::Config& config) {
   return config::Path(config.machine.admin_socket).concat(".start-empty");
+}
+
+Duration time_since(const std::string& unix_seconds) {
+  constexpr double kLongestS = 1e9;
+  const double seconds = wall_clock() / 1.0s - std::strtod(unix_seconds.c_str(), nullptr);
+  if (!(std::abs(seconds) < kLongestS)) return Duration::max();
+  return std::chrono::duration_cast<Duration>(seconds * 1.0s);
 }
 
 Error already_recorded(const config::Config& config) {
@@ -94,7 +102,10 @@ replica::ArbiterReply from_etcd(uint64_t id, io::EtcdReply reply) {
   told.is_complaint = reply.is_complaint;
   told.cluster_size = reply.cluster_size;
   told.member_id = std::move(reply.member_id);
-  if (!reply.process_start.empty()) told.life = {reply.process_start, reply.inspections};
+  if (!reply.process_start.empty()) {
+    told.life = {reply.process_start, reply.inspections, time_since(reply.process_start),
+                 std::move(reply.peers)};
+  }
   // `etcdctl snapshot restore` counts terms from 1 again, so one of a single digit may be that of a
   // restored etcd although it hasn't changed. It then passes for a new one each time.
   told.term = fmt::format("{}/{}/{}", reply.cluster, reply.term, reply.term.size() > 1 ? 0 : id);

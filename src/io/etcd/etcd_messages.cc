@@ -103,6 +103,11 @@ std::optional<std::string> text_field(std::string_view body, const char* name) {
   return answer[name].get<std::string>();
 }
 
+uint64_t count_in(const std::string& text) {
+  const double count = std::stod(text);
+  return count > 0 ? static_cast<uint64_t>(std::min(count, 1e18)) : 0;
+}
+
 // etcd 3.6 has only the second field.
 std::optional<std::string> complaint(std::string_view body) {
   const std::optional<std::string> error = text_field(body, "error");
@@ -117,13 +122,37 @@ std::string metric(std::string_view page, const std::string& start) {
   return std::string(rest.substr(0, rest.find('\n')));
 }
 
+// Each line of a metric that has one for each peer, by its labels.
+std::map<std::string, uint64_t> metric_by_peer(std::string_view page, const std::string& name) {
+  std::map<std::string, uint64_t> counts;
+  const std::string start = '\n' + name + '{';
+  for (size_t line = 0; (line = page.find(start, line)) != std::string_view::npos; ++line) {
+    const std::string rest = metric(page.substr(line), name);
+    const size_t space = rest.rfind(' ');
+    counts[rest.substr(0, space)] = count_in(rest.substr(space));
+  }
+  return counts;
+}
+
+std::optional<std::map<std::string, uint64_t>> decode_peers(std::string_view page) {
+  const auto active = metric_by_peer(page, "etcd_network_active_peers");
+  if (active.empty()) return std::nullopt;
+  auto losses = metric_by_peer(page, "etcd_network_disconnected_peers_total");
+  std::map<std::string, uint64_t> peers;
+  for (const auto& [peer, is_active] : active) {
+    if (is_active != 0) peers[peer] = losses[peer];
+  }
+  return peers;
+}
+
 EtcdReply decode_inspection(std::string_view page) {
   constexpr int kHexadecimal = 16;
   const std::string id = metric(page, R"(etcd_server_id{server_id=")");
   const std::string count = metric(page, R"(promhttp_metric_handler_requests_total{code="200"} )");
   return {.member_id = std::to_string(std::stoull(id, nullptr, kHexadecimal)),
           .process_start = metric(page, "process_start_time_seconds "),
-          .inspections = static_cast<uint64_t>(std::clamp(std::stod(count), 0.0, 1e18))};
+          .inspections = count_in(count),
+          .peers = decode_peers(page)};
 }
 
 }  // namespace

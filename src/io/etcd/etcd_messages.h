@@ -73,6 +73,8 @@ struct EtcdReply {
   // began, or empty, and how often that has been inspected.
   std::string process_start;
   uint64_t inspections = 0;
+  // And the members that it is connected to, with how often it has lost each, if it says.
+  std::optional<std::map<std::string, uint64_t>> peers;
   size_t cluster_size = SIZE_MAX;  // by its own list, once that has been read
   bool is_restored = false;        // for a recall: see EtcdLog
 };

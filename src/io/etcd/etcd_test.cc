@@ -170,6 +170,25 @@ TEST_F(Arbiter, TellsAMemberThatStoodStillFromOneThatWasRestarted) {
   EXPECT_NE(inspect().process_start, first.process_start);
 }
 
+TEST_F(Arbiter, OneMemberTellsWhichOfTheOthersItHasLost) {
+  std::array<TestEtcd, 3> members{TestEtcd(0, 3), TestEtcd(1, 3), TestEtcd(2, 3)};
+  Etcd etcd({.endpoints = {members[0].url()}}, kPatient);
+  std::map<std::string, uint64_t> peers;
+  const auto await_peers = [&](size_t count) {
+    eventually([&] {
+      peers = etcd.execute({.kind = Kind::kInspect}).peers.value_or(decltype(peers){});
+      return peers.size() == count;
+    });
+    return peers;
+  };
+  const auto at_first = await_peers(2);
+  members[1].stop();
+  const std::string stayed = await_peers(1).begin()->first;
+  members[1].start();
+  for (const auto& [peer, losses] : await_peers(2))
+    EXPECT_TRUE(peer == stayed || losses > at_first.at(peer));
+}
+
 TEST_F(Arbiter, TellsARestorationFromASnapshotFromARestart) {
   TestEtcd member;
   Etcd etcd({.endpoints = {member.url()}}, kPatient);

@@ -90,8 +90,11 @@ void Canvass::ask_everybody() {
   const bool needs_lives = session_->is_held_back() && !members_vouch();
   for (size_t member = 0; member < addresses_; ++member) {
     ask_member(ArbiterRequest::Kind::kRecall, member);
-    if (needs_lives) ask_member(ArbiterRequest::Kind::kInspect, member);
+    if (!needs_lives) continue;
+    ask_member(ArbiterRequest::Kind::kInspect, member);
+    round.inspections.insert(last_request_id_);
   }
+  round.is_free_of_doubt = needs_lives;
   for (const std::string& address : acquaintances_)
     environment_.ask_machine(++last_request_id_, address);
   round.last_id = last_request_id_;
@@ -110,6 +113,8 @@ Canvass::Round* Canvass::answer_in_round(uint64_t id) {
 bool Canvass::on_reply(const ArbiterReply& reply) {
   addresses_ = reply.members;
   members_ = std::clamp<size_t>(reply.cluster_size, 1, addresses_);
+  cluster_size_ = reply.cluster_size;
+  if (reply.life) links_.note(reply.member_id, *reply.life, clocks_.now);
   const bool succeeded = reply.outcome != ArbiterReply::Outcome::kUnknown;
   if (succeeded && std::exchange(term_, reply.term) != reply.term) term_changed_at_ = clocks_.now;
   if (reply.id == notice_id_) {
@@ -131,6 +136,10 @@ bool Canvass::on_reply(const ArbiterReply& reply) {
   const bool never_forgot = reply.life && lives_.note(reply.member_id, *reply.life, round->asked_at,
                                                       clocks_.now) <= in_touch_at_;
   if (never_forgot) round->never_forgot.insert(reply.member_id);
+  round->inspections.erase(reply.id);
+  if (reply.life &&
+      links_.raises_doubt(reply.member_id, *reply.life, cluster_size_, in_touch_at_, clocks_.now))
+    round->is_free_of_doubt = false;
   if (reply.is_complaint) count_member_that_is_up(*round);
   if (succeeded) on_recall(*round, reply);
   count_members_that_remember(*round);
@@ -153,14 +162,20 @@ void Canvass::count_members_that_remember(const Round& round) {
   const size_t reliable = std::ranges::count_if(
       round.recalled, [&](const std::string& id) { return round.never_forgot.contains(id); });
   if (round.recalled.size() >= std::min(enough, members_) || reliable > members_ / 2)
-    members_vouched_at_ = std::max(members_vouched_at_, round.asked_at);
+    note_vouching(round);
+}
+
+// Where some members can't be asked, the others must be inspected for what they show of those.
+void Canvass::note_vouching(const Round& round) {
+  const bool some_are_hidden = cluster_size_ != SIZE_MAX && addresses_ < cluster_size_;
+  if (some_are_hidden && !(round.inspections.empty() && round.is_free_of_doubt)) return;
+  members_vouched_at_ = std::max(members_vouched_at_, round.asked_at);
 }
 
 // Members that have never been away have forgotten nothing, even if they won't say what they know.
 void Canvass::count_member_that_is_up(Round& round) {
   if (++round.members_that_are_up != members_ / 2 + 1) return;
-  if (members_cannot_have_forgotten())
-    members_vouched_at_ = std::max(members_vouched_at_, round.asked_at);
+  if (members_cannot_have_forgotten()) note_vouching(round);
   // Members that were away, and are in a new term, may be back from a snapshot this very moment.
   const Time last_heard_at = std::max(in_touch_at_, most_members_answered_at_);
   if (clocks_.now > last_heard_at + kArbiterMayForgetWithin && term_changed_at_ > last_heard_at)

@@ -14,6 +14,7 @@
 
 #include "protocol/environment/settings.h"
 #include "protocol/membership/arbiter_session.h"
+#include "protocol/membership/member_links.h"
 #include "protocol/membership/member_lives.h"
 
 namespace abreast::replica {
@@ -57,6 +58,8 @@ class Canvass {
     // By their own IDs, since two addresses may lead to one member.
     std::set<std::string> recalled;
     std::set<std::string> never_forgot;
+    std::set<uint64_t> inspections;  // that are unanswered
+    bool is_free_of_doubt = false;   // it has had some, and none has raised one
   };
   // A member's life shows nothing after a gap unless it was known before.
   struct Inspection {
@@ -73,6 +76,7 @@ class Canvass {
   void count_members_that_remember(const Round& round);
   Round* answer_in_round(uint64_t id);
   void count_member_that_is_up(Round& round);
+  void note_vouching(const Round& round);
   bool members_cannot_have_forgotten() const;
   bool members_vouch() const;
   bool hears_most_members() const;
@@ -87,10 +91,12 @@ class Canvass {
   std::optional<Record> latest_seen_;
   size_t addresses_ = 1;                    // at which members can be asked
   size_t members_ = 1;
+  size_t cluster_size_ = SIZE_MAX;  // by its own list, if that is known
   std::deque<Round> rounds_;
   std::vector<Inspection> inspections_;  // the last of each member
   Time may_inspect_at_{};
   MemberLives lives_;
+  MemberLinks links_;
   Time in_touch_at_ = Time::min();
   Time members_vouched_at_ = Time::min();
   std::string term_;
