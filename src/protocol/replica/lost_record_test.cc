@@ -427,6 +427,18 @@ TEST_F(LostRecordTest, BackupServesNoOldStateEvenIfNothingIsLeftOfTheNewer) {
   support::known_bug(83, [&] { EXPECT_FALSE(serves); });
 }
 
+TEST_F(LostRecordTest, PairRepairsARollbackWhileItsBackupIsLeaving) {
+  const ScriptedArbiter snapshot = pair.arbiter;
+  pair.run(2s);
+  a().arbiter_cut = b().arbiter_cut = true;
+  b().node().leave();
+  pair.run(3s);
+  pair.arbiter = snapshot;
+  a().arbiter_cut = b().arbiter_cut = false;
+  EXPECT_TRUE(pair.run_until([&] { return b().node().may_end(); }, 5s));
+  EXPECT_EQ(ask("?"), "A");
+}
+
 class PausingPairTest : public LostRecordTest {
  protected:
   PausingPairTest() : LostRecordTest({.pause_without_arbiter = true}) {}

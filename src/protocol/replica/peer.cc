@@ -136,8 +136,8 @@ std::optional<std::string> Peer::fault(bool may_leave) const {
   if (last_ack_.leaving == Leaving::kGuestStopped) return "the backup's guest was stopped";
   if (last_ack_.leaving == Leaving::kUnlikeTwin) return "the backup had other files";
   if (last_ack_.leaving != Leaving::kNo && may_leave) return "the backup was asked to stop";
+  if (is_heard()) return std::nullopt;
   if (lost_) return lost_;
-  if (unheard_for() <= patience()) return std::nullopt;
   const bool is_too_far = !has_answered() && link_.distance() > tuning::kFurthestJoiner;
   return is_too_far ? "the backup was too far away for timing.peer_timeout_ms"
                     : "the backup was silent";

@@ -58,6 +58,7 @@ class Peer {
   bool is_silent() const {
     return member_ && unheard_for() > std::max(timeout(), own_forbearance_);
   }
+  bool is_heard() const { return !lost_ && unheard_for() <= patience(); }
   // It may soon be silent, so it is time to ask whether the arbiter answers.
   bool is_overdue() const { return unheard_for() > timeout() / tuning::kOverdueAtOneIn; }
   // Between two of its acks, since it entered the record.

@@ -690,10 +690,8 @@ void Primary::keep_joiner() {
 
 void Primary::keep_backup() {
   std::optional<std::string> fault = peer_fault();
-  if (!fault) session_.on_restoration_needed(peer_->last_ack().restoration_needed);
-  // A backup that awaits the repair has won no later epoch, and wins none before it has seen that.
-  if (!fault && session_.trust() == ArbiterSession::Trust::kRolledBack && session_.partner_awaits())
-    session_.restore();
+  // One that is leaving counts too, since it can be dropped only by way of a sound record.
+  if (peer_ && peer_->is_heard()) repair_rollback();
   if (!fault) peer_->is_overdue() ? session_.prepare_to_swap() : session_.never_mind();
   // A sick primary still asks, to learn soon that it has been replaced.
   const bool may_part = fault && session_.arbiter_answers();
@@ -703,6 +701,13 @@ void Primary::keep_backup() {
   // One machine releases at a time.
   if (!drops || (peer_ && peer_->may_release())) return;
   session_.swap(session_.with_only(replica_.self, *fault));
+}
+
+void Primary::repair_rollback() {
+  session_.on_restoration_needed(peer_->last_ack().restoration_needed);
+  // A backup that awaits the repair has won no later epoch, and wins none before it has seen that.
+  if (session_.trust() == ArbiterSession::Trust::kRolledBack && session_.partner_awaits())
+    session_.restore();
 }
 
 void Primary::drop_peer() {

@@ -86,6 +86,7 @@ class Primary : public Role {
   void claim_first_epoch();
   void keep_joiner();
   void keep_backup();
+  void repair_rollback();
   void drop_peer();
   std::optional<std::string> peer_fault() const;
   std::optional<Triage::Symptoms> symptoms() const;
