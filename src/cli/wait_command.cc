@@ -50,18 +50,6 @@ class Progress {
 // Each of these says what protection is still waiting for, if anything.
 using Obstacle = std::optional<std::string>;
 
-Obstacle look_at_fleet(const config::Config& config) {
-  auto overview = nlohmann::json::parse(daemon::survey_fleet(config).json());
-  std::vector<std::string> behind;
-  for (const auto& [name, pair] : overview["pairs"].items()) {
-    if (pair["state"] == "protected") continue;
-    if (!config.service.name.empty() && name != config.service.name) continue;
-    behind.push_back(fmt::format("{} is {}", name, pair["state"].get<std::string>()));
-  }
-  if (behind.empty()) return std::nullopt;
-  return fmt::format("{}", fmt::join(behind, ", "));
-}
-
 // A spare knows only the record, which outlives its replicas and shows none of their obstacles.
 Obstacle ask_replicas(const config::Config& config, const replica::Record& record) {
   for (const replica::Member& member : {record.primary, record.backup.value()}) {
@@ -69,6 +57,30 @@ Obstacle ask_replicas(const config::Config& config, const replica::Record& recor
     if (!said) return fmt::format("{} does not answer at {}", member.name, member.address);
     if (said->witness != member || said->record != record || !said->is_protected)
       return fmt::format("{} is not protected: see `abreast status` there", member.name);
+  }
+  return std::nullopt;
+}
+
+Obstacle look_at_fleet(const config::Config& config) {
+  const fleet::Overview survey = daemon::survey_fleet(config);
+  auto overview = nlohmann::json::parse(survey.json());
+  std::vector<std::string> behind;
+  std::vector<replica::Record> records;
+  for (const auto& [name, pair] : overview["pairs"].items()) {
+    if (!config.service.name.empty() && name != config.service.name) continue;
+    if (pair["state"] == "protected") {
+      records.push_back(survey.record_of(name).value());
+    } else {
+      behind.push_back(fmt::format("{} is {}", name, pair["state"].get<std::string>()));
+    }
+  }
+  if (!behind.empty()) return fmt::format("{}", fmt::join(behind, ", "));
+  // What a machine has said of itself outlives it by seconds.
+  for (const replica::Record& record : records) {
+    if (Obstacle obstacle = ask_replicas(config, record)) {
+      std::this_thread::sleep_for(kAskReplicasEvery);
+      return obstacle;
+    }
   }
   return std::nullopt;
 }

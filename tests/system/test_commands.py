@@ -184,6 +184,14 @@ class Watching(CommandTest):
         self.assert_says(lab.abreast("m2", *wait, "0"), 1, r"\(pair1 is \w+\)")
         self.assert_says(lab.abreast("m2", *wait, "10", "--service", "pair2"), 0, "Protected")
 
+    def test_wait_in_a_fleet_does_not_take_a_dead_pairs_last_words_for_protection(self):
+        lab = self.start_lab(pairs=1, spares=1)
+        [spare] = lab.status()["spares"]
+        wait = [spare, "wait", "--protected", "--timeout"]
+        self.assert_says(lab.abreast(*wait, "10"), 0, "Protected")
+        lab.fault("kill pair1:primary,pair1:backup")
+        self.assert_says(lab.abreast(*wait, "0"), 1, "Not protected")
+
 
 class StartingAfresh(CommandTest):
     def test_it_is_refused_while_a_replica_lives(self):

@@ -132,6 +132,10 @@ bool Overview::is_settled() const {
   });
 }
 
+std::optional<replica::Record> Overview::record_of(const std::string& service) const {
+  return find_record(reading_.records, service);
+}
+
 const Presence* Overview::working_for(const std::string& service,
                                       const std::string& machine) const {
   auto found = machines_.find(machine);
@@ -143,7 +147,7 @@ Json Overview::describe_pair(const std::string& service) const {
   Json pair = {{"state", "down"},   {"epoch", 0},          {"primary", nullptr},
                {"backup", nullptr}, {"claimant", nullptr}, {"warm_spare", nullptr},
                {"connections", 0},  {"note", ""}};
-  auto record = find_record(reading_.records, service);
+  auto record = record_of(service);
   if (!record) {
     pair["state"] = "unrecorded";
     pair["note"] =

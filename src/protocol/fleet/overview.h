@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "protocol/fleet/vacancy_registry.h"
+#include "protocol/membership/record.h"
 
 namespace abreast::fleet {
 
@@ -68,6 +69,7 @@ class Overview {
   // clock only makes it take more readings until all is settled.
   void read(Reading reading, Time now, int64_t unix_ms);
   bool is_settled() const;
+  std::optional<replica::Record> record_of(const std::string& service) const;
 
   // docs/fleet.md describes both.
   std::string json() const;
