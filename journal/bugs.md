@@ -134,6 +134,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 117 | [A gateway that begins to limit pings costs an idle pair one failover](bug-117-a-gateway-that-stops-echoing-costs-a-failover.md) | fixed |
 | 118 | [A stop left the service on a sick machine](bug-118-a-stop-left-the-service-on-a-sick-machine.md) | fixed |
 | 119 | [The simulated issuer reused its sequence numbers](bug-119-the-simulated-issuer-reused-its-numbers.md) | fixed |
+| 120 | [A primary that had once missed a file was put out after a switchover](bug-120-an-old-primary-was-put-out-for-a-closed-file.md) | fixed |
 | 121 | [A test raced its clients' limit on ARP](bug-121-a-test-raced-the-clients-arp.md) | fixed |
 | 122 | [Behind a very thin link, output is now and then held for over a second](bug-122-output-is-held-too-long-behind-a-very-thin-link.md) | fixed |
 | 123 | [The oracle forgot a connection whose RST was still being repeated](bug-123-the-oracle-forgot-a-reset-connection.md) | fixed |

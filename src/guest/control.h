@@ -226,8 +226,9 @@ struct Control {
   std::atomic<uint64_t> other_bytes;                  // see memory_in_use()
   alignas(128) std::atomic<uint64_t> finished_batch;  // from the guest
   alignas(128) std::atomic<uint32_t> resumes;
-  std::atomic<FileCheck> file_check;  // see `unlike_twin`
-  std::atomic<CutGuard> cut_guard;    // from the host
+  std::atomic<FileCheck> file_check;       // see `unlike_twin`
+  std::atomic<uint32_t> checks_all_files;  // from the host: the next check is to be like the first
+  std::atomic<CutGuard> cut_guard;         // from the host
   // The host sets it before it sleeps, and the guest clears it when it rings.
   alignas(128) std::atomic<uint32_t> host_asleep;
 

@@ -106,6 +106,7 @@ std::string answer(int fd, const std::string& line) {
   std::string word;
   std::istringstream(line) >> verb >> word;
   if (verb == "open") return outcome(file = open(word.c_str(), O_RDONLY));
+  if (verb == "close") return outcome(close(file));
   if (verb == "append")
     return outcome(file = open(word.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644));
   if (verb == "write") return outcome(write(file, word.data(), word.size()));

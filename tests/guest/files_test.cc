@@ -778,6 +778,17 @@ TEST_F(LargeFile, IsReadOnFromAnEqualCopy) {
   EXPECT_EQ(twin.process().unlike_twin(), std::nullopt);
 }
 
+TEST_F(LargeFile, ACopyThatStillDiffersIsFoundOutAgainOnceTheVerdictIsWithdrawn) {
+  replace_ending("wxyz");
+  Driver twin(in_folder());
+  fail_over(*session_, twin);
+  client().run();
+  twin.run(wire::Batch::kCut);
+  twin.process().reconsider_unlike_twin();
+  twin.run();
+  EXPECT_THAT(twin.process().unlike_twin(), Optional(HasSubstr("/cards")));
+}
+
 TEST_F(LargeFile, ACopyThatDiffersInWhatWasReadIsFoundOutAndNotRead) {
   replace_ending("wxyz");
   Driver twin(in_folder());

@@ -14,6 +14,7 @@ from pathlib import Path
 from lab import power, processes
 from lab.fleet import SMALL_PAIRS
 from lab.layout import SERVICE_PORT
+from lab.single_faults import wait_steady
 from lab.state import State
 from support import SystemTest, talk
 
@@ -151,6 +152,12 @@ class FleetAgent(LastCopyTest):
 
 
 class UnlikeJoiner(LastCopyTest):
+    def restart_without(self, lab, machine, folder):
+        with State.edit(lab.layout) as state:
+            script = f'mount -t tmpfs none {folder} && exec "$@"'
+            state.nodes[machine].command[:0] = ["sh", "-c", script, "sh"]
+        lab.fault("restart")
+
     def never_enters_the_record(self, mode):
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         folder.chmod(0o755)
@@ -161,12 +168,33 @@ class UnlikeJoiner(LastCopyTest):
         self.assertEqual(client.recv(100), b"ok\n")
         primary = lab.kill("backup")["primary"]
         joiner, earlier = "b" if primary == "a" else "a", len(lab.log(primary))
-        with State.edit(lab.layout) as state:
-            script = f'mount -t tmpfs none {folder} && exec "$@"'
-            state.nodes[joiner].command[:0] = ["sh", "-c", script, "sh"]
-        lab.fault("restart")
+        self.restart_without(lab, joiner, folder)
         lab.wait_for("its refusal", lambda _: "cannot be the twin" in lab.log(joiner))
         self.assertNotIn("enters the record", lab.log(primary)[earlier:])
+
+    def test_a_primary_that_once_missed_a_file_is_a_twin_after_a_switchover(self):
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        folder.chmod(0o755)
+        (folder / "rates").write_bytes(bytes(12 << 20))
+        settings = ["guest.files_mib=1"]
+        lab = self.start_lab(guest=["tests/file_server"], mode="periodic", set=settings)
+        client = self.connect(lab, timeout_s=20, port=7000)
+
+        def ask(line):
+            client.sendall(f"{line}\n".encode())
+            return client.recv(100)
+
+        lacking = "b" if lab.kill("backup")["primary"] == "a" else "a"
+        self.restart_without(lab, lacking, folder)
+        wait_steady(lab)
+        self.assertEqual(ask(f"open {folder}/rates"), b"ok\n")
+        lab.kill("primary")
+        self.assertEqual([ask("read 1"), ask("close")], [b"EIO\n", b"ok\n"])
+        lab.restart()
+        wait_steady(lab)
+        lab.output_of(lacking, "switchover")
+        wait_steady(lab)
+        self.assertNotIn("cannot be the twin", lab.log(lacking))
 
     def test_one_that_lacks_an_open_file_never_enters_the_record(self):
         self.never_enters_the_record("lockstep")

@@ -196,7 +196,7 @@ Node* DiskOrigin::find_node(const Path& path, const struct stat& status) {
 
 void DiskOrigin::check_open_files() {
   const int64_t checked_at_ns = std::exchange(machine().files_checked_at_ns, now_ns());
-  const bool is_first = checked_at_ns == 0;
+  const bool is_first = control().checks_all_files.exchange(0) != 0 || checked_at_ns == 0;
   const bool is_new_second = checked_at_ns / kSecond != now_ns() / kSecond;
   opened->visit_while([&](const DiskOrigin& origin) {
     const bool has_copy = origin.node_.has_whole_copy();

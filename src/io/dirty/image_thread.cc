@@ -29,6 +29,8 @@ void ImageThread::switch_over(uint64_t epoch) {
   stop();
   while (commands_.take() || news_.take()) {
   }
+  // A file that this machine missed as the primary may have been closed long since.
+  if (sender_) image_.guest().reconsider_unlike_twin();
   start(sender_ ? Role::kReceiver : Role::kSender, epoch, true);
 }
 

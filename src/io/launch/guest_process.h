@@ -177,6 +177,11 @@ class GuestProcess {
     control_->file_check = guest::FileCheck::kAsked;
     wake_core(0);
   }
+  // Withdraws unlike_twin() of a parked guest, which gives it again at its next check if it is
+  // still true.
+  void reconsider_unlike_twin() const {
+    if (control_->unlike_twin.given.exchange(0) != 0) control_->checks_all_files = 1;
+  }
   bool is_checking_files() const { return control_->file_check != guest::FileCheck::kOver; }
   // Unless the guest has begun.
   void call_off_file_check() const {
