@@ -33,6 +33,7 @@ class ArbiterSession {
   const Record& record() const { return record_; }
   int64_t version() const { return version_; }
   Trust trust() const { return trust_; }
+  bool is_joining() const { return record_.epoch > 0 && !record_.names(self_); }
   // What an arbiter that is not sound holds.
   std::optional<Record> found() const { return decode_record(seen_.value_or("")); }
   // The other replica, or the one that a swap of unknown outcome may have made it. Null if none.
@@ -139,7 +140,6 @@ class ArbiterSession {
   };
 
   bool is_alone() const { return record_.primary == self_ && !record_.backup; }
-  bool is_joining() const { return record_.epoch > 0 && !record_.names(self_); }
   bool is_inquired_of() const;
   bool is_rival(const Record& other) const;
   void yield_to(const Record& rival);

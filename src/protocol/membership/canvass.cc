@@ -15,6 +15,8 @@ constexpr Duration kArbiterMayForgetWithin = 1s;
 constexpr Duration kMemberMayForgetWithin = 1500ms;
 static_assert(std::max(kAskAfter, kAskEvery) + kSilentAfter < kArbiterMayForgetWithin);
 
+// The longest that a partner is granted, and time for the news of it to come back.
+constexpr Duration kLeasesEndWithin = 1s;
 // From an arbiter's return until a lone primary has found its record lost, and said so there.
 constexpr Duration kNoticeIsPostedWithin = 600ms;
 constexpr Duration kRenewNoticeEvery = 2s;  // the arbiter may lose that too
@@ -200,7 +202,13 @@ bool Canvass::members_cannot_have_forgotten() const {
 // Only an operator could have gone on without a replica that has no partner. But a joiner may yet
 // learn that it has one.
 bool Canvass::members_vouch() const {
-  return session_->partner() == nullptr || members_cannot_have_forgotten();
+  return !another_has_served() &&
+         (session_->partner() == nullptr || members_cannot_have_forgotten());
+}
+
+// A joiner's primary serves by right.
+bool Canvass::another_has_served() const {
+  return session_ && !session_->is_joining() && announced_at_ > in_touch_at_ + kLeasesEndWithin;
 }
 
 // A write that is tried while the arbiter is away would be the first thing to reach a restored one.

@@ -34,13 +34,19 @@ class Canvass {
   // The other replica had not gone on alone by then.
   void note_in_touch(Time at) { in_touch_at_ = std::max(in_touch_at_, std::min(at, clocks_.now)); }
 
+  // Another machine has claimed the service's address on the clients' network, which takes a lease.
+  void note_announcement(Time at) { announced_at_ = std::max(announced_at_, at); }
+  // And no lease of this replica's can have lasted so long, whatever the arbiter shows.
+  bool another_has_served() const;
+
   // Asks whatever is due, and holds the session's writes or lets them go.
   void advance();
   // Takes every reply of the arbiter's, and says whether it was to a request from here.
   bool on_reply(const ArbiterReply& reply);
   void on_testimony(uint64_t id, const std::optional<Testimony>& testimony);
 
-  // The other replica is silent, and too few members answer to make up for one that has forgotten.
+  // The other replica is silent. And another has served, or too few members answer to make up for
+  // one that has forgotten.
   bool lacks_proof() const;
 
   // A replica whose record is lost says so at the arbiter, where others will look for it.
@@ -98,6 +104,7 @@ class Canvass {
   MemberLives lives_;
   MemberLinks links_;
   Time in_touch_at_ = Time::min();
+  Time announced_at_ = Time::min();
   Time members_vouched_at_ = Time::min();
   std::string term_;
   Time term_changed_at_ = Time::min();

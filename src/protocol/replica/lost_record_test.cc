@@ -134,6 +134,64 @@ TEST_F(LostRecordTest, BackupThatWakesHeedsAMachineThatHasKeptOnlyALaterRecord) 
   EXPECT_TRUE(serves_within('B', 1s));
 }
 
+// The primary has a copy of the arbiter to itself, and is revived there.
+class RevivalAtACopyTest : public LostRecordTest {
+ protected:
+  bool backup_serves_too(bool hears_primary) {
+    a().stray_arbiter.emplace();
+    a().control_held = b().control_held = b().arbiter_cut = true;
+    pair.run(1s);
+    EXPECT_TRUE(
+        pair.run_until([&] { return a().node().restore_record(true) == Restoration::kUnderWay; }));
+    const size_t earlier = a().frames_out.size();
+    EXPECT_TRUE(serves_within('A', 1s));
+    pair.run(100ms);
+    if (hears_primary) b().frames_in.assign(a().frames_out.begin() + earlier, a().frames_out.end());
+    b().arbiter_cut = false;
+    return serves_within('B', 5s);
+  }
+};
+
+TEST_F(RevivalAtACopyTest, BackupDoesNotTakeOverIfItHasHeardTheAddressAnnounced) {
+  EXPECT_FALSE(backup_serves_too(true));
+  EXPECT_THAT(b().status().note, HasSubstr("announced"));
+  EXPECT_EQ(b().node().restore_record(false), Restoration::kNeedsConfirmation);
+}
+
+TEST_F(RevivalAtACopyTest, NorIfTheTwoShareNothing) {
+  const bool serves = backup_serves_too(false);
+  support::known_bug(83, [&] { EXPECT_FALSE(serves); });
+}
+
+TEST_F(LostRecordTest, LonePrimaryThatHasHeardARevivalAnnouncedCannotProveItsStateAfterAWipe) {
+  leave_behind(b());
+  a().arbiter_cut = a().control_held = true;
+  pair.arbiter = {};
+  b().frozen = false;
+  pair.run(2s);
+  const size_t earlier = b().frames_out.size();
+  ASSERT_TRUE(
+      pair.run_until([&] { return b().node().restore_record(true) == Restoration::kUnderWay; }));
+  ASSERT_TRUE(serves_within('B', 1s));
+  pair.run(100ms);
+  a().frames_in.assign(b().frames_out.begin() + earlier, b().frames_out.end());
+  pair.kill('B');
+  pair.arbiter = {};
+  a().arbiter_cut = false;
+  pair.run(2s);
+  EXPECT_EQ(a().node().restore_record(false), Restoration::kNeedsConfirmation);
+}
+
+TEST_F(LostRecordTest, AnnouncementsUnderTheBackupsOwnLeaseDoNotHoldUpItsTakeover) {
+  b().arbiter_cut = true;
+  pair.run(2s);
+  b().frames_in.assign(a().frames_out.begin(), a().frames_out.end());
+  pair.kill('A');
+  pair.run(3s);
+  b().arbiter_cut = false;
+  EXPECT_TRUE(serves_within('B', 2s));
+}
+
 TEST_F(LostRecordTest, SpareForgetsALaterRecordOnceItSeesAnEarlierOneInUse) {
   leave_behind(b());
   Record later = pair.arbiter.record();

@@ -15,6 +15,11 @@ constexpr const char* kWaitingToLeave =
     "Asked to stop, but the service can't do without this replica yet: it will end once another "
     "serves alone. SIGKILL ends it at once, with whatever state only it has.";
 
+static bool is_lone_primarys_announcement(const wire::Arp& arp, const Settings& settings) {
+  return !arp.is_reply && arp.sender == settings.service_address && arp.target == arp.sender &&
+         arp.sender_mac != settings.mac && arp.sender_mac != settings.shared_mac;
+}
+
 Node::Node(Environment& environment, Settings settings, Time now)
     : replica_(environment, std::move(settings)) {
   replica_.clocks = {now, now};
@@ -178,6 +183,8 @@ void Node::on_frame(Bytes bytes, bool checksum_trusted, Duration waited) {
   if (is_shared) replica_.shared_mac.on_frame();
   if (frame && frame->type == wire::kEtherTypeArp) {
     if (auto arp = wire::parse_arp(frame->payload)) {
+      if (is_lone_primarys_announcement(*arp, replica_.settings))
+        replica_.canvass.note_announcement(replica_.clocks.now - waited);
       if (is_shared) replica_.shared_mac.on_arp(*arp);
       if (!is_shared) {
         replica_.gateway_probe.on_arp(*arp, waited);
@@ -314,7 +321,9 @@ Restoration Node::restore_record(bool confirmed) {
     session->give_up_on_record();
   }
   if (!session || session->trust() == ArbiterSession::Trust::kSound) return Restoration::kNotNeeded;
-  switch (session->inquire(confirmed)) {
+  // With a partner, an inquiry finds that out.
+  const bool was_overtaken = session->partner() == nullptr && replica_.canvass.another_has_served();
+  switch (was_overtaken ? ArbiterSession::Standing::kMayBeStale : session->inquire(confirmed)) {
     case ArbiterSession::Standing::kLatest:
       session->restore();
       break;
@@ -343,12 +352,7 @@ Status Node::status() const {
     status.note = note_on(status.obstacle);
   }
   if (replica_.leaving && !status.is_protected) status.note = kWaitingToLeave;
-  if (replica_.canvass.lacks_proof()) {
-    status.note = fmt::format(
-        "This replica was out of touch, and {} may have gone on without it, for all that the "
-        "members of etcd which answer can prove. Bring back that replica, or the other members.",
-        replica_.session->partner()->name);
-  }
+  if (replica_.canvass.lacks_proof()) status.note = note_on_gap();
   if (replica_.session && replica_.session->trust() != ArbiterSession::Trust::kSound) {
     status.is_protected = false;
     status.record_lost = true;
@@ -356,6 +360,17 @@ Status Node::status() const {
     if (replica_.leaving) status.note += fmt::format(" {}", kWaitingToLeave);
   }
   return status;
+}
+
+std::string Node::note_on_gap() const {
+  if (replica_.canvass.another_has_served()) {
+    return "This replica was out of touch, and another has announced the service's address since, "
+           "so its state may be stale. Bring back that replica, or see the runbook.";
+  }
+  return fmt::format(
+      "This replica was out of touch, and {} may have gone on without it, for all that the "
+      "members of etcd which answer can prove. Bring back that replica, or the other members.",
+      replica_.session->partner()->name);
 }
 
 std::string Node::note_on_lost_record() const {

@@ -98,6 +98,7 @@ class Node {
   Time advance_role();
   bool is_dispensable() const;
   Testimony testify() const;
+  std::string note_on_gap() const;
   std::string note_on_lost_record() const;
   void change_role();
   void note_history();
