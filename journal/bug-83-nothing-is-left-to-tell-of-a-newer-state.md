@@ -4,29 +4,40 @@ Found by: outside testing.
 
 **How it shows.** A backup is paused, and its primary goes on alone. The primary dies or is cut off from everything, and all of etcd is then put back to a snapshot from just before it went alone. The backup wakes, takes over, and serves a state that clients have seen overtaken.
 A revival that is followed by a wipe does the same to a lone primary that was away for both.
-So does a revival that is written to a copy of etcd, while the old backup still reaches the first etcd and not its primary. The simulator has no excuse for that, and failed on it once in some 200,000 runs.
+And a primary may be revived at a copy of etcd, while its backup is cut off from it and still reaches the first etcd. Both then serve.
 
-**Open: no fix is possible.** Compare two runs. In the first, the backup is paused, the primary dies at that very moment, and etcd is merely restarted. In the second, the primary first goes alone and answers clients, then dies, and etcd is restored from a snapshot of that moment.
+**Open: no fix is possible.** Compare two runs. In the first, the backup's machine is paused, the primary's dies for good at that very moment, and etcd is merely restarted. In the second, the primary first goes alone and answers clients, then dies, and etcd's folders are copied back from a snapshot of that moment.
 The backup's memory, every member's disk, and every answer that any machine can give are the same in both. So the backup does the same in both. In the first it has the only copy of all that clients were told, and must serve: a pause may cost time, but not the service. So it serves in the second.
+
+The revival at a copy takes three runs, in which the two machines share no network. In the first the primary is dead, and the backup must take over. In the second the backup is dead and etcd has lost the record, and the operator's revival must work.
+In the third the backup is told all that it is in the first, and the primary and its operator all that they are in the second. Only the operator can tell, by looking: the command names the silent replica, and says to restart it.
 
 | tried | why it is no fix |
 |---|---|
 | Never go on after a gap without the partner's word | It gives up the first run. An outage of etcd together with one machine, such as a rack's power, would need an operator and reset every connection. |
-| Keep the epoch on each machine's disk | The machine that knows is the one that is gone. |
-| Look at etcd's term or revision | A restart raises the term in both runs, and other services raise the revision. |
+| Keep the epoch on each machine's disk | The machine that knows is the one that is gone. It helps once that is back: see below. |
+| Look at etcd's term or revision | With the folders copied back, a restart raises the term in both runs, and other services raise the revision. |
 | Ask the clients | Only one with a connection that moved on could tell, by an ACK for bytes never sent, and any stranger can forge that. |
 
 Wherever a living replica or a member remembers the newer record, that is used: see [bug 24](bug-24-a-member-that-had-lost-its-disk-brought-back-an-old-state.md) and [bug 27](bug-27-a-backup-took-over-after-a-rollback-without-asking-its-primary.md).
-The argument needs the two runs to be the same in everything: etcd's folders are copied back whole, and the primary's machine stays away. Where they differ a little, a fix is possible, and not every such case has one yet:
+The argument needs the runs to be the same in everything. Where they differ a little, this is done:
 
 | what differs | what is made of it |
 |---|---|
 | A version, or the replica's own tally, is lower than it has seen | It notices: [bug 108](bug-108-a-write-was-first-to-reach-a-restored-etcd.md). |
-| `etcdctl snapshot restore` has given the cluster another ID | A replica with a partner gives up its record. |
-| It has kept the ID, but begun the log again, so the term or the place in the log is lower | **Not used.** |
-| A machine that it knows has no state, but has seen a later record | **Not used.** A spare's testimony would have to give that record. To outlast a restart it would have to be on the disk. |
-| The newer replica is of a history that was created on an empty etcd, and can reach only etcd | **Not used.** Its notice can't be told from one of an older history that came back with a snapshot, which would silence a sound replica for good. |
+| `etcdctl snapshot restore` has given the cluster another ID, or kept that and [begun the log again](../src/io/etcd/etcd_log.h) | A replica with a partner gives up its record. The term was tried first, but it is often the same as before. |
+| A machine that it knows has lost its state, but has seen a later record | That machine tells the record, which it [keeps on its disk](../src/daemon/loop/kept_record.h), and the stale replica stays silent. |
+| The newer replica took the address, and the stale one heard the announcement on the clients' network | If that came a second or more into its gap, no lease of its own explains it, and it stays silent. |
+| The newer replica is of a history that was created on an empty etcd, on a machine of the old record, and can reach only etcd | Its notice says that it has found the old record, which names an earlier life of its machine. The stale replica stays silent. |
+| The same, but on other machines | Nothing. The two histories know nothing of each other, so the stale replica is told just what a sound one is when a replica of an older history wakes. Only wall clocks could order them. |
+
+Three traces are still not used, each by choice, and none was tried. The kept record is not synced, since a thread that waits for a disk would put off the end of a killed process, so a loss of power in the next seconds can lose it.
+A fleet's machine tells it only while it works for that service. And a replica without a partner ignores the log, since only an operator can have gone on without it.
+
+**Cost.** A backup whose primary is lost needs `--revive` after `etcdctl snapshot restore`, even if the snapshot had everything. So does any replica if some other host announces the service's address during its gap: ARP can be forged.
+A replica of a pair asks one member for its status every 10 s, and after a gap each member, which takes one more round trip. Each machine has one more thread and one small file. A testimony has two more fields.
 
 Before restoring etcd from a snapshot, stop any replica that has been out of touch since it was taken.
 
-**Test.** `BackupServesNoOldStateEvenIfNothingIsLeftOfTheNewer` in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc), which is expected to fail. The simulator counts such runs, and the model has `limit_any_snapshot`.
+**Tests.** `BackupServesNoOldStateEvenIfNothingIsLeftOfTheNewer` and `RevivalAtACopyTest.NorIfTheTwoShareNothing` in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc) are expected to fail. The simulator counts such runs, and the model has `limit_any_snapshot`.
+The table's rows have tests in the same file, in [etcd_test.cc](../src/io/etcd/etcd_test.cc) and in [test_old_states.py](../tests/system/test_old_states.py), and `sim_catches_later_record_forgotten`.

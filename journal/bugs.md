@@ -149,3 +149,4 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 129 | [`abreast limits` failed against a replica of the release before](bug-129-limits-failed-against-an-older-replica.md) | fixed |
 | 130 | [`shutdown` of a Unix listener woke no thread in `accept`](bug-130-shutdown-of-a-unix-listener-woke-nobody.md) | fixed |
 | 135 | [A new primary called its network full for good](bug-135-a-new-primary-called-its-network-full.md) | fixed |
+| 131 | [A backup that was leaving kept its pair from repairing a rollback](bug-131-a-leaving-backup-blocked-the-repair-of-a-rollback.md) | fixed |

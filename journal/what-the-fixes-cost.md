@@ -30,3 +30,4 @@ These are waits that `6b8b72c` did not have. Each bought an end to lost data or 
 | 7 | A backup's process is stopped, or dies within 30 s of a pause. | Clients wait for up to 400 ms, and not 100. |
 | 24 | A replica has been out of touch with etcd for a second. | It serves again up to 0.5 s later. If its partner is gone, one member is away and a second was restarted, it waits for either to be back, or for `--revive`. |
 | 124 | A machine was put out for losing frames. | It stays out for 3 s. |
+That of bug [83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md) has each ask one member for its status as often, and has every machine write a small file whenever the record changes.

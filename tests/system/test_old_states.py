@@ -5,8 +5,8 @@ import shutil
 import time
 from pathlib import Path
 
-from lab import arbiter, processes
-from lab.layout import ARBITER, LINK, address
+from lab import arbiter, power, processes
+from lab.layout import ARBITER, LINK, MEMBERS, address
 from lab.single_faults import wait_steady
 from lab.state import State
 from support.faults import FaultTest
@@ -172,6 +172,30 @@ class Members(CounterTest):
         lab.wait_for("the spare", lambda now: (now["machines"][old] or {}).get("epoch"))
         lab.fault("resume")
         self.wait_record_lost(lab, before["backup"])
+        self.assert_silent(lab, 1)
+
+    def test_a_backup_that_wakes_notices_that_etcd_was_restored_by_etcdctl(self):
+        lab, client = self.start_counter()
+        before, snapshot = lab.status(), lab.layout.file("snapshot")
+        old, stale = before["primary"], before["backup"]
+        etcdctl = ["etcdctl", f"--endpoints={arbiter.client_url('etcd1', False)}", "snapshot"]
+        self.assert_succeeds(lab.run_on(old, ["ip", "link", "set", ARBITER, "down"]))
+        time.sleep(2)  # for some revisions
+        lab.fault(f"pause {stale}")
+        self.assert_succeeds(lab.run_on("etcd1", [*etcdctl, "save", snapshot]))
+        self.assert_succeeds(lab.run_on(old, ["ip", "link", "set", ARBITER, "up"]))
+        lab.wait_new_epoch(before)
+        self.assertEqual(count(client), 1)
+        lab.fault(f"kill {old}")
+        for member in MEMBERS:
+            self.take_disk(lab, member)
+            kept = ("--name=", "--data-dir=", "--initial-cluster=", "--initial-advertise-peer")
+            flags = [word for word in lab.state().nodes[member].command if word.startswith(kept)]
+            self.assert_succeeds(lab.run_on("clients", [*etcdctl, "restore", snapshot, *flags]))
+        with State.edit(lab.layout) as state:
+            power.restart(state, MEMBERS)
+        lab.fault("resume")
+        self.wait_record_lost(lab, stale)
         self.assert_silent(lab, 1)
 
 
