@@ -23,7 +23,8 @@ T take_front(std::deque<T>& queue) {
 }  // namespace
 
 ScriptedEnvironment::ScriptedEnvironment(replica::Settings settings, uint32_t seed,
-                                         ScriptedArbiter& arbiter, Time now, std::string kept_record)
+                                         ScriptedArbiter& arbiter, Time now,
+                                         std::string kept_record)
     : gateway(settings.probed_gateway),
       name_(settings.name.at(0)),
       random_(seed),

@@ -14,8 +14,8 @@ namespace abreast::support {
 class ScriptedEnvironment : public replica::Environment {
  public:
   // `name` is one letter. `arbiter` must outlive the machine.
-  ScriptedEnvironment(replica::Settings settings, uint32_t seed, ScriptedArbiter& arbiter,
-                      Time now, std::string kept_record = "");
+  ScriptedEnvironment(replica::Settings settings, uint32_t seed, ScriptedArbiter& arbiter, Time now,
+                      std::string kept_record = "");
   // The peer hears nothing of it, as when power is lost.
   ~ScriptedEnvironment() override;
 

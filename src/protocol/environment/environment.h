@@ -65,8 +65,8 @@ struct ArbiterRequest {
 
 // One process of a member of the arbiter.
 struct MemberLife {
-  std::string start;   // differs after a restart
-  uint64_t asked = 0;  // by anybody, since then
+  std::string start;               // differs after a restart
+  uint64_t asked = 0;              // by anybody, since then
   Duration age = Duration::max();  // by two machines' wall clocks, so only a reason for doubt
   // The members that it is connected to, and how often it has lost each. Nothing if it doesn't say.
   std::optional<std::map<std::string, uint64_t>> peers;

@@ -95,7 +95,7 @@ class Canvass {
   std::optional<ArbiterSession>& session_;
   std::vector<std::string> acquaintances_;  // the latest last
   std::optional<Record> latest_seen_;
-  size_t addresses_ = 1;                    // at which members can be asked
+  size_t addresses_ = 1;  // at which members can be asked
   size_t members_ = 1;
   size_t cluster_size_ = SIZE_MAX;  // by its own list, if that is known
   std::deque<Round> rounds_;

@@ -328,9 +328,11 @@ TEST_F(LostRecordTest, MembersThatNeverAnswerAreInspectedOneAtATimeAndNotAtAllBy
   const auto inspections_by = [&](ScriptedEnvironment& machine) {
     std::vector<Time> times;
     for (const Time end = pair.now() + 30s; pair.now() < end; pair.run(1ms)) {
-      times.resize(times.size() + std::erase_if(machine.requests, [](const ArbiterRequest& each) {
-                                    return each.kind == ArbiterRequest::Kind::kInspect;
-                                  }),
+      times.resize(times.size() + std::erase_if(machine.requests,
+                                                [](const ArbiterRequest& each) {
+                                                  return each.kind ==
+                                                         ArbiterRequest::Kind::kInspect;
+                                                }),
                    pair.now());
     }
     return times;

@@ -53,7 +53,7 @@ class Spare : public Role {
 
   std::optional<Record> record_;
   int64_t version_ = 0;
-  Time written_at_{};     // when the version was first seen
+  Time written_at_{};  // when the version was first seen
   std::string note_;
   std::optional<std::string> unlike_pair_;
   uint64_t first_request_id_;
