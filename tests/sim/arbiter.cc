@@ -106,6 +106,13 @@ void Arbiter::note_told(const Host& host, const ArbiterReply& reply) {
   known.tally = std::max(known.tally, progress_of(reply.text, reply.tally.value_or(0)));
 }
 
+void Arbiter::note_told(const Host& host, const replica::Testimony& testimony) {
+  const Record theirs = testimony.record.value_or(Record{});
+  if (testimony.has_lost_record && testimony.witness == theirs.primary && theirs.backup &&
+      host.is(*theirs.backup))
+    told(host).lost_restoration = theirs.restoration;
+}
+
 Arbiter::Cluster& Arbiter::cluster_of(const Host& host) {
   const bool strays = split_ && split_->machine == host.index() && world_.now() < split_->until;
   return strays ? split_->stray : cluster_;
@@ -175,12 +182,19 @@ void Arbiter::write(const Host& host, const ArbiterRequest& request, const Told&
                        known.tally <= progress_of(old.text, old.tallies.at(host.index())),
                    "P5: {} went on from an old record, though a version knew better", host.name());
     judge_stale_write(host, request);
+  } else if (hides_revival_ && !strays && !restores && changed) {
+    world_.require(known.lost_restoration < overwritten.restoration,
+                   "P5: {} went on from an old record, though its primary had warned it",
+                   host.name());
+    world_.count("takeovers beside a revival at a copy of the arbiter");
+    judge_stale_write(host, request);
   }
   states.push_back({request.next, states.back().version + 1, states.back().tallies});
   if (request.most_tally) ++states.back().tallies.at(host.index());
   if (changed) {
     latest_ = request.next;
     hides_loss_ &= strays;
+    hides_revival_ = strays && (hides_revival_ || next.reason == replica::kRevivedReason);
     world_.trace("arbiter: {} writes {}", host.name(), request.next);
     world_.oracle->on_new_record(next, restores);
   }
@@ -242,7 +256,8 @@ bool Arbiter::could_read_notice(const Host& host) {
 
 void Arbiter::watch_witnesses() {
   for (const auto& host : world_.hosts) {
-    if (!hides_loss_ || !has_witness(*host)) unwitnessed_at_.at(host->index()) = world_.now();
+    if (!(hides_loss_ || hides_revival_) || !has_witness(*host))
+      unwitnessed_at_.at(host->index()) = world_.now();
     if (!hides_loss_ || !could_read_notice(*host))
       without_notice_at_.at(host->index()) = world_.now();
   }

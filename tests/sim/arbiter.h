@@ -3,7 +3,7 @@
 #pragma once
 
 #include "protocol/environment/environment.h"
-#include "protocol/membership/record.h"
+#include "protocol/membership/testimony.h"
 #include "sim/world.h"
 
 namespace abreast::sim {
@@ -19,6 +19,7 @@ class Arbiter {
 
   // The machine's process is taking this answer in.
   void note_told(const Host& host, const replica::ArbiterReply& reply);
+  void note_told(const Host& host, const replica::Testimony& testimony);
 
   void wipe();
   // To any earlier state that a replica could tell from the present one: see docs/simulator.md.
@@ -63,11 +64,12 @@ class Arbiter {
   };
   // How far a state has got. A restoration begins the versions anew.
   using Progress = std::pair<uint64_t, int64_t>;
-  // What the arbiter's own answers have told one process, whatever that has made of them.
+  // What answers have told one process, whatever that has made of them.
   struct Told {
     uint64_t incarnation = 0;
     Progress furthest;
-    Progress tally;  // its own
+    Progress tally;                            // its own
+    std::optional<uint64_t> lost_restoration;  // of the record that its primary says it has lost
   };
 
   static Progress progress_of(const std::optional<std::string>& text, int64_t version);
@@ -96,6 +98,7 @@ class Arbiter {
   bool lacks_member_;  // throughout the run
   Time down_until_{};
   bool hides_loss_ = false;  // cluster_ is behind latest_, and some replica's version can't show it
+  bool hides_revival_ = false;  // latest_ comes of one at an arbiter that had split off
   std::array<State, kMaxMachines> last_seen_;  // as each machine's requests show
   std::array<Time, kMaxMachines>
       unwitnessed_at_{};  // when nobody could have told it of a later record

@@ -124,7 +124,11 @@ bool Host::answers(const Host& other) const {
 void Host::ask_machine(uint64_t id, const std::string& address) {
   Host& other = *world_.hosts.at(address.at(0) - 'a');
   auto answer = [this, id, post = mailbox()](const std::optional<std::string>& text) {
-    post([this, id, text] { process_->node->on_testimony(id, text); });
+    post([this, id, text] {
+      if (auto said = replica::decode_testimony(text.value_or("")))
+        world_.arbiter->note_told(*this, *said);
+      process_->node->on_testimony(id, text);
+    });
   };
   auto arrive = [this, &other, answer] {
     if (!other.answers(*this)) {

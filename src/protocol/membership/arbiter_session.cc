@@ -288,6 +288,10 @@ bool ArbiterSession::on_testimony(const Testimony& testimony) {
   const Record& theirs = testimony.record.value();
   on_living_replica(testimony.witness, theirs);
   if (partner() == nullptr || testimony.witness != *partner() || !theirs.names(self_)) return false;
+  // As its heartbeats would say, if they were heard. Its arbiter may not be this replica's.
+  if (testimony.has_lost_record && theirs.primary == testimony.witness &&
+      theirs.restoration >= record_.restoration)
+    give_up_on_record();
   if ((theirs == record_ || theirs == next_) &&
       testimony.awaited_restoration == record_.restoration + 1) {
     partner_awaits_ = true;

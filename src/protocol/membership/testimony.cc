@@ -15,6 +15,7 @@ void from_json(const nlohmann::json& json, Testimony& testimony) {
   json.at("awaited_restoration").get_to(testimony.awaited_restoration);
   json.at("acquaintances").get_to(testimony.acquaintances);
   testimony.is_protected = json.value("protected", false);
+  testimony.has_lost_record = json.value("record_lost", false);
 }
 
 std::string encode_testimony(const Testimony& testimony) {
@@ -25,6 +26,7 @@ std::string encode_testimony(const Testimony& testimony) {
                          {"awaited_restoration", testimony.awaited_restoration},
                          {"acquaintances", testimony.acquaintances}};
   if (testimony.record) json["record"] = *testimony.record;
+  if (testimony.has_lost_record) json["record_lost"] = true;
   if (testimony.latest_seen) json["latest_seen"] = *testimony.latest_seen;
   if (testimony.found) json["found"] = *testimony.found;
   return json_text(json);

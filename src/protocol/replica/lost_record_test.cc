@@ -163,6 +163,21 @@ TEST_F(RevivalAtACopyTest, NorIfTheTwoShareNothing) {
   support::known_bug(83, [&] { EXPECT_FALSE(serves); });
 }
 
+// No heartbeat says so, since the link is down.
+TEST_F(RevivalAtACopyTest, NorIfItsPrimaryHasJustToldItOfTheLoss) {
+  a().stray_arbiter.emplace();
+  b().arbiter_cut = true;
+  a().hang_up();
+  a().node().on_link_down("it hung up");
+  pair.run(2s);
+  ASSERT_TRUE(
+      pair.run_until([&] { return a().node().restore_record(true) == Restoration::kUnderWay; }));
+  a().control_held = true;
+  b().arbiter_cut = false;
+  EXPECT_TRUE(serves_within('A', 1s));
+  EXPECT_FALSE(serves_within('B', 5s));
+}
+
 TEST_F(LostRecordTest, LonePrimaryThatHasHeardARevivalAnnouncedCannotProveItsStateAfterAWipe) {
   leave_behind(b());
   a().arbiter_cut = a().control_held = true;

@@ -291,6 +291,7 @@ Testimony Node::testify() const {
   own.record = replica_.session->record();
   own.serves = replica_.egress.has_lease();
   own.is_protected = status().is_protected;
+  own.has_lost_record = replica_.session->trust() != ArbiterSession::Trust::kSound;
   own.awaited_restoration = replica_.session->restoration_to_testify();
   return own;
 }
