@@ -391,7 +391,8 @@ bool Primary::wants_packets() {
 // Whenever input waits because of the backup, the fault may be this machine's.
 bool Primary::awaits_probes() const {
   if (triage_.seeks_evidence()) return true;
-  if (!session_.record().backup || !peer_) return false;
+  // While it is out of touch, another may announce the address: see Canvass.
+  if (!session_.record().backup || !peer_) return session_.is_out_of_touch(Duration{});
   const bool has_gateway = replica_.gateway_probe.gateway() != nullptr;
   return peer_->is_overdue() || peer_->lease_until() < replica_.clocks.now ||
          (has_gateway && batcher_.backup_lag() > tuning::kCongestedAt) ||
