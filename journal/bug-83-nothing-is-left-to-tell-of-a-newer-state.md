@@ -4,7 +4,7 @@ Found by: outside testing.
 
 **How it shows.** A backup is paused, and its primary goes on alone. The primary dies or is cut off from everything, and all of etcd is then put back to a snapshot from just before it went alone. The backup wakes, takes over, and serves a state that clients have seen overtaken.
 A revival that is followed by a wipe does the same to a lone primary that was away for both.
-And a primary may be revived at a copy of etcd, while its backup is cut off from it and still reaches the first etcd. Both then serve.
+And a primary may be revived at a copy of etcd, while its backup is cut off from it and still reaches the first etcd. Both then serve. The simulator failed on that once in some 200,000 runs (seed 237223265788027 at `d0a9beb`). There the backup could have heard the revived primary on the clients' network, which it now heeds.
 
 **Open: no fix is possible.** Compare two runs. In the first, the backup's machine is paused, the primary's dies for good at that very moment, and etcd is merely restarted. In the second, the primary first goes alone and answers clients, then dies, and etcd's folders are copied back from a snapshot of that moment.
 The backup's memory, every member's disk, and every answer that any machine can give are the same in both. So the backup does the same in both. In the first it has the only copy of all that clients were told, and must serve: a pause may cost time, but not the service. So it serves in the second.
@@ -28,6 +28,7 @@ The argument needs the runs to be the same in everything. Where they differ a li
 | `etcdctl snapshot restore` has given the cluster another ID, or kept that and [begun the log again](../src/io/etcd/etcd_log.h) | A replica with a partner gives up its record. The term was tried first, but it is often the same as before. |
 | A machine that it knows has lost its state, but has seen a later record | That machine tells the record, which it [keeps on its disk](../src/daemon/loop/kept_record.h), and the stale replica stays silent. |
 | The newer replica took the address, and the stale one heard the announcement on the clients' network | If that came a second or more into its gap, no lease of its own explains it, and it stays silent. |
+| The primary that is about to be revived can be asked, though its heartbeats aren't heard | Its testimony says that it has lost its record, and the backup gives up its own. |
 | The newer replica is of a history that was created on an empty etcd, on a machine of the old record, and can reach only etcd | Its notice says that it has found the old record, which names an earlier life of its machine. The stale replica stays silent. |
 | The same, but on other machines | Nothing. The two histories know nothing of each other, so the stale replica is told just what a sound one is when a replica of an older history wakes. Only wall clocks could order them. |
 
@@ -35,7 +36,7 @@ Three traces are still not used, each by choice, and none was tried. The kept re
 A fleet's machine tells it only while it works for that service. And a replica without a partner ignores the log, since only an operator can have gone on without it.
 
 **Cost.** A backup whose primary is lost needs `--revive` after `etcdctl snapshot restore`, even if the snapshot had everything. So does any replica if some other host announces the service's address during its gap: ARP can be forged.
-A replica of a pair asks one member for its status every 10 s, and after a gap each member, which takes one more round trip. Each machine has one more thread and one small file. A testimony has two more fields.
+A replica of a pair asks one member for its status every 10 s, and after a gap each member, which takes one more round trip. Each machine has one more thread and one small file. A testimony has three more fields.
 
 Before restoring etcd from a snapshot, stop any replica that has been out of touch since it was taken.
 

@@ -1,6 +1,7 @@
 #include "sim/arbiter.h"
 
 #include "sim/host.h"
+#include "sim/network.h"
 #include "sim/oracle.h"
 
 namespace abreast::sim {
@@ -113,6 +114,11 @@ void Arbiter::note_told(const Host& host, const replica::Testimony& testimony) {
     told(host).lost_restoration = theirs.restoration;
 }
 
+void Arbiter::note_heard(const Host& host, Bytes frame, Time arrived_at) {
+  told(host).has_heard_revival |= hides_revival_ && is_eager_announcement(frame) &&
+                                  arrived_at > in_touch_at_.at(host.index()) + kRestoringTakes;
+}
+
 Arbiter::Cluster& Arbiter::cluster_of(const Host& host) {
   const bool strays = split_ && split_->machine == host.index() && world_.now() < split_->until;
   return strays ? split_->stray : cluster_;
@@ -136,6 +142,7 @@ ArbiterReply Arbiter::apply(const Host& host, const ArbiterRequest& request, con
                      state.version <= request.most_version.value_or(state.version);
     done &= state.tallies.at(host.index()) <= request.most_tally.value_or(INT64_MAX);
     done &= !request.most_tally || state.tallies.at(host.index()) >= request.least_tally;
+    if (done || host.status().role == "joining") in_touch_at_.at(host.index()) = world_.now();
     if (done) {
       write(host, request, known);
       state = cluster.states.back();
@@ -183,7 +190,7 @@ void Arbiter::write(const Host& host, const ArbiterRequest& request, const Told&
                    "P5: {} went on from an old record, though a version knew better", host.name());
     judge_stale_write(host, request);
   } else if (hides_revival_ && !strays && !restores && changed) {
-    world_.require(known.lost_restoration < overwritten.restoration,
+    world_.require(known.lost_restoration < overwritten.restoration && !known.has_heard_revival,
                    "P5: {} went on from an old record, though its primary had warned it",
                    host.name());
     world_.count("takeovers beside a revival at a copy of the arbiter");
@@ -256,6 +263,9 @@ bool Arbiter::could_read_notice(const Host& host) {
 
 void Arbiter::watch_witnesses() {
   for (const auto& host : world_.hosts) {
+    told_.at(host->index()).has_heard_revival &= hides_revival_;
+    const bool is_cut_off = split_ && !world_.hosts.at(split_->machine)->answers(*host);
+    if (host->is_awake() && !is_cut_off) in_touch_at_.at(host->index()) = world_.now();
     if (!(hides_loss_ || hides_revival_) || !has_witness(*host))
       unwitnessed_at_.at(host->index()) = world_.now();
     if (!hides_loss_ || !could_read_notice(*host))

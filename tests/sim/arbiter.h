@@ -20,6 +20,10 @@ class Arbiter {
   // The machine's process is taking this answer in.
   void note_told(const Host& host, const replica::ArbiterReply& reply);
   void note_told(const Host& host, const replica::Testimony& testimony);
+  // Or a frame from the clients' network.
+  void note_heard(const Host& host, Bytes frame, Time arrived_at);
+  // The latest record comes of a revival at an arbiter that had split off.
+  bool hides_revival() const { return hides_revival_; }
 
   void wipe();
   // To any earlier state that a replica could tell from the present one: see docs/simulator.md.
@@ -70,6 +74,7 @@ class Arbiter {
     Progress furthest;
     Progress tally;                            // its own
     std::optional<uint64_t> lost_restoration;  // of the record that its primary says it has lost
+    bool has_heard_revival = false;  // so long after its last touch that no lease explains it
   };
 
   static Progress progress_of(const std::optional<std::string>& text, int64_t version);
@@ -98,8 +103,9 @@ class Arbiter {
   bool lacks_member_;  // throughout the run
   Time down_until_{};
   bool hides_loss_ = false;  // cluster_ is behind latest_, and some replica's version can't show it
-  bool hides_revival_ = false;  // latest_ comes of one at an arbiter that had split off
-  std::array<State, kMaxMachines> last_seen_;  // as each machine's requests show
+  bool hides_revival_ = false;
+  std::array<Time, kMaxMachines> in_touch_at_{};  // when it last may have been, with anybody
+  std::array<State, kMaxMachines> last_seen_;     // as each machine's requests show
   std::array<Time, kMaxMachines>
       unwitnessed_at_{};  // when nobody could have told it of a later record
   std::array<Time, kMaxMachines> without_notice_at_{};  // the same, by way of the arbiter

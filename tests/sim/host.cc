@@ -1,6 +1,7 @@
 #include "sim/host.h"
 
 #include "protocol/wire/ethernet.h"
+#include "sim/arbiter.h"
 #include "sim/oracle.h"
 #include "sim/replays.h"
 
@@ -228,6 +229,7 @@ void Host::read_frames() {
                                process.has_state);
     }
     process.reads_frame = true;
+    world_.arbiter->note_heard(*this, frame, world_.now() - (clock() - arrived_at));
     node.on_frame(frame, false, clock() - arrived_at);
     process.forwarding = process.reads_frame = false;
   }

@@ -1,5 +1,6 @@
 #include "sim/network.h"
 
+#include "sim/arbiter.h"
 #include "sim/client.h"
 #include "sim/faults.h"
 #include "sim/host.h"
@@ -85,6 +86,7 @@ void Network::switch_frame(const Buffer& frame) {
   auto arp = parsed.type == wire::kEtherTypeArp ? wire::parse_arp(parsed.payload) : std::nullopt;
   if (is_ping(frame)) return pass_ping(frame);
   if (arp && arp->sender == kServiceAddress) announced_mac_ = arp->sender_mac;
+  if (world_.arbiter->hides_revival() && is_eager_announcement(frame)) to_hosts_soon(frame);
   if (arp && !arp->is_reply &&
       (arp->sender == wire::Ipv4Address{} || arp->target == kProbedGateway))
     return pass_probe(frame, *arp);
@@ -237,6 +239,13 @@ Buffer make_frame(const wire::MacAddress& to, const wire::MacAddress& from, cons
   Buffer frame;
   wire::append_frame(frame, {to, from, wire::kEtherTypeIpv4, packet});
   return frame;
+}
+
+bool is_eager_announcement(Bytes frame) {
+  const wire::Frame parsed = wire::parse_frame(frame).value_or(wire::Frame{});
+  if (parsed.type != wire::kEtherTypeArp || parsed.payload.size() != wire::kArpBytes) return false;
+  const auto arp = wire::parse_arp(parsed.payload);
+  return arp && arp->sender == kServiceAddress && arp->target == kServiceAddress;
 }
 
 Buffer make_frame(const wire::MacAddress& to, const wire::MacAddress& from, const wire::Arp& arp) {

@@ -53,5 +53,7 @@ std::string describe(const wire::Segment& segment, wire::Sequence initial,
 
 // A replica's probe by ICMP.
 bool is_ping(Bytes frame);
+// One of those that a primary makes as it takes the address. Replicas' ports drop the later ones.
+bool is_eager_announcement(Bytes frame);
 
 }  // namespace abreast::sim
