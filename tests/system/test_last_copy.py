@@ -184,7 +184,8 @@ class UnlikeJoiner(LastCopyTest):
             client.sendall(f"{line}\n".encode())
             return client.recv(100)
 
-        lacking = "b" if lab.kill("backup")["primary"] == "a" else "a"
+        other = lab.kill("backup")["primary"]
+        lacking = "b" if other == "a" else "a"
         self.restart_without(lab, lacking, folder)
         wait_steady(lab)
         self.assertEqual(ask(f"open {folder}/rates"), b"ok\n")
@@ -192,7 +193,7 @@ class UnlikeJoiner(LastCopyTest):
         self.assertEqual([ask("read 1"), ask("close")], [b"EIO\n", b"ok\n"])
         lab.restart()
         wait_steady(lab)
-        lab.output_of(lacking, "switchover")
+        lab.output_of(other, "switchover")
         wait_steady(lab)
         self.assertNotIn("cannot be the twin", lab.log(lacking))
 
