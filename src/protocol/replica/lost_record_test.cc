@@ -212,8 +212,8 @@ TEST_F(LostRecordTest, SpareForgetsALaterRecordOnceItSeesAnEarlierOneInUse) {
   Record later = pair.arbiter.record();
   later.epoch += 5;
   b().keep_record(encode_record(later));
-  a().control_held = true;  // so nobody can join it
   pair.restart('B');
+  b().node().join_only_in(0);
   pair.run(500ms);
   EXPECT_EQ(b().kept_record(), pair.arbiter.text);
 }
