@@ -171,24 +171,30 @@ class FreedMemory(SystemTest):
             with path.open("r+") as file:  # in place, since it is mounted
                 file.write(f"MemTotal: {total_mib << 10:9} kB\nMemAvailable: {mib << 10:9} kB\n")
 
+    def fill_guest_and_shadow(self):
+        """Says by how many MiB, once the pair is protected and the growth is over."""
+        filled = self.ask("fill")
+        has_both = lambda now: now["protected"] and self.held_bytes(now["primary"]) > 2 * filled * MIB
+        self.lab.wait_for("the shadow to follow", has_both, 30)
+        time.sleep(1)
+        self.lab.wait_protected(30)
+        return filled
+
     def test_a_server_that_outgrows_both_machines_is_left_all_of_one(self):
         self.start_with_false_meminfo()
-        filled = self.ask("fill")
-        self.lab.checkpoint()
+        filled = self.fill_guest_and_shadow()
         primary, backup = map(self.lab.wait_protected().get, ("primary", "backup"))
         backups_process = self.lab.state().nodes[backup].process
         holds_it_once = lambda *_: self.held_bytes(primary) < 1.5 * filled * MIB
-        self.assertGreater(self.held_bytes(primary), 2 * filled * MIB)
-        time.sleep(1)  # so that it is not in a hurry
         self.leave_available(10)
         self.lab.wait_for("less in use", holds_it_once, 5)
         self.leave_available(10 + filled)
         self.assertEqual(self.ask("scatter"), 1)
         # To fill the shadow again would end the only copy.
-        self.lab.wait_for("the backup to end", lambda _: not processes.is_alive(backups_process))
+        is_refused = lambda *_: re.search("could not join: .*too little memory", self.lab.log(primary))
+        self.lab.wait_for("the backup to go", lambda _: is_refused() or not processes.is_alive(backups_process))
         self.lab.fault("restart")
-        refusal = "could not join: .*too little memory"
-        self.lab.wait_for("a refusal", lambda _: re.search(refusal, self.lab.log(primary)))
+        self.lab.wait_for("a refusal", is_refused)
         self.assertTrue(holds_it_once())
         self.leave_available(500)
         status = self.lab.wait_protected(20)
@@ -202,19 +208,20 @@ class FreedMemory(SystemTest):
         self.leave_available(1, 300, primary)
         time.sleep(0.5)  # until it has looked
         filled = self.ask("fill")
-        self.lab.wait_for("it to be alone", lambda now: now["serving"] and not now["backup"])
-        self.assertLess(self.held_bytes(primary), 1.5 * filled * MIB)
+        alone = self.lab.wait_for("a parting", lambda now: now["serving"] and not now["backup"])
+        self.assertIn("No backup can join for now", self.lab.log(primary))
+        if alone["primary"] == primary:  # Either may stay, as when a link fails.
+            self.assertLess(self.held_bytes(primary), 1.5 * filled * MIB)
         self.leave_available(3000, 4000)
-        status = self.lab.wait_protected(30)
+        time.sleep(0.5)
+        status = self.lab.restart(30)
         self.assertEqual(status["machines"][status["backup"]]["images_differed_total"], 0)
         self.lab.kill("primary")
         self.assertEqual(self.ask("fill"), filled)
 
     def test_a_burst_on_several_cores_does_not_fill_both_machines(self):
         self.start_with_false_meminfo(cores=4)
-        self.ask("fill")
-        self.lab.checkpoint()
-        time.sleep(1)
+        self.fill_guest_and_shadow()
         pids = {machine: self.pids_of(machine) for machine in "ab"}
         total_mib = {machine: held_bytes(*pids[machine]) // MIB + 66 for machine in pids}
         filled = set()

@@ -65,9 +65,9 @@ class StarvedJoiner(SystemTest):
 
         def mapped_bytes():
             status = Path(f"/proc/{guest}/status").read_text()
-            return int(re.search(r"RssShmem:\s*(\d+)", status)[1]) << 10
+            return sum(int(kib) << 10 for kib in re.findall(r"RssShmem:\s*(\d+)", status))
 
-        with contextlib.suppress(FileNotFoundError):  # A guest that has gone does nothing more.
+        with contextlib.suppress(OSError):  # A guest that has gone does nothing more.
             before = mapped_bytes()
             busy.unlink()
             lab.wait_for("their end", lambda _: not starved & self.populators(pid), 30)
