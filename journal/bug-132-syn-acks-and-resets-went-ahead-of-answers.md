@@ -9,6 +9,12 @@ Found by: a tester of this round.
 **Fix.** Such a SYN-ACK is a drawn repeat like any other: it is charged to its client's budget, and leaves after the answers that were waiting. A stray reset is no repeat, and 40,000 clients may rightly need one at once,
 so it has no budget. It waits for room, and takes turns with the answers, which thus keep half of a full outlet.
 
+At first the repeats of real connections' resets waited in that queue too, and a tester found that 2,679 of 15,000 were then dropped, which brought bug 52 back. They leave at once again.
+
+**Open.** The SYN-ACKs that timers repeat still leave at once, five for each SYN that is never completed. With that limit of 10,000 frames, 6,000 SYNs a second from new ports kept others waiting for 2.3 s.
+They could wait their turn too, but that would change how dials come through a takeover, and was not tried.
+All stray resets share one queue, so under a flood of 30,000 a second other clients' dials to a closed port were refused seconds late.
+
 **Cost.** Beyond 500 repeated SYNs at once from one address, and 1,000 a second, a dial waits for the server's timer. Of more than 4,096 resets that wait for room, the rest are dropped, and asked for again by their clients.
 
-**Tests.** `Greedy.DrawsOnlyItsBudgetByRepeatingASyn` in [hostile_test.cc](../tests/guest/hostile_test.cc), and `SoDoesASynAckThatItDrew` and `StrayResetsWaitForRoomAndTakeTurnsWithAnswers` in [comparator_test.cc](../src/protocol/lockstep/comparator_test.cc).
+**Tests.** `Greedy.DrawsOnlyItsBudgetByRepeatingASyn` in [hostile_test.cc](../tests/guest/hostile_test.cc), and `SoDoesASynAckThatItDrew` and `StrayResetsWaitForRoomAndTakeTurnsWithAnswers` in [comparator_test.cc](../src/protocol/lockstep/comparator_test.cc), where the open part's test is expected to fail.

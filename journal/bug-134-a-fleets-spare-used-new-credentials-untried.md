@@ -9,6 +9,10 @@ Found by: a tester of this round.
 **Fix.** The agent tries all of them, and hands [what last worked](../src/daemon/loop/credentials.h) to each replica and warm copy that it starts, in memory. The replica goes on from there as any other does.
 The agent tells clusters apart by its own presence, and shows its advice. A replica's watchdog now asks etcd by what is in use too, and not by the endpoints of its start.
 
+At first an agent took an empty etcd at once while its own was briefly away, and then would not come back. A tester found that. It now waits for a minute, as a replica does.
+
+**Open.** A mistake that makes the machine's own file unreadable still keeps each new replica from starting, though the status says that the earlier settings stay in use. The agent would have to hand over that file too, which was not tried.
+
 **Cost.** A fleet's replica holds up to seven more descriptors. A machine that is restarted still has only its files.
 
-**Test.** `Etcd.test_a_fleets_spare_fills_a_place_while_its_new_files_do_not_work` in [test_upkeep.py](../tests/system/test_upkeep.py).
+**Test.** `Etcd.test_a_fleets_spare_fills_a_place_while_its_new_files_do_not_work` in [test_upkeep.py](../tests/system/test_upkeep.py). The open part's, beside it, is expected to fail.

@@ -12,6 +12,7 @@ A tester of this round then found that each opening of the window began that cou
 **Open.** A host on the machines' own Ethernet can tell [bug 114's pings](bug-114-clients-that-only-the-backup-could-not-reach.md) apart by their MAC addresses, and so make the backup's frames take the detour and leave it at will.
 Each change of way has what is unacknowledged sent again, outside any budget, and the pair is not protected during a detour. With 60 silent downloads that was 5,600 repeats a second, before [bug 137's fix](bug-137-vanished-downloads-slowed-each-failover.md) cut those to a segment each. Nothing else was tried.
 A longer detour would only space the changes out, and a budget for those repeats would slow every true change of way. Such a host can also take the service's address by ARP.
+And a client that acknowledges one byte every 3 s never counts as silent: 6,000 such connections drew 3,900 repeats a second.
 
 **Cost.** A client that shrinks its window to nothing over bytes in flight, and opens it within 200 ms, waits for the timer. A spare byte of the link's reports now has a meaning.
 

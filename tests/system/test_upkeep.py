@@ -135,6 +135,18 @@ class Etcd(UpkeepTest):
         lab.wait_protected()
         self.assertIn("stay in use", lab.log(spare))
 
+    def test_and_while_its_own_file_has_a_mistake(self):
+        lab = self.start_lab(pairs=1, spares=1, set=["machine.warm_spare=false"])
+        pair = lab.status()["pairs"]["pair1"]
+        [spare] = set(lab.state().machines) - {pair["primary"], pair["backup"]}
+        change_settings(lab, spare, "arbiter", endpoints=["without a scheme"])
+        time.sleep(TAKEN_UP_S)
+        lab.fault(f"kill {pair['backup']}")
+        time.sleep(5)
+        backup = lab.status()["pairs"]["pair1"]["backup"]
+        with self.known_bug(134):
+            self.assertEqual(backup, spare)
+
     def test_replicas_log_in_again_to_an_etcd_that_was_restored(self):
         lab = self.start_lab_with_a_login(long_log=True)
         snapshot = lab.layout.file("snapshot")
@@ -213,6 +225,19 @@ class Etcd(UpkeepTest):
         self.wait_for_advice(lab, "b", "may yet come back")
         self.assert_succeeds(lab.run_on("b", ["nft", "delete table ip old"]))
         self.fail_over(lab)
+
+    def test_nor_by_a_fleets_spare(self):
+        lab = self.start_lab(pairs=1, spares=1, set=["machine.warm_spare=false"])
+        pair = lab.status()["pairs"]["pair1"]
+        [spare] = set(lab.state().machines) - {pair["primary"], pair["backup"]}
+        empty = self.start_copy_of_etcd(lab, is_empty=True)
+        change_settings(lab, spare, "arbiter", endpoints=[empty])
+        self.wait_for_advice(lab, spare, "another etcd")
+        self.assert_succeeds(lab.run_on(spare, ["nft", SHUT_OUT_OLD_ETCD]))
+        self.wait_for_advice(lab, spare, "may yet come back")
+        self.assert_succeeds(lab.run_on(spare, ["nft", "delete table ip old"]))
+        lab.fault(f"kill {pair['backup']}")
+        lab.wait_for("the spare", lambda now: now["pairs"]["pair1"]["backup"] == spare)
 
     def test_a_backup_that_alone_has_moved_to_a_copy_of_etcd_does_not_take_over_there(self):
         lab = self.start_lab()

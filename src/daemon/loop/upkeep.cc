@@ -96,7 +96,7 @@ void Upkeep::renew_etcd(const config::Arbiter& arbiter, const std::stop_token& s
   if (present.outcome != Outcome::kUnknown) etcd_answered_at_ = Clock::now();
   const bool may_be_back =
       present.outcome == Outcome::kUnknown && Clock::now() < etcd_answered_at_ + kEtcdIsGoneAfter;
-  if (may_be_back && !reply.value && !config_.service.name.empty())
+  if (may_be_back && !reply.value)
     throw Error(
         "The new ones lead to an etcd without this pair's record, and the old one may yet come "
         "back.");

@@ -53,7 +53,7 @@ void Comparator::take(Side side, const Report& report, Bytes payload, Time made_
       find(report.incarnation) == nullptr) {
     Report repeat = report;
     repeat.flags = wire::kRst;  // its ACK was never compared
-    return stray_resets_.agree(repeat);
+    return stray_resets_.repeat(repeat);
   }
   Slot* slot = find_or_open(side, report);
   if (slot == nullptr) return;

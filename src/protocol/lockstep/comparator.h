@@ -31,6 +31,8 @@ class Comparator {
   // A primary's payload that comes with the time when it was made is timed until its release.
   void take(Side side, const Report& report, Bytes payload, Time made_at = {});
   void consumed(Side side, uint64_t batch);
+  // For a lone primary: the RST of a connection that it has forgotten may have been lost.
+  void repeat_reset(const Report& reset) { stray_resets_.repeat(reset); }
   // The last of which it has both sides' output.
   uint64_t compared_batch() const { return std::min(consumed_[kPrimary], consumed_[kBackup]); }
 

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "support/known_bug.h"
 #include "support/twins.h"
 
 namespace abreast::lockstep {
@@ -62,6 +63,26 @@ TEST_F(ComparatorTest, StrayResetsWaitForRoomAndTakeTurnsWithAnswers) {
   twins.both_send(second, {.text = "two"});
   twins.set_room(true);
   EXPECT_EQ(twins.release(), (Lines{"0:one", "0:RST", "0:two", "0:RST", "0:RST"}));
+}
+
+TEST_F(ComparatorTest, ButAConnectionsOwnResetIsRepeatedHoweverManyOfThoseWait) {
+  twins.set_room(false);
+  for (int each = 0; each < 5000; ++each) {
+    for (Side side : {kPrimary, kBackup}) send_stray_reset(side);
+  }
+  const Report reset{
+      .incarnation = 999, .tuple = flow.tuple, .flags = wire::kRst, .sequence = flow.on_wire + 1};
+  twins.comparator().take(kPrimary, reset, {});
+  twins.comparator().repeat_reset(reset);
+  EXPECT_EQ(twins.release(), (Lines{"0:RST", "0:RST"}));
+}
+
+TEST_F(ComparatorTest, ASynAckThatATimerRepeatsWaitsForRoomToo) {
+  Flow dialled = twins.open(nth_flow(1));
+  twins.set_room(false);
+  twins.both_send(dialled, kSynAck);
+  const Lines released = twins.release();
+  known_bug(132, [&] { EXPECT_EQ(released, Lines{}); });
 }
 
 TEST_F(ComparatorTest, RepeatsWaitForRoomAndMergeAndLeaveOnceWithNewBytes) {

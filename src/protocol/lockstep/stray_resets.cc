@@ -29,15 +29,22 @@ void StrayResets::agree(const Report& report) {
   if (agreed_.size() < kMostWaiting) agreed_.push_back(report);
 }
 
+void StrayResets::repeat(const Report& report) {
+  if (repeats_.size() < kMostWaiting) repeats_.push_back(report);
+}
+
 void StrayResets::release(Outlet& outlet, size_t count) {
-  for (; count > 0 && !agreed_.empty() && outlet.has_room(); --count, agreed_.pop_front()) {
-    const Report& report = agreed_.front();
+  auto send = [&](const Report& report) {
     wire::Segment segment = segment_to(report.tuple);
     segment.sequence = report.sequence;
     segment.ack = report.ack;
     segment.flags = report.flags & (wire::kRst | wire::kAck);
     outlet.repeat(report.next_hop, segment);  // its client may have missed the first
-  }
+  };
+  std::ranges::for_each(repeats_, send);
+  repeats_.clear();
+  for (; count > 0 && !agreed_.empty() && outlet.has_room(); --count, agreed_.pop_front())
+    send(agreed_.front());
 }
 
 }  // namespace abreast::lockstep

@@ -15,9 +15,10 @@ class StrayResets {
   // `side` has consumed `batch`, so what it hasn't matched up to there, it never will.
   void expire(Side side, uint64_t batch);
   void follow_primary();
-  // It needs no twin.
-  void agree(const Report& report);
-  // Sends at most `count` of those that are agreed, as far as there is room.
+  // Of a connection whose end was agreed. It needs no twin, and it waits for no room, since its
+  // client may be idle and never ask again. Whoever repeats many paces them.
+  void repeat(const Report& report);
+  // Sends those, and at most `count` of the others, as far as there is room.
   void release(Outlet& outlet, size_t count);
   bool has_output() const { return !agreed_.empty(); }
   bool holding() const { return !waiting_[kPrimary].empty(); }
@@ -30,7 +31,10 @@ class StrayResets {
     Report report;
   };
 
+  void agree(const Report& report);
+
   std::array<std::deque<Waiting>, 2> waiting_;
+  std::vector<Report> repeats_;
   std::deque<Report> agreed_;
 };
 

@@ -275,13 +275,12 @@ void Primary::stop_releasing() {
 // The guest has forgotten their connections, and so can't send them again itself.
 void Primary::repeat_resets() {
   auto is_in_use = [&](const wire::Tuple& tuple) { return guest_.rewriter().has(tuple); };
-  for (lockstep::Report& reset :
+  for (const lockstep::Report& reset :
        replica_.recent_resets.take_repeats(replica_.clocks.now, is_in_use)) {
     if (replica_.outflow.discards()) {
       stream_->add({reset});
     } else {
-      reset.incarnation = 0;
-      comparator_.take(lockstep::kPrimary, reset, {});
+      comparator_.repeat_reset(reset);
     }
   }
 }
