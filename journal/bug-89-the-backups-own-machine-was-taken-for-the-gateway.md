@@ -6,8 +6,10 @@
 
 **Fix.** A backup that has never heard such a neighbour probes the primary instead. If that answers, the backup says so, and the primary gives the neighbour up and waits for another.
 
+**Open.** It came back with the fix of [bug 114](bug-114-clients-that-only-the-backup-could-not-reach.md), as a tester found. The status now says `backup_unheard`. That machine's kernel answers only the primary's pings, also after its connection has closed.
+
 **Cost.** None.
 
-**Test.** `IsShownByThePrimaryIfThatHasChosenTheBackupsOwnMachineToProbe` in [`gateway_probe_test.cc`](../src/protocol/egress/gateway_probe_test.cc).
+**Test.** `IsShownByThePrimaryIfThatHasChosenTheBackupsOwnMachineToProbe` in [`gateway_probe_test.cc`](../src/protocol/egress/gateway_probe_test.cc). The open part's, in [test_routers.py](../tests/system/test_routers.py), is expected to fail.
 
 Found by: a tester of this round.

@@ -103,7 +103,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 86 | [A rollback past a fresh start silenced a pair](bug-86-a-rollback-past-a-fresh-start-silenced-a-pair.md) | fixed |
 | 87 | [A fleet's spare filled a place with old settings](bug-87-a-fleets-spare-filled-a-place-with-old-settings.md) | fixed |
 | 88 | [A lone primary whose guest was frozen said that it was serving](bug-88-a-lone-primary-with-a-frozen-guest-said-serving.md) | fixed |
-| 89 | [With no gateway set, one connection from the backup's machine left the pair unprotected for good](bug-89-the-backups-own-machine-was-taken-for-the-gateway.md) | fixed |
+| 89 | [With no gateway set, one connection from the backup's machine left the pair unprotected for good](bug-89-the-backups-own-machine-was-taken-for-the-gateway.md) | **open**, wholly or in part |
 | 90 | [A joiner was enrolled before its open files were checked](bug-90-a-joiner-was-enrolled-before-its-files-were-checked.md) | fixed |
 | 91 | [`create --discard-state` missed a lone primary that had lost only etcd](bug-91-create-missed-a-primary-that-had-lost-only-etcd.md) | fixed |
 | 92 | [A restarted `connect` failed with EISCONN](bug-92-a-restarted-connect-said-eisconn.md) | fixed |
@@ -141,12 +141,12 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 124 | [A sick joiner can stall clients, and other rare seeds fail](bug-124-fresh-seeds-still-fail-now-and-then.md) | **open**, wholly or in part |
 | 126 | [Tests of the warm spare demanded the bound where nothing promises it](bug-126-tests-demanded-the-bound-where-nothing-promises-it.md) | fixed |
 | 127 | [A test taught the pair to bear its pauses](bug-127-a-test-taught-the-pair-to-bear-its-pauses.md) | fixed |
-| 132 | [Repeated SYN-ACKs and stray resets went ahead of every answer](bug-132-syn-acks-and-resets-went-ahead-of-answers.md) | fixed |
-| 134 | [A fleet's spare used new credentials untried](bug-134-a-fleets-spare-used-new-credentials-untried.md) | fixed |
-| 133 | [After a failover, `dlopen` loaded a linked library a second time](bug-133-a-linked-library-was-loaded-twice.md) | fixed |
-| 137 | [Clients that had vanished in mid-download slowed each failover](bug-137-vanished-downloads-slowed-each-failover.md) | fixed |
 | 128 | [One service's broken file kept a fleet's agents from starting](bug-128-a-broken-service-file-stopped-every-agent.md) | fixed |
 | 129 | [`abreast limits` failed against a replica of the release before](bug-129-limits-failed-against-an-older-replica.md) | fixed |
 | 130 | [`shutdown` of a Unix listener woke no thread in `accept`](bug-130-shutdown-of-a-unix-listener-woke-nobody.md) | fixed |
-| 135 | [A new primary called its network full for good](bug-135-a-new-primary-called-its-network-full.md) | fixed |
 | 131 | [A backup that was leaving kept its pair from repairing a rollback](bug-131-a-leaving-backup-blocked-the-repair-of-a-rollback.md) | fixed |
+| 132 | [Repeated SYN-ACKs and stray resets went ahead of every answer](bug-132-syn-acks-and-resets-went-ahead-of-answers.md) | **open**, wholly or in part |
+| 133 | [After a failover, `dlopen` loaded a linked library a second time](bug-133-a-linked-library-was-loaded-twice.md) | fixed |
+| 134 | [A fleet's spare used new credentials untried](bug-134-a-fleets-spare-used-new-credentials-untried.md) | **open**, wholly or in part |
+| 135 | [A new primary called its network full for good](bug-135-a-new-primary-called-its-network-full.md) | fixed |
+| 137 | [Clients that had vanished in mid-download slowed each failover](bug-137-vanished-downloads-slowed-each-failover.md) | fixed |

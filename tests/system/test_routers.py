@@ -234,6 +234,18 @@ class Protection(RouterTest):
         self.assertEqual(lab.wait_new_epoch(before)["primary"], "b")
         self.ask(connection, 10)
 
+    def test_a_client_on_the_backups_machine_costs_no_protection_once_it_has_closed(self):
+        lab = self.start_without_a_gateway()
+        backup = lab.wait_protected()["backup"]
+        run_ip(lab.layout, backup, [f"address add 198.18.0.202/24 dev {FRONT}"])
+        self.dial(lab, backup).close()
+        connection = self.dial(lab, "clients")
+        time.sleep(5)
+        self.ask(connection, 10)
+        is_protected = lab.status()["protected"]
+        with self.known_bug(89):
+            self.assertTrue(is_protected)
+
     def test_a_backup_is_cut_off_from_an_overlay(self):
         lab = self.start(routed=True)
         self.unplug(lab, "b")
