@@ -12,8 +12,8 @@ No connection was reset, and no answer was wrong.
 - It ran with `verify = true`, under which every checkpoint holds output while the whole image is sent. On crowded cores that takes 0.5 to 0.9 s, and clients wait for several in a row.
   With the failovers further apart, 3 of 45 runs of such tests still stalled for 2.0 to 3.8 s.
 
-**Fix.** Two failovers are now at least 1.1 s apart. Where that delays a kill that came straight after a join, a new test makes that kill.
-Each test also runs twice: without `verify` and held to 2 s, and with it and held to everything else.
+**Fix.** Each test runs twice. With `verify` it has its old timing, and is held to everything but the 2 s. Without, it is held to those too, and two failovers are at least 1.1 s apart.
+Since that delays a kill that came straight after a join, a new test makes that kill.
 
 **Cost.** Six more tests of about 10 s. No test now bounds a stall of this image under `verify`.
 

@@ -65,7 +65,8 @@ class Failover(SystemTest):
 
         def freeze(role, beyond_timeout_ms):
             machine = processes.family(lab.state().nodes[lab.wait_protected()[role]].process)
-            frozen_ms = borne_ms(lab) + beyond_timeout_ms
+            # The kernel of a frozen backup still answers, so its primary bears the most.
+            frozen_ms = (borne_ms(lab) if role == "primary" else LONGEST_BORNE_MS) + beyond_timeout_ms
             processes.send(machine, signal.SIGSTOP)
             time.sleep(frozen_ms / 1000)
             processes.send(machine[::-1], signal.SIGCONT)

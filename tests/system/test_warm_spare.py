@@ -35,6 +35,11 @@ class WarmSpare(SystemTest):
     def wait_for_twin(self, lab):
         return lab.wait_protected(20)
 
+    def wait_for_lost_dials(self):
+        """Or one could lose its SYN to each of two failovers, and so break the bound on stalls."""
+        if not self.verifies:
+            time.sleep(STEADY_S)
+
     def test_it_takes_either_place_ahead_of_a_cold_one_and_then_serves(self):
         lab = self.start_lab(spares=2)
         with self.load(lab):
@@ -44,7 +49,7 @@ class WarmSpare(SystemTest):
                 survivor = lab.kill(role)["primary"]
                 self.assertEqual(self.wait_for_twin(lab)["backup"], spare)
                 self.assertEqual(lab.log(survivor).count(WARM_JOIN), 1)
-            time.sleep(STEADY_S)  # or one dial could lose its SYN to each of the two failovers
+            self.wait_for_lost_dials()
             self.assertEqual(lab.kill("primary")["primary"], spare)
             time.sleep(0.5)
 
@@ -76,7 +81,7 @@ class WarmSpare(SystemTest):
             lab.restart()
             time.sleep(1)
             survivor = lab.kill("primary")["primary"]
-            time.sleep(STEADY_S)  # or one dial could lose its SYN to each of the two failovers
+            self.wait_for_lost_dials()
             lab.fault("resume")
             self.assertEqual(self.wait_for_twin(lab)["backup"], spare)
             self.assertNotIn(WARM_JOIN, lab.log(survivor))
