@@ -23,7 +23,7 @@
 
 The backup can't keep a usable state through a drop: as soon as the primary has answered alone, that state is an older one (rule 17). It does keep its pages, so that it rejoins sooner. `when_alone = "pause"` closes the gap, at the price of a stall until then.
 
-Testers saw one more on crowded cores, which has no test yet. A new backup was dropped in 9 of 17 rounds, probably since [bug 101](bugs.md)'s threads outlive its enrolment.
+Testers saw one more on crowded cores: a new backup was dropped in 9 of 17 rounds. Bugs [101](bug-101-a-takeover-waited-for-threads-of-the-lowest-priority.md) and [138](bug-138-a-new-backups-guest-waited-for-a-starved-thread.md) were two causes of that.
 Redis with `io-threads 4` on four cores was taken to be stuck in 5 of 7 runs. That was the rest of [bug 40](bug-40-a-busy-primary-waited-for-a-dead-backup.md), and is fixed.
 
 The test of the fast profile's false alarms now [allows for the pauses that are remembered](bug-127-a-test-taught-the-pair-to-bear-its-pauses.md). It demands one alarm from its short pauses, and not two. A longer pause makes up the second.

@@ -13,7 +13,7 @@ MIB = 1 << 20
 
 
 class StarvedJoiner(SystemTest):
-    """The threads that find memory ahead of a resync have the lowest priority."""
+    """The threads that find memory ahead of a resync may get little of a processor."""
 
     cores = 4
 
@@ -27,7 +27,7 @@ class StarvedJoiner(SystemTest):
 
     @contextlib.contextmanager
     def starving(self, pid, core):
-        """Gives the set of that process's populators, each of which is moved to `core`."""
+        """Gives the set of that process's populators, each of which is made the last on `core`."""
         caught, ended = set(), threading.Event()
 
         def catch():
@@ -35,6 +35,7 @@ class StarvedJoiner(SystemTest):
                 for thread in self.populators(pid) - caught:
                     with contextlib.suppress(OSError):
                         os.sched_setaffinity(thread, {core})
+                        os.setpriority(os.PRIO_PROCESS, thread, 19)
                         caught.add(thread)
 
         catcher = threading.Thread(target=catch)
@@ -45,13 +46,32 @@ class StarvedJoiner(SystemTest):
             ended.set()
             catcher.join()
 
-    def test_nothing_of_its_resync_goes_on_once_clients_wait_for_it(self):
+    def kill_backup_of_large_server(self):
         lab = self.start_lab(guest=["tests/memory_server"], set=["guest.memory_mib=256"])
         client = self.connect(lab, timeout_s=20, port=7000)
         client.sendall(b"fill\n")
         self.assertGreater(int(client.recv(100)), 200)
         joiner = lab.wait_protected(20)["backup"]
         lab.kill(joiner)
+        return lab, joiner
+
+    def test_no_thread_that_locks_its_guests_addresses_has_a_lower_priority_than_the_guest(self):
+        """Or the guest's first `mprotect` waits until a crowded machine has nothing else to do."""
+        lab, joiner = self.kill_backup_of_large_server()
+        lab.fault("restart")
+        pid, nice_values = lab.state().nodes[joiner].process[0], set()
+
+        def has_joined(status):
+            for thread in self.populators(pid):
+                with contextlib.suppress(OSError):
+                    nice_values.add(os.getpriority(os.PRIO_PROCESS, thread))
+            return status["protected"]
+
+        guest = lab.wait_for("protection", has_joined, 30)["machines"][joiner]["guest_pid"]
+        self.assertLessEqual(nice_values, {os.getpriority(os.PRIO_PROCESS, guest)})
+
+    def test_nothing_of_its_resync_goes_on_once_clients_wait_for_it(self):
+        lab, joiner = self.kill_backup_of_large_server()
         # Linux may share out cores by session, so the hog is in the joiner's.
         core, busy = max(os.sched_getaffinity(0)), Path(self.folder, "busy")
         busy.touch()

@@ -25,7 +25,8 @@ void fault_in(MutableBytes pages) {
   }
 }
 
-Populator::Populator(const Extents& extents, std::function<void(Extent)> populate)
+Populator::Populator(const Extents& extents, Priority priority,
+                     std::function<void(Extent)> populate)
     : populate_(std::move(populate)) {
   for (const Extent& extent : extents) {
     for (checkpoint::PageNumber page = extent.first; page < extent.end; page += kPagesInPiece) {
@@ -35,9 +36,9 @@ Populator::Populator(const Extents& extents, std::function<void(Extent)> populat
   unsigned count = std::min(usable_cores() / kCoresForEachThread, kMaxThreads);
   try {
     while (threads_.size() < count) {
-      threads_.emplace_back([this] {
+      threads_.emplace_back([this, priority] {
         pthread_setname_np(pthread_self(), "populate");
-        setpriority(PRIO_PROCESS, 0, kLowestPriority);
+        if (priority == Priority::kLowest) setpriority(PRIO_PROCESS, 0, kLowestPriority);
         for (size_t index = 0; (index = next_++) < pieces_.size();) populate_(pieces_[index]);
       });
     }

@@ -20,12 +20,15 @@ void fault_in(MutableBytes pages);
 // Works through the stretches in order, in the background, until it is done or destroyed.
 class Populator {
  public:
+  // The lowest is only for work that takes no lock which another thread may need: on a busy machine
+  // such a thread may not run for a second.
+  enum class Priority : uint8_t { kLowest, kUsual };
+
   // Calls `populate`, on any of its threads, for each small piece of `extents`.
-  Populator(const Extents& extents, std::function<void(Extent)> populate);
+  Populator(const Extents& extents, Priority priority, std::function<void(Extent)> populate);
   ~Populator() { stop(); }
 
-  // No further piece is begun. Unlike destruction it doesn't wait for those under way, whose
-  // threads have the lowest priority, and on a busy machine may not run for a second.
+  // No further piece is begun. Unlike destruction it doesn't wait for those under way.
   void stop() { next_ = pieces_.size(); }
 
  private:

@@ -36,7 +36,7 @@ TEST(Populator, StopsWithoutWaitingForThePiecesUnderWay) {
   std::atomic<int> begun = 0;
   std::atomic<bool> may_run = false;
   {
-    Populator populator({{0, kPieces * 512}}, [&](Extent) {
+    Populator populator({{0, kPieces * 512}}, Populator::Priority::kLowest, [&](Extent) {
       ++begun;
       may_run.wait(false);
     });

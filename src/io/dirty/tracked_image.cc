@@ -108,7 +108,9 @@ void TrackedImage::prepare_for_resync(const Extents& extents, bool joining) {
   for (WriteProtection& protection : protections_) {
     if (joining) protection.protect_ahead(fresh);
   }
-  populator_.emplace(fresh, [this, joining](Extent piece) {
+  // populate_guest() holds the lock of the guest's address space, which its first batch may need.
+  const auto priority = joining ? Populator::Priority::kUsual : Populator::Priority::kLowest;
+  populator_.emplace(fresh, priority, [this, joining](Extent piece) {
     fault_in(piece.in(shadow_));
     if (joining) populate_guest(piece);
   });
