@@ -1,5 +1,6 @@
 """One machine is sick, and then it dies. The other must have been left with the state."""
 
+import contextlib
 import os
 import re
 import signal
@@ -7,6 +8,7 @@ import time
 
 from lab.layout import FRONT, LINK, LINK_PORT, port
 from lab.single_faults import wait_steady
+from support import ALONE
 from support.faults import FaultTest
 
 
@@ -100,3 +102,21 @@ class SickMachine(FaultTest):
         lab = self.start_lab()
         self.filter_ip("oifname")(lab, lab.wait_protected()["backup"])
         lab.wait_for("the obstacle", lambda status: status["obstacle"] == "backup_cut_off")
+
+
+class BothStutter(FaultTest):
+    cores = ALONE
+    usual_s = 15
+
+    def test_the_main_load_stalls_no_longer_than_the_bound(self):
+        lab = self.start_lab(inject="stack")
+        machines = lab.wait_protected()["machines"]
+        pids = [lab.state().nodes[name].process[0] for name in "ab"]
+        pids += [machines[name]["guest_pid"] for name in "ab"]
+        with self.known_bug(136), self.load(lab, connections=5000, rate=60_000, hw_share=0.001):
+            for _ in range(50):
+                for number, seconds in (signal.SIGSTOP, 0.06), (signal.SIGCONT, 0.02):
+                    for pid in pids:
+                        with contextlib.suppress(ProcessLookupError):  # a guest that was put out
+                            os.kill(pid, number)
+                    time.sleep(seconds)

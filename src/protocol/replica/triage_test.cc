@@ -224,6 +224,16 @@ TEST_F(SlowImage, PrimaryWhoseCardLosesOnlyLargeFramesYields) {
   EXPECT_EQ(winner(), "B");
 }
 
+TEST_F(SlowImage, AndStaysOutForAWhileThoughSmallProbesPass) {
+  a().large_probes_lost_percent = 8;
+  ASSERT_EQ(winner(), "B");
+  b().image_held = false;
+  auto has_joined = [&] { return pair.arbiter.record().backup.has_value(); };
+  EXPECT_FALSE(pair.run_until(has_joined, 2500ms));
+  a().large_probes_lost_percent = 0;
+  EXPECT_TRUE(pair.run_until(has_joined, 2s));
+}
+
 TEST_F(SlowImage, AndOneWhoseCardHasFallenBackToALowSpeed) {
   a().card_takes_per_byte = 80ns;
   EXPECT_EQ(winner(), "B");
