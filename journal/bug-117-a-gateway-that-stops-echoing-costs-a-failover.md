@@ -7,7 +7,9 @@
 **Fix.** A primary whose pings go unanswered, and that hears no other IP, also hands the gateway a packet that is addressed to the service itself, as BFD's echo does. A router forwards that back, whatever it does with pings. A deaf primary doesn't hear it, and goes as soon as before.
 A wait of over a second was not chosen: it would not outlast a gateway that stops altogether, and a deaf primary's clients would be served only after 3 s.
 
-**Cost.** Up to 40 more frames a second, only while the primary hears nothing else. The router may answer with redirects, which are ignored. One that refuses to send a packet back the way it came still costs that one failover.
+**Cost.** Up to 40 more frames a second, only while the primary hears nothing else. The router may answer with redirects, which are ignored.
+
+**Open.** A router that refuses to send a packet back the way it came still costs that one failover. The primary then sees just what a deaf one does. `NorOneThatForwardsNothingBackEither` is expected to fail.
 
 **Test.** `NorOneThatOnlyBeginsToIgnorePingsWhileThePairIsIdle` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc), whose gateway now forwards, and `test_an_overlays_router_that_begins_to_ignore_pings_changes_no_role` in [`test_routers.py`](../tests/system/test_routers.py).
 The simulator's gateway never stops answering, so it doesn't check this.

@@ -13,3 +13,6 @@
 **Test.** `IsShownByThePrimaryIfThatHasChosenTheBackupsOwnMachineToProbe` in [`gateway_probe_test.cc`](../src/protocol/egress/gateway_probe_test.cc). The open part's, in [test_routers.py](../tests/system/test_routers.py), is expected to fail.
 
 Found by: a tester of this round.
+
+**Open again,** since [the search for broken paths](bug-114-clients-that-only-the-backup-could-not-reach.md), as `backup_unheard`: that machine answers the primary's pings and never hears the backup's, and a break lasts for as long as that does.
+Leaving out a client at the backup's MAC address failed, since a replica's address is not its interface's. `OrHasNoConnectionLeft` in [`path_probe_test.cc`](../src/protocol/egress/path_probe_test.cc) is expected to fail.

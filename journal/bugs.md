@@ -131,7 +131,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 114 | [Clients that only the backup couldn't reach waited for ever](bug-114-clients-that-only-the-backup-could-not-reach.md) | **open**, wholly or in part |
 | 115 | [A joiner over 100 ms away was called silent](bug-115-a-distant-joiner-was-called-silent.md) | fixed |
 | 116 | [The filter of removed names filled, and then hid deployed files](bug-116-the-filter-of-removed-names-filled.md) | **open**, wholly or in part |
-| 117 | [A gateway that begins to limit pings costs an idle pair one failover](bug-117-a-gateway-that-stops-echoing-costs-a-failover.md) | fixed |
+| 117 | [A gateway that begins to limit pings costs an idle pair one failover](bug-117-a-gateway-that-stops-echoing-costs-a-failover.md) | **open**, wholly or in part |
 | 118 | [A stop left the service on a sick machine](bug-118-a-stop-left-the-service-on-a-sick-machine.md) | fixed |
 | 119 | [The simulated issuer reused its sequence numbers](bug-119-the-simulated-issuer-reused-its-numbers.md) | fixed |
 | 120 | [A primary that had once missed a file was put out after a switchover](bug-120-an-old-primary-was-put-out-for-a-closed-file.md) | fixed |
@@ -152,3 +152,4 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 137 | [Clients that had vanished in mid-download slowed each failover](bug-137-vanished-downloads-slowed-each-failover.md) | fixed |
 | 138 | [A new backup's guest waited for a starved thread's lock, and the backup was dropped](bug-138-a-new-backups-guest-waited-for-a-starved-thread.md) | fixed |
 | 136 | [A stutter of both machines stalls the main load for seconds](bug-136-a-stutter-of-both-machines-stalls-the-main-load.md) | **open**, wholly or in part |
+| 139 | [A surge of requests costs a sound backup](bug-139-a-surge-of-requests-costs-the-backup.md) | **open**, wholly or in part |

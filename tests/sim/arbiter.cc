@@ -204,6 +204,7 @@ void Arbiter::write(const Host& host, const ArbiterRequest& request, const Told&
     hides_revival_ = strays && (hides_revival_ || next.reason == replica::kRevivedReason);
     world_.trace("arbiter: {} writes {}", host.name(), request.next);
     world_.oracle->on_new_record(next, restores);
+    if (strays) world_.oracle->on_record_lost();  // no other machine will ever read it
   }
   world_.oracle->on_arbiter_write(host, request.next == latest_);
 }

@@ -67,7 +67,7 @@ void EchoProbe::ping(const wire::MacAddress& to, wire::Ipv4Address address, uint
   port_.send_frame_ahead(frame_);
 }
 
-bool EchoProbe::on_echo(const wire::Echo& echo) {
+bool EchoProbe::on_echo(const wire::Echo& echo, bool was_flooded) {
   const uint32_t id = echo.token >> 16;
   // All that it had to show, on_packet() has noted.
   if (id == kHairpinId) return echo.source == settings_.service_address;
@@ -87,7 +87,7 @@ bool EchoProbe::on_echo(const wire::Echo& echo) {
   answers_in_a_row_ = std::min(answers_in_a_row_ + 1, kAnswersThatCount);
   gateway_echoes_ |= answers_in_a_row_ == kAnswersThatCount;
   answered_at_ = clocks_.awake;
-  count_lost_before(static_cast<uint16_t>(echo.token));
+  count_lost_before(static_cast<uint16_t>(echo.token), was_flooded);
   backups_answers_ = 0;
   if (primarys_answers_ == 0) {
     backup_missed_at_ = clocks_.awake;
@@ -98,12 +98,14 @@ bool EchoProbe::on_echo(const wire::Echo& echo) {
 }
 
 // An answer whose number is not awaited is for the last primary, or has been overtaken.
-void EchoProbe::count_lost_before(uint16_t sequence) {
+void EchoProbe::count_lost_before(uint16_t sequence, bool was_flooded) {
   const uint16_t skipped = sequence - answered_sequence_ - 1;
   if (skipped >= static_cast<uint16_t>(pings_ - answered_sequence_)) return;
   answered_sequence_ = sequence;
   if (clocks_.awake > lost_at_ + kLostPingsCountFor) lost_pings_ = 0;
-  if (skipped == 0 || gateway_.is_behind_a_queue()) return;
+  // A switch may lose what it floods, which is no fault of this machine's.
+  const bool flood_lost_it = std::exchange(answer_was_flooded_, was_flooded) || was_flooded;
+  if (skipped == 0 || flood_lost_it || gateway_.is_behind_a_queue()) return;
   // One outage is no lasting loss.
   lost_pings_ = std::min(lost_pings_ + 1, kLostPingsThatCount);
   lost_at_ = clocks_.awake;

@@ -34,7 +34,7 @@ class EchoProbe {
   // For each IPv4 packet that arrives.
   void on_packet() { heard_at_ = clocks_.awake; }
   // True if it was one of this class's own.
-  bool on_echo(const wire::Echo& echo);
+  bool on_echo(const wire::Echo& echo, bool was_flooded);
 
   EchoNews news(uint32_t client_pings = 0) const;
   void on_news(const EchoNews& news, bool is_primary);
@@ -64,7 +64,7 @@ class EchoProbe {
 
  private:
   void ping(const wire::MacAddress& to, wire::Ipv4Address address, uint16_t id);
-  void count_lost_before(uint16_t sequence);
+  void count_lost_before(uint16_t sequence, bool was_flooded);
   bool hears_copies() const;
 
   FramePort& port_;
@@ -80,6 +80,7 @@ class EchoProbe {
   uint32_t pings_ = 0;
   uint16_t answered_sequence_ = 0;  // a ping's number is the low half of that count
   int lost_pings_ = 0;              // of the primary's, lately
+  bool answer_was_flooded_ = false;
   uint32_t backups_pings_at_miss_ = 0;
   Buffer frame_;
   // All by the awake clock.

@@ -17,7 +17,7 @@ class PathProbeTest : public testing::Test {
   Duration run(Duration length, const std::function<bool(const Ping&)>& answers) {
     Duration broken_for{};
     for (const Time end = now_ + length; now_ < end; now_ += 1ms) {
-      probe_.on_repeat({}, {.destination = kClient});
+      if (is_connected_) probe_.on_repeat({}, {.destination = kClient});
       const auto ping = probe_.advance({now_, true, true, {}, backups_pings_}, environment_);
       pings_ += ping ? 1 : 0;
       backups_pings_ += ping && !is_primarys(*ping) && backup_sends_ ? 1 : 0;
@@ -37,6 +37,7 @@ class PathProbeTest : public testing::Test {
   int pings_ = 0;
   uint32_t backups_pings_ = 0;
   bool backup_sends_ = true;
+  bool is_connected_ = true;
 };
 
 TEST_F(PathProbeTest, ABreakIsFoundAtOnceAndLastsUntilTheBackupIsAnswered) {
@@ -47,6 +48,13 @@ TEST_F(PathProbeTest, ABreakIsFoundAtOnceAndLastsUntilTheBackupIsAnswered) {
 TEST_F(PathProbeTest, OrUntilTheClientHasGone) {
   run(1s, is_primarys);
   EXPECT_LT(run(1min, [](const Ping&) { return false; }), 3100ms);
+}
+
+// As after one try from the backup's own machine, which never hears the backup's frames.
+TEST_F(PathProbeTest, OrHasNoConnectionLeft) {
+  run(1s, is_primarys);
+  is_connected_ = false;
+  support::known_bug(89, [&] { EXPECT_LT(run(1min, is_primarys), 10s); });
 }
 
 TEST_F(PathProbeTest, LossIsNoBreak) {

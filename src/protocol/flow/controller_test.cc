@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "protocol/flow/pacer.h"
+#include "support/known_bug.h"
 #include "support/pair_fixture.h"
 
 namespace abreast::replica {
@@ -348,6 +349,17 @@ TEST_F(ControllerTest, LoadThatIsTooMuchForBothChangesNothing) {
   EXPECT_EQ(run(10s, falling_behind(500us)), 10s);
   EXPECT_EQ(controller.cause(), Cause::kLoad);
   EXPECT_FALSE(controller.congested());
+}
+
+// The backup falls behind by a twentieth, and catches up while input is pushed back.
+TEST_F(ControllerTest, NorDoesItCostABackupThatIsSlowerByAHair) {
+  const auto surge = falling_behind(500us);
+  backups_guest_busy = 1ms;
+  run(5s, [&] {
+    surge();
+    readings.backup_lag += controller.pushes_back() ? -1ms : 50us;
+  });
+  support::known_bug(139, [&] { EXPECT_EQ(controller.backup_must_go(), std::nullopt); });
 }
 
 TEST_F(ControllerTest, UnlessTrackingWritesIsMostOfIt) {

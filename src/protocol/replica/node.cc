@@ -197,7 +197,7 @@ void Node::on_frame(Bytes bytes, bool checksum_trusted, Duration waited) {
     replica_.echo_probe.on_packet();
     if (const auto echo = wire::parse_echo(frame->payload)) [[unlikely]] {
       if (replica_.path_probe.on_echo(*echo, replica_.clocks.awake) ||
-          replica_.echo_probe.on_echo(*echo)) {
+          replica_.echo_probe.on_echo(*echo, is_shared)) {
         return;
       }
     }

@@ -152,6 +152,12 @@ bool Triage::card_loses_more() const {
   return partner_ && gateway_.card().finding().loses_more_than(partner_->card);
 }
 
+bool Triage::partners_card_is_worse() const {
+  const CardCheck::Finding own = gateway_.card().finding();
+  return partner_ && (partner_->loss > 0 || partner_->card.loses_more_than(own) ||
+                      partner_->card.is_slower_than(own));
+}
+
 double Triage::excess_held_up() const {
   return partner_ ? held_up_ - share_of(partner_->held_up_percent) : 0;
 }
@@ -273,7 +279,8 @@ void Triage::examine_primary(const std::optional<Symptoms>& symptoms) {
   if (symptoms && symptoms->waits_for_network) cards_doubted_at_ = now;
   has_runaway_ = symptoms && symptoms->has_runaway;
   const bool is_silent = now > partner_heard_at_ + settings_.peer_timeout;
-  doubts_ip_ = symptoms && (symptoms->loses_pings || (symptoms->awaits_pings && is_silent));
+  doubts_ip_ = symptoms && ((symptoms->loses_pings && !partners_card_is_worse()) ||
+                            (symptoms->awaits_pings && is_silent));
   if (!symptoms || !symptoms->backup_must_go) {
     verdict_since_.reset();
   } else if (!verdict_since_) {
@@ -313,7 +320,8 @@ Health Triage::machines_health(const Symptoms& symptoms) const {
   if (must_part && symptoms.copier_is_starved) return Health::kCopierStarved;
   const bool stays_in_doubt = must_part && symptoms.backup_must_go != Cause::kBackup &&
                               clocks_.now > *verdict_since_ + tuning::kDoubtfulReplicaWaits / 2;
-  const bool loses_more = loss_ > partner_->loss || (symptoms.loses_pings && partner_->loss == 0);
+  const bool loses_more =
+      loss_ > partner_->loss || (symptoms.loses_pings && !partners_card_is_worse());
   if (symptoms.backup_reaches_clients && (is_lossy_ || (stays_in_doubt && loses_more)))
     return Health::kLossy;
   if (symptoms.backup_reaches_clients && symptoms.backup_must_go != Cause::kBackup) {

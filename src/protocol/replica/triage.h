@@ -132,6 +132,7 @@ class Triage {
   }
   bool card_is_slower() const;
   bool card_loses_more() const;
+  bool partners_card_is_worse() const;
   bool guest_stands_still() const;
   double excess_held_up() const;
   bool hears_partner() const;

@@ -135,6 +135,14 @@ TEST_F(SickMachine, NorOneThatOnlyBeginsToIgnorePingsWhileThePairIsIdle) {
   EXPECT_EQ(winner_within(600ms), "B");
 }
 
+TEST_F(SickMachine, NorOneThatForwardsNothingBackEither) {
+  for (int ping = 0; ping < 20; ++ping) {
+    answer_ping(/*primarys=*/true);
+    ASSERT_EQ(winner_within(100ms), "nobody");
+  }
+  support::known_bug(117, [&] { EXPECT_EQ(winner_within(2s), "nobody"); });
+}
+
 TEST_F(SickMachine, MutePrimaryKeepsABackupThatIsLeavingThoughTheGatewayFalters) {
   std::string winner = "nobody";
   for (int ping = 0; ping < 50 && winner == "nobody"; ++ping) {
@@ -303,6 +311,12 @@ TEST_F(OnlyIpIsLost, PrimaryWhoseCardPassesNoneIsReplaced) {
 TEST_F(OnlyIpIsLost, AndOneWhoseCardLosesSomeIfThePairMustPart) {
   a().pings_lost_percent = 36;
   EXPECT_EQ(winner(), "B");
+}
+
+TEST_F(OnlyIpIsLost, ButNotIfItsBackupsCardIsKnownToBeBad) {
+  a().pings_lost_percent = b().pings_lost_percent = 36;
+  b().large_probes_lost_percent = 15;
+  EXPECT_EQ(winner(), "A");
 }
 
 TEST_F(OnlyIpIsLost, AndOneThatLosesMuchOfItThoughTheLinkIsSound) {
