@@ -14,9 +14,9 @@ Found by: about 320,000 fresh seeds of the simulator, on several builds. A chang
 
 **Fix of the first two.** Small probes hardly show bit errors, so that machine looked well at once. One that has yielded for losing frames now stays out for 3 s, as one with a slow card does. All three seeds pass. The pair is protected that much later.
 
-**Open.** A card that is still bad after those 3 s can stall clients in the same way. No fix has been tried for the `calm` seed.
+A card that is still bad after those 3 s was feared to do the same. It didn't, in 634 runs whose bit errors were made to last 8 to 12 s: the longest stall was 1.7 s. The `calm` seed's trace has all the signs of [bug 135](bug-135-a-new-primary-called-its-network-full.md).
 
-Seed 57640133768276 failed `blame` by the checker's fault. One machine had paused three times, and was rightly dropped for its stutter, with "the backup could not keep up". The checker now accepts that reason when a machine other than the primary pauses again within a second. Seed 264545937195955 of an earlier build also failed `blame` after a pause, and was not looked into.
+Seed 57640133768276 failed `blame` by the checker's fault. One machine had paused three times, and was rightly dropped for its stutter, with "the backup could not keep up". The checker now accepts that reason when a machine other than the primary pauses again within a second. Seed 264545937195955 of an earlier build was the same.
 
 **A second search.** 300,000 fresh seeds at `2eee30f` had seven failures, with four causes.
 
@@ -27,4 +27,6 @@ Seed 57640133768276 failed `blame` by the checker's fault. One machine had pause
 | 256213325050856 | `P3` | Clients had heard only the detour, and the status still said `protected`, so the primary's path was broken as the next single fault. Now the obstacle is `backup_untested` until the backup's own frames are heard. So a lone client's ill luck can make a sound pair say that for 2 s. |
 | 53330059860806 | `replay` | A slow relay brought an old segment, which made the replay log forget that a later one had been streamed. It was replayed needlessly. Now the log keeps what was displaced until it has been compacted. |
 
-**Test.** `AJoinerWithABadCardStallsNobody` in [overload_test.cc](../tests/sim/overload_test.cc) runs the first three seeds. The last two causes have `BackupThatOnlyADetourHasMadeHeardIsNoProtection` in [triage_test.cc](../src/protocol/replica/triage_test.cc), and `LeavesOutWhatWasStreamedJustBeforeALateCopyOfAnOlderSegment` in [replay_log_test.cc](../src/protocol/replica/replay_log_test.cc).
+Seed 212299892262136 failed `recovery` by the checker's fault. A backup was enrolled only in a copy of etcd that one machine had to itself, and that primary was killed. The checker now counts that as a lost record, as it does a wipe just after an enrolment.
+
+**Test.** `AndStaysOutForAWhileThoughSmallProbesPass` in [triage_test.cc](../src/protocol/replica/triage_test.cc) shows the first fix, and `AJoinerWithABadCardStallsNobody` in [overload_test.cc](../tests/sim/overload_test.cc) runs the first three seeds. The last two causes have `BackupThatOnlyADetourHasMadeHeardIsNoProtection` in [triage_test.cc](../src/protocol/replica/triage_test.cc), and `LeavesOutWhatWasStreamedJustBeforeALateCopyOfAnOlderSegment` in [replay_log_test.cc](../src/protocol/replica/replay_log_test.cc).
