@@ -32,6 +32,7 @@ In each, the state that is kept is one that a single server with the same fault 
 A rare wait for a mutex that outlasts a cut on the primary alone costs one too. Batches have one more flag, and three messages have new fields.
 
 **Test.** [`test_threads.py`](../tests/system/test_threads.py), from `test_so_does_one_that_deadlocks` on; [`answer_guard_test.cc`](../src/protocol/replica/answer_guard_test.cc); and `Periodic` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
-`test_in_periodic_mode_a_primary_that_has_missed_a_wake_up_steps_down` and `test_a_thread_that_hangs_before_any_client_needs_it_is_not_copied` are expected to fail. The simulator's guests have no threads, so it tests none of this. To it, a held checkpoint is one that is slow to arrive.
+`test_in_periodic_mode_a_primary_that_has_missed_a_wake_up_steps_down` and `test_a_thread_that_hangs_before_any_client_needs_it_is_not_copied` are expected to fail.
+The second fix's five tests of a hang fail at `2c098f5`. That of a late deadlock did not at first: its server read the fuse again after the checkpoint, which doesn't carry it, and so only the primary hung. The simulator's guests have no threads, so it tests none of this. To it, a held checkpoint is one that is slow to arrive.
 
 Found by: outside testing.

@@ -111,7 +111,7 @@ std::string answer(const std::string& command) {
     spinning = true;
     spin(0);
   }
-  if ((command == "dawdle" || command == "later") && fuse) usleep(100'000);
+  if (command == "dawdle" && fuse) usleep(100'000);
   if (command == "delegate") delegate();
   if (command == "upgrade" && fuse) {
     std::shared_mutex shared;
@@ -119,6 +119,8 @@ std::string answer(const std::string& command) {
     shared.lock();
   }
   if ((command == "deadlock" || command == "later") && fuse) {
+    // The fuse is in no checkpoint, so it is not read again: a copy of this thread must hang too.
+    if (command == "later") usleep(100'000);
     mutex.lock();
     mutex.lock();
   }
