@@ -21,7 +21,7 @@ One `read` or `write` of a GiB still counted as a hang, and so did moving, clear
 wait meanwhile. A file in the image no longer clears all the memory that it takes over from a removed one, but each page as it first writes there.
 
 Renaming a disk's file of 300 MiB, though done in steps, cost a periodic pair its backup. A cut is made only when few pages are dirty, and the call dirtied them faster than the link
-carried them. So after each 8 MiB it asks for a checkpoint, and waits for the cut. A guest that has seen no cut since the pair parted doesn't wait.
+carried them. So after each 8 MiB it asks for a checkpoint, and waits for the cut. A guest that has seen no cut since the pair parted doesn't wait. Nor may the making of spare copies help such a call along, as it did at first.
 
 **Open.** `MAP_FIXED` over memory that other threads may use can't pause, or they would [see it half cleared](bug-39d-pages-were-cleared-word-by-word.md). Nor can a call that takes in
 all the stores to a file's shared mapping, as `mprotect` does. Holding back all other threads while batches go on has not been tried.

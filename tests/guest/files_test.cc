@@ -1380,6 +1380,17 @@ TEST_F(LongCallOnMemory, LetsBatchesEndWhenItMapsOverWhatOtherThreadsMayUse) {
   support::known_bug(58, [&] { EXPECT_TRUE(outlasts); });
 }
 
+TEST_F(Files, NothingCopiesAFileInTheBackgroundWhileALongCallWaitsForACut) {
+  put("cards", letters(40 << 20));
+  Session session(in_folder());
+  session.client.run(wire::Batch::kCut);
+  session.client.ask("append cards");
+  session.client.run(wire::Batch::kCut);
+  session.client.wait(400ms);
+  EXPECT_EQ(session.client.received, "");
+  EXPECT_LT(session.guest.process().resident_bytes(), 32U << 20);
+}
+
 TEST_F(Files, ALongCallWritesNoFasterThanCheckpointsAreMade) {
   Session session(in_folder());
   Client& client = session.client;

@@ -89,6 +89,7 @@ class Node : public heap::Allocated {
   void take_back(const Mapping& mapping);
   void take_back(Bytes page, int64_t offset);
 
+  int pausing_copiers = 0;  // long calls that are making its copy, at their own pace
   // The thread whose long call has paused while others must keep off: see stored_file.cc.
   const Thread* turn = nullptr;
   bool is_anothers_turn() const { return turn != nullptr && turn != running_thread; }

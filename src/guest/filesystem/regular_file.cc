@@ -87,7 +87,9 @@ HeldNode prepare(const Place& place, bool writes, Step step) {
   for (LongCall call; node->is_on_disk();) {
     const int64_t bytes = step(*node);
     if (bytes <= 0) break;
+    node->pausing_copiers += writes;
     writes ? call.count_written(bytes) : void(call.count(bytes));
+    node->pausing_copiers -= writes;
     node->look_at_disk();
   }
   if (node->is_on_disk()) node->origin().count_open(-1);

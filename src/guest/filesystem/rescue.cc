@@ -119,6 +119,7 @@ class Rescuer final : public Timer {
       file.has_whole_copy() ? origin.rescue_link.unlink() : file.drop_copy();
       return 0;
     }
+    if (file.pausing_copiers > 0) return origin.rescue_link.unlink(), 0;
     if (!file.has_begun_copy()) {
       const int64_t tagged = origin.tag_more();
       if (tagged == 0) origin.rescue_link.unlink();
