@@ -21,12 +21,16 @@ A large file still gave `EIO` if a periodic backup's disk had it replaced first,
 - The guest asks for a checkpoint when either is due, since an idle periodic pair makes none.
 - Each read looks whether another program has written to the file. A machine that reads a spare copy watches its own all the same.
 
-**Open.** If the backup's disk has another version already when the server opens a file that gets no spare copy at once, only the primary has the bytes until the spare
-copy is whole, or the backup has stopped. A failover in those seconds gives `EIO`. To close that, each `open` of a large file would have to wait for a
-whole copy, so that every download or range request sent its file over the link first, or the backup would have to check each checkpoint before it
-confirmed it.
+One window was left. If the backup's disk had another version already when the server opened a file, only the primary had the bytes until the spare copy was whole, or
+the backup had stopped. To check before a checkpoint is confirmed would not help: the server has the file open in it, so the backup could only refuse it and leave, and a
+failover would then lose the whole state and not one download. The check must come while the server can still be given either file, which is inside `open`.
 
-**The cost.** Three calls for each open file before a cut, and at most a twentieth of the guest's time if there are many. One `fstat` for each read from
+So `open` of a file that the next cut won't copy anyway [asks the backup's guest](../src/guest/filesystem/backups_disk.h) to open its own. The question crosses the link, and the answer
+comes in a batch, so twins agree on it. If the backup has the file, it keeps it open and nothing is copied. If not, `open` waits for a whole spare copy. If the image
+has no room for that, the backup has half a second to get the file, and then stops. A takeover during any of this finds the server still in its `open`.
+
+**The cost.** In a pair, each `open` of a disk's file of over 256 KiB waits for a round trip of the link, and for a whole copy if the backup lacks it. Two new messages, and a new version of the link.
+Three calls for each open file before a cut, and at most a twentieth of the guest's time if there are many. One `fstat` for each read from
 the disk. Up to a sixteenth of `files_mib` more in the image, and a slow download crosses the link once more. A first version copied every file of up to 8 MiB at once, and a tester's periodic
 nginx then served a fifth as many short ranges of such files. Now it served 734 in 10 s, against 952 at 2c098f5, in one run of each. A periodic
 backup's guest wakes at each checkpoint. A replaced file counts towards `files_mib` until it is closed. If it doesn't fit, that is named as a refusal,
@@ -34,7 +38,6 @@ and no backup can join.
 
 **The test.** `Files.AnOpenFileThatIsReplacedOrRemovedCanBeReadOnTheNextMachine`, `ALargeOpenFileThatIsRemovedIsCopiedInBetweenCuts`,
 `AnOpenFileIsReadOnWhateverTheNextMachinesDiskHas`, `ABackupKeepsOpenAFileThatWasOpenedAfterItsFirstCut`, the three named `ABackupThatStandsBy...`,
-`ADescriptorSeesEachRewritingAtOnce`, and `LargeFiles` in `tests/system/test_files.py`. For the open part,
-`ALargeFileThatTheBackupNeverHadCanBeReadJustAfterItWasOpened`, which is expected to fail.
+`ADescriptorSeesEachRewritingAtOnce`, and `LargeFiles` in `tests/system/test_files.py`. For the last window, the tests of `Paired`, and the simulator's `guest_knows_of_no_backup`.
 
 Found by: outside testing.

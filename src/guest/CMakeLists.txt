@@ -30,7 +30,7 @@ add_library(abreast-guest SHARED
   files/channels.cc files/descriptors.cc files/epoll.cc files/file.cc files/pipe_end.cc
   files/poll.cc files/signal_file.cc files/socket.cc files/timer_file.cc files/transfer.cc
   files/waiting.cc
-  filesystem/aliases.cc filesystem/bind_mounts.cc
+  filesystem/aliases.cc filesystem/backups_disk.cc filesystem/bind_mounts.cc
   filesystem/attributes.cc filesystem/changes.cc filesystem/contents.cc filesystem/devices.cc
   filesystem/disk_number.cc filesystem/disk_origin.cc filesystem/file_mappings.cc filesystem/folder.cc filesystem/log.cc
   filesystem/later_files.cc filesystem/leftovers.cc

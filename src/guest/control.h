@@ -5,6 +5,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 
 #include "base/digest.h"
@@ -13,6 +14,7 @@
 #include "guest/limits.h"
 #include "protocol/checkpoint/page.h"
 #include "protocol/wire/destination.h"
+#include "protocol/wire/file_question.h"
 
 namespace abreast::guest {
 
@@ -169,7 +171,27 @@ struct CutGuard {
 
 // The host asks a parked guest to look for the server's open files on this machine. It may take
 // that back until the guest has begun, and leaves the image alone from then until it is over.
-enum class FileCheck : uint32_t { kOver, kAsked, kBegun };
+// With kQuestioned it only answers its twin.
+enum class FileCheck : uint32_t { kOver, kAsked, kQuestioned, kBegun };
+
+// For one writer and one reader. What is put into a full one is lost.
+template <typename T>
+struct Slot {
+  void put(const T& given) {
+    if (is_full != 0) return;
+    value = given;
+    is_full = 1;
+  }
+  std::optional<T> take() {
+    if (is_full == 0) return std::nullopt;
+    const T taken = value;
+    is_full = 0;
+    return taken;
+  }
+
+  std::atomic<uint32_t> is_full;
+  T value;
+};
 
 // Signals from other processes, which the guest has dropped. Signal 1 comes first in both.
 struct DroppedSignals {
@@ -219,6 +241,9 @@ struct Control {
   std::atomic<uint16_t> has_accepted;
   // The backup should have a change that no output will ask for. The host clears it.
   std::atomic<uint32_t> wants_checkpoint;
+  Slot<wire::FileQuestion> question_for_twin;
+  Slot<wire::FileQuestion> question_from_twin;  // from the host
+  Slot<wire::FileAnswer> answer_for_twin;
   DroppedSignals stray_signals;
   std::atomic<uint32_t> has_stopped_core;  // and core 0 is waiting for it
 

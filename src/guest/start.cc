@@ -17,6 +17,7 @@
 #include "guest/files/descriptors.h"
 #include "guest/files/timer_file.h"
 #include "guest/filesystem/aliases.h"
+#include "guest/filesystem/backups_disk.h"
 #include "guest/filesystem/disk_origin.h"
 #include "guest/filesystem/file_mappings.h"
 #include "guest/filesystem/later_files.h"
@@ -51,6 +52,11 @@ void prepare_core() {
   trap_system_calls();
 }
 
+void take_input(const wire::Batch& batch) {
+  backups_disk::take_answer();
+  tcp::take_packets(batch);
+}
+
 void prepare_files_for_cut() {
   rescue::before_cut();
   later_files::before_cut();
@@ -64,6 +70,7 @@ void prepare_files_for_cut() {
 ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start() {
   map_machine();
   machine().started_at_ns = real_time_ns();
+  machine().answer_twin = backups_disk::give_answer;
   give_way_to_wrappers();
   move_into_image(make_fit_for_any_machine);
   start_gauges();
@@ -81,7 +88,7 @@ ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start() {
   cores::start(prepare_core);
   prepare_core();
   take_first_turn({.start = tcp::start,
-                   .take_packets = tcp::take_packets,
+                   .take_packets = take_input,
                    .flush = tcp::flush,
                    .next_timer_ns = tcp::next_timer_ns,
                    .is_listening = tcp::is_listening,

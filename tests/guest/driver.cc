@@ -69,6 +69,7 @@ void Driver::feed(uint8_t flags) {
   if (time_) flags |= wire::Batch::kSetsTime;
   wire::Batch batch{.flags = flags,
                     .limit_count = limit_.has_value(),
+                    .file_answer = file_answer_,
                     .packet_count = static_cast<uint32_t>(queued_.size()),
                     .number = ++batch_,
                     .stamp_ns = now_ns_};

@@ -37,6 +37,8 @@ class Driver {
   void queue(const wire::InPacket& record, const wire::Segment& segment);
   // Has the next batch set the time of day.
   void set_time(const wire::TimeOfDay& time) { time_ = time; }
+  // For each batch from now on.
+  void set_file_answer(wire::FileAnswer answer) { file_answer_ = answer; }
   // With the next batch.
   void set_limit(Limit limit, uint64_t value) {
     limit_ = {.limit = static_cast<uint8_t>(limit), .value = value};
@@ -77,6 +79,7 @@ class Driver {
   std::vector<Buffer> queued_;
   std::optional<wire::TimeOfDay> time_;
   std::optional<wire::NewLimit> limit_;
+  wire::FileAnswer file_answer_;
   bool parked_ = true;
   uint64_t batch_ = 0;
   int runaway_threads_ = 0;

@@ -1150,16 +1150,105 @@ TEST_F(Files, ALargeOpenFileSoonHasASpareCopy) {
   EXPECT_EQ(session.client.ask("read 3"), "old\n");
 }
 
-TEST_F(Files, ALargeFileThatTheBackupNeverHadCanBeReadJustAfterItWasOpened) {
-  put("cards", "old" + letters(30 << 20));
-  Session session(in_folder());
-  await_answer(session.client, "open cards", "ok\n");
-  Driver twin(in_folder());
-  fail_over(session, twin);
-  replace("cards", "new");
-  const std::string read = session.client.ask("read 3");
-  EXPECT_THAT(read, testing::AnyOf("old\n", "EIO\n"));
-  support::known_bug(34, [&] { EXPECT_EQ(read, "old\n"); });
+// The guests of a periodic pair, whose questions and answers are passed on. The machines' disks are
+// two folders that take turns to have one name.
+class Paired : public Files {
+ protected:
+  Paired() {
+    for (const char* disk : {"disk", "backups"}) fs::create_directory(folder_ / disk);
+  }
+
+  void start(GuestProcess::Options options) {
+    session_.emplace(std::move(options));
+    stand_by(*session_, twin_);
+    session_->guest.set_file_answer({.has_backup = 1});
+  }
+
+  // The backup's disk has its own file of that name. Gives the server's answer, if any comes.
+  std::string open(const std::string& name, const std::string& backups, int batches = 1000) {
+    put("backups/" + name, backups);
+    const size_t before = client().received.size();
+    for (client().ask("open disk/" + name); client().received.size() == before && batches-- > 0;) {
+      if (auto question = session_->guest.process().take_question()) {
+        ++questions_;
+        swap_disks();
+        twin_.process().ask(*question);
+        while (twin_.process().is_checking_files()) std::this_thread::sleep_for(1ms);
+        session_->guest.set_file_answer(twin_.process().take_answer().value());
+        swap_disks();
+      }
+      session_->guest.skip(1ms);
+      client().run();
+    }
+    client().acknowledge();
+    return client().received.substr(before);
+  }
+
+  std::string read_after_failover(const std::string& name) {
+    fail_over(*session_, twin_);
+    swap_disks();
+    replace("disk/" + name, "new");
+    return client().ask("read 3");
+  }
+
+  void swap_disks() const {
+    ASSERT_EQ(renameat2(AT_FDCWD, (folder_ / "disk").c_str(), AT_FDCWD,
+                        (folder_ / "backups").c_str(), RENAME_EXCHANGE),
+              0);
+  }
+
+  Client& client() { return session_->client; }
+
+  std::optional<Session> session_;
+  Driver twin_{in_folder()};
+  int questions_ = 0;
+};
+
+TEST_F(Paired, ALargeFileThatTheBackupNeverHadCanBeReadJustAfterItWasOpened) {
+  put("disk/cards", "old" + letters(30 << 20));
+  start(in_folder());
+  ASSERT_EQ(open("cards", "new"), "ok\n");
+  EXPECT_EQ(read_after_failover("cards"), "old\n");
+}
+
+TEST_F(Paired, OneThatTheBackupHasIsKeptOpenThereAndNotCopied) {
+  put("disk/cards", "old" + kTooMuchToSpare);
+  start(short_of_room());
+  ASSERT_EQ(open("cards", "old" + kTooMuchToSpare), "ok\n");
+  EXPECT_EQ(questions_, 1);
+  EXPECT_EQ(read_after_failover("cards"), "old\n");
+}
+
+TEST_F(Paired, OneThatNeitherItNorTheImageCanHaveIsOpenedOnlyOnceTheBackupHasLeft) {
+  put("disk/cards", "old" + kTooMuchToSpare);
+  start(short_of_room());
+  EXPECT_EQ(open("cards", "new"), "");
+  EXPECT_THAT(twin_.process().unlike_twin(), Optional(HasSubstr("/cards")));
+  session_->guest.set_file_answer({});
+  client().wait(50ms);
+  EXPECT_EQ(client().received, "ok\n");
+}
+
+TEST_F(Paired, ATakeoverDuringTheOpenGivesTheNextMachinesFile) {
+  put("disk/cards", "old" + kTooMuchToSpare);
+  start(short_of_room());
+  EXPECT_EQ(open("cards", "new", 5), "");
+  fail_over(*session_, twin_);
+  swap_disks();
+  client().wait(50ms);
+  EXPECT_EQ(client().received, "ok\n");
+  EXPECT_EQ(client().ask("read 3"), "new\n");
+}
+
+TEST_F(Paired, SmallFilesCostNoQuestionHoweverManyAreOpen) {
+  start(in_folder());
+  for (int number = 0; number < 100; ++number) {
+    put("disk/" + std::to_string(number), "old");
+    ASSERT_EQ(open(std::to_string(number), "new"), "ok\n");
+    if (number == 98) client().run(wire::Batch::kCut);  // the next comes too soon for another look
+  }
+  EXPECT_EQ(questions_, 0);
+  EXPECT_EQ(read_after_failover("99"), "old\n");
 }
 
 TEST_F(Files, ADescriptorSeesEachRewritingAtOnce) {

@@ -55,6 +55,9 @@ void Host::write_to_guest(std::initializer_list<Bytes> record) {
     process_->cut_at = world_.now();
     world_.reached(Step::kCutIssued, *this);
   }
+  world_.require((batch->flags & (wire::Batch::kCut | wire::Batch::kMirrored)) == 0 ||
+                     batch->file_answer.has_backup,
+                 "contract: a guest was not told of its backup");
   constexpr uint8_t kNewPrimary =
       wire::Batch::kSwitchedOver | wire::Batch::kResend | wire::Batch::kRevived;
   world_.require(

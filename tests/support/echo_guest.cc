@@ -34,6 +34,7 @@ void EchoGuest::run() {
           joined({bytes_of(wire::Closed{.incarnation = connection.incarnation, .tuple = tuple})}));
       image.erase(tuple);
     }
+    file_answer = batch.file_answer;
     if (std::exchange(timers_are_due, false) || (batch.flags & wire::Batch::kResend) != 0) {
       for (const auto& [tuple, connection] : image) {
         send(tuple, 0, connection.sent.size(), wire::OutPacket::kQuiet);

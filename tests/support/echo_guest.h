@@ -42,7 +42,9 @@ class EchoGuest {
   uint8_t deadlocks = 0;        // nor these
   bool has_inner_waits = false;
   int64_t next_timer_ns = INT64_MAX;
-  wire::Consumed cut_guard;  // the most that it may report
+  std::vector<int> questions;    // the numbers of those that it was asked
+  wire::FileAnswer file_answer;  // the latest batch's
+  wire::Consumed cut_guard;      // the most that it may report
 
  private:
   Buffer take_record();

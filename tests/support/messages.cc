@@ -59,7 +59,9 @@ std::vector<Body> sample_bodies() {
       GuestLost{},
       FeedOffer{record, {.hashes = {{"programs", {1}}}}},
       Ping{.next_hop = kClientMac, .by_backup = 1, .target = {1}, .token = 2},
-      Knock{}};
+      Knock{},
+      wire::FileQuestion{},
+      wire::FileAnswer{}};
 }
 
 }  // namespace abreast::support

@@ -73,6 +73,9 @@ class ScriptedEnvironment : public replica::Environment {
   replica::Fingerprint guest_fingerprint() override { return fingerprint; }
   void seed_guest() override {}
   void resume_guest() override { guest_->parked = false; }
+  void ask_guest(const wire::FileQuestion& question) override {
+    guest_->questions.push_back(question.number);
+  }
   void guard_cut(uint64_t batch, uint8_t runaway_threads, uint8_t deadlocks) override {
     guest_->cut_guard = {
         .runaway_threads = runaway_threads, .deadlocks = deadlocks, .batch = batch};

@@ -48,10 +48,10 @@ class Files(ServerTest):
 
 
 class LargeFiles(ServerTest):
-    def start(self, **options):
+    def start(self, mode="periodic", **options):
         self.disk = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.disk.chmod(0o755)
-        lab = self.start_server(obliging.COMMAND, mode="periodic", **options)
+        lab = self.start_server(obliging.COMMAND, mode=mode, **options)
         self.client = self.connect(lab, timeout_s=60)
         return lab
 
@@ -85,11 +85,20 @@ class LargeFiles(ServerTest):
 
     def test_the_spare_copy_reaches_the_backup_although_the_server_is_idle(self):
         lab = self.start()
-        fd, _ = self.open_cards(lab, is_on_backup=False)
+        fd, backups = self.open_cards(lab)
         before = lab.status()["checkpoints_total"]
         lab.wait_for("a checkpoint", lambda status: status["checkpoints_total"] > before, 20)
         time.sleep(2)
+        backups.write_bytes(b"new")  # in place, so that keeping it open is of no use
         self.assert_read_after_failover(lab, fd)
+
+    def test_one_that_the_backup_lacks_is_read_though_the_primary_dies_just_after_opening_it(self):
+        lab = self.start()
+        self.assert_read_after_failover(lab, self.open_cards(lab, is_on_backup=False)[0])
+
+    def test_so_is_it_in_lockstep(self):
+        lab = self.start("lockstep")
+        self.assert_read_after_failover(lab, self.open_cards(lab, is_on_backup=False)[0])
 
     def test_a_backup_that_lacks_one_for_which_the_image_has_no_room_stops_and_names_it(self):
         lab = self.start(set=["guest.files_mib=1"])

@@ -175,6 +175,8 @@ bool Loop::read_guest(Time now) {
     environment_.origin().note_started();
     node_.on_guest_record(*record);
   }
+  if (auto question = environment_.guest().take_question()) node_.on_guest_question(*question);
+  if (auto answer = environment_.guest().take_answer()) node_.on_guest_answer(*answer);
   if (environment_.guest().output().broken()) node_.on_guest_lost("broke its ring");
   if (count > 0) guest_seen_at_ = now;
   return count > 0;

@@ -44,6 +44,7 @@ class RealEnvironment final : public replica::Environment {
   void guard_cut(uint64_t batch, uint8_t runaway_threads, uint8_t deadlocks) override {
     guest_->guard_cut(batch, runaway_threads, deadlocks);
   }
+  void ask_guest(const wire::FileQuestion& question) override { guest_->ask(question); }
   std::optional<Duration> guest_processor_time() override { return guest_->processor_time(); }
   bool guest_has_room(size_t records, size_t bytes) override;
   void write_to_guest(std::initializer_list<Bytes> record) override;

@@ -58,11 +58,14 @@ void stay_parked() {
   publish_records();
   auto is_resumed = [] { return control().resumes != machine().resumes_seen; };
   while (!is_resumed()) {
-    wait_while_protecting(
-        [&] { return is_resumed() || control().file_check == FileCheck::kAsked; });
-    FileCheck asked = FileCheck::kAsked;
-    if (!control().file_check.compare_exchange_strong(asked, FileCheck::kBegun)) continue;
-    machine().check_files();
+    wait_while_protecting([&] { return is_resumed() || control().file_check != FileCheck::kOver; });
+    FileCheck asked = control().file_check;
+    if (asked == FileCheck::kOver ||
+        !control().file_check.compare_exchange_strong(asked, FileCheck::kBegun)) {
+      continue;
+    }
+    if (asked == FileCheck::kAsked) machine().check_files();
+    machine().answer_twin();
     control().file_check = FileCheck::kOver;
   }
   control().file_check = FileCheck::kOver;  // one that came with the resume is not for a later park
@@ -106,6 +109,14 @@ void wait_for_work(bool (*has_come)()) {
   wait_while_protecting(has_come);
 }
 
+void wait_for_input() {
+  do {
+    wait_for_work(
+        [] { return !machine().input.empty() || control().question_from_twin.is_full != 0; });
+    machine().answer_twin();
+  } while (machine().input.empty());
+}
+
 MutableBytes receive_record(MutableBytes room) {
   while (true) {
     if (auto record = machine().input.read(room)) return *record;
@@ -126,10 +137,12 @@ void publish_records() {
   if (!machine().unpublished) return;
   machine().unpublished = false;
   machine().output.publish();
-  if (control().host_asleep != 0 && control().host_asleep.exchange(0) != 0) {
-    uint64_t one = 1;
-    kernel(SYS_write, kWakeFd, &one, sizeof one);
-  }
+  if (control().host_asleep != 0 && control().host_asleep.exchange(0) != 0) wake_host();
+}
+
+void wake_host() {
+  uint64_t one = 1;
+  kernel(SYS_write, kWakeFd, &one, sizeof one);
 }
 
 void park(void (*check_files)()) {

@@ -112,6 +112,7 @@ struct Machine {
   uint64_t hardware_capabilities;
   uint32_t resumes_seen;
   void (*check_files)();  // see park()
+  void (*answer_twin)();
   uint64_t injection_state;
   int64_t started_at_ns;  // by the real clock
   uint32_t user;          // the real ones: see identity.h
@@ -146,9 +147,8 @@ void pause_briefly();
 
 // Works through the host's ProtectionQueue: its urgent part, and the rest until there is work.
 void wait_for_work(bool (*has_come)());
-inline void wait_for_input() {
-  wait_for_work([] { return !machine().input.empty(); });
-}
+// Meanwhile it answers its twin's questions.
+void wait_for_input();
 // Waits for the host's next record, and copies it to the start of `room`.
 MutableBytes receive_record(MutableBytes room);
 // Takes the header off such a record, which must be of that kind.
@@ -161,6 +161,7 @@ Record take_record(Reader& reader) {
 // Waits if the ring is full. The host sees the record after publish_records().
 void send_record(std::initializer_list<Bytes> parts);
 void publish_records();
+void wake_host();
 
 // Sends Parked and waits to be resumed. By then the image, and so the caller, may be the twin's.
 // Meanwhile the host may ask for `check_files`, and then leaves the image alone until that is done.

@@ -147,6 +147,7 @@ Immortal<boost::intrusive::multiset<DiskOrigin, boost::intrusive::key_of_value<P
     origins;
 Immortal<List<DiskOrigin, &DiskOrigin::link>> hard_linked;
 Immortal<List<DiskOrigin, &DiskOrigin::open_link>> opened;
+size_t opened_count = 0;
 
 }  // namespace
 
@@ -171,6 +172,20 @@ long DiskOrigin::sign(const char* path, struct stat& status, Digest& key) {
   keep_open(key, fd, status);
   translate_owner(status);
   return fd;
+}
+
+bool DiskOrigin::keep_equal_copy(const char* path, const Digest& key) {
+  struct stat status {};
+  const OpenedFile* copy = find_open(key);
+  if (copy != nullptr && copy->state == State::kAsSigned &&
+      kernel(SYS_fstat, copy->fd, &status) == 0 && !was_rewritten(*copy, status, path)) {
+    return true;
+  }
+  Digest found{};
+  const long fd = open_and_sign(path, status, found);
+  if (fd < 0) return false;
+  are_alike(found, key) ? void(keep_open(key, fd, status)) : void(kernel(SYS_close, fd));
+  return are_alike(found, key);
 }
 
 bool DiskOrigin::is_in_use(const Path& path) {
@@ -217,6 +232,8 @@ void DiskOrigin::check_open_files() {
 }
 
 List<DiskOrigin, &DiskOrigin::open_link>& DiskOrigin::open_files() { return *opened; }
+
+size_t DiskOrigin::open_file_count() { return opened_count; }
 
 DiskOrigin::DiskOrigin(Node& owner, std::string_view path, const struct stat& status,
                        const Digest* key)
@@ -362,9 +379,11 @@ void DiskOrigin::count_open(int change) {
   open_count_ += change;
   users_like(key_) += change;
   if (open_count_ == 0) {
+    opened_count -= open_link.is_linked() ? 1 : 0;
     open_link.unlink();
   } else if (signed_ && !open_link.is_linked()) {
     opened->push_back(*this);
+    ++opened_count;
     unchanged_since_ns_ = now_ns();
   }
 }

@@ -27,6 +27,9 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   // Opens a regular file, and gives its key and its status.
   static long sign(const char* path, struct stat& status, Digest& key);
 
+  // Whether this machine has the file with that key. It then keeps that open.
+  static bool keep_equal_copy(const char* path, const Digest& key);
+
   // Whether the server has a regular file open or mapped by that path.
   static bool is_in_use(const Path& path);
 
@@ -46,6 +49,7 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
 
   Node& node() const { return node_; }
   const KeptPath& path() const { return path_; }
+  const Digest& key() const { return key_; }
   int64_t size() const { return size_; }
   // By another program, since the node was made.
   bool was_changed_in_place() const { return changed_in_place_; }
@@ -92,6 +96,7 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
 
   // The regular files that the server has open on the disk.
   static List<DiskOrigin, &DiskOrigin::open_link>& open_files();
+  static size_t open_file_count();
 
  private:
   // Null if this machine's is missing or different. The second has then reported that.

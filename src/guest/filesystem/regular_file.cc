@@ -10,6 +10,7 @@
 #include "guest/core/machine.h"
 #include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
+#include "guest/filesystem/backups_disk.h"
 #include "guest/filesystem/devices.h"
 #include "guest/filesystem/rescue.h"
 #include "guest/filesystem/stored_file.h"
@@ -80,27 +81,63 @@ constexpr int64_t kBytesTaggedOfLarger = 4 << 20;
 
 // Works in steps for as long as `step` says that it has done something.
 template <typename Step>
-HeldNode prepare(const Place& place, bool writes, Step step) {
+HeldNode prepare(const Place& place, Step step) {
   HeldNode node;
   if (hold_disk_file(place, node) != 0) return nullptr;
   node->origin().count_open(1);
   for (LongCall call; node->is_on_disk();) {
     const int64_t bytes = step(*node);
     if (bytes <= 0) break;
-    node->pausing_copiers += writes;
-    writes ? call.count_written(bytes) : void(call.count(bytes));
-    node->pausing_copiers -= writes;
+    const bool copies = node->has_begun_copy();
+    node->pausing_copiers += copies;
+    copies ? call.count_written(bytes) : void(call.count(bytes));
+    node->pausing_copiers -= copies;
     node->look_at_disk();
   }
   if (node->is_on_disk()) node->origin().count_open(-1);
   return node;
 }
 
-bool is_large_on_disk(const Place& place) {
+bool is_file_on_disk(const Place& place) {
   return place.holder == Place::kDisk && S_ISREG(place.status.st_mode) &&
-         DiskOrigin::is_large(place.status.st_size) && !is_inside(place.path.view(), "/proc") &&
-         !is_inside(place.path.view(), "/sys");
+         !is_inside(place.path.view(), "/proc") && !is_inside(place.path.view(), "/sys");
 }
+
+bool is_large_on_disk(const Place& place) {
+  return is_file_on_disk(place) && DiskOrigin::is_large(place.status.st_size);
+}
+
+// Sees to it that the backup could read a file before the server can: the backup has its own copy
+// open, or the image has a spare one, or the backup has left. A takeover until then finds the
+// server still in its `open`, which gives it what that machine has.
+class Safekeeping {
+ public:
+  static bool is_needed(int64_t size) {
+    return backups_disk::exists() && !rescue::comes_by_next_cut(size);
+  }
+
+  // Says for how many bytes it has worked, which is 0 in the end.
+  int64_t step(Node& file) {
+    const DiskOrigin& origin = file.origin();
+    if (!backups_disk::exists() || file.has_whole_copy() || !origin.is_open_here()) return 0;
+    if (backup_lacks_it_ && file.has_begun_copy()) return file.copy_more(LongCall::kStepBytes);
+    const bool has_room = file.has_begun_copy() || rescue::has_room_for(file.size());
+    backup_lacks_it_ |= has_room && rescue::is_cheap(file.size());  // as good as, and quicker
+    if (backup_lacks_it_ && has_room) return file.has_begun_copy() || file.begin_copy() == 0;
+    if (std::exchange(backup_lacks_it_, false)) return pause_call_for(kLookAgainAfterNs), 1;
+    const auto has = backups_disk::has(origin, !has_room && now_ns() >= last_chance_at_ns_);
+    backup_lacks_it_ = has == false;
+    return has == true ? 0 : 1;
+  }
+
+ private:
+  // Without room for a copy, a deployment has so long to reach the backup too.
+  static constexpr int64_t kDeploymentTakesNs = 500 * kMillisecond;
+  static constexpr int64_t kLookAgainAfterNs = 20 * kMillisecond;
+
+  int64_t last_chance_at_ns_ = after(kDeploymentTakesNs);
+  bool backup_lacks_it_ = false;
+};
 
 long copy_link(Place& place) {
   std::array<uint8_t, PATH_MAX> target;
@@ -118,20 +155,23 @@ long open_regular_file(Node& node, int flags) {
   return install(new RegularFile(node, flags), flags);
 }
 
-HeldNode tag_ahead(const Place& place) {
-  if (!is_large_on_disk(place)) return nullptr;
-  int64_t left = place.status.st_size <= kMaxBytesTaggedAhead ? INT64_MAX : kBytesTaggedOfLarger;
-  return prepare(place, false, [&](Node& file) {
-    const int64_t bytes = left > 0 ? file.origin().tag_more() : 0;
-    left -= bytes;
-    return bytes;
+HeldNode read_ahead(const Place& place) {
+  const int64_t size = place.status.st_size;
+  if (!is_file_on_disk(place) || !(DiskOrigin::is_large(size) || Safekeeping::is_needed(size)))
+    return nullptr;
+  int64_t left = size <= kMaxBytesTaggedAhead ? INT64_MAX : kBytesTaggedOfLarger;
+  Safekeeping safekeeping;
+  return prepare(place, [&](Node& file) {
+    const int64_t tagged = left > 0 ? file.origin().tag_more() : 0;
+    left = tagged > 0 ? left - tagged : 0;
+    return tagged > 0 ? tagged : safekeeping.step(file);
   });
 }
 
 // A copy that is dropped meanwhile is not begun again, or the call might never end.
 HeldNode copy_ahead(const Place& place) {
   if (!is_large_on_disk(place)) return nullptr;
-  return prepare(place, true, [is_first = true](Node& file) mutable -> int64_t {
+  return prepare(place, [is_first = true](Node& file) mutable -> int64_t {
     if (std::exchange(is_first, false) && !file.has_begun_copy()) file.begin_copy();
     const bool goes_on = file.has_begun_copy() && file.origin().is_open_here();
     return goes_on ? file.copy_more(LongCall::kStepBytes) : 0;

@@ -12,9 +12,9 @@ long open_disk_file(const Place& place, int flags);
 // For a copy, made now, of one of the kernel's reports under /proc or /sys.
 long open_report(const Place& place, int flags);
 
-// For a large file on the disk, these do the long part of reading or of changing it, as a LongCall.
+// For a file on the disk, these do the long part of reading or of changing it, as a LongCall.
 // Unless they give null, keep what they give, and find the place again: it may have changed.
-HeldNode tag_ahead(const Place& place);
+HeldNode read_ahead(const Place& place);
 HeldNode copy_ahead(const Place& place);
 
 // Makes something new at `place`, where there is nothing.

@@ -28,10 +28,9 @@ constexpr int64_t kMaxEarlyBytes = 8 << 20;
 constexpr int64_t kEarlyBytesPerMillisecond = 4 << 10;
 constexpr uint64_t kSpareShareOfLimit = 16;
 
-bool has_room_for(const DiskOrigin& origin, uint64_t spare_bytes) {
+bool fits(int64_t bytes, uint64_t spare_bytes) {
   const Gauge& files = gauge(Limit::kFiles);
-  return spare_bytes + origin.size() <= files.limit / kSpareShareOfLimit &&
-         files.used <= files.limit / 2;
+  return spare_bytes + bytes <= files.limit / kSpareShareOfLimit && files.used <= files.limit / 2;
 }
 
 bool has_been_open_for_long(const DiskOrigin& origin) {
@@ -59,12 +58,15 @@ class Rescuer final : public Timer {
     set(DiskOrigin::open_files().empty() ? kNever : after(kLookEveryNs));
   }
 
+  bool rests() const { return now_ns() < rests_until_ns_; }
+  uint64_t spare_bytes() const { return spare_bytes_; }
+
  private:
   bool keeps_house() const override { return true; }
   void fire(uint64_t) override { work(kBytesInStep); }
 
   void look() {
-    if (now_ns() < rests_until_ns_) return;
+    if (rests()) return;
     const int64_t looked_at_ns = std::exchange(looked_at_ns_, now_ns());
     int64_t count = 0;
     uint64_t spare_bytes = 0;
@@ -80,7 +82,7 @@ class Rescuer final : public Timer {
     });
     DiskOrigin::open_files().visit_while([&](DiskOrigin& origin) {
       Node& file = origin.node();
-      const bool has_room = file.has_begun_copy() || has_room_for(origin, spare_bytes);
+      const bool has_room = file.has_begun_copy() || fits(origin.size(), spare_bytes);
       if (origin.has_room_for_spare != has_room) origin.has_room_for_spare = has_room;
       if (origin.is_due_on_backup(now_ns()) && !origin.is_due_on_backup(looked_at_ns))
         ask_for_checkpoint();
@@ -96,6 +98,7 @@ class Rescuer final : public Timer {
       }
       return true;
     });
+    spare_bytes_ = spare_bytes;
     if (count > kFewFiles) rests_until_ns_ = after(count * kRestPerFileNs);
   }
 
@@ -136,6 +139,7 @@ class Rescuer final : public Timer {
   }
 
   List<DiskOrigin, &DiskOrigin::rescue_link> copying_;
+  uint64_t spare_bytes_ = 0;  // at the last look
   int64_t rests_until_ns_ = 0;
   int64_t looked_at_ns_ = 0;
   int64_t early_bytes_earned_at_ns_ = 0;  // all that have been taken
@@ -150,6 +154,16 @@ bool has_started = false;
 void before_cut() {
   has_started = true;
   rescuer->work(kBytesAtCut);
+}
+
+bool has_room_for(int64_t bytes) { return fits(bytes, rescuer->spare_bytes()); }
+
+bool is_cheap(int64_t bytes) { return bytes <= kBytesSparedAtOnce; }
+
+bool comes_by_next_cut(int64_t bytes) {
+  const int64_t most_bytes = (DiskOrigin::open_file_count() + 1) * kBytesSparedAtOnce;
+  return is_cheap(bytes) && !rescuer->rests() && most_bytes <= kBytesAtCut - kMaxEarlyBytes &&
+         has_room_for(most_bytes);
 }
 
 void watch() {

@@ -3,8 +3,11 @@
 // On Linux the server reads on in a file that has been replaced or removed. A machine that has it
 // open can too, but no other could open it. So such a file is copied into the image for good. And
 // since it may be another machine's disk that changes first, the image keeps a spare copy of open
-// files, as far as that is cheap. A large one is given the tags that it lacks.
+// files, as far as that is cheap, or the backup lacks them (see backups_disk.h).
+// A large one is given the tags that it lacks.
 #pragma once
+
+#include <cstdint>
 
 namespace abreast::guest::rescue {
 
@@ -12,5 +15,10 @@ namespace abreast::guest::rescue {
 void before_cut();
 // Call when the server has opened a file on the disk.
 void watch();
+
+// These are about a spare copy of a file of that size, which is being opened.
+bool has_room_for(int64_t bytes);
+bool is_cheap(int64_t bytes);
+bool comes_by_next_cut(int64_t bytes);
 
 }  // namespace abreast::guest::rescue

@@ -18,11 +18,17 @@ void await_cut() {
   const int64_t deadline_ns = after(kCutComesWithinNs);
   while (cuts().count == before && cuts().go_on && gave_up_at != before) {
     if (now_ns() >= deadline_ns) gave_up_at = before;
-    if (suspend_until(after(kMillisecond)) == Woken::kBySignal) wait_for_next_batch();
+    pause_call_for(kMillisecond);
   }
 }
 
 }  // namespace
+
+void pause_call_for(int64_t duration_ns) {
+  // Like a client, the pair is outside the server, so this is no sign of a hang.
+  if (suspend_until(after(duration_ns), Awaited::kClients) == Woken::kBySignal)
+    wait_for_next_batch();
+}
 
 bool LongCall::count(int64_t bytes) {
   if ((bytes_left_ -= bytes) > 0) return false;

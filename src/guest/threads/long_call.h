@@ -7,6 +7,9 @@
 
 namespace abreast::guest {
 
+// For a call that waits for the pair. It ends early if the thread is woken, but not for a signal.
+void pause_call_for(int64_t duration_ns);
+
 class LongCall {
  public:
   static constexpr int64_t kStepBytes = 512 << 10;

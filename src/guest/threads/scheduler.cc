@@ -91,6 +91,8 @@ size_t deadlocks() {
   return std::max<size_t>(MutexWait::deadlocks(), inner_waits::are_endless() ? 1 : 0);
 }
 
+wire::FileAnswer backups_answer() { return batch.file_answer; }
+
 bool may_finish_batch(size_t runaway_threads) {
   if (runaway_threads == 0) return true;
   CutGuard guard = control().cut_guard;

@@ -34,12 +34,13 @@ inline uint32_t batches_ahead() { return open_batches() - 1; }
 // There must be a later one.
 void finish_oldest_batch(size_t runaway_threads);
 
-// These five are about the latest batch.
+// These six are about the latest batch.
 bool at_cut();
 bool batch_has_packets();
 bool twin_runs_batch();
 // See wire::Consumed::deadlocks.
 size_t deadlocks();
+wire::FileAnswer backups_answer();
 // See wire::Consumed::runaway_threads and Control::cut_guard.
 bool may_finish_batch(size_t runaway_threads);
 // It finishes any earlier ones first.

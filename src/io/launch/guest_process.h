@@ -185,9 +185,20 @@ class GuestProcess {
   bool is_checking_files() const { return control_->file_check != guest::FileCheck::kOver; }
   // Unless the guest has begun.
   void call_off_file_check() const {
-    auto asked = guest::FileCheck::kAsked;
-    control_->file_check.compare_exchange_strong(asked, guest::FileCheck::kOver);
+    for (auto asked : {guest::FileCheck::kAsked, guest::FileCheck::kQuestioned})
+      control_->file_check.compare_exchange_strong(asked, guest::FileCheck::kOver);
   }
+  // See wire/file_question.h. For a parked guest, the second counts as a check of files.
+  std::optional<wire::FileQuestion> take_question() const {
+    return control_->question_for_twin.take();
+  }
+  void ask(const wire::FileQuestion& question) const {
+    control_->question_from_twin.put(question);
+    auto over = guest::FileCheck::kOver;
+    control_->file_check.compare_exchange_strong(over, guest::FileCheck::kQuestioned);
+    wake_core(0);
+  }
+  std::optional<wire::FileAnswer> take_answer() const { return control_->answer_for_twin.take(); }
   void wake_core(size_t core) const;
   std::span<std::atomic<uint8_t>, guest::kNotedPages> noted_pages() const {
     return control_->noted;

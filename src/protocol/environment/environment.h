@@ -17,6 +17,7 @@
 #include "protocol/checkpoint/throttle.h"
 #include "protocol/environment/clocks.h"
 #include "protocol/environment/fingerprint.h"
+#include "protocol/wire/file_question.h"
 
 namespace abreast::replica {
 
@@ -111,6 +112,8 @@ class GuestPort {
   virtual void resume_guest() = 0;
   // The guest must not finish that cut with more of either than these: see runaway_guard.h.
   virtual void guard_cut(uint64_t batch, uint8_t runaway_threads, uint8_t deadlocks) = 0;
+  // Not during an install. It may lead to Node::on_guest_answer().
+  virtual void ask_guest(const wire::FileQuestion& /*question*/) {}
   // For how long it has had a processor, if that can be told.
   virtual std::optional<Duration> guest_processor_time() { return std::nullopt; }
   virtual bool guest_has_room(size_t records, size_t bytes) = 0;

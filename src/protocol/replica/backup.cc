@@ -68,6 +68,10 @@ bool Backup::on_message(const Message& message) {
     replica_.egress.ping(*ping);
     return true;
   }
+  if (const auto* question = std::get_if<wire::FileQuestion>(&message.body)) {
+    file_question_ = *question;
+    return true;
+  }
   if (!paused()) return on_stream(message);
   const auto* demoted = std::get_if<Demoted>(&message.body);
   if (demoted == nullptr || primary_is_demoted() || installer_.last_cut() != installer_.confirmed())
@@ -480,6 +484,10 @@ void Backup::take_over() {
 
 Time Backup::advance() {
   guest_.pump();
+  if (file_question_ && installer_.confirmed() > 0 && !installer_.installing()) {
+    replica_.environment.ask_guest(*file_question_);
+    file_question_.reset();
+  }
   if (replica_.answer_guard.suspects_primary()) install_if_whole();
   if (paused()) releaser_.drain();
   Time next =

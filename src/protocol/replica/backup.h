@@ -29,6 +29,7 @@ class Backup : public Role, private lockstep::Outlet {
   void on_guest_parked() override;
   void on_guest_lost(const std::string& how) override;
   void on_guest_unlike_twin(const std::string& why) override { unlike_twin_ = why; }
+  void on_guest_answer(wire::FileAnswer answer) override { send(answer); }
   bool accepts_feed() const override;
   void on_feed_up() override;
   void on_link_down(const std::string& reason) override;
@@ -133,6 +134,7 @@ class Backup : public Role, private lockstep::Outlet {
   Heartbeat heartbeat_;
   std::optional<std::string> link_lost_;
   std::optional<std::string> unlike_twin_;
+  std::optional<wire::FileQuestion> file_question_;  // it waits until the image is whole
   bool guest_was_stopped_ = false;
   Stance stance_ = Stance::kAgreeing;
 

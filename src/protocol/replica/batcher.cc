@@ -46,7 +46,7 @@ bool Batcher::full() const {
   return packet_count_ >= tuning::kMaxBatchPackets || filling_.size() >= tuning::kMaxBatchBytes;
 }
 
-Batcher::Issued Batcher::issue(uint8_t flags) {
+Batcher::Issued Batcher::issue(uint8_t flags, wire::FileAnswer file_answer) {
   if (!new_limits_.empty()) {
     const auto* bytes = reinterpret_cast<const uint8_t*>(new_limits_.data());
     filling_.insert(filling_.begin() + sizeof(wire::Batch), bytes,
@@ -60,6 +60,7 @@ Batcher::Issued Batcher::issue(uint8_t flags) {
   if (mirroring()) flags |= wire::Batch::kMirrored;
   wire::Batch header{.flags = flags,
                      .limit_count = static_cast<uint8_t>(new_limits_.size()),
+                     .file_answer = file_answer,
                      .packet_count = std::exchange(packet_count_, 0),
                      .number = guest_.last_fed() + 1,
                      .stamp_ns = service_clock_.stamp(clocks_.now)};

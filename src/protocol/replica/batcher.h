@@ -32,7 +32,7 @@ class Batcher {
     Bytes bytes;
     Duration waited;  // the longest that any of its packets lay unread
   };
-  Issued issue(uint8_t flags);
+  Issued issue(uint8_t flags, wire::FileAnswer file_answer = {});
 
   // False while too much input is in flight, or too much of the output that it has drawn.
   bool has_room() const;

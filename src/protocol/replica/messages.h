@@ -22,6 +22,7 @@
 #include "protocol/replica/hearing.h"
 #include "protocol/replica/terms.h"
 #include "protocol/replica/triage.h"
+#include "protocol/wire/file_question.h"
 
 namespace abreast::replica {
 
@@ -201,9 +202,10 @@ struct FeedOffer {
 // Its last words, so that the other doesn't blame the link when that closes.
 struct GuestLost {};
 
-using Body = std::variant<Welcome, Heartbeat, Input, Offsets, Cut, Hello, HeartbeatAck, Progress,
-                          Divergences, Confirm, Withdraw, Summaries, Demoted, Promoted, Relay,
-                          Reports, Detour, GuestLost, FeedOffer, Ping, Knock>;
+using Body =
+    std::variant<Welcome, Heartbeat, Input, Offsets, Cut, Hello, HeartbeatAck, Progress,
+                 Divergences, Confirm, Withdraw, Summaries, Demoted, Promoted, Relay, Reports,
+                 Detour, GuestLost, FeedOffer, Ping, Knock, wire::FileQuestion, wire::FileAnswer>;
 
 struct Message {
   uint64_t epoch = 0;
@@ -212,7 +214,7 @@ struct Message {
 };
 
 // Rises whenever any message changes, those of the image included.
-inline constexpr uint32_t kLinkVersion = 25;
+inline constexpr uint32_t kLinkVersion = 26;
 
 void send_message(LinkPort& link, const Message& message);
 

@@ -39,6 +39,9 @@ class Node {
   void on_guest_lost(const std::string& how);
   // The guest couldn't do all that its twin can. A backup then fails. A primary carries on.
   void on_guest_unlike_twin(const std::string& why) { role_->on_guest_unlike_twin(why); }
+  // A primary passes the first to its backup's guest, and a backup the second to its primary's.
+  void on_guest_question(const wire::FileQuestion& question) { role_->on_guest_question(question); }
+  void on_guest_answer(wire::FileAnswer answer) { role_->on_guest_answer(answer); }
 
   // Whether a link that another machine has dialled may be given to on_link_up() now.
   bool accepts_link() const { return role_->accepts_link(); }

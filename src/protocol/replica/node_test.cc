@@ -576,6 +576,26 @@ TEST_F(NodeTest, JoinerStaysOutOfTheRecordUntilItHasCheckedItsFiles) {
   EXPECT_EQ(ask("x"), "x");
 }
 
+TEST_F(NodeTest, QuestionAboutAFileWaitsForAnInstallAndItsAnswerEndsWithTheBackup) {
+  b().install_held = true;
+  a().node().request_checkpoint();
+  ASSERT_TRUE(pair.run_until([&] { return b().installing; }));
+  a().node().on_guest_question({.number = 7});
+  pair.run(5ms);
+  EXPECT_TRUE(b().guest().questions.empty());
+  b().install_held = false;
+  pair.run(5ms);
+  EXPECT_EQ(b().guest().questions, std::vector{7});
+
+  b().node().on_guest_answer({.has_backup = 1, .is_given = 1, .has_file = 1, .number = 7});
+  pair.run(5ms);
+  for (const wire::FileAnswer told : {a().guest().file_answer, b().guest().file_answer})
+    EXPECT_TRUE(told.has_backup && told.has_file && told.number == 7);
+  pair.kill('B');
+  ASSERT_TRUE(pair.run_until([&] { return !a().guest().file_answer.has_backup; }));
+  EXPECT_FALSE(pair.arbiter.record().backup || a().guest().file_answer.is_given);
+}
+
 TEST_F(NodeTest, BackupThatIsUnfitKeepsItsStateUntilTheRecordHasChanged) {
   a().arbiter_cut = b().arbiter_cut = true;
   b().node().on_image(ImageEvent::kGuestStopped, 0);

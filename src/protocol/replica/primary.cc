@@ -239,7 +239,8 @@ void Primary::issue_input(bool may_cut) {
     owed_batch_ = has_lease || founding_ ? std::nullopt : std::optional(wire::Batch::kResend);
   } else if (may_cut && wants_cut()) {
     cut();
-  } else if (!batcher_.empty() || (takes_input() && replica_.clocks.now >= next_tick())) {
+  } else if (!batcher_.empty() ||
+             (takes_input() && (has_new_answer_ || replica_.clocks.now >= next_tick()))) {
     issue_batch(0);
   }
 }
@@ -416,7 +417,10 @@ void Primary::on_packet(const wire::MacAddress& next_hop, const wire::Packet& pa
 
 void Primary::issue_batch(uint8_t flags) {
   if (controller_.has_backlog()) flags |= wire::Batch::kBacklog;
-  auto [header, bytes, waited] = batcher_.issue(flags);
+  if (!has_cut()) file_answer_ = {};
+  file_answer_.has_backup = (flags & wire::Batch::kCut) != 0 || has_cut();
+  has_new_answer_ = false;
+  auto [header, bytes, waited] = batcher_.issue(flags, file_answer_);
   if (batcher_.mirroring()) stream_->send_input(bytes, waited);
   if ((flags & wire::Batch::kCut) != 0) checkpointer_->cut(header, paused());
 }
@@ -485,6 +489,10 @@ void Primary::on_guest_parked() {
   stream_->send_cut(guest_.rewriter().take_changes(), *cut);
 }
 
+void Primary::on_guest_question(const wire::FileQuestion& question) {
+  if (has_cut() && !paused()) peer_->send(0, question);
+}
+
 void Primary::on_guest_lost(const std::string& how) {
   if (!session_.record().backup && !session_.swapping()) {
     return replica_.environment.fail(
@@ -523,6 +531,11 @@ bool Primary::on_message(const Message& message) {
     // A checkpoint counts as confirmed from when its install begins.
     const uint64_t installing = ack->installs != 0 ? 1 : 0;
     joiner_has_installed_ |= message.checkpoint > installing;
+    return true;
+  }
+  if (const auto* answer = std::get_if<wire::FileAnswer>(&message.body)) {
+    file_answer_ = *answer;
+    has_new_answer_ = true;
     return true;
   }
   if (std::holds_alternative<Withdraw>(message.body)) {

@@ -28,6 +28,7 @@ class Primary : public Role {
   void on_guest_output(const Output& output) override;
   void on_guest_consumed(const wire::Consumed& consumed) override;
   void on_guest_parked() override;
+  void on_guest_question(const wire::FileQuestion& question) override;
   void on_guest_lost(const std::string& how) override;
   bool accepts_link() const override;
   void on_link_up() override;
@@ -67,6 +68,7 @@ class Primary : public Role {
   void cut();
 
   // Output: releasing it, or following the backup as that does.
+  bool has_cut() const { return checkpointer_ && checkpointer_->last_cut() > 0; }
   bool is_resending() const { return owed_batch_ || guest_.consumed() < resend_batch_; }
   Time release();
   void copy_table_ahead();
@@ -139,6 +141,8 @@ class Primary : public Role {
   bool has_listened_;
   bool knows_table_;  // or the guest has been asked to report every connection
   // The flags of a batch that must go ahead of any more input, once there is a lease.
+  wire::FileAnswer file_answer_;
+  bool has_new_answer_ = false;  // which no batch has had yet
   std::optional<uint8_t> owed_batch_ = wire::Batch::kResend;
   uint64_t resend_batch_ = 0;
   Time next_table_copy_{};

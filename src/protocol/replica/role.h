@@ -111,6 +111,8 @@ class Role {
   virtual void on_guest_parked() {}
   virtual void on_guest_lost(const std::string& how) = 0;
   virtual void on_guest_unlike_twin(const std::string& /*why*/) {}
+  virtual void on_guest_question(const wire::FileQuestion& /*question*/) {}
+  virtual void on_guest_answer(wire::FileAnswer /*answer*/) {}
 
   virtual bool accepts_link() const { return false; }
   virtual void on_link_up() {}

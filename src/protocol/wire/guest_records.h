@@ -10,6 +10,7 @@
 #include <cstdint>
 
 #include "protocol/wire/address.h"
+#include "protocol/wire/file_question.h"
 #include "protocol/wire/tcp_options.h"
 
 namespace abreast::wire {
@@ -94,7 +95,7 @@ struct Batch {
   RecordKind kind = RecordKind::kBatch;
   uint8_t flags = 0;
   uint8_t limit_count = 0;  // so many NewLimit end the record
-  uint8_t unused = 0;
+  FileAnswer file_answer;
   uint32_t packet_count = 0;
   uint64_t number = 0;   // rises, but may jump after a restore
   int64_t stamp_ns = 0;  // the service's monotonic clock

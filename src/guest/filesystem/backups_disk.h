@@ -1,0 +1,19 @@
+// Both ends of the question whether the backup's disk has a file: see wire/file_question.h.
+#pragma once
+
+#include "guest/filesystem/disk_origin.h"
+
+namespace abreast::guest::backups_disk {
+
+bool exists();
+
+// Gives nothing if no answer comes soon. Others may run meanwhile, and the image may be replaced.
+// A backup that has the file keeps it open from then on.
+std::optional<bool> has(const DiskOrigin& origin, bool is_last_chance);
+// Call with each batch.
+void take_answer();
+
+// For the backup's guest, between batches or in a park. It writes nothing to the image.
+void give_answer();
+
+}  // namespace abreast::guest::backups_disk
