@@ -19,6 +19,6 @@ changes only what differs.
 threads, as `mprotect` does.
 
 **The test.** `check_clearing_at_one_stroke` in `tests/guest/memory_checks.cc`, and `InAFolder.ATouchOfWhatWasUnmappedFaults`, on one core, on three, and
-on bare Linux.
+on bare Linux. The further gaps are **open**, and `SoDoesOneInTheLastOfThousandsOfGaps` is expected to fail.
 
 Found by: outside testing.

@@ -46,7 +46,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 39a | [A scan of a dead guest could succeed, and find nothing](bug-39a-a-dead-guest-seemed-to-have-written-nothing.md) | fixed |
 | 39b | [Large files with one size, time and beginning passed for equal](bug-39b-large-files-pass-for-equal.md) | fixed |
 | 39c | [A library that looked up the vDSO read this machine's clocks](bug-39c-the-vdso-gave-the-machines-time.md) | fixed |
-| 39d | [Threads could see memory half cleared, and a touch of unmapped memory didn't fault](bug-39d-pages-were-cleared-word-by-word.md) | fixed |
+| 39d | [Threads could see memory half cleared, and a touch of unmapped memory didn't fault](bug-39d-pages-were-cleared-word-by-word.md) | **open**, wholly or in part |
 | 39e | [A read from FUSE could escape the checkpoint, and two more ways for files to differ](bug-39e-three-ways-for-a-file-to-differ.md) | fixed |
 | 39f | [An old duplicate could pass for new bytes, and SACKed bytes could be taken back](bug-39f-old-duplicates-and-sacked-bytes.md) | fixed |
 | 39g | [Handlers saw no floating-point registers, and two more slips with the processor](bug-39g-registers-in-handlers-and-after-a-cut.md) | fixed |

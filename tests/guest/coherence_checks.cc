@@ -445,6 +445,15 @@ bool is_unmapped(char* byte) {
   return false;
 }
 
+void check_last_of_many_gaps() {
+  constexpr size_t kPages = 10'000;
+  auto* first = static_cast<char*>(
+      mmap(nullptr, kPages * kPage, kReadWrite, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  for (size_t page = 0; page < kPages; page += 2)
+    ABREAST_CHECK(munmap(first + page * kPage, kPage) == 0);
+  if (!is_unmapped(first + (kPages - 2) * kPage)) _exit(3);
+}
+
 // More gaps than the runtime has ranges for must at least cost the server nothing.
 void check_unmapped() {
   constexpr size_t kPages = 12'000;
@@ -493,5 +502,6 @@ int main(int count, char** arguments) {
                      {"flags", check_flags},
                      {"holes", check_holes},
                      {"equal_stores", check_equal_stores},
+                     {"many_gaps", check_last_of_many_gaps},
                      {"unmapped", check_unmapped}});
 }

@@ -1577,6 +1577,13 @@ TEST_F(InAFolder, ATouchOfWhatWasUnmappedFaults) {
   EXPECT_EQ(run_bare("coherence_checks unmapped"), 0);
 }
 
+TEST_F(InAFolder, SoDoesOneInTheLastOfThousandsOfGaps) {
+  const std::string end = Driver(in_folder({"coherence_checks", "many_gaps"})).run_to_exit();
+  EXPECT_EQ(run_bare("coherence_checks many_gaps"), 0);
+  EXPECT_THAT(end, testing::AnyOf("exited with status 0", "exited with status 3"));
+  support::known_bug(39, [&] { EXPECT_EQ(end, "exited with status 0"); });
+}
+
 TEST_F(Files, AServerThatForksAsItStartsIsEndedWithTheReason) {
   Driver guest(in_folder({"file_server", "daemon"}));
   EXPECT_EQ(guest.run_to_exit(), "exited with status 1");
