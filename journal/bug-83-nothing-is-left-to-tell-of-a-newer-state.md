@@ -27,7 +27,7 @@ The argument needs the runs to be the same in everything. Where they differ a li
 | A version, or the replica's own tally, is lower than it has seen | It notices: [bug 108](bug-108-a-write-was-first-to-reach-a-restored-etcd.md). |
 | `etcdctl snapshot restore` has given the cluster another ID, or kept that and [begun the log again](../src/io/etcd/etcd_log.h) | A replica with a partner gives up its record. The term was tried first, but it is often the same as before. |
 | A machine that it knows has lost its state, but has seen a later record | That machine tells the record, which it [keeps on its disk](../src/daemon/loop/kept_record.h), and the stale replica stays silent. |
-| The newer replica took the address, and the stale one heard the announcement on the clients' network | If that came a second or more into its gap, no lease of its own explains it, and it stays silent. |
+| The newer replica took the address, and the stale one heard the announcement on the clients' network | If that came a second or more into its gap, no lease of its own explains it. With a partner it stays silent. Without one it restores a lost record only by `--revive`. |
 | The primary that is about to be revived can be asked, though its heartbeats aren't heard | Its testimony says that it has lost its record, and the backup gives up its own. |
 | The newer replica is of a history that was created on an empty etcd, on a machine of the old record, and can reach only etcd | Its notice says that it has found the old record, which names an earlier life of its machine. The stale replica stays silent. |
 | The same, but on other machines | Nothing. The two histories know nothing of each other, so the stale replica is told just what a sound one is when a replica of an older history wakes. Only wall clocks could order them. |
@@ -35,7 +35,9 @@ The argument needs the runs to be the same in everything. Where they differ a li
 Three traces are still not used, each by choice, and none was tried. The kept record is not synced, since a thread that waits for a disk would put off the end of a killed process, so a loss of power in the next seconds can lose it.
 A fleet's machine tells it only while it works for that service. And a replica without a partner ignores the log, since only an operator can have gone on without it.
 
-**Cost.** A backup whose primary is lost needs `--revive` after `etcdctl snapshot restore`, even if the snapshot had everything. So does any replica if some other host announces the service's address during its gap: ARP can be forged.
+At first a lone primary too stayed silent after an announcement, though etcd showed its record. That was undone: one ARP frame from any neighbour, during an outage of etcd, stopped it for good, and all that it guarded against was a revival beside a living primary followed by a rollback.
+
+**Cost.** A backup whose primary is lost needs `--revive` after `etcdctl snapshot restore`, even if the snapshot had everything. So does one whose partner is lost, or a lone one whose record is, if some other host announces the service's address during its gap: ARP can be forged.
 A replica of a pair asks one member for its status every 10 s, and after a gap each member, which takes one more round trip. Each machine has one more thread and one small file. A testimony has three more fields.
 
 Before restoring etcd from a snapshot, stop any replica that has been out of touch since it was taken.

@@ -202,8 +202,8 @@ bool Canvass::members_cannot_have_forgotten() const {
 // Only an operator could have gone on without a replica that has no partner. But a joiner may yet
 // learn that it has one.
 bool Canvass::members_vouch() const {
-  return !another_has_served() &&
-         (session_->partner() == nullptr || members_cannot_have_forgotten());
+  return session_->partner() == nullptr ||
+         (members_cannot_have_forgotten() && !another_has_served());
 }
 
 // A joiner's primary serves by right.

@@ -197,6 +197,20 @@ TEST_F(LostRecordTest, LonePrimaryThatHasHeardARevivalAnnouncedCannotProveItsSta
   EXPECT_EQ(a().node().restore_record(false), Restoration::kNeedsConfirmation);
 }
 
+TEST_F(LostRecordTest, StrangersAnnouncementDoesNotSilenceALonePrimaryWhoseRecordIsSound) {
+  leave_behind(b());
+  a().arbiter_cut = true;
+  pair.run(2s);
+  const wire::MacAddress stranger{2, 0, 0, 0, 9, 9};
+  Buffer& frame = a().frames_in.emplace_back();
+  wire::append_frame(frame, {wire::kBroadcastMac, stranger, wire::kEtherTypeArp});
+  wire::append_arp(frame,
+                   {false, stranger, support::kServiceAddress, {}, support::kServiceAddress});
+  pair.run(100ms);
+  a().arbiter_cut = false;
+  EXPECT_TRUE(serves_within('A', 1s));
+}
+
 TEST_F(LostRecordTest, AnnouncementsUnderTheBackupsOwnLeaseDoNotHoldUpItsTakeover) {
   b().arbiter_cut = true;
   pair.run(2s);
