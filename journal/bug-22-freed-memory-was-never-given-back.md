@@ -21,7 +21,7 @@ A page that the server touches can't be refused, as on Linux. But each machine h
 [`MemoryWatch`](../src/daemon/loop/memory_watch.h) now finds when the guest and its shadow have most of the memory, and less is left than 64 MiB or a 128th, and twice what the image has grown by in the last 0.4 to 0.8 s. A backup then leaves, as for SIGTERM. A lone primary gives its shadow back, and takes no joiner until there is room for that again.
 An orderly parting takes about 150 ms, since the primary must first show that it can serve. So if the memory would run out at the present rate, a primary gives its shadow back at once, and the link fails.
 On machines that were said to have 1,000 MiB, a server grew to 750 at 100 to 550 MiB a second, from as little as 76 MiB left. Neither machine came to hold more than 968.
-That covers connections' floors too, since they are in the image. A server that fills a whole machine is killed, as a single one would be: see [bug 82](bug-82-a-servers-own-bug-ends-both-twins.md).
+The watch covers connections' floors too, since they are in the image. A server that fills a whole machine is killed, as a single one would be: see [bug 82](bug-82-a-servers-own-bug-ends-both-twins.md).
 The tests give the machines a false `/proc/meminfo`: no real one was run out of memory.
 
 **Still open.** A burst that begins just short of that point can take the reserve before the watch has looked, and the shadow has been freed. That takes some tens of milliseconds, and longer on crowded cores.
@@ -29,6 +29,6 @@ Linux has no way to refuse a touch, and to stop the guests would look like a han
 
 **Cost.** A pair that is that short of memory is unprotected, and its clients wait while the shadow is freed. One more thread reads the machine's figures: each second with 16 GiB left, and up to 200 times as often with less. A few system calls for each run of pages that has been freed, and on each core for each empty stretch: six more before Linux 6.14. A spare that joins warm is sent all of a block that was emptied since it was last fed.
 
-**Test.** [test_freed_memory.py](../tests/system/test_freed_memory.py). Its three tests of several cores and of older kernels fail at `627292d`, and `test_a_server_that_outgrows_both_machines_is_left_all_of_one` and `test_nor_those_that_it_leaves_while_it_has_no_backup` at `2eee30f`. That of a burst is expected to fail. Also [memory_watch_test.cc](../src/daemon/loop/memory_watch_test.cc).
+**Test.** [test_freed_memory.py](../tests/system/test_freed_memory.py). Its three tests of several cores and of older kernels fail at `627292d`, and `test_a_server_that_outgrows_both_machines_is_left_all_of_one` and `test_nor_those_that_it_leaves_while_it_has_no_backup` at `2eee30f`. That of a burst is marked as expected to fail, though four threads on crowded cores have not yet been fast enough to show it. Also [memory_watch_test.cc](../src/daemon/loop/memory_watch_test.cc).
 
 Found by: outside testing.

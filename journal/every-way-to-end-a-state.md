@@ -76,5 +76,6 @@ That leaves the last copy to the next reboot.
 |---|---|
 | [Another package](bug-12-an-unrelated-package-kept-every-backup-out.md), or [an update of the server's files](bug-13-an-update-of-a-library-kept-every-backup-out.md) | It joins. A machine that never had the files says what to copy. |
 | [Too little locked memory](bug-15-many-cores-outgrew-locked-memory.md) | It joins. |
+| [A mistake in another service's file](bug-128-a-broken-service-file-stopped-every-agent.md), in a fleet | It joins. |
 | The primary's machine can't hold the guest twice | It is refused, with the reason, until the server has freed memory. |
 | A kernel with another layout, or a release of Abreast with other messages | It is refused, with the reason. Go back to the old one on that machine. |
