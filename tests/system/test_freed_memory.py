@@ -214,6 +214,9 @@ class FreedMemory(SystemTest):
             self.assertLess(self.held_bytes(primary), 1.5 * filled * MIB)
         self.leave_available(3000, 4000)
         time.sleep(0.5)
+        # One that has been replaced ends, but only once its successor has shown that it can serve.
+        if "can no longer hold the guest twice" in self.lab.log(primary):
+            processes.wait_until_gone([self.lab.state().nodes[primary].process], 20)
         status = self.lab.restart(30)
         self.assertEqual(status["machines"][status["backup"]]["images_differed_total"], 0)
         self.lab.kill("primary")
