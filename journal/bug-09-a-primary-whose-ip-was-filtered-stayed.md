@@ -20,6 +20,7 @@ Found by: outside testing.
 
 **With the link on the same card,** a tester still lost the state. The link fell silent, all evidence of being well was ARP, and the primary dropped its backup long before any verdict on its pings.
 Now the pings are numbered. They go out with the quick probes when the backup is overdue, and every 20 ms while clients wait for the link. A primary whose last three are unanswered in a silence is doubtful. So is one that has lately lost three, and it yields if the pair must part.
+One answer in the last second is proof enough that the gateway gives any: with the eight that a verdict needs, a lossy flood hid such a card.
 Lost pings don't count if their answers are flooded, or if the backup's card is known to be worse: at first they did, and the simulator had a sound primary yield to a backup with bit errors.
 Behind a gateway that limits pings, a dead backup may now be dropped 300 ms later. `OnlyIpIsLost` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc), `test_the_primarys_card_passes_only_arp` and `sim_catches_arp_proves_a_card` show it.
 

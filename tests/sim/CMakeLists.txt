@@ -82,7 +82,7 @@ sim_catches(replay_includes_repeats "replay: [0-9]+ segments" 20000 --most-failu
 sim_catches(flooding_taken_for_granted "hearing" 2000 --most-failures 5)
 sim_catches(mute_backup_trusted "P3" 3000 --most-failures 4)
 sim_catches(put_out_without_evidence "P6: a single fault lost" 2000 --most-failures 4)
-sim_catches(arp_proves_a_card "P6: a single fault lost" 20000 --sick --most-failures 1)
+sim_catches(arp_proves_a_card "P6: a single fault lost" 20000 --sick --most-failures 6)
 sim_catches(blocked_primary_stays "sick" 3000 --most-failures 20)
 sim_catches(held_up_backup_dropped "sick: a backup was dropped" 3000 --most-failures 4)
 sim_catches(starved_copier_blames_link "(blame|P6: a single fault lost)" 3000 --most-failures 4)

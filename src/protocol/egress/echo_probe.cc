@@ -24,6 +24,11 @@ constexpr uint16_t kPrimarysId = 0xab01;
 constexpr uint16_t kBackupsId = 0xab02;
 constexpr uint16_t kHairpinId = 0xab03;
 
+// Unlike a verdict, a doubt needs no more proof than this that the gateway answers pings.
+bool is_recent(Time answered_at, Time now) {
+  return answered_at != Time{} && now < answered_at + kLostPingsCountFor;
+}
+
 }  // namespace
 
 void EchoProbe::advance(bool is_primary, Duration longest_interval) {
@@ -38,7 +43,7 @@ void EchoProbe::advance(bool is_primary, Duration longest_interval) {
                          primarys_answers_ < kAnswersThatCount && primarys_answers_ % 2 == 0;
   const Duration usual = gives_way ? kGiveWayFor : kPingEvery;
   Duration interval = is_missed || is_new ? kPingAgainEvery : usual;
-  if (gateway_echoes_) interval = std::min(interval, longest_interval);
+  if (is_recent(answered_at_, now)) interval = std::min(interval, longest_interval);
   if (now < pinged_at_ + interval) return;
   const bool is_another = std::exchange(target_, gateway->target()) != gateway->target();
   if (is_another) {
@@ -152,9 +157,8 @@ bool EchoProbe::primary_loses_pings() const {
 }
 
 bool EchoProbe::primary_awaits_answers() const {
-  return gateway_echoes_ &&
-         static_cast<uint16_t>(pings_ - answered_sequence_) >= kLostPingsThatCount &&
-         clocks_.awake < answered_at_ + kLostPingsCountFor && !gateway_.is_behind_a_queue();
+  return is_recent(answered_at_, clocks_.awake) && !gateway_.is_behind_a_queue() &&
+         static_cast<uint16_t>(pings_ - answered_sequence_) >= kLostPingsThatCount;
 }
 
 // One that stutters hardly pings.
