@@ -24,5 +24,5 @@ One answer in the last second is proof enough that the gateway gives any: with t
 Lost pings don't count if their answers are flooded, or if the backup's card is known to be worse: at first they did, and the simulator had a sound primary yield to a backup with bit errors.
 Behind a gateway that limits pings, a dead backup may now be dropped 300 ms later. `OnlyIpIsLost` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc), `test_the_primarys_card_passes_only_arp` and `sim_catches_arp_proves_a_card` show it.
 
-**Open.** A backup with such a card looks well to itself. It has no address, so no IP is ever sent to it that could show otherwise, but for its primary's copies, which also stop when that dies.
+**Open.** A backup with such a card looks well to itself, and one that lost a fifth of its IP took over in 1 of 4 tries. It has no address, so no IP is ever sent to it that could show otherwise, but for its primary's copies, which also stop when that dies.
 The primary acts two heartbeats sooner, and so wins unless etcd answers it later by more than that. `BackupWhoseCardPassesNoneIsDroppedThoughItIsNearerToTheArbiter` is expected to fail.

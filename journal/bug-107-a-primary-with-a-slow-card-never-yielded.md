@@ -15,8 +15,9 @@ A limit on packets, and not on bytes, still counts as a full network. So does a 
 
 Found by: a tester of this round.
 
-**Open.** A tester found three slow cards that the trains don't show. No fix has been tried; trains of padded pings, whose answers are as large, might do for the first two.
+**Open.** A tester found four slow cards that the trains don't show. No fix has been tried; trains of padded pings, whose answers are as large, might do for the first two.
 
 - A switch that polices ARP, with a burst of 20, cuts off the large frames on both machines. A primary at 10 Mbit/s then dropped its backup in 3 of 5 tries. `EvenIfAPolicerCutsTheTrainsShort` is expected to fail.
 - The answers are small, so a card that is slow only on the way in never yields. Clients waited 9 and 15 s.
-- At 100 and 200 Mbit/s, a guest that wrote more than that dropped its backup, once each on crowded cores.
+- On an overlay, a primary at 5 Mbit/s dropped its backup in 3 of 4 tries, and clients waited 7 to 11 s. That was not traced.
+- At 100 and 200 Mbit/s, a guest that wrote more than that dropped its backup, once each on crowded cores. At 100 it yielded on quiet ones.
