@@ -41,6 +41,10 @@ and the disk's `f` now holds `oldnew`. Three things leave just that, with the sa
 To tell them apart the removal would have to reach the disk, and a guest never changes that. Any guess gives the server bytes that it shouldn't have in one of
 the cases, so the runtime gives none, and names the refusal. `Spool.AppendingToTheNameOfARemovedFileMakesANewOne` is expected to fail.
 
+**Also open.** A lookup searches only 4,096 names of a removed folder, since more could count as a hang. It searches none once the server has made and removed a folder of its own there,
+since the removals inside are then no longer all known. Such a folder shows again only when it is made anew. Searching in the background, and judging the second kind by files' times alone,
+have not been tried. `RemovedFolder.ShowsAgainThoughTheServerHasSinceMadeAndRemovedItsLike` is expected to fail.
+
 **The cost.** Removing a disk's file digests up to 1 MiB of it, and the guest then looks at its disk once a second. Looking up a removed folder looks at up to 4,096 of its names, and those stay counted in `file_names`. A digest or two for each lookup on the disk, once the server has removed anything, and a listing for every 1,024 removals. It rests on
 files' times of change, and so on the machines' clocks being closer than a leftover is old. A folder that the guest's user can't list remembers only
 its latest removals.

@@ -601,6 +601,15 @@ TEST_F(RemovedFolder, StaysRemovedWhenTheServerMakesAndRemovesItsLike) {
   EXPECT_EQ(client().ask("list"), "./backups\n");
 }
 
+TEST_F(RemovedFolder, ShowsAgainThoughTheServerHasSinceMadeAndRemovedItsLike) {
+  EXPECT_EQ(client().ask("make site"), "ok\n");
+  EXPECT_EQ(client().ask("clear site"), "1\n");
+  put("site/next", "new");
+  const std::string contents = contents_of("site/next");
+  EXPECT_THAT(contents, testing::AnyOf("new\n", "ENOENT\n"));
+  support::known_bug(33, [&] { EXPECT_EQ(contents, "new\n"); });
+}
+
 TEST_F(Spool, AFileThatIsMadeJustAfterARemovalShows) {
   for (int round = 0; round < 50; ++round) {
     const std::string name = std::to_string(round);
