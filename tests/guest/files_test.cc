@@ -1167,8 +1167,8 @@ class Paired : public Files {
     for (const char* disk : {"disk", "backups"}) fs::create_directory(folder_ / disk);
   }
 
-  void start(GuestProcess::Options options) {
-    session_.emplace(std::move(options));
+  void start(const GuestProcess::Options& options) {
+    session_.emplace(options);
     stand_by(*session_, twin_);
     session_->guest.set_file_answer({.has_backup = 1});
   }

@@ -190,8 +190,11 @@ bool RemovedFile::gives_way(const Path& path) const {
   const Finding found = look(path, bytes_read);
   if (found == Finding::kTheOldTouched)
     refuse("open", "a removed file that another program has touched or added to stays hidden", 0);
-  if (found == Finding::kALater) note_vacancy(path.view(), removed_at_ns_, this_guest());
-  return found == Finding::kALater;
+  if (found != Finding::kALater) return false;
+  note_vacancy(path.view(), removed_at_ns_, this_guest());
+  // It may seem older than the removal, and the server may not look at it before a failover.
+  judge((*folders)[digest_of(folder_of(path.view()))], path);
+  return true;
 }
 
 void note_removal(std::string_view path) {
