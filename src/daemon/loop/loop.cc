@@ -188,7 +188,7 @@ void Loop::read_mailboxes() {
     const std::string& cluster = reply->second.cluster;
     const bool is_another = !cluster.empty() && cluster != etcd_cluster_ &&
                             !std::exchange(etcd_cluster_, cluster).empty();
-    if (is_another || reply->second.is_restored) node_.on_arbiter_replaced();
+    if (is_another || reply->second.is_restored.value_or(false)) node_.on_arbiter_replaced();
     node_.on_arbiter_reply(from_etcd(reply->first, std::move(reply->second)));
   }
   while (auto question = questions_.take()) {

@@ -23,6 +23,7 @@ constexpr Duration kLongestRecall = 1s;
 
 constexpr Duration kCallRollEvery = 5s;
 constexpr Duration kAskProgressEvery = 10s;
+constexpr Duration kLearnLogEvery = 1s;
 constexpr Duration kProgressIsToldWithin = 400ms;
 
 // A member that has no leader then says so at once, where it would otherwise wait for one.
@@ -154,7 +155,7 @@ void Etcd::follow_log(const Call& call, Reply reply) {
   if (is_done && !call.request.tally_key.empty()) {
     if (log_.on_written(call.request.new_value)) progress_is_due_at_ = Time::min();
     if (call.request.most_tally && Clock::now() >= progress_is_due_at_) {
-      progress_is_due_at_ = Clock::now() + kAskProgressEvery;
+      progress_is_due_at_ = Clock::now() + (log_.is_known() ? kAskProgressEvery : kLearnLogEvery);
       ask_progress(call.member->url, [] {});
     }
   }

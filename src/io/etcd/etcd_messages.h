@@ -75,8 +75,8 @@ struct EtcdReply {
   uint64_t inspections = 0;
   // And the members that it is connected to, with how often it has lost each, if it says.
   std::optional<std::map<std::string, uint64_t>> peers;
-  size_t cluster_size = SIZE_MAX;  // by its own list, once that has been read
-  bool is_restored = false;        // for a recall: see EtcdLog
+  size_t cluster_size = SIZE_MAX;   // by its own list, once that has been read
+  std::optional<bool> is_restored;  // for a recall, once the log is known: see EtcdLog
 };
 
 // A cluster's voting members, as one of them lists them.

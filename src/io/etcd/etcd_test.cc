@@ -194,27 +194,23 @@ TEST_F(Arbiter, TellsARestorationFromASnapshotFromARestart) {
   Etcd etcd({.endpoints = {member.url()}}, kPatient);
   EtcdRequest touch = write(Kind::kOverwrite, "a");
   touch.tally_key = "pair tally";
-  touch.most_tally = 1000;
-  const auto is_restored = [&] {
-    await_answer(etcd);
-    // A member that is slow to tell how far it has got is not waited for.
-    bool told = false;
-    for (int times = 0; times < 10; ++times)
-      told |= etcd.execute({"pair", Kind::kRecall}).is_restored;
-    return told;
+  touch.most_tally = INT32_MAX;
+  const auto is_restored = [&] { return etcd.execute({"pair", Kind::kRecall}).is_restored; };
+  const auto is_restored_after_a_write = [&] {
+    return *eventually([&] {
+      const bool is_written = etcd.execute(touch).outcome == Outcome::kDone;
+      return is_written ? is_restored() : std::nullopt;
+    });
   };
   await_answer(etcd);
-  for (int times = 0; times < 40; ++times) {
-    touch.new_value = std::to_string(times / 4);
-    etcd.execute(touch);
-  }
+  for (int times = 0; times < 40; ++times) etcd.execute(write(Kind::kOverwrite, "a"));
+  EXPECT_FALSE(is_restored_after_a_write());
   member.stop();
   member.start();
-  EXPECT_FALSE(is_restored());
+  EXPECT_FALSE(*eventually(is_restored));
   member.restore_snapshot();
-  EXPECT_TRUE(is_restored());
-  etcd.execute(touch);
-  EXPECT_FALSE(is_restored());
+  eventually([&] { return is_restored() == true; });
+  EXPECT_FALSE(is_restored_after_a_write());
 }
 
 TEST_F(Arbiter, RecallsFromMembersThatNoEndpointNames) {
