@@ -9,7 +9,8 @@ Found by: a tester of this round.
 **Fix.** The agent tries all of them, and hands [what last worked](../src/daemon/loop/credentials.h) to each replica and warm copy that it starts, in memory. The replica goes on from there as any other does.
 The agent tells clusters apart by its own presence, and shows its advice. A replica's watchdog now asks etcd by what is in use too, and not by the endpoints of its start.
 
-At first an agent took an empty etcd at once while its own was briefly away, and then would not come back. A tester found that. It now waits for a minute, as a replica does.
+At first an agent took an empty etcd at once while its own was briefly away, and then would not come back. A tester found that. Making it wait for a minute, as a replica does, brought bug 25 back, since `create` then knew of nobody to ask.
+So it still moves at once, but an etcd with no records doesn't hold it.
 
 **Open.** A mistake that makes the machine's own file unreadable still keeps each new replica from starting, though the status says that the earlier settings stay in use. The agent would have to hand over that file too, which was not tried.
 

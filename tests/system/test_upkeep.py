@@ -226,16 +226,19 @@ class Etcd(UpkeepTest):
         self.assert_succeeds(lab.run_on("b", ["nft", "delete table ip old"]))
         self.fail_over(lab)
 
-    def test_nor_by_a_fleets_spare(self):
+    def test_a_fleets_spare_that_has_taken_one_comes_back_when_its_file_does(self):
         lab = self.start_lab(pairs=1, spares=1, set=["machine.warm_spare=false"])
         pair = lab.status()["pairs"]["pair1"]
         [spare] = set(lab.state().machines) - {pair["primary"], pair["backup"]}
         empty = self.start_copy_of_etcd(lab, is_empty=True)
+        settings = tomllib.loads(Path(lab.layout.configuration(spare)).read_text())
         change_settings(lab, spare, "arbiter", endpoints=[empty])
         self.wait_for_advice(lab, spare, "another etcd")
         self.assert_succeeds(lab.run_on(spare, ["nft", SHUT_OUT_OLD_ETCD]))
-        self.wait_for_advice(lab, spare, "may yet come back")
+        lab.wait_for("the move", lambda _: "reached by new settings" in lab.log(spare))
+        time.sleep(2 * TAKEN_UP_S)  # until it has shown itself there
         self.assert_succeeds(lab.run_on(spare, ["nft", "delete table ip old"]))
+        change_settings(lab, spare, "arbiter", endpoints=settings["arbiter"]["endpoints"])
         lab.fault(f"kill {pair['backup']}")
         lab.wait_for("the spare", lambda now: now["pairs"]["pair1"]["backup"] == spare)
 

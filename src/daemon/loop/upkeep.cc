@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "config/text_file.h"
 #include "daemon/loop/arbiter.h"
+#include "protocol/fleet/overview.h"
 
 namespace abreast::daemon {
 namespace {
@@ -83,20 +84,25 @@ void Upkeep::renew_etcd(const config::Arbiter& arbiter, const std::stop_token& s
     etcd_answered_at_ = Clock::now();  // for all that is known
     return;
   }
-  const io::EtcdReply present = read_record_by(in_use_.etcd, stop);
-  const io::EtcdReply reply = read_record_by(access, stop);
+  // A fleet's agent has no pair, so its presence stands in for the record.
+  const bool is_agent = config_.service.name.empty();
+  const std::string key = is_agent ? presence_key(config_) : record_key(config_);
+  const io::EtcdReply present = ask(in_use_.etcd, {.key = key}, stop);
+  const io::EtcdReply reply = ask(access, {.key = key}, stop);
   if (reply.outcome == Outcome::kUnknown)
     throw Error(fmt::format("The new ones don't work yet: {}.", reply.error));
   // Another etcd may take the place of one that is gone, but not of one that lives: the other
   // replica may still be using that. A copy may have the same ID, but it misses the latest writes.
   const bool is_another = reply.cluster != present.cluster || reply.version < present.version;
-  if (present.value && is_another)
+  if (present.value && is_another && (!is_agent || has_records(stop)))
     throw Error("The new ones lead to another etcd, and the old one still answers.");
   // An empty one may have been built anew, or be a mistake that meets a brief outage.
   if (present.outcome != Outcome::kUnknown) etcd_answered_at_ = Clock::now();
   const bool may_be_back =
       present.outcome == Outcome::kUnknown && Clock::now() < etcd_answered_at_ + kEtcdIsGoneAfter;
-  if (may_be_back && !reply.value)
+  // But an agent must show itself there at once, or `create` would not know whom to ask. It is free
+  // to leave again while that etcd has no records.
+  if (may_be_back && !reply.value && !is_agent)
     throw Error(
         "The new ones lead to an etcd without this pair's record, and the old one may yet come "
         "back.");
@@ -107,15 +113,21 @@ void Upkeep::renew_etcd(const config::Arbiter& arbiter, const std::stop_token& s
   in_use_.etcd = std::move(access);
 }
 
-// From the first member that answers. A fleet's agent has no pair, so its presence stands in.
-io::EtcdReply Upkeep::read_record_by(const io::EtcdAccess& access,
-                                     const std::stop_token& stop) const {
+// Of a fleet's, in the etcd that is in use. Also if that doesn't say.
+bool Upkeep::has_records(const std::stop_token& stop) const {
+  const io::EtcdReply reply =
+      ask(in_use_.etcd,
+          {etcd_folder(config_) + fleet::kRecordsFolder, io::EtcdRequest::Kind::kList}, stop);
+  return reply.outcome == Outcome::kUnknown || !reply.listing.empty();
+}
+
+// Gives the reply of the first member that answers.
+io::EtcdReply Upkeep::ask(const io::EtcdAccess& access, const io::EtcdRequest& request,
+                          const std::stop_token& stop) const {
   io::Etcd etcd(access, config_.arbiter.timeout);
-  const std::string key =
-      config_.service.name.empty() ? presence_key(config_) : record_key(config_);
   io::EtcdReply reply;
   for (size_t tries = access.endpoints.size(); tries > 0 && !stop.stop_requested(); --tries) {
-    reply = etcd.execute({.key = key});
+    reply = etcd.execute(request);
     if (reply.outcome != Outcome::kUnknown) break;
   }
   return reply;

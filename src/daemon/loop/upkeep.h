@@ -36,7 +36,9 @@ class Upkeep {
   // These throw Error.
   void renew_link(const config::Link& link);
   void renew_etcd(const config::Arbiter& arbiter, const std::stop_token& stop);
-  io::EtcdReply read_record_by(const io::EtcdAccess& access, const std::stop_token& stop) const;
+  bool has_records(const std::stop_token& stop) const;
+  io::EtcdReply ask(const io::EtcdAccess& access, const io::EtcdRequest& request,
+                    const std::stop_token& stop) const;
 
   const config::Config& config_;
   const Users users_;
