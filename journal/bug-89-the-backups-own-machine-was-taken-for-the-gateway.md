@@ -6,13 +6,11 @@
 
 **Fix.** A backup that has never heard such a neighbour probes the primary instead. If that answers, the backup says so, and the primary gives the neighbour up and waits for another.
 
-**Open.** It came back with the fix of [bug 114](bug-114-clients-that-only-the-backup-could-not-reach.md), as a tester found. The status now says `backup_unheard`. That machine's kernel answers only the primary's pings, also after its connection has closed.
+**Again.** It came back with the fix of [bug 114](bug-114-clients-that-only-the-backup-could-not-reach.md), as a tester found. The status said `backup_unheard`, since that machine's kernel answers only the primary's pings, also after its connection has closed.
+Leaving out a client at the backup's MAC address failed, since a replica's address is not its interface's. Now a break ends once its client has had no connection for a second. While it has one, the status is true.
 
-**Cost.** None.
+**Cost.** During a break the primary walks its table of connections once a second. A client whose path is still broken when it dials again has to be found anew.
 
-**Test.** `IsShownByThePrimaryIfThatHasChosenTheBackupsOwnMachineToProbe` in [`gateway_probe_test.cc`](../src/protocol/egress/gateway_probe_test.cc). The open part's, in [test_routers.py](../tests/system/test_routers.py), is expected to fail.
+**Test.** `IsShownByThePrimaryIfThatHasChosenTheBackupsOwnMachineToProbe` in [`gateway_probe_test.cc`](../src/protocol/egress/gateway_probe_test.cc). `OrHasNoConnectionLeft` in [`path_probe_test.cc`](../src/protocol/egress/path_probe_test.cc), and that of a client on the backup's machine in [test_routers.py](../tests/system/test_routers.py).
 
 Found by: a tester of this round.
-
-**Open again,** since [the search for broken paths](bug-114-clients-that-only-the-backup-could-not-reach.md), as `backup_unheard`: that machine answers the primary's pings and never hears the backup's, and a break lasts for as long as that does.
-Leaving out a client at the backup's MAC address failed, since a replica's address is not its interface's. `OrHasNoConnectionLeft` in [`path_probe_test.cc`](../src/protocol/egress/path_probe_test.cc) is expected to fail.

@@ -103,7 +103,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 86 | [A rollback past a fresh start silenced a pair](bug-86-a-rollback-past-a-fresh-start-silenced-a-pair.md) | fixed |
 | 87 | [A fleet's spare filled a place with old settings](bug-87-a-fleets-spare-filled-a-place-with-old-settings.md) | fixed |
 | 88 | [A lone primary whose guest was frozen said that it was serving](bug-88-a-lone-primary-with-a-frozen-guest-said-serving.md) | fixed |
-| 89 | [With no gateway set, one connection from the backup's machine left the pair unprotected for good](bug-89-the-backups-own-machine-was-taken-for-the-gateway.md) | **open**, wholly or in part |
+| 89 | [With no gateway set, one connection from the backup's machine left the pair unprotected for good](bug-89-the-backups-own-machine-was-taken-for-the-gateway.md) | fixed |
 | 90 | [A joiner was enrolled before its open files were checked](bug-90-a-joiner-was-enrolled-before-its-files-were-checked.md) | fixed |
 | 91 | [`create --discard-state` missed a lone primary that had lost only etcd](bug-91-create-missed-a-primary-that-had-lost-only-etcd.md) | fixed |
 | 92 | [A restarted `connect` failed with EISCONN](bug-92-a-restarted-connect-said-eisconn.md) | fixed |

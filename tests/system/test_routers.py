@@ -242,9 +242,7 @@ class Protection(RouterTest):
         connection = self.dial(lab, "clients")
         time.sleep(5)
         self.ask(connection, 10)
-        is_protected = lab.status()["protected"]
-        with self.known_bug(89):
-            self.assertTrue(is_protected)
+        self.assertTrue(lab.status()["protected"])
 
     def test_a_backup_is_cut_off_from_an_overlay(self):
         lab = self.start(routed=True)

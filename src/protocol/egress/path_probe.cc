@@ -18,6 +18,7 @@ constexpr Duration kAnswerComesWithin = 250ms;
 constexpr Duration kSilentIsLeftAloneFor = 5s;
 constexpr Duration kClientIsGoneAfter = 3s;
 constexpr Duration kRestAfterAcquittal = 50ms;
+constexpr Duration kLookForConnectionsEvery = 1s;  // each look may walk the whole table
 
 }  // namespace
 
@@ -64,6 +65,19 @@ std::optional<Ping> PathProbe::advance(const Situation& situation, Platform& pla
       now - 2 * trial_->round_trip - situation.transit > trial_->backup_has_tried_at;
   if (!has_more_pings()) return std::nullopt;
   return next_ping(now, random_number(platform));
+}
+
+// The backup's own machine never hears the backup, and would answer the primary for ever. It takes
+// two looks, since a client may be between two connections.
+void PathProbe::forget_unless(const std::function<bool(wire::Ipv4Address)>& is_connected,
+                              Time now) {
+  if (!has_found_a_break() || now < trial_->next_look_at) return;
+  trial_->next_look_at = now + kLookForConnectionsEvery;
+  const bool has_none = !is_connected(trial_->client.address);
+  if (!std::exchange(trial_->had_none, has_none) || !has_none) return;
+  std::erase_if(suspects_,
+                [&](const Client& each) { return each.address == trial_->client.address; });
+  trial_.reset();
 }
 
 Duration PathProbe::idle_for(Time now) const {

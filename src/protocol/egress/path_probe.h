@@ -8,6 +8,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "protocol/environment/environment.h"
 #include "protocol/wire/ping.h"
@@ -44,8 +45,11 @@ class PathProbe {
   bool on_echo(const wire::Echo& echo, Time now);
   void on_backup_gone() { *this = {}; }
 
-  // Then the backup's frames must take the detour. It lasts until the client answers the backup, or
-  // no longer answers the primary.
+  // Call it after advance(). It now and then asks whether the client of a break has a connection.
+  void forget_unless(const std::function<bool(wire::Ipv4Address)>& is_connected, Time now);
+
+  // Then the backup's frames must take the detour. It lasts until the client answers the backup, no
+  // longer answers the primary, or has no connection left.
   bool has_found_a_break() const { return trial_ && trial_->is_broken; }
 
  private:
@@ -63,6 +67,8 @@ class PathProbe {
     int answers = 0;
     int pings = 0;
     bool is_broken = false;
+    Time next_look_at{};  // for its connections
+    bool had_none = false;
     std::deque<Ping> unanswered;  // the latest
     bool backup_goes_next = false;
   };

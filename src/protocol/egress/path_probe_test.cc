@@ -19,6 +19,7 @@ class PathProbeTest : public testing::Test {
     for (const Time end = now_ + length; now_ < end; now_ += 1ms) {
       if (is_connected_) probe_.on_repeat({}, {.destination = kClient});
       const auto ping = probe_.advance({now_, true, true, {}, backups_pings_}, environment_);
+      probe_.forget_unless([&](wire::Ipv4Address) { return is_connected_; }, now_);
       pings_ += ping ? 1 : 0;
       backups_pings_ += ping && !is_primarys(*ping) && backup_sends_ ? 1 : 0;
       if (ping && answers(*ping)) probe_.on_echo({kClient, true, ping->token}, now_);
@@ -54,7 +55,7 @@ TEST_F(PathProbeTest, OrUntilTheClientHasGone) {
 TEST_F(PathProbeTest, OrHasNoConnectionLeft) {
   run(1s, is_primarys);
   is_connected_ = false;
-  support::known_bug(89, [&] { EXPECT_LT(run(1min, is_primarys), 10s); });
+  EXPECT_LT(run(1min, is_primarys), 10s);
 }
 
 TEST_F(PathProbeTest, LossIsNoBreak) {

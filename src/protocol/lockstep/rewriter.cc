@@ -62,6 +62,12 @@ Report Rewriter::closed(const wire::Closed& record) {
           .batches_ahead = record.batches_ahead};
 }
 
+bool Rewriter::has(wire::Ipv4Address client) const {
+  bool found = false;
+  offsets_.for_each_value([&](const Offset& offset) { found |= offset.tuple.client == client; });
+  return found;
+}
+
 std::vector<Offset> Rewriter::take_changes() {
   std::vector<Offset> changes;
   changes.reserve(at_last_cut_.size());

@@ -40,6 +40,7 @@ class Rewriter {
   // The connection that a client's segment is for, and its ACK number as the guest counts.
   Inbound inbound(const wire::Segment& segment) const;
   bool has(const wire::Tuple& tuple) const { return find(tuple).incarnation != 0; }
+  bool has(wire::Ipv4Address client) const;  // walks the whole table
 
   // Gives nothing for a segment of a connection that the guest never opened, or has replaced.
   std::optional<Report> outbound(const wire::OutPacket& header, const wire::Segment& segment);

@@ -188,6 +188,8 @@ Time Primary::probe_delivery() {
                      .transit = situation.transit,
                      .backups_pings = peer_->last_ack().echo.client_pings},
                     replica_.environment);
+  paths.forget_unless([&](wire::Ipv4Address client) { return guest_.rewriter().has(client); },
+                      situation.now);
   if (ping) ping->by_backup != 0 ? peer_->send(0, *ping) : replica_.egress.ping(*ping);
   return replica_.clocks.now + paths.idle_for(situation.now);
 }
