@@ -19,7 +19,7 @@ Before Linux 6.14, a replica that starts a new guest still keeps the shadow's ta
 
 A page that the server touches can't be refused, as on Linux. But each machine holds it twice, so Linux would have killed both replicas where a single server had used only half a machine. And a resync could fill the shadow of a lone primary until that was killed.
 [`MemoryWatch`](../src/daemon/loop/memory_watch.h) now finds when the guest and its shadow have most of the memory, and less is left than 64 MiB or a 128th, and twice what the image has grown by in the last 0.4 to 0.8 s. A backup then leaves, as for SIGTERM. A lone primary gives its shadow back, and takes no joiner until there is room for that again.
-An orderly parting takes about 150 ms, since the primary must first show that it can serve. So if the memory would run out at the present rate, a primary gives its shadow back at once, and the link fails.
+An orderly parting takes about 150 ms, since the primary must first show that it can serve. So if the memory would run out at the present rate, a primary gives its shadow back at once, and the link fails. Either replica may then be the one that stays: often it is the backup, which gives up its own shadow if it must.
 On machines that were said to have 1,000 MiB, a server grew to 750 at 100 to 550 MiB a second, from as little as 76 MiB left. Neither machine came to hold more than 968.
 The watch covers connections' floors too, since they are in the image. A server that fills a whole machine is killed, as a single one would be: see [bug 82](bug-82-a-servers-own-bug-ends-both-twins.md).
 The tests give the machines a false `/proc/meminfo`: no real one was run out of memory.
