@@ -19,16 +19,17 @@ Before Linux 6.14, a replica that starts a new guest still keeps the shadow's ta
 
 A page that the server touches can't be refused, as on Linux. But each machine holds it twice, so Linux would have killed both replicas where a single server had used only half a machine. And a resync could fill the shadow of a lone primary until that was killed.
 [`MemoryWatch`](../src/daemon/loop/memory_watch.h) now finds when the guest and its shadow have most of the memory, and less is left than 64 MiB or a 128th, and twice what the image has grown by in the last 0.4 to 0.8 s. A backup then leaves, as for SIGTERM. A lone primary gives its shadow back, and takes no joiner until there is room for that again.
-An orderly parting takes about 150 ms, since the primary must first show that it can serve. So if the memory would run out at the present rate, a primary gives its shadow back at once, and the link fails. Either replica may then be the one that stays: often it is the backup, which gives up its own shadow if it must.
-On machines that were said to have 1,000 MiB, a server grew to 750 at 100 to 550 MiB a second, from as little as 76 MiB left. Neither machine came to hold more than 968.
+A primary never drops its backup for this. If only its own machine is full, Linux kills it, and the backup takes over.
+On machines that were said to have 1,000 MiB, a server grew to 750 at 100 MiB a second, and neither came to hold more than 847.
 The watch covers connections' floors too, since they are in the image. A server that fills a whole machine is killed, as a single one would be: see [bug 82](bug-82-a-servers-own-bug-ends-both-twins.md).
 The tests give the machines a false `/proc/meminfo`: no real one was run out of memory.
 
-**Still open.** A burst that begins just short of that point can take the reserve before the watch has looked, and the shadow has been freed. That takes some tens of milliseconds, and longer on crowded cores.
+**Still open.** A burst that begins just short of that point can take the reserve before the backup has gone. That takes about 150 ms, since the primary must first show that it can serve.
+One try had a primary give its shadow back at once if the memory would soon run out, which withstood 550 MiB a second from 76 MiB left. But a tester saw that a primary on the smaller machine then dropped the backup that had room, so it was undone. It could be done only when the backup has said that it is short too, which has not been tried.
 Linux has no way to refuse a touch, and to stop the guests would look like a hang of both. A larger reserve only moves the edge, and leaves more pairs unprotected.
 
 **Cost.** A pair that is that short of memory is unprotected, and its clients wait while the shadow is freed. One more thread reads the machine's figures: each second with 16 GiB left, and up to 200 times as often with less. A few system calls for each run of pages that has been freed, and on each core for each empty stretch: six more before Linux 6.14. A spare that joins warm is sent all of a block that was emptied since it was last fed.
 
-**Test.** [test_freed_memory.py](../tests/system/test_freed_memory.py). Its three tests of several cores and of older kernels fail at `627292d`, and `test_a_server_that_outgrows_both_machines_is_left_all_of_one` and `test_nor_those_that_it_leaves_while_it_has_no_backup` at `2eee30f`. That of a burst is marked as expected to fail, though four threads on crowded cores have not yet been fast enough to show it. Also [memory_watch_test.cc](../src/daemon/loop/memory_watch_test.cc).
+**Test.** [test_freed_memory.py](../tests/system/test_freed_memory.py). Its three tests of several cores and of older kernels fail at `627292d`, and `test_a_server_that_outgrows_both_machines_is_left_all_of_one` and `test_nor_those_that_it_leaves_while_it_has_no_backup` at `2eee30f`. That of a burst is marked as expected to fail. Also [memory_watch_test.cc](../src/daemon/loop/memory_watch_test.cc).
 
 Found by: outside testing.

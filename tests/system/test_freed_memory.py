@@ -202,24 +202,21 @@ class FreedMemory(SystemTest):
         self.lab.kill("primary")
         self.assertEqual(self.ask("scatter"), 2)
 
-    def test_a_primary_whose_server_grows_too_fast_does_not_wait_for_its_backup_to_leave(self):
+    def test_a_primary_that_alone_is_short_leaves_the_state_on_the_machine_with_room(self):
         self.start_with_false_meminfo()
-        primary = self.lab.status()["primary"]
-        self.leave_available(1, 300, primary)
-        time.sleep(0.5)  # until it has looked
-        filled = self.ask("fill")
-        alone = self.lab.wait_for("a parting", lambda now: now["serving"] and not now["backup"])
-        self.assertIn("No backup can join for now", self.lab.log(primary))
-        if alone["primary"] == primary:  # Either may stay, as when a link fails.
-            self.assertLess(self.held_bytes(primary), 1.5 * filled * MIB)
+        filled = self.fill_guest_and_shadow()
+        primary = self.lab.wait_protected()["primary"]
+        self.leave_available(0, 600, primary)
+        self.ask("squat", 2)  # It grows by 2 MiB.
+        time.sleep(1)
+        log = self.lab.log(primary)
+        # A backup that has gone for another reason is rightly kept out.
+        self.assertNotRegex(log, "Alone in epoch.*too little memory")
+        if "Alone in epoch" not in log.rpartition("enters the record")[2]:
+            self.assertNotIn("No backup can join", log)
         self.leave_available(3000, 4000)
-        time.sleep(0.5)
-        # One that has been replaced ends, but only once its successor has shown that it can serve.
-        if "can no longer hold the guest twice" in self.lab.log(primary):
-            processes.wait_until_gone([self.lab.state().nodes[primary].process], 20)
-        status = self.lab.restart(30)
-        self.assertEqual(status["machines"][status["backup"]]["images_differed_total"], 0)
-        self.lab.kill("primary")
+        self.lab.restart(30)
+        self.lab.kill("primary")  # as Linux would
         self.assertEqual(self.ask("fill"), filled)
 
     def test_a_burst_on_several_cores_does_not_fill_both_machines(self):

@@ -106,7 +106,6 @@ void Link::give_up_image(const std::exception& error) {
   fail(fmt::format("this machine could not start the image's thread ({})", what));
 }
 
-// Its connections stay open until hang_up(), or the other replica would be the first to go alone.
 void Link::fail(std::string reason) {
   if (image_) image_->stop();
   image_failure_ = std::move(reason);

@@ -85,7 +85,7 @@ void Loop::run() {
   }
 }
 
-// The backup's machine may be the one with room, so a primary drops it only if time is short.
+// The backup's machine may be the one with room, so a primary never drops it for this.
 void Loop::look_at_memory(Time now) {
   memory_look_at_ = now + kLookAtMemoryEvery;
   const replica::Record* record = node_.record();
@@ -97,8 +97,7 @@ void Loop::look_at_memory(Time now) {
   if (record == nullptr || !memory.is_outgrown()) return;
   if (is_primary) {
     // A backup that has just won the record may still be installing from its shadow.
-    if ((!record->backup || memory.is_about_to_run_out()) && environment_.uses_shadow() &&
-        node_.status().role == "primary")
+    if (!record->backup && environment_.uses_shadow() && node_.status().role == "primary")
       environment_.give_up_shadow();
   } else if (!std::exchange(leaves_for_memory_, true)) {
     spdlog::warn("This machine can no longer hold the guest twice: give it more memory.");

@@ -26,8 +26,6 @@ class MemoryWatch {
   void note_image(uint64_t bytes, bool is_servers_doing, Time now);
   // The memory has nearly run out, or at this rate nearly will have before a backup could leave.
   bool is_outgrown() const;
-  // At this rate it will have, and not just nearly: there is no time to part in good order.
-  bool is_about_to_run_out() const;
   // Whether a resync could fill the rest of the shadow, and leave the machine well short of that.
   bool has_room_for_shadow_of(uint64_t image_bytes) const;
 

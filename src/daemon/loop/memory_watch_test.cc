@@ -29,7 +29,6 @@ TEST(MemoryWatch, FindsAMachineOutgrownThatIsDownToItsReserve) {
   EXPECT_FALSE(Machine(600 * kMib).is_outgrown_at(0));
   Machine machine(400 * kMib);
   EXPECT_TRUE(machine.is_outgrown_at(kMib));
-  EXPECT_FALSE(machine.watch.is_about_to_run_out());
 }
 
 TEST(MemoryWatch, ButNotIfOtherProgramsHaveMostOfIt) {
@@ -44,7 +43,6 @@ TEST(MemoryWatch, FindsItSoonerTheFasterTheServerGrows) {
   EXPECT_FALSE(machine.is_outgrown_at(100 * kMib));
   EXPECT_TRUE(machine.is_outgrown_at(700 * kMib));
   EXPECT_TRUE(machine.is_outgrown_at(2 * kGib));
-  EXPECT_TRUE(machine.watch.is_about_to_run_out());
   EXPECT_FALSE(machine.is_outgrown_at(0));
 }
 

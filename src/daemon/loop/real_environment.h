@@ -29,7 +29,7 @@ class RealEnvironment final : public replica::Environment {
   GuestOrigin& origin() { return origin_; }
   MemoryWatch& memory() { return memory_; }
   bool uses_shadow() const { return uses_shadow_; }
-  // Only for a primary. The link to any backup or joiner fails.
+  // Only for a primary without a backup. The link to any joiner fails.
   void give_up_shadow();
 
   void start_guest() override;
