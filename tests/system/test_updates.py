@@ -180,6 +180,14 @@ class Updates(SystemTest):
         self.assertEqual(len(list(store.iterdir())), 8 + 2)
         self.assertTrue(needed.exists() and (store / "another-server").exists())
 
+    def test_a_library_that_is_overwritten_in_place_does_not_reach_the_server(self):
+        self.start()
+        with (self.root / "lib1/libversion.so").open("r+b") as library:
+            library.seek(library.read().index(b"\1" + bytes(1 << 20)))  # its table
+            library.write(b"\2")
+        with self.known_bug(13):
+            self.assert_runs(1)
+
     def test_a_service_that_is_started_afresh_takes_the_new_files(self):
         lab = self.start()
         self.install(2)
@@ -253,6 +261,14 @@ class Updates(SystemTest):
         lab.wait_for("fewer sets", lambda _: len(list(store.iterdir())) <= 8 + 2, 20)
         lab.kill("backup")
         self.assertIn(spare, map(lab.wait_protected(20).get, ("primary", "backup")))
+
+    def test_a_fleets_spare_keeps_the_files_of_a_command_that_is_changed(self):
+        lab, _, store = self.start_fleet()
+        other = shutil.copy(self.root / "server", self.root / "other")
+        with open(lab.layout.file("services/pair1.toml"), "a") as file:
+            file.write(f'[guest]\ncommand = ["{other}"]\n')
+        with self.known_bug(13):
+            lab.wait_for("its files", lambda _: len(list(store.glob("*/list"))) > 1, 8)
 
     def test_a_fleets_spare_that_has_never_run_the_service_joins_it_after_an_update(self):
         lab, spare, _ = self.start_fleet()
