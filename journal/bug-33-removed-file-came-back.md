@@ -27,7 +27,8 @@ An equal file that was put back on both disks stayed hidden if a takeover came b
 came to the old one's disk too. So the primary looks at 64 removed names each second, and asks for a checkpoint when it finds one. A lockstep backup looks too, since
 it runs the same code, but its finding waits for a cut, where it is overwritten. And no guest knew of a switchover, so after one such a file never showed, or a late copy did.
 The new primary's first batch now says so, which took a new version of the link. A tester also found that a copy which kept its original's time of writing seemed to have come before
-the takeover, so its time of birth counts too.
+the takeover, so its time of birth counts too. And a file that was put back within a tick of its removal, and that only the primary's look had found, stayed hidden after a failover, in 22 runs of 60.
+That look now allows for coarse times as a lookup does, and it failed in none of 100.
 
 **Open, and no fix is possible.** A removed file that was not empty, and is only touched or added to, stays hidden. Say that the server has removed `f`, which held `old`,
 and the disk's `f` now holds `oldnew`. Three things leave just that, with the same number and time of birth, and Linux has another answer for each:

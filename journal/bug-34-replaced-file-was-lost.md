@@ -29,7 +29,14 @@ So `open` of a file that the next cut won't copy anyway [asks the backup's guest
 comes in a batch, so twins agree on it. If the backup has the file, it keeps it open and nothing is copied. If not, `open` waits for a whole spare copy. If the image
 has no room for that, the backup has half a second to get the file, and then stops. A takeover during any of this finds the server still in its `open`.
 
-**The cost.** In a pair, each `open` of a disk's file of over 256 KiB waits for a round trip of the link, and for a whole copy if the backup lacks it. A smaller file is copied at once if over 31 are open, and asked for if the image has no room.
+At first, once `files_mib` was half full, even a small file that differs by design, such as `/etc/hosts`, cost the backup. And without etcd, when the backup can't leave, that `open` never
+returned. Small files are now copied and never asked for, and `open` waits for the backup's leaving for a second at most.
+
+**Open.** So a failover can still give `EIO` in two corners: for a small file that differs, while `files_mib` is over three quarters full, and for a large one that has no room, while etcd is away.
+To close either, the server would have to lose its backup or stand still, which was tried, and is worse. And the wait for a whole copy stops a server with one thread for as long as the link takes to carry the
+file. `PairedAndFull.NorWhenTheImageHasHardlyAnyRoom` and `Paired.TheServerDoesNotWaitLongForOneThatTheBackupLacks` are expected to fail.
+
+**The cost.** In a pair, each `open` of a disk's file of over 256 KiB waits for a round trip of the link, and for a whole copy if the backup lacks it. A smaller file is copied at once if over 31 are open, or the image is short of room.
 In one run each, nginx served 4,004 short ranges of 7 MiB files in 10 s in lockstep, against 6,443 at 2eee30f, and 2,171 against 1,994 in periodic mode. Two new messages, and a new version of the link.
 Three calls for each open file before a cut, and at most a twentieth of the guest's time if there are many. One `fstat` for each read from
 the disk. Up to a sixteenth of `files_mib` more in the image, and a slow download crosses the link once more. A first version copied every file of up to 8 MiB at once, and a tester's periodic

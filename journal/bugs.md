@@ -38,7 +38,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 31 | [Unmapping addresses that were unmapped already wiped a file](bug-31-munmap-wiped-a-file.md) | fixed |
 | 32 | [A server that was built for AVX-512 gave wrong sums](bug-32-avx-512-registers-were-spoilt.md) | fixed |
 | 33 | [A removed file came back at a failover](bug-33-removed-file-came-back.md) | **open**, wholly or in part |
-| 34 | [An open file that was replaced on the disks could not be read after a failover](bug-34-replaced-file-was-lost.md) | fixed |
+| 34 | [An open file that was replaced on the disks could not be read after a failover](bug-34-replaced-file-was-lost.md) | **open**, wholly or in part |
 | 35 | [After a failover the server no longer owned its files](bug-35-user-changed-at-failover.md) | fixed |
 | 36 | [Another thread's `dup2` or `close` changed or cut a call that was under way](bug-36-sendfile-changed-files.md) | fixed |
 | 37 | [On several cores, signals to the process were lost](bug-37-cores-lost-signals.md) | fixed |

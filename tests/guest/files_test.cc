@@ -1249,6 +1249,43 @@ TEST_F(Paired, ATakeoverDuringTheOpenGivesTheNextMachinesFile) {
   EXPECT_EQ(client().ask("read 3"), "new\n");
 }
 
+TEST_F(Paired, NorDoesTheServerWaitForEverForABackupThatCannotLeave) {
+  put("disk/cards", "old" + kTooMuchToSpare);
+  start(short_of_room());
+  EXPECT_EQ(open("cards", "new", 1900), "ok\n");
+}
+
+TEST_F(Paired, TheServerDoesNotWaitLongForOneThatTheBackupLacks) {
+  put("disk/cards", letters(100 << 20));
+  start(in_folder());
+  const std::string answer = open("cards", "new", 50);
+  support::known_bug(34, [&] { EXPECT_EQ(answer, "ok\n"); });
+}
+
+class PairedAndFull : public Paired {
+ protected:
+  // A small file that differs, once the server's own take so many of their 1,024 KiB.
+  std::string read_small_file_beside(size_t kib) {
+    put("disk/hosts", "old");
+    start(short_of_room());
+    client().ask("append journal");
+    client().ask("allocate " + std::to_string(kib << 10));
+    EXPECT_EQ(open("hosts", "new", 0), "ok\n");
+    EXPECT_EQ(session_->guest.process().take_question().has_value(), false);
+    return read_after_failover("hosts");
+  }
+};
+
+TEST_F(PairedAndFull, ASmallFileThatDiffersCostsNeitherTheBackupNorItsBytes) {
+  EXPECT_EQ(read_small_file_beside(600), "old\n");
+}
+
+TEST_F(PairedAndFull, NorWhenTheImageHasHardlyAnyRoom) {
+  const std::string read = read_small_file_beside(900);
+  EXPECT_THAT(read, testing::AnyOf("old\n", "EIO\n"));
+  support::known_bug(34, [&] { EXPECT_EQ(read, "old\n"); });
+}
+
 TEST_F(Paired, SmallFilesCostNoQuestionHoweverManyAreOpen) {
   start(in_folder());
   for (int number = 0; number < 100; ++number) {

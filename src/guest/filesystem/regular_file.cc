@@ -113,17 +113,27 @@ bool is_large_on_disk(const Place& place) {
 class Safekeeping {
  public:
   static bool is_needed(int64_t size) {
-    return backups_disk::exists() && !rescue::comes_by_next_cut(size);
+    // Small files may differ by design, as /etc/hosts does, and must never cost the backup.
+    return backups_disk::exists() && !rescue::comes_by_next_cut(size) &&
+           (!rescue::is_cheap(size) || rescue::has_room_for(size));
   }
 
   // Says for how many bytes it has worked, which is 0 in the end.
   int64_t step(Node& file) {
     const DiskOrigin& origin = file.origin();
     if (!backups_disk::exists() || file.has_whole_copy() || !origin.is_open_here()) return 0;
-    if (backup_lacks_it_ && file.has_begun_copy()) return file.copy_more(LongCall::kStepBytes);
-    const bool has_room = file.has_begun_copy() || rescue::has_room_for(file.size());
-    backup_lacks_it_ |= has_room && rescue::is_cheap(file.size());  // as good as, and quicker
-    if (backup_lacks_it_ && has_room) return file.has_begun_copy() || file.begin_copy() == 0;
+    if (last_chance_at_ns_ == 0) last_chance_at_ns_ = after(kDeploymentTakesNs);
+    const bool has_room =
+        !copy_has_failed_ && (file.has_begun_copy() || rescue::has_room_for(file.size()));
+    const bool is_cheap = rescue::is_cheap(file.size());
+    if (has_room && (backup_lacks_it_ || is_cheap)) {
+      const long copied =
+          file.has_begun_copy() ? file.copy_more(LongCall::kStepBytes) : file.begin_copy();
+      copy_has_failed_ = copied < 0;
+      return std::max(copied, 1L);
+    }
+    if (is_cheap || (backup_lacks_it_ && now_ns() >= last_chance_at_ns_ + kLeavingTakesNs))
+      return 0;
     if (std::exchange(backup_lacks_it_, false)) return pause_call_for(kLookAgainAfterNs), 1;
     const auto has = backups_disk::has(origin, !has_room && now_ns() >= last_chance_at_ns_);
     backup_lacks_it_ = has == false;
@@ -133,10 +143,13 @@ class Safekeeping {
  private:
   // Without room for a copy, a deployment has so long to reach the backup too.
   static constexpr int64_t kDeploymentTakesNs = 500 * kMillisecond;
+  // Without the arbiter the backup can't leave at all, and the server must not wait for that.
+  static constexpr int64_t kLeavingTakesNs = kSecond;
   static constexpr int64_t kLookAgainAfterNs = 20 * kMillisecond;
 
-  int64_t last_chance_at_ns_ = after(kDeploymentTakesNs);
+  int64_t last_chance_at_ns_ = 0;  // until the first step
   bool backup_lacks_it_ = false;
+  bool copy_has_failed_ = false;
 };
 
 long copy_link(Place& place) {

@@ -156,14 +156,18 @@ void before_cut() {
   rescuer->work(kBytesAtCut);
 }
 
-bool has_room_for(int64_t bytes) { return fits(bytes, rescuer->spare_bytes()); }
+bool has_room_for(int64_t bytes) {
+  const Gauge& files = gauge(Limit::kFiles);
+  return is_cheap(bytes) ? files.used + bytes <= files.limit / 4 * 3  // see must_give_way()
+                         : fits(bytes, rescuer->spare_bytes());
+}
 
 bool is_cheap(int64_t bytes) { return bytes <= kBytesSparedAtOnce; }
 
 bool comes_by_next_cut(int64_t bytes) {
   const int64_t most_bytes = (DiskOrigin::open_file_count() + 1) * kBytesSparedAtOnce;
   return is_cheap(bytes) && !rescuer->rests() && most_bytes <= kBytesAtCut - kMaxEarlyBytes &&
-         has_room_for(most_bytes);
+         fits(most_bytes, rescuer->spare_bytes());
 }
 
 void watch() {
