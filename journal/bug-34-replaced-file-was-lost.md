@@ -26,7 +26,7 @@ the backup had stopped. To check before a checkpoint is confirmed would not help
 failover would then lose the whole state and not one download. The check must come while the server can still be given either file, which is inside `open`.
 
 So `open` of a file that the next cut won't copy anyway [asks the backup's guest](../src/guest/filesystem/backups_disk.h) to open its own. The question crosses the link, and the answer
-comes in a batch, so twins agree on it. If the backup has the file, it keeps it open and nothing is copied. If not, `open` waits for a whole spare copy. If the image
+comes in a batch, so twins agree on it. If the backup has the file, it keeps it open, nothing is copied, and it isn't asked for that file again for a second. If not, `open` waits for a whole spare copy. If the image
 has no room for that, the backup has half a second to get the file, and then stops. A takeover during any of this finds the server still in its `open`.
 
 At first, once `files_mib` was half full, even a small file that differs by design, such as `/etc/hosts`, cost the backup. And without etcd, when the backup can't leave, that `open` never
@@ -36,8 +36,8 @@ returned. Small files are now copied and never asked for, and `open` waits for t
 To close either, the server would have to lose its backup or stand still, which was tried, and is worse. And the wait for a whole copy stops a server with one thread for as long as the link takes to carry the
 file. `PairedAndFull.NorWhenTheImageHasHardlyAnyRoom` and `Paired.TheServerDoesNotWaitLongForOneThatTheBackupLacks` are expected to fail.
 
-**The cost.** In a pair, each `open` of a disk's file of over 256 KiB waits for a round trip of the link, and for a whole copy if the backup lacks it. A smaller file is copied at once if over 31 are open, or the image is short of room.
-In one run each, nginx served 4,004 short ranges of 7 MiB files in 10 s in lockstep, against 6,443 at 2eee30f, and 2,171 against 1,994 in periodic mode. Two new messages, and a new version of the link.
+**The cost.** In a pair, the first `open` in a second of each disk's file of over 256 KiB waits for a round trip of the link, and for a whole copy if the backup lacks it. A smaller file is copied at once if over 31 are open, or the image is short of room.
+In one run each, when every `open` still asked, nginx served 4,004 short ranges of 7 MiB files in 10 s in lockstep, against 6,443 at 2eee30f, and 2,171 against 1,994 in periodic mode. Two new messages, and a new version of the link.
 Three calls for each open file before a cut, and at most a twentieth of the guest's time if there are many. One `fstat` for each read from
 the disk. Up to a sixteenth of `files_mib` more in the image, and a slow download crosses the link once more. A first version copied every file of up to 8 MiB at once, and a tester's periodic
 nginx then served a fifth as many short ranges of such files. Now it served 734 in 10 s, against 952 at 2c098f5, in one run of each. A periodic

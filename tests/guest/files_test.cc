@@ -1228,6 +1228,24 @@ TEST_F(Paired, OneThatTheBackupHasIsKeptOpenThereAndNotCopied) {
   EXPECT_EQ(read_after_failover("cards"), "old\n");
 }
 
+TEST_F(Paired, OneThatItHasJustVouchedForIsNotAskedForAgain) {
+  const std::string text = "old" + kTooMuchToSpare;
+  put("disk/cards", text);
+  start(short_of_room());
+  auto questions_after_opening = [&] {
+    EXPECT_EQ(open("cards", text), "ok\n");
+    return questions_;
+  };
+  EXPECT_EQ(questions_after_opening(), 1);
+  EXPECT_EQ(questions_after_opening(), 1);
+  session_->guest.skip(1100ms);
+  EXPECT_EQ(questions_after_opening(), 2);
+  session_->guest.set_file_answer({});
+  client().run();
+  session_->guest.set_file_answer({.has_backup = 1});
+  EXPECT_EQ(questions_after_opening(), 3) << "It is another backup.";
+}
+
 TEST_F(Paired, OneThatNeitherItNorTheImageCanHaveIsOpenedOnlyOnceTheBackupHasLeft) {
   put("disk/cards", "old" + kTooMuchToSpare);
   start(short_of_room());

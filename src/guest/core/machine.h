@@ -54,8 +54,9 @@ struct OpenedFile {
   Digest key{};  // zeros if the entry is empty
   int fd = 0;
   State state = State::kAsSigned;
-  FileVersion version;       // as last seen
-  uint64_t seen_in_era = 0;  // see Machine::file_era
+  FileVersion version;        // as last seen
+  int64_t kept_until_ns = 0;  // by the real clock, since the primary has been told of it
+  uint64_t seen_in_era = 0;   // see Machine::file_era
   Blocks blocks;
 };
 

@@ -8,6 +8,40 @@ namespace {
 
 constexpr int64_t kAskAgainAfterNs = 20 * kMillisecond;
 
+// The files that this backup has lately said it has. Without these, a server with one thread could
+// open only one file in each round trip.
+class Vouched {
+ public:
+  bool includes(const Digest& key) {
+    const Word& word = word_on(key);
+    return word.key == key && word.era == era() && now_ns() < word.until_ns;
+  }
+  void add(const Digest& key) {
+    word_on(key) = {key, era(), after(DiskOrigin::kVouchedForNs)};
+    is_empty_ = false;
+  }
+  void forget() {
+    if (is_empty_) return;  // a store each time would dirty the page
+    is_empty_ = true;
+    ++backups_lost_;
+  }
+
+ private:
+  struct Word {
+    Digest key{};
+    uint64_t era = 0;
+    int64_t until_ns = 0;
+  };
+
+  uint64_t era() const { return backups_lost_ + takeovers().count; }
+  Word& word_on(const Digest& key) { return words_[(key[0] | key[1] << 8) % words_.size()]; }
+
+  std::array<Word, 1024> words_{};
+  uint64_t backups_lost_ = 0;
+  bool is_empty_ = true;
+};
+
+constinit Vouched vouched;
 Thread* asker = nullptr;
 // The latest question is of this. It keeps its number when it is asked again.
 Digest asked_key{};
@@ -21,6 +55,7 @@ bool is_answered() { return backups_answer().is_given && backups_answer().number
 bool exists() { return backups_answer().has_backup; }
 
 std::optional<bool> has(const DiskOrigin& origin, bool is_last_chance) {
+  if (vouched.includes(origin.key())) return true;
   if (asker != nullptr) return wait_for_next_batch(), std::nullopt;
   if (!is_open || asked_key != origin.key()) {
     do number = (number + 1) % wire::FileQuestion::kNumbers;
@@ -35,10 +70,12 @@ std::optional<bool> has(const DiskOrigin& origin, bool is_last_chance) {
   if (!is_answered()) pause_call_for(kAskAgainAfterNs);
   asker = nullptr;
   is_open = !is_answered();
+  if (!is_open && backups_answer().has_file) vouched.add(asked_key);
   return is_open ? std::nullopt : std::optional<bool>(backups_answer().has_file);
 }
 
 void take_answer() {
+  if (!exists()) vouched.forget();
   if (asker != nullptr && (is_answered() || !exists())) wake_thread(*asker, Woken::kByEvent);
 }
 

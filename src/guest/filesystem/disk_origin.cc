@@ -84,13 +84,16 @@ bool was_rewritten(const OpenedFile& slot, const struct stat& status, const char
 // Those that it has closed go before an empty slot is taken, since they may pin a disk's space.
 OpenedFile& keep_open(const Digest& key, long fd, const struct stat& status) {
   OpenedFile& slot = *std::ranges::min_element(slots_for(key), {}, [&](const OpenedFile& other) {
-    return other.key == key ? -1L : other.key == Digest{} ? 1L : 2L * users_like(other.key);
+    if (other.key == key) return -1L;
+    const bool is_kept = other.kept_until_ns != 0 && real_time_ns() < other.kept_until_ns;
+    return other.key == Digest{} ? 1L : 2L * (users_like(other.key) + is_kept);
   });
   if (!slot.blocks.tags.empty() &&
       (slot.key != key || slot.version != version_in(status) || !is_open_at(slot, status))) {
     ReadBlocks::forget(slot);
   }
   if (slot.key != Digest{}) kernel(SYS_close, slot.fd);
+  if (slot.key != key) slot.kept_until_ns = 0;
   slot.key = key;
   slot.fd = static_cast<int>(fd);
   slot.state = State::kAsSigned;
@@ -176,16 +179,17 @@ long DiskOrigin::sign(const char* path, struct stat& status, Digest& key) {
 
 bool DiskOrigin::keep_equal_copy(const char* path, const Digest& key) {
   struct stat status {};
-  const OpenedFile* copy = find_open(key);
-  if (copy != nullptr && copy->state == State::kAsSigned &&
-      kernel(SYS_fstat, copy->fd, &status) == 0 && !was_rewritten(*copy, status, path)) {
-    return true;
+  OpenedFile* copy = find_open(key);
+  if (copy == nullptr || copy->state != State::kAsSigned ||
+      kernel(SYS_fstat, copy->fd, &status) != 0 || was_rewritten(*copy, status, path)) {
+    Digest found{};
+    const long fd = open_and_sign(path, status, found);
+    if (fd < 0) return false;
+    if (!are_alike(found, key)) return kernel(SYS_close, fd), false;
+    copy = &keep_open(key, fd, status);
   }
-  Digest found{};
-  const long fd = open_and_sign(path, status, found);
-  if (fd < 0) return false;
-  are_alike(found, key) ? void(keep_open(key, fd, status)) : void(kernel(SYS_close, fd));
-  return are_alike(found, key);
+  copy->kept_until_ns = real_time_ns() + 3 * kVouchedForNs;
+  return true;
 }
 
 bool DiskOrigin::is_in_use(const Path& path) {

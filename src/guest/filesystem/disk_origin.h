@@ -27,7 +27,9 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   // Opens a regular file, and gives its key and its status.
   static long sign(const char* path, struct stat& status, Digest& key);
 
-  // Whether this machine has the file with that key. It then keeps that open.
+  // Whether this machine has the file with that key. It then keeps that open, for well over
+  // the time for which the primary relies on that.
+  static constexpr int64_t kVouchedForNs = 1'000'000'000;
   static bool keep_equal_copy(const char* path, const Digest& key);
 
   // Whether the server has a regular file open or mapped by that path.
