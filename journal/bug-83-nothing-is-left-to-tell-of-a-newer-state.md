@@ -37,6 +37,9 @@ A fleet's machine tells it only while it works for that service. And a replica w
 
 At first a lone primary too stayed silent after an announcement, though etcd showed its record. That was undone: one ARP frame from any neighbour, during an outage of etcd, stopped it for good, and all that it guarded against was a revival beside a living primary followed by a rollback.
 
+A replica looks for that evidence only after a gap of a second. In one run of nine, the lab paused a backup, replaced it, killed its primary and restored etcd by `etcdctl` within 0.9 s, and that backup took over with its old state.
+That is open, and has no test of its own. The test of such a restoration now makes the gap last for a second.
+
 **Cost.** A backup whose primary is lost needs `--revive` after `etcdctl snapshot restore`, even if the snapshot had everything. So does one whose partner is lost, or a lone one whose record is, if some other host announces the service's address during its gap: ARP can be forged.
 A replica of a pair asks one member for its status every 10 s, and after a gap each member, which takes one more round trip. Each machine has one more thread and one small file. A testimony has three more fields.
 

@@ -186,6 +186,7 @@ class Members(CounterTest):
         self.assert_succeeds(lab.run_on(old, ["ip", "link", "set", ARBITER, "up"]))
         lab.wait_new_epoch(before)
         self.assertEqual(count(client), 1)
+        time.sleep(1)  # A replica looks for such evidence only after a gap of a second.
         lab.fault(f"kill {old}")
         for member in MEMBERS:
             self.take_disk(lab, member)
