@@ -11,7 +11,7 @@
 - A primary that is itself held up, or whose guest stands still or is starved, no longer drops its backup: see [bug 1](bug-01-a-primary-whose-card-failed-dropped-its-backup.md).
 - The image's thread says when it has work, and the controller compares that with its processor time. A primary whose copying is starved yields, where it would have dropped its backup.
 - In simulations of 30 and 50% loss, about one run in 4,000 lost the state. A backup whose acks were lost still heard its primary, so it sent no quick probes, and took over as if it were well. Now it probes in that case too.
-  And the quick probes are about 20, and not 13, which a card that loses 30% passes by luck about once in 500,000 times. On a network that loses some probes anyway, a takeover is more often 300 ms late.
+  And the quick probes are about 20, and not 13, which a card that loses 30% passes by luck about once in 500,000 times. On a network that loses some probes anyway, a takeover is more often 300 ms late. Behind a policer of ARP that passes 13 in 40 ms but not 20, each is 300 to 600 ms late.
   `AndBeforeABackupTakesOverThatStillHearsItsPrimary` shows the first.
 
 **Open.** In each of these the pair has to part, and nothing shows that the primary is the worse machine.

@@ -19,10 +19,11 @@ The simulator still limits no stall for a primary that is cut off or mute *with 
 Found by: outside testing.
 
 **With the link on the same card,** a tester still lost the state. The link fell silent, all evidence of being well was ARP, and the primary dropped its backup long before any verdict on its pings.
-Now the pings are numbered. They go out with the quick probes when the backup is overdue, and every 20 ms while clients wait for the link. A primary whose last three are unanswered in a silence is doubtful. So is one that has lately lost three, and it yields if the pair must part.
+Now the pings are numbered. Four more go out when the backup is overdue, and a primary that gets no answer to any is doubtful. Once one is lost, they go every 20 ms while clients wait for the link. At first there were more, and a gateway that polices pings would have cast doubt on a sound primary.
+A primary that has lately lost three is doubtful too, and yields if the pair must part.
 One answer in the last second is proof enough that the gateway gives any: with the eight that a verdict needs, a lossy flood hid such a card.
 Lost pings don't count if their answers are flooded, or if the backup's card is known to be worse: at first they did, and the simulator had a sound primary yield to a backup with bit errors.
-Behind a gateway that limits pings, a dead backup may now be dropped 300 ms later. `OnlyIpIsLost` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc), `test_the_primarys_card_passes_only_arp` and `sim_catches_arp_proves_a_card` show it.
+Behind a gateway that passes fewer pings than the pair usually sends, the primary may now wait 300 ms to drop a silent backup, and one that lives then takes over. `OnlyIpIsLost` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc), `test_the_primarys_card_passes_only_arp` and `sim_catches_arp_proves_a_card` show it.
 
 **Open.** A backup with such a card looks well to itself, and one that lost a fifth of its IP took over in 1 of 4 tries. It has no address, so no IP is ever sent to it that could show otherwise, but for its primary's copies, which also stop when that dies.
 The primary acts two heartbeats sooner, and so wins unless etcd answers it later by more than that. `BackupWhoseCardPassesNoneIsDroppedThoughItIsNearerToTheArbiter` is expected to fail.

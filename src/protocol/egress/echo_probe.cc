@@ -156,9 +156,14 @@ bool EchoProbe::primary_loses_pings() const {
          clocks_.awake < lost_at_ + kLostPingsCountFor && !gateway_.is_behind_a_queue();
 }
 
-bool EchoProbe::primary_awaits_answers() const {
-  return is_recent(answered_at_, clocks_.awake) && !gateway_.is_behind_a_queue() &&
-         static_cast<uint16_t>(pings_ - answered_sequence_) >= kLostPingsThatCount;
+std::optional<Time> EchoProbe::primary_unanswered_since() const {
+  const bool awaits = is_recent(answered_at_, clocks_.awake) && !gateway_.is_behind_a_queue() &&
+                      static_cast<uint16_t>(pings_ - answered_sequence_) >= kLostPingsThatCount;
+  return awaits ? std::optional(answered_at_) : std::nullopt;
+}
+
+bool EchoProbe::primary_has_lost_a_ping() const {
+  return lost_pings_ > 0 && clocks_.awake < lost_at_ + kLostPingsCountFor;
 }
 
 // One that stutters hardly pings.

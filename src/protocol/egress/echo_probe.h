@@ -52,7 +52,8 @@ class EchoProbe {
   // Too little for a verdict, but enough for doubt: some of its pings have lately been lost, or the
   // last few have yet to be answered.
   bool primary_loses_pings() const;
-  bool primary_awaits_answers() const;
+  std::optional<Time> primary_unanswered_since() const;
+  bool primary_has_lost_a_ping() const;
   bool backup_is_deaf() const;
   bool backup_is_mute() const;
   // A full network may drop just the backup's pings.

@@ -114,10 +114,13 @@ inline constexpr Duration kMachineAnswersWithin = 60ms;
 // a card which has only just begun to lose frames shows by the end of that. One that loses 30% each
 // way passes them all about once in 500,000 times.
 inline constexpr int kProbesInTimeout = 48;
+// The primary's pings then need only show whether any IP passes.
+inline constexpr int kPingsInTimeout = 8;
 // Both replicas check their cards for this long after clients last waited for the link or the
 // network, or either missed probes, since the delays that loss causes come and go.
 inline constexpr Duration kCardsAreCheckedFor = 250ms;
-// Meanwhile the primary pings this often, so that a loss of IP alone shows before the pair parts.
+// Meanwhile a primary that has lost a ping sends them this often, so that a loss of IP alone shows
+// before the pair parts.
 inline constexpr Duration kPingInDoubtEvery = 20ms;
 // One check that goes wrong hides it for two.
 inline constexpr Duration kSlowCardCountsFor = 3s;

@@ -81,7 +81,8 @@ Time Primary::advance() {
   clients.has_lease() ? replica_.gateway_probe.lead(controller_.congested())
                       : replica_.gateway_probe.excuse();
   if (clients.has_lease() && session_.record().backup)
-    replica_.echo_probe.advance(true, triage_.ping_interval());
+    replica_.echo_probe.advance(
+        true, triage_.ping_interval(replica_.echo_probe.primary_has_lost_a_ping()));
   if (controller_.congested()) replica_.echo_probe.excuse_backup();
   runaway_guard_.advance();
   if (dial_back_) dial_back_->advance(replica_.environment, clocks.now, replica_.last_request_id);
@@ -782,7 +783,7 @@ std::optional<Triage::Symptoms> Primary::symptoms() const {
                           .backup_reaches_clients = peer_->last_ack().reaches_clients != 0,
                           .is_blocked = replica_.echo_probe.primary_is_blocked(),
                           .loses_pings = replica_.echo_probe.primary_loses_pings(),
-                          .awaits_pings = replica_.echo_probe.primary_awaits_answers(),
+                          .pings_unanswered_since = replica_.echo_probe.primary_unanswered_since(),
                           .backup_must_go = controller_.backup_must_go()};
 }
 

@@ -229,8 +229,11 @@ Duration Triage::probe_interval() const {
   return is_overdue ? timeout / tuning::kProbesInTimeout : Duration::max();
 }
 
-Duration Triage::ping_interval() const {
-  return std::min(probe_interval(), doubts_cards() ? tuning::kPingInDoubtEvery : Duration::max());
+// A gateway may police pings, and the backup sends no more than usual. So the primary must not make
+// the loss that it then holds against itself.
+Duration Triage::ping_interval(bool has_lost_one) const {
+  if (probe_interval() != Duration::max()) return settings_.peer_timeout / tuning::kPingsInTimeout;
+  return has_lost_one && doubts_cards() ? tuning::kPingInDoubtEvery : Duration::max();
 }
 
 Triage::Grade Triage::grade() const {
@@ -278,9 +281,11 @@ void Triage::examine_primary(const std::optional<Symptoms>& symptoms) {
   const Time now = clocks_.awake;
   if (symptoms && symptoms->waits_for_network) cards_doubted_at_ = now;
   has_runaway_ = symptoms && symptoms->has_runaway;
-  const bool is_silent = now > partner_heard_at_ + settings_.peer_timeout;
-  doubts_ip_ = symptoms && ((symptoms->loses_pings && !partners_card_is_worse()) ||
-                            (symptoms->awaits_pings && is_silent));
+  // A policer lets the first of the quick pings pass.
+  const bool none_passed = symptoms && now > partner_heard_at_ + settings_.peer_timeout &&
+                           symptoms->pings_unanswered_since.value_or(now) <
+                               partner_heard_at_ + settings_.peer_timeout / 2;
+  doubts_ip_ = symptoms && ((symptoms->loses_pings && !partners_card_is_worse()) || none_passed);
   if (!symptoms || !symptoms->backup_must_go) {
     verdict_since_.reset();
   } else if (!verdict_since_) {

@@ -61,7 +61,7 @@ class Triage {
     bool backup_reaches_clients = false;
     bool is_blocked = false;  // see EchoProbe for these three
     bool loses_pings = false;
-    bool awaits_pings = false;
+    std::optional<Time> pings_unanswered_since;
     std::optional<Cause> backup_must_go;
   };
 
@@ -90,7 +90,7 @@ class Triage {
   // How often to probe the gateway, if more often than usual.
   Duration probe_interval() const;
   // Likewise for the primary's pings, since a card may pass ARP and lose IP.
-  Duration ping_interval() const;
+  Duration ping_interval(bool has_lost_one) const;
 
   // Ask in each round in which this replica would put its partner out, and the arbiter answers.
   // Once true it stays so, until never_mind().

@@ -330,6 +330,13 @@ TEST_F(OnlyIpIsLost, BackupWhoseCardPassesNoneIsDroppedThoughItIsNearerToTheArbi
   support::known_bug(9, [&] { EXPECT_EQ(winner_within(300ms), "nobody"); });
 }
 
+TEST_F(OnlyIpIsLost, PrimaryStaysThoughAPolicerPassesOnlyTheFirstQuickPings) {
+  cut_link();
+  pair.run(65ms);
+  a().pings_lost_percent = 100;
+  EXPECT_EQ(winner_within(55ms), "A");
+}
+
 TEST_F(OnlyIpIsLost, ButOnTheLinkAloneThePrimaryStaysAndWaitsForNothing) {
   cut_link();
   EXPECT_EQ(winner_within(120ms), "A");
