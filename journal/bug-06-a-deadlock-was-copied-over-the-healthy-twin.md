@@ -4,7 +4,7 @@
 
 **Cause.** Only threads that compute counted as runaways. One that waits looked idle.
 
-**First fix: mutexes.** The guest knows a futex that is a held mutex by glibc's layout. Each circle of threads that wait for each other's mutexes counts as a runaway. In lockstep so does each mutex that is waited for without a timeout, by however many threads, which finds a forgotten unlock too. A primary with more runaways than its twin is not copied, and steps down.
+**First fix: mutexes.** The guest knows a futex that is a held mutex by glibc's layout. Each circle of threads that wait for each other's mutexes counts as a runaway. In lockstep so does any untimed wait for a mutex, once however many there are but for parked helpers, which finds a forgotten unlock too. A primary with more runaways than its twin is not copied, and steps down.
 In periodic mode a circle is never taken for [bug 42](bug-42-a-long-request-caused-one-failover-after-another.md)'s long request, and the first checkpoint after a switchover is guarded like any other.
 
 **Second fix: any wait.** A condition, a semaphore or a read-write lock names no owner, and is how healthy threads idle. So the rule looks at what clients see. If the twin has answered on a connection where the primary has written nothing, the backup holds the whole checkpoint back

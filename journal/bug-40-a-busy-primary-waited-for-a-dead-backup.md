@@ -8,9 +8,9 @@
 
 In periodic mode there is no twin to compare with, and a tester still saw that Redis fail over. There a busy thread is no longer counted if it was last woken from a mutex, and has answered a client since. In lockstep the parked helper counts as [a wait for a mutex](bug-06-a-deadlock-was-copied-over-the-healthy-twin.md), so the twins' counts are equal whichever of them spins.
 
-That held only for one helper, since all waits for mutexes together counted as one. With `io-threads 4` on several cores, three helpers spun on the primary and were parked in its twin, and it failed over in 5 of 7 runs. Now each mutex that is waited for counts once.
+That held only for one helper, since all waits for mutexes together counted as one. With `io-threads 4` on several cores, three helpers spun on the primary and were parked in its twin, and it failed over in 5 of 7 runs. Now each parked helper counts, which is a thread that has never waited for anything but mutexes. Counting each mutex was tried first, and would have failed over any server whose twins race for several.
 
-**Cost.** A server that holds several mutexes across waits, and whose twins race, can now have more of them waited for on the primary at a cut, which costs a failover. A thread that really hangs is copied to the backup if that can't take over in time, or if it hangs just at a cut, within a second of a busy thread in the twin.
+**Cost.** A thread that really hangs is copied to the backup if that can't take over in time, or if it hangs just at a cut, within a second of a busy thread in the twin.
 
 **Test.** `ThatAreParkedAtAMutexEachCountAsIfTheySpun` in [`threads_test.cc`](../tests/guest/threads_test.cc). `PrimaryThatIsHeldAtACutStillDropsADeadBackup` and `HelperThreadThatHasJustSpunInTheTwinTooIsNoHang` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc). `test_helper_threads_that_spin_cost_no_failover_in_periodic_mode` in [`test_redis.py`](../tests/system/test_redis.py).
 

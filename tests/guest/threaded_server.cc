@@ -76,12 +76,17 @@ void delegate() {
   close(ends[0]);
 }
 
-// Three helpers wait at a mutex each, as Redis's do. A fourth queues behind one of them.
+// Three helpers wait at a mutex each, as Redis's do. Three workers queue behind them.
 void park_helpers() {
   static std::array<std::mutex, 3> gates;
   for (std::mutex& gate : gates) gate.lock();
-  for (size_t index = 0; index <= gates.size(); ++index)
-    std::thread([index] { gates.at(index % gates.size()).lock(); }).detach();
+  for (std::mutex& gate : gates) {
+    std::thread([&gate] { gate.lock(); }).detach();
+    std::thread([&gate] {
+      usleep(1);
+      gate.lock();
+    }).detach();
+  }
 }
 
 std::string answer(const std::string& command) {

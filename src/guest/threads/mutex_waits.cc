@@ -9,23 +9,17 @@ namespace {
 
 using Mutex = decltype(pthread_mutex_t::__data);
 using Waits = List<MutexWait, &MutexWait::link>;
-using WaitsForMutex = List<MutexWait, &MutexWait::mutex_link>;
 
 constexpr uint32_t kLockedWithWaiters = 2;
 constexpr int kKindBits = 0x3ff;
 
 Immortal<std::array<Waits, 64>> waits_by_thread;
-Immortal<std::array<WaitsForMutex, 61>> waits_by_mutex;
 size_t wait_count = 0;
-size_t mutex_count = 0;
+size_t parked_count = 0;
 size_t deadlock_count = 0;
 
 Waits& waits_of(int thread_id) {
   return (*waits_by_thread)[static_cast<unsigned>(thread_id) % waits_by_thread->size()];
-}
-
-WaitsForMutex& waits_for(const uint32_t* word) {
-  return (*waits_by_mutex)[reinterpret_cast<uintptr_t>(word) % waits_by_mutex->size()];
 }
 
 const volatile Mutex& mutex_at(const uint32_t* word) {
@@ -51,23 +45,15 @@ MutexWait::MutexWait(const uint32_t* word, uint32_t expected) : word_(word) {
   is_deadlocked_ = closes_a_circle();
   deadlock_count += is_deadlocked_ ? 1 : 0;
   ++wait_count;
-  mutex_count += has_company() ? 0 : 1;
+  parked_count += is_parked_ ? 1 : 0;
   waits_of(thread_id_).push_back(*this);
-  waits_for(word_).push_back(*this);
 }
 
 MutexWait::~MutexWait() {
-  if (!counts()) return;
-  running_thread->errand = Errand::kBegun;
-  --wait_count;
-  mutex_count -= has_company() ? 0 : 1;
+  if (link.is_linked()) running_thread->errand = Errand::kBegun;
+  wait_count -= link.is_linked() ? 1 : 0;
+  parked_count -= link.is_linked() && is_parked_ ? 1 : 0;
   deadlock_count -= is_deadlocked_ ? 1 : 0;
-}
-
-bool MutexWait::has_company() const {
-  return waits_for(word_).find([&](const MutexWait& each) {
-    return &each != this && each.word_ == word_;
-  }) != nullptr;
 }
 
 // The chain may lead into a circle that others have closed, so it is followed only so far.
@@ -81,7 +67,7 @@ bool MutexWait::closes_a_circle() const {
   return false;
 }
 
-size_t MutexWait::mutexes() { return mutex_count; }
+size_t MutexWait::weight() { return parked_count + (wait_count > parked_count ? 1 : 0); }
 
 size_t MutexWait::deadlocks() { return deadlock_count; }
 

@@ -15,20 +15,20 @@ class MutexWait {
   ~MutexWait();
 
   bool counts() const { return link.is_linked(); }
-  // How many mutexes are waited for, each by however many threads.
-  static size_t mutexes();
+  // Each helper that is parked counts, as it would if it spun. All other waits count as one, since
+  // their number is a matter of races.
+  static size_t weight();
   // How many circles there are of threads that each wait for the next.
   static size_t deadlocks();
 
   ListLink link;
-  ListLink mutex_link;
 
  private:
   bool closes_a_circle() const;
-  bool has_company() const;
 
   const uint32_t* const word_;
   const int thread_id_ = running_thread->id;
+  const bool is_parked_ = running_thread->is_helper;
   bool is_deadlocked_ = false;
 };
 

@@ -116,9 +116,8 @@ size_t idle_helpers() {
 size_t runaway_threads() {
   const size_t count = busy_threads() + (now_ns() < crashing_until_ns ? 1 : 0) + deadlocks();
   // A wait for a mutex is mostly no fault, so it takes a twin that runs to show that one is. Either
-  // way helpers count the same whether they spin, or are parked at a mutex each. How many threads
-  // queue for one mutex is a matter of races.
-  return twin_runs_batch() ? count + MutexWait::mutexes() : count - idle_helpers();
+  // way a helper counts the same whether it is parked or spins.
+  return twin_runs_batch() ? count + MutexWait::weight() : count - idle_helpers();
 }
 
 void begin_batch() {

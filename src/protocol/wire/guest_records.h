@@ -179,8 +179,8 @@ struct Consumed {
   RecordKind kind = RecordKind::kConsumed;
   uint8_t not_listening = 0;  // the server has no port that clients could reach
   // Threads that were preempted in mid-computation, and one more if a fault is being handled. Each
-  // deadlock counts too, and so does each mutex that is waited for in a batch that is kMirrored. A
-  // guest with more of these than its twin may have hung or be crashing.
+  // deadlock counts too, and so do waits for mutexes (see MutexWait) in a batch that is kMirrored.
+  // A guest with more of these than its twin may have hung or be crashing.
   uint8_t runaway_threads = 0;
   // Circles of threads that wait for each other's mutexes, or 1 if nothing can wake any thread.
   uint8_t deadlocks = 0;
