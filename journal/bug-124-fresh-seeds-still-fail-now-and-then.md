@@ -24,9 +24,11 @@ Seed 57640133768276 failed `blame` by the checker's fault. One machine had pause
 |---|---|---|
 | 1066169402744 and two more | `held` | [Bug 122](bug-122-output-is-held-too-long-behind-a-very-thin-link.md). |
 | 1066169394661 and one more | `P3` | [Bug 135](bug-135-a-new-primary-called-its-network-full.md). |
-| 256213325050856 | `P3` | Clients had heard only the detour, and the status still said `protected`, so the primary's path was broken as the next single fault. Now the obstacle is `backup_untested` until the backup's own frames are heard. So a lone client's ill luck can make a sound pair say that for 2 s. |
+| 256213325050856 | `P3` | Clients had heard only the detour, and the status still said `protected`, so the primary's path was broken as the next single fault. **Open.** Saying `backup_untested` until the backup's own frames are heard was tried, and undone: a sound pair with one idle client lost its protection just after 2 of 17 rejoins, and that obstacle seemed to be why. |
 | 53330059860806 | `replay` | A slow relay brought an old segment, which made the replay log forget that a later one had been streamed. It was replayed needlessly. Now the log keeps what was displaced until it has been compacted. |
 
 Seed 212299892262136 failed `recovery` by the checker's fault. A backup was enrolled only in a copy of etcd that one machine had to itself, and that primary was killed. The checker now counts that as a lost record, as it does a wipe just after an enrolment.
 
-**Test.** `AndStaysOutForAWhileThoughSmallProbesPass` in [triage_test.cc](../src/protocol/replica/triage_test.cc) shows the first fix, and `AJoinerWithABadCardStallsNobody` in [overload_test.cc](../tests/sim/overload_test.cc) runs the first three seeds. The last two causes have `BackupThatOnlyADetourHasMadeHeardIsNoProtection` in [triage_test.cc](../src/protocol/replica/triage_test.cc), and `LeavesOutWhatWasStreamedJustBeforeALateCopyOfAnOlderSegment` in [replay_log_test.cc](../src/protocol/replica/replay_log_test.cc).
+One seed of 40,000 at `68768ba`, 281034691793878, fails `P1`: a primary that has gone alone repeats the RST of a connection that ended long ago. That looks like the checker's short memory, as in [bug 123](bug-123-the-oracle-forgot-a-reset-connection.md), but it was not confirmed, and has no test.
+
+**Test.** `AndStaysOutForAWhileThoughSmallProbesPass` in [triage_test.cc](../src/protocol/replica/triage_test.cc) shows the first fix, and `AJoinerWithABadCardStallsNobody` in [overload_test.cc](../tests/sim/overload_test.cc) runs the first three seeds. The last two causes have `BackupThatOnlyADetourHasMadeHeardIsNoProtection`, which is expected to fail, in [triage_test.cc](../src/protocol/replica/triage_test.cc), and `LeavesOutWhatWasStreamedJustBeforeALateCopyOfAnOlderSegment` in [replay_log_test.cc](../src/protocol/replica/replay_log_test.cc).

@@ -174,7 +174,7 @@ class Members(CounterTest):
         self.wait_record_lost(lab, before["backup"])
         self.assert_silent(lab, 1)
 
-    def test_a_backup_that_wakes_notices_that_etcd_was_restored_by_etcdctl(self):
+    def restore_by_etcdctl_while_the_backup_sleeps(self, extra_sleep_s):
         lab, client = self.start_counter()
         before, snapshot = lab.status(), lab.layout.file("snapshot")
         old, stale = before["primary"], before["backup"]
@@ -186,7 +186,7 @@ class Members(CounterTest):
         self.assert_succeeds(lab.run_on(old, ["ip", "link", "set", ARBITER, "up"]))
         lab.wait_new_epoch(before)
         self.assertEqual(count(client), 1)
-        time.sleep(1)  # A replica looks for such evidence only after a gap of a second.
+        time.sleep(extra_sleep_s)
         lab.fault(f"kill {old}")
         for member in MEMBERS:
             self.take_disk(lab, member)
@@ -196,8 +196,20 @@ class Members(CounterTest):
         with State.edit(lab.layout) as state:
             power.restart(state, MEMBERS)
         lab.fault("resume")
+        return lab, stale
+
+    def test_a_backup_that_wakes_notices_that_etcd_was_restored_by_etcdctl(self):
+        lab, stale = self.restore_by_etcdctl_while_the_backup_sleeps(extra_sleep_s=1)
         self.wait_record_lost(lab, stale)
         self.assert_silent(lab, 1)
+
+    def test_however_briefly_it_has_slept(self):
+        """It shows only if all of that takes under a second."""
+        lab, _ = self.restore_by_etcdctl_while_the_backup_sleeps(extra_sleep_s=0)
+        time.sleep(4)
+        serves = lab.status()["serving"]
+        with self.known_bug(83):
+            self.assertFalse(serves)
 
 
 class Commands(CounterTest):

@@ -896,9 +896,6 @@ Obstacle Primary::own_obstacle() const {
   }
   if (replica_.echo_probe.backup_is_deaf()) return Obstacle::kBackupCutOff;
   if (replica_.echo_probe.backup_is_mute()) return Obstacle::kBackupUnheard;
-  // Too little for an alarm. But a takeover may well fail, and clients depend on the primary's
-  // path.
-  if (delivery_probe_.doubts_backup()) return Obstacle::kBackupUntested;
   if (session_.is_out_of_touch(replica_.settings.touch_interval))
     return Obstacle::kPrimaryWithoutArbiter;
   return controller_.backup_is_on_trial() ? Obstacle::kBackupOnTrial : Obstacle::kNone;

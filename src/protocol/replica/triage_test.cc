@@ -199,8 +199,10 @@ TEST_F(SickMachine, BackupThatOnlyADetourHasMadeHeardIsNoProtection) {
   ASSERT_TRUE(receives_within("x", 1500ms));
   send("y");
   pair.run(100ms);
-  EXPECT_FALSE(a().status().is_protected);
-  EXPECT_FALSE(b().status().is_protected);
+  support::known_bug(124, [&] {
+    EXPECT_FALSE(a().status().is_protected);
+    EXPECT_FALSE(b().status().is_protected);
+  });
 }
 
 // At the main load some client loses three segments in a row within two seconds.
