@@ -49,3 +49,5 @@ and no backup can join.
 `ADescriptorSeesEachRewritingAtOnce`, and `LargeFiles` in `tests/system/test_files.py`. For the last window, the tests of `Paired`, and the simulator's `guest_knows_of_no_backup`.
 
 Found by: outside testing.
+
+**Also open, and caused by this fix.** A tester opened a file of 100 or 240 MiB that only the primary's disk had. The primary was replaced as stuck, and the call then failed, in 6 of 6 runs. Before the fix the file was served. The cause was not traced, and there is no test yet. The fix stays, since a needless failover is better than a wrong answer.
