@@ -233,6 +233,27 @@ class Commands(CounterTest):
         self.assert_succeeds(lab.abreast(survivor, "restore-record"))
         self.assertEqual(count(client), 2)
 
+    def test_and_one_that_has_yet_to_take_up_an_etcd_at_new_addresses(self):
+        lab, client = self.start_counter()
+        self.assertEqual(count(client), 1)
+        survivor = lab.kill("backup")["primary"]
+        rebooted = "b" if survivor == "a" else "a"
+        lab.fault("kill arbiter")
+        with State.edit(lab.layout) as state:
+            for member in state.members:
+                command = state.nodes[member].command
+                command[:] = [word.replace(":2379", ":2479") for word in command]
+        for machine in "ab":
+            file = Path(lab.layout.configuration(machine))
+            file.write_text(file.read_text().replace(":2379", ":2479"))
+        lab.fault("wipe arbiter")
+        lab.fault("restart")
+        lab.wait_for("its start", lambda now: now["machines"][rebooted])
+        time.sleep(3)
+        result = lab.abreast(rebooted, "create")
+        with self.known_bug(25):
+            self.assertNotEqual(result.returncode, 0, result.stdout)
+
     def test_create_finds_a_lone_primary_that_has_lost_only_etcd(self):
         lab, _ = self.start_counter()
         lab.kill("b")
