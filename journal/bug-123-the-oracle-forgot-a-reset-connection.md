@@ -1,5 +1,7 @@
 # Bug 123: the oracle forgot a connection whose RST was still being repeated
 
+[Bug 124](bug-124-fresh-seeds-still-fail-now-and-then.md) replaced this fix: the oracle now forgets no connection.
+
 Found by: a fresh seed of the simulator, 194417774466669, which failed `P1`.
 
 **How it showed.** A RST was said to be of a connection that its sender didn't have. The same machine had sent the same RST three times before, and passed.

@@ -29,6 +29,8 @@ Seed 57640133768276 failed `blame` by the checker's fault. One machine had pause
 
 Seed 212299892262136 failed `recovery` by the checker's fault. A backup was enrolled only in a copy of etcd that one machine had to itself, and that primary was killed. The checker now counts that as a lost record, as it does a wipe just after an enrolment.
 
-One seed of 40,000 at `68768ba`, 281034691793878, fails `P1`: a primary that has gone alone repeats the RST of a connection that ended long ago. That looks like the checker's short memory, as in [bug 123](bug-123-the-oracle-forgot-a-reset-connection.md), but it was not confirmed, and has no test.
+Seed 281034691793878 failed `P1` at `68768ba` by the checker's fault. A guest had ended 131 connections, and listed the last 128. [Bug 123's fix](bug-123-the-oracle-forgot-a-reset-connection.md) let a RST for an older one pass
+only if the very same had been checked before. But a lone primary repeats it with the guest's own ACK, which had never left. Now [the older ends are kept](../tests/sim/ends.h) outside the image, which names its own history there,
+so every RST is checked in full and the exception is gone. With only that change the seed passes at `68768ba`, and its trace is the same up to the failure. [ends_test.cc](../tests/sim/ends_test.cc) tests it.
 
 **Test.** `AndStaysOutForAWhileThoughSmallProbesPass` in [triage_test.cc](../src/protocol/replica/triage_test.cc) shows the first fix, and `AJoinerWithABadCardStallsNobody` in [overload_test.cc](../tests/sim/overload_test.cc) runs the first three seeds. The last two causes have `BackupThatOnlyADetourHasMadeHeardIsNoProtection`, which is expected to fail, in [triage_test.cc](../src/protocol/replica/triage_test.cc), and `LeavesOutWhatWasStreamedJustBeforeALateCopyOfAnOlderSegment` in [replay_log_test.cc](../src/protocol/replica/replay_log_test.cc).

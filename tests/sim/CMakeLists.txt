@@ -6,7 +6,7 @@ target_include_directories(simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(simulator PUBLIC replica memory)
 add_executable(abreast-sim main.cc)
 target_link_libraries(abreast-sim PRIVATE simulator CLI11::CLI11)
-abreast_test(simulator_test SOURCES overload_test.cc replays_test.cc USES simulator)
+abreast_test(simulator_test SOURCES ends_test.cc overload_test.cc replays_test.cc USES simulator)
 
 # Simulations have no real deadlines, and their many threads would starve the tests that do.
 set(when_idle chrt --idle 0)

@@ -235,10 +235,10 @@ void Guest::finish_batch_for(Connection& connection) {
 }
 
 void Guest::forget(Connection& connection) {
-  auto& ended = memory_->ended;
-  dirty(ended[dirty(memory_->ended_count)++ % ended.size()]) = {
-      connection.incarnation, connection.tcp.written_end(), connection.tcp.received,
-      connection.tcp.peer_initial, connection.conversation.outcome.resets};
+  memory_->ends.add(
+      {connection.incarnation, connection.tcp.written_end(), connection.tcp.received,
+       connection.tcp.peer_initial, connection.conversation.outcome.resets},
+      world_.oracle->older_ends(), [&](auto& field) -> auto& { return dirty(field); });
   world_.trace("{} guest: forgets {:x}", name_, connection.incarnation);
   if (world_.oracle->primary() == &host_) world_.oracle->holds().on_closed(connection.incarnation);
   tell(wire::Closed{.incarnation = connection.incarnation, .tuple = connection.tuple});

@@ -5,6 +5,7 @@
 
 #include "protocol/checkpoint/page.h"
 #include "protocol/wire/guest_records.h"
+#include "sim/ends.h"
 #include "sim/server.h"
 #include "sim/world.h"
 
@@ -21,20 +22,11 @@ struct alignas(checkpoint::kPageBytes) GuestMemory {
     Time close_at;  // if it was dialled
     Tcp tcp;
   };
-  // How far a connection had got when it ended. Only the oracle reads these.
-  struct Ended {
-    wire::Incarnation incarnation;
-    uint32_t written_end;
-    uint32_t received;
-    wire::Sequence peer_initial;
-    uint32_t was_aborted;  // by the server
-  };
 
   Time now;
   uint64_t finished_batch;
   Duration day_offset;  // the time of day, less that
-  uint32_t ended_count;
-  std::array<Ended, 128> ended;
+  Ends ends;
   uint32_t advices_sent;
   uint32_t dials;
   Books books;

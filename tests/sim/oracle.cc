@@ -115,7 +115,7 @@ void Oracle::check_no_time_was_lost() {
 
 // A guest sends a RST only once, and a client that has nothing to repeat would wait for ever.
 void Oracle::check_resets_have_left() {
-  for (const GuestMemory::Ended& ended : primary()->state()->ended) {
+  for (const End& ended : primary()->state()->ends.latest) {
     if (ended.was_aborted == 0) continue;
     const Stream& stream = streams_.at(ended.incarnation);
     if (stream.lost_frames || stream.predates_revival) continue;
@@ -436,17 +436,8 @@ void Oracle::check_contained(const Host& host, wire::Incarnation incarnation, co
       std::ranges::find(memory.connections, incarnation, &GuestMemory::Connection::incarnation);
   if (live == memory.connections.end()) {
     if (segment.flags == wire::kRst) return;  // a RST for what is indeed no connection
-    const auto* ended =
-        std::ranges::find(memory.ended, incarnation, &GuestMemory::Ended::incarnation);
-    // A guest lists only its latest ends, and a RST is repeated for longer than that may last.
-    if (segment.has(wire::kRst)) {
-      const bool is_repeat =
-          !checked_resets_.insert({host.index(), incarnation, start, ack_from(wire::Sequence{})})
-               .second;
-      if (is_repeat && ended == memory.ended.end() && memory.ended_count > memory.ended.size())
-        return;
-    }
-    return require(ended != memory.ended.end() && end <= ended->written_end &&
+    const End* ended = memory.ends.find(incarnation, older_ends_);
+    return require(ended != nullptr && end <= ended->written_end &&
                        ack_from(ended->peer_initial) <= ended->received,
                    "part of a connection");
   }

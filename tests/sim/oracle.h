@@ -60,6 +60,7 @@ class Oracle {
   Host* primary() const { return holder(record_.primary); }
   Host* backup() const { return record_.backup ? holder(*record_.backup) : nullptr; }
 
+  OlderEnds& older_ends() { return older_ends_; }
   Holds& holds() { return holds_; }
   bool has_revived() const { return revived_in_epoch_ != 0; }
   uint64_t switchovers() const { return switchovers_; }
@@ -138,7 +139,7 @@ class Oracle {
   std::optional<Term> resent_in_;
   Time disturbed_at_{};
   std::map<wire::Incarnation, Stream> streams_;
-  std::set<std::tuple<size_t, wire::Incarnation, uint32_t, uint32_t>> checked_resets_;  // by host
+  OlderEnds older_ends_;
   std::map<uint64_t, wire::Sequence> tuple_hashes_;  // of those that were dialled
   std::multimap<wire::Tuple, wire::Incarnation> incarnations_;
   std::array<std::optional<Time>, kMaxMachines> echoed_at_;
