@@ -32,22 +32,26 @@ has no room for that, the backup has half a second to get the file, and then sto
 At first, once `files_mib` was half full, even a small file that differs by design, such as `/etc/hosts`, cost the backup. And without etcd, when the backup can't leave, that `open` never
 returned. Small files are now copied and never asked for, and `open` waits for the backup's leaving for a second at most.
 
-**Open.** So a failover can still give `EIO` in two corners: for a small file that differs, while `files_mib` is over three quarters full, and for a large one that has no room, while etcd is away.
-To close either, the server would have to lose its backup or stand still, which was tried, and is worse. And the wait for a whole copy stops a server with one thread for as long as the link takes to carry the
-file. `PairedAndFull.NorWhenTheImageHasHardlyAnyRoom` and `Paired.TheServerDoesNotWaitLongForOneThatTheBackupLacks` are expected to fail.
+That left `EIO` in two corners. A small file got no copy, or lost it, while `files_mib` was over three quarters full. Spare copies now have room of their own, and never give way. And without etcd
+the server was given a large file that had no room. That is now copied all the same, as far as `guest.memory_mib` has room, and otherwise `open` fails with `ENOMEM`, and is named.
+
+The wait for a copy also had healthy primaries replaced, in lockstep. The twin lacks the file, so its call fails at once, and it answers. The primary then looked [hung](bug-06-a-deadlock-was-copied-over-the-healthy-twin.md) in two ways.
+If the call was a worker's, it had left a client waiting. If another thread wanted a mutex that the caller held, it was held at a cut, where the call can't end, and so was "stuck". Each batch's report now says whether a call is paused, and
+neither sign counts meanwhile. Threads that compute, and deadlocks, still do. The copy also asked the disk for the next hole at every 64 KiB, which on tmpfs searches all the rest of the file. It now asks once.
+
+**Open.** The wait for a whole copy stops a server with one thread for as long as the link takes to carry the file. Until then only the primary has the bytes, so a server that was given the file sooner would either have
+no backup or get `EIO` after a failover. `Paired.TheServerDoesNotWaitLongForOneThatTheBackupLacks` is expected to fail.
 
 **The cost.** In a pair, the first `open` in a second of each disk's file of over 256 KiB waits for a round trip of the link, and for a whole copy if the backup lacks it. A smaller file is copied at once if over 31 are open, or the image is short of room.
 In one run each, when every `open` still asked, nginx served 4,004 short ranges of 7 MiB files in 10 s in lockstep, against 6,443 at 2eee30f, and 2,171 against 1,994 in periodic mode. Two new messages, and a new version of the link.
 Three calls for each open file before a cut, and at most a twentieth of the guest's time if there are many. One `fstat` for each read from
-the disk. Up to a sixteenth of `files_mib` more in the image, and a slow download crosses the link once more. A first version copied every file of up to 8 MiB at once, and a tester's periodic
+the disk. Up to a quarter of `files_mib` more in the image, on top of that limit, and a slow download crosses the link once more. A first version copied every file of up to 8 MiB at once, and a tester's periodic
 nginx then served a fifth as many short ranges of such files. Now it served 734 in 10 s, against 952 at 2c098f5, in one run of each. A periodic
 backup's guest wakes at each checkpoint. A replaced file counts towards `files_mib` until it is closed. If it doesn't fit, that is named as a refusal,
-and no backup can join.
+and no backup can join. A thread that hangs on the primary alone, other than by computing or in a deadlock, is copied over its twin by a checkpoint that finds a call paused.
 
 **The test.** `Files.AnOpenFileThatIsReplacedOrRemovedCanBeReadOnTheNextMachine`, `ALargeOpenFileThatIsRemovedIsCopiedInBetweenCuts`,
 `AnOpenFileIsReadOnWhateverTheNextMachinesDiskHas`, `ABackupKeepsOpenAFileThatWasOpenedAfterItsFirstCut`, the three named `ABackupThatStandsBy...`,
-`ADescriptorSeesEachRewritingAtOnce`, and `LargeFiles` in `tests/system/test_files.py`. For the last window, the tests of `Paired`, and the simulator's `guest_knows_of_no_backup`.
+`ADescriptorSeesEachRewritingAtOnce`, and `LargeFiles` in `tests/system/test_files.py`. For the last window, the tests of `Paired` and `PairedAndFull`, `MissingAnswer.NorIfThePrimaryIsInALongCall`, and the simulator's `guest_knows_of_no_backup`.
 
 Found by: outside testing.
-
-**Also open, and caused by this fix.** A tester opened a file of 100 or 240 MiB that only the primary's disk had. The primary was replaced as stuck, and the call then failed, in 6 of 6 runs. Before the fix the file was served. The cause was not traced, and there is no test yet. The fix stays, since a needless failover is better than a wrong answer.

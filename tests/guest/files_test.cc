@@ -1134,7 +1134,8 @@ TEST_F(Files, ABackupThatStandsByReadsTheSpareCopyOfWhatWasWrittenOverThere) {
 
 TEST_F(Files, ManyThatAreOpenedAtOnceAreNotAllCopiedAtTheNextCut) {
   Session session(in_folder());
-  auto copied = [&] { return session.guest.process().gauges()[Limit::kFiles].used; };
+  const uint64_t before = session.guest.process().resident_bytes();
+  auto copied = [&] { return (session.guest.process().resident_bytes() - before) >> 20 << 20; };
   for (const std::string name : {"1", "2", "3", "4"}) {
     put(name, letters(3 << 20));
     session.client.ask("open " + name);
@@ -1273,6 +1274,24 @@ TEST_F(Paired, NorDoesTheServerWaitForEverForABackupThatCannotLeave) {
   EXPECT_EQ(open("cards", "new", 1900), "ok\n");
 }
 
+TEST_F(Paired, SuchABackupCanReadTheFileIfItTakesOver) {
+  put("disk/cards", "old" + kTooMuchToSpare);
+  start(short_of_room());
+  ASSERT_EQ(open("cards", "new", 1900), "ok\n");
+  client().wait(1500ms);
+  EXPECT_EQ(read_after_failover("cards"), "old\n");
+}
+
+TEST_F(Paired, OrElseTheOpenIsRefusedIfThereIsNoMemoryForACopy) {
+  put("disk/cards", "old");
+  fs::resize_file(folder_ / "disk/cards", 100 << 20);
+  auto options = short_of_room();
+  options.limits[Limit::kMemory] = 64;
+  start(options);
+  EXPECT_EQ(open("cards", "new", 1900), "ENOMEM\n");
+  EXPECT_THAT(session_->guest.log(), HasSubstr("can't leave lacks the file"));
+}
+
 TEST_F(Paired, TheServerDoesNotWaitLongForOneThatTheBackupLacks) {
   put("disk/cards", letters(100 << 20));
   start(in_folder());
@@ -1299,9 +1318,20 @@ TEST_F(PairedAndFull, ASmallFileThatDiffersCostsNeitherTheBackupNorItsBytes) {
 }
 
 TEST_F(PairedAndFull, NorWhenTheImageHasHardlyAnyRoom) {
-  const std::string read = read_small_file_beside(900);
-  EXPECT_THAT(read, testing::AnyOf("old\n", "EIO\n"));
-  support::known_bug(34, [&] { EXPECT_EQ(read, "old\n"); });
+  EXPECT_EQ(read_small_file_beside(900), "old\n");
+}
+
+TEST_F(PairedAndFull, NorWhenTheServerFillsItAfterwards) {
+  put("disk/hosts", "old");
+  start(short_of_room());
+  ASSERT_EQ(open("hosts", "new"), "ok\n");
+  client().run(wire::Batch::kCut);
+  const std::string number = std::to_string(std::stoi(client().ask("number")));
+  client().ask("append journal");
+  ASSERT_EQ(client().ask("allocate 900000"), "ok\n");
+  client().wait(1500ms);
+  client().ask("use " + number);
+  EXPECT_EQ(read_after_failover("hosts"), "old\n");
 }
 
 TEST_F(Paired, SmallFilesCostNoQuestionHoweverManyAreOpen) {

@@ -1,5 +1,6 @@
 // An ordinary server on port 7000, with a thread for each connection, that obeys lines of text.
 // With any argument it has only one thread, and takes its connections in turn.
+#include <fcntl.h>
 #include <poll.h>
 #include <semaphore.h>
 #include <sys/mman.h>
@@ -89,7 +90,18 @@ void park_helpers() {
   }
 }
 
+// A worker opens the file, and holds the mutex meanwhile.
+bool can_open(const std::string& path) {
+  int fd = -1;
+  std::thread([&] {
+    std::lock_guard lock(mutex);
+    fd = open(path.c_str(), O_RDONLY);
+  }).join();
+  return fd >= 0;
+}
+
 std::string answer(const std::string& command) {
+  if (command.starts_with("open ")) return can_open(command.substr(5)) ? "open" : "missing";
   if (command == "count") {
     std::lock_guard lock(mutex);
     uint64_t seen = total;

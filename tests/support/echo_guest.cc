@@ -50,6 +50,7 @@ void EchoGuest::run() {
     outbox.push_back(joined({bytes_of(wire::Consumed{.runaway_threads = runaway_threads,
                                                      .deadlocks = deadlocks,
                                                      .has_inner_waits = has_inner_waits,
+                                                     .has_paused_call = has_paused_call,
                                                      .batch = batch.number,
                                                      .next_timer_ns = next_timer_ns})}));
     parked = (batch.flags & wire::Batch::kCut) != 0;

@@ -41,6 +41,7 @@ class EchoGuest {
   uint8_t runaway_threads = 0;  // no checkpoint copies them
   uint8_t deadlocks = 0;        // nor these
   bool has_inner_waits = false;
+  bool has_paused_call = false;
   int64_t next_timer_ns = INT64_MAX;
   std::vector<int> questions;    // the numbers of those that it was asked
   wire::FileAnswer file_answer;  // the latest batch's

@@ -8,6 +8,7 @@ import tempfile
 import time
 from pathlib import Path
 
+from lab.layout import SERVICE_PORT
 from support import obliging
 from support.obliging import ask
 from support.servers import Repeating, ServerTest
@@ -48,11 +49,11 @@ class Files(ServerTest):
 
 
 class LargeFiles(ServerTest):
-    def start(self, mode="periodic", **options):
+    def start(self, mode="periodic", command=obliging.COMMAND, port=SERVICE_PORT, **options):
         self.disk = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.disk.chmod(0o755)
-        lab = self.start_server(obliging.COMMAND, mode=mode, **options)
-        self.client = self.connect(lab, timeout_s=60)
+        lab = self.start_server(command, mode=mode, **options)
+        self.client = self.connect(lab, port=port, timeout_s=60)
         return lab
 
     def own_disk(self, lab, machine):
@@ -99,6 +100,23 @@ class LargeFiles(ServerTest):
     def test_so_is_it_in_lockstep(self):
         lab = self.start("lockstep")
         self.assert_read_after_failover(lab, self.open_cards(lab, is_on_backup=False)[0])
+
+    def open_in_a_worker(self, others_request):
+        """The twin lacks the file, and says so at once, while the primary's call takes seconds."""
+        lab = self.start("lockstep", ["tests/threaded_server"], 7000)
+        other, before = self.connect(lab, port=7000, timeout_s=60), lab.wait_protected()
+        self.own_disk(lab, before["backup"])
+        (self.disk / "cards").write_bytes(os.urandom(1 << 20) * 200)
+        self.client.sendall(f"open {self.disk}/cards\n".encode())
+        other.sendall(others_request)
+        self.assertEqual(self.client.recv(100), b"open\n")
+        self.assertEqual(lab.status()["primary"], before["primary"])
+
+    def test_a_primary_whose_worker_waits_for_the_copy_is_not_taken_to_have_hung(self):
+        self.open_in_a_worker(b"")
+
+    def test_nor_if_another_thread_waits_for_that_ones_mutex(self):
+        self.open_in_a_worker(b"count\n" * 1000)
 
     def test_a_backup_that_lacks_one_for_which_the_image_has_no_room_stops_and_names_it(self):
         lab = self.start(set=["guest.files_mib=1"])

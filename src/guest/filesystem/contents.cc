@@ -14,6 +14,8 @@ namespace {
 
 using window::whole_pages;
 
+uint64_t all_spare_bytes = 0;
+
 size_t piece_of(size_t offset) { return std::bit_width(offset / kPageBytes); }
 size_t end_of(size_t piece) { return kPageBytes << piece; }
 size_t start_of(size_t piece) { return piece == 0 ? 0 : end_of(piece - 1); }
@@ -50,12 +52,26 @@ void exclude(Stretches& set, Stretch stretch, uint64_t& total) {
 
 size_t Contents::free_bytes() { return gauge(Limit::kFiles).room(); }
 
+uint64_t Contents::spare_bytes() { return all_spare_bytes; }
+
+uint64_t& Contents::total() const {
+  return is_spare_ ? all_spare_bytes : gauge(Limit::kFiles).used;
+}
+
+void Contents::set_spare(bool is_spare) {
+  const size_t bytes = allocated_bytes(0, size_);
+  total() -= bytes;
+  is_spare_ = is_spare;
+  total() += bytes;
+}
+
 size_t Contents::allocated_bytes(size_t from, size_t to) const {
   return bytes_within(allocated_, pages_of(from, to));
 }
 
 long Contents::check_room(size_t from, size_t to) const {
-  bool fits = !limited_ || length(pages_of(from, to)) - allocated_bytes(from, to) <= free_bytes();
+  bool fits = !limited_ || is_spare_ ||
+              length(pages_of(from, to)) - allocated_bytes(from, to) <= free_bytes();
   return fits ? 0 : refuse_at(Limit::kFiles, "write", ENOSPC);
 }
 
@@ -88,7 +104,7 @@ void Contents::shrink(size_t bytes) {
       window::stop_using(address + kept - start_of(piece), end_of(piece) - kept);
     }
   }
-  exclude(allocated_, pages_of(kept, size_), gauge(Limit::kFiles).used);
+  exclude(allocated_, pages_of(kept, size_), total());
   exclude(written_, pages_of(kept, size_), written_file_bytes);
 }
 
@@ -96,6 +112,12 @@ MutableBytes Contents::stretch_at(size_t offset) const {
   size_t piece = piece_of(offset);
   size_t end = std::min(size_, end_of(piece));
   return {pieces_[piece] + offset - start_of(piece), end - offset};
+}
+
+std::pair<size_t, size_t> Contents::next_allocated(size_t offset) const {
+  auto found = allocated_.lower_bound(Stretch(offset, offset + 1));
+  if (found == allocated_.end()) return {size_, size_};
+  return {std::max(found->lower(), offset), std::min(found->upper(), size_)};
 }
 
 size_t Contents::next_written(size_t offset) const {
@@ -127,7 +149,7 @@ size_t Contents::read(MutableBytes destination, size_t offset) const {
 }
 
 void Contents::allocate(size_t from, size_t to) {
-  include(allocated_, pages_of(from, to), gauge(Limit::kFiles).used);
+  include(allocated_, pages_of(from, to), total());
 }
 
 void Contents::write(Bytes source, size_t offset) {

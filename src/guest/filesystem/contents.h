@@ -19,9 +19,15 @@ class Contents {
   ~Contents() { resize(0); }
 
   static size_t free_bytes();
+  // What all spare copies have allocated.
+  static uint64_t spare_bytes();
 
   // For a copy of a file in /proc, which Linux gives however full its disks are.
   void exempt_from_limit() { limited_ = false; }
+  // A spare copy (see rescue.h) takes none of the room that the server has for its files. One that
+  // ceases to be spare does, even if that leaves the server over its limit.
+  void set_spare(bool is_spare);
+  bool is_spare() const { return is_spare_; }
 
   size_t size() const { return size_; }
   // Of the pages that [from, to) touches.
@@ -38,6 +44,8 @@ class Contents {
   size_t read(MutableBytes destination, size_t offset) const;
   // Whether it has those bytes there, which must lie within one page.
   bool holds(Bytes bytes, size_t offset) const;
+  // The first stretch from there on that is no hole. It is empty, at size(), if there is none.
+  std::pair<size_t, size_t> next_allocated(size_t offset) const;
   // The first offset from there on whose page was ever written, or else size().
   size_t next_written(size_t offset) const;
 
@@ -47,9 +55,11 @@ class Contents {
   // The contiguous bytes from `offset`, which must be below size().
   MutableBytes stretch_at(size_t offset) const;
   void shrink(size_t bytes);
+  uint64_t& total() const;
 
   size_t size_ = 0;
   bool limited_ = true;
+  bool is_spare_ = false;
   // Offsets, in whole pages. Those that were written take memory, and are among the allocated.
   Stretches allocated_;
   Stretches written_;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "guest/core/clock.h"
+#include "guest/core/gauges.h"
 #include "guest/core/identity.h"
 #include "guest/core/machine.h"
 #include "guest/core/window.h"
@@ -48,8 +49,9 @@ void Node::release() {
 }
 
 // Holes stay holes. All the room is taken first, so that a file that is too large is not read.
-long Node::begin_copy() {
+long Node::begin_copy(Copy purpose) {
   drop_copy();
+  contents_.set_spare(purpose == Copy::kSpare);
   const int64_t end = origin_->readable_size();
   if (long failure = contents_.resize(end)) return failure;
   for (int64_t offset = 0; offset < end;) {
@@ -66,7 +68,8 @@ long Node::copy_more(int64_t most) {
   MutableBytes block = machine().file_block;
   int64_t total = 0;
   while (total < most && !has_whole_copy()) {
-    auto [from, to] = origin_->next_data(*copied_to_, contents_.size());
+    // Not by asking the disk again, which may search all the rest of the file for a hole.
+    auto [from, to] = contents_.next_allocated(*copied_to_);
     if (const int64_t compared = compare_more(from, block.size())) {
       total += compared;
       continue;
@@ -91,8 +94,11 @@ long Node::copy_into_image(bool emptied) {
   if (emptied) {
     drop_copy();
   } else if (!reads_copy()) {
-    if (long failure = begin_copy()) return failure;
+    if (long failure = begin_copy(Copy::kToBeTheFile)) return failure;
     if (long result = copy_more(INT64_MAX); result < 0) return result;
+  } else if (contents_.is_spare() &&
+             contents_.allocated_bytes(0, size()) > Contents::free_bytes()) {
+    return refuse_at(Limit::kFiles, "write", ENOSPC);
   }
   supersede_origin();
   return 0;
@@ -105,6 +111,7 @@ void Node::forsake_disk() {
 
 void Node::supersede_origin() {
   const int64_t bytes = contents_.size();
+  contents_.set_spare(false);
   origin_->supersede();
   mappings_.visit_while([&](Mapping& mapping) {
     mapping.zero(bytes, mapping.shared ? INT64_MAX : origin_->size());

@@ -42,12 +42,12 @@ class Node : public heap::Allocated {
 
   // While it is on the disk, the image may have a copy beside that: see rescue.h. If either of
   // these two fails, the copy is dropped. The second returns how many bytes it has copied.
-  long begin_copy();
+  enum class Copy { kSpare, kToBeTheFile };
+  long begin_copy(Copy purpose);
   long copy_more(int64_t most);
   void drop_copy();
   bool has_begun_copy() const { return copied_to_.has_value(); }
   bool has_whole_copy() const { return copied_to_ >= static_cast<int64_t>(contents_.size()); }
-  size_t copy_bytes() const { return contents_.size(); }
   // For a whole copy of a file that has lost its name on the disk. The copy is then the file.
   void forsake_disk();
 

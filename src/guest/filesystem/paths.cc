@@ -85,7 +85,11 @@ long sys_openat(int folder_fd, const char* path, int flags, mode_t mode) {
   // Again if the path has come to name another file meanwhile, but not for ever.
   for (int tries = 0; tries < kMaxPreparations && !exclusive; ++tries) {
     if ((flags & (O_TRUNC | O_PATH | O_DIRECTORY)) != 0) break;
-    prepared = (flags & O_ACCMODE) == O_RDONLY ? read_ahead(place) : copy_ahead(place);
+    if ((flags & O_ACCMODE) != O_RDONLY) {
+      prepared = copy_ahead(place);
+    } else if (long failure = read_ahead(place, prepared)) {
+      return failure;
+    }
     if (prepared == nullptr) break;
     if (long failure = find_place(folder_fd, path, last, place)) return failure;
     if (place.node == prepared.get()) break;

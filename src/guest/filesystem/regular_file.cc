@@ -8,6 +8,7 @@
 
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
+#include "guest/core/memory_use.h"
 #include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/backups_disk.h"
@@ -113,9 +114,7 @@ bool is_large_on_disk(const Place& place) {
 class Safekeeping {
  public:
   static bool is_needed(int64_t size) {
-    // Small files may differ by design, as /etc/hosts does, and must never cost the backup.
-    return backups_disk::exists() && !rescue::comes_by_next_cut(size) &&
-           (!rescue::is_cheap(size) || rescue::has_room_for(size));
+    return backups_disk::exists() && !rescue::comes_by_next_cut(size);
   }
 
   // Says for how many bytes it has worked, which is 0 in the end.
@@ -125,20 +124,20 @@ class Safekeeping {
     if (last_chance_at_ns_ == 0) last_chance_at_ns_ = after(kDeploymentTakesNs);
     const bool has_room =
         !copy_has_failed_ && (file.has_begun_copy() || rescue::has_room_for(file.size()));
-    const bool is_cheap = rescue::is_cheap(file.size());
-    if (has_room && (backup_lacks_it_ || is_cheap)) {
-      const long copied =
-          file.has_begun_copy() ? file.copy_more(LongCall::kStepBytes) : file.begin_copy();
-      copy_has_failed_ = copied < 0;
-      return std::max(copied, 1L);
+    // Small files may differ by design, as /etc/hosts does, and are not worth a question.
+    if (has_room && (backup_lacks_it_ || rescue::is_cheap(file.size()))) return copy(file);
+    if (backup_lacks_it_ && now_ns() >= last_chance_at_ns_ + kLeavingTakesNs) {
+      // The backup stays, and may yet take over. So the copy takes memory that the server has left.
+      has_failed_ = copy_has_failed_ || !has_memory_for(Contents::spare_bytes() + file.size());
+      return has_failed_ ? 0 : copy(file);
     }
-    if (is_cheap || (backup_lacks_it_ && now_ns() >= last_chance_at_ns_ + kLeavingTakesNs))
-      return 0;
     if (std::exchange(backup_lacks_it_, false)) return pause_call_for(kLookAgainAfterNs), 1;
     const auto has = backups_disk::has(origin, !has_room && now_ns() >= last_chance_at_ns_);
     backup_lacks_it_ = has == false;
     return has == true ? 0 : 1;
   }
+
+  bool has_failed() const { return has_failed_; }
 
  private:
   // Without room for a copy, a deployment has so long to reach the backup too.
@@ -147,9 +146,17 @@ class Safekeeping {
   static constexpr int64_t kLeavingTakesNs = kSecond;
   static constexpr int64_t kLookAgainAfterNs = 20 * kMillisecond;
 
+  int64_t copy(Node& file) {
+    const long copied = file.has_begun_copy() ? file.copy_more(LongCall::kStepBytes)
+                                              : file.begin_copy(Node::Copy::kSpare);
+    copy_has_failed_ = copied < 0;
+    return std::max(copied, 1L);
+  }
+
   int64_t last_chance_at_ns_ = 0;  // until the first step
   bool backup_lacks_it_ = false;
   bool copy_has_failed_ = false;
+  bool has_failed_ = false;
 };
 
 long copy_link(Place& place) {
@@ -168,24 +175,27 @@ long open_regular_file(Node& node, int flags) {
   return install(new RegularFile(node, flags), flags);
 }
 
-HeldNode read_ahead(const Place& place) {
+long read_ahead(const Place& place, HeldNode& prepared) {
   const int64_t size = place.status.st_size;
   if (!is_file_on_disk(place) || !(DiskOrigin::is_large(size) || Safekeeping::is_needed(size)))
-    return nullptr;
+    return prepared.reset(), 0;
   int64_t left = size <= kMaxBytesTaggedAhead ? INT64_MAX : kBytesTaggedOfLarger;
   Safekeeping safekeeping;
-  return prepare(place, [&](Node& file) {
+  prepared = prepare(place, [&](Node& file) {
     const int64_t tagged = left > 0 ? file.origin().tag_more() : 0;
     left = tagged > 0 ? left - tagged : 0;
     return tagged > 0 ? tagged : safekeeping.step(file);
   });
+  if (!safekeeping.has_failed()) return 0;
+  return refuse("open", "a backup that can't leave lacks the file, and a copy has no room", ENOMEM);
 }
 
 // A copy that is dropped meanwhile is not begun again, or the call might never end.
 HeldNode copy_ahead(const Place& place) {
   if (!is_large_on_disk(place)) return nullptr;
   return prepare(place, [is_first = true](Node& file) mutable -> int64_t {
-    if (std::exchange(is_first, false) && !file.has_begun_copy()) file.begin_copy();
+    if (std::exchange(is_first, false) && !file.has_begun_copy())
+      file.begin_copy(Node::Copy::kToBeTheFile);
     const bool goes_on = file.has_begun_copy() && file.origin().is_open_here();
     return goes_on ? file.copy_more(LongCall::kStepBytes) : 0;
   });

@@ -14,7 +14,8 @@ long open_report(const Place& place, int flags);
 
 // For a file on the disk, these do the long part of reading or of changing it, as a LongCall.
 // Unless they give null, keep what they give, and find the place again: it may have changed.
-HeldNode read_ahead(const Place& place);
+// The first fails if the next machine could not read the file.
+long read_ahead(const Place& place, HeldNode& prepared);
 HeldNode copy_ahead(const Place& place);
 
 // Makes something new at `place`, where there is nothing.

@@ -26,22 +26,18 @@ constexpr int64_t kBytesSparedPerMillisecond = 32 << 10;
 // Unless files are seldom opened: so much may be copied early, and is earned again at this rate.
 constexpr int64_t kMaxEarlyBytes = 8 << 20;
 constexpr int64_t kEarlyBytesPerMillisecond = 4 << 10;
-constexpr uint64_t kSpareShareOfLimit = 16;
+// Spare copies may take such a share of files_mib, on top of it. Small files may differ by design,
+// so large ones never leave them without room.
+constexpr uint64_t kShareOfLarge = 16;
+constexpr uint64_t kShareOfSmall = 4;
 
-bool fits(int64_t bytes, uint64_t spare_bytes) {
-  const Gauge& files = gauge(Limit::kFiles);
-  return spare_bytes + bytes <= files.limit / kSpareShareOfLimit && files.used <= files.limit / 2;
+bool fits(int64_t bytes, uint64_t share) {
+  return Contents::spare_bytes() + bytes <= gauge(Limit::kFiles).limit / share;
 }
 
 bool has_been_open_for_long(const DiskOrigin& origin) {
   const int64_t age_ms = (now_ns() - origin.unchanged_since_ns()) / kMillisecond;
   return origin.size() <= kBytesSparedAtOnce + age_ms * kBytesSparedPerMillisecond;
-}
-
-// The server's own files come first.
-bool must_give_way(const DiskOrigin& origin) {
-  const Gauge& files = gauge(Limit::kFiles);
-  return files.used > files.limit / 4 * 3 && origin.is_open_here() && !origin.is_replaced();
 }
 
 // A periodic pair makes a checkpoint only for output, and an idle server has none.
@@ -59,7 +55,6 @@ class Rescuer final : public Timer {
   }
 
   bool rests() const { return now_ns() < rests_until_ns_; }
-  uint64_t spare_bytes() const { return spare_bytes_; }
 
  private:
   bool keeps_house() const override { return true; }
@@ -69,27 +64,24 @@ class Rescuer final : public Timer {
     if (rests()) return;
     const int64_t looked_at_ns = std::exchange(looked_at_ns_, now_ns());
     int64_t count = 0;
-    uint64_t spare_bytes = 0;
     DiskOrigin::open_files().visit_while([&](DiskOrigin& origin) {
       origin.notice_rewriting();
-      if (must_give_way(origin)) origin.node().drop_copy();
       // A spare copy will do for a machine that the writer has yet to reach. Without one, it is
       // better to be sure that the writer has finished.
       if (origin.node().has_whole_copy() || now_ns() >= origin.unchanged_since_ns() + kLookEveryNs)
         origin.sign_again_if_rewritten();
-      spare_bytes += origin.node().copy_bytes();
       return ++count, true;
     });
     DiskOrigin::open_files().visit_while([&](DiskOrigin& origin) {
       Node& file = origin.node();
-      const bool has_room = file.has_begun_copy() || fits(origin.size(), spare_bytes);
+      const bool has_room = file.has_begun_copy() || has_room_for(origin.size());
       if (origin.has_room_for_spare != has_room) origin.has_room_for_spare = has_room;
       if (origin.is_due_on_backup(now_ns()) && !origin.is_due_on_backup(looked_at_ns))
         ask_for_checkpoint();
       const bool wants_spare = !file.has_begun_copy() && has_room && origin.is_open_here() &&
                                (has_been_open_for_long(origin) || take_early_bytes(origin.size()));
-      if (wants_spare || (!file.has_begun_copy() && origin.is_replaced())) file.begin_copy();
-      if (wants_spare) spare_bytes += file.copy_bytes();
+      if (wants_spare || (!file.has_begun_copy() && origin.is_replaced()))
+        file.begin_copy(wants_spare ? Node::Copy::kSpare : Node::Copy::kToBeTheFile);
       const bool has_work = file.has_whole_copy() ? origin.is_replaced()
                                                   : file.has_begun_copy() || origin.lacks_tags();
       if (has_work && !origin.rescue_link.is_linked()) {
@@ -98,7 +90,6 @@ class Rescuer final : public Timer {
       }
       return true;
     });
-    spare_bytes_ = spare_bytes;
     if (count > kFewFiles) rests_until_ns_ = after(count * kRestPerFileNs);
   }
 
@@ -139,7 +130,6 @@ class Rescuer final : public Timer {
   }
 
   List<DiskOrigin, &DiskOrigin::rescue_link> copying_;
-  uint64_t spare_bytes_ = 0;  // at the last look
   int64_t rests_until_ns_ = 0;
   int64_t looked_at_ns_ = 0;
   int64_t early_bytes_earned_at_ns_ = 0;  // all that have been taken
@@ -157,9 +147,7 @@ void before_cut() {
 }
 
 bool has_room_for(int64_t bytes) {
-  const Gauge& files = gauge(Limit::kFiles);
-  return is_cheap(bytes) ? files.used + bytes <= files.limit / 4 * 3  // see must_give_way()
-                         : fits(bytes, rescuer->spare_bytes());
+  return fits(bytes, is_cheap(bytes) ? kShareOfSmall : kShareOfLarge);
 }
 
 bool is_cheap(int64_t bytes) { return bytes <= kBytesSparedAtOnce; }
@@ -167,7 +155,7 @@ bool is_cheap(int64_t bytes) { return bytes <= kBytesSparedAtOnce; }
 bool comes_by_next_cut(int64_t bytes) {
   const int64_t most_bytes = (DiskOrigin::open_file_count() + 1) * kBytesSparedAtOnce;
   return is_cheap(bytes) && !rescuer->rests() && most_bytes <= kBytesAtCut - kMaxEarlyBytes &&
-         fits(most_bytes, rescuer->spare_bytes());
+         fits(most_bytes, kShareOfLarge);
 }
 
 void watch() {

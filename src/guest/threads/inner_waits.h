@@ -13,6 +13,13 @@ inline constexpr int64_t kHandoverCountsForNs = kSecond;
 inline int64_t handover_counts_until_ns = 0;
 inline size_t wait_count = 0;
 inline size_t deaf_thread_count = 0;  // of all threads, those whose wait no client can end
+inline size_t paused_call_count = 0;
+
+// For as long as the runtime itself puts a call off: see wire::Consumed::has_paused_call.
+struct PausedCall {
+  PausedCall() { ++paused_call_count; }
+  ~PausedCall() { --paused_call_count; }
+};
 
 inline bool any() { return wait_count > 0 || now_ns() < handover_counts_until_ns; }
 

@@ -46,6 +46,7 @@ void report_oldest(int64_t next_ns, size_t runaway_threads) {
                                        .runaway_threads = as_reported(runaway_threads),
                                        .deadlocks = as_reported(deadlocks()),
                                        .has_inner_waits = inner_waits::any(),
+                                       .has_paused_call = inner_waits::paused_call_count > 0,
                                        .batch = batch.number - --open_count,
                                        .next_timer_ns = next_ns})});
   publish_records();
@@ -95,6 +96,9 @@ wire::FileAnswer backups_answer() { return batch.file_answer; }
 
 bool may_finish_batch(size_t runaway_threads) {
   if (runaway_threads == 0) return true;
+  // A paused call may hold their mutex, and can't end while its guest is held at a cut.
+  if (inner_waits::paused_call_count > 0 && twin_runs_batch())
+    runaway_threads -= MutexWait::weight();
   CutGuard guard = control().cut_guard;
   return guard.batch != batch.number || (as_reported(runaway_threads) <= guard.runaway_threads &&
                                          as_reported(deadlocks()) <= guard.deadlocks);

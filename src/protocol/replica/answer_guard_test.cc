@@ -57,6 +57,12 @@ TEST_F(MissingAnswer, NorIfTheServerWaitsOnlyForItsClients) {
   EXPECT_TRUE(is_copied_within(20ms));
 }
 
+TEST_F(MissingAnswer, NorIfThePrimaryIsInALongCall) {
+  a().guest().has_paused_call = true;
+  send("A");
+  EXPECT_TRUE(is_copied_within(20ms));
+}
+
 TEST_F(MissingAnswer, NorIfEachTwinHasAnsweredAnotherClient) {
   support::Client& other = pair.connect();
   pair.send(other, "B");

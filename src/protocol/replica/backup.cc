@@ -304,7 +304,8 @@ void Backup::on_image(ImageEvent event, uint64_t checkpoint) {
 void Backup::install_if_whole() {
   std::optional<Cut> cut = agreeing() && !link_lost_ ? installer_.whole() : std::nullopt;
   if (!cut) return;
-  const bool may_hang = cut->has_inner_waits != 0 || consumed_.has_inner_waits != 0;
+  const bool may_hang =
+      (cut->has_inner_waits != 0 || consumed_.has_inner_waits != 0) && cut->has_paused_call == 0;
   if (may_hang && replica_.answer_guard.holds_checkpoint(releaser_.differences())) return;
   installer_.install();
   send(Confirm{});

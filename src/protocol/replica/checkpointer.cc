@@ -80,6 +80,7 @@ void Checkpointer::on_guest_consumed(const wire::Consumed& consumed) {
   cut_.runaway_threads = consumed.runaway_threads;
   cut_.deadlocks = consumed.deadlocks;
   cut_.has_inner_waits = consumed.has_inner_waits;
+  cut_.has_paused_call = consumed.has_paused_call;
 }
 
 std::optional<Cut> Checkpointer::capture() {

@@ -90,7 +90,8 @@ struct Cut {
   uint8_t runaway_threads = 0;
   uint8_t deadlocks = 0;
   uint8_t has_inner_waits = 0;
-  uint8_t unused[4] = {};
+  uint8_t has_paused_call = 0;
+  uint8_t unused[3] = {};
 };
 
 // Some of its table of connections, ahead of the first cut. It has released all that is in there.

@@ -16,7 +16,10 @@ void RunawayGuard::expect_long_request() {
 }
 
 void RunawayGuard::primary_consumed(const wire::Consumed& consumed) {
-  primary_runaways_ = consumed.runaway_threads;
+  // Only the guest can tell which of them wait behind such a call, and it does so at the cut.
+  primary_runaways_ = consumed.has_paused_call != 0
+                          ? std::min(consumed.runaway_threads, backup_runaways_)
+                          : consumed.runaway_threads;
   moved_at_ = clocks_.awake;
   if (primary_runaways_ > backup_runaways_ && expects_long_request()) expect_long_request();
   if (consumed.batch == cut_) {

@@ -187,7 +187,10 @@ struct Consumed {
   // A thread that serves clients is waiting for something else, or has lately answered when another
   // thread had woken it. Only then may an answer that is missing be a hang.
   uint8_t has_inner_waits = 0;
-  uint8_t unused[3] = {};
+  // A thread is in a call that takes many batches, such as the opening of a file that the backup
+  // lacks. Its twin's may be over, so neither a missing answer nor a wait for a mutex shows a hang.
+  uint8_t has_paused_call = 0;
+  uint8_t unused[2] = {};
   uint64_t batch = 0;
   int64_t next_timer_ns = 0;  // the stamp at which it next wants a batch; INT64_MAX for never
 };
