@@ -1,11 +1,24 @@
-# Bug 139: a surge of requests costs a sound backup
+# Bug 139: a surge of requests cost a sound backup
 
 Found by: a tester of this round.
 
-**How it shows.** Two equal machines had the main load, and then 150,000 requests/s for 4 s. In both of two surges the backup was dropped, because it "could not keep up", and clients waited for up to 14 s. The primary was killed 0.3 s after the second drop, and the state was lost.
+**How it showed.** Two equal machines had the main load, and then 150,000 requests/s for 4 s. In both of two surges the backup was dropped, because it "could not keep up", and clients waited for up to 14 s. The primary was killed 0.3 s after the second drop, and the state was lost.
+On a faster machine it took 300,000 requests/s, and four surges of four cost the backup at `73d70db`.
 
-**Cause.** By reading. When both guests are saturated, the one that is a little slower falls behind. Input is pushed back only at twice the lag limit, so its lag stays over the limit, and that adds up to a verdict. The primary alone would be hardly any faster.
+**Cause.** There were three, which a trace of the controller showed one after another.
 
-**Open.** No fix has been tried. One would be to push input back below the lag limit while the primary is saturated too, and the backup doesn't crawl beside it.
+- The backup's main loop compares and sends, and in a surge its rounds take over 5 ms. Each then counted as a hold-up, and the machine as one that stutters.
+- The backup's guest also stops for each install, so it is the slower of two that are saturated. It stays as far behind as input is let run, and that added up to a verdict.
+- While input is pushed back the primary's guest idles, and beside it the backup's seemed to crawl.
 
-**Test.** `NorDoesItCostABackupThatIsSlowerByAHair` in [controller_test.cc](../src/protocol/flow/controller_test.cc) is expected to fail.
+**Fix.** A round's own processor time is no hold-up, up to 30 ms. And a backup's lag counts for nothing in a surge, which is told by the work that the pair gets done: input waits, and yet the primary's guest is busier than it was while the pair kept up.
+A backup that has slowed leaves it with less to do, and goes as before. One that hangs within 600 ms of such a load goes when it has held output for that long, and not after 300 ms.
+Eight surges of eight, at 300,000 and 350,000 requests/s, then kept the backup. At the main load a slow one and a hung one still stalled clients for only 0.4 s.
+
+Two other rules were tried. To demand that the primary's guest be busy for 75% of the time kept the backup in one surge of four, since a full pair leaves it at 50 to 90%.
+To push input back sooner as well gained nothing in the simulator.
+
+**Cost.** A lone primary answers more than a pair, since it tracks no writes. So clients wait longer in a surge that the pair now bears: 9 to 12 s after 4 s of 350,000 requests/s, where they waited 4 to 12 s when the backup was dropped.
+A load that stays above what the pair can carry keeps them waiting for as long, as with any server. The main loop makes one more system call each millisecond.
+
+**Test.** `NorDoesItCostABackupThatIsSlowerByAHair` and the tests of `BackupSetsThePace` in [controller_test.cc](../src/protocol/flow/controller_test.cc), `MainLoopThatASurgeKeepsBusyDoesNotStutter` in [triage_test.cc](../src/protocol/replica/triage_test.cc), and `sim_catches_surge_blamed_on_backup`.

@@ -91,6 +91,7 @@ sim_catches(fixed_timeouts "(blame|needless)" 100 --overload)
 sim_catches(repeats_not_held_back "collapse" 400 --overload)
 sim_catches(network_blamed_on_backup "blame" 100 --overload)
 sim_catches(crawling_primary_stays "(sick|P3)" 100 --overload)
+sim_catches(surge_blamed_on_backup "needless: a load" 1500 --overload --most-failures 2)
 sim_catches(deadline_ignores_round_trip "held" 300 --overload)
 sim_catches(resync_not_slowed "ladder 2" 600 --overload)
 # About one seed in 5,000 cuts the link just as a checkpoint waits for its image.

@@ -198,6 +198,9 @@ void Overload::on_parting(const replica::Record& before, const replica::Record& 
   world_.require(
       world_.scenario.strain != Strain::kFullNetwork || world_.now() < too_late_at_ + 1500ms,
       "needless: a full network cost a healthy backup, long before the deadline");
+  world_.require(world_.scenario.strain != Strain::kBothCrawl || takes_over ||
+                     world_.now() < too_late_at_ + 1500ms,
+                 "needless: a load that was too much for both guests cost the backup");
 }
 
 }  // namespace abreast::sim

@@ -40,8 +40,8 @@ ScriptedEnvironment::~ScriptedEnvironment() {
 
 void ScriptedEnvironment::step(Time now, ScriptedEnvironment* other) {
   if (frozen || failure) return;
+  node_->set_time(now, is_only_busy ? now - now_ : Duration{});
   now_ = now;
-  node_->set_time(now);
   step_link(other);
   step_image();
   step_guest();

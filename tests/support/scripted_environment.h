@@ -28,7 +28,8 @@ class ScriptedEnvironment : public replica::Environment {
 
   // What is held up arrives once the switch is off again.
   bool frozen = false;
-  bool kernel_runs = false;  // even while it is frozen
+  bool kernel_runs = false;   // even while it is frozen
+  bool is_only_busy = false;  // its main loop works while it seems frozen
   bool guest_hung = false;
   bool guest_ring_full = false;
   bool room_for_one_batch = false;  // although it is full

@@ -13,6 +13,7 @@
 #include "daemon/loop/settings.h"
 #include "daemon/loop/stop_signal.h"
 #include "daemon/loop/stray_signals.h"
+#include "daemon/loop/work_meter.h"
 #include "io/launch/polling_governor.h"
 #include "io/log/process_log.h"
 #include "protocol/flow/tuning.h"
@@ -56,12 +57,13 @@ void Loop::run() {
   LimitLog guest_limits;
   launch::PollingGovernor guest_polling;
   HoldUpLog hold_ups(config_.timing.peer_timeout / 2);
+  WorkMeter work;
   Time spin_until{};
   for (Time next{};;) {
     look(Clock::now() < spin_until || link.has_more() ? Time{} : next);
     Time now = Clock::now();
     hold_ups.look(now, next);
-    node_.set_time(now);
+    node_.set_time(now, work.in_last_round(now));
 
     // In this order, no ack tells of a joiner's install without its guest's verdict on the files.
     bool traffic = read_guest(now);

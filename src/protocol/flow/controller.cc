@@ -111,6 +111,11 @@ void Controller::follow_rates(const Readings& readings, Duration elapsed) {
   copier_busy_.update(now_, seconds(copier_busy_for_));
   copier_ran_.update(now_, seconds(readings.copier_ran));
   guest_busy_.update(now_, seconds(readings.guest_busy));
+  load_.update(now_, seconds(readings.guest_busy));
+  if (!has_backlog() && elapsed > Duration{}) {
+    kept_up_for_ = std::min(kept_up_for_, tuning::kUsualLoadAveragingTime) + elapsed;
+    usual_load_ += (load_.per_second() - usual_load_) * seconds(elapsed) / seconds(kept_up_for_);
+  }
   if (readings.guest_ran) guest_ran_.update(now_, seconds(*readings.guest_ran));
   // A joiner's count begins with all that its machine's guests have ever done. It is as busy as its
   // twin until it shows otherwise, or any busy primary would seem to crawl beside it.
@@ -161,6 +166,16 @@ void Controller::ease_backlog(const Readings& readings, Causes causes) {
       replication_delay_ - readings.queueing > tuning::kPushBackAtLagLimits * settings_.lag_limit;
 }
 
+// Of two guests that have all they can do, the backup's is usually the slower, and stays as far
+// behind as input is let run. That is the load's doing if the pair gets more done than it did while
+// it kept up. A backup that has slowed can't hide here: input is pushed back for it, which leaves
+// the primary's guest with less to do.
+bool Controller::load_has_grown() const {
+  const double usual = std::clamp(tuning::kSurgeOverUsual * usual_load_, tuning::kMostlyBusy,
+                                  tuning::kLittleToSpare);
+  return load_.per_second() > usual && backups_guest_busy_.per_second() > tuning::kMostlyBusy;
+}
+
 void Controller::judge_backup(const Readings& readings, Causes causes, Duration elapsed) {
   const auto [own, replications] = causes;
   const bool lags = replication_delay_ > settings_.lag_limit || is_overdue();
@@ -177,7 +192,7 @@ void Controller::judge_backup(const Readings& readings, Causes causes, Duration 
   // A path or a shared host slows for most of a second and comes back, and a drop would then stall
   // clients for longer than it did. So such delays count only by their share of the hold limit.
   const Duration delay = own_delay_ + replication_delay_;
-  const bool is_behind = lags && replications != Cause::kNetwork;
+  const bool is_behind = lags && replications != Cause::kNetwork && !is_in_surge();
   const bool is_tracking = own == Cause::kTracking;
   const double weight =
       is_behind && !is_tracking ? std::min(seconds(delay) / seconds(hold_limit()), 1.0) : 1;
@@ -186,15 +201,18 @@ void Controller::judge_backup(const Readings& readings, Causes causes, Duration 
 
   // A guest that crawls or hangs beside a healthy twin gets as long as the primary's would. One
   // that is only just starting on a backlog looks the same, but has not caused most of it.
+  // So does one that is working off a surge, while its twin idles because input is pushed back.
+  if (load_has_grown()) surged_at_ = now_;
+  const bool was_in_surge = now_ < surged_at_ + hold_limit();
   const bool is_sick = replications == Cause::kBackup && blame_.greatest() == Cause::kBackup &&
                        replication_delay_ > guest_timeout() && !backups_strain_.is_falling() &&
-                       crawls(backups_guest_busy_, guest_busy_);
+                       crawls(backups_guest_busy_, guest_busy_) && !was_in_surge;
   // A drop takes a round trip, in which the backup has no lease. If the verdict wavered, output
   // would wait for a drop that never came, and the cause would be found in the drop's own delays.
   const bool must_go = is_sick || backups_strain_.built() + settings_.lag_limit > hold_limit() ||
                        replication_delay_ > hold_limit() || is_overdue();
   // Its pauses hold up every answer, yet each is over before it adds up to any strain.
-  const bool stutters = readings.backup_stutters && has_backlog();
+  const bool stutters = readings.backup_stutters && has_backlog() && !is_in_surge();
   if (stutters && !verdict_) verdict_ = Cause::kBackup;
   const bool detour_crowds = readings.backup_detours && congested();
   if (detour_crowds && !verdict_) verdict_ = Cause::kDetour;

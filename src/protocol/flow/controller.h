@@ -188,6 +188,8 @@ class Controller {
   void follow_delays(const Readings& readings);
   void follow_network(const Readings& readings, Duration elapsed);
   void ease_backlog(const Readings& readings, Causes causes);
+  bool load_has_grown() const;
+  bool is_in_surge() const { return own_delay_ > settings_.lag_limit && load_has_grown(); }
   void judge_backup(const Readings& readings, Causes causes, Duration elapsed);
   Cause own_cause(const Readings& readings) const;
   Cause replications_cause(const Readings& readings, Duration delay) const;
@@ -195,6 +197,9 @@ class Controller {
   const Settings& settings_;
   Time now_{};
   AverageRate guest_busy_;
+  AverageRate load_{tuning::kLoadAveragingTime};  // the same share, over longer
+  double usual_load_ = 0;                         // while clients were not kept waiting
+  Duration kept_up_for_{};                        // as far as that average looks back
   AverageRate guest_ran_;
   Duration copier_busy_for_{};
   AverageRate copier_busy_;
@@ -221,6 +226,7 @@ class Controller {
   bool pushes_back_ = false;
   Strain primarys_strain_;
   Strain backups_strain_;
+  Time surged_at_ = Time::min();
   Time backlog_until_{};
   Time congested_until_{};
   FloodValve flood_valve_;

@@ -5,7 +5,6 @@
 #include <functional>
 
 #include "protocol/flow/pacer.h"
-#include "support/known_bug.h"
 #include "support/pair_fixture.h"
 
 namespace abreast::replica {
@@ -359,7 +358,7 @@ TEST_F(ControllerTest, NorDoesItCostABackupThatIsSlowerByAHair) {
     surge();
     readings.backup_lag += controller.pushes_back() ? -1ms : 50us;
   });
-  support::known_bug(139, [&] { EXPECT_EQ(controller.backup_must_go(), std::nullopt); });
+  EXPECT_EQ(controller.backup_must_go(), std::nullopt);
 }
 
 TEST_F(ControllerTest, UnlessTrackingWritesIsMostOfIt) {
@@ -375,6 +374,32 @@ TEST_F(ControllerTest, EvenThenNotWhileTheGuestIsCatchingUp) {
   faults = 150;
   readings.input_wait = 400ms;
   EXPECT_EQ(run(3s, falling_behind(-100us)), 3s);
+}
+
+TEST_F(ControllerTest, BackupThatHangsInASurgeHoldsOutputForNoLonger) {
+  backups_guest_busy = 1ms;
+  run(2s, falling_behind(500us));
+  EXPECT_NEAR(run(2s, [&] { readings.backup_lag += 1ms; }) / 1ms, 600, 5);
+  EXPECT_EQ(controller.backup_must_go(), Cause::kBackup);
+}
+
+// The backup is saturated, and input is pushed back for two fifths of the time.
+struct BackupSetsThePace : ControllerTest {
+  Duration run_behind(Duration time) {
+    guest_busy = 600us;
+    backups_guest_busy = 1ms;
+    readings.backup_lag = 160ms;
+    return run(time, [this] { readings.input_wait += 300us; });
+  }
+};
+
+TEST_F(BackupSetsThePace, AndStaysIfItIsTheLoadThatHasGrown) { EXPECT_EQ(run_behind(20s), 20s); }
+
+TEST_F(BackupSetsThePace, ButNotIfItHasSlowedUnderTheUsualLoad) {
+  guest_busy = backups_guest_busy = 700us;
+  run(20s);
+  EXPECT_LT(run_behind(20s), 1300ms);
+  EXPECT_EQ(controller.backup_must_go(), Cause::kBackup);
 }
 
 TEST_F(ControllerTest, BackupsThatAreTooSlowAreAdmittedLessAndLessOften) {

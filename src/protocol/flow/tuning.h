@@ -68,6 +68,14 @@ inline constexpr double kMostlyBusy = kSaturated / 2;
 // Twins do the same work, so a guest that takes this many times as long as its twin is sick. Less
 // could be an older processor, and a swap would gain little.
 inline constexpr double kCrawlsAt = 2;
+// The load is the share of time in which the primary's guest is busy. It is averaged over a few
+// checkpoints of a full pair, at each of which input may be pushed back.
+inline constexpr Duration kLoadAveragingTime = 3 * kAveragingTime;
+// A load that is this many times the usual one is a surge.
+inline constexpr double kSurgeOverUsual = 1.1;
+inline constexpr Duration kUsualLoadAveragingTime = 10s;
+// So is any beyond this, where the primary could do little more if it never waited for its backup.
+inline constexpr double kLittleToSpare = 0.75;
 // A primary is not taken to crawl sooner than this, whatever `guest_timeout` allows one that hangs.
 // Over less, one long batch or one cut makes the two shares differ by as much.
 inline constexpr Duration kShortestCrawl = 3 * kAveragingTime;
@@ -98,6 +106,8 @@ inline constexpr Duration kLossHalvesAfter = 750ms;  // without a miss
 // machine doubtful at most: it takes several to stutter.
 inline constexpr Duration kLeastHoldUp = 5ms;
 inline constexpr Duration kLongestCountedHoldUp = 100ms;
+// A virtual machine's kernel may count the time that it stood still as work.
+inline constexpr Duration kLongestWorkInRound = 30ms;
 inline constexpr Duration kHoldUpsAveragedOver = 400ms;
 // By this share of the time more than its partner.
 inline constexpr double kDoubtfulHeldUp = 0.15;

@@ -26,11 +26,11 @@ Node::Node(Environment& environment, Settings settings, Time now)
   role_ = std::make_unique<Spare>(replica_);
 }
 
-void Node::set_time(Time now) {
+void Node::set_time(Time now, Duration worked) {
   const Duration late = now - std::clamp(due_, std::min(replica_.clocks.now, now), now);
   replica_.clocks.advance_to(now, replica_.settings.heartbeat * kHeartbeatsInLongestStep,
                              guest_is_busy());
-  replica_.triage.on_round(late, guest_is_busy(),
+  replica_.triage.on_round(late, worked, guest_is_busy(),
                            replica_.session && replica_.session->record().backup);
   replica_.gateway_probe.check_card(replica_.triage.checks_card());
 }

@@ -18,7 +18,9 @@ class Node {
   // Starts as a spare. `environment` must outlive it.
   Node(Environment& environment, Settings settings, Time now);
 
-  void set_time(Time now);
+  // The driver has `worked` for that much of the time since the last call. It need say so only of
+  // a round that was long.
+  void set_time(Time now, Duration worked = {});
   // Acts on the events so far, and says when to come round again at the latest.
   Time advance();
 

@@ -41,7 +41,7 @@ const char* describe(Health health) {
 
 // Measuring.
 
-void Triage::on_round(Duration late, bool guest_is_busy, bool is_in_pair) {
+void Triage::on_round(Duration late, Duration worked, bool guest_is_busy, bool is_in_pair) {
   if (!guest_is_busy) on_guest_progress();
   follow_loss();
   follow_card();
@@ -56,6 +56,10 @@ void Triage::on_round(Duration late, bool guest_is_busy, bool is_in_pair) {
     longest_pause_ = late;
     paused_at_ = clocks_.now;
   }
+  // To the partner a long round is a pause like any other. But it is the load's doing, and not the
+  // machine's.
+  late = std::min(late, elapsed - std::min(worked, tuning::kLongestWorkInRound));
+  if (late < tuning::kLeastHoldUp) late = {};
   held_up_ *= fade(elapsed - late);
   if (late > Duration{})
     held_up_ = 1 - (1 - held_up_) * fade(std::min(late, tuning::kLongestCountedHoldUp));

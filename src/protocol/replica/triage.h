@@ -70,8 +70,8 @@ class Triage {
          const GatewayProbe& gateway)
       : link_(link), settings_(settings), clocks_(clocks), gateway_(gateway) {}
 
-  // A round of the driver begins, `late` after it was due.
-  void on_round(Duration late, bool guest_is_busy, bool is_in_pair);
+  // A round of the driver begins, `late` after it was due. The last one `worked` for that long.
+  void on_round(Duration late, Duration worked, bool guest_is_busy, bool is_in_pair);
   void on_guest_progress() { guest_moved_at_ = clocks_.awake; }
   Vitals vitals() const;
 

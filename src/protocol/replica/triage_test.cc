@@ -407,6 +407,26 @@ TEST_F(SickMachine, AndIsKeptOutWhileItDoesButNotForEver) {
   EXPECT_TRUE(stutter_until_joined(9s));
 }
 
+TEST_F(SickMachine, MainLoopThatASurgeKeepsBusyDoesNotStutter) {
+  for (ScriptedEnvironment* machine : {&b(), &a()}) {
+    machine->is_only_busy = true;
+    for (int round = 0; round < 200; ++round) {
+      machine->frozen = true;
+      pair.run(15ms);
+      machine->frozen = false;
+      for (int step = 0; step < 3; ++step, pair.run(1ms)) give_late_packet();
+    }
+    ASSERT_EQ(epoch(), 1U);
+    pair.run(2s);
+  }
+}
+
+TEST_F(SickMachine, ButOneDoesWhoseKernelCountsItsPausesAsWork) {
+  b().is_only_busy = true;
+  stutter({&b()}, 2s);
+  EXPECT_EQ(epoch(), 2U);
+}
+
 TEST_F(SickMachine, StutterThatBothSufferChangesNoRole) {
   stutter({&a(), &b()}, 10s);
   EXPECT_EQ(epoch(), 1U);
