@@ -11,9 +11,13 @@ After a wipe and a restart nobody may know of the survivor, so a replica whose r
 
 It showed again in a fleet, whose spares know nobody, and whose replicas take seconds to post a notice, or a minute if etcd has new addresses. Each agent now gives its link's address where it says what it works for, and `create` asks those that work for the service. On a machine whose agent runs, it first gives the others two `arbiter.touch_ms` to be heard.
 
-**Open.** A tester of this round found a third way, outside a fleet. etcd is built anew, empty, at other addresses, and one machine reboots. Plain `create` there asks nothing, and starts an empty service beside a lone primary or a routed pair.
-Replicas take an empty etcd only a minute after the old one has stopped, and post no notice in it until then. They could post one as they first read it. No fix was tried.
+A tester of this round found a third way, outside a fleet. etcd is built anew, empty, at other addresses, and one machine reboots. Plain `create` there asked nothing, and started an empty service beside a lone primary or a routed pair.
+Replicas take an empty etcd only a minute after the old one has stopped, and posted no notice in it until then.
+Now a replica [posts one](../src/daemon/loop/upkeep.cc) at any etcd that its file names and that it won't take up yet. And `create` also asks the machines of the last record that this machine, or any that answers, has [kept on its disk](../src/daemon/loop/kept_record.h).
+The first serves a machine with a new disk, and the second a survivor whose file still has the old addresses.
 
-**Cost.** In a running fleet, creating a new service takes 4 s longer, and a machine's entry in etcd has one more field. A first `create` takes 0.3 s longer. One small key for each machine that has ever found its record lost stays in etcd.
+Where both fail at once, a new machine at a new etcd is told all that it is for a new service, whose `create` must work. That is [bug 83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md). The survivor keeps its state.
 
-**Tests.** `Commands` in [test_old_states.py](../tests/system/test_old_states.py); `test_create_finds_a_lone_primary_that_has_yet_to_miss_its_record` in [test_fleet.py](../tests/system/test_fleet.py). The open part's, among `Commands`, is expected to fail.
+**Cost.** In a running fleet, creating a new service takes 4 s longer, and a machine's entry in etcd has one more field. A first `create` takes 0.3 s longer. One small key for each machine that has ever found its record lost stays in etcd, also in one that a file named by mistake. After a wipe, `create` wants a confirmation if a machine of the kept record is silent.
+
+**Tests.** `Commands` in [test_old_states.py](../tests/system/test_old_states.py); `test_create_finds_a_lone_primary_that_has_yet_to_miss_its_record` in [test_fleet.py](../tests/system/test_fleet.py).

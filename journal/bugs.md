@@ -29,7 +29,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 22 | [Memory that the server had freed was never given back](bug-22-freed-memory-was-never-given-back.md) | **open**, wholly or in part |
 | 23 | [A member of etcd that was rebuilt as a cluster of its own made two primaries](bug-23-a-stray-member-of-etcd-made-two-primaries.md) | fixed |
 | 24 | [A member of etcd that had lost its disk brought back an old state](bug-24-a-member-that-had-lost-its-disk-brought-back-an-old-state.md) | fixed |
-| 25 | [`create` started an empty service beside a living one](bug-25-create-started-an-empty-service-beside-a-living-one.md) | **open**, wholly or in part |
+| 25 | [`create` started an empty service beside a living one](bug-25-create-started-an-empty-service-beside-a-living-one.md) | fixed |
 | 26 | [`restore-record --revive` overwrote a living pair](bug-26-restore-record-overwrote-a-living-pair.md) | fixed |
 | 27 | [A backup took over after a rollback without asking its primary](bug-27-a-backup-took-over-after-a-rollback-without-asking-its-primary.md) | fixed |
 | 28 | [A dropped backup hid a rollback](bug-28-a-dropped-backup-hid-a-rollback.md) | fixed |

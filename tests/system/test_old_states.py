@@ -233,7 +233,7 @@ class Commands(CounterTest):
         self.assert_succeeds(lab.abreast(survivor, "restore-record"))
         self.assertEqual(count(client), 2)
 
-    def test_and_one_that_has_yet_to_take_up_an_etcd_at_new_addresses(self):
+    def reboot_and_build_etcd_at_new_addresses(self, survivor_is_told, disk_is_kept):
         lab, client = self.start_counter()
         self.assertEqual(count(client), 1)
         survivor = lab.kill("backup")["primary"]
@@ -243,16 +243,29 @@ class Commands(CounterTest):
             for member in state.members:
                 command = state.nodes[member].command
                 command[:] = [word.replace(":2379", ":2479") for word in command]
-        for machine in "ab":
+        for machine in "ab" if survivor_is_told else rebooted:
             file = Path(lab.layout.configuration(machine))
             file.write_text(file.read_text().replace(":2379", ":2479"))
+        if not disk_is_kept:
+            shutil.rmtree(Path(lab.layout.state_folder(rebooted), "records"))
         lab.fault("wipe arbiter")
         lab.fault("restart")
         lab.wait_for("its start", lambda now: now["machines"][rebooted])
         time.sleep(3)
-        result = lab.abreast(rebooted, "create")
-        with self.known_bug(25):
-            self.assertNotEqual(result.returncode, 0, result.stdout)
+        return lab, survivor, rebooted
+
+    def test_and_one_that_has_yet_to_take_up_an_etcd_at_new_addresses(self):
+        lab, survivor, rebooted = self.reboot_and_build_etcd_at_new_addresses(True, True)
+        self.assert_refused(lab.abreast(rebooted, "create"), f"{survivor} is alive")
+
+    def test_even_from_a_machine_with_a_new_disk(self):
+        lab, survivor, rebooted = self.reboot_and_build_etcd_at_new_addresses(True, False)
+        lab.wait_for("the notice", lambda _: "has been told" in lab.log(survivor), 20)
+        self.assert_refused(lab.abreast(rebooted, "create", "--yes"), f"{survivor} is alive")
+
+    def test_and_one_that_has_not_been_given_the_new_addresses(self):
+        lab, survivor, rebooted = self.reboot_and_build_etcd_at_new_addresses(False, True)
+        self.assert_refused(lab.abreast(rebooted, "create", "--yes"), f"{survivor} is alive")
 
     def test_create_finds_a_lone_primary_that_has_lost_only_etcd(self):
         lab, _ = self.start_counter()

@@ -14,9 +14,13 @@ config::Path state_folder() {
   return folders.substr(0, folders.find(':'));
 }
 
-std::string KeptRecord::read() const {
+config::Path kept_record_file(const config::Config& config) {
+  return state_folder() / "records" / config.service.name;
+}
+
+std::string read_kept_record(const config::Path& file) {
   std::string text;
-  std::getline(std::ifstream(file_), text);
+  std::getline(std::ifstream(file), text);
   return text;
 }
 

@@ -12,14 +12,16 @@ namespace abreast::daemon {
 
 // Where a machine keeps what is to outlast a reboot.
 config::Path state_folder();
+config::Path kept_record_file(const config::Config& config);
+// Empty if there is none.
+std::string read_kept_record(const config::Path& file);
 
 // It is written on a thread of its own, and not synced, so that no takeover waits for a disk.
 class KeptRecord {
  public:
   explicit KeptRecord(config::Path file) : file_(std::move(file)) {}
 
-  // Empty if there is none.
-  std::string read() const;
+  std::string read() const { return read_kept_record(file_); }
   void keep(std::string text);
 
  private:

@@ -119,7 +119,7 @@ class RealEnvironment final : public replica::Environment {
   io::PacketPort port_;
   io::InterfaceWatch interface_watch_{[this] { keep_interface(); }};
   io::EtcdWorker etcd_;
-  KeptRecord kept_record_{state_folder() / "records" / config_.service.name};
+  KeptRecord kept_record_{kept_record_file(config_)};
   GuestOrigin origin_;
   MemoryWatch memory_;
   std::optional<launch::GuestProcess> guest_;

@@ -11,6 +11,7 @@
 #include "base/random.h"
 #include "daemon/admin/admin_socket.h"
 #include "daemon/loop/arbiter.h"
+#include "daemon/loop/kept_record.h"
 #include "io/etcd/etcd.h"
 #include "io/link/link_broker.h"
 #include "io/packet/packet_port.h"
@@ -96,6 +97,12 @@ std::optional<std::string> sign_of_other(const config::Config& config, const Cen
   return std::nullopt;
 }
 
+std::set<std::string> addresses_in(const std::optional<replica::Record>& record) {
+  if (!record) return {};
+  if (!record->backup) return {record->primary.address};
+  return {record->primary.address, record->backup->address};
+}
+
 // Gives the addresses of the machines that the members know of.
 std::set<std::string> ask_members(const config::Config& config, Census& census) {
   io::Etcd etcd(config.arbiter, config.arbiter.timeout);
@@ -115,10 +122,7 @@ std::set<std::string> ask_members(const config::Config& config, Census& census) 
     }
   }
   std::set<std::string> addresses;
-  for (const replica::Record& record : census.remembered) {
-    addresses.insert(record.primary.address);
-    if (record.backup) addresses.insert(record.backup->address);
-  }
+  for (const replica::Record& record : census.remembered) addresses.merge(addresses_in(record));
   return addresses;
 }
 
@@ -168,6 +172,7 @@ void ask_machines(const config::Config& config, const std::set<std::string>& fir
     }
     if (!testimony || testimony->service_address != config.service.address.value) continue;
     std::ranges::for_each(testimony->acquaintances, ask);
+    std::ranges::for_each(addresses_in(testimony->latest_seen), ask);
     if (!testimony->record) continue;
     if (is_here) {
       census.own = testimony;
@@ -194,6 +199,8 @@ Census take_census(const config::Config& config) {
   wait_for_arbiter(config);
   Census census;
   std::set<std::string> addresses = ask_members(config, census);
+  // After a reboot and a loss of etcd, only the disk may know of the others.
+  addresses.merge(addresses_in(replica::decode_record(read_kept_record(kept_record_file(config)))));
   if (config.in_fleet()) add_fleets_machines(config, addresses);
   ask_machines(config, addresses, census);
   return census;

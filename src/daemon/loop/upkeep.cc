@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "config/text_file.h"
 #include "daemon/loop/arbiter.h"
+#include "daemon/loop/signs_of_life.h"
 #include "protocol/fleet/overview.h"
 
 namespace abreast::daemon {
@@ -15,6 +16,7 @@ using Outcome = io::EtcdReply::Outcome;
 
 constexpr Duration kLookEvery = 500ms;
 constexpr Duration kEtcdIsGoneAfter = 60s;
+constexpr Duration kRenewNoticeEvery = 2s;  // that etcd may be built anew once more
 
 }  // namespace
 
@@ -94,18 +96,22 @@ void Upkeep::renew_etcd(const config::Arbiter& arbiter, const std::stop_token& s
   // Another etcd may take the place of one that is gone, but not of one that lives: the other
   // replica may still be using that. A copy may have the same ID, but it misses the latest writes.
   const bool is_another = reply.cluster != present.cluster || reply.version < present.version;
-  if (present.value && is_another && (!is_agent || has_records(stop)))
+  if (present.value && is_another && (!is_agent || has_records(stop))) {
+    if (!is_agent) post_notice(access, stop);
     throw Error("The new ones lead to another etcd, and the old one still answers.");
+  }
   // An empty one may have been built anew, or be a mistake that meets a brief outage.
   if (present.outcome != Outcome::kUnknown) etcd_answered_at_ = Clock::now();
   const bool may_be_back =
       present.outcome == Outcome::kUnknown && Clock::now() < etcd_answered_at_ + kEtcdIsGoneAfter;
   // But an agent must show itself there at once, or `create` would not know whom to ask. It is free
   // to leave again while that etcd has no records.
-  if (may_be_back && !reply.value && !is_agent)
+  if (may_be_back && !reply.value && !is_agent) {
+    post_notice(access, stop);
     throw Error(
         "The new ones lead to an etcd without this pair's record, and the old one may yet come "
         "back.");
+  }
   if (stop.stop_requested()) return;
   users_.etcd(access);
   spdlog::info("etcd is now reached by new settings.");
@@ -113,12 +119,31 @@ void Upkeep::renew_etcd(const config::Arbiter& arbiter, const std::stop_token& s
   in_use_.etcd = std::move(access);
 }
 
+// Other machines may be using that etcd already, and `create` there must learn whom to ask.
+void Upkeep::post_notice(const io::EtcdAccess& access, const std::stop_token& stop) {
+  if (stop.stop_requested() ||
+      (notice_posted_at_ && Clock::now() < *notice_posted_at_ + kRenewNoticeEvery))
+    return;
+  // By way of its link, which is how any other thread or machine asks the main loop.
+  const ConfigWithCredentials present(config_, in_use_);
+  const auto own = ask_machine(present.get(), config_.link.address.text());
+  if (!own || !own->record) return;
+  const replica::ArbiterRequest notice{.kind = replica::ArbiterRequest::Kind::kPostNotice,
+                                       .next = encode_testimony(*own)};
+  if (ask(access, to_etcd(config_, notice), stop).outcome == Outcome::kUnknown) return;
+  if (!std::exchange(notice_posted_at_, Clock::now()))
+    spdlog::info(
+        "The etcd that the new settings lead to has been told that this replica has a state.");
+}
+
 // Of a fleet's, in the etcd that is in use. Also if that doesn't say.
 bool Upkeep::has_records(const std::stop_token& stop) const {
   const io::EtcdReply reply =
       ask(in_use_.etcd,
           {etcd_folder(config_) + fleet::kRecordsFolder, io::EtcdRequest::Kind::kList}, stop);
-  return reply.outcome == Outcome::kUnknown || !reply.listing.empty();
+  return reply.outcome == Outcome::kUnknown ||
+         !std::ranges::all_of(reply.listing,
+                              [](const auto& entry) { return is_notice(entry.first); });
 }
 
 // Gives the reply of the first member that answers.

@@ -36,6 +36,7 @@ class Upkeep {
   // These throw Error.
   void renew_link(const config::Link& link);
   void renew_etcd(const config::Arbiter& arbiter, const std::stop_token& stop);
+  void post_notice(const io::EtcdAccess& access, const std::stop_token& stop);
   bool has_records(const std::stop_token& stop) const;
   io::EtcdReply ask(const io::EtcdAccess& access, const io::EtcdRequest& request,
                     const std::stop_token& stop) const;
@@ -47,6 +48,7 @@ class Upkeep {
   // since it read them.
   Credentials in_use_;
   Time etcd_answered_at_ = Clock::now();
+  std::optional<Time> notice_posted_at_;  // at an etcd that is not in use
 
   mutable std::mutex mutex_;
   std::vector<std::string> advice_;
