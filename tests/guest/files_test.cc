@@ -1179,6 +1179,7 @@ class Paired : public Files {
     put("backups/" + name, backups);
     const size_t before = client().received.size();
     for (client().ask("open disk/" + name); client().received.size() == before && batches-- > 0;) {
+      meanwhile_();
       if (auto question = session_->guest.process().take_question()) {
         ++questions_;
         swap_disks();
@@ -1212,6 +1213,7 @@ class Paired : public Files {
   std::optional<Session> session_;
   Driver twin_{in_folder()};
   int questions_ = 0;
+  std::function<void()> meanwhile_ = [] {};  // for each batch of an `open`
 };
 
 TEST_F(Paired, ALargeFileThatTheBackupNeverHadCanBeReadJustAfterItWasOpened) {
@@ -1297,6 +1299,100 @@ TEST_F(Paired, TheServerDoesNotWaitLongForOneThatTheBackupLacks) {
   start(in_folder());
   const std::string answer = open("cards", "new", 50);
   support::known_bug(34, [&] { EXPECT_EQ(answer, "ok\n"); });
+}
+
+// Another program writes to a file that the server follows.
+class Feed : public Paired {
+ protected:
+  static constexpr size_t kBytes = 20 << 20;
+
+  Feed() {
+    put("disk/feed", letters(kBytes));
+    start(in_folder());
+  }
+
+  void add(const std::string& text, const char* name = "disk/feed") const {
+    std::ofstream(folder_ / name, std::ios::app) << text;
+  }
+  void overwrite(size_t offset, const std::string& text) const {
+    std::fstream(folder_ / "disk/feed", std::ios::in | std::ios::out).seekp(offset) << text;
+  }
+  std::string read_at(size_t offset) {
+    client().ask("seek " + std::to_string(offset));
+    return client().ask("read 9");
+  }
+  void take_over() {
+    fail_over(*session_, twin_);
+    swap_disks();
+  }
+};
+
+TEST_F(Feed, IsOpenedWhileItGrowsAndCostsNoBackup) {
+  meanwhile_ = [&] { add("more"); };
+  EXPECT_EQ(open("feed", "other", 2000), "ok\n");
+  EXPECT_EQ(twin_.process().unlike_twin(), std::nullopt);
+}
+
+TEST_F(Feed, ThatIsRewrittenWithoutRestIsOpenedOnceTheBackupHasLeft) {
+  meanwhile_ = [&, count = 0]() mutable {
+    overwrite(0, std::to_string(++count));
+    add("more");
+    if (twin_.process().unlike_twin()) session_->guest.set_file_answer({});
+  };
+  EXPECT_EQ(open("feed", "other", 2500), "ok\n");
+}
+
+TEST_F(Feed, IsReadOnAfterAFailoverAndFollowedWhenTheNextDiskHasCaughtUp) {
+  const std::string text = letters(kBytes);
+  ASSERT_EQ(open("feed", text.substr(0, kBytes - 1)), "ok\n");
+  add("12345");
+  EXPECT_EQ(read_at(kBytes), "12345\n");
+  take_over();
+  client().run(wire::Batch::kCut);
+  EXPECT_EQ(read_at(kBytes), "12345\n");
+  add(text.back() + std::string("12"));
+  EXPECT_EQ(read_at(kBytes), "12345\n");
+  add("3456");
+  EXPECT_EQ(read_at(kBytes), "123456\n");
+}
+
+TEST_F(Feed, ThatGrowsOnlyOnceItIsOpenKeepsNoJoinerOut) {
+  session_->guest.set_file_answer({});
+  ASSERT_EQ(open("feed", ""), "ok\n");
+  for (int round = 0; round < 5; ++round) {
+    add("more");
+    client().wait(300ms);
+    add("more");
+    client().run(wire::Batch::kCut);
+  }
+  Driver joiner(in_folder());
+  add("more");
+  stand_by(*session_, joiner);
+  EXPECT_EQ(joiner.process().unlike_twin(), std::nullopt);
+}
+
+TEST_F(Feed, ThatIsChangedInTheMiddleAsItGrowsIsReadAsItIsNow) {
+  ASSERT_EQ(open("feed", "other"), "ok\n");
+  overwrite(kBytes / 2, "different");
+  add("more");
+  EXPECT_EQ(read_at(kBytes / 2), "different\n");
+  client().wait(3s);
+  take_over();
+  EXPECT_EQ(read_at(kBytes / 2), "different\n");
+}
+
+TEST_F(Feed, IsFollowedUnderItsNewNameWhenItHasBeenRotated) {
+  ASSERT_EQ(open("feed", "other"), "ok\n");
+  fs::rename(folder_ / "disk/feed", folder_ / "disk/feed.1");
+  put("disk/feed", "next");
+  client().wait(2s);
+  client().run(wire::Batch::kCut);
+  add("last", "disk/feed.1");
+  EXPECT_EQ(read_at(kBytes), "last\n");
+  take_over();
+  EXPECT_EQ(read_at(kBytes), "last\n");
+  put("disk/feed", "another file");
+  EXPECT_EQ(read_at(kBytes), "last\n");
 }
 
 class PairedAndFull : public Paired {

@@ -268,6 +268,15 @@ bool DiskOrigin::is_replaced() const {
          (!is_open_at(*find_open(key_), status) && !stands_for(status));
 }
 
+bool DiskOrigin::is_nameless() const {
+  struct stat status {};
+  return kernel(SYS_fstat, find_open(key_)->fd, &status) != 0 || status.st_nlink == 0;
+}
+
+bool DiskOrigin::is_followed_here() const {
+  return changed_in_place_ && is_open_here() && find_open(key_)->version == followed_;
+}
+
 void DiskOrigin::notice_rewriting() {
   OpenedFile* copy = signed_ && !superseded_ ? find_open(key_) : nullptr;
   struct stat status {};
@@ -275,18 +284,26 @@ void DiskOrigin::notice_rewriting() {
   const bool stood_by = std::exchange(copy->seen_in_era, machine().file_era) != machine().file_era;
   if (was_rewritten(*copy, status, path_.for_kernel())) {
     ReadBlocks::forget(*copy);
-    // If this machine stood by, the server's own file never changed, as far as is known.
-    copy->state = stood_by ? State::kSetAside : State::kRewritten;
+    // If this machine stood by, the server's own file never changed, as far as is known. Nor has
+    // it if this disk is only catching up with what was added on another.
+    const bool catches_up = copy->version.size < status.st_size && status.st_size < size_;
+    copy->state = stood_by || catches_up ? State::kSetAside : State::kRewritten;
+  } else if (followed_ == copy->version && followed_ != version_in(status)) {
+    followed_ = version_in(status);  // it has been renamed
   }
   copy->version = version_in(status);
   if (copy->state == State::kSetAside && !node_.has_whole_copy()) copy->state = State::kRewritten;
   if (copy->state != State::kRewritten || followed_ == copy->version) return;
   followed_ = copy->version;
   blocks_.clear();
-  node_.drop_copy();
   translate_owner(status);
   node_.refresh(status);
+  // An append changes the time before the size, and another machine's copy has other times.
+  const bool has_grown = size_ < status.st_size || (size_ == status.st_size && only_grows());
   size_ = status.st_size;
+  const bool may_be_added_to = has_grown && (!node_.has_begun_copy() || node_.add_to_copy());
+  if (!may_be_added_to) node_.drop_copy();
+  has_only_grown_ = may_be_added_to && (has_only_grown_ || !key_is_stale_);
   unchanged_since_ns_ = now_ns();
   changed_in_place_ = key_is_stale_ = true;
 }
@@ -308,7 +325,7 @@ void DiskOrigin::sign_again_if_rewritten() {
   users_like(key_) += open_count_;
   keep_open(key_, fd, status);
   key_is_stale_ = false;
-  unchanged_since_ns_ = now_ns();  // so that a backup opens it by its new key
+  keyed_at_ns_ = unchanged_since_ns_ = now_ns();  // so that a backup opens it by its new key
 }
 
 bool DiskOrigin::has_equal_copy() const {
@@ -316,7 +333,7 @@ bool DiskOrigin::has_equal_copy() const {
 }
 
 bool DiskOrigin::is_due_on_backup(int64_t at_ns) const {
-  return !has_room_for_spare && !key_is_stale_ && at_ns > unchanged_since_ns_ + kDeploymentTakesNs;
+  return !has_room_for_spare && at_ns > keyed_at_ns_ + kDeploymentTakesNs;
 }
 
 bool DiskOrigin::is_large(int64_t size) { return size > kMaxSignedBytes; }
@@ -388,7 +405,7 @@ void DiskOrigin::count_open(int change) {
   } else if (signed_ && !open_link.is_linked()) {
     opened->push_back(*this);
     ++opened_count;
-    unchanged_since_ns_ = now_ns();
+    keyed_at_ns_ = unchanged_since_ns_ = now_ns();
   }
 }
 
@@ -401,6 +418,7 @@ void DiskOrigin::supersede() {
 
 OpenedFile* DiskOrigin::look_for_own_copy() const {
   if (is_open_here()) return find_open(key_);
+  if (has_lost_path && node_.has_whole_copy()) return nullptr;
   struct stat status {};
   Digest found{};
   const long fd = open_and_sign(path_.for_kernel(), status, found);
@@ -442,6 +460,7 @@ bool DiskOrigin::stands_for(const struct stat& status) const {
     // An equal copy would be as good, but the signature of a large one doesn't show that it is.
     if (is_large(size_) || key_is_stale_) return false;
   }
+  if (has_lost_path && node_.has_whole_copy()) return false;
   Digest version = version_of(status);
   if (const SignedFile& known = remembered(version); known.key == version) {
     return are_alike(key_for(path_.view(), known.signature), key_);

@@ -58,9 +58,15 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   bool is_open_here() const;
   // Whether this machine has it open, and its path now names something else, or nothing.
   bool is_replaced() const;
+  // Whether this machine's copy has no name left at all. It must be open here.
+  bool is_nameless() const;
   // Follows what another program has written to this machine's copy, as a descriptor does on Linux.
-  // That drops the node's copy.
+  // That drops the node's copy, unless the file seems only to have grown.
   void notice_rewriting();
+  // Whether the latest rewriting that the image has followed was of this machine's copy.
+  bool is_followed_here() const;
+  // Whether it has grown since it was signed, and has not been seen to change otherwise.
+  bool only_grows() const { return key_is_stale_ && has_only_grown_; }
   // So that other machines know the rewritten file for equal.
   void sign_again_if_rewritten();
   // By the agreed clock: when it was opened, or last seen to have been written to.
@@ -92,6 +98,7 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   bool is_superseded() const { return superseded_; }
 
   bool has_room_for_spare = true;  // as rescue.h last found
+  bool has_lost_path = false;      // likewise. With a whole copy, no machine looks there again
   ListLink link;                   // among those that have several names
   ListLink open_link;
   ListLink rescue_link;  // among those that are being copied in or tagged: see rescue.h
@@ -116,9 +123,11 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   bool signed_;
   int open_count_ = 0;
   int64_t unchanged_since_ns_ = 0;
-  FileVersion followed_;  // the latest rewriting, on whichever machine saw it
+  int64_t keyed_at_ns_ = 0;  // when it was opened, or last signed
+  FileVersion followed_;     // the latest rewriting, on whichever machine saw it
   bool changed_in_place_ = false;
   bool key_is_stale_ = false;
+  bool has_only_grown_ = false;
   bool superseded_ = false;
 };
 

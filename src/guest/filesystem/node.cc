@@ -9,6 +9,8 @@
 #include "guest/core/machine.h"
 #include "guest/core/window.h"
 #include "guest/filesystem/aliases.h"
+#include "guest/filesystem/rescue.h"
+#include "guest/threads/long_call.h"
 
 namespace abreast::guest {
 namespace {
@@ -87,6 +89,46 @@ void Node::drop_copy() {
   origin_->rescue_link.unlink();
   contents_.resize(0);
   copied_to_.reset();
+  checked_to_ = INT64_MAX;
+}
+
+bool Node::copy_has_block_at(int64_t offset) {
+  MutableBytes block = machine().file_block;
+  block = block.first(std::min<size_t>(block.size(), *copied_to_ - offset));
+  if (origin_->read(block, offset) != std::ssize(block)) return false;
+  const MutableBytes own = MutableBytes(machine().read_block).first(block.size());
+  contents_.read(own, offset);
+  return std::ranges::equal(block, own);
+}
+
+bool Node::add_to_copy() {
+  const size_t before = contents_.size();
+  const int64_t last_block = std::max(*copied_to_ - std::ssize(machine().file_block), 0L);
+  // One that is cheap to copy afresh is, since that leaves no doubt.
+  if (rescue::is_cheap(size()) || contents_.allocated_bytes(0, before) < before ||
+      (contents_.is_spare() && !rescue::has_room_to_grow(size() - before)) ||
+      !copy_has_block_at(0) || !copy_has_block_at(last_block) ||
+      contents_.check_room(before, size()) != 0 || contents_.resize(size()) != 0) {
+    return false;
+  }
+  contents_.allocate(before, size());
+  checked_to_ = 0;
+  return copy_more(LongCall::kStepBytes) >= 0;
+}
+
+long Node::check_more(int64_t most) {
+  const MutableBytes block = machine().file_block;
+  const int64_t from = checked_to_;
+  while (checked_to_ < size() && checked_to_ - from < most) {
+    const long count = origin_->read(block, checked_to_);
+    if (count <= 0) return drop_copy(), count;
+    for (long at = 0; at < count; at += kPageBytes) {
+      const Bytes page = block.subspan(at, std::min<size_t>(kPageBytes, count - at));
+      if (!contents_.holds(page, checked_to_ + at)) contents_.write(page, checked_to_ + at);
+    }
+    checked_to_ += count;
+  }
+  return checked_to_ - from;
 }
 
 long Node::copy_into_image(bool emptied) {

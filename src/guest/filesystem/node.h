@@ -46,6 +46,13 @@ class Node : public heap::Allocated {
   long begin_copy(Copy purpose);
   long copy_more(int64_t most);
   void drop_copy();
+  // For a file that has grown. If it begins and ends as the copy does, it has probably only been
+  // added to, and so is the copy. Otherwise this gives false, and the caller must drop that.
+  bool add_to_copy();
+  // Only reading all of it again makes sure, so until then this machine reads its disk. The second
+  // does a step of that, and returns how many bytes.
+  bool has_doubtful_copy() const { return checked_to_ < size() && origin_->is_followed_here(); }
+  long check_more(int64_t most);
   bool has_begun_copy() const { return copied_to_.has_value(); }
   bool has_whole_copy() const { return copied_to_ >= static_cast<int64_t>(contents_.size()); }
   // For a whole copy of a file that has lost its name on the disk. The copy is then the file.
@@ -106,7 +113,11 @@ class Node : public heap::Allocated {
   void for_each_page_of_data(const Mapping& mapping, Visit visit);
   void write_to_private(Mapping& mapping, Bytes source, int64_t offset);
   // The disk comes first, since another program may be changing the file in place.
-  bool reads_copy() const { return has_whole_copy() && !origin_->has_equal_copy(); }
+  bool reads_copy() const {
+    return has_whole_copy() && !has_doubtful_copy() && !origin_->has_equal_copy();
+  }
+  // Of the block of the disk's file at that offset, as far as it has been copied.
+  bool copy_has_block_at(int64_t offset);
   void supersede_origin();
   void keep_while_named_on_disk();
 
@@ -120,6 +131,7 @@ class Node : public heap::Allocated {
   DiskNumber disk_number_;
   Contents contents_;
   std::optional<int64_t> copied_to_;  // of the origin
+  int64_t checked_to_ = INT64_MAX;    // see has_doubtful_copy()
   Mappings mappings_;
 };
 

@@ -122,6 +122,8 @@ class Safekeeping {
     const DiskOrigin& origin = file.origin();
     if (!backups_disk::exists() || file.has_whole_copy() || !origin.is_open_here()) return 0;
     if (last_chance_at_ns_ == 0) last_chance_at_ns_ = after(kDeploymentTakesNs);
+    // Each rewriting drops the copy, and its writer may never rest.
+    copy_has_failed_ |= has_copied_ && !file.has_begun_copy() && now_ns() >= last_chance_at_ns_;
     const bool has_room =
         !copy_has_failed_ && (file.has_begun_copy() || rescue::has_room_for(file.size()));
     // Small files may differ by design, as /etc/hosts does, and are not worth a question.
@@ -147,14 +149,16 @@ class Safekeeping {
   static constexpr int64_t kLookAgainAfterNs = 20 * kMillisecond;
 
   int64_t copy(Node& file) {
-    const long copied = file.has_begun_copy() ? file.copy_more(LongCall::kStepBytes)
-                                              : file.begin_copy(Node::Copy::kSpare);
+    has_copied_ = true;
+    long copied = file.has_begun_copy() ? 0 : file.begin_copy(Node::Copy::kSpare);
+    if (copied == 0) copied = file.copy_more(LongCall::kStepBytes);
     copy_has_failed_ = copied < 0;
-    return std::max(copied, 1L);
+    return file.has_whole_copy() ? 0 : std::max(copied, 1L);
   }
 
   int64_t last_chance_at_ns_ = 0;  // until the first step
   bool backup_lacks_it_ = false;
+  bool has_copied_ = false;
   bool copy_has_failed_ = false;
   bool has_failed_ = false;
 };
@@ -194,7 +198,7 @@ long read_ahead(const Place& place, HeldNode& prepared) {
 HeldNode copy_ahead(const Place& place) {
   if (!is_large_on_disk(place)) return nullptr;
   return prepare(place, [is_first = true](Node& file) mutable -> int64_t {
-    if (std::exchange(is_first, false) && !file.has_begun_copy())
+    if (std::exchange(is_first, false) && (!file.has_begun_copy() || file.has_doubtful_copy()))
       file.begin_copy(Node::Copy::kToBeTheFile);
     const bool goes_on = file.has_begun_copy() && file.origin().is_open_here();
     return goes_on ? file.copy_more(LongCall::kStepBytes) : 0;

@@ -29,6 +29,7 @@ constexpr int64_t kEarlyBytesPerMillisecond = 4 << 10;
 // Spare copies may take such a share of files_mib, on top of it. Small files may differ by design,
 // so large ones never leave them without room.
 constexpr uint64_t kShareOfLarge = 16;
+constexpr uint64_t kShareOfGrown = 8;
 constexpr uint64_t kShareOfSmall = 4;
 
 bool fits(int64_t bytes, uint64_t share) {
@@ -38,6 +39,15 @@ bool fits(int64_t bytes, uint64_t share) {
 bool has_been_open_for_long(const DiskOrigin& origin) {
   const int64_t age_ms = (now_ns() - origin.unchanged_since_ns()) / kMillisecond;
   return origin.size() <= kBytesSparedAtOnce + age_ms * kBytesSparedPerMillisecond;
+}
+
+bool is_still(const DiskOrigin& origin) {
+  return now_ns() >= origin.unchanged_since_ns() + kLookEveryNs;
+}
+
+// For a file that has a whole copy.
+bool must_be_forsaken(const DiskOrigin& origin) {
+  return origin.has_lost_path && origin.is_open_here() && origin.is_nameless();
 }
 
 // A periodic pair makes a checkpoint only for output, and an idle server has none.
@@ -68,7 +78,8 @@ class Rescuer final : public Timer {
       origin.notice_rewriting();
       // A spare copy will do for a machine that the writer has yet to reach. Without one, it is
       // better to be sure that the writer has finished.
-      if (origin.node().has_whole_copy() || now_ns() >= origin.unchanged_since_ns() + kLookEveryNs)
+      const Node& file = origin.node();
+      if ((file.has_whole_copy() && !file.has_doubtful_copy()) || is_still(origin))
         origin.sign_again_if_rewritten();
       return ++count, true;
     });
@@ -76,14 +87,20 @@ class Rescuer final : public Timer {
       Node& file = origin.node();
       const bool has_room = file.has_begun_copy() || has_room_for(origin.size());
       if (origin.has_room_for_spare != has_room) origin.has_room_for_spare = has_room;
+      if (origin.is_open_here() && origin.has_lost_path != origin.is_replaced())
+        origin.has_lost_path = !origin.has_lost_path;
       if (origin.is_due_on_backup(now_ns()) && !origin.is_due_on_backup(looked_at_ns))
         ask_for_checkpoint();
-      const bool wants_spare = !file.has_begun_copy() && has_room && origin.is_open_here() &&
-                               (has_been_open_for_long(origin) || take_early_bytes(origin.size()));
-      if (wants_spare || (!file.has_begun_copy() && origin.is_replaced()))
+      const bool lacks_copy = !file.has_begun_copy() && origin.is_open_here();
+      const bool wants_spare = lacks_copy && has_room &&
+                               (has_been_open_for_long(origin) || origin.only_grows() ||
+                                take_early_bytes(origin.size()));
+      if (wants_spare || (lacks_copy && origin.has_lost_path))
         file.begin_copy(wants_spare ? Node::Copy::kSpare : Node::Copy::kToBeTheFile);
-      const bool has_work = file.has_whole_copy() ? origin.is_replaced()
-                                                  : file.has_begun_copy() || origin.lacks_tags();
+      const bool has_work =
+          file.has_whole_copy()
+              ? must_be_forsaken(origin) || (file.has_doubtful_copy() && is_still(origin))
+              : file.has_begun_copy() || origin.lacks_tags();
       if (has_work && !origin.rescue_link.is_linked()) {
         // A small one must not wait for a large one.
         origin.size() <= kMaxEarlyBytes ? copying_.push_front(origin) : copying_.push_back(origin);
@@ -120,10 +137,13 @@ class Rescuer final : public Timer {
       if (tagged == 0 && !origin.lacks_tags()) ask_for_checkpoint();
       return tagged;
     }
-    const long count = file.copy_more(most);
-    if (file.has_whole_copy()) {
+    const bool must_be_sure = must_be_forsaken(origin) || is_still(origin);
+    auto is_in_doubt = [&] { return must_be_sure && file.has_doubtful_copy(); };
+    const long count =
+        file.has_whole_copy() && is_in_doubt() ? file.check_more(most) : file.copy_more(most);
+    if (file.has_whole_copy() && !is_in_doubt()) {
       origin.rescue_link.unlink();
-      if (origin.is_replaced()) file.forsake_disk();
+      if (must_be_forsaken(origin)) file.forsake_disk();
       ask_for_checkpoint();
     }
     return std::max(count, 0L);
@@ -149,6 +169,8 @@ void before_cut() {
 bool has_room_for(int64_t bytes) {
   return fits(bytes, is_cheap(bytes) ? kShareOfSmall : kShareOfLarge);
 }
+
+bool has_room_to_grow(int64_t bytes) { return fits(bytes, kShareOfGrown); }
 
 bool is_cheap(int64_t bytes) { return bytes <= kBytesSparedAtOnce; }
 

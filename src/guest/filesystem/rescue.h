@@ -1,7 +1,8 @@
 // Keeps the files that the server has open from depending on what the disks still hold.
 //
 // On Linux the server reads on in a file that has been replaced or removed. A machine that has it
-// open can too, but no other could open it. So such a file is copied into the image for good. And
+// open can too, but no other could open it. So such a file is copied into the image for good. One
+// that has only been renamed is copied too, but goes on following the disk. And
 // since it may be another machine's disk that changes first, the image keeps a spare copy of open
 // files, as far as that is cheap, or the backup lacks them (see backups_disk.h).
 // A large one is given the tags that it lacks.
@@ -20,5 +21,7 @@ void watch();
 bool has_room_for(int64_t bytes);
 bool is_cheap(int64_t bytes);
 bool comes_by_next_cut(int64_t bytes);
+// Whether a spare copy that has been begun may take so many bytes more.
+bool has_room_to_grow(int64_t bytes);
 
 }  // namespace abreast::guest::rescue
