@@ -17,7 +17,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 10 | [In periodic mode a primary whose guest crawled never yielded](bug-10-a-crawling-primary-stayed-in-periodic-mode.md) | fixed |
 | 11 | [The watchdog killed the last replica](bug-11-the-watchdog-killed-the-last-replica.md) | fixed |
 | 12 | [An unrelated package kept every backup out](bug-12-an-unrelated-package-kept-every-backup-out.md) | fixed |
-| 13 | [An update of a library kept every backup out](bug-13-an-update-of-a-library-kept-every-backup-out.md) | **open**, wholly or in part |
+| 13 | [An update of a library kept every backup out](bug-13-an-update-of-a-library-kept-every-backup-out.md) | fixed |
 | 14 | [A joiner ended a lone primary that was short of descriptors](bug-14-a-joiner-ended-a-lone-primary.md) | fixed |
 | 15 | [Many cores outgrew the locked memory](bug-15-many-cores-outgrew-locked-memory.md) | fixed |
 | 16 | [A backup threw away a stopped guest that had the last state](bug-16-a-backup-threw-away-a-stopped-guest.md) | fixed |

@@ -53,7 +53,7 @@ exception, kill and change to spare, in `abreast`, a fleet's agent and the unit.
 |---|---|
 | Something that it needs at the start is missing. | No: the server has not run. |
 | The server exits, or faults with no handler. | **Yes,** as on Linux. |
-| One of its libraries is overwritten in place. | **Yes,** as on Linux: [open](bug-13-an-update-of-a-library-kept-every-backup-out.md). |
+| One of its libraries is overwritten in place. | It doesn't end: [it runs copies](bug-13-an-update-of-a-library-kept-every-backup-out.md). |
 | The host's rings are broken, or Linux refuses to protect a page that it has protected before. | **Yes.** The first means that the server has overwritten them. For the second, the limit on protected ranges keeps below Linux's own. |
 | † One of the runtime's own invariants is broken, or another core's process has ended. | **Yes,** as for `abreast`'s invariants, and as when Linux kills one thread. |
 | Its host, or its first core, has ended. | That host was the replica. |
@@ -75,7 +75,7 @@ That leaves the last copy to the next reboot.
 
 | cause | now |
 |---|---|
-| [Another package](bug-12-an-unrelated-package-kept-every-backup-out.md), or [an update of the server's files](bug-13-an-update-of-a-library-kept-every-backup-out.md) | It joins. A machine that never had the files says what to copy. Two cases are still open. |
+| [Another package](bug-12-an-unrelated-package-kept-every-backup-out.md), or [an update of the server's files](bug-13-an-update-of-a-library-kept-every-backup-out.md) | It joins. A machine that never had the files says what to copy. |
 | [Too little locked memory](bug-15-many-cores-outgrew-locked-memory.md) | It joins. |
 | [A mistake in another service's file](bug-128-a-broken-service-file-stopped-every-agent.md), in a fleet | It joins. |
 | The primary's machine can't hold the guest twice | It is refused, with the reason, until the server has freed memory. |

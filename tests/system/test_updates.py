@@ -17,6 +17,7 @@ LOADER = "/lib64/ld-linux-x86-64.so.2"
 SERVER = r"""
 #include <arpa/inet.h>
 #include <stdio.h>
+#include <string.h>
 #include <unistd.h>
 int library_version(void);
 int main(void) {
@@ -32,6 +33,16 @@ int main(void) {
         for (int byte; (byte = getc(own)) != EOF;) sum = (sum * 31 + byte) % 1000003;
         fclose(own);
         dprintf(client, "%u\n", sum);
+        continue;
+      }
+      if (letter == 'm') {
+        FILE* map = fopen("/proc/self/maps", "r");
+        unsigned long begin, end, code = (unsigned long)library_version;
+        for (char line[512]; fgets(line, sizeof line, map);) {
+          sscanf(line, "%lx-%lx", &begin, &end);
+          if (begin <= code && code < end) dprintf(client, "%s", strchr(line, '/'));
+        }
+        fclose(map);
         continue;
       }
       char path[256] = "";
@@ -181,12 +192,40 @@ class Updates(SystemTest):
         self.assertTrue(needed.exists() and (store / "another-server").exists())
 
     def test_a_library_that_is_overwritten_in_place_does_not_reach_the_server(self):
-        self.start()
+        lab = self.start()
         with (self.root / "lib1/libversion.so").open("r+b") as library:
             library.seek(library.read().index(b"\1" + bytes(1 << 20)))  # its table
             library.write(b"\2")
-        with self.known_bug(13):
-            self.assert_runs(1)
+        self.assert_runs(1)
+        self.reboot_each_in_turn(lab)
+
+    def test_nor_does_one_that_is_emptied_first_as_by_cp(self):
+        lab = self.start(cores=2, set=["machine.spin_us=0"])
+        for name in ("lib1/libversion.so", "loader"):
+            os.truncate(self.root / name, 0)
+        self.assert_runs(1)
+        self.reboot_each_in_turn(lab)
+
+    def test_a_server_still_finds_its_librarys_path_in_its_memory_map(self):
+        self.start()
+        self.client.sendall(b"m")
+        self.assertEqual(self.client.recv(1024).decode(), f"{self.root}/lib1/libversion.so\n")
+
+    def test_machines_join_again_once_equal_files_are_in_a_folder_with_a_longer_name(self):
+        current, long_name = self.root / "current", self.root.joinpath(*["long" * 60] * 12)
+        for release in (self.root / "short", long_name):
+            shutil.copytree(self.root / "lib1", release / "lib1")
+            shutil.copy(self.root / "server", release)
+        current.symlink_to("short")
+        lab = self.start_lab(guest=[str(current / "server")])
+        client = self.connect(lab, timeout_s=10)
+        current.unlink()
+        current.symlink_to(long_name)
+        for count, role in enumerate(("backup", "primary", "primary"), 1):
+            lab.kill(role)
+            client.sendall(b"?")
+            self.assertEqual(client.recv(1024).decode(), f"{count} 1 1 {self.root}/short/server\n")
+            lab.restart(20)
 
     def test_a_service_that_is_started_afresh_takes_the_new_files(self):
         lab = self.start()
@@ -267,8 +306,26 @@ class Updates(SystemTest):
         other = shutil.copy(self.root / "server", self.root / "other")
         with open(lab.layout.file("services/pair1.toml"), "a") as file:
             file.write(f'[guest]\ncommand = ["{other}"]\n')
-        with self.known_bug(13):
-            lab.wait_for("its files", lambda _: len(list(store.glob("*/list"))) > 1, 8)
+        lab.wait_for("its files", lambda _: len(list(store.glob("*/list"))) > 1, 8)
+
+    def test_and_of_a_program_that_is_installed_only_after_it_has_looked(self):
+        lab, spare, store = self.start_fleet()
+        (self.root / "server").unlink()
+        lab.wait_for("a failure", lambda _: "Cannot keep a copy" in lab.log(spare), 20)
+        self.install(2)
+        lab.wait_for("its files", lambda _: len(list(store.glob("*/list"))) > 1, 20)
+
+    def test_and_of_a_release_that_a_link_is_pointed_at(self):
+        for release in ("first", "second"):
+            shutil.copytree(self.root / "lib1", self.root / release / "lib1")
+            shutil.copy(self.root / "server", self.root / release)
+        link = self.root / "server"
+        link.unlink()
+        link.symlink_to("first/server")
+        lab, _, store = self.start_fleet()
+        (self.root / "new").symlink_to("second/server")
+        (self.root / "new").rename(link)
+        lab.wait_for("its files", lambda _: len(list(store.glob("*/list"))) > 1, 20)
 
     def test_a_fleets_spare_that_has_never_run_the_service_joins_it_after_an_update(self):
         lab, spare, _ = self.start_fleet()

@@ -50,12 +50,19 @@ void GuestOrigin::start(std::optional<launch::GuestProcess>& guest,
   has_started_ = false;
   is_of_copies_ = !options.copies.empty();
   const launch::GuestFiles files = guest->take_files();
-  name_ = files.empty() ? "" : prefix_ + contents_name(files);
+  if (files.empty()) {
+    name_.clear();
+  } else {
+    name_ = is_of_copies_ ? chosen_ : prefix_ + paths_name(files) + "-" + contents_name(files);
+  }
   tried_.insert(name_);
   updates_ = std::make_shared<launch::UpdateWatch>();
   for (size_t index = 0; index < files.size(); ++index) {
-    if (files[index].is_elf())
-      updates_->add(path_on_disk(files, index, options), files[index].digest());
+    const launch::GuestFile& file = files[index];
+    if (!file.is_elf()) continue;
+    // Where the program really is decides what $ORIGIN means.
+    updates_->add(path_on_disk(files, index, options), file.digest(),
+                  index == launch::kProgramFile ? file.path() : "");
   }
   keep(files);
   held_ = name_.empty() ? Descriptor() : store_.hold(name_);

@@ -26,6 +26,8 @@ class GuestOrigin {
   // See GuestPort::fall_back_on_kept_files().
   bool fall_back();
 
+  // The present guest's files are known, and in the store.
+  bool has_kept_files() const { return held_ && !not_kept_; }
   // Whether prune() could remove anything.
   bool has_old_sets() const { return held_ && !store_.old_names(prefix_).empty(); }
   // Removes this server's sets but for the newest few, the present guest's, and those `in_use`. The

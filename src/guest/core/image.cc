@@ -8,6 +8,7 @@
 #include <charconv>
 #include <string_view>
 
+#include "guest/core/code_copies.h"
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
 #include "guest/core/protection.h"
@@ -127,7 +128,13 @@ void move_if_state(std::string_view line) {
     move_mapping(begin, begin, end, PROT_READ);
     note_loaded({begin, end, PROT_READ, true});
   } else {
-    note_loaded({begin, end, (permissions[0] == 'r' ? PROT_READ : 0) | (protection & PROT_EXEC)});
+    protection = (permissions[0] == 'r' ? PROT_READ : 0) | (protection & PROT_EXEC);
+    if (const size_t slash = line.find('/'); slash != line.npos && permissions[3] == 'p') {
+      uint64_t offset = 0;
+      std::from_chars(permissions + sizeof "rwxp", line.end(), offset, 16);
+      replace_with_copy(begin, end, protection, line.substr(slash), offset);
+    }
+    note_loaded({begin, end, protection});
   }
 }
 

@@ -1,4 +1,5 @@
-// Moves all of the process's writable memory into the memfd that it shares with the host.
+// Moves all of the process's writable memory into the memfd that it shares with the host. For the
+// rest, see code_copies.h.
 #pragma once
 
 #include <link.h>

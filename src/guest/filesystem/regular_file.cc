@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "guest/core/code_copies.h"
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
 #include "guest/core/memory_use.h"
@@ -41,9 +42,13 @@ long read_report(const Place& place, Node& copy) {
   MutableBytes block = machine().file_block;
   long fd = kernel(SYS_open, place.path.for_kernel(), O_RDONLY | O_NONBLOCK | O_NOCTTY);
   if (fd < 0) return fd;
+  const std::string_view path = place.path.view();
+  const bool is_map = path.starts_with("/proc/self/") && path.ends_with("maps");
   long result = 0;
   do {
     result = kernel(SYS_read, fd, block.data(), block.size());
+    if (result > 0 && is_map)
+      result = static_cast<long>(restore_paths_of_copies(block.first(result)));
     if (result > 0) result = copy.write(block.first(result), copy.size());
   } while (result > 0 && copy.size() <= kMaxReportBytes);
   kernel(SYS_close, fd);

@@ -16,6 +16,7 @@ namespace {
 using checkpoint::kPageBytes;
 
 constexpr size_t kLettersInName = 32;
+constexpr size_t kLettersForPaths = 8;
 // A little more than a guest can open in /proc.
 constexpr size_t kMostBytesOfProgram = 65 << 20;
 constexpr std::string_view kLinkText = "the same file as number ";
@@ -111,6 +112,12 @@ std::string contents_name(const GuestFiles& files) {
     if (file.is_elf()) all = digest_of(file.digest(), all);
   }
   return hex_of(all);
+}
+
+std::string paths_name(const GuestFiles& files) {
+  Digest all{};
+  for (const GuestFile& file : files) all = digest_of(file.path(), all);
+  return hex_of(all).substr(0, kLettersForPaths);
 }
 
 }  // namespace abreast::launch

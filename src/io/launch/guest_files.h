@@ -47,5 +47,8 @@ inline constexpr size_t kFirstOpenedFile = 2;
 std::string hex_of(const Digest& digest);
 // The same on every machine that has the same program and libraries.
 std::string contents_name(const GuestFiles& files);
+// Likewise, if it has them at the same paths. The loader keeps those, so they move all that
+// follows.
+std::string paths_name(const GuestFiles& files);
 
 }  // namespace abreast::launch

@@ -7,9 +7,10 @@
 
 namespace abreast::launch {
 
-void UpdateWatch::add(std::filesystem::path path, const Digest& digest) {
+void UpdateWatch::add(std::filesystem::path path, const Digest& digest,
+                      std::filesystem::path real_path) {
   const std::lock_guard lock(mutex_);
-  files_.push_back({std::move(path), digest});
+  files_.push_back({std::move(path), digest, std::move(real_path)});
 }
 
 std::vector<std::string> UpdateWatch::replaced() {
@@ -29,7 +30,10 @@ std::vector<std::string> UpdateWatch::replaced() {
       }
     } catch (const Error&) {  // The next call tries again.
     }
-    if (file.is_replaced) paths.push_back(file.path);
+    std::error_code unknown;
+    const bool has_moved =
+        !file.real_path.empty() && canonical(file.path, unknown) != file.real_path && !unknown;
+    if (file.is_replaced || has_moved) paths.push_back(file.path);
   }
   return paths;
 }

@@ -11,7 +11,8 @@ namespace abreast::launch {
 // Any thread may use it.
 class UpdateWatch {
  public:
-  void add(std::filesystem::path path, const Digest& digest);
+  // With `real_path`, an equal file that links lead to at another path counts as different.
+  void add(std::filesystem::path path, const Digest& digest, std::filesystem::path real_path);
   // Those that are gone or different. It reads only those that have changed since the last call.
   std::vector<std::string> replaced();
 
@@ -21,6 +22,7 @@ class UpdateWatch {
   struct Watched {
     std::filesystem::path path;
     Digest digest;
+    std::filesystem::path real_path;
     std::optional<Version> version;
     bool is_replaced = false;
   };

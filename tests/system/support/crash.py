@@ -19,7 +19,7 @@ def _ptrace(request, pid, data=None):
 
 def _libc_address(pid):
     lines = Path(f"/proc/{pid}/maps").read_text().splitlines()
-    return int(next(line for line in lines if line.endswith("/libc.so.6")).split("-")[0], 16)
+    return int(next(line for line in lines if "/libc.so.6" in line).split("-")[0], 16)
 
 
 def crash(pid, signal_number):
