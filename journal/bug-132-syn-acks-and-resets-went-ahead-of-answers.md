@@ -11,10 +11,19 @@ so it has no budget. It waits for room, and takes turns with the answers, which 
 
 At first the repeats of real connections' resets waited in that queue too, and a tester found that 2,679 of 15,000 were then dropped, which brought bug 52 back. They leave at once again.
 
-**Open.** The SYN-ACKs that timers repeat still leave at once, five for each SYN that is never completed. With that limit of 10,000 frames, 6,000 SYNs a second from new ports kept others waiting for 2.3 s.
-They could wait their turn too, but that would change how dials come through a takeover, and was not tried.
-All stray resets share one queue, so under a flood of 30,000 a second other clients' dials to a closed port were refused seconds late.
+**The rest.** The SYN-ACKs that timers repeat still left at once, five for each SYN that is never completed. With that limit of 10,000 frames, 6,000 SYNs a second from new ports kept others waiting for 2.3 s.
+And all stray resets shared one queue, so under a flood of 30,000 a second other clients' dials to a closed port were refused seconds late.
+
+Putting those repeats among the answers would not do, since the first SYN-ACKs alone can outrun the outlet. So one rule now covers all that a stranger can draw: of a full outlet, SYN-ACKs and stray resets together get one frame
+for each turn of the real connections. Within that, [addresses take turns](../src/protocol/lockstep/fair_queue.h), and timers' repeats go after first SYN-ACKs. A SYN-ACK that both guests have forgotten by its turn is not sent.
+
+| about 13,000 SYNs a second for 4 s, one run each | an open connection's longest wait, s | a dial just afterwards, s |
+|---|---|---|
+| before (`73d70db`) | 3.4 | 5.4 |
+| after | 0.11 | 0.15 |
 
 **Cost.** Beyond 500 repeated SYNs at once from one address, and 1,000 a second, a dial waits for the server's timer. Of more than 4,096 resets that wait for room, the rest are dropped, and asked for again by their clients.
+So are timers' SYN-ACKs beyond 4,096. A flood from forged addresses that fills the outlet still delays new dials, since nothing tells them from it, but no open connection.
 
-**Tests.** `Greedy.DrawsOnlyItsBudgetByRepeatingASyn` in [hostile_test.cc](../tests/guest/hostile_test.cc), and `SoDoesASynAckThatItDrew` and `StrayResetsWaitForRoomAndTakeTurnsWithAnswers` in [comparator_test.cc](../src/protocol/lockstep/comparator_test.cc), where the open part's test is expected to fail.
+**Tests.** `Greedy.DrawsOnlyItsBudgetByRepeatingASyn` in [hostile_test.cc](../tests/guest/hostile_test.cc), and `SoDoesASynAckThatItDrew` and `StrayResetsWaitForRoomAndTakeTurnsWithAnswers` in [comparator_test.cc](../src/protocol/lockstep/comparator_test.cc),
+with `ASynAckThatATimerRepeatsWaitsForRoomToo` and the `FloodedComparator` tests. `PacedFlood` in [test_security_clients.py](../tests/system/test_security_clients.py) is the table's.

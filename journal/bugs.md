@@ -145,7 +145,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 129 | [`abreast limits` failed against a replica of the release before](bug-129-limits-failed-against-an-older-replica.md) | fixed |
 | 130 | [`shutdown` of a Unix listener woke no thread in `accept`](bug-130-shutdown-of-a-unix-listener-woke-nobody.md) | fixed |
 | 131 | [A backup that was leaving kept its pair from repairing a rollback](bug-131-a-leaving-backup-blocked-the-repair-of-a-rollback.md) | fixed |
-| 132 | [Repeated SYN-ACKs and stray resets went ahead of every answer](bug-132-syn-acks-and-resets-went-ahead-of-answers.md) | **open**, wholly or in part |
+| 132 | [Repeated SYN-ACKs and stray resets went ahead of every answer](bug-132-syn-acks-and-resets-went-ahead-of-answers.md) | fixed |
 | 133 | [After a failover, `dlopen` loaded a linked library a second time](bug-133-a-linked-library-was-loaded-twice.md) | fixed |
 | 134 | [A fleet's spare used new credentials untried](bug-134-a-fleets-spare-used-new-credentials-untried.md) | **open**, wholly or in part |
 | 135 | [A new primary called its network full for good](bug-135-a-new-primary-called-its-network-full.md) | fixed |

@@ -342,6 +342,28 @@ TEST_F(OneClientMachine, CountsAsSilentThoughItFlapsItsWindows) {
   EXPECT_LE(last_flaps_repeats, 2 * (500 + 3 * 1000));  // its two budgets
 }
 
+TEST_F(Tcp, ConnectionsThatAcknowledgeAByteNowAndThenDrawOnlyTheirAddressesBudget) {
+  std::vector<Client> others;
+  for (uint32_t number = 2; number < 6002; ++number) {
+    Client& other = others.emplace_back(guest, number);
+    other.tuple.client = client.tuple.client;
+    other.connect();
+    other.send("a long enough answer\n");
+    guest.run();
+  }
+  ptrdiff_t last_rounds_repeats = 0;
+  for (size_t bytes = 1; bytes <= 6; ++bytes) {
+    for (Client& other : others) {
+      other.acknowledge(bytes);
+      guest.run();
+    }
+    last_rounds_repeats = std::ranges::count_if(
+        guest.wait(3s).packets, [](const Sent& sent) { return !sent.payload.empty(); });
+  }
+  EXPECT_GT(last_rounds_repeats, 0);
+  EXPECT_LE(last_rounds_repeats, 500 + 3 * 1000);
+}
+
 TEST_F(OneClientMachine, ThatStaysSilentIsSentOnlyItsBudgetAndIsSoonServedOnceItIsBack) {
   guest.wait(8s);
   EXPECT_LT(guest.wait(5s).packets.size(), 5600U);

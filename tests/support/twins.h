@@ -92,11 +92,13 @@ class Twins : private lockstep::Outlet {
 
   lockstep::Comparator& comparator() { return comparator_; }
   lockstep::Rewriter& rewriter(Side side) { return rewriters_[side]; }
-  void set_room(bool room) { room_ = room; }
+  void set_room(bool room) { room_frames_ = room ? SIZE_MAX : 0; }
+  // For so many in each release().
+  void set_room_for(size_t frames) { room_frames_ = frames; }
 
  private:
   void release(const wire::MacAddress& next_hop, const wire::Segment& segment) override;
-  bool has_room() const override { return room_; }
+  bool has_room() const override { return released_.size() < room_frames_; }
   lockstep::Rewriter make_rewriter();
   wire::Sequence first_of(Side side, const Flow& flow) const;
 
@@ -109,7 +111,7 @@ class Twins : private lockstep::Outlet {
   std::vector<Released> released_;
   Released last_;
   Time now_{1s};
-  bool room_ = true;
+  size_t room_frames_ = SIZE_MAX;
 };
 
 }  // namespace abreast::support

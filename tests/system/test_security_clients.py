@@ -5,6 +5,7 @@ import itertools
 import random
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from bench.watcher import memory_mib
 from lab.layout import CLIENT_ADDRESSES, FRONT, SERVICE_ADDRESS, SERVICE_PORT
@@ -158,6 +159,35 @@ class Hogs(ClientTest):
                 talk.read_download(hog, 1, range(1000))
                 hog.close()
         self.wait_tracked(lab, 0, timeout_s=20)
+
+
+class PacedFlood(ClientTest):
+    def test_syns_that_would_fill_the_limit_of_frames_keep_no_other_client_waiting(self):
+        lab = self.start_lab(set=["service.max_frames_per_s=10000"])
+        client = self.connect(lab, timeout_s=20)
+        talk.echo(client)
+        # Nobody has this address, so no RST ends the handshakes.
+        syns = [forge(("198.18.0.99", port)) for port in range(5000, 65_000)]
+
+        def flood():
+            with sender(lab) as send:
+                for first in range(0, len(syns), 150):
+                    for syn in syns[first : first + 150]:
+                        send(syn)
+                    time.sleep(0.01)
+
+        longest_s = 0
+        with ThreadPoolExecutor() as pool:
+            flooding = pool.submit(flood)
+            while not flooding.done():
+                began = time.monotonic()
+                talk.echo(client)
+                longest_s = max(longest_s, time.monotonic() - began)
+                time.sleep(0.05)
+            flooding.result()
+        began = time.monotonic()
+        talk.echo(self.connect(lab, timeout_s=20))
+        self.assertLess(max(longest_s, time.monotonic() - began), 2)
 
 
 # It asks for a short keepalive. Otherwise a silent client is borne with for a quarter of an hour.

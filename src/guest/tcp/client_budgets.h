@@ -16,6 +16,8 @@ namespace abreast::guest::tcp {
 
 class ClientBudgets {
  public:
+  static constexpr int kRepeatsEarned = 2;  // by a segment's ACK, as many as slow start sends
+
   // No more than a whole budget is ever asked for.
   bool can_afford(wire::Ipv4Address client, int64_t segments) const {
     return std::max(full_at_ns_[place_of(client)], now_ns()) +
@@ -38,7 +40,6 @@ class ClientBudgets {
  private:
   static constexpr int64_t kNsPerRepeat = kSecond / 1000;
   static constexpr int64_t kBurst = 500;
-  static constexpr int64_t kRepeatsEarned = 2;  // by a segment's ACK, as many as slow start sends
   static constexpr size_t kPlaces = 1024;
 
   // Keyed, so that no client can choose whose budget it shares.

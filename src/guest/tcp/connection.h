@@ -28,6 +28,8 @@ struct WheelTicks {
   int64_t lifetime = 0;
 };
 
+inline constexpr int kEarlySynPlaceBits = 13;
+
 class Connection final : public TcpSocket {
  public:
   long read(Buffers& buffers, int flags) override;
@@ -119,7 +121,8 @@ class Connection final : public TcpSocket {
   uint8_t retransmissions : 7 = 0;
   bool has_reopened : 1 = false;  // the client's window, since it last acknowledged anything
   uint8_t unanswered_checks = 0;
-  uint16_t early_syn_place = 0;
+  uint16_t early_syn_place : kEarlySynPlaceBits = 0;
+  uint16_t unearned_repeats : 3 = 0;  // by its timer: see credit_acknowledged()
   int64_t retransmit_at_ns = kNever;
   int64_t acknowledge_at_ns = kNever;
   int64_t quiet_since_ns = 0;

@@ -5,7 +5,7 @@
 namespace abreast::guest::tcp {
 namespace {
 
-constexpr size_t kMaxEarlySyns = 8192;
+constexpr size_t kMaxEarlySyns = size_t{1} << kEarlySynPlaceBits;
 
 std::array<EarlySyn, kMaxEarlySyns> early_syns;
 uint16_t latest_place = 0;

@@ -164,6 +164,7 @@ void accept_segment(Connection& connection, Segment& segment) {
   bool was_probed = connection.retransmissions != 0;
   bool was_recovering = (pcb.flags & TF_INFR) != 0;
   uint32_t acknowledged = pcb.lastack;
+  const int segments_queued = pcb.snd_queuelen;
   const uint32_t timed_since = pcb.rttest;
   const uint32_t timed_sequence = pcb.rtseq;
   if (tcp_ticks - pcb.rttest > kMaxTimedTicks) pcb.rttest = 0;  // an outage is no round trip
@@ -189,8 +190,10 @@ void accept_segment(Connection& connection, Segment& segment) {
   if (progressed || !awaits_progress(connection)) note_sign_of_life(connection);
   if (timed_since != 0 && precedes(timed_sequence, pcb.lastack))
     note_delivery(connection, timed_since);
-  if (progressed)
+  if (progressed) {
     client_budgets.on_acknowledged(connection.tuple.client, pcb.lastack - acknowledged, pcb.mss);
+    credit_acknowledged(connection, segments_queued - pcb.snd_queuelen);
+  }
   // Or a client that acknowledges nothing could flap its window, and never count as silent.
   if (progressed || (reopened && !connection.has_reopened))
     restart_retransmission_timer(connection);

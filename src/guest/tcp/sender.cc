@@ -133,6 +133,7 @@ void resend(Connection& connection) {
     transmit(connection);
   }
   restart_retransmission_timer(connection);
+  connection.unearned_repeats = 0;                                             // the fault was ours
   if (pcb.snd_wnd == 0 && !in_handshake(pcb)) connection.retransmissions = 1;  // that probe
   flush_later(connection);
 }

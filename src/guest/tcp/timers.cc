@@ -87,12 +87,11 @@ bool holds_back_repeat(const Connection& connection, bool backlog) {
          !delivery_clock.has_reached(connection.tuple.client, sent_by_ns + kAcksReorderByNs);
 }
 
-// A client with many connections can draw repeats by saying nothing at all. So once it has been
-// silent for long, each needs room in a budget for its address. Takes that room if there is some.
+// A client with many connections can draw repeats by saying nothing at all. So each has only a few
+// that are free, until it earns them back: see credit_acknowledged(). Any more need room in a
+// budget for its address. Takes that room if there is some.
 bool may_repeat_to_silent_client(const Connection& connection) {
-  if (connection.retransmissions < kRetransmissionsBeforeSilent ||
-      connection.pcb.state < ESTABLISHED)
-    return true;
+  if (connection.unearned_repeats < kRetransmissionsBeforeSilent) return true;
   if (!silent_client_budgets.can_afford(connection.tuple.client, 1)) return false;
   silent_client_budgets.spend(connection.tuple.client, 1);
   return true;
@@ -120,6 +119,9 @@ void check_transmission(Connection& connection, bool backlog) {
     retransmit(connection);
     repeat_budget.spend();
     if (connection.retransmissions < kEagerRetransmissions) ++connection.retransmissions;
+    if (connection.pcb.state >= ESTABLISHED &&
+        connection.unearned_repeats < kRetransmissionsBeforeSilent)
+      ++connection.unearned_repeats;
     connection.retransmit_at_ns = kNever;
   }
   if (connection.acknowledge_at_ns <= now_ns() && (connection.pcb.flags & TF_ACK_DELAY) != 0) {
@@ -210,12 +212,19 @@ void arm_transmission_timers(Connection& connection) {
                                std::min(connection.retransmit_at_ns, connection.acknowledge_at_ns));
 }
 
-void restart_retransmission_timer(Connection& connection) {
+void credit_acknowledged(Connection& connection, int segments) {
+  if (segments <= 0 || connection.unearned_repeats == 0) return;
   // However short its answer was, so that a client that is back soon gets all of them.
   if (connection.retransmissions >= kRetransmissionsBeforeSilent) {
     silent_client_budgets.on_acknowledged(connection.tuple.client, connection.pcb.mss,
                                           connection.pcb.mss);
+    --segments;
   }
+  connection.unearned_repeats -=
+      std::min<int>(connection.unearned_repeats, ClientBudgets::kRepeatsEarned * segments);
+}
+
+void restart_retransmission_timer(Connection& connection) {
   connection.retransmissions = 0;
   connection.retransmit_at_ns = kNever;
 }
@@ -227,6 +236,7 @@ bool is_silent_download(const Connection& connection) {
 
 void restart_silent_timer(Connection& connection) {
   connection.retransmissions = kRetransmissionsBeforeSilent;
+  connection.unearned_repeats = kRetransmissionsBeforeSilent;
   connection.retransmit_at_ns = kNever;
 }
 

@@ -9,6 +9,9 @@ namespace abreast::guest::tcp {
 
 // Starts or stops the retransmission and delayed-ACK timers, to suit what is outstanding.
 void arm_transmission_timers(Connection& connection);
+// The client has acknowledged so many whole segments, and each earns its connection two more
+// repeats by timer. A byte now and then earns none. Call it before the timer is restarted.
+void credit_acknowledged(Connection& connection, int segments);
 // Forgets the backoff. The timer starts afresh when it is next armed.
 void restart_retransmission_timer(Connection& connection);
 // Its client has acknowledged nothing for longer than any single failure lasts, and more than a few

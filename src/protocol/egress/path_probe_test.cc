@@ -5,6 +5,7 @@
 #include <functional>
 #include <random>
 
+#include "protocol/egress/way_changes.h"
 #include "support/known_bug.h"
 #include "support/scripted_environment.h"
 
@@ -68,7 +69,25 @@ TEST_F(PathProbeTest, NorIsAClientThatAnswersTheFirstOfEachPair) {
   EXPECT_EQ(run(10min, [&](const Ping&) { return pings_ % 2 == 1; }), 0s);
 }
 
-// Each change of way has all that is unacknowledged sent again, outside any budget.
+TEST_F(PathProbeTest, ANeighbourThatTellsThePingsApartDrawsOnlyAFewResends) {
+  WayChanges changes;
+  bool detours = false;
+  int resends = 0;
+  run(1min, [&](const Ping& ping) {
+    if (std::exchange(detours, probe_.has_found_a_break()) != probe_.has_found_a_break())
+      resends += changes.calls_for_resend(detours, now_) ? 1 : 0;
+    return is_primarys(ping) || detours;
+  });
+  EXPECT_EQ(resends, 4);
+
+  // That leaves a backup that nobody hears with its resends, there and back.
+  changes.note_cause(true);
+  EXPECT_TRUE(changes.calls_for_resend(true, now_));
+  EXPECT_TRUE(changes.calls_for_resend(false, now_));
+  EXPECT_FALSE(changes.calls_for_resend(true, now_));
+}
+
+// The pair is not protected during a detour.
 TEST_F(PathProbeTest, ANeighbourThatTellsThePingsApartCannotChangeTheWayAtWill) {
   int breaks_mended = 0;
   run(1min, [&](const Ping& ping) {

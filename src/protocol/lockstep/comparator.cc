@@ -34,11 +34,21 @@ void Comparator::update(Slot& slot, Change change) {
   }
   set_unsettled(slot, !connection.settled());
   if (connection.has_output()) {
-    ready_.add(slot);
-    if (ready_.is_backed_up() && connection.gains_nothing_by_waiting()) ready_.hasten(slot);
+    queue_output(slot);
   } else if (!slot.places.any() && connection.finished()) {
     close(slot);
   }
+}
+
+void Comparator::queue_output(Slot& slot) {
+  const Connection& connection = slot.connection;
+  if ((ready_.is_backed_up() || !syn_acks_.empty()) && connection.has_only_syn_ack()) {
+    if (slot.places.any()) return;
+    slot.places.in_syn_acks = true;
+    return syn_acks_.add(connection.tuple().client, &slot);
+  }
+  ready_.add(slot);
+  if (ready_.is_backed_up() && connection.gains_nothing_by_waiting()) ready_.hasten(slot);
 }
 
 void Comparator::take(Side side, const Report& report, Bytes payload, Time made_at) {
@@ -57,8 +67,12 @@ void Comparator::take(Side side, const Report& report, Bytes payload, Time made_
   }
   Slot* slot = find_or_open(side, report);
   if (slot == nullptr) return;
-  if (side == kPrimary && report.is_drawn != 0 && drawn_.size() < kMaxDrawnRepeats) {
-    drawn_.push_back({report, {payload.begin(), payload.end()}, ready_.turns_given()});
+  if (side == kPrimary && report.is_drawn != 0) {
+    if (drawn_.size() < kMaxDrawnRepeats)
+      drawn_.push_back({report, {payload.begin(), payload.end()}, ready_.turns_given()});
+  } else if (side == kPrimary && report.has(wire::kSyn) && slot->connection.has_released_syn() &&
+             !wire::is_dialled(report.incarnation)) {
+    repeated_syn_acks_.add_if_room(report.tuple.client, report, kMaxRepeatedSynAcks);
   }
   update(*slot, [&](Connection& connection) {
     // What a promoted guest had sent counts as released, and it is about to send that again.
@@ -117,6 +131,8 @@ void Comparator::promote_backup() {
   trust_timestamps();
   ready_ = {};
   drawn_.clear();
+  syn_acks_ = {};
+  repeated_syn_acks_ = {};
   measures_ = {};
   for (Slot& slot : slots_) {
     slot.places = {};
@@ -134,30 +150,55 @@ void Comparator::promote_backup() {
 
 void Comparator::release(Time now) {
   release_drawn_repeats();
-  ready_.serve(
-      now, [&] { return outlet_.has_room(); },
-      [&](Slot& slot) {
-        size_t frames = 0;
-        update(slot, [&](Connection&) { frames = release_one(slot, now); });
-        release_drawn_repeats();
-        // Anybody can draw these, so they get no more of a full outlet than the answers do.
-        stray_resets_.release(outlet_, 1);
-        return frames;
-      });
-  stray_resets_.release(outlet_, SIZE_MAX);
+  // Room may come one frame at a time, so the strangers' turn is kept until there is some.
+  auto has_room = [&] {
+    if (!outlet_.has_room()) return false;
+    if (!std::exchange(is_strangers_turn_, false)) return true;
+    release_to_a_stranger(now);
+    return outlet_.has_room();
+  };
+  ready_.serve(now, has_room, [&](Slot& slot) {
+    size_t frames = 0;
+    update(slot, [&](Connection&) { frames = release_one(slot, now); });
+    release_drawn_repeats();
+    stray_resets_.release_repeats(outlet_);
+    is_strangers_turn_ = has_output_for_strangers();
+    return frames;
+  });
+  stray_resets_.release_repeats(outlet_);
+  while (ready_.empty() && has_output_for_strangers() && outlet_.has_room()) {
+    is_strangers_turn_ = false;
+    release_to_a_stranger(now);
+  }
+}
+
+// A flood of SYNs draws many times as many repeats as first SYN-ACKs, so those go last. A real
+// client that has missed its SYN-ACK repeats its SYN, and what that draws doesn't wait here.
+void Comparator::release_to_a_stranger(Time now) {
+  is_resets_turn_ = !is_resets_turn_ || (syn_acks_.empty() && repeated_syn_acks_.empty());
+  if (is_resets_turn_ && stray_resets_.has_output()) {
+    stray_resets_.release_one(outlet_);
+  } else if (!syn_acks_.empty()) {
+    Slot& slot = *syn_acks_.take();
+    slot.places.in_syn_acks = false;
+    update(slot, [&](Connection&) { release_one(slot, now); });
+  } else if (!repeated_syn_acks_.empty()) {
+    resend(repeated_syn_acks_.take(), {});
+  }
 }
 
 void Comparator::release_drawn_repeats() {
   for (;
        !drawn_.empty() && drawn_.front().after_turn <= ready_.turns_served() && outlet_.has_room();
        drawn_.pop_front()) {
-    const DrawnRepeat& repeat = drawn_.front();
-    Slot* slot = find(repeat.report.incarnation);
-    if (slot == nullptr) continue;
-    update(*slot, [&](Connection& connection) {
-      connection.resend(repeat.report, repeat.payload, outlet_);
-    });
+    resend(drawn_.front().report, drawn_.front().payload);
   }
+}
+
+void Comparator::resend(const Report& report, Bytes payload) {
+  Slot* slot = find(report.incarnation);
+  if (slot == nullptr) return;
+  update(*slot, [&](Connection& connection) { connection.resend(report, payload, outlet_); });
 }
 
 // Says about how many frames that took.

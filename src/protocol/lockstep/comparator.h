@@ -12,6 +12,7 @@
 #include "base/histogram.h"
 #include "base/sharded_map.h"
 #include "protocol/lockstep/connection.h"
+#include "protocol/lockstep/fair_queue.h"
 #include "protocol/lockstep/release_queue.h"
 #include "protocol/lockstep/stray_resets.h"
 
@@ -47,12 +48,12 @@ class Comparator {
   // Sends what has been agreed, as far as the outlet has room. Only call it with a lease.
   void release(Time now = {});
   bool has_output() const {
-    return !ready_.empty() || !drawn_.empty() || stray_resets_.has_output();
+    return !ready_.empty() || !drawn_.empty() || has_output_for_strangers();
   }
   // How long the first connection that the last release() had no room for had been waiting.
   Duration release_wait() const { return ready_.wait(); }
   // All that either side has produced has been agreed and released.
-  bool at_rest() const { return ready_.empty() && unsettled_.empty(); }
+  bool at_rest() const { return ready_.empty() && syn_acks_.empty() && unsettled_.empty(); }
 
   // Looks for connections that wait although neither replica is behind or wrong: one side's TCP
   // has timed out and the other's hasn't, say. Call it every few tens of milliseconds.
@@ -114,7 +115,9 @@ class Comparator {
  private:
   static constexpr Duration kStuckAfter = 300ms;
   static constexpr size_t kMaxDivergences = 256;
-  static constexpr size_t kMaxDrawnRepeats = 4096;  // the guest's timers make up for any more
+  // The guest's timers make up for any more.
+  static constexpr size_t kMaxDrawnRepeats = 4096;
+  static constexpr size_t kMaxRepeatedSynAcks = 4096;
   static constexpr uint32_t kNowhere = UINT32_MAX;
 
   enum class Copy : uint8_t { kNone, kCurrent, kStale };
@@ -162,7 +165,13 @@ class Comparator {
   Slot* find(Incarnation incarnation) const;  // or null
   void close(Slot& slot);
   static Summary news_of(const Slot& slot);
+  void queue_output(Slot& slot);
   void release_drawn_repeats();
+  bool has_output_for_strangers() const {
+    return !syn_acks_.empty() || !repeated_syn_acks_.empty() || stray_resets_.has_output();
+  }
+  void release_to_a_stranger(Time now);
+  void resend(const Report& report, Bytes payload);
   size_t release_one(Slot& slot, Time now);
   void set_unsettled(Slot& slot, bool unsettled);
 
@@ -174,6 +183,12 @@ class Comparator {
   ShardedMap<Incarnation, Slot*> index_;
   ReleaseQueue<Slot> ready_;
   std::deque<DrawnRepeat> drawn_;
+  // Anybody can draw a SYN-ACK or a stray RST. So of a full outlet, strangers get one frame for
+  // each turn of the connections in `ready_`, and whatever those leave.
+  FairQueue<Slot*> syn_acks_;  // first ones, and only if the outlet was full
+  FairQueue<Report> repeated_syn_acks_;
+  bool is_strangers_turn_ = false;
+  bool is_resets_turn_ = false;  // within that
   std::vector<Unsettled> unsettled_;
   std::array<std::deque<Expectation>, 2> expected_of_;
   std::array<std::vector<Slot*>, 2> with_unsent_;  // at some time in each side's present batch

@@ -3,7 +3,6 @@
 
 #include <gmock/gmock.h>
 
-#include "support/known_bug.h"
 #include "support/twins.h"
 
 namespace abreast::lockstep {
@@ -81,8 +80,66 @@ TEST_F(ComparatorTest, ASynAckThatATimerRepeatsWaitsForRoomToo) {
   Flow dialled = twins.open(nth_flow(1));
   twins.set_room(false);
   twins.both_send(dialled, kSynAck);
-  const Lines released = twins.release();
-  known_bug(132, [&] { EXPECT_EQ(released, Lines{}); });
+  EXPECT_EQ(twins.release(), Lines{});
+  twins.set_room(true);
+  EXPECT_EQ(twins.release(), Lines{"SYN"});
+}
+
+// The outlet has room for one frame at a time.
+class FloodedComparator : public ComparatorTest {
+ protected:
+  FloodedComparator() {
+    twins.set_room(false);
+    twins.both_send(flow, {.text = "a"});
+    twins.release();
+  }
+  // How many frames leave before the first for `tuple`.
+  int frames_before(const wire::Tuple& tuple) {
+    for (int frames = 0; frames < 100; ++frames) {
+      twins.set_room_for(1);
+      const auto released = twins.release_segments();
+      if (!released.empty() && released.front().tuple == tuple) return frames;
+    }
+    return INT_MAX;
+  }
+  static Flow from_elsewhere(Flow other) {
+    other.tuple.client.value += 1 << 20;
+    return other;
+  }
+};
+
+TEST_F(FloodedComparator, SynsFromOneAddressDelayNeitherAnswersNorOtherDials) {
+  for (uint32_t number = 1; number < 5000; ++number) {
+    Flow half_open = nth_flow(number);
+    half_open.tuple.client = flow.tuple.client;
+    twins.both_send(half_open, kSynAck);
+  }
+  EXPECT_EQ(frames_before(flow.tuple), 0);
+  twins.both_send(flow, {.at = 1, .text = "b"});
+  EXPECT_LE(frames_before(flow.tuple), 1);
+  const Flow other = from_elsewhere(nth_flow(5000));
+  twins.both_send(other, kSynAck);
+  EXPECT_LE(frames_before(other.tuple), 1);
+}
+
+TEST_F(FloodedComparator, NorDoAnswersKeepADialOut) {
+  std::vector<Flow> busy;
+  twins.set_room(true);
+  for (uint32_t number = 1; number < 200; ++number) busy.push_back(twins.open(nth_flow(number)));
+  twins.set_room(false);
+  for (const Flow& each : busy) twins.both_send(each, {.text = "answer"});
+  twins.release();
+  twins.both_send(nth_flow(200), kSynAck);
+  EXPECT_LE(frames_before(nth_flow(200).tuple), 1);
+}
+
+TEST_F(FloodedComparator, OneAddressesStrayResetsDelayNoOthers) {
+  for (int each = 0; each < 5000; ++each) {
+    for (Side side : {kPrimary, kBackup}) send_stray_reset(side);
+  }
+  const Report other{.tuple = from_elsewhere(flow).tuple, .flags = wire::kRst};
+  for (Side side : {kPrimary, kBackup}) twins.comparator().take(side, other, {});
+  EXPECT_LE(frames_before(other.tuple), 2);
 }
 
 TEST_F(ComparatorTest, RepeatsWaitForRoomAndMergeAndLeaveOnceWithNewBytes) {

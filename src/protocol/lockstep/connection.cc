@@ -106,7 +106,7 @@ void Connection::take(Side side, const Report& report, Bytes payload, Outlet& ou
   if (!released_.opened) return;
   if (syn) {
     options_ = report.options;
-    if (report.is_drawn == 0) outlet.repeat(next_hop_, segment(wire::kSyn, start, {}));
+    if (dialled_ && report.is_drawn == 0) outlet.repeat(next_hop_, segment(wire::kSyn, start, {}));
   } else if (!empty && report.is_drawn == 0) {
     if (auto part = released_part(report, payload))
       repeats_.add(part->start, part->payload, part->fin, mss_);
@@ -381,8 +381,10 @@ void Connection::release(Outlet& outlet) {
   // A promoted guest may get the answer to its predecessor's SYN before its own has left.
   if (dialled_ && released_.ack != 0) released_.opened = true;
   if (!released_.opened) {
+    // Under a flood the guests forget handshakes, and the queue for the outlet must keep up.
+    const bool is_forgotten = has_only_syn_ack() && both(&Stream::closed);
     released_.opened = true;
-    send(wire::kSyn, released_.data_end - 1, {}, outlet);
+    if (!is_forgotten) send(wire::kSyn, released_.data_end - 1, {}, outlet);
     ack_owed = false;
   }
 

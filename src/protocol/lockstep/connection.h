@@ -38,8 +38,8 @@ class Connection {
   Summary summary(Incarnation name) const;
 
   // If the primary sends released bytes again, they leave with the next release(), unless the
-  // client drew them. Those are for the caller to resend() in their turn. Any other SYN goes
-  // straight to `outlet`.
+  // client drew them. Those, and a SYN-ACK, are for the caller to resend() in their turn. The SYN
+  // of a dial goes straight to `outlet`.
   void take(Side side, const Report& report, Bytes payload, Outlet& outlet);
   // Sends as much of a report of the primary's as has been released before.
   void resend(const Report& report, Bytes payload, Outlet& outlet);
@@ -70,6 +70,12 @@ class Connection {
   }
 
   bool has_output() const;
+  // Nothing has left, and the guests have sent nothing else.
+  bool has_only_syn_ack() const {
+    return !released_.opened && !dialled_ && agreed_end() == released_.data_end &&
+           !both(&Stream::fin) && !both(&Stream::reset);
+  }
+  bool has_released_syn() const { return released_.opened; }
   // What it has to release, or to acknowledge, is nearly a segment's worth, or is the last that it
   // will. A client that makes up for a loss sends as many whole requests as fit one segment.
   bool gains_nothing_by_waiting() const {

@@ -17,8 +17,9 @@ namespace abreast::lockstep {
 struct ReleasePlaces {
   bool in_turn = false;
   bool in_full = false;
+  bool in_syn_acks = false;  // which is the Comparator's
 
-  bool any() const { return in_turn || in_full; }
+  bool any() const { return in_turn || in_full || in_syn_acks; }
 };
 
 // An `Entry` has `ReleasePlaces places`, and must stay where it is while it has any.

@@ -1,6 +1,17 @@
 #include "protocol/lockstep/stray_resets.h"
 
 namespace abreast::lockstep {
+namespace {
+
+void send(const Report& report, Outlet& outlet) {
+  wire::Segment segment = segment_to(report.tuple);
+  segment.sequence = report.sequence;
+  segment.ack = report.ack;
+  segment.flags = report.flags & (wire::kRst | wire::kAck);
+  outlet.repeat(report.next_hop, segment);  // its client may have missed the first
+}
+
+}  // namespace
 
 void StrayResets::take(Side side, uint64_t batch, const Report& report) {
   std::deque<Waiting>& theirs = waiting_[other(side)];
@@ -26,25 +37,18 @@ void StrayResets::follow_primary() {
 }
 
 void StrayResets::agree(const Report& report) {
-  if (agreed_.size() < kMostWaiting) agreed_.push_back(report);
+  agreed_.add_if_room(report.tuple.client, report, kMostWaiting);
 }
 
 void StrayResets::repeat(const Report& report) {
   if (repeats_.size() < kMostWaiting) repeats_.push_back(report);
 }
 
-void StrayResets::release(Outlet& outlet, size_t count) {
-  auto send = [&](const Report& report) {
-    wire::Segment segment = segment_to(report.tuple);
-    segment.sequence = report.sequence;
-    segment.ack = report.ack;
-    segment.flags = report.flags & (wire::kRst | wire::kAck);
-    outlet.repeat(report.next_hop, segment);  // its client may have missed the first
-  };
-  std::ranges::for_each(repeats_, send);
+void StrayResets::release_repeats(Outlet& outlet) {
+  for (const Report& report : repeats_) send(report, outlet);
   repeats_.clear();
-  for (; count > 0 && !agreed_.empty() && outlet.has_room(); --count, agreed_.pop_front())
-    send(agreed_.front());
 }
+
+void StrayResets::release_one(Outlet& outlet) { send(agreed_.take(), outlet); }
 
 }  // namespace abreast::lockstep

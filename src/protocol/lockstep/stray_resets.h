@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "protocol/lockstep/connection.h"
+#include "protocol/lockstep/fair_queue.h"
 
 namespace abreast::lockstep {
 
@@ -18,8 +19,9 @@ class StrayResets {
   // Of a connection whose end was agreed. It needs no twin, and it waits for no room, since its
   // client may be idle and never ask again. Whoever repeats many paces them.
   void repeat(const Report& report);
-  // Sends those, and at most `count` of the others, as far as there is room.
-  void release(Outlet& outlet, size_t count);
+  void release_repeats(Outlet& outlet);
+  // One of the others. Only if it has_output().
+  void release_one(Outlet& outlet);
   bool has_output() const { return !agreed_.empty(); }
   bool holding() const { return !waiting_[kPrimary].empty(); }
 
@@ -35,7 +37,7 @@ class StrayResets {
 
   std::array<std::deque<Waiting>, 2> waiting_;
   std::vector<Report> repeats_;
-  std::deque<Report> agreed_;
+  FairQueue<Report> agreed_;
 };
 
 }  // namespace abreast::lockstep

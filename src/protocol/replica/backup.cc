@@ -202,8 +202,8 @@ void Backup::choose_way() {
   if (std::exchange(detours_, detours)) detour_ended_at_ = replica_.clocks.now;
 }
 
-// The comparator holds no repeat of a SYN. But after a pause of the primary's its guest's timers
-// fire at once, ahead of the next lease, so under a stutter each would be lost.
+// The comparator holds no repeat of a dial's SYN. But after a pause of the primary's its guest's
+// timers fire at once, ahead of the next lease, so under a stutter each would be lost.
 void Backup::repeat(const wire::MacAddress& next_hop, const wire::Segment& segment) {
   if (replica_.egress.has_lease())
     return detours_ ? detour(next_hop, segment, true) : replica_.egress.repeat(next_hop, segment);

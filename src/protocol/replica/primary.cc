@@ -181,6 +181,7 @@ Time Primary::send_heartbeat() {
 Time Primary::probe_delivery() {
   const DeliveryProbe::Situation situation = delivery_situation();
   delivery_probe_.advance(situation);
+  way_changes_.note_cause(delivery_probe_.wants_detour());
   PathProbe& paths = replica_.path_probe;
   const auto ping =
       paths.advance({.now = situation.now,
@@ -574,8 +575,11 @@ void Primary::on_ack(const HeartbeatAck& ack) {
   if (ack.vitals.hears_only_partner != 0) replica_.gateway_probe.shun_neighbour();
   replica_.echo_probe.on_news(ack.echo, true);
   if (ack.spare == Warmth::kWarm) replica_.other_spare_fed_at = replica_.clocks.now;
-  if (changes_way && replica_.outflow.discards() && switchover_phase_ == SwitchoverPhase::kNone)
+  way_changes_.note_cause(forces_detour(ack.obstacle));
+  if (changes_way && replica_.outflow.discards() && switchover_phase_ == SwitchoverPhase::kNone &&
+      way_changes_.calls_for_resend(ack.detours != 0, replica_.clocks.awake)) {
     owed_batch_ = owed_batch_.value_or(0) | wire::Batch::kResend;
+  }
 }
 
 bool Primary::on_progress(const Progress& progress) {

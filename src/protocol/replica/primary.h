@@ -4,6 +4,7 @@
 #pragma once
 
 #include "protocol/egress/rto_recovery.h"
+#include "protocol/egress/way_changes.h"
 #include "protocol/replica/checkpointer.h"
 #include "protocol/replica/dial_back.h"
 #include "protocol/replica/hold_timer.h"
@@ -123,6 +124,7 @@ class Primary : public Role {
   lockstep::Comparator& comparator_;
   RtoRecovery rto_recovery_{comparator_, replica_.primary_heard_at};
   DeliveryProbe delivery_probe_{random_number(replica_.environment)};
+  WayChanges way_changes_;
   Parting backups_parting_{replica_.settings.guest_timeout};
   std::optional<Peer> peer_;
   std::optional<Checkpointer> checkpointer_;  // once the peer has said hello
