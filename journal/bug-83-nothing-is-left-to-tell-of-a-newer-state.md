@@ -11,6 +11,7 @@ The backup's memory, every member's disk, and every answer that any machine can 
 
 The revival at a copy takes three runs, in which the two machines share no network. In the first the primary is dead, and the backup must take over. In the second the backup is dead and etcd has lost the record, and the operator's revival must work.
 In the third the backup is told all that it is in the first, and the primary and its operator all that they are in the second. Only the operator can tell, by looking: the command names the silent replica, and says to restart it.
+So the simulator must excuse such a run, and does so only where that run's own facts show that nothing could have warned the backup.
 
 | tried | why it is no fix |
 |---|---|
@@ -28,6 +29,7 @@ The argument needs the runs to be the same in everything. Where they differ a li
 | `etcdctl snapshot restore` has given the cluster another ID, or kept that and [begun the log again](../src/io/etcd/etcd_log.h) | A replica with a partner gives up its record. The term was tried first, but it is often the same as before. |
 | A machine that it knows has lost its state, but has seen a later record | That machine tells the record, which it [keeps on its disk](../src/daemon/loop/kept_record.h), and the stale replica stays silent. |
 | The newer replica took the address, and the stale one heard the announcement on the clients' network | If that came a second or more into its gap, no lease of its own explains it. With a partner it stays silent. Without one it restores a lost record only by `--revive`. |
+| Two primaries, each with its own etcd, come to hear each other's announcements | Each asks the machines that it knows, and the one that the revival has overtaken falls silent. |
 | The primary that is about to be revived can be asked, though its heartbeats aren't heard | Its testimony says that it has lost its record, and the backup gives up its own. |
 | The newer replica is of a history that was created on an empty etcd, on a machine of the old record, and can reach only etcd | Its notice says that it has found the old record, which names an earlier life of its machine. The stale replica stays silent. |
 | The same, but on other machines | Nothing. The two histories know nothing of each other, so the stale replica is told just what a sound one is when a replica of an older history wakes. Only wall clocks could order them. |
@@ -37,13 +39,19 @@ A fleet's machine tells it only while it works for that service. And a replica w
 
 At first a lone primary too stayed silent after an announcement, though etcd showed its record. That was undone: one ARP frame from any neighbour, during an outage of etcd, stopped it for good, and all that it guarded against was a revival beside a living primary followed by a rollback.
 
-A replica looks for that evidence only after a gap of a second. In one run of nine, the lab paused a backup, replaced it, killed its primary and restored etcd by `etcdctl` within 0.9 s, and that backup took over with its old state.
-That is open, and has no test of its own. The test of such a restoration now makes the gap last for a second.
+At first a replica looked for that evidence only after a gap of a second. In one run of nine, the lab paused a backup, replaced it, killed its primary and restored etcd by `etcdctl` within 0.9 s, and that backup took over with its old state.
+Now two signs count however short the gap. Members that start again from copied folders are in a new term, and an answer in a new term vouches for nobody until the partner has spoken, or everybody has been asked.
+And `etcdctl` begins the log again, which is looked at beside each swap, and beside the write that prepares for one.
+All members' virtual machines, reverted within a second, show neither sign. The replica is then told just what it is in an ordinary takeover, and to ask first would add half a second to each of those.
+
+A joiner's acks also ended its primary's gap, and with that the meaning of an announcement, though a joiner knows only what its primary has sent it. Only a partner's word counts now. That was found by reading.
 
 **Cost.** A backup whose primary is lost needs `--revive` after `etcdctl snapshot restore`, even if the snapshot had everything. So does one whose partner is lost, or a lone one whose record is, if some other host announces the service's address during its gap: ARP can be forged.
+A takeover that meets an election of etcd's waits up to 0.5 s more for the silent partner, until about 0.9 s after the fault. Each swap costs two more requests, which run beside it.
 A replica of a pair asks one member for its status every 10 s, and after a gap each member, which takes one more round trip. Each machine has one more thread and one small file. A testimony has three more fields.
 
 Before restoring etcd from a snapshot, stop any replica that has been out of touch since it was taken.
 
 **Tests.** `BackupServesNoOldStateEvenIfNothingIsLeftOfTheNewer` and `RevivalAtACopyTest.NorIfTheTwoShareNothing` in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc) are expected to fail. The simulator counts such runs, and the model has `limit_any_snapshot`.
+The short gaps have `HoweverBrieflyItHasSleptIfTheArbiterWasRestarted` and the two after it, and `DecisiveWriteIsNotConfirmedByAnEtcdThatWasRestored`; the joiner has `JoinersAcksProveNothingOfALonePrimarysState`. The simulator runs that code, but has no check of its own for it.
 The table's rows have tests in the same file, in [etcd_test.cc](../src/io/etcd/etcd_test.cc) and in [test_old_states.py](../tests/system/test_old_states.py), and `sim_catches_later_record_forgotten`.

@@ -204,12 +204,10 @@ class Members(CounterTest):
         self.assert_silent(lab, 1)
 
     def test_however_briefly_it_has_slept(self):
-        """It shows only if all of that takes under a second."""
+        """That takes under a second only now and then."""
         lab, _ = self.restore_by_etcdctl_while_the_backup_sleeps(extra_sleep_s=0)
         time.sleep(4)
-        serves = lab.status()["serving"]
-        with self.known_bug(83):
-            self.assertFalse(serves)
+        self.assertFalse(lab.status()["serving"])
 
 
 class Commands(CounterTest):

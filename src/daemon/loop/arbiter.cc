@@ -87,6 +87,7 @@ io::EtcdRequest to_etcd(const config::Config& config, const replica::ArbiterRequ
   asked.least_tally = request.least_tally;
   asked.most_tally = request.most_tally;
   asked.send_by = request.send_by;
+  asked.checks_log = request.is_decisive;
   return asked;
 }
 
@@ -107,8 +108,9 @@ replica::ArbiterReply from_etcd(uint64_t id, io::EtcdReply reply) {
                  std::move(reply.peers)};
   }
   // `etcdctl snapshot restore` counts terms from 1 again, so one of a single digit may be that of a
-  // restored etcd although it hasn't changed. It then passes for a new one each time.
-  told.term = fmt::format("{}/{}/{}", reply.cluster, reply.term, reply.term.size() > 1 ? 0 : id);
+  // restored etcd although it hasn't changed.
+  told.term = fmt::format("{}/{}", reply.cluster, reply.term);
+  told.term_may_recur = reply.term.size() <= 1;
   for (auto& [key, value] : reply.listing) {
     if (is_notice(key)) {
       told.notices.push_back(std::move(value));

@@ -143,6 +143,15 @@ void Etcd::ask_progress(const std::string& url, const std::function<void()>& don
               });
 }
 
+void Etcd::check_log(Call& call) {
+  if (!call.request.checks_log || !call.request.most_tally || !log_.is_known()) return;
+  call.check = std::make_shared<LogCheck>();
+  ask_progress(call.member->url, [check = call.check] {
+    check->is_over = true;
+    if (check->then) std::exchange(check->then, nullptr)();
+  });
+}
+
 // Passes `reply` on. Only a writer with a tally, which is a replica of a pair, needs the log.
 void Etcd::follow_log(const Call& call, Reply reply) {
   const bool is_done = reply.outcome == Reply::Outcome::kDone;
@@ -151,6 +160,25 @@ void Etcd::follow_log(const Call& call, Reply reply) {
       reply.is_restored = log_.has_begun_again();
       finished_.emplace_back(id, std::move(reply));
     });
+  }
+  const Request& request = call.request;
+  // So a pair learns of a restoration at once, and can repair it while it is still a pair.
+  if (request.most_tally && reply.outcome == Reply::Outcome::kUnknown)
+    progress_is_due_at_ = Time::min();
+  // A refusal too can show that a swap has been made.
+  if (request.most_tally && reply.value == request.new_value) {
+    if (call.check && !call.check->is_over) {
+      call.check->then = [this, reply, id = call.id, request, member = call.member] {
+        follow_log({.id = id, .request = request, .member = member}, reply);
+      };
+      return;
+    }
+    if (log_.has_begun_again() && log_.was_last_written(request.expected_value)) {
+      finished_.emplace_back(call.id, Reply{.error = "it has been restored from a snapshot",
+                                            .members = voters().size(),
+                                            .is_restored = true});
+      return;
+    }
   }
   if (is_done && !call.request.tally_key.empty()) {
     if (log_.on_written(call.request.new_value)) progress_is_due_at_ = Time::min();
@@ -294,6 +322,7 @@ void Etcd::ask(CallPosition call) {
     if (response.status != kSuccess) return fail(call, response);
     finish(call, decode_reply(call->request.kind, response.body));
   });
+  check_log(*call);
 }
 
 void Etcd::fail(CallPosition call, const HttpClient::Response& response) {

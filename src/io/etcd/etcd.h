@@ -61,12 +61,19 @@ class Etcd {
     std::string cluster;           // as it last said
   };
 
+  // It runs beside a write, so that a takeover waits for no further round trip.
+  struct LogCheck {
+    bool is_over = false;
+    std::function<void()> then;
+  };
+
   struct Call {
     uint64_t id = 0;
     Request request;
     std::shared_ptr<Member> member;  // which may leave the list meanwhile
     Time started_at;
     bool logged_in = false;  // for this very call
+    std::shared_ptr<LogCheck> check;
   };
   using CallPosition = std::list<Call>::iterator;
 
@@ -75,6 +82,7 @@ class Etcd {
   const Members& voters() const { return advertised_.empty() ? members_ : advertised_; }
   HttpClient::Post post_to(const std::string& url, const GatewayCall& call, Duration timeout) const;
   void ask_progress(const std::string& url, const std::function<void()>& done);
+  void check_log(Call& call);
   void follow_log(const Call& call, Reply reply);
   void call_roll(const std::string& url, const std::function<void(const EtcdRoll&)>& done);
   void renew_roll();

@@ -13,6 +13,7 @@ class EtcdLog {
  public:
   bool is_known() const { return known_.has_value(); }
   bool has_begun_again() const { return has_begun_again_; }
+  bool was_last_written(const std::string& value) const { return value == written_; }
 
   void note(const EtcdProgress& progress) {
     if (known_ && progress.revision < known_->revision) return;

@@ -41,6 +41,7 @@ struct EtcdRequest {
   std::optional<int64_t> most_tally;
   Time send_by = Time::max();  // or it is dropped, with an unknown outcome
   int64_t least_tally = 0;     // with `most_tally`, the lower bound
+  bool checks_log = false;     // with `most_tally`: the reply waits for a look at etcd's log
 
   bool only_reads() const {
     return kind == Kind::kRead || kind == Kind::kList || kind == Kind::kRecall ||
@@ -76,7 +77,7 @@ struct EtcdReply {
   // And the members that it is connected to, with how often it has lost each, if it says.
   std::optional<std::map<std::string, uint64_t>> peers;
   size_t cluster_size = SIZE_MAX;   // by its own list, once that has been read
-  std::optional<bool> is_restored;  // for a recall, once the log is known: see EtcdLog
+  std::optional<bool> is_restored;  // for a recall or a write with a tally: see EtcdLog
 };
 
 // A cluster's voting members, as one of them lists them.

@@ -213,6 +213,28 @@ TEST_F(Arbiter, TellsARestorationFromASnapshotFromARestart) {
   EXPECT_FALSE(is_restored_after_a_write());
 }
 
+TEST_F(Arbiter, DecisiveWriteIsNotConfirmedByAnEtcdThatWasRestored) {
+  TestEtcd member;
+  Etcd etcd({.endpoints = {member.url()}}, kPatient);
+  await_answer(etcd);
+  for (int times = 0; times < 400; ++times) etcd.execute(write(Kind::kOverwrite, "a"));
+  EtcdRequest touch = swap("a", 1, "a");
+  touch.tally_key = "pair tally";
+  touch.most_tally = INT32_MAX;
+  eventually([&] {
+    etcd.execute(touch);
+    return etcd.execute({"pair", Kind::kRecall}).is_restored;
+  });
+  touch.checks_log = true;
+  eventually([&] { return etcd.execute(touch).outcome == Outcome::kDone; });
+  member.restore_snapshot();
+  await_answer(etcd);
+  touch.new_value = "b";
+  const EtcdReply reply = etcd.execute(touch);
+  EXPECT_EQ(reply.outcome, Outcome::kUnknown);
+  EXPECT_EQ(reply.is_restored, true);
+}
+
 TEST_F(Arbiter, RecallsFromMembersThatNoEndpointNames) {
   std::array<TestEtcd, 3> members{TestEtcd(0, 3), TestEtcd(1, 3), TestEtcd(2, 3)};
   for (const TestEtcd& member : members) await_member(member);

@@ -62,6 +62,7 @@ struct ArbiterRequest {
   Time send_by = Time::max();  // or it is dropped, with an unknown outcome
   int64_t least_tally = 0;     // with `most_tally`, nor may it be lower than this
   bool wants_notices = false;  // for a read
+  bool is_decisive = false;    // a write that changes the record, or the one that prepares for that
 };
 
 // One process of a member of the arbiter.
@@ -90,6 +91,7 @@ struct ArbiterReply {
   std::string member_id;      // of the one that recalled, or was inspected
   std::optional<MemberLife> life;  // all that an inspection gives: its outcome stays unknown
   size_t cluster_size = SIZE_MAX;  // less than `members` if some of those are one and the same
+  bool term_may_recur = false;     // so an unchanged one shows nothing
 };
 
 class GuestPort {

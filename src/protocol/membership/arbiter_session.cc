@@ -85,6 +85,7 @@ void ArbiterSession::write() {
                          .least_version = version_,
                          .next = encode_record(next_.value_or(record_))};
   request.least_tally = tally_;
+  request.is_decisive = next_ || wanted_since_;
   request.send_by = clocks_.now + kWriteLeavesWithin;
   if (record_.names(self_)) {
     const int64_t most = own_writes_.bound_write(last_request_id_ + 1);
@@ -130,7 +131,7 @@ void ArbiterSession::on_reply(const ArbiterReply& reply) {
 void ArbiterSession::vouch(const ArbiterReply& reply, const Asked& asked) {
   if (trust_ != Trust::kSound) return;
   version_ = std::max(version_, reply.version);
-  if (rival_) return;
+  if (rival_ || doubts_answers_) return;
   vouched_at_ = std::max(vouched_at_, asked.at);
   round_trip_ = clocks_.now - asked.at;
   if (reply.is_late) late_at_ = clocks_.now;

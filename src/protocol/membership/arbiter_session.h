@@ -56,6 +56,8 @@ class ArbiterSession {
 
   // While writes are held, it only looks at the record. Nothing vouches for this replica then.
   void hold_writes(bool held);
+  // Nor then do the answers to writes that are already on their way.
+  void doubt_answers(bool doubts) { doubts_answers_ = doubts; }
   // And the arbiter has lately shown record(), so nothing else keeps this replica from going on.
   bool is_held_back() const;
   // Somebody has, or had, this record.
@@ -174,6 +176,7 @@ class ArbiterSession {
   std::optional<Record> rival_;
   uint64_t greatest_restoration_ = 0;  // that anybody is known to have had
   bool writes_are_held_ = false;
+  bool doubts_answers_ = false;
   Time shown_record_at_ = Time::min();
   std::optional<Inquiry> inquiry_;
   Time partner_testified_at_ = Time::min();  // that it awaits

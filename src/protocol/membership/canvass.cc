@@ -7,6 +7,7 @@ namespace {
 
 // Asking begins early, so that a takeover which waits for an election never waits for this too.
 constexpr Duration kAskAfter = 400ms;
+constexpr Duration kAskInNewTermAfter = 100ms;  // a partner that is well has spoken by then
 constexpr Duration kAskEvery = 250ms;
 constexpr Duration kSilentAfter = 500ms;
 constexpr Duration kForgetAfter = 2s;
@@ -56,6 +57,7 @@ void Canvass::advance() {
   const Time now = clocks_.now;
   if (!session_) {
     rounds_.clear();
+    doubted_since_.reset();
     return note_in_touch(now);  // a spare has nothing that could be stale
   }
   note_in_touch(session_->vouched_at());
@@ -64,10 +66,43 @@ void Canvass::advance() {
   const bool is_held_back = session_->is_held_back();
   const bool arbiter_is_back = !std::exchange(was_held_back_, is_held_back) && is_held_back;
   const bool is_due = rounds_.empty() || now >= rounds_.back().asked_at + kAskEvery;
-  if (now > in_touch_at_ + kAskAfter && (is_due || arbiter_is_back)) ask_everybody();
+  if (has_reason_to_ask() && (is_due || arbiter_is_back)) ask_everybody();
   const bool was_out_of_touch = now > in_touch_at_ + kArbiterMayForgetWithin;
-  session_->hold_writes(was_out_of_touch &&
-                        !(has_asked_everybody() && members_vouch() && hears_most_members()));
+  const bool holds = (was_out_of_touch || doubted_since_) && !has_found_nobody();
+  if (!holds) doubted_since_.reset();
+  session_->hold_writes(holds);
+  session_->doubt_answers(doubted_since_.has_value());
+}
+
+bool Canvass::has_reason_to_ask() const {
+  if (clocks_.now > in_touch_at_ + (doubted_since_ ? kAskInNewTermAfter : kAskAfter)) return true;
+  // A second primary may have an arbiter of its own, and then only that primary can tell.
+  return session_->record().primary.name == settings_.name &&
+         clocks_.now < announced_at_ + kAskEvery;
+}
+
+bool Canvass::has_found_nobody() const {
+  return has_asked_everybody() && members_vouch() && hears_most_members();
+}
+
+// A joiner has only a copy of this replica's own state, and so knows of no other.
+void Canvass::note_partners_word(Time at) {
+  if (!has_partner()) return;
+  note_in_touch(at);
+  if (at >= doubted_since_.value_or(Time::max())) doubted_since_.reset();
+}
+
+// A joiner may yet learn that it has one.
+bool Canvass::has_partner() const {
+  return session_ && (session_->partner() != nullptr || session_->is_joining());
+}
+
+// The session has yet to see this answer.
+void Canvass::note_term_of_write(const std::string& term) {
+  const bool is_new = std::exchange(term_of_writes_, term).value_or(term) != term;
+  if (!is_new || !has_partner() || has_found_nobody()) return;
+  doubted_since_ = clocks_.now;
+  session_->doubt_answers(true);
 }
 
 // One at a time, since the answers are long enough to hold up a write on a thin line.
@@ -118,7 +153,10 @@ bool Canvass::on_reply(const ArbiterReply& reply) {
   cluster_size_ = reply.cluster_size;
   if (reply.life) links_.note(reply.member_id, *reply.life, clocks_.now);
   const bool succeeded = reply.outcome != ArbiterReply::Outcome::kUnknown;
-  if (succeeded && std::exchange(term_, reply.term) != reply.term) term_changed_at_ = clocks_.now;
+  if (succeeded && (std::exchange(term_, reply.term) != reply.term || reply.term_may_recur))
+    term_changed_at_ = clocks_.now;
+  // One member's own term, as a recall gives it, may be anything.
+  if (succeeded && reply.tally) note_term_of_write(reply.term);
   if (reply.id == notice_id_) {
     if (succeeded) next_notice_ = clocks_.now + kRenewNoticeEvery;
     return true;
@@ -192,7 +230,7 @@ void Canvass::on_testimony(uint64_t id, const std::optional<Testimony>& testimon
   if (testimony->service_address != settings_.service_address.value) return;
   if (testimony->latest_seen) session_->on_evidence(*testimony->latest_seen);
   if (!testimony->record) return;
-  if (session_->on_testimony(*testimony)) note_in_touch(round->asked_at);
+  if (session_->on_testimony(*testimony)) note_partners_word(round->asked_at);
 }
 
 bool Canvass::members_cannot_have_forgotten() const {
@@ -220,6 +258,7 @@ bool Canvass::hears_most_members() const {
 bool Canvass::has_asked_everybody() const {
   return std::ranges::any_of(rounds_, [&](const Round& round) {
     const Duration age = clocks_.now - round.asked_at;
+    if (round.asked_at <= in_touch_at_) return false;
     if (session_->partner() != nullptr && round.asked_at < notices_are_in_at_) return false;
     return age < kArbiterMayForgetWithin && (round.unanswered == 0 || age > kSilentAfter);
   });

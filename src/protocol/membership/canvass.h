@@ -6,7 +6,8 @@
 // session writes nothing meanwhile.
 //
 // A replica that stays in touch waits for none of this. That takes the arbiter to need a second to
-// come back from a loss, and a member a second and a half to vote again after one.
+// come back from a loss, and a member a second and a half to vote again after one. But a new term
+// makes a gap of any length count, since the arbiter may have been restarted from a copy.
 #pragma once
 
 #include <deque>
@@ -32,7 +33,7 @@ class Canvass {
   const std::vector<std::string>& acquaintances() const { return acquaintances_; }
 
   // The other replica had not gone on alone by then.
-  void note_in_touch(Time at) { in_touch_at_ = std::max(in_touch_at_, std::min(at, clocks_.now)); }
+  void note_partners_word(Time at);
 
   // Another machine has claimed the service's address on the clients' network, which takes a lease.
   void note_announcement(Time at) { announced_at_ = std::max(announced_at_, at); }
@@ -75,6 +76,11 @@ class Canvass {
     Duration retry_after{};  // doubles with each failure in a row
   };
 
+  void note_in_touch(Time at) { in_touch_at_ = std::max(in_touch_at_, std::min(at, clocks_.now)); }
+  void note_term_of_write(const std::string& term);
+  bool has_reason_to_ask() const;
+  bool has_found_nobody() const;
+  bool has_partner() const;
   void inspect_members();
   void ask_member(ArbiterRequest::Kind kind, size_t member);
   void ask_everybody();
@@ -108,6 +114,9 @@ class Canvass {
   Time members_vouched_at_ = Time::min();
   std::string term_;
   Time term_changed_at_ = Time::min();
+  std::optional<std::string> term_of_writes_;
+  std::optional<Time>
+      doubted_since_;  // that has changed, and nobody has spoken for the time before
   Time most_members_answered_at_ = Time::min();
   Time notices_are_in_at_ = Time::min();
   bool was_held_back_ = false;

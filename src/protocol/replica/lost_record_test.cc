@@ -11,6 +11,15 @@ using support::ScriptedArbiter;
 using support::ScriptedEnvironment;
 using ::testing::HasSubstr;
 
+Buffer strangers_announcement() {
+  const wire::MacAddress stranger{2, 0, 0, 0, 9, 9};
+  Buffer frame;
+  wire::append_frame(frame, {wire::kBroadcastMac, stranger, wire::kEtherTypeArp});
+  wire::append_arp(frame,
+                   {false, stranger, support::kServiceAddress, {}, support::kServiceAddress});
+  return frame;
+}
+
 class LostRecordTest : public support::PairFixture {
  protected:
   using PairFixture::PairFixture;
@@ -71,6 +80,46 @@ TEST_F(LostRecordTest, BackupThatWakesAsksItsPrimaryBeforeItTakesOver) {
   pair.run(1s);
   ASSERT_TRUE(is_restored_from(a()));
   EXPECT_EQ(ask("?"), "A");
+}
+
+TEST_F(LostRecordTest, HoweverBrieflyItHasSleptIfTheArbiterWasRestarted) {
+  b().frozen = true;
+  ScriptedArbiter snapshot = pair.arbiter;
+  snapshot.term = "after a restart";
+  ASSERT_TRUE(pair.run_until([&] { return !pair.arbiter.record().backup; }, 300ms));
+  pair.run(20ms);
+  pair.arbiter = snapshot;
+  a().arbiter_cut = true;
+  b().frozen = false;
+  EXPECT_FALSE(serves_within('B', 5s));
+}
+
+TEST_F(LostRecordTest, NorDoesItServeIfItsSwapWasTheFirstToReachThatArbiter) {
+  a().control_held = b().control_held = true;
+  a().arbiter_cut = true;
+  ASSERT_TRUE(pair.run_until([&] {
+    return std::ranges::any_of(b().requests, [](const ArbiterRequest& request) {
+      return request.next != request.expected;
+    });
+  }));
+  b().frozen = true;
+  ScriptedArbiter snapshot = pair.arbiter;
+  snapshot.term = "after a restart";
+  a().arbiter_cut = false;
+  ASSERT_TRUE(pair.run_until([&] { return !pair.arbiter.record().backup; }, 700ms));
+  pair.run(20ms);
+  pair.arbiter = snapshot;
+  a().arbiter_cut = true;
+  a().control_held = b().control_held = b().frozen = false;
+  EXPECT_FALSE(serves_within('B', 5s));
+}
+
+TEST_F(LostRecordTest, ElectionAloneCostsAPairNothingAndATakeoverLittle) {
+  pair.arbiter.term = "the next";
+  EXPECT_FALSE(pair.run_until([&] { return !a().status().is_protected; }, 2s));
+  pair.arbiter.term = "and another";
+  pair.kill('A');
+  EXPECT_TRUE(serves_within('B', 700ms));
 }
 
 TEST_F(LostRecordTest, BackupThatCannotReachItsPrimaryFindsItsNotice) {
@@ -163,6 +212,15 @@ TEST_F(RevivalAtACopyTest, NorIfTheTwoShareNothing) {
   support::known_bug(83, [&] { EXPECT_FALSE(serves); });
 }
 
+TEST_F(RevivalAtACopyTest, OneThatHasTakenOverStopsOnceItHearsAndCanAsk) {
+  backup_serves_too(false);
+  a().control_held = b().control_held = false;
+  b().frames_in.assign(a().frames_out.begin(), a().frames_out.end());
+  pair.run(100ms);
+  EXPECT_FALSE(serves_within('B', 2s));
+  EXPECT_TRUE(a().status().serving);
+}
+
 // No heartbeat says so, since the link is down.
 TEST_F(RevivalAtACopyTest, NorIfItsPrimaryHasJustToldItOfTheLoss) {
   a().stray_arbiter.emplace();
@@ -197,15 +255,25 @@ TEST_F(LostRecordTest, LonePrimaryThatHasHeardARevivalAnnouncedCannotProveItsSta
   EXPECT_EQ(a().node().restore_record(false), Restoration::kNeedsConfirmation);
 }
 
+TEST_F(LostRecordTest, JoinersAcksProveNothingOfALonePrimarysState) {
+  pair.restart('B');
+  ASSERT_TRUE(pair.run_until([&] { return b().status().role == "joining"; }));
+  a().arbiter_cut = true;
+  pair.run(1200ms);
+  ASSERT_EQ(b().status().role, "joining");
+  a().frames_in.push_back(strangers_announcement());
+  pair.run(100ms);
+  pair.arbiter = {};
+  a().arbiter_cut = false;
+  pair.run(200ms);
+  EXPECT_EQ(a().node().restore_record(false), Restoration::kNeedsConfirmation);
+}
+
 TEST_F(LostRecordTest, StrangersAnnouncementDoesNotSilenceALonePrimaryWhoseRecordIsSound) {
   leave_behind(b());
   a().arbiter_cut = true;
   pair.run(2s);
-  const wire::MacAddress stranger{2, 0, 0, 0, 9, 9};
-  Buffer& frame = a().frames_in.emplace_back();
-  wire::append_frame(frame, {wire::kBroadcastMac, stranger, wire::kEtherTypeArp});
-  wire::append_arp(frame,
-                   {false, stranger, support::kServiceAddress, {}, support::kServiceAddress});
+  a().frames_in.push_back(strangers_announcement());
   pair.run(100ms);
   a().arbiter_cut = false;
   EXPECT_TRUE(serves_within('A', 1s));

@@ -308,10 +308,10 @@ void Node::note_partner(const Message& message) {
   if (const auto* heartbeat = std::get_if<Heartbeat>(&message.body)) {
     replica_.session->on_primary_heard(heartbeat->restoration_to_await);
     // By this machine's own clock, since the message may have waited through a pause.
-    replica_.canvass.note_in_touch(Time(Duration(heartbeat->ack_sent_ns)));
+    replica_.canvass.note_partners_word(Time(Duration(heartbeat->ack_sent_ns)));
   } else if (const auto* ack = std::get_if<HeartbeatAck>(&message.body)) {
     replica_.session->on_backup_heard(ack->awaited_restoration);
-    replica_.canvass.note_in_touch(Time(Duration(ack->heartbeat_sent_ns)));
+    replica_.canvass.note_partners_word(Time(Duration(ack->heartbeat_sent_ns)));
   }
 }
 
