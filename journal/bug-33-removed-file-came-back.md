@@ -30,6 +30,12 @@ The new primary's first batch now says so, which took a new version of the link.
 the takeover, so its time of birth counts too. And a file that was put back within a tick of its removal, and that only the primary's look had found, stayed hidden after a failover, in 22 runs of 60.
 That look now allows for coarse times as a lookup does, and it failed in none of 100.
 
+A lookup searched only 4,096 names of a removed folder. A new name changes its folder's time, so folders that have changed are now searched whole, and the primary's look in the background finds those beyond the first 4,096.
+And it searched none once the server had made and removed a folder of its own there. Removals in such a folder are now remembered wherever the disk beneath has the name.
+
+A tester rebuilt a machine from its partner's disk. Its lockstep twin took the copy of a consumed job for a new one, since that had come after the last takeover, and was later promoted with the job done twice.
+A guest now knows when it is the backup's, and then takes no equal file for a new one. The primary asks for a checkpoint when it does.
+
 **Open, and no fix is possible.** A removed file that was not empty, and is only touched or added to, stays hidden. Say that the server has removed `f`, which held `old`,
 and the disk's `f` now holds `oldnew`. Three things leave just that, with the same number and time of birth, and Linux has another answer for each:
 
@@ -42,14 +48,12 @@ and the disk's `f` now holds `oldnew`. Three things leave just that, with the sa
 To tell them apart the removal would have to reach the disk, and a guest never changes that. Any guess gives the server bytes that it shouldn't have in one of
 the cases, so the runtime gives none, and names the refusal. `Spool.AppendingToTheNameOfARemovedFileMakesANewOne` is expected to fail.
 
-**Also open.** A lookup searches only 4,096 names of a removed folder, since more could count as a hang. It searches none once the server has made and removed a folder of its own there,
-since the removals inside are then no longer all known. Such a folder shows again only when it is made anew. Searching in the background, and judging the second kind by files' times alone,
-have not been tried. `RemovedFolder.ShowsAgainThoughTheServerHasSinceMadeAndRemovedItsLike` is expected to fail.
+A file that is linked there again looks just like one that was touched, and stays hidden too.
 
-**The cost.** Removing a disk's file digests up to 1 MiB of it, and the guest then looks at its disk once a second. Looking up a removed folder looks at up to 4,096 of its names, and those stay counted in `file_names`. A digest or two for each lookup on the disk, once the server has removed anything, and a listing for every 1,024 removals. It rests on
+**The cost.** Removing a disk's file digests up to 1 MiB of it, and the guest then looks at its disk once a second. Looking up a removed folder looks at up to 4,096 of its names and as many of its folders, and those stay counted in `file_names`. A digest or two for each lookup on the disk, once the server has removed anything, and a listing for every 1,024 removals. It rests on
 files' times of change, and so on the machines' clocks being closer than a leftover is old. A folder that the guest's user can't list remembers only
 its latest removals.
 
-**The test.** `After/Leftover.DoesNotBringBackARemovedFileButALaterOneShows`, with one removal and with 3,001, and the tests of `Spool` and `RemovedFolder`. The simulator's `switchover_is_not_told`.
+**The test.** `After/Leftover.DoesNotBringBackARemovedFileButALaterOneShows`, with one removal and with 3,001, and the tests of `Spool`, `RemovedFolder` and `LargeRemovedFolder`. The simulator's `switchover_is_not_told`.
 
 Found by: outside testing.

@@ -154,3 +154,4 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 138 | [A new backup's guest waited for a starved thread's lock, and the backup was dropped](bug-138-a-new-backups-guest-waited-for-a-starved-thread.md) | fixed |
 | 139 | [A surge of requests costs a sound backup](bug-139-a-surge-of-requests-costs-the-backup.md) | fixed |
 | 140 | [A file that kept growing stopped the server in its `open`, or gave `EIO` after a failover](bug-140-a-growing-file-stopped-its-open.md) | fixed |
+| 141 | [The server got the wrong bytes of files that other programs delivered](bug-141-delivered-files-had-the-wrong-bytes.md) | **open**, wholly or in part |

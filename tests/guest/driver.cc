@@ -66,6 +66,7 @@ void Driver::queue(const wire::InPacket& record, const wire::Segment& segment) {
 
 void Driver::feed(uint8_t flags) {
   if (std::exchange(parked_, false)) process_.resume();
+  flags |= flags_;
   if (time_) flags |= wire::Batch::kSetsTime;
   wire::Batch batch{.flags = flags,
                     .limit_count = limit_.has_value(),

@@ -39,6 +39,7 @@ class Driver {
   void set_time(const wire::TimeOfDay& time) { time_ = time; }
   // For each batch from now on.
   void set_file_answer(wire::FileAnswer answer) { file_answer_ = answer; }
+  void mirror() { flags_ = wire::Batch::kMirrored; }
   // With the next batch.
   void set_limit(Limit limit, uint64_t value) {
     limit_ = {.limit = static_cast<uint8_t>(limit), .value = value};
@@ -81,6 +82,7 @@ class Driver {
   std::optional<wire::NewLimit> limit_;
   wire::FileAnswer file_answer_;
   bool parked_ = true;
+  uint8_t flags_ = 0;
   uint64_t batch_ = 0;
   int runaway_threads_ = 0;
   bool has_inner_waits_ = false;

@@ -146,6 +146,11 @@ std::string answer(int fd, const std::string& line) {
     return std::to_string(status.st_uid) + ":" + std::to_string(status.st_gid);
   }
   if (verb == "remove") return outcome(unlink(word.c_str()));
+  if (verb == "rename") {
+    const size_t arrow = word.find('>');
+    return outcome(rename(word.substr(0, arrow).c_str(), word.substr(arrow + 1).c_str()));
+  }
+  if (verb == "enter") return outcome(chdir(word.c_str()));
   if (verb == "clear") return std::to_string(std::filesystem::remove_all(word));
   if (verb == "make") return outcome(mkdir(word.c_str(), 0700));
   if (verb == "churn") {

@@ -605,9 +605,171 @@ TEST_F(RemovedFolder, ShowsAgainThoughTheServerHasSinceMadeAndRemovedItsLike) {
   EXPECT_EQ(client().ask("make site"), "ok\n");
   EXPECT_EQ(client().ask("clear site"), "1\n");
   put("site/next", "new");
-  const std::string contents = contents_of("site/next");
-  EXPECT_THAT(contents, testing::AnyOf("new\n", "ENOENT\n"));
-  support::known_bug(33, [&] { EXPECT_EQ(contents, "new\n"); });
+  EXPECT_EQ(contents_of("site/next"), "new\n");
+  EXPECT_EQ(client().ask("list site"), "site/next\n");
+}
+
+TEST_F(RemovedFolder, BringsBackNoFileWhoseNameTheServerHasUsedInItsOwn) {
+  for (const char* line : {"make site", "make site/inner", "append site/inner/job",
+                           "append site/page", "remove site/page", "rename site>moved"}) {
+    ASSERT_EQ(client().ask(line), "ok\n") << line;
+  }
+  EXPECT_EQ(client().ask("list"), "./backups./moved\n");
+  put("site/inner/next", "new");
+  EXPECT_EQ(client().ask("list site"), "site/inner\n");
+  EXPECT_EQ(client().ask("list site/inner"), "site/inner/next\n");
+}
+
+class LargeRemovedFolder : public Spool {
+ protected:
+  // The last of so many folders has a further one, which has `files`.
+  void clear_site_of(int folders, int files) {
+    for (int number = 0; number < folders; ++number)
+      fs::create_directories(folder_ / "site" / std::to_string(number));
+    fs::create_directories(folder_ / "site/last");
+    for (int number = 0; number < files; ++number) put("site/last/" + std::to_string(number), "");
+    std::this_thread::sleep_for(50ms);  // files' times are coarse
+    tell_time();
+    await_answer(client(), "clear site", std::to_string(folders + files + 2) + "\n");
+    await_answer(client(), "list", "\n");
+  }
+};
+
+TEST_F(LargeRemovedFolder, ShowsAgainAtOnceThoughItHadThousandsOfNames) {
+  clear_site_of(2500, 5000);
+  put("site/last/next", "new");
+  await_answer(client(), "list site/last", "site/last/next\n");
+}
+
+TEST_F(LargeRemovedFolder, AndInTimeIfItHadThousandsOfFolders) {
+  clear_site_of(4200, 0);
+  client().run(wire::Batch::kCut);
+  put("site/last/next", "new");
+  for (int seconds = 0; seconds < 70; ++seconds) {
+    session_.guest.skip(1s);
+    client().run();
+  }
+  await_answer(client(), "list site/last", "site/last/next\n");
+}
+
+TEST_F(Spool, ACopyOfARemovedFileOnALockstepBackupsDiskIsNoNewJob) {
+  put("job", "pay");
+  EXPECT_EQ(client().ask("remove job"), "ok\n");
+  client().run(wire::Batch::kResend);
+  Driver twin(in_folder());
+  fail_over(session_, twin);
+  std::this_thread::sleep_for(20ms);  // files' times are coarse
+  replace("job", "pay");
+  twin.mirror();
+  EXPECT_EQ(contents_of("job"), "ENOENT\n");
+  client().run(wire::Batch::kSwitchedOver);
+  std::this_thread::sleep_for(20ms);
+  replace("job", "pay");
+  EXPECT_EQ(contents_of("job"), "pay\n");
+}
+
+TEST_F(Spool, AnOpenJobThatIsRemovedKeepsItsBytesWhenTheNextIsWrittenThere) {
+  for (const char* line : {"remove job", "rename own>job"}) {
+    for (const std::string& rest : {std::string(), letters(10 << 20)}) {
+      const std::string name = "in" + std::to_string(rest.size()) + line[2];
+      fs::create_directory(folder_ / name);
+      put(name + "/job", "first" + rest);
+      client().ask("enter " + (folder_ / name).string());
+      client().ask("append own");
+      await_answer(client(), "open job", "ok\n");
+      await_answer(client(), line, "ok\n");
+      put(name + "/job", "second");
+      EXPECT_EQ(client().ask("read 5"), "first\n") << line;
+    }
+  }
+}
+
+TEST_F(Spool, AJobThatIsAHardLinkIsNotTakenForTheLastOne) {
+  put("first", "old");
+  put("second", "new");
+  fs::create_hard_link(folder_ / "first", folder_ / "job");
+  EXPECT_EQ(client().ask("rename job>work"), "ok\n");
+  fs::remove(folder_ / "job");
+  fs::create_hard_link(folder_ / "second", folder_ / "job");
+  EXPECT_EQ(contents_of("job"), "new\n");
+  EXPECT_EQ(contents_of("second"), "new\n");
+}
+
+TEST_F(Spool, ARemovedFileThatIsUnpackedAgainShowsThoughItGetsItsOldNumber) {
+  put("job", "flush");
+  const auto time = fs::last_write_time(folder_ / "job");
+  EXPECT_EQ(client().ask("remove job"), "ok\n");
+  std::this_thread::sleep_for(20ms);  // files' times are coarse
+  fs::remove(folder_ / "job");
+  put("job", "flush");
+  fs::last_write_time(folder_ / "job", time);
+  EXPECT_EQ(contents_of("job"), "flush\n");
+}
+
+TEST_F(Spool, AFileThatWasOpenedForWritingHidesLaterOnesOnlyIfItWasChanged) {
+  for (const char* name : {"open", "closed", "changed"}) {
+    put(name, "old");
+    client().ask(std::string("append ") + name);
+    if (name == std::string("changed")) client().ask("write er");
+    if (name != std::string("open")) client().ask("close");
+  }
+  replace("open", "new");
+  put("closed", "newer");
+  replace("changed", "new");
+  EXPECT_EQ(contents_of("open"), "new\n");
+  EXPECT_EQ(contents_of("closed"), "newer\n");
+  EXPECT_EQ(contents_of("changed"), "older\n");
+}
+
+TEST_F(Spool, WhatIsWrittenToSuchAFileAfterAFailoverIsKept) {
+  put("journal", "old");
+  client().ask("append journal");
+  Driver twin(in_folder());
+  fail_over(session_, twin);
+  replace("journal", "the next machine's");
+  EXPECT_EQ(client().ask("list"), "./journal\n");
+  client().ask("write er");
+  client().ask("close");
+  EXPECT_EQ(contents_of("journal"), "older\n");
+}
+
+TEST_F(Spool, AJobThatIsDeliveredToAFolderOfTheServersOwnShows) {
+  EXPECT_EQ(client().ask("make inbox"), "ok\n");
+  client().ask("append inbox/own");
+  fs::create_directory(folder_ / "inbox");
+  put("inbox/job", "pay");
+  EXPECT_EQ(client().ask("list inbox"), "inbox/jobinbox/own\n");
+  EXPECT_EQ(client().ask("remove inbox/job"), "ok\n");
+  Driver twin(in_folder());
+  fail_over(session_, twin);
+  fs::remove_all(folder_ / "inbox");
+  EXPECT_EQ(client().ask("list inbox"), "inbox/own\n");
+}
+
+TEST_F(Spool, AFolderThatItHasUsedGivesWayToALinkUnlessItHasFilesOfTheServers) {
+  fs::create_directory(folder_ / "release");
+  put("release/page", "new");
+  for (const std::string name : {"used", "kept", "cleaned"}) {
+    fs::create_directory(folder_ / name);
+    client().ask("append " + name + "/own");
+    if (name != "kept") client().ask("remove " + name + "/own");
+    fs::remove(folder_ / name);
+    if (name != "cleaned") fs::create_directory_symlink("release", folder_ / name);
+  }
+  EXPECT_EQ(contents_of("used/page"), "new\n");
+  EXPECT_EQ(contents_of("kept/own"), "\n");
+  EXPECT_EQ(client().ask("append cleaned/own"), "ok\n");
+  EXPECT_EQ(client().ask("list cleaned"), "cleaned/own\n");
+}
+
+TEST_F(Spool, ARemovedJobStaysRemovedWhenAnotherProgramRenamesItsFolder) {
+  fs::create_directory(folder_ / "queue");
+  put("queue/job", "pay");
+  EXPECT_EQ(client().ask("remove queue/job"), "ok\n");
+  fs::rename(folder_ / "queue", folder_ / "archive");
+  const std::string names = client().ask("list archive");
+  EXPECT_THAT(names, testing::AnyOf("\n", "archive/job\n"));
+  support::known_bug(141, [&] { EXPECT_EQ(names, "\n"); });
 }
 
 TEST_F(Spool, AFileThatIsMadeJustAfterARemovalShows) {

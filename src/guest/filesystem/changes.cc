@@ -40,21 +40,41 @@ bool ends_in_dots(const Place& place) {
   return place.ending == Place::Ending::kDot || place.ending == Place::Ending::kTwoDots;
 }
 
-// Keeps any machine's disk from showing something there.
-long hide_disk(Place& place, bool is_emptied) {
-  if (!tree::shows_disk(folder_of(place.path.view()))) return 0;
+// For an entry without a node, of a path at which the disk has `status`.
+void remember_removal(Entry& entry, const Path& path, const struct stat& status, bool showed_disk) {
+  entry.removed = std::make_unique<leftovers::RemovedFile>(path, status);
+  if (S_ISDIR(status.st_mode)) {
+    tree::mark_emptied(entry);
+    leftovers::note_emptying(path.view(), showed_disk);
+  }
+  later_files::watch(entry);
+}
+
+// Keeps any machine's disk from showing something there. That matters in a folder of the server's
+// own too, once the disk's folder beneath shows again.
+long hide_disk(Place& place, bool showed_disk) {
   struct stat status {};
   if (kernel(SYS_lstat, place.path.for_kernel(), &status) != 0) {
-    leftovers::note_removal(place.path.view());
+    if (tree::shows_disk(folder_of(place.path.view()))) leftovers::note_removal(place.path.view());
     return 0;
   }
   if (long failure = give_name(place, nullptr)) return failure;
-  Entry& entry = *tree::find(place.path.view());
-  entry.removed = std::make_unique<leftovers::RemovedFile>(place.path, status);
-  entry.was_emptied = is_emptied;
-  if (is_emptied) leftovers::note_emptying(place.path.view());
-  later_files::watch(entry);
+  remember_removal(*tree::find(place.path.view()), place.path, status, showed_disk);
   return 0;
+}
+
+// For a folder that has been renamed, with the names in it. Not inlined, to spare the stack.
+__attribute__((noinline)) void hide_disk_inside(std::string_view folder) {
+  for (Entry* inner = nullptr; (inner = tree::next_inside(folder, inner)) != nullptr;) {
+    Path path;
+    struct stat status {};
+    if (inner->node == nullptr || !path.append(inner->path.view()) ||
+        kernel(SYS_lstat, path.for_kernel(), &status) != 0) {
+      continue;
+    }
+    tree::put(path.view(), nullptr);
+    remember_removal(*inner, path, status, false);
+  }
 }
 
 // With all that is inside it. It can fail only if the image had no entry for it.
@@ -62,13 +82,21 @@ long remove(Place& place) {
   if (place.node != nullptr) place.node->note_change();
   bool is_folder = place.is_folder();
   // A folder of the server's own may cover one of the disk's, whose names it never saw.
-  const bool is_emptied = is_folder && tree::shows_disk(place.path.view());
+  const bool showed_disk = is_folder && tree::shows_disk(place.path.view());
   if (tree::find(place.path.view()) != nullptr) place.node = nullptr;  // its disk name has gone
+  if (is_folder && kernel(SYS_access, place.path.for_kernel(), F_OK) == 0)
+    hide_disk_inside(place.path.view());
   tree::erase(place.path.view());
-  if (long failure = hide_disk(place, is_emptied)) return failure;
+  if (long failure = hide_disk(place, showed_disk)) return failure;
   if (is_folder) FolderPath::follow_removal(place.path.view());
   note_change_of_folder(place);
   return 0;
+}
+
+// Does the long part of what give_name() does to an open file that loses its last name.
+HeldNode prepare_loss_of_name(const Place& place) {
+  return place.node != nullptr && place.node->is_open_by_last_disk_name() ? copy_ahead(place)
+                                                                          : nullptr;
 }
 
 // If this fails, the caller erases what it has made.
@@ -142,6 +170,8 @@ long sys_unlinkat(int folder_fd, const char* path, int flags) {
   if ((flags & ~AT_REMOVEDIR) != 0) return -EINVAL;
   Place place;
   if (long failure = find_changeable(folder_fd, path, place)) return failure;
+  const HeldNode prepared = flags == 0 ? prepare_loss_of_name(place) : nullptr;
+  if (long failure = prepared ? find_changeable(folder_fd, path, place) : 0) return failure;
   if (!place.exists()) return -ENOENT;
   if (place.is_folder() != ((flags & AT_REMOVEDIR) != 0)) {
     return place.is_folder() ? -EISDIR : -ENOTDIR;
@@ -161,7 +191,10 @@ long sys_renameat2(int from_fd, const char* from_path, int to_fd, const char* to
   Place to;
   if (long failure = find_changeable(from_fd, from_path, from)) return failure;
   const HeldNode prepared = copy_ahead(from);
-  if (long failure = prepared ? find_changeable(from_fd, from_path, from) : 0) return failure;
+  if (long failure = find_changeable(to_fd, to_path, to)) return failure;
+  const HeldNode replaced = flags == 0 ? prepare_loss_of_name(to) : nullptr;
+  if (long failure = prepared || replaced ? find_changeable(from_fd, from_path, from) : 0)
+    return failure;
   if (long failure = find_changeable(to_fd, to_path, to)) return failure;
   if (ends_in_dots(from)) return -EBUSY;
   if (ends_in_dots(to)) return flags == RENAME_NOREPLACE ? -EEXIST : -EBUSY;

@@ -454,13 +454,14 @@ void DiskOrigin::follow_change_in_place(const struct stat& status) {
 // Whether this is the origin of what its own path names now.
 bool DiskOrigin::stands_for(const struct stat& status) const {
   if ((status.st_mode & S_IFMT) != type_) return false;
-  if (superseded_ || !signed_) return true;
+  if (!signed_) return true;
   if (const OpenedFile* copy = find_open(key_)) {
     if (is_open_at(*copy, status)) return !blocks_.rule_out(*copy);
     // An equal copy would be as good, but the signature of a large one doesn't show that it is.
-    if (is_large(size_) || key_is_stale_) return false;
+    // Nor is it once the server has changed this one.
+    if (is_large(size_) || key_is_stale_ || superseded_) return false;
   }
-  if (has_lost_path && node_.has_whole_copy()) return false;
+  if (has_lost_path && !superseded_ && node_.has_whole_copy()) return false;
   Digest version = version_of(status);
   if (const SignedFile& known = remembered(version); known.key == version) {
     return are_alike(key_for(path_.view(), known.signature), key_);

@@ -61,7 +61,9 @@ class Folder final : public StoredFile {
     if (path_.view() == "/proc/self/fd") {
       gather_descriptors();
     } else if (tree::shows_disk(path_.view())) {
-      if (long failure = gather_from_disk()) return failure;
+      // The image's folders outlast the disk's.
+      const long result = gather_from_disk();
+      if (result < 0 && (result != -ENOENT || tree::find(path_.view()) == nullptr)) return result;
     }
     gather_from_tree(path_.view());
     if (Path own, other; own.append(path_.view())) {
@@ -98,9 +100,14 @@ class Folder final : public StoredFile {
   }
 
   void gather_from_tree(std::string_view folder) {
-    for (Entry* entry = nullptr; (entry = tree::next_inside(folder, entry)) != nullptr;) {
+    for (Entry* kept = nullptr; Entry* entry = tree::next_inside(folder, kept);) {
       std::string_view path = entry->path.view();
-      if (folder_of(path) != folder) continue;
+      const bool is_here = folder_of(path) == folder;
+      if (Path own;
+          is_here && entry->original && own.append(path) && tree::find_current(own) == nullptr)
+        continue;
+      kept = entry;
+      if (!is_here) continue;
       auto item = std::make_unique<Item>(name_of(path), 0, DT_UNKNOWN);
       // It may have been found on the disk, by another of the folder's paths.
       items_.erase_and_dispose(*item, [](Item* found) { delete found; });

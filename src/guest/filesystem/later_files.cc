@@ -50,9 +50,7 @@ class Watcher final : public Timer {
       if (watched_.empty() || &watched_.front() == first_kept) return;
       Entry& entry = watched_.front();
       watched_.pop_front();
-      Path path;
-      const bool is_found = path.append(entry.path.view()) &&
-                            entry.removed->look(path, bytes_read) == leftovers::Finding::kALater;
+      const bool is_found = tree::has_given_way(entry, bytes_read);
       (is_found ? found_ : watched_).push_back(entry);
       if (!is_found && first_kept == nullptr) first_kept = &entry;
     }
@@ -63,7 +61,7 @@ class Watcher final : public Timer {
       Entry& entry = found_.front();
       found_.pop_front();
       watched_.push_back(entry);
-      if (Path path; path.append(entry.path.view())) tree::find_current(path);
+      if (Path path; path.append(entry.path.view())) tree::show(path);
     }
   }
 

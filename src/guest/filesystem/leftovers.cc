@@ -33,9 +33,6 @@ using Paths = boost::container::set<Digest, std::less<>, heap::Allocator<Digest>
 // The removals that have given way to listings.
 constinit ForgottenNames forgotten;
 
-// A guest is known by when it started.
-int64_t this_guest() { return machine().started_at_ns; }
-
 Digest shape_of(std::string_view path) {
   return ForgottenNames::shape_of(digest_of(folder_of(path)), name_of(path));
 }
@@ -109,15 +106,6 @@ void replace_by_listing(std::string_view folder, History& history) {
              .emptied = history.emptied};
 }
 
-// Zero if the file system doesn't say.
-int64_t born_at_ns(const Path& path) {
-  struct statx status {};
-  kernel(SYS_statx, AT_FDCWD, path.for_kernel(), AT_SYMLINK_NOFOLLOW, STATX_BTIME, &status);
-  return (status.stx_mask & STATX_BTIME) != 0
-             ? to_nanoseconds(timespec{status.stx_btime.tv_sec, status.stx_btime.tv_nsec})
-             : 0;
-}
-
 Digest digest_beginning(const Path& path, const struct stat& status, int64_t bytes) {
   Digest digest{};
   if (!S_ISREG(status.st_mode)) return digest;
@@ -141,6 +129,16 @@ void note_vacancy(std::string_view path, int64_t at_ns, int64_t seen_by) {
 
 }  // namespace
 
+int64_t this_guest() { return machine().started_at_ns; }
+
+int64_t born_at_ns(const Path& path) {
+  struct statx status {};
+  kernel(SYS_statx, AT_FDCWD, path.for_kernel(), AT_SYMLINK_NOFOLLOW, STATX_BTIME, &status);
+  return (status.stx_mask & STATX_BTIME) != 0
+             ? to_nanoseconds(timespec{status.stx_btime.tv_sec, status.stx_btime.tv_nsec})
+             : 0;
+}
+
 RemovedFile::RemovedFile(const Path& path, const struct stat& status)
     : removed_at_ns_(time_of_day_ns()),
       removed_by_(this_guest()),
@@ -162,10 +160,13 @@ Finding RemovedFile::look(const Path& path, int64_t& bytes_read) const {
     const bool is_new = takeovers().count != takeovers_before_
                             ? born_at_ns(path) > takeovers().last_at_ns
                             : is_here && (!has_its_number || born_at_ns(path) != born_at_ns_);
-    return is_new ? Finding::kALater : Finding::kTheOld;
+    return is_new && !runs_as_backup() ? Finding::kTheSameAgain : Finding::kTheOld;
   }
-  if (has_its_number && status.st_size == size_ && written_at_ns == written_at_ns_)
+  // A new file may be given the old one's number, and a copy keeps its time of writing.
+  if (has_its_number && status.st_size == size_ && written_at_ns == written_at_ns_ &&
+      born_at_ns(path) == born_at_ns_) {
     return Finding::kTheOld;
+  }
   if (!is_here && to_nanoseconds(status.st_ctim) <= removed_at_ns_) return Finding::kTheOld;
 
   bytes_read += std::min(size_, kKnownBytes);
@@ -176,13 +177,15 @@ Finding RemovedFile::look(const Path& path, int64_t& bytes_read) const {
     const int64_t came_at_ns =
         std::max(written_at_ns, born_ns != 0 ? born_ns : to_nanoseconds(status.st_ctim));
     const bool came_to_a_backup =
-        takeovers().count != takeovers_before_ ? came_at_ns <= takeovers().last_at_ns : !is_here;
+        runs_as_backup() ||
+        (takeovers().count != takeovers_before_ ? came_at_ns <= takeovers().last_at_ns : !is_here);
     if (status.st_size == size_ && came_to_a_backup) return Finding::kTheOld;
     const bool is_the_same_file = is_here ? has_its_number && born_ns == born_at_ns_
                                           : born_ns != 0 && born_ns <= removed_at_ns_;
     if (is_the_same_file && size_ > 0) return Finding::kTheOldTouched;
+    if (status.st_size == size_) return Finding::kTheSameAgain;
   }
-  return Finding::kALater;
+  return Finding::kAnother;
 }
 
 bool RemovedFile::gives_way(const Path& path) const {
@@ -190,11 +193,36 @@ bool RemovedFile::gives_way(const Path& path) const {
   const Finding found = look(path, bytes_read);
   if (found == Finding::kTheOldTouched)
     refuse("open", "a removed file that another program has touched or added to stays hidden", 0);
-  if (found != Finding::kALater) return false;
+  if (!is_later(found)) return false;
+  // The twin can't know that it has come to this disk.
+  if (found == Finding::kTheSameAgain && twin_runs_batch()) control().wants_checkpoint = 1;
   note_vacancy(path.view(), removed_at_ns_, this_guest());
   // It may seem older than the removal, and the server may not look at it before a failover.
   judge((*folders)[digest_of(folder_of(path.view()))], path);
   return true;
+}
+
+bool RemovedFile::was_replaced_here(const Path& path) const {
+  struct stat status {};
+  if (removed_by_ != this_guest() || runs_as_backup() || takeovers().count != takeovers_before_)
+    return false;
+  const long result = kernel(SYS_lstat, path.for_kernel(), &status);
+  return result == -ENOENT ||
+         (result == 0 && (status.st_ino != number_ || born_at_ns(path) != born_at_ns_));
+}
+
+std::optional<int64_t> RemovedFile::unsearched_change(const KeptPath& path) const {
+  struct stat status {};
+  if (kernel(SYS_lstat, path.for_kernel(), &status) != 0) return std::nullopt;
+  const int64_t changed_at_ns = to_nanoseconds(status.st_ctim);
+  if (changed_at_ns == searched_change_ns_ || changed_at_ns + kFileTimesLagNs < removed_at_ns_)
+    return std::nullopt;
+  return changed_at_ns;
+}
+
+void RemovedFile::note_searched(int64_t changed_at_ns) {
+  // Until then a further change could leave the time as it is.
+  if (changed_at_ns + kFileTimesLagNs < time_of_day_ns()) searched_change_ns_ = changed_at_ns;
 }
 
 void note_removal(std::string_view path) {
@@ -206,12 +234,17 @@ void note_removal(std::string_view path) {
   }
 }
 
-void note_emptying(std::string_view folder) {
+void note_emptying(std::string_view folder, bool showed_disk) {
   History& history = (*folders)[digest_of(folder)];
   // This disk may have leftovers that only an earlier emptying has hidden.
-  const bool is_known_here = !history.emptied || history.emptied->seen_by == this_guest();
+  const bool is_known_here =
+      history.emptied ? history.emptied->seen_by == this_guest() : showed_disk;
   history.emptied = {time_of_day_ns(), is_known_here ? this_guest() : 0};
   for (auto& [path, vacancy] : history.removals) vacancy.at_ns = time_of_day_ns();
+}
+
+void note_making(std::string_view folder, int64_t at_ns) {
+  (*folders)[digest_of(folder)].emptied = {at_ns, this_guest()};
 }
 
 bool include(const Path& path) {

@@ -191,7 +191,10 @@ void Node::refresh(const struct stat& status) {
   attributes_.st_ino = before.st_ino;
 }
 
-void Node::note_change() { attributes_.st_ctim = to_timespec(time_of_day_ns()); }
+void Node::note_change() {
+  attributes_.st_ctim = to_timespec(time_of_day_ns());
+  was_changed_ = true;
+}
 
 void Node::note_write() {
   note_change();

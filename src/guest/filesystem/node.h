@@ -28,6 +28,7 @@ class Node : public heap::Allocated {
 
   Node& hold();
   void release();
+  bool has_one_user() const { return users_ == 1; }
 
   // A folder that is on the disk shows what the disk has in it. One that is not hides that.
   bool is_on_disk() const { return origin_ != nullptr && !origin_->is_superseded(); }
@@ -62,6 +63,9 @@ class Node : public heap::Allocated {
   void remove_name() { --names_; }
   // The tree now hides one of the paths at which the disk has it.
   void remove_disk_name();
+  bool is_open_by_last_disk_name() const {
+    return is_on_disk() && disk_names_ == 1 && origin_->open_link.is_linked();
+  }
 
   void describe(struct stat& status) const;
   // The owner, mode and times. Call note_change() after changing one.
@@ -72,6 +76,8 @@ class Node : public heap::Allocated {
   void refresh(const struct stat& status);
   void note_change();
   void note_write();
+  // By the server. Stores through a mapping count only once they have been taken back.
+  bool was_changed() const { return was_changed_; }
 
   int64_t size() const;
   // How much memory a mapping of that part takes at once. Holes take none.
@@ -126,6 +132,7 @@ class Node : public heap::Allocated {
   uint32_t names_ = 0;       // in the tree
   uint32_t disk_names_ = 0;  // hard links on the disk that the tree doesn't hide
   bool kept_ = false;        // by those, which then count as one user
+  bool was_changed_ = false;
   // Once the file is in the image, this stays while disk_names_ is above 0.
   DiskOrigin* origin_ = nullptr;
   DiskNumber disk_number_;

@@ -43,9 +43,11 @@ long open_regular(Place& place, int flags, mode_t mode) {
     return refuse("open", "a guest can't change the kernel's settings", EACCES);
   }
   if (long failure = check_free_descriptor()) return failure;
+  const bool only_copies = place.holder == Place::kDisk && !emptying && place.status.st_nlink == 1;
   long result =
       place.exists() ? copy_into_image(place, emptying) : create_node(place, S_IFREG | mode);
   if (result < 0) return result;
+  if (only_copies) tree::note_original(place.path);
   if ((flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND)) {
     remark_at_start(
         "The server appends to %s, which is kept in memory. If it is a log, name it in "

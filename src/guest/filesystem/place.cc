@@ -288,6 +288,9 @@ HeldNode hold_node(const Place& place) {
 long give_name(Place& place, Node* node) {
   HeldNode hidden = tree::find(place.path.view()) == nullptr ? hold_if_counted(place) : nullptr;
   if (long failure = tree::put(place.path.view(), node)) return failure;
+  // The disk keeps the name, so a program that makes a new file there would write to this one.
+  if (hidden != nullptr && hidden.get() != node && hidden->is_open_by_last_disk_name())
+    hidden->copy_into_image(false);
   if (hidden != nullptr) hidden->remove_disk_name();
   return look(place, true);
 }

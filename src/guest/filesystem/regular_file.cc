@@ -234,7 +234,7 @@ long create_node(Place& place, mode_t mode) {
 }
 
 long copy_into_image(Place& place, bool emptied) {
-  if (place.is_folder() && (place.node == nullptr || place.node->is_on_disk())) {
+  if (place.is_folder() && (place.node == nullptr || tree::shows_disk(place.path.view()))) {
     return refuse("rename", "a folder that is on the disk can't be renamed", EXDEV);
   }
   if (place.holder == Place::kImage) return 0;
@@ -244,7 +244,8 @@ long copy_into_image(Place& place, bool emptied) {
   }
   HeldNode node;
   if (emptied) {
-    node = hold_node(place);  // the guest's user need not be able to read it
+    // The guest's user need not be able to read it. But its other links know it by its signature.
+    if (place.status.st_nlink < 2 || hold_disk_file(place, node) != 0) node = hold_node(place);
   } else if (long failure = hold_disk_file(place, node)) {
     return failure;
   }

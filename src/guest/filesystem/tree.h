@@ -17,16 +17,33 @@ struct Entry : boost::intrusive::set_base_hook<>, heap::Allocated {
   Node* node = nullptr;  // null if the server has removed what the disk has here
   std::unique_ptr<leftovers::RemovedFile> removed;  // that
   ListLink watch_link;                              // see later_files.h
-  // That is a folder, of which each name has been removed too. So any other is new.
-  bool was_emptied = false;
+  // Linked if that is a folder, of which each name has been removed too. So any other is new.
+  boost::intrusive::set_member_hook<> emptied_link;
+  // What the disk had, if the node is a copy of that which the server has yet to change.
+  std::unique_ptr<leftovers::RemovedFile> original;
+
+  // These are for a folder. One of the disk's was last seen by that guest. One of the server's own
+  // was given this path at that time of the day, when that guest's disk, if any, had nothing here.
+  int64_t seen_by = 0;
+  int64_t made_at_ns = 0;
+  bool is_on_disk_too = false;  // another program has made it since, and put something there
 };
 
 namespace tree {
 
 Entry* find(std::string_view path);
-// The same, but first erases a removal if another program has made a file of that name since, or
-// put one into the folder that had it.
+// The same, but first follows what other programs have done there. It erases a removal if one has
+// made a file of that name since, or put one into the folder that had it. It erases what stands for
+// the disk's file or folder, and holds nothing of the server's, once the disk has another there.
 Entry* find_current(const Path& path);
+// For an entry that has a RemovedFile. It changes nothing that the server could see.
+bool has_given_way(Entry& entry, int64_t& bytes_read);
+// Erases the removal at `path`, which has given way, and those of the folders that it lies in.
+void show(const Path& path);
+// The entry's node has just been copied from the disk.
+void note_original(const Path& path);
+// The removal is of a folder that was empty.
+void mark_emptied(Entry& entry);
 // Whether what the disk has in `folder` shows, apart from the entries here. The folder must exist.
 bool shows_disk(std::string_view folder);
 // The entries inside `folder`, at any depth, in order. Begin with a null `previous`.

@@ -23,6 +23,17 @@ wire::Batch batch;  // the latest
 uint32_t open_count = 0;
 Takeovers seen_takeovers;
 Cuts seen_cuts;
+// When the primary's guest started, or 0 in a backup that doesn't know.
+int64_t primarys_start_ns = 0;
+
+void follow_roles() {
+  const int64_t own_ns = machine().started_at_ns;
+  if (twin_runs_batch() && (batch.flags & wire::Batch::kSwitchedOver) != 0) {
+    primarys_start_ns = primarys_start_ns == own_ns ? 0 : own_ns;
+  } else if (!twin_runs_batch() && primarys_start_ns != own_ns) {
+    primarys_start_ns = own_ns;
+  }
+}
 
 void inject_delay() {
   if (!injected_one_in(kBatchesPerInjectedDelay)) return;
@@ -72,6 +83,7 @@ void take_batch() {
     seen_takeovers = {seen_takeovers.count + 1, time_of_day_ns()};
   if ((batch.flags & wire::Batch::kResend) != 0) seen_cuts.go_on = false;
   if (at_cut()) seen_cuts = {seen_cuts.count + 1, true};
+  follow_roles();
   if ((batch.flags & wire::Batch::kRevived) != 0) revive();
   inject_delay();
   hooks.take_packets(batch);
@@ -87,6 +99,8 @@ const Cuts& cuts() { return seen_cuts; }
 bool batch_has_packets() { return batch.packet_count > 0; }
 
 bool twin_runs_batch() { return (batch.flags & wire::Batch::kMirrored) != 0; }
+
+bool runs_as_backup() { return primarys_start_ns != machine().started_at_ns; }
 
 size_t deadlocks() {
   return std::max<size_t>(MutexWait::deadlocks(), inner_waits::are_endless() ? 1 : 0);

@@ -34,10 +34,12 @@ inline uint32_t batches_ahead() { return open_batches() - 1; }
 // There must be a later one.
 void finish_oldest_batch(size_t runaway_threads);
 
-// These six are about the latest batch.
+// These seven are about the latest batch.
 bool at_cut();
 bool batch_has_packets();
 bool twin_runs_batch();
+// Twins differ in this, so use it only where their disks already make them differ.
+bool runs_as_backup();
 // See wire::Consumed::deadlocks.
 size_t deadlocks();
 wire::FileAnswer backups_answer();
