@@ -24,7 +24,7 @@ Seed 57640133768276 failed `blame` by the checker's fault. One machine had pause
 |---|---|---|
 | 1066169402744 and two more | `held` | [Bug 122](bug-122-output-is-held-too-long-behind-a-very-thin-link.md). |
 | 1066169394661 and one more | `P3` | [Bug 135](bug-135-a-new-primary-called-its-network-full.md). |
-| 256213325050856 | `P3` | Clients had heard only the detour, and the status still said `protected`, so the primary's path was broken as the next single fault. **Open.** Saying `backup_untested` until the backup's own frames are heard was tried, and undone: a sound pair with one idle client lost its protection just after 2 of 17 rejoins, and that obstacle seemed to be why. |
+| 256213325050856 | `P3` | Clients had heard only the detour, and the status still said `protected`, so the primary's path was broken as the next single fault. See below. |
 | 53330059860806 | `replay` | A slow relay brought an old segment, which made the replay log forget that a later one had been streamed. It was replayed needlessly. Now the log keeps what was displaced until it has been compacted. |
 
 Seed 212299892262136 failed `recovery` by the checker's fault. A backup was enrolled only in a copy of etcd that one machine had to itself, and that primary was killed. The checker now counts that as a lost record, as it does a wipe just after an enrolment.
@@ -33,4 +33,9 @@ Seed 281034691793878 failed `P1` at `68768ba` by the checker's fault. A guest ha
 only if the very same had been checked before. But a lone primary repeats it with the guest's own ACK, which had never left. Now [the older ends are kept](../tests/sim/ends.h) outside the image, which names its own history there,
 so every RST is checked in full and the exception is gone. With only that change the seed passes at `68768ba`, and its trace is the same up to the failure. [ends_test.cc](../tests/sim/ends_test.cc) tests it.
 
-**Test.** `AndStaysOutForAWhileThoughSmallProbesPass` in [triage_test.cc](../src/protocol/replica/triage_test.cc) shows the first fix, and `AJoinerWithABadCardStallsNobody` in [overload_test.cc](../tests/sim/overload_test.cc) runs the first three seeds. The last two causes have `BackupThatOnlyADetourHasMadeHeardIsNoProtection`, which is expected to fail, in [triage_test.cc](../src/protocol/replica/triage_test.cc), and `LeavesOutWhatWasStreamedJustBeforeALateCopyOfAnOlderSegment` in [replay_log_test.cc](../src/protocol/replica/replay_log_test.cc).
+**A backup that only the detour has made heard.** Saying `backup_untested` until its own frames are heard was tried, and undone: a sound pair with one idle client lost its protection just after 2 of 17 rejoins, and that obstacle seemed to be why.
+Linux ignores a keepalive that comes within 500 ms of another, which is longer than the backup's way is given. So an idle client can seem to hear only the detour. That cause was read, and not seen: the undone version lost no protection in 32 more rejoins.
+Now the obstacle takes more: bytes were still unacknowledged when the detour began, and a client then acknowledged something that no keepalive had asked for. An idle client can't cause that.
+Under load, the status stopped saying `protected` within 0.5 s of a backup going mute, in five tries of five. The cost is that a service's only client, if it loses an answer several times running, takes the status away for about 2 s.
+
+**Test.** `AndStaysOutForAWhileThoughSmallProbesPass` in [triage_test.cc](../src/protocol/replica/triage_test.cc) shows the first fix, and `AJoinerWithABadCardStallsNobody` in [overload_test.cc](../tests/sim/overload_test.cc) runs the first three seeds. The last two causes have `BackupThatOnlyADetourHasMadeHeardIsNoProtection` in [triage_test.cc](../src/protocol/replica/triage_test.cc), with `AnIdleClientThatIgnoresKeepalivesForAWhileHasNotBeenFailed` in [delivery_probe_test.cc](../src/protocol/egress/delivery_probe_test.cc), and `LeavesOutWhatWasStreamedJustBeforeALateCopyOfAnOlderSegment` in [replay_log_test.cc](../src/protocol/replica/replay_log_test.cc).

@@ -138,7 +138,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 121 | [A test raced its clients' limit on ARP](bug-121-a-test-raced-the-clients-arp.md) | fixed |
 | 122 | [Behind a very thin link, output is now and then held for over a second](bug-122-output-is-held-too-long-behind-a-very-thin-link.md) | fixed |
 | 123 | [The oracle forgot a connection whose RST was still being repeated](bug-123-the-oracle-forgot-a-reset-connection.md) | fixed |
-| 124 | [A sick joiner can stall clients, and other rare seeds fail](bug-124-fresh-seeds-still-fail-now-and-then.md) | **open**, wholly or in part |
+| 124 | [A sick joiner can stall clients, and other rare seeds fail](bug-124-fresh-seeds-still-fail-now-and-then.md) | fixed |
 | 126 | [Tests of the warm spare demanded the bound where nothing promises it](bug-126-tests-demanded-the-bound-where-nothing-promises-it.md) | fixed |
 | 127 | [A test taught the pair to bear its pauses](bug-127-a-test-taught-the-pair-to-bear-its-pauses.md) | fixed |
 | 128 | [One service's broken file kept a fleet's agents from starting](bug-128-a-broken-service-file-stopped-every-agent.md) | fixed |

@@ -58,6 +58,7 @@ void DeliveryProbe::listen(const Situation& situation) {
   repeats_ = situation.repeats;
   // If nobody was there to reply, the next client to come would be no evidence for the detour.
   if (state_ == State::kListening && !is_heard_ && situation.has_connections) {
+    had_bytes_to_resend_ = detour_brought_bytes_ = false;
     enter(State::kTryingDetour, tuning::kClientsReplyWithin);
   } else if (state_ == State::kTryingDetour && is_heard_) {
     if (++rescues_ == 1) doubted_since_ = now_;
@@ -92,8 +93,10 @@ void DeliveryProbe::on_output(const lockstep::Report& report, Bytes payload) {
 
 void DeliveryProbe::on_segment(const wire::Segment& segment) {
   auto found = awaited_.find({segment.source, segment.source_port, segment.destination_port});
-  is_heard_ |= found != awaited_.end() && segment.has(wire::kAck) &&
-               segment.ack.distance_from(found->second) < kBeyondAnyWindowBytes;
+  const bool acknowledges = found != awaited_.end() && segment.has(wire::kAck) &&
+                            segment.ack.distance_from(found->second) < kBeyondAnyWindowBytes;
+  is_heard_ |= acknowledges;
+  detour_brought_bytes_ |= acknowledges && state_ == State::kTryingDetour;
 }
 
 }  // namespace abreast::replica

@@ -54,7 +54,12 @@ class DeliveryProbe {
   void on_output(const lockstep::Report& report, Bytes payload);
   void on_segment(const wire::Segment& segment);
   // A client has sent an ACK that only a segment of ours can have drawn.
-  void on_reply() { is_heard_ = true; }
+  void on_reply() {
+    is_heard_ = true;
+    detour_brought_bytes_ |= state_ == State::kTryingDetour && !asks_;
+  }
+  // The backup has changed its way, and bytes that went the old way were still unacknowledged.
+  void on_bytes_resent() { had_bytes_to_resend_ |= wants_detour(); }
   void on_any_packet() {
     if (state_ == State::kFutile) [[unlikely]] {
       state_ = State::kResting;
@@ -69,7 +74,12 @@ class DeliveryProbe {
   bool asks() const { return asks_; }
   // Clients have heard the detour, and have not heard the backup's own frames since.
   bool doubts_backup() const { return rescues_ > 0; }
-  // That has happened twice running. Once may be the ill luck of a service's only client.
+  // And it brought some client bytes that had gone unacknowledged the backup's own way. A reply to
+  // a keepalive doesn't show that, since Linux ignores one that comes within 500 ms of another.
+  bool backup_has_failed_a_client() const {
+    return doubts_backup() && had_bytes_to_resend_ && detour_brought_bytes_;
+  }
+  // The detour has been heard twice running. Once may be the ill luck of a service's only client.
   bool backup_is_unheard() const { return rescues_ > 1; }
 
  private:
@@ -96,6 +106,8 @@ class DeliveryProbe {
   uint64_t repeats_ = 0;  // at the last verdict
   int rescues_ = 0;       // how often the detour has been heard since the backup's own frames were
   Time doubted_since_{};
+  bool had_bytes_to_resend_ = false;  // these two are of the latest detour
+  bool detour_brought_bytes_ = false;
   bool is_heard_ = false;
   bool asks_ = false;
   // For each connection, the end of a segment that its client has yet to acknowledge.

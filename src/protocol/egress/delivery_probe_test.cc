@@ -38,6 +38,8 @@ TEST_F(Delivery, RepeatsAloneRaiseNoAlarm) {
 TEST_F(Delivery, MuteBackupIsTriedEverMoreRarelyUntilItIsHeard) {
   run(600ms);
   EXPECT_TRUE(probe.wants_detour());
+  probe.on_bytes_resent();
+  EXPECT_TRUE(probe.backup_has_failed_a_client());
   EXPECT_FALSE(probe.backup_is_unheard());
   run(2400ms);
   EXPECT_TRUE(probe.backup_is_unheard());
@@ -45,6 +47,20 @@ TEST_F(Delivery, MuteBackupIsTriedEverMoreRarelyUntilItIsHeard) {
   hears_backup = true;
   run(33s);
   EXPECT_FALSE(probe.doubts_backup() || probe.wants_detour());
+}
+
+// As just after a join, when it has answered another a moment ago.
+TEST_F(Delivery, AnIdleClientThatIgnoresKeepalivesForAWhileHasNotBeenFailed) {
+  ++situation.repeats;
+  for (int step = 0; step < 100 && !probe.doubts_backup(); ++step) {
+    situation.now += 10ms;
+    probe.advance(situation);
+    situation.backup_detours = probe.wants_detour();
+    if (probe.wants_detour() && probe.asks()) probe.on_reply();
+  }
+  ASSERT_TRUE(probe.doubts_backup());
+  probe.on_bytes_resent();  // to another, which has gone
+  EXPECT_FALSE(probe.backup_has_failed_a_client());
 }
 
 TEST_F(Delivery, ClientsThatHearNeitherMachineAreNotTheBackupsFault) {

@@ -465,6 +465,8 @@ void Primary::on_guest_output(const Output& output) {
   if (!replica_.outflow.discards()) return;
   if (!output.payload.empty()) hold_timer_.on_response(guest_.consumed() + 1, replica_.clocks);
   if (delivery_probe_.listens()) delivery_probe_.on_output(output.report, output.payload);
+  if (guest_.consumed() + 1 == resend_batch_ && !output.payload.empty())
+    delivery_probe_.on_bytes_resent();
   stream_->add(output);
   batcher_.primary_made(output.payload.size());
   if (!batcher_.mirroring()) checkpointer_->need();
@@ -900,6 +902,9 @@ Obstacle Primary::own_obstacle() const {
   }
   if (replica_.echo_probe.backup_is_deaf()) return Obstacle::kBackupCutOff;
   if (replica_.echo_probe.backup_is_mute()) return Obstacle::kBackupUnheard;
+  // Too little for an alarm. But a takeover may well fail, and clients depend on the primary's
+  // path.
+  if (delivery_probe_.backup_has_failed_a_client()) return Obstacle::kBackupUntested;
   if (session_.is_out_of_touch(replica_.settings.touch_interval))
     return Obstacle::kPrimaryWithoutArbiter;
   return controller_.backup_is_on_trial() ? Obstacle::kBackupOnTrial : Obstacle::kNone;

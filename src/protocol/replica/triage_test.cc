@@ -199,10 +199,8 @@ TEST_F(SickMachine, BackupThatOnlyADetourHasMadeHeardIsNoProtection) {
   ASSERT_TRUE(receives_within("x", 1500ms));
   send("y");
   pair.run(100ms);
-  support::known_bug(124, [&] {
-    EXPECT_FALSE(a().status().is_protected);
-    EXPECT_FALSE(b().status().is_protected);
-  });
+  EXPECT_FALSE(a().status().is_protected);
+  EXPECT_FALSE(b().status().is_protected);
 }
 
 // At the main load some client loses three segments in a row within two seconds.
