@@ -14,11 +14,19 @@ The guest is given only as much input at a time as would draw half of that, goin
 
 **Cost.** In lockstep, a pair sends at most 4 MiB in each round trip of its link: 400 MB/s if that takes 10 ms. On neighbours the downloads were as fast as before, 369 MB/s against 373.
 
-**Open.** That ended the primary's long rounds, but the backup is still dropped in two ways.
+**Another cause.** The backup was still dropped, as one that could not keep up. Printing each verdict showed that it was for a stutter, once clients waited 120 ms. But the backup was only 0 to 65 ms behind:
+the wait was the downloads' own, at the outlet, and the lone primary then held as much, 14 to 17 MB. Now such a backlog, of 4 MiB or more, counts against a replica's pauses only at the hold limit.
+So beside downloads, a machine that really stutters may keep clients waiting for 0.5 s before it goes.
 
-- `ManyDownloads`, whose guest is the authorizer, lost its backup twice in one run on a quiet machine, as one that could not keep up. On a busy one it showed in 2 of 3 runs, and in 3 of 3 before the bound.
-  The backup then said that it kept standing still, so its own long rounds were probably taken for a stutter. Its comparator holds all that has yet to leave, 17 MB in another run,
-  and that is fresh memory too. This was not profiled.
+| `ManyDownloads` | runs that lost the backup |
+|---|---|
+| before that, on 16 cores of its own | 0 of 5 |
+| before, on 16 cores that other work had overfilled | 6 of 6 |
+| after, on those | 2 of 5 |
+
+**Open.** The backup is still dropped in two ways.
+
+- On such crowded cores. The backup does more than the primary, and so waits longer for a processor, which is a stutter like any other. In one of those two runs the wait had reached the hold limit, and in the other only 3 MiB were held.
 - With 300 or 1,000 downloads the guest's send buffers alone are 75 or 250 MiB, all rewritten each second. The first checkpoint then takes too long, as in [bug 7](bug-07-false-alarms-cost-the-backup-again-and-again.md). One such run stalled clients for 2.6 s, with no fault.
 
-**Tests.** `NodeTest.InputWaitsWhileMuchOutputIsOnItsWayToTheBackup` in [node_test.cc](../src/protocol/replica/node_test.cc) holds the bound. `ManyDownloads` in [test_overload.py](../tests/system/test_overload.py) is expected to fail.
+**Tests.** `NodeTest.InputWaitsWhileMuchOutputIsOnItsWayToTheBackup` in [node_test.cc](../src/protocol/replica/node_test.cc) holds the bound, and `BacklogThatDownloadsMakeAtTheOutletIsNotPutDownToTheBackupsPauses` in [controller_test.cc](../src/protocol/flow/controller_test.cc) the second fix. `ManyDownloads` in [test_overload.py](../tests/system/test_overload.py) is expected to fail.

@@ -152,10 +152,13 @@ void Controller::ease_backlog(const Readings& readings, Causes causes) {
   guests_backlog_ =
       std::max(readings.guest_lag,
                backup_is_saturated ? readings.backup_lag - readings.round_trip : Duration{});
-  if (std::max(own_delay_ + held_beyond_distance(readings), network_delay_) +
-          readings.release_wait >=
-      tuning::kHoldRepeatsAt) {
+  const Duration before_release =
+      std::max(own_delay_ + held_beyond_distance(readings), network_delay_);
+  if (before_release + readings.release_wait >= tuning::kHoldRepeatsAt) {
     backlog_until_ = now_ + tuning::kHoldRepeatsAt;
+    const bool is_bulk = readings.held_bytes >= tuning::kBytesHeldByDownloads &&
+                         before_release + readings.release_wait < hold_limit();
+    if (!is_bulk) pauses_matter_until_ = backlog_until_;
   }
   if (network_delay_ >= std::max(tuning::kCongestedAt, readings.guest_lag)) {
     congested_until_ = now_ + settings_.longest_timeout();
@@ -212,7 +215,7 @@ void Controller::judge_backup(const Readings& readings, Causes causes, Duration 
   const bool must_go = is_sick || backups_strain_.built() + settings_.lag_limit > hold_limit() ||
                        replication_delay_ > hold_limit() || is_overdue();
   // Its pauses hold up every answer, yet each is over before it adds up to any strain.
-  const bool stutters = readings.backup_stutters && has_backlog() && !is_in_surge();
+  const bool stutters = readings.backup_stutters && pauses_may_matter() && !is_in_surge();
   if (stutters && !verdict_) verdict_ = Cause::kBackup;
   const bool detour_crowds = readings.backup_detours && congested();
   if (detour_crowds && !verdict_) verdict_ = Cause::kDetour;

@@ -41,6 +41,7 @@ struct Readings {
   Duration copier_ran{};
   // The delay after that: how long agreed output is waiting for the pace.
   Duration release_wait{};
+  uint64_t held_bytes = 0;
 
   Duration round_trip{};
   Duration queueing{};          // the part of the round trip that is spent in queues
@@ -110,6 +111,9 @@ class Controller {
            guests_backlog_ > tuning::kThrottleResyncAt || has_backlog();
   }
   bool has_backlog() const { return now_ < backlog_until_; }
+  // And a replica's pauses may be why. Downloads grow until they fill the outlet, and so make a
+  // backlog there on any machine.
+  bool pauses_may_matter() const { return now_ < pauses_matter_until_; }
   bool pushes_back() const { return pushes_back_; }
   // For how long a backup may keep output waiting, and so input pushed back.
   Duration hold_limit() const {
@@ -228,6 +232,7 @@ class Controller {
   Strain backups_strain_;
   Time surged_at_ = Time::min();
   Time backlog_until_{};
+  Time pauses_matter_until_{};
   Time congested_until_{};
   FloodValve flood_valve_;
   Time silent_at_{};

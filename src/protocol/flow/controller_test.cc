@@ -63,6 +63,23 @@ TEST_F(ControllerTest, PairThatKeepsUpIsLeftAloneHoweverFarApart) {
   EXPECT_EQ(controller.checkpoint_rest(1ms), 1ms);
 }
 
+TEST_F(ControllerTest, BacklogThatDownloadsMakeAtTheOutletIsNotPutDownToTheBackupsPauses) {
+  readings.backup_stutters = true;
+  readings.held_bytes = 15 << 20;
+  readings.release_wait = 200ms;
+  EXPECT_EQ(run(5s), 5s);
+  readings.release_wait = controller.hold_limit();
+  EXPECT_LT(run(5s), 10ms);
+}
+
+TEST_F(ControllerTest, ButOneOfSmallAnswersIs) {
+  readings.backup_stutters = true;
+  readings.held_bytes = 2 << 20;
+  readings.release_wait = 200ms;
+  run(10ms);
+  EXPECT_EQ(controller.backup_must_go(), Cause::kBackup);
+}
+
 TEST_F(ControllerTest, FloodingPausesForLongerEachTimeThatItFillsTheNetwork) {
   auto pause_after_congestion = [&] {
     readings.gateway_queueing = 30ms;

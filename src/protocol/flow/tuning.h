@@ -170,6 +170,8 @@ inline constexpr Duration kCongestedAt = 20ms;
 // of which a client's delayed ACK takes 40. Below it every repeat is for a real loss. That lasts
 // as much longer, since clients' ACKs follow the last of the backlog.
 inline constexpr Duration kHoldRepeatsAt = 120ms;
+// Answers that have waited that long are far fewer bytes than this: 1 MiB at the main load.
+inline constexpr size_t kBytesHeldByDownloads = 4 << 20;
 // Input is pushed back at this many lag limits. At one, that would hide a backup that is too slow.
 inline constexpr int kPushBackAtLagLimits = 2;
 // Output is never held for 1 s. A backup's lease ends this many hold limits after the oldest output

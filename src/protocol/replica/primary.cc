@@ -347,6 +347,7 @@ Readings Primary::readings() const {
   const HeartbeatAck& ack = peer_->last_ack();
   if (replica_.outflow.discards())
     readings.release_wait = std::clamp<Duration>(Duration(ack.release_wait_ns), 0s, 1h);
+  readings.held_bytes = held_bytes();
   readings.flood_is_lossy = replica_.shared_mac.is_lossy();
   readings.backup_lag = batcher_.backup_lag();
   readings.checkpoint_wait = checkpointer_->output_wait();
@@ -783,7 +784,7 @@ std::optional<Triage::Symptoms> Primary::symptoms() const {
                           .guest_crawls = controller_.primary_must_step_down(),
                           .copier_is_starved = controller_.copier_is_starved(),
                           .has_runaway = runaway_guard_.suspects_primary() || is_suspected_,
-                          .clients_wait = controller_.has_backlog(),
+                          .clients_wait = controller_.pauses_may_matter(),
                           .is_congested = controller_.congested(),
                           .waits_for_network = controller_.waits_for_network(),
                           .backup_reaches_clients = peer_->last_ack().reaches_clients != 0,
