@@ -1,7 +1,5 @@
 #include <fmt/core.h>
 
-#include <thread>
-
 #include "cli/command.h"
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/signs_of_life.h"
@@ -9,29 +7,26 @@
 namespace abreast::cli {
 namespace {
 
-constexpr int kAgentsAreHeardWithinTouches = 2;
-
 struct Options {
   bool discard_state = false;
   bool confirmed = false;
 };
 
 // A fleet's machine starts a service only when it is free, which one with a role may never be.
-// Says whether its agent runs.
-bool refuse_if_busy(const config::Config& config) {
+void refuse_if_busy(const config::Config& config) {
   nlohmann::json status;
   try {
     status = ask(config, "status");
   } catch (const Error&) {
-    return false;
+    return;  // Its agent isn't running.
   }
-  if (status["role"] == "spare") return true;
+  if (status["role"] == "spare") return;
   throw Error(fmt::format("This machine works for {}: start the service on a spare.",
                           status["service"].get<std::string>()));
 }
 
 daemon::Census refuse_if_state_lives(const config::Config& config) {
-  daemon::Census census = daemon::take_census(config);
+  daemon::Census census = daemon::take_wide_census(config);
   if (auto sign = daemon::sign_of_life(config, census)) {
     throw Error(fmt::format("The state of {} is not lost: {}. To discard it, stop its replicas.",
                             config.service.name, *sign));
@@ -52,9 +47,7 @@ void create(const Target& target, const Options& options) {
   if (config.in_fleet()) {
     if (config.service.name.empty()) throw Error("In a fleet, say which service with --service.");
     config::check_services(target.file);
-    // etcd may have come back empty just now, and the other agents have yet to say what they do.
-    if (refuse_if_busy(config) && !daemon::read_record(config).record)
-      std::this_thread::sleep_for(kAgentsAreHeardWithinTouches * config.arbiter.touch_interval);
+    refuse_if_busy(config);
   }
   if (!options.discard_state) daemon::refuse_if_recorded(config);
   daemon::Census census = refuse_if_state_lives(config);

@@ -265,6 +265,23 @@ class Commands(CounterTest):
         lab, survivor, rebooted = self.reboot_and_build_etcd_at_new_addresses(False, True)
         self.assert_refused(lab.abreast(rebooted, "create", "--yes"), f"{survivor} is alive")
 
+    def test_create_is_refused_under_another_name_where_no_arp_can_tell(self):
+        lab, client = self.start_counter(spares=1, routed=True)
+        [spare] = [name for name, its in lab.status()["machines"].items() if its["role"] == "spare"]
+        lab.stop(spare)
+        file = Path(lab.layout.configuration(spare))
+        file.write_text(file.read_text().replace('name = "lab"', 'name = "north"'))
+        self.assert_refused(lab.abreast(spare, "create", "--yes"), "state of north is not lost")
+        self.assertEqual(count(client), 1)
+
+    def test_create_waits_for_the_living_to_reach_an_etcd_that_has_just_come_back_empty(self):
+        lab, _ = self.start_counter(spares=1, routed=True, set=["arbiter.touch_ms=3000"])
+        [spare] = [name for name, its in lab.status()["machines"].items() if its["role"] == "spare"]
+        lab.stop(spare)
+        shutil.rmtree(Path(lab.layout.state_folder(spare), "records"))
+        lab.fault("wipe arbiter")
+        self.assert_refused(lab.abreast(spare, "create", "--yes"), "is not lost")
+
     def test_create_finds_a_lone_primary_that_has_lost_only_etcd(self):
         lab, _ = self.start_counter()
         lab.kill("b")

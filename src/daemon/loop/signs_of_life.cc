@@ -21,6 +21,8 @@
 namespace abreast::daemon {
 namespace {
 
+using Listing = std::map<std::string, std::string>;
+
 constexpr Duration kLeastWatch = 1s;
 constexpr int kTouchesWatched = 2;
 constexpr Duration kReadEvery = 100ms;
@@ -64,11 +66,14 @@ bool address_is_answered(const config::Service& service) {
   return false;
 }
 
-// It watches for a few of the arbiter's touch intervals.
+// In this time any living replica or agent writes to an etcd that it can reach.
+Duration watch_for(const config::Config& config) {
+  return std::max(kLeastWatch, kTouchesWatched * config.arbiter.touch_interval);
+}
+
 std::optional<std::string> sign_of_writer(const config::Config& config,
                                           const StoredRecord& before) {
-  const Time until =
-      Clock::now() + std::max(kLeastWatch, kTouchesWatched * config.arbiter.touch_interval);
+  const Time until = Clock::now() + watch_for(config);
   while (before.record && Clock::now() < until) {
     std::this_thread::sleep_for(kReadEvery);
     if (read_record(config).version > before.version) {
@@ -146,6 +151,45 @@ io::Answered next_answer(io::LinkBroker& broker, const Doorbell& doorbell) {
   }
 }
 
+// Of all services, with their notices. Empty if this machine's user may not list them.
+Listing list_records(const config::Config& config) try {
+  const std::string folder = etcd_folder(config) + fleet::kRecordsFolder;
+  return insist(config, {folder, io::EtcdRequest::Kind::kList}, kListingTakes, kTryEachMember)
+      .listing;
+} catch (const Error&) {
+  return {};
+}
+
+// Those of the records' machines that work at this service's address. Others' silence says nothing.
+std::set<std::string> find_at_same_address(const config::Config& config, const Listing& records) {
+  std::set<std::string> all;
+  for (const auto& [key, text] : records) {
+    const auto notice = replica::decode_testimony(text);
+    const auto record = notice ? notice->record : replica::decode_record(text);
+    if (record && record->epoch > 0) all.merge(addresses_in(record));
+  }
+  const std::vector<std::string> addresses(all.begin(), all.end());
+  const Doorbell doorbell;
+  io::LinkBroker broker(config.link, &doorbell, /*listens=*/false);
+  std::set<std::string> found;
+  for (size_t next = 0, unanswered = 0; next < addresses.size() || unanswered > 0;) {
+    if (next < addresses.size() && unanswered < kMaxAsked) {
+      if (const auto parsed = config::SocketAddress::parse(addresses[next])) {
+        broker.ask(*parsed, next);
+        ++unanswered;
+      }
+      ++next;
+      continue;
+    }
+    const auto [index, text, nothing_listens] = next_answer(broker, doorbell);
+    --unanswered;
+    const auto testimony = replica::decode_testimony(text.value_or(""));
+    if (testimony && testimony->service_address == config.service.address.value)
+      found.insert(addresses[index]);
+  }
+  return found;
+}
+
 // Those that answer name further machines, which are asked too.
 void ask_machines(const config::Config& config, const std::set<std::string>& first,
                   Census& census) {
@@ -182,6 +226,16 @@ void ask_machines(const config::Config& config, const std::set<std::string>& fir
   }
 }
 
+Census take_census_from(const config::Config& config, std::set<std::string> addresses) {
+  Census census;
+  addresses.merge(ask_members(config, census));
+  // After a reboot and a loss of etcd, only the disk may know of the others.
+  addresses.merge(addresses_in(replica::decode_record(read_kept_record(kept_record_file(config)))));
+  if (config.in_fleet()) add_fleets_machines(config, addresses);
+  ask_machines(config, addresses, census);
+  return census;
+}
+
 }  // namespace
 
 std::optional<replica::Testimony> ask_machine(const config::Config& config,
@@ -197,13 +251,17 @@ std::optional<replica::Testimony> ask_machine(const config::Config& config,
 
 Census take_census(const config::Config& config) {
   wait_for_arbiter(config);
-  Census census;
-  std::set<std::string> addresses = ask_members(config, census);
-  // After a reboot and a loss of etcd, only the disk may know of the others.
-  addresses.merge(addresses_in(replica::decode_record(read_kept_record(kept_record_file(config)))));
-  if (config.in_fleet()) add_fleets_machines(config, addresses);
-  ask_machines(config, addresses, census);
-  return census;
+  return take_census_from(config, {});
+}
+
+Census take_wide_census(const config::Config& config) {
+  wait_for_arbiter(config);
+  Listing records = list_records(config);
+  if (std::ranges::all_of(records, [](const auto& entry) { return is_notice(entry.first); })) {
+    std::this_thread::sleep_for(watch_for(config));
+    records = list_records(config);
+  }
+  return take_census_from(config, find_at_same_address(config, records));
 }
 
 std::optional<std::string> sign_of_life(const config::Config& config, const Census& census) {

@@ -19,6 +19,10 @@ struct Census {
   bool silent_machines = false;
 };
 Census take_census(const config::Config& config);
+// For a record that is to be created. The state may live under another name at the same address, so
+// the machines of all other records are asked too. And where etcd has no record at all, it may have
+// come back empty just now, so the living are given time to show themselves there.
+Census take_wide_census(const config::Config& config);
 
 // What the machine at a link's `address` says, if it answers. This alone needs no etcd.
 std::optional<replica::Testimony> ask_machine(const config::Config& config,
