@@ -174,6 +174,31 @@ class Members(CounterTest):
         self.wait_record_lost(lab, before["backup"])
         self.assert_silent(lab, 1)
 
+    def test_a_fleets_stale_primary_heeds_what_a_spare_has_kept_from_a_warm_copy(self):
+        lab = self.start_lab(pairs=1, spares=1)
+        [spare] = lab.status()["spares"]
+        lab.wait_for("the copy", lambda _: "This spare is warm" in lab.log(spare), 30)
+        lab.fault("kill pair1:backup")
+        lab.wait_for("the spare", lambda now: now["pairs"]["pair1"]["backup"] == spare, 30)
+        before = lab.wait_protected()
+        stale = before["primary"]
+        for words in ("kill arbiter", f"pause {stale}", "snapshot arbiter"):
+            lab.fault(words)
+        with State.edit(lab.layout) as state:
+            power.restart(state, MEMBERS)
+        lab.wait_new_epoch(before, 20)
+        kept = Path(lab.layout.state_folder(spare), "records", "pair1")
+        epoch = f'"epoch":{before["epoch"] + 1},'
+        lab.wait_for("the disk", lambda _: kept.exists() and epoch in kept.read_text())
+        for words in (f"kill {spare}", "rollback arbiter"):
+            lab.fault(words)
+        with State.edit(lab.layout) as state:
+            power.restart(state, [spare])
+        lab.wait_for("the notice", lambda _: "has been told so" in lab.log(spare), 20)
+        lab.fault("resume")
+        self.wait_record_lost(lab, stale)
+        self.assertFalse(lab.status()["serving"])
+
     def restore_by_etcdctl_while_the_backup_sleeps(self, extra_sleep_s):
         lab, client = self.start_counter()
         before, snapshot = lab.status(), lab.layout.file("snapshot")

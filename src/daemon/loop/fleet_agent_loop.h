@@ -12,6 +12,7 @@
 #include "daemon/admin/web.h"
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/fleet_files.h"
+#include "daemon/loop/fleet_witness.h"
 #include "daemon/loop/upkeep.h"
 #include "daemon/loop/warm_copies.h"
 #include "io/etcd/etcd.h"
@@ -64,6 +65,7 @@ class FleetAgentLoop {
   bool replica_is_member_ = false;  // when it was last asked
   WarmCopies copies_{config_, program_, file_, upkeep_};
   FleetFiles files_{config_, file_};
+  FleetWitness witness_{config_};
   bool stopping_ = false;
   bool start_failed_ = false;
   std::optional<std::string> arbiter_error_;  // unless it answered the last request

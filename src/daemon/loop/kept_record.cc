@@ -14,8 +14,10 @@ config::Path state_folder() {
   return folders.substr(0, folders.find(':'));
 }
 
+config::Path kept_records_folder() { return state_folder() / "records"; }
+
 config::Path kept_record_file(const config::Config& config) {
-  return state_folder() / "records" / config.service.name;
+  return kept_records_folder() / config.service.name;
 }
 
 std::string read_kept_record(const config::Path& file) {

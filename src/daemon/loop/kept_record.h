@@ -12,6 +12,7 @@ namespace abreast::daemon {
 
 // Where a machine keeps what is to outlast a reboot.
 config::Path state_folder();
+config::Path kept_records_folder();
 config::Path kept_record_file(const config::Config& config);
 // Empty if there is none.
 std::string read_kept_record(const config::Path& file);

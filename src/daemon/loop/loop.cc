@@ -232,6 +232,7 @@ Loop::Answer Loop::answer(const std::string& command) {
     // Decided here, between events, so that a replica with any state never leaves.
     leaving_ = order->leave && node_.status().role == "spare";
     environment_.link().listen();
+    environment_.begin_keeping_records();
     node_.join_only_in(order->join_epoch);
   } else if (auto change = admin::LimitChange::from_command(command)) {
     set_limit(*change);

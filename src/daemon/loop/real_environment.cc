@@ -115,9 +115,8 @@ std::optional<uint64_t> RealEnvironment::permit() {
 
 void RealEnvironment::started_empty() { forget_permit(config_); }
 
-// A fleet's warm copy would share the file with the replica that takes its place.
 void RealEnvironment::keep_record(const std::string& text) {
-  if (config_.fleet.copy_socket.empty()) kept_record_.keep(text);
+  if (keeps_records_) kept_record_.keep(text);
 }
 
 void RealEnvironment::seed_guest() {

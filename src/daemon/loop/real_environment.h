@@ -24,6 +24,8 @@ class RealEnvironment final : public replica::Environment {
   io::PacketPort& port() { return port_; }
   Link& link() { return link_; }
   io::EtcdWorker& etcd() { return etcd_; }
+  // A fleet's warm copy would share the file with a replica, until it has become that itself.
+  void begin_keeping_records() { keeps_records_ = true; }
   const Upkeep& upkeep() const { return upkeep_; }
   launch::GuestProcess& guest() { return *guest_; }
   GuestOrigin& origin() { return origin_; }
@@ -120,6 +122,7 @@ class RealEnvironment final : public replica::Environment {
   io::InterfaceWatch interface_watch_{[this] { keep_interface(); }};
   io::EtcdWorker etcd_;
   KeptRecord kept_record_{kept_record_file(config_)};
+  bool keeps_records_ = config_.fleet.copy_socket.empty();
   GuestOrigin origin_;
   MemoryWatch memory_;
   std::optional<launch::GuestProcess> guest_;

@@ -9,7 +9,7 @@ namespace abreast::replica {
 struct Testimony {
   Member witness;
   uint32_t service_address = 0;
-  std::optional<Record> record;  // only if that names the witness, which then has the state
+  std::optional<Record> record;  // the witness has its state, but for a fleet's agent in a notice
   bool serves = false;
   uint64_t awaited_restoration = 0;        // see ArbiterSession
   std::vector<std::string> acquaintances;  // links' addresses, from the last records that it saw
