@@ -117,10 +117,11 @@ void add_run_command(CLI::App& app) {
   replica->add_option("COPY_SOCKET", given->copy_socket);
   replica->callback([given] {
     daemon::be_replica_process(given->agent, [&] {
-      config::Config config = given->target.load();
-      config.fleet.copy_socket = given->copy_socket;
       // Its own upkeep goes on from these to what the machine's files hold, once that works.
       const std::optional<daemon::Credentials> credentials = daemon::take_agents_credentials();
+      config::Config config = config::load_config(given->target.file, given->target.service,
+                                                  credentials ? credentials->settings : "");
+      config.fleet.copy_socket = given->copy_socket;
       if (!credentials) return run_replica(config);
       run_replica(daemon::ConfigWithCredentials(config, *credentials).get());
     });

@@ -219,6 +219,7 @@ Config parse_config(const Source& machine, const std::optional<Source>& service,
   Document file(machine);
   Config config = std::move(defaults);
   config.machine.file = machine.file;
+  config.machine.text = machine.text;
   if (service) {
     file.lay_over(*service, {"service", "overlay", "guest", "checkpoint", "timing", "outbound"});
     config.service.name = service->file.stem();

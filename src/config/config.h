@@ -37,7 +37,8 @@ enum class TimingProfile { kDefault, kFast };
 enum class Tracking { kAuto, kLog, kScan, kCompare };
 
 struct Machine {
-  Path file;  // that these settings were read from
+  Path file;         // that these settings were read from
+  std::string text;  // of that
   std::string name;
   std::string host;  // empty if it is not known
   Path admin_socket;
@@ -253,10 +254,14 @@ Config parse_config(const Source& machine, const std::optional<Source>& service 
                     Config defaults = {});
 
 // Reads and parses the files, with the defaults that suit this machine. Paths come out absolute.
-Config load_config(const Path& file, const std::string& service = {});
+// If the machine's own file is of no use, `last_usable` stands in for its text, unless that is
+// empty.
+Config load_config(const Path& file, const std::string& service = {},
+                   const std::string& last_usable = {});
 
 // Stands for the texts that load_config() would read for a fleet's `service`. Zeros if it can't.
-Digest digest_of_settings(const Path& file, const std::string& service);
+Digest digest_of_settings(const Path& file, const std::string& service,
+                          const std::string& last_usable = {});
 
 // The services that the fleet's folder has files for now. None if it can't be read.
 std::set<std::string> list_services(const Fleet& fleet);

@@ -26,10 +26,19 @@ Path file_of(const Fleet& fleet, const std::string& service) {
   return fleet.services / (service + ".toml");
 }
 
+std::string machines_text(const Path& file, const std::string& last_usable) try {
+  std::string text = read_text_file(file, "the configuration");
+  if (!last_usable.empty()) parse_config({text, std::filesystem::absolute(file)});
+  return text;
+} catch (const Error&) {
+  if (last_usable.empty()) throw;
+  return last_usable;
+}
+
 }  // namespace
 
-Config load_config(const Path& file, const std::string& service) {
-  std::string text = read_text_file(file, "the configuration");
+Config load_config(const Path& file, const std::string& service, const std::string& last_usable) {
+  std::string text = machines_text(file, last_usable);
   Source machine{text, std::filesystem::absolute(file)};
   Config defaults;
   if (usable_cores() < kLeastCoresForSpinning) defaults.machine.spin = 0us;
@@ -49,9 +58,10 @@ Config load_config(const Path& file, const std::string& service) {
   return config;
 }
 
-Digest digest_of_settings(const Path& file, const std::string& service) {
+Digest digest_of_settings(const Path& file, const std::string& service,
+                          const std::string& last_usable) {
   try {
-    const std::string text = read_text_file(file, "the configuration");
+    const std::string text = machines_text(file, last_usable);
     const Fleet fleet = parse_config({text, std::filesystem::absolute(file)}).fleet;
     return digest_of(read_text_file(file_of(fleet, service), "the service"), digest_of(text));
   } catch (const Error&) {

@@ -144,8 +144,7 @@ class Etcd(UpkeepTest):
         lab.fault(f"kill {pair['backup']}")
         time.sleep(5)
         backup = lab.status()["pairs"]["pair1"]["backup"]
-        with self.known_bug(134):
-            self.assertEqual(backup, spare)
+        self.assertEqual(backup, spare)
 
     def test_replicas_log_in_again_to_an_etcd_that_was_restored(self):
         lab = self.start_lab_with_a_login(long_log=True)

@@ -19,7 +19,8 @@ std::string encode_credentials(const Credentials& credentials) {
             {"certificate", etcd.tls.certificate},
             {"key", etcd.tls.key},
             {"user", etcd.user},
-            {"password", etcd.password}};
+            {"password", etcd.password},
+            {"settings", credentials.settings}};
   if (credentials.link) json["link"] = *credentials.link;
   std::string text;
   Json::to_cbor(json, text);
@@ -34,6 +35,7 @@ std::optional<Credentials> decode_credentials(const std::string& text) try {
   etcd.tls = {json.at("authority"), json.at("certificate"), json.at("key")};
   etcd.user = json.at("user");
   etcd.password = json.at("password");
+  credentials.settings = json.value("settings", "");
   if (json.contains("link")) credentials.link = json["link"].get<Credentials::LinkFiles>();
   return credentials;
 } catch (const Json::exception&) {

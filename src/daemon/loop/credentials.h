@@ -15,6 +15,7 @@ struct Credentials {
 
   io::EtcdAccess etcd;
   std::optional<LinkFiles> link;  // nothing if they have never worked
+  std::string settings;           // the text of the machine's own file, as it could last be used
 };
 
 std::string encode_credentials(const Credentials& credentials);

@@ -44,6 +44,7 @@ ReplicaProcess::ReplicaProcess(const config::Path& program, const config::Path& 
                                const config::Path& copy_socket)
     : file_(file),
       service_(std::move(service)),
+      last_usable_(credentials.settings),
       last_words_(or_throw(memfd_create("last-words", MFD_CLOEXEC), "create a memfd")) {
   std::string agent = std::to_string(getpid());
   std::array<const char*, 8> words{program.c_str(),
@@ -66,7 +67,7 @@ ReplicaProcess::ReplicaProcess(const config::Path& program, const config::Path& 
 }
 
 bool ReplicaProcess::has_old_settings() const {
-  return config::digest_of_settings(file_, service_) != settings_;
+  return config::digest_of_settings(file_, service_, last_usable_) != settings_;
 }
 
 ReplicaProcess::ReplicaProcess(std::string service, Descriptor pidfd)

@@ -49,8 +49,10 @@ class ReplicaProcess {
   ReplicaProcess(std::string service, Descriptor pidfd);
 
   const std::string service_;
-  const Descriptor adopted_;  // a pidfd, in the place of the other two
-  const Digest settings_ = config::digest_of_settings(file_, service_);  // before it reads them
+  const Descriptor adopted_;       // a pidfd, in the place of the other two
+  const std::string last_usable_;  // of the texts of that file, when this began
+  const Digest settings_ =
+      config::digest_of_settings(file_, service_, last_usable_);  // before it reads them
   const Descriptor last_words_;
   pid_t pid_ = 0;
 };

@@ -24,7 +24,7 @@ Upkeep::Upkeep(const config::Config& config, io::EtcdAccess access, Users users)
     : config_(config),
       users_(std::move(users)),
       latest_(config),
-      in_use_{std::move(access)},
+      in_use_{.etcd = std::move(access), .settings = config.machine.text},
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 std::vector<std::string> Upkeep::advice() const {
@@ -61,7 +61,11 @@ std::vector<std::string> Upkeep::look(const std::stop_token& stop) {
     }
   };
   // A mistake elsewhere in the machine's file must not keep a renewed certificate out.
-  attempt("The earlier settings", [&] { latest_ = config::load_config(config_.machine.file); });
+  attempt("The earlier settings", [&] {
+    latest_ = config::load_config(config_.machine.file);
+    const std::lock_guard lock(mutex_);
+    in_use_.settings = latest_.machine.text;
+  });
   attempt("The link's earlier certificates", [&] { renew_link(latest_.link); });
   attempt("The earlier settings for etcd", [&] { renew_etcd(latest_.arbiter, stop); });
   return found;

@@ -67,7 +67,7 @@ void WarmCopies::look_at_copies(Time now) {
 
 void WarmCopies::start(const std::string& service) {
   try {
-    const config::Config its = config::load_config(file_, service);
+    const config::Config its = config::load_config(file_, service, upkeep_.credentials().settings);
     Copy copy{.interface = its.service.interface, .overlay = its.overlay};
     std::set<config::Path> sockets;
     for (const auto& [other_service, other] : copies_) {
