@@ -12,8 +12,8 @@ The agent tells clusters apart by its own presence, and shows its advice. A repl
 At first an agent took an empty etcd at once while its own was briefly away, and then would not come back. A tester found that. Making it wait for a minute, as a replica does, brought bug 25 back, since `create` then knew of nobody to ask.
 So it still moves at once, but an etcd with no records doesn't hold it.
 
-**Open.** A mistake that makes the machine's own file unreadable still keeps each new replica from starting, though the status says that the earlier settings stay in use. The agent would have to hand over that file too, which was not tried.
+A mistake that made the machine's own file unreadable still kept each new replica from starting. The agent now hands over that file's last usable text too, which stands in while the file has a mistake.
 
 **Cost.** A fleet's replica holds up to seven more descriptors. A machine that is restarted still has only its files.
 
-**Test.** `Etcd.test_a_fleets_spare_fills_a_place_while_its_new_files_do_not_work` in [test_upkeep.py](../tests/system/test_upkeep.py). The open part's, beside it, is expected to fail.
+**Test.** `Etcd.test_a_fleets_spare_fills_a_place_while_its_new_files_do_not_work` in [test_upkeep.py](../tests/system/test_upkeep.py). The next test has the mistake in the file.

@@ -16,8 +16,11 @@ Replicas take an empty etcd only a minute after the old one has stopped, and pos
 Now a replica [posts one](../src/daemon/loop/upkeep.cc) at any etcd that its file names and that it won't take up yet. And `create` also asks the machines of the last record that this machine, or any that answers, has [kept on its disk](../src/daemon/loop/kept_record.h).
 The first serves a machine with a new disk, and the second a survivor whose file still has the old addresses.
 
-Where both fail at once, a new machine at a new etcd is told all that it is for a new service, whose `create` must work. That is [bug 83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md). The survivor keeps its state.
+Another tester found two more ways, on an overlay, where no ARP answers. Under another name for the same address nobody was asked, so `create` now asks the machines of every record in its folder of etcd for their service's address.
+And just after etcd had come back empty, no notice was there yet. So where etcd has no record of any service, `create` first waits for a second, or two `arbiter.touch_ms`.
 
-**Cost.** In a running fleet, creating a new service takes 4 s longer, and a machine's entry in etcd has one more field. A first `create` takes 0.3 s longer. One small key for each machine that has ever found its record lost stays in etcd, also in one that a file named by mistake. After a wipe, `create` wants a confirmation if a machine of the kept record is silent.
+Where the survivor can't reach the new etcd and no disk knows of it, a new machine there is told all that it is for a new service, whose `create` must work. That is [bug 83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md). The survivor keeps its state.
+
+**Cost.** A machine's entry in etcd has one more field. A `create` takes 0.3 s longer, and one connection to each machine of another service. The first at an etcd also waits as above. One small key for each machine that has ever found its record lost stays in etcd, also in one that a file named by mistake. After a wipe, `create` wants a confirmation if a machine of the kept record is silent.
 
 **Tests.** `Commands` in [test_old_states.py](../tests/system/test_old_states.py); `test_create_finds_a_lone_primary_that_has_yet_to_miss_its_record` in [test_fleet.py](../tests/system/test_fleet.py).

@@ -147,7 +147,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 131 | [A backup that was leaving kept its pair from repairing a rollback](bug-131-a-leaving-backup-blocked-the-repair-of-a-rollback.md) | fixed |
 | 132 | [Repeated SYN-ACKs and stray resets went ahead of every answer](bug-132-syn-acks-and-resets-went-ahead-of-answers.md) | fixed |
 | 133 | [After a failover, `dlopen` loaded a linked library a second time](bug-133-a-linked-library-was-loaded-twice.md) | fixed |
-| 134 | [A fleet's spare used new credentials untried](bug-134-a-fleets-spare-used-new-credentials-untried.md) | **open**, wholly or in part |
+| 134 | [A fleet's spare used new credentials untried](bug-134-a-fleets-spare-used-new-credentials-untried.md) | fixed |
 | 135 | [A new primary called its network full for good](bug-135-a-new-primary-called-its-network-full.md) | fixed |
 | 136 | [A stutter of both machines stalls the main load for seconds](bug-136-a-stutter-of-both-machines-stalls-the-main-load.md) | **open**, wholly or in part |
 | 137 | [Clients that had vanished in mid-download slowed each failover](bug-137-vanished-downloads-slowed-each-failover.md) | fixed |
@@ -155,3 +155,5 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 139 | [A surge of requests costs a sound backup](bug-139-a-surge-of-requests-costs-the-backup.md) | fixed |
 | 140 | [A file that kept growing stopped the server in its `open`, or gave `EIO` after a failover](bug-140-a-growing-file-stopped-its-open.md) | fixed |
 | 141 | [The server got the wrong bytes of files that other programs delivered](bug-141-delivered-files-had-the-wrong-bytes.md) | **open**, wholly or in part |
+| 142 | [A change of etcd's password choked etcd in a fleet](bug-142-a-change-of-password-choked-etcd.md) | fixed |
+| 143 | [A user that may only read etcd was taken up](bug-143-a-user-that-may-only-read-was-taken-up.md) | fixed |

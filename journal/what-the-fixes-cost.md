@@ -31,5 +31,6 @@ These are waits that `6b8b72c` did not have. Each bought an end to lost data or 
 | 24 | A replica has been out of touch with etcd for a second. | It serves again up to 0.5 s later. If its partner is gone, one member is away and a second was restarted, it waits for either to be back, or for `--revive`. |
 | 34 | A server in a pair opens a disk's file of over 256 KiB. | It waits for a round trip of the link. If the backup lacks the file, it waits for a whole copy, or for 0.5 s and the backup's leaving if the image has no room. |
 | 39b | A failover comes while a file of over 64 MiB is still being tagged. | A read beyond the tags waits until the new machine has compared those. |
+| 83 | A takeover meets an election of etcd's. | It waits up to 0.5 s more for the silent partner. |
 | 124 | A machine was put out for losing frames. | It stays out for 3 s. |
 That of bug [83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md) has each ask one member for its status as often, and has every machine write a small file whenever the record changes.

@@ -123,6 +123,30 @@ class Etcd(UpkeepTest):
             time.sleep(TAKEN_UP_S)
             self.fail_over(lab)
 
+    def test_a_password_that_was_refused_is_not_tried_again_and_again(self):
+        lab = self.start_lab_with_a_login()
+        Path(lab.layout.file("password")).write_text("second\n")
+        began = time.monotonic()
+        for machine in "ab":
+            self.wait_for_advice(lab, machine, "authentication failed")
+        time.sleep(4)
+        refusals = sum(lab.log(member).count("invalid password") for member in MEMBERS)
+        # One from each machine in 10 s, and etcd may log it twice.
+        self.assertIn(refusals, range(1, 1 + 4 * (1 + int(time.monotonic() - began) // 10)))
+
+    def test_a_user_that_may_only_read_is_not_taken_up(self):
+        lab = self.start_lab_with_a_login()
+        for words in (
+            "user add reader:first",
+            "role add reader",
+            "role grant-permission reader --prefix read /abreast/",
+            "user grant-role reader reader",
+        ):
+            self.etcdctl(lab, ROOT_USER, *words.split())
+        change_settings(lab, "a", "arbiter", user="reader")
+        self.wait_for_advice(lab, "a", "stay in use")
+        self.assertNotIn("reached by new settings", lab.log("a"))
+
     def test_a_fleets_spare_fills_a_place_while_its_new_files_do_not_work(self):
         lab = self.start_lab_with_a_login(pairs=1, spares=1, set=["machine.warm_spare=false"])
         pair = lab.status()["pairs"]["pair1"]

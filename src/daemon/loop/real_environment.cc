@@ -25,7 +25,8 @@ RealEnvironment::RealEnvironment(const config::Config& config, const io::EtcdAcc
       link_(config, doorbell_),
       upkeep_(config, access,
               {.link = [this](io::TlsContext context) { link_.take_up(std::move(context)); },
-               .etcd = [this](io::EtcdAccess renewed) { etcd_.take_up(std::move(renewed)); }}) {}
+               .etcd = [this](io::EtcdAccess renewed) { etcd_.take_up(std::move(renewed)); },
+               .is_locked_out = [this] { return etcd_.is_locked_out(); }}) {}
 
 // Restarting a machine's network makes a VLAN or a bond anew, and may delete an overlay.
 void RealEnvironment::keep_interface() const {

@@ -16,6 +16,8 @@ using Outcome = io::EtcdReply::Outcome;
 
 constexpr Duration kLookEvery = 500ms;
 constexpr Duration kEtcdIsGoneAfter = 60s;
+constexpr Duration kFirstPauseAfterRefusal = 10s;
+constexpr Duration kLongestPauseAfterRefusal = 60s;
 constexpr Duration kRenewNoticeEvery = 2s;  // that etcd may be built anew once more
 
 }  // namespace
@@ -88,15 +90,47 @@ void Upkeep::renew_etcd(const config::Arbiter& arbiter, const std::stop_token& s
   io::EtcdAccess access(arbiter);
   if (access == in_use_.etcd) {
     etcd_answered_at_ = Clock::now();  // for all that is known
+    refusal_.reset();
     return;
   }
+  if (refusal_ && refusal_->access != access) refusal_.reset();
+  if (refusal_ && Clock::now() < refusal_->retry_at && !users_.is_locked_out())
+    throw Error(refusal_->error);
   // A fleet's agent has no pair, so its presence stands in for the record.
+  const std::string key =
+      config_.service.name.empty() ? presence_key(config_) : record_key(config_);
+  if (access.endpoints == in_use_.etcd.endpoints) {
+    try_out(access, key, stop);
+  } else {
+    refuse_another_etcd(access, key, stop);
+  }
+  if (stop.stop_requested()) return;
+  users_.etcd(access);
+  spdlog::info("etcd is now reached by new settings.");
+  const std::lock_guard lock(mutex_);
+  in_use_.etcd = std::move(access);
+}
+
+// By a swap that can't succeed, which takes the right to write all the same.
+io::EtcdReply Upkeep::try_out(const io::EtcdAccess& access, const std::string& key,
+                              const std::stop_token& stop) {
+  io::EtcdReply reply =
+      ask(access, {.key = key, .kind = io::EtcdRequest::Kind::kSwap, .most_version = 0}, stop);
+  if (reply.outcome != Outcome::kUnknown) return reply;
+  const std::string error = fmt::format("The new ones don't work yet: {}.", reply.error);
+  if (reply.is_bad_password) {
+    const Duration pause = refusal_ ? std::min(2 * refusal_->pause, kLongestPauseAfterRefusal)
+                                    : kFirstPauseAfterRefusal;
+    refusal_ = {access, error, pause, Clock::now() + pause};
+  }
+  throw Error(error);
+}
+
+void Upkeep::refuse_another_etcd(const io::EtcdAccess& access, const std::string& key,
+                                 const std::stop_token& stop) {
   const bool is_agent = config_.service.name.empty();
-  const std::string key = is_agent ? presence_key(config_) : record_key(config_);
   const io::EtcdReply present = ask(in_use_.etcd, {.key = key}, stop);
-  const io::EtcdReply reply = ask(access, {.key = key}, stop);
-  if (reply.outcome == Outcome::kUnknown)
-    throw Error(fmt::format("The new ones don't work yet: {}.", reply.error));
+  const io::EtcdReply reply = try_out(access, key, stop);
   // Another etcd may take the place of one that is gone, but not of one that lives: the other
   // replica may still be using that. A copy may have the same ID, but it misses the latest writes.
   const bool is_another = reply.cluster != present.cluster || reply.version < present.version;
@@ -116,11 +150,6 @@ void Upkeep::renew_etcd(const config::Arbiter& arbiter, const std::stop_token& s
         "The new ones lead to an etcd without this pair's record, and the old one may yet come "
         "back.");
   }
-  if (stop.stop_requested()) return;
-  users_.etcd(access);
-  spdlog::info("etcd is now reached by new settings.");
-  const std::lock_guard lock(mutex_);
-  in_use_.etcd = std::move(access);
 }
 
 // Other machines may be using that etcd already, and `create` there must learn whom to ask.
@@ -157,7 +186,7 @@ io::EtcdReply Upkeep::ask(const io::EtcdAccess& access, const io::EtcdRequest& r
   io::EtcdReply reply;
   for (size_t tries = access.endpoints.size(); tries > 0 && !stop.stop_requested(); --tries) {
     reply = etcd.execute(request);
-    if (reply.outcome != Outcome::kUnknown) break;
+    if (reply.outcome != Outcome::kUnknown || reply.is_bad_password) break;
   }
   return reply;
 }

@@ -20,6 +20,7 @@ class Upkeep {
   struct Users {
     std::function<void(io::TlsContext)> link;
     std::function<void(io::EtcdAccess)> etcd;
+    std::function<bool()> is_locked_out;  // of etcd, by what is in use
   };
 
   // `config` must outlive it. `access` is what its user has now.
@@ -31,11 +32,24 @@ class Upkeep {
   Credentials credentials() const;
 
  private:
+  // Each login costs etcd a slow hash, and a fleet has dozens of processes that would try. So a
+  // password that was refused is tried seldom, until the one in use is refused too.
+  struct Refusal {
+    io::EtcdAccess access;
+    std::string error;
+    Duration pause;
+    Time retry_at;
+  };
+
   void run(const std::stop_token& stop);
   std::vector<std::string> look(const std::stop_token& stop);
   // These throw Error.
   void renew_link(const config::Link& link);
   void renew_etcd(const config::Arbiter& arbiter, const std::stop_token& stop);
+  io::EtcdReply try_out(const io::EtcdAccess& access, const std::string& key,
+                        const std::stop_token& stop);
+  void refuse_another_etcd(const io::EtcdAccess& access, const std::string& key,
+                           const std::stop_token& stop);
   void post_notice(const io::EtcdAccess& access, const std::stop_token& stop);
   bool has_records(const std::stop_token& stop) const;
   io::EtcdReply ask(const io::EtcdAccess& access, const io::EtcdRequest& request,
@@ -48,6 +62,7 @@ class Upkeep {
   // since it read them.
   Credentials in_use_;
   Time etcd_answered_at_ = Clock::now();
+  std::optional<Refusal> refusal_;
   std::optional<Time> notice_posted_at_;  // at an etcd that is not in use
 
   mutable std::mutex mutex_;

@@ -34,6 +34,11 @@ bool token_was_refused(const HttpClient::Response& response) {
          (response.status != kSuccess && response.body.find("auth") != std::string::npos);
 }
 
+bool password_was_refused(const HttpClient::Response& response) {
+  return response.status != kSuccess &&
+         response.body.find("authentication failed") != std::string::npos;
+}
+
 }  // namespace
 
 Etcd::Etcd(const EtcdAccess& access, Duration timeout) : timeout_(timeout), http_(timeout) {
@@ -292,6 +297,7 @@ void Etcd::log_in(CallPosition call) {
       {call->member->url + login_->path, {kNeedsLeader}, login_->body, timeout_ + kLoginAllowance},
       [this, call](const HttpClient::Response& response) {
         std::optional<std::string> token = decode_token(response.body);
+        if (token || password_was_refused(response)) is_locked_out_ = !token;
         if (response.status != kSuccess || !token) return fail(call, response);
         token_ = *token;
         call->logged_in = true;
@@ -329,7 +335,8 @@ void Etcd::fail(CallPosition call, const HttpClient::Response& response) {
   if (response.status == 0) return finish(call, {.error = response.error});
   finish(call,
          {.error = decode_error(response.body) + " (HTTP " + std::to_string(response.status) + ")",
-          .is_complaint = is_members_complaint(response.body)});
+          .is_complaint = is_members_complaint(response.body),
+          .is_bad_password = password_was_refused(response)});
 }
 
 void Etcd::finish(CallPosition call, Reply reply) {

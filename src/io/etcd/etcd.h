@@ -1,6 +1,7 @@
 // A client of etcd 3.4.
 #pragma once
 
+#include <atomic>
 #include <list>
 #include <memory>
 #include <utility>
@@ -54,6 +55,9 @@ class Etcd {
   std::vector<Finished> wait();
   void interrupt() { http_.interrupt(); }
 
+  // For any thread: etcd has refused the password that is in use, and taken no login since.
+  bool is_locked_out() const { return is_locked_out_; }
+
  private:
   struct Member {
     std::string url;
@@ -105,6 +109,7 @@ class Etcd {
   const Duration timeout_;
   std::optional<GatewayCall> login_;
   std::string token_;
+  std::atomic<bool> is_locked_out_ = false;
   std::string cluster_;
   Time slow_at_ = Time::min();        // when an answer last took over half of the timeout
   Time failing_since_ = Time::max();  // no member has answered since

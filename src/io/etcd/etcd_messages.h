@@ -68,8 +68,9 @@ struct EtcdReply {
   size_t members = 1;  // how many can be asked by number, whatever the outcome
   std::string term;    // Raft's
   std::optional<int64_t> tally;
-  bool is_complaint = false;  // the outcome is unknown, but the member is up
-  std::string member_id;      // of the one that answered
+  bool is_complaint = false;     // the outcome is unknown, but the member is up
+  bool is_bad_password = false;  // and has refused the login
+  std::string member_id;         // of the one that answered
   // All that an inspection gives: its outcome stays unknown. They are when the member's process
   // began, or empty, and how often that has been inspected.
   std::string process_start;

@@ -1,0 +1,14 @@
+# Bug 142: a change of etcd's password choked etcd in a fleet
+
+Found by: a tester of this round.
+
+**How it showed.** The new password was written to its file, which is the first documented step, in a fleet of 8 pairs. Soon no pair was protected, and failovers stalled clients for 3 and 36 s.
+
+**Cause.** Each agent, replica and warm copy tried the new password twice a second on each member, and logged in anew with the old one as often. etcd hashes each, which takes some 60 ms.
+
+**Fix.** [Upkeep](../src/daemon/loop/upkeep.cc) takes one member's refusal of a password for all, and tries again only after 10 s, doubling to a minute. Once etcd refuses the password in use, it tries at its next look.
+While the endpoints are unchanged it doesn't log in with the old one at all, since they lead to the same etcd.
+
+**Cost.** A new user that is added to etcd only after the file names it is taken up as much as a minute later.
+
+**Test.** `test_a_password_that_was_refused_is_not_tried_again_and_again` in [test_upkeep.py](../tests/system/test_upkeep.py).
