@@ -17,7 +17,8 @@ Now a replica [posts one](../src/daemon/loop/upkeep.cc) at any etcd that its fil
 The first serves a machine with a new disk, and the second a survivor whose file still has the old addresses.
 
 Another tester found two more ways, on an overlay, where no ARP answers. Under another name for the same address nobody was asked, so `create` now asks the machines of every record in its folder of etcd for their service's address.
-And just after etcd had come back empty, no notice was there yet. So where etcd has no record of any service, `create` first waits for a second, or two `arbiter.touch_ms`.
+And just after etcd had come back empty, no notice was there yet. So where etcd has no record of any service, `create` first waits for a second, or two `arbiter.touch_ms` if that is longer.
+Outside a fleet two were too few, since a replica loses one on its dead connection to each member, so there it waits for those too.
 
 Where the survivor can't reach the new etcd and no disk knows of it, a new machine there is told all that it is for a new service, whose `create` must work. That is [bug 83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md). The survivor keeps its state.
 

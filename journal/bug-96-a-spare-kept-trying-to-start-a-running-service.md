@@ -15,6 +15,9 @@ It could not go by any other record, since `create` wrote the permit first. Now 
 A machine may also be down until after the rollback, and never see another record. So a spare with a permit reads the notices together with the record, and a notice now says which record its replica found.
 If a replica has found the permit's record, and is not of a history which that ended, the permit is void. Where no such replica has reached etcd since the rollback, this is [bug 83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md).
 
+A tester once saw a pair stay silent after a wipe, and kept no steps. Five orders of a wipe, `create`, losses and restarts were tried in the lab, and one ends so: `create --yes` is run while the survivor is paused, and that wakes before the start.
+Its notice voids the permit, as is meant, since it has the state. Both machines are then silent and say why, and `restore-record --revive` on the survivor brought the pair back.
+
 **Cost.** One more read of etcd in each of the agent's steps, while there is a permit. A spare looks for the permit's file ten times a second. A notice has one more field.
 A `create` that is killed just after it has written the record must be run again, with `--discard-state`.
 

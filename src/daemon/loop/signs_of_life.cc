@@ -67,8 +67,8 @@ bool address_is_answered(const config::Service& service) {
 }
 
 // In this time any living replica or agent writes to an etcd that it can reach.
-Duration watch_for(const config::Config& config) {
-  return std::max(kLeastWatch, kTouchesWatched * config.arbiter.touch_interval);
+Duration watch_for(const config::Config& config, int touches_lost = 0) {
+  return std::max(kLeastWatch, (kTouchesWatched + touches_lost) * config.arbiter.touch_interval);
 }
 
 std::optional<std::string> sign_of_writer(const config::Config& config,
@@ -258,7 +258,10 @@ Census take_wide_census(const config::Config& config) {
   wait_for_arbiter(config);
   Listing records = list_records(config);
   if (std::ranges::all_of(records, [](const auto& entry) { return is_notice(entry.first); })) {
-    std::this_thread::sleep_for(watch_for(config));
+    // A replica loses a touch on its dead connection to each member. An agent tries again sooner.
+    const int touches_lost =
+        config.in_fleet() ? 0 : static_cast<int>(config.arbiter.endpoints.size());
+    std::this_thread::sleep_for(watch_for(config, touches_lost));
     records = list_records(config);
   }
   return take_census_from(config, find_at_same_address(config, records));
