@@ -16,13 +16,15 @@ Any change of the endpoints also made a replica forget the list for up to 10 s. 
 If most of those addresses don't work from a replica, it can't count members. To demand members that it can never reach would stop every takeover that waits a second for an election, or for the balancer to give up a dead member.
 So after a gap it reads the `/metrics` of whichever member it does reach: see [`MemberLinks`](../src/protocol/membership/member_links.h). If that is one of a bare majority, and was restarted in the gap or lost its link to the other meanwhile, the replica waits for the missing member.
 One member's death breaks no link among the rest, so it delays no takeover for long.
+A balancer that spreads connections may also lead to the member that remembers. So each round of questions opens as many new connections as there are members, and heeds whatever they recall.
+That was the attempt at the rest. It can't close it, since no member but one can be demanded: a dead one and one that the balancer never chooses look the same.
 
-**Open,** where the one member shows nothing: its `/metrics` are hidden, or it was never inspected before and was not itself restarted, or it has yet to notice that it was cut off, which takes etcd 5 s.
+**Open,** where the balancer leads to no member that remembers, and the one that it does lead to shows nothing: its `/metrics` are hidden, or it was never inspected before and was not itself restarted, or it has yet to notice that it was cut off, which takes etcd 5 s.
 There no fix keeps the takeover. Compare two runs. In the first, the partner dies with the leader, and the member that the replica reaches is silent, or has no leader, for some seconds.
 In the second, the replica is cut off with that member, the partner takes over, and a second member joins the first with an empty disk. The replica is told the same in both: the record as it left it, and a new term. In the first it has the only state, after a single fault, and must serve.
 It is then as safe as etcd itself: [no member may start from an empty or old disk](../docs/deployment.md#replacing-a-member). It may also [hear its successor](bug-83-nothing-is-left-to-tell-of-a-newer-state.md) on the clients' network.
 
 **Cost.** One request for the list every 10 s from each replica, and one more to each member if the endpoints don't name them.
-Behind a balancer that hides the members, a takeover after a gap waits for one reading of `/metrics`, and for the third member if the second was away too.
+Behind a balancer that hides the members, a takeover after a gap waits for one reading of `/metrics`, and for the third member if the second was away too. During a gap it also opens a dozen connections a second.
 
-**Tests.** `RecallsFromMembersThatNoEndpointNames` and the four after it, and `OneMemberTellsWhichOfTheOthersItHasLost`, in [etcd_test.cc](../src/io/etcd/etcd_test.cc); `OneMemberThatAnswersAtEveryAddressIsNotEnoughAfterAGap` and the next, and `BalancerTest`, in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc). The last of those is expected to fail. The simulator has no balancer.
+**Tests.** `RecallsFromMembersThatNoEndpointNames` and the four after it, and `OneMemberTellsWhichOfTheOthersItHasLost`, in [etcd_test.cc](../src/io/etcd/etcd_test.cc); `OneMemberThatAnswersAtEveryAddressIsNotEnoughAfterAGap` and the next, and `BalancerTest`, in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc). The last of those is expected to fail. The simulator has no balancer, and the new connections were tried only against a scripted one.

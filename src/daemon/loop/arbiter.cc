@@ -87,6 +87,7 @@ io::EtcdRequest to_etcd(const config::Config& config, const replica::ArbiterRequ
   asked.least_tally = request.least_tally;
   asked.most_tally = request.most_tally;
   asked.send_by = request.send_by;
+  asked.wants_new_connection = request.wants_new_connection;
   asked.checks_log = request.is_decisive;
   return asked;
 }

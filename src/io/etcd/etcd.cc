@@ -317,6 +317,7 @@ void Etcd::ask(CallPosition call) {
   HttpClient::Post post{call->member->url + gateway.path, {kNeedsLeader}, gateway.body, patience()};
   if (call->request.kind == Request::Kind::kRecall) {
     post.headers.clear();
+    post.wants_own_connection = call->request.wants_new_connection;
     post.timeout = std::min(timeout_, kLongestRecall);
   }
   if (!token_.empty()) post.headers.push_back("Authorization: " + token_);

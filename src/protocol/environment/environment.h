@@ -63,6 +63,7 @@ struct ArbiterRequest {
   int64_t least_tally = 0;     // with `most_tally`, nor may it be lower than this
   bool wants_notices = false;  // for a read
   bool is_decisive = false;    // a write that changes the record, or the one that prepares for that
+  bool wants_new_connection = false;  // which a load balancer may give to another member
 };
 
 // One process of a member of the arbiter.

@@ -24,6 +24,7 @@ constexpr Duration kRenewNoticeEvery = 2s;  // the arbiter may lose that too
 // Each costs a member of etcd some milliseconds.
 constexpr Duration kInspectEvery = 10s;
 constexpr Duration kInspectionTakes = 1s;
+constexpr size_t kMaxSoundings = 5;
 constexpr size_t kMaxAcquaintances = 4;
 
 }  // namespace
@@ -132,11 +133,24 @@ void Canvass::ask_everybody() {
     round.inspections.insert(last_request_id_);
   }
   round.is_free_of_doubt = needs_lives;
+  if (some_are_hidden() && has_partner()) sound_balancer(round);
   for (const std::string& address : acquaintances_)
     environment_.ask_machine(++last_request_id_, address);
   round.last_id = last_request_id_;
   round.unanswered = round.last_id - round.first_id + 1;
   rounds_.push_back(round);
+}
+
+// A balancer may give each new connection to another member, and one of those may remember. But
+// nothing says that it does, so these answers are heeded, and never counted or demanded.
+void Canvass::sound_balancer(Round& round) {
+  for (size_t turn = 0; turn < std::min(cluster_size_, kMaxSoundings); ++turn) {
+    round.soundings.insert(++last_request_id_);
+    environment_.ask_arbiter({.id = last_request_id_,
+                              .kind = ArbiterRequest::Kind::kRecall,
+                              .member = turn % addresses_,
+                              .wants_new_connection = true});
+  }
 }
 
 Canvass::Round* Canvass::answer_in_round(uint64_t id) {
@@ -173,6 +187,8 @@ bool Canvass::on_reply(const ArbiterReply& reply) {
   }
   Round* round = answer_in_round(reply.id);
   if (round == nullptr) return reply.life.has_value();
+  if (succeeded) heed(reply);
+  if (round->soundings.erase(reply.id) != 0) return true;
   const bool never_forgot = reply.life && lives_.note(reply.member_id, *reply.life, round->asked_at,
                                                       clocks_.now) <= in_touch_at_;
   if (never_forgot) round->never_forgot.insert(reply.member_id);
@@ -181,15 +197,14 @@ bool Canvass::on_reply(const ArbiterReply& reply) {
       links_.raises_doubt(reply.member_id, *reply.life, cluster_size_, in_touch_at_, clocks_.now))
     round->is_free_of_doubt = false;
   if (reply.is_complaint) count_member_that_is_up(*round);
-  if (succeeded) on_recall(*round, reply);
+  if (succeeded && round->recalled.insert(reply.member_id).second) count_member_that_is_up(*round);
   count_members_that_remember(*round);
   return true;
 }
 
-void Canvass::on_recall(Round& round, const ArbiterReply& reply) {
-  if (round.recalled.insert(reply.member_id).second) count_member_that_is_up(round);
-  if (auto record = decode_record(reply.text.value_or(""))) session_->on_evidence(*record);
-  for (const std::string& text : reply.notices) {
+void Canvass::heed(const ArbiterReply& recall) {
+  if (auto record = decode_record(recall.text.value_or(""))) session_->on_evidence(*record);
+  for (const std::string& text : recall.notices) {
     auto notice = decode_testimony(text);
     if (notice && notice->record) session_->on_notice(*notice);
   }
@@ -207,8 +222,7 @@ void Canvass::count_members_that_remember(const Round& round) {
 
 // Where some members can't be asked, the others must be inspected for what they show of those.
 void Canvass::note_vouching(const Round& round) {
-  const bool some_are_hidden = cluster_size_ != SIZE_MAX && addresses_ < cluster_size_;
-  if (some_are_hidden && !(round.inspections.empty() && round.is_free_of_doubt)) return;
+  if (some_are_hidden() && !(round.inspections.empty() && round.is_free_of_doubt)) return;
   members_vouched_at_ = std::max(members_vouched_at_, round.asked_at);
 }
 

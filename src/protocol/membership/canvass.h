@@ -66,6 +66,7 @@ class Canvass {
     std::set<std::string> recalled;
     std::set<std::string> never_forgot;
     std::set<uint64_t> inspections;  // that are unanswered
+    std::set<uint64_t> soundings;    // likewise: see sound_balancer()
     bool is_free_of_doubt = false;   // it has had some, and none has raised one
   };
   // A member's life shows nothing after a gap unless it was known before.
@@ -84,7 +85,9 @@ class Canvass {
   void inspect_members();
   void ask_member(ArbiterRequest::Kind kind, size_t member);
   void ask_everybody();
-  void on_recall(Round& round, const ArbiterReply& reply);
+  void sound_balancer(Round& round);
+  void heed(const ArbiterReply& recall);
+  bool some_are_hidden() const { return cluster_size_ != SIZE_MAX && addresses_ < cluster_size_; }
   void count_members_that_remember(const Round& round);
   Round* answer_in_round(uint64_t id);
   void count_member_that_is_up(Round& round);

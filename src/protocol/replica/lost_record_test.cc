@@ -386,6 +386,18 @@ class BalancerTest : public LostRecordTest {
     pair.arbiter.lives[0] = life;
     return serves_within('B', 1s);
   }
+
+  bool is_brought_back_by_a_forgetful_member() {
+    pair.arbiter.has_one_address = true;
+    pair.run(1s);
+    ScriptedArbiter outvoting = leave_behind(a());
+    outvoting.last_member_recalls = pair.arbiter.text;
+    b().frozen = true;
+    pair.arbiter = outvoting;
+    a().frozen = false;
+    pair.run(1ms);
+    return serves_within('A', 5s);
+  }
 };
 
 TEST_F(BalancerTest, BackupTakesOverAfterALongElection) {
@@ -407,17 +419,14 @@ TEST_F(BalancerTest, BackupTakesOverAfterALongElectionThoughTheMetricsAreHidden)
   EXPECT_TRUE(takes_over_after_a_gap(std::nullopt));
 }
 
-// The stale primary is told just what the backup is in the last test.
+TEST_F(BalancerTest, ReplacedPrimaryFindsTheMemberThatRemembersIfTheBalancerLeadsThere) {
+  pair.arbiter.balances = true;
+  EXPECT_FALSE(is_brought_back_by_a_forgetful_member());
+}
+
+// The stale primary is told just what the backup is after a long election.
 TEST_F(BalancerTest, ReplacedPrimaryIsNotBroughtBackByAForgetfulMemberThoughTheMetricsAreHidden) {
-  pair.arbiter.has_one_address = true;
-  pair.run(1s);
-  ScriptedArbiter outvoting = leave_behind(a());
-  outvoting.last_member_recalls = pair.arbiter.text;
-  b().frozen = true;
-  pair.arbiter = outvoting;
-  a().frozen = false;
-  pair.run(1ms);
-  const bool serves = serves_within('A', 5s);
+  const bool serves = is_brought_back_by_a_forgetful_member();
   support::known_bug(109, [&] { EXPECT_FALSE(serves); });
 }
 
