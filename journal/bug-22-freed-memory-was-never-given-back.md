@@ -24,12 +24,18 @@ On machines that were said to have 1,000 MiB, a server grew to 750 at 100 MiB a 
 The watch covers connections' floors too, since they are in the image. A server that fills a whole machine is killed, as a single one would be: see [bug 82](bug-82-a-servers-own-bug-ends-both-twins.md).
 The tests give the machines a false `/proc/meminfo`: no real one was run out of memory.
 
-**Still open.** A burst that begins just short of that point can take the reserve before the backup has gone. That takes about 150 ms, since the primary must first show that it can serve.
-One try had a primary give its shadow back at once if the memory would soon run out, which withstood 550 MiB a second from 76 MiB left. But a tester saw that a primary on the smaller machine then dropped the backup that had room, so it was undone. It could be done only when the backup has said that it is short too, which has not been tried.
-Linux has no way to refuse a touch, and to stop the guests would look like a hang of both. A larger reserve only moves the edge, and leaves more pairs unprotected.
+A burst that began just short of that point still took the reserve before the backup had gone. That takes about 150 ms, since the primary must first show that it can serve.
+One try had a primary give its shadow back at once. But a tester saw that a primary on the smaller machine then dropped the backup that had room, so it was undone.
+Now whichever replica would be the last makes room without waiting for anybody, once half of the reserve has gone or soon will. A backup [forgoes checkpoints](../src/protocol/replica/backup.cc) and frees its shadow, but stays in the record and can still take over:
+its guest holds all that clients were told. A primary frees its own once it has begun to drop its backup, for whatever reason. So if Linux kills the primary before that, the backup has room, and after it the primary has.
+With 66 MiB left on each machine, four threads took 200. Before, both machines were overfull in four runs of four. Now the backup's had 42 MiB or more left in five of five.
 
-**Cost.** A pair that is that short of memory is unprotected, and its clients wait while the shadow is freed. One more thread reads the machine's figures: each second with 16 GiB left, and up to 200 times as often with less. A few system calls for each run of pages that has been freed, and on each core for each empty stretch: six more before Linux 6.14. A spare that joins warm is sent all of a block that was emptied since it was last fed.
+**Still open.** `abreast` learns of a burst only by looking, every 5 ms. So a burst still fills both machines if it takes the reserve while `abreast` is held up on both, or while the backup installs a large checkpoint, or if it is so fast that it needs only one or two looks' time.
+Linux has no way to refuse a touch. It could make each first touch wait for `abreast`, by userfaultfd, but then every new page would cost a round trip, and a held-up `abreast` would look like a hung guest. That has not been tried.
+A larger reserve only moves the edge, and leaves more pairs unprotected.
 
-**Test.** [test_freed_memory.py](../tests/system/test_freed_memory.py). Its three tests of several cores and of older kernels fail at `627292d`, and `test_a_server_that_outgrows_both_machines_is_left_all_of_one` and `test_nor_those_that_it_leaves_while_it_has_no_backup` at `2eee30f`. That of a burst is marked as expected to fail. Also [memory_watch_test.cc](../src/daemon/loop/memory_watch_test.cc).
+**Cost.** A pair that is that short of memory is unprotected, and its clients wait while the shadow is freed. If the backup has freed its own and etcd is away, an answer that needs a checkpoint waits for etcd. One more thread reads the machine's figures: each second with 16 GiB left, and up to 200 times as often with less. A few system calls for each run of pages that has been freed, and on each core for each empty stretch: six more before Linux 6.14. A spare that joins warm is sent all of a block that was emptied since it was last fed.
+
+**Test.** [test_freed_memory.py](../tests/system/test_freed_memory.py). Its three tests of several cores and of older kernels fail at `627292d`, and `test_a_server_that_outgrows_both_machines_is_left_all_of_one` and `test_nor_those_that_it_leaves_while_it_has_no_backup` at `2eee30f`. `test_a_backup_whose_memory_runs_out_before_it_can_leave_makes_room_and_takes_over` fails at `73d70db`. That of a burst while `abreast` is held up is marked as expected to fail. An earlier test of a burst never showed anything: its server was at `memory_mib`, and aborted for want of a thread. Also [memory_watch_test.cc](../src/daemon/loop/memory_watch_test.cc).
 
 Found by: outside testing.

@@ -41,8 +41,8 @@ exception, kill and change to spare, in `abreast`, a fleet's agent and the unit.
 | † `encode_record`, `send_message`, `encode_testimony` | Some text is not UTF-8, such as the state folder's path in a `Welcome`. | It was. Such bytes are now replaced. |
 | † The image's thread takes the guest for gone | Four million writes wait to be protected, or a read of the page map fails. | It was, though the guest lived. Now only the link fails. These two were found by reading, and have no test. |
 | † The image's thread takes the guest for gone | Its memory has gone, or its list of holes makes no sense. | The state has gone already, or the server has overwritten the runtime's memory. |
-| † Linux's killer | The guest and its shadow fill the machine, as they grow or at a resync. | It was, and on both machines together. Now [the backup and the shadow go first](bug-22-freed-memory-was-never-given-back.md). **Yes,** still, if a burst takes the reserve before they have gone: Linux can't refuse a touch. And if the guest alone fills the machine, as on any Linux. |
-| † `Loop::look_at_memory` | For that reason. | No: a backup leaves as for SIGTERM, and a lone primary gives up only its shadow. |
+| † Linux's killer | The guest and its shadow fill the machine, as they grow or at a resync. | It was, and on both machines together. Now [the backup and the shadow go first](bug-22-freed-memory-was-never-given-back.md). **Yes,** still, if a burst takes the reserve before `abreast` has seen it on either machine: Linux can't refuse a touch. And if the guest alone fills the machine, as on any Linux. |
+| † `Loop::look_at_memory` | For that reason. | No: a backup leaves as for SIGTERM, and a replica gives up only its shadow, when that holds nothing which it has confirmed. |
 | Any signal but those above | | It doesn't end: they are logged. SIGKILL is a machine's failure. |
 | `ABREAST_CHECK`, a real fault | One of its own invariants is broken. | **Yes.** To go on could give wrong answers. Fuzzers look for input that leads there. |
 | `std::bad_alloc`, and checks of OpenSSL's allocations | `malloc` fails. | **Yes,** but Linux fails it only under `vm.overcommit_memory = 2`, with which `abreast` can't start, or under a limit on addresses that is set later. Then 256 MiB of heap are reserved already. |

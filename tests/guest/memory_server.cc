@@ -102,16 +102,17 @@ uint64_t squat(bool leaves) {
   return 0;
 }
 
-// Touches 200 MiB as fast as four threads can.
+// Touches 200 MiB more as fast as four threads can, and says how often it has.
 uint64_t burst() {
   constexpr size_t kBytesEach = 50 * kMib;
+  static uint64_t bursts = 0;
   std::vector<std::jthread> threads;
-  for (size_t part = 0; part < 4; ++part) {
+  for (size_t part = 4 * bursts; threads.size() < 4; ++part) {
     threads.emplace_back([first = reserved + kHalf / 2 + part * kBytesEach] {
       for (size_t at = 0; at < kBytesEach; at += kPage) first[at] = 1;
     });
   }
-  return 0;
+  return ++bursts;
 }
 
 // Takes a MiB at a time until malloc fails, and says how many it has.

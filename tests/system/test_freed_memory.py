@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import signal
 import time
 from pathlib import Path
 
@@ -37,6 +38,7 @@ class FreedMemory(SystemTest):
             for machine in state.machines:
                 state.nodes[machine].command[:0] = wrapper
         self.lab.restart(20)
+        self.lab.wait_for("any spare", lambda now: all(now["machines"].values()), 20)
         with State.edit(self.lab.layout) as state:  # The lab finds `abreast` by these.
             for machine in state.machines:
                 del state.nodes[machine].command[: len(wrapper)]
@@ -157,11 +159,11 @@ class FreedMemory(SystemTest):
         self.lab.kill("primary")
         self.assertEqual(self.ask("return"), 3)
 
-    def start_with_false_meminfo(self, **options):
+    def start_with_false_meminfo(self, memory_mib=256, **options):
         """No real machine is run out of memory: each is told what `leave_available` says."""
         self.leave_available(3000, 4000)
         script = f'mount --bind {self.folder}/meminfo-$(basename "$3" .toml) /proc/meminfo && exec "$@"'
-        settings = ["guest.memory_mib=256", "machine.spin_us=0"]
+        settings = [f"guest.memory_mib={memory_mib}", "machine.spin_us=0"]
         self.start(["sh", "-c", script, "sh"], verify=True, set=settings, **options)
 
     def leave_available(self, mib, total_mib=600, machines="ab"):
@@ -219,12 +221,33 @@ class FreedMemory(SystemTest):
         self.lab.kill("primary")  # as Linux would
         self.assertEqual(self.ask("fill"), filled)
 
-    def test_a_burst_on_several_cores_does_not_fill_both_machines(self):
-        self.start_with_false_meminfo(cores=4)
-        self.fill_guest_and_shadow()
+    def test_a_backup_whose_memory_runs_out_before_it_can_leave_makes_room_and_takes_over(self):
+        self.start_with_false_meminfo()
+        filled = self.fill_guest_and_shadow()
+        status = self.lab.wait_protected()
+        self.lab.fault("pause arbiter")
+        time.sleep(1)  # so that no drop is begun on the strength of its last answer
+        self.leave_available(10)
+        self.wait_until_it_holds(status["backup"], 1.5 * filled * MIB)
+        self.lab.fault(f"kill {status['primary']}")  # as Linux would
+        self.leave_available(3000, 4000)
+        self.lab.fault("resume")
+        self.assertEqual((self.ask("fill"), self.ask("scatter")), (filled, 1))
+        self.lab.fault("restart")
+        self.lab.wait_for("a switchover", lambda now: now["primary"] == status["primary"], 30)
+        self.assertEqual((self.ask("fill"), self.ask("scatter")), (filled, 2))
+
+    def test_a_burst_while_abreast_is_held_up_does_not_fill_both_machines(self):
+        """With 66 MiB left, the server takes 200."""
+        self.start_with_false_meminfo(memory_mib=1024, cores=4)
+        self.assertEqual(self.ask("burst"), 1)
+        has_both = lambda now: now["protected"] and self.held_bytes(now["primary"]) > 400 * MIB
+        self.lab.wait_for("the shadow to follow", has_both, 30)
+        time.sleep(1)
+        self.lab.wait_protected(30)
         pids = {machine: self.pids_of(machine) for machine in "ab"}
         total_mib = {machine: held_bytes(*pids[machine]) // MIB + 66 for machine in pids}
-        filled = set()
+        least_mib = dict.fromkeys(pids, 66)
 
         def follow(seconds):
             for _ in range(int(seconds / 0.002)):
@@ -232,11 +255,17 @@ class FreedMemory(SystemTest):
                     with contextlib.suppress(OSError):  # once it has gone
                         left_mib = total - held_bytes(*pids[machine]) // MIB
                         self.leave_available(max(left_mib, 0), total, machine)
-                        filled.update([machine] if left_mib <= 0 else [])
+                        least_mib[machine] = min(least_mib[machine], left_mib)
                 time.sleep(0.002)
 
         follow(0.4)
         self.connection.sendall(b"burst\n")
+        deadline = time.monotonic() + 5
+        while max(least_mib.values()) > 64 and time.monotonic() < deadline:  # until both have begun
+            follow(0.002)
+        for host, _ in pids.values():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(host, signal.SIGSTOP)
         follow(1)
         with self.known_bug(22):
-            self.assertLess(len(filled), 2, "Linux would have killed both replicas.")
+            self.assertGreater(max(least_mib.values()), 0, "Linux would have killed both replicas.")

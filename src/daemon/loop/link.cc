@@ -107,7 +107,7 @@ void Link::give_up_image(const std::exception& error) {
 }
 
 void Link::fail(std::string reason) {
-  if (image_) image_->stop();
+  stop_image();
   image_failure_ = std::move(reason);
   doorbell_.ring();
 }

@@ -28,7 +28,11 @@ class Link {
   using MakeImage = std::function<dirty::TrackedImage&()>;
   void start_image(const MakeImage& image, dirty::ImageThread::Role role, uint64_t epoch);
   bool carries_image() const { return image_ != nullptr; }
-  // Nothing more is done with the image. The node is soon told that the link is down, and why.
+  // Nothing more is done with the image, and nobody is told: see Node::forgo_checkpoints().
+  void stop_image() {
+    if (image_) image_->stop();
+  }
+  // Likewise, but the node is soon told that the link is down, and why.
   void fail(std::string reason);
   void turn(uint64_t epoch);
   void throttle_resync(checkpoint::Throttle throttle) {

@@ -87,7 +87,8 @@ void Loop::run() {
   }
 }
 
-// The backup's machine may be the one with room, so a primary never drops it for this.
+// The backup's machine may be the one with room, so a primary never drops it for this. Until
+// it is dropped, the backup is the one that must outlive a burst, and from then on the primary.
 void Loop::look_at_memory(Time now) {
   memory_look_at_ = now + kLookAtMemoryEvery;
   const replica::Record* record = node_.record();
@@ -97,13 +98,18 @@ void Loop::look_at_memory(Time now) {
   MemoryWatch& memory = environment_.memory();
   memory.note_image(environment_.guest().resident_bytes(), is_primary || is_backup, now);
   if (record == nullptr || !memory.is_outgrown()) return;
-  if (is_primary) {
-    // A backup that has just won the record may still be installing from its shadow.
-    if (!record->backup && environment_.uses_shadow() && node_.status().role == "primary")
-      environment_.give_up_shadow();
-  } else if (!std::exchange(leaves_for_memory_, true)) {
+  if (!is_primary && !std::exchange(leaves_for_memory_, true)) {
     spdlog::warn("This machine can no longer hold the guest twice: give it more memory.");
     node_.leave();
+  }
+  if (!environment_.uses_shadow()) return;
+  // A backup that has just won the record may still be installing from its shadow.
+  if (is_primary && !record->backup && node_.status().role == "primary") {
+    environment_.refuse_joiners();
+    environment_.give_up_shadow();
+  } else if (memory.is_running_out() && node_.forgo_checkpoints()) {
+    spdlog::warn("The memory is running out before the pair has parted, so the shadow goes now.");
+    environment_.give_up_shadow();
   }
 }
 

@@ -26,6 +26,8 @@ class MemoryWatch {
   void note_image(uint64_t bytes, bool is_servers_doing, Time now);
   // The memory has nearly run out, or at this rate nearly will have before a backup could leave.
   bool is_outgrown() const;
+  // Half of the reserve has gone too, or will have. There may be no time left to wait for anybody.
+  bool is_running_out() const;
   // Whether a resync could fill the rest of the shadow, and leave the machine well short of that.
   bool has_room_for_shadow_of(uint64_t image_bytes) const;
 

@@ -46,6 +46,14 @@ TEST(MemoryWatch, FindsItSoonerTheFasterTheServerGrows) {
   EXPECT_FALSE(machine.is_outgrown_at(0));
 }
 
+TEST(MemoryWatch, LeavesASlowServerTimeToPartButNotABurst) {
+  Machine machine(500 * kMib);
+  ASSERT_TRUE(machine.is_outgrown_at(10 * kMib));
+  EXPECT_FALSE(machine.watch.is_running_out());
+  machine.watch.note_image(machine.image_bytes + 150 * kMib, true, machine.now + 10ms);
+  EXPECT_TRUE(machine.watch.is_running_out());
+}
+
 TEST(MemoryWatch, DoesNotTakeAResyncForTheServersGrowth) {
   Machine machine(kGib);
   EXPECT_FALSE(machine.is_outgrown_at(4 * kGib, /*is_servers_doing=*/false));

@@ -68,10 +68,14 @@ void RealEnvironment::start_image(Role role, uint64_t epoch) {
 
 void RealEnvironment::give_up_shadow() {
   uses_shadow_ = false;
-  if (link_.carries_image()) link_.fail(kNoRoomForShadow);
-  spdlog::warn("No backup can join for now: {}.", kNoRoomForShadow);
+  link_.stop_image();
   link_.end_feed();
   image_ ? image_->discard_shadow() : discard_shadow();
+}
+
+void RealEnvironment::refuse_joiners() {
+  if (link_.carries_image()) link_.fail(kNoRoomForShadow);
+  spdlog::warn("No backup can join for now: {}.", kNoRoomForShadow);
 }
 
 bool RealEnvironment::guest_has_room(size_t records, size_t bytes) {

@@ -31,8 +31,10 @@ class RealEnvironment final : public replica::Environment {
   GuestOrigin& origin() { return origin_; }
   MemoryWatch& memory() { return memory_; }
   bool uses_shadow() const { return uses_shadow_; }
-  // Only for a primary without a backup. The link to any joiner fails.
+  // Only for a primary without a backup, or a node that forgoes checkpoints.
   void give_up_shadow();
+  // The link to any joiner fails.
+  void refuse_joiners();
 
   void start_guest() override;
   bool choose_guest_files(const std::string& twins) override { return origin_.choose(twins); }

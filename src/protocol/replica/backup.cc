@@ -303,13 +303,21 @@ void Backup::on_image(ImageEvent event, uint64_t checkpoint) {
 
 void Backup::install_if_whole() {
   std::optional<Cut> cut = agreeing() && !link_lost_ ? installer_.whole() : std::nullopt;
-  if (!cut) return;
+  if (!cut || forgoes_checkpoints_) return;
   const bool may_hang =
       (cut->has_inner_waits != 0 || consumed_.has_inner_waits != 0) && cut->has_paused_call == 0;
   if (may_hang && replica_.answer_guard.holds_checkpoint(releaser_.differences())) return;
   installer_.install();
   send(Confirm{});
   start_from(cut->batch);
+}
+
+// Its guest holds all that clients have been told, so it can still take over. But a checkpoint that
+// it has confirmed is only in the shadow until it is installed, and a switchover goes on from
+// there.
+bool Backup::forgo_checkpoints() {
+  forgoes_checkpoints_ |= replica_.leaving && !installer_.installing() && !paused();
+  return forgoes_checkpoints_;
 }
 
 // The guest is, or is about to be, the primary's as it was after `batch`.

@@ -36,6 +36,7 @@ class Backup : public Role, private lockstep::Outlet {
   bool on_message(const Message& message) override;
   void on_image(ImageEvent event, uint64_t checkpoint) override;
   bool prepare_to_revive() override;
+  bool forgo_checkpoints() override;
   Obstacle obstacle() const override;
   void describe(Status& status) const override;
 
@@ -136,6 +137,7 @@ class Backup : public Role, private lockstep::Outlet {
   std::optional<std::string> unlike_twin_;
   std::optional<wire::FileQuestion> file_question_;  // it waits until the image is whole
   bool guest_was_stopped_ = false;
+  bool forgoes_checkpoints_ = false;
   Stance stance_ = Stance::kAgreeing;
 
   wire::Consumed consumed_;  // the guest's latest

@@ -89,6 +89,9 @@ class Node {
   // An operator wants this process to end. A primary switches over, once it has a backup to switch
   // to. A backup has itself dropped. Until may_end(), the replica does all that it would have done.
   void leave();
+  // The machine needs the shadow's memory at once. If this returns true, the image may be stopped
+  // and its shadow discarded: the pair is parting, and this replica's state needs neither.
+  bool forgo_checkpoints() { return role_->forgo_checkpoints(); }
   bool guest_is_busy() const { return replica_.guest && replica_.guest->is_busy(); }
   // The record as this replica knows it, unless it is a spare.
   const Record* record() const { return replica_.session ? &replica_.session->record() : nullptr; }

@@ -770,7 +770,9 @@ std::optional<std::string> Primary::peer_fault() const {
   if (paused() && checkpointer_->still_for() > replica_.settings.hold_limit) {
     return "a switchover took too long";
   }
-  if (auto cause = controller_.backup_must_go()) return replica::describe(*cause);
+  // One that is leaving may have stopped taking checkpoints, which is no fault of the link's.
+  if (auto cause = controller_.backup_must_go())
+    return peer_->fault(/*may_leave=*/true).value_or(replica::describe(*cause));
   return std::nullopt;
 }
 

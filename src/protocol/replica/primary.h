@@ -41,6 +41,7 @@ class Primary : public Role {
   bool request_checkpoint() override;
   // In a switchover's pause there may never be another batch.
   bool set_limit(const wire::NewLimit& limit) override { return !paused() && batcher_.add(limit); }
+  bool forgo_checkpoints() override { return backups_tenure_ == Tenure::kEnding && !paused(); }
   bool may_end() const override;
   Obstacle obstacle() const override;
   std::optional<Cause> cause_of_trial() const override { return controller_.backup_is_on_trial(); }

@@ -132,6 +132,7 @@ class Role {
   // Its state is about to be revived. False if it has none.
   virtual bool prepare_to_revive() { return false; }
   virtual bool request_checkpoint() { return false; }
+  virtual bool forgo_checkpoints() { return false; }
   virtual bool set_limit(const wire::NewLimit& /*limit*/) { return false; }
   // Whether the process could end now, and take nothing that the service needs.
   virtual bool may_end() const { return false; }
