@@ -16,12 +16,14 @@ A mount namespace would have been simpler, but needs `CAP_SYS_ADMIN`, which the 
 A tester then found three more.
 1. A guest that started from the disk mapped the disk's own files. So a library that was overwritten in place changed its answers, or crashed both twins. The runtime now [puts a copy](../src/guest/core/code_copies.h) in the place of each such mapping, before any code of the server's runs.
    That needs no `ptrace`, and moves no address. The server's own `/proc/self/maps` still names the files.
+   A server may share a library with `abreast`, such as OpenSSL, so a replica's process [does the same](../src/daemon/loop/resident_code.h) as it starts.
 2. `FleetFiles` read each service's file once, and didn't try again after a start that had failed. It now reads a file whenever that has changed, and tries again every 5 s until it has the set. A link that is pointed at an equal program in another folder counts as an update.
 3. A set's name came from its contents alone, but the layout depends on its paths' lengths. So equal files in a folder with a longer name were no twin, and the kept set was not tried. The name now stands for the paths too. Sets with names of the old kind are still found.
 
 **Cost.** The fingerprint has a new field, so the link's version is raised. The unit allows `ptrace`, and has a state folder, which grows by the size of the loaded files at each update, up to eight sets and those in use. The status and a machine's entry in etcd have a new field, `kept_files`. Each start of a guest reads and hashes those once more. After an update, a restarted machine's first call is wasted. Twins are now compared by what is loaded, so a difference in symbols or in appended bytes no longer parts them. Nor does one in an auditor's code, on a machine that lacks the set. Without `ptrace` nothing is kept, and the status says so. A new kernel can still change the layout.
 Each guest has its code and constants in memory of its own, which no other process shares and Linux can't drop. From outside, as to `perf`, they are in files named `/memfd:PATH`, which have no symbols.
+So are the libraries of a replica's `abreast`, which came to 26 MiB, and 25 ms at its start.
 
-**Test.** [test_updates.py](../tests/system/test_updates.py). Six of its tests are of those last three, and fail at `73d70db`. It was not tried under a real systemd, since no container could be booted where this was done.
+**Test.** [test_updates.py](../tests/system/test_updates.py). Seven of its tests are of those last three, and each failed before its fix. It was not tried under a real systemd, since no container could be booted where this was done.
 
 Found by: outside testing.

@@ -57,6 +57,7 @@ void begin_running(const config::Config& config) {
 }
 
 void run_replica(const config::Config& config) {
+  daemon::run_copies_of_libraries();
   begin_running(config);
   keep_card_data_off_disks();
   put_heap_in_huge_pages();

@@ -206,6 +206,21 @@ class Updates(SystemTest):
         self.assert_runs(1)
         self.reboot_each_in_turn(lab)
 
+    def test_nor_does_one_of_abreasts_own(self):
+        system, own = Path("/lib/x86_64-linux-gnu/libcrypto.so.3"), self.root / "crypto.so"
+        shutil.copy(system, own)
+        lab = self.start_lab(guest=[str(self.root / "server")], unstarted=True)
+        with State.edit(lab.layout) as state:
+            for machine in "ab":
+                script = f'mount --bind {own} {system} && exec "$@"'
+                state.nodes[machine].command[:0] = ["sh", "-c", script, "sh"]
+        lab.restart(20)
+        self.begin_asking(lab)
+        os.truncate(own, 0)
+        self.assert_runs(1)
+        own.write_bytes(system.read_bytes())
+        self.reboot_each_in_turn(lab)
+
     def test_a_server_still_finds_its_librarys_path_in_its_memory_map(self):
         self.start()
         self.client.sendall(b"m")
