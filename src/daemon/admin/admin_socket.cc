@@ -74,7 +74,10 @@ AdminServer::~AdminServer() { unlink(path_.c_str()); }
 
 std::optional<pid_t> server_at(const Path& path) {
   const Descriptor socket = open_socket(SOCK_NONBLOCK);
-  if (attach(connect, socket, path) < 0) return std::nullopt;
+  if (attach(connect, socket, path) < 0) {
+    if (errno != EAGAIN) return std::nullopt;
+    throw Error("The process that serves " + path.string() + " has stalled, and can't be named.");
+  }
   ucred server{};
   socklen_t bytes = sizeof server;
   or_throw(getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &server, &bytes),

@@ -32,7 +32,8 @@ class AdminServer {
 // Sends a command and returns the whole answer. Throws Error if there is none within `timeout`.
 std::string ask(const std::filesystem::path& path, std::string_view command, Duration timeout = 5s);
 
-// The process that listens there, if any, even if it is stalled.
+// The process that listens there, if any, even if it is stalled. Throws Error if it has been for so
+// long that its queue is full.
 std::optional<pid_t> server_at(const std::filesystem::path& path);
 
 }  // namespace abreast::admin

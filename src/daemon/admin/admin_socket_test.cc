@@ -47,6 +47,21 @@ TEST_F(AdminSocket, AnswersOnlyItsOwnerAndOnlyWhileItLives) {
   EXPECT_THAT(error_from([&] { ask(path_, "status"); }), HasSubstr("No such file"));
 }
 
+// Askers that have given up stay in its queue.
+TEST_F(AdminSocket, AServerThatHasStalledForLongIsNotTakenForNone) {
+  EXPECT_EQ(server_at(path_), std::nullopt);
+  {
+    const Descriptor stalled(socket(AF_UNIX, SOCK_STREAM, 0));
+    sockaddr_un address{.sun_family = AF_UNIX};
+    path_.native().copy(address.sun_path, sizeof address.sun_path - 1);
+    ASSERT_EQ(bind(stalled.get(), reinterpret_cast<sockaddr*>(&address), sizeof address), 0);
+    ASSERT_EQ(listen(stalled.get(), 0), 0);
+    EXPECT_EQ(server_at(path_), getpid());
+    EXPECT_THAT(error_from([&] { server_at(path_); }), HasSubstr("has stalled"));
+  }
+  EXPECT_EQ(server_at(path_), std::nullopt);
+}
+
 TEST_F(AdminSocket, SilentAndDeafClientsHoldUpNobody) {
   AdminServer server(path_, handle);
   std::vector<Descriptor> rude(200);

@@ -33,7 +33,8 @@ class ReplicaProcess {
   ReplicaProcess(const config::Path& program, const config::Path& file, std::string service,
                  const Credentials& credentials, const config::Path& copy_socket = {});
   // The one that listens there, if any. It has outlived an earlier agent because the service can't
-  // do without it, and needs this one to offer its empty place.
+  // do without it, and needs this one to offer its empty place. Throws as admin::server_at() does:
+  // the machine is then not free for another replica.
   static std::unique_ptr<ReplicaProcess> adopt(const config::Path& socket);
 
   const std::string& service() const { return service_; }
