@@ -12,7 +12,9 @@ Only the certificates that it names are refused: a list that is missing or out o
 **Open.**
 
 - *The server has no address randomization.* Twins need the same addresses, and Linux can only randomize each process afresh, or not at all. A layout drawn for each
-  service would have to reach a spare before its guest is loaded, but a spare's guest is loaded, and its layout compared, before it meets a primary. Not tried.
+  service would have to reach a spare before its guest is loaded, but a spare's guest is loaded, and its layout compared, before it meets a primary.
+  A joiner could start a second guest, as it does [for older files](bug-13-an-update-of-a-library-kept-every-backup-out.md), and `Loading` could shift the libraries by the service's own number. But Linux places the program, the loader, the stack and the vDSO,
+  and the runtime has the server's heap and mappings at a fixed address. An attack would use those. To move them takes a loader of our own, and a slower first call for every joiner. That has been thought through, and not tried.
 - *etcd needs no login, and the overlay has none,* unless the operator sees to it. Requiring one would stop every pair that runs without, and VXLAN has none to turn on.
 
 **Cost.** A check at the end of most functions, which was not measured.

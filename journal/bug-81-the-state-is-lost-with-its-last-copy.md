@@ -7,7 +7,8 @@ Found by: outside testing.
 
 **Cause.** The state is in the memory of two machines, or of one while it is alone, and nowhere else.
 
-**Open. Why no fix is possible.** There are three losses here, and the argument doesn't reach the last.
+**Open. Why no fix is possible.** Only a disk keeps anything through a loss of power, and the image, the inputs and the checkpoints [may never reach one](../docs/promises.md#security).
+So while that promise stands, nothing outlasts the last running replica. Without it, two of the three losses here would remain.
 
 - *A lone replica's machine is lost for good.* One failure may stall clients for 2 s at most. The survivor may have no other machine to copy to, and where it has one, 4 GiB take longer than that.
   So it must confirm writes that only it holds, and nothing on that machine, its disk included, outlasts the machine. One promise or the other has to give. `when_alone = "pause"` lets the operator give up the 2 s.
