@@ -25,5 +25,16 @@ One answer in the last second is proof enough that the gateway gives any: with t
 Lost pings don't count if their answers are flooded, or if the backup's card is known to be worse: at first they did, and the simulator had a sound primary yield to a backup with bit errors.
 Behind a gateway that passes fewer pings than the pair usually sends, the primary may now wait 300 ms to drop a silent backup, and one that lives then takes over. `OnlyIpIsLost` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc), `test_the_primarys_card_passes_only_arp` and `sim_catches_arp_proves_a_card` show it.
 
-**Open.** A backup with such a card looks well to itself, and one that lost a fifth of its IP took over in 1 of 4 tries. It has no address, so no IP is ever sent to it that could show otherwise, but for its primary's copies, which also stop when that dies.
-The primary acts two heartbeats sooner, and so wins unless etcd answers it later by more than that. `BackupWhoseCardPassesNoneIsDroppedThoughItIsNearerToTheArbiter` is expected to fail.
+**A backup with such a card** looked well to itself, since it has no address and no IP is ever sent to it. At `73d70db` one that lost 20 or 30% of its IP put the sound primary out in 3 of 8 tries, and one that lost all in 2 of 2, when etcd's answer to the primary was 0.2 s late.
+And a primary that lost 30% dropped its sound backup in 1 of 6, since some of its quick pings passed.
+
+Now each replica [bounces 32 pings off the other](../src/protocol/egress/cross_check.h), across the clients' network, as soon as that is overdue. If any are lost, one of the two cards is at fault, and the primary's pings of the gateway say which.
+If one of those is lost too, the primary is sick. If none is, it tells the backup by ARP that it is well, and the backup is then doubtful or sick. A primary that is dead says nothing, and one that is only cut off from the link and etcd bounces every ping, so neither takeover is any later.
+On crowded cores the sound machine then stayed in 59 of 60 tries. In the other a lossy primary was only doubtful, as it was at first, and its wait ended before that of a backup which had lately paused.
+A first version went on probing the gateway after its lease had ended, which the tests of silence caught.
+
+Only a gateway that answers pings can tell: without one, each card's loss looks the same from both machines. If it limits them so tightly that it drops one of the primary's five quick ones, a lossy backup's fault passes for the primary's.
+On an overlay ARP travels in IP, so the ordinary probes show such loss.
+
+That costs 128 small frames for each silence of half a timeout, and an ARP probe to the backup, from no address, every 30 ms for up to 0.6 s after the primary's lease has ended. If the machines may send each other ARP but no pings, a takeover from a primary that lives and can't reach etcd is up to 0.6 s later.
+The tests of `OnOneEthernet` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc) and `sim_catches_backups_ip_untested` show it.

@@ -12,6 +12,7 @@ constexpr Duration kSettledAfter = 500ms;
 // It takes that long to find a primary that nothing hears.
 constexpr Duration kMuteGoesWithin = 1500ms;
 constexpr Duration kLongestBornePause = 300ms;
+constexpr Duration kArbiterIsHeldUpFor = 100ms;
 
 void Sickness::advance() {
   if (phase_ == Phase::kBefore) {
@@ -32,8 +33,11 @@ void Sickness::begin() {
   kept_backup_ = world_.scenario.ailment == Ailment::kPause && !is_primary
                      ? world_.oracle->record().backup
                      : std::nullopt;
-  // Only a primary gets the gateway's echoes, and so can tell.
-  passes_arp_ = world_.scenario.ailment == Ailment::kCard && is_primary && random.percent(40);
+  // Only a primary gets the gateway's echoes, and only a neighbour can tell its backup so.
+  passes_arp_ = world_.scenario.ailment == Ailment::kCard &&
+                (is_primary || world_.scenario.settings.replicas_are_neighbours) &&
+                random.percent(40);
+  if (passes_arp_ && !is_primary) hold_up_arbiter(*world_.oracle->primary());
   phase_ = Phase::kSick;
   const bool is_mute = world_.scenario.ailment == Ailment::kMute;
   until_ = world_.now() + random.between(is_mute ? kMuteGoesWithin : 50ms, 4s);
@@ -95,6 +99,13 @@ void Sickness::afflict(int change) {
       world_.muted.at(index) += change;
       break;
   }
+}
+
+// So that a race to the arbiter would go to the other replica.
+void Sickness::hold_up_arbiter(const Host& host) {
+  int& cuts = world_.arbiter_cuts.at(host.index());
+  ++cuts;
+  world_.scheduler.after(kArbiterIsHeldUpFor, [&cuts] { --cuts; });
 }
 
 void Sickness::stutter(Duration stopped, Duration running) {

@@ -21,6 +21,7 @@ class Sickness {
 
   void begin();
   void afflict(int change);
+  void hold_up_arbiter(const Host& host);
   void stutter(Duration stopped, Duration running);
   void end();
 

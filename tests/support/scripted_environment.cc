@@ -112,6 +112,15 @@ void ScriptedEnvironment::send_frame(Bytes frame, uint32_t /*flow*/) {
   if (now_ >= speak_until_ || frames_lost) return;
   frames_out.emplace_back(frame.begin(), frame.end());
   play_gateway(wire::parse_frame(frame).value());
+  pass_to_neighbour(frame);
+}
+
+// The last byte of a machine's MAC address is its name.
+void ScriptedEnvironment::pass_to_neighbour(Bytes frame) {
+  const wire::Frame sent = wire::parse_frame(frame).value();
+  if (!is_neighbour || peer_ == nullptr || sent.destination.back() != peer_->name_) return;
+  if (sent.type == wire::kEtherTypeArp || random_() % 100 >= peer_->neighbours_ip_lost_percent)
+    peer_->frames_in.emplace_back(frame.begin(), frame.end());
 }
 
 void ScriptedEnvironment::play_gateway(const wire::Frame& sent) {
@@ -133,6 +142,7 @@ void ScriptedEnvironment::play_gateway(const wire::Frame& sent) {
 }
 
 void ScriptedEnvironment::send_probe(Bytes frame) {
+  pass_to_neighbour(frame);
   auto probe = wire::parse_arp(wire::parse_frame(frame).value().payload);
   if (!probe || probe->target != gateway || random_() % 100 < probes_lost_percent) return;
   if (frame.size() > kSmallFrameBytes && random_() % 100 < large_probes_lost_percent) return;

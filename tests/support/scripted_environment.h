@@ -48,6 +48,8 @@ class ScriptedEnvironment : public replica::Environment {
   std::optional<wire::Ipv4Address> gateway;  // the one neighbour that answers probes
   bool gateway_forwards = false;             // packets for the service's address, as a router does
   unsigned pings_lost_percent = 100;
+  bool is_neighbour = false;  // its frames for the other machine's MAC address arrive there
+  unsigned neighbours_ip_lost_percent = 0;  // of those that come to this machine
   unsigned large_probes_lost_percent = 0;
   Duration card_takes_per_byte{};  // of a probe
   Duration card_takes_per_frame{};
@@ -145,6 +147,7 @@ class ScriptedEnvironment : public replica::Environment {
   void step_image();
   void step_guest();
   void play_gateway(const wire::Frame& sent);
+  void pass_to_neighbour(Bytes frame);
 
   char name_;
   std::minstd_rand random_;

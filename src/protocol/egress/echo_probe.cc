@@ -166,6 +166,16 @@ bool EchoProbe::primary_has_lost_a_ping() const {
   return lost_pings_ > 0 && clocks_.awake < lost_at_ + kLostPingsCountFor;
 }
 
+bool EchoProbe::primary_passes_all() const {
+  return is_recent(answered_at_, clocks_.awake) && !primary_has_lost_a_ping() &&
+         answered_sequence_ == static_cast<uint16_t>(pings_);
+}
+
+bool EchoProbe::primary_passes_only_some() const {
+  return is_recent(answered_at_, clocks_.awake) && !gateway_.is_behind_a_queue() &&
+         !primary_passes_all();
+}
+
 // One that stutters hardly pings.
 bool EchoProbe::backup_is_mute() const {
   return gateway_echoes_ && partner_ &&

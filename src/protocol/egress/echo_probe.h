@@ -54,6 +54,9 @@ class EchoProbe {
   bool primary_loses_pings() const;
   std::optional<Time> primary_unanswered_since() const;
   bool primary_has_lost_a_ping() const;
+  // The gateway has answered each of them lately, or only some. Neither holds if it answers none.
+  bool primary_passes_all() const;
+  bool primary_passes_only_some() const;
   bool backup_is_deaf() const;
   bool backup_is_mute() const;
   // A full network may drop just the backup's pings.

@@ -144,6 +144,7 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
   replica_.gateway_probe.follow(heartbeat.gateway);
   replica_.triage.on_partner(heartbeat.vitals, deaf_for);
   replica_.echo_probe.on_news(heartbeat.echo, false);
+  replica_.cross_check.on_partner(heartbeat.echo.mac);
   if (heartbeat.lease_ms == 0) {
     replica_.egress.silence();
   } else {
@@ -504,7 +505,10 @@ Time Backup::advance() {
   next = std::min(next, report_progress());
   if (primary_is_demoted() && agreeing())
     next = std::min(next, replica_.clocks.now + tuning::kRetrySendingAfter);
-  if (replica_.egress.has_lease() && enrolled()) replica_.echo_probe.advance(false);
+  if (replica_.egress.has_lease() && enrolled()) {
+    replica_.echo_probe.advance(false);
+    if (primary_is_overdue()) replica_.cross_check.ping_partner(replica_.triage.in_touch_at());
+  }
   if (replay_log_) replay_log_->advance(replica_.clocks.now);
   hearing_check_.advance(replica_.clocks.awake);
   listen_for_primarys_machine();

@@ -70,6 +70,7 @@ void Node::change_role() {
     route_by(replica_.partners_terms, replica_.routing);
   replica_.triage.on_partner_gone();
   replica_.echo_probe.on_partner_gone();
+  replica_.cross_check.on_partner_gone();
   switch (*successor) {
     case RoleName::kSpare:
       role_ = std::make_unique<Spare>(replica_);
@@ -188,6 +189,7 @@ void Node::on_frame(Bytes bytes, bool checksum_trusted, Duration waited) {
       if (is_shared) replica_.shared_mac.on_arp(*arp);
       if (!is_shared) {
         replica_.gateway_probe.on_arp(*arp, waited);
+        replica_.cross_check.on_arp(*arp);
       } else if (replica_.egress.holds_address()) {
         replica_.gateway_probe.on_shared_arp(*arp, waited);
       }
@@ -197,7 +199,8 @@ void Node::on_frame(Bytes bytes, bool checksum_trusted, Duration waited) {
     replica_.echo_probe.on_packet();
     if (const auto echo = wire::parse_echo(frame->payload)) [[unlikely]] {
       if (replica_.path_probe.on_echo(*echo, replica_.clocks.awake) ||
-          replica_.echo_probe.on_echo(*echo, is_shared)) {
+          replica_.echo_probe.on_echo(*echo, is_shared) ||
+          replica_.cross_check.on_echo(*echo, replica_.egress.has_lease())) {
         return;
       }
     }

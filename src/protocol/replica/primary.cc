@@ -64,6 +64,7 @@ Time Primary::advance() {
   if (peer_) peer_->bear_at_least(triage_.shared_forbearance(), triage_.primarys_forbearance());
   controller_.update(readings());
   triage_.examine_primary(symptoms());
+  if (session_.record().backup && peer_) vouch_for_itself();
   replica_.pacer.set_queueing(controller_.paced_queueing());
   if (checkpointer_) replica_.environment.throttle_resync(controller_.resync_throttle());
   backups_parting_.advance(peer_ && peer_->last_ack().leaving != Leaving::kNo &&
@@ -80,9 +81,11 @@ Time Primary::advance() {
   rto_recovery_.advance(clocks.now, output_flows());
   clients.has_lease() ? replica_.gateway_probe.lead(controller_.congested())
                       : replica_.gateway_probe.excuse();
-  if (clients.has_lease() && session_.record().backup)
+  if (clients.has_lease() && session_.record().backup) {
     replica_.echo_probe.advance(
         true, triage_.ping_interval(replica_.echo_probe.primary_has_lost_a_ping()));
+    if (peer_ && peer_->is_overdue()) replica_.cross_check.ping_partner(triage_.in_touch_at());
+  }
   if (controller_.congested()) replica_.echo_probe.excuse_backup();
   runaway_guard_.advance();
   if (dial_back_) dial_back_->advance(replica_.environment, clocks.now, replica_.last_request_id);
@@ -108,6 +111,19 @@ Time Primary::advance() {
   }
   if (switchover_phase_ == SwitchoverPhase::kPaused) demote_if_still();
   return std::min(next, release());
+}
+
+// The lease ends just before the backup's patience does, however late the last acks came. Once the
+// backup is silent the gateway is no longer probed, so a proof from then on stands.
+void Primary::vouch_for_itself() {
+  const Time now = replica_.clocks.now;
+  const bool proof_stands =
+      std::exchange(backup_was_silent_, peer_->is_silent()) && is_proven_well_;
+  const bool is_due =
+      now > peer_->lease_until() && now < peer_->lease_until() + tuning::kSickReplicaWaits;
+  is_proven_well_ =
+      is_due && (proof_stands || (triage_.is_well() && replica_.echo_probe.primary_passes_all()));
+  if (is_proven_well_) replica_.cross_check.vouch();
 }
 
 // Clients are sent to the shared MAC address only while both replicas hear it, and the backup has a
@@ -577,6 +593,7 @@ void Primary::on_ack(const HeartbeatAck& ack) {
   replica_.gateway_probe.on_backups_word(ack.vitals.reaches_gateway != 0);
   if (ack.vitals.hears_only_partner != 0) replica_.gateway_probe.shun_neighbour();
   replica_.echo_probe.on_news(ack.echo, true);
+  replica_.cross_check.on_partner(ack.echo.mac);
   if (ack.spare == Warmth::kWarm) replica_.other_spare_fed_at = replica_.clocks.now;
   way_changes_.note_cause(forces_detour(ack.obstacle));
   if (changes_way && replica_.outflow.discards() && switchover_phase_ == SwitchoverPhase::kNone &&
@@ -741,6 +758,7 @@ void Primary::drop_peer() {
   replica_.path_probe.on_backup_gone();
   triage_.on_partner_gone();
   replica_.echo_probe.on_partner_gone();
+  replica_.cross_check.on_partner_gone();
   replica_.environment.log(note_);
   replica_.environment.hang_up();
   if (checkpointer_) checkpointer_->abandon();
@@ -792,6 +810,7 @@ std::optional<Triage::Symptoms> Primary::symptoms() const {
                           .backup_reaches_clients = peer_->last_ack().reaches_clients != 0,
                           .is_blocked = replica_.echo_probe.primary_is_blocked(),
                           .loses_pings = replica_.echo_probe.primary_loses_pings(),
+                          .lacks_an_echo = replica_.echo_probe.primary_passes_only_some(),
                           .pings_unanswered_since = replica_.echo_probe.primary_unanswered_since(),
                           .backup_must_go = controller_.backup_must_go()};
 }

@@ -102,6 +102,7 @@ class Primary : public Role {
   bool serving() const { return replica_.egress.has_lease() && started() && has_listened_; }
   bool is_in_step() const override;
   Obstacle own_obstacle() const;
+  void vouch_for_itself();  // see CrossCheck
 
   // Where clients are told to send.
   void announce();
@@ -156,6 +157,8 @@ class Primary : public Role {
   Time took_input_at_ = replica_.clocks.now;
   Time released_at_ = replica_.primary_heard_at;  // when output was last known to be leaving
   uint64_t backups_held_bytes_ = 0;
+  bool backup_was_silent_ = false;
+  bool is_proven_well_ = false;
   bool is_suspected_ = false;  // by the backup's AnswerGuard
   uint64_t miscompares_ = 0;
   Tenure backups_tenure_ = Tenure::kWelcome;

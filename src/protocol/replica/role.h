@@ -50,7 +50,8 @@ struct Replica {
   Egress egress{environment, routing, clocks};
   GatewayProbe gateway_probe{environment, settings, clocks};
   EchoProbe echo_probe{environment, settings, clocks, gateway_probe};
-  Triage triage{environment, settings, clocks, gateway_probe};
+  CrossCheck cross_check{environment, settings, clocks, gateway_probe};
+  Triage triage{environment, settings, clocks, gateway_probe, cross_check};
   AnswerGuard answer_guard{clocks};
   SharedMac shared_mac{environment, settings, clocks};
   PathProbe path_probe;

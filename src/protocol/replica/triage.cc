@@ -241,9 +241,9 @@ Duration Triage::ping_interval(bool has_lost_one) const {
 }
 
 Triage::Grade Triage::grade() const {
-  const int missed = missed_in_silence();
+  const int missed = std::max(missed_in_silence(), cross_check_.pings_lost(in_touch_at_));
   if (health_ != Health::kHealthy || missed >= tuning::kSuspectLoss || has_runaway_ || is_lossy_ ||
-      lacks_gateways_answer() || excess_held_up() >= tuning::kSickHeldUp) {
+      loses_ip_ || lacks_gateways_answer() || excess_held_up() >= tuning::kSickHeldUp) {
     return Grade::kSick;
   }
   const bool has_missed = loss_ > 0 || gateway_.has_just_missed_a_probe();
@@ -290,6 +290,9 @@ void Triage::examine_primary(const std::optional<Symptoms>& symptoms) {
                            symptoms->pings_unanswered_since.value_or(now) <
                                partner_heard_at_ + settings_.peer_timeout / 2;
   doubts_ip_ = symptoms && ((symptoms->loses_pings && !partners_card_is_worse()) || none_passed);
+  // But it has no say in what passes between the replicas.
+  loses_ip_ = symptoms && symptoms->lacks_an_echo && cross_check_.has_lost_some(in_touch_at_) &&
+              !partners_card_is_worse();
   if (!symptoms || !symptoms->backup_must_go) {
     verdict_since_.reset();
   } else if (!verdict_since_) {

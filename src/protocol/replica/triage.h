@@ -13,6 +13,7 @@
 // still waits for as long as that lasts: it could answer nobody if it were alone.
 #pragma once
 
+#include "protocol/egress/cross_check.h"
 #include "protocol/egress/gateway_probe.h"
 #include "protocol/flow/controller.h"
 
@@ -59,16 +60,21 @@ class Triage {
     bool is_congested = false;
     bool waits_for_network = false;  // see Controller
     bool backup_reaches_clients = false;
-    bool is_blocked = false;  // see EchoProbe for these three
+    bool is_blocked = false;  // see EchoProbe for these four
     bool loses_pings = false;
+    bool lacks_an_echo = false;
     std::optional<Time> pings_unanswered_since;
     std::optional<Cause> backup_must_go;
   };
 
   // All of these must outlive it.
   Triage(LinkPort& link, const Settings& settings, const Clocks& clocks,
-         const GatewayProbe& gateway)
-      : link_(link), settings_(settings), clocks_(clocks), gateway_(gateway) {}
+         const GatewayProbe& gateway, const CrossCheck& cross_check)
+      : link_(link),
+        settings_(settings),
+        clocks_(clocks),
+        gateway_(gateway),
+        cross_check_(cross_check) {}
 
   // A round of the driver begins, `late` after it was due. The last one `worked` for that long.
   void on_round(Duration late, Duration worked, bool guest_is_busy, bool is_in_pair);
@@ -107,6 +113,9 @@ class Triage {
   // The backup has taken over from a primary that said this of itself.
   void on_took_over(Health primarys);
 
+  bool is_well() const { return !guest_stands_still() && grade() == Grade::kWell; }
+  // Since when the replicas have not heard each other, by the awake clock.
+  Time in_touch_at() const { return in_touch_at_; }
   // A card that is too slow loses frames too.
   bool is_lossy() const { return is_lossy_ || clocks_.now < card_is_too_slow_until_; }
   bool checks_card() const { return doubts_cards() || (partner_ && partner_->doubts_cards != 0); }
@@ -144,6 +153,7 @@ class Triage {
   const Settings& settings_;
   const Clocks& clocks_;
   const GatewayProbe& gateway_;
+  const CrossCheck& cross_check_;
 
   Time round_at_ = Time::max();
   double held_up_ = 0;
@@ -170,6 +180,7 @@ class Triage {
   Health health_ = Health::kHealthy;
   bool has_runaway_ = false;
   bool doubts_ip_ = false;
+  bool loses_ip_ = false;
   Time healthy_at_{};
   Time ailing_at_{};  // or it had no backup
   std::optional<Time> verdict_since_;

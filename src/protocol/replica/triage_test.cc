@@ -324,12 +324,6 @@ TEST_F(OnlyIpIsLost, AndOneThatLosesMuchOfItThoughTheLinkIsSound) {
   support::known_bug(66, [&] { EXPECT_EQ(winner_within(2s), "B"); });
 }
 
-TEST_F(OnlyIpIsLost, BackupWhoseCardPassesNoneIsDroppedThoughItIsNearerToTheArbiter) {
-  b().frames_lost = a().arbiter_cut = true;
-  cut_link();
-  support::known_bug(9, [&] { EXPECT_EQ(winner_within(300ms), "nobody"); });
-}
-
 TEST_F(OnlyIpIsLost, PrimaryStaysThoughAPolicerPassesOnlyTheFirstQuickPings) {
   cut_link();
   pair.run(65ms);
@@ -340,6 +334,74 @@ TEST_F(OnlyIpIsLost, PrimaryStaysThoughAPolicerPassesOnlyTheFirstQuickPings) {
 TEST_F(OnlyIpIsLost, ButOnTheLinkAloneThePrimaryStaysAndWaitsForNothing) {
   cut_link();
   EXPECT_EQ(winner_within(120ms), "A");
+}
+
+// Only there can IP be lost while ARP passes. The primary is slow to reach the arbiter.
+struct OnOneEthernet : SickMachine {
+  OnOneEthernet() : SickMachine({.replicas_are_neighbours = true}) {}
+  void SetUp() override {
+    a().is_neighbour = b().is_neighbour = true;
+    a().pings_lost_percent = b().pings_lost_percent = 0;
+    SickMachine::SetUp();
+    pair.run(2s);
+    a().arbiter_cut = true;
+  }
+  void expect_primary_to_stay() {
+    EXPECT_EQ(winner_within(300ms), "nobody");
+    a().arbiter_cut = false;
+    EXPECT_EQ(winner_within(100ms), "A");
+  }
+};
+
+TEST_F(OnOneEthernet, BackupWhoseCardPassesNoIpIsDroppedThoughItIsNearerToTheArbiter) {
+  b().frames_lost = true;
+  cut_link();
+  expect_primary_to_stay();
+}
+
+TEST_F(OnOneEthernet, AndOneThatLosesAFifthOfItOnTheWayIn) {
+  b().neighbours_ip_lost_percent = 20;
+  cut_link();
+  expect_primary_to_stay();
+}
+
+TEST_F(OnOneEthernet, AndOneThatStillHearsItsPrimary) {
+  b().frames_lost = a().control_held = true;
+  expect_primary_to_stay();
+}
+
+TEST_F(OnOneEthernet, ButOneWhoseCardIsSoundTakesOverAtOnce) {
+  cut_link();
+  EXPECT_EQ(winner_within(140ms), "B");
+}
+
+TEST_F(OnOneEthernet, AlsoIfItIsThePrimarysCardThatPassesNoIp) {
+  a().frames_lost = true;
+  cut_link();
+  EXPECT_EQ(winner_within(140ms), "B");
+}
+
+TEST_F(OnOneEthernet, OrLosesOnlySomeSoThatItsFirstQuickPingPasses) {
+  a().arbiter_cut = false;
+  a().neighbours_ip_lost_percent = 20;
+  cut_link();
+  pair.run(65ms);
+  a().pings_lost_percent = 100;
+  EXPECT_EQ(winner_within(75ms), "B");
+}
+
+TEST_F(OnOneEthernet, PolicerOfPingsAloneCastsNoDoubtOnThePrimary) {
+  a().arbiter_cut = false;
+  cut_link();
+  pair.run(65ms);
+  a().pings_lost_percent = 100;
+  EXPECT_EQ(winner_within(55ms), "A");
+}
+
+TEST_F(OnOneEthernet, BackupThatLosesIpStillReplacesAPrimaryThatNeverReachesTheArbiter) {
+  b().frames_lost = true;
+  cut_link();
+  EXPECT_EQ(winner_within(800ms), "B");
 }
 
 TEST_F(SickMachine, LossThatBothSufferChangesNoRole) {
