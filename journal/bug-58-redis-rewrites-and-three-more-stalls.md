@@ -23,15 +23,18 @@ wait meanwhile. A file in the image no longer clears all the memory that it take
 Renaming a disk's file of 300 MiB, though done in steps, cost a periodic pair its backup. A cut is made only when few pages are dirty, and the call dirtied them faster than the link
 carried them. So after each 8 MiB it asks for a checkpoint, and waits for the cut. A guest that has seen no cut since the pair parted doesn't wait. Nor may the making of spare copies help such a call along, as it did at first.
 
-**Open.** `MAP_FIXED` over memory that other threads may use can't pause, or they would [see it half cleared](bug-39d-pages-were-cleared-word-by-word.md). Nor can a call that takes in
-all the stores to a file's shared mapping, as `mprotect` does. Holding back all other threads while batches go on has not been tried.
+`MAP_FIXED` over memory that other threads may use couldn't pause, or they would [see it half cleared](bug-39d-pages-were-cleared-word-by-word.md). Nor could a call that takes in
+all the stores to a file's shared mapping, as `mprotect` does. Beyond 64 MiB those now pause too, and no other thread runs until they are done. A mapping that allows no access, by which a collector gives memory back, holds nobody.
 
-**The cost.** Twins whose disks have different logs may answer differently, which costs a checkpoint. A long call takes longer, most of all in periodic mode. Twins may have touched different pages, and then pause differently in a call on over 64 MiB of memory, which can cost a checkpoint. A periodic backup
+A tester found that listing a folder counted too. The disk keeps each job that the server has removed, and at 100,000 of those a sound backup was dropped again and again. A listing now takes 2,048 names in each batch,
+and a machine that takes over in the middle of one begins again with its own disk.
+
+**The cost.** On a crowded machine, in one run each, `MAP_FIXED` over a GiB held the other threads for 4 s in either mode, and `mprotect` of a GiB of stores for 5 s in lockstep and 9 s in periodic mode. Listing 200,000 removed jobs took 2 s. `rmdir` still lists at one go. Twins whose disks have different logs may answer differently, which costs a checkpoint. A long call takes longer, most of all in periodic mode. Twins may have touched different pages, and then pause differently in a call on over 64 MiB of memory, which can cost a checkpoint. A periodic backup
 whose guest gets no processor for half a second leaves the pair.
 
 **The test.** `Files.AFolderOfLogsHasFreeNames`, `On/LongCall`, `test_mapping_one_is_not_taken_for_a_hang` in `tests/system/test_files.py`, and `Frozen`
 in `tests/system/test_faults_single.py`. For Redis, `test_a_rewrite_that_cannot_fork_leaves_no_files_behind` in `tests/system/test_redis.py`. For the other long calls,
-`test_nor_is_reading_one_at_one_go`, `On/LongCallOnMemory`, `check_long_transfers` and `Files.ALongCallWritesNoFasterThanCheckpointsAreMade`. For the open part,
-`LongCallOnMemory.LetsBatchesEndWhenItMapsOverWhatOtherThreadsMayUse`, which is expected to fail.
+`test_nor_is_reading_one_at_one_go`, `On/LongCallOnMemory`, `check_long_transfers` and `Files.ALongCallWritesNoFasterThanCheckpointsAreMade`.
+For the last ones, the two other tests of `LongCallOnMemory`, and `Files.ListingALargeFolderLetsBatchesEndAndGoesOnInTheTwin`.
 
 Found by: outside testing.

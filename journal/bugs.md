@@ -69,7 +69,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 55 | [A download stopped for good after the path's MTU fell](bug-55-a-download-stuck-after-a-small-mtu.md) | fixed |
 | 56 | [From epoch 2^23 on, no connection was accepted](bug-56-no-connections-after-many-epochs.md) | fixed |
 | 57 | [A replica that had outlived a fresh start ignored SIGTERM](bug-57-a-stale-replica-never-stopped.md) | fixed |
-| 58 | [Redis retried its rewrite for ever, and three more ways for a server to stall](bug-58-redis-rewrites-and-three-more-stalls.md) | **open**, wholly or in part |
+| 58 | [Redis retried its rewrite for ever, and three more ways for a server to stall](bug-58-redis-rewrites-and-three-more-stalls.md) | fixed |
 | 59 | [A neighbour could connect from 127.0.0.1](bug-59-a-neighbour-could-be-localhost.md) | fixed |
 | 60 | [Any process of the guest's user could read the image](bug-60-the-guests-user-could-read-the-image.md) | fixed |
 | 61 | [One client's flapping window stalled all the others](bug-61-a-flapping-window-stalled-everybody.md) | **open**, wholly or in part |
@@ -157,3 +157,4 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 141 | [The server got the wrong bytes of files that other programs delivered](bug-141-delivered-files-had-the-wrong-bytes.md) | **open**, wholly or in part |
 | 142 | [A change of etcd's password choked etcd in a fleet](bug-142-a-change-of-password-choked-etcd.md) | fixed |
 | 143 | [A user that may only read etcd was taken up](bug-143-a-user-that-may-only-read-was-taken-up.md) | fixed |
+| 144 | [Several small calls differ from Linux in silence](bug-144-small-calls-differ-from-linux.md) | **open**, wholly or in part |

@@ -1,5 +1,5 @@
 # Programs that run as guests, where no sanitizer can.
-set(programs coherence_checks lock_checks process_checks sqlite_checks memory_checks memory_server
+set(programs coherence_checks small_differences lock_checks process_checks sqlite_checks memory_checks memory_server
     clock_server cloned_program older_linux signal_checks thread_checks threaded_server
     file_checks file_server library_checks page_writer racing_server register_checks
     sample_dialler sample_server posix_checks static_program patching_server waiting_checks)

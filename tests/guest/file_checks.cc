@@ -243,6 +243,15 @@ void check_loading_code() {
   }
 }
 
+void check_links_to_folders() {
+  ABREAST_CHECK(symlink("absent/", "to absent") == 0 && symlink("to absent", "further") == 0);
+  ABREAST_CHECK(close(creat("plain", 0600)) == 0 && symlink("plain/", "to plain") == 0);
+  for (const char* link : {"to absent", "further", "to plain"}) {
+    ABREAST_CHECK(open(link, O_WRONLY | O_CREAT, 0600) == -1 && errno == EISDIR);
+    ABREAST_CHECK(open(link, O_DIRECTORY | O_NOFOLLOW) == -1 && errno == ENOTDIR);
+  }
+}
+
 }  // namespace
 
 void* check_all(void*) {
@@ -251,6 +260,7 @@ void* check_all(void*) {
   check_folders();
   check_mappings();
   check_advice();
+  check_links_to_folders();
   return nullptr;
 }
 

@@ -73,12 +73,25 @@ void fill_block(bool of_file) {
   std::memset(block, 'x', kBlockBytes);
 }
 
+// It never waits, and ends the server if it finds the block half cleared.
+void watch_block() {
+  const volatile char* seen = block;
+  while (seen[0] != 0) continue;
+  ABREAST_CHECK(seen[kBlockBytes - 1] == 0);
+}
+
 // Makes one call on all of the block, and says what is then at its end.
 std::string work_on_block(const std::string& call) {
   constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS;
   if (call == "read") ABREAST_CHECK(pread(file, block, kBlockBytes, 0) == kBlockBytes);
   if (call == "madvise") madvise(block, kBlockBytes, MADV_DONTNEED);
   if (call == "fixed") map_block(block, kBlockBytes, kAnonymous | MAP_FIXED);
+  if (call == "uncommit") {
+    ABREAST_CHECK(mmap(block, kBlockBytes, PROT_NONE, kAnonymous | MAP_FIXED, -1, 0) == block);
+    mprotect(block, kBlockBytes, PROT_READ);
+  }
+  if (call == "mprotect") mprotect(block, kBlockBytes, PROT_READ);
+  if (call == "alias") block = map_block(nullptr, kBlockBytes, MAP_SHARED);
   if (call == "mremap")
     block = static_cast<char*>(mremap(block, kBlockBytes, 2 * kBlockBytes, MREMAP_MAYMOVE));
   if (call == "mmap" || call == "munmap") munmap(block, kBlockBytes);
@@ -134,7 +147,8 @@ std::string answer(int fd, const std::string& line) {
     return outcome(writable_mapping == MAP_FAILED ? -1 : 0);
   }
   if (verb == "whole") return ending_when_mapped();
-  if (verb == "fill") return fill_block(word == "munmap"), outcome(0);
+  if (verb == "fill")
+    return fill_block(word == "munmap" || word == "mprotect" || word == "alias"), outcome(0);
   if (verb == "block") return work_on_block(word);
   if (verb == "store") return outcome(word.copy(writable_mapping, word.size()));
   if (verb == "lock") return outcome(flock(file, LOCK_EX | LOCK_NB));
@@ -167,6 +181,14 @@ std::string answer(int fd, const std::string& line) {
     return names;
   }
   if (verb == "receive" || verb == "flood") return transfer_for_a_second(fd, verb == "flood");
+  if (verb == "count")
+    return std::to_string(std::ranges::distance(std::filesystem::directory_iterator(word)));
+  if (verb == "stamp") {
+    struct stat status {};
+    fstat(file, &status);
+    return std::to_string(status.st_mtime);
+  }
+  if (verb == "spin") return std::thread(watch_block).detach(), outcome(0);
   if (verb == "thread") return std::thread(pause).detach(), outcome(0);
   if (verb == "reserve") {
     void* reserved = mmap(nullptr, std::stoul(word), PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);

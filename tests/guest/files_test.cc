@@ -1811,14 +1811,61 @@ INSTANTIATE_TEST_SUITE_P(On, LongCallOnMemory,
                              {"munmap", "x"},
                              {"mmap", "zero"},
                              {"madvise", "zero"},
+                             {"uncommit", "zero"},
+                             {"mprotect", "x"},
+                             {"alias", "x"},
                              {"fixed", "zero"}}),
                          [](const auto& call) { return call.param.first; });
 
 TEST_F(LongCallOnMemory, LetsBatchesEndWhenItMapsOverWhatOtherThreadsMayUse) {
   Session session(in_folder());
   session.client.ask("thread");
-  const bool outlasts = outlasts_batches(session.client, "fixed");
-  support::known_bug(58, [&] { EXPECT_TRUE(outlasts); });
+  EXPECT_TRUE(outlasts_batches(session.client, "fixed"));
+}
+
+TEST_F(LongCallOnMemory, KeepsThoseFromSeeingItHalfDoneThroughAFailover) {
+  for (size_t cores : {1, 3}) {
+    auto options = in_folder();
+    options.cores = cores;
+    Session session(options);
+    Client& client = session.client;
+    await_answer(client, "fill fixed", "ok\n");
+    await_answer(client, "spin", "ok\n");
+    client.ask("block fixed");
+    for (int left = 10; left > 0; --left) client.run();
+    ASSERT_THAT(client.received, testing::EndsWith("ok\n"));
+    Driver twin(options);
+    fail_over(session, twin);
+    client.run(wire::Batch::kResend);
+    for (int left = 10'000; left > 0 && client.received.ends_with("ok\n"); --left) client.run();
+    EXPECT_THAT(client.received, testing::EndsWith("zero\n"));
+    await_answer(client, "fill write", "ok\n");
+  }
+}
+
+TEST_F(Files, ListingALargeFolderLetsBatchesEndAndGoesOnInTheTwin) {
+  fs::create_directory(folder_ / "spool");
+  put("spool/0", "");
+  for (int number = 1; number < 50'000; ++number)
+    fs::create_hard_link(folder_ / "spool/0", folder_ / "spool" / std::to_string(number));
+  Session session(in_folder());
+  Client& client = session.client;
+  EXPECT_GT(await_answer(client, "count spool", "50000\n"), 10);
+  client.ask("count spool");
+  Driver twin(in_folder());
+  fail_over(session, twin);
+  client.run(wire::Batch::kResend);
+  for (int left = 1000; left > 0; --left) client.run();
+  EXPECT_EQ(client.received, "50000\n50000\n");
+}
+
+TEST_F(Files, AnOpenFolderHasTheTimeOfItsLatestChange) {
+  fs::create_directory(folder_ / "spool");
+  Session session(in_folder());
+  session.client.ask("open spool");
+  const std::string before = session.client.ask("stamp");
+  fs::last_write_time(folder_ / "spool", fs::file_time_type::clock::now() + 1h);
+  EXPECT_NE(session.client.ask("stamp"), before);
 }
 
 TEST_F(Files, NothingCopiesAFileInTheBackgroundWhileALongCallWaitsForACut) {
@@ -1934,6 +1981,14 @@ TEST_F(InAFolder, SoDoesOneInTheLastOfThousandsOfGaps) {
   EXPECT_EQ(run_bare("coherence_checks many_gaps"), 0);
   EXPECT_THAT(end, testing::AnyOf("exited with status 0", "exited with status 3"));
   support::known_bug(39, [&] { EXPECT_EQ(end, "exited with status 0"); });
+}
+
+TEST_F(InAFolder, SomeSmallCallsDoAsOnLinux) {
+  Driver guest(in_folder({"small_differences"}));
+  const std::string end = guest.run_to_exit();
+  EXPECT_THAT(end, testing::AnyOf("exited with status 0", "exited with status 3"));
+  support::known_bug(144, [&] { EXPECT_EQ(end, "exited with status 0") << guest.log(); });
+  EXPECT_EQ(run_bare("small_differences"), 0);
 }
 
 TEST_F(Files, AServerThatForksAsItStartsIsEndedWithTheReason) {

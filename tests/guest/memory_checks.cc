@@ -158,10 +158,10 @@ void check_addresses_shared_with_files() {
 
 // A thread that sees one word cleared sees all of them so.
 template <typename Clear>
-void check_clearing_at_one_stroke(size_t bytes, Clear clear) {
+void check_clearing_at_one_stroke(size_t bytes, Clear clear, int rounds = 20) {
   char* memory = map(bytes, kReadWrite);
   const volatile char* seen = memory;
-  for (int round = 0; round < 20; ++round) {
+  for (int round = 0; round < rounds; ++round) {
     std::memset(memory, 1, bytes);
     std::atomic<bool> watches = false;
     std::thread watcher([&] {
@@ -199,6 +199,9 @@ int main(int count, char**) {
                                [](char* at, size_t bytes) { madvise(at, bytes, MADV_DONTNEED); });
   check_clearing_at_one_stroke(
       kMib, [](char* at, size_t bytes) { map(bytes, kReadWrite, MAP_FIXED, at); });
+  // So large a call pauses.
+  check_clearing_at_one_stroke(
+      80 * kMib, [](char* at, size_t bytes) { map(bytes, kReadWrite, MAP_FIXED, at); }, 2);
   check_commits();
   check_guarded_memories();
   check_sparse();

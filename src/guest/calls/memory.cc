@@ -29,9 +29,7 @@ using window::whole_pages;
 // When the break can go no further, malloc carries on with mmap.
 constexpr size_t kMaxBreakBytes = 32 << 20;
 
-// Which pages exist may differ between twins, and then so do their pauses. So those are left to
-// calls that would otherwise take a good part of the guest's timeout.
-constexpr size_t kBytesAtOnce = 64 << 20;
+constexpr size_t kBytesAtOnce = SoleCall::kBytesAtOnce;
 
 // Mappings of files, and shared ones. Linux would find their contents again after MADV_DONTNEED.
 Immortal<Stretches> backed;
@@ -75,9 +73,9 @@ void work_in_steps(uintptr_t address, size_t bytes, bool may_pause, Work work) {
   }
 }
 
-void take_zeros_at(uintptr_t address, size_t bytes, bool may_pause = true) {
+void take_zeros_at(uintptr_t address, size_t bytes) {
   mapped_bytes += window::take_at(address, bytes);
-  work_in_steps(address, bytes, may_pause, window::zero);
+  work_in_steps(address, bytes, true, window::zero);
 }
 
 // What was stored through a shared mapping is copied to its file as the mapping goes.
@@ -105,7 +103,7 @@ long map_anywhere(const char* call, uintptr_t hint, size_t bytes) {
   return address;
 }
 
-long map_at(uintptr_t address, size_t bytes, bool replace, bool may_pause) {
+long map_at(uintptr_t address, size_t bytes, bool replace, bool forbids_access) {
   if (address % kPageBytes != 0) return -EINVAL;
   if (!window::contains(address, bytes)) {
     return refuse("mmap", "a fixed address must lie in an earlier mapping", ENOMEM);
@@ -113,7 +111,11 @@ long map_at(uintptr_t address, size_t bytes, bool replace, bool may_pause) {
   if (!replace && !window::is_free(address, bytes)) return -EEXIST;
   if (!window::is_free(address, bytes)) cores::stop_others();  // or they would see half of it
   if (long failure = unmap_files(address, bytes)) return failure;
-  take_zeros_at(address, bytes, may_pause);
+  if (forbids_access && set_protection(address, bytes, PROT_NONE) == 0) {
+    work_in_steps(address, bytes, true, zero_protected);
+  } else {
+    take_zeros_at(address, bytes);
+  }
   forget({address, address + bytes});
   return address;
 }
@@ -184,8 +186,16 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
   const Stretch wanted(address, address + bytes);
   const bool may_pause = !fixed || thread_count == 1 || window::is_free(address, bytes) ||
                          contains(*uncommitted, wanted);
+  // A collector gives memory back so. Nobody can then see it, so nobody need wait.
+  const bool forbids_access = replaces && bytes > kBytesAtOnce && protection == PROT_NONE &&
+                              file == nullptr && !maps_files(address, bytes) &&
+                              gauge(Limit::kProtectedRanges).has_room(2);
+  std::optional<SoleCall> sole;
+  if (bytes > kBytesAtOnce && !forbids_access &&
+      (!may_pause || (fixed && maps_files(address, bytes))))
+    sole.emplace();
   if (file != nullptr) keep_until_call_ends(*file);
-  long mapped = fixed ? map_at(address, bytes, (flags & MAP_FIXED_NOREPLACE) == 0, may_pause)
+  long mapped = fixed ? map_at(address, bytes, (flags & MAP_FIXED_NOREPLACE) == 0, forbids_access)
                       : map_anywhere("mmap", address, bytes);
   if (mapped < 0) return mapped;
   const Stretch stretch(mapped, mapped + bytes);

@@ -126,6 +126,9 @@ struct Machine {
   int64_t files_checked_at_ns;       // by the agreed clock
   ProtectedRanges protected_ranges;  // as last given to the kernel
   Digest published_remarks_hash;
+  // The folder that a paused listing is reading, and what it will ask for next. 0 is none.
+  int listed_fd;
+  uint64_t listing_step;
   Notes notes;
   SuspendedStack* idle_stack;  // of a core that is running a lent thread
   CallSites call_sites;        // only core 0's are used

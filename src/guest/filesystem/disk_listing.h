@@ -10,14 +10,9 @@
 
 namespace abreast::guest {
 
-// Calls `visit(path, record)` for all that this machine's disk has in `folder`, but for the dots,
-// until that returns false. The path is empty if it would be too long.
+// Like list_disk(), from where `fd` stands. It leaves that open. `path` is room to work in.
 template <typename Visit>
-long list_disk(std::string_view folder, Visit visit) {
-  Path path;
-  if (!path.append(folder)) return -ENAMETOOLONG;
-  long fd = kernel(SYS_open, path.for_kernel(), O_RDONLY | O_DIRECTORY);
-  if (fd < 0) return fd;
+long list_open_folder(long fd, std::string_view folder, Path& path, Visit visit) {
   alignas(dirent64) std::array<uint8_t, 2048> block;  // `visit` may list another
   long count = 0;
   while ((count = kernel(SYS_getdents64, fd, block.data(), block.size())) > 0) {
@@ -28,11 +23,23 @@ long list_disk(std::string_view folder, Visit visit) {
       if (name == "." || name == "..") continue;
       path.cut_to(0);
       if (!path.append(folder) || !path.append("/") || !path.append(name)) path.cut_to(0);
-      if (!visit(path, record)) return kernel(SYS_close, fd), 0;
+      if (!visit(path, record)) return 0;
     }
   }
-  kernel(SYS_close, fd);
   return count;
+}
+
+// Calls `visit(path, record)` for all that this machine's disk has in `folder`, but for the dots,
+// until that returns false. The path is empty if it would be too long.
+template <typename Visit>
+long list_disk(std::string_view folder, Visit visit) {
+  Path path;
+  if (!path.append(folder)) return -ENAMETOOLONG;
+  long fd = kernel(SYS_open, path.for_kernel(), O_RDONLY | O_DIRECTORY);
+  if (fd < 0) return fd;
+  const long result = list_open_folder(fd, folder, path, visit);
+  kernel(SYS_close, fd);
+  return result;
 }
 
 }  // namespace abreast::guest

@@ -216,10 +216,14 @@ long map_file(const MappedRange& range, bool may_pause) {
   auto keeps_stores = [&](const Mapping& other) { return range.shared && other.holds_bytes(); };
   if (may_pause && range.file->mappings().find(keeps_stores) == nullptr)
     return fill_in_steps(range);
-  return range.file->fill(mapping);
+  if (range.end - range.begin <= SoleCall::kBytesAtOnce) return range.file->fill(mapping);
+  const SoleCall sole;
+  return fill_in_steps(range);
 }
 
 long protect_memory(uintptr_t address, size_t bytes, int protection) {
+  std::optional<SoleCall> sole;
+  if (maps_files(address, bytes)) sole.emplace();
   uintptr_t done = address;
   auto protect_up_to = [&](uintptr_t end) {
     return done < end ? set_protection(done, end - done, protection) : 0;

@@ -21,7 +21,7 @@ bool let_store(uintptr_t address);
 bool watches_stores();
 
 // Fills fresh memory from the file. Follow it with protect_memory(). With `may_pause` it is a
-// LongCall.
+// LongCall, and otherwise a SoleCall.
 long map_file(const MappedRange& range, bool may_pause);
 
 // Like set_protection(), for memory that may map files.

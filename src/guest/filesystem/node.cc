@@ -336,16 +336,18 @@ long Node::fill(const Mapping& mapping) {
 }
 
 void Node::take_back(const Mapping& mapping) {
-  for_each_page_of_data(mapping, [&](Bytes page, int64_t at) { take_back(page, at); });
+  for_each_page_of_data(
+      mapping, [&](Bytes page, int64_t at) { SoleCall::count(kPageBytes, take_back(page, at)); });
 }
 
-void Node::take_back(Bytes page, int64_t offset) {
-  if (offset >= size()) return;
+bool Node::take_back(Bytes page, int64_t offset) {
+  if (offset >= size()) return false;
   page = page.first(std::min<size_t>(page.size(), size() - offset));
   // A page that is unchanged stays clean, and costs no checkpoint anything.
-  if (contents_.holds(page, offset)) return;
+  if (contents_.holds(page, offset)) return false;
   contents_.write(page, offset);
   note_write();
+  return true;
 }
 
 }  // namespace abreast::guest

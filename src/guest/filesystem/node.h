@@ -99,8 +99,9 @@ class Node : public heap::Allocated {
   // Brings a mapping up to date, as far as the file goes.
   long fill(const Mapping& mapping);
   // Takes in what the server has stored through a mapping, before that stops being writable.
+  // The first may pause, if it is part of a SoleCall.
   void take_back(const Mapping& mapping);
-  void take_back(Bytes page, int64_t offset);
+  bool take_back(Bytes page, int64_t offset);  // says whether it had changed
 
   int pausing_copiers = 0;  // long calls that are making its copy, at their own pace
   // The thread whose long call has paused while others must keep off: see stored_file.cc.

@@ -78,7 +78,10 @@ long sys_openat(int folder_fd, const char* path, int flags, mode_t mode) {
     if (place.ending == Place::Ending::kSlash) return -EISDIR;
   }
   LastLink last = last_link(exclusive || (flags & O_NOFOLLOW) != 0);
-  if (long failure = find_place(folder_fd, path, last, place)) return failure;
+  const long result = find_place(folder_fd, path, last, place);
+  if ((flags & O_CREAT) != 0 && place.was_linked_with_slash && (result == 0 || result == -ENOTDIR))
+    return -EISDIR;
+  if (result != 0) return result;
   while ((flags & O_TRUNC) != 0 && place.node != nullptr && place.node->is_anothers_turn()) {
     wait_for_next_batch();
     if (long failure = find_place(folder_fd, path, last, place)) return failure;
@@ -109,8 +112,8 @@ long sys_openat(int folder_fd, const char* path, int flags, mode_t mode) {
   if ((flags & (O_PATH | O_DIRECTORY)) == O_PATH && !S_ISREG(place.status.st_mode)) {
     return refuse("open", "O_PATH is only for folders and regular files", EINVAL);
   }
-  if (S_ISLNK(place.status.st_mode)) return -ELOOP;
   if ((flags & O_DIRECTORY) != 0) return -ENOTDIR;
+  if (S_ISLNK(place.status.st_mode)) return -ELOOP;
   if (place.holder == Place::kDevice) return install(open_device(place.path.view()), flags);
   if (S_ISREG(place.status.st_mode)) return open_regular(place, flags, 0);
   return refuse("open", "a device or a named pipe can't be checkpointed", EPERM);

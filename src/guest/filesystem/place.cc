@@ -55,15 +55,6 @@ void look_for_node(Place& place) {
   node->describe(place.status);
 }
 
-// Another program may have changed an adopted folder's names since the server did.
-void look_at_adopted(Place& place) {
-  struct stat status {};
-  if (kernel(SYS_lstat, place.path.for_kernel(), &status) == 0 &&
-      to_nanoseconds(status.st_mtim) > to_nanoseconds(place.status.st_ctim)) {
-    place.status.st_mtim = place.status.st_ctim = status.st_mtim;
-  }
-}
-
 long look_on_disk(Place& place, bool keep_link) {
   std::string_view path = place.path.view();
   if (is_inside(path, "/proc/self/fd")) return look_at_descriptor(place);
@@ -98,7 +89,7 @@ long look_at_path(Place& place, bool keep_link) {
   } else if (Entry* entry = tree::find_current(place.path)) {
     if (entry->node == nullptr) return 0;
     hold_in_image(place, *entry->node);
-    if (entry->node->is_on_disk()) look_at_adopted(place);
+    if (entry->node->is_on_disk()) take_later_time(place.path.for_kernel(), place.status);
   } else if (tree::shows_disk(folder_of(path))) {
     return look_on_disk(place, keep_link);
   }
@@ -191,6 +182,8 @@ long walk(Place& place, std::string_view rest, LastLink last) {
     if (!place.exists()) return -ENOENT;
     std::string_view name(rest.data(), std::min(rest.find('/'), rest.size()));
     rest.remove_prefix(name.size());
+    place.was_linked_with_slash = links > 0 && !rest.empty() && name != "." && name != ".." &&
+                                  rest.find_first_not_of('/') == std::string_view::npos;
     bool keep_link = rest.empty() && last == LastLink::kKeep;
     if (long failure = step(place, name, keep_link)) return failure;
     if (!place.exists() || !S_ISLNK(place.status.st_mode) || keep_link) continue;
@@ -278,6 +271,14 @@ long read_link(const Place& place, MutableBytes target) {
                              std::min(block.size(), target.size()));
   if (length > 0) std::memcpy(target.data(), block.data(), length);
   return length;
+}
+
+void take_later_time(const char* folder, struct stat& status) {
+  struct stat on_disk {};
+  if (kernel(SYS_lstat, folder, &on_disk) == 0 &&
+      to_nanoseconds(on_disk.st_mtim) > to_nanoseconds(status.st_ctim)) {
+    status.st_mtim = status.st_ctim = on_disk.st_mtim;
+  }
 }
 
 HeldNode hold_node(const Place& place) {

@@ -16,10 +16,11 @@ struct Place {
 
   Path path;  // without dots or symbolic links
   Holder holder = kNothing;
-  Ending ending = Ending::kName;  // only from find_name()
-  bool is_for_log = false;        // a regular file there is a log, or would be
-  Node* node = nullptr;           // if the image holds it, or the server has it open or mapped
-  struct stat status {};          // if it exists
+  Ending ending = Ending::kName;       // only from find_name()
+  bool was_linked_with_slash = false;  // the last link's target is a name with slashes after it
+  bool is_for_log = false;             // a regular file there is a log, or would be
+  Node* node = nullptr;                // if the image holds it, or the server has it open or mapped
+  struct stat status {};               // if it exists
 };
 
 enum class LastLink { kFollow, kKeep };
@@ -32,6 +33,8 @@ long find_existing(int folder_fd, const char* path, LastLink last, Place& place)
 // For calls that make or remove a name. It follows no last link, even if slashes come after that.
 long find_name(int folder_fd, const char* path, Place& place);
 long read_link(const Place& place, MutableBytes target);
+// Another program may have changed the names in a folder of the disk's since `status` was right.
+void take_later_time(const char* folder, struct stat& status);
 
 // The node of what exists at `place`. One that has to be made for a regular file can't be read.
 HeldNode hold_node(const Place& place);

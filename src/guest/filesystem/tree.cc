@@ -213,7 +213,11 @@ bool shows_disk(std::string_view folder) {
 Entry* next_inside(std::string_view folder, const Entry* previous) {
   Path start;
   if (!start.append(folder) || !start.append("/")) return nullptr;
-  auto next = entries->upper_bound(previous != nullptr ? previous->path.view() : start.view());
+  return next_after(folder, previous != nullptr ? previous->path.view() : start.view());
+}
+
+Entry* next_after(std::string_view folder, std::string_view path) {
+  auto next = entries->upper_bound(path);
   return next != entries->end() && is_inside(next->path.view(), folder) ? &*next : nullptr;
 }
 

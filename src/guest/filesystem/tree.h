@@ -48,6 +48,8 @@ void mark_emptied(Entry& entry);
 bool shows_disk(std::string_view folder);
 // The entries inside `folder`, at any depth, in order. Begin with a null `previous`.
 Entry* next_inside(std::string_view folder, const Entry* previous);
+// The same, by the previous one's path, which need have no entry any more.
+Entry* next_after(std::string_view folder, std::string_view path);
 
 // Gives -ENOSPC if there can be no more entries.
 long check_room();

@@ -37,7 +37,21 @@ uint64_t Dispatcher::oldest_batch() const {
   return oldest;
 }
 
-void Dispatcher::begin_turn(Thread& thread) { run_here(take_core(thread, false)); }
+void Dispatcher::begin_turn(Thread& thread, bool background) {
+  run_here(take_core(thread, background));
+}
+
+Thread* Dispatcher::end_another_turn(bool& was_background) {
+  for (size_t core = 1; core <= cores::count(); ++core) {
+    Thread* thread = turns_[core].thread;
+    if (thread == nullptr || core == current_) continue;
+    thread->stack = cores::take_back(core);
+    was_background = turns_[core].background;
+    free_core(core);
+    return thread;
+  }
+  return nullptr;
+}
 
 void Dispatcher::begin_background_turn(Thread& thread) { lend(take_core(thread, true)); }
 

@@ -52,7 +52,9 @@ class Dispatcher {
   uint64_t oldest_batch() const;
 
   // Both need a free core. The second is for a thread that serve_next() has preempted.
-  void begin_turn(Thread& thread);
+  void begin_turn(Thread& thread, bool background);
+  // After cores::stop_others(). Gives a thread that must go on by begin_turn(), or else null.
+  Thread* end_another_turn(bool& was_background);
   void begin_background_turn(Thread& thread);
 
   // Lets one thread that has come back do its work in the runtime, and interrupts those that

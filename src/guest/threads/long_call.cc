@@ -13,6 +13,7 @@ constexpr int64_t kCutComesWithinNs = 500 * kMillisecond;
 
 // A cut was awaited in vain when so many had been made.
 uint64_t gave_up_at = 0;
+SoleCall* sole_call = nullptr;
 
 void await_cut() {
   control().wants_checkpoint = 1;
@@ -49,6 +50,23 @@ void LongCall::count_written(int64_t bytes) {
   }
   cuts_seen_ = cuts().count;
   written_since_cut_ = 0;
+}
+
+SoleCall::SoleCall() {
+  if (sole_call != nullptr) return;
+  sole_call = this;
+  begin_sole_call();
+}
+
+SoleCall::~SoleCall() {
+  if (sole_call != this) return;
+  sole_call = nullptr;
+  end_sole_call();
+}
+
+void SoleCall::count(int64_t bytes, bool were_written) {
+  if (!is_in_sole_call()) return;
+  were_written ? sole_call->call_.count_written(bytes) : void(sole_call->call_.count(bytes));
 }
 
 }  // namespace abreast::guest

@@ -30,4 +30,24 @@ class LongCall {
   uint64_t cuts_seen_ = cuts().count;
 };
 
+// A long call that other threads must not find half done. While this lasts they don't run, as on
+// Linux they would wait for the address space's lock. An inner one adds nothing.
+class SoleCall {
+ public:
+  // Which pages exist may differ between twins, and then so do their pauses. So those are left to
+  // calls that would otherwise take a good part of the guest's timeout.
+  static constexpr size_t kBytesAtOnce = 64 << 20;
+
+  SoleCall();
+  SoleCall(const SoleCall&) = delete;
+  SoleCall& operator=(const SoleCall&) = delete;
+  ~SoleCall();
+
+  // For work that can pause only within such a call. Outside one this does nothing.
+  static void count(int64_t bytes, bool were_written);
+
+ private:
+  LongCall call_{kBytesAtOnce};
+};
+
 }  // namespace abreast::guest

@@ -79,7 +79,8 @@ struct Thread final : Timer, heap::Allocated {
   bool uses_sockets = false;
   bool is_helper = true;
   bool was_handed_work = false;
-  uint8_t last_core = 0;  // 0 if it has had no turn on one of several
+  bool was_held_in_background = false;  // see turns.cc
+  uint8_t last_core = 0;                // 0 if it has had no turn on one of several
   ThreadSignals signals;
   EntropyChoice entropy;
 

@@ -38,6 +38,9 @@ Immortal<Queue> ready;
 Immortal<Queue> deferred;  // ready in the next batch
 Immortal<Queue> busy;
 size_t busy_count = 0;
+Thread* sole_thread = nullptr;  // see begin_sole_call()
+Immortal<Queue> held;           // ready when that one's call is over
+size_t held_background_count = 0;
 uint64_t batch_count = 0;
 int64_t crashing_until_ns = 0;
 // The batch should be over. Turns are now short, and nobody new becomes ready in it.
@@ -62,6 +65,7 @@ void renew_effort(Thread& thread) {
 
 Queue& queue_for(Thread& thread) {
   renew_effort(thread);
+  if (sole_thread != nullptr && sole_thread != &thread) return *held;
   return overdue || thread.effort_left < 0 ? *deferred : *ready;
 }
 
@@ -95,13 +99,15 @@ Thread& take_ready() {
   return thread;
 }
 
+bool busy_may_run() { return busy_count > 0 && sole_thread == nullptr; }
+
 void ready_one_busy() {
-  if (busy->empty()) return;
+  if (!busy_may_run()) return;
   ready->push_back(take_busy());
   overdue = true;
 }
 
-size_t busy_threads() { return busy_count + dispatcher->background(); }
+size_t busy_threads() { return busy_count + dispatcher->background() + held_background_count; }
 
 size_t idle_helpers() {
   size_t count = 0;
@@ -136,7 +142,7 @@ void next_batch() {
 // Runs on the batch stack.
 void run_until_ready() {
   while (ready->empty()) {
-    if (busy_count > 0 && !overdue && !at_cut() && watchdog::short_turn_is_due()) {
+    if (busy_may_run() && !overdue && !at_cut() && watchdog::short_turn_is_due()) {
       ready_one_busy();
     } else if (may_finish_batch(runaway_threads())) {
       next_batch();
@@ -192,14 +198,17 @@ bool try_to_overlap_batches(bool serving_calls) {
 // Gives a core to a thread that needs one, or sees to it that one will be free.
 bool try_to_begin_turn() {
   const bool parking = at_cut() && may_finish_batch(runaway_threads());
-  if (ready->empty() && (busy->empty() || parking)) return false;
+  if (ready->empty() && (!busy_may_run() || parking)) return false;
   if (!dispatcher->has_free_core()) {
     if (dispatcher->background() == 0) return false;
     dispatcher->preempt_oldest(ready->empty() ? kSharedBackgroundTurnNs : kLeastBackgroundTurnNs);
     return false;
   }
-  ready->empty() ? dispatcher->begin_background_turn(take_busy())
-                 : dispatcher->begin_turn(take_ready());
+  if (ready->empty()) return dispatcher->begin_background_turn(take_busy()), true;
+  Thread& thread = take_ready();
+  const bool in_background = std::exchange(thread.was_held_in_background, false);
+  if (in_background) --held_background_count;
+  dispatcher->begin_turn(thread, in_background);
   return true;
 }
 
@@ -246,8 +255,34 @@ bool stays_on_core_zero(CallSites::Site site) {
          dispatcher->core_is_absent();
 }
 
+void move_all(Queue& from, Queue& to) {
+  while (!from.empty()) {
+    Thread& thread = from.front();
+    from.pop_front();
+    to.push_back(thread);
+  }
+}
+
+void hold_others() {
+  move_all(*ready, *held);
+  move_all(*deferred, *held);
+  if (sole_thread->turn_link.is_linked()) {
+    sole_thread->turn_link.unlink();
+    deferred->push_back(*sole_thread);
+  }
+  if (!cores::are_several()) return;
+  cores::stop_others();
+  bool in_background = false;
+  while (Thread* thread = dispatcher->end_another_turn(in_background)) {
+    thread->was_held_in_background = in_background;
+    if (in_background) ++held_background_count;
+    held->push_back(*thread);
+  }
+}
+
 // Returns when the running thread has its next turn.
 void run_others() {
+  if (sole_thread != nullptr) hold_others();
   if (cores::are_several()) return dispatcher->end_turn();
   if (ready->empty()) run_on_stack(reinterpret_cast<uintptr_t>(batch_stack.end()), run_until_ready);
   Thread& next = take_ready();
@@ -291,6 +326,15 @@ void wake_thread(Thread& thread, Woken reason) {
   thread.woken = reason;
   give_turn(thread);
 }
+
+void begin_sole_call() { sole_thread = running_thread; }
+
+void end_sole_call() {
+  sole_thread = nullptr;
+  move_all(*held, *deferred);
+}
+
+bool is_in_sole_call() { return sole_thread != nullptr && !is_on_batch_stack(); }
 
 void give_turn(Thread& thread) {
   inner_waits::note_turn(thread, !is_on_batch_stack());

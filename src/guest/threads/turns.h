@@ -26,6 +26,12 @@ void wake_thread(Thread& thread, Woken reason);
 // For a call that has more to do. A server that is still starting just goes on.
 void wait_for_next_batch();
 
+// From the first of these to the second, no other thread runs if this one pauses. Batches go on.
+void begin_sole_call();
+void end_sole_call();
+// Whether the caller is part of such a call, and not of a batch's own work.
+bool is_in_sole_call();
+
 // For a thread that is in no queue.
 void give_turn(Thread& thread);
 [[noreturn]] void end_running_thread();
