@@ -37,7 +37,7 @@ the server was given a large file that had no room. That is now copied all the s
 
 The wait for a copy also had healthy primaries replaced, in lockstep. The twin lacks the file, so its call fails at once, and it answers. The primary then looked [hung](bug-06-a-deadlock-was-copied-over-the-healthy-twin.md) in two ways.
 If the call was a worker's, it had left a client waiting. If another thread wanted a mutex that the caller held, it was held at a cut, where the call can't end, and so was "stuck". Each batch's report now says whether a call is paused, and
-neither sign counts meanwhile. Threads that compute, and deadlocks, still do. The copy also asked the disk for the next hole at every 64 KiB, which on tmpfs searches all the rest of the file. It now asks once.
+neither sign counts meanwhile. Threads that compute, and deadlocks, still do. The copy also asked the disk for the next hole at every 64 KiB, which on tmpfs searches all the rest of the file. It now asks once. And it keeps to the pace of the checkpoints in lockstep too, since all of it must cross the link.
 
 **Open.** The wait for a whole copy stops a server with one thread for as long as the link takes to carry the file. Until then only the primary has the bytes, so a server that was given the file sooner would either have
 no backup or get `EIO` after a failover. `Paired.TheServerDoesNotWaitLongForOneThatTheBackupLacks` is expected to fail.

@@ -1557,6 +1557,14 @@ TEST_F(Feed, IsFollowedUnderItsNewNameWhenItHasBeenRotated) {
   EXPECT_EQ(read_at(kBytes), "last\n");
 }
 
+TEST_F(Paired, InLockstepTooSuchACopyIsMadeNoFasterThanCheckpoints) {
+  put("disk/cards", letters(40 << 20));
+  start(in_folder());
+  session_->guest.mirror();
+  EXPECT_EQ(open("cards", "new", 300), "");
+  EXPECT_TRUE(session_->guest.process().take_wish_for_checkpoint());
+}
+
 class PairedAndFull : public Paired {
  protected:
   // A small file that differs, once the server's own take so many of their 1,024 KiB.

@@ -87,7 +87,7 @@ constexpr int64_t kBytesTaggedOfLarger = 4 << 20;
 
 // Works in steps for as long as `step` says that it has done something.
 template <typename Step>
-HeldNode prepare(const Place& place, Step step) {
+HeldNode prepare(const Place& place, bool twin_copies_too, Step step) {
   HeldNode node;
   if (hold_disk_file(place, node) != 0) return nullptr;
   node->origin().count_open(1);
@@ -96,7 +96,7 @@ HeldNode prepare(const Place& place, Step step) {
     if (bytes <= 0) break;
     const bool copies = node->has_begun_copy();
     node->pausing_copiers += copies;
-    copies ? call.count_written(bytes) : void(call.count(bytes));
+    copies ? call.count_written(bytes, twin_copies_too) : void(call.count(bytes));
     node->pausing_copiers -= copies;
     node->look_at_disk();
   }
@@ -190,7 +190,8 @@ long read_ahead(const Place& place, HeldNode& prepared) {
     return prepared.reset(), 0;
   int64_t left = size <= kMaxBytesTaggedAhead ? INT64_MAX : kBytesTaggedOfLarger;
   Safekeeping safekeeping;
-  prepared = prepare(place, [&](Node& file) {
+  // This copies much only of what the backup lacks.
+  prepared = prepare(place, false, [&](Node& file) {
     const int64_t tagged = left > 0 ? file.origin().tag_more() : 0;
     left = tagged > 0 ? left - tagged : 0;
     return tagged > 0 ? tagged : safekeeping.step(file);
@@ -202,7 +203,7 @@ long read_ahead(const Place& place, HeldNode& prepared) {
 // A copy that is dropped meanwhile is not begun again, or the call might never end.
 HeldNode copy_ahead(const Place& place) {
   if (!is_large_on_disk(place)) return nullptr;
-  return prepare(place, [is_first = true](Node& file) mutable -> int64_t {
+  return prepare(place, true, [is_first = true](Node& file) mutable -> int64_t {
     if (std::exchange(is_first, false) && (!file.has_begun_copy() || file.has_doubtful_copy()))
       file.begin_copy(Node::Copy::kToBeTheFile);
     const bool goes_on = file.has_begun_copy() && file.origin().is_open_here();

@@ -41,9 +41,9 @@ bool LongCall::count(int64_t bytes) {
   return true;
 }
 
-void LongCall::count_written(int64_t bytes) {
+void LongCall::count_written(int64_t bytes, bool twin_writes_them) {
   written_since_cut_ += bytes;
-  if (!count(bytes) || twin_runs_batch()) return;
+  if (!count(bytes) || (twin_runs_batch() && twin_writes_them)) return;
   if (cuts_seen_ == cuts().count) {
     if (written_since_cut_ < kMaxBytesBetweenCuts) return;
     await_cut();

@@ -22,7 +22,8 @@ class LongCall {
   bool count(int64_t bytes);
   // For bytes that it has put into the image. If those must cross the link, it keeps to the pace of
   // the checkpoints, or none could be made until it had ended, and the backup would be dropped.
-  void count_written(int64_t bytes);
+  // They must if no twin runs, or if that can't write the same.
+  void count_written(int64_t bytes, bool twin_writes_them = true);
 
  private:
   int64_t bytes_left_;
