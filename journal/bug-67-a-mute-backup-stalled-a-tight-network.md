@@ -20,7 +20,13 @@ And where many clients are being answered, their silence counts from their last 
 
 A joiner could instead send the primary a packet from the service's address, before its first cut. That shows nothing beyond the switch, and a filter may drop just that packet, so the tries would still be needed. It was not built.
 
+**Open.** `./run audit main-mute --seed 90103` failed once at `73d70db` on a quiet machine: a stall of 2.06 s, and no protection again in time. Three more runs, two of them at that commit, passed with stalls of 1.2, 0.6 and 1.2 s, and under 1% of the processor stolen.
+Each machine's queue was read ten times a second. The backup goes up to 0.8 s after the fault, and the backlog then drains only by the room that a lone primary has to spare: it needs 172,000 of the 200,000 packets. So little is left for a host whose shaper runs late.
+With a limit of 175,000 the stall was 1.4 s, and the resync was not over in time. With 68,000 requests a second, spread evenly, the stall was under 2 s in three runs at 200,000, and 2.3, 2.7 and 4.3 s at 175,000.
+That drain is [bug 69](bug-69-a-fault-just-after-a-resync-stalls-too-long.md)'s, which lists what was tried. To find a mute backup sooner would take distant or lossy clients for deaf ones, and was not tried.
+
 **Cost.** The first rejoin comes at least 1 s later. For as long as the machine stays mute, clients still stall for about a second in every six. A longer backoff would keep a sound spare out too. Stop that machine, or mend its network.
 
 **Tests.** [frame_ages_test.cc](../src/daemon/loop/frame_ages_test.cc), `DeliveryAfterARejoin` in [delivery_probe_test.cc](../src/protocol/egress/delivery_probe_test.cc),
 and `ControllerTest.MuteBackupThatHadToGoDoesNotJoinAgainAtOnce` in [controller_test.cc](../src/protocol/flow/controller_test.cc).
+`TightNetwork.test_a_mute_backup_keeps_the_bound` in [test_tight_network.py](../tests/system/test_tight_network.py) is expected to fail.

@@ -29,7 +29,10 @@ These are single runs at the main load, on a host so busy that the lab's shaper 
 Give each machine's network a fifth more than a lone primary needs.
 
 The audits at the main load with that limit of 200,000 failed on that host too, with about 1% of the processor stolen. `main-mute` with seed 90103 stalled for 2.2 s before these changes and 2.1 s after, and then a resync took over 15 s.
-`main-tight` with seed 954043, with only the first change, stalled for 2.7 s, and most of its resyncs took over 15 s. Neither has been run on a quiet machine.
+`main-tight` with seed 954043, with only the first change, stalled for 2.7 s, and most of its resyncs took over 15 s. [Bug 67](bug-67-a-mute-backup-stalled-a-tight-network.md) has later runs of `main-mute`.
+
+On cores of its own, the test's load stalled for 2.1 s at `73d70db`. The resync took 2.4 s there, but it takes its packets whenever the queue dips, so clients waited 0.7 s by its end. The new backup then drained that at the cautious pace, for up to 3 s, though the network had room.
+Letting a joiner forget that caution at its first checkpoint was tried. Kills 0.9 s after a join still stalled clients for 2.5 and 2.6 s, so it was not kept.
 
 **Cost.** For 2 s after any queue of 20 ms, a backlog drains only by merging, or at 50,000 frames a second. A load that is rising just then waits too: 0.15 s, as 40,000 connections began to ask.
 Each takeover walks the guest's table once more, and up to ten times more if over 4,096 clients wait.

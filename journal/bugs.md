@@ -78,7 +78,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 64 | [`abreast` was not hardened, and its server still has no address randomization](bug-64-hardening.md) | **open**, wholly or in part |
 | 65 | [A single failure reset idle connections whose keepalive allowed one probe](bug-65-a-failure-reset-idle-clients.md) | fixed |
 | 66 | [A backup whose port lost a fifth of its frames went on sending every answer by it](bug-66-a-lossy-backup-went-on-sending.md) | **open**, wholly or in part |
-| 67 | [A mute backup stalled clients on a tight network](bug-67-a-mute-backup-stalled-a-tight-network.md) | fixed |
+| 67 | [A mute backup stalled clients on a tight network](bug-67-a-mute-backup-stalled-a-tight-network.md) | **open**, wholly or in part |
 | 68 | [A resync trickled behind its primary's own queue](bug-68-a-resync-trickled-behind-its-primarys-queue.md) | fixed |
 | 69 | [A fault just after a resync stalls clients for too long](bug-69-a-fault-just-after-a-resync-stalls-too-long.md) | **open**, wholly or in part |
 | 70 | [Late answers from etcd were thrown away](bug-70-late-answers-from-etcd-were-thrown-away.md) | fixed |

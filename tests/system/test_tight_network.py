@@ -27,6 +27,19 @@ class TightNetwork(SystemTest):
                 self.fail_over_and_time_it(lab, load, joined)
         self.assertEqual(load.result["wrong"], 0)
 
+    def test_a_mute_backup_keeps_the_bound(self):
+        # The pair fits, and a lone primary only once its answers merge.
+        lab = self.start_lab(link_rtt=2, machine_pps=175_000, cards=CARDS, fill=True)
+        backup = lab.wait_protected()["backup"]
+        with Load(lab, **LOAD, hw_share=0.001, patience=10, may_fail=True) as load:
+            lab.fault(f"mute {backup}")
+            time.sleep(4)
+            lab.fault("heal")
+            stall_ms = load.finish()["longest_stall_ms"]
+        self.assertEqual(load.result["wrong"], 0)
+        with self.known_bug(67):
+            self.assertLess(stall_ms, MOST_STALL_MS)
+
     def fail_over_and_time_it(self, lab, load, joined):
         earlier = lab.log(joined["backup"]).rindex("Joining ")
         lab.fault("kill primary")
