@@ -7,7 +7,7 @@
 **Fix.** While clients wait for the link or the network, both replicas send the gateway trains of small and large probes ([`CardCheck`](../src/protocol/egress/card_check.h)). The gaps between the answers give a card's speed, whatever queue they pass.
 A primary whose card is under 160 Mbit/s, and four times as slow as its backup's, yields once its network is full or the pair must part. That machine then stays out for up to 10 s, and as a backup sends by way of the primary until its card is fast again.
 The backup's card must be shown to be fast. At first a train that showed nothing passed for that, and a tester saw a healthy primary yield behind a thin uplink that both shared.
-A limit on packets, and not on bytes, still counts as a full network. So does a card that is slower than the other, but over 160 Mbit/s.
+A limit on packets, and not on bytes, still counts as a full network.
 
 **Cost.** A train is 56 ARP probes and 49 kB. A spell of delay draws eight in quick succession, and then one a second.
 
@@ -15,9 +15,17 @@ A limit on packets, and not on bytes, still counts as a full network. So does a 
 
 Found by: a tester of this round.
 
-**Open.** A tester found four slow cards that the trains don't show. No fix has been tried; trains of padded pings, whose answers are as large, might do for the first two.
+**Second fix.** A tester found four slow cards that the trains didn't show.
 
-- A switch that polices ARP, with a burst of 20, cuts off the large frames on both machines. A primary at 10 Mbit/s then dropped its backup in 3 of 5 tries. `EvenIfAPolicerCutsTheTrainsShort` is expected to fail.
-- The answers are small, so a card that is slow only on the way in never yields. Clients waited 9 and 15 s.
-- On an overlay, a primary at 5 Mbit/s dropped its backup in 3 of 4 tries, and clients waited 7 to 11 s. That was not traced.
-- At 100 and 200 Mbit/s, a guest that wrote more than that dropped its backup, once each on crowded cores. At 100 it yielded on quiet ones.
+- *A switch that polices ARP,* with a burst of 20, cut off the large frames on both machines, so nothing showed the backup's card to be fast. A primary at 10 Mbit/s dropped its backup in 3 of 3 tries.
+  Now a train that follows one that was cut short has 32 large frames of ballast among its first probes. They are no ARP, and their time shows between two answers. That primary then yielded in 5 of 5, and clients waited 1.1 s at most.
+  It costs 38 kB more for each such train. `EvenIfAPolicerCutsTheTrainsShort` shows it.
+- *At 100 and 200 Mbit/s,* a guest that wrote more than that dropped its backup. When the pair must part anyway, a wrong guess costs only a failover in place of a drop. So then a single train of the last 4.5 s is enough, at any speed, if it shows the primary's card to be four times as slow.
+  `OrIfItStillCarries200Megabits` shows it. It was not run on real processes. The trains are sent a frame at a time, so they can't time a card much faster than that.
+
+**Open.** The other two. Both of their tests in [`test_sick_machines.py`](../tests/system/test_sick_machines.py) are expected to fail.
+
+- *On an overlay* a primary at 5 Mbit/s dropped its backup in 3 of 4 tries. A trace showed why: its own full queue drops part of each train, the queue on the way in bunches the answers, and ARP doesn't say which probe an answer is for. So only some trains show the size of their frames.
+  To accept the last train alone made it yield in 4 of 6 tries, and any recent one in 7 of 9. Clients still waited 2 to 4 s.
+- *A card that is slow only on the way in* never yields, and clients waited 9 s. The trace shows the small answers evenly spaced, by 112 us at 3 Mbit/s, which is just what a limit on packets gives, and that must change no role.
+  Padded pings would draw large answers, but the backup's go to the primary too, so nothing would show that the backup hears any faster. Trains between the two replicas could, on one Ethernet. They have not been tried.

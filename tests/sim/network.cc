@@ -33,6 +33,8 @@ static bool is_ip_for(Bytes frame, wire::Ipv4Address address) {
 void Network::from_host(const Host& host, const Buffer& frame) {
   world_.require(wire::parse_frame(frame).value_or(wire::Frame{}).source != kSharedMac,
                  "contract: {} taught the switch where the shared MAC address is", host.name());
+  // CardCheck's ballast, which nobody reads. Nothing here polices the probes that come with it.
+  if (wire::parse_frame(frame).value_or(wire::Frame{}).type == wire::kEtherTypeLocal) return;
   if (is_probe(frame) && strains_card(host, frame)) return;
   const bool meets_break =
       world_.broken_paths[host.index()] > 0 && is_ip_for(frame, world_.clients.front()->address());

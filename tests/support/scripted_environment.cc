@@ -143,11 +143,17 @@ void ScriptedEnvironment::play_gateway(const wire::Frame& sent) {
 
 void ScriptedEnvironment::send_probe(Bytes frame) {
   pass_to_neighbour(frame);
-  auto probe = wire::parse_arp(wire::parse_frame(frame).value().payload);
+  const wire::Frame sent = wire::parse_frame(frame).value();
+  const Duration takes = card_takes_per_frame + card_takes_per_byte * frame.size();
+  if (sent.type != wire::kEtherTypeArp) {
+    ballast_takes_ += takes;
+    return;
+  }
+  auto probe = wire::parse_arp(sent.payload);
   if (!probe || probe->target != gateway || random_() % 100 < probes_lost_percent) return;
   if (frame.size() > kSmallFrameBytes && random_() % 100 < large_probes_lost_percent) return;
-  const Duration takes = card_takes_per_frame + card_takes_per_byte * frame.size();
-  const Time begins = slow_answers_.empty() ? now_ : slow_answers_.back().first;
+  const Time begins = (slow_answers_.empty() ? now_ : slow_answers_.back().first) +
+                      std::exchange(ballast_takes_, {});
   Buffer& answer = takes == Duration{}
                        ? frames_in.emplace_back()
                        : slow_answers_.emplace_back(begins + takes, Buffer{}).second;

@@ -157,6 +157,7 @@ class ScriptedEnvironment : public replica::Environment {
   Time speak_until_ = Time::min();
   std::optional<EchoGuest> guest_;
   std::deque<std::pair<Time, Buffer>> slow_answers_;  // and when each arrives
+  Duration ballast_takes_{};                          // before the next of those
 
   ScriptedEnvironment* peer_ = nullptr;
   uint64_t acknowledged_ = 0;

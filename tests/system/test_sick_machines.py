@@ -51,14 +51,30 @@ class SickMachine(FaultTest):
     def test_the_backups_card_fails(self):
         self.outlive("backup", self.fail_card)
 
-    def test_the_primarys_card_falls_back_to_a_low_speed(self):
-        def slow_down(lab, machine):
-            for network in (FRONT, LINK):
-                for node, device in ((machine, network), ("switch", port(machine, network))):
-                    shaper = f"tc qdisc replace dev {device} root tbf rate 5mbit burst 16k limit 64k"
-                    self.assert_succeeds(lab.run_on(node, shaper.split()))
+    def slow_down(self, lab, machine, mbit=5, only_inward=False):
+        for network in (FRONT, LINK):
+            ends = (machine, network), ("switch", port(machine, network))
+            for node, device in ends[1:] if only_inward else ends:
+                shaper = f"tc qdisc replace dev {device} root tbf rate {mbit}mbit burst 16k limit 64k"
+                self.assert_succeeds(lab.run_on(node, shaper.split()))
 
-        self.outlive("primary", slow_down)
+    def test_the_primarys_card_falls_back_to_a_low_speed(self):
+        self.outlive("primary", self.slow_down)
+
+    def yields_when_slow(self, lab, **how):
+        with self.load_through_an_outage(lab, rate=5000, trickle=0):
+            wait_steady(lab)
+            before = lab.status()
+            self.slow_down(lab, before["primary"], **how)
+            with self.known_bug(107):
+                self.assertEqual(lab.wait_new_epoch(before, 3)["primary"], before["backup"])
+            self.slow_down(lab, before["primary"], mbit=1000)
+
+    def test_the_primarys_card_is_slow_only_on_the_way_in(self):
+        self.yields_when_slow(self.start_lab(), mbit=3, only_inward=True)
+
+    def test_the_primarys_card_is_slow_under_an_overlay(self):
+        self.yields_when_slow(self.start_lab(routed=True))
 
     def test_a_primary_whose_link_port_alone_loses_frames_is_not_left_with_the_only_state(self):
         lab = self.start_lab()

@@ -1,7 +1,6 @@
 #include "protocol/egress/card_check.h"
 
 #include <algorithm>
-#include <span>
 
 #include "protocol/flow/tuning.h"
 
@@ -18,6 +17,7 @@ constexpr size_t kResultsThatCount = 4;
 // The rest are lost once another probe's answer has come this much later than the train's last.
 constexpr Duration kTrainEndsAfter = 30ms;
 constexpr size_t kLeastAnswersToTime = 16;
+static_assert(kLeastAnswersToTime / 2 >= 2 * CardCheck::kFramesBeforeBallast);
 constexpr size_t kMostLostByAFastCard = 4;
 
 constexpr int kWorseByFar = 4;
@@ -41,7 +41,8 @@ bool CardCheck::Finding::is_slow() const {
 }
 
 bool CardCheck::Finding::is_slower_than(const Finding& other) const {
-  return other.trains != 0 && is_slow() && frame_time_us > kWorseByFar * other.frame_time_us;
+  return other.trains != 0 && is_slow() && frame_time_us > kWorseByFar * other.frame_time_us &&
+         !other.loses_more_than(*this);
 }
 
 bool CardCheck::Finding::loses_more_than(const Finding& other) const {
@@ -58,6 +59,7 @@ bool CardCheck::Finding::surely_loses_more_than(const Finding& other) const {
 bool CardCheck::advance(Time now, bool wanted) {
   while (!results_.empty() && now > results_.front().sent_at + kResultCountsFor)
     results_.pop_front();
+  if (by_size_ && now > by_size_->sent_at + kResultCountsFor) by_size_.reset();
   if (train_ && now > sent_at_ + kRareTrainEvery) train_.reset();  // the gateway is silent
   if (now > wanted_at_ + kRareTrainEvery) trains_in_spell_ = 0;
   if (!wanted) return false;
@@ -65,7 +67,9 @@ bool CardCheck::advance(Time now, bool wanted) {
   if (train_ || now < sent_at_ + (trains_in_spell_ < kQuickTrains ? kTrainEvery : kRareTrainEvery))
     return false;
   trains_in_spell_ = std::min(trains_in_spell_ + 1, kQuickTrains);
-  train_ = {.sent_at = sent_at_ = now};
+  const bool was_cut_short =
+      !results_.empty() && !results_.back().met_a_queue && results_.back().lost >= kLargeFrames / 2;
+  train_ = {.sent_at = sent_at_ = now, .has_ballast = was_cut_short};
   return true;
 }
 
@@ -89,18 +93,37 @@ void CardCheck::finish() {
       .sent_at = train_->sent_at,
       .lost = kFrames - answers.size(),
       .met_a_queue = answers[kLeastAnswersToTime / 4] >= train_->sent_at + tuning::kCongestedAt};
-  if (answers.size() >= kLeastAnswersToTime) {
-    const Duration large = usual_gap(answers.last(answers.size() / 2));
-    result.is_spaced_by_size = large > kWorseByFar * usual_gap(answers.first(answers.size() / 4));
-    // The first few frames to reach a full queue may be all that pass, and they pass quickly.
-    if ((result.is_spaced_by_size && large >= kSlowFrameTimeUs * 1us) ||
-        result.lost <= kMostLostByAFastCard)
-      result.frame_time = large;
-    result.is_spaced_by_size &= result.frame_time == large;
-  }
+  if (answers.size() >= kLeastAnswersToTime) time_large_frames(answers, result);
+  // A full queue would have dropped the ballast.
+  if (train_->has_ballast && result.frame_time == Duration::max() && !result.met_a_queue)
+    time_ballast(answers, result);
   if (results_.size() == kResultsThatCount) results_.pop_front();
   results_.push_back(result);
+  if (result.is_spaced_by_size) by_size_ = result;
+  if (by_size_) by_size_->frame_time = std::min(by_size_->frame_time, result.frame_time);
   train_.reset();
+}
+
+void CardCheck::time_large_frames(std::span<const Time> answers, Result& result) {
+  const Duration large = usual_gap(answers.last(answers.size() / 2));
+  const bool by_size = large > kWorseByFar * usual_gap(answers.first(answers.size() / 4));
+  // The first few frames to reach a full queue may be all that pass, and they pass quickly.
+  if ((by_size && large >= kSlowFrameTimeUs * 1us) || result.lost <= kMostLostByAFastCard) {
+    result.frame_time = large;
+    result.is_spaced_by_size = by_size;
+  }
+}
+
+// An ordinary probe's answer may be among them, so the ballast's gap is not at a fixed place.
+void CardCheck::time_ballast(std::span<const Time> answers, Result& result) {
+  const std::span<const Time> around = answers.first(2 * kFramesBeforeBallast);
+  result.frame_time = (around.back() - around.front()) / kBallastFrames;
+  result.is_spaced_by_size = result.frame_time > kWorseByFar * usual_gap(around);
+}
+
+bool CardCheck::may_be_slower_than(const Finding& other) const {
+  return by_size_ && other.trains != 0 && !other.loses_more_than(finding()) &&
+         by_size_->frame_time > kWorseByFar * (other.frame_time_us + 1) * 1us;
 }
 
 // One train alone may have met a hiccup.

@@ -72,9 +72,19 @@ Time GatewayProbe::probe(Duration longest_interval) {
 // What follows ARP in a frame is padding, which its receiver ignores.
 void GatewayProbe::send_train() {
   request(gateway_->mac(), {}, gateway_->target());
-  for (size_t count = 0; count < CardCheck::kSmallFrames; ++count) port_.send_probe(frame_);
+  for (size_t count = 0; count < CardCheck::kSmallFrames; ++count) {
+    if (count == CardCheck::kFramesBeforeBallast && card_.train_has_ballast()) send_ballast();
+    port_.send_probe(frame_);
+  }
   frame_.resize(CardCheck::kLargeFrameBytes);
   for (size_t count = 0; count < CardCheck::kLargeFrames; ++count) port_.send_probe(frame_);
+}
+
+void GatewayProbe::send_ballast() {
+  Buffer ballast;
+  wire::append_frame(ballast, {gateway_->mac(), settings_.mac, wire::kEtherTypeLocal});
+  ballast.resize(CardCheck::kLargeFrameBytes);
+  for (size_t count = 0; count < CardCheck::kBallastFrames; ++count) port_.send_probe(ballast);
 }
 
 void GatewayProbe::time_queues(bool congested) {

@@ -107,6 +107,7 @@ class GatewayProbe {
   void audition(std::optional<ArpProbe>& candidate, std::optional<wire::Ipv4Address> address);
   void time_queues(bool congested);
   void send_train();
+  void send_ballast();
   Bytes request(const wire::MacAddress& to, wire::Ipv4Address sender, wire::Ipv4Address target);
 
   FramePort& port_;

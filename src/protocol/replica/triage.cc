@@ -339,6 +339,8 @@ Health Triage::machines_health(const Symptoms& symptoms) const {
   if (symptoms.backup_reaches_clients && symptoms.backup_must_go != Cause::kBackup) {
     if (must_part && card_loses_more()) return Health::kLossy;
     if ((must_part || symptoms.is_congested) && card_is_slower()) return Health::kSlowCard;
+    // Behind its own queue a slow card finishes only a few trains before the pair must part.
+    if (must_part && gateway_.card().may_be_slower_than(partner_->card)) return Health::kSlowCard;
   }
   const bool stutters = excess_held_up() >= tuning::kSickHeldUp;
   if ((stutters && (symptoms.clients_wait || must_part)) ||

@@ -250,7 +250,12 @@ TEST_F(SlowImage, AndOneWhoseCardHasFallenBackToALowSpeed) {
 TEST_F(SlowImage, EvenIfAPolicerCutsTheTrainsShort) {
   a().card_takes_per_byte = 800ns;
   a().large_probes_lost_percent = b().large_probes_lost_percent = 100;
-  support::known_bug(107, [&] { EXPECT_EQ(winner(), "B"); });
+  EXPECT_EQ(winner(), "B");
+}
+
+TEST_F(SlowImage, OrIfItStillCarries200Megabits) {
+  a().card_takes_per_byte = 40ns;
+  EXPECT_EQ(winner(), "B");
 }
 
 TEST_F(SlowImage, ButNotIfTheBackupsIsNoBetter) {
@@ -273,6 +278,18 @@ TEST_F(SlowImage, NorIfItsLargeFramesAreLost) {
 }
 
 TEST_F(SlowImage, NorIfTheGatewayIgnoresLargeProbes) {
+  a().large_probes_lost_percent = b().large_probes_lost_percent = 100;
+  EXPECT_EQ(winner(), "A");
+}
+
+TEST_F(SlowImage, NorIfBothAreSlowBehindAPolicer) {
+  a().card_takes_per_byte = b().card_takes_per_byte = 800ns;
+  a().large_probes_lost_percent = b().large_probes_lost_percent = 100;
+  EXPECT_EQ(winner(), "A");
+}
+
+TEST_F(SlowImage, NorForALimitOnPacketsBehindOne) {
+  a().card_takes_per_frame = 200us;
   a().large_probes_lost_percent = b().large_probes_lost_percent = 100;
   EXPECT_EQ(winner(), "A");
 }

@@ -11,6 +11,7 @@ namespace abreast::wire {
 inline constexpr size_t kEthernetHeaderBytes = 14;
 inline constexpr uint16_t kEtherTypeIpv4 = 0x0800;
 inline constexpr uint16_t kEtherTypeArp = 0x0806;
+inline constexpr uint16_t kEtherTypeLocal = 0x88b5;  // IEEE 802 keeps it for experiments
 
 struct Frame {
   MacAddress destination{};
