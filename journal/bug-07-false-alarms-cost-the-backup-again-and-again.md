@@ -20,6 +20,7 @@
 - *One request writes more than can be copied before output has been held for 0.6 s.* The other machine would take as long, and rule 8 lets no output wait for a second.
   Of six requests that each filled 200 MiB with random bytes, the two that were first in their labs cost the backup. They took 0.9 s, and the others 0.5.
 - *Only the primary's link port loses frames.* The link has two ends and no third party, so both replicas see exactly what they would if the backup's port were the lossy one. Either machine can serve alone.
+  The clients' network is no witness, since both of its ports are sound. So any rule gives the same answer in both cases, and is wrong in one. To let the backup stay would only move the bug to the backup's port.
 
 The backup can't keep a usable state through a drop: as soon as the primary has answered alone, that state is an older one (rule 17). It does keep its pages, so that it rejoins sooner. `when_alone = "pause"` closes the gap, at the price of a stall until then.
 
@@ -31,6 +32,6 @@ The test of the fast profile's false alarms now [allows for the pauses that are 
 **Cost.** When a backup's process is stopped, or dies within 30 s of a pause, clients wait for up to 400 ms and not 100. If only the link fails in those 30 s, the backup may be the one to stay. Heartbeats and acks are 8 bytes longer, and the link has a new version.
 
 **Test.** In [`triage_test.cc`](../src/protocol/replica/triage_test.cc): `FirstPauseOfABackupWhoseMachineStillAnswersIsBorne`, `PauseThatWasAFalseAlarmIsBorneTheNextTimeButNotForEver` and `PrimaryWhoseOwnCopyingIsStarvedDoesNotDropItsBackup`. The first is also in [`test_sick_machines.py`](../tests/system/test_sick_machines.py).
-The simulator has `sim_catches_held_up_backup_dropped` and `_starved_copier_blames_link`. The two tests that begin with `BackupKeepsItsPlace` are expected to fail, as is the system test of loss on the link port alone.
+The simulator has `sim_catches_held_up_backup_dropped` and `_starved_copier_blames_link`. The two tests that begin with `BackupKeepsItsPlace` are expected to fail, as are the two system tests of the link port alone. With 70% loss the backup sometimes wins by chance, so the second has a port that is dead.
 
 Found by: outside testing.

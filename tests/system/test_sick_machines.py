@@ -85,6 +85,16 @@ class SickMachine(FaultTest):
         with self.known_bug(7):
             self.assertEqual(after["primary"], before["backup"])
 
+    def test_nor_one_whose_link_port_alone_is_dead(self):
+        """In the last test chance decides who gives up first. Here it is always the primary."""
+        lab = self.start_lab()
+        before = lab.wait_protected()
+        dead = f'"{port(before["primary"], LINK)}" drop'
+        self.drop(lab, f"iifname {dead}", f"oifname {dead}")
+        after = lab.wait_new_epoch(before)
+        with self.known_bug(7):
+            self.assertEqual(after["primary"], before["backup"])
+
     def test_an_idle_connection_of_the_link_that_is_reset_is_noticed(self):
         lab = self.start_lab()
         before = lab.wait_protected()
