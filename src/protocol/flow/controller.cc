@@ -138,6 +138,7 @@ void Controller::follow_delays(const Readings& readings) {
   if (readings.backup_is_silent) silent_at_ = now_;
   replication_delay_ =
       std::max(std::min(held_beyond_distance(readings), now_ - silent_at_), Duration{});
+  if (own_delay_ + replication_delay_ > settings_.lag_limit) lagged_at_ = now_;
   if (!readings.lease_has_lapsed) leased_at_ = now_;
   round_trip_ = std::min(readings.round_trip, now_ - silent_at_);
   const Duration oldest =

@@ -114,6 +114,8 @@ class Controller {
   // And a replica's pauses may be why. Downloads grow until they fill the outlet, and so make a
   // backlog there on any machine.
   bool pauses_may_matter() const { return now_ < pauses_matter_until_; }
+  // When clients last waited beyond the lag limit, before or after the primary's guest.
+  Time lagged_at() const { return lagged_at_; }
   bool pushes_back() const { return pushes_back_; }
   // For how long a backup may keep output waiting, and so input pushed back.
   Duration hold_limit() const {
@@ -231,6 +233,7 @@ class Controller {
   Strain primarys_strain_;
   Strain backups_strain_;
   Time surged_at_ = Time::min();
+  Time lagged_at_{};
   Time backlog_until_{};
   Time pauses_matter_until_{};
   Time congested_until_{};

@@ -141,7 +141,7 @@ void Node::keep_switchover() {
   const Record* record = replica_.session ? &replica_.session->record() : nullptr;
   primarys_parting_.advance(
       replica_.leaving && record != nullptr && record->primary == replica_.self && record->backup,
-      replica_.clocks.awake, replica_.echo_probe.backup_passed_at());
+      replica_.clocks.awake, replica_.echo_probe.backup_passed_at(), role_->lagged_at());
   // The backup's settings would apply all the same, once this machine had been switched off.
   if (primarys_parting_.is_safe() && !switchover.under_way())
     request_switchover(/*confirmed=*/true);

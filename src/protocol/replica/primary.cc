@@ -70,7 +70,8 @@ Time Primary::advance() {
   backups_parting_.advance(peer_ && peer_->last_ack().leaving != Leaving::kNo &&
                                !replica_.echo_probe.primary_is_missed(),
                            clocks.awake,
-                           std::min(guest_consumed_at_, replica_.echo_probe.primary_passed_at()));
+                           std::min(guest_consumed_at_, replica_.echo_probe.primary_passed_at()),
+                           lagged_at());
   keep_session();
   if (successor()) return clocks.now;
   session_.advance(session_.record().backup ? replica_.settings.touch_interval : kTouchEveryAlone);

@@ -101,6 +101,7 @@ class Primary : public Role {
   bool started() const { return guest_.consumed() >= first_batch_; }
   bool serving() const { return replica_.egress.has_lease() && started() && has_listened_; }
   bool is_in_step() const override;
+  Time lagged_at() const override { return controller_.lagged_at(); }
   Obstacle own_obstacle() const;
   void vouch_for_itself();  // see CrossCheck
 

@@ -139,6 +139,7 @@ class Role {
   virtual bool may_end() const { return false; }
   // It is a replica of a whole pair, and has no doubt of the other.
   virtual bool is_in_step() const { return false; }
+  virtual Time lagged_at() const { return {}; }  // see Controller
   // Only of a pair that is otherwise protected.
   virtual Obstacle obstacle() const { return Obstacle::kNone; }
   // Of Obstacle::kBackupOnTrial. Only a primary knows it.

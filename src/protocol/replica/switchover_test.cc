@@ -249,6 +249,33 @@ TEST_F(SwitchoverTest, BackupThatIsLeavingTakesOverFromAGuestThatHasJustHung) {
   EXPECT_EQ(ask("?"), "B");
 }
 
+// A guest that runs for a moment now and then answers some requests, ever later.
+struct Crawl : SwitchoverTest {
+  void crawl(support::ScriptedEnvironment& machine, Duration time) {
+    for (const Time end = pair.now() + time; pair.now() < end; pair.run(1ms)) {
+      machine.guest_hung = ++steps % 20 != 0;
+      wire::Segment segment = support::segment_from({support::kClientAddress, 9, 9});
+      segment.flags = wire::kAck;
+      a().node().on_frame(support::client_frame(wire::kEtherTypeIpv4, support::packet_of(segment)),
+                          true, steps * 900us);
+    }
+  }
+  int steps = 0;
+};
+
+TEST_F(Crawl, BackupThatIsLeavingStaysBesideAGuestThatHasJustBegunTo) {
+  b().node().leave();
+  crawl(a(), 1s);
+  EXPECT_FALSE(b().node().may_end());
+}
+
+TEST_F(Crawl, PrimaryThatIsLeavingDoesNotHandOverToOne) {
+  a().node().leave();
+  crawl(b(), 1s);
+  EXPECT_EQ(pair.arbiter.record().primary.name, "A");
+  EXPECT_FALSE(a().node().may_end());
+}
+
 TEST_F(SwitchoverTest, LonePrimaryThatIsLeavingWaitsForABackup) {
   pair.kill('B');
   a().node().leave();
