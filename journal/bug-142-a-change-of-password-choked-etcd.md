@@ -10,6 +10,7 @@ Found by: a tester of this round.
 While the endpoints are unchanged it doesn't log in with the old one at all, since they lead to the same etcd.
 
 **Cost.** A new user that is added to etcd only after the file names it is taken up as much as a minute later.
-The second step still makes every process log in again, since etcd voids their tokens. On one crowded machine, the same fleet now kept its protection through the first step, and lost it for about 4 s after the second. Pacing the refused logins was tried, and shortened nothing.
 
-**Test.** `test_a_password_that_was_refused_is_not_tried_again_and_again` in [test_upkeep.py](../tests/system/test_upkeep.py).
+**Open.** The second step still makes every process log in again, since etcd voids their tokens. On one crowded machine, the same fleet now kept its protection through the first step, and lost it for about 4 s after the second. Pacing the refused logins was tried, and shortened nothing.
+
+**Test.** `test_a_password_that_was_refused_is_not_tried_again_and_again` in [test_upkeep.py](../tests/system/test_upkeep.py). The open part's, after it, is expected to fail.

@@ -9,6 +9,7 @@ import tomllib
 from pathlib import Path
 
 from lab import arbiter, machines
+from lab.fleet import SMALL_PAIRS
 from lab.layout import FRONT, LINK_PORT, MEMBERS, built
 from lab.single_faults import wait_steady
 from support.faults import FaultTest
@@ -133,6 +134,21 @@ class Etcd(UpkeepTest):
         refusals = sum(lab.log(member).count("invalid password") for member in MEMBERS)
         # One from each machine in 10 s, and etcd may log it twice.
         self.assertIn(refusals, range(1, 1 + 4 * (1 + int(time.monotonic() - began) // 10)))
+
+    def test_a_fleet_stays_protected_as_etcd_takes_a_new_password(self):
+        """It shows only where etcd's members are short of processor time."""
+        lab = self.start_lab_with_a_login(pairs=4, spares=1, cards=4096, set=SMALL_PAIRS)
+        Path(lab.layout.file("password")).write_text("second\n")
+        time.sleep(TAKEN_UP_S)
+        change = "user passwd abreast --interactive=false"
+        self.etcdctl(lab, ROOT_USER, *change.split(), given="second")
+        seen = set()
+        for _ in range(20):
+            time.sleep(0.3)
+            seen.add(lab.status()["protected"])
+        lab.wait_protected(60)
+        with self.known_bug(142):
+            self.assertEqual(seen, {True})
 
     def test_a_user_that_may_only_read_is_not_taken_up(self):
         lab = self.start_lab_with_a_login()

@@ -75,6 +75,7 @@ std::string take_tls_error() {
 
 TlsContext::TlsContext(const config::Link& link)
     : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
+  ERR_clear_error();  // or an earlier one of this thread's would be given as the reason
   SSL_CTX* context = context_.get();
   if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1) {
     throw Error("Cannot set up TLS 1.3: " + take_tls_error() + ".");
