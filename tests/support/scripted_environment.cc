@@ -109,7 +109,7 @@ void ScriptedEnvironment::write_to_guest(std::initializer_list<Bytes> record) {
 }
 
 void ScriptedEnvironment::send_frame(Bytes frame, uint32_t /*flow*/) {
-  if (now_ >= speak_until_ || frames_lost) return;
+  if (now_ + sending_takes >= speak_until_ || frames_lost) return;
   frames_out.emplace_back(frame.begin(), frame.end());
   play_gateway(wire::parse_frame(frame).value());
   pass_to_neighbour(frame);

@@ -44,6 +44,7 @@ class ScriptedEnvironment : public replica::Environment {
   bool install_held = false;
   bool frames_held = false;  // only as far as the node can tell
   bool frames_lost = false;
+  Duration sending_takes{};                  // only as far as the lease's end goes
   unsigned probes_lost_percent = 100;        // of the gateway, if the settings name one
   std::optional<wire::Ipv4Address> gateway;  // the one neighbour that answers probes
   bool gateway_forwards = false;             // packets for the service's address, as a router does

@@ -126,6 +126,8 @@ inline constexpr Duration kMachineAnswersWithin = 60ms;
 inline constexpr int kProbesInTimeout = 48;
 // The primary's pings then need only show whether any IP passes.
 inline constexpr int kPingsInTimeout = 8;
+// They pass another thread, which may take this part of that time on a busy machine.
+inline constexpr int kPingsLeaveInOneIn = 10;
 // Both replicas check their cards for this long after clients last waited for the link or the
 // network, or either missed probes, since the delays that loss causes come and go.
 inline constexpr Duration kCardsAreCheckedFor = 250ms;

@@ -82,7 +82,10 @@ Time Primary::advance() {
   rto_recovery_.advance(clocks.now, output_flows());
   clients.has_lease() ? replica_.gateway_probe.lead(controller_.congested())
                       : replica_.gateway_probe.excuse();
-  if (clients.has_lease() && session_.record().backup) {
+  // A ping that the lease's end overtook on its way out would seem to have been lost.
+  const Time pings_leave_by =
+      clocks.now + replica_.settings.peer_timeout / tuning::kPingsLeaveInOneIn;
+  if (session_.record().backup && lease_until() > pings_leave_by) {
     replica_.echo_probe.advance(
         true, triage_.ping_interval(replica_.echo_probe.primary_has_lost_a_ping()));
     if (peer_ && peer_->is_overdue()) replica_.cross_check.ping_partner(triage_.in_touch_at());

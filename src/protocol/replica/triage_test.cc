@@ -407,6 +407,18 @@ TEST_F(OnOneEthernet, OrLosesOnlySomeSoThatItsFirstQuickPingPasses) {
   EXPECT_EQ(winner_within(75ms), "B");
 }
 
+TEST_F(OnOneEthernet, PingThatTheLeaseWouldOvertakeIsNotHeldAgainstThePrimary) {
+  a().neighbours_ip_lost_percent = 20;
+  a().sending_takes = 9ms;
+  a().control_held = true;
+  pair.run(12ms);
+  b().control_held = b().stream_held = true;
+  a().control_held = false;  // so its last ack is late
+  pair.run(1ms);
+  cut_link();
+  expect_primary_to_stay();
+}
+
 TEST_F(OnOneEthernet, PolicerOfPingsAloneCastsNoDoubtOnThePrimary) {
   a().arbiter_cut = false;
   cut_link();
