@@ -298,7 +298,7 @@ Descriptor GuestProcess::userfault_fd(size_t core) const {
 }
 
 Fingerprint GuestProcess::fingerprint() const {
-  Fingerprint print{.hashes = {{"commands or environments", command_hash_},
+  Fingerprint print{.hashes = {{replica::kCommandsPhrase, command_hash_},
                                {"service addresses", digest_of(bytes_of(service_))},
                                {"logs", logs_hash_},
                                {"interfaces' MTUs or service.mss", digest_of(bytes_of(mtu_bytes_))},

@@ -27,8 +27,11 @@ std::optional<std::string> obstacle_to_joining(const Fingerprint& joiner,
     if (differing.size() < kMaxNamed) differing.insert(what);
   }
   if (!differing.empty()) {
+    // A set of files serves only the command that it was kept for.
+    const bool copies_may_help = std::ranges::count(unmatched, kCommandsPhrase,
+                                                    &decltype(unmatched)::value_type::first) == 0;
     return fmt::format("the two guests' {} differ{}", fmt::join(differing, ", and their "),
-                       what_to_copy(joiner.files, primary.files));
+                       copies_may_help ? what_to_copy(joiner.files, primary.files) : "");
   }
 
   std::vector<std::string> lacking;

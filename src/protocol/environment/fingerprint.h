@@ -10,6 +10,8 @@
 
 namespace abreast::replica {
 
+inline constexpr const char* kCommandsPhrase = "commands or environments";
+
 struct Fingerprint {
   // All that must be equal, each by a plural phrase that completes "the two guests' ... differ".
   std::map<std::string, Digest> hashes;

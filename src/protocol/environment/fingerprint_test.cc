@@ -22,5 +22,16 @@ TEST(Fingerprint, AJoinerNeedsOnlyTheFeaturesThatAreInUse) {
               testing::Optional(testing::HasSubstr(R"(hidden_features = ["aes", "avx"])")));
 }
 
+TEST(Fingerprint, SaysWhatToCopyOnlyIfThatCouldHelp) {
+  Fingerprint joiner{.hashes = {{"address layouts", Digest{1}}}, .files = "/files/new"};
+  const Fingerprint primary{.hashes = {{"address layouts", Digest{2}}}, .files = "/files/old"};
+  auto says_to_copy = [&] {
+    return obstacle_to_joining(joiner, primary).value_or("").find("copy") != std::string::npos;
+  };
+  EXPECT_TRUE(says_to_copy());
+  joiner.hashes[kCommandsPhrase] = Digest{1};
+  EXPECT_FALSE(says_to_copy());
+}
+
 }  // namespace
 }  // namespace abreast::replica
