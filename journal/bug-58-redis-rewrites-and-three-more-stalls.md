@@ -27,7 +27,7 @@ carried them. So after each 8 MiB it asks for a checkpoint, and waits for the cu
 all the stores to a file's shared mapping, as `mprotect` does. Beyond 64 MiB those now pause too, and no other thread runs until they are done. A mapping that allows no access, by which a collector gives memory back, holds nobody.
 
 A tester found that listing a folder counted too. The disk keeps each job that the server has removed, and at 100,000 of those a sound backup was dropped again and again. A listing now takes 2,048 names in each batch,
-and a machine that takes over in the middle of one begins again with its own disk.
+and a machine that takes over in the middle of one begins again with its own disk. So does a listing whose folder is renamed meanwhile, which at first was cut short.
 
 **The cost.** On a crowded machine, in one run each, `MAP_FIXED` over a GiB held the other threads for 4 s in either mode, and `mprotect` of a GiB of stores for 5 s in lockstep and 9 s in periodic mode. Listing 200,000 removed jobs took 2 s. `rmdir` still lists at one go. Twins whose disks have different logs may answer differently, which costs a checkpoint. A long call takes longer, most of all in periodic mode. Twins may have touched different pages, and then pause differently in a call on over 64 MiB of memory, which can cost a checkpoint. A periodic backup
 whose guest gets no processor for half a second leaves the pair.

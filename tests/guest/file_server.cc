@@ -1,6 +1,7 @@
 // Serves one client at a time on port 7000, doing to files what each line says. It answers with the
 // result, or the name of the error. Its argument may be "daemon", or "forking" for a fork after
 // each connection is accepted.
+#include <dirent.h>
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/file.h>
@@ -78,6 +79,20 @@ void watch_block() {
   const volatile char* seen = block;
   while (seen[0] != 0) continue;
   ABREAST_CHECK(seen[kBlockBytes - 1] == 0);
+}
+
+// Makes a folder of so many files, and counts them while another thread renames that.
+std::string count_while_renaming(int files) {
+  mkdir("before", 0700);
+  while (files-- > 0) close(creat(("before/" + std::to_string(files)).c_str(), 0600));
+  const int folder = open("before", O_RDONLY);
+  std::thread renamer([] { rename("before", "after"); });
+  int names = -2;  // for the dots
+  DIR* listing = fdopendir(folder);
+  while (readdir(listing) != nullptr) ++names;
+  closedir(listing);
+  renamer.join();
+  return std::to_string(names);
 }
 
 // Makes one call on all of the block, and says what is then at its end.
@@ -183,6 +198,7 @@ std::string answer(int fd, const std::string& line) {
   if (verb == "receive" || verb == "flood") return transfer_for_a_second(fd, verb == "flood");
   if (verb == "count")
     return std::to_string(std::ranges::distance(std::filesystem::directory_iterator(word)));
+  if (verb == "shuffle") return count_while_renaming(std::stoi(word));
   if (verb == "stamp") {
     struct stat status {};
     fstat(file, &status);

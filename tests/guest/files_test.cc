@@ -684,6 +684,49 @@ TEST_F(Spool, AnOpenJobThatIsRemovedKeepsItsBytesWhenTheNextIsWrittenThere) {
   }
 }
 
+TEST_F(Spool, AnUploadThatIsRemovedWhileOpenStillGetsItsEnd) {
+  std::ofstream writer(folder_ / "upload");
+  writer << "head" << std::flush;
+  client().ask("open upload");
+  EXPECT_EQ(client().ask("remove upload"), "ok\n");
+  writer << "tail" << std::flush;
+  EXPECT_EQ(client().ask("read 6"), "headta\n");
+  put("upload", "another, and longer");
+  client().run(wire::Batch::kCut);
+  EXPECT_EQ(client().ask("read 9"), "il\n");
+  EXPECT_EQ(contents_of("upload"), "another, and longer\n");
+}
+
+TEST_F(Spool, AStoreThroughAMappingCountsAsAChange) {
+  put("balance", "000");
+  client().ask("map balance");
+  client().ask("store 100");
+  replace("balance", "000");
+  EXPECT_EQ(contents_of("balance"), "100\n");
+}
+
+TEST_F(Spool, AFileThatIsOpenForWritingOutlastsBeingMovedAsideAndBack) {
+  put("journal", "old");
+  client().ask("append journal");
+  fs::rename(folder_ / "journal", folder_ / "aside");
+  client().ask("owner journal");
+  fs::rename(folder_ / "aside", folder_ / "journal");
+  client().ask("write er");
+  EXPECT_EQ(contents_of("journal"), "older\n");
+}
+
+TEST_F(RemovedFolder, ThatTheServerHasMadeAnewShowsWhatIsDelivered) {
+  EXPECT_EQ(client().ask("make site"), "ok\n");
+  std::this_thread::sleep_for(50ms);  // files' times are coarse
+  put("site/next", "new");
+  EXPECT_EQ(client().ask("list site"), "site/next\n");
+}
+
+TEST_F(Files, AListingIsWholeThoughItsFolderIsRenamedMeanwhile) {
+  Session session(in_folder());
+  await_answer(session.client, "shuffle 20000", "20000\n");
+}
+
 TEST_F(Spool, AJobThatIsAHardLinkIsNotTakenForTheLastOne) {
   put("first", "old");
   put("second", "new");

@@ -258,13 +258,13 @@ DiskOrigin::~DiskOrigin() {
 
 bool DiskOrigin::is_open_here() const {
   const OpenedFile* copy = find_open(key_);
-  return copy != nullptr && copy->state != State::kSetAside;
+  return copy != nullptr && copy->state != State::kSetAside && !is_another_now_;
 }
 
 bool DiskOrigin::is_replaced() const {
   if (!is_open_here()) return false;
   struct stat status {};
-  return kernel(SYS_lstat, path_.for_kernel(), &status) != 0 ||
+  return was_removed_ || kernel(SYS_lstat, path_.for_kernel(), &status) != 0 ||
          (!is_open_at(*find_open(key_), status) && !stands_for(status));
 }
 
@@ -278,7 +278,7 @@ bool DiskOrigin::is_followed_here() const {
 }
 
 void DiskOrigin::notice_rewriting() {
-  OpenedFile* copy = signed_ && !superseded_ ? find_open(key_) : nullptr;
+  OpenedFile* copy = signed_ && !superseded_ && !is_another_now_ ? find_open(key_) : nullptr;
   struct stat status {};
   if (copy == nullptr || kernel(SYS_fstat, copy->fd, &status) != 0) return;
   const bool stood_by = std::exchange(copy->seen_in_era, machine().file_era) != machine().file_era;
@@ -296,12 +296,18 @@ void DiskOrigin::notice_rewriting() {
   if (copy->state != State::kRewritten || followed_ == copy->version) return;
   followed_ = copy->version;
   blocks_.clear();
+  // An append changes the time before the size, and another machine's copy has other times.
+  const bool has_grown =
+      size_ < status.st_size || (size_ == status.st_size && (only_grows() || was_removed_));
+  const int64_t size_before = std::exchange(size_, status.st_size);
+  const bool may_be_added_to = has_grown && (!node_.has_begun_copy() || node_.add_to_copy());
+  if (!may_be_added_to && was_removed_ && node_.has_whole_copy()) {
+    size_ = size_before;
+    is_another_now_ = true;
+    return;
+  }
   translate_owner(status);
   node_.refresh(status);
-  // An append changes the time before the size, and another machine's copy has other times.
-  const bool has_grown = size_ < status.st_size || (size_ == status.st_size && only_grows());
-  size_ = status.st_size;
-  const bool may_be_added_to = has_grown && (!node_.has_begun_copy() || node_.add_to_copy());
   if (!may_be_added_to) node_.drop_copy();
   has_only_grown_ = may_be_added_to && (has_only_grown_ || !key_is_stale_);
   unchanged_since_ns_ = now_ns();
@@ -442,7 +448,7 @@ OpenedFile* DiskOrigin::own_copy() const {
 // Another program may have changed the very file that the server has open, and not replaced it.
 // Whoever asks by the path gets what this disk has, and so all the file's descriptors do.
 void DiskOrigin::follow_change_in_place(const struct stat& status) {
-  OpenedFile* copy = signed_ && !superseded_ ? find_open(key_) : nullptr;
+  OpenedFile* copy = signed_ && !superseded_ && !was_removed_ ? find_open(key_) : nullptr;
   if (copy == nullptr || !is_open_at(*copy, status)) return;
   copy->seen_in_era = machine().file_era;
   // The image may have followed another machine's copy, which this one's need not be like.
@@ -453,7 +459,7 @@ void DiskOrigin::follow_change_in_place(const struct stat& status) {
 
 // Whether this is the origin of what its own path names now.
 bool DiskOrigin::stands_for(const struct stat& status) const {
-  if ((status.st_mode & S_IFMT) != type_) return false;
+  if ((status.st_mode & S_IFMT) != type_ || was_removed_) return false;
   if (!signed_) return true;
   if (const OpenedFile* copy = find_open(key_)) {
     if (is_open_at(*copy, status)) return !blocks_.rule_out(*copy);

@@ -93,6 +93,9 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
 
   // The server has `change` more descriptions of it open.
   void count_open(int change);
+  // See Node::outlast_name().
+  void note_removal() { was_removed_ = has_lost_path = true; }
+  bool was_removed() const { return was_removed_; }
   // The image now has the file, so the disk's copy gives it only names.
   void supersede();
   bool is_superseded() const { return superseded_; }
@@ -128,6 +131,8 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   bool changed_in_place_ = false;
   bool key_is_stale_ = false;
   bool has_only_grown_ = false;
+  bool was_removed_ = false;
+  bool is_another_now_ = false;  // the disk's file, since then
   bool superseded_ = false;
 };
 

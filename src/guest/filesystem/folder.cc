@@ -191,9 +191,17 @@ class Folder final : public StoredFile {
  private:
   long gather() {
     keep_until_call_ends(*this);
-    Listing listing(path_.view(), true);
-    if (long failure = listing.gather()) return failure;
-    items_.swap(listing.items);
+    // Again if it is renamed meanwhile, and then without a pause, or that might never end.
+    for (const bool may_pause : {true, false}) {
+      const uint64_t moves = path_.moves();
+      Listing listing(path_.view(), may_pause);
+      const long result = listing.gather();
+      if (path_.is_removed()) return -ENOENT;
+      if (path_.moves() != moves) continue;
+      if (result < 0) return result;
+      items_.swap(listing.items);
+      break;
+    }
     for (const char* dots : {".", ".."})
       items_.insert(*new Item(dots, node().attributes().st_ino, DT_DIR));
     next_ = items_.begin();

@@ -21,6 +21,7 @@ class FolderPath {
       Path path;
       folder.removed_ = !path.append(to) || !path.append(rest);
       folder.path_.assign(path.view());
+      ++folder.moves_;
       return true;
     });
   }
@@ -38,6 +39,7 @@ class FolderPath {
   }
 
   bool is_removed() const { return removed_; }
+  uint64_t moves() const { return moves_; }
   std::string_view view() const { return path_.view(); }
   const char* for_kernel() const { return path_.for_kernel(); }
 
@@ -45,6 +47,7 @@ class FolderPath {
   ListLink link_;
   KeptPath path_;
   bool removed_ = false;
+  uint64_t moves_ = 0;
 
   using All = List<FolderPath, &FolderPath::link_>;
   static All& all() {

@@ -105,7 +105,8 @@ bool Node::add_to_copy() {
   const size_t before = contents_.size();
   const int64_t last_block = std::max(*copied_to_ - std::ssize(machine().file_block), 0L);
   // One that is cheap to copy afresh is, since that leaves no doubt.
-  if (rescue::is_cheap(size()) || contents_.allocated_bytes(0, before) < before ||
+  if ((rescue::is_cheap(size()) && !origin_->was_removed()) ||
+      contents_.allocated_bytes(0, before) < before ||
       (contents_.is_spare() && !rescue::has_room_to_grow(size() - before)) ||
       !copy_has_block_at(0) || !copy_has_block_at(last_block) ||
       contents_.check_room(before, size()) != 0 || contents_.resize(size()) != 0) {
@@ -113,7 +114,7 @@ bool Node::add_to_copy() {
   }
   contents_.allocate(before, size());
   checked_to_ = 0;
-  return copy_more(LongCall::kStepBytes) >= 0;
+  return copy_more(origin_->was_removed() ? INT64_MAX : LongCall::kStepBytes) >= 0;
 }
 
 long Node::check_more(int64_t most) {
@@ -144,6 +145,13 @@ long Node::copy_into_image(bool emptied) {
   }
   supersede_origin();
   return 0;
+}
+
+void Node::outlast_name() {
+  look_at_disk();
+  if (!has_whole_copy() && begin_copy(Copy::kToBeTheFile) == 0) copy_more(INT64_MAX);
+  contents_.set_spare(false);
+  origin_->note_removal();
 }
 
 void Node::forsake_disk() {

@@ -63,6 +63,9 @@ class Node : public heap::Allocated {
   void remove_name() { --names_; }
   // The tree now hides one of the paths at which the disk has it.
   void remove_disk_name();
+  // For an open file that the server removes. It gets a whole copy, which from then on is only
+  // added to: any other writing at its old name is taken for the making of another file.
+  void outlast_name();
   bool is_open_by_last_disk_name() const {
     return is_on_disk() && disk_names_ == 1 && origin_->open_link.is_linked();
   }
@@ -76,8 +79,9 @@ class Node : public heap::Allocated {
   void refresh(const struct stat& status);
   void note_change();
   void note_write();
-  // By the server. Stores through a mapping count only once they have been taken back.
+  // By the server, or perhaps so, through a mapping.
   bool was_changed() const { return was_changed_; }
+  void expect_stores() { was_changed_ = true; }
 
   int64_t size() const;
   // How much memory a mapping of that part takes at once. Holes take none.

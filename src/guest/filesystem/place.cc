@@ -291,7 +291,7 @@ long give_name(Place& place, Node* node) {
   if (long failure = tree::put(place.path.view(), node)) return failure;
   // The disk keeps the name, so a program that makes a new file there would write to this one.
   if (hidden != nullptr && hidden.get() != node && hidden->is_open_by_last_disk_name())
-    hidden->copy_into_image(false);
+    hidden->outlast_name();
   if (hidden != nullptr) hidden->remove_disk_name();
   return look(place, true);
 }

@@ -112,6 +112,8 @@ bool has_later_contents(Entry& folder) {
 // For a copy that the server has not changed. While it is in use, the server may yet do so.
 bool is_outdated(const Entry& entry, const Path& path) {
   int64_t bytes_read = 0;
+  // It may only have been moved aside.
+  if (!entry.node->has_one_user() && kernel(SYS_access, path.for_kernel(), F_OK) != 0) return false;
   if (entry.original->was_replaced_here(path)) return tell_twin(), true;
   return (entry.node->has_one_user() &&
           entry.original->look(path, bytes_read) != leftovers::Finding::kTheOld);
@@ -136,11 +138,16 @@ bool was_replaced(Entry& entry, const Path& path) {
 void look_for_like(Entry& entry, const Path& path) {
   struct stat status {};
   if (entry.is_on_disk_too || kernel(SYS_lstat, path.for_kernel(), &status) != 0 ||
-      !S_ISDIR(status.st_mode) || runs_as_backup() ||
-      (entry.seen_by != leftovers::this_guest() &&
-       leftovers::born_at_ns(path) <= entry.made_at_ns)) {
+      !S_ISDIR(status.st_mode) || runs_as_backup()) {
     return;
   }
+  // The old names in such a one are all known.
+  if (entry.covers_emptied && to_nanoseconds(status.st_ctim) > entry.made_at_ns) {
+    entry.is_on_disk_too = true;
+    return tell_twin();
+  }
+  if (entry.seen_by != leftovers::this_guest() && leftovers::born_at_ns(path) <= entry.made_at_ns)
+    return;
   list_disk(path.view(),
             [&](const Path&, const dirent64&) { return entry.is_on_disk_too = true, false; });
   if (!entry.is_on_disk_too) return;
@@ -233,6 +240,7 @@ long put(std::string_view path, Node* node) {
     entry = new Entry(path);
     entries->insert(*entry);
   }
+  entry->covers_emptied = entry->emptied_link.is_linked();
   point(*entry, node);
   entry->is_on_disk_too = false;
   if (!is_folder(*entry)) return 0;

@@ -26,6 +26,7 @@ struct Entry : boost::intrusive::set_base_hook<>, heap::Allocated {
   // was given this path at that time of the day, when that guest's disk, if any, had nothing here.
   int64_t seen_by = 0;
   int64_t made_at_ns = 0;
+  bool covers_emptied = false;  // it has taken the place of a removed one of the disk's
   bool is_on_disk_too = false;  // another program has made it since, and put something there
 };
 
