@@ -24,7 +24,7 @@ struct OwnedPage {
   Node* file;
   int64_t offset;
   Page* page;       // in the owner's mapping
-  greg_t taken_at;  // the instruction that made it the owner; 0 for the kernel
+  greg_t taken_at;  // the instruction that made it the owner
 };
 
 // One instruction may need a page through two mappings at once, as a store across the seam of a
@@ -115,8 +115,7 @@ bool resolve_access(uintptr_t address, greg_t* registers) {
   });
   if (owner == owned->end()) {
     if (!writing) return false;
-  } else if (wanted.taken_at != 0 && owner->taken_at == wanted.taken_at &&
-             visitors->size() < kMaxVisitors) {
+  } else if (owner->taken_at == wanted.taken_at && visitors->size() < kMaxVisitors) {
     visit(*owner, wanted.page, mapping->protection | PROT_READ);
     stepping = true;
     registers[REG_EFL] |= kTrapFlag;
