@@ -20,7 +20,7 @@ class Tracker final : public checkpoint::Tracker {
   void take_all(checkpoint::PageList& pages) override;
   void take_some(checkpoint::PageList& pages) override;
   size_t backlog() const override;
-  std::optional<Duration> period() const override { return period_; }
+  Duration period() const override { return period_; }
   bool follows_writes() const override { return follows_writes_; }
   void protect_in_batch() override { protects_all_next_ = true; }
   void expect_cut() override;

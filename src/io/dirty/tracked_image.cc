@@ -282,7 +282,7 @@ bool TrackedImage::can_hurry_for_cut() const {
   return follows_writes() && std::ranges::none_of(logs_, &WriteLog::batched_for_cut);
 }
 
-std::optional<Duration> TrackedImage::period() const {
+Duration TrackedImage::period() const {
   // Even with nothing to scan there are holes to take, or the guest would stop making them.
   return follows_writes() ? kLogPeriod : kScanPeriod;
 }

@@ -28,7 +28,7 @@ class TrackedImage final : public checkpoint::Tracker {
   void take_all(PageList& pages) override;
   void take_some(PageList& pages) override;
   size_t backlog() const override;
-  std::optional<Duration> period() const override;
+  Duration period() const override;
   bool follows_writes() const override { return !logs_.empty(); }
 
   void protect_in_batch() override;

@@ -275,9 +275,8 @@ void ImageSender::catch_up(Time now) {
     round_due_ = now + kHurriedPeriod;
     return;
   }
-  const std::optional<Duration> period = tracker_.period();
   const bool many_dirty = tracker_.backlog() > kMaxBacklogAtCut;
-  if (period && (last_round_ > *period + kMaxRoundAtCut || many_dirty || link_is_behind())) {
+  if (last_round_ > tracker_.period() + kMaxRoundAtCut || many_dirty || link_is_behind()) {
     if (many_dirty) tracker_.protect_in_batch();
     round_due_ = now + kHurriedPeriod;
     return;

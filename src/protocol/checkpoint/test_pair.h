@@ -38,7 +38,7 @@ class TestImage final : public Tracker {
   }
   void take_some(PageList& pages) override { take_all(pages); }
   size_t backlog() const override { return 0; }
-  std::optional<Duration> period() const override { return 400us; }
+  Duration period() const override { return 400us; }
   bool follows_writes() const override { return true; }
   void protect_in_batch() override {}
   void expect_cut() override {}

@@ -41,8 +41,8 @@ class Tracker {
   virtual void take_some(PageList& pages) = 0;
   // How many pages take_some() left out, not counting any that are written all the time.
   virtual size_t backlog() const = 0;
-  // How often take_some() is worth calling while the guest is busy. Nothing if it never is.
-  virtual std::optional<Duration> period() const = 0;
+  // How often take_some() is worth calling while the guest is busy.
+  virtual Duration period() const = 0;
   // Whether taking pages costs so little that it can be done at any time.
   virtual bool follows_writes() const = 0;
 
@@ -84,7 +84,7 @@ class Rhythm {
  public:
   explicit Rhythm(const Tracker& tracker) : period_(tracker.period()) {}
 
-  Time due() const { return period_ ? taken_at_ + std::max(*period_, rest_) : Time::max(); }
+  Time due() const { return taken_at_ + std::max(period_, rest_); }
   Time taken_at() const { return taken_at_; }
   void took(size_t pages) {
     just_took_ = true;
@@ -96,7 +96,7 @@ class Rhythm {
   }
 
  private:
-  std::optional<Duration> period_;
+  Duration period_;
   Duration rest_{};
   Time taken_at_{};
   bool just_took_ = false;
