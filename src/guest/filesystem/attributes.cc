@@ -2,7 +2,6 @@
 
 #include "guest/core/clock.h"
 #include "guest/core/identity.h"
-#include "guest/core/kernel.h"
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/regular_file.h"
 #include "guest/filesystem/stored_file.h"

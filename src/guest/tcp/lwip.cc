@@ -7,7 +7,6 @@
 
 #include "base/check.h"
 #include "guest/core/clock.h"
-#include "guest/core/kernel.h"
 #include "guest/core/machine.h"
 #include "guest/tcp/connection.h"
 #include "guest/tcp/output.h"

@@ -1,7 +1,6 @@
 #include "protocol/egress/path_probe.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace abreast::replica {
 namespace {
