@@ -103,10 +103,10 @@ class Checkpointer {
   Time confirmed_at_{};
   Duration last_pause_{};  // for how long the last one held all output up
   Duration head_start_{};
-  std::optional<Time> holding_since_;  // by the awake clock
-  Time needed_since_{};                // likewise
-  Time cut_awake_{};                   // likewise
   uint64_t resync_progress_ = 0;
+  std::optional<Time> holding_since_;     // by the awake clock
+  Time needed_since_{};                   // likewise
+  Time cut_awake_{};                      // likewise
   Time resync_moved_at_ = clocks_.awake;  // likewise
   Time consumed_at_{};                    // likewise
 };

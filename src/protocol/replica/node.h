@@ -39,7 +39,8 @@ class Node {
   void on_guest_record(Bytes record);
   // `how` completes "The guest ...".
   void on_guest_lost(const std::string& how);
-  // The guest couldn't do all that its twin can. A backup then fails. A primary carries on.
+  // The guest couldn't do all that its twin can. A backup then has itself dropped, and fails. A
+  // primary carries on.
   void on_guest_unlike_twin(const std::string& why) { role_->on_guest_unlike_twin(why); }
   // A primary passes the first to its backup's guest, and a backup the second to its primary's.
   void on_guest_question(const wire::FileQuestion& question) { role_->on_guest_question(question); }

@@ -145,9 +145,9 @@ class Primary : public Role {
   bool founding_;
   bool has_listened_;
   bool knows_table_;  // or the guest has been asked to report every connection
-  // The flags of a batch that must go ahead of any more input, once there is a lease.
   wire::FileAnswer file_answer_;
   bool has_new_answer_ = false;  // which no batch has had yet
+  // The flags of a batch that must go ahead of any more input, once there is a lease.
   std::optional<uint8_t> owed_batch_ = wire::Batch::kResend;
   uint64_t resend_batch_ = 0;
   Time next_table_copy_{};
