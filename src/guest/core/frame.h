@@ -12,6 +12,9 @@ namespace abreast::guest {
 
 // With this bit in its flags, the processor traps after one instruction.
 inline constexpr greg_t kTrapFlag = 0x100;
+// Bits of the processor's code for a page fault.
+inline constexpr greg_t kWasWrite = 2;
+inline constexpr greg_t kWasFetch = 16;
 
 struct Frame {
   // kStore is a fault that may be the runtime's own doing, which only core 0 can tell.

@@ -14,9 +14,6 @@ namespace {
 constexpr size_t kMaxOwnedPages = 128;
 // No instruction touches more: two operands, each across the end of a page.
 constexpr size_t kMaxVisitors = 4;
-// Bits of the processor's code for a page fault.
-constexpr greg_t kWasWrite = 2;
-constexpr greg_t kWasFetch = 16;
 
 using Page = std::array<uint8_t, kPageBytes>;
 

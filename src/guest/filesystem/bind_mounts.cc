@@ -54,8 +54,7 @@ std::span<Mount> read_mounts(int fd, Scratch& scratch) {
     take_field(line);  // its number, and its parent's
     take_field(line);
     const Mount mount{take_field(line), take_field(line), take_field(line)};
-    const bool is_kernels = is_inside(mount.point, "/proc") || is_inside(mount.point, "/sys");
-    if (!is_kernels) scratch.mounts[count++] = mount;
+    if (!is_report(mount.point)) scratch.mounts[count++] = mount;
   }
   return std::span(scratch.mounts).first(count);
 }

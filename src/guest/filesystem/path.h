@@ -25,6 +25,11 @@ inline bool is_inside(std::string_view path, std::string_view folder) {
   return path.size() > folder.size() && path.starts_with(folder) && path[folder.size()] == '/';
 }
 
+// Of the kernel's, and no file on a disk.
+inline bool is_report(std::string_view path) {
+  return is_inside(path, "/proc") || is_inside(path, "/sys");
+}
+
 // One that is being worked on, on the stack.
 class Path {
  public:

@@ -25,10 +25,6 @@ constexpr int kMaxPreparations = 3;
 
 mode_t creation_mask = 022;
 
-bool is_report(const Place& place) {
-  return is_inside(place.path.view(), "/proc") || is_inside(place.path.view(), "/sys");
-}
-
 long open_nameless(int flags, mode_t mode) {
   return open_regular_file(*HeldNode(new Node(S_IFREG | mode)), flags);
 }
@@ -37,9 +33,9 @@ long open_regular(Place& place, int flags, mode_t mode) {
   bool emptying = (flags & O_TRUNC) != 0;
   bool writing = (flags & O_ACCMODE) != O_RDONLY || emptying;
   if (place.holder == Place::kDisk && !writing) {
-    return is_report(place) ? open_report(place, flags) : open_disk_file(place, flags);
+    return is_report(place.path.view()) ? open_report(place, flags) : open_disk_file(place, flags);
   }
-  if (is_report(place) && place.holder != Place::kImage) {
+  if (is_report(place.path.view()) && place.holder != Place::kImage) {
     return refuse("open", "a guest can't change the kernel's settings", EACCES);
   }
   if (long failure = check_free_descriptor()) return failure;

@@ -106,7 +106,7 @@ HeldNode prepare(const Place& place, bool twin_copies_too, Step step) {
 
 bool is_file_on_disk(const Place& place) {
   return place.holder == Place::kDisk && S_ISREG(place.status.st_mode) &&
-         !is_inside(place.path.view(), "/proc") && !is_inside(place.path.view(), "/sys");
+         !is_report(place.path.view());
 }
 
 bool is_large_on_disk(const Place& place) {

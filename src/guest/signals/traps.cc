@@ -25,8 +25,6 @@ namespace {
 constexpr unsigned long kHasRestorer = 0x04000000;  // SA_RESTORER
 constexpr int kFromUserDispatch = 2;                // SYS_USER_DISPATCH
 
-constexpr greg_t kWasWrite = 2;  // in the processor's code for a page fault
-
 FaultResolvers resolve;
 
 greg_t* registers_of(void* context) { return static_cast<ucontext_t*>(context)->uc_mcontext.gregs; }
