@@ -8,6 +8,7 @@
 namespace abreast::dirty {
 namespace {
 
+using checkpoint::is_zeros;
 using checkpoint::kPageBytes;
 using checkpoint::PageNumber;
 using config::Tracking;
@@ -17,11 +18,6 @@ constexpr Duration kScanPeriod = 50ms;
 constexpr PageNumber kPagesInStretch = checkpoint::ShadowLog::Block::kPages;
 
 void give_back(MutableBytes bytes) { madvise(bytes.data(), bytes.size(), MADV_DONTNEED); }
-
-bool is_zeros(const uint8_t* page) {
-  static constexpr std::array<uint8_t, kPageBytes> kZeros{};
-  return std::memcmp(page, kZeros.data(), kPageBytes) == 0;
-}
 
 uint64_t sum_over(const std::deque<WriteLog>& logs, uint64_t (WriteLog::*count)() const) {
   uint64_t sum = 0;
@@ -234,7 +230,7 @@ void TrackedImage::give_back_zeros(PageList& pages) {
   for (const Extent& extent : extents) {
     const MutableBytes live = extent.in(live_.bytes());
     madvise(live.data(), live.size(), MADV_REMOVE);
-    madvise(extent.in(shadow_).data(), live.size(), MADV_DONTNEED);
+    give_back(extent.in(shadow_));
     forget_empty_stretches(extent);
   }
 }

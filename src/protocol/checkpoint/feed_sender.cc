@@ -116,14 +116,12 @@ void FeedSender::survey_block() {
     state_ = State::kOffering;
     return;
   }
-  static constexpr std::array<uint8_t, kPageBytes> kZeros{};
   ShadowLog::Block& block = *blocks_[next_block_++];
   for (PageNumber index = 0; index < ShadowLog::Block::kPages; ++index) {
     const PageNumber page = block.first_page() + index;
     block.take_unfed(page);
     if (!block.has(page)) continue;
-    if (std::memcmp(image_.shadow_page(page), kZeros.data(), kPageBytes) != 0)
-      append_page(page, extents_);
+    if (!is_zeros(image_.shadow_page(page))) append_page(page, extents_);
   }
 }
 

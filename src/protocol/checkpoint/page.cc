@@ -32,4 +32,9 @@ LineMask differing_lines(const uint8_t* page, const uint8_t* other_page) {
   return lines;
 }
 
+bool is_zeros(const uint8_t* page) {
+  static constexpr std::array<uint8_t, kPageBytes> kZeros{};
+  return std::memcmp(page, kZeros.data(), kPageBytes) == 0;
+}
+
 }  // namespace abreast::checkpoint

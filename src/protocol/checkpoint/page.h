@@ -29,6 +29,7 @@ struct Image {
 };
 
 LineMask differing_lines(const uint8_t* page, const uint8_t* other_page);
+bool is_zeros(const uint8_t* page);
 
 // Calls `visit` with the offset in the page of each line in `lines`.
 template <typename Visit>
