@@ -12,6 +12,7 @@ namespace abreast::daemon {
 
 inline constexpr Duration kWaitForArbiter = 5s;
 inline constexpr Duration kTryEachMember = 1s;  // the patience of one who can do without
+inline constexpr Duration kListingTimeout = 2s;
 
 // What all keys start with: a fleet's own folder, or the one that lone pairs share.
 std::string etcd_folder(const config::Config& config);

@@ -6,7 +6,6 @@
 
 namespace abreast::daemon {
 
-constexpr Duration kListingTimeout = 2s;
 constexpr Duration kReadAgainAfter = 500ms;
 
 fleet::Listing within(const std::string& folder, const fleet::Listing& listing) {

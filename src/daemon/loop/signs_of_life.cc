@@ -26,7 +26,6 @@ using Listing = std::map<std::string, std::string>;
 constexpr Duration kLeastWatch = 1s;
 constexpr int kTouchesWatched = 2;
 constexpr Duration kReadEvery = 100ms;
-constexpr Duration kListingTakes = 2s;
 constexpr size_t kMaxAsked = 32;
 constexpr int kProbes = 3;
 constexpr Duration kProbeAnsweredWithin = 100ms;
@@ -135,7 +134,8 @@ std::set<std::string> ask_members(const config::Config& config, Census& census) 
 // say what they work for, even to an etcd that the replicas don't use yet.
 void add_fleets_machines(const config::Config& config, std::set<std::string>& addresses) {
   const std::string folder = etcd_folder(config) + fleet::kMachinesFolder;
-  const io::EtcdReply reply = insist(config, {folder, io::EtcdRequest::Kind::kList}, kListingTakes);
+  const io::EtcdReply reply =
+      insist(config, {folder, io::EtcdRequest::Kind::kList}, kListingTimeout);
   for (const auto& [key, text] : reply.listing) {
     const std::optional<fleet::Presence> presence = fleet::decode_presence(text);
     if (presence && presence->service == config.service.name) addresses.insert(presence->address);
@@ -154,7 +154,7 @@ io::Answered next_answer(io::LinkBroker& broker, const Doorbell& doorbell) {
 // Of all services, with their notices. Empty if this machine's user may not list them.
 Listing list_records(const config::Config& config) try {
   const std::string folder = etcd_folder(config) + fleet::kRecordsFolder;
-  return insist(config, {folder, io::EtcdRequest::Kind::kList}, kListingTakes, kTryEachMember)
+  return insist(config, {folder, io::EtcdRequest::Kind::kList}, kListingTimeout, kTryEachMember)
       .listing;
 } catch (const Error&) {
   return {};

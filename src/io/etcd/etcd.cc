@@ -313,14 +313,11 @@ Duration Etcd::patience() const {
 }
 
 void Etcd::ask(CallPosition call) {
-  GatewayCall gateway = encode_request(call->request);
-  HttpClient::Post post{call->member->url + gateway.path, {kNeedsLeader}, gateway.body, patience()};
-  if (call->request.kind == Request::Kind::kRecall) {
-    post.headers.clear();
-    post.wants_own_connection = call->request.wants_new_connection;
-    post.timeout = std::min(timeout_, kLongestRecall);
-  }
-  if (!token_.empty()) post.headers.push_back("Authorization: " + token_);
+  const bool recalls = call->request.kind == Request::Kind::kRecall;
+  HttpClient::Post post = post_to(call->member->url, encode_request(call->request),
+                                  recalls ? std::min(timeout_, kLongestRecall) : patience());
+  if (!recalls) post.headers.emplace(post.headers.begin(), kNeedsLeader);
+  post.wants_own_connection = recalls && call->request.wants_new_connection;
   http_.start(post, [this, call, token = token_](const HttpClient::Response& response) {
     if (login_ && token_was_refused(response)) {
       if (token_ == token) token_.clear();
