@@ -252,8 +252,7 @@ void Primary::issue_input(bool may_cut) {
   const bool needs_no_lease =
       is_first && (founding_ || (replica_.settings.pause_when_alone && !session_.record().backup));
   // The output of any batch after a joiner's first cut is the joiner's to release.
-  const bool peer_releases = checkpointer_ && checkpointer_->last_cut() > 0;
-  const bool can_resend = has_lease && (!peer_releases || peer_->has_taken_lease());
+  const bool can_resend = has_lease && (!has_cut() || peer_->has_taken_lease());
   if (owed_batch_ && (can_resend || needs_no_lease)) {
     if ((*owed_batch_ & wire::Batch::kResend) != 0 && !founding_)
       replica_.recent_resets.repeat_from(released_at_);
