@@ -80,6 +80,7 @@ class TenPairs(FleetTest):
 
 class FiftyPairs(FleetTest):
     cores = 1024  # so that it runs first, and alone
+    least_cores = 8
     timeout_s = 600
 
     def test_they_lose_a_tenth_of_their_replicas_and_end_protected(self):

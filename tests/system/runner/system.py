@@ -42,6 +42,8 @@ def _run_apart(tally, test):
     for state in folder.glob("*/lab.json"):
         run([RUN, "lab", "down", str(state.parent)])
     evidence = "" if outcome.passed else outcome.output + _evidence(folder)
+    if not outcome.passed and CORES < test.least_cores:
+        evidence += f"\nThis test needs {test.least_cores} cores, and has {CORES} here.\n"
     bugs = known_bugs.met_in(outcome.output)
     tally.record(test.id(), outcome.passed, outcome.seconds, evidence, bugs)
 

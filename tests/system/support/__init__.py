@@ -45,6 +45,7 @@ def folder_of(test_id):
 
 class SystemTest(unittest.TestCase):
     cores = 6  # how many the runner sets aside for each test of the class
+    least_cores = 1  # on a machine with fewer, a failure says nothing about Abreast
     timeout_s = 240
     usual_s = 10  # roughly, so that the runner can start the long ones first
 
