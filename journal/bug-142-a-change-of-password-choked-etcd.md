@@ -6,7 +6,8 @@ Found by: a tester of this round.
 
 **Cause.** Each agent, replica and warm copy tried the new password twice a second on each member, and logged in anew with the old one as often. etcd hashes each, which takes some 60 ms.
 
-**Fix.** [Upkeep](../src/daemon/loop/upkeep.cc) takes one member's refusal of a password for all, and tries again only after 10 s, doubling to a minute. Once etcd refuses the password in use, it tries at its next look.
+**Fix.** [Upkeep](../src/daemon/loop/upkeep.cc) takes one member's refusal of a password for all, and tries again only after 10 s, doubling to a minute. Once etcd turns away what is in use, it tries at its next look.
+At first only a refused password counted as that, so a tester who revoked the old user's role paused a lone primary for 18 s. With new endpoints it waits only 2 s.
 While the endpoints are unchanged it doesn't log in with the old one at all, since they lead to the same etcd.
 
 **Cost.** A new user that is added to etcd only after the file names it is taken up as much as a minute later.

@@ -150,6 +150,18 @@ class Etcd(UpkeepTest):
         with self.known_bug(142):
             self.assertEqual(seen, {True})
 
+    def test_a_new_user_is_tried_again_as_soon_as_the_old_one_loses_its_role(self):
+        lab = self.start_lab_with_a_login()
+        self.etcdctl(lab, ROOT_USER, "user", "add", "next:another")
+        self.etcdctl(lab, ROOT_USER, "user", "grant-role", "next", "abreast")
+        change_settings(lab, "a", "arbiter", user="next")
+        self.wait_for_advice(lab, "a", "authentication failed")
+        time.sleep(11)  # for the second try, after which the pause is 20 s
+        change = "user passwd next --interactive=false"
+        self.etcdctl(lab, ROOT_USER, *change.split(), given="first")
+        self.etcdctl(lab, ROOT_USER, "user", "revoke-role", "abreast", "abreast")
+        lab.wait_for("the new user", lambda _: "reached by new settings" in lab.log("a"))
+
     def test_a_user_that_may_only_read_is_not_taken_up(self):
         lab = self.start_lab_with_a_login()
         for words in (

@@ -18,6 +18,8 @@ constexpr Duration kLookEvery = 500ms;
 constexpr Duration kEtcdIsGoneAfter = 60s;
 constexpr Duration kFirstPauseAfterRefusal = 10s;
 constexpr Duration kLongestPauseAfterRefusal = 60s;
+// The endpoints in use may fall silent, which can't be told from an overload.
+constexpr Duration kPauseAtNewEndpoints = 2s;
 constexpr Duration kRenewNoticeEvery = 2s;  // that etcd may be built anew once more
 
 }  // namespace
@@ -121,7 +123,8 @@ io::EtcdReply Upkeep::try_out(const io::EtcdAccess& access, const std::string& k
   if (reply.is_bad_password) {
     const Duration pause = refusal_ ? std::min(2 * refusal_->pause, kLongestPauseAfterRefusal)
                                     : kFirstPauseAfterRefusal;
-    refusal_ = {access, error, pause, Clock::now() + pause};
+    const bool moves = access.endpoints != in_use_.etcd.endpoints;
+    refusal_ = {access, error, pause, Clock::now() + (moves ? kPauseAtNewEndpoints : pause)};
   }
   throw Error(error);
 }

@@ -297,7 +297,6 @@ void Etcd::log_in(CallPosition call) {
       {call->member->url + login_->path, {kNeedsLeader}, login_->body, timeout_ + kLoginAllowance},
       [this, call](const HttpClient::Response& response) {
         std::optional<std::string> token = decode_token(response.body);
-        if (token || password_was_refused(response)) is_locked_out_ = !token;
         if (response.status != kSuccess || !token) return fail(call, response);
         token_ = *token;
         call->logged_in = true;
@@ -342,7 +341,11 @@ void Etcd::finish(CallPosition call, Reply reply) {
     reply = {.error = "it is of another cluster than the one that most endpoints were last of"};
   const bool failed = reply.outcome == Reply::Outcome::kUnknown;
   // A member that can't write may still recall.
-  if (call->request.kind != Request::Kind::kRecall) note_health(*call->member, failed);
+  if (call->request.kind != Request::Kind::kRecall) {
+    note_health(*call->member, failed);
+    const bool timed_out = !reply.is_complaint && Clock::now() >= call->started_at + timeout_;
+    if (!failed || !timed_out) is_locked_out_ = failed;
+  }
   if (failed) reply.error = call->member->url + ": " + reply.error;
   if (const Time now = Clock::now(); !failed && !call->logged_in) {
     if (now > call->started_at + timeout_ / 2) slow_at_ = now;

@@ -55,7 +55,8 @@ class Etcd {
   std::vector<Finished> wait();
   void interrupt() { http_.interrupt(); }
 
-  // For any thread: etcd has refused the password that is in use, and taken no login since.
+  // For any thread: the last request was turned away, for whatever reason. One that merely timed
+  // out doesn't count, since further logins would only add to etcd's load.
   bool is_locked_out() const { return is_locked_out_; }
 
  private:
