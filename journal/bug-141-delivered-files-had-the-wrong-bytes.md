@@ -11,7 +11,7 @@
 **The cause.** The server's changes never reach the disk, so there a removed file keeps its name, and the image must judge what other programs mean by what they do to it. It did so only for removals, and took
 any file at a changed one's path for that one.
 
-**The fix.** An open file is copied into the image before it loses its last name. That copy follows what is added to the disk's file, and nothing else. A changed file's other links know it by its signature. A file's time of birth is compared too.
+**The fix.** An open file of up to 16 MiB is copied into the image before it loses its last name. That copy follows what is added to the disk's file, and nothing else. A changed file's other links know it by its signature. A file's time of birth is compared too.
 
 [Each lookup](../src/guest/filesystem/tree.h) now also asks whether the disk has moved on from an entry that holds nothing of the server's. An unchanged copy gives way to a later file. While it is open the server may yet write to it,
 so then only a primary that has itself seen the file replaced lets it go. A folder of the server's own shows the disk's too, once another program has made that and put something there.
@@ -22,6 +22,9 @@ And a folder that the server had removed and made anew showed no deliveries.
 **Open.** The image knows folders by their paths. If another program renames one, the files that the server has removed from it are back, and a descriptor of it leads to whatever has its old path. To follow it, each machine would have to know
 its own folder's number, also one that joins later. A folder in which the server has made a file outlasts its removal from the disk, on purpose: a cleaner can't see that it is in use.
 `Spool.ARemovedJobStaysRemovedWhenAnotherProgramRenamesItsFolder` is expected to fail.
+
+A larger open file that the server removes still shows what is written to its name, unless it has a spare copy by then. That is named as a refusal. Copying it first was tried, and stopped a server for 2 to 8 s at 800 MiB.
+`ALargeOpenJobIsRemovedAtOnceAndWritingToItsNameIsNamed` is expected to fail.
 
 **The cost.** Removing an open file of the disk's takes as long as copying it, and it counts towards `files_mib` until it is closed. A next job that is written in place, and begins with all of the last one's bytes, is taken for an addition to that. One or two more calls for each folder or unchanged copy on a path,
 and for each removal. A folder of the server's own that shows the disk's can't be renamed, which is named as a refusal.

@@ -697,6 +697,17 @@ TEST_F(Spool, AnUploadThatIsRemovedWhileOpenStillGetsItsEnd) {
   EXPECT_EQ(contents_of("upload"), "another, and longer\n");
 }
 
+TEST_F(Spool, ALargeOpenJobIsRemovedAtOnceAndWritingToItsNameIsNamed) {
+  put("job", "first" + letters(20 << 20));
+  await_answer(client(), "open job", "ok\n");
+  await_answer(client(), "remove job", "ok\n");
+  EXPECT_EQ(session_.guest.process().gauges()[Limit::kFiles].used, 0U);
+  put("job", "other");
+  const std::string read = client().ask("read 5");
+  EXPECT_THAT(session_.guest.log(), HasSubstr("shows what is written to its name"));
+  support::known_bug(141, [&] { EXPECT_EQ(read, "first\n"); });
+}
+
 TEST_F(Spool, AStoreThroughAMappingCountsAsAChange) {
   put("balance", "000");
   client().ask("map balance");

@@ -95,8 +95,10 @@ long remove(Place& place) {
 
 // Does the long part of what give_name() does to an open file that loses its last name.
 HeldNode prepare_loss_of_name(const Place& place) {
-  return place.node != nullptr && place.node->is_open_by_last_disk_name() ? copy_ahead(place)
-                                                                          : nullptr;
+  return place.node != nullptr && place.node->size() <= Node::kMaxBytesCopiedAtRemoval &&
+                 place.node->is_open_by_last_disk_name()
+             ? copy_ahead(place)
+             : nullptr;
 }
 
 // If this fails, the caller erases what it has made.

@@ -264,7 +264,8 @@ bool DiskOrigin::is_open_here() const {
 bool DiskOrigin::is_replaced() const {
   if (!is_open_here()) return false;
   struct stat status {};
-  return was_removed_ || kernel(SYS_lstat, path_.for_kernel(), &status) != 0 ||
+  return (was_removed_ && node_.has_whole_copy()) ||
+         kernel(SYS_lstat, path_.for_kernel(), &status) != 0 ||
          (!is_open_at(*find_open(key_), status) && !stands_for(status));
 }
 
@@ -306,6 +307,8 @@ void DiskOrigin::notice_rewriting() {
     is_another_now_ = true;
     return;
   }
+  if (was_removed_ && !node_.has_whole_copy())
+    refuse("read", "a large removed file that is still open shows what is written to its name", 0);
   translate_owner(status);
   node_.refresh(status);
   if (!may_be_added_to) node_.drop_copy();
@@ -424,7 +427,7 @@ void DiskOrigin::supersede() {
 
 OpenedFile* DiskOrigin::look_for_own_copy() const {
   if (is_open_here()) return find_open(key_);
-  if (has_lost_path && node_.has_whole_copy()) return nullptr;
+  if ((has_lost_path || was_removed_) && node_.has_whole_copy()) return nullptr;
   struct stat status {};
   Digest found{};
   const long fd = open_and_sign(path_.for_kernel(), status, found);

@@ -94,7 +94,7 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   // The server has `change` more descriptions of it open.
   void count_open(int change);
   // See Node::outlast_name().
-  void note_removal() { was_removed_ = has_lost_path = true; }
+  void note_removal() { was_removed_ = true; }
   bool was_removed() const { return was_removed_; }
   // The image now has the file, so the disk's copy gives it only names.
   void supersede();

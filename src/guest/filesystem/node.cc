@@ -103,6 +103,7 @@ bool Node::copy_has_block_at(int64_t offset) {
 
 bool Node::add_to_copy() {
   const size_t before = contents_.size();
+  const bool must_stay_whole = origin_->was_removed() && has_whole_copy();
   const int64_t last_block = std::max(*copied_to_ - std::ssize(machine().file_block), 0L);
   // One that is cheap to copy afresh is, since that leaves no doubt.
   if ((rescue::is_cheap(size()) && !origin_->was_removed()) ||
@@ -114,7 +115,7 @@ bool Node::add_to_copy() {
   }
   contents_.allocate(before, size());
   checked_to_ = 0;
-  return copy_more(origin_->was_removed() ? INT64_MAX : LongCall::kStepBytes) >= 0;
+  return copy_more(must_stay_whole ? INT64_MAX : LongCall::kStepBytes) >= 0;
 }
 
 long Node::check_more(int64_t most) {
@@ -149,8 +150,10 @@ long Node::copy_into_image(bool emptied) {
 
 void Node::outlast_name() {
   look_at_disk();
-  if (!has_whole_copy() && begin_copy(Copy::kToBeTheFile) == 0) copy_more(INT64_MAX);
-  contents_.set_spare(false);
+  if (size() <= kMaxBytesCopiedAtRemoval && !has_whole_copy() &&
+      begin_copy(Copy::kToBeTheFile) == 0)
+    copy_more(INT64_MAX);
+  if (has_whole_copy()) contents_.set_spare(false);
   origin_->note_removal();
 }
 

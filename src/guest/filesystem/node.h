@@ -65,6 +65,8 @@ class Node : public heap::Allocated {
   void remove_disk_name();
   // For an open file that the server removes. It gets a whole copy, which from then on is only
   // added to: any other writing at its old name is taken for the making of another file.
+  // The server doesn't wait for the copy of a larger one, which has at most a spare one.
+  static constexpr int64_t kMaxBytesCopiedAtRemoval = 16 << 20;
   void outlast_name();
   bool is_open_by_last_disk_name() const {
     return is_on_disk() && disk_names_ == 1 && origin_->open_link.is_linked();
