@@ -31,9 +31,11 @@ And a primary that lost 30% dropped its sound backup in 1 of 6, since some of it
 Now each replica [bounces 32 pings off the other](../src/protocol/egress/cross_check.h), across the clients' network, as soon as that is overdue. If any are lost, one of the two cards is at fault, and the primary's pings of the gateway say which.
 If one of those is lost too, the primary is sick. If none is, it tells the backup by ARP that it is well, and the backup is then doubtful or sick. A primary that is dead says nothing, and one that is only cut off from the link and etcd bounces every ping, so neither takeover is any later.
 On crowded cores the sound machine then stayed in 59 of 60 tries. In the other a lossy primary was only doubtful, as it was at first, and its wait ended before that of a backup which had lately paused.
+A lossy backup still won 2 of 72 tries, in which the primary had lost a ping of its own: by all signs one that the end of its lease had overtaken. So it sends none in the lease's last tenth, and the backup then won none of 72.
+A lossy primary still passed its four quick pings in 1 of 9 tries, so it sends about 13 once a card is known to lose IP.
 A first version went on probing the gateway after its lease had ended, which the tests of silence caught.
 
-Only a gateway that answers pings can tell: without one, each card's loss looks the same from both machines. If it limits them so tightly that it drops one of the primary's five quick ones, a lossy backup's fault passes for the primary's.
+Only a gateway that answers pings can tell: without one, each card's loss looks the same from both machines. If it limits them so tightly that it drops one of those 13, a lossy backup's fault passes for the primary's.
 On an overlay ARP travels in IP, so the ordinary probes show such loss.
 
 That costs 128 small frames for each silence of half a timeout, and an ARP probe to the backup, from no address, every 30 ms for up to 0.6 s after the primary's lease has ended. If the machines may send each other ARP but no pings, a takeover from a primary that lives and can't reach etcd is up to 0.6 s later.

@@ -128,6 +128,9 @@ inline constexpr int kProbesInTimeout = 48;
 inline constexpr int kPingsInTimeout = 8;
 // They pass another thread, which may take this part of that time on a busy machine.
 inline constexpr int kPingsLeaveInOneIn = 10;
+// If one of the two cards is known to lose IP, the pings must show whether it is the primary's. One
+// that loses 30% each way passes them all about once in 5,000 times.
+inline constexpr int kPingsInTimeoutOfLoss = 36;
 // Both replicas check their cards for this long after clients last waited for the link or the
 // network, or either missed probes, since the delays that loss causes come and go.
 inline constexpr Duration kCardsAreCheckedFor = 250ms;

@@ -236,7 +236,11 @@ Duration Triage::probe_interval() const {
 // A gateway may police pings, and the backup sends no more than usual. So the primary must not make
 // the loss that it then holds against itself.
 Duration Triage::ping_interval(bool has_lost_one) const {
-  if (probe_interval() != Duration::max()) return settings_.peer_timeout / tuning::kPingsInTimeout;
+  if (probe_interval() != Duration::max()) {
+    const bool a_card_loses = cross_check_.has_lost_some(in_touch_at_);
+    return settings_.peer_timeout /
+           (a_card_loses ? tuning::kPingsInTimeoutOfLoss : tuning::kPingsInTimeout);
+  }
   return has_lost_one && doubts_cards() ? tuning::kPingInDoubtEvery : Duration::max();
 }
 

@@ -407,6 +407,17 @@ TEST_F(OnOneEthernet, OrLosesOnlySomeSoThatItsFirstQuickPingPasses) {
   EXPECT_EQ(winner_within(75ms), "B");
 }
 
+TEST_F(OnOneEthernet, OrSoLittleThatAFewPingsWouldAllPass) {
+  a().arbiter_cut = false;
+  a().neighbours_ip_lost_percent = 20;
+  cut_link();
+  pair.run(60ms);
+  a().pings_lost_percent = 100;
+  pair.run(4ms);
+  a().pings_lost_percent = 0;
+  EXPECT_EQ(winner_within(75ms), "B");
+}
+
 TEST_F(OnOneEthernet, PingThatTheLeaseWouldOvertakeIsNotHeldAgainstThePrimary) {
   a().neighbours_ip_lost_percent = 20;
   a().sending_takes = 9ms;
