@@ -40,3 +40,7 @@ On an overlay ARP travels in IP, so the ordinary probes show such loss.
 
 That costs 128 small frames for each silence of half a timeout, and an ARP probe to the backup, from no address, every 30 ms for up to 0.6 s after the primary's lease has ended. If the machines may send each other ARP but no pings, a takeover from a primary that lives and can't reach etcd is up to 0.6 s later.
 The tests of `OnOneEthernet` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc) and `sim_catches_backups_ip_untested` show it.
+
+**Open.** With all of that, a primary that lost 30% of its IP still dropped its sound backup in 1 of 48 tries on crowded cores. That try was not traced, but one way is known.
+If the backup bounces none of its pings in time, a primary that loses only some of the gateway's sees just what one does whose backup is dead and whose gateway limits pings. To doubt that one too was tried above, and cost sound primaries their place.
+`EvenIfNoneOfItsPingsIsBounced` is expected to fail. In those tries clients mostly waited up to 4 s for such loss to be found, and once 22 s: see [bug 66](bug-66-a-lossy-backup-went-on-sending.md).

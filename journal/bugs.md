@@ -13,7 +13,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 6 | [A deadlock on the primary alone was copied over its healthy twin](bug-06-a-deadlock-was-copied-over-the-healthy-twin.md) | **open**, wholly or in part |
 | 7 | [A healthy backup was dropped for a false alarm, again and again](bug-07-false-alarms-cost-the-backup-again-and-again.md) | **open**, wholly or in part |
 | 8 | [A backup whose network card failed replaced its healthy primary](bug-08-a-backup-whose-card-failed-took-over.md) | fixed |
-| 9 | [A primary whose network passed ARP but not IP never yielded](bug-09-a-primary-whose-ip-was-filtered-stayed.md) | fixed |
+| 9 | [A primary whose network passed ARP but not IP never yielded](bug-09-a-primary-whose-ip-was-filtered-stayed.md) | **open**, wholly or in part |
 | 10 | [In periodic mode a primary whose guest crawled never yielded](bug-10-a-crawling-primary-stayed-in-periodic-mode.md) | fixed |
 | 11 | [The watchdog killed the last replica](bug-11-the-watchdog-killed-the-last-replica.md) | fixed |
 | 12 | [An unrelated package kept every backup out](bug-12-an-unrelated-package-kept-every-backup-out.md) | fixed |

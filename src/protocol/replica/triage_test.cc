@@ -418,6 +418,15 @@ TEST_F(OnOneEthernet, OrSoLittleThatAFewPingsWouldAllPass) {
   EXPECT_EQ(winner_within(75ms), "B");
 }
 
+TEST_F(OnOneEthernet, EvenIfNoneOfItsPingsIsBounced) {
+  a().arbiter_cut = false;
+  a().neighbours_ip_lost_percent = 100;
+  cut_link();
+  pair.run(65ms);
+  a().pings_lost_percent = 100;
+  support::known_bug(9, [&] { EXPECT_EQ(winner_within(75ms), "B"); });
+}
+
 TEST_F(OnOneEthernet, PingThatTheLeaseWouldOvertakeIsNotHeldAgainstThePrimary) {
   a().neighbours_ip_lost_percent = 20;
   a().sending_takes = 9ms;
