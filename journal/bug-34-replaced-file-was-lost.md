@@ -36,8 +36,8 @@ That left `EIO` in two corners. A small file got no copy, or lost it, while `fil
 the server was given a large file that had no room. That is now copied all the same, as far as `guest.memory_mib` has room, and otherwise `open` fails with `ENOMEM`, and is named.
 
 The wait for a copy also had healthy primaries replaced, in lockstep. The twin lacks the file, so its call fails at once, and it answers. The primary then looked [hung](bug-06-a-deadlock-was-copied-over-the-healthy-twin.md) in two ways.
-If the call was a worker's, it had left a client waiting. If another thread wanted a mutex that the caller held, it was held at a cut, where the call can't end, and so was "stuck". Each batch's report now says whether a call is paused, and
-neither sign counts meanwhile. Threads that compute, and deadlocks, still do. The copy also asked the disk for the next hole at every 64 KiB, which on tmpfs searches all the rest of the file. It now asks once. And it keeps to the pace of the checkpoints in lockstep too, since all of it must cross the link.
+If the call was a worker's, it had left a client waiting. If another thread wanted a mutex that the caller held, it was held at a cut, where the call can't end, and so was "stuck". Each batch's report now says whether a call has paused in readying a disk's file, and
+neither sign counts meanwhile. At first any long call did that, and a tester had a real hang copied beside a thread that only read. Threads that compute, and deadlocks, still do. The copy also asked the disk for the next hole at every 64 KiB, which on tmpfs searches all the rest of the file. It now asks once. And it keeps to the pace of the checkpoints in lockstep too, since all of it must cross the link.
 
 **Open.** The wait for a whole copy stops a server with one thread for as long as the link takes to carry the file. Until then only the primary has the bytes, so a server that was given the file sooner would either have
 no backup or get `EIO` after a failover. `Paired.TheServerDoesNotWaitLongForOneThatTheBackupLacks` is expected to fail.
@@ -48,7 +48,7 @@ Three calls for each open file before a cut, and at most a twentieth of the gues
 the disk. Up to a quarter of `files_mib` more in the image, on top of that limit, and a slow download crosses the link once more. A first version copied every file of up to 8 MiB at once, and a tester's periodic
 nginx then served a fifth as many short ranges of such files. Now it served 734 in 10 s, against 952 at 2c098f5, in one run of each. A periodic
 backup's guest wakes at each checkpoint. A replaced file counts towards `files_mib` until it is closed. If it doesn't fit, that is named as a refusal,
-and no backup can join. A thread that hangs on the primary alone, other than by computing or in a deadlock, is copied over its twin by a checkpoint that finds a call paused.
+and no backup can join. A thread that hangs on the primary alone, other than by computing or in a deadlock, is copied over its twin by a checkpoint that finds another in such a call.
 
 **The test.** `Files.AnOpenFileThatIsReplacedOrRemovedCanBeReadOnTheNextMachine`, `ALargeOpenFileThatIsRemovedIsCopiedInBetweenCuts`,
 `AnOpenFileIsReadOnWhateverTheNextMachinesDiskHas`, `ABackupKeepsOpenAFileThatWasOpenedAfterItsFirstCut`, the three named `ABackupThatStandsBy...`,

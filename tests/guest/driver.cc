@@ -114,6 +114,7 @@ void Driver::read_until(wire::RecordKind last, Output& output) {
       ABREAST_CHECK(consumed.batch == batch_);
       next_timer_ns_ = consumed.next_timer_ns;
       runaway_threads_ = consumed.runaway_threads;
+      has_paused_call_ = consumed.has_paused_call != 0;
       has_inner_waits_ = consumed.has_inner_waits != 0;
       return;
     }

@@ -68,6 +68,7 @@ class Driver {
   uint64_t last_batch() const { return batch_; }
   int runaway_threads() const { return runaway_threads_; }
   bool has_inner_waits() const { return has_inner_waits_; }
+  bool has_paused_call() const { return has_paused_call_; }
   std::string log() const;
 
  private:
@@ -86,6 +87,7 @@ class Driver {
   uint64_t batch_ = 0;
   int runaway_threads_ = 0;
   bool has_inner_waits_ = false;
+  bool has_paused_call_ = false;
   int64_t now_ns_ = kFirstStampNs;
   int64_t next_timer_ns_ = kFirstStampNs;
 };

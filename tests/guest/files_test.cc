@@ -1930,6 +1930,16 @@ TEST_F(Files, AnOpenFolderHasTheTimeOfItsLatestChange) {
   EXPECT_NE(session.client.ask("stamp"), before);
 }
 
+TEST_F(LongCallOnMemory, ExcusesNoHangAsTheOpeningOfAFileDoes) {
+  put("cards", letters(40 << 20));
+  Session session(in_folder());
+  ASSERT_TRUE(outlasts_batches(session.client, "read"));
+  EXPECT_FALSE(session.guest.has_paused_call());
+  Session other(in_folder());
+  ASSERT_EQ(other.client.ask("open cards"), "");
+  EXPECT_TRUE(other.guest.has_paused_call());
+}
+
 TEST_F(Files, NothingCopiesAFileInTheBackgroundWhileALongCallWaitsForACut) {
   put("cards", letters(40 << 20));
   Session session(in_folder());

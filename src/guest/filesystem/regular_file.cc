@@ -16,6 +16,7 @@
 #include "guest/filesystem/devices.h"
 #include "guest/filesystem/rescue.h"
 #include "guest/filesystem/stored_file.h"
+#include "guest/threads/inner_waits.h"
 #include "guest/threads/long_call.h"
 
 namespace abreast::guest {
@@ -90,6 +91,7 @@ template <typename Step>
 HeldNode prepare(const Place& place, bool twin_copies_too, Step step) {
   HeldNode node;
   if (hold_disk_file(place, node) != 0) return nullptr;
+  const inner_waits::PausedCall paused;
   node->origin().count_open(1);
   for (LongCall call; node->is_on_disk();) {
     const int64_t bytes = step(*node);

@@ -15,7 +15,8 @@ inline size_t wait_count = 0;
 inline size_t deaf_thread_count = 0;  // of all threads, those whose wait no client can end
 inline size_t paused_call_count = 0;
 
-// For as long as the runtime itself puts a call off: see wire::Consumed::has_paused_call.
+// For as long as a call readies a file of the disk's, which the twin may lack: see
+// wire::Consumed::has_paused_call. Other long calls are alike in twins, and excuse nothing.
 struct PausedCall {
   PausedCall() { ++paused_call_count; }
   ~PausedCall() { --paused_call_count; }

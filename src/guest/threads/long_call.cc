@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "guest/threads/inner_waits.h"
-
 namespace abreast::guest {
 namespace {
 
@@ -28,7 +26,6 @@ void await_cut() {
 }  // namespace
 
 void pause_call_for(int64_t duration_ns) {
-  const inner_waits::PausedCall paused;
   // Like a client, the pair is outside the server, so this is no sign of a hang.
   if (suspend_until(after(duration_ns), Awaited::kClients) == Woken::kBySignal)
     wait_for_next_batch();

@@ -369,7 +369,6 @@ void pause_glancing() {
 }
 
 void wait_for_next_batch() {
-  const inner_waits::PausedCall paused;
   if (patience_ticks() != UINT32_MAX) defer_running_thread();
 }
 

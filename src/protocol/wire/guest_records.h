@@ -187,7 +187,7 @@ struct Consumed {
   // A thread that serves clients is waiting for something else, or has lately answered when another
   // thread had woken it. Only then may an answer that is missing be a hang.
   uint8_t has_inner_waits = 0;
-  // A thread is in a call that takes many batches, such as the opening of a file that the backup
+  // A thread has paused in readying a file of the disk's, as when it opens one that the backup
   // lacks. Its twin's may be over, so neither a missing answer nor a wait for a mutex shows a hang.
   uint8_t has_paused_call = 0;
   uint8_t unused[2] = {};
