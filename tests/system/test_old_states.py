@@ -1,5 +1,6 @@
 """Neither a member of etcd that has gone astray nor an operator's command brings back an old state."""
 
+import json
 import os
 import shutil
 import time
@@ -198,6 +199,24 @@ class Members(CounterTest):
         lab.fault("resume")
         self.wait_record_lost(lab, stale)
         self.assertFalse(lab.status()["serving"])
+
+    def test_but_a_spare_takes_its_notice_back_if_the_earlier_record_is_in_use(self):
+        lab = self.start_lab(pairs=1, spares=1)
+        [spare], primary = lab.status()["spares"], lab.status()["primary"]
+        its = Path(lab.layout.state_folder(primary), "records", "pair1")
+        lab.wait_for("the disk", lambda _: its.exists())
+        lab.stop(spare)
+        # As after a revival that knew nothing of this machine's last epoch.
+        later = json.loads(its.read_text()) | {"epoch": 9, "backup": None}
+        later["primary"]["name"] = spare
+        kept = Path(lab.layout.state_folder(spare), "records", "pair1")
+        kept.parent.mkdir(parents=True, exist_ok=True)
+        kept.write_text(json.dumps(later))
+        lab.fault("restart")
+        lab.wait_for("its second thought", lambda _: "taken back" in lab.log(spare), 30)
+        before = lab.wait_protected()
+        lab.fault("kill pair1:primary,arbiter-leader")
+        self.assertEqual(lab.wait_new_epoch(before, 20)["primary"], before["backup"])
 
     def restore_by_etcdctl_while_the_backup_sleeps(self, extra_sleep_s):
         lab, client = self.start_counter()
