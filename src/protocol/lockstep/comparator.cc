@@ -152,9 +152,8 @@ void Comparator::release(Time now) {
   release_drawn_repeats();
   // Room may come one frame at a time, so the strangers' turn is kept until there is some.
   auto has_room = [&] {
-    if (!outlet_.has_room()) return false;
-    if (!std::exchange(is_strangers_turn_, false)) return true;
-    release_to_a_stranger(now);
+    for (; strangers_frames_ > 0 && outlet_.has_room(); --strangers_frames_)
+      release_to_a_stranger(now);
     return outlet_.has_room();
   };
   ready_.serve(now, has_room, [&](Slot& slot) {
@@ -162,12 +161,12 @@ void Comparator::release(Time now) {
     update(slot, [&](Connection&) { frames = release_one(slot, now); });
     release_drawn_repeats();
     stray_resets_.release_repeats(outlet_);
-    is_strangers_turn_ = has_output_for_strangers();
+    strangers_frames_ = has_output_for_strangers() ? frames : 0;
     return frames;
   });
   stray_resets_.release_repeats(outlet_);
   while (ready_.empty() && has_output_for_strangers() && outlet_.has_room()) {
-    is_strangers_turn_ = false;
+    strangers_frames_ = 0;
     release_to_a_stranger(now);
   }
 }

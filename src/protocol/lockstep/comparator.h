@@ -184,11 +184,11 @@ class Comparator {
   ReleaseQueue<Slot> ready_;
   std::deque<DrawnRepeat> drawn_;
   // Anybody can draw a SYN-ACK or a stray RST. So of a full outlet, strangers get one frame for
-  // each turn of the connections in `ready_`, and whatever those leave.
+  // each frame of the connections in `ready_`, and whatever those leave.
   FairQueue<Slot*> syn_acks_;  // first ones, and only if the outlet was full
   FairQueue<Report> repeated_syn_acks_;
-  bool is_strangers_turn_ = false;
-  bool is_resets_turn_ = false;  // within that
+  size_t strangers_frames_ = 0;  // that they are owed for the last turn
+  bool is_resets_turn_ = false;  // within those
   std::vector<Unsettled> unsettled_;
   std::array<std::deque<Expectation>, 2> expected_of_;
   std::array<std::vector<Slot*>, 2> with_unsent_;  // at some time in each side's present batch

@@ -133,6 +133,23 @@ TEST_F(FloodedComparator, NorDoAnswersKeepADialOut) {
   EXPECT_LE(frames_before(nth_flow(200).tuple), 1);
 }
 
+TEST_F(FloodedComparator, DialsGetAsManyFramesAsADownloadsTurnTook) {
+  const std::string segment(1460, 'x');
+  twins.set_room(true);
+  const Flow second = twins.open(nth_flow(1));
+  twins.set_room(false);
+  for (int64_t each = 0; each < 20; ++each)
+    twins.both_send(flow, {.at = each * 1460 + 1, .text = segment});
+  twins.release();
+  twins.both_send(flow, {.at = 20 * 1460 + 1, .text = segment});
+  twins.release();
+  for (int64_t each = 0; each < 20; ++each)
+    twins.both_send(second, {.at = each * 1460, .text = segment});
+  for (uint32_t number = 2; number < 22; ++number) twins.both_send(nth_flow(number), kSynAck);
+  twins.set_room_for(42);
+  EXPECT_EQ(std::ranges::count(twins.release(), "SYN"), 20);
+}
+
 TEST_F(FloodedComparator, OneAddressesStrayResetsDelayNoOthers) {
   for (int each = 0; each < 5000; ++each) {
     for (Side side : {kPrimary, kBackup}) send_stray_reset(side);
