@@ -118,7 +118,9 @@ void ScriptedEnvironment::send_frame(Bytes frame, uint32_t /*flow*/) {
 // The last byte of a machine's MAC address is its name.
 void ScriptedEnvironment::pass_to_neighbour(Bytes frame) {
   const wire::Frame sent = wire::parse_frame(frame).value();
-  if (!is_neighbour || peer_ == nullptr || sent.destination.back() != peer_->name_) return;
+  if (!is_neighbour || peer_ == nullptr ||
+      sent.destination.back() != static_cast<uint8_t>(peer_->name_))
+    return;
   if (sent.type == wire::kEtherTypeArp || random_() % 100 >= peer_->neighbours_ip_lost_percent)
     peer_->frames_in.emplace_back(frame.begin(), frame.end());
 }
