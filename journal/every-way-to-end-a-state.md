@@ -28,7 +28,7 @@ exception, kill and change to spare, in `abreast`, a fleet's agent and the unit.
 | where | when | can it be the only copy? |
 |---|---|---|
 | `Node::may_end` | SIGTERM, [SIGINT](bug-17-ctrl-c-ended-the-last-replica.md), or [the death of its agent](bug-18-a-fleets-agent-took-the-last-replica-with-it.md). | Only in `solo` mode, which promises no backup. Any other waits until it is a spare. |
-| † `Node::is_dispensable` | SIGTERM, to a replica that knows that the service has gone on from another state. | It is the only copy of a history that has been given up. Its status says so beforehand. |
+| † `Node::is_dispensable` | SIGTERM, to a replica to which etcd shows that the service has gone on from another state. | It is the only copy of a history that has been given up. Its status says so beforehand. |
 | `Loop::answer` | A fleet's agent orders it to leave. | No: only a spare obeys. |
 | `Watchdog` | [Its main loop is stuck.](bug-11-the-watchdog-killed-the-last-replica.md) | No: only a spare, or a replica that a later epoch's record leaves out. |
 | `Primary::on_guest_lost` | A lone primary's guest is lost. | The state has gone already. |

@@ -560,6 +560,17 @@ TEST_F(LostRecordTest, ReplicaThatWasStartedAfreshWithoutEndsWhenAsked) {
   EXPECT_TRUE(a().node().may_end());
 }
 
+TEST_F(LostRecordTest, StaleReplicaThatHasTheLastStateStaysWhenAskedToEnd) {
+  pair.arbiter = leave_behind(b());
+  pair.restart('A');
+  pair.run(1s);
+  b().frozen = false;
+  ASSERT_FALSE(serves_within('B', 2s));
+  b().node().leave();
+  EXPECT_FALSE(b().node().may_end());
+  EXPECT_THAT(b().status().note, HasSubstr("SIGKILL"));
+}
+
 TEST_F(LostRecordTest, ReplicaThatMayHaveTheLatestStateStaysAndNamesTheSignalThatEndsIt) {
   leave_behind(b());
   pair.arbiter.write({.lineage = 5, .epoch = 1, .primary = {"B"}});

@@ -168,8 +168,11 @@ std::optional<std::string> Node::request_switchover(bool confirmed) {
 
 bool Node::is_dispensable() const {
   const std::optional<ArbiterSession>& session = replica_.session;
-  return role_->may_end() || (session && session->trust() == ArbiterSession::Trust::kForeign &&
-                              session->is_superseded());
+  if (role_->may_end()) return true;
+  if (!session || session->trust() != ArbiterSession::Trust::kForeign) return false;
+  // A later record that the arbiter lacks may have outlived its state, and then this is the last.
+  const std::optional<Record> found = session->found();
+  return session->is_superseded() && found && found->is_later_than(session->record());
 }
 
 void Node::leave() {
