@@ -14,7 +14,7 @@ and holds all of the copy to it once the file has been still for a second. A fil
 A renamed file has a copy too, but goes on following the disk until it has no name left.
 
 **The cost.** A growing file's copy may take an eighth of `files_mib`, and is read again after each pause in the writing. If a program changes the middle of a file as it adds to it, and leaves both ends alone, a machine that
-takes over before such a pause reads the older middle until its own copy changes. Opening a large file that is rewritten without rest costs the backup.
+takes over before such a pause reads the older middle until its own copy is as long. Opening a large file that is rewritten without rest costs the backup.
 
 **The test.** Those of `Feed` in `tests/guest/files_test.cc`.
 

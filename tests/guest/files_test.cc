@@ -697,6 +697,16 @@ TEST_F(Spool, AnUploadThatIsRemovedWhileOpenStillGetsItsEnd) {
   EXPECT_EQ(contents_of("upload"), "another, and longer\n");
 }
 
+TEST_F(Spool, MuchThatIsAddedToARemovedUploadIsNotCopiedAtOneGo) {
+  put("upload", "head");
+  client().ask("open upload");
+  EXPECT_EQ(client().ask("remove upload"), "ok\n");
+  const uint64_t before = session_.guest.process().resident_bytes();
+  std::ofstream(folder_ / "upload", std::ios::app) << letters(40 << 20);
+  EXPECT_EQ(client().ask("read 4"), "head\n");
+  EXPECT_LT(session_.guest.process().resident_bytes(), before + (20 << 20));
+}
+
 TEST_F(Spool, ALargeOpenJobIsRemovedAtOnceAndWritingToItsNameIsNamed) {
   put("job", "first" + letters(20 << 20));
   await_answer(client(), "open job", "ok\n");
@@ -1594,6 +1604,16 @@ TEST_F(Feed, ThatIsChangedInTheMiddleAsItGrowsIsReadAsItIsNow) {
   EXPECT_EQ(read_at(kBytes / 2), "different\n");
   client().wait(3s);
   take_over();
+  EXPECT_EQ(read_at(kBytes / 2), "different\n");
+}
+
+TEST_F(Feed, NorAsItWasAfterAFailoverToAMachineThatHasItAsItIs) {
+  ASSERT_EQ(open("feed", "other"), "ok\n");
+  overwrite(kBytes / 2, "different");
+  add("more");
+  EXPECT_EQ(read_at(kBytes / 2), "different\n");
+  stand_by(*session_, twin_);
+  fail_over(*session_, twin_);
   EXPECT_EQ(read_at(kBytes / 2), "different\n");
 }
 

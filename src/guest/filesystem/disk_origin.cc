@@ -293,7 +293,11 @@ void DiskOrigin::notice_rewriting() {
     followed_ = version_in(status);  // it has been renamed
   }
   copy->version = version_in(status);
-  if (copy->state == State::kSetAside && !node_.has_whole_copy()) copy->state = State::kRewritten;
+  // A copy that rests on a guess is worth less than a file that has caught up with it.
+  if (copy->state == State::kSetAside &&
+      (!node_.has_whole_copy() || (node_.has_unchecked_copy() && status.st_size >= size_))) {
+    copy->state = State::kRewritten;
+  }
   if (copy->state != State::kRewritten || followed_ == copy->version) return;
   followed_ = copy->version;
   blocks_.clear();

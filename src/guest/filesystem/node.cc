@@ -103,7 +103,8 @@ bool Node::copy_has_block_at(int64_t offset) {
 
 bool Node::add_to_copy() {
   const size_t before = contents_.size();
-  const bool must_stay_whole = origin_->was_removed() && has_whole_copy();
+  const bool must_stay_whole =
+      origin_->was_removed() && has_whole_copy() && size() - before <= kMaxBytesCopiedAtRemoval;
   const int64_t last_block = std::max(*copied_to_ - std::ssize(machine().file_block), 0L);
   // One that is cheap to copy afresh is, since that leaves no doubt.
   if ((rescue::is_cheap(size()) && !origin_->was_removed()) ||

@@ -54,6 +54,8 @@ class Node : public heap::Allocated {
   // does a step of that, and returns how many bytes.
   bool has_doubtful_copy() const { return checked_to_ < size() && origin_->is_followed_here(); }
   long check_more(int64_t most);
+  // The same on any machine.
+  bool has_unchecked_copy() const { return checked_to_ < size(); }
   bool has_begun_copy() const { return copied_to_.has_value(); }
   bool has_whole_copy() const { return copied_to_ >= static_cast<int64_t>(contents_.size()); }
   // For a whole copy of a file that has lost its name on the disk. The copy is then the file.
