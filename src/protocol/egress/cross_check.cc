@@ -71,6 +71,10 @@ bool CrossCheck::has_lost_some(Time silent_since) const {
   return pinged_at_ > silent_since && unanswered_ > 0 && unanswered_ < kPingsInBurst;
 }
 
+bool CrossCheck::has_lost_all(Time silent_since) const {
+  return pinged_at_ > silent_since && unanswered_ == kPingsInBurst;
+}
+
 // One that could send none has no evidence either.
 int CrossCheck::pings_lost(Time silent_since) const {
   if (partner_vouched_at_ <= silent_since ||

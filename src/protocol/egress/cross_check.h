@@ -2,7 +2,7 @@
 //
 // Each replica bounces a burst of pings off the other, across the clients' network. If some are
 // lost, one of the two cards is at fault, and the gateway must say which. Its answers to pings all
-// go to the primary. So if the primary gets them all, it vouches for itself to the backup, by ARP.
+// go to the primary. So if those clear the primary, it vouches for itself to the backup, by ARP.
 //
 // It needs the replicas to be neighbours. On an overlay ARP travels in IP, and shows the same.
 #pragma once
@@ -36,6 +36,8 @@ class CrossCheck {
   int pings_lost(Time silent_since) const;
   // The partner lives, since it has bounced some of that silence's pings, but not all came back.
   bool has_lost_some(Time silent_since) const;
+  // None has come back, which a card that only loses some IP hardly ever causes.
+  bool has_lost_all(Time silent_since) const;
 
  private:
   bool is_possible() const;

@@ -57,6 +57,7 @@ class EchoProbe {
   // The gateway has answered each of them lately, or only some. Neither holds if it answers none.
   bool primary_passes_all() const;
   bool primary_passes_only_some() const;
+  bool primary_was_answered_after(Time time) const { return answered_at_ > time; }
   bool backup_is_deaf() const;
   bool backup_is_mute() const;
   // A full network may drop just the backup's pings.

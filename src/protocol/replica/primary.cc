@@ -125,9 +125,18 @@ void Primary::vouch_for_itself() {
       std::exchange(backup_was_silent_, peer_->is_silent()) && is_proven_well_;
   const bool is_due =
       now > peer_->lease_until() && now < peer_->lease_until() + tuning::kSickReplicaWaits;
-  is_proven_well_ =
-      is_due && (proof_stands || (triage_.is_well() && replica_.echo_probe.primary_passes_all()));
+  is_proven_well_ = is_due && (proof_stands || (triage_.is_well() && is_not_the_one_to_lose_ip()));
   if (is_proven_well_) replica_.cross_check.vouch();
+}
+
+// A sound card loses the odd ping too. If it has passed one well into the silence, it is not what
+// has lost a whole burst.
+bool Primary::is_not_the_one_to_lose_ip() const {
+  const Time silent_since = triage_.in_touch_at();
+  const Time well_into_it = silent_since + replica_.settings.peer_timeout / 2;
+  return replica_.echo_probe.primary_passes_all() ||
+         (replica_.cross_check.has_lost_all(silent_since) &&
+          replica_.echo_probe.primary_was_answered_after(well_into_it));
 }
 
 // Clients are sent to the shared MAC address only while both replicas hear it, and the backup has a

@@ -104,6 +104,7 @@ class Primary : public Role {
   Time lagged_at() const override { return controller_.lagged_at(); }
   Obstacle own_obstacle() const;
   void vouch_for_itself();  // see CrossCheck
+  bool is_not_the_one_to_lose_ip() const;
 
   // Where clients are told to send.
   void announce();

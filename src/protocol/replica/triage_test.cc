@@ -376,6 +376,15 @@ TEST_F(OnOneEthernet, BackupWhoseCardPassesNoIpIsDroppedThoughItIsNearerToTheArb
   expect_primary_to_stay();
 }
 
+TEST_F(OnOneEthernet, AlsoIfThePrimaryHappensToLoseItsLastPings) {
+  b().frames_lost = true;
+  b().neighbours_ip_lost_percent = 100;
+  cut_link();
+  pair.run(60ms);
+  a().pings_lost_percent = 100;
+  expect_primary_to_stay();
+}
+
 TEST_F(OnOneEthernet, AndOneThatLosesAFifthOfItOnTheWayIn) {
   b().neighbours_ip_lost_percent = 20;
   cut_link();
