@@ -16,6 +16,7 @@ And all stray resets shared one queue, so under a flood of 30,000 a second other
 
 Putting those repeats among the answers would not do, since the first SYN-ACKs alone can outrun the outlet. So one rule now covers all that a stranger can draw: of a full outlet, SYN-ACKs and stray resets together get one frame
 for each frame of the real connections. At first that was one for each turn, and a tester found that beside downloads, whose turns are dozens of frames, 1,000 honest dials a second waited up to 6.9 s. Within that, [addresses take turns](../src/protocol/lockstep/fair_queue.h), and timers' repeats go after first SYN-ACKs. A SYN-ACK that both guests have forgotten by its turn is not sent.
+Fresh seeds of the simulator, such as 10463958158090, then found that after a fault a handshake's bare ACK could overtake a repeat whose first copy had never left. Now the repeat goes ahead of it.
 
 | about 13,000 SYNs a second for 4 s, one run each | an open connection's longest wait, s | a dial just afterwards, s |
 |---|---|---|

@@ -85,6 +85,15 @@ TEST_F(ComparatorTest, ASynAckThatATimerRepeatsWaitsForRoomToo) {
   EXPECT_EQ(twins.release(), Lines{"SYN"});
 }
 
+TEST_F(ComparatorTest, AndNoAckOfItsConnectionOvertakesIt) {
+  Flow dialled = twins.open(nth_flow(1));
+  twins.both_send(dialled, {});
+  twins.both_send(dialled, kSynAck);
+  const auto released = twins.release_segments();
+  ASSERT_GE(released.size(), 2U);
+  EXPECT_NE(released.front().flags & wire::kSyn, 0);
+}
+
 // The outlet has room for one frame at a time.
 class FloodedComparator : public ComparatorTest {
  protected:

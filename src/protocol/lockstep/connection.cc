@@ -106,6 +106,7 @@ void Connection::take(Side side, const Report& report, Bytes payload, Outlet& ou
   if (!released_.opened) return;
   if (syn) {
     options_ = report.options;
+    owes_syn_ack_ |= !dialled_ && report.is_drawn == 0 && released_.data_end == start + 1;
     if (dialled_ && report.is_drawn == 0) outlet.repeat(next_hop_, segment(wire::kSyn, start, {}));
   } else if (!empty && report.is_drawn == 0) {
     if (auto part = released_part(report, payload))
@@ -178,6 +179,7 @@ void Connection::take_data(Side side, Position start, Bytes payload, bool fin) {
 
 void Connection::resend(const Report& report, Bytes payload, Outlet& outlet) {
   if (report.has(wire::kSyn)) {
+    owes_syn_ack_ = false;
     // Once anything more has left, the client has shown that it got the first.
     const Position start = wire::unwrap(report.sequence, released_.data_end);
     if (released_.opened && !released_.reset && released_.data_end == start + 1 &&
@@ -267,6 +269,7 @@ void Connection::promote_backup() {
   repeats_ = {};
   bare_ack_start_ = UINT64_MAX;
   repeated_acks_ = 0;
+  owes_syn_ack_ = false;
   follow_primary();
 }
 
@@ -373,6 +376,10 @@ void Connection::release(Outlet& outlet) {
     release_repeats(outlet);
   }
   if (!has_output()) return;
+  // After a fault the first may never have left.
+  if (std::exchange(owes_syn_ack_, false)) [[unlikely]] {
+    outlet.repeat(next_hop_, segment(wire::kSyn, released_.data_end - 1, {}));
+  }
   bool ack_owed = ack_due();
   if (echo_.doubted() && released_.opened && agreed_ack() > released_.ack) [[unlikely]] {
     echo_.await();

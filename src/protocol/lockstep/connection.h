@@ -38,8 +38,8 @@ class Connection {
   Summary summary(Incarnation name) const;
 
   // If the primary sends released bytes again, they leave with the next release(), unless the
-  // client drew them. Those, and a SYN-ACK, are for the caller to resend() in their turn. The SYN
-  // of a dial goes straight to `outlet`.
+  // client drew them. Those, and a SYN-ACK, are for the caller to resend() in their turn, but
+  // release() lets nothing overtake that SYN-ACK. The SYN of a dial goes straight to `outlet`.
   void take(Side side, const Report& report, Bytes payload, Outlet& outlet);
   // Sends as much of a report of the primary's as has been released before.
   void resend(const Report& report, Bytes payload, Outlet& outlet);
@@ -190,6 +190,7 @@ class Connection {
   wire::SynOptions options_;
   uint8_t repeated_acks_ = 0;      // the primary's duplicate ACKs, which tell the client of a loss
   bool may_end_in_probe_ = false;  // the last byte left by itself, and a shut window may refuse it
+  bool owes_syn_ack_ = false;      // a repeat waits in the caller's queue
   bool dialled_ = false;
   bool diverged_ = false;
   Cause cause_ = Cause::kBytes;
