@@ -33,7 +33,7 @@ If one of those is lost too, the primary is sick. If none is, it tells the backu
 On crowded cores the sound machine then stayed in 59 of 60 tries. In the other a lossy primary was only doubtful, as it was at first, and its wait ended before that of a backup which had lately paused.
 A lossy backup still won 2 of 72 tries, in which the primary had lost a ping of its own: by all signs one that the end of its lease had overtaken. So it sends none in the lease's last tenth, and the backup then won none of 72.
 A lossy primary still passed its four quick pings in 1 of 9 tries, so it sends about 13 once a card is known to lose IP.
-A sound primary that happened to lose its last ping did not vouch, and a backup that passed no IP at all then won, in 1 of 140,000 fresh seeds. So it also vouches if none of the 32 came back, and the gateway has answered it well into the silence.
+A sound primary that happened to lose its last ping did not vouch, and a backup that passed no IP at all then won, in 1 of about 170,000 fresh seeds. So it also vouches if none of the 32 came back, and the gateway has answered it well into the silence.
 A first version went on probing the gateway after its lease had ended, which the tests of silence caught.
 
 Only a gateway that answers pings can tell: without one, each card's loss looks the same from both machines. If it limits them so tightly that it drops one of those 13, a lossy backup's fault passes for the primary's.

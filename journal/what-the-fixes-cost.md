@@ -17,6 +17,14 @@ The stalls are those of `./run bench failover --seconds 30`, and did not change.
 | `6b8b72c` | 0.12, 0.10, 0.11 | 0.61, 0.86, 0.36 | 3.1, 3.2, 1.1 | 327, 337, 327 | 116, 127, 120 | 319 to 332 | 113 to 122 |
 | `8008899` | 0.13, 0.15, 0.10 | 0.53, 6.55, 0.34 | 3.0, 13, 1.2 | 334, 329, 340 | 122, 122, 118 | 315 to 336 | 111 to 124 |
 
+A third, on a calm host and with nearly all the fixes, is the clearest, since no ranges overlap. **The median rose by 0.03 ms and p99 by 0.13 ms, which is about two fifths of each.** A checkpoint's pause grew from 0.09 to 0.15 ms. Which fixes did that was not traced.
+The stall at a kill is about 6 ms longer, and a rejoin took 3.0 to 3.3 s against 2.7 to 3.1.
+
+| | p50 | p99 | p99.9 | primary killed | backup killed | primary paused or cut off | backup paused or cut off |
+|---|---|---|---|---|---|---|---|
+| `6b8b72c` | 0.094, 0.086, 0.083 | 0.32, 0.29, 0.27 | 1.2, 1.0, 0.96 | 329, 325, 324 | 124, 115, 115 | 320 to 325 | 111 to 122 |
+| `650c54e` | 0.129, 0.118, 0.114 | 0.46, 0.42, 0.42 | 1.8, 1.5, 1.4 | 334, 331, 328 | 123, 122, 118 | 324 to 331 | 113 to 123 |
+
 Apart from the main load, the fixes of bugs [109](bug-109-a-proxy-hid-that-members-were-missing.md) and [110](bug-110-a-backup-waited-after-a-member-stood-still.md) have each replica of a pair read etcd's list of members, and each member's metrics, every 10 s.
 
 ## Availability
@@ -33,4 +41,6 @@ These are waits that `6b8b72c` did not have. Each bought an end to lost data or 
 | 39b | A failover comes while a file of over 64 MiB is still being tagged. | A read beyond the tags waits until the new machine has compared those. |
 | 83 | A takeover meets an election of etcd's. | It waits up to 0.5 s more for the silent partner. |
 | 124 | A machine was put out for losing frames. | It stays out for 3 s. |
+| 139 | A surge of requests is too much for both twins. | The backup stays, and clients waited 7 to 12 s at five times the main load, against about 4 s when it was dropped. |
+
 That of bug [83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md) has each ask one member for its status as often, and has every machine write a small file whenever the record changes.
