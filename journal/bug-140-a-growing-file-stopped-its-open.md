@@ -11,7 +11,7 @@ and holds all of the copy to it once the file has been still for a second. A fil
 
 `open` begins a dropped copy again only in its first half second. After that the file counts as one that has no room, so a backup that lacks it leaves, and names it. So does one whose file is being written to when its copy outgrows the room.
 
-A renamed file has a copy too, but goes on following the disk until it has no name left.
+A growing file that is opened for writing is copied once, in steps. A renamed file has a copy too, but goes on following the disk until it has no name left.
 
 **The cost.** A growing file's copy may take an eighth of `files_mib`, and is read again after each pause in the writing. If a program changes the middle of a file as it adds to it, and leaves both ends alone, a machine that
 takes over before such a pause reads the older middle until its own copy is as long. Opening a large file that is rewritten without rest costs the backup.

@@ -26,7 +26,10 @@ its own folder's number, also one that joins later. A folder in which the server
 A larger open file that the server removes still shows what is written to its name, unless it has a spare copy by then. That is named as a refusal. Copying it first was tried, and stopped a server for 2 to 8 s at 800 MiB.
 `ALargeOpenJobIsRemovedAtOnceAndWritingToItsNameIsNamed` is expected to fail.
 
-**The cost.** Removing an open file of the disk's takes as long as copying it, and it counts towards `files_mib` until it is closed. A next job that is written in place, and begins with all of the last one's bytes, is taken for an addition to that. One or two more calls for each folder or unchanged copy on a path,
+A next job that is written in place, and begins as the open one does, is taken for an addition to that. So is one with the same size and the same 64 KiB at each end. The disk shows the same for a writer that had the old one open, as in [bug 33](bug-33-removed-file-came-back.md).
+And a machine that did not have a removed file open sees no more of what is added to it. The two tests before that one are expected to fail too.
+
+**The cost.** Removing an open file of the disk's takes as long as copying it, and it counts towards `files_mib` until it is closed. One or two more calls for each folder or unchanged copy on a path,
 and for each removal. A folder of the server's own that shows the disk's can't be renamed, which is named as a refusal.
 
 **The test.** Those of `Spool` in `tests/guest/files_test.cc`, from `AnOpenJobThatIsRemovedKeepsItsBytesWhenTheNextIsWrittenThere` on.

@@ -707,6 +707,29 @@ TEST_F(Spool, MuchThatIsAddedToARemovedUploadIsNotCopiedAtOneGo) {
   EXPECT_LT(session_.guest.process().resident_bytes(), before + (20 << 20));
 }
 
+TEST_F(Spool, ANextJobThatBeginsLikeAnOpenRemovedOneIsNoPartOfThat) {
+  put("job", "pay10");
+  client().ask("open job");
+  EXPECT_EQ(client().ask("remove job"), "ok\n");
+  put("job", "pay1000");
+  const std::string read = client().ask("read 99");
+  EXPECT_THAT(read, testing::AnyOf("pay10\n", "pay1000\n"));
+  support::known_bug(141, [&] { EXPECT_EQ(read, "pay10\n"); });
+}
+
+TEST_F(Spool, WhatIsAddedToARemovedUploadShowsAfterAFailover) {
+  std::ofstream writer(folder_ / "upload");
+  writer << "head" << std::flush;
+  client().ask("open upload");
+  EXPECT_EQ(client().ask("remove upload"), "ok\n");
+  Driver twin(in_folder());
+  fail_over(session_, twin);
+  writer << "tail" << std::flush;
+  const std::string read = client().ask("read 99");
+  EXPECT_THAT(read, testing::AnyOf("head\n", "headtail\n"));
+  support::known_bug(141, [&] { EXPECT_EQ(read, "headtail\n"); });
+}
+
 TEST_F(Spool, ALargeOpenJobIsRemovedAtOnceAndWritingToItsNameIsNamed) {
   put("job", "first" + letters(20 << 20));
   await_answer(client(), "open job", "ok\n");
@@ -1615,6 +1638,25 @@ TEST_F(Feed, NorAsItWasAfterAFailoverToAMachineThatHasItAsItIs) {
   stand_by(*session_, twin_);
   fail_over(*session_, twin_);
   EXPECT_EQ(read_at(kBytes / 2), "different\n");
+}
+
+TEST_F(Feed, ThatIsOpenedForWritingIsNotCopiedAgainAtOneGo) {
+  auto bytes_read = [&] {
+    std::string label;
+    uint64_t bytes = 0;
+    std::ifstream("/proc/" + std::to_string(session_->guest.process().pid()) + "/io") >> label >>
+        bytes;
+    return bytes;
+  };
+  ASSERT_EQ(client().ask("append disk/feed"), "");
+  for (int left = 5000; left > 0 && client().received.empty(); --left) {
+    add("more");
+    const uint64_t before = bytes_read();
+    session_->guest.skip(1ms);
+    client().run();
+    ASSERT_LT(bytes_read() - before, kBytes);
+  }
+  EXPECT_EQ(client().received, "ok\n");
 }
 
 TEST_F(Feed, IsFollowedUnderItsNewNameWhenItHasBeenRotated) {

@@ -136,6 +136,11 @@ long Node::check_more(int64_t most) {
 
 long Node::copy_into_image(bool emptied) {
   look_at_disk();
+  // The caller's copy_ahead() has just made this one, so it can lack only writes that raced with
+  // it.
+  if (has_whole_copy() && !contents_.is_spare() && !origin_->has_lost_path &&
+      !origin_->was_removed())
+    checked_to_ = INT64_MAX;
   if (emptied) {
     drop_copy();
   } else if (!reads_copy()) {
