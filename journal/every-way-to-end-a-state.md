@@ -59,6 +59,7 @@ exception, kill and change to spare, in `abreast`, a fleet's agent and the unit.
 | The server exits, or faults with no handler. | **Yes,** as on Linux. |
 | One of its libraries is overwritten in place. | It doesn't end: [it runs copies](bug-13-an-update-of-a-library-kept-every-backup-out.md). |
 | The host's rings are broken, or Linux refuses to protect a page that it has protected before. | **Yes.** The first means that the server has overwritten them. For the second, the limit on protected ranges keeps below Linux's own. |
+| ‡ A search or a measurement of its image fails, or the setting of its timer. | These run at any time, but they acquire nothing, and Linux has no reason to fail them. |
 | ‡ Linux refuses to watch a stretch again whose page table has been freed, which is done only before Linux 6.14. | **Yes.** The writes there would be in no checkpoint. It takes the kernel's own memory to have run out. |
 | † One of the runtime's own invariants is broken, or another core's process has ended. | **Yes,** as for `abreast`'s invariants, and as when Linux kills one thread. |
 | Its host, or its first core, has ended. | That host was the replica. |

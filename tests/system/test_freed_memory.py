@@ -159,12 +159,12 @@ class FreedMemory(SystemTest):
         self.lab.kill("primary")
         self.assertEqual(self.ask("return"), 3)
 
-    def start_with_false_meminfo(self, memory_mib=256, **options):
+    def start_with_false_meminfo(self, memory_mib=256, verify=True, **options):
         """No real machine is run out of memory: each is told what `leave_available` says."""
         self.leave_available(3000, 4000)
         script = f'mount --bind {self.folder}/meminfo-$(basename "$3" .toml) /proc/meminfo && exec "$@"'
         settings = [f"guest.memory_mib={memory_mib}", "machine.spin_us=0"]
-        self.start(["sh", "-c", script, "sh"], verify=True, set=settings, **options)
+        self.start(["sh", "-c", script, "sh"], verify=verify, set=settings, **options)
 
     def leave_available(self, mib, total_mib=600, machines="ab"):
         for machine in machines:
@@ -236,6 +236,25 @@ class FreedMemory(SystemTest):
         self.lab.fault("restart")
         self.lab.wait_for("a switchover", lambda now: now["primary"] == status["primary"], 30)
         self.assertEqual((self.ask("fill"), self.ask("scatter")), (filled, 2))
+
+    def test_a_backup_makes_room_for_a_burst_before_the_reserve_is_touched(self):
+        """The machines go on saying that 70 MiB are left, so only the server's growth tells."""
+        self.start_with_false_meminfo(memory_mib=1024, verify=False)
+        self.assertEqual(self.ask("burst"), 1)
+        has_both = lambda now: now["protected"] and self.held_bytes(now["backup"]) > 400 * MIB
+        self.lab.wait_for("the shadow to follow", has_both, 30)
+        time.sleep(1)
+        status = self.lab.wait_protected(30)
+        self.lab.fault("pause arbiter")
+        self.leave_available(70)
+        time.sleep(1)
+        self.connection.sendall(b"burst\n")
+        has_made_room = lambda _: "the shadow goes now" in self.lab.log(status["backup"])
+        self.lab.wait_for("the backup to make room", has_made_room, 20)
+        self.lab.fault(f"kill {status['primary']}")  # as Linux would
+        self.lab.fault("resume")
+        self.assertEqual(int(self.answers.readline()), 2)
+        self.wait_until_it_holds(status["backup"], 550 * MIB)
 
     def test_a_burst_while_abreast_is_held_up_does_not_fill_both_machines(self):
         """With 66 MiB left, the server takes 200."""
