@@ -1,6 +1,7 @@
 // tests/sim has switchovers among faults at random. These pin down each step's outcome.
 #include <gmock/gmock.h>
 
+#include "support/known_bug.h"
 #include "support/messages.h"
 #include "support/pair_fixture.h"
 
@@ -160,6 +161,15 @@ TEST_F(SwitchoverTest, OldPrimaryMayHearOfItBeforeTheNewOneHasInstalledTheLastCh
   b().install_held = false;
   EXPECT_EQ(ask("?"), "B");
   EXPECT_EQ(pair.arbiter.record().epoch, 2U);
+}
+
+TEST_F(SwitchoverTest, OutlastsALastCheckpointThatIsSlowToInstall) {
+  b().install_held = true;
+  ASSERT_TRUE(pause());
+  pair.run(300ms);
+  b().install_held = false;
+  ASSERT_TRUE(pair.run_until_protected());
+  support::known_bug(148, [&] { EXPECT_EQ(pair.arbiter.record().primary.name, "B"); });
 }
 
 TEST_F(SwitchoverTest, IsRefusedWithoutABackup) {
