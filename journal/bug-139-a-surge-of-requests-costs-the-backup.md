@@ -18,7 +18,11 @@ Eight surges of eight, at 300,000 and 350,000 requests/s, then kept the backup. 
 Two other rules were tried. To demand that the primary's guest be busy for 75% of the time kept the backup in one surge of four, since a full pair leaves it at 50 to 90%.
 To push input back sooner as well gained nothing in the simulator.
 
+**The fix's own bug.** A tester slowed the backup's guest to 60% soon after a load had begun, which the primary alone could serve. The primary's guest was still busier than it had been, so the backup stayed, and clients waited for 4 s where they had waited for 0.7 s.
+A surge now excuses no backup whose guest is busy for 1.3 times as long as its twin, over half a second. In a surge of 300,000 requests/s equal twins differed by 11% at most, and two such surges kept the backup.
+The backup at 60% went after 2.9 s, and one at 70% after 8.1 s. Clients waited for 0.9 and 1.0 s at most.
+
 **Cost.** A lone primary answers more than a pair, since it tracks no writes. So clients wait longer in a surge that the pair now bears: 9 to 12 s after 4 s of 350,000 requests/s, where they waited 4 to 12 s when the backup was dropped.
-A load that stays above what the pair can carry keeps them waiting for as long, as with any server. The main loop makes one more system call each millisecond.
+A load that stays above what the pair can carry keeps them waiting for as long, as with any server. A backup that is slower by less than that ratio counts as part of the pair. The main loop makes one more system call each millisecond.
 
 **Test.** `NorDoesItCostABackupThatIsSlowerByAHair` and the tests of `BackupSetsThePace` in [controller_test.cc](../src/protocol/flow/controller_test.cc), `MainLoopThatASurgeKeepsBusyDoesNotStutter` in [triage_test.cc](../src/protocol/replica/triage_test.cc), and `sim_catches_surge_blamed_on_backup`.

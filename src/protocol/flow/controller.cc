@@ -124,6 +124,10 @@ void Controller::follow_rates(const Readings& readings, Duration elapsed) {
     backups_guest_busy_.restart_from(seconds(*readings.backups_guest_busy),
                                      guest_busy_.per_second());
   backups_guest_busy_.update(now_, seconds(readings.backups_guest_busy.value_or(Duration{})));
+  // These take in the shares above, so that they too pass over a joiner's first count.
+  const double weight = std::min(seconds(elapsed) / seconds(tuning::kTwinsComparedOver), 1.0);
+  primarys_share_ += weight * (guest_busy_.per_second() - primarys_share_);
+  backups_share_ += weight * (backups_guest_busy_.per_second() - backups_share_);
   packets_.update(now_, static_cast<double>(readings.packets));
   if (readings.write_faults)
     write_faults_.update(now_, static_cast<double>(*readings.write_faults));
@@ -172,12 +176,17 @@ void Controller::ease_backlog(const Readings& readings, Causes causes) {
 
 // Of two guests that have all they can do, the backup's is usually the slower, and stays as far
 // behind as input is let run. That is the load's doing if the pair gets more done than it did while
-// it kept up. A backup that has slowed can't hide here: input is pushed back for it, which leaves
-// the primary's guest with less to do.
+// it kept up.
 bool Controller::load_has_grown() const {
   const double usual = std::clamp(tuning::kSurgeOverUsual * usual_load_, tuning::kMostlyBusy,
                                   tuning::kLittleToSpare);
   return load_.per_second() > usual && backups_guest_busy_.per_second() > tuning::kMostlyBusy;
+}
+
+// A backup that takes much longer than its twin over the same work can't hide in a surge.
+bool Controller::is_in_surge() const {
+  return own_delay_ > settings_.lag_limit && load_has_grown() &&
+         backups_share_ < tuning::kUnequalTwinsAt * primarys_share_;
 }
 
 void Controller::judge_backup(const Readings& readings, Causes causes, Duration elapsed) {

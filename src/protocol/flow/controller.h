@@ -195,7 +195,7 @@ class Controller {
   void follow_network(const Readings& readings, Duration elapsed);
   void ease_backlog(const Readings& readings, Causes causes);
   bool load_has_grown() const;
-  bool is_in_surge() const { return own_delay_ > settings_.lag_limit && load_has_grown(); }
+  bool is_in_surge() const;
   void judge_backup(const Readings& readings, Causes causes, Duration elapsed);
   Cause own_cause(const Readings& readings) const;
   Cause replications_cause(const Readings& readings, Duration delay) const;
@@ -212,6 +212,8 @@ class Controller {
   AverageRate copier_ran_;
   AverageRate backups_guest_busy_;
   bool knows_backups_guest_ = false;
+  double primarys_share_ = 0;  // of time in which each guest is busy, over long enough to compare
+  double backups_share_ = 0;
   AverageRate packets_;
   AverageRate write_faults_;
 

@@ -400,22 +400,30 @@ TEST_F(ControllerTest, BackupThatHangsInASurgeHoldsOutputForNoLonger) {
   EXPECT_EQ(controller.backup_must_go(), Cause::kBackup);
 }
 
-// The backup is saturated, and input is pushed back for two fifths of the time.
+// The backup stays behind, and input is pushed back for two fifths of the time.
 struct BackupSetsThePace : ControllerTest {
-  Duration run_behind(Duration time) {
+  Duration run_behind(Duration time, Duration backups_share) {
     guest_busy = 600us;
-    backups_guest_busy = 1ms;
+    backups_guest_busy = backups_share;
     readings.backup_lag = 160ms;
     return run(time, [this] { readings.input_wait += 300us; });
   }
 };
 
-TEST_F(BackupSetsThePace, AndStaysIfItIsTheLoadThatHasGrown) { EXPECT_EQ(run_behind(20s), 20s); }
+// Its guest is little slower than its twin, but also stops for installs.
+TEST_F(BackupSetsThePace, AndStaysIfItIsTheLoadThatHasGrown) {
+  EXPECT_EQ(run_behind(20s, 750us), 20s);
+}
+
+TEST_F(BackupSetsThePace, ButNotIfItsGuestIsMuchSlowerThanItsTwin) {
+  EXPECT_LT(run_behind(20s, 1ms), 1500ms);
+  EXPECT_EQ(controller.backup_must_go(), Cause::kBackup);
+}
 
 TEST_F(BackupSetsThePace, ButNotIfItHasSlowedUnderTheUsualLoad) {
   guest_busy = backups_guest_busy = 700us;
   run(20s);
-  EXPECT_LT(run_behind(20s), 1300ms);
+  EXPECT_LT(run_behind(20s, 1ms), 1300ms);
   EXPECT_EQ(controller.backup_must_go(), Cause::kBackup);
 }
 

@@ -76,6 +76,10 @@ inline constexpr double kSurgeOverUsual = 1.1;
 inline constexpr Duration kUsualLoadAveragingTime = 10s;
 // So is any beyond this, where the primary could do little more if it never waited for its backup.
 inline constexpr double kLittleToSpare = 0.75;
+// A surge excuses no backup whose guest is busy for this many times as long as the primary's. Equal
+// twins take turns when input is pushed back, so they are compared over several turns.
+inline constexpr double kUnequalTwinsAt = 1.3;
+inline constexpr Duration kTwinsComparedOver = 500ms;
 // A primary is not taken to crawl sooner than this, whatever `guest_timeout` allows one that hangs.
 // Over less, one long batch or one cut makes the two shares differ by as much.
 inline constexpr Duration kShortestCrawl = 3 * kAveragingTime;
