@@ -1,5 +1,7 @@
 #include "protocol/egress/cross_check.h"
 
+#include "protocol/flow/tuning.h"
+
 namespace abreast::replica {
 namespace {
 
@@ -24,6 +26,8 @@ bool CrossCheck::is_possible() const {
 // address tells it from any other.
 void CrossCheck::vouch() {
   if (!is_possible() || clocks_.awake < vouched_at_ + kVouchEvery) return;
+  // The backup would hold the pings that were not bounced against its own card.
+  if (clocks_.awake < kept_a_ping_at_ + tuning::kSickReplicaWaits) return;
   vouched_at_ = clocks_.awake;
   const wire::MacAddress backup = partner_.value_or(wire::MacAddress{});
   frame_.clear();
@@ -63,6 +67,7 @@ bool CrossCheck::on_echo(const wire::Echo& echo, bool has_lease) {
   if (echo.source != settings_.service_address || (id != kOutwardId && id != kBouncedId))
     return false;
   if (id == kOutwardId && has_lease && is_possible()) ping(kBouncedId, burst);
+  if (id == kOutwardId && !has_lease) kept_a_ping_at_ = clocks_.awake;
   if (id == kBouncedId && burst == burst_ && unanswered_ > 0) --unanswered_;
   return true;
 }

@@ -51,6 +51,7 @@ class CrossCheck {
   Time vouched_at_ = Time::min();
   Time partner_vouched_at_ = Time::min();
   Time pinged_at_ = Time::min();
+  Time kept_a_ping_at_ = Time::min();  // for want of a lease
   uint16_t burst_ = 0;
   int unanswered_ = 0;
   Buffer frame_;

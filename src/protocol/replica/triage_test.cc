@@ -401,6 +401,27 @@ TEST_F(OnOneEthernet, ButOneWhoseCardIsSoundTakesOverAtOnce) {
   EXPECT_EQ(winner_within(140ms), "B");
 }
 
+TEST_F(OnOneEthernet, AlsoIfThePrimaryReadsItsPingsTooLateToBounceThem) {
+  cut_link();
+  pair.run(40ms);
+  a().frozen = true;
+  pair.run(65ms);
+  a().frozen = false;
+  EXPECT_EQ(winner_within(35ms), "B");
+}
+
+TEST_F(OnOneEthernet, OrIfItsLeaseEndsWhileItIsBouncingThem) {
+  cut_link();
+  pair.run(40ms);
+  a().frozen = true;
+  pair.run(15ms);
+  a().frozen = false;
+  a().sending_takes = 60ms;
+  pair.run(1ms);
+  a().sending_takes = {};
+  support::known_bug(9, [&] { EXPECT_EQ(winner_within(84ms), "B"); });
+}
+
 TEST_F(OnOneEthernet, AlsoIfItIsThePrimarysCardThatPassesNoIp) {
   a().frames_lost = true;
   cut_link();
