@@ -47,3 +47,4 @@ The tests of `OnOneEthernet` in [`triage_test.cc`](../src/protocol/replica/triag
 **Open.** With all of that, a primary that lost 30% of its IP still dropped its sound backup in 1 of 48 tries on crowded cores. That try was not traced, but one way is known.
 If the backup bounces none of its pings in time, a primary that loses only some of the gateway's sees just what one does whose backup is dead and whose gateway limits pings. To doubt that one too was tried above, and cost sound primaries their place.
 `EvenIfNoneOfItsPingsIsBounced` is expected to fail. In those tries clients mostly waited up to 4 s for such loss to be found, and once 22 s: see [bug 66](bug-66-a-lossy-backup-went-on-sending.md).
+A lossy backup also puts a sound primary out if the gateway drops one of that primary's quick pings, as said above. `LossyBackupIsDroppedThoughTheGatewayLimitsPings` is expected to fail.

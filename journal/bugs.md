@@ -152,7 +152,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 136 | [A stutter of both machines stalls the main load for seconds](bug-136-a-stutter-of-both-machines-stalls-the-main-load.md) | **open**, wholly or in part |
 | 137 | [Clients that had vanished in mid-download slowed each failover](bug-137-vanished-downloads-slowed-each-failover.md) | fixed |
 | 138 | [A new backup's guest waited for a starved thread's lock, and the backup was dropped](bug-138-a-new-backups-guest-waited-for-a-starved-thread.md) | fixed |
-| 139 | [A surge of requests costs a sound backup](bug-139-a-surge-of-requests-costs-the-backup.md) | fixed |
+| 139 | [A surge of requests costs a sound backup](bug-139-a-surge-of-requests-costs-the-backup.md) | **open**, wholly or in part |
 | 140 | [A file that kept growing stopped the server in its `open`, or gave `EIO` after a failover](bug-140-a-growing-file-stopped-its-open.md) | fixed |
 | 141 | [The server got the wrong bytes of files that other programs delivered](bug-141-delivered-files-had-the-wrong-bytes.md) | **open**, wholly or in part |
 | 142 | [A change of etcd's password choked etcd in a fleet](bug-142-a-change-of-password-choked-etcd.md) | **open**, wholly or in part |
@@ -161,3 +161,4 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 145 | [SIGTERM ended a stale replica that had the last state](bug-145-sigterm-ended-a-stale-replica-with-the-last-state.md) | fixed |
 | 146 | [After a surge, the backlog drains slowly at first](bug-146-a-surges-backlog-drains-late.md) | **open**, wholly or in part |
 | 148 | [A switchover is taken back if its last checkpoint is slow to install](bug-148-a-slow-install-undoes-a-switchover.md) | **open**, wholly or in part |
+| 147 | [Under a light load, a crawling primary stays](bug-147-a-crawling-primary-stays-under-a-light-load.md) | **open**, wholly or in part |

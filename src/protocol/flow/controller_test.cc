@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "protocol/flow/pacer.h"
+#include "support/known_bug.h"
 #include "support/pair_fixture.h"
 
 namespace abreast::replica {
@@ -360,6 +361,14 @@ TEST_F(ControllerTest, PrimaryThatCrawlsStepsDownBeforeClientsRepeatThemselvesTw
   EXPECT_FALSE(controller.backup_must_go());
 }
 
+// It runs for a twentieth of each 50 ms, which is enough for what has come meanwhile.
+TEST_F(ControllerTest, AlsoUnderALightLoad) {
+  guest_busy = 950us;
+  backups_guest_busy = 50us;
+  run(4s, [&] { readings.guest_lag = readings.now.time_since_epoch() % 50ms * 19 / 20; });
+  support::known_bug(147, [&] { EXPECT_TRUE(controller.primary_must_step_down()); });
+}
+
 TEST_F(ControllerTest, LoadThatIsTooMuchForBothChangesNothing) {
   backups_guest_busy = 700us;
   EXPECT_EQ(run(10s, falling_behind(500us)), 10s);
@@ -425,6 +434,22 @@ TEST_F(BackupSetsThePace, ButNotIfItHasSlowedUnderTheUsualLoad) {
   run(20s);
   EXPECT_LT(run_behind(20s, 1ms), 1300ms);
   EXPECT_EQ(controller.backup_must_go(), Cause::kBackup);
+}
+
+TEST_F(BackupSetsThePace, EvenIfItHasSlowedOnlyALittle) {
+  guest_busy = backups_guest_busy = 700us;
+  run(20s);
+  EXPECT_LT(run_behind(20s, 750us), 1300ms);
+  EXPECT_EQ(controller.backup_must_go(), Cause::kBackup);
+}
+
+// The load is eight ninths of what the primary's guest can do.
+TEST_F(ControllerTest, BackupThatIsAFifthSlowerGoesIfThePrimaryAloneWouldKeepUp) {
+  guest_busy = 800us;
+  backups_guest_busy = 1ms;
+  readings.backup_lag = 160ms;
+  run(20s, [&] { readings.input_wait += 100us; });
+  support::known_bug(139, [&] { EXPECT_EQ(controller.backup_must_go(), Cause::kBackup); });
 }
 
 TEST_F(ControllerTest, BackupsThatAreTooSlowAreAdmittedLessAndLessOften) {

@@ -457,6 +457,14 @@ TEST_F(OnOneEthernet, EvenIfNoneOfItsPingsIsBounced) {
   support::known_bug(9, [&] { EXPECT_EQ(winner_within(75ms), "B"); });
 }
 
+TEST_F(OnOneEthernet, LossyBackupIsDroppedThoughTheGatewayLimitsPings) {
+  b().neighbours_ip_lost_percent = 20;
+  cut_link();
+  pair.run(70ms);
+  a().pings_lost_percent = 100;
+  support::known_bug(9, [&] { expect_primary_to_stay(); });
+}
+
 TEST_F(OnOneEthernet, PingThatTheLeaseWouldOvertakeIsNotHeldAgainstThePrimary) {
   a().neighbours_ip_lost_percent = 20;
   a().sending_takes = 9ms;
