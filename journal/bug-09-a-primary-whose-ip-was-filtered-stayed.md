@@ -34,7 +34,6 @@ On crowded cores the sound machine then stayed in 59 of 60 tries. In the other a
 A lossy backup still won 2 of 72 tries, in which the primary had lost a ping of its own: by all signs one that the end of its lease had overtaken. So it sends none in the lease's last tenth, and the backup then won none of 72.
 A lossy primary still passed its four quick pings in 1 of 9 tries, so it sends about 13 once a card is known to lose IP.
 A sound primary that happened to lose its last ping did not vouch, and a backup that passed no IP at all then won, in 1 of about 170,000 fresh seeds. So it also vouches if none of the 32 came back, and the gateway has answered it well into the silence.
-A sound primary that happened to lose its last ping did not vouch, and a backup that passed no IP at all then won, in 1 of 140,000 fresh seeds. So it also vouches if none of the 32 came back, and the gateway has answered it well into the silence.
 A primary that stood still for 60 ms read the backup's pings only after its lease had ended, bounced none, and vouched all the same. A tester's sound backup then took over after 770 ms, not 160, in 8 of 44 tries. So a primary that has kept a ping back doesn't vouch for the next 0.6 s.
 A first version went on probing the gateway after its lease had ended, which the tests of silence caught.
 
@@ -48,3 +47,4 @@ The tests of `OnOneEthernet` in [`triage_test.cc`](../src/protocol/replica/triag
 If the backup bounces none of its pings in time, a primary that loses only some of the gateway's sees just what one does whose backup is dead and whose gateway limits pings. To doubt that one too was tried above, and cost sound primaries their place.
 `EvenIfNoneOfItsPingsIsBounced` is expected to fail. In those tries clients mostly waited up to 4 s for such loss to be found, and once 22 s: see [bug 66](bug-66-a-lossy-backup-went-on-sending.md).
 A lossy backup also puts a sound primary out if the gateway drops one of that primary's quick pings, as said above. `LossyBackupIsDroppedThoughTheGatewayLimitsPings` is expected to fail.
+And with a primary that stood still for 60 ms as it was cut off, 1 takeover of 12 still took 750 ms. That try was not traced. One way is that the lease ends while the pings are being bounced: `OrIfItsLeaseEndsWhileItIsBouncingThem` is expected to fail.
