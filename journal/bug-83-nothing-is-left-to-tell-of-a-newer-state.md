@@ -28,7 +28,7 @@ The argument needs the runs to be the same in everything. Where they differ a li
 | A version, or the replica's own tally, is lower than it has seen | It notices: [bug 108](bug-108-a-write-was-first-to-reach-a-restored-etcd.md). |
 | `etcdctl snapshot restore` has given the cluster another ID, or kept that and [begun the log again](../src/io/etcd/etcd_log.h) | A replica with a partner gives up its record. The term was tried first, but it is often the same as before. |
 | A machine that it knows has lost its state, but has seen a later record | That machine tells the record, which it [keeps on its disk](../src/daemon/loop/kept_record.h), and the stale replica stays silent. |
-| Such a machine is a fleet's, and has left that service | It answers no questions then. So its agent [posts the kept record as a notice](../src/daemon/loop/fleet_witness.h), at its first write to an etcd that shows an earlier one. A tester showed the need, and that a replica which had been a warm copy kept no record. At first the notice stayed, and kept a pair that had been revived meanwhile from its next takeover. It is now taken back within seconds if the earlier record stays in use, unless that machine dies in just those seconds. |
+| Such a machine is a fleet's, and has left that service | It answers no questions then. So its agent [posts the kept record as a notice](../src/daemon/loop/fleet_witness.h), at its first write to an etcd that shows an earlier one. A tester showed the need, and that a replica which had been a warm copy kept no record. At first the notice stayed, and kept a pair that had been revived meanwhile from its next takeover. It is now taken back within seconds if the earlier record stays in use, unless that machine dies in just those seconds. A replica that has read it meanwhile, after a gap, stays silent. |
 | The newer replica took the address, and the stale one heard the announcement on the clients' network | If that came a second or more into its gap, no lease of its own explains it. With a partner it stays silent. Without one it restores a lost record only by `--revive`. |
 | Two primaries, each with its own etcd, come to hear each other's announcements | Each asks the machines that it knows, and the one that the revival has overtaken falls silent. |
 | The primary that is about to be revived can be asked, though its heartbeats aren't heard | Its testimony says that it has lost its record, and the backup gives up its own. |
@@ -42,7 +42,7 @@ At first a lone primary too stayed silent after an announcement, though etcd sho
 
 At first a replica looked for that evidence only after a gap of a second. In one run of nine, the lab paused a backup, replaced it, killed its primary and restored etcd by `etcdctl` within 0.9 s, and that backup took over with its old state.
 Now two signs count however short the gap. Members that start again from copied folders are in a new term, and an answer in a new term vouches for nobody until the partner has spoken, or everybody has been asked.
-And `etcdctl` begins the log again, which is looked at beside each swap, and beside the write that prepares for one.
+And `etcdctl` begins the log again, which is looked at beside each swap, and beside the write that prepares for one. A member that doesn't tell its log within 0.4 s, or `arbiter.timeout_ms` if that is longer, is believed, or it could hold up every takeover.
 All members' virtual machines, reverted within a second, show neither sign. The replica is then told just what it is in an ordinary takeover, and to ask first would add half a second to each of those.
 
 A joiner's acks also ended its primary's gap, and with that the meaning of an announcement, though a joiner knows only what its primary has sent it. Only a partner's word counts now. That was found by reading.

@@ -140,7 +140,7 @@ HttpClient::Post Etcd::post_to(const std::string& url, const GatewayCall& call,
 
 // `done` is called whether or not the member tells.
 void Etcd::ask_progress(const std::string& url, const std::function<void()>& done) {
-  http_.start(post_to(url, encode_progress_call(), kProgressIsToldWithin),
+  http_.start(post_to(url, encode_progress_call(), std::max(kProgressIsToldWithin, timeout_)),
               [this, done](const HttpClient::Response& response) {
                 const std::optional<EtcdProgress> progress = decode_progress(response.body);
                 if (progress && progress->cluster == cluster_) log_.note(*progress);
