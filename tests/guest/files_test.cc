@@ -730,6 +730,20 @@ TEST_F(Spool, WhatIsAddedToARemovedUploadShowsAfterAFailover) {
   support::known_bug(141, [&] { EXPECT_EQ(read, "headtail\n"); });
 }
 
+TEST_F(Spool, ABackupKeepsARemovedUploadOpenInCaseItOutgrowsItsCopy) {
+  put("upload", "head");
+  client().ask("open upload");
+  EXPECT_EQ(client().ask("remove upload"), "ok\n");
+  Driver twin(in_folder());
+  stand_by(session_, twin);
+  std::ofstream(folder_ / "upload", std::ios::app) << letters(40 << 20);
+  EXPECT_EQ(client().ask("read 2"), "he\n");
+  fail_over(session_, twin);
+  const std::string read = client().ask("read 2");
+  EXPECT_THAT(read, testing::AnyOf("ad\n", "EIO\n"));
+  support::known_bug(141, [&] { EXPECT_EQ(read, "ad\n"); });
+}
+
 TEST_F(Spool, ALargeOpenJobIsRemovedAtOnceAndWritingToItsNameIsNamed) {
   put("job", "first" + letters(20 << 20));
   await_answer(client(), "open job", "ok\n");
