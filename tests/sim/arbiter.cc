@@ -30,6 +30,10 @@ std::optional<Step> step_of(const ArbiterRequest& request) {
   return to->primary == from->primary ? Step::kAloneAsked : Step::kTakeoverAsked;
 }
 
+bool is_in(const Host& one, const Record& record) {
+  return one.is(record.primary) || (record.backup && one.is(*record.backup));
+}
+
 bool has_gone_on_without(const Host& other, const Host& host) {
   const std::optional<Record> held = host.status().record;
   const std::optional<Record> theirs = other.status().record;
@@ -213,9 +217,6 @@ void Arbiter::write(const Host& host, const ArbiterRequest& request, const Told&
 void Arbiter::judge_stale_write(const Host& host, const ArbiterRequest& request) {
   const Record latest = record_in(latest_);
   const Record held = record_in(request.expected);
-  auto is_in = [](const Host& one, const Record& record) {
-    return one.is(record.primary) || (record.backup && one.is(*record.backup));
-  };
   if (is_in(host, latest) && request.next == request.expected) return;
   // A partner that hasn't heard of the later record has done nothing under it.
   const bool partner_vouches = std::ranges::any_of(world_.hosts, [&](const auto& other) {
@@ -228,7 +229,8 @@ void Arbiter::judge_stale_write(const Host& host, const ArbiterRequest& request)
     return state.text == latest_ || (record.is_later_than(held) && !is_in(host, record));
   };
   const bool member_remembers = dissent_ && world_.now() < dissent_->until && held.backup &&
-                                !partner_vouches && tells_of_later(dissent_->remembered);
+                                !partner_vouches && !partner_died_unaware(host, held) &&
+                                tells_of_later(dissent_->remembered);
   const bool had_witness = world_.now() > unwitnessed_at_.at(host.index()) + kRestoringTakes;
   world_.require(!had_witness && (!member_remembers || is_in(host, latest)),
                  "P5: {} went on from an old record, though a {} knew better", host.name(),
@@ -238,6 +240,23 @@ void Arbiter::judge_stale_write(const Host& host, const ArbiterRequest& request)
   world_.trace("arbiter: {} goes on from an old record, and no evidence was left", host.name());
   world_.count("runs in which the arbiter forgot, and no evidence was left");
   world_.no_evidence_was_left = true;
+}
+
+bool Arbiter::partner_died_unaware(const Host& host, const Record& held) const {
+  return partner_has_vouched_.at(host.index()) &&
+         std::ranges::none_of(world_.hosts, [&](const auto& other) {
+           return other.get() != &host && is_in(*other, held);
+         });
+}
+
+void Arbiter::watch_partner(const Host& host) {
+  const Record held = host.status().record.value_or(Record{});
+  bool& has_vouched = partner_has_vouched_.at(host.index());
+  for (const auto& other : world_.hosts) {
+    if (other.get() == &host || !is_in(*other, held)) continue;
+    has_vouched = is_in(host, other->status().record.value_or(Record{})) &&
+                  (has_vouched || (host.is_awake() && other->answers(host)));
+  }
 }
 
 // A machine that is in its record, is within its reach, and has gone on without it or seen that.
@@ -265,6 +284,7 @@ bool Arbiter::could_read_notice(const Host& host) {
 void Arbiter::watch_witnesses() {
   for (const auto& host : world_.hosts) {
     told_.at(host->index()).has_heard_revival &= hides_revival_;
+    if (dissent_ && world_.now() < dissent_->until) watch_partner(*host);
     const bool is_cut_off = split_ && !world_.hosts.at(split_->machine)->answers(*host);
     if (host->is_awake() && !is_cut_off) in_touch_at_.at(host->index()) = world_.now();
     if (!(hides_loss_ || hides_revival_) || !has_witness(*host))
@@ -354,6 +374,7 @@ void Arbiter::restart_from(State state) {
   hides_loss_ = !could_be_noticed(state);
   cluster_ = {{std::move(state)}};
   dissent_.reset();
+  partner_has_vouched_ = {};
   ++restarts_;
   lives_.fill({std::to_string(restarts_), kInspectionsAtFirst});
 }

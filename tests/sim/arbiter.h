@@ -85,6 +85,8 @@ class Arbiter {
   replica::ArbiterReply recall(const Host& host, const replica::ArbiterRequest& request);
   void write(const Host& host, const replica::ArbiterRequest& request, const Told& known);
   void judge_stale_write(const Host& host, const replica::ArbiterRequest& request);
+  bool partner_died_unaware(const Host& host, const replica::Record& held) const;
+  void watch_partner(const Host& host);
   bool has_witness(const Host& host) const;
   bool could_read_notice(const Host& host);
   State choose_snapshot();
@@ -109,6 +111,8 @@ class Arbiter {
   std::array<Time, kMaxMachines>
       unwitnessed_at_{};  // when nobody could have told it of a later record
   std::array<Time, kMaxMachines> without_notice_at_{};  // the same, by way of the arbiter
+  // Since the members forgot, its partner has been within reach, and has never left their record.
+  std::array<bool, kMaxMachines> partner_has_vouched_{};
   std::array<Told, kMaxMachines> told_;
   uint64_t restarts_ = 0;
   uint64_t splits_ = 0;
