@@ -739,9 +739,7 @@ TEST_F(Spool, ABackupKeepsARemovedUploadOpenInCaseItOutgrowsItsCopy) {
   std::ofstream(folder_ / "upload", std::ios::app) << letters(40 << 20);
   EXPECT_EQ(client().ask("read 2"), "he\n");
   fail_over(session_, twin);
-  const std::string read = client().ask("read 2");
-  EXPECT_THAT(read, testing::AnyOf("ad\n", "EIO\n"));
-  support::known_bug(141, [&] { EXPECT_EQ(read, "ad\n"); });
+  EXPECT_EQ(client().ask("read 2"), "ad\n");
 }
 
 TEST_F(Spool, ALargeOpenJobIsRemovedAtOnceAndWritingToItsNameIsNamed) {

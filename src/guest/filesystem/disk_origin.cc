@@ -431,7 +431,8 @@ void DiskOrigin::supersede() {
 
 OpenedFile* DiskOrigin::look_for_own_copy() const {
   if (is_open_here()) return find_open(key_);
-  if ((has_lost_path || was_removed_) && node_.has_whole_copy()) return nullptr;
+  // One that the server has removed still has its path on the disks, and may yet outgrow its copy.
+  if ((was_removed_ ? is_another_now_ : has_lost_path) && node_.has_whole_copy()) return nullptr;
   struct stat status {};
   Digest found{};
   const long fd = open_and_sign(path_.for_kernel(), status, found);
