@@ -29,6 +29,8 @@ A larger open file that the server removes still shows what is written to its na
 A next job that is written in place, and begins as the open one does, is taken for an addition to that. So is one with the same size and the same 64 KiB at each end. The disk shows the same for a writer that had the old one open, as in [bug 33](bug-33-removed-file-came-back.md).
 And a machine that did not have a removed file open sees no more of what is added to it. The two tests before that one are expected to fail too.
 
+At first a periodic backup did not open a removed file that had a whole copy, so a failover gave `EIO` if a writer had just added over 16 MiB. `ABackupKeepsARemovedUploadOpenInCaseItOutgrowsItsCopy` shows that.
+
 **The cost.** Removing an open file of the disk's takes as long as copying it, and it counts towards `files_mib` until it is closed. One or two more calls for each folder or unchanged copy on a path,
 and for each removal. A folder of the server's own that shows the disk's can't be renamed, which is named as a refusal.
 

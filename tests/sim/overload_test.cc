@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/run.h"
+#include "support/known_bug.h"
 
 namespace abreast::sim {
 namespace {
@@ -27,6 +28,13 @@ TEST(Overload, AJoinerWithABadCardStallsNobody) {
     Coverage coverage;
     EXPECT_EQ(run(seed, false, false, coverage).failure.value_or(""), "") << seed;
   }
+}
+
+TEST(Overload, AHealedBackupIsTriedBeforeTheRunEnds) {
+  Coverage coverage;
+  const std::string failure = run(141423942437785, false, false, coverage).failure.value_or("");
+  EXPECT_TRUE(failure.empty() || failure.starts_with("recovery")) << failure;
+  support::known_bug(149, [&] { EXPECT_EQ(failure, ""); });
 }
 
 }  // namespace
