@@ -26,3 +26,6 @@ Three of some 300,000 other fresh seeds also found the break too late, while onl
 
 **Test.** `MuteBackup.test_a_client_that_only_the_backup_cannot_reach_is_served_by_the_detour` in [test_routers.py](../tests/system/test_routers.py), and [path_probe_test.cc](../src/protocol/egress/path_probe_test.cc).
 The simulator has the fault `path`, and catches `broken_path_ignored`. The open part's test, beside the first, is expected to fail.
+
+**Also open.** In the simulator's seed 278025269677038, the backup's path to one of two clients broke, and no detour had begun 2 s later. The clients were 20 ms away, and the primary said that the network was full. Why the trial was late was not traced.
+`APathThatOnlyTheBackupHasLostIsFoundInTime` in [overload_test.cc](../tests/sim/overload_test.cc) is expected to fail.

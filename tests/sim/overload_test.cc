@@ -37,5 +37,12 @@ TEST(Overload, AHealedBackupIsTriedBeforeTheRunEnds) {
   support::known_bug(149, [&] { EXPECT_EQ(failure, ""); });
 }
 
+TEST(Overload, APathThatOnlyTheBackupHasLostIsFoundInTime) {
+  Coverage coverage;
+  const std::string failure = run(278025269677038, false, false, coverage).failure.value_or("");
+  EXPECT_TRUE(failure.empty() || failure.starts_with("P3")) << failure;
+  support::known_bug(114, [&] { EXPECT_EQ(failure, ""); });
+}
+
 }  // namespace
 }  // namespace abreast::sim
