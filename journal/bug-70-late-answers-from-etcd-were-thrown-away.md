@@ -14,3 +14,6 @@ A tester then showed the same stalls with syncs of 135 to 150 ms, where one luck
 **Cost.** One late answer can take `protected` away for a moment. If a slow etcd then fails altogether, each request to it hangs for twice as long.
 
 **Test.** `SlowEtcd.test_a_takeover_uses_answers_that_come_a_little_late` in [test_arbiter.py](../tests/system/test_arbiter.py), and `ArbiterSessionTest.NorDoesALuckyAnswerAmongLateOnes`.
+
+**Open.** A late rerun of the first case, with syncs of 115 ms, still found the pair `protected` in 8 of 28 tries. Three of those takeovers kept a client waiting until it gave up, after 20 s, one of them at `73d70db`. The others took 0.8 to 1.7 s.
+So 600 ms without a late answer can be luck too. What the takeover then waits for was not traced, and no further fix was tried. `test_a_lucky_second_among_late_answers_is_no_protection` shows the false status, and is expected to fail.

@@ -56,3 +56,6 @@ Before restoring etcd from a snapshot, stop any replica that has been out of tou
 **Tests.** `BackupServesNoOldStateEvenIfNothingIsLeftOfTheNewer` and `RevivalAtACopyTest.NorIfTheTwoShareNothing` in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc) are expected to fail. The simulator counts such runs, and the model has `limit_any_snapshot`.
 The short gaps have `HoweverBrieflyItHasSleptIfTheArbiterWasRestarted` and the two after it, and `DecisiveWriteIsNotConfirmedByAnEtcdThatWasRestored`; the joiner has `JoinersAcksProveNothingOfALonePrimarysState`. The simulator runs that code, but has no check of its own for it.
 The table's rows have tests in the same file, in [etcd_test.cc](../src/io/etcd/etcd_test.cc) and in [test_old_states.py](../tests/system/test_old_states.py), and `sim_catches_later_record_forgotten`.
+
+A tester saw one more thing, which has no test. If the files name a copy of etcd while the old one still runs, an election of that one can pass for its end, and a replica moves to the copy: in 1 of 30 elections, on crowded cores. Stop the old etcd before the files name its copy.
+And by reading, a swap is confirmed unchecked if the look at etcd's log beside it takes over 400 ms.

@@ -81,7 +81,7 @@ Those that are open are also in [the README's known issues](../README.md#known-i
 | 67 | [A mute backup stalled clients on a tight network](bug-67-a-mute-backup-stalled-a-tight-network.md) | **open**, wholly or in part |
 | 68 | [A resync trickled behind its primary's own queue](bug-68-a-resync-trickled-behind-its-primarys-queue.md) | fixed |
 | 69 | [A fault just after a resync stalls clients for too long](bug-69-a-fault-just-after-a-resync-stalls-too-long.md) | **open**, wholly or in part |
-| 70 | [Late answers from etcd were thrown away](bug-70-late-answers-from-etcd-were-thrown-away.md) | fixed |
+| 70 | [Late answers from etcd were thrown away](bug-70-late-answers-from-etcd-were-thrown-away.md) | **open**, wholly or in part |
 | 71 | [Before Linux 6.7, a large guest loses each backup](bug-71-comparing-a-large-image-drops-each-backup.md) | **open**, wholly or in part |
 | 72 | [With a distant etcd, no switchover ever began](bug-72-no-switchover-with-a-distant-etcd.md) | fixed |
 | 73 | [A switchover that met a wipe could not be restored](bug-73-a-switchover-that-met-a-wipe-could-not-be-restored.md) | fixed |

@@ -30,18 +30,27 @@ TEST(Overload, AJoinerWithABadCardStallsNobody) {
   }
 }
 
-TEST(Overload, AHealedBackupIsTriedBeforeTheRunEnds) {
+// The run may fail only that check.
+std::string failure_of(uint64_t seed, std::string_view check) {
   Coverage coverage;
-  const std::string failure = run(141423942437785, false, false, coverage).failure.value_or("");
-  EXPECT_TRUE(failure.empty() || failure.starts_with("recovery")) << failure;
+  std::string failure = run(seed, false, false, coverage).failure.value_or("");
+  EXPECT_TRUE(failure.empty() || failure.starts_with(check)) << failure;
+  return failure;
+}
+
+TEST(Overload, AHealedBackupIsTriedBeforeTheRunEnds) {
+  const std::string failure = failure_of(141423942437785, "recovery");
   support::known_bug(149, [&] { EXPECT_EQ(failure, ""); });
 }
 
 TEST(Overload, APathThatOnlyTheBackupHasLostIsFoundInTime) {
-  Coverage coverage;
-  const std::string failure = run(278025269677038, false, false, coverage).failure.value_or("");
-  EXPECT_TRUE(failure.empty() || failure.starts_with("P3")) << failure;
+  const std::string failure = failure_of(278025269677038, "P3");
   support::known_bug(114, [&] { EXPECT_EQ(failure, ""); });
+}
+
+TEST(Overload, AMuteBackupIsFoundInTimeThoughTheNetworkSeemsFull) {
+  const std::string failure = failure_of(203680796185320, "P3");
+  support::known_bug(67, [&] { EXPECT_EQ(failure, ""); });
 }
 
 }  // namespace

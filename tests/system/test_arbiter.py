@@ -169,6 +169,18 @@ class SlowEtcd(FaultTest):
             lab.fault("stop b")
             lab.wait_for("b to end", lambda now: now["serving"] and not now["machines"]["b"])
 
+    def test_a_lucky_second_among_late_answers_is_no_protection(self):
+        lab = self.start_lab()
+        etcd = FarArbiter(lab, "b", round_trip_s=0.2)
+        time.sleep(1.5)
+        etcd.round_trip_s = 0.4
+        lab.wait_for("the obstacle", lambda now: now["obstacle"] == "backup_without_arbiter")
+        etcd.round_trip_s = 0.2
+        time.sleep(1.5)
+        status = lab.status()
+        with self.known_bug(70):
+            self.assertFalse(status["protected"])
+
     def test_a_backup_whose_answers_all_come_late_is_no_protection(self):
         lab = self.start_lab()
         etcd = FarArbiter(lab, "b", round_trip_s=0.2)
