@@ -53,5 +53,10 @@ TEST(Overload, AMuteBackupIsFoundInTimeThoughTheNetworkSeemsFull) {
   support::known_bug(67, [&] { EXPECT_EQ(failure, ""); });
 }
 
+TEST(Overload, APrimaryWhoseCardFailsKeepsItsBackupInTheFastProfileToo) {
+  const std::string failure = failure_of(134262647102271, "P6");
+  support::known_bug(9, [&] { EXPECT_EQ(failure, ""); });
+}
+
 }  // namespace
 }  // namespace abreast::sim
