@@ -15,7 +15,7 @@ Each check was made by somebody who had not written the code, with every node as
 | 7 January 2027 | `73d70db` | 90 million | 735 | No wrong answer and no reset, but for the state that was lost on purpose (bug 81). 39 rows held, 14 more only in part, and 17 were broken. It found bugs 146 and 147. Rows outside the core rest on earlier cases and on the project's own tests. Sixteen open bugs were not provoked again. Bugs 140 to 145, and new ways to bugs 25, 33, 58, 83 and 118, which others found meanwhile, are not in this column: they broke B3, B5 and G2 too. |
 
 After the last fixes, a part of that check was run again, at small size only: 1.4 million answers and 137 faults, with no wrong answer. Of the rows that it covers, only F2 was broken, by bug 147. The code then lacked only one line of bug 141's fix.
-On the same code, 86 of outside testing's 87 small cases held, each run once and without its variants. The other reopened bug 70. Of about 507,000 fresh seeds of the simulator, 7 failed: see bugs 9, 67, 114 and 149. **At that rate about one run of `./run test` in twenty fails by chance.**
+On the same code, 89 of outside testing's 91 cases held, each run once and without its variants. One of the others is bug 71's, and the other reopened bug 70. Of about 507,000 fresh seeds of the simulator, 7 failed: see bugs 9, 67, 114 and 149. **At that rate about one run of `./run test` in twenty fails by chance.**
 
 ## The brief
 
