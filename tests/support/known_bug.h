@@ -7,7 +7,7 @@
 
 namespace abreast::support {
 
-// Expects the assertions to fail, for that bug of the README's known issues:
+// Expects the assertions to fail, for that bug of docs/known-issues.md:
 //
 //   known_bug(81, [&] { EXPECT_EQ(pair.answer(), 7); });
 //

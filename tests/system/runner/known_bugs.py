@@ -1,4 +1,4 @@
-"""Tests that are expected to fail, each for a numbered bug of the README's known issues."""
+"""Tests that are expected to fail, each for a numbered bug of docs/known-issues.md."""
 
 import re
 from pathlib import Path
@@ -8,8 +8,8 @@ from lab.layout import ROOT
 # What `SystemTest.known_bug` and tests/support/known_bug.h print.
 REPORT = re.compile(r"Known bug (\d+) (showed|did not show)")
 MARK = re.compile(r"known_bug\((\d+)")
-KNOWN_ISSUES = re.compile(r"^## Known issues\n(.*?)^## ", re.MULTILINE | re.DOTALL)
-LISTED = re.compile(r"\[(\d+)[a-z]?\]\(journal/bug-")
+KNOWN_ISSUES = "docs/known-issues.md"
+LISTED = re.compile(r"\[(\d+)[a-z]?\]\(\.\./journal/bug-")
 # These show how a mark is written.
 EXAMPLES = ("tests/support/known_bug.h", "tests/system/support/__init__.py")
 
@@ -24,10 +24,9 @@ def met_in(output):
 
 def complaints():
     """Each bug that a test is marked for must be among the known issues."""
-    section = KNOWN_ISSUES.search(Path(ROOT, "README.md").read_text())
-    listed = set(LISTED.findall(section[1] if section else ""))
+    listed = set(LISTED.findall(Path(ROOT, KNOWN_ISSUES).read_text()))
     for path in sorted(path for top in ("src", "tests") for path in Path(ROOT, top).rglob("*")):
         name = str(path.relative_to(ROOT))
         if path.suffix in (".cc", ".h", ".py") and name not in EXAMPLES:
             for number in sorted(set(MARK.findall(path.read_text())) - listed):
-                yield f"{name} is marked for bug {number}, which the README's known issues lack."
+                yield f"{name} is marked for bug {number}, which {KNOWN_ISSUES} lacks."

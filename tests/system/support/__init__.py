@@ -56,7 +56,7 @@ class SystemTest(unittest.TestCase):
 
     @contextlib.contextmanager
     def known_bug(self, number):
-        """Expects the block's assertion to fail, for that bug of the README's known issues.
+        """Expects the block's assertion to fail, for that bug of docs/known-issues.md.
 
         A wait for a status that never comes, and a checking client's verdict, are assertions too.
         The test goes on after the block, and whatever fails outside it fails the test.
