@@ -27,7 +27,7 @@ abreast_library(guest_driver SOURCES client.cc driver.cc USES launch)
 target_compile_definitions(guest_driver PUBLIC BUILD_FOLDER="${PROJECT_BINARY_DIR}")
 add_dependencies(guest_driver ${programs} ${modules})
 
-abreast_test(guest_test
+abreast_test(guest_test SHARDS 6
   SOURCES clock_test.cc cores_test.cc libraries_test.cc memory_test.cc
           buffers_test.cc dial_test.cc entropy_test.cc files_test.cc hostile_test.cc launch_test.cc
           processor_test.cc servers_test.cc tcp_test.cc threads_test.cc twins_test.cc

@@ -13,15 +13,15 @@ def main(names):
         return system.run_here(names[1])
     sys.stdout.reconfigure(line_buffering=True)
     tally = Tally()
+    if names == ["--text"]:
+        checks.check_text(tally)
+        return tally.conclude()
     if not names:
-        checks.check_format(tally)
-        checks.check_layers(tally)
-        checks.check_links(tally)
-        checks.check_known_issues(tally)
+        checks.check_text(tally)
     if checks.build(tally, only_for_labs=bool(names)):
         if not names:
+            checks.compute(tally)
             checks.run_unit_tests(tally)
-            checks.lint_and_run_instrumented(tally)
         # These measure stalls, so they have the machine to themselves.
         system.run_matching(tally, names)
     return tally.conclude()

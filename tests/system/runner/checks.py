@@ -1,19 +1,15 @@
 """Everything before the system tests: format, layers, links, build, CTest, lint and sanitizers."""
 
-import contextlib
-import json
 import os
 import re
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from lab.driver import RUN
-from lab.layout import BUILD, ROOT, built
-from runner import known_bugs, layers, links
+from lab.layout import BUILD, ROOT
+from runner import known_bugs, layers, links, lint, sources
 from runner.commands import CORES, as_root, run
 
-SOURCE_FOLDERS = ("src", "examples", "tools", "tests")
 CTEST_LINE = re.compile(r"Test +#\d+: (\S+) \.*[ *]*(\w.*?) +([\d.]+) sec$", re.MULTILINE)
 GTEST_CASE = re.compile(r"^\[ RUN +\] (\S+)\n(.*?)^\[ +(?:OK|FAILED|SKIPPED) +\]", re.MULTILINE | re.DOTALL)
 TEST_PROGRAMS = (
@@ -21,38 +17,22 @@ TEST_PROGRAMS = (
     "static_program threaded_server"
 ).split()
 CTEST_TIMEOUT_S = 1200
-# Tests under a sanitizer are slow and have deadlines, so they must not queue behind a compiler.
-WHEN_IDLE = ("chrt", "--idle", "0")
-INSTRUMENTED = (("sanitize", "address,undefined"), ("sanitize", "thread"), ("fuzz", "10"))
+SANITIZERS = ("address,undefined", "thread")
+# CTest's simulations and searches, which only compute. Its other tests have deadlines.
+COMPUTING = "^(sim|spin)_"
 
 
-def _sources():
-    found = (path for folder in SOURCE_FOLDERS for path in Path(ROOT, folder).rglob("*"))
-    ours = (path for path in found if "node_modules" not in path.parts)
-    return sorted(str(path) for path in ours if path.suffix in (".c", ".cc", ".h"))
-
-
-def check_format(tally):
-    tally.record("clang-format", *run(["clang-format", "--dry-run", "--Werror", *_sources()]))
-
-
-def check_layers(tally):
-    complaints = "\n".join(layers.complaints())
-    tally.record("layers", not complaints, 0, complaints)
-
-
-def check_links(tally):
-    complaints = "\n".join(links.complaints())
-    tally.record("links", not complaints, 0, complaints)
-
-
-def check_known_issues(tally):
-    complaints = "\n".join(known_bugs.complaints())
-    tally.record("known issues", not complaints, 0, complaints)
+def check_text(tally):
+    """All that needs no build."""
+    tally.record("clang-format", *run(["clang-format", "--dry-run", "--Werror", *sources.cpp()]))
+    for name, check in (("layers", layers), ("links", links), ("known issues", known_bugs)):
+        complaints = "\n".join(check.complaints())
+        tally.record(name, not complaints, 0, complaints)
+    lint.check_python(tally)
 
 
 def build(tally, only_for_labs):
-    print("Building")
+    tally.begin("Building")
     cmake = ["flock", BUILD, "cmake", "--build", BUILD]
     outcome = run([RUN, "build"] if only_for_labs else cmake)
     if only_for_labs and outcome.passed:
@@ -60,36 +40,9 @@ def build(tally, only_for_labs):
     return tally.record("build", *outcome)
 
 
-def _lint_one(entry):
-    """Returns clang-tidy's complaints. A file that was clean is skipped until it is rebuilt."""
-    compiled = Path(entry["directory"], re.search(r" -o (\S+)", entry["command"])[1])
-    stamp = compiled.with_suffix(".tidy")
-    with contextlib.suppress(FileNotFoundError):
-        inputs = (compiled, Path(ROOT, ".clang-tidy"))
-        if all(stamp.stat().st_mtime > path.stat().st_mtime for path in inputs):
-            return ""
-    outcome = run([*WHEN_IDLE, "clang-tidy", "--quiet", "-p", BUILD, entry["file"]])
-    if not outcome.passed:
-        return f"{entry['file']}:\n{outcome.output}"
-    if compiled.exists():
-        stamp.touch()
-    return ""
-
-
-def _lint(tally):
-    start = time.monotonic()
-    with open(built("compile_commands.json")) as file:
-        entries = {os.path.realpath(entry["file"]): entry for entry in json.load(file)}
-    ours = [entries[path] for path in map(os.path.realpath, _sources()) if path in entries]
-    print(f"Linting {len(ours)} files")
-    with ThreadPoolExecutor(CORES) as pool:
-        complaints = "".join(pool.map(_lint_one, ours))
-    tally.record("clang-tidy", bool(ours) and not complaints, time.monotonic() - start, complaints)
-
-
-def run_unit_tests(tally):
+def _ctest(tally, *selection):
     options = f"--output-on-failure --no-tests=error --timeout {CTEST_TIMEOUT_S} --parallel {CORES}"
-    outcome = run(as_root(["ctest", "--test-dir", BUILD, *options.split()]))
+    outcome = run(as_root(["ctest", "--test-dir", BUILD, *options.split(), *selection]))
     verdicts = CTEST_LINE.findall(outcome.output)
     for name, verdict, seconds in verdicts:
         tally.record(name, verdict == "Passed", float(seconds), verdict)
@@ -104,14 +57,33 @@ def run_unit_tests(tally):
             tally.record("ctest", False, outcome.seconds)
 
 
-def lint_and_run_instrumented(tally):
-    """Each ends on a few cores, and none uses another's build, so they run side by side."""
+def _tool(tally, name, *arguments):
+    tally.record(" ".join([f"tools/{name}", *arguments]), *run([Path(ROOT, "tools", name), *arguments]))
 
-    def run_one(tool, argument):
-        tally.record(f"tools/{tool} {argument}", *run([Path(ROOT, "tools", tool), argument]))
 
-    print("Running the sanitizers and fuzzers")
-    with ThreadPoolExecutor(min(CORES, len(INSTRUMENTED) + 1)) as pool:
-        runs = [pool.submit(run_one, *each) for each in INSTRUMENTED]
-        for future in [*runs, pool.submit(_lint, tally)]:
+def _side_by_side(tally, *jobs):
+    """Each job is a function of the tally, and its further arguments."""
+    with ThreadPoolExecutor(CORES) as pool:
+        for future in [pool.submit(function, tally, *arguments) for function, *arguments in jobs]:
             future.result()
+
+
+def compute(tally):
+    """All that only takes longer on a crowded machine, at once, so that no core stands idle."""
+    tally.begin("Linting, simulating, fuzzing, and building with the sanitizers")
+    # Three builds at full width would want over 2 GiB for each core.
+    os.environ.setdefault("CMAKE_BUILD_PARALLEL_LEVEL", str(max(1, CORES // 2)))
+    _side_by_side(
+        tally,
+        (_ctest, "--tests-regex", COMPUTING),
+        *((_tool, "sanitize", "--build-only", each) for each in SANITIZERS),
+        (_tool, "fuzz", "10"),
+        (lint.check_cpp,),
+    )
+
+
+def run_unit_tests(tally):
+    """These have deadlines, so no compiler may run beside them."""
+    tally.begin("Running the unit tests, plain and under the sanitizers")
+    _ctest(tally, "--exclude-regex", COMPUTING)
+    _side_by_side(tally, *((_tool, "sanitize", each) for each in SANITIZERS))

@@ -6,6 +6,7 @@ from typing import NamedTuple
 from lab.layout import BUILD, ROOT
 
 CORES = len(os.sched_getaffinity(0))
+WHEN_IDLE = ("chrt", "--idle", "0")
 
 
 class Outcome(NamedTuple):

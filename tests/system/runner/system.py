@@ -59,7 +59,7 @@ def run_matching(tally, names):
             tally.record(name, False, 0, "No system test has this in its name.")
     chosen = [test for test in tests if not names or any(name in test.id() for name in names)]
 
-    print(f"Running {len(chosen)} system tests")
+    tally.begin(f"Running {len(chosen)} system tests")
     waiting = sorted(chosen, key=lambda test: -test.cores * test.usual_s)
     running = {}  # future -> the cores that its test needs
     with ThreadPoolExecutor(CORES) as pool:

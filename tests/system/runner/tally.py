@@ -1,4 +1,5 @@
 import threading
+import time
 
 
 def _numbers(bugs):
@@ -14,6 +15,10 @@ class Tally:
         self._failed_as_expected = 0
         self._passed_unexpectedly = []
         self._lock = threading.Lock()
+        self._began = time.monotonic()
+
+    def begin(self, phase):
+        print(f"{phase} ({time.monotonic() - self._began:.0f} s after the start)")
 
     def record(self, name, passed, seconds, evidence="", bugs=None):
         """`bugs` says, of each known bug that the test is marked for, whether it showed."""
