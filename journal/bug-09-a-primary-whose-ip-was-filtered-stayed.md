@@ -50,4 +50,4 @@ A lossy backup also puts a sound primary out if the gateway drops one of that pr
 And with a primary that stood still for 60 ms as it was cut off, 1 takeover of 12 still took 750 ms. That try was not traced. One way is that the lease ends while the pings are being bounced: `OrIfItsLeaseEndsWhileItIsBouncingThem` is expected to fail.
 
 In the simulator's seed 134262647102271, with the fast profile and clients 20 ms away, a primary dropped its sound backup 19 ms after its own card had failed, and then died with the state. Why it took itself for well was not traced, nor whether that card still passed ARP.
-`APrimaryWhoseCardFailsKeepsItsBackupInTheFastProfileToo` in [overload_test.cc](../tests/sim/overload_test.cc) is expected to fail.
+`APrimaryWhoseCardFailsKeepsItsBackupInTheFastProfileToo` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.

@@ -28,5 +28,5 @@ Three of some 300,000 other fresh seeds also found the break too late, while onl
 The simulator has the fault `path`, and catches `broken_path_ignored`. The open part's test, beside the first, is expected to fail.
 
 **Also open.** In the simulator's seed 278025269677038, the backup's path to one of two clients broke, and no detour had begun 2 s later. The clients were 20 ms away, and the primary said that the network was full. Why the trial was late was not traced.
-`APathThatOnlyTheBackupHasLostIsFoundInTime` in [overload_test.cc](../tests/sim/overload_test.cc) is expected to fail.
+`APathThatOnlyTheBackupHasLostIsFoundInTime` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
 Seed 229368602893126 fails in the same way. Both have no gateway, and a network that delivers 15% of its frames twice.

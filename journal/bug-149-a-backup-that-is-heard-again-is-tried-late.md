@@ -11,4 +11,4 @@ Seeds 23965272511485 and 216573773552841 fail the same check after broken paths.
 
 **Open.** No fix was tried. Trying sooner would stall clients more often while a backup stays mute, which is [bug 67](bug-67-a-mute-backup-stalled-a-tight-network.md). The simulator's limit was left as it is, so such a seed can fail `./run test`.
 
-**Test.** `AHealedBackupIsTriedBeforeTheRunEnds` in [overload_test.cc](../tests/sim/overload_test.cc) is expected to fail.
+**Test.** `AHealedBackupIsTriedBeforeTheRunEnds` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.

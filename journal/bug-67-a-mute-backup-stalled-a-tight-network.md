@@ -32,4 +32,4 @@ and `ControllerTest.MuteBackupThatHadToGoDoesNotJoinAgainAtOnce` in [controller_
 `TightNetwork.test_a_mute_backup_keeps_the_bound` in [test_tight_network.py](../tests/system/test_tight_network.py) is expected to fail.
 
 The simulator's seed 203680796185320 looks like the same bug: a mute backup stalled a client for 2 s while the primary said that the network was full. As in [bug 114](bug-114-clients-that-only-the-backup-could-not-reach.md)'s seed, there was no gateway, the clients were 20 ms away, and 15% of the frames came twice.
-It was not traced further. `AMuteBackupIsFoundInTimeThoughTheNetworkSeemsFull` in [overload_test.cc](../tests/sim/overload_test.cc) is expected to fail.
+It was not traced further. `AMuteBackupIsFoundInTimeThoughTheNetworkSeemsFull` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.

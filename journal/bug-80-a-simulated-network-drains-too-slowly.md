@@ -26,4 +26,4 @@ The clients' repeats are still a matter of chance, so the tail has no end. Going
 **Cost.** After a takeover the first repeat leaves once the guest has made them all, and not as it makes it. Each connection takes 24 bytes more.
 
 **Tests.** `ComparatorTest.RepeatsWaitForRoomAndMergeAndLeaveOnceWithNewBytes` and the two after it, in [comparator_test.cc](../src/protocol/lockstep/comparator_test.cc).
-`Overload.DeepQueueDrainsOnceTheLoadFitsAgain` in [overload_test.cc](../tests/sim/overload_test.cc) runs the five seeds, though a change to the protocol draws them anew. The planted bug is `waiting_repeats_dropped`.
+`Scripted.DeepQueueDrainsOnceTheLoadFitsAgain` in [scripted_test.cc](../tests/sim/scripted_test.cc) runs the five seeds as scripts. The planted bug is `waiting_repeats_dropped`.

@@ -1,20 +1,28 @@
 add_library(simulator STATIC
   arbiter.cc bottleneck.cc client.cc copier.cc faults.cc feeder.cc guest.cc guest_dials.cc
   history.cc host.cc host_calls.cc image_link.cc issuer.cc link.cc network.cc oracle.cc
-  overload.cc replays.cc run.cc scenario.cc server.cc sickness.cc tcp.cc tracker.cc)
+  overload.cc replays.cc run.cc scenario.cc script.cc server.cc sickness.cc tcp.cc tracker.cc)
 target_include_directories(simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(simulator PUBLIC replica memory)
 add_executable(abreast-sim main.cc)
 target_link_libraries(abreast-sim PRIVATE simulator CLI11::CLI11)
-abreast_test(simulator_test SOURCES ends_test.cc overload_test.cc replays_test.cc USES simulator)
+abreast_test(simulator_test SOURCES ends_test.cc replays_test.cc script_test.cc scripted_test.cc
+  USES simulator SHARDS 4)
+target_compile_definitions(simulator_test PRIVATE SCRIPTS="${CMAKE_CURRENT_SOURCE_DIR}/scripts")
 
 # Simulations have no real deadlines, and their many threads would starve the tests that do.
 set(when_idle chrt --idle 0)
-add_test(NAME sim_fresh_seeds COMMAND ${when_idle} $<TARGET_FILE:abreast-sim> --runs 3750)
-add_test(NAME sim_sick_machines COMMAND ${when_idle} $<TARGET_FILE:abreast-sim> --sick --runs 2600)
-add_test(NAME sim_replays_exactly COMMAND ${when_idle} $<TARGET_FILE:abreast-sim> --runs 250 --twice)
+# The same sources always get the same seeds, so a second try can't clear a failure.
+function(sim_test name)
+  add_test(NAME sim_${name} COMMAND ${when_idle} $<TARGET_FILE:abreast-sim> ${ARGN}
+    --seed-of ${PROJECT_SOURCE_DIR}/src/protocol ${CMAKE_CURRENT_SOURCE_DIR})
+endfunction()
+
+sim_test(seeds --runs 3750)
+sim_test(sick_machines --sick --runs 2600)
+sim_test(replays_exactly --runs 250 --twice)
 # It fails too if these don't reach each step of the controller's ladder, and each of its reasons.
-add_test(NAME sim_overload COMMAND ${when_idle} $<TARGET_FILE:abreast-sim> --overload --runs 600)
+sim_test(overload --overload --runs 600)
 
 # Each bug of tests/planted must be caught by the check that is there for it, and not by a crash.
 # A third argument gives more runs to one that shows rarely, and any others are options.

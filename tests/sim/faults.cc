@@ -12,6 +12,8 @@ constexpr std::array kKindNames = {"kill",     "power",   "stop",    "pause",   
                                    "link",     "one-way", "reset",   "slow",     "lane",   "g-slow",
                                    "mute",     "path",    "clients", "arbiter",  "flaky",  "wipe",
                                    "rollback", "isolate", "all-cut", "snapshot", "forget", "split"};
+static const auto& names_of(Faults::Kind /*any*/) { return kKindNames; }
+
 constexpr Duration kWaitForStep = 700ms;
 constexpr uint64_t kLooksPerClockStep = 200;
 
@@ -23,11 +25,13 @@ Faults::Faults(World& world)
                           !world.scenario.clients_lose_packets() &&
                           world.scenario.ailment != Ailment::kLoss &&
                           !world.scenario.settings.pause_when_alone),
-      between_switchovers_(world.scenario.strain || world.scenario.ailment
-                               ? 0s
-                               : random_.one_of<Duration>({0s, 0s, 100ms, 1s})) {
+      between_switchovers_(
+          world.scenario.strain || world.scenario.ailment
+              ? 0s
+              : world.script.choose("between_switchovers",
+                                    random_.one_of<Duration>({0s, 0s, 100ms, 1s}))) {
   if ((single_ && !world.scenario.ailment) || world.scenario.weather == Weather::kOverlapping)
-    left_ = 1 + random_.below(single_ ? 4 : 12);
+    left_ = world.script.choose("faults", 1 + random_.below(single_ ? 4 : 12));
 }
 
 bool Faults::healed() const {
@@ -73,6 +77,15 @@ void Faults::advance() {
 }
 
 Faults::Aim Faults::choose_aim() {
+  Aim aim = draw_aim();
+  Script& script = world_.script;
+  script.pin(name_in(struck_ + 1, "step"), aim.step);
+  script.pin(name_in(struck_ + 1, "in_join"), aim.in_join);
+  aim.at = world_.now() + script.choose(name_in(struck_ + 1, "within"), aim.at - world_.now());
+  return aim;
+}
+
+Faults::Aim Faults::draw_aim() {
   auto between = [&](Step first, Step last) {
     int count = static_cast<int>(last) - static_cast<int>(first) + 1;
     return static_cast<Step>(static_cast<int>(first) + random_.below(count));
@@ -110,10 +123,11 @@ void Faults::strike(const std::string& moment) {
   aim_.reset();
   --left_;
   ++struck_;
-  Kind kind = choose_kind();
-  Host& victim = choose_victim();
+  Kind kind = choose("kind", choose_kind());
+  Host& victim = world_.choose_machine(name_in(struck_, "victim"), choose_victim());
   // Often close to one of the timeouts, where the races are.
   Duration length = random_.up_to(random_.one_of<Duration>({40ms, 160ms, 450ms, 1200ms, 2600ms}));
+  length = choose("length", length);
   const char* name = kKindNames.at(static_cast<size_t>(kind));
   world_.trace("FAULT {} on {} for {:.1f} ms, {}", name, victim.name(), to_milliseconds(length),
                moment);
@@ -181,7 +195,7 @@ void Faults::inflict(Kind kind, Host& victim, Duration length) {
       victim.stop();
       return heal_after(10ms, [] {});
     case Kind::kPause:
-      victim.pause(length, random_.percent(50));
+      victim.pause(length, choose("with_guest", random_.percent(50)));
       return heal_after(length, [] {});
     case Kind::kKillGuest:
       victim.kill_guest();
@@ -192,7 +206,7 @@ void Faults::inflict(Kind kind, Host& victim, Duration length) {
     case Kind::kCutLink:
       return cut_links(victim, true, true, length);
     case Kind::kCutLinkOneWay: {
-      bool outwards = random_.percent(50);
+      bool outwards = choose("outwards", random_.percent(50));
       return cut_links(victim, outwards, !outwards, length);
     }
     case Kind::kResetLink:
@@ -202,7 +216,8 @@ void Faults::inflict(Kind kind, Host& victim, Duration length) {
       raise_for(world_.slow_links, length);
       return heal_after(length + 300ms, [] {});  // what was slowed is still on its way
     case Kind::kBlockLane:
-      return raise_for(world_.blocked_lanes.at(index).at(random_.below(kLanes.size())), length);
+      return raise_for(
+          world_.blocked_lanes.at(index).at(choose("lane", random_.below(kLanes.size()))), length);
     case Kind::kSlowGuest:
       raise_for(world_.slow_guests.at(index), length);
       return heal_after(length + 300ms, [] {});
@@ -221,7 +236,7 @@ void Faults::inflict(Kind kind, Host& victim, Duration length) {
       // A backup that is cut off must cost a healthy primary nothing, with or without a gateway.
       bool may_lead = &victim == world_.oracle->primary() || between_switchovers_ != 0s;
       stalls_are_limited_ &= settings.probed_gateway.has_value() || !may_lead;
-      uint32_t ways = 1 + random_.below(3);
+      uint32_t ways = choose("ways", 1 + random_.below(3));
       if ((ways & 1) != 0) raise_for(world_.cuts_to_clients.at(index), length);
       if ((ways & 2) != 0) raise_for(world_.cuts_from_clients.at(index), length);
       return;
@@ -242,7 +257,7 @@ void Faults::inflict(Kind kind, Host& victim, Duration length) {
     case Kind::kSplitArbiter:
       return lose_history(kind, victim, length);
     case Kind::kCutArbiter: {
-      for_all = random_.percent(50);
+      for_all = choose("for_all", random_.percent(50));
       for (size_t other = 0; other < kMaxMachines; ++other) {
         if (for_all || other == index) raise_for(world_.arbiter_cuts.at(other), length);
       }
@@ -279,17 +294,17 @@ void Faults::lose_history(Kind kind, Host& victim, Duration length) {
                                                          : 0s;
   if (kind == Kind::kSplitArbiter) {
     world_.arbiter->split(victim, kPairPartsWithin + length);
-    heal_after(random_.up_to(length),
+    heal_after(choose("cut_after", random_.up_to(length)),
                [=, this, &victim] { cut_links(victim, true, true, length); });
   } else {
-    const Duration away = kPairPartsWithin + random_.up_to(down + length);
-    const uint32_t way = random_.below(4);
+    const Duration away = choose("away", kPairPartsWithin + random_.up_to(down + length));
+    const uint32_t way = choose("way", random_.below(4));
     if (way == 0) victim.pause(away, true);
     if (way >= 2) raise_for(world_.arbiter_cuts.at(victim.index()), kPairPartsWithin);
     if (way >= 2) cut_links(victim, true, true, way == 2 ? kPairPartsWithin : away);
     // The member that remembers is cut off together with the others.
-    heal_after(kPairPartsWithin, [=, this, &victim] {
-      if (kind != Kind::kMemberForgets || random_.percent(30)) return;
+    heal_after(kPairPartsWithin, [=, this, &victim, name = name_in(struck_, "is_heard")] {
+      if (kind != Kind::kMemberForgets || world_.script.choose(name, random_.percent(30))) return;
       cut_links(victim, true, true, down + length);
       for (size_t other = 0; other < kMaxMachines; ++other) {
         if (other != victim.index()) raise_for(world_.arbiter_cuts.at(other), down + length);

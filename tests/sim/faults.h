@@ -26,7 +26,6 @@ class Faults {
     return world_.scenario.weather == Weather::kOverlapping || switchover_is_caught_;
   }
 
- private:
   enum class Kind {
     kKill,
     kPowerOff,
@@ -53,6 +52,8 @@ class Faults {
     kMemberForgets,
     kSplitArbiter,
   };
+
+ private:
   struct Aim {
     std::optional<Step> step;
     bool in_join = false;
@@ -61,6 +62,15 @@ class Faults {
 
   bool clients_have_recovered() const;
   void plan_switchovers();
+  // A choice that belongs to the latest fault.
+  template <typename T>
+  T choose(const char* name, T drawn) {
+    return world_.script.choose(name_in(struck_, name), drawn);
+  }
+  static std::string name_in(int fault, const char* name) {
+    return fmt::format("fault.{}.{}", fault, name);
+  }
+  Aim draw_aim();
   Aim choose_aim();
   void strike(const std::string& moment);
   static std::set<replica::Cause> true_causes_of(Kind kind);

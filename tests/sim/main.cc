@@ -6,10 +6,12 @@
 #include <atomic>
 #include <charconv>
 #include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <future>
 #include <mutex>
 #include <random>
 #include <set>
-#include <thread>
 
 #include "base/cores.h"
 #include "sim/run.h"
@@ -24,7 +26,10 @@ struct Options {
   uint64_t runs = 1;
   unsigned threads = std::min(usable_cores(), 8U);
   uint64_t most_failures = 1;
+  Script script;
+  bool is_scripted = false;  // beyond asking for an overload
   bool overload = false;
+  bool writes_script = false;
   bool only_sick = false;
   bool trace = false;
   bool twice = false;
@@ -44,17 +49,36 @@ void name_seed(int signal) {
   std::signal(signal, SIG_DFL);
 }
 
-bool has_ailment(uint64_t seed) {
+// A hash of the sources in these folders, other than tests. So a failure is not cleared by trying
+// again, nor by adding its script.
+uint64_t seed_of(const std::vector<std::string>& folders) {
+  uint64_t hash = 0;
+  for (const std::string& folder : folders) {
+    std::set<std::string> paths;
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(folder)) {
+      const std::string path = entry.path();
+      if (path.ends_with(".h") || (path.ends_with(".cc") && !path.ends_with("_test.cc")))
+        paths.insert(path);
+    }
+    for (const std::string& path : paths) {
+      std::ifstream file(path);
+      for (char byte = 0; file.get(byte);) hash = scramble(hash + static_cast<uint8_t>(byte));
+    }
+  }
+  return hash >> 16;
+}
+
+bool has_ailment(uint64_t seed, Script script) {
   Random random(seed);
-  return Scenario(random, false).ailment.has_value();
+  return Scenario(random, script).ailment.has_value();
 }
 
 Result run_seed(const Options& options, uint64_t seed, Coverage& coverage) {
   current_seed = seed;
-  Result result = run(seed, options.overload, options.trace, coverage);
+  Result result = run(seed, options.script, options.trace, coverage);
   Coverage ignored;
-  if (options.twice && run(seed, options.overload, false, ignored).digest != result.digest) {
-    result.failure = "replay: the same seed gave another run";
+  if (options.twice && run(seed, Script(result.script), false, ignored).digest != result.digest) {
+    result.failure = "replay: the same seed, with its own script, gave another run";
   }
   return result;
 }
@@ -89,6 +113,13 @@ bool reaches_each_rung(const Coverage& coverage) {
   return missed.empty();
 }
 
+int write_script(const Options& options) {
+  Coverage ignored;
+  const Result result = run_seed(options, options.first_seed, ignored);
+  fmt::print("# {}\n{}", result.failure.value_or("It passed."), result.script);
+  return 0;
+}
+
 int run_all(const Options& options) {
   fmt::print("Running {} seeds from {}.\n", options.runs, options.first_seed);
   std::atomic<uint64_t> begun = 0;
@@ -100,7 +131,7 @@ int run_all(const Options& options) {
     for (uint64_t index = 0;
          failures < options.most_failures && (index = begun++) < options.runs;) {
       uint64_t seed = options.first_seed + index;
-      if (options.only_sick && !has_ailment(seed)) continue;
+      if (options.only_sick && !has_ailment(seed, options.script)) continue;
       if (auto failure = run_seed(options, seed, coverage).failure) {
         ++failures;
         fmt::print("FAILED seed {}: {}\n", seed, *failure);
@@ -109,17 +140,17 @@ int run_all(const Options& options) {
     std::lock_guard lock(mutex);
     total.add(coverage);
   };
-  std::vector<std::jthread> threads(options.trace ? 1 : options.threads);
-  for (std::jthread& thread : threads) thread = std::jthread(work);
-  threads.clear();
+  std::vector<std::future<void>> threads(options.trace ? 1 : options.threads);
+  for (auto& thread : threads) thread = std::async(std::launch::async, work);
+  for (auto& thread : threads) thread.get();
 
   if (failures > 0) {
-    fmt::print("To see why: abreast-sim {}--trace --seed SEED\n",
-               options.overload ? "--overload " : "");
+    fmt::print("To see why, add --trace --seed SEED --runs 1. To keep it, add --write-script.\n");
     return 1;
   }
   if (!options.trace) print(total);
-  if (options.overload && options.runs >= kRunsThatReachEachRung && !reaches_each_rung(total))
+  if (options.overload && !options.is_scripted && options.runs >= kRunsThatReachEachRung &&
+      !reaches_each_rung(total))
     return 1;
   fmt::print("All {} seeds passed.\n", options.runs);
   return 0;
@@ -131,7 +162,16 @@ int run_all(const Options& options) {
 int main(int argc, char** argv) try {
   abreast::sim::Options options;
   CLI::App app("Runs Abreast's protocol among simulated guests, clients and faults.");
-  app.add_option("--seed", options.first_seed, "The first seed; by default a fresh one");
+  std::vector<std::string> folders;
+  std::string path;
+  std::vector<std::string> lines;
+  auto* seed = app.add_option("--seed", options.first_seed,
+                              "The first seed; by default the script's, or a fresh one");
+  app.add_option("--seed-of", folders, "Take it from a hash of the sources in these folders")
+      ->excludes(seed);
+  app.add_option("--script", path, "A file of choices, which overrule those of each seed");
+  app.add_option("--set", lines, "One more choice, as NAME=VALUE");
+  app.add_flag("--write-script", options.writes_script, "Print the first seed's run as a script");
   app.add_option("--runs", options.runs, "How many seeds, counting up from it")
       ->check(CLI::PositiveNumber);
   app.add_option("--threads", options.threads)->check(CLI::PositiveNumber);
@@ -143,9 +183,16 @@ int main(int argc, char** argv) try {
   app.add_flag("--twice", options.twice, "Check that each seed replays exactly");
   CLI11_PARSE(app, argc, argv);
 
+  if (!path.empty()) options.script = abreast::sim::Script::load(path);
+  if (options.overload) options.script.add("weather = overload");
+  for (const std::string& line : lines) options.script.add(line);
+  options.is_scripted = !path.empty() || !lines.empty();
+  if (seed->empty()) options.first_seed = options.script.seed().value_or(options.first_seed);
+  if (!folders.empty()) options.first_seed = abreast::sim::seed_of(folders);
+
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   for (int signal : {SIGABRT, SIGSEGV}) std::signal(signal, abreast::sim::name_seed);
-  return abreast::sim::run_all(options);
+  return options.writes_script ? write_script(options) : run_all(options);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
   return 2;

@@ -91,35 +91,37 @@ void Overload::begin() {
   Host& backup = *world_.oracle->backup();
   phase_ = Phase::kStrained;
   phase_began_ = world_.now();
-  length_ = random.between(500ms, 6s);
+  length_ = choose("length", random.between(500ms, 6s));
   world_.trace("OVERLOAD for {:.0f} ms", to_milliseconds(length_));
   switch (world_.scenario.strain.value()) {
     case Strain::kFullNetwork: {
-      const double load = random.one_of({1.05, 1.15, 1.5});
-      const uint32_t victims = 1 + random.below(3);
+      const double load = choose("load", random.one_of({1.05, 1.15, 1.5}));
+      const uint32_t victims = choose("victims", 1 + random.below(3));
       if ((victims & 1) != 0) network_of(primary.index()).set_load(load);
       if ((victims & 2) != 0) network_of(backup.index()).set_load(load);
       world_.trace("load {} on machines {:b}", load, victims);
       world_.true_causes = {Cause::kNetwork};
-      if (random.percent(30)) {
+      if (choose("kills_backup", random.percent(30))) {
         backup_was_killed_ = true;
         backup.crash(true);
-        world_.scheduler.after(random.up_to(random.one_of<Duration>({100ms, length_})),
-                               [&backup] { backup.start(); });
+        world_.scheduler.after(
+            choose("restart_after", random.up_to(random.one_of<Duration>({100ms, length_}))),
+            [&backup] { backup.start(); });
       }
       break;
     }
     case Strain::kOneCrawls:
-      crawler_ = random.percent(50) ? &primary : &backup;
-      slowness_.at(crawler_->index()) = random.one_of({6, 20, 100});
+      crawler_ = &world_.choose_machine("overload.victim", random.percent(50) ? primary : backup);
+      slowness_.at(crawler_->index()) = choose("slowness", random.one_of({6, 20, 100}));
       world_.trace("{} is {} times slower", crawler_->name(), slowness_.at(crawler_->index()));
       may_be_stuck_ = crawler_->name();
       world_.true_causes = {Cause::kPrimary, Cause::kBackup};
       break;
     case Strain::kBothCrawl:
-      slowness_.fill(random.one_of({4, 8}));
-      if (random.percent(50)) {
-        const Host& slower = random.percent(50) ? primary : backup;
+      slowness_.fill(choose("slowness", random.one_of({4, 8})));
+      if (choose("is_uneven", random.percent(50))) {
+        const Host& slower =
+            world_.choose_machine("overload.victim", random.percent(50) ? primary : backup);
         slowness_.at(slower.index()) *= 1.3;
         // One batch here can take longer than the fast profile lets a guest be stuck.
         if (world_.scenario.settings.guest_timeout < replica::kDefaultGuestTimeout)
@@ -128,11 +130,11 @@ void Overload::begin() {
       world_.true_causes = {Cause::kBackup};
       break;
     case Strain::kWriteFaults:
-      slowness_.fill(random.one_of({5, 8}));
+      slowness_.fill(choose("slowness", random.one_of({5, 8})));
       world_.true_causes = {Cause::kTracking};
       break;
     case Strain::kThinLink:
-      link_rate_ = random.one_of({2e3, 10e3, 50e3});
+      link_rate_ = choose("link_rate", random.one_of({2e3, 10e3, 50e3}));
       world_.true_causes = {Cause::kLink, Cause::kImage};
       break;
     case Strain::kWritesOutrunLink:

@@ -34,6 +34,10 @@ class Overload {
   enum class Phase { kBefore, kStrained, kDraining, kOver };
 
   bool strains(Strain strain) const;
+  template <typename T>
+  T choose(const std::string& name, T drawn) {
+    return world_.script.choose("overload." + name, drawn);
+  }
   void begin();
   void end();
   void judge_status();

@@ -8,16 +8,15 @@
 namespace abreast::sim {
 namespace {
 
-uint64_t seed_in_which_both_hear_a_sound_network() {
-  for (uint64_t seed = 1;; ++seed) {
-    Random random(seed);
-    const Scenario scenario(random, false);
-    if (scenario.settings.shared_mac && !scenario.clients_lose_packets() && !scenario.hostile &&
-        scenario.duplicate_percent + scenario.fragment_percent == 0) {
-      return seed;
-    }
-  }
-}
+constexpr const char* kBothHearASoundNetwork = R"(
+    periodic = false
+    both_hear = true
+    loss_percent = 0
+    duplicate_percent = 0
+    reorder_percent = 0
+    fragment_percent = 0
+    uneven_flood_percent = 0
+    hostile = false)";
 
 class ReplaysTest : public testing::Test {
  protected:
@@ -49,7 +48,7 @@ class ReplaysTest : public testing::Test {
   }
 
   Coverage coverage;
-  World world{seed_in_which_both_hear_a_sound_network(), false, false, coverage};
+  World world{1, Script(kBothHearASoundNetwork), false, coverage};
   Replays replays{world};
 };
 

@@ -27,29 +27,32 @@ class Director {
   explicit Director(World& world)
       : world_(world), alarm_(world.scheduler.add_alarm([this] { looking_ = true; })) {}
 
-  void direct() {
-    if (!go_until("the faults were over", [&] { return world_.faults->over(); })) return;
-    if (!go_until("the sickness was over", [&] { return world_.sickness->over(); })) return;
-    if (!go_until("the overload was over", [&] { return world_.overload->over(); })) return;
+  // Whether the run went through every phase.
+  bool direct() {
+    if (!go_until("the faults were over", [&] { return world_.faults->over(); })) return false;
+    if (!go_until("the sickness was over", [&] { return world_.sickness->over(); })) return false;
+    if (!go_until("the overload was over", [&] { return world_.overload->over(); })) return false;
     Time calm_until = world_.now() + world_.random.up_to(calm() ? 3s : 500ms);
-    if (!go_until("time had passed", [&] { return world_.now() >= calm_until; })) return;
+    if (!go_until("time had passed", [&] { return world_.now() >= calm_until; })) return false;
     // With the clients still at work, so that a join must succeed under load.
-    if (!go_until("the pair was protected again", [&] { return is_protected(); })) return;
+    if (!go_until("the pair was protected again", [&] { return is_protected(); })) return false;
     world_.winding_down = true;
-    if (!go_until("the clients had finished", [&] { return clients_finished(); })) return;
+    if (!go_until("the clients had finished", [&] { return clients_finished(); })) return false;
     world_.clients[0]->inquire();
-    if (!go_until("the inquiry was answered", [&] { return clients_finished(); })) return;
+    if (!go_until("the inquiry was answered", [&] { return clients_finished(); })) return false;
     world_.history->judge_by_inquiry();
     auto advised = [&] {
       return world_.oracle->has_revived() || world_.history->advices_are_complete();
     };
-    if (!go_until("the issuer had heard of every request", advised)) return;
-    if (!go_until("the tables had drained", [&] { return is_protected() && drained(); })) return;
+    if (!go_until("the issuer had heard of every request", advised)) return false;
+    if (!go_until("the tables had drained", [&] { return is_protected() && drained(); }))
+      return false;
     auto on_time = [&] { return world_.oracle->time_of_day_is_right(); };
-    if (!go_until("both guests had the primary's time of day", on_time)) return;
+    if (!go_until("both guests had the primary's time of day", on_time)) return false;
     world_.oracle->check_no_time_was_lost();
     world_.oracle->check_resets_have_left();
     judge_counts();
+    return true;
   }
 
  private:
@@ -221,9 +224,13 @@ void trace_state(World& world, const Host& host) {
 
 }  // namespace
 
-World::World(uint64_t seed, bool overloaded, bool with_trace, Coverage& counts)
-    : tracing(with_trace), coverage(counts), random(seed), scenario(random, overloaded) {
-  trace("seed {}: {}", seed, scenario.text());
+World::World(uint64_t seed, Script given, bool with_trace, Coverage& counts)
+    : tracing(with_trace),
+      coverage(counts),
+      random(seed),
+      script(std::move(given)),
+      scenario(random, script) {
+  if (tracing) trace("seed {}\n{}", seed, script.text());
   oracle = std::make_unique<Oracle>(*this);
   history = std::make_unique<History>(*this);
   arbiter = std::make_unique<Arbiter>(*this);
@@ -253,6 +260,19 @@ void World::reached(Step step, const Host& host) {
   faults->on_step(step);
 }
 
+Host& World::choose_machine(const std::string& name, Host& drawn) {
+  auto place_of = [&](const Host& host) -> std::string {
+    return &host == oracle->primary() ? "primary" : &host == oracle->backup() ? "backup" : "spare";
+  };
+  const std::string place = script.choose(name, place_of(drawn));
+  if (place != "primary" && place != "backup" && place != "spare")
+    throw std::invalid_argument(fmt::format("`{}` can't be `{}`.", name, place));
+  if (place == place_of(drawn)) return drawn;
+  const auto found =
+      std::ranges::find_if(hosts, [&](const auto& host) { return place_of(*host) == place; });
+  return found == hosts.end() ? drawn : **found;
+}
+
 void Coverage::add(const Coverage& other) {
   for (const auto& [what, count] : other.counts) counts[what] += count;
   for (const auto& [step, faults] : other.faults_by_step) {
@@ -262,9 +282,12 @@ void Coverage::add(const Coverage& other) {
   longest_hold = std::max(longest_hold, other.longest_hold);
 }
 
-Result run(uint64_t seed, bool overloaded, bool trace, Coverage& coverage) {
-  World world(seed, overloaded, trace, coverage);
-  Director(world).direct();
+Result run(uint64_t seed, const Script& script, bool trace, Coverage& coverage) {
+  World world(seed, script, trace, coverage);
+  const bool is_complete = Director(world).direct();
+  if (const auto unused = world.script.unused_name(); unused && is_complete)
+    throw std::invalid_argument(fmt::format("This run has no `{}` to choose.", *unused));
+  world.result.script = fmt::format("seed = {}\n{}", seed, world.script.text());
   for (const auto& host : world.hosts) trace_state(world, *host);
   for (const std::string& rung : world.rungs_reached) world.count(rung);
   world.count("simulated seconds", (world.now().time_since_epoch() + 500ms) / 1s);

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/time.h"
+#include "sim/script.h"
 
 namespace abreast::sim {
 
@@ -22,9 +23,10 @@ struct Coverage {
 struct Result {
   std::optional<std::string> failure;
   uint64_t digest = 0;  // of the time of every event, and of all that was sent
+  std::string script;   // all its choices, written out
 };
 
-// The trace goes to standard output.
-Result run(uint64_t seed, bool overloaded, bool trace, Coverage& coverage);
+// The trace goes to standard output. It throws std::invalid_argument if the script is wrong.
+Result run(uint64_t seed, const Script& script, bool trace, Coverage& coverage);
 
 }  // namespace abreast::sim

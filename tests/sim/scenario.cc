@@ -1,22 +1,22 @@
 #include "sim/scenario.h"
 
-#include <fmt/core.h>
-
 namespace abreast::sim {
 
-Scenario::Scenario(Random& random, bool overloaded) {
+Scenario::Scenario(Random& random, Script& script) {
   uint32_t draw = random.below(100);
   weather = draw < 10 ? Weather::kCalm : draw < 55 ? Weather::kSingleFaults : Weather::kOverlapping;
+  const bool overloaded = script.choose("weather", weather) == Weather::kOverload;
+  if (!overloaded) script.pin("weather", weather);
 
   settings.service_address = kServiceAddress;
   if (random.percent(70)) settings.probed_gateway = kProbedGateway;
-  if (random.percent(20)) settings.mode = replica::Mode::kPeriodic;
+  if (script.choose("periodic", random.percent(20))) settings.mode = replica::Mode::kPeriodic;
   settings.max_connections = kMaxConnections;
   settings.least_limits.resize(2);  // so that each new primary's first batch carries some
   settings.pause_when_alone = random.percent(10);
   settings.pause_without_arbiter = random.percent(10);
   settings.checkpoint_spacing = random.one_of<Duration>({1ms, 5ms, 10ms, 25ms});
-  machines = random.percent(30) ? 3 : 2;
+  machines = script.choose("machines", random.percent(30) ? 3 : 2);
   clients = 1 + random.below(4);
 
   nondeterministic = random.percent(weather == Weather::kCalm ? 30 : 80);
@@ -46,24 +46,64 @@ Scenario::Scenario(Random& random, bool overloaded) {
   macs_change = random.percent(20);
   if (random.percent(25)) path_mtu = random.one_of({400, 576, 800});
   if (random.percent(20)) fragment_percent = 30;
-  if (overloaded) overload(random);
-  if (settings.mode == replica::Mode::kLockstep) share_mac(random);
-  choose_timing(random);
-  if (weather == Weather::kSingleFaults) choose_ailment(random);
+  if (overloaded) overload(random, script);
+  if (settings.mode == replica::Mode::kLockstep) share_mac(random, script);
+  choose_timing(random, script);
+  if (weather == Weather::kSingleFaults) choose_ailment(random, script);
+  pin_the_rest(script);
+}
+
+// Those choices on which no other draw depends.
+void Scenario::pin_the_rest(Script& script) {
+  auto pin_address = [&](const char* name, std::optional<wire::Ipv4Address>& address,
+                         wire::Ipv4Address usual) {
+    address = script.choose(name, address.has_value()) ? std::optional(usual) : std::nullopt;
+  };
+  pin_address("probed_gateway", settings.probed_gateway, kProbedGateway);
+  pin_address("gateway", settings.gateway, kGatewayAddress);
+  script.pin("replicas_are_neighbours", settings.replicas_are_neighbours);
+  script.pin("pause_when_alone", settings.pause_when_alone);
+  script.pin("pause_without_arbiter", settings.pause_without_arbiter);
+  script.pin("checkpoint_spacing", settings.checkpoint_spacing);
+  script.pin("clients", clients);
+  script.pin("nondeterministic", nondeterministic);
+  script.pin("dialling_ports", dialling_ports);
+  script.pin("guest_window_bytes", guest_window_bytes);
+  script.pin("ring_records", ring_records);
+  script.pin("batch_time", batch_time);
+  script.pin("copy_time", copy_time);
+  script.pin("drift_magnified", drift_magnified);
+  script.pin("link_delay", link_delay);
+  script.pin("arbiter_delay", arbiter_delay);
+  script.pin("client_delay", client_delay);
+  script.pin("loss_percent", loss_percent);
+  script.pin("duplicate_percent", duplicate_percent);
+  script.pin("reorder_percent", reorder_percent);
+  script.pin("path_mtu", path_mtu);
+  script.pin("fragment_percent", fragment_percent);
+  script.pin("macs_change", macs_change);
+  script.pin("hostile", hostile);
+  script.pin("wrap_percent", wrap_percent);
+  script.pin("uneven_flood_percent", uneven_flood_percent);
+  script.pin("unflooded_machine", unflooded_machine);
+  if (!strain) return;
+  script.pin("asks_every", asks_every);
+  script.pin("network_load", network_load);
+  script.pin("queue_depth", queue_depth);
 }
 
 // It draws from a copy too. Only a gateway can show which machine's network is at fault.
-void Scenario::choose_ailment(Random random) {
+void Scenario::choose_ailment(Random random, Script& script) {
   random = Random(random.next() + 1);
-  if (!random.percent(20)) return;
-  ailment = static_cast<Ailment>(random.below(static_cast<int>(Ailment::kMute) + 1));
-  if (ailment < Ailment::kStutter || ailment > Ailment::kPause)
+  if (random.percent(20)) ailment = static_cast<Ailment>(random.below(kAilmentNames.size()));
+  script.pin("ailment", ailment);
+  if (ailment && (ailment < Ailment::kStutter || ailment > Ailment::kPause))
     settings.probed_gateway = kProbedGateway;
 }
 
 // Like share_mac(), it draws from a copy.
-void Scenario::choose_timing(Random random) {
-  if (!Random(~random.next()).percent(30)) return;
+void Scenario::choose_timing(Random random, Script& script) {
+  if (!script.choose("fast_timing", Random(~random.next()).percent(30))) return;
   settings.drains_fast = true;
   settings.heartbeat = replica::kFastHeartbeat;
   settings.peer_timeout = replica::kFastPeerTimeout;
@@ -71,9 +111,9 @@ void Scenario::choose_timing(Random random) {
 }
 
 // It draws from a copy of the generator, so the runs that it leaves alone don't depend on it.
-void Scenario::share_mac(Random random) {
+void Scenario::share_mac(Random random, Script& script) {
   random = Random(random.next());
-  if (!random.percent(40)) return;
+  if (!script.choose("both_hear", random.percent(40))) return;
   settings.shared_mac = kSharedMac;
   if (strain) return;
   if (random.percent(30)) uneven_flood_percent = random.one_of({2, 10});
@@ -81,11 +121,12 @@ void Scenario::share_mac(Random random) {
 }
 
 // A steady load on a network that is otherwise sound, so that whatever happens has one cause.
-void Scenario::overload(Random& random) {
+void Scenario::overload(Random& random, Script& script) {
   weather = Weather::kOverload;
   strain = random.one_of({Strain::kFullNetwork, Strain::kFullNetwork, Strain::kFullNetwork,
                           Strain::kOneCrawls, Strain::kOneCrawls, Strain::kBothCrawl,
                           Strain::kWriteFaults, Strain::kThinLink, Strain::kWritesOutrunLink});
+  script.pin("strain", strain);
   settings.pause_when_alone = false;
   clients = kMaxConnections - 1;
   // Timers run out only on a connection that has nothing else under way.
@@ -107,35 +148,6 @@ void Scenario::overload(Random& random) {
 bool Scenario::must_agree() const {
   return weather == Weather::kCalm && !nondeterministic && !clients_lose_packets() &&
          duplicate_percent == 0 && !hostile && !macs_change && drift_magnified == 1;
-}
-
-std::string Scenario::text() const {
-  constexpr std::array kWeathers = {"calm", "single faults", "overlapping faults", "overload"};
-  constexpr std::array kStrains = {": a full network",    ": one guest crawls",
-                                   ": both guests crawl", ": write faults",
-                                   ": a thin link",       ": writes outrun the link"};
-  constexpr std::array kAilments = {": a card fails",     ": loss",      ": bit errors",
-                                    ": a slow card",      ": a stutter", ": a crawl",
-                                    ": a starved copier", ": a pause",   ": deafness",
-                                    ": muteness"};
-  const char* detail = strain    ? kStrains.at(static_cast<size_t>(*strain))
-                       : ailment ? kAilments.at(static_cast<size_t>(*ailment))
-                                 : "";
-  return fmt::format(
-      "{}{}; {} machines, {} clients; peer timeout {} ms, periodic {}, gateway {}, pause alone {}, "
-      "pause without "
-      "arbiter "
-      "{}; nondeterministic {}; window {}; ms: batch {}, copy {}, link {}, arbiter {}, "
-      "clients {}; loss {}%, duplicates {}%, reordering {}%, hostile {}; dialling ports {}; "
-      "both hear {}, uneven flood {}%, unflooded machine {}",
-      kWeathers.at(static_cast<size_t>(weather)), detail, machines, clients,
-      settings.peer_timeout / 1ms, settings.mode == replica::Mode::kPeriodic,
-      settings.probed_gateway.has_value(), settings.pause_when_alone,
-      settings.pause_without_arbiter, nondeterministic, guest_window_bytes,
-      to_milliseconds(batch_time), to_milliseconds(copy_time), to_milliseconds(link_delay),
-      to_milliseconds(arbiter_delay), to_milliseconds(client_delay), loss_percent,
-      duplicate_percent, reorder_percent, hostile, dialling_ports, settings.shared_mac.has_value(),
-      uneven_flood_percent, unflooded_machine ? static_cast<char>('a' + *unflooded_machine) : '-');
 }
 
 }  // namespace abreast::sim

@@ -1,10 +1,12 @@
-// What is fixed for the whole of a run. It is all drawn from the seed.
+// What is fixed for the whole of a run. It is drawn from the seed, unless a script gives it.
 #pragma once
 
+#include <array>
 #include <string>
 
 #include "protocol/environment/settings.h"
 #include "sim/random.h"
+#include "sim/script.h"
 
 namespace abreast::sim {
 
@@ -54,15 +56,27 @@ enum class Ailment {
   kMute,   // likewise
 };
 
+inline constexpr std::array kWeatherNames = {"calm", "single faults", "overlapping faults",
+                                             "overload"};
+inline constexpr std::array kStrainNames = {"a full network",    "one guest crawls",
+                                            "both guests crawl", "write faults",
+                                            "a thin link",       "writes outrun the link"};
+inline constexpr std::array kAilmentNames = {
+    "a card fails",     "loss",    "bit errors", "a slow card", "a stutter", "a crawl",
+    "a starved copier", "a pause", "deafness",   "muteness"};
+inline const auto& names_of(Weather /*any*/) { return kWeatherNames; }
+inline const auto& names_of(Strain /*any*/) { return kStrainNames; }
+inline const auto& names_of(Ailment /*any*/) { return kAilmentNames; }
+
 struct Scenario {
-  Scenario(Random& random, bool overloaded);
+  // No seed draws an overload: only a script's `weather` asks for one.
+  Scenario(Random& random, Script& script);
 
   // Whether the replicas have no excuse to disagree.
   bool must_agree() const;
   bool clients_lose_packets() const {
     return loss_percent + reorder_percent + uneven_flood_percent != 0;
   }
-  std::string text() const;
 
   Weather weather;
   replica::Settings settings;  // those that all machines share
@@ -106,10 +120,11 @@ struct Scenario {
   Duration queue_depth{};
 
  private:
-  void overload(Random& random);
-  void share_mac(Random random);
-  void choose_timing(Random random);
-  void choose_ailment(Random random);
+  void overload(Random& random, Script& script);
+  void share_mac(Random random, Script& script);
+  void choose_timing(Random random, Script& script);
+  void choose_ailment(Random random, Script& script);
+  void pin_the_rest(Script& script);
 };
 
 }  // namespace abreast::sim

@@ -28,8 +28,9 @@ void Sickness::advance() {
 
 void Sickness::begin() {
   Random& random = world_.random;
-  const bool is_primary = random.percent(60);
-  victim_ = is_primary ? world_.oracle->primary() : world_.oracle->backup();
+  Host* drawn = random.percent(60) ? world_.oracle->primary() : world_.oracle->backup();
+  victim_ = &world_.choose_machine("sickness.victim", *drawn);
+  const bool is_primary = victim_ == world_.oracle->primary();
   kept_backup_ = world_.scenario.ailment == Ailment::kPause && !is_primary
                      ? world_.oracle->record().backup
                      : std::nullopt;
@@ -37,10 +38,11 @@ void Sickness::begin() {
   passes_arp_ = world_.scenario.ailment == Ailment::kCard &&
                 (is_primary || world_.scenario.settings.replicas_are_neighbours) &&
                 random.percent(40);
+  passes_arp_ = choose("passes_arp", passes_arp_);
   if (passes_arp_ && !is_primary) hold_up_arbiter(*world_.oracle->primary());
   phase_ = Phase::kSick;
   const bool is_mute = world_.scenario.ailment == Ailment::kMute;
-  until_ = world_.now() + random.between(is_mute ? kMuteGoesWithin : 50ms, 4s);
+  until_ = world_.now() + choose("length", random.between(is_mute ? kMuteGoesWithin : 50ms, 4s));
   world_.trace("SICK: {}", victim_->name());
   world_.count(is_primary ? "primaries that were sick" : "backups that were sick");
   world_.true_causes = {Cause::kPrimary, Cause::kBackup};
@@ -69,7 +71,8 @@ void Sickness::afflict(int change) {
       (passes_arp_ ? world_.deafened : world_.cuts_from_clients).at(index) += change;
       break;
     case Ailment::kLoss:
-      world_.loss_percent.at(index) = change > 0 ? random.one_of({30, 50}) : 0;
+      world_.loss_percent.at(index) =
+          change > 0 ? choose("loss_percent", random.one_of({30, 50})) : 0;
       break;
     case Ailment::kBitErrors:
       world_.bit_errors.at(index) += change;
@@ -78,7 +81,10 @@ void Sickness::afflict(int change) {
       world_.slow_cards.at(index) += change;
       break;
     case Ailment::kStutter:
-      if (change > 0) stutter(random.between(40ms, 95ms), random.between(5ms, 30ms));
+      if (change > 0) {
+        const Duration running = choose("running", random.between(5ms, 30ms));
+        stutter(choose("stopped", random.between(40ms, 95ms)), running);
+      }
       break;
     case Ailment::kCrawl:
       world_.slow_guests.at(index) += change;
@@ -89,7 +95,7 @@ void Sickness::afflict(int change) {
       break;
     case Ailment::kPause:
       if (change < 0) break;
-      victim_->pause(random.between(50ms, kLongestBornePause), false);
+      victim_->pause(choose("stopped", random.between(50ms, kLongestBornePause)), false);
       until_ = world_.now() + 1s;
       break;
     case Ailment::kDeaf:
@@ -123,7 +129,7 @@ void Sickness::end() {
   afflict(-1);
   phase_ = Phase::kDead;
   until_ = world_.now() + 500ms;
-  if (world_.random.percent(30)) return world_.trace("HEALED");
+  if (choose("heals", world_.random.percent(30))) return world_.trace("HEALED");
   world_.trace("{} dies of it", victim_->name());
   world_.count("sick machines that died");
   victim_->crash(false);

@@ -19,6 +19,10 @@ class Sickness {
  private:
   enum class Phase { kBefore, kSick, kDead, kOver };
 
+  template <typename T>
+  T choose(const std::string& name, T drawn) {
+    return world_.script.choose("sickness." + name, drawn);
+  }
   void begin();
   void afflict(int change);
   void hold_up_arbiter(const Host& host);

@@ -56,6 +56,7 @@ inline constexpr std::array kStepNames = {
     "last cut sent", "demoted",       "exchange asked", "exchange written", "image reversed",
     "relayed"};
 
+inline const auto& names_of(Step /*any*/) { return kStepNames; }
 inline const char* name_of(Step step) { return kStepNames.at(static_cast<size_t>(step)); }
 
 }  // namespace abreast::sim

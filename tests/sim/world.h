@@ -33,12 +33,15 @@ class Replays;
 class Sickness;
 
 struct World {
-  World(uint64_t seed, bool overloaded, bool with_trace, Coverage& counts);
+  World(uint64_t seed, Script given, bool with_trace, Coverage& counts);
   ~World();
 
   Time now() const { return scheduler.now(); }
   void reached(Step step, const Host& host);
   void reached(Rung rung) { rungs_reached.insert(name_of(rung)); }
+  // The machine that has the script's place for `name`: "primary", "backup" or "spare". That is
+  // `drawn`, if it has that place or nobody has.
+  Host& choose_machine(const std::string& name, Host& drawn);
   void count(const std::string& what, uint64_t times = 1) { coverage.counts[what] += times; }
   void digest(uint64_t value) { result.digest = scramble(result.digest + value); }
 
@@ -64,6 +67,7 @@ struct World {
   Result result;
   std::set<std::string> rungs_reached;
   Random random;
+  Script script;
   const Scenario scenario;
   Scheduler scheduler;
 

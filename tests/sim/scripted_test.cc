@@ -1,0 +1,70 @@
+// Runs that once failed, as scripts. To add one, see docs/simulator.md.
+#include <gtest/gtest.h>
+
+#include <filesystem>
+
+#include "sim/run.h"
+#include "support/known_bug.h"
+
+namespace abreast::sim {
+namespace {
+
+// After a change to the protocol, a script's own seed makes other noise than it did.
+constexpr uint64_t kSeedsPerScript = 10;
+
+// The first failure of that folder's scripts. Only `known_check` may fail without failing the test.
+std::string failure_of(const std::string& folder, const std::string& known_check) {
+  std::string first;
+  size_t scripts = 0;
+  for (const auto& file : std::filesystem::directory_iterator(SCRIPTS "/" + folder)) {
+    const Script script = Script::load(file.path());
+    ++scripts;
+    for (uint64_t index = 0; index < kSeedsPerScript; ++index) {
+      const uint64_t seed = script.seed().value_or(1) + index;
+      Coverage coverage;
+      const std::optional<std::string> failure = run(seed, script, false, coverage).failure;
+      if (!failure) continue;
+      EXPECT_TRUE(!known_check.empty() && failure->starts_with(known_check))
+          << *failure << "\nabreast-sim --trace --script " << file.path() << " --seed " << seed;
+      if (first.empty()) first = *failure;
+    }
+  }
+  EXPECT_GT(scripts, 0);
+  return first;
+}
+
+void expect_to_pass(const std::string& folder) { failure_of(folder, ""); }
+
+TEST(Scripted, DeepQueueDrainsOnceTheLoadFitsAgain) { expect_to_pass("deep_queue"); }
+
+TEST(Scripted, OutputIsNotHeldForASecondBehindAVeryThinLink) { expect_to_pass("thin_link"); }
+
+TEST(Scripted, AJoinerWithABadCardStallsNobody) { expect_to_pass("joiner_with_bad_card"); }
+
+TEST(Scripted, AHealedBackupIsTriedBeforeTheRunEnds) {
+  const std::string failure = failure_of("healed_backup", "recovery");
+  support::known_bug(149, [&] { EXPECT_EQ(failure, ""); });
+}
+
+TEST(Scripted, APathThatOnlyTheBackupHasLostIsFoundInTime) {
+  const std::string failure = failure_of("backups_broken_path", "P3");
+  support::known_bug(114, [&] { EXPECT_EQ(failure, ""); });
+}
+
+TEST(Scripted, AMuteBackupIsFoundInTimeThoughTheNetworkSeemsFull) {
+  const std::string failure = failure_of("mute_backup", "P3");
+  support::known_bug(67, [&] { EXPECT_EQ(failure, ""); });
+}
+
+TEST(Scripted, LoadThatIsTooMuchForBothGuestsKeepsTheSlowerBackup) {
+  const std::string failure = failure_of("load_on_both_guests", "needless");
+  support::known_bug(175, [&] { EXPECT_EQ(failure, ""); });
+}
+
+TEST(Scripted, APrimaryWhoseCardFailsKeepsItsBackupInTheFastProfileToo) {
+  const std::string failure = failure_of("failed_card", "P6");
+  support::known_bug(9, [&] { EXPECT_EQ(failure, ""); });
+}
+
+}  // namespace
+}  // namespace abreast::sim
