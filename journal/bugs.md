@@ -164,3 +164,4 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 148 | [A switchover is taken back if its last checkpoint is slow to install](bug-148-a-slow-install-undoes-a-switchover.md) | **open**, wholly or in part |
 | 149 | [A backup that clients can hear again is tried late](bug-149-a-backup-that-is-heard-again-is-tried-late.md) | **open**, wholly or in part |
 | 175 | [A load that was too much for both guests cost a slower backup](bug-175-a-surge-costs-a-slower-backup.md) | **open**, wholly or in part |
+| 168 | [A write that took no fault event escaped tracking](bug-168-a-write-without-a-fault-escaped-tracking.md) | fixed |

@@ -53,6 +53,13 @@ groups:
           summary: A checkpoint left the backup of {{ $labels.service }} unlike its primary.
           runbook: runbook.md#abreastimagesdiffer
 
+      - alert: AbreastWritesMissed
+        expr: increase(abreast_missed_pages_total[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.machine }} found writes to the memory of {{ $labels.service }} that tracking had missed."
+          runbook: runbook.md#abreastwritesmissed
+
       - alert: AbreastMachineDown
         expr: up{job="abreast"} == 0 or abreast_live == 0
         for: 1m

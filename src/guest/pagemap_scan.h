@@ -17,6 +17,7 @@ struct PagemapScan {
   static constexpr uint64_t kProtectMatching = 1;
   static constexpr uint64_t kFailUnlessTracked = 2;
   static constexpr uint64_t kWritten = 1 << 1;
+  static constexpr uint64_t kPresent = 1 << 3;
 
   uint64_t size = sizeof(PagemapScan);
   uint64_t flags = kProtectMatching | kFailUnlessTracked;

@@ -97,6 +97,8 @@ tests:
       - {series: 'abreast_epoch{service="rebooted"}', values: 0x5 44x6}
       - {series: 'abreast_images_differed_total{service="bad"}', values: 0x5 1x6}
       - {series: 'abreast_images_differed_total{service="calm"}', values: 0x12}
+      - {series: 'abreast_missed_pages_total{service="poked"}', values: 0x5 1x6}
+      - {series: 'abreast_missed_pages_total{service="calm"}', values: 0x12}
     promql_expr_test:
       - expr: *firing
         eval_time: 12m
@@ -106,6 +108,7 @@ tests:
           - {labels: '{alertname="AbreastMachineDown"}', value: 1}
           - {labels: '{alertname="AbreastFlapping",service="flaps"}', value: 1}
           - {labels: '{alertname="AbreastImagesDiffer",service="bad"}', value: 1}
+          - {labels: '{alertname="AbreastWritesMissed",service="poked"}', value: 1}
 
   - name: a service under strain
     interval: 1m

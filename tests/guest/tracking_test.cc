@@ -1,7 +1,9 @@
 // A real guest's writes, followed as the mirror follows them, with a fault log that overflows.
 #include <gtest/gtest.h>
+#include <sys/uio.h>
 
 #include <csignal>
+#include <thread>
 
 #include "base/test_support.h"
 #include "driver.h"
@@ -94,6 +96,92 @@ TEST_F(Tracking, NorOneThatABatchHasCoveredUpSince) {
   eventually([&] { return queue.done == asked; });
 
   EXPECT_EQ(pages_missed(), 0);
+}
+
+class Scrubbing : public Tracking {
+ protected:
+  Scrubbing() {
+    run_until("wrote some");
+    cut();
+    settle();
+    page_ = image_.existing().back().first;
+  }
+
+  // Gives the pages that tracking had missed.
+  PageList cut() {
+    image_.take_all(pages_);
+    copy_pages();
+    image_.take_missed(pages_);
+    copy_pages();
+    return pages_;
+  }
+
+  void follow_for_a_moment() {
+    std::this_thread::sleep_for(image_.period());
+    image_.take_some(pages_);
+    copy_pages();
+  }
+
+  void settle() {
+    eventually([&] {
+      image_.prepare_for_cut();
+      guest_.wake_core(0);
+      follow_for_a_moment();
+      return image_.backlog() == 0;
+    });
+  }
+
+  uint8_t* address_of_page() const {
+    const launch::Region window = guest_.layout().back();
+    return reinterpret_cast<uint8_t*>(page_ * checkpoint::kPageBytes - window.image_offset +
+                                      window.guest_address);
+  }
+
+  // As a debugger does: by way of get_user_pages().
+  void poke(uint8_t value) {
+    const iovec ours{&value, 1};
+    const iovec theirs{address_of_page() + 1, 1};
+    ASSERT_EQ(process_vm_writev(guest_.pid(), &ours, 1, &theirs, 1, 0), 1);
+  }
+
+  checkpoint::PageNumber page_ = 0;
+};
+
+TEST_F(Scrubbing, ASmallGuestsVeryNextCutHasAWriteThatTookNoFault) {
+  poke(7);
+  EXPECT_EQ(cut(), PageList{page_});
+  EXPECT_EQ(image_.scrub_counts().missed_pages, 1);
+}
+
+TEST_F(Scrubbing, APageThatHasOnlyLostItsProtectionIsTrackedAgainAndNotCounted) {
+  poke(0);
+  EXPECT_EQ(cut(), PageList{});
+  image_.take_all(pages_);
+  EXPECT_EQ(std::ranges::count(pages_, page_), 1);
+  EXPECT_EQ(image_.scrub_counts().missed_pages, 0);
+}
+
+TEST_F(Scrubbing, ALargeGuestsPageTablesAreReadBetweenCuts) {
+  run_until("wrote all");
+  cut();
+  settle();
+  poke(0);  // which changes nothing that a comparison could find
+  eventually([&] {
+    follow_for_a_moment();
+    EXPECT_EQ(cut(), PageList{});
+    image_.take_all(pages_);
+    return std::ranges::count(pages_, page_) == 1;
+  });
+}
+
+TEST_F(Scrubbing, AWriteThatLeavesThePageProtectedIsFoundByComparison) {
+  image_.image().live_page(page_)[1] = 7;
+  PageList missed;
+  eventually([&] {
+    follow_for_a_moment();
+    return !(missed = cut()).empty();
+  });
+  EXPECT_EQ(missed, PageList{page_});
 }
 
 TEST(Scanning, ADeadGuestIsNotTakenToHaveWrittenNothing) {

@@ -44,6 +44,8 @@ class ImageTest(SystemTest):
             self.assertEqual(now["epoch"], before["epoch"], why)
             backup = now["machines"][before["backup"]]
             self.assertEqual((backup or {}).get("images_differed_total", 0), 0)
+            for machine in filter(None, now["machines"].values()):  # or a repair could hide it
+                self.assertEqual(machine["missed_pages_total"], 0)
             return backup and backup["images_verified_total"] >= wanted
 
         lab.wait_for(f"{count} more images to be verified", is_done, timeout_s=100)

@@ -116,6 +116,8 @@ Json status_fields(const replica::Status& status, const MachineStatus& machine) 
               {"log_lines_dropped_total", machine.log_lines_dropped},
               {"guest_log_lines_dropped_total", machine.guest_log_lines_dropped},
               {"capture_packets_dropped_total", machine.capture_packets_dropped},
+              {"scrubbed_pages_total", machine.scrubbed_pages},
+              {"missed_pages_total", machine.missed_pages},
               {"images_verified_total", machine.images_equal + machine.images_different},
               {"images_differed_total", machine.images_different}};
 }

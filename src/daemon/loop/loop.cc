@@ -279,6 +279,8 @@ Loop::Answer Loop::describe(bool with_histograms) {
       .fed_bytes = environment_.link().fed_bytes(),
       .images_equal = verdicts.equal,
       .images_different = verdicts.different,
+      .scrubbed_pages = environment_.scrub_counts().scrubbed_pages,
+      .missed_pages = environment_.scrub_counts().missed_pages,
       .frames_not_received = frames.receive_drops,
       .frames_not_sent = frames.overflowed + frames.failed,
       .log_lines_dropped = io::log_lines_dropped(),

@@ -30,6 +30,9 @@ class RealEnvironment final : public replica::Environment {
   launch::GuestProcess& guest() { return *guest_; }
   GuestOrigin& origin() { return origin_; }
   MemoryWatch& memory() { return memory_; }
+  dirty::Scrubber::Counts scrub_counts() const {
+    return image_ ? image_->scrub_counts() : dirty::Scrubber::Counts{};
+  }
   bool uses_shadow() const { return uses_shadow_; }
   // Only for a primary without a backup, or a node that forgoes checkpoints.
   void give_up_shadow();

@@ -71,6 +71,7 @@ void TrackedImage::start_logs() {
 Extents TrackedImage::restart(const std::function<void()>& between_steps) {
   unprotecting_ = {};  // ends it, and waits for that
   tracking_ = true;
+  scrubber_.await_cut();
   guest::HoleQueue& holes = guest_.hole_queue();
   holes.heeded = 1;
   holes.taken = holes_taken_ = holes.pushed;
@@ -96,6 +97,7 @@ void TrackedImage::stop_tracking() {
 
 void TrackedImage::prepare_for_resync(const Extents& extents, bool joining) {
   populator_.reset();
+  scrubber_.await_cut();
   keep_shadow_only_in(extents);
   free_page_tables_outside(extents);
   // A warm spare has all that matters. The rest are zeros, which the guest may have freed long ago.
@@ -237,17 +239,21 @@ void TrackedImage::give_back_zeros(PageList& pages) {
 
 void TrackedImage::take_all(PageList& pages) {
   pages.clear();
+  scrubber_.hurry();
   take_holes(pages);
   for (WriteLog& log : logs_) log.take_all(pages);
   if (logs_.empty()) scan(pages);
   if (protections_.empty()) append_pages(existing(), pages);
+  scrubber_.clear(pages);
 }
 
 void TrackedImage::take_some(PageList& pages) {
   pages.clear();
+  if (!protections_.empty()) scrubber_.advance();  // or else each cut compares everything
   take_holes(pages);
   for (WriteLog& log : logs_) log.take_protected(pages);
   if (logs_.empty()) scan(pages);
+  scrubber_.clear(pages);
 }
 
 void TrackedImage::scan(PageList& pages) {

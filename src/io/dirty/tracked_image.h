@@ -7,6 +7,7 @@
 
 #include "config/config.h"
 #include "io/dirty/populator.h"
+#include "io/dirty/scrubber.h"
 #include "io/dirty/write_log.h"
 #include "protocol/checkpoint/tracker.h"
 
@@ -27,6 +28,7 @@ class TrackedImage final : public checkpoint::Tracker {
 
   void take_all(PageList& pages) override;
   void take_some(PageList& pages) override;
+  void take_missed(PageList& pages) override { scrubber_.take_missed(pages); }
   size_t backlog() const override;
   Duration period() const override;
   bool follows_writes() const override { return !logs_.empty(); }
@@ -43,9 +45,10 @@ class TrackedImage final : public checkpoint::Tracker {
 
   uint64_t finished_batch() const override { return guest_.finished_batch(); }
   const launch::GuestProcess& guest() const { return guest_; }
-  // These two are for any thread.
+  // These three are for any thread.
   uint64_t faults() const;
   uint64_t batched_protects() const;
+  Scrubber::Counts scrub_counts() const { return scrubber_.counts(); }
 
  private:
   void start_logs();
@@ -70,6 +73,7 @@ class TrackedImage final : public checkpoint::Tracker {
   // One for each of the guest's cores, or none. A page is given whenever any of them gives it.
   std::deque<WriteProtection> protections_;
   std::deque<WriteLog> logs_;
+  Scrubber scrubber_{guest_, shadow_, logs_};
   bool tracking_ = false;
   uint64_t holes_taken_ = 0;
   Extents prepared_;  // for the last resync or feed

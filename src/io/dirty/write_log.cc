@@ -38,9 +38,11 @@ WriteLog::WriteLog(const launch::GuestProcess& guest, size_t core, WriteProtecti
 void WriteLog::restart() {
   std::ignore = faults_.take(addresses_);
   addresses_ = {};
+  strays_.clear();
 }
 
 void WriteLog::take_protected(checkpoint::PageList& pages) {
+  const size_t before = pages.size();
   // A guest that lies about this spoils only its own checkpoints.
   uint64_t waiting = std::min<uint64_t>(asked_ - queue_.done.load(), dirty_.stretches_pending());
   dirty_.confirm_protected(dirty_.stretches_pending() - waiting, pages);
@@ -48,11 +50,27 @@ void WriteLog::take_protected(checkpoint::PageList& pages) {
   if (!is_protecting_in_batch()) batched_.clear();
   ask_for_protection();
   if (core_ == 0) read_notes(pages);  // the runtime runs on no other
+  erase_pages(strays_, checkpoint::Pages(pages).subspan(before));
 }
 
 void WriteLog::take_all(checkpoint::PageList& pages) {
   take_protected(pages);
+  const size_t before = pages.size();
   dirty_.append_dirty(pages);
+  erase_pages(strays_, checkpoint::Pages(pages).subspan(before));
+}
+
+void WriteLog::look_for_strays(Extent slice) {
+  PageList unprotected;
+  protection_.find_unprotected(slice, unprotected);
+  strays_.insert(unprotected.begin(), unprotected.end());
+}
+
+void WriteLog::take_strays(PageSet& pages) {
+  for (checkpoint::PageNumber page : std::exchange(strays_, {})) {
+    dirty_.dirtied(page, Clock::now());
+    pages.insert(page);
+  }
 }
 
 void WriteLog::read_faults(checkpoint::PageList& pages) {

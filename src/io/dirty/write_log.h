@@ -7,6 +7,7 @@
 
 #include "io/dirty/existing_extents.h"
 #include "io/dirty/fault_log.h"
+#include "io/dirty/page_set.h"
 #include "io/dirty/write_protection.h"
 #include "protocol/checkpoint/dirty_pages.h"
 
@@ -26,6 +27,13 @@ class WriteLog {
   void take_protected(checkpoint::PageList& pages);
   // The same, and also those that are still dirty.
   void take_all(checkpoint::PageList& pages);
+
+  // A write by way of get_user_pages() lifts a page's protection with no fault event. So this notes
+  // the pages of `slice` that are unprotected, as strays until they are given.
+  void look_for_strays(Extent slice);
+  // Just after take_all() of a parked guest: moves the strays that are left to `pages`, and tracks
+  // them again.
+  void take_strays(PageSet& pages);
 
   // Has the guest protect its whole backlog before it takes more input, unless that is small or the
   // last batched protect isn't over. This also happens by itself, once the guest has been behind
@@ -61,6 +69,7 @@ class WriteLog {
   std::vector<launch::Region> regions_;
   FaultLog faults_;
   checkpoint::DirtyPages dirty_;
+  PageSet strays_;
   size_t most_pages_ = size_t{1} << 20;  // raised once the image is seen to have more
   uint64_t asked_ = 0;
   std::vector<uint64_t> addresses_;

@@ -4,7 +4,6 @@
 #include <sys/ioctl.h>
 
 #include "base/shortage.h"
-#include "guest/pagemap_scan.h"
 #include "io/dirty/existing_extents.h"
 
 namespace abreast::dirty {
@@ -115,31 +114,48 @@ void WriteProtection::unprotect_all(const std::stop_token& stop) {
   }
 }
 
-void WriteProtection::take_written(checkpoint::PageList& pages) {
+void WriteProtection::run_scan(const launch::Region& piece, PagemapScan scan,
+                               const std::function<void(Extent)>& visit) const {
   std::array<PagemapScan::Range, kRangesInScan> ranges;
+  scan.ranges = ranges.data();
+  scan.range_count = ranges.size();
+  scan.end = piece.guest_address + piece.bytes;
+  auto page_at = [&](uint64_t address) {
+    return static_cast<PageNumber>((address - piece.guest_address + piece.image_offset) /
+                                   kPageBytes);
+  };
+  for (scan.start = piece.guest_address; scan.start < scan.end; scan.start = scan.walk_end) {
+    int count = ioctl(pagemap_.get(), guest::kPagemapScan, &scan);
+    if (count < 0 && errno == ESRCH) throw GuestGone{};
+    or_throw(count, "scan the guest's memory");
+    for (const PagemapScan::Range& range : std::span(ranges).first(count))
+      visit({page_at(range.start), page_at(range.end)});
+    // A scan of a process that has gone succeeds, having looked at nothing.
+    if (scan.walk_end <= scan.start) throw GuestGone{};
+  }
+}
+
+void WriteProtection::find_unprotected(Extent extent, checkpoint::PageList& pages) const {
+  const PagemapScan scan{.flags = 0,
+                         .category_mask = PagemapScan::kWritten | PagemapScan::kPresent};
+  const Stretches stretches(Stretch(extent.first, extent.end));
+  for (const launch::Region& piece : pieces_of(stretches, guest::kImageBytes))
+    run_scan(piece, scan, [&](Extent found) { checkpoint::append_pages({found}, pages); });
+}
+
+void WriteProtection::take_written(checkpoint::PageList& pages) {
   cover_new_pages();
-  for (const auto& [address, offset, bytes] : pieces_of(covered_, guest::kImageBytes)) {
-    PagemapScan scan{.start = address,
-                     .end = address + bytes,
-                     .ranges = ranges.data(),
-                     .range_count = ranges.size()};
-    // What is not watched for that moment has no pages, and is passed over.
-    if (launch::linux_keeps_page_tables()) scan.flags = PagemapScan::kProtectMatching;
-    for (; scan.start < scan.end; scan.start = scan.walk_end) {
-      int count = ioctl(pagemap_.get(), guest::kPagemapScan, &scan);
-      if (count < 0 && errno == ESRCH) throw GuestGone{};
-      or_throw(count, "scan the guest's memory");
+  PagemapScan scan;
+  // What is not watched for that moment has no pages, and is passed over.
+  if (launch::linux_keeps_page_tables()) scan.flags = PagemapScan::kProtectMatching;
+  for (const launch::Region& piece : pieces_of(covered_, guest::kImageBytes)) {
+    run_scan(piece, scan, [&](Extent written) {
       // A hole that was never protected counts as written, and to read it would fill it.
-      for (const PagemapScan::Range& range : std::span(ranges).first(count)) {
-        const PageNumber end = (range.end - address + offset) / kPageBytes;
-        for (PageNumber page = (range.start - address + offset) / kPageBytes; page < end; ++page) {
-          page = next_existing_page(guest_.image_fd(), page).value_or(end);
-          if (page < end) pages.push_back(page);
-        }
+      for (PageNumber page = written.first; page < written.end; ++page) {
+        page = next_existing_page(guest_.image_fd(), page).value_or(written.end);
+        if (page < written.end) pages.push_back(page);
       }
-      // A scan of a process that has gone succeeds, having looked at nothing.
-      if (scan.walk_end <= scan.start) throw GuestGone{};
-    }
+    });
   }
   // Some kernels even say that they have looked at everything. But memory that has gone never comes
   // back, so if there is still some to read of, it was there for the whole scan.

@@ -13,6 +13,7 @@
 #include <stop_token>
 #include <vector>
 
+#include "guest/pagemap_scan.h"
 #include "io/launch/guest_process.h"
 #include "protocol/checkpoint/extent.h"
 
@@ -41,6 +42,9 @@ class WriteProtection {
   // Appends the pages that are unprotected, and protects them. The guest may be running, but is
   // then interrupted for 15 us or so for each 2 MiB that it has written to.
   void take_written(checkpoint::PageList& pages);
+  // Appends the pages of `extent` that are mapped and unprotected. It changes nothing, and so
+  // doesn't interrupt the guest.
+  void find_unprotected(checkpoint::Extent extent, checkpoint::PageList& pages) const;
 
  private:
   using Stretch = boost::icl::right_open_interval<checkpoint::PageNumber>;
@@ -52,6 +56,9 @@ class WriteProtection {
   std::vector<launch::Region> pieces_of(const Stretches& stretches, uint64_t most_bytes) const;
   // Returns as ioctl() does.
   int set_protection(const launch::Region& piece, uint64_t mode) const;
+  // Runs `scan` over `piece`, and calls `visit` with each run of the image's pages that it gives.
+  void run_scan(const launch::Region& piece, guest::PagemapScan scan,
+                const std::function<void(checkpoint::Extent)>& visit) const;
   void protect(const Stretches& stretches, const std::function<void()>& between_steps);
 
   const launch::GuestProcess& guest_;

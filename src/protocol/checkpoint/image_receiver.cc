@@ -77,6 +77,11 @@ void ImageReceiver::review_all() {
 void ImageReceiver::finish_install() {
   ABREAST_CHECK(guest_ == Guest::kParkedAndReviewed && page_messages_owed_ == 0);
   install_changes();
+  tracker_.take_missed(pages_);
+  if (!pages_.empty()) {
+    restorer_.review(pages_);
+    restorer_.install();
+  }
   if (!guest_runs_) restorer_.list_changes_in(changed_);
   if (checker_ != nullptr) checker_->judge(checkpoint_);
   tell(ImageEvent::kInstalled);

@@ -347,10 +347,14 @@ void ImageSender::be_ready() {
 }
 
 void ImageSender::capture_pages() {
+  auto send_round = [&] {
+    for (round_.taken = 0; !round_.empty(); setup_.interruption_point())
+      send_changes(round_.take_part(kPagesInMessage));
+  };
   take_pages(Take::kAll);
-  for (; !round_.empty(); setup_.interruption_point()) {
-    send_changes(round_.take_part(kPagesInMessage));
-  }
+  send_round();
+  tracker_.take_missed(round_.pages);
+  send_round();
   if (!proves_) return end_capture();
   pass_ = {pages_in(tracker_.existing())};
   state_ = State::kProving;

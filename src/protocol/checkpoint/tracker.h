@@ -39,6 +39,9 @@ class Tracker {
   virtual void take_all(PageList& pages) = 0;
   // The same, but leaves out those that are cheaper to take a little later.
   virtual void take_some(PageList& pages) = 0;
+  // At a cut, once the pages of take_all() have been made equal in guest and shadow: gives any that
+  // are found to differ all the same, because a write has escaped tracking.
+  virtual void take_missed(PageList& pages) { pages.clear(); }
   // How many pages take_some() left out, not counting any that are written all the time.
   virtual size_t backlog() const = 0;
   // How often take_some() is worth calling while the guest is busy.

@@ -1,0 +1,41 @@
+# Bug 168: a write that took no fault event escaped tracking
+
+Found by: outside testing, with a program of its own.
+
+**How it showed.** A debugger writes one byte to the primary's server through `/proc/PID/mem`. The server then writes a second byte of that page, and tells a client all of it: `[1, 7, 9]`. After a failover the page is `[1, 0, 0]`.
+The server's own write is lost too, although the twin had made it: the checkpoint put the twin's page back to the shadow's.
+
+**Cause.** [The log of writes](finding-dirty-pages.md) is the kernel's stream of fault events. A fault that `get_user_pages` causes lifts the page's protection, but makes no event. The page then stays writable, and nobody knows.
+The runtime makes no such write to tracked memory: it takes `MADV_POPULATE_WRITE` for a hint, and ignores `O_DIRECT`. So the writer is another program, with `CAP_SYS_PTRACE`.
+
+**Options.**
+
+| | |
+|---|---|
+| Read all page tables in each pause | It leaves no window, but takes 1.7 µs a MiB: 7 ms for 4 GiB, where the whole pause takes 0.12. Kept for guests of up to 64 MiB. |
+| Read them in the background | Kept. It finds this bug's writes soon, but no others. |
+| Compare memory with the shadow in the background | Kept. It takes 1.1 µs a page, and so is 150 times slower. But it finds any cause: a write to the image's file, or a mistake in the runtime's own notes. |
+| Compare the two replicas' hashes | Not built. Twins differ between cuts, and their shadows are equal even where both have missed a write. Each replica's guest against its own shadow is the comparison that matters. |
+| Compare the process's count of faults with the log's | Not built. Linux charges such a fault to the writer, and not to the guest. |
+| Refuse such writes, by synchronous userfaultfd | Not built. Every first write of the server's would then wait for another thread. |
+
+**Fix.** [`Scrubber`](../src/io/dirty/scrubber.h) runs both patrols on the image's thread, on both replicas, for a 33rd and a 101st of its time.
+Neither can judge what it finds, since the guest runs meanwhile: an open page may have a fault event on its way, and the backup's guest rightly differs from its shadow.
+So they only name suspects. Tracking clears a suspect by giving its page. The rest are compared at the next cut, when guest and shadow must be equal, and that makes the count exact.
+A page that differs goes into the primary's checkpoint, or is put back on the backup, and counts in `missed_pages_total`. A page that had lost its protection is tracked again, whether it differs or not.
+
+A repair would hide a bug from `checkpoint.verify`, so the tests of whole images now also demand that the count is 0.
+
+**Cost,** measured on a busy machine.
+
+| guest | the page tables are read in | so a lap takes | memory is compared in | so a lap takes |
+|---|---|---|---|---|
+| 8 MiB | 0.09 to 0.2 ms, which each pause grows by | no time that matters | 2.5 ms | 2 s, the least |
+| 548 MiB | 0.9 ms | 30 ms | 0.16 s | 16 s |
+| 4 GiB, by proportion | 7 ms | 0.24 s | 1.2 s | 2 minutes |
+
+**What is left.** A checkpoint of a guest of over 64 MiB lacks such a write if it is cut before the patrol has come by, and a failover in that moment loses the page's changes.
+That is one lap of the page tables. It is one lap of the comparison if a batched protect has covered the page first, which only a guest without idle moments makes.
+Nothing is counted until the next checkpoint, which is also the first moment at which the write could matter.
+
+**Tests.** [test_missed_writes.py](../tests/system/test_missed_writes.py), and `Scrubbing` in [tracking_test.cc](../tests/guest/tracking_test.cc).

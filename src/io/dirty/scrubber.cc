@@ -1,0 +1,85 @@
+#include "io/dirty/scrubber.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+namespace abreast::dirty {
+namespace {
+
+using checkpoint::kPageBytes;
+using checkpoint::PageNumber;
+
+// A slice takes some tens of microseconds, which is the longest that a cut can wait for one.
+constexpr Patrol::Pace kProtectionPace{
+    .pages_in_slice = 4096, .times_as_long_at_rest = 32, .shortest_lap = 20ms};
+constexpr Patrol::Pace kContentPace{
+    .pages_in_slice = 16, .times_as_long_at_rest = 100, .shortest_lap = 2s};
+
+// The page tables of so small a guest are all read at each cut, so that no checkpoint lacks a
+// write.
+constexpr uint64_t kMostBytesReadAtCut = 64 << 20;
+constexpr size_t kMostSlicesReadAtCut = 64;
+
+}  // namespace
+
+Scrubber::Scrubber(const launch::GuestProcess& guest, Bytes shadow, std::deque<WriteLog>& logs)
+    : guest_(guest),
+      shadow_(shadow),
+      logs_(logs),
+      protection_patrol_(guest.image_fd(), kProtectionPace),
+      content_patrol_(guest.image_fd(), kContentPace),
+      copy_(kContentPace.pages_in_slice * kPageBytes) {}
+
+void Scrubber::await_cut() {
+  shadow_is_whole_ = false;
+  suspects_.clear();
+}
+
+void Scrubber::advance() {
+  if (!logs_.empty()) protection_patrol_.advance([&](Extent slice) { look_for_strays(slice); });
+  if (!shadow_is_whole_) return;
+  PageList differing;
+  content_patrol_.advance([&](Extent slice) {
+    compare(slice, differing);
+    scrubbed_pages_ += slice.end - slice.first;
+  });
+  suspects_.insert(differing.begin(), differing.end());
+}
+
+void Scrubber::hurry() {
+  if (logs_.empty() || guest_.resident_bytes() > kMostBytesReadAtCut) return;
+  protection_patrol_.hurry(kMostSlicesReadAtCut, [&](Extent slice) { look_for_strays(slice); });
+}
+
+void Scrubber::look_for_strays(Extent slice) {
+  for (WriteLog& log : logs_) log.look_for_strays(slice);
+}
+
+void Scrubber::clear(checkpoint::Pages given) { erase_pages(suspects_, given); }
+
+void Scrubber::take_missed(PageList& pages) {
+  shadow_is_whole_ = true;
+  for (WriteLog& log : logs_) log.take_strays(suspects_);
+  pages.clear();
+  for (PageNumber page : std::exchange(suspects_, {})) compare({page, page + 1}, pages);
+  if (pages.empty()) return;
+  std::ranges::sort(pages);
+  missed_pages_ += pages.size();
+  spdlog::error(
+      "Tracking missed writes to {} of the guest's pages, the first at offset {:#x} of its image. "
+      "This checkpoint repairs them. Find out which program writes to the guest's memory.",
+      pages.size(), pages.front() * kPageBytes);
+}
+
+// By way of the file, since to read a hole through a mapping would fill it.
+void Scrubber::compare(Extent slice, PageList& differing) {
+  or_throw(pread(guest_.image_fd(), copy_.data(), (slice.end - slice.first) * kPageBytes,
+                 static_cast<off_t>(slice.first * kPageBytes)),
+           "read the guest's image");
+  for (PageNumber page = slice.first; page < slice.end; ++page) {
+    const uint8_t* live = &copy_[(page - slice.first) * kPageBytes];
+    if (std::memcmp(live, &shadow_[page * kPageBytes], kPageBytes) != 0) differing.push_back(page);
+  }
+}
+
+}  // namespace abreast::dirty

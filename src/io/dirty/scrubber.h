@@ -1,0 +1,60 @@
+// The check that never ends: looks in the background for writes that tracking has missed.
+//
+// It finds suspects in two ways. A quick patrol reads the guest's page tables, for pages that have
+// lost their protection without a fault event, as by get_user_pages(). A slow one compares the
+// guest's memory with the shadow, and so owes nothing to the kernel's tracking or to the runtime's.
+//
+// The guest runs meanwhile, so most suspects are ordinary writes, and are cleared when tracking
+// gives their pages. The rest are judged at the next cut, where guest and shadow must be equal.
+// journal/bug-168-a-write-without-a-fault-escaped-tracking.md has the costs, and what is left open.
+#pragma once
+
+#include <deque>
+
+#include "io/dirty/patrol.h"
+#include "io/dirty/write_log.h"
+
+namespace abreast::dirty {
+
+// For the thread that has the TrackedImage, except for counts().
+class Scrubber {
+ public:
+  struct Counts {
+    uint64_t scrubbed_pages = 0;  // compared with the shadow
+    uint64_t missed_pages = 0;    // found to differ at a cut, and repaired
+  };
+
+  // All must outlive it.
+  Scrubber(const launch::GuestProcess& guest, Bytes shadow, std::deque<WriteLog>& logs);
+
+  // A resync is about to compare everything. The shadow means nothing until its cut.
+  void await_cut();
+
+  // Each of these comes just before tracking is asked for pages, the second at a cut.
+  void advance();
+  void hurry();
+  // Tracking has given these.
+  void clear(checkpoint::Pages given);
+  // As Tracker::take_missed().
+  void take_missed(PageList& pages);
+
+  Counts counts() const { return {scrubbed_pages_.load(), missed_pages_.load()}; }
+
+ private:
+  void look_for_strays(Extent slice);
+  // Appends the pages of `slice` in which guest and shadow differ.
+  void compare(Extent slice, PageList& differing);
+
+  const launch::GuestProcess& guest_;
+  const Bytes shadow_;
+  std::deque<WriteLog>& logs_;
+  Patrol protection_patrol_;
+  Patrol content_patrol_;
+  bool shadow_is_whole_ = false;
+  PageSet suspects_;
+  Buffer copy_;
+  std::atomic<uint64_t> scrubbed_pages_ = 0;
+  std::atomic<uint64_t> missed_pages_ = 0;
+};
+
+}  // namespace abreast::dirty

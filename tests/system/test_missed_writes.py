@@ -1,0 +1,60 @@
+"""A write to the server's memory that takes no page fault, such as a debugger's, is in checkpoints all the same."""
+
+from support import obliging
+from support.faults import FaultTest
+
+SETUP = """exec('''
+import ctypes, mmap
+ballast = b"x" * ({ballast_mib} << 20)
+page = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE)
+page[0] = 1
+address = ctypes.addressof(ctypes.c_char.from_buffer(page))
+''')"""
+
+
+class MissedWrites(FaultTest):
+    def start_and_poke(self, role, ballast_mib):
+        lab = self.start_lab(guest=obliging.COMMAND, cards=None, inject="stack")
+        connection = self.connect(lab)
+        self.assertIsNone(obliging.ask(connection, SETUP.format(ballast_mib=ballast_mib)))
+        address = obliging.ask(connection, "address")
+        lab.wait_protected()
+        for _ in range(3):  # until the page is protected again
+            lab.checkpoint()
+        status = lab.status()
+        machine = status[role]
+        with open(f"/proc/{status['machines'][machine]['guest_pid']}/mem", "r+b", buffering=0) as memory:
+            memory.seek(address + 1)
+            memory.write(b"\x07")
+        return lab, connection, machine
+
+    def await_repair(self, lab, machine):
+        def is_counted(_):
+            lab.checkpoint()
+            return lab.status()["machines"][machine]["missed_pages_total"] == 1
+
+        lab.wait_for("the write to be counted", is_counted)
+        self.assertIn("Tracking missed writes to 1 of the guest's pages", lab.log(machine))
+
+    def test_what_a_client_was_told_of_one_outlasts_a_failover(self):
+        lab, connection, machine = self.start_and_poke("primary", ballast_mib=0)
+        self.assertEqual(obliging.ask(connection, "page.__setitem__(2, 9) or list(page[:3])"), [1, 7, 9])
+        missed = lab.status()["machines"][machine]["missed_pages_total"]
+        self.fail_over(lab)
+        self.assertEqual(obliging.ask(connection, "list(page[:3])"), [1, 7, 9])
+        self.assertEqual(missed, 1)
+
+    def test_one_to_a_large_primary_is_found_and_its_page_is_tracked_again(self):
+        lab, connection, machine = self.start_and_poke("primary", ballast_mib=80)
+        self.await_repair(lab, machine)
+        self.assertEqual(obliging.ask(connection, "page.__setitem__(2, 9) or list(page[:3])"), [1, 7, 9])
+        lab.checkpoint()
+        self.assertEqual(lab.status()["machines"][machine]["missed_pages_total"], 1)
+        self.fail_over(lab)
+        self.assertEqual(obliging.ask(connection, "list(page[:3])"), [1, 7, 9])
+
+    def test_one_to_the_backup_is_undone(self):
+        lab, connection, machine = self.start_and_poke("backup", ballast_mib=0)
+        self.await_repair(lab, machine)
+        self.fail_over(lab)
+        self.assertEqual(obliging.ask(connection, "list(page[:3])"), [1, 0, 0])
