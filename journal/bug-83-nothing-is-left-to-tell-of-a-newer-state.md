@@ -59,3 +59,5 @@ The table's rows have tests in the same file, in [etcd_test.cc](../src/io/etcd/e
 
 A tester saw one more thing, which has no test. If the files name a copy of etcd while the old one still runs, an election of that one can pass for its end, and a replica moves to the copy: in 1 of 30 elections, on crowded cores. Stop the old etcd before the files name its copy.
 And by reading, a swap is confirmed unchecked if the look at etcd's log beside it takes over 400 ms.
+
+[A review of the simulator's excuse](the-excuse-that-no-evidence-was-left.md) found a third trace that is not used: the pair's warm spare may have read the later record. `AStaleReplicaHeedsWhatItsSpareHasSeen` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.

@@ -1,5 +1,7 @@
 #include "sim/arbiter.h"
 
+#include "sim/faults.h"
+#include "sim/history.h"
 #include "sim/host.h"
 #include "sim/network.h"
 #include "sim/oracle.h"
@@ -50,7 +52,8 @@ bool has_seen_later_record(Host& other, const Host& host) {
 
 }  // namespace
 
-Arbiter::Arbiter(World& world) : world_(world) {
+Arbiter::Arbiter(World& world)
+    : world_(world), counts_spares_(world.script.choose("spare_is_a_witness", false)) {
   const uint64_t lineage = world.random.next();
   cluster_.states.push_back({encode_record(Record{.lineage = lineage, .primary = {"a"}}), 1});
   lives_.fill({"0", kInspectionsAtFirst});
@@ -228,17 +231,24 @@ void Arbiter::judge_stale_write(const Host& host, const ArbiterRequest& request)
     const Record record = record_in(state.text);
     return state.text == latest_ || (record.is_later_than(held) && !is_in(host, record));
   };
+  const bool loses_answers = world_.oracle->has_released_after(held.epoch);
+  const bool is_vouched_for =
+      !loses_answers && (partner_vouches || partner_died_unaware(host, held));
   const bool member_remembers = dissent_ && world_.now() < dissent_->until && held.backup &&
-                                !partner_vouches && !partner_died_unaware(host, held) &&
-                                tells_of_later(dissent_->remembered);
+                                !is_vouched_for && tells_of_later(dissent_->remembered);
   const bool had_witness = world_.now() > unwitnessed_at_.at(host.index()) + kRestoringTakes;
   world_.require(!had_witness && (!member_remembers || is_in(host, latest)),
                  "P5: {} went on from an old record, though a {} knew better", host.name(),
                  had_witness ? "machine" : "member");
   world_.require(world_.now() <= without_notice_at_.at(host.index()) + kRestoringTakes,
                  "P5: {} went on from an old record, though a notice knew better", host.name());
+  world_.require(world_.faults->may_overlap(), "P5: a single fault brought back an old record");
+  // Nothing after this can be judged, but all before it can.
+  world_.history->judge(world_.oracle->last_ledger());
   world_.trace("arbiter: {} goes on from an old record, and no evidence was left", host.name());
-  world_.count("runs in which the arbiter forgot, and no evidence was left");
+  world_.count(loses_answers
+                   ? "runs in which the arbiter forgot answers, and no evidence was left"
+                   : "runs in which the arbiter forgot only a swap, and no evidence was left");
   world_.no_evidence_was_left = true;
 }
 
@@ -259,13 +269,15 @@ void Arbiter::watch_partner(const Host& host) {
   }
 }
 
-// A machine that is in its record, is within its reach, and has gone on without it or seen that.
+// A machine that is in its record or was its pair's warm spare, is within its reach, and has gone
+// on without it or seen that.
 bool Arbiter::has_witness(const Host& host) const {
   const std::optional<Record> held = host.status().record;
   return held && std::ranges::any_of(world_.hosts, [&](const auto& other) {
            const bool is_known = held->primary.name == other->name() ||
                                  (held->backup && held->backup->name == other->name());
-           return is_known && other->answers(host) &&
+           const bool was_spare = counts_spares_ && warm_spare_of_.at(host.index()) == other.get();
+           return (is_known || was_spare) && other->answers(host) &&
                   (has_gone_on_without(*other, host) || has_seen_later_record(*other, host));
          });
 }
@@ -283,6 +295,11 @@ bool Arbiter::could_read_notice(const Host& host) {
 
 void Arbiter::watch_witnesses() {
   for (const auto& host : world_.hosts) {
+    if (counts_spares_ && world_.oracle->is_protected() && host->status().role == "spare" &&
+        host->status().spare == replica::Warmth::kWarm) {
+      for (const Host* each : {world_.oracle->primary(), world_.oracle->backup()})
+        warm_spare_of_.at(each->index()) = host.get();
+    }
     told_.at(host->index()).has_heard_revival &= hides_revival_;
     if (dissent_ && world_.now() < dissent_->until) watch_partner(*host);
     const bool is_cut_off = split_ && !world_.hosts.at(split_->machine)->answers(*host);

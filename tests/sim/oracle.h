@@ -63,6 +63,8 @@ class Oracle {
   OlderEnds& older_ends() { return older_ends_; }
   Holds& holds() { return holds_; }
   bool has_revived() const { return revived_in_epoch_ != 0; }
+  // Whether a client has been sent a segment under a record of a later epoch.
+  bool has_released_after(uint64_t epoch) const { return last_epoch_released_in_ > epoch; }
   uint64_t switchovers() const { return switchovers_; }
 
   // Both guests show the time of day of the primary's machine.

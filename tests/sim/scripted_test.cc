@@ -61,6 +61,11 @@ TEST(Scripted, LoadThatIsTooMuchForBothGuestsKeepsTheSlowerBackup) {
   support::known_bug(175, [&] { EXPECT_EQ(failure, ""); });
 }
 
+TEST(Scripted, AStaleReplicaHeedsWhatItsSpareHasSeen) {
+  const std::string failure = failure_of("spare_knew_better", "P5");
+  support::known_bug(83, [&] { EXPECT_EQ(failure, ""); });
+}
+
 TEST(Scripted, APrimaryWhoseCardFailsKeepsItsBackupInTheFastProfileToo) {
   const std::string failure = failure_of("failed_card", "P6");
   support::known_bug(9, [&] { EXPECT_EQ(failure, ""); });
