@@ -28,7 +28,7 @@ Behind a gateway that passes fewer pings than the pair usually sends, the primar
 **A backup with such a card** looked well to itself, since it has no address and no IP is ever sent to it. At `73d70db` one that lost 20 or 30% of its IP put the sound primary out in 3 of 8 tries, and one that lost all in 2 of 2, when etcd's answer to the primary was 0.2 s late.
 And a primary that lost 30% dropped its sound backup in 1 of 6, since some of its quick pings passed.
 
-Now each replica [bounces 32 pings off the other](../src/protocol/egress/cross_check.h), across the clients' network, as soon as that is overdue. If any are lost, one of the two cards is at fault, and the primary's pings of the gateway say which.
+Now each replica [bounces 32 pings off the other](../src/protocol/health/cross_check.h), across the clients' network, as soon as that is overdue. If any are lost, one of the two cards is at fault, and the primary's pings of the gateway say which.
 If one of those is lost too, the primary is sick. If none is, it tells the backup by ARP that it is well, and the backup is then doubtful or sick. A primary that is dead says nothing, and one that is only cut off from the link and etcd bounces every ping, so neither takeover is any later.
 On crowded cores the sound machine then stayed in 59 of 60 tries. In the other a lossy primary was only doubtful, as it was at first, and its wait ended before that of a backup which had lately paused.
 A lossy backup still won 2 of 72 tries, in which the primary had lost a ping of its own: by all signs one that the end of its lease had overtaken. So it sends none in the lease's last tenth, and the backup then won none of 72.

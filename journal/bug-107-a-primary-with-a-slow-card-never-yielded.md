@@ -4,7 +4,7 @@
 
 **Cause.** A queue excused every sign of sickness, since a load that fills one machine's network would fill the other's. Nothing compared the two cards.
 
-**Fix.** While clients wait for the link or the network, both replicas send the gateway trains of small and large probes ([`CardCheck`](../src/protocol/egress/card_check.h)). The gaps between the answers give a card's speed, whatever queue they pass.
+**Fix.** While clients wait for the link or the network, both replicas send the gateway trains of small and large probes ([`CardCheck`](../src/protocol/health/card_check.h)). The gaps between the answers give a card's speed, whatever queue they pass.
 A primary whose card is under 160 Mbit/s, and four times as slow as its backup's, yields once its network is full or the pair must part. That machine then stays out for up to 10 s, and as a backup sends by way of the primary until its card is fast again.
 The backup's card must be shown to be fast. At first a train that showed nothing passed for that, and a tester saw a healthy primary yield behind a thin uplink that both shared.
 A limit on packets, and not on bytes, still counts as a full network.

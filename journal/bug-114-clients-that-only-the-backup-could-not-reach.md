@@ -7,7 +7,7 @@ The status said `protected`. A lone server on the primary's machine would have s
 
 **Cause.** [Any one client that hears the backup acquits it](some-client-must-hear-the-backup.md).
 
-**Fix.** When something has had to be sent again to a client, [both machines ping it](../src/protocol/egress/path_probe.h). If it answers 16 of the primary's pings and none of the backup's, the backup's frames take the detour,
+**Fix.** When something has had to be sent again to a client, [both machines ping it](../src/protocol/health/path_probe.h). If it answers 16 of the primary's pings and none of the backup's, the backup's frames take the detour,
 and the status says `backup_unheard`. The backup says how many it has sent, since the simulator found that a slow link keeps it from sending them. A client that answers none is left alone for 5 s, or those would use up the trials. The pings go on, so the detour ends as soon as the path is mended, and no client has to wait for a try.
 
 | not chosen | why |
@@ -24,7 +24,7 @@ Three of some 300,000 other fresh seeds also found the break too late, while onl
 
 **Cost.** A client that has missed something may be pinged from the service's address: once or twice as a rule, and at most about 170 times a second, one client at a time. The link has a new message.
 
-**Test.** `MuteBackup.test_a_client_that_only_the_backup_cannot_reach_is_served_by_the_detour` in [test_routers.py](../tests/system/test_routers.py), and [path_probe_test.cc](../src/protocol/egress/path_probe_test.cc).
+**Test.** `MuteBackup.test_a_client_that_only_the_backup_cannot_reach_is_served_by_the_detour` in [test_routers.py](../tests/system/test_routers.py), and [path_probe_test.cc](../src/protocol/health/path_probe_test.cc).
 The simulator has the fault `path`, and catches `broken_path_ignored`. The open part's test, beside the first, is expected to fail.
 
 **Also open.** In the simulator's seed 278025269677038, the backup's path to one of two clients broke, and no detour had begun 2 s later. The clients were 20 ms away, and the primary said that the network was full. Why the trial was late was not traced.

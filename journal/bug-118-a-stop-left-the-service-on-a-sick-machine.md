@@ -7,7 +7,7 @@ SIGTERM did the same to either replica within about 0.6 s after the other had hu
 
 **Cause.** A replica left if nothing was known against its partner, and a sickness takes up to a second to be found.
 
-**Fix.** It now [needs a proof that is newer than its wish](../src/protocol/replica/parting.h). A primary lets its backup go once its own guest has finished a batch and the gateway has answered its ping. A primary that is
+**Fix.** It now [needs a proof that is newer than its wish](../src/protocol/health/parting.h). A primary lets its backup go once its own guest has finished a batch and the gateway has answered its ping. A primary that is
 leaving hands over once the gateway has answered the backup's. Without such a proof each waits until a sickness would have been found, and then the usual rules apply.
 
 A tester then showed that an idle primary still handed over to a mute backup once that wait was over, took the service back, and did so again every 3 s. Only waiting clients could show a backup to be mute.

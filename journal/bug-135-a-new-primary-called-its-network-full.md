@@ -10,4 +10,4 @@ Found by: the simulator, with seeds 1066169394661 and 53330059932172 at `2eee30f
 
 **Cost.** None.
 
-**Test.** `DoesNotTakeTheLastOnesAnswerForAShorterPath` in [gateway_probe_test.cc](../src/protocol/egress/gateway_probe_test.cc).
+**Test.** `DoesNotTakeTheLastOnesAnswerForAShorterPath` in [gateway_probe_test.cc](../src/protocol/health/gateway_probe_test.cc).

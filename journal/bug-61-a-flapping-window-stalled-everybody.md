@@ -13,13 +13,13 @@ A client that acknowledged one byte every 3 s never counted as silent either: 6,
 for each whole segment that is acknowledged. In the test, those connections drew 14,000 in 3 s before, and now keep to their address's 3,500.
 
 A host on the machines' own Ethernet can tell [bug 114's pings](bug-114-clients-that-only-the-backup-could-not-reach.md) apart by their MAC addresses, and so make the backup's frames take the detour and leave it at will.
-Each change of way had what is unacknowledged sent again, outside any budget. Now [the changes that only one client's pings cause](../src/protocol/egress/way_changes.h) draw four resends, and then one a minute. Those for a backup that nobody hears draw one each, as before.
+Each change of way had what is unacknowledged sent again, outside any budget. Now [the changes that only one client's pings cause](../src/protocol/health/way_changes.h) draw four resends, and then one a minute. Those for a backup that nobody hears draw one each, as before.
 
 **Open.** Such a host can still keep the status from `protected`. One that answers only the primary's pings sends exactly what a client behind a broken path would, so nothing that the pair sees can tell the two apart,
 and to ignore both would bring bug 114 back. Holding the detour for longer would only leave the pair unprotected for longer. Such a host can also take the service's address by ARP.
 
 **Cost.** A client that shrinks its window to nothing over bytes in flight, and opens it within 200 ms, waits for the timer. So do the clients of a path that really breaks a third time within a minute. A spare byte of the link's reports now has a meaning.
 
-**Test.** The open part's, in [path_probe_test.cc](../src/protocol/egress/path_probe_test.cc), is expected to fail. The others are `ANeighbourThatTellsThePingsApartDrawsOnlyAFewResends` there, `OneClientMachine.CountsAsSilentThoughItFlapsItsWindows` and `Tcp.ConnectionsThatAcknowledgeAByteNowAndThenDrawOnlyTheirAddressesBudget` in `tcp_test.cc`, the `Greedy` tests in `hostile_test.cc`, and `ComparatorTest.RepeatThatAClientDrewWaitsForEarlierAnswersButNotForLaterOnes`.
+**Test.** The open part's, in [path_probe_test.cc](../src/protocol/health/path_probe_test.cc), is expected to fail. The others are `ANeighbourThatTellsThePingsApartDrawsOnlyAFewResends` there, `OneClientMachine.CountsAsSilentThoughItFlapsItsWindows` and `Tcp.ConnectionsThatAcknowledgeAByteNowAndThenDrawOnlyTheirAddressesBudget` in `tcp_test.cc`, the `Greedy` tests in `hostile_test.cc`, and `ComparatorTest.RepeatThatAClientDrewWaitsForEarlierAnswersButNotForLaterOnes`.
 
 Found by: outside testing.

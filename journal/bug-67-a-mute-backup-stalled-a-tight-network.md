@@ -27,7 +27,7 @@ That drain is [bug 69](bug-69-a-fault-just-after-a-resync-stalls-too-long.md)'s,
 
 **Cost.** The first rejoin comes at least 1 s later. For as long as the machine stays mute, clients still stall for about a second in every six. A longer backoff would keep a sound spare out too. Stop that machine, or mend its network.
 
-**Tests.** [frame_ages_test.cc](../src/daemon/loop/frame_ages_test.cc), `DeliveryAfterARejoin` in [delivery_probe_test.cc](../src/protocol/egress/delivery_probe_test.cc),
+**Tests.** [frame_ages_test.cc](../src/daemon/loop/frame_ages_test.cc), `DeliveryAfterARejoin` in [delivery_probe_test.cc](../src/protocol/health/delivery_probe_test.cc),
 and `ControllerTest.MuteBackupThatHadToGoDoesNotJoinAgainAtOnce` in [controller_test.cc](../src/protocol/flow/controller_test.cc).
 `TightNetwork.test_a_mute_backup_keeps_the_bound` in [test_tight_network.py](../tests/system/test_tight_network.py) is expected to fail.
 

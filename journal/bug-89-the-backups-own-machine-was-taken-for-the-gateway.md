@@ -11,6 +11,6 @@ Leaving out a client at the backup's MAC address failed, since a replica's addre
 
 **Cost.** During a break the primary walks its table of connections once a second. A client whose path is still broken when it dials again has to be found anew.
 
-**Test.** `IsShownByThePrimaryIfThatHasChosenTheBackupsOwnMachineToProbe` in [`gateway_probe_test.cc`](../src/protocol/egress/gateway_probe_test.cc). `OrHasNoConnectionLeft` in [`path_probe_test.cc`](../src/protocol/egress/path_probe_test.cc), and that of a client on the backup's machine in [test_routers.py](../tests/system/test_routers.py).
+**Test.** `IsShownByThePrimaryIfThatHasChosenTheBackupsOwnMachineToProbe` in [`gateway_probe_test.cc`](../src/protocol/health/gateway_probe_test.cc). `OrHasNoConnectionLeft` in [`path_probe_test.cc`](../src/protocol/health/path_probe_test.cc), and that of a client on the backup's machine in [test_routers.py](../tests/system/test_routers.py).
 
 Found by: a tester of this round.

@@ -59,7 +59,7 @@ it is of `constexpr Duration` and `constexpr double`. The 19 were for crowding, 
 ## What went wrong
 
 - A lone primary has no heartbeats, so the first version used the count of unanswered ARP probes as its measure of the network. That count forgets a queue that stays long, and remembers a cut for 1.5 s after it has healed.
-  The simulator showed the second: a false backlog dropped a client's only repeat, and it stalled for 2 s. Now [one probe at a time is timed](../src/protocol/egress/queue_probe.h).
+  The simulator showed the second: a false backlog dropped a client's only repeat, and it stalled for 2 s. Now [one probe at a time is timed](../src/protocol/health/queue_probe.h).
 - Counting any arriving heartbeat as life let a backup whose answers all came too late for a lease stay for ever. A review found that.
 - The pace first followed all of the guest's reports, averaged over 0.1 s. On separate machines the loss of a backup then stalled clients for 0.4 to 0.8 s. A resend reports all 40,000 connections,
   so the pace leapt just as the burst that it was there for left. It now follows only new segments, over a second.

@@ -40,7 +40,7 @@ all clients then waited over a second for up to 8 s at a time, and stalls reache
 |---|---|
 | Pace only when the link queues too | A lone primary has no link, and a link of its own shows nothing of the clients' network. |
 | A pace for each router | The right end, but every router would need timing, and the comparator a queue for each. |
-| **Time one more neighbour, if over a quarter of the packets come other ways, and take the lesser queue** | Chosen: [`SecondPath`](../src/protocol/egress/second_path.h). With one router nothing changes. |
+| **Time one more neighbour, if over a quarter of the packets come other ways, and take the lesser queue** | Chosen: [`SecondPath`](../src/protocol/health/second_path.h). With one router nothing changes. |
 
 On separate machines at the main load, the gateway's machine, one of four routers, was cut to 15 Mbit/s of the 40 that it needed, for 1 s, three times. These are the longest waits, in ms.
 

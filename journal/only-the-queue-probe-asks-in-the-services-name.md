@@ -3,7 +3,7 @@
 **Problem.** About one overload in 10,000 failed, which is one CI run in 17. Half of those were `collapse`.
 
 **How we knew.** The two known seeds were traced with each ARP request, each repeat, and the queue that the lone primary believed in. It measured 90 ms where the round trip took 450,
-and so stopped holding repeats back. [`QueueProbe`](../src/protocol/egress/queue_probe.h) knows its answer only by the service's address, and the ARP table asked from that address too, after each repeat.
+and so stopped holding repeats back. [`QueueProbe`](../src/protocol/health/queue_probe.h) knows its answer only by the service's address, and the ARP table asked from that address too, after each repeat.
 So repeats hid the queue, and that let more repeats out. The table now asks from no address, as a backup's always has.
 
 That was not most of it. In other slow drains the primary knew of the queue throughout. The simulated clients went on sending new requests behind one that had timed out, and each drew a duplicate ACK,

@@ -5,7 +5,7 @@ That assertion says that the epoch changed, and not that images differed. Seven 
 
 **How we looked.** It and its sibling passed 48 times running, six or eight at once and beside labs that came and went. With four copies squeezed onto four cores it failed once in 16 runs, with the same assertion,
 and the log had the reason: "the backup could not reach the clients, and the network had no room for a detour". Nothing had kept the backup from the clients. So we logged each state of
-[`DeliveryProbe`](../src/protocol/egress/delivery_probe.h), and found that **5 of 8 ordinary runs, which passed, had taken a detour.**
+[`DeliveryProbe`](../src/protocol/health/delivery_probe.h), and found that **5 of 8 ordinary runs, which passed, had taken a detour.**
 
 1. Verifying 1 GiB holds a checkpoint for 1.5 s or more, which `verify = true` allows by a hold limit of 60 s. The primary pushes input back meanwhile, and so reads nothing.
 2. The probe waited for a client's reply for at most 1.2 s, a bound that was chosen for a hold limit of 0.6 s. The reply lay unread, and the probe tried the detour.

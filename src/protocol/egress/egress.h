@@ -2,10 +2,10 @@
 #pragma once
 
 #include "protocol/egress/next_hops.h"
-#include "protocol/egress/path_probe.h"
 #include "protocol/environment/clocks.h"
 #include "protocol/environment/environment.h"
 #include "protocol/environment/settings.h"
+#include "protocol/health/path_probe.h"
 #include "protocol/lockstep/report.h"
 #include "protocol/wire/ethernet.h"
 

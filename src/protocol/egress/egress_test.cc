@@ -3,8 +3,8 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/egress/arp_probe.h"
-#include "protocol/egress/queue_probe.h"
+#include "protocol/health/arp_probe.h"
+#include "protocol/health/queue_probe.h"
 #include "support/packets.h"
 #include "support/scripted_environment.h"
 

@@ -2,7 +2,7 @@
 // on the other that is nowhere, and its comparator just keeps track of the streams.
 #pragma once
 
-#include "protocol/egress/path_probe.h"
+#include "protocol/health/path_probe.h"
 #include "protocol/lockstep/report.h"
 
 namespace abreast::replica {

@@ -38,10 +38,11 @@ bool names_other_life(const Record& record, const Member& living) {
 
 }  // namespace
 
-ArbiterSession::ArbiterSession(Environment& environment, const Clocks& clocks,
+ArbiterSession::ArbiterSession(ArbiterPort& arbiter, Platform& platform, const Clocks& clocks,
                                uint64_t& last_request_id, Member self, Record record,
                                int64_t version)
-    : environment_(environment),
+    : arbiter_(arbiter),
+      platform_(platform),
       clocks_(clocks),
       last_request_id_(last_request_id),
       self_(std::move(self)),
@@ -100,7 +101,7 @@ void ArbiterSession::ask(ArbiterRequest request) {
   asked_at_ = clocks_.now;
   const bool writes = request.kind != ArbiterRequest::Kind::kRead && request.most_version != 0;
   unanswered_[request.id] = {clocks_.now, version_, writes, rival_.has_value(), tally_};
-  environment_.ask_arbiter(request);
+  arbiter_.ask_arbiter(request);
 }
 
 size_t ArbiterSession::unanswered_writes() const {
@@ -233,10 +234,10 @@ void ArbiterSession::distrust(Trust trust) {
   vouched_at_ = Time::min();
   forked_ |= trust == Trust::kForeign;
   if (std::exchange(trust_, trust) == trust) return;
-  environment_.log(trust == Trust::kWiped ? "The arbiter has lost the pair's record."
-                   : trust == Trust::kRolledBack
-                       ? "The arbiter has been rolled back."
-                       : "The arbiter's record is not of this pair's history.");
+  platform_.log(trust == Trust::kWiped ? "The arbiter has lost the pair's record."
+                : trust == Trust::kRolledBack
+                    ? "The arbiter has been rolled back."
+                    : "The arbiter's record is not of this pair's history.");
 }
 
 void ArbiterSession::hold_writes(bool held) {

@@ -26,8 +26,8 @@ class ArbiterSession {
     kForeign,     // it holds a record that is not of our history: someone else may be serving
   };
 
-  ArbiterSession(Environment& environment, const Clocks& clocks, uint64_t& last_request_id,
-                 Member self, Record record, int64_t version);
+  ArbiterSession(ArbiterPort& arbiter, Platform& platform, const Clocks& clocks,
+                 uint64_t& last_request_id, Member self, Record record, int64_t version);
 
   // May change with any reply, and may then no longer name this replica.
   const Record& record() const { return record_; }
@@ -159,7 +159,8 @@ class ArbiterSession {
   void adopt(const Record& record, int64_t version);
   void distrust(Trust trust);
 
-  Environment& environment_;
+  ArbiterPort& arbiter_;
+  Platform& platform_;
   const Clocks& clocks_;
   uint64_t& last_request_id_;
   const Member self_;

@@ -33,7 +33,7 @@ class ArbiterSessionTest : public ::testing::Test {
   Clocks clocks{Time(1h)};
   support::ScriptedEnvironment environment{{.name = "A"}, 1, arbiter, clocks.now};
   uint64_t last_request_id = 0;
-  ArbiterSession session{environment, clocks, last_request_id, kUs, kPaired, 5};
+  ArbiterSession session{environment, environment, clocks, last_request_id, kUs, kPaired, 5};
 };
 
 TEST_F(ArbiterSessionTest, IsVouchedForFromWhenAWriteWasSent) {

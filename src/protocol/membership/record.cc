@@ -8,6 +8,7 @@
 namespace abreast::replica {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Predecessor, lineage, restoration)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Disk, machine, store)
 
 void Record::end(const Record& other) {
   auto add = [&](Predecessor ended) {
@@ -53,6 +54,7 @@ void to_json(nlohmann::json& json, const Record& record) {
           {"backup", nullptr},         {"reason", record.reason}};
   if (record.backup) json["backup"] = *record.backup;
   if (!record.predecessors.empty()) json["predecessors"] = record.predecessors;
+  if (!record.disks.empty()) json["disks"] = record.disks;
 }
 
 void from_json(const nlohmann::json& json, Record& record) {
@@ -63,6 +65,7 @@ void from_json(const nlohmann::json& json, Record& record) {
   if (!json.at("backup").is_null()) record.backup = json.at("backup").get<Member>();
   json.at("reason").get_to(record.reason);
   if (json.contains("predecessors")) json.at("predecessors").get_to(record.predecessors);
+  if (json.contains("disks")) json.at("disks").get_to(record.disks);
 }
 
 std::string encode_record(const Record& record) { return json_text(nlohmann::json(record)); }

@@ -29,6 +29,14 @@ struct Predecessor {
 };
 inline constexpr size_t kMaxPredecessors = 8;
 
+// A machine's store, which holds all that has been released.
+struct Disk {
+  std::string machine;
+  uint64_t store = 0;  // drawn when the store is made, so an empty or foreign disk is another
+
+  bool operator==(const Disk&) const = default;
+};
+
 struct Record {
   uint64_t lineage = 0;      // drawn when an operator creates the record
   uint64_t restoration = 0;  // counts the times it was put back into an arbiter that had lost it
@@ -39,6 +47,7 @@ struct Record {
   std::optional<Member> backup;
   std::string reason;                     // why this epoch began
   std::vector<Predecessor> predecessors;  // the latest last
+  std::vector<Disk> disks;
 
   bool names(const Member& member) const { return primary == member || backup == member; }
   // Counts `other` among the predecessors, and the predecessors of that. Where there are too many,

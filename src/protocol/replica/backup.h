@@ -73,22 +73,30 @@ class Backup : public Role, private lockstep::Outlet {
   bool has_room() const override { return detours_ || replica_.egress.has_room(); }
   void send_waiting_repeats();
   void detour(const wire::MacAddress& next_hop, const wire::Segment& segment, bool repeat);
-  void choose_way();
   bool detour_is_emptying() const;
-  void ask_clients();
 
   // Hearing the clients, to replay what the primary takes with it.
   void note_streamed(Bytes batch);
-  Hearing hearing() const;
 
+  // Health, in backup_health.cc.
+  void hear_primarys_health(const Heartbeat& heartbeat, Duration deaf_for);
+  void probe_paths();
+  Time probe_gateway();
+  void choose_way();
+  void ask_clients();
+  void listen_for_primarys_machine();
+  Hearing hearing() const;
+  Obstacle own_obstacle() const;
+
+  // Authority, in backup_authority.cc: the lease, the record, and a switchover.
+  void keep_authority();
+  void take_lease(const Heartbeat& heartbeat);
   void keep_session();
   bool enrolled() const { return replica_.session->record().backup == replica_.self; }
   Duration patience_left() const;  // with the primary's silence
   bool primary_is_overdue() const;
-  void listen_for_primarys_machine();
   std::optional<std::string> doubt() const;
   bool is_in_step() const override { return enrolled() && agreeing() && !doubt(); }
-  Obstacle own_obstacle() const;
   bool defers_to_primary();
   void promote_table();
   void take_over();

@@ -14,7 +14,7 @@ TEST(Checkpointer, OutputThatMissedACutKeepsItsAgeThroughTheConfirmation) {
   support::ScriptedArbiter arbiter;
   support::ScriptedEnvironment environment{settings, 1, arbiter, clocks.now};
   const Secret secret{};
-  Guest guest{environment, secret, 1};
+  Guest guest{environment, environment, secret, 1};
   ServiceClock service_clock;
   Batcher batcher{environment, guest, clocks, service_clock};
   const Peer peer{environment, clocks, settings, 1, std::nullopt};

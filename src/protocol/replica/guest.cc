@@ -5,14 +5,14 @@
 
 namespace abreast::replica {
 
-Guest::Guest(Environment& environment, const Secret& secret, size_t max_connections)
-    : environment_(environment),
+Guest::Guest(GuestPort& port, Platform& platform, const Secret& secret, size_t max_connections)
+    : port_(port),
       max_connections_(max_connections),
       rewriter_(
-          [&environment, &secret](wire::Incarnation incarnation) {
-            return wire::Sequence{environment.keyed_hash(secret, incarnation)};
+          [&platform, &secret](wire::Incarnation incarnation) {
+            return wire::Sequence{platform.keyed_hash(secret, incarnation)};
           },
-          random_number(environment)) {}
+          random_number(platform)) {}
 
 std::optional<wire::Batch> Guest::feed(Bytes batch) {
   wire::BatchReader reader(batch);
@@ -33,20 +33,20 @@ bool Guest::try_write(Bytes batch) {
   const wire::BatchReader reader(batch);
   const wire::Batch& header = reader.header();
   const size_t records = 1 + header.packet_count;
-  if (!environment_.guest_has_room(records, batch.size())) return false;
+  if (!port_.guest_has_room(records, batch.size())) return false;
 
   ++batches_ahead_;
-  environment_.write_to_guest({reader.record()});
+  port_.write_to_guest({reader.record()});
   reader.for_each_packet([&](wire::InPacket in, const wire::Packet& packet) {
-    if (packet.segment.dials()) return environment_.write_to_guest({bytes_of(in), packet.bytes});
+    if (packet.segment.dials()) return port_.write_to_guest({bytes_of(in), packet.bytes});
     auto [incarnation, ack] = rewriter_.inbound(packet.segment);
     in.incarnation = incarnation;
     Bytes headers = packet.headers();
     scratch_.assign(headers.begin(), headers.end());
     wire::overwrite_ack(scratch_, packet, ack);
-    environment_.write_to_guest({bytes_of(in), scratch_, packet.segment.payload});
+    port_.write_to_guest({bytes_of(in), scratch_, packet.segment.payload});
   });
-  environment_.publish_to_guest();
+  port_.publish_to_guest();
   at_cut_ = (header.flags & wire::Batch::kCut) != 0;
   if (at_cut_) cuts_.push_back(header.number);
   return true;
@@ -95,7 +95,7 @@ Guest::Event Guest::on_record(Bytes record) {
 void Guest::resume() {
   ABREAST_CHECK(parked_);
   parked_ = at_cut_ = false;
-  environment_.resume_guest();
+  port_.resume_guest();
   pump();
 }
 

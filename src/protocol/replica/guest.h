@@ -15,7 +15,7 @@ class Guest {
   using Event = std::variant<Nothing, Output, wire::Consumed, wire::Parked, Broken>;
 
   // The process is in its first park. `secret` is the service's, and must outlive this.
-  Guest(Environment& environment, const Secret& secret, size_t max_connections);
+  Guest(GuestPort& port, Platform& platform, const Secret& secret, size_t max_connections);
 
   // Takes a batch as in an Input message, and gives its header, or nothing if it is malformed.
   std::optional<wire::Batch> feed(Bytes batch);
@@ -49,7 +49,7 @@ class Guest {
     return beyond_next == 0 || beyond_next < batches_ahead_;
   }
 
-  Environment& environment_;
+  GuestPort& port_;
   size_t max_connections_;
   lockstep::Rewriter rewriter_;
   std::deque<Buffer> waiting_;  // bounded by the primary's limit on batches in flight

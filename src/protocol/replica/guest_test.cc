@@ -36,7 +36,7 @@ class GuestTest : public ::testing::Test {
   support::ScriptedArbiter arbiter;
   support::ScriptedEnvironment environment{{.name = "A"}, 1, arbiter, {}};
   Secret secret{};
-  Guest guest{environment, secret, 2};
+  Guest guest{environment, environment, secret, 2};
 };
 
 TEST_F(GuestTest, InputAfterACutWaitsForResume) {

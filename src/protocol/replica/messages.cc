@@ -16,9 +16,39 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FeedOffer, record, fingerprint, mode)
 
 namespace {
 
+// A number is never changed, nor used again.
+template <typename T>
+constexpr uint16_t kKind = 0;
+// clang-format off
+template <> constexpr uint16_t kKind<Welcome> = 1;
+template <> constexpr uint16_t kKind<Heartbeat> = 2;
+template <> constexpr uint16_t kKind<Input> = 3;
+template <> constexpr uint16_t kKind<Offsets> = 4;
+template <> constexpr uint16_t kKind<Cut> = 5;
+template <> constexpr uint16_t kKind<Hello> = 6;
+template <> constexpr uint16_t kKind<HeartbeatAck> = 7;
+template <> constexpr uint16_t kKind<Progress> = 8;
+template <> constexpr uint16_t kKind<Divergences> = 9;
+template <> constexpr uint16_t kKind<Confirm> = 10;
+template <> constexpr uint16_t kKind<Withdraw> = 11;
+template <> constexpr uint16_t kKind<Summaries> = 12;
+template <> constexpr uint16_t kKind<Demoted> = 13;
+template <> constexpr uint16_t kKind<Promoted> = 14;
+template <> constexpr uint16_t kKind<Relay> = 15;
+template <> constexpr uint16_t kKind<Reports> = 16;
+template <> constexpr uint16_t kKind<Detour> = 17;
+template <> constexpr uint16_t kKind<GuestLost> = 18;
+template <> constexpr uint16_t kKind<FeedOffer> = 19;
+template <> constexpr uint16_t kKind<Ping> = 20;
+template <> constexpr uint16_t kKind<Knock> = 21;
+template <> constexpr uint16_t kKind<wire::FileQuestion> = 22;
+template <> constexpr uint16_t kKind<wire::FileAnswer> = 23;
+// clang-format on
+
 struct Envelope {
   uint32_t version = kLinkVersion;
-  uint32_t kind = 0;  // the index in Body
+  uint16_t kind = 0;
+  uint16_t head_bytes = 0;  // of the structure that comes first, or of each item of a list
   uint64_t epoch = 0;
   uint64_t checkpoint = 0;
 };
@@ -26,67 +56,98 @@ struct Envelope {
 template <typename T, typename... Others>
 constexpr bool kIsOneOf = (std::is_same_v<T, Others> || ...);
 template <typename T>
+constexpr bool kIsJson = kIsOneOf<T, Welcome, Hello, FeedOffer>;
+template <typename T>
 constexpr bool kEndsInBytes = kIsOneOf<T, Input, Reports, Relay, Detour>;
 template <typename T>
 constexpr bool kIsList = kIsOneOf<T, Offsets, Summaries, Divergences>;
 
+// Where a structure's health section begins, or else its end.
 template <typename T>
-void send_body(LinkPort& link, Bytes envelope, const T& body) {
-  if constexpr (std::is_same_v<T, Promoted>)
-    link.send(Channel::kStream, {envelope, bytes_of(body)});
+constexpr size_t kHeadBytes = sizeof(T);
+template <>
+constexpr size_t kHeadBytes<Heartbeat> = offsetof(Heartbeat, gateway);
+template <>
+constexpr size_t kHeadBytes<HeartbeatAck> = offsetof(HeartbeatAck, vitals);
+
+template <typename T>
+void send_body(LinkPort& link, const Message& message, const T& body) {
+  const auto send = [&](Channel channel, size_t head_bytes, auto... parts) {
+    const Envelope envelope{.kind = kKind<T>,
+                            .head_bytes = static_cast<uint16_t>(head_bytes),
+                            .epoch = message.epoch,
+                            .checkpoint = message.checkpoint};
+    link.send(channel, {bytes_of(envelope), parts...});
+  };
+  if constexpr (std::is_same_v<T, Promoted>) send(Channel::kStream, sizeof body, bytes_of(body));
   Channel channel = kIsOneOf<T, Heartbeat, HeartbeatAck, Withdraw, Promoted, GuestLost, Ping, Knock>
                         ? Channel::kControl
                     : std::is_same_v<T, FeedOffer> ? Channel::kFeed
                                                    : Channel::kStream;
-  if constexpr (kIsOneOf<T, Welcome, Hello, FeedOffer>) {
-    std::string text = json_text(nlohmann::json(body));
-    link.send(channel, {envelope, Buffer(text.begin(), text.end())});
+  if constexpr (kIsJson<T>) {
+    const std::string text = json_text(nlohmann::json(body));
+    send(channel, 0, Buffer(text.begin(), text.end()));
   } else if constexpr (kEndsInBytes<T>) {
     const auto& [head, bytes] = body;
-    link.send(channel, {envelope, bytes_of(head), bytes});
+    send(channel, sizeof head, bytes_of(head), bytes);
   } else if constexpr (kIsList<T>) {
     const auto& [items] = body;
-    link.send(channel, {envelope, bytes_of_all(items)});
+    send(channel, sizeof items.front(), bytes_of_all(items));
   } else if constexpr (std::is_empty_v<T>) {
-    link.send(channel, {envelope});
+    send(channel, 0);
   } else {
-    link.send(channel, {envelope, bytes_of(body)});
+    send(channel, kHeadBytes<T>, bytes_of(body));
   }
+}
+
+// Overwrites as much of `section` as was sent.
+void fill(MutableBytes section, Bytes sent) {
+  copy_bytes(sent.first(std::min(sent.size(), section.size())), section.data());
+}
+
+template <Plain T>
+MutableBytes room_in(T& value) {
+  return {reinterpret_cast<uint8_t*>(&value), sizeof value};
 }
 
 template <typename T>
-std::optional<T> decode_body(Reader reader) {
-  if constexpr (kIsOneOf<T, Welcome, Hello, FeedOffer>) {
+std::optional<T> decode_body(Reader reader, size_t head_bytes) {
+  T body{};
+  if constexpr (kIsJson<T>) {
     return parse_json<T>(reader.rest());
-  } else if constexpr (kEndsInBytes<T>) {
-    T body;
-    auto& [head, bytes] = body;
-    auto taken = reader.take<std::remove_reference_t<decltype(head)>>();
-    if (!taken) return std::nullopt;
-    head = *taken;
-    bytes = reader.rest();
-    return body;
   } else if constexpr (kIsList<T>) {
-    T body;
     auto& [items] = body;
-    using Item = typename std::remove_reference_t<decltype(items)>::value_type;
-    while (auto item = reader.take<Item>()) items.push_back(*item);
-    return reader.done() ? std::optional(std::move(body)) : std::nullopt;
-  } else if constexpr (std::is_empty_v<T>) {
-    return reader.done() ? std::optional(T{}) : std::nullopt;
+    // Or a short message could ask for a great deal of memory.
+    if (2 * head_bytes < sizeof items.front()) return std::nullopt;
+    while (auto item = reader.take_bytes(head_bytes)) fill(room_in(items.emplace_back()), *item);
   } else {
-    auto body = reader.take<T>();
-    return reader.done() ? body : std::nullopt;
+    const std::optional<Bytes> sent = reader.take_bytes(head_bytes);
+    if (!sent) return std::nullopt;
+    if constexpr (kEndsInBytes<T>) {
+      auto& [head, bytes] = body;
+      fill(room_in(head), *sent);
+      bytes = reader.rest();
+      return body;
+    } else if constexpr (kHeadBytes<T> < sizeof(T)) {
+      fill(room_in(body).first(kHeadBytes<T>), *sent);
+      fill(room_in(body).subspan(kHeadBytes<T>), reader.rest());
+      return body;
+    } else if constexpr (!std::is_empty_v<T>) {
+      fill(room_in(body), *sent);
+    }
   }
+  return reader.done() ? std::optional(std::move(body)) : std::nullopt;
 }
 
-template <size_t kKind = 0>
+template <size_t kIndex = 0>
 std::optional<Message> decode_kind(const Envelope& envelope, Reader reader) {
-  if constexpr (kKind == std::variant_size_v<Body>) {
+  if constexpr (kIndex == std::variant_size_v<Body>) {
     return std::nullopt;
   } else {
-    if (envelope.kind != kKind) return decode_kind<kKind + 1>(envelope, reader);
-    auto body = decode_body<std::variant_alternative_t<kKind, Body>>(reader);
+    using T = std::variant_alternative_t<kIndex, Body>;
+    static_assert(kKind<T> != 0, "Give the message the next number.");
+    if (envelope.kind != kKind<T>) return decode_kind<kIndex + 1>(envelope, reader);
+    auto body = decode_body<T>(reader, envelope.head_bytes);
     if (!body) return std::nullopt;
     return Message{envelope.epoch, envelope.checkpoint, std::move(*body)};
   }
@@ -95,10 +156,7 @@ std::optional<Message> decode_kind(const Envelope& envelope, Reader reader) {
 }  // namespace
 
 void send_message(LinkPort& link, const Message& message) {
-  Envelope envelope{.kind = static_cast<uint32_t>(message.body.index()),
-                    .epoch = message.epoch,
-                    .checkpoint = message.checkpoint};
-  std::visit([&](const auto& body) { send_body(link, bytes_of(envelope), body); }, message.body);
+  std::visit([&](const auto& body) { send_body(link, message, body); }, message.body);
 }
 
 std::optional<Message> decode_message(Bytes bytes) {

@@ -2,26 +2,30 @@
 //
 // Twins share a processor architecture, so the frequent messages are plain structures. Those that
 // open a link are JSON.
+//
+// Each kind has its number for good, in messages.cc. A structure may grow at its end: a reader
+// passes over the fields that it doesn't know, and gives those that it misses their defaults. A
+// heartbeat and its ack have two such sections, of which the second is the probes'.
 #pragma once
 
 #include <variant>
 #include <vector>
 
-#include "protocol/egress/delivery_probe.h"
-#include "protocol/egress/echo_probe.h"
-#include "protocol/egress/gateway_probe.h"
-#include "protocol/egress/path_probe.h"
 #include "protocol/environment/environment.h"
 #include "protocol/environment/settings.h"
+#include "protocol/health/delivery_probe.h"
+#include "protocol/health/echo_probe.h"
+#include "protocol/health/gateway_probe.h"
+#include "protocol/health/hearing.h"
+#include "protocol/health/path_probe.h"
+#include "protocol/health/triage.h"
 #include "protocol/lockstep/divergence.h"
 #include "protocol/lockstep/rewriter.h"
 #include "protocol/lockstep/summary.h"
 #include "protocol/membership/history.h"
 #include "protocol/membership/obstacle.h"
 #include "protocol/membership/record.h"
-#include "protocol/replica/hearing.h"
 #include "protocol/replica/terms.h"
-#include "protocol/replica/triage.h"
 #include "protocol/wire/file_question.h"
 
 namespace abreast::replica {
@@ -56,12 +60,13 @@ struct Heartbeat {
   Obstacle obstacle = Obstacle::kNone;  // the primary's own
   // The backup's lease: it may release for this long from when it sent that ack. 0 takes it back.
   uint16_t lease_ms = 0;
-  GatewayNews gateway;
-  DeliveryNews delivery;
   int64_t ack_sent_ns = 0;
   int64_t timeout_ns = 0;  // the backup must bear a silence this long, which follows the round trip
   int64_t queueing_ns = 0;  // for the backup's Pacer
   uint64_t throttles_feed = 0;
+  // The health section.
+  GatewayNews gateway;
+  DeliveryNews delivery;
   Vitals vitals;
   EchoNews echo;
 };
@@ -152,6 +157,7 @@ struct HeartbeatAck {
   Warmth spare = Warmth::kNone;
   uint8_t installs = 0;  // a checkpoint is being put into its guest, which can't run meanwhile
   uint8_t unused[7] = {};
+  // The health section.
   Vitals vitals;
   EchoNews echo;
 };
@@ -214,8 +220,8 @@ struct Message {
   Body body;
 };
 
-// Rises whenever any message changes, those of the image included.
-inline constexpr uint32_t kLinkVersion = 26;
+// Rises whenever a message changes other than by growing, those of the image included.
+inline constexpr uint32_t kLinkVersion = 27;
 
 void send_message(LinkPort& link, const Message& message);
 

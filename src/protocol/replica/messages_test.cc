@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/scripted_environment.h"
+
 namespace abreast::replica {
 namespace {
 
@@ -24,13 +26,51 @@ TEST(Messages, WrongLengthIsRefused) {
   for (const Body& body : support::sample_bodies()) {
     // These end in bytes of any length.
     if (std::holds_alternative<Input>(body) || std::holds_alternative<Reports>(body) ||
-        std::holds_alternative<Detour>(body) || std::holds_alternative<Relay>(body)) {
+        std::holds_alternative<Detour>(body) || std::holds_alternative<Relay>(body) ||
+        std::holds_alternative<Heartbeat>(body) || std::holds_alternative<HeartbeatAck>(body)) {
       continue;
     }
     Buffer bytes = encode({4, 9, body});
     EXPECT_FALSE(decode_message(Bytes(bytes).first(bytes.size() - 1))) << body.index();
     bytes.push_back(1);
     EXPECT_FALSE(decode_message(bytes)) << body.index();
+  }
+}
+
+constexpr size_t kHeadBytesAt = 6;
+constexpr size_t kEnvelopeBytes = 24;
+
+// As a release would send it whose first section is longer by `more`.
+Buffer with_head_grown(const Body& body, int more) {
+  Buffer bytes = encode({4, 9, body});
+  const size_t end = kEnvelopeBytes + bytes[kHeadBytesAt];
+  const Buffer rest(bytes.begin() + static_cast<ptrdiff_t>(end), bytes.end());
+  bytes.resize(end);
+  bytes.resize(end + more, 0xff);
+  bytes[kHeadBytesAt] += more;
+  append(bytes, rest);
+  return bytes;
+}
+
+TEST(Messages, FieldsOfALaterReleaseArePassedOver) {
+  for (const Body& body :
+       std::vector<Body>{Cut{7, 8}, Confirm{}, Reports{12, support::as_bytes("text")},
+                         Heartbeat{.sent_ns = 1, .echo = {.pings = 5}}}) {
+    EXPECT_EQ(encode(decode_message(with_head_grown(body, 8)).value()), encode({4, 9, body}));
+  }
+}
+
+TEST(Messages, FieldsThatAnEarlierReleaseLacksHaveTheirDefaults) {
+  const Buffer bytes = with_head_grown(
+      HeartbeatAck{.sent_ns = 1, .obstacle = Obstacle::kNone, .echo = {.pings = 5}}, -16);
+  EXPECT_EQ(encode(decode_message(bytes).value()),
+            encode({4, 9, HeartbeatAck{.sent_ns = 1, .echo = {.pings = 5}}}));
+}
+
+TEST(Messages, HeartbeatThatEndsBeforeItsHealthSectionIsRefused) {
+  for (const Body& body : std::vector<Body>{Heartbeat{}, HeartbeatAck{}}) {
+    const Buffer bytes = encode({4, 9, body});
+    EXPECT_FALSE(decode_message(Bytes(bytes).first(kEnvelopeBytes + bytes[kHeadBytesAt] - 1)));
   }
 }
 
@@ -52,7 +92,19 @@ TEST(Record, ComesBackAsItWasWritten) {
   Record record{UINT64_MAX, 1, 2, {"a", "a:1", UINT64_MAX - 1}, std::nullopt, "\"why\""};
   EXPECT_EQ(decode_record(encode_record(record)), record);
   record.backup = {"b", "b:1", 3};
+  record.disks = {{"a", 4}, {"c", UINT64_MAX}};
   EXPECT_EQ(decode_record(encode_record(record)), record);
+}
+
+// The arbiter compares text, so a replica could not swap a record that it would write otherwise.
+TEST(Record, OfTheFirstReleaseOpensAndIsWrittenAsItWas) {
+  const std::string text =
+      R"({"backup":{"address":"b:1","incarnation":3,"name":"b"},"epoch":2,"lineage":7,)"
+      R"("primary":{"address":"a:1","host":"h","incarnation":5,"name":"a"},)"
+      R"("reason":"the primary was silent","restoration":1})";
+  const Record record = decode_record(text).value();
+  EXPECT_EQ(record.backup, (Member{"b", "b:1", 3}));
+  EXPECT_EQ(encode_record(record), text);
 }
 
 TEST(Record, NumberTooLargeToHoldIsRefused) {

@@ -30,9 +30,8 @@ void Node::set_time(Time now, Duration worked) {
   const Duration late = now - std::clamp(due_, std::min(replica_.clocks.now, now), now);
   replica_.clocks.advance_to(now, replica_.settings.heartbeat * kHeartbeatsInLongestStep,
                              guest_is_busy());
-  replica_.triage.on_round(late, worked, guest_is_busy(),
+  replica_.health.on_round(late, worked, guest_is_busy(),
                            replica_.session && replica_.session->record().backup);
-  replica_.gateway_probe.check_card(replica_.triage.checks_card());
 }
 
 Time Node::advance() {
@@ -68,9 +67,7 @@ void Node::change_role() {
   replica_.routing = replica_.settings;
   if (*successor == RoleName::kBackup && replica_.has_unlike_partner)
     route_by(replica_.partners_terms, replica_.routing);
-  replica_.triage.on_partner_gone();
-  replica_.echo_probe.on_partner_gone();
-  replica_.cross_check.on_partner_gone();
+  replica_.health.on_partner_gone();
   switch (*successor) {
     case RoleName::kSpare:
       role_ = std::make_unique<Spare>(replica_);
@@ -141,7 +138,7 @@ void Node::keep_switchover() {
   const Record* record = replica_.session ? &replica_.session->record() : nullptr;
   primarys_parting_.advance(
       replica_.leaving && record != nullptr && record->primary == replica_.self && record->backup,
-      replica_.clocks.awake, replica_.echo_probe.backup_passed_at(), role_->lagged_at());
+      replica_.clocks.awake, replica_.health.echo_probe.backup_passed_at(), role_->lagged_at());
   // The backup's settings would apply all the same, once this machine had been switched off.
   if (primarys_parting_.is_safe() && !switchover.under_way())
     request_switchover(/*confirmed=*/true);
@@ -184,32 +181,20 @@ void Node::leave() {
 void Node::on_frame(Bytes bytes, bool checksum_trusted, Duration waited) {
   auto frame = wire::parse_frame(bytes);
   const bool is_shared = frame && frame->destination == replica_.settings.shared_mac;
-  if (is_shared) replica_.shared_mac.on_frame();
+  if (is_shared) replica_.health.shared_mac.on_frame();
   if (frame && frame->type == wire::kEtherTypeArp) {
     if (auto arp = wire::parse_arp(frame->payload)) {
       if (is_lone_primarys_announcement(*arp, replica_.settings))
         replica_.canvass.note_announcement(replica_.clocks.now - waited);
-      if (is_shared) replica_.shared_mac.on_arp(*arp);
-      if (!is_shared) {
-        replica_.gateway_probe.on_arp(*arp, waited);
-        replica_.cross_check.on_arp(*arp);
-      } else if (replica_.egress.holds_address()) {
-        replica_.gateway_probe.on_shared_arp(*arp, waited);
-      }
+      replica_.health.on_arp(*arp, is_shared, replica_.egress.holds_address(), waited);
       return replica_.egress.on_arp(*arp);
     }
   } else if (frame && frame->type == wire::kEtherTypeIpv4) {
-    replica_.echo_probe.on_packet();
-    if (const auto echo = wire::parse_echo(frame->payload)) [[unlikely]] {
-      if (replica_.path_probe.on_echo(*echo, replica_.clocks.awake) ||
-          replica_.echo_probe.on_echo(*echo, is_shared) ||
-          replica_.cross_check.on_echo(*echo, replica_.egress.has_lease())) {
-        return;
-      }
-    }
+    if (replica_.health.takes_packet(frame->payload, is_shared, replica_.egress.has_lease()))
+      return;
     auto packet = ingress_.take(frame->payload, checksum_trusted, replica_.clocks.now);
     if (!packet) return replica_.egress.answer_ping(frame->source, ingress_.echo_reply());
-    replica_.gateway_probe.on_client_packet({frame->source, packet->segment.source});
+    replica_.health.gateway_probe.on_client_packet({frame->source, packet->segment.source});
     if (!wants_frames()) [[unlikely]] {
       replica_.input_queue.push(frame->source, packet->bytes, replica_.clocks.now - waited);
       return;
@@ -225,7 +210,7 @@ void Node::on_guest_record(Bytes record) {
     if (record.empty() || record[0] != static_cast<uint8_t>(wire::RecordKind::kParked)) {
       return on_guest_lost("wrote nonsense");
     }
-    replica_.guest.emplace(replica_.environment, replica_.secret,
+    replica_.guest.emplace(replica_.environment, replica_.environment, replica_.secret,
                            replica_.settings.max_connections);
     return;
   }
@@ -233,7 +218,7 @@ void Node::on_guest_record(Bytes record) {
   if (const auto* output = std::get_if<Output>(&event)) {
     role_->on_guest_output(*output);
   } else if (const auto* consumed = std::get_if<wire::Consumed>(&event)) {
-    replica_.triage.on_guest_progress();
+    replica_.health.triage.on_guest_progress();
     role_->on_guest_consumed(*consumed);
   } else if (std::holds_alternative<wire::Parked>(event)) {
     role_->on_guest_parked();

@@ -6,8 +6,8 @@
 
 #include <memory>
 
+#include "protocol/health/parting.h"
 #include "protocol/membership/arbiter_trouble.h"
-#include "protocol/replica/parting.h"
 #include "protocol/replica/role.h"
 #include "protocol/wire/ingress.h"
 

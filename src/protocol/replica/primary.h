@@ -4,11 +4,11 @@
 #pragma once
 
 #include "protocol/egress/rto_recovery.h"
-#include "protocol/egress/way_changes.h"
+#include "protocol/health/dial_back.h"
+#include "protocol/health/parting.h"
+#include "protocol/health/way_changes.h"
 #include "protocol/replica/checkpointer.h"
-#include "protocol/replica/dial_back.h"
 #include "protocol/replica/hold_timer.h"
-#include "protocol/replica/parting.h"
 #include "protocol/replica/replication_stream.h"
 #include "protocol/replica/role.h"
 #include "protocol/replica/runaway_guard.h"
@@ -54,16 +54,14 @@ class Primary : public Role {
     kEnding,  // its lease is being taken back, so that it can be dropped
   };
 
+  // The data path, in primary.cc.
+
   // Input, heartbeats and checkpoints. Those that give a time say when to call again at the latest.
   bool takes_input() const;
   Time next_tick() const;
   void issue_input(bool may_cut);
   void issue_batch(uint8_t flags);
   Time send_heartbeat();
-  void read_processor_time();
-  Readings readings() const;
-  Time probe_delivery();
-  DeliveryProbe::Situation delivery_situation() const;
   void start_checkpointer(Checkpointer::Start start);
   Time keep_checkpoints();
   bool wants_cut() const;
@@ -85,7 +83,8 @@ class Primary : public Role {
   bool on_detour(const Detour& detour);
   void note_miscompares(const Divergences& found);
 
-  // The record, and leases.
+  // Authority, in primary_authority.cc: the record, and leases.
+  void keep_authority();
   void keep_session();
   void claim_first_epoch();
   void keep_joiner();
@@ -93,24 +92,35 @@ class Primary : public Role {
   void repair_rollback();
   void drop_peer();
   std::optional<std::string> peer_fault() const;
-  std::optional<Triage::Symptoms> symptoms() const;
-  Health health() const { return triage_.primarys_health(); }
   Time arbiter_allows_until() const;
   Time lease_until() const;
   Time grant_until() const;
   bool started() const { return guest_.consumed() >= first_batch_; }
   bool serving() const { return replica_.egress.has_lease() && started() && has_listened_; }
+
+  // Health, in primary_health.cc.
+  void bear_pauses();
+  void examine();
+  Time probe_paths();
+  Time probe_gateway();
+  void hear_backups_health(const HeartbeatAck& ack);
+  void watch_packet(const wire::Segment& segment);
+  void read_processor_time();
+  Readings readings() const;
+  Time probe_delivery();
+  DeliveryProbe::Situation delivery_situation() const;
+  std::optional<Triage::Symptoms> symptoms() const;
+  Health health() const { return triage_.primarys_health(); }
   bool is_in_step() const override;
   Time lagged_at() const override { return controller_.lagged_at(); }
   Obstacle own_obstacle() const;
   void vouch_for_itself();  // see CrossCheck
   bool is_not_the_one_to_lose_ip() const;
-
   // Where clients are told to send.
   void announce();
   Hearing hearing() const;
 
-  // A switchover.
+  // A switchover, in primary_authority.cc too: see switchover.h.
   bool paused() const { return switchover_phase_ != SwitchoverPhase::kNone; }
   void inherit(const InheritedLink& link);
   bool wants_switchover() const;
@@ -121,7 +131,7 @@ class Primary : public Role {
 
   Guest& guest_;
   ArbiterSession& session_;
-  Triage& triage_ = replica_.triage;
+  Triage& triage_ = replica_.health.triage;
   Batcher batcher_;
   Controller controller_{replica_.settings};
   // While the backup releases, this follows the primary's own streams, ready to take that back.

@@ -1,13 +1,12 @@
 // What the three roles have in common.
 #pragma once
 
-#include "protocol/egress/echo_probe.h"
 #include "protocol/egress/egress.h"
 #include "protocol/egress/outflow.h"
 #include "protocol/egress/recent_resets.h"
-#include "protocol/egress/shared_mac.h"
 #include "protocol/flow/controller.h"
 #include "protocol/flow/pacer.h"
+#include "protocol/health/monitor.h"
 #include "protocol/lockstep/comparator.h"
 #include "protocol/membership/canvass.h"
 #include "protocol/replica/answer_guard.h"
@@ -48,14 +47,9 @@ struct Replica {
   bool has_unlike_partner = false;
   Clocks clocks;
   Egress egress{environment, routing, clocks};
-  GatewayProbe gateway_probe{environment, settings, clocks};
-  EchoProbe echo_probe{environment, settings, clocks, gateway_probe};
-  CrossCheck cross_check{environment, settings, clocks, gateway_probe};
-  Triage triage{environment, settings, clocks, gateway_probe, cross_check};
+  HealthMonitor health{environment, environment, settings, clocks};
   AnswerGuard answer_guard{clocks};
-  SharedMac shared_mac{environment, settings, clocks};
-  PathProbe path_probe;
-  Outflow outflow{path_probe};
+  Outflow outflow{health.path_probe};
   Pacer pacer{settings.drains_fast ? tuning::kFastPaceOverLoad : tuning::kPaceOverLoad};
   uint64_t last_request_id = 0;
   Time primary_heard_at{};             // before the last takeover; in a switchover, its cut

@@ -26,7 +26,7 @@ constexpr Duration kWarmSpareJoinsWithin = 500ms;
 Spare::Spare(Replica& replica) : Role(replica), first_request_id_(replica.last_request_id + 1) {
   replica.egress.silence();
   replica.egress.forget_clock();
-  replica.gateway_probe.forget();
+  replica.health.gateway_probe.forget();
   replica.environment.hang_up();
   replica.switchover.fail("this replica lost its place in the pair");
   replica.session.reset();
@@ -47,9 +47,9 @@ Time Spare::advance() {
     on_link_down(call_->stage == Call::Stage::kFed ? "it was silent" : "it did not answer");
   const Duration read_every = replica_.only_keeps_copy ? kCopyReadsEvery : kReadEvery;
   if (now >= read_at_ + read_every) read_record();
-  if (replica_.triage.is_fit_to_join()) return read_at_ + read_every;
+  if (replica_.health.triage.is_fit_to_join()) return read_at_ + read_every;
   // It goes on measuring, and a pause shows only in a round that comes late.
-  return std::min(replica_.gateway_probe.probe(), now + kDefaultHeartbeat);
+  return std::min(replica_.health.gateway_probe.probe(), now + kDefaultHeartbeat);
 }
 
 void Spare::read_record() {
@@ -122,7 +122,7 @@ void Spare::look_for_place(const Record& record, int64_t version) {
     set_note(fmt::format("The primary is on this host too, {}.", replica_.self.host));
   } else if (replica_.join_epoch.value_or(record.epoch) != record.epoch) {
     note_ = "Waiting for a claim to the empty place.";
-  } else if (!replica_.triage.is_fit_to_join()) {
+  } else if (!replica_.health.triage.is_fit_to_join()) {
     set_note("Waiting to join, since this machine is losing frames or keeps standing still.");
   } else if (replica_.settings.mode != Mode::kSolo && !defers_to_warm_spare() &&
              replica_.clocks.now >= replica_.join_failed_at + tuning::kFailedJoinerDefersFor) {
@@ -190,8 +190,8 @@ void Spare::start_empty(const Record& record, int64_t version) {
   environment.seed_guest();
   replica_.history.clear();
   replica_.service_clock.start(environment, replica_.clocks.now);
-  replica_.session.emplace(environment, replica_.clocks, replica_.last_request_id, replica_.self,
-                           record, version);
+  replica_.session.emplace(environment, environment, replica_.clocks, replica_.last_request_id,
+                           replica_.self, record, version);
   become(RoleName::kPrimary, "Starting the service empty, as the operator has allowed.");
 }
 
@@ -253,8 +253,8 @@ bool Spare::on_welcome(const Welcome& welcome, uint64_t epoch) {
   replica_.secret = welcome.secret;
   replica_.history = welcome.history;
   replica_.meet_partner(welcome.terms);
-  replica_.session.emplace(environment, replica_.clocks, replica_.last_request_id, replica_.self,
-                           welcome.record, welcome.version);
+  replica_.session.emplace(environment, environment, replica_.clocks, replica_.last_request_id,
+                           replica_.self, welcome.record, welcome.version);
   become(RoleName::kBackup, fmt::format("Joining {} in epoch {}.", primary, epoch));
   return true;
 }

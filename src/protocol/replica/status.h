@@ -2,9 +2,9 @@
 
 #include "base/histogram.h"
 #include "protocol/environment/environment.h"
+#include "protocol/health/hearing.h"
 #include "protocol/membership/obstacle.h"
 #include "protocol/membership/record.h"
-#include "protocol/replica/hearing.h"
 #include "protocol/replica/takeover.h"
 
 namespace abreast::replica {

@@ -8,7 +8,7 @@
 // address, as BFD's echo does (RFC 5881). A router forwards that back, whatever it does with pings.
 #pragma once
 
-#include "protocol/egress/gateway_probe.h"
+#include "protocol/health/gateway_probe.h"
 #include "protocol/wire/ping.h"
 
 namespace abreast::replica {

@@ -7,7 +7,7 @@
 // It needs the replicas to be neighbours. On an overlay ARP travels in IP, and shows the same.
 #pragma once
 
-#include "protocol/egress/gateway_probe.h"
+#include "protocol/health/gateway_probe.h"
 #include "protocol/wire/ping.h"
 
 namespace abreast::replica {

@@ -1,4 +1,4 @@
-#include "protocol/egress/shared_mac.h"
+#include "protocol/health/shared_mac.h"
 
 #include "protocol/flow/tuning.h"
 

@@ -1,5 +1,5 @@
 // What each replica concludes from its own probes, and a backup from the primary's news.
-#include "protocol/egress/gateway_probe.h"
+#include "protocol/health/gateway_probe.h"
 
 #include <gtest/gtest.h>
 

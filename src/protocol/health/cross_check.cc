@@ -1,4 +1,4 @@
-#include "protocol/egress/cross_check.h"
+#include "protocol/health/cross_check.h"
 
 #include "protocol/flow/tuning.h"
 

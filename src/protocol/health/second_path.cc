@@ -1,4 +1,4 @@
-#include "protocol/egress/second_path.h"
+#include "protocol/health/second_path.h"
 
 namespace abreast::replica {
 

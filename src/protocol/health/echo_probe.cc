@@ -1,4 +1,4 @@
-#include "protocol/egress/echo_probe.h"
+#include "protocol/health/echo_probe.h"
 
 namespace abreast::replica {
 namespace {

@@ -1,4 +1,4 @@
-#include "protocol/replica/triage.h"
+#include "protocol/health/triage.h"
 
 #include <cmath>
 

@@ -1,4 +1,4 @@
-#include "protocol/egress/arp_probe.h"
+#include "protocol/health/arp_probe.h"
 
 #include <algorithm>
 #include <utility>

@@ -1,4 +1,4 @@
-#include "protocol/egress/gateway_probe.h"
+#include "protocol/health/gateway_probe.h"
 
 #include <utility>
 

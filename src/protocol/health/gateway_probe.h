@@ -7,13 +7,13 @@
 // at fault, so the primary looks for a client that answers probes, to stand in for the gateway.
 #pragma once
 
-#include "protocol/egress/arp_probe.h"
-#include "protocol/egress/card_check.h"
-#include "protocol/egress/queue_probe.h"
-#include "protocol/egress/second_path.h"
 #include "protocol/environment/clocks.h"
 #include "protocol/environment/environment.h"
 #include "protocol/environment/settings.h"
+#include "protocol/health/arp_probe.h"
+#include "protocol/health/card_check.h"
+#include "protocol/health/queue_probe.h"
+#include "protocol/health/second_path.h"
 
 namespace abreast::replica {
 

@@ -6,7 +6,7 @@
 
 #include <optional>
 
-#include "protocol/egress/queue_probe.h"
+#include "protocol/health/queue_probe.h"
 #include "protocol/wire/ethernet.h"
 
 namespace abreast::replica {

@@ -1,4 +1,4 @@
-#include "protocol/egress/card_check.h"
+#include "protocol/health/card_check.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "protocol/egress/path_probe.h"
+#include "protocol/health/path_probe.h"
 
 #include <algorithm>
 

@@ -13,9 +13,9 @@
 // still waits for as long as that lasts: it could answer nobody if it were alone.
 #pragma once
 
-#include "protocol/egress/cross_check.h"
-#include "protocol/egress/gateway_probe.h"
 #include "protocol/flow/controller.h"
+#include "protocol/health/cross_check.h"
+#include "protocol/health/gateway_probe.h"
 
 namespace abreast::replica {
 

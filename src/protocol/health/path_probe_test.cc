@@ -1,11 +1,11 @@
-#include "protocol/egress/path_probe.h"
+#include "protocol/health/path_probe.h"
 
 #include <gtest/gtest.h>
 
 #include <functional>
 #include <random>
 
-#include "protocol/egress/way_changes.h"
+#include "protocol/health/way_changes.h"
 #include "support/known_bug.h"
 #include "support/scripted_environment.h"
 

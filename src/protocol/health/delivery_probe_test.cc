@@ -1,4 +1,4 @@
-#include "protocol/egress/delivery_probe.h"
+#include "protocol/health/delivery_probe.h"
 
 #include <gtest/gtest.h>
 

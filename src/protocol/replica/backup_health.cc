@@ -1,0 +1,92 @@
+// The backup's health: its probes, what it makes of them, and what it says of itself.
+#include <fmt/core.h>
+
+#include "protocol/flow/tuning.h"
+#include "protocol/replica/backup.h"
+
+namespace abreast::replica {
+
+void Backup::hear_primarys_health(const Heartbeat& heartbeat, Duration deaf_for) {
+  replica_.health.gateway_probe.follow(heartbeat.gateway);
+  replica_.health.triage.on_partner(heartbeat.vitals, deaf_for);
+  replica_.health.echo_probe.on_news(heartbeat.echo, false);
+  replica_.health.cross_check.on_partner(heartbeat.echo.mac);
+}
+
+void Backup::probe_paths() {
+  if (replica_.egress.has_lease() && enrolled()) {
+    replica_.health.echo_probe.advance(false);
+    if (primary_is_overdue())
+      replica_.health.cross_check.ping_partner(replica_.health.triage.in_touch_at());
+  }
+  hearing_check_.advance(replica_.clocks.awake);
+  listen_for_primarys_machine();
+}
+
+// Says when to call again at the latest.
+Time Backup::probe_gateway() {
+  const bool probes = patience_left() > Duration{} || replica_.health.triage.seeks_evidence();
+  return probes ? replica_.health.gateway_probe.probe(replica_.health.triage.probe_interval())
+                : Time::max();
+}
+
+Hearing Backup::hearing() const {
+  if (!replica_.health.shared_mac.is_heard()) return Hearing::kBackupDeaf;
+  return hearing_check_.misses_some() ? Hearing::kPart : Hearing::kAll;
+}
+
+void Backup::choose_way() {
+  const bool detours = forces_detour(own_obstacle()) || heartbeat_.delivery.detours != 0;
+  if (std::exchange(detours_, detours)) detour_ended_at_ = replica_.clocks.now;
+}
+
+void Backup::ask_clients() {
+  if (replica_.clocks.now < asked_at_ + tuning::kAskClientsEvery) return;
+  asked_at_ = replica_.clocks.now;
+  comparator_.ask_some(tuning::kClientsAskedAtOnce);
+}
+
+// A backup otherwise speaks only when it is spoken to.
+void Backup::listen_for_primarys_machine() {
+  const Clocks& clocks = replica_.clocks;
+  forbearance_ = replica_.health.triage.backups_forbearance();
+  if (!replica_.health.triage.backup_may_forbear() || !primary_is_overdue() || !is_in_step() ||
+      clocks.now < knocked_at_ + replica_.settings.heartbeat) {
+    return;
+  }
+  knocked_at_ = clocks.now;
+  send(Knock{});
+}
+
+Obstacle Backup::own_obstacle() const {
+  switch (replica_.health.gateway_probe.reach()) {
+    case GatewayProbe::Reach::kUntested:
+      return Obstacle::kBackupUntested;
+    case GatewayProbe::Reach::kCutOff:
+      return Obstacle::kBackupCutOff;
+    case GatewayProbe::Reach::kUnproven:
+      return Obstacle::kClientsUnreached;
+    case GatewayProbe::Reach::kClients:
+      break;
+  }
+  if (replica_.health.triage.is_lossy()) return Obstacle::kBackupLossy;
+  return replica_.session->is_out_of_touch(replica_.settings.touch_interval)
+             ? Obstacle::kBackupWithoutArbiter
+             : Obstacle::kNone;
+}
+
+Obstacle Backup::obstacle() const {
+  Obstacle own = own_obstacle();
+  Obstacle found = own != Obstacle::kNone ? own : heartbeat_.obstacle;
+  return found != Obstacle::kNone && is_in_step() ? found : Obstacle::kNone;
+}
+
+void Backup::describe(Status& status) const {
+  std::optional<std::string> why = doubt();
+  status.role = enrolled() ? "backup" : "joining";
+  status.is_protected = is_in_step();
+  status.spare = replica_.environment.fed_spare();
+  if (why) status.note = fmt::format("Waiting for the arbiter, because {}.", *why);
+}
+
+}  // namespace abreast::replica

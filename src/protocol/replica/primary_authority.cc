@@ -1,0 +1,262 @@
+// The primary's authority: the record, who may release, and until when.
+#include <fmt/core.h>
+
+#include "protocol/flow/tuning.h"
+#include "protocol/replica/primary.h"
+
+namespace abreast::replica {
+
+constexpr Duration kTouchEveryAlone = 100ms;
+// How long the arbiter's word lasts. No other replica can take over from a lone primary, so this
+// guards only against one that an operator has replaced.
+constexpr Duration kArbiterLeaseLasts = 750ms;
+constexpr const char* kResyncStoodStill =
+    "its copy stood still, as on a path that drops packets of the link's full MTU";
+
+void Primary::keep_authority() {
+  keep_session();
+  if (successor()) return;
+  session_.advance(session_.record().backup ? replica_.settings.touch_interval : kTouchEveryAlone);
+  replica_.egress.follow_clock(replica_.service_clock.stamp(replica_.clocks.now));
+  replica_.egress.set_lease(lease_until());
+}
+
+Time Primary::arbiter_allows_until() const {
+  const Settings& settings = replica_.settings;
+  if (founding_ || session_.trust() == ArbiterSession::Trust::kForeign) return Time::min();
+  Time by_arbiter = session_.vouched_at() + kArbiterLeaseLasts;
+  if (!session_.record().backup) return settings.pause_when_alone ? Time::min() : by_arbiter;
+  return settings.pause_without_arbiter ? by_arbiter : Time::max();
+}
+
+Time Primary::lease_until() const {
+  if (session_.swapping() || switchover_phase_ == SwitchoverPhase::kDemoted) return Time::min();
+  if (!session_.record().backup) return arbiter_allows_until();
+  return std::min(peer_ ? peer_->lease_until() : Time::min(), arbiter_allows_until());
+}
+
+Time Primary::grant_until() const {
+  if (backups_tenure_ == Tenure::kEnding || is_releasing_) return Time::min();
+  return std::min(arbiter_allows_until(), replica_.clocks.now + controller_.longest_lease());
+}
+
+void Primary::keep_session() {
+  if (session_.swapping()) return;
+  const Record& record = session_.record();
+  if (record.epoch == 0) return claim_first_epoch();
+  if (record.primary != replica_.self) return step_down();
+  // A new Primary holds none of the output that this one does.
+  if (record.epoch != first_epoch_ && record.reason == kRevivedReason) {
+    replica_.switchover.fail(record.reason);
+    replica_.primary_heard_at = replica_.clocks.now;
+    return become(RoleName::kPrimary,
+                  fmt::format("Starting over in epoch {}: {}.", record.epoch, record.reason));
+  }
+  if (std::exchange(founding_, false)) {
+    replica_.environment.started_empty();
+    replica_.environment.log("The service has started.");
+  }
+  if (peer_ && peer_->epoch() != record.epoch) {
+    note_ = fmt::format("Alone in epoch {}: {}.", record.epoch, record.reason);
+    drop_peer();
+  }
+  if (record.backup) {
+    keep_backup();
+  } else if (peer_) {
+    keep_joiner();
+  }
+}
+
+// Only once the guest is up, so a server that can't start doesn't use up the operator's word.
+void Primary::claim_first_epoch() {
+  if (session_.trust() != ArbiterSession::Trust::kSound) {
+    return become(RoleName::kSpare, "The record changed before the service had started.");
+  }
+  if (!started()) return;
+  session_.swap(session_.with_only(replica_.self, "the service started"));
+}
+
+void Primary::keep_joiner() {
+  std::optional<std::string> fault = peer_fault();
+  backups_tenure_ = fault ? Tenure::kEnding : Tenure::kWelcome;
+  if (fault) {
+    if (peer_->may_release() && replica_.outflow.discards()) return;
+    note_ = fmt::format("A backup could not join: {}.", *fault);
+    session_.never_mind();
+    return drop_peer();
+  }
+  if (!checkpointer_) return;
+  bool has_state = checkpointer_->last_confirmed() > 0 && joiner_has_installed_;
+  // One that is about to be given up for its silence would only cost an epoch.
+  if (!has_state || peer_->is_overdue() || !session_.arbiter_answers()) return;
+  Record next = session_.record();
+  next.backup = peer_->member();
+  replica_.environment.log(
+      fmt::format("{} has caught up, and enters the record.", next.backup->name));
+  session_.swap(std::move(next));
+}
+
+void Primary::keep_backup() {
+  std::optional<std::string> fault = peer_fault();
+  // One that is leaving counts too, since it can be dropped only by way of a sound record.
+  if (peer_ && peer_->is_heard()) repair_rollback();
+  if (!fault) peer_->is_overdue() ? session_.prepare_to_swap() : session_.never_mind();
+  // A sick primary still asks, to learn soon that it has been replaced.
+  const bool may_part = fault && session_.arbiter_answers();
+  if (!may_part) triage_.never_mind();
+  const bool drops = may_part && triage_.may_put_out();
+  backups_tenure_ = drops ? Tenure::kEnding : Tenure::kWelcome;
+  // One machine releases at a time.
+  if (!drops || (peer_ && peer_->may_release())) return;
+  session_.swap(session_.with_only(replica_.self, *fault));
+}
+
+void Primary::repair_rollback() {
+  session_.on_restoration_needed(peer_->last_ack().restoration_needed);
+  // A backup that awaits the repair has won no later epoch, and wins none before it has seen that.
+  if (session_.trust() == ArbiterSession::Trust::kRolledBack && session_.partner_awaits())
+    session_.restore();
+}
+
+void Primary::drop_peer() {
+  // A pair that parts because of its load needs all the relief that it can get.
+  if (controller_.backup_must_go()) replica_.other_spare_fed_at = Time::min();
+  controller_.on_backup_gone();
+  delivery_probe_.on_backup_gone();
+  replica_.health.path_probe.on_backup_gone();
+  replica_.health.on_partner_gone();
+  replica_.environment.log(note_);
+  replica_.environment.hang_up();
+  if (checkpointer_) checkpointer_->abandon();
+  switchover_phase_ = SwitchoverPhase::kNone;
+  replica_.switchover.fail(session_.record().reason);
+  resume_releasing();
+  backups_tenure_ = Tenure::kWelcome;
+  joiner_has_installed_ = false;
+  dial_back_.reset();
+  stream_.reset();
+  checkpointer_.reset();
+  peer_.reset();
+}
+
+// The revival may be written and its answer lost, so the old pair must not serve again meanwhile.
+bool Primary::prepare_to_revive() {
+  if (founding_) return false;
+  if (peer_) peer_->lose("an operator gave it up");
+  replica_.egress.silence();
+  return true;
+}
+
+std::optional<std::string> Primary::peer_fault() const {
+  if (!peer_) return "the backup was gone";
+  if (auto fault = peer_->fault(backups_parting_.is_safe())) return fault;
+  if (checkpointer_ && checkpointer_->resync_is_stuck()) return kResyncStoodStill;
+  if (paused() && checkpointer_->still_for() > replica_.settings.hold_limit) {
+    return "a switchover took too long";
+  }
+  // One that is leaving may have stopped taking checkpoints, which is no fault of the link's.
+  if (auto cause = controller_.backup_must_go())
+    return peer_->fault(/*may_leave=*/true).value_or(replica::describe(*cause));
+  return std::nullopt;
+}
+
+bool Primary::accepts_link() const {
+  return replica_.settings.mode != Mode::kSolo && !peer_ && !founding_ && !session_.swapping() &&
+         !session_.record().backup && session_.trust() == ArbiterSession::Trust::kSound &&
+         started() && controller_.admits_backup();
+}
+
+void Primary::on_link_up() {
+  peer_.emplace(replica_.environment, replica_.clocks, replica_.settings, session_.record().epoch,
+                std::nullopt);
+  peer_->send(0, Welcome{session_.record(), session_.version(), replica_.secret,
+                         replica_.environment.guest_fingerprint(), replica_.settings.mode,
+                         replica_.history, terms_of(replica_.settings)});
+}
+
+void Primary::on_link_down(const std::string& reason) {
+  if (peer_) peer_->lose(reason);
+}
+
+void Primary::on_guest_lost(const std::string& how) {
+  if (!session_.record().backup && !session_.swapping()) {
+    return replica_.environment.fail(
+        fmt::format("The guest {}, and no backup has its state.", how));
+  }
+  if (peer_) peer_->send(0, GuestLost{});
+  become(RoleName::kSpare, fmt::format("The guest {}, so this replica steps down.", how));
+}
+
+// Without a backup by design, it has nobody to wait for.
+bool Primary::may_end() const {
+  return replica_.settings.mode == Mode::kSolo ||
+         (session_.record().epoch == 0 && !session_.swapping());
+}
+
+void Primary::inherit(const InheritedLink& link) {
+  peer_.emplace(replica_.environment, replica_.clocks, replica_.settings, session_.record().epoch,
+                session_.record().backup.value_or(Member{}));
+  peer_->send(0, Promoted{session_.version()});
+  peer_->on_demoted(link.demoted, link.demoted_at);
+  if (link.lost) on_link_down(kLostInSwitchover);
+  start_checkpointer(Checkpointer::Start::kEqual);
+  runaway_guard_.backup_consumed(
+      {.runaway_threads = link.cut.runaway_threads, .deadlocks = link.cut.deadlocks});
+  replica_.outflow.discard();
+  is_releasing_ = false;
+  comparator_.commit(lockstep::Comparator::Mode::kAlone);
+  comparator_.count_all_as_inherited();
+  owed_batch_ = wire::Batch::kSwitchedOver;  // nothing was lost, so nothing is sent again
+}
+
+// Either replica may have been asked.
+bool Primary::wants_switchover() const {
+  return replica_.switchover.asked() || (peer_ && peer_->last_ack().asks_for_switchover != 0);
+}
+
+bool Primary::may_switch_over() const {
+  if (!wants_switchover() || !is_in_step()) return false;
+  if (owed_batch_) return false;  // no batch may follow the last cut
+  // A primary that distrusts the arbiter would ignore the new record, and grant no lease under it.
+  if (session_.trust() != ArbiterSession::Trust::kSound) return false;
+  const HeartbeatAck& ack = peer_->last_ack();
+  if (ack.detours != 0 || delivery_probe_.wants_detour() || delivery_probe_.doubts_backup())
+    return false;
+  if (replica_.health.echo_probe.backup_is_deaf()) return false;
+  return ack.ready_for_switchover != 0 && ack.obstacle == Obstacle::kNone &&
+         (ack.reaches_clients != 0 || !replica_.health.gateway_probe.answers());
+}
+
+void Primary::demote_if_still() {
+  if (!checkpointer_->stands_still()) return;
+  rto_recovery_.end();
+  note_released();
+  demoted_ = {replica_.clocks.now.time_since_epoch().count(),
+              peer_->round_trip().timeout(replica_.settings).count()};
+  peer_->send(checkpointer_->last_cut(), demoted_);
+  switchover_phase_ = SwitchoverPhase::kDemoted;
+  replica_.egress.silence();
+}
+
+// The arbiter would say the same, a round trip later. A backup's place gives no authority, so the
+// new primary's word for it is enough.
+bool Primary::on_promoted(const Promoted& promoted) {
+  if (switchover_phase_ != SwitchoverPhase::kDemoted) return false;
+  if (session_.record().epoch == peer_->epoch()) session_.on_exchanged(promoted.version);
+  keep_session();
+  return true;
+}
+
+void Primary::step_down() {
+  const Record& record = session_.record();
+  if (switchover_phase_ != SwitchoverPhase::kDemoted || record.backup != replica_.self) {
+    return become(RoleName::kSpare, fmt::format("{} is the primary in epoch {}: {}.",
+                                                record.primary.name, record.epoch, record.reason));
+  }
+  replica_.inherited_link.emplace(
+      InheritedLink{peer_->lost().has_value(), demoted_, Time(Duration(demoted_.sent_ns))});
+  become(RoleName::kBackup,
+         fmt::format("Switched over to {} in epoch {}.", record.primary.name, record.epoch));
+}
+
+}  // namespace abreast::replica
