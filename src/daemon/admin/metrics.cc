@@ -40,6 +40,8 @@ constexpr Plain kPlain[] = {
     {"checkpoints_total", "/checkpoints_total", "Checkpoints that the backup confirmed."},
     {"forced_checkpoints_total", "/forced_checkpoints_total", "Those not periodic, nor joins."},
     {"resets_sent_total", "/resets_sent_total", "TCP resets sent, for whatever reason."},
+    {"released_alone_bytes_total", "/released_alone_bytes_total",
+     "Released while no other machine held them."},
     {"replayed_segments_total", "/replayed_segments_total", "Replayed on taking over."},
     {"malformed_packets_total", "/malformed_packets_total", "Frames dropped as unsound."},
     {"frames_not_received_total", "/frames_not_received_total", "Lost on their way in."},

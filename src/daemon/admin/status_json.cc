@@ -107,6 +107,7 @@ Json status_fields(const replica::Status& status, const MachineStatus& machine) 
               {"connections_tracked", status.connections},
               {"max_connections", machine.gauges[guest::Limit::kConnections].limit},
               {"resets_sent_total", status.resets_sent},
+              {"released_alone_bytes_total", status.released_alone_bytes},
               {"replayed_segments_total", status.replayed_segments},
               {"offsets_tracked", status.offsets},
               {"held_bytes", status.held_bytes},

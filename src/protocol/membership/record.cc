@@ -1,6 +1,7 @@
 #include "protocol/membership/record.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/json_text.h"
 #include "protocol/membership/record_json.h"
@@ -33,7 +34,8 @@ bool Record::replaces(const Record& other) const {
 
 bool Record::is_later_than(const Record& other) const {
   if (lineage != other.lineage) return replaces(other);
-  return std::pair(restoration, epoch) > std::pair(other.restoration, other.epoch);
+  return std::tuple(restoration, epoch, !standby) >
+         std::tuple(other.restoration, other.epoch, !other.standby);
 }
 
 void to_json(nlohmann::json& json, const Member& member) {
@@ -48,6 +50,8 @@ void from_json(const nlohmann::json& json, Member& member) {
   member.host = json.value("host", "");
 }
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StandbyPlace, member, attempt, window_ms)
+
 void to_json(nlohmann::json& json, const Record& record) {
   json = {{"lineage", record.lineage}, {"restoration", record.restoration},
           {"epoch", record.epoch},     {"primary", record.primary},
@@ -55,6 +59,7 @@ void to_json(nlohmann::json& json, const Record& record) {
   if (record.backup) json["backup"] = *record.backup;
   if (!record.predecessors.empty()) json["predecessors"] = record.predecessors;
   if (!record.disks.empty()) json["disks"] = record.disks;
+  if (record.standby) json["standby"] = *record.standby;
 }
 
 void from_json(const nlohmann::json& json, Record& record) {
@@ -66,6 +71,7 @@ void from_json(const nlohmann::json& json, Record& record) {
   json.at("reason").get_to(record.reason);
   if (json.contains("predecessors")) json.at("predecessors").get_to(record.predecessors);
   if (json.contains("disks")) json.at("disks").get_to(record.disks);
+  if (json.contains("standby")) record.standby = json.at("standby").get<StandbyPlace>();
 }
 
 std::string encode_record(const Record& record) { return json_text(nlohmann::json(record)); }

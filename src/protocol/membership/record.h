@@ -29,6 +29,16 @@ struct Predecessor {
 };
 inline constexpr size_t kMaxPredecessors = 8;
 
+// The replica that has been put out, while the primary tries to pair with a spare. It has all that
+// has been released, so nothing more may be released for as long as the record names it.
+struct StandbyPlace {
+  Member member;
+  uint32_t attempt = 1;    // one more than the claims that have been made since the pair parted
+  uint32_t window_ms = 0;  // for how long after this swap the primary tries, before it goes alone
+
+  bool operator==(const StandbyPlace&) const = default;
+};
+
 // A machine's store, which holds all that has been released.
 struct Disk {
   std::string machine;
@@ -48,8 +58,14 @@ struct Record {
   std::string reason;                     // why this epoch began
   std::vector<Predecessor> predecessors;  // the latest last
   std::vector<Disk> disks;
+  // Never beside a backup. It leaves within the epoch, when the primary pairs or goes alone.
+  std::optional<StandbyPlace> standby;
 
-  bool names(const Member& member) const { return primary == member || backup == member; }
+  bool stands_by(const Member& member) const { return standby && standby->member == member; }
+  // The replicas that have all that has been released. Only they may claim the service.
+  bool names(const Member& member) const {
+    return primary == member || backup == member || stands_by(member);
+  }
   // Counts `other` among the predecessors, and the predecessors of that. Where there are too many,
   // those of the last call stay.
   void end(const Record& other);

@@ -92,6 +92,7 @@ TEST(Record, ComesBackAsItWasWritten) {
   Record record{UINT64_MAX, 1, 2, {"a", "a:1", UINT64_MAX - 1}, std::nullopt, "\"why\""};
   EXPECT_EQ(decode_record(encode_record(record)), record);
   record.backup = {"b", "b:1", 3};
+  record.standby = {{"d", "d:1", 6}, 2, 400};
   record.disks = {{"a", 4}, {"c", UINT64_MAX}};
   EXPECT_EQ(decode_record(encode_record(record)), record);
 }

@@ -334,6 +334,7 @@ Status Node::status() const {
   Status status{.malformed_packets = malformed_frames_ + ingress_.malformed()};
   if (replica_.guest) status.offsets = replica_.guest->offsets();
   status.replayed_segments = replica_.replayed_segments;
+  status.released_alone_bytes = replica_.outflow.released_alone_bytes();
   status.resets_sent = replica_.egress.resets_sent();
   if (replica_.session) status.record = replica_.session->record();
   if (replica_.session) status.arbiter_silent_for = replica_.session->silent_for();

@@ -25,7 +25,7 @@ Primary::Primary(Replica& replica)
       founding_(session_.record().epoch == 0),
       has_listened_(!founding_),
       knows_table_(replica.hands_on_table) {
-  replica.outflow.direct_to(replica.egress);
+  replica.outflow.direct_alone_to(replica.egress);
   replica.health.path_probe.on_backup_gone();
   replica.inherited_link ? inherit(*replica.inherited_link) : replica.environment.hang_up();
   for (const wire::NewLimit& limit : replica.settings.least_limits) batcher_.add(limit);
@@ -197,7 +197,7 @@ void Primary::repeat_resets() {
 // Nobody knows how much of what the backup was given has left.
 void Primary::resume_releasing() {
   if (!replica_.outflow.discards()) return;
-  replica_.outflow.direct_to(replica_.egress);
+  replica_.outflow.direct_alone_to(replica_.egress);
   is_releasing_ = true;
   hold_timer_.on_released_through(UINT64_MAX, replica_.clocks.now);
   is_suspected_ = false;
