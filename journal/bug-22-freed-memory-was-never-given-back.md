@@ -30,12 +30,23 @@ Now whichever replica would be the last makes room without waiting for anybody, 
 its guest holds all that clients were told. A primary frees its own once it has begun to drop its backup, for whatever reason. So if Linux kills the primary before that, the backup has room, and after it the primary has.
 With 66 MiB left on each machine, four threads took 200. Before, both machines were overfull in four runs of four. Now the backup's had 42 MiB or more left in five of five.
 
-**Still open.** `abreast` learns of a burst only by looking, every 5 ms. So a burst still fills both machines if it takes the reserve while `abreast` is held up on both, or while the backup installs a large checkpoint, or if it is so fast that it needs only one or two looks' time.
+**What was then still open.** `abreast` learns of a burst only by looking, every 5 ms. So a burst still fills both machines if it takes the reserve while `abreast` is held up on both, or while the backup installs a large checkpoint, or if it is so fast that it needs only one or two looks' time.
 Linux has no way to refuse a touch. It could make each first touch wait for `abreast`, by userfaultfd, but then every new page would cost a round trip, and a held-up `abreast` would look like a hung guest. That has not been tried.
 A larger reserve only moves the edge, and leaves more pairs unprotected.
 
-**Cost.** A pair that is that short of memory is unprotected, and its clients wait while the shadow is freed. If the backup has freed its own and etcd is away, an answer that needs a checkpoint waits for etcd. One more thread reads the machine's figures: each second with 16 GiB left, and up to 200 times as often with less. A few system calls for each run of pages that has been freed, and on each core for each empty stretch: six more before Linux 6.14. A spare that joins warm is sent all of a block that was emptied since it was last fed.
+**The allowance.** The root was that the guest could grow without its host's word. Now the host grants, at each look, half of what is left above half of the reserve, since the shadow takes as much again.
+Each of the guest's cores compares the image with that on a real timer, and sleeps in the handler while it is over. The timer is set for when the cores could have used the rest at 8 MiB a millisecond each: every 100 ms as a rule, and every millisecond at the edge.
+The last allowance, an eighth of the reserve, is given once. Renewing it from the image's present size would let a guest creep through the reserve, by one overshoot at each look. A machine without a shadow sets no limit, so a server that fills a whole machine is killed as on Linux.
+A primary that alone is out of memory now stands still, and its backup takes over as from a hung guest, where before Linux killed it.
 
-**Test.** [test_freed_memory.py](../tests/system/test_freed_memory.py). Its three tests of several cores and of older kernels fail at `627292d`, and `test_a_server_that_outgrows_both_machines_is_left_all_of_one` and `test_nor_those_that_it_leaves_while_it_has_no_backup` at `2eee30f`. `test_a_backup_whose_memory_runs_out_before_it_can_leave_makes_room_and_takes_over` fails at `73d70db`. That of a burst while `abreast` is held up is marked as expected to fail. An earlier test of a burst never showed anything: its server was at `memory_mib`, and aborted for want of a thread. Also [memory_watch_test.cc](../src/daemon/loop/memory_watch_test.cc).
+| option | why not |
+|---|---|
+| userfaultfd in its mode for missing pages | The guest's descriptor is for user mode only, so a read by the kernel into a new page would fail. Not built. |
+| The image on a tmpfs with a size | It needs a mount, and so a further capability. Not built. |
+| A timer of processor time, which would let an idle guest sleep | It is armed for the allowance of its last tick, so it would miss one that the host has lowered while the guest was idle. It is also only as fine as the kernel's tick. Not built. |
+
+**Cost.** A pair that is that short of memory is unprotected, and its clients wait while the shadow is freed. If the backup has freed its own and etcd is away, an answer that needs a checkpoint waits for etcd. One more thread reads the machine's figures: each second with 16 GiB left, and up to 200 times as often with less. Ten signals a second on each of the guest's cores. A few system calls for each run of pages that has been freed, and on each core for each empty stretch: six more before Linux 6.14. A spare that joins warm is sent all of a block that was emptied since it was last fed.
+
+**Test.** [test_freed_memory.py](../tests/system/test_freed_memory.py). Its three tests of several cores and of older kernels fail at `627292d`, and `test_a_server_that_outgrows_both_machines_is_left_all_of_one` and `test_nor_those_that_it_leaves_while_it_has_no_backup` at `2eee30f`. `test_a_backup_whose_memory_runs_out_before_it_can_leave_makes_room_and_takes_over` fails at `73d70db`. That of a burst while `abreast` is held up showed the bug at `9392a07`, and passes with the allowance. An earlier test of a burst never showed anything: its server was at `memory_mib`, and aborted for want of a thread. Also [memory_watch_test.cc](../src/daemon/loop/memory_watch_test.cc).
 
 Found by: outside testing.

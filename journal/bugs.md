@@ -26,7 +26,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 19 | [A helper program ended a server that works over a link of its own](bug-19-a-helper-program-ended-a-server-that-dials.md) | fixed |
 | 20 | [A plugin ended both replicas](bug-20-a-plugin-ended-both-replicas.md) | fixed |
 | 21 | [The GS base was in no checkpoint](bug-21-the-gs-base-was-in-no-checkpoint.md) | fixed |
-| 22 | [Memory that the server had freed was never given back](bug-22-freed-memory-was-never-given-back.md) | **open**, wholly or in part |
+| 22 | [Memory that the server had freed was never given back](bug-22-freed-memory-was-never-given-back.md) | fixed |
 | 23 | [A member of etcd that was rebuilt as a cluster of its own made two primaries](bug-23-a-stray-member-of-etcd-made-two-primaries.md) | fixed |
 | 24 | [A member of etcd that had lost its disk brought back an old state](bug-24-a-member-that-had-lost-its-disk-brought-back-an-old-state.md) | fixed |
 | 25 | [`create` started an empty service beside a living one](bug-25-create-started-an-empty-service-beside-a-living-one.md) | fixed |

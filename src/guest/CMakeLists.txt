@@ -18,7 +18,7 @@ list(JOIN names ";\n" names)
 file(CONFIGURE OUTPUT system_call_names.inc CONTENT "${names};\n")
 
 add_library(abreast-guest SHARED
-  start.cc liblwip.s
+  start.cc liblwip.s core/allowance.cc
   core/chunk_queue.cc core/clock.cc core/code_copies.cc core/cores.cc core/entropy.cc core/entry.S
   core/fingerprint.cc core/heap.cc core/identity.cc
   core/image.cc core/kernel.cc core/machine.cc core/processor.cc core/protection.cc core/refusals.cc

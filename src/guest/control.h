@@ -254,6 +254,8 @@ struct Control {
   std::atomic<FileCheck> file_check;       // see `unlike_twin`
   std::atomic<uint32_t> checks_all_files;  // from the host: the next check is to be like the first
   std::atomic<CutGuard> cut_guard;         // from the host
+  // From the host: see core/allowance.h. 0 is no limit.
+  alignas(128) std::atomic<uint64_t> image_allowance_bytes;
   // The host sets it before it sleeps, and the guest clears it when it rings.
   alignas(128) std::atomic<uint32_t> host_asleep;
 

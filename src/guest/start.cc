@@ -5,6 +5,7 @@
 #include "guest/calls/interposed.h"
 #include "guest/calls/memory.h"
 #include "guest/calls/time.h"
+#include "guest/core/allowance.h"
 #include "guest/core/cores.h"
 #include "guest/core/gauges.h"
 #include "guest/core/identity.h"
@@ -48,6 +49,7 @@ void drop_capabilities() {
 void prepare_core() {
   prepare_for_tracking();
   or_die(kernel(SYS_prctl, PR_SET_DUMPABLE, 0), "forbid core dumps");
+  allowance::start_looking();
   drop_capabilities();
   trap_system_calls();
 }

@@ -286,5 +286,4 @@ class FreedMemory(SystemTest):
             with contextlib.suppress(ProcessLookupError):
                 os.kill(host, signal.SIGSTOP)
         follow(1)
-        with self.known_bug(22):
-            self.assertGreater(max(least_mib.values()), 0, "Linux would have killed both replicas.")
+        self.assertGreater(max(least_mib.values()), 0, "Linux would have killed both replicas.")

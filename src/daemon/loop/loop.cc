@@ -97,6 +97,8 @@ void Loop::look_at_memory(Time now) {
   const bool is_backup = record != nullptr && record->backup && record->backup->name == name;
   MemoryWatch& memory = environment_.memory();
   memory.note_image(environment_.guest().resident_bytes(), is_primary || is_backup, now);
+  environment_.guest().allow_image(
+      environment_.uses_shadow() ? std::optional(memory.image_allowance_bytes()) : std::nullopt);
   if (record == nullptr || !memory.is_outgrown()) return;
   if (!is_primary && !std::exchange(leaves_for_memory_, true)) {
     spdlog::warn("This machine can no longer hold the guest twice: give it more memory.");

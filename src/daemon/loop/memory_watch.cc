@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <fstream>
 #include <mutex>
+#include <utility>
 
 #include "protocol/checkpoint/page.h"
 
@@ -13,6 +14,7 @@ namespace {
 
 constexpr uint64_t kLeastReserveBytes = 64 << 20;
 constexpr uint64_t kReserveIsOneIn = 128;
+constexpr uint64_t kLastAllowanceIsOneIn = 8;  // of the reserve
 // From its own wish until the primary has given up its shadow.
 constexpr Duration kBackupLeavesWithin = 400ms;
 // The next look comes before any guest could have taken much of the room.
@@ -42,10 +44,22 @@ MemoryWatch::MemoryWatch(std::function<guest::Gauge()> read) : read_(std::move(r
 
 void MemoryWatch::note_image(uint64_t bytes, bool is_servers_doing, Time now) {
   image_bytes_ = bytes;
+  renew_allowance();
   const Sample latest{bytes, now};
   if (newer_ && is_servers_doing && now < newer_->at + kBackupLeavesWithin) return;
   older_ = is_servers_doing ? newer_.value_or(latest) : latest;
   newer_ = is_servers_doing ? std::optional(latest) : std::nullopt;
+}
+
+// The last allowance is given only once, or the guest could take the reserve a little at a time.
+void MemoryWatch::renew_allowance() {
+  const uint64_t reserve_bytes = reserve_of(limit_bytes_);
+  const uint64_t room_bytes = room_bytes_;
+  const uint64_t growth_bytes = (room_bytes - std::min(room_bytes, reserve_bytes / 2)) / 2;
+  const uint64_t last_bytes = reserve_bytes / kLastAllowanceIsOneIn;
+  const bool had_last = std::exchange(has_last_allowance_, growth_bytes < last_bytes);
+  if (had_last && has_last_allowance_) return;
+  allowance_bytes_ = std::max(image_bytes_ + std::max(growth_bytes, last_bytes), blameless_bytes());
 }
 
 // The image is expected to grow as it lately has, and the shadow with it.

@@ -3,6 +3,9 @@
 // A touch can't be refused, and twins grow in step, so Linux would kill both replicas when the
 // server had used only half of a machine. The pair does without its backup instead. If other
 // programs have most of the memory, nothing is given up: Linux is told to kill those first.
+//
+// That takes time, and `abreast` may be held up. So while there is a shadow, the guest grows only
+// by an allowance, which never reaches the last of the reserve.
 #pragma once
 
 #include <atomic>
@@ -30,6 +33,8 @@ class MemoryWatch {
   bool is_running_out() const;
   // Whether a resync could fill the rest of the shadow, and leave the machine well short of that.
   bool has_room_for_shadow_of(uint64_t image_bytes) const;
+  // How large the image may become until the next call, if the shadow is to follow it.
+  uint64_t image_allowance_bytes() const { return allowance_bytes_; }
 
  private:
   struct Sample {
@@ -38,12 +43,17 @@ class MemoryWatch {
   };
 
   uint64_t expected_bytes() const;
-  bool is_to_blame(uint64_t image_bytes) const { return 2 * image_bytes > limit_bytes_ / 2; }
+  // Up to this, the image and its shadow have no more than half of the machine.
+  uint64_t blameless_bytes() const { return limit_bytes_ / 4; }
+  bool is_to_blame(uint64_t image_bytes) const { return image_bytes > blameless_bytes(); }
+  void renew_allowance();
   void look();
   void watch(const std::stop_token& stop);
 
   const std::function<guest::Gauge()> read_;
   uint64_t image_bytes_ = 0;
+  uint64_t allowance_bytes_ = UINT64_MAX;
+  bool has_last_allowance_ = false;
   // Growth is counted from the older, whose place the newer takes in its turn.
   Sample older_;
   std::optional<Sample> newer_;

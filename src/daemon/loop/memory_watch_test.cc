@@ -31,11 +31,27 @@ TEST(MemoryWatch, FindsAMachineOutgrownThatIsDownToItsReserve) {
   EXPECT_TRUE(machine.is_outgrown_at(kMib));
 }
 
-TEST(MemoryWatch, ButNotIfOtherProgramsHaveMostOfIt) {
+TEST(MemoryWatch, AllowsTheImageAndItsShadowAllButHalfOfTheReserve) {
+  Machine machine(kGib + 256 * kMib);
+  machine.is_outgrown_at(0);
+  EXPECT_EQ(machine.watch.image_allowance_bytes(), machine.image_bytes + kGib / 2);
+}
+
+TEST(MemoryWatch, GivesItsLastAllowanceOnlyOnce) {
+  Machine machine(200 * kMib);
+  machine.is_outgrown_at(0);
+  const uint64_t last_bytes = machine.watch.image_allowance_bytes();
+  EXPECT_EQ(last_bytes, machine.image_bytes + 64 * kMib);
+  machine.is_outgrown_at(100 * kMib);
+  EXPECT_EQ(machine.watch.image_allowance_bytes(), last_bytes);
+}
+
+TEST(MemoryWatch, FindsNoneOutgrownIfOtherProgramsHaveMostOfIt) {
   Machine machine(0);
   machine.image_bytes = kGib;
   EXPECT_FALSE(machine.is_outgrown_at(0));
   EXPECT_TRUE(machine.watch.has_room_for_shadow_of(machine.image_bytes));
+  EXPECT_EQ(machine.watch.image_allowance_bytes(), 16 * kGib);
 }
 
 TEST(MemoryWatch, FindsItSoonerTheFasterTheServerGrows) {

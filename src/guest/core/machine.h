@@ -109,6 +109,7 @@ struct Machine {
   uint32_t protection_changes;  // that this core has made, or caught up with
   uint64_t page_tables_seen;    // of those that core 0 has released
   Watchdog watchdog;
+  int allowance_timer;
   uintptr_t local_storage;  // as last given to the processor
   uint64_t hardware_capabilities;
   uint32_t resumes_seen;

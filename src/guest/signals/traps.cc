@@ -5,6 +5,7 @@
 
 #include <cstring>
 
+#include "guest/core/allowance.h"
 #include "guest/core/kernel.h"
 #include "guest/core/processor.h"
 #include "guest/signals/delivery.h"
@@ -99,6 +100,10 @@ void on_tick(int signal, siginfo_t* details, void* context) {
   enter_runtime_if_possible(context);
 }
 
+void on_allowance_timer(int signal, siginfo_t* details, void* context) {
+  details->si_code == SI_TIMER ? allowance::look() : drop_stray_signal(signal, details, context);
+}
+
 bool a_core_is_stopped() {
   siginfo_t stopped{};
   kernel(SYS_waitid, P_ALL, 0, &stopped, WSTOPPED | WNOHANG | WNOWAIT, nullptr);
@@ -186,6 +191,7 @@ void set_traps(const FaultResolvers& resolvers) {
   }
   catch_signal(SIGSYS, on_trapped_call);
   catch_signal(watchdog::kSignal, on_tick);
+  catch_signal(allowance::kSignal, on_allowance_timer);
   catch_signal(SIGCHLD, on_child);
   for (int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP}) catch_signal(signal, on_fault);
   uint64_t none = 0;  // the guest was launched with all of them blocked

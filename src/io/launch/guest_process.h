@@ -148,6 +148,10 @@ class GuestProcess {
   int image_fd() const { return image_.get(); }
   // How much of it is not holes. Any thread may ask.
   uint64_t resident_bytes() const;
+  // The guest stands still while that is more than this.
+  void allow_image(std::optional<uint64_t> bytes) {
+    control_->image_allowance_bytes = bytes.value_or(0);
+  }
 
   // The rest may be called only after the first Parked record.
 
