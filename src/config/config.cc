@@ -32,7 +32,7 @@ constexpr Duration kTouchIntervalInFleet = 2s;
 
 void read_keys(Document& file, Config& config) {
   auto& [machine, fleet, service, outbound, link, arbiter, guest, checkpoint, timing, debug,
-         overlay, http, limits] = config;
+         overlay, http, storage, limits] = config;
 
   file.required("machine.name").name(machine.name, kMaxMachineNameBytes);
   file.optional("machine.host").name(machine.host, HOST_NAME_MAX);
@@ -108,6 +108,12 @@ void read_keys(Document& file, Config& config) {
       .choice(checkpoint.tracking, {"auto", "log", "scan", "compare"});
   file.optional("checkpoint.verify").flag(checkpoint.verify);
 
+  file.optional("storage.mode").choice(storage.mode, {"none", "checkpoint"});
+  file.optional("storage.folder").path(storage.folder);
+  file.optional("storage.key_file").path(storage.key_file);
+  file.optional("storage.key_credential").name(storage.key_credential, kMaxNameBytes);
+  file.optional("storage.key_command").command(storage.key_command);
+
   file.optional("timing.profile").choice(timing.profile, {"default", "fast"});
   if (timing.profile == TimingProfile::kFast) {
     timing.heartbeat = replica::kFastHeartbeat;
@@ -181,6 +187,20 @@ void check_guest(Document& file, const Guest& guest) {
   }
 }
 
+void check_storage(Document& file, const Config& config) {
+  int sources = 0;
+  for (const char* name : {"storage.key_file", "storage.key_credential", "storage.key_command"}) {
+    Key source = file.optional(name);
+    source.must(!source.present() || ++sources == 1, "be left out if the key has another source");
+  }
+  Key mode = file.optional("storage.mode");
+  mode.must(mode.present() || sources == 0, "be given together with a storage key");
+  mode.must(!config.storage.is_on() || sources == 1,
+            "be \"none\" unless storage.key_file, key_credential or key_command gives a key");
+  mode.must(!config.storage.is_on() || config.service.mode != Mode::kSolo,
+            "be \"none\" in solo mode, which takes no checkpoints");
+}
+
 void check_timing(Document& file, const Config& config) {
   const Timing& timing = config.timing;
   for (auto [name, timeout] : {std::pair{"timing.peer_timeout_ms", timing.peer_timeout},
@@ -229,6 +249,7 @@ Config parse_config(const Source& machine, const std::optional<Source>& service,
   check_service(file, config);
   check_arbiter(file, config.arbiter);
   check_guest(file, config.guest);
+  check_storage(file, config);
   check_timing(file, config);
   return config;
 }

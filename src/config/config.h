@@ -33,6 +33,7 @@ using guest::Inject;
 using replica::Mode;
 enum class Reaction { kServe, kPause };
 enum class Processor { kPortable, kNative };
+enum class StorageMode { kNone, kCheckpoint };
 enum class TimingProfile { kDefault, kFast };
 enum class Tracking { kAuto, kLog, kScan, kCompare };
 
@@ -196,6 +197,21 @@ struct Checkpoint {
   bool verify = false;
 };
 
+// config/storage_key.h fetches the key. At most one of its three sources is set, and exactly one
+// unless the mode is kNone.
+struct Storage {
+  // `checkpoint` makes every answer outlast a power cut. It is off in a file that names no key,
+  // since card data may reach a disk only encrypted. `abreast init` makes a key, and turns it on.
+  // Leave it off only where card data may not be stored at all. journal/the-storage-key.md
+  StorageMode mode = StorageMode::kNone;
+  Path folder;  // by default `store`, in state_folder()
+  Path key_file;
+  std::string key_credential;  // the name of one that systemd passes
+  std::vector<std::string> key_command;
+
+  bool is_on() const { return mode != StorageMode::kNone; }
+};
+
 struct Timing {
   // `fast` replaces a silent primary after 20 ms for 120, and with `both_hear` gave stalls of 30 to
   // 60 ms. It is off because a machine that waits 18 ms for a core is then taken for dead. Turn it
@@ -234,6 +250,7 @@ struct Config {
   Debug debug;
   Overlay overlay;
   Http http;
+  Storage storage;
   guest::LimitSettings limits = guest::kUsualLimits;  // their keys are in guest/limits.h
 
   bool in_fleet() const { return !fleet.name.empty(); }
@@ -252,6 +269,9 @@ struct Source {
 // comes out empty, and only the machine's own sections are of use.
 Config parse_config(const Source& machine, const std::optional<Source>& service = {},
                     Config defaults = {});
+
+// Where a machine keeps what is to outlast a reboot.
+Path state_folder();
 
 // Reads and parses the files, with the defaults that suit this machine. Paths come out absolute.
 // If the machine's own file is of no use, `last_usable` stands in for its text, unless that is

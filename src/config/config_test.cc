@@ -80,6 +80,19 @@ TEST(Config, TheFastProfileGivesDefaultsThatKeysOverride) {
   EXPECT_EQ(config.timing.peer_timeout, 33ms);
 }
 
+TEST(Config, StorageIsOnOnlyWithOneKey) {
+  EXPECT_FALSE(parse_config({kLeast, "/etc/a.toml"}).storage.is_on());
+  const std::string on = with("[storage]\nmode = 'checkpoint'\n");
+  const Storage storage = parse_config({on + "key_file = 'k'", "/etc/a.toml"}).storage;
+  EXPECT_TRUE(storage.is_on());
+  EXPECT_EQ(storage.key_file, "/etc/k");
+  EXPECT_THAT(mistake_in(on), testing::HasSubstr("18: storage.mode must be \"none\" unless"));
+  EXPECT_THAT(mistake_in(on + "key_file = 'k'\nkey_command = ['c']"),
+              testing::HasSubstr("20: storage.key_command must be left out"));
+  EXPECT_THAT(mistake_in(with("[storage]\nkey_file = 'k'")),
+              testing::HasSubstr("storage.mode must be given together with a storage key"));
+}
+
 TEST(Config, TheDocumentedExampleIsValid) {
   std::string page = read_text_file(ABREAST_CONFIGURATION_PAGE, "the page");
   size_t start = page.find("[machine]\n");

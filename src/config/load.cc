@@ -37,12 +37,19 @@ std::string machines_text(const Path& file, const std::string& last_usable) try 
 
 }  // namespace
 
+Path state_folder() {
+  const char* given = std::getenv("STATE_DIRECTORY");
+  const std::string_view folders = given != nullptr ? given : "/var/lib/abreast";
+  return folders.substr(0, folders.find(':'));
+}
+
 Config load_config(const Path& file, const std::string& service, const std::string& last_usable) {
   std::string text = machines_text(file, last_usable);
   Source machine{text, std::filesystem::absolute(file)};
   Config defaults;
   if (usable_cores() < kLeastCoresForSpinning) defaults.machine.spin = 0us;
   defaults.limits[guest::Limit::kConnections] = connections_that_fit();
+  defaults.storage.folder = state_folder() / "store";
   Config config = parse_config(machine, {}, defaults);
   if (!service.empty()) {
     if (!config.in_fleet()) throw Error("Only a fleet's machine can be given a service's name.");

@@ -6,13 +6,9 @@
 #include <fstream>
 #include <utility>
 
-namespace abreast::daemon {
+#include "base/sync.h"
 
-config::Path state_folder() {
-  const char* given = std::getenv("STATE_DIRECTORY");
-  const std::string_view folders = given != nullptr ? given : "/var/lib/abreast";
-  return folders.substr(0, folders.find(':'));
-}
+namespace abreast::daemon {
 
 config::Path kept_records_folder() { return state_folder() / "records"; }
 
@@ -47,9 +43,10 @@ void KeptRecord::write(const std::string& text) const {
   const config::Path draft = config::Path(file_).concat(".new");
   std::error_code error;
   std::filesystem::create_directories(file_.parent_path(), error);
-  const bool is_drafted = static_cast<bool>(std::ofstream(draft) << text << std::endl);
-  if (is_drafted) std::filesystem::rename(draft, file_, error);
-  if (!is_drafted || error) spdlog::warn("Cannot keep the record in {}.", file_.string());
+  const bool is_kept = std::ofstream(draft) << text << std::endl && sync_to_disk(draft) &&
+                       rename(draft.c_str(), file_.c_str()) == 0 &&
+                       sync_to_disk(file_.parent_path());
+  if (!is_kept) spdlog::warn("Cannot keep the record in {}.", file_.string());
 }
 
 }  // namespace abreast::daemon

@@ -10,14 +10,13 @@
 
 namespace abreast::daemon {
 
-// Where a machine keeps what is to outlast a reboot.
-config::Path state_folder();
+using config::state_folder;
 config::Path kept_records_folder();
 config::Path kept_record_file(const config::Config& config);
 // Empty if there is none.
 std::string read_kept_record(const config::Path& file);
 
-// It is written on a thread of its own, and not synced, so that no takeover waits for a disk.
+// It is written and synced on a thread of its own, so that no takeover waits for a disk.
 class KeptRecord {
  public:
   explicit KeptRecord(config::Path file) : file_(std::move(file)) {}
