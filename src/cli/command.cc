@@ -10,7 +10,9 @@ namespace {
 CLI::App* add(CLI::App& app, const char* name, const char* help, const Action& action,
               const std::shared_ptr<Target>& target) {
   CLI::App* command = app.add_subcommand(name, help);
-  command->add_option("FILE", target->file, "This machine's configuration")->capture_default_str();
+  command->add_option("FILE", target->file, "This machine's configuration")
+      ->envname("ABREAST_CONFIG")
+      ->capture_default_str();
   return command->callback([=] { action(*target); });
 }
 

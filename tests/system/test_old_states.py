@@ -166,7 +166,7 @@ class Members(CounterTest):
             lab.fault(words)
         lab.wait_new_epoch(before)
         self.assertEqual(count(client), 1)
-        kept = Path(lab.layout.state_folder(old), "records", "lab")
+        kept = lab.state_folder(old) / "records/lab"
         lab.wait_for("the disk", lambda _: '"backup":null' in kept.read_text())
         for words in (f"kill {old}", "rollback arbiter", "restart"):
             lab.fault(words)
@@ -188,7 +188,7 @@ class Members(CounterTest):
         with State.edit(lab.layout) as state:
             power.restart(state, MEMBERS)
         lab.wait_new_epoch(before, 20)
-        kept = Path(lab.layout.state_folder(spare), "records", "pair1")
+        kept = lab.state_folder(spare) / "records/pair1"
         epoch = f'"epoch":{before["epoch"] + 1},'
         lab.wait_for("the disk", lambda _: kept.exists() and epoch in kept.read_text())
         for words in (f"kill {spare}", "rollback arbiter"):
@@ -203,15 +203,15 @@ class Members(CounterTest):
     def test_but_a_spare_takes_its_notice_back_if_the_earlier_record_is_in_use(self):
         lab = self.start_lab(pairs=1, spares=1)
         [spare], primary = lab.status()["spares"], lab.status()["primary"]
-        its = Path(lab.layout.state_folder(primary), "records", "pair1")
+        its = lab.state_folder(primary) / "records/pair1"
         lab.wait_for("the disk", lambda _: its.exists())
         lab.stop(spare)
         # As after a revival that knew nothing of this machine's last epoch.
         later = json.loads(its.read_text()) | {"epoch": 9, "backup": None}
         later["primary"]["name"] = spare
-        kept = Path(lab.layout.state_folder(spare), "records", "pair1")
-        kept.parent.mkdir(parents=True, exist_ok=True)
-        kept.write_text(json.dumps(later))
+        with lab.disk(spare) as folder:
+            (folder / "records").mkdir(exist_ok=True)
+            (folder / "records/pair1").write_text(json.dumps(later))
         lab.fault("restart")
         lab.wait_for("its second thought", lambda _: "taken back" in lab.log(spare), 30)
         before = lab.wait_protected()
@@ -289,7 +289,7 @@ class Commands(CounterTest):
             file = Path(lab.layout.configuration(machine))
             file.write_text(file.read_text().replace(":2379", ":2479"))
         if not disk_is_kept:
-            shutil.rmtree(Path(lab.layout.state_folder(rebooted), "records"))
+            lab.fault(f"wipe {rebooted}")
         lab.fault("wipe arbiter")
         lab.fault("restart")
         lab.wait_for("its start", lambda now: now["machines"][rebooted])
@@ -322,7 +322,7 @@ class Commands(CounterTest):
         lab, _ = self.start_counter(spares=1, routed=True, set=["arbiter.touch_ms=3000"])
         [spare] = [name for name, its in lab.status()["machines"].items() if its["role"] == "spare"]
         lab.stop(spare)
-        shutil.rmtree(Path(lab.layout.state_folder(spare), "records"))
+        lab.fault(f"wipe {spare}")
         lab.fault("wipe arbiter")
         self.assert_refused(lab.abreast(spare, "create", "--yes"), "is not lost")
 

@@ -180,16 +180,18 @@ class Updates(SystemTest):
 
     def test_a_machine_keeps_the_services_files_and_the_latest_few_sets(self):
         lab = self.start()
-        store = Path(lab.layout.state_folder("b"), "files")
+        store = lab.state_folder("b") / "files"
         (needed,) = store.iterdir()
         for number in range(20):  # as after so many updates and reboots
             (store / f"{needed.name.split('-')[0]}-{number}").mkdir()
         (store / "another-server").mkdir()
         os.utime(store / "another-server", (0, 0))
+        lab.run_on("b", ["sync", "--file-system", lab.layout.state_folder("b")])
         self.install(2)
         self.reboot_each_in_turn(lab)
+        store = lab.state_folder("b") / "files"
         self.assertEqual(len(list(store.iterdir())), 8 + 2)
-        self.assertTrue(needed.exists() and (store / "another-server").exists())
+        self.assertTrue((store / needed.name).exists() and (store / "another-server").exists())
 
     def test_a_library_that_is_overwritten_in_place_does_not_reach_the_server(self):
         lab = self.start()
@@ -266,12 +268,14 @@ class Updates(SystemTest):
         before = lab.status()
         lab.stop("b")
         lab.wait_new_epoch(before)
-        shutil.rmtree(lab.layout.state_folder("b"))
+        lab.fault("wipe b")
         refusal = lab.abreast("b", "run")
         self.assertEqual(refusal.returncode, 1)
         advice = re.search(r"copy the folder (\S+) from there into (\S+)\.", refusal.stderr)
         source, target = advice.groups()
-        shutil.copytree(source, Path(target, os.path.basename(source)))
+        with lab.disk("a") as theirs, lab.disk("b") as ours:
+            source = theirs / Path(source).relative_to(lab.layout.state_folder("a"))
+            shutil.copytree(source, ours / Path(target).relative_to(lab.layout.state_folder("b")) / source.name)
         lab.restart(20)
         lab.kill("primary")
         self.assert_runs(1)
@@ -290,7 +294,7 @@ class Updates(SystemTest):
         cache = self.root / "ld.so.cache"
         cache.write_bytes(Path("/etc/ld.so.cache").read_bytes() + bytes(3 * 4096))
         lab.kill("backup")
-        shutil.rmtree(lab.layout.state_folder("b"))
+        lab.fault("wipe b")
         with State.edit(lab.layout) as state:
             script = f'mount --bind {cache} /etc/ld.so.cache && exec "$@"'
             state.nodes["b"].command[:0] = ["sh", "-c", script, "sh"]  # in its own namespace
@@ -301,7 +305,7 @@ class Updates(SystemTest):
         settings = [*SMALL_PAIRS, "machine.warm_spare=false"]
         lab = self.start_lab(guest=[str(self.root / "server")], pairs=1, spares=1, set=settings)
         (spare,) = lab.wait_for("a spare", lambda now: len(now["spares"]) == 1)["spares"]
-        store = Path(lab.layout.state_folder(spare), "files")
+        store = lab.state_folder(spare) / "files"
         lab.wait_for("its copies", lambda _: any(store.glob("*/list")))
         return lab, spare, store
 

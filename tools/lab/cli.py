@@ -5,13 +5,15 @@ import os
 import signal
 import sys
 
-from lab import LabError
+from lab import LabError, processes
 from lab.layout import Layout
 from lab.state import State
 
 USAGE = """usage: ./run lab up DIR [options] [-- GUEST COMMAND]
        ./run lab status DIR
        ./run lab exec DIR -- COMMAND
+       ./run lab on DIR TARGET -- COMMAND
+       ./run lab abreast DIR TARGET WORD...
        ./run lab fault DIR ACTION [TARGET]
        ./run lab down DIR"""
 
@@ -31,14 +33,32 @@ def _status(layout, _arguments):
     print(json.dumps(lab_status(State.read(layout))))
 
 
-def _exec(layout, arguments):
+def _command(arguments):
     command = arguments[1:] if arguments[:1] == ["--"] else arguments
     if not command:
         raise LabError(USAGE)
+    return command
+
+
+def _exec(layout, arguments):
+    command = _command(arguments)
     State.read(layout)
-    for ignored_by_python in (signal.SIGPIPE, signal.SIGXFSZ):
-        signal.signal(ignored_by_python, signal.SIG_DFL)
-    os.execvp("ip", layout.inside("clients", command))
+    processes.become(layout.inside("clients", command), os.environ)
+
+
+def _on(layout, arguments):
+    from lab.commands import find_node, run_on
+
+    command, state = _command(arguments[1:]), State.read(layout)
+    run_on(state, find_node(state, arguments[0]), command)
+
+
+def _abreast(layout, arguments):
+    from lab.commands import abreast_command, find_node, run_on
+
+    words, state = _command(arguments[1:]), State.read(layout)
+    machine = find_node(state, arguments[0])
+    run_on(state, machine, abreast_command(state, machine, words))
 
 
 def _fault(layout, arguments):
@@ -55,7 +75,15 @@ def _down(layout, _arguments):
     down(layout)
 
 
-COMMANDS = {"up": _up, "status": _status, "exec": _exec, "fault": _fault, "down": _down}
+COMMANDS = {
+    "up": _up,
+    "status": _status,
+    "exec": _exec,
+    "on": _on,
+    "abreast": _abreast,
+    "fault": _fault,
+    "down": _down,
+}
 
 
 def main(arguments):

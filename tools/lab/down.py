@@ -4,15 +4,17 @@ import contextlib
 import os
 import shutil
 
-from lab import LabError, arbiter, processes
+from lab import LabError, arbiter, disks, processes
 from lab.state import State, locked
 
 
 def down(layout):
-    with locked(layout):
+    with locked(layout.folder):
         nodes = layout.nodes_with_namespaces()
         paths = [layout.namespace_path(node) for node in nodes]
+        disks.cut_power(layout, nodes)
         processes.exterminate(_recorded_processes(layout), paths)
+        disks.remove(layout, nodes)
         for node in nodes:
             processes.run(["ip", "netns", "delete", layout.namespace(node)])
         for folder in (layout.scratch, layout.file(arbiter.DATA), layout.file(arbiter.SNAPSHOT)):

@@ -1,5 +1,6 @@
 """A lab as a context manager, for the tests, the benchmarks and the demo."""
 
+import contextlib
 import json
 import os
 import subprocess
@@ -137,17 +138,22 @@ class Lab:
 
     def run_on(self, node, command, timeout_s=60):
         """Runs a command on any node, "clients" and "switch" included, to its end."""
-        self._wait_for_boot(node, timeout_s)
-        words = self.layout.inside(node, command)
-        environment = os.environ | self.layout.own_folders(node)
-        return subprocess.run(
-            words, capture_output=True, text=True, timeout=timeout_s, env=environment
-        )
+        words = self.layout.on(node, command)
+        return subprocess.run(words, capture_output=True, text=True, timeout=timeout_s)
 
-    def _wait_for_boot(self, name, timeout_s):
-        """`restart` returns at once, and a boot begins by ending all that runs on the node."""
-        deadline = time.monotonic() + timeout_s
-        while (node := self.state().nodes.get(name)) and node.silent and node.process:
-            if time.monotonic() > deadline:
-                raise LabError(f"{name} did not boot.")
-            time.sleep(0.01)
+    def state_folder(self, machine):
+        """The state folder of a machine that is on, as a path that works here until it ends."""
+        return self._seen_from(self.state().nodes[machine].process[0], machine)
+
+    def _seen_from(self, pid, machine):
+        return Path(f"/proc/{pid}/root{self.layout.state_folder(machine)}")
+
+    @contextlib.contextmanager
+    def disk(self, machine):
+        """The same for the length of a block, whether the machine is on or off."""
+        words = self.layout.on(machine, ["sh", "-c", "echo; read nothing"])
+        with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as visitor:
+            if not visitor.stdout.readline():
+                raise LabError(f"Cannot reach the disk of {machine}.")
+            yield self._seen_from(visitor.pid, machine)
+            self.run_on(machine, ["sync", "--file-system", self.layout.state_folder(machine)])

@@ -2,8 +2,9 @@
 
 import itertools
 import signal
+import time
 
-from lab import LabError, power, processes, switch, throttle
+from lab import LabError, disks, power, processes, switch, throttle
 from lab.layout import ARBITER, FRONT, LINK, port
 from lab.state import State
 from lab.status import ask_machines, is_protected, newest, of_service
@@ -29,14 +30,16 @@ def _require(roles, role):
     return roles[role]
 
 
-def _nodes(state, target):
+def nodes_of(state, target):
     if "," in target:
-        return [node for each in target.split(",") for node in _nodes(state, each)]
+        return [node for each in target.split(",") for node in nodes_of(state, each)]
     service, _, role = target.rpartition(":")
     if role in ("primary", "backup") and service in ("", *state.services):
         return [_require(_roles(state, service), role)]
     if target in state.machines + state.members:
         return [target]
+    if target == "all":
+        return state.machines + state.members
     if target == "arbiter" and state.members:
         return state.members
     if target in ("arbiter-leader", "arbiter-member") and state.members:
@@ -47,7 +50,7 @@ def _nodes(state, target):
 
 
 def _guests(state, target):
-    [machine, *_] = _nodes(state, target)
+    [machine, *_] = nodes_of(state, target)
     if machine not in state.machines:
         raise LabError(f"The target `{target}` has no guest.")
     answer = ask_machines(state, enough=lambda answers: answers[machine])[machine]
@@ -80,21 +83,73 @@ def _pause_guest(state, target, find=_guests):
     state.frozen_guests += guests
 
 
-def _slow(state, target):
-    machines = _nodes(state, target)
+def _machines(state, target):
+    machines = state.machines if target == "all" else nodes_of(state, target)
     if not set(machines) <= set(state.machines):
-        raise LabError(f"The target `{target}` has no guest.")
-    for machine in machines:
+        raise LabError(f"The target `{target}` is not a machine.")
+    return machines
+
+
+def _slow(state, target):
+    for machine in _machines(state, target):
         throttle.start(state, machine)
 
 
+def _slow_disk(state, target):
+    disks.delay_syncs(state, _machines(state, target), disks.SLOW_SYNC_MS)
+
+
+def _crowd(state, target):
+    from lab import crowd
+
+    for machine in _machines(state, target):
+        if not processes.is_alive(state.crowds.get(machine)):
+            name = f"crowd-{machine}"
+            state.crowds[machine] = power.start_helper(state, name, crowd.run, state.layout, machine)
+
+
 def _resume(state):
+    processes.send(state.crowds.values(), signal.SIGKILL)
+    processes.wait_until_gone(state.crowds.values())
+    state.crowds = {}
     throttle.stop_all(state)
     power.thaw(state)
 
 
+def _stop_all(state):
+    from lab.commands import abreast_command, run_on
+
+    for service in state.services or [None]:
+        machine = _require(_roles(state, service), "primary")
+        words = ["stop", "--yes", *(["--service", service] if service else [])]
+        power.start_helper(state, "stop", run_on, state, machine, abreast_command(state, machine, words))
+    state.stopping = [state.nodes[machine].process for machine in state.machines]
+
+
+def _restart(state):
+    def once_stopped(layout):
+        while any(map(processes.is_alive, state.stopping)):
+            time.sleep(0.02)
+            if State.read(layout).stopping != state.stopping:
+                return
+        inject(layout, "restart")
+
+    if any(map(processes.is_alive, state.stopping)):
+        power.start_helper(state, "stop", once_stopped, state.layout)
+    else:
+        power.restart(state)
+
+
+def _kill(state, target):
+    state.stopping = []
+    power.kill(state, nodes_of(state, target))
+
+
 def _stop(state, target):
-    processes.send([state.nodes[name].process for name in _nodes(state, target)], signal.SIGTERM)
+    if target == "all":
+        _stop_all(state)
+        return
+    processes.send([state.nodes[name].process for name in nodes_of(state, target)], signal.SIGTERM)
 
 
 def _one_way(sources, targets, networks):
@@ -114,15 +169,15 @@ def _paths(state, target):
     if target == "all":
         return _both_ways(state.machines, everyone, (LINK, ARBITER))
     if role := {"clients": "primary", "backup-clients": "backup"}.get(target):
-        return _both_ways(_nodes(state, role), ["clients"], [FRONT])
+        return _both_ways(nodes_of(state, role), ["clients"], [FRONT])
     if target == "inbound":
-        return _one_way(everyone, _nodes(state, "primary"), (LINK, ARBITER))
+        return _one_way(everyone, nodes_of(state, "primary"), (LINK, ARBITER))
     if target in ("link", "one-way"):
         roles = _roles(state)
         others = [roles["backup"]] if roles["backup"] else state.machines
         between = _both_ways if target == "link" else _one_way
         return between([_require(roles, "primary")], others, (LINK, ARBITER))
-    isolated = _nodes(state, target)
+    isolated = nodes_of(state, target)
     return _both_ways(isolated, set(everyone) - set(isolated), (LINK, ARBITER))
 
 
@@ -132,12 +187,13 @@ def _cut(state, target):
 
 
 def _mute(state, target):
-    state.muted += _nodes(state, target)
+    state.muted += nodes_of(state, target)
     switch.apply_cuts(state)
 
 
 def _heal(state):
     state.cuts, state.muted = [], []
+    disks.delay_syncs(state, state.machines)
     switch.apply_cuts(state, stop_losing_arp=True)
 
 
@@ -145,16 +201,23 @@ def _on_arbiter_data(action):
     def act(state, target):
         from lab import arbiter
 
-        if _nodes(state, target) != state.members:
+        if nodes_of(state, target) != state.members:
             raise LabError(f"`{action}` takes only the target `arbiter`.")
         getattr(arbiter, action)(state)
 
     return act
 
 
+def _wipe(state, target):
+    if target == "arbiter":
+        _on_arbiter_data("wipe")(state, target)
+    else:
+        power.wipe(state, _machines(state, target))
+
+
 WITH_TARGET = {
-    "kill": lambda state, target: power.kill(state, _nodes(state, target)),
-    "pause": lambda state, target: power.freeze(state, _nodes(state, target)),
+    "kill": _kill,
+    "pause": lambda state, target: power.freeze(state, nodes_of(state, target)),
     "cut": _cut,
     "mute": _mute,
     "stop": _stop,
@@ -163,13 +226,16 @@ WITH_TARGET = {
     "kill-core": lambda state, target: _kill_guest(state, target, _cores),
     "pause-core": lambda state, target: _pause_guest(state, target, _cores),
     "slow": _slow,
-    **{action: _on_arbiter_data(action) for action in ("wipe", "snapshot", "rollback")},
+    "crowd": _crowd,
+    "slow-disk": _slow_disk,
+    "wipe": _wipe,
+    **{action: _on_arbiter_data(action) for action in ("snapshot", "rollback")},
 }
 WITHOUT_TARGET = {
-    "restart": power.restart,
+    "restart": _restart,
     "resume": _resume,
     "heal": _heal,
-    "lose-arp": lambda state: switch.lose_arp(state.layout, *_nodes(state, "primary")),
+    "lose-arp": lambda state: switch.lose_arp(state.layout, *nodes_of(state, "primary")),
 }
 
 

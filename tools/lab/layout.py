@@ -1,6 +1,7 @@
 """Where everything is: folders, namespaces and addresses."""
 
 import os
+import sys
 import zlib
 
 ROOT = os.path.dirname(os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
@@ -74,11 +75,19 @@ class Layout:
     def configuration(self, machine):
         return self.file(f"{machine}.toml")
 
+    def disk(self, machine):
+        return self.file(f"{machine}.disk")
+
+    def disk_control(self, machine):
+        """The file by which the lab finds and steers the machine's `abreast-disk`."""
+        return f"{self.scratch}/{machine}.disk-control"
+
     def state_folder(self, machine):
+        """Where the machine mounts its disk. To all others it is an empty folder."""
         return os.path.join(self.scratch, f"state-{machine}")
 
     def own_folders(self, machine):
-        """The variables by which systemd would name them. The lab's machines share one disk."""
+        """The variables by which systemd would name them."""
         return {"STATE_DIRECTORY": self.state_folder(machine)}
 
     def admin_socket(self, machine):
@@ -94,6 +103,11 @@ class Layout:
         prefix = self.namespace("")
         names = os.listdir(NAMESPACES) if os.path.isdir(NAMESPACES) else []
         return [name.removeprefix(prefix) for name in names if name.startswith(prefix)]
+
+    def on(self, node, command):
+        """The command line of `./run lab on`."""
+        lab = [sys.executable, "-I", "-S", os.path.join(ROOT, "tools/lab")]
+        return [*lab, "on", self.folder, node, "--", *command]
 
     def inside(self, node, command):
         """The command line that runs `command` on a node, with that node's view of /sys."""

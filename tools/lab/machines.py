@@ -12,9 +12,10 @@ from lab.layout import SERVICE_ADDRESS, SERVICE_PORT, address, built
 from lab.state import Node
 
 SERVICES_FOLDER = "services"
+STORAGE_KEY = "storage.key"
 
 
-def _stage(layout, path):
+def stage(layout, path):
     """Copies a program to where the guest's user can read it, and no rebuild can change it."""
     if not os.path.isfile(path):
         raise LabError(f"{path} has not been built.")
@@ -43,7 +44,7 @@ def guest_command(layout, options):
     path, real = os.path.abspath(found), os.path.realpath(found)
     ours = os.path.dirname(real) == os.path.realpath(BUILD)
     if ours or not (_anyone_can_run(path) and _anyone_can_run(real)):
-        path = _stage(layout, path)
+        path = stage(layout, path)
     return [path, *arguments]
 
 
@@ -92,6 +93,12 @@ def _settings(state, options, machine, guest):
         settings["machine"]["host"] = machine
         settings["fleet"] = {"name": "lab", "services": SERVICES_FOLDER}
         del settings["service"]["name"], settings["service"]["address"]
+    if options.storage != "none":
+        settings["storage"] = {
+            "mode": options.storage,
+            "folder": os.path.join(layout.state_folder(machine), "store"),
+            "key_file": STORAGE_KEY,
+        }
     if options.routed:
         routed.configure(settings)
     if options.timing != "default":
@@ -128,15 +135,23 @@ def _write_services(state):
         write_toml(f"{folder}/{name}.toml", {"service": {"address": service_address}})
 
 
+def _write_storage_key(layout):
+    path = layout.file(STORAGE_KEY)
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w") as file:
+        print(os.urandom(32).hex(), file=file)
+
+
 def replica_nodes(state, options, guest):
     layout = state.layout
     if state.services:
         _write_services(state)
-    program = _stage(layout, built("abreast"))
+    program = stage(layout, built("abreast"))
     if options.plant:
         planter = os.path.join(ROOT, "tools/plant")
         processes.run([planter, "--to", program, options.plant, built("abreast")])
-    _stage(layout, built("libabreast-guest.so"))
+    stage(layout, built("libabreast-guest.so"))
+    if options.storage != "none":
+        _write_storage_key(layout)
     nodes = {}
     for machine in state.machines:
         write_toml(layout.configuration(machine), _settings(state, options, machine, guest))

@@ -5,6 +5,8 @@ import tomllib
 
 from lab.layout import BARE_MODES, MACHINE_NAMES, MOST_FLEET_MACHINES, MOST_PAIRS, PAIRED_MODES
 
+USUAL_STORAGE = "none"  # as `abreast init` has it
+
 
 def _number(kind, most):
     def number(text):
@@ -36,6 +38,8 @@ def parse_options(arguments):
     add = parser.add_argument
     add("--mode", choices=(*PAIRED_MODES, "solo", *BARE_MODES), default="lockstep")
     add("--inject", choices=("none", "stack", "all"), default="stack")
+    add("--storage", choices=("none", "checkpoint"), default=USUAL_STORAGE)
+    add("--disk-sync", type=_number(float, 10_000), default=0, metavar="MS", help="added to each")
     add("--cores", type=int, default=1, metavar="N", help="for each guest's threads")
     add("--pairs", type=_number(int, MOST_PAIRS), default=0, metavar="N", help="makes it a fleet")
     add("--spares", type=_number(int, MOST_FLEET_MACHINES), default=0, metavar="N")
@@ -71,5 +75,7 @@ def parse_options(arguments):
     if options.pairs and options.mode not in PAIRED_MODES:
         parser.error(f"argument --pairs: needs --mode {' or '.join(PAIRED_MODES)}")
     options.both_hear |= options.routed and options.timing == "fast"  # as `abreast init` has it
+    if options.mode not in PAIRED_MODES:
+        options.storage = "none"
     options.guest = arguments[end + 1 :]
     return options

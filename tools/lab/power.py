@@ -4,7 +4,7 @@ import os
 import resource
 import signal
 
-from lab import processes, switch
+from lab import LabError, disks, processes, switch
 from lab.namespaces import run_in
 from lab.state import State
 
@@ -25,12 +25,31 @@ def start(state, name, place=None, prepare=lambda: None):
 
     def body():
         prepare()
+        command = node.command
+        if name in state.machines:
+            from lab.mounts import enter_machine
+
+            enter_machine(state, name)
+        else:
+            command = state.layout.inside(place or name, command)
         os.chdir(state.directory if os.path.isdir(state.directory) else "/")
         most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-        os.execvpe("ip", state.layout.inside(place or name, node.command), environment(node))
+        os.execvpe(command[0], command, environment(node))
 
     node.process = processes.start_daemon(body, state.layout.log(name))
+
+
+def start_helper(state, name, work, *arguments):
+    """Calls `work` in the background. It begins on the switch, where `down` finds it."""
+
+    def body():
+        from lab.mounts import join_network
+
+        join_network(state.layout, "switch")
+        work(*arguments)
+
+    return processes.start_daemon(body, state.layout.log(name))
 
 
 def kill(state, names):
@@ -38,9 +57,25 @@ def kill(state, names):
     for node in nodes:
         node.dying = [*filter(processes.is_alive, node.dying), *processes.family(node.process)]
         node.silent, node.process, node.frozen = True, None, []
-    switch.apply_cuts(state)
-    for node in nodes:
-        processes.send(node.dying, signal.SIGKILL)
+    # The disks stop first, so that no sync can finish after the last frame has left.
+    disks.hold(state.layout, names)
+    try:
+        switch.apply_cuts(state)
+        for node in nodes:
+            processes.send(node.dying, signal.SIGKILL)
+    finally:
+        disks.cut_power(state.layout, names)
+    # Then whatever `lab on` has left running there, which takes longer to find.
+    places = [state.layout.namespace_path(name) for name in names if name in state.machines]
+    processes.send(processes.in_namespaces(places), signal.SIGKILL)
+
+
+def wipe(state, machines):
+    if running := [name for name in machines if processes.is_alive(state.nodes[name].process)]:
+        raise LabError(f"Machine {running[0]} is not off: kill it before wiping its disk.")
+    disks.cut_power(state.layout, machines)
+    for machine in machines:
+        disks.make_empty(state.layout.disk(machine))
 
 
 def freeze(state, names):
@@ -68,16 +103,18 @@ def restart(state, names=None):
     for name in names or state.machines + state.members:
         node = state.nodes[name]
         if not processes.is_alive(node.process):
+            node.booting = True
             start(state, name, prepare=lambda: _boot(state.layout, name, node))
 
 
 def _boot(layout, name, node):
     processes.exterminate(node.dying, [layout.namespace_path(name)])
     print(f"--- the lab restarts {name} ---", flush=True)
-    if not node.silent:
-        return
-    # The kernel outlived the "power loss", and is still trying to close the dead sockets politely.
-    run_in(layout, name, ["ss", "--kill", "--tcp", "--numeric", "state", "all"])
+    if node.silent:
+        # The kernel outlived the "power loss", and is still trying to close the dead sockets politely.
+        run_in(layout, name, ["ss", "--kill", "--tcp", "--numeric", "state", "all"])
     with State.edit(layout) as state:
-        state.nodes[name].silent, state.nodes[name].dying = False, []
-        switch.apply_cuts(state)
+        booted = state.nodes[name]
+        booted.silent, booted.booting, booted.dying = False, False, []
+        if node.silent:
+            switch.apply_cuts(state)

@@ -59,6 +59,8 @@ def in_namespaces(paths):
             return status.st_dev, status.st_ino
 
     wanted = {key(path) for path in paths} - {None}
+    if not wanted:
+        return []
     everyone = [int(name) for name in os.listdir("/proc") if name.isdigit()]
     pids = [pid for pid in everyone if key(f"/proc/{pid}/ns/net") in wanted]
     return [process for pid in pids if pid != os.getpid() and (process := identify(pid))]
@@ -79,14 +81,14 @@ def exterminate(known, namespace_paths):
         wait_until_gone(doomed)
 
 
-def start_daemon(body, log_path):
+def start_daemon(body, log_path, source=None):
     """Runs `body`, which ends in exec, in a session of its own and with none of our descriptors."""
     pid = os.fork()
     if pid:
         return identify(pid)
     try:
         os.setsid()
-        os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+        os.dup2(os.open(os.devnull, os.O_RDONLY) if source is None else source, 0)
         os.dup2(os.open(log_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644), 1)
         os.dup2(1, 2)
         os.closerange(3, os.sysconf("SC_OPEN_MAX"))
@@ -97,6 +99,16 @@ def start_daemon(body, log_path):
         os.write(2, f"The lab could not start this: {error}\n".encode())
     finally:
         os._exit(1)
+
+
+def become(command, environment):
+    """Replaces this process with the command, as a shell would have started it."""
+    for ignored_by_python in (signal.SIGPIPE, signal.SIGXFSZ):
+        signal.signal(ignored_by_python, signal.SIG_DFL)
+    try:
+        os.execvpe(command[0], command, environment)
+    except OSError as error:
+        raise LabError(f"Cannot run {command[0]}: {error.strerror}.") from None
 
 
 def go_first():

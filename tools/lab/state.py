@@ -13,13 +13,16 @@ from lab.processes import is_alive
 class Node:
     """A machine, an etcd member or a delay line. Processes are as in processes.py."""
 
-    def __init__(self, command, environment=None, process=None, silent=False, frozen=(), dying=()):
+    def __init__(
+        self, command, environment=None, process=None, silent=False, frozen=(), dying=(), booting=False
+    ):
         self.command = command
         self.environment = environment or {}
         self.process = process  # None while it is killed
         self.silent = silent  # from a kill until it has booted again
         self.frozen = list(frozen)  # the processes that `pause` stopped
         self.dying = list(dying)  # killed processes, which the next boot must outwait
+        self.booting = booting  # from `restart` until what ran there before has been ended
 
     def is_running(self):
         return not self.silent and not self.frozen and is_alive(self.process)
@@ -38,6 +41,9 @@ class State:
         self.frozen_guests = saved.get("frozen_guests", [])
         self.killed_guests = saved.get("killed_guests", [])
         self.throttles = saved.get("throttles", {})  # the daemons of `slow`, by machine
+        self.crowds = saved.get("crowds", {})  # those of `crowd`
+        self.stopping = saved.get("stopping", [])  # the processes that `stop all` is to end
+        self.disk_sync_ms = saved.get("disk_sync_ms", 0)
 
     @property
     def members(self):
@@ -55,7 +61,7 @@ class State:
     @contextlib.contextmanager
     def edit(layout):
         """Gives the state to one editor at a time, and saves it. Readers need no lock."""
-        with locked(layout):
+        with locked(layout.folder):
             state = State.read(layout)
             try:
                 yield state
@@ -71,12 +77,12 @@ class State:
 
 
 @contextlib.contextmanager
-def locked(layout):
-    """Holds the lab's lock, which is on its folder. Without a folder there is nothing to guard."""
-    if not os.path.isdir(layout.folder):
+def locked(path):
+    """Holds a folder's lock. Without a folder there is nothing to guard."""
+    if not os.path.isdir(path):
         yield
         return
-    folder = os.open(layout.folder, os.O_RDONLY)
+    folder = os.open(path, os.O_RDONLY)
     try:
         fcntl.flock(folder, fcntl.LOCK_EX)
         yield

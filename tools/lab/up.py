@@ -5,9 +5,9 @@ import functools
 import os
 import subprocess
 
-from lab import LabError, arbiter, keepalived, machines, power, routed
+from lab import LabError, arbiter, disks, keepalived, machines, power, routed
 from lab.down import down
-from lab.layout import MACHINE_NAMES, MEMBERS, PAIRED_MODES, service_addresses
+from lab.layout import MACHINE_NAMES, MEMBERS, PAIRED_MODES, ROOT, built, service_addresses
 from lab.network import build_network
 from lab.state import Node, State
 from lab.status import lab_status
@@ -54,6 +54,11 @@ def _prepare(state, options):
     os.mkdir(layout.scratch)
     os.chmod(layout.scratch, 0o755)
     guest = machines.guest_command(layout, options)
+    # A build that is borrowed from an older commit has none.
+    program = built(disks.PROGRAM)
+    machines.stage(layout, program if os.path.exists(program) else f"{ROOT}/build/{disks.PROGRAM}")
+    state.disk_sync_ms = options.disk_sync
+    disks.install(state)
     if state.mode == "kernel":
         state.nodes["a"] = Node(guest)
     elif state.mode == "keepalived":
@@ -74,6 +79,7 @@ def _start_arbiter(state):
     for member in state.members:
         power.start(state, member)
     wait_for(state, "etcd", lambda: arbiter.is_healthy(state), 60, state.members)
+    state.save()
     if not state.services:
         _create_record(state, "a")
     for service, machine in zip(state.services, state.machines):
@@ -83,12 +89,7 @@ def _start_arbiter(state):
 def _create_record(state, machine, *options):
     first = state.nodes[machine]
     command = [first.command[0], "create", state.layout.configuration(machine), *options]
-    result = subprocess.run(
-        state.layout.inside(machine, command),
-        env=power.environment(first),
-        capture_output=True,
-        text=True,
-    )
+    result = subprocess.run(state.layout.on(machine, command), capture_output=True, text=True)
     if result.returncode:
         raise LabError(f"`abreast create` failed: {result.stderr.strip()}")
 

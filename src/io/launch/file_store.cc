@@ -5,9 +5,11 @@
 
 #include <algorithm>
 #include <fstream>
+#include <thread>
 
 #include "base/error.h"
 #include "base/random.h"
+#include "base/sync.h"
 
 namespace abreast::launch {
 namespace {
@@ -31,6 +33,16 @@ void write_whole(const fs::path& path, Bytes bytes) {
   or_throw(-1, "write " + path.string());
 }
 
+void sync_set(const fs::path& folder) {
+  std::error_code error;
+  for (fs::directory_iterator file(folder, error), end; !error && file != end;
+       file.increment(error)) {
+    sync_to_disk(file->path());
+  }
+  sync_to_disk(folder);
+  sync_to_disk(folder.parent_path());
+}
+
 // Nothing if another has a lock that is in the way.
 Descriptor lock(const fs::path& folder, int kind) {
   Descriptor opened(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -39,8 +51,8 @@ Descriptor lock(const fs::path& folder, int kind) {
 
 }  // namespace
 
-// Nothing is synced, since a slow disk must not hold up a start. After a power cut, the next start
-// finds the set damaged, and writes it again.
+// The set is synced in the background, since a slow disk must not hold up a start. After a power
+// cut that comes first, the next start finds the set damaged, and writes it again.
 void FileStore::keep(const std::string& name, const GuestFiles& files) const {
   if (find(name)) return;
   const fs::path folder = folder_of(name);
@@ -54,6 +66,7 @@ void FileStore::keep(const std::string& name, const GuestFiles& files) const {
     list += hex_of(file.digest()) + " " + file.path() + "\n";
   }
   write_whole(folder / kList, Buffer(list.begin(), list.end()));
+  std::thread(sync_set, folder).detach();
 }
 
 std::vector<std::string> FileStore::names(const std::string& prefix) const {

@@ -46,6 +46,7 @@ def folder_of(test_id):
 class SystemTest(unittest.TestCase):
     cores = 6  # how many the runner sets aside for each test of the class
     least_cores = 1  # on a machine with fewer, a failure says nothing about Abreast
+    storage = "none"  # as the lab's option; None for what `abreast init` writes
     timeout_s = 240
     usual_s = 10  # roughly, so that the runner can start the long ones first
 
@@ -71,7 +72,7 @@ class SystemTest(unittest.TestCase):
     def start_lab(self, **options):
         """A lab that lasts until the test's end. Keywords are the options of `./run lab up`."""
         folder = os.path.join(self.folder, f"lab{next(self._lab_numbers)}")
-        return self.enterContext(Lab(folder, **{"cards": CARDS} | options))
+        return self.enterContext(Lab(folder, **{"cards": CARDS, "storage": self.storage} | options))
 
     def connect(self, lab, timeout_s=5, port=SERVICE_PORT):
         """A client's socket, connected to the service until the test's end."""
