@@ -5,8 +5,8 @@
 **Cause.** The backup exchanges the record's places while it is still installing the last checkpoint, which saves clients that time. But it says nothing as the primary until the install is over, and the old primary bears silence only for `timing.peer_timeout_ms`.
 A last checkpoint is small as a rule. `checkpoint.verify` adds a comparison of the whole image to each install. That this is what happened there was read from the logs, and not traced.
 
-**Open.** The backup could wait with its swap until it has installed, which would lengthen every switchover. That has not been tried.
+**Fix.** The backup waits with its swap until it has installed, and answers heartbeats meanwhile. A switchover is longer by what is left of the install when `Demoted` arrives. That was not timed.
 
-**Test.** `SwitchoverTest.OutlastsALastCheckpointThatIsSlowToInstall` in [switchover_test.cc](../src/protocol/replica/switchover_test.cc), which is expected to fail.
+**Test.** `SwitchoverTest.OutlastsALastCheckpointThatIsSlowToInstall` in [switchover_test.cc](../src/protocol/replica/switchover_test.cc), which failed before.
 
 Found by: a tester.

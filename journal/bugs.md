@@ -161,7 +161,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 145 | [SIGTERM ended a stale replica that had the last state](bug-145-sigterm-ended-a-stale-replica-with-the-last-state.md) | fixed |
 | 146 | [After a surge, the backlog drains slowly at first](bug-146-a-surges-backlog-drains-late.md) | **open**, wholly or in part |
 | 147 | [Under a light load, a crawling primary stays](bug-147-a-crawling-primary-stays-under-a-light-load.md) | **open**, wholly or in part |
-| 148 | [A switchover is taken back if its last checkpoint is slow to install](bug-148-a-slow-install-undoes-a-switchover.md) | **open**, wholly or in part |
+| 148 | [A switchover is taken back if its last checkpoint is slow to install](bug-148-a-slow-install-undoes-a-switchover.md) | fixed |
 | 149 | [A backup that clients can hear again is tried late](bug-149-a-backup-that-is-heard-again-is-tried-late.md) | **open**, wholly or in part |
 | 175 | [A load that was too much for both guests cost a slower backup](bug-175-a-surge-costs-a-slower-backup.md) | **open**, wholly or in part |
 | 168 | [A write that took no fault event escaped tracking](bug-168-a-write-without-a-fault-escaped-tracking.md) | fixed |

@@ -83,8 +83,9 @@ void Backup::keep_session() {
   std::optional<std::string> why = doubt();
   if (why && session.is_out_of_touch(replica_.settings.touch_interval))
     cut_off_at_ = replica_.clocks.awake;
-  if (primary_is_demoted() && !why && agreeing() && ready_for_switchover() && releaser_.drain() &&
-      replica_.environment.frames_have_left()) {
+  // From the swap on, this replica is silent until its guest can serve.
+  if (primary_is_demoted() && !why && agreeing() && !installer_.installing() &&
+      ready_for_switchover() && releaser_.drain() && replica_.environment.frames_have_left()) {
     withdraw();
     return session.swap(session.exchanged());
   }

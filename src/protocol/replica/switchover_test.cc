@@ -1,7 +1,6 @@
 // tests/sim has switchovers among faults at random. These pin down each step's outcome.
 #include <gmock/gmock.h>
 
-#include "support/known_bug.h"
 #include "support/messages.h"
 #include "support/pair_fixture.h"
 
@@ -169,7 +168,9 @@ TEST_F(SwitchoverTest, OutlastsALastCheckpointThatIsSlowToInstall) {
   pair.run(300ms);
   b().install_held = false;
   ASSERT_TRUE(pair.run_until_protected());
-  support::known_bug(148, [&] { EXPECT_EQ(pair.arbiter.record().primary.name, "B"); });
+  pair.run(300ms);
+  EXPECT_EQ(pair.arbiter.record().primary.name, "B");
+  EXPECT_EQ(pair.arbiter.record().epoch, 2U);
 }
 
 TEST_F(SwitchoverTest, IsRefusedWithoutABackup) {
