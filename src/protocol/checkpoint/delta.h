@@ -9,15 +9,18 @@
 
 namespace abreast::checkpoint {
 
+using ChangedLines = std::vector<std::pair<PageNumber, LineMask>>;
+
 // Brings the shadow up to date on `pages`, and adds what changed to `delta`.
 //
 // The guest may be running, provided that writes from now on are tracked: a line caught half
 // written is put right by a later delta, and the one made while the guest is parked is exact.
 //
 // If there is a list of `rewritten` pages, those that changed nearly all over go there instead. The
-// caller must then get them across some other way.
+// caller must then get them across some other way. All that changes is listed in `changed`, if
+// given.
 void append_delta(const Image& image, Pages pages, DeltaWriter& delta,
-                  PageList* rewritten = nullptr, Share share = {});
+                  PageList* rewritten = nullptr, Share share = {}, ChangedLines* changed = nullptr);
 
 // Adds the shadow's pages whole, for a backup whose shadow may hold anything.
 void append_replacements(const Image& image, Pages pages, DeltaWriter& delta);

@@ -60,6 +60,18 @@ std::optional<ImageEndpoint::Message> ImageEndpoint::receive() {
   return std::nullopt;
 }
 
+ImageEndpoint::Wait ImageEndpoint::step_sink(Time now, Wait wait) {
+  if (sink_ == nullptr) return wait;
+  const bool held = sink_->holds_shadow();
+  wait.until = std::min(wait.until, sink_->step(now));
+  return held && !sink_->holds_shadow() ? kNoWait : wait;
+}
+
+void ImageEndpoint::prepare_shadow(const Extents& extents, bool joining) {
+  tracker_.prepare_for_resync(extents, joining);
+  if (sink_ != nullptr) sink_->keep_only(extents);
+}
+
 void ImageEndpoint::require_of_peer(bool sound) {
   if (!sound) throw Error("it sent part of an image that made no sense");
 }

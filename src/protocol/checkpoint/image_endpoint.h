@@ -95,12 +95,18 @@ class ImageEndpoint {
   std::optional<Message> receive();
   // Throws Error unless the peer's message was `sound`.
   static void require_of_peer(bool sound);
+  // Gives the sink its turn, if there is one, and `wait` as far as that allows.
+  Wait step_sink(Time now, Wait wait);
+  bool sink_holds_shadow() const { return sink_ != nullptr && sink_->holds_shadow(); }
+  // As Tracker::prepare_for_resync().
+  void prepare_shadow(const Extents& extents, bool joining);
   void tell(ImageEvent event) { news_.push_back({event, checkpoint_}); }
   void tell_failure(const std::string& reason) { news_.push_back({.failure = reason}); }
 
   const Setup setup_;
   Tracker& tracker_ = setup_.tracker;
   ImageLink& link_ = setup_.link;
+  Sink* const sink_ = tracker_.sink();
   Rhythm rhythm_{tracker_};
   uint64_t checkpoint_;  // the one that messages are now for
   ResyncProgress progress_;

@@ -20,10 +20,13 @@ void ImageReceiver::install() {
   ABREAST_CHECK(state_ == State::kArrived);
   tracker_.end_resync();
   review();
+  if (sink_ != nullptr) sink_->commit();
   state_ = State::kInstalling;
 }
 
-ImageReceiver::Wait ImageReceiver::step(Time now) {
+ImageReceiver::Wait ImageReceiver::step(Time now) { return step_sink(now, work(now)); }
+
+ImageReceiver::Wait ImageReceiver::work(Time now) {
   rhythm_.set_time(now);
   if (state_ == State::kFailed) return kUntilOrdered;
   if (state_ == State::kStarting) {
@@ -105,6 +108,7 @@ void ImageReceiver::install_changes() {
 }
 
 bool ImageReceiver::reads_messages() const {
+  if (sink_holds_shadow()) return false;
   return state_ == State::kAwaitingKey || state_ == State::kAwaitingExtents ||
          state_ == State::kListening || state_ == State::kAwaitingPages;
 }
@@ -212,7 +216,7 @@ void ImageReceiver::begin_resync(const Extents& extents) {
   const std::optional<ShadowVersion> warm_copy = std::exchange(tracker_.warm_copy(), std::nullopt);
   // A warm guest equals its shadow, wherever that is kept.
   if (warm_copy) own_extents_ = without(log_.extents(), extents);
-  tracker_.prepare_for_resync(extents, true);
+  prepare_shadow(extents, true);
   log_.begin(is_fed_ ? 0 : history_, extents);
   pages_.clear();
   append_pages(std::exchange(own_extents_, {}), pages_);

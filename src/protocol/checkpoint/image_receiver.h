@@ -43,7 +43,7 @@ class ImageReceiver final : public ImageEndpoint {
 
   // A hint: the guest has parked at a cut, and stays so until it is installed.
   void review();
-  // After kArrived, with the guest parked. Leads to kInstalled.
+  // After kArrived, with the guest parked. Leads to kInstalled. The sink gets the checkpoint too.
   void install();
 
   Wait step(Time now) override;
@@ -55,6 +55,7 @@ class ImageReceiver final : public ImageEndpoint {
  private:
   enum class Guest { kMayBeWriting, kParked, kParkedAndReviewed };
 
+  Wait work(Time now);
   void start();
   Time review_due() const;
   void review_some();
@@ -76,7 +77,7 @@ class ImageReceiver final : public ImageEndpoint {
   const bool guest_runs_;
   ProofChecker* const checker_;
   ShadowLog& log_ = tracker_.shadow_log();
-  Restorer restorer_{tracker_.image(), setup_.pool, &log_};
+  Restorer restorer_{tracker_.image(), setup_.pool, &log_, sink_};
   State state_ = State::kStarting;
   Guest guest_ = Guest::kMayBeWriting;
   PageHashKey key_{};

@@ -11,6 +11,9 @@ namespace {
 constexpr size_t kPagesInMessage = 512;
 constexpr size_t kMaxUnsentBytes = 1 << 20;
 
+// Each save() adds to what a joiner has yet to be sent, whether or not the link has room.
+constexpr size_t kMaxUnsentBytesAtSave = 128 << 20;
+
 constexpr size_t kMaxUnansweredHashMessages = 16;
 // While hashes mostly miss, some are tried now and then to see whether that has changed.
 constexpr double kMaxMissRate = 0.7;
@@ -84,11 +87,16 @@ void ImageSender::capture(uint64_t checkpoint) {
   state_ = State::kCapturing;
 }
 
+void ImageSender::save() {
+  ABREAST_CHECK(sink_ != nullptr && checkpoint_ == 1 && !save_wanted_);
+  save_wanted_ = true;
+}
+
 ImageSender::Wait ImageSender::step(Time now) {
   if (state_ == State::kFailed) return kUntilOrdered;
   rhythm_.set_time(now);
   try {
-    return work(now);
+    return step_sink(now, sink_holds_shadow() ? kUntilOrdered : work(now));
   } catch (const Error& error) {
     state_ = State::kFailed;
     tell_failure(error.what());
@@ -97,8 +105,13 @@ ImageSender::Wait ImageSender::step(Time now) {
 }
 
 ImageSender::Wait ImageSender::work(Time now) {
+  if (sink_ != nullptr && !knows_all_writes_) start_following();
   // The guest is parked, so a capture waits for nothing.
   if (state_ == State::kCapturing) return advance(now);
+  if (std::exchange(save_wanted_, false)) {
+    save_pages();
+    return kNoWait;
+  }
 
   read_answers();
   const bool sent_any = flush(now);
@@ -119,6 +132,28 @@ ImageSender::Wait ImageSender::work(Time now) {
     return {*round_due_, awaits_answer()};
   }
   return kNoWait;
+}
+
+// The first round brings the shadow level with the guest.
+void ImageSender::start_following() {
+  if (!leftovers_) {
+    const Extents extents = tracker_.restart(setup_.interruption_point);
+    prepare_shadow(extents, false);
+    log_.begin(0, extents);
+    leftovers_ = pages_in(extents);
+  }
+  round_ = {std::exchange(*leftovers_, {})};
+  knows_all_writes_ = true;
+}
+
+void ImageSender::save_pages() {
+  deferred_.release_into(round_.pages);
+  send_all_changes();
+  tracker_.end_resync();
+  sink_->commit();
+  tell(ImageEvent::kCaptured);
+  if (link_.unsent_bytes() > kMaxUnsentBytesAtSave)
+    throw Error("the guest changed its memory faster than the link carried it");
 }
 
 ImageSender::Wait ImageSender::advance(Time now) {
@@ -164,7 +199,12 @@ ImageSender::Wait ImageSender::advance(Time now) {
 
 ImageSender::Wait ImageSender::start(Time now) {
   std::optional<Message> first = setup_.switched_over ? std::nullopt : receive();
-  if (!setup_.switched_over && !first) return {Time::max(), true};
+  if (!setup_.switched_over && !first) {
+    if (sink_ == nullptr) return {Time::max(), true};
+    if (now < rhythm_.due()) return {rhythm_.due(), true};
+    begin_round(now);
+    return kNoWait;
+  }
   send(Kind::kKey, key_, first ? history_ : log_.position());
   measure_link();
   if (!first) {
@@ -182,7 +222,7 @@ void ImageSender::start_resync(Time now, ShadowVersion joiners) {
   if (!is_neighbour()) window_.emplace(round_trip_, now, link_.sent_bytes());
   const bool is_warm = log_.has(joiners);
   if (is_warm) tell(ImageEvent::kJoinerIsWarm);
-  if (!is_warm) leftovers_.reset();
+  if (!is_warm && sink_ == nullptr) leftovers_.reset();
   if (!leftovers_) tracker_.stop_tracking();
   resync_extents_ = leftovers_ ? log_.extents() : tracker_.existing();
   send_extents(resync_extents_);
@@ -203,7 +243,7 @@ void ImageSender::copy_part() {
   send_part(part, [&](Share share, Gathered& gathered) {
     for (PageNumber page : part) {
       if (!share.has(page)) continue;
-      std::memcpy(image.shadow_page(page), image.live_page(page), kPageBytes);
+      if (sink_ == nullptr) std::memcpy(image.shadow_page(page), image.live_page(page), kPageBytes);
       gathered.whole.push_back(page);
     }
   });
@@ -346,15 +386,23 @@ void ImageSender::be_ready() {
   tell(ImageEvent::kReadyToCut);
 }
 
-void ImageSender::capture_pages() {
+void ImageSender::send_all_changes() {
   auto send_round = [&] {
-    for (round_.taken = 0; !round_.empty(); setup_.interruption_point())
+    for (; !round_.empty(); setup_.interruption_point()) {
       send_changes(round_.take_part(kPagesInMessage));
+    }
   };
+  send_round();
   take_pages(Take::kAll);
   send_round();
   tracker_.take_missed(round_.pages);
+  round_.taken = 0;
   send_round();
+}
+
+void ImageSender::capture_pages() {
+  send_all_changes();
+  if (sink_ != nullptr) sink_->commit();
   if (!proves_) return end_capture();
   pass_ = {pages_in(tracker_.existing())};
   state_ = State::kProving;
@@ -430,10 +478,38 @@ size_t ImageSender::compress_from_bytes() const {
 
 void ImageSender::send_changes(Pages part) {
   ABREAST_CHECK(state_ != State::kProving && state_ != State::kEnding);
+  if (state_ == State::kStarting) return copy_changes(part);
   const Image image = tracker_.image();
   send_part(part, [&](Share share, Gathered& gathered) {
-    append_delta(image, part, gathered.writer, &gathered.whole, share);
+    append_delta(image, part, gathered.writer, &gathered.whole, share,
+                 sink_ != nullptr ? &gathered.changed : nullptr);
   });
+  if (sink_ != nullptr) tell_sink();
+}
+
+// Nobody is sent these. A warm joiner will be found to lack them.
+void ImageSender::copy_changes(Pages part) {
+  const Image image = tracker_.image();
+  setup_.pool.run(part.size(), [&](Share share) {
+    compare_pages(image, part, share, [&](size_t index, LineMask lines) {
+      copy_lines(image.shadow_page(part[index]), image.live_page(part[index]), lines);
+      gathered_[share.worker].changed.emplace_back(part[index], lines);
+    });
+  });
+  log_.advance();
+  for (const Gathered& gathered : gathered_) {
+    for (const auto& [page, lines] : gathered.changed) {
+      if (lines != 0) log_.note(page);
+    }
+  }
+  tell_sink();
+}
+
+void ImageSender::tell_sink() {
+  for (Gathered& gathered : gathered_) {
+    for (const auto& [page, lines] : gathered.changed) sink_->note(page, lines);
+    gathered.changed.clear();
+  }
 }
 
 void ImageSender::send_part(Pages part, const std::function<void(Share, Gathered&)>& gather) {

@@ -5,6 +5,9 @@
 // page that is new throughout goes as a hash, for as long as the backup tends to have such pages
 // already, and is sent whole only if the backup misses it.
 //
+// If the tracker has a sink, that gets every checkpoint, and more of them until the backup's first.
+// The shadow then follows the guest all the time, and a resync is sent from the shadow.
+//
 // Invariant: once the backup has read all that was sent, and has had the pages that it missed, the
 // two shadows are equal. After a capture they also equal the guest as it was at the cut.
 #pragma once
@@ -44,6 +47,9 @@ class ImageSender final : public ImageEndpoint {
   void prepare_cut();
   // After kReadyToCut, with the guest parked. Leads to kCaptured.
   void capture(uint64_t checkpoint);
+  // At any time before the first capture(), with the guest parked: a checkpoint for the sink alone.
+  // Leads to kCaptured.
+  void save();
   void throttle(Throttle throttle) { throttle_ = throttle; }
 
   Wait step(Time now) override;
@@ -66,10 +72,13 @@ class ImageSender final : public ImageEndpoint {
     Buffer delta;
     PageList whole;  // up to date in the shadow, and still to be hashed or sent
     Buffer hashes;
+    ChangedLines changed;             // for the sink
     bool in_parallel_stream = false;  // the delta has gone there
   };
 
   Wait work(Time now);
+  void start_following();
+  void save_pages();
   // What each state does, once the link has room and no round is under way or due.
   Wait advance(Time now);
   Wait start(Time now);
@@ -86,6 +95,7 @@ class ImageSender final : public ImageEndpoint {
   void start_shrinking(Time now);
   void be_ready();
   void capture_pages();
+  void send_all_changes();
   void prove_part();
   void end_capture();
   void end_checkpoint();
@@ -102,6 +112,8 @@ class ImageSender final : public ImageEndpoint {
   bool sends_deferred() const { return cut_is_near() && !is_neighbour(); }
   size_t compress_from_bytes() const;
   void send_changes(Pages part);
+  void copy_changes(Pages part);
+  void tell_sink();
   void send_part(Pages part, const std::function<void(Share, Gathered&)>& gather);
   void send_gathered(Kind kind, Buffer Gathered::*bytes, uint64_t number);
 
@@ -119,6 +131,7 @@ class ImageSender final : public ImageEndpoint {
   ShadowLog& log_ = tracker_.shadow_log();
   State state_ = State::kStarting;
   bool cut_wanted_ = false;
+  bool save_wanted_ = false;
   bool backup_is_behind_ = false;  // it has yet to answer kCaughtUp
   Time complain_at_{};
   Time insist_at_{};

@@ -11,8 +11,8 @@ constexpr size_t kPagesAhead = 6;
 constexpr size_t kLinesAsSlowAsPage = 24;
 constexpr size_t kDeltaBytesAsSlowAsPage = 128;
 
-Restorer::Restorer(const Image& image, WorkerPool& pool, ShadowLog* log)
-    : image_(image), pool_(pool), log_(log) {}
+Restorer::Restorer(const Image& image, WorkerPool& pool, ShadowLog* log, Sink* sink)
+    : image_(image), pool_(pool), log_(log), sink_(sink) {}
 
 // In each of these the pool touches only the pages, and the lists are brought up to date
 // afterwards.
@@ -89,6 +89,7 @@ std::optional<PageList> Restorer::judge_hashes(Bytes hashes, const PageHashKey& 
     parsed.push_back(*hashed);
   }
   std::vector<std::optional<LineMask>> differing(parsed.size());
+  std::vector<uint8_t> was_written(parsed.size());
   pool_.run(parsed.size(), [&](Share share) {
     PageHasher hash_of(key);
     for (size_t index = 0; index < parsed.size(); ++index) {
@@ -102,13 +103,14 @@ std::optional<PageList> Restorer::judge_hashes(Bytes hashes, const PageHashKey& 
       }
       // The guest may be running, so it is the copy that must match. A wrong one gets replaced.
       std::memcpy(shadow, live, kPageBytes);
+      was_written[index] = 1;
       if (hash_of(shadow) == hash) differing[index] = 0;
     }
   });
   PageList misses;
   for (size_t index = 0; index < parsed.size(); ++index) {
     set_stale(parsed[index].page, differing[index].value_or(0));
-    note_change(parsed[index].page, kAllLines);
+    note_change(parsed[index].page, kAllLines, was_written[index] != 0);
     if (!differing[index]) misses.push_back(parsed[index].page);
   }
   return misses;
@@ -152,7 +154,8 @@ PageList Restorer::stale_pages() const {
   return pages;
 }
 
-void Restorer::note_change(PageNumber page, LineMask lines) {
+void Restorer::note_change(PageNumber page, LineMask lines, bool was_written) {
+  if (sink_ != nullptr && was_written) sink_->note(page, lines);
   if (log_ != nullptr) log_->note(page, lines);
   if (changed_ != nullptr) changed_->push_back(page);
 }

@@ -12,15 +12,16 @@
 
 #include "protocol/checkpoint/delta.h"
 #include "protocol/checkpoint/shadow_log.h"
+#include "protocol/checkpoint/sink.h"
 
 namespace abreast::checkpoint {
 
 class Restorer {
  public:
   // Until review() says otherwise, guest and shadow are taken to be equal.
-  // It notes each change to the shadow in `log`, if there is one.
+  // It notes each change to the shadow in `log` and in `sink`, if it has them.
   explicit Restorer(const Image& image, WorkerPool& pool = WorkerPool::alone(),
-                    ShadowLog* log = nullptr);
+                    ShadowLog* log = nullptr, Sink* sink = nullptr);
 
   // Each part is a run of deltas. Returns false, and changes nothing, if one is malformed.
   [[nodiscard]] bool apply(const std::vector<Bytes>& parts);
@@ -50,7 +51,8 @@ class Restorer {
   bool read(const std::vector<Bytes>& parts);
   // Gives those of its lines that now differ, or of the whole page if it replaces it.
   LineMask apply_change(const PageChange& change) const;
-  void note_change(PageNumber page, LineMask lines);
+  // A page whose hash has come is logged whole, though it may have stayed as it was.
+  void note_change(PageNumber page, LineMask lines, bool was_written = true);
   void prefetch(PageNumber page, LineMask lines) const;
   // Those of `kept` that were stale stay so too.
   void set_stale(PageNumber page, LineMask lines, LineMask kept = 0);
@@ -58,6 +60,7 @@ class Restorer {
   Image image_;
   WorkerPool& pool_;
   ShadowLog* log_;
+  Sink* sink_;
   PageList* changed_ = nullptr;
   // Only the pages that have any. A table of all pages takes milliseconds to make and to free, for
   // which a switchover's clients would wait.

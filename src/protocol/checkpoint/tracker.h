@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "protocol/checkpoint/shadow_log.h"
+#include "protocol/checkpoint/sink.h"
 
 namespace abreast::checkpoint {
 
@@ -65,6 +66,9 @@ class Tracker {
 
   // What one sender or receiver leaves to the next, for as long as the guest lasts.
   ShadowLog& shadow_log() { return shadow_log_; }
+  // If there is one, it is told of each change to the shadow. It must be set before the first.
+  Sink* sink() const { return sink_; }
+  void set_sink(Sink* sink) { sink_ = sink; }
   // Set while this is a spare that has been fed. Its guest has never run, equals its shadow, and is
   // still tracked.
   std::optional<ShadowVersion>& warm_copy() { return warm_copy_; }
@@ -75,6 +79,7 @@ class Tracker {
  private:
   std::optional<PageList> leftovers_;
   ShadowLog shadow_log_;
+  Sink* sink_ = nullptr;
   std::optional<ShadowVersion> warm_copy_;
 };
 

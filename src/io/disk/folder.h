@@ -1,0 +1,42 @@
+// A store's folder on a real disk.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "base/descriptor.h"
+#include "protocol/store/disk.h"
+
+namespace abreast::disk {
+
+class Folder final : public store::Disk {
+ public:
+  // Makes the folder if need be, and locks it. Throws Error if it can't, or another process has.
+  explicit Folder(const std::filesystem::path& path);
+
+  std::vector<std::string> list() override;
+  void create(const std::string& name, Bytes contents) override;
+  void append(const std::string& name, Bytes bytes) override;
+  void sync(const std::string& name) override;
+  void remove(const std::string& name) override;
+  uint64_t size(const std::string& name) override;
+  bool read(const std::string& name, uint64_t offset, MutableBytes bytes) override;
+
+ private:
+  using File = std::shared_ptr<const Descriptor>;
+
+  File open(const std::string& name);
+  void close(const std::string& name);
+  std::string path_of(const std::string& name) const { return path_ / name; }
+
+  const std::filesystem::path path_;
+  Descriptor folder_;
+  std::mutex mutex_;
+  std::map<std::string, File> files_;
+  std::jthread freeing_;
+};
+
+}  // namespace abreast::disk

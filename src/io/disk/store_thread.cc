@@ -1,0 +1,32 @@
+#include "io/disk/store_thread.h"
+
+#include <pthread.h>
+
+#include "base/poll.h"
+
+namespace abreast::disk {
+
+StoreThread::StoreThread(const std::filesystem::path& folder, const store::Key& key,
+                         const Doorbell& doorbell)
+    : doorbell_(doorbell),
+      folder_(folder),
+      store_(folder_, key, {}, [this] { wakeup_.ring(); }),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+StoreThread::~StoreThread() {
+  thread_.request_stop();
+  wakeup_.ring();
+}
+
+void StoreThread::run(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "store");
+  std::array<pollfd, 1> watched{{{wakeup_.fd(), POLLIN}}};
+  for (uint64_t changes = 0; !stop.stop_requested();) {
+    const Time now = Clock::now();
+    const Time next = store_.step(now);
+    if (std::exchange(changes, store_.changes()) != changes) doorbell_.ring();
+    if (next > now && poll_until(watched, next)) wakeup_.clear();
+  }
+}
+
+}  // namespace abreast::disk

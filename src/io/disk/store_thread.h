@@ -1,0 +1,28 @@
+// A store in a real folder, with the thread that waits for its disk.
+#pragma once
+
+#include "base/doorbell.h"
+#include "io/disk/folder.h"
+#include "protocol/store/store.h"
+
+namespace abreast::disk {
+
+class StoreThread {
+ public:
+  // `doorbell` is rung when the store's status changes, and must outlive it. Throws as Folder does.
+  StoreThread(const std::filesystem::path& folder, const store::Key& key, const Doorbell& doorbell);
+  ~StoreThread();
+
+  store::Store& store() { return store_; }
+
+ private:
+  void run(const std::stop_token& stop);
+
+  const Doorbell& doorbell_;
+  Doorbell wakeup_;
+  Folder folder_;
+  store::Store store_;
+  std::jthread thread_;
+};
+
+}  // namespace abreast::disk

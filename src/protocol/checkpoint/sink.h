@@ -1,0 +1,28 @@
+// Takes checkpoints from a shadow, as a machine's disk does.
+//
+// Whoever writes the shadow says so here: a primary's sender, and a backup's or a spare's receiver.
+// All calls come from the thread that drives that, and only during them is the shadow read.
+#pragma once
+
+#include "base/time.h"
+#include "protocol/checkpoint/extent.h"
+
+namespace abreast::checkpoint {
+
+class Sink {
+ public:
+  virtual ~Sink() = default;
+
+  // The shadow has become zeros outside `extents`. A new sink takes it to hold anything inside.
+  virtual void keep_only(const Extents& extents) = 0;
+  // Those lines of the shadow have changed.
+  virtual void note(PageNumber page, LineMask lines) = 0;
+  // The shadow is a checkpoint. It must stay as it is for as long as holds_shadow(), or else the
+  // sink gives that checkpoint up.
+  virtual void commit() = 0;
+  virtual bool holds_shadow() const = 0;
+  // Does a little of whatever is left. Says when to call again at the latest.
+  virtual Time step(Time now) = 0;
+};
+
+}  // namespace abreast::checkpoint

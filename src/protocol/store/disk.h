@@ -1,0 +1,31 @@
+// The folder in which a store lives. src/io/disk has the real one, and MemoryDisk pretends.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace abreast::store {
+
+// Any call may block, and throws Error if it fails. A loss of power may keep any of the sectors
+// that have been appended to a file since its last sync(), and may bring back a file that was
+// removed. read() and size() may be called from several threads, and the rest from one.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  virtual std::vector<std::string> list() = 0;
+  // The file either doesn't exist or has `contents`, whenever the power fails. On return it has.
+  virtual void create(const std::string& name, Bytes contents) = 0;
+  virtual void append(const std::string& name, Bytes bytes) = 0;
+  virtual void sync(const std::string& name) = 0;
+  // The room may come free only a little later.
+  virtual void remove(const std::string& name) = 0;
+
+  virtual uint64_t size(const std::string& name) = 0;
+  // Says whether the file has that many bytes there.
+  virtual bool read(const std::string& name, uint64_t offset, MutableBytes bytes) = 0;
+};
+
+}  // namespace abreast::store

@@ -1,0 +1,59 @@
+// What the frames of a store's log hold. docs/store-format.md has the layout.
+#pragma once
+
+#include "protocol/checkpoint/extent.h"
+#include "protocol/store/state.h"
+
+namespace abreast::store {
+
+// A number is never given another meaning.
+enum class Tag : uint32_t {
+  kLines = 1,        // some lines of one page
+  kPage = 2,         // the same, and its other lines are zeros
+  kKeepOnly = 3,     // extents, outside which the image is zeros
+  kDescription = 4,  // text
+  kClearTable = 5,
+  kRows = 6,
+  kCommit = 7,  // a Commit, which ends its frame
+  // A reader passes over those from here on that it doesn't know, and refuses any other.
+  kFirstOptional = 0x8000,
+};
+
+// All that comes before it, from the start of that segment on, makes a checkpoint.
+struct Commit {
+  Mark mark;
+  uint64_t first_segment = 0;
+};
+
+struct Entry {
+  Tag tag;
+  Bytes value;  // a later version may add to the end of a Commit
+};
+
+struct PageLines {
+  checkpoint::PageNumber page = 0;
+  checkpoint::LineMask lines = 0;
+  Bytes bytes;  // of those lines, in order
+};
+
+void append_entry(Buffer& body, Tag tag, Bytes value);
+// `tag` is kLines or kPage, and `bytes` is the whole page.
+void append_lines(Buffer& body, Tag tag, checkpoint::PageNumber page, checkpoint::LineMask lines,
+                  const uint8_t* bytes);
+void append_description(Buffer& body, const std::string& description);
+void append_table(Buffer& body, const Table& table);
+void apply_row(const Row& row, Table& table);
+
+// These throw Unusable at what they don't understand.
+Entry take_entry(Reader& body);
+PageLines lines_in(const Entry& entry);
+Commit commit_in(const Entry& entry);
+
+template <Plain T>
+std::vector<T> all_in(const Entry& entry) {
+  std::vector<T> all;
+  for (Reader reader(entry.value); auto each = reader.take<T>();) all.push_back(*each);
+  return all;
+}
+
+}  // namespace abreast::store

@@ -1,0 +1,210 @@
+#include "protocol/store/journal.h"
+
+#include "protocol/store/entries.h"
+
+namespace abreast::store {
+namespace {
+
+using checkpoint::Extents;
+using checkpoint::kPageBytes;
+using checkpoint::LineMask;
+
+// A spare has no checkpoints to wait for.
+constexpr Duration kWriteChangesEvery = 100ms;
+constexpr Duration kLookForRoomEvery = 500us;
+constexpr Duration kLookForLogEvery = 50ms;
+// What no client waits for keeps the queue this short, in frames.
+constexpr size_t kBackgroundFrames = 8;
+constexpr size_t kMaxPagesInStep = 256;
+// So the log grows by at most half an image while a base is written.
+constexpr uint64_t kBaseBytesForEachOther = 2;
+constexpr std::array<uint8_t, kPageBytes> kZeros{};
+
+}  // namespace
+
+void Journal::resume(const Extents& extents, uint64_t log_bytes, Table table) {
+  set_pages(extents);
+  log_ = store_.open_log();
+  has_base_ = true;
+  log_bytes_ = log_bytes;
+  store_.post({.kind = Kind::kResumeLog, .log = log_, .table = std::move(table)});
+}
+
+void Journal::keep_only(const Extents& extents) {
+  is_committing_ = false;
+  set_pages(extents);
+  if (log_ == 0) return;
+  append_entry(entries_, Tag::kKeepOnly, bytes_of_all(extents));
+  post(Kind::kAppend);
+}
+
+void Journal::set_pages(const Extents& extents) {
+  knows_shadow_ = true;
+  pages_.clear();
+  page_count_ = 0;
+  for (const auto [first, end] : extents) {
+    for (PageNumber page = first; page < end; ++page) add_page(page);
+  }
+}
+
+void Journal::add_page(PageNumber page) {
+  auto bit = pages_[page / kPagesInBlock][page % kPagesInBlock];
+  page_count_ += bit ? 0 : 1;
+  bit = true;
+}
+
+std::optional<checkpoint::PageNumber> Journal::next_page(PageNumber from) const {
+  for (auto each = pages_.lower_bound(from / kPagesInBlock); each != pages_.end(); ++each) {
+    const PageNumber first = each->first * kPagesInBlock;
+    for (PageNumber index = std::max(from, first) - first; index < kPagesInBlock; ++index) {
+      if (each->second[index]) return first + index;
+    }
+  }
+  return std::nullopt;
+}
+
+void Journal::note(PageNumber page, LineMask lines) {
+  is_committing_ = false;
+  if (lines == 0) return;
+  add_page(page);
+  if (log_ == 0) return;
+  LineMask& unwritten = unwritten_[page];
+  if (unwritten == 0) unwritten_order_.push_back(page);
+  unwritten_bytes_ += std::popcount(lines & ~unwritten) * kLineBytes;
+  unwritten |= lines;
+}
+
+void Journal::commit() {
+  store_.post_manifests();
+  is_committing_ = true;
+  follow_store();
+  try_to_commit();
+}
+
+Time Journal::step(Time now) {
+  const bool has_log = follow_store();
+  if (is_committing_) try_to_commit();
+  if (!has_log) return now + kLookForLogEvery;
+  if (!base_at_ && log_bytes_ > page_count_ * kPageBytes * 3 / 2 + tuning_.slack_bytes)
+    begin_base(Kind::kBeginBase);
+  if (base_is_behind() && has_room()) {
+    write_base();
+    return now;
+  }
+  if (store_.queued_bytes() >= kBackgroundFrames * tuning_.frame_bytes || !has_room())
+    return now + kLookForRoomEvery;
+  if (unwritten_.empty()) written_at_ = now;
+  if (unwritten_bytes_ >= tuning_.frame_bytes || now >= written_at_ + kWriteChangesEvery) {
+    write_changes();
+    post(Kind::kAppend);
+    return now;
+  }
+  // Until there is a first base no checkpoint can be saved, so that one is not paced.
+  if (base_at_ && now >= base_due_at_) {
+    const uint64_t bytes = write_base();
+    base_due_at_ = now + Duration(has_base_ ? 1s : 0s) * bytes / tuning_.base_bytes_per_second;
+  }
+  return std::min(base_at_ ? base_due_at_ : Time::max(),
+                  unwritten_.empty() ? Time::max() : written_at_ + kWriteChangesEvery);
+}
+
+// Says whether there is a log to write to. After a failure there is another, which needs a base.
+bool Journal::follow_store() {
+  const uint64_t log = knows_shadow_ ? store_.open_log() : 0;
+  if (std::exchange(log_, log) == log) return log != 0;
+  unwritten_ = {};
+  unwritten_order_ = {};
+  unwritten_bytes_ = 0;
+  has_base_ = false;
+  base_at_.reset();
+  if (log != 0) begin_base(Kind::kBeginLog);
+  return log != 0;
+}
+
+void Journal::try_to_commit() {
+  const bool is_behind =
+      !has_base_ || store_.queued_bytes() + unwritten_bytes_ > tuning_.max_queued_bytes;
+  if (log_ == 0 || (is_behind && !store_.insists())) {
+    is_committing_ = false;
+    return;
+  }
+  while (has_base_ && has_room()) {
+    if (base_is_behind()) {
+      write_base();
+      continue;
+    }
+    write_changes();
+    is_committing_ = !unwritten_.empty();
+    post(is_committing_ ? Kind::kAppend : Kind::kCommit);
+    if (!is_committing_) return;
+  }
+}
+
+void Journal::write_changes() {
+  for (; !unwritten_order_.empty() && entries_.size() < tuning_.frame_bytes;
+       unwritten_order_.pop_front()) {
+    const PageNumber page = unwritten_order_.front();
+    const auto found = unwritten_.find(page);
+    const LineMask lines = found->second;
+    unwritten_.erase(found);
+    unwritten_bytes_ -= std::popcount(lines) * kLineBytes;
+    const uint8_t* bytes = &shadow_[page * kPageBytes];
+    if (lines == checkpoint::kAllLines) {
+      append_lines(entries_, Tag::kPage, page, checkpoint::differing_lines(bytes, kZeros.data()),
+                   bytes);
+    } else {
+      append_lines(entries_, Tag::kLines, page, lines, bytes);
+    }
+  }
+}
+
+void Journal::begin_base(Kind kind) {
+  post(kind);
+  base_at_ = 0;
+  log_bytes_ = base_bytes_ = base_read_bytes_ = 0;
+}
+
+bool Journal::base_is_behind() const {
+  return base_at_ && base_read_bytes_ < kBaseBytesForEachOther * (log_bytes_ - base_bytes_);
+}
+
+// Says how much of the shadow it has read.
+uint64_t Journal::write_base() {
+  std::optional<PageNumber> page = next_page(base_at_.value_or(0));
+  uint64_t read_bytes = 0;
+  for (; page && entries_.size() < tuning_.frame_bytes && read_bytes < kMaxPagesInStep * kPageBytes;
+       page = next_page(*page + 1)) {
+    write_page(*page);
+    read_bytes += kPageBytes;
+  }
+  const uint64_t before = log_bytes_;
+  if (!entries_.empty()) post(Kind::kAppend);
+  base_bytes_ += log_bytes_ - before;
+  base_read_bytes_ += read_bytes;
+  base_at_ = page;
+  if (!page) {
+    post(Kind::kEndBase);
+    has_base_ = true;
+  }
+  return read_bytes;
+}
+
+// A page of zeros needs no entry. If the log has given it other bytes since the base began, the
+// lines that cleared it have been noted.
+void Journal::write_page(PageNumber page) {
+  const uint8_t* bytes = &shadow_[page * kPageBytes];
+  if (const LineMask lines = checkpoint::differing_lines(bytes, kZeros.data()))
+    return append_lines(entries_, Tag::kPage, page, lines, bytes);
+  const auto block = pages_.find(page / kPagesInBlock);
+  block->second.reset(page % kPagesInBlock);
+  --page_count_;
+  if (block->second.none()) pages_.erase(block);
+}
+
+void Journal::post(Kind kind) {
+  if (kind == Kind::kAppend || kind == Kind::kCommit)
+    log_bytes_ += (entries_.size() / kBlockBytes + 1) * kBlockBytes;
+  store_.post({.kind = kind, .log = log_, .entries = std::exchange(entries_, {})});
+}
+
+}  // namespace abreast::store

@@ -1,0 +1,73 @@
+// Turns the changes of a shadow into a store's log. It runs on the thread that writes the shadow,
+// so it reads only what stands still, and it leaves all waiting to the store's own thread.
+//
+// Invariant: the log, from the start of its last whole base, gives the shadow in every line that is
+// not listed here as unwritten. A line's entry holds its bytes, and no difference. So a base can be
+// read page by page from a shadow that goes on changing, and a spare's torn copy needs only what a
+// join changes in it to become a checkpoint.
+#pragma once
+
+#include <bitset>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "protocol/checkpoint/sink.h"
+#include "protocol/store/store.h"
+
+namespace abreast::store {
+
+class Journal final : public checkpoint::Sink {
+ public:
+  // Both must outlive it. It writes nothing before keep_only() or resume().
+  Journal(Store& store, Bytes shadow) : store_(store), shadow_(shadow) {}
+
+  // The shadow is the checkpoint that the store found, which took `log_bytes` and had `table`.
+  void resume(const checkpoint::Extents& extents, uint64_t log_bytes, Table table);
+
+  void keep_only(const checkpoint::Extents& extents) override;
+  void note(checkpoint::PageNumber page, checkpoint::LineMask lines) override;
+  void commit() override;
+  bool holds_shadow() const override { return is_committing_; }
+  Time step(Time now) override;
+
+ private:
+  using PageNumber = checkpoint::PageNumber;
+  using Kind = Store::Job::Kind;
+  static constexpr PageNumber kPagesInBlock = 512;
+
+  void set_pages(const checkpoint::Extents& extents);
+  void add_page(PageNumber page);
+  std::optional<PageNumber> next_page(PageNumber from) const;
+  bool follow_store();
+  void try_to_commit();
+  bool has_room() const { return store_.queued_bytes() < tuning_.max_queued_bytes; }
+  void write_changes();
+  void begin_base(Kind kind);
+  bool base_is_behind() const;
+  uint64_t write_base();
+  void write_page(PageNumber page);
+  void post(Kind kind);
+
+  Store& store_;
+  const Tuning& tuning_ = store_.tuning();
+  const Bytes shadow_;
+  bool knows_shadow_ = false;
+  std::map<PageNumber, std::bitset<kPagesInBlock>> pages_;  // that may not be zeros, in blocks
+  uint64_t page_count_ = 0;
+
+  uint64_t log_ = 0;  // see Store::open_log()
+  boost::unordered_flat_map<PageNumber, checkpoint::LineMask> unwritten_;
+  std::deque<PageNumber> unwritten_order_;
+  uint64_t unwritten_bytes_ = 0;
+  Time written_at_{};
+  Buffer entries_;
+  bool is_committing_ = false;
+
+  bool has_base_ = false;
+  std::optional<PageNumber> base_at_;  // while one is being written
+  uint64_t log_bytes_ = 0;             // since the last one began
+  uint64_t base_bytes_ = 0;            // of those
+  uint64_t base_read_bytes_ = 0;
+  Time base_due_at_{};
+};
+
+}  // namespace abreast::store

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+
+namespace abreast::store {
+
+// Where a checkpoint stands in its service's history: the record under which it was taken, and the
+// last batch of input that it includes. One disk's checkpoints only ever rise.
+struct Position {
+  uint64_t restoration = 0;
+  uint64_t epoch = 0;
+  uint64_t batch = 0;
+
+  auto operator<=>(const Position&) const = default;
+};
+
+}  // namespace abreast::store

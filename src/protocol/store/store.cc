@@ -1,0 +1,212 @@
+#include "protocol/store/store.h"
+
+#include <openssl/crypto.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace abreast::store {
+
+using Kind = Store::Job::Kind;
+
+constexpr int kMostDoublings = 5;
+
+Store::Store(Disk& disk, const Key& key, Tuning tuning, std::function<void()> on_work)
+    : disk_(disk), key_(key), tuning_(tuning), on_work_(std::move(on_work)) {}
+
+Store::~Store() { OPENSSL_cleanse(key_.data(), key_.size()); }
+
+void Store::open(uint64_t lineage, std::vector<uint64_t> ended) {
+  {
+    const std::lock_guard lock(mutex_);
+    open_log_ = 0;
+    lineage_ = lineage;
+    ++opens_queued_;
+    manifests_.clear();
+    status_.found.reset();
+    ++changes_;
+  }
+  post({.kind = Kind::kOpen, .lineage = lineage, .ended = std::move(ended)});
+}
+
+void Store::describe(Manifest manifest) {
+  const std::lock_guard lock(mutex_);
+  manifests_.push_back(std::move(manifest));
+}
+
+Status Store::status() const {
+  const std::lock_guard lock(mutex_);
+  return status_;
+}
+
+Table Store::take_loaded_table() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(loaded_table_, {});
+}
+
+void Store::keep_loaded_table(Table table) {
+  const std::lock_guard lock(mutex_);
+  loaded_table_ = std::move(table);
+}
+
+void Store::post(Job job) {
+  {
+    const std::lock_guard lock(mutex_);
+    queued_bytes_ += job.entries.size();
+    jobs_.push_back(std::move(job));
+  }
+  on_work_();
+}
+
+void Store::post_manifests() {
+  {
+    const std::lock_guard lock(mutex_);
+    for (Manifest& manifest : std::exchange(manifests_, {}))
+      jobs_.push_back({.kind = Kind::kDescribe, .manifest = std::move(manifest)});
+  }
+  on_work_();
+}
+
+std::vector<Place> Store::chain() const {
+  const std::lock_guard lock(mutex_);
+  return chain_;
+}
+
+SegmentReader Store::read_segment(uint64_t number) const {
+  std::unique_lock lock(mutex_);
+  const SegmentName name{lineage_, number};
+  lock.unlock();
+  return {disk_, key_, name};
+}
+
+void Store::condemn(const Unusable& error) {
+  const std::lock_guard lock(mutex_);
+  status_.found = {error.condition, error.what()};
+  if (!chain_.empty()) condemned_ = {chain_.back(), *status_.found};
+  ++changes_;
+}
+
+Time Store::step(Time now) {
+  try {
+    if (now >= retry_at_) {
+      retry_at_ = Time::max();
+      last_open_ ? open_now(*last_open_) : publish([&](Status&) {
+        if (opens_queued_ == 0) open_log_ = ++last_log_;
+      });
+    }
+    if (writer_ && ((writer_->has_unsynced_commit() && jobs_before_sync_ == 0) ||
+                    writer_->unsynced_bytes() >= tuning_.max_unsynced_bytes)) {
+      sync();
+      return now;
+    }
+    std::optional<Job> job = take_job();
+    if (!job) return retry_at_;
+    run(*job);
+  } catch (const Error& error) {
+    fail(error, now);
+  }
+  return now;
+}
+
+// The checkpoints that have queued behind one sync share the next.
+std::optional<Store::Job> Store::take_job() {
+  const std::lock_guard lock(mutex_);
+  if (jobs_.empty()) return std::nullopt;
+  Job job = std::move(jobs_.front());
+  jobs_.pop_front();
+  queued_bytes_ -= job.entries.size();
+  if (jobs_before_sync_ > 0) {
+    --jobs_before_sync_;
+  } else if (job.kind == Kind::kCommit) {
+    const auto last = std::ranges::find(jobs_.rbegin(), jobs_.rend(), Kind::kCommit, &Job::kind);
+    jobs_before_sync_ = jobs_.rend() - last;
+  }
+  if (job.kind == Kind::kOpen) --opens_queued_;
+  return job;
+}
+
+void Store::run(Job& job) {
+  if (job.kind == Kind::kOpen) return open_now(last_open_.emplace(std::move(job)));
+  if (!writer_) return;
+  if (job.kind == Kind::kDescribe) {
+    described_ = {job.manifest.ticket, job.manifest.mark};
+    return writer_->describe(job.manifest);
+  }
+  const bool begins = job.kind == Kind::kBeginLog || job.kind == Kind::kResumeLog;
+  if (job.log != last_log_ || (begins ? retry_at_ != Time::max() : !writer_->is_open())) return;
+  if (job.kind != Kind::kAppend && job.kind != Kind::kCommit) sync();
+  switch (job.kind) {
+    case Kind::kBeginLog:
+    case Kind::kBeginBase:
+      return writer_->begin_base(job.kind == Kind::kBeginBase);
+    case Kind::kResumeLog:
+      return writer_->resume(std::move(job.table));
+    case Kind::kEndBase:
+      writer_->end_base();
+      return publish([](Status& status) { ++status.bases; });
+    case Kind::kCommit:
+      committed_ = described_;
+      return writer_->commit(job.entries, committed_.mark);
+    default:
+      return writer_->append(job.entries);
+  }
+}
+
+void Store::open_now(const Job& job) {
+  writer_.reset();
+  retry_at_ = Time::max();
+  for (const std::string& file : disk_.list()) {
+    const std::optional<SegmentName> name = SegmentName::parse(file);
+    if (name && name->lineage != job.lineage && std::ranges::count(job.ended, name->lineage) > 0)
+      disk_.remove(file);
+  }
+  const Survey found = survey(disk_, key_, job.lineage);
+  const Condition condition = found.found.condition;
+  if (condition != Condition::kWrongKey && condition != Condition::kTooNew)
+    writer_.emplace(disk_, key_, job.lineage, found, tuning_.segment_bytes);
+  last_open_.reset();
+  publish([&](Status& status) {
+    if (opens_queued_ > 0) return;
+    const bool is_condemned = condemned_ && condemned_->first == found.commit;
+    status.found = is_condemned ? condemned_->second : found.found;
+    chain_ = found.chain;
+    ++last_log_;
+    if (writer_) open_log_ = last_log_;
+  });
+}
+
+void Store::sync() {
+  const bool commits = writer_.value().has_unsynced_commit();
+  writer_.value().sync();
+  if (commits) failures_ = 0;
+  publish([&](Status& status) {
+    if (!commits) return;
+    status.saved_ticket = committed_.ticket;
+    status.saved = committed_.mark.position;
+    status.trouble.clear();
+  });
+}
+
+void Store::fail(const Error& error, Time now) {
+  retry_at_ = now + tuning_.retry_after * (1 << std::min(failures_++, kMostDoublings));
+  try {
+    if (writer_) writer_->abandon();
+  } catch (const Error&) {  // What it could not remove, it tries to again with the next base.
+  }
+  publish([&](Status& status) {
+    open_log_ = 0;
+    status.trouble = error.what();
+  });
+}
+
+void Store::publish(const std::function<void(Status&)>& change) {
+  const std::lock_guard lock(mutex_);
+  change(status_);
+  if (writer_) {
+    status_.written_bytes += writer_->take_written_bytes();
+    status_.stored_bytes = writer_->stored_bytes();
+  }
+  ++changes_;
+}
+
+}  // namespace abreast::store

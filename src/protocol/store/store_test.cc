@@ -1,0 +1,374 @@
+// Real senders, receivers, journals and loaders, on disks that lose all that real ones may.
+#include "protocol/store/store.h"
+
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <fstream>
+#include <random>
+
+#include "protocol/checkpoint/no_link.h"
+#include "protocol/checkpoint/test_pair.h"
+#include "protocol/store/loader.h"
+#include "protocol/store/memory_disk.h"
+
+namespace abreast::store {
+namespace {
+
+using checkpoint::ImageEvent;
+using checkpoint::ImageSender;
+using checkpoint::kPageBytes;
+using checkpoint::WorkerPool;
+
+constexpr size_t kPages = 24;
+constexpr size_t kImageBytes = kPages * kPageBytes;
+constexpr uint64_t kLineage = 0xabc;
+constexpr Key kKey{1, 2, 3};
+constexpr Tuning kSmall{.segment_bytes = 64 << 10,
+                        .frame_bytes = 8 << 10,
+                        .max_queued_bytes = 32 << 10,
+                        .max_unsynced_bytes = 32 << 10,
+                        .slack_bytes = 32 << 10,
+                        .base_bytes_per_second = 4 << 20,
+                        .retry_after = 1ms};
+
+struct State {
+  Buffer image;
+  Table table;
+
+  bool operator==(const State&) const = default;
+};
+
+// One life of a machine's process.
+struct Machine {
+  explicit Machine(MemoryDisk& disk, const Key& key = kKey, uint64_t lineage = kLineage)
+      : store(disk, key, kSmall) {
+    guest.set_sink(&journal);
+    store.open(lineage);
+    store.insist(true);
+    drain();
+  }
+
+  Found found() const { return store.status().found.value_or(Found{}); }
+  void drain() {
+    while (store.step(now) <= now) {
+    }
+  }
+  // Does one thing.
+  void step() {
+    now += 100us;
+    if (sender) sender->step(now);
+    store.step(now);
+  }
+  void serve_alone() { serve(no_link); }
+  void serve(checkpoint::ImageLink& link) {
+    if (sender) sender->hand_over();
+    sender.emplace(ImageSender::Setup{guest, link, WorkerPool::alone(), 1},
+                   checkpoint::PageHashKey{1}, 7, false);
+  }
+  void write(std::mt19937_64& random) {
+    const size_t at = random() % kImageBytes;
+    Buffer bytes(std::min<size_t>(random() % 8 == 0 ? 9000 : 40, kImageBytes - at));
+    if (random() % 4 != 0) std::ranges::generate(bytes, [&] { return random(); });
+    guest.write(at, bytes);
+    rows.push_back({random() % 20, random() % 3, random()});
+    apply_row(rows.back(), table);
+  }
+  Manifest manifest(uint64_t batch) {
+    return {.ticket = batch,
+            .mark = {{0, 1, batch}, static_cast<int64_t>(batch * 10), 5},
+            .description = "as of " + std::to_string(batch),
+            .rows = std::exchange(rows, {})};
+  }
+  // Returns once the guest may run again.
+  State capture(uint64_t batch) {
+    store.describe(manifest(batch));
+    sender.value().save();
+    for (;;) {
+      step();
+      const auto news = sender.value().take_news();
+      if (news && news->event == ImageEvent::kCaptured) return {guest.live, table};
+    }
+  }
+  State save(uint64_t batch) {
+    State state = capture(batch);
+    while (store.status().saved_ticket != batch) step();
+    return state;
+  }
+  std::optional<State> load() {
+    guest.write(5000, Buffer(9000, 0xee));  // a new guest has pages of its own
+    Loader loader({guest, no_link, WorkerPool::alone(), 1}, store, journal);
+    while (loader.step(now).until <= now) {
+    }
+    loader.hand_over();
+    if (loader.take_news().value().failure) return std::nullopt;
+    table = store.take_loaded_table();
+    return State{guest.live, table};
+  }
+
+  Store store;
+  checkpoint::TestImage guest{kPages};
+  Journal journal{store, guest.image().shadow};
+  checkpoint::NoLink no_link;
+  std::optional<ImageSender> sender;
+  Table table;
+  std::vector<Row> rows;
+  Time now{1h};
+};
+
+class StoreTest : public testing::Test {
+ protected:
+  // Leaves checkpoint `last` on the disk.
+  State fill(uint64_t last, uint64_t lineage = kLineage) {
+    Machine machine(disk_, kKey, lineage);
+    machine.serve_alone();
+    State state;
+    for (uint64_t batch = 1; batch <= last; ++batch) {
+      for (int count = 0; count < 6; ++count) machine.write(random_);
+      state = machine.save(batch);
+    }
+    return state;
+  }
+  void lose_power() {
+    disk_.lose_power([&](uint64_t bound) { return random_() % bound; });
+  }
+  // What a restart would serve, with its batch.
+  std::optional<std::pair<uint64_t, State>> recover(MemoryDisk disk) {
+    Machine machine(disk);
+    const Found found = machine.found();
+    const auto state = found.condition == Condition::kWhole ? machine.load() : std::nullopt;
+    if (!state) return std::nullopt;
+    return std::pair(found.mark.position.batch, *state);
+  }
+
+  MemoryDisk disk_;
+  std::mt19937_64 random_{1};
+};
+
+TEST_F(StoreTest, NoSyncedCheckpointIsLostOrTornWheneverThePowerFails) {
+  std::map<uint64_t, State> states;
+  uint64_t batch = 0;
+  uint64_t saved = 0;
+  uint64_t bases = 0;
+  for (int life = 0; life < 600; ++life) {
+    Machine machine(disk_);
+    const Found found = machine.found();
+    if (saved > 0 || found.condition != Condition::kEmpty) {
+      ASSERT_EQ(found.condition, Condition::kWhole) << found.detail;
+      ASSERT_GE(found.mark.position.batch, saved);
+      ASSERT_EQ(found.description, "as of " + std::to_string(found.mark.position.batch));
+      // A machine that joins its service again leaves its own checkpoint unread.
+      if (life % 4 != 0) {
+        ASSERT_TRUE(machine.load() == states.at(found.mark.position.batch));
+      }
+    }
+    machine.serve_alone();
+    for (uint64_t turns = random_() % 400; turns > 0; --turns) {
+      const uint64_t choice = random_() % 100;
+      if (choice < 30) {
+        machine.write(random_);
+      } else if (choice < 38) {
+        ++batch;
+        states[batch] = machine.capture(batch);
+      } else if (choice == 38) {
+        disk_.fails = random_() % 4 == 0;
+      } else {
+        machine.step();
+      }
+    }
+    saved = std::max(saved, machine.store.status().saved_ticket);
+    bases += machine.store.status().bases;
+    std::erase_if(states, [&](const auto& each) { return each.first < saved; });
+    disk_.fails = false;
+    if (life % 5 != 0) lose_power();  // or else only the process has ended
+  }
+  EXPECT_GT(saved, 5000);
+  EXPECT_GT(bases, 300);
+}
+
+TEST_F(StoreTest, StaysWithinThreeImagesAndItsSlack) {
+  Machine machine(disk_);
+  machine.serve_alone();
+  machine.guest.write(0, Buffer(kImageBytes, 1));
+  uint64_t most = 0;
+  for (uint64_t batch = 1; batch < 2000; ++batch) {
+    machine.guest.write(random_() % kImageBytes, Buffer{static_cast<uint8_t>(batch | 1)});
+    machine.save(batch);
+    most = std::max(most, disk_.used_bytes());
+  }
+  EXPECT_GT(machine.store.status().bases, 50);
+  // Padding adds half to a base in frames this small, and a sixtieth to one in real frames.
+  EXPECT_LT(most, 3 * kImageBytes + kImageBytes / 2 + 3 * kSmall.slack_bytes);
+}
+
+TEST_F(StoreTest, ABackupSavesWhatItInstallsAndItsPrimarySavesThroughTheResync) {
+  MemoryDisk backups_disk;
+  Machine primary(disk_);
+  Machine backup(backups_disk);
+  primary.serve_alone();
+  primary.guest.write(0, Buffer(kImageBytes, 1));
+  primary.save(1);
+
+  checkpoint::TestLink near(1ms);
+  checkpoint::TestLink far(1ms);
+  near.peer = &far;
+  far.peer = &near;
+  primary.serve(near);
+  checkpoint::ImageReceiver receiver({backup.guest, far, WorkerPool::alone(), 1}, true, nullptr);
+  auto step = [&] {
+    primary.step();
+    backup.step();
+    receiver.step(backup.now);
+  };
+  uint64_t batch = 1;
+  while (batch < 20) {
+    step();
+    primary.write(random_);
+    const State state = primary.save(++batch);
+    ASSERT_TRUE(recover(disk_) == std::pair(batch, state));
+  }
+  for (uint64_t checkpoint = 1; checkpoint < 20; ++checkpoint) {
+    primary.write(random_);
+    ImageSender& sender = primary.sender.value();
+    sender.prepare_cut();
+    while (sender.state() != ImageSender::State::kReady) step();
+    Manifest manifest = primary.manifest(++batch);
+    primary.store.describe(manifest);
+    sender.capture(checkpoint);
+    while (receiver.state() != checkpoint::ImageReceiver::State::kArrived) step();
+    manifest.rows.clear();
+    for (const auto& [tuple, row] : primary.table) manifest.rows.push_back(row);
+    manifest.replaces_table = true;
+    backup.store.describe(manifest);
+    receiver.install();
+    while (backup.store.status().saved_ticket != batch ||
+           primary.store.status().saved_ticket != batch) {
+      step();
+    }
+    const std::pair expected(batch, State{primary.guest.live, primary.table});
+    ASSERT_TRUE(recover(disk_) == expected);
+    ASSERT_TRUE(recover(backups_disk) == expected);
+  }
+}
+
+TEST_F(StoreTest, AChangedByteIsFoundOrElseLiesInTheLastCheckpointOrInNone) {
+  const State last = fill(12);
+  int refused = 0;
+  for (const auto& [name, file] : disk_.files) {
+    for (size_t at = 0; at < file.bytes.size(); at += at % kBlockBytes < 256 ? 32 : 1280) {
+      MemoryDisk damaged = disk_;
+      damaged.files[name].bytes[at] ^= 1;
+      const auto found = recover(damaged);
+      refused += found ? 0 : 1;
+      ASSERT_TRUE(!found || found->first == 11 || *found == std::pair(uint64_t{12}, last))
+          << name << " at " << at;
+    }
+  }
+  EXPECT_GT(refused, 100);
+}
+
+TEST_F(StoreTest, TellsEmptyForeignAndDamagedDisksApart) {
+  EXPECT_EQ(Machine(disk_).found().condition, Condition::kEmpty);
+  fill(3);
+  EXPECT_EQ(Machine(disk_, kKey, kLineage + 1).found().condition, Condition::kForeign);
+  disk_.files.begin()->second.bytes[100] ^= 1;
+  EXPECT_EQ(Machine(disk_).found().condition, Condition::kDamaged);
+}
+
+TEST_F(StoreTest, AMissingSegmentIsDamage) {
+  fill(40);
+  ASSERT_GT(disk_.files.size(), 1);
+  disk_.files.erase(disk_.files.begin());
+  EXPECT_EQ(Machine(disk_).found().condition, Condition::kDamaged);
+}
+
+TEST_F(StoreTest, AWrongKeyHarmsNothing) {
+  const State state = fill(3);
+  const uint64_t used = disk_.used_bytes();
+  Machine machine(disk_, Key{9});
+  EXPECT_EQ(machine.found().condition, Condition::kWrongKey);
+  machine.serve_alone();
+  machine.write(random_);
+  machine.capture(4);
+  for (int count = 0; count < 100; ++count) machine.step();
+  EXPECT_EQ(disk_.used_bytes(), used);
+  EXPECT_TRUE(recover(disk_) == std::pair(uint64_t{3}, state));
+}
+
+TEST_F(StoreTest, AnotherLineageStaysUntilAnOperatorHasEndedIt) {
+  const State state = fill(3);
+  fill(30, kLineage + 1);
+  EXPECT_TRUE(recover(disk_) == std::pair(uint64_t{3}, state));
+  Machine machine(disk_);
+  machine.store.open(kLineage + 1, {kLineage});
+  machine.drain();
+  EXPECT_EQ(machine.found().condition, Condition::kWhole);
+  EXPECT_EQ(Machine(disk_).found().condition, Condition::kForeign);
+}
+
+TEST_F(StoreTest, ACopyThatNoCheckpointCompletesNeverReplacesTheLast) {
+  const State state = fill(3);
+  Machine spare(disk_);
+  spare.serve_alone();
+  for (int count = 0; count < 3000; ++count) {
+    spare.write(random_);
+    for (int steps = 0; steps < 10; ++steps) spare.step();
+  }
+  EXPECT_GT(spare.store.status().bases, 5);
+  EXPECT_LT(disk_.used_bytes(), 6 * (kImageBytes + kSmall.slack_bytes));
+  lose_power();
+  EXPECT_TRUE(recover(disk_) == std::pair(uint64_t{3}, state));
+}
+
+TEST_F(StoreTest, AFullDiskSaysSoKeepsItsCheckpointAndRecoversWithRoom) {
+  Machine machine(disk_);
+  machine.serve_alone();
+  machine.write(random_);
+  const State first = machine.save(1);
+  disk_.capacity_bytes = disk_.used_bytes();
+  machine.write(random_);
+  machine.capture(2);
+  for (int count = 0; count < 100; ++count) machine.step();
+  EXPECT_THAT(machine.store.status().trouble, testing::HasSubstr("No space"));
+  EXPECT_EQ(machine.store.status().saved_ticket, 1);
+  EXPECT_TRUE(recover(disk_) == std::pair(uint64_t{1}, first));
+
+  disk_.capacity_bytes = UINT64_MAX;
+  for (int count = 0; count < 1000; ++count) machine.step();
+  const State third = machine.save(3);
+  EXPECT_EQ(machine.store.status().trouble, "");
+  EXPECT_TRUE(recover(disk_) == std::pair(uint64_t{3}, third));
+}
+
+TEST_F(StoreTest, NothingThatItWasGivenCanBeReadFromTheDisk) {
+  const std::string card = "4000000000000010";
+  Machine machine(disk_);
+  machine.serve_alone();
+  machine.guest.write(640, Buffer(card.begin(), card.end()));
+  machine.save(1);
+  ASSERT_FALSE(disk_.files.empty());
+  for (const auto& [name, file] : disk_.files) {
+    const std::string text(file.bytes.begin(), file.bytes.end());
+    EXPECT_EQ(text.find(card), std::string::npos);
+    EXPECT_EQ(text.find("as of"), std::string::npos);
+  }
+}
+
+// The files in samples/ were written by the release that brought in their version, and never
+// change.
+TEST_F(StoreTest, OpensVersion1) {
+  for (const auto& path : std::filesystem::directory_iterator(SAMPLES "/1")) {
+    std::ifstream file(path.path(), std::ios::binary);
+    disk_.create(path.path().filename(), Buffer(std::istreambuf_iterator<char>(file), {}));
+  }
+  Machine machine(disk_);
+  EXPECT_EQ(machine.found().mark, (Mark{{0, 1, 2}, 20, 5}));
+  EXPECT_EQ(machine.found().description, "as of 2");
+  State expected{Buffer(kImageBytes), {{5, {5, 6, 7}}}};
+  std::fill_n(&expected.image[kPageBytes], 100, 1);
+  expected.image[3 * kPageBytes + 70] = 2;
+  EXPECT_TRUE(machine.load() == expected);
+}
+
+}  // namespace
+}  // namespace abreast::store

@@ -1,0 +1,88 @@
+#include "protocol/store/survey.h"
+
+#include <algorithm>
+
+#include "protocol/store/entries.h"
+
+namespace abreast::store {
+namespace {
+
+// Gives the segment's last commit, if it has one, and notes that in `survey`.
+std::optional<Commit> scan(SegmentReader& segment, uint64_t number, Survey& survey) {
+  std::optional<Commit> commit;
+  std::string description;
+  uint64_t offset = kBlockBytes;
+  while (const auto frame = segment.read(offset)) {
+    offset = frame->end;
+    for (Reader body(frame->body); !body.done();) {
+      const Entry entry = take_entry(body);
+      if (entry.tag == Tag::kDescription)
+        description.assign(entry.value.begin(), entry.value.end());
+      if (entry.tag != Tag::kCommit) continue;
+      commit = commit_in(entry);
+      survey.commit = {number, frame->end, segment.salt()};
+      survey.found = {.mark = commit->mark, .description = description};
+    }
+  }
+  // A loss of power tears only what was never synced.
+  if (segment.was_synced_beyond(offset)) throw segment.damage_at(offset);
+  return commit;
+}
+
+void follow_chain(Disk& disk, const Key& key, uint64_t lineage, uint64_t first, Survey& survey) {
+  for (Place place = survey.commit;;) {
+    const SegmentName name{lineage, place.segment};
+    const SegmentReader segment(disk, key, name);
+    if (segment.salt() != place.salt) throw segment.damage_at(0);
+    if (const uint64_t size = disk.size(name.text()); size < place.offset)
+      throw segment.damage_at(size);
+    survey.chain.push_back(place);
+    if (place.segment == first) break;
+    place = segment.links().previous;
+  }
+  std::ranges::reverse(survey.chain);
+}
+
+void find_checkpoint(Disk& disk, const Key& key, uint64_t lineage, Survey& survey) {
+  const uint64_t newest = *survey.segments.rbegin();
+  survey.commit = {.segment = newest};
+  SegmentReader segment(disk, key, {lineage, newest});
+  std::optional<Commit> commit = scan(segment, newest, survey);
+  if (!commit) {
+    const Place expected = survey.commit = segment.links().commit;
+    if (expected.segment == 0) return;
+    SegmentReader older(disk, key, {lineage, expected.segment});
+    commit = scan(older, expected.segment, survey);
+    if (!commit || older.salt() != expected.salt || survey.commit.offset < expected.offset) {
+      survey.commit = expected;
+      throw older.damage_at(expected.offset);
+    }
+  }
+  follow_chain(disk, key, lineage, commit->first_segment, survey);
+  survey.found.condition = Condition::kWhole;
+}
+
+}  // namespace
+
+Survey survey(Disk& disk, const Key& key, uint64_t lineage) {
+  Survey survey;
+  bool has_others = false;
+  for (const std::string& file : disk.list()) {
+    const std::optional<SegmentName> name = SegmentName::parse(file);
+    if (name && name->lineage == lineage) survey.segments.insert(name->number);
+    has_others |= name && name->lineage != lineage;
+  }
+  try {
+    if (!survey.segments.empty()) find_checkpoint(disk, key, lineage, survey);
+  } catch (const Unusable& error) {
+    survey.found = {error.condition, error.what()};
+  } catch (const Error& error) {  // A file is missing, or can't be read.
+    survey.found = {Condition::kDamaged, error.what()};
+  }
+  if (survey.found.condition == Condition::kEmpty && has_others)
+    survey.found.condition = Condition::kForeign;
+  if (survey.found.condition != Condition::kWhole) survey.chain.clear();
+  return survey;
+}
+
+}  // namespace abreast::store

@@ -1,0 +1,21 @@
+// Finds the last checkpoint on a disk, without reading its image or changing anything.
+#pragma once
+
+#include <set>
+
+#include "protocol/store/segment.h"
+
+namespace abreast::store {
+
+struct Survey {
+  Found found;
+  std::set<uint64_t> segments;  // all that the lineage has
+  // If it is whole: how far each of the segments that make the checkpoint counts, in order.
+  std::vector<Place> chain;
+  // Where the last commit is, or should have been.
+  Place commit;
+};
+
+Survey survey(Disk& disk, const Key& key, uint64_t lineage);
+
+}  // namespace abreast::store

@@ -1,0 +1,137 @@
+#include "protocol/store/writer.h"
+
+#include <utility>
+
+#include "base/check.h"
+#include "protocol/store/entries.h"
+
+namespace abreast::store {
+
+Writer::Writer(Disk& disk, const Key& key, uint64_t lineage, const Survey& found,
+               uint64_t segment_bytes)
+    : disk_(disk),
+      key_(key),
+      lineage_(lineage),
+      segment_bytes_(segment_bytes),
+      committed_{found.commit, found.chain.empty() ? 0 : found.chain.front().segment},
+      kept_through_(found.commit.segment),
+      description_(found.found.description) {
+  for (uint64_t number : found.segments) {
+    sizes_[number] = disk.size(SegmentName{lineage, number}.text());
+    last_number_ = number;
+  }
+  if (found.found.condition == Condition::kDamaged) kept_through_ = last_number_;
+  last_number_ = std::max(last_number_, kept_through_);
+  // The last process may have ended between its write and its sync.
+  if (!found.chain.empty()) disk.sync(SegmentName{lineage, found.commit.segment}.text());
+}
+
+void Writer::begin_base(bool continues) {
+  if (!continues) whole_base_ = 0;
+  sync();
+  open_segment(continues ? segment_.value().end() : Place{});
+  next_base_ = last_number_;
+  append_table(unwritten_, table_);
+  remove_needless();
+}
+
+void Writer::end_base() {
+  whole_base_ = std::exchange(next_base_, 0);
+  remove_needless();
+}
+
+void Writer::resume(Table table) {
+  table_ = std::move(table);
+  open_segment(committed_.place);
+  whole_base_ = committed_.first_segment;
+  next_base_ = 0;
+}
+
+void Writer::abandon() {
+  // A commit whose sync has failed may be on the disk all the same, and would then be the last.
+  if (std::exchange(unsynced_commit_, std::nullopt)) kept_through_ = last_number_;
+  segment_.reset();
+  unwritten_.clear();
+  whole_base_ = next_base_ = 0;
+  remove_needless();
+}
+
+void Writer::describe(const Manifest& manifest) {
+  if (manifest.description) description_ = *manifest.description;
+  if (manifest.replaces_table) table_.clear();
+  for (const Row& row : manifest.rows) apply_row(row, table_);
+  if (!is_open()) return;
+  if (manifest.description) append_description(unwritten_, description_);
+  if (manifest.replaces_table) append_entry(unwritten_, Tag::kClearTable, {});
+  if (!manifest.rows.empty()) append_entry(unwritten_, Tag::kRows, bytes_of_all(manifest.rows));
+}
+
+void Writer::append(Buffer& entries) {
+  prepare_frame(entries);
+  write(entries);
+}
+
+void Writer::prepare_frame(Buffer& entries) {
+  // Not between a commit and its sync, of which the caller must hear.
+  if (segment_.value().end().offset >= segment_bytes_ && !unsynced_commit_) {
+    sync();
+    open_segment(segment_.value().end());
+  }
+  abreast::append(entries, unwritten_);
+  unwritten_.clear();
+}
+
+void Writer::commit(Buffer& entries, const Mark& mark) {
+  ABREAST_CHECK(whole_base_ != 0);
+  prepare_frame(entries);
+  append_entry(entries, Tag::kCommit, bytes_of(Commit{mark, whole_base_}));
+  write(entries);
+  unsynced_commit_ = {segment_.value().end(), whole_base_};
+}
+
+void Writer::sync() {
+  if (segment_) segment_->sync();
+  if (!unsynced_commit_) return;
+  committed_ = *unsynced_commit_;
+  unsynced_commit_.reset();
+  kept_through_ = committed_.place.segment;
+  remove_needless();
+}
+
+uint64_t Writer::stored_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [number, size] : sizes_) bytes += size;
+  return bytes;
+}
+
+// Each segment has the description, so that a survey need read no other.
+void Writer::open_segment(const Place& previous) {
+  const SegmentLinks links{previous, committed_.place};
+  sizes_[++last_number_] = kBlockBytes;
+  segment_.emplace(disk_, key_, SegmentName{lineage_, last_number_}, links);
+  append_description(unwritten_, description_);
+}
+
+void Writer::write(Buffer& entries) {
+  SegmentWriter& segment = segment_.value();
+  const uint64_t before = segment.end().offset;
+  segment.append(entries);
+  entries.clear();
+  written_bytes_ += segment.end().offset - before;
+  sizes_[last_number_] = segment.end().offset;
+}
+
+void Writer::remove_needless() {
+  const uint64_t log_begins = !is_open() ? UINT64_MAX : whole_base_ != 0 ? whole_base_ : next_base_;
+  for (auto each = sizes_.begin(); each != sizes_.end();) {
+    const uint64_t number = each->first;
+    if (number >= log_begins || (number >= committed_.first_segment && number <= kept_through_)) {
+      ++each;
+      continue;
+    }
+    disk_.remove(SegmentName{lineage_, number}.text());
+    each = sizes_.erase(each);
+  }
+}
+
+}  // namespace abreast::store

@@ -1,0 +1,70 @@
+// Appends to one lineage's log, and removes the segments that no checkpoint needs any more.
+//
+// Invariant: the segments of the last checkpoint that was synced, or found, stay until a later
+// checkpoint has been synced. So do those of one that was found damaged.
+#pragma once
+
+#include <utility>
+
+#include "protocol/store/survey.h"
+
+namespace abreast::store {
+
+// For one thread. After a call has thrown, abandon() must be the next.
+class Writer {
+ public:
+  // `disk` and `key` must outlive it.
+  Writer(Disk& disk, const Key& key, uint64_t lineage, const Survey& found, uint64_t segment_bytes);
+
+  // From here on the log has every page anew, until end_base(). If it `continues`, it goes on
+  // describing the same image, so checkpoints can be committed meanwhile.
+  void begin_base(bool continues);
+  void end_base();
+  // The log goes on from the checkpoint that was found, which had this table.
+  void resume(Table table);
+  // Gives up on all since the last checkpoint that was synced. A new base must follow.
+  void abandon();
+  bool is_open() const { return segment_.has_value(); }
+
+  // All but its mark. It counts even while the log is not open.
+  void describe(const Manifest& manifest);
+  void append(Buffer& entries);
+  // The log must have a whole base. The checkpoint is safe once sync() has returned.
+  void commit(Buffer& entries, const Mark& mark);
+  void sync();
+  uint64_t unsynced_bytes() const { return segment_ ? segment_->unsynced_bytes() : 0; }
+  bool has_unsynced_commit() const { return unsynced_commit_.has_value(); }
+
+  uint64_t take_written_bytes() { return std::exchange(written_bytes_, 0); }
+  uint64_t stored_bytes() const;
+
+ private:
+  struct Committed {
+    Place place;
+    uint64_t first_segment = 0;
+  };
+
+  void open_segment(const Place& previous);
+  void prepare_frame(Buffer& entries);
+  void write(Buffer& entries);
+  void remove_needless();
+
+  Disk& disk_;
+  const Key& key_;
+  const uint64_t lineage_;
+  const uint64_t segment_bytes_;
+  std::map<uint64_t, uint64_t> sizes_;  // of the segments, by their numbers
+  uint64_t last_number_ = 0;
+  std::optional<SegmentWriter> segment_;
+  Committed committed_;
+  uint64_t kept_through_ = 0;  // with `committed_.first_segment`, the segments that must stay
+  std::optional<Committed> unsynced_commit_;
+  uint64_t whole_base_ = 0;  // the segment in which the open log's last began, or 0
+  uint64_t next_base_ = 0;   // likewise, of one that is being written
+  std::string description_;
+  Table table_;
+  Buffer unwritten_;  // entries, which go into the next frame
+  uint64_t written_bytes_ = 0;
+};
+
+}  // namespace abreast::store
