@@ -60,6 +60,23 @@ groups:
           summary: "{{ $labels.machine }} found writes to the memory of {{ $labels.service }} that tracking had missed."
           runbook: runbook.md#abreastwritesmissed
 
+      - alert: AbreastDiskFailing
+        # A disk that is tried again may seem well for a moment, so most scrapes will do.
+        expr: sum by (service, machine) (avg_over_time(abreast_disk{state=~"slow|failing"}[1m])) > 0.5
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The disk of {{ $labels.machine }} is slow, full or failing, and can't keep the state of {{ $labels.service }}.
+          runbook: runbook.md#abreastdiskfailing
+
+      - alert: AbreastOneDiskLeft
+        expr: abreast_counted_disks == 1 and abreast_serving == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Only one disk could bring {{ $labels.service }} back after a power cut.
+          runbook: runbook.md#abreastonediskleft
+
       - alert: AbreastMachineDown
         expr: up{job="abreast"} == 0 or abreast_live == 0
         for: 1m

@@ -6,6 +6,7 @@
 
 #include "base/json_text.h"
 #include "cli/command.h"
+#include "config/storage_key.h"
 #include "io/launch/program.h"
 #include "io/link/tls_context.h"
 #include "io/packet/interface.h"
@@ -17,6 +18,11 @@ using Warnings = std::vector<std::string>;
 
 constexpr int kWarnOfExpiryDays = 30;
 
+bool anyone_can_read(const config::Path& file) {
+  using std::filesystem::perms;
+  return (std::filesystem::status(file).permissions() & perms::others_read) != perms::none;
+}
+
 void check_link(const config::Link& link, Warnings& warnings) {
   io::TlsContext context(link);
   int days = 0;
@@ -27,10 +33,19 @@ void check_link(const config::Link& link, Warnings& warnings) {
     warnings.push_back(fmt::format("{} expires in {} days, and then this machine can't pair.",
                                    link.certificate.string(), days));
   }
-  using std::filesystem::perms;
-  if ((std::filesystem::status(link.key).permissions() & perms::others_read) != perms::none) {
+  if (anyone_can_read(link.key)) {
     warnings.push_back(
         fmt::format("Anyone can read {}, and with it join and see card data.", link.key.string()));
+  }
+}
+
+// Only the service is given its credentials.
+void check_storage(const config::Storage& storage, Warnings& warnings) {
+  if (!storage.is_on() || !storage.key_credential.empty()) return;
+  config::load_storage_key(storage);
+  if (!storage.key_file.empty() && anyone_can_read(storage.key_file)) {
+    warnings.push_back(fmt::format("Anyone can read {}, and with it the card data that is stored.",
+                                   storage.key_file.string()));
   }
 }
 
@@ -57,6 +72,7 @@ void check_against_machine(const config::Config& config, Warnings& warnings) {
 void check_all(const Target& target, Warnings& warnings) {
   config::Config config = target.load();
   check_link(config.link, warnings);
+  check_storage(config.storage, warnings);
   if (!config.in_fleet()) return check_against_machine(config, warnings);
   config::check_services(target.file);
   for (const std::string& service : config::list_services(config.fleet)) {

@@ -64,6 +64,15 @@ user = {user}
 # The most that its other files may hold, which are kept in memory.
 # files_mib = 4096
 
+[storage]
+# With "checkpoint", every answer waits until it is on disk, encrypted, and so outlasts a power cut.
+# With "none" the state is in memory only. See /usr/share/doc/abreast/docs/storage.md.
+{storage}
+# Or, in place of key_file, so that the key need not lie on the same disk:
+# key_credential = "storage-key"
+# key_command = ["/usr/local/bin/fetch-key"]
+# folder = "/var/lib/abreast/store"
+
 [outbound]
 # Where the server may connect to. By default, nowhere.
 # allow = ["198.19.0.1:8583"]
@@ -96,13 +105,15 @@ std::string first_config(const Blanks& blanks, const std::string& machine,
                                                : "[overlay]\nrouters = " + value(blanks.routers);
   std::string timing =
       (blanks.timing == "default" ? "# profile = " : "profile = ") + value(blanks.timing);
+  std::string storage = "mode = " + value(blanks.storage) + (blanks.stores() ? "\n" : "\n# ") +
+                        "key_file = " + value(kStorageKeyFile);
   return fmt::format(kText, "machine"_a = value(machine), "service"_a = value(blanks.service),
                      "address"_a = value(blanks.address), "interface"_a = value(blanks.interface),
                      "gateway"_a = gateway, "overlay"_a = overlay, "link"_a = value(link_address),
                      "endpoints"_a = value(blanks.endpoints), "command"_a = value(blanks.command),
                      "user"_a = value(blanks.user),
                      "both_hear"_a = blanks.both_hear ? "both_hear = true" : "# both_hear = false",
-                     "timing"_a = timing);
+                     "timing"_a = timing, "storage"_a = storage);
 }
 
 }  // namespace abreast::cli

@@ -6,6 +6,8 @@
 
 namespace abreast::cli {
 
+inline constexpr const char* kStorageKeyFile = "storage.key";
+
 // As the operator gave them. Nothing is checked here: parse the result.
 struct Blanks {
   std::string service;
@@ -18,6 +20,9 @@ struct Blanks {
   std::string user;
   bool both_hear = false;
   std::string timing = "default";
+  std::string storage = "none";
+
+  bool stores() const { return storage != "none"; }
 };
 
 std::string first_config(const Blanks& blanks, const std::string& machine,

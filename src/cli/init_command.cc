@@ -10,7 +10,9 @@
 #include "cli/certificates.h"
 #include "cli/command.h"
 #include "cli/first_config.h"
+#include "config/storage_key.h"
 #include "config/text_file.h"
+#include "daemon/admin/risks.h"
 
 namespace abreast::cli {
 namespace {
@@ -19,6 +21,7 @@ using config::Path;
 
 constexpr const char* kLinkPort = ":7400";
 constexpr const char* kPackagedUser = "abreast-guest";
+constexpr ptrdiff_t kStandardMachines = 3;
 constexpr mode_t kPublic = 0644;
 constexpr mode_t kSecret = 0600;
 
@@ -36,6 +39,7 @@ void write_new(const Path& path, const std::string& text, mode_t mode) {
   for (std::string_view left = text; !left.empty();) {
     left.remove_prefix(or_throw(write(file.get(), left.data(), left.size()), action));
   }
+  or_throw(fsync(file.get()), action);
 }
 
 // As this machine has it, or empty. The replicas' machines are taken to be on the same network.
@@ -90,11 +94,28 @@ Identity find_or_make_authority(const Arguments& arguments) {
   return authority;
 }
 
+std::string find_or_make_storage_key(const Path& top) {
+  config::Storage storage;
+  storage.key_file = top / kStorageKeyFile;
+  if (!exists(storage.key_file))
+    write_new(storage.key_file, config::make_storage_key_text(), kSecret);
+  config::load_storage_key(storage);  // so that one which is damaged is not handed on
+  return config::read_text_file(storage.key_file, "the storage key");
+}
+
+// Those of earlier runs too.
+ptrdiff_t count_machines(const Path& top) {
+  return std::ranges::count_if(std::filesystem::directory_iterator(top),
+                               [](const Path& folder) { return exists(folder / "abreast.toml"); });
+}
+
 void init(const Arguments& arguments) {
   auto texts = make_configs(arguments);
   Path top = arguments.folder;
   if (!exists(top)) or_throw(mkdir(top.c_str(), S_IRWXU), "create " + top.string());
   Identity authority = find_or_make_authority(arguments);
+  const bool stores = arguments.blanks.stores();
+  const std::string storage_key = stores ? find_or_make_storage_key(top) : "";
   for (const auto& [name, text] : texts) {
     Identity identity = make_machine_identity(authority, name, arguments.days);
     Path folder = top / name;
@@ -103,6 +124,7 @@ void init(const Arguments& arguments) {
     write_new(folder / "ca.pem", authority.certificate, kSecret);
     write_new(folder / "link.pem", identity.certificate, kPublic);
     write_new(folder / "link.key", identity.key, kSecret);
+    if (stores) write_new(folder / kStorageKeyFile, storage_key, kSecret);
     fmt::print("Copy {}/* to /etc/abreast on {}.\n", folder.string(), name);
   }
   if (arguments.blanks.both_hear) {
@@ -113,6 +135,13 @@ void init(const Arguments& arguments) {
   }
   fmt::print("Keep {} safe and off the machines. It is needed only to add one.\n",
              (top / "ca.key").string());
+  if (stores) {
+    fmt::print("Keep {} safe too. Nothing that is stored can be read without it.\n",
+               (top / kStorageKeyFile).string());
+  } else {
+    fmt::print("{}\n", admin::kRiskOfNoStorage);
+  }
+  if (count_machines(top) < kStandardMachines) fmt::print("{}\n", admin::kRiskOfTwoMachines);
 }
 
 }  // namespace
@@ -122,12 +151,12 @@ void add_init_command(CLI::App& app) {
   Blanks& blanks = arguments->blanks;
   blanks.user = getpwnam(kPackagedUser) != nullptr ? kPackagedUser : config::Guest().user;
   CLI::App* command = app.add_subcommand(
-      "init", "Writes a commented configuration and a certificate for each machine");
+      "init", "Writes a commented configuration, a certificate and keys for each machine");
   command->footer(
       "For example:\n"
       "  abreast init --service cards --address 198.18.0.10 --interface eth0 \\\n"
-      "      --machine a=198.18.0.2 --machine b=198.18.0.3 --etcd http://198.18.0.4:2379 \\\n"
-      "      -- /usr/bin/memcached -U 0\n"
+      "      --machine a=198.18.0.2 --machine b=198.18.0.3 --machine c=198.18.0.4 \\\n"
+      "      --etcd http://198.18.0.4:2379 -- /usr/bin/memcached -U 0\n"
       "Nothing is ever overwritten. To add a machine, run it again with only that one.");
   auto add = [&](const char* name, auto& target, const char* type, const char* help) {
     return command->add_option(name, target, help)->type_name(type)->allow_extra_args(false);
@@ -151,15 +180,24 @@ void add_init_command(CLI::App& app) {
   add("--user", blanks.user, "NAME", "Who the server runs as");
   add("--timing", blanks.timing, "PROFILE", "default, or fast for quiet machines: ask the doctor")
       ->check(CLI::IsMember({"default", "fast"}).description(""));
+  CLI::Option* storage =
+      add("--storage", blanks.storage, "MODE",
+          "checkpoint, so that answers outlast a power cut, or none for memory only")
+          ->capture_default_str()
+          ->check(CLI::IsMember({"none", "checkpoint"}).description(""));
   add("--days", arguments->days, "DAYS", "How long the certificates last")
       ->capture_default_str()
       ->check(CLI::Range(1, 36500).description(""));
   add("--out", arguments->folder, "FOLDER", "Gets the authority, and a folder for each machine")
       ->capture_default_str();
-  command->callback([arguments, both_hear] {
+  command->callback([arguments, both_hear, storage] {
     // Short timeouts gain nothing unless the backup hears. A flat network may hold strangers.
     Blanks& given = arguments->blanks;
     if (both_hear->count() == 0) given.both_hear = !given.routers.empty() && given.timing == "fast";
+    // A machine that is added stores if the earlier ones do.
+    if (const Path top = arguments->folder; storage->count() == 0 && exists(top / "ca.pem")) {
+      given.storage = exists(top / kStorageKeyFile) ? "checkpoint" : "none";
+    }
     init(*arguments);
   });
 }

@@ -199,6 +199,8 @@ void check_storage(Document& file, const Config& config) {
             "be \"none\" unless storage.key_file, key_credential or key_command gives a key");
   mode.must(!config.storage.is_on() || config.service.mode != Mode::kSolo,
             "be \"none\" in solo mode, which takes no checkpoints");
+  mode.must(!config.storage.is_on() || !config.in_fleet(),
+            "be \"none\" in a fleet, whose agents can't yet bring a service back from a disk");
 }
 
 void check_timing(Document& file, const Config& config) {

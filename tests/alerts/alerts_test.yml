@@ -32,6 +32,24 @@ tests:
           - {labels: '{alertname="AbreastMachineDown"}', value: 1}
           - {labels: '{alertname="AbreastNotServing",service="s"}', value: 1}
 
+  - name: a disk fails, and only one is left
+    interval: 1m
+    input_series:
+      - {series: 'abreast_disk{service="s",machine="b",state="failing"}', values: 1x8}
+      - {series: 'abreast_counted_disks{service="s",machine="a"}', values: 1x8}
+      - {series: 'abreast_serving{service="s",machine="a"}', values: 1x8}
+      - {series: 'abreast_disk{service="calm",machine="b",state="catching_up"}', values: 1x8}
+      - {series: 'abreast_counted_disks{service="calm",machine="a"}', values: 1 1 1 1 2 1 1 1 1}
+      - {series: 'abreast_serving{service="calm",machine="a"}', values: 1x8}
+      - {series: 'abreast_counted_disks{service="in-memory",machine="a"}', values: 0x8}
+      - {series: 'abreast_serving{service="in-memory",machine="a"}', values: 1x8}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="AbreastDiskFailing",service="s"}', value: 1}
+          - {labels: '{alertname="AbreastOneDiskLeft",service="s"}', value: 1}
+
   - name: a backup that should hear the clients does not
     interval: 15s
     input_series:

@@ -65,6 +65,28 @@ class Files(CommandTest):
         self.assert_says(self.init("c", "b"), 1, "exists already")
         self.assertEqual(self.contents(), before)
 
+    def test_init_gives_every_machine_one_storage_key_even_one_that_is_added_later(self):
+        self.assert_says(self.init("a", "b", options=["--storage", "checkpoint"]), 0, "Two machines can't")
+        self.assertNotRegex(self.init("c").stdout, "Two machines|Storage is off")
+        keys = [self.out / "storage.key", *(self.out / machine / "storage.key" for machine in "abc")]
+        self.assertEqual(len({key.read_text() for key in keys}), 1)
+        self.assertEqual({key.stat().st_mode & 0o777 for key in keys}, {0o600})
+        path = self.out / "c/abreast.toml"
+        self.assertEqual(tomllib.loads(path.read_text())["storage"]["mode"], "checkpoint")
+        keys[-1].chmod(0o644)
+        self.assert_says(abreast("check", path), 0, "Anyone can read .*storage.key")
+        for key in keys:
+            key.write_text("1234\n")
+        self.assert_says(abreast("check", path), 1, "64 hexadecimal digits")
+        self.assert_says(self.init("d"), 1, "64 hexadecimal digits")
+        self.assertFalse((self.out / "d").exists())
+
+    def test_init_without_storage_makes_no_key_and_says_what_that_risks(self):
+        self.assert_says(self.init("a", options=["--storage", "none"]), 0, "Storage is off")
+        self.assert_says(self.init("b"), 0, "Storage is off")
+        self.assertEqual(list(self.out.rglob("storage.key")), [])
+        self.assert_says(abreast("check", self.out / "b/abreast.toml"), 0, "is valid")
+
     def test_init_floods_requests_unasked_only_on_an_overlay_with_fast_timing(self):
         overlay, fast = ["--router", "198.18.3.254"], ["--timing", "fast"]
         cases = [

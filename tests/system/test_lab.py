@@ -103,7 +103,7 @@ class Commands(SystemTest):
         def flat(settings):
             return {(key, str(value)) for part in settings.values() for key, value in part.items()}
 
-        defaults = {("mode", "lockstep"), ("inject", "none"), ("user", "nobody")}
+        defaults = {("mode", "lockstep"), ("inject", "none"), ("mode", "none"), ("user", "nobody")}
         differing = (flat(ours) ^ flat(tomllib.loads(file.read_text()))) - defaults
         places = {"admin_socket", "certificate", "key", "user"}
         # The gateway's address is an option of `init` too.

@@ -38,7 +38,7 @@ def parse_options(arguments):
     add = parser.add_argument
     add("--mode", choices=(*PAIRED_MODES, "solo", *BARE_MODES), default="lockstep")
     add("--inject", choices=("none", "stack", "all"), default="stack")
-    add("--storage", choices=("none", "checkpoint"), default=USUAL_STORAGE)
+    add("--storage", choices=("none", "checkpoint"))
     add("--disk-sync", type=_number(float, 10_000), default=0, metavar="MS", help="added to each")
     add("--cores", type=int, default=1, metavar="N", help="for each guest's threads")
     add("--pairs", type=_number(int, MOST_PAIRS), default=0, metavar="N", help="makes it a fleet")
@@ -77,5 +77,6 @@ def parse_options(arguments):
     options.both_hear |= options.routed and options.timing == "fast"  # as `abreast init` has it
     if options.mode not in PAIRED_MODES:
         options.storage = "none"
+    options.storage = options.storage or ("none" if options.pairs else USUAL_STORAGE)
     options.guest = arguments[end + 1 :]
     return options

@@ -1,6 +1,6 @@
 abreast_library(admin
   SOURCES admin_socket.cc call_counts.cc history_json.cc limit_change.cc limit_warning.cc
-          request_server.cc status_json.cc status_text.cc
+          request_server.cc risks.cc status_json.cc status_text.cc
   USES base launch nlohmann_json::nlohmann_json)
 
 # uPlot draws the page's charts. Debian has no package of it.

@@ -6,6 +6,7 @@
 #include <limits>
 #include <map>
 
+#include "protocol/environment/storage_status.h"
 #include "protocol/membership/obstacle.h"
 
 namespace abreast::admin {
@@ -36,6 +37,9 @@ constexpr Plain kPlain[] = {
     {"resync_done_bytes", "/resync_done_bytes", "How much of the guest a resync has copied."},
     {"resync_size_bytes", "/resync_total_bytes", "How much it has to copy in all."},
     {"fed_bytes_total", "/fed_bytes_total", "Sent to keep a spare warm."},
+    {"stored_bytes", "/storage/stored_bytes", "What the store takes of this machine's disk."},
+    {"written_bytes_total", "/storage/written_bytes_total", "Written to the store."},
+    {"compactions_total", "/storage/compactions_total", "Whole images written to the store."},
     {"miscompares_total", "/miscompares_total", "Times that the replicas' streams differed."},
     {"checkpoints_total", "/checkpoints_total", "Checkpoints that the backup confirmed."},
     {"forced_checkpoints_total", "/forced_checkpoints_total", "Those not periodic, nor joins."},
@@ -136,6 +140,15 @@ void add_limits(Families& families, const Json& limits) {
   }
 }
 
+void add_storage(Families& families, const Json& storage) {
+  for (const char* state : replica::kDiskStateNames) {
+    families.add("disk", "1 for the state of this machine's disk.", storage.at("state") == state)
+        .label.push_back({"state", state});
+  }
+  families.add("counted_disks", "Disks that have all that clients were told.",
+               storage.at("disks_that_count").size());
+}
+
 void add_refused_calls(Families& families, const Json& refusals) {
   // One call may have been refused for several reasons. The guest's name for those that it has no
   // room to list is always given, so that an alert can tell a first refusal from a first scrape.
@@ -187,6 +200,7 @@ std::string metrics_text(const Sample& sample) {
              measures.value("obstacle", Json()) == name)
         .label.push_back({"obstacle", name});
   }
+  if (measures.contains("storage")) add_storage(families, measures.at("storage"));
   families.add("refused_calls", "Kinds of system call that the server has been refused.",
                measures.at("refused_calls").size());
   // These counts come with the state, so a machine that joins would seem to leap from zero.

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "daemon/admin/limit_warning.h"
+#include "daemon/admin/risks.h"
 
 namespace abreast::admin {
 namespace {
@@ -15,6 +16,16 @@ Json takeover_fields(const replica::Takeover& takeover) {
           {"connections", takeover.connections},
           {"connections_heard", takeover.connections_heard},
           {"resets", takeover.resets}};
+}
+
+Json storage_fields(const replica::StorageStatus& storage) {
+  return {{"state", replica::kDiskStateNames[static_cast<size_t>(storage.state)]},
+          {"note", storage.note},
+          {"disks_that_count", storage.disks_that_count},
+          {"saved_batch", storage.saved_batch},
+          {"stored_bytes", storage.stored_bytes},
+          {"written_bytes_total", storage.written_bytes},
+          {"compactions_total", storage.compactions}};
 }
 
 Json name_of(replica::Warmth warmth) {
@@ -98,6 +109,8 @@ Json status_fields(const replica::Status& status, const MachineStatus& machine) 
               {"refused_calls", refused},
               {"limits", limit_fields(machine)},
               {"advice", advice_of(status, machine)},
+              {"risks", risks_of(status)},
+              {"storage", storage_fields(status.storage)},
               {"checkpoints_total", status.checkpoints},
               {"forced_checkpoints_total", status.forced_checkpoints},
               {"checkpoint_pause_ms_total", to_milliseconds(status.checkpoints_paused.sum())},

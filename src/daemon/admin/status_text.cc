@@ -1,6 +1,6 @@
 #include "daemon/admin/status_text.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
@@ -111,6 +111,20 @@ std::string main_limits(const Json& status) {
   return line + "\n";
 }
 
+// Empty without storage.
+std::string disk_lines(const Json& status) {
+  const Json storage = status.value("storage", Json());
+  if (storage.is_null() || storage.at("state") == "none") return "";
+  std::string state = text(storage, "state");
+  std::ranges::replace(state, '_', ' ');
+  const std::vector<std::string> counted = storage.at("disks_that_count");
+  const std::string note = text(storage, "note");
+  return fmt::format("This disk: {}, {} MiB stored. Disks that count: {}\n{}", state,
+                     (storage.at("stored_bytes").get<uint64_t>() + kMib - 1) / kMib,
+                     counted.empty() ? "none" : fmt::to_string(fmt::join(counted, ", ")),
+                     note.empty() ? "" : note + "\n");
+}
+
 }  // namespace
 
 std::string limits_table(const Json& status) {
@@ -150,6 +164,7 @@ std::string status_text(const Json& status) {
                            text(status, "miscompares_total"), text(status, "checkpoints_total"));
   }
   if (holds_state(status)) remarks += main_limits(status);
+  remarks += disk_lines(status);
   if (uint64_t dropped = status.value("log_lines_dropped_total", uint64_t{0}) +
                          status.value("guest_log_lines_dropped_total", uint64_t{0})) {
     remarks += fmt::format("A log was stuck or full, and {} lines were dropped.\n", dropped);
@@ -160,6 +175,9 @@ std::string status_text(const Json& status) {
                            text(refused, "reason"), text(refused, "count"));
   }
   for (const Json& advice : status.at("advice")) remarks += advice.get<std::string>() + "\n";
+  for (const Json& risk : status.value("risks", Json::array())) {
+    remarks += "At risk: " + risk.get<std::string>() + "\n";
+  }
   return remarks.empty() ? lines : lines + "\n" + remarks;
 }
 

@@ -21,12 +21,30 @@ nlohmann::json status_of(replica::Status status, MachineStatus machine, bool wit
 }
 
 TEST(StatusText, ABackupShowsBothReplicas) {
-  EXPECT_EQ(status_text(status_of({.role = "backup", .is_protected = true}, {.name = "b"}, true)),
+  replica::Status status{.role = "backup", .is_protected = true, .spare = replica::Warmth::kWarm};
+  status.storage = {.state = replica::DiskState::kCounts, .disks_that_count = {"a", "b"}};
+  EXPECT_EQ(status_text(status_of(status, {.name = "b"}, true)),
             "Service cards: protected\n"
             "Epoch 2: b was silent\n\n"
             "MACHINE   ROLE     STATE\n"
             "a         primary  serving\n"
-            "b (this)  backup   in step\n");
+            "b (this)  backup   in step\n"
+            "-         spare    warm\n\n"
+            "This disk: counts, 0 MiB stored. Disks that count: a, b\n");
+}
+
+TEST(StatusText, AReplicaSaysWhatTheServiceWouldNotSurvive) {
+  replica::Status status{.role = "backup", .is_protected = true};
+  auto said = [&] { return status_text(status_of(status, {.name = "b"}, true)); };
+  EXPECT_THAT(said(), HasSubstr("At risk: Storage is off"));
+  EXPECT_THAT(said(), HasSubstr("At risk: Two machines can't tell"));
+  status.storage = {
+      .state = replica::DiskState::kFailing, .note = "It is full.", .disks_that_count = {"a"}};
+  EXPECT_THAT(said(), Not(HasSubstr("Storage is off")));
+  EXPECT_THAT(said(),
+              ContainsRegex("This disk: failing.*\nIt is full.\nAt risk: Only the disk of a"));
+  status.role = "spare";
+  EXPECT_THAT(said(), Not(HasSubstr("At risk")));
 }
 
 TEST(StatusText, AFullNetworkIsInTheFirstLine) {

@@ -2,6 +2,7 @@
 
 #include "base/histogram.h"
 #include "protocol/environment/environment.h"
+#include "protocol/environment/storage_status.h"
 #include "protocol/health/hearing.h"
 #include "protocol/membership/obstacle.h"
 #include "protocol/membership/record.h"
@@ -41,6 +42,7 @@ struct Status {
   uint64_t offsets = 0;
   uint64_t held_bytes = 0;
   uint64_t malformed_packets = 0;
+  StorageStatus storage;
 };
 
 }  // namespace abreast::replica

@@ -123,7 +123,7 @@ function show({ status, events, trend, unix_ms }) {
   for (const event of events) if (event.takeover) takeovers.set(event.unix_ms, event.takeover);
   write("service", status.service ?? "");
   write("source", `Live from machine ${machine} (${status.role}) · ${clock(unix_ms)}`);
-  showVerdict(verdictOn(status), status.note);
+  showVerdict(verdictOn(status), [status.note, status.storage?.note].filter(Boolean).join(" "));
   showPair(status);
   showClients(events.findLast(isTakeover));
   showEvents(events, unix_ms);

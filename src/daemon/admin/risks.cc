@@ -1,0 +1,21 @@
+#include "daemon/admin/risks.h"
+
+namespace abreast::admin {
+
+std::vector<std::string> risks_of(const replica::Status& status) {
+  std::vector<std::string> risks;
+  if (status.role != "primary" && status.role != "backup") return risks;
+  const replica::StorageStatus& storage = status.storage;
+  if (!storage.is_on()) risks.emplace_back(kRiskOfNoStorage);
+  if (storage.disks_that_count.size() == 1) {
+    risks.push_back("Only the disk of " + storage.disks_that_count.front() +
+                    " has all that clients were told. After a power cut, the service can come "
+                    "back only from that disk.");
+  }
+  if (status.record && status.record->backup && status.spare != replica::Warmth::kWarm) {
+    risks.emplace_back(kRiskOfTwoMachines);
+  }
+  return risks;
+}
+
+}  // namespace abreast::admin
