@@ -1,7 +1,7 @@
 add_library(simulator STATIC
   arbiter.cc bottleneck.cc client.cc copier.cc faults.cc feeder.cc guest.cc guest_dials.cc
   history.cc host.cc host_calls.cc image_link.cc issuer.cc link.cc network.cc oracle.cc
-  overload.cc replays.cc run.cc scenario.cc script.cc server.cc sickness.cc tcp.cc tracker.cc)
+  overload.cc pair_rule.cc replays.cc run.cc scenario.cc script.cc server.cc sickness.cc tcp.cc tracker.cc)
 target_include_directories(simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(simulator PUBLIC replica memory)
 add_executable(abreast-sim main.cc)

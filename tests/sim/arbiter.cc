@@ -29,25 +29,22 @@ std::optional<Step> step_of(const ArbiterRequest& request) {
   auto to = replica::decode_record(request.next);
   if (!from || !to || from->epoch == 0 || from->restoration != to->restoration) return std::nullopt;
   if (to->backup) return from->backup ? Step::kExchangeAsked : Step::kEnrolmentAsked;
+  if (to->standby) return from->standby ? Step::kClaimAsked : Step::kEvictionAsked;
   return to->primary == from->primary ? Step::kAloneAsked : Step::kTakeoverAsked;
-}
-
-bool is_in(const Host& one, const Record& record) {
-  return one.is(record.primary) || (record.backup && one.is(*record.backup));
 }
 
 bool has_gone_on_without(const Host& other, const Host& host) {
   const std::optional<Record> held = host.status().record;
   const std::optional<Record> theirs = other.status().record;
-  return held && theirs && other.is(theirs->primary) && theirs->epoch > held->epoch &&
-         theirs->is_later_than(*held) && !(theirs->backup && host.is(*theirs->backup));
+  return held && theirs && other.is(theirs->primary) &&
+         (theirs->epoch > held->epoch || held->standby) && theirs->is_later_than(*held) &&
+         !host.is_in(*theirs);
 }
 
 bool has_seen_later_record(Host& other, const Host& host) {
   const Record held = host.status().record.value_or(Record{});
   const Record seen = record_in(other.kept_record());
-  return other.status().role == "spare" && seen.is_later_than(held) && !host.is(seen.primary) &&
-         !(seen.backup && host.is(*seen.backup));
+  return other.status().role == "spare" && seen.is_later_than(held) && !host.is_in(seen);
 }
 
 }  // namespace
@@ -213,31 +210,32 @@ void Arbiter::write(const Host& host, const ArbiterRequest& request, const Told&
     world_.oracle->on_new_record(next, restores);
     if (strays) world_.oracle->on_record_lost();  // no other machine will ever read it
   }
-  world_.oracle->on_arbiter_write(host, request.next == latest_);
+  world_.oracle->on_arbiter_write(host, next, request.next == latest_);
 }
 
 // It goes on from a record that is not the latest. That is its fault if anybody could have told it.
 void Arbiter::judge_stale_write(const Host& host, const ArbiterRequest& request) {
   const Record latest = record_in(latest_);
   const Record held = record_in(request.expected);
-  if (is_in(host, latest) && request.next == request.expected) return;
+  if (host.is_in(latest) && request.next == request.expected) return;
   // A partner that hasn't heard of the later record has done nothing under it.
   const bool partner_vouches = std::ranges::any_of(world_.hosts, [&](const auto& other) {
-    return other.get() != &host && is_in(*other, held) &&
-           is_in(host, other->status().record.value_or(Record{}));
+    return other.get() != &host && other->is_in(held) &&
+           host.is_in(other->status().record.value_or(Record{}));
   });
   // The latest may since have been written to an arbiter that has split off.
   const auto tells_of_later = [&](const State& state) {
     const Record record = record_in(state.text);
-    return state.text == latest_ || (record.is_later_than(held) && !is_in(host, record));
+    return state.text == latest_ || (record.is_later_than(held) && !host.is_in(record));
   };
-  const bool loses_answers = world_.oracle->has_released_after(held.epoch);
+  const bool loses_answers = world_.oracle->has_released_after(held.epoch - (held.standby ? 1 : 0));
   const bool is_vouched_for =
       !loses_answers && (partner_vouches || partner_died_unaware(host, held));
-  const bool member_remembers = dissent_ && world_.now() < dissent_->until && held.backup &&
-                                !is_vouched_for && tells_of_later(dissent_->remembered);
+  const bool member_remembers = dissent_ && world_.now() < dissent_->until &&
+                                (held.backup || held.standby) && !is_vouched_for &&
+                                tells_of_later(dissent_->remembered);
   const bool had_witness = world_.now() > unwitnessed_at_.at(host.index()) + kRestoringTakes;
-  world_.require(!had_witness && (!member_remembers || is_in(host, latest)),
+  world_.require(!had_witness && (!member_remembers || host.is_in(latest)),
                  "P5: {} went on from an old record, though a {} knew better", host.name(),
                  had_witness ? "machine" : "member");
   world_.require(world_.now() <= without_notice_at_.at(host.index()) + kRestoringTakes,
@@ -255,7 +253,7 @@ void Arbiter::judge_stale_write(const Host& host, const ArbiterRequest& request)
 bool Arbiter::partner_died_unaware(const Host& host, const Record& held) const {
   return partner_has_vouched_.at(host.index()) &&
          std::ranges::none_of(world_.hosts, [&](const auto& other) {
-           return other.get() != &host && is_in(*other, held);
+           return other.get() != &host && other->is_in(held);
          });
 }
 
@@ -263,8 +261,8 @@ void Arbiter::watch_partner(const Host& host) {
   const Record held = host.status().record.value_or(Record{});
   bool& has_vouched = partner_has_vouched_.at(host.index());
   for (const auto& other : world_.hosts) {
-    if (other.get() == &host || !is_in(*other, held)) continue;
-    has_vouched = is_in(host, other->status().record.value_or(Record{})) &&
+    if (other.get() == &host || !other->is_in(held)) continue;
+    has_vouched = host.is_in(other->status().record.value_or(Record{})) &&
                   (has_vouched || (host.is_awake() && other->answers(host)));
   }
 }
@@ -275,7 +273,8 @@ bool Arbiter::has_witness(const Host& host) const {
   const std::optional<Record> held = host.status().record;
   return held && std::ranges::any_of(world_.hosts, [&](const auto& other) {
            const bool is_known = held->primary.name == other->name() ||
-                                 (held->backup && held->backup->name == other->name());
+                                 (held->backup && held->backup->name == other->name()) ||
+                                 (held->standby && held->standby->member.name == other->name());
            const bool was_spare = counts_spares_ && warm_spare_of_.at(host.index()) == other.get();
            return (is_known || was_spare) && other->answers(host) &&
                   (has_gone_on_without(*other, host) || has_seen_later_record(*other, host));
@@ -378,8 +377,7 @@ bool Arbiter::could_be_noticed(const State& old) const {
   if (!old.text || old.text == latest_) return true;
   Record record = record_in(old.text);
   return std::ranges::none_of(world_.hosts, [&](const auto& host) {
-    bool named = record.epoch == 0 || host->is(record.primary) ||
-                 (record.backup && host->is(*record.backup));
+    bool named = record.epoch == 0 || host->is_in(record);
     // One whose guest has just died may not know it yet, and can still swap.
     return named && host->running() && host->has_caught_up() && !has_seen_later_than(*host, old);
   });

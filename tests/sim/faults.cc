@@ -4,6 +4,7 @@
 #include "sim/client.h"
 #include "sim/host.h"
 #include "sim/oracle.h"
+#include "sim/pair_rule.h"
 
 namespace abreast::sim {
 
@@ -35,7 +36,8 @@ Faults::Faults(World& world)
 }
 
 bool Faults::healed() const {
-  return unhealed_ == 0 && std::ranges::none_of(world_.hosts, &Host::stopping);
+  return unhealed_ == 0 && world_.pair_rule->is_idle() &&
+         std::ranges::none_of(world_.hosts, &Host::stopping);
 }
 
 // They are no faults, so they come on top of those, and in calm runs too.
@@ -73,6 +75,7 @@ void Faults::advance() {
   if (recovered && world_.now() >= arbiter_fails_until_) switchover_is_caught_ = false;
   if (left_ == 0 || aim_ || world_.oracle->record().epoch == 0) return;
   if (single_ && recovered) operator_comes_at_ = kNever;  // or the next fault would get help too
+  if (world_.scenario.awaits_spare && !world_.pair_rule->spare_is_warm()) return;
   if (!single_ || struck_ == 0 || recovered) aim_ = choose_aim();
 }
 
@@ -86,15 +89,12 @@ Faults::Aim Faults::choose_aim() {
 }
 
 Faults::Aim Faults::draw_aim() {
-  auto between = [&](Step first, Step last) {
-    int count = static_cast<int>(last) - static_cast<int>(first) + 1;
-    return static_cast<Step>(static_cast<int>(first) + random_.below(count));
-  };
+  auto between = [&](Step first, Step last) { return step_between(random_, first, last); };
   Time latest = world_.now() + kWaitForStep;
-  bool may_join = struck_ == 0 || !single_;
+  bool may_join = (struck_ == 0 && !world_.scenario.awaits_spare) || !single_;
   bool may_part = struck_ != 0 && !single_;
   if (may_part && random_.percent(40)) {
-    return {between(Step::kAloneAsked, Step::kResending), false, latest};
+    return {between(Step::kEvictionAsked, Step::kResending), false, latest};
   }
   if (may_join && random_.percent(25)) {
     return {between(Step::kWelcomeSent, Step::kEnrolmentWritten), true, latest};
@@ -142,7 +142,9 @@ void Faults::strike(const std::string& moment) {
     last->second = world_.now() + length;
   }
   world_.true_causes.insert(last_causes_.begin(), last_causes_.end());
-  inflict(kind, victim, length);
+  const bool for_all = kind == Kind::kCutArbiter && choose("for_all", random_.percent(50));
+  world_.pair_rule->on_fault(is_of_one_machine(kind) && !for_all ? &victim : nullptr);
+  inflict(kind, victim, length, for_all || kind != Kind::kCutArbiter);
   // At once, because what a fault sets off may be over in a millisecond.
   if (!single_ && left_ > 0) aim_ = choose_aim();
 }
@@ -163,6 +165,10 @@ std::set<replica::Cause> Faults::true_causes_of(Kind kind) {
   }
 }
 
+bool Faults::is_of_one_machine(Kind kind) {
+  return (kind <= Kind::kCutArbiter && kind != Kind::kSlowLink) || kind == Kind::kIsolate;
+}
+
 Faults::Kind Faults::choose_kind() {
   if (!single_) return static_cast<Kind>(random_.below(kKindNames.size()));
   // Until it has heard that its backup is in the record, a primary needs the arbiter.
@@ -172,7 +178,7 @@ Faults::Kind Faults::choose_kind() {
 
 Host& Faults::choose_victim() {
   Host* primary = world_.oracle->primary();
-  Host* backup = world_.oracle->backup();
+  Host* backup = world_.oracle->partner();
   bool spare_primary = backup == nullptr && (single_ || random_.percent(40));
   if (primary != nullptr && !spare_primary && random_.percent(55)) return *primary;
   if (backup != nullptr && random_.percent(85)) return *backup;
@@ -182,10 +188,10 @@ Host& Faults::choose_victim() {
   }
 }
 
-void Faults::inflict(Kind kind, Host& victim, Duration length) {
+// A fault of the arbiter's is `for_all`, or only for the victim.
+void Faults::inflict(Kind kind, Host& victim, Duration length, bool for_all) {
   const replica::Settings& settings = world_.scenario.settings;
   size_t index = victim.index();
-  bool for_all = true;
   switch (kind) {
     case Kind::kKill:
     case Kind::kPowerOff:
@@ -257,7 +263,6 @@ void Faults::inflict(Kind kind, Host& victim, Duration length) {
     case Kind::kSplitArbiter:
       return lose_history(kind, victim, length);
     case Kind::kCutArbiter: {
-      for_all = choose("for_all", random_.percent(50));
       for (size_t other = 0; other < kMaxMachines; ++other) {
         if (for_all || other == index) raise_for(world_.arbiter_cuts.at(other), length);
       }
@@ -345,7 +350,7 @@ void Faults::follow_note(Host& host) {
   const std::string note = host.status().note;
   if (note.find("restore-record") != std::string::npos) host.restore_record(false);
   if (note.find("restart this replica") == std::string::npos) return;
-  world_.require(&host != world_.oracle->primary() && &host != world_.oracle->backup(),
+  world_.require(&host != world_.oracle->primary() && &host != world_.oracle->partner(),
                  "note: {} asks to be restarted, and is of the latest pair", host.name());
 }
 
@@ -360,13 +365,13 @@ void Faults::play_operator() {
   operator_comes_at_ = world_.now() + 200ms;
   for (const auto& each : world_.hosts) follow_note(*each);
   Host* host = world_.oracle->primary();
-  if (host == nullptr) host = world_.oracle->backup();
+  if (host == nullptr) host = world_.oracle->partner();
   if (host == nullptr) return;
   host->restore_record(true);
   // One that was left behind can't tell that it was, and keeps its state until it is restarted.
   for (const auto& other : world_.hosts) {
     bool asks_for_help = other->status().record_lost;
-    if (!asks_for_help || other.get() == host || other.get() == world_.oracle->backup()) continue;
+    if (!asks_for_help || other.get() == host || other.get() == world_.oracle->partner()) continue;
     world_.count("replicas restarted by the operator");
     other->crash(true);
     other->start();

@@ -74,9 +74,10 @@ class Faults {
   Aim choose_aim();
   void strike(const std::string& moment);
   static std::set<replica::Cause> true_causes_of(Kind kind);
+  static bool is_of_one_machine(Kind kind);
   Kind choose_kind();
   Host& choose_victim();
-  void inflict(Kind kind, Host& victim, Duration length);
+  void inflict(Kind kind, Host& victim, Duration length, bool for_all);
   void cut_links(const Host& victim, bool outwards, bool inwards, Duration length);
   void raise_for(int& count, Duration length);
   void heal_after(Duration length, Scheduler::Action heal);

@@ -32,6 +32,11 @@ bool Host::is(const replica::Member& member) const {
   return running() && member.name == name() && member.incarnation == process_->incarnation;
 }
 
+bool Host::is_in(const replica::Record& record) const {
+  return is(record.primary) || (record.backup && is(*record.backup)) ||
+         (record.standby && is(record.standby->member));
+}
+
 const GuestMemory* Host::state() const {
   if (!running() || !process_->has_state || process_->guest_killed) return nullptr;
   return &memory();

@@ -42,6 +42,8 @@ class Host final : public replica::Environment {
   bool has_connection(wire::Incarnation incarnation) const;
   // Whether this is that life of the replica.
   bool is(const replica::Member& member) const;
+  bool is_in(const replica::Record& record) const;
+  bool guest_has_hung() const { return process_->guest->hung_until() != Time{}; }
   // The service's state as this replica would serve it, if it has any.
   const GuestMemory* state() const;
   // Its guest has had that state, though it may have died since.

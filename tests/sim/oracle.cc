@@ -6,10 +6,12 @@
 #include "sim/issuer.h"
 #include "sim/network.h"
 #include "sim/overload.h"
+#include "sim/pair_rule.h"
 
 namespace abreast::sim {
 
 constexpr Duration kArbiterLeaseLasts = 750ms;
+constexpr Duration kPairingLeaseLasts = 250ms;
 constexpr Duration kLongestLease = 600ms;
 constexpr uint32_t kLongestStreamBytes = 1 << 19;
 constexpr Duration kOldestFreshStamp = 20ms;
@@ -79,6 +81,12 @@ Host* Oracle::holder(const replica::Member& member) const {
   return nullptr;
 }
 
+std::vector<Host*> Oracle::copies() const {
+  std::vector<Host*> hosts{primary(), partner()};
+  std::erase(hosts, nullptr);
+  return hosts;
+}
+
 bool Oracle::is_protected() const {
   auto says_so = [](const Host* host) { return host != nullptr && host->status().is_protected; };
   return says_so(primary()) && says_so(backup());
@@ -125,15 +133,18 @@ void Oracle::check_resets_have_left() {
   }
 }
 
-void Oracle::on_arbiter_write(const Host& host, bool of_latest_record) {
+void Oracle::on_arbiter_write(const Host& host, const replica::Record& written,
+                              bool of_latest_record) {
   wrote_at_.at(host.index()) = world_.now();
-  backup_knows_its_place_ |= of_latest_record && backup() == &host;
+  if (written.standby && host.is(written.primary))
+    wrote_as_pairing_primary_at_.at(host.index()) = world_.now();
+  backup_knows_its_place_ |= of_latest_record && partner() == &host;
 }
 
 void Oracle::on_new_record(const replica::Record& record, bool restores) {
   bool follows = record.epoch >= record_.epoch &&
                  (record_.epoch == 0 || record.primary == record_.primary ||
-                  (record.primary == record_.backup && record.epoch > record_.epoch));
+                  (record_.names(record.primary) && record.epoch > record_.epoch));
   // An operator may restore the record of an old primary that never heard of its switchover. Then
   // it never released for its successor, so no client has had a segment from that. If it was trying
   // to go alone, the record that it restores has the switchover's epoch. If it never heard of an
@@ -146,12 +157,16 @@ void Oracle::on_new_record(const replica::Record& record, bool restores) {
                  "P5: {} won epoch {} without being in the pair of epoch {}", record.primary.name,
                  record.epoch, record_.epoch);
   if (!follows) undo_epoch();
+  world_.require(!record.standby || (!record.backup && record_.names(record.standby->member)),
+                 "rule 21: {} stands by, and may lack what was released",
+                 record.standby.value_or(replica::StandbyPlace{}).member.name);
   bool exchanged = record.backup == record_.primary;
   const bool is_same_pair = record.primary == record_.primary && record.backup == record_.backup;
   was_exchanged_ = exchanged || (was_exchanged_ && restores && is_same_pair);
-  if (record.primary != record_.primary && !exchanged) primary_since_epoch_ = record.epoch;
+  const bool primary_changed = record.primary != record_.primary;
+  if (primary_changed && !exchanged) primary_since_epoch_ = record.epoch;
   switchovers_ += exchanged ? 1 : 0;
-  if (record.primary != record_.primary) holds_.excuse();
+  if (primary_changed) holds_.excuse();
   if (record_.backup && !record.backup) check_reason(record);
   if (std::exchange(record_, record) != record) record_changed_at_ = world_.now();
   for (const auto& host : world_.hosts) {
@@ -160,15 +175,18 @@ void Oracle::on_new_record(const replica::Record& record, bool restores) {
     timeouts_.at(host->index())[demoted_timeout_] = world_.now();
     if (backup() != nullptr) granted_at_.at(host->index()).at(backup()->index()) = demoted_at_;
   }
-  backup_knows_its_place_ = exchanged;
+  // A standby knows that it has a place, if it knew so before or was the primary.
+  backup_knows_its_place_ =
+      exchanged || (record.standby && (backup_knows_its_place_ || primary_changed));
   backup_forgotten_ = false;
   for (const auto& host : world_.hosts) {
-    bool named = host->is(record.primary) || (record.backup && host->is(*record.backup));
+    bool named = host->is_in(record) && !(record.standby && host->is(record.standby->member));
     world_.require(!named || host->has_caught_up(), "P6: the record names {}, which has no state",
                    host->name());
     world_.require(!named || !host->is_unchecked(),
                    "twin: the record names {}, which has not checked its files", host->name());
   }
+  world_.pair_rule->check_a_sound_machine_has_all();
 }
 
 // The names that its primary gave to connections died with that, unseen, and may be given again.
@@ -204,14 +222,17 @@ void Oracle::on_revival() {
 
 void Oracle::before_discarding_state(const Host& host) {
   // A joiner may have asked in vain just before a primary's last request put it in the record.
-  bool is_last = (primary() == &host && backup() == nullptr) ||
-                 (backup() == &host && primary() == nullptr && backup_knows_its_place_);
+  bool is_last = (primary() == &host && partner() == nullptr) ||
+                 (partner() == &host && primary() == nullptr && backup_knows_its_place_);
   world_.require(!is_last, "P6: {} threw away the only state there was", host.name());
+  world_.require(
+      standby() != &host || !backup_knows_its_place_ || host.stopping() || host.guest_has_hung(),
+      "rule 21: {} threw its state away while the record counted on it", host.name());
 }
 
 void Oracle::on_frame(const Host& sender, Bytes bytes) {
   wire::Frame frame = wire::parse_frame(bytes).value_or(wire::Frame{});
-  check_lease(sender);
+  check_lease(sender, frame.type != wire::kEtherTypeArp && !is_ping(bytes));
   if (is_ping(bytes)) return;
   bool is_current = sender.is(record_.primary) || sender.follows_in(record_.epoch);
   if (is_current) last_epoch_heard_ = record_.epoch;
@@ -227,6 +248,7 @@ void Oracle::on_frame(const Host& sender, Bytes bytes) {
       packet && wire::ip_checksum_is_right(*packet) && wire::tcp_checksum_is_right(*packet);
   world_.require(sound, "contract: {} sent a malformed frame", sender.name());
   if (!sound) return;
+  world_.pair_rule->on_segment(sender);
   check_segment(sender, packet->segment);
   if (is_current && !sender.sends_late()) check_timestamp_never_falls(packet->segment);
 }
@@ -293,7 +315,7 @@ Duration Oracle::timeout_of(const Host& leader) {
   return asked.empty() ? Duration{} : asked.rbegin()->first;
 }
 
-void Oracle::check_lease(const Host& sender) {
+void Oracle::check_lease(const Host& sender, bool for_segment) {
   const replica::Settings& settings = world_.scenario.settings;
   auto within = [&](const std::optional<Time>& since, Duration length) {
     return since && world_.now() <= *since + length * 100 / (100 - kMaxDriftPercent);
@@ -305,10 +327,13 @@ void Oracle::check_lease(const Host& sender) {
       follows ? granted_at_.at(leader.index()).at(sender.index()) : echoed_at_.at(sender.index()),
       timeout_of(leader));
   bool by_arbiter = within(wrote_at_.at(leader.index()), kArbiterLeaseLasts);
-  bool alone = leader.is(record_.primary) && !record_.backup &&
+  bool alone = leader.is(record_.primary) && !record_.backup && !record_.standby &&
                (!follows || sender.follows_in(record_.epoch));
   bool has_lease = alone ? by_arbiter && !settings.pause_when_alone && (by_peer || !follows)
                          : by_peer && (by_arbiter || !settings.pause_without_arbiter);
+  // Until it has paired, a primary only draws the clients' input to itself.
+  has_lease |=
+      !for_segment && within(wrote_as_pairing_primary_at_.at(sender.index()), kPairingLeaseLasts);
   world_.require(has_lease, "P5: {} spoke without a lease", sender.name());
   // What is left of its last lease lets it repeat what its successor has too, and nothing else.
   if (!follows && !sender.is(record_.primary) && last_epoch_heard_ == record_.epoch) {
@@ -381,7 +406,7 @@ void Oracle::check_segment(const Host& sender, const wire::Segment& segment) {
                      segment.sequence.distance_from(stream.initial) + segment.payload.size());
   stream.was_aborted |= segment.has(wire::kRst) && segment.has(wire::kAck);
   if (stream.term == kNoTerm) stream.term = last_term_;
-  for (const Host* host : {primary(), backup()}) {
+  for (const Host* host : {primary(), partner()}) {
     if (host != nullptr) check_contained(*host, incarnation, stream, segment);
   }
 }

@@ -45,7 +45,7 @@ class Oracle {
   void on_demoted(Duration timeout);
   // A heartbeat asks the backup to bear a silence this long.
   void on_timeout(size_t from, Duration timeout);
-  void on_arbiter_write(const Host& host, bool of_latest_record);
+  void on_arbiter_write(const Host& host, const replica::Record& written, bool of_latest_record);
   void on_protected() { backup_knows_its_place_ = true; }
   void on_record_lost() { backup_forgotten_ |= !backup_knows_its_place_; }
   // It `restores` if it counts more restorations than what it overwrote, if anything.
@@ -59,6 +59,9 @@ class Oracle {
   // Those that it names, if they are alive and have the service's state.
   Host* primary() const { return holder(record_.primary); }
   Host* backup() const { return record_.backup ? holder(*record_.backup) : nullptr; }
+  Host* standby() const { return record_.standby ? holder(record_.standby->member) : nullptr; }
+  Host* partner() const { return record_.standby ? standby() : backup(); }
+  std::vector<Host*> copies() const;
 
   OlderEnds& older_ends() { return older_ends_; }
   Holds& holds() { return holds_; }
@@ -78,7 +81,7 @@ class Oracle {
   bool is_protected() const;
   // Some replica has the state, and a way to learn that it may serve it.
   bool can_recover() const {
-    return primary() != nullptr || (backup() != nullptr && !backup_forgotten_);
+    return primary() != nullptr || (partner() != nullptr && !backup_forgotten_);
   }
   // For when no inquiry is possible: the ledger of the last replica to speak.
   const std::vector<LedgerEntry>& last_ledger() const { return last_ledger_; }
@@ -111,7 +114,7 @@ class Oracle {
   void check_reason(const replica::Record& record);
   void check_timeout(Duration timeout);
   Duration timeout_of(const Host& leader);
-  void check_lease(const Host& sender);
+  void check_lease(const Host& sender, bool for_segment);
   void check_window_is_kept(Stream& stream, const wire::Segment& segment);
   void check_timestamp_never_falls(const wire::Segment& segment);
   void check_segment(const Host& sender, const wire::Segment& segment);
@@ -146,6 +149,7 @@ class Oracle {
   std::multimap<wire::Tuple, wire::Incarnation> incarnations_;
   std::array<std::optional<Time>, kMaxMachines> echoed_at_;
   std::array<std::optional<Time>, kMaxMachines> wrote_at_;
+  std::array<std::optional<Time>, kMaxMachines> wrote_as_pairing_primary_at_;
   // By the machine that sent them: when heartbeats last asked for each longer timeout.
   std::array<std::map<Duration, Time>, kMaxMachines> timeouts_;
   // From one machine to another.

@@ -2,6 +2,7 @@
 
 #include "sim/host.h"
 #include "sim/oracle.h"
+#include "sim/pair_rule.h"
 
 namespace abreast::sim {
 
@@ -114,6 +115,7 @@ void Overload::begin() {
       crawler_ = &world_.choose_machine("overload.victim", random.percent(50) ? primary : backup);
       slowness_.at(crawler_->index()) = choose("slowness", random.one_of({6, 20, 100}));
       world_.trace("{} is {} times slower", crawler_->name(), slowness_.at(crawler_->index()));
+      world_.pair_rule->on_fault(world_.hosts.at(crawler_->index()).get());
       may_be_stuck_ = crawler_->name();
       world_.true_causes = {Cause::kPrimary, Cause::kBackup};
       break;

@@ -8,6 +8,7 @@
 #include "sim/network.h"
 #include "sim/oracle.h"
 #include "sim/overload.h"
+#include "sim/pair_rule.h"
 #include "sim/replays.h"
 #include "sim/sickness.h"
 
@@ -30,7 +31,9 @@ class Director {
   // Whether the run went through every phase.
   bool direct() {
     if (!go_until("the faults were over", [&] { return world_.faults->over(); })) return false;
-    if (!go_until("the sickness was over", [&] { return world_.sickness->over(); })) return false;
+    if (!go_until("the sickness was over",
+                  [&] { return world_.sickness->over() && world_.pair_rule->is_idle(); }))
+      return false;
     if (!go_until("the overload was over", [&] { return world_.overload->over(); })) return false;
     Time calm_until = world_.now() + world_.random.up_to(calm() ? 3s : 500ms);
     if (!go_until("time had passed", [&] { return world_.now() >= calm_until; })) return false;
@@ -70,6 +73,7 @@ class Director {
         world_.digest(world_.now().time_since_epoch().count());
       }
       world_.arbiter->watch_witnesses();
+      world_.pair_rule->advance();
       world_.faults->advance();
       world_.overload->advance();
       world_.sickness->advance();
@@ -94,10 +98,12 @@ class Director {
   }
 
   // Rule 8. It takes a primary that runs, reaches the clients, and gets answers from the arbiter.
+  // Once the backup has been put out, only P3 limits the wait for another.
   void check_holds() {
     Holds& holds = world_.oracle->holds();
     const Host* primary = world_.oracle->primary();
-    if (primary == nullptr || primary->is_stopped() || !world_.faults->stalls_are_limited() ||
+    if (primary == nullptr || primary->is_stopped() || world_.oracle->record().standby ||
+        !world_.faults->stalls_are_limited() ||
         world_.arbiter_troubles + world_.arbiter_cuts[primary->index()] > 0) {
       return holds.excuse();
     }
@@ -237,6 +243,7 @@ World::World(uint64_t seed, Script given, bool with_trace, Coverage& counts)
   network = std::make_unique<Network>(*this);
   faults = std::make_unique<Faults>(*this);
   overload = std::make_unique<Overload>(*this);
+  pair_rule = std::make_unique<PairRule>(*this);
   replays = std::make_unique<Replays>(*this);
   sickness = std::make_unique<Sickness>(*this);
   issuer = std::make_unique<Issuer>(*this);
@@ -254,15 +261,18 @@ World::~World() = default;
 void World::reached(Step step, const Host& host) {
   trace("{}: [{}]", host.name(), name_of(step));
   if (step == Step::kTakeoverWritten) count("takeovers");
+  if (step == Step::kEvictionWritten) count("evictions that kept a standby");
+  if (step == Step::kClaimWritten) count("claims by a standby");
   if (step == Step::kAloneWritten) count("primaries that went alone");
   if (step == Step::kEnrolmentWritten) count("joins");
   if (step == Step::kExchangeWritten) count("switchovers");
+  pair_rule->on_step(step);
   faults->on_step(step);
 }
 
 Host& World::choose_machine(const std::string& name, Host& drawn) {
   auto place_of = [&](const Host& host) -> std::string {
-    return &host == oracle->primary() ? "primary" : &host == oracle->backup() ? "backup" : "spare";
+    return &host == oracle->primary() ? "primary" : &host == oracle->partner() ? "backup" : "spare";
   };
   const std::string place = script.choose(name, place_of(drawn));
   if (place != "primary" && place != "backup" && place != "spare")

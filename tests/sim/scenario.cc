@@ -16,7 +16,7 @@ Scenario::Scenario(Random& random, Script& script) {
   settings.pause_when_alone = random.percent(10);
   settings.pause_without_arbiter = random.percent(10);
   settings.checkpoint_spacing = random.one_of<Duration>({1ms, 5ms, 10ms, 25ms});
-  machines = script.choose("machines", random.percent(30) ? 3 : 2);
+  machines = script.choose("machines", random.percent(60) ? 3 : 2);
   clients = 1 + random.below(4);
 
   nondeterministic = random.percent(weather == Weather::kCalm ? 30 : 80);
@@ -50,7 +50,17 @@ Scenario::Scenario(Random& random, Script& script) {
   if (settings.mode == replica::Mode::kLockstep) share_mac(random, script);
   choose_timing(random, script);
   if (weather == Weather::kSingleFaults) choose_ailment(random, script);
+  choose_pairing(random, script);
   pin_the_rest(script);
+}
+
+// It draws from a copy, like share_mac().
+void Scenario::choose_pairing(Random random, Script& script) {
+  demands_pair_rule = script.choose("demands_pair_rule", false);
+  if (weather != Weather::kSingleFaults) return;
+  random = Random(random.next() + 2);
+  awaits_spare = script.choose("awaits_spare", machines > 2 && random.percent(75));
+  destroys_the_faulty = script.choose("destroys_the_faulty", random.percent(50));
 }
 
 // Those choices on which no other draw depends.

@@ -113,6 +113,11 @@ struct Scenario {
 
   std::optional<Ailment> ailment;  // then that is the one single fault
 
+  // Only with single faults.
+  bool awaits_spare = false;         // each comes once the spare is warm
+  bool destroys_the_faulty = false;  // where the state must outlast that: see PairRule
+  bool demands_pair_rule = false;
+
   // Only in an overload.
   std::optional<Strain> strain;
   Duration asks_every{};    // each client, on one connection that it keeps
@@ -124,6 +129,7 @@ struct Scenario {
   void share_mac(Random random, Script& script);
   void choose_timing(Random random, Script& script);
   void choose_ailment(Random random, Script& script);
+  void choose_pairing(Random random, Script& script);
   void pin_the_rest(Script& script);
 };
 

@@ -2,6 +2,7 @@
 
 #include "sim/host.h"
 #include "sim/oracle.h"
+#include "sim/pair_rule.h"
 
 namespace abreast::sim {
 
@@ -16,8 +17,9 @@ constexpr Duration kArbiterIsHeldUpFor = 100ms;
 
 void Sickness::advance() {
   if (phase_ == Phase::kBefore) {
-    const bool is_protected = world_.oracle->is_protected();
-    until_ = is_protected ? std::min(until_, world_.now() + kSettledAfter) : kNever;
+    const bool is_ready = world_.oracle->is_protected() &&
+                          (!world_.scenario.awaits_spare || world_.pair_rule->spare_is_warm());
+    until_ = is_ready ? std::min(until_, world_.now() + kSettledAfter) : kNever;
   }
   if (over() || world_.now() < until_) return;
   if (phase_ == Phase::kBefore) return begin();
@@ -29,9 +31,14 @@ void Sickness::advance() {
 void Sickness::begin() {
   Random& random = world_.random;
   Host* drawn = random.percent(60) ? world_.oracle->primary() : world_.oracle->backup();
+  if (world_.scenario.awaits_spare && random.percent(15)) {
+    for (const auto& host : world_.hosts) {
+      if (host->status().role == "spare") drawn = host.get();
+    }
+  }
   victim_ = &world_.choose_machine("sickness.victim", *drawn);
   const bool is_primary = victim_ == world_.oracle->primary();
-  kept_backup_ = world_.scenario.ailment == Ailment::kPause && !is_primary
+  kept_backup_ = world_.scenario.ailment == Ailment::kPause && victim_ == world_.oracle->backup()
                      ? world_.oracle->record().backup
                      : std::nullopt;
   // Only a primary gets the gateway's echoes, and only a neighbour can tell its backup so.
@@ -39,12 +46,13 @@ void Sickness::begin() {
                 (is_primary || world_.scenario.settings.replicas_are_neighbours) &&
                 random.percent(40);
   passes_arp_ = choose("passes_arp", passes_arp_);
-  if (passes_arp_ && !is_primary) hold_up_arbiter(*world_.oracle->primary());
+  if (passes_arp_ && victim_ == world_.oracle->backup()) hold_up_arbiter(*world_.oracle->primary());
   phase_ = Phase::kSick;
   const bool is_mute = world_.scenario.ailment == Ailment::kMute;
   until_ = world_.now() + choose("length", random.between(is_mute ? kMuteGoesWithin : 50ms, 4s));
   world_.trace("SICK: {}", victim_->name());
-  world_.count(is_primary ? "primaries that were sick" : "backups that were sick");
+  world_.count(fmt::format("sick machines that were the {}", victim_->status().role));
+  world_.pair_rule->on_fault(victim_);
   world_.true_causes = {Cause::kPrimary, Cause::kBackup};
   if (world_.scenario.ailment == Ailment::kStarvedCopier) {
     world_.true_causes = {Cause::kLink, Cause::kImage, Cause::kBackup};
@@ -124,7 +132,8 @@ void Sickness::stutter(Duration stopped, Duration running) {
 void Sickness::end() {
   world_.require(world_.scenario.ailment != Ailment::kMute || world_.oracle->primary() != victim_,
                  "sick: a primary that no client could hear has not gone");
-  world_.require(!kept_backup_ || world_.oracle->record().backup == kept_backup_,
+  world_.require(!kept_backup_ || world_.pair_rule->has_destroyed() ||
+                     world_.oracle->record().backup == kept_backup_,
                  "sick: a backup was dropped for a short pause, though its machine answered");
   afflict(-1);
   phase_ = Phase::kDead;

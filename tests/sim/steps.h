@@ -5,6 +5,8 @@
 #include <array>
 #include <cstddef>
 
+#include "sim/random.h"
+
 namespace abreast::sim {
 
 enum class Step {
@@ -27,6 +29,10 @@ enum class Step {
   kEnrolmentAsked,
   kEnrolmentWritten,
   // A pair comes apart.
+  kEvictionAsked,  // the loser stands by
+  kEvictionWritten,
+  kClaimAsked,
+  kClaimWritten,
   kAloneAsked,
   kAloneWritten,
   kWithdrawn,
@@ -47,16 +53,25 @@ enum class Step {
   kRelayed,
 };
 
-inline constexpr std::array kStepNames = {
-    "welcome sent",  "hello sent",    "preparing",      "ready to cut",     "cut issued",
-    "capturing",     "delta applied", "captured",       "arrived",          "installing",
-    "confirm sent",  "confirm heard", "installed",      "enrolment asked",  "enrolment written",
-    "alone asked",   "alone written", "withdrawn",      "takeover asked",   "takeover written",
-    "resending",     "feed offered",  "feed applied",   "copy advanced",    "switchover asked",
-    "last cut sent", "demoted",       "exchange asked", "exchange written", "image reversed",
-    "relayed"};
+inline constexpr std::array kStepNames = {"welcome sent",   "hello sent",       "preparing",
+                                          "ready to cut",   "cut issued",       "capturing",
+                                          "delta applied",  "captured",         "arrived",
+                                          "installing",     "confirm sent",     "confirm heard",
+                                          "installed",      "enrolment asked",  "enrolment written",
+                                          "eviction asked", "eviction written", "claim asked",
+                                          "claim written",  "alone asked",      "alone written",
+                                          "withdrawn",      "takeover asked",   "takeover written",
+                                          "resending",      "feed offered",     "feed applied",
+                                          "copy advanced",  "switchover asked", "last cut sent",
+                                          "demoted",        "exchange asked",   "exchange written",
+                                          "image reversed", "relayed"};
 
 inline const auto& names_of(Step /*any*/) { return kStepNames; }
 inline const char* name_of(Step step) { return kStepNames.at(static_cast<size_t>(step)); }
+
+inline Step step_between(Random& random, Step first, Step last) {
+  const int count = static_cast<int>(last) - static_cast<int>(first) + 1;
+  return static_cast<Step>(static_cast<int>(first) + random.below(count));
+}
 
 }  // namespace abreast::sim

@@ -29,6 +29,7 @@ class Issuer;
 class Network;
 class Oracle;
 class Overload;
+class PairRule;
 class Replays;
 class Sickness;
 
@@ -39,8 +40,8 @@ struct World {
   Time now() const { return scheduler.now(); }
   void reached(Step step, const Host& host);
   void reached(Rung rung) { rungs_reached.insert(name_of(rung)); }
-  // The machine that has the script's place for `name`: "primary", "backup" or "spare". That is
-  // `drawn`, if it has that place or nobody has.
+  // The machine that has the script's place for `name`: "primary", "backup" (or standby) or
+  // "spare". That is `drawn`, if it has that place or nobody has.
   Host& choose_machine(const std::string& name, Host& drawn);
   void count(const std::string& what, uint64_t times = 1) { coverage.counts[what] += times; }
   void digest(uint64_t value) { result.digest = scramble(result.digest + value); }
@@ -103,6 +104,7 @@ struct World {
   std::unique_ptr<Network> network;
   std::unique_ptr<Faults> faults;
   std::unique_ptr<Overload> overload;
+  std::unique_ptr<PairRule> pair_rule;
   std::unique_ptr<Replays> replays;
   std::unique_ptr<Sickness> sickness;
   std::unique_ptr<Issuer> issuer;

@@ -1,0 +1,89 @@
+#include "sim/pair_rule.h"
+
+#include "sim/host.h"
+#include "sim/oracle.h"
+
+namespace abreast::sim {
+
+constexpr Duration kWarmthIsKnownAfter = 50ms;
+// Past any deadline for pairing, so that a machine which has gone alone is caught at it.
+constexpr Duration kLatestDoom = 1600ms;
+
+void PairRule::advance() {
+  Host* backup = world_.oracle->backup();
+  was_protected_ = world_.oracle->is_protected();
+  const bool is_warm = was_protected_ && backup->fed_spare() == replica::Warmth::kWarm;
+  warm_since_ = is_warm ? std::min(warm_since_, world_.now()) : kNever;
+  if (doom_ && world_.now() >= doom_->at) destroy("at random");
+  check_a_sound_machine_has_all();
+}
+
+bool PairRule::spare_is_warm() const { return world_.now() - kWarmthIsKnownAfter >= warm_since_; }
+
+void PairRule::on_fault(Host* machine) {
+  const Scenario& scenario = world_.scenario;
+  const bool may_pause = scenario.settings.pause_when_alone && was_protected_;
+  const bool applies = scenario.demands_pair_rule && scenario.weather != Weather::kOverlapping &&
+                       (spare_is_warm() || may_pause);
+  ++faults_;
+  faulty_ = applies ? machine : nullptr;
+  if (scenario.destroys_the_faulty) doom_ = choose_doom();
+  if (faulty_ == nullptr) return doom_.reset();
+  world_.trace("PAIR RULE: only {} is faulty", faulty_->name());
+  world_.count("faults after which nobody may release alone");
+}
+
+PairRule::Doom PairRule::choose_doom() {
+  Random& random = world_.random;
+  auto choose = [&](const char* name, auto drawn) {
+    return world_.script.choose(fmt::format("destruction.{}.{}", faults_, name), drawn);
+  };
+  std::optional<Step> step;
+  if (random.percent(60)) {
+    step = random.percent(50) ? step_between(random, Step::kWelcomeSent, Step::kEnrolmentWritten)
+                              : step_between(random, Step::kEvictionAsked, Step::kResending);
+  }
+  const Duration within =
+      step ? kLatestDoom : random.up_to(random.one_of({kLatestDoom / 4, kLatestDoom}));
+  return {choose("step", step), world_.now() + choose("within", within),
+          choose("down_for", random.between(100ms, 2500ms))};
+}
+
+void PairRule::on_step(Step step) {
+  // A pair that is still whole goes through a join's steps at each checkpoint.
+  if (doom_ && doom_->step == step &&
+      (step >= Step::kEnrolmentAsked || !world_.oracle->record().backup))
+    destroy(name_of(step));
+}
+
+void PairRule::destroy(const std::string& moment) {
+  const Duration down_for = std::exchange(doom_, std::nullopt).value_or(Doom{}).down_for;
+  world_.trace("FAULT: {} is destroyed, {}", faulty_->name(), moment);
+  ++world_.coverage.faults_by_step[moment]["destroy"];
+  is_down_ = has_destroyed_ = true;
+  faulty_->crash(false);
+  world_.scheduler.after(down_for, [this, machine = faulty_] {
+    is_down_ = false;
+    machine->start();
+  });
+}
+
+// One that the record has left out may still repeat what its lease allows.
+void PairRule::on_segment(const Host& sender) {
+  const replica::Record& record = world_.oracle->record();
+  world_.require(
+      faulty_ == nullptr || record.backup || record.standby || !sender.is(record.primary),
+      "rule 20: {} released alone, though only {} was faulty", sender.name(),
+      faulty_ == nullptr ? "" : faulty_->name());
+}
+
+// By P1, each copy that the record names has all that was released.
+void PairRule::check_a_sound_machine_has_all() const {
+  if (faulty_ == nullptr) return;
+  const bool survives = std::ranges::any_of(world_.oracle->copies(),
+                                            [&](const Host* host) { return host != faulty_; });
+  world_.require(survives, "rule 20: the state would be lost with {}, the one faulty machine",
+                 faulty_->name());
+}
+
+}  // namespace abreast::sim

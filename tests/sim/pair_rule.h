@@ -1,0 +1,50 @@
+// Rules 20 and 21, where they promise most: only one machine is faulty, and the spare was warm when
+// that began, or the operator has asked a lone replica to pause. Then nobody releases alone, and
+// the faulty machine may be destroyed at any moment. In some runs this class destroys it.
+//
+// What those rules promise in any weather is the Oracle's to check.
+#pragma once
+
+#include "sim/world.h"
+
+namespace abreast::sim {
+
+class PairRule {
+ public:
+  explicit PairRule(World& world) : world_(world) {}
+
+  // Call it every few milliseconds.
+  void advance();
+  void on_step(Step step);
+  // A fault begins, and all earlier ones are over. Null if it isn't one machine's.
+  void on_fault(Host* machine);
+  void on_segment(const Host& sender);
+  void check_a_sound_machine_has_all() const;
+
+  // The pair is protected, and has had time to learn that its spare is warm.
+  bool spare_is_warm() const;
+  // No machine is about to be destroyed, or still down for that.
+  bool is_idle() const { return !doom_ && !is_down_; }
+  bool has_destroyed() const { return has_destroyed_; }
+
+ private:
+  struct Doom {
+    std::optional<Step> step;
+    Time at;  // if the step doesn't come before
+    Duration down_for;
+  };
+
+  Doom choose_doom();
+  void destroy(const std::string& moment);
+
+  World& world_;
+  bool was_protected_ = false;  // at the last advance(): a node can't be asked in mid-step
+  Time warm_since_ = kNever;
+  Host* faulty_ = nullptr;  // while the rules promise that much
+  int faults_ = 0;
+  std::optional<Doom> doom_;
+  bool is_down_ = false;
+  bool has_destroyed_ = false;
+};
+
+}  // namespace abreast::sim
