@@ -15,6 +15,7 @@ set(when_idle chrt --idle 0)
 # The same sources always get the same seeds, so a second try can't clear a failure.
 function(sim_test name)
   add_test(NAME sim_${name} COMMAND ${when_idle} $<TARGET_FILE:abreast-sim> ${ARGN}
+    --kept-scripts ${CMAKE_CURRENT_SOURCE_DIR}/scripts
     --seed-of ${PROJECT_SOURCE_DIR}/src/protocol ${CMAKE_CURRENT_SOURCE_DIR})
 endfunction()
 

@@ -50,6 +50,8 @@ void Faults::plan_switchovers() {
   }
   bool awaited = aim_ && aim_->step >= Step::kSwitchoverAsked;
   bool due = between_switchovers_ != 0s && world_.now() >= next_switchover_;
+  // Each starts the spare's feed anew.
+  due &= left_ == 0 || aim_ || !world_.scenario.awaits_spare || !healed();
   if (world_.winding_down || !(awaited || due)) return;
   next_switchover_ = world_.now() + random_.up_to(between_switchovers_);
   world_.hosts[random_.below(world_.hosts.size())]->ask_for_switchover();

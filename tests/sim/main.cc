@@ -27,6 +27,7 @@ struct Options {
   unsigned threads = std::min(usable_cores(), 8U);
   uint64_t most_failures = 1;
   Script script;
+  std::string kept_scripts;  // a folder
   bool is_scripted = false;  // beyond asking for an overload
   bool overload = false;
   bool writes_script = false;
@@ -66,6 +67,17 @@ uint64_t seed_of(const std::vector<std::string>& folders) {
     }
   }
   return hash >> 16;
+}
+
+// The very same run is a scripted test, which fails unless it is marked for a known bug.
+bool is_kept(const Options& options, const Result& result) {
+  if (options.kept_scripts.empty()) return false;
+  return std::ranges::any_of(
+      std::filesystem::recursive_directory_iterator(options.kept_scripts), [&](const auto& entry) {
+        if (!entry.is_regular_file()) return false;
+        std::ifstream file(entry.path());
+        return std::string(std::istreambuf_iterator<char>(file), {}).ends_with(result.script);
+      });
 }
 
 bool has_ailment(uint64_t seed, Script script) {
@@ -132,9 +144,13 @@ int run_all(const Options& options) {
          failures < options.most_failures && (index = begun++) < options.runs;) {
       uint64_t seed = options.first_seed + index;
       if (options.only_sick && !has_ailment(seed, options.script)) continue;
-      if (auto failure = run_seed(options, seed, coverage).failure) {
+      const Result result = run_seed(options, seed, coverage);
+      if (!result.failure) continue;
+      if (is_kept(options, result)) {
+        fmt::print("Seed {} is left to the test of its script: {}\n", seed, *result.failure);
+      } else {
         ++failures;
-        fmt::print("FAILED seed {}: {}\n", seed, *failure);
+        fmt::print("FAILED seed {}: {}\n", seed, *result.failure);
       }
     }
     std::lock_guard lock(mutex);
@@ -170,6 +186,8 @@ int main(int argc, char** argv) try {
   app.add_option("--seed-of", folders, "Take it from a hash of the sources in these folders")
       ->excludes(seed);
   app.add_option("--script", path, "A file of choices, which overrule those of each seed");
+  app.add_option("--kept-scripts", options.kept_scripts,
+                 "Leave a failure to its own test if this folder has its script");
   app.add_option("--set", lines, "One more choice, as NAME=VALUE");
   app.add_flag("--write-script", options.writes_script, "Print the first seed's run as a script");
   app.add_option("--runs", options.runs, "How many seeds, counting up from it")
