@@ -13,18 +13,22 @@ At first a majority was still reckoned from the endpoints, so with more of those
 And at first any list was believed, so a member that had been started with `--force-new-cluster` was a majority by itself, and made two primaries. A shorter list must now keep most of the last one's members, unless the endpoints have been changed, and are no more than it lists.
 Any change of the endpoints also made a replica forget the list for up to 10 s. It now stands until the next one is read. And etcd's words are taken from `message` where there is no `error`, as etcd 3.6 is said to give them; no 3.6 was run.
 
-If most of those addresses don't work from a replica, it can't count members. To demand members that it can never reach would stop every takeover that waits a second for an election, or for the balancer to give up a dead member.
-So after a gap it reads the `/metrics` of whichever member it does reach: see [`MemberLinks`](../src/protocol/membership/member_links.h). If that is one of a bare majority, and was restarted in the gap or lost its link to the other meanwhile, the replica waits for the missing member.
-One member's death breaks no link among the rest, so it delays no takeover for long.
-A balancer that spreads connections may also lead to the member that remembers. So each round of questions opens as many new connections as there are members, and heeds whatever they recall.
-That was the attempt at the rest. It can't close it, since no member but one can be demanded: a dead one and one that the balancer never chooses look the same.
+**If most of those addresses don't work from a replica,** it can't count members. Compare two runs. In the first, the partner dies with the leader, and the member that the replica reaches has no leader for some seconds.
+In the second, the replica is cut off with that member, the partner takes over, and a second member joins the first with an empty disk. The replica is told the same in both: the record as it left it, and a new term.
+So no rule both takes over in the first and stays silent in the second.
 
-**Open,** where the balancer leads to no member that remembers, and the one that it does lead to shows nothing: its `/metrics` are hidden, or it was never inspected before and was not itself restarted, or it has yet to notice that it was cut off, which takes etcd 5 s.
-There no fix keeps the takeover. Compare two runs. In the first, the partner dies with the leader, and the member that the replica reaches is silent, or has no leader, for some seconds.
-In the second, the replica is cut off with that member, the partner takes over, and a second member joins the first with an empty disk. The replica is told the same in both: the record as it left it, and a new term. In the first it has the only state, after a single fault, and must serve.
-It is then as safe as etcd itself: [no member may start from an empty or old disk](../docs/deployment.md#replacing-a-member). It may also [hear its successor](bug-83-nothing-is-left-to-tell-of-a-newer-state.md) on the clients' network.
+| option | |
+|---|---|
+| Take over, unless the `/metrics` of the one member show that it has lost a peer meanwhile | The first attempt. It failed where the proxy hid `/metrics`, and in the 5 s that etcd takes to notice a cut. |
+| Also open new connections, in the hope that the balancer leads to a member that remembers | The second attempt. A dead member and one that the balancer never chooses look the same. Outside testing, with one HAProxy for each rack, got an old balance from a replaced primary. |
+| End `abreast run` on finding such an endpoint | Not built. The members can become hidden while the last replica runs, so the replica needs a safe rule anyway. And a machine that boots during a partition would refuse a sound configuration. |
+| **Count a hidden member as a silent one** | Chosen. It is the rule for members that are named, and both attempts were deleted, with about 130 lines. |
+
+A majority is now always reckoned from the cluster's own list. Until that has been read, no number of members is enough, and it is asked for twice a second.
+`abreast create` refuses an etcd that hides its members or their list, and a running replica's status has advice.
 
 **Cost.** One request for the list every 10 s from each replica, and one more to each member if the endpoints don't name them.
-Behind a balancer that hides the members, a takeover after a gap waits for one reading of `/metrics`, and for the third member if the second was away too. During a gap it also opens a dozen connections a second.
+Behind a balancer that hides the members, a takeover still works if etcd answers within 1.5 s. After that it waits for the members, the partner or an operator. The status still says `protected`, since a takeover would work now.
 
-**Tests.** `RecallsFromMembersThatNoEndpointNames` and the four after it, and `OneMemberTellsWhichOfTheOthersItHasLost`, in [etcd_test.cc](../src/io/etcd/etcd_test.cc); `OneMemberThatAnswersAtEveryAddressIsNotEnoughAfterAGap` and the next, and `BalancerTest`, in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc). The last of those is expected to fail. The simulator has no balancer, and the new connections were tried only against a scripted one.
+**Tests.** `RecallsFromMembersThatNoEndpointNames` and the four after it, and those that begin `SaysSoIf`, in [etcd_test.cc](../src/io/etcd/etcd_test.cc); `OneMemberThatAnswersAtEveryAddressIsNotEnoughAfterAGap` and the next, and `BalancerTest`, in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc);
+`HiddenMembers` in [test_old_states.py](../tests/system/test_old_states.py). The simulator has no balancer. To it a hidden member is one that is cut off, which `sim_catches_bare_majority_believed` covers.

@@ -50,6 +50,7 @@ void create(const Target& target, const Options& options) {
     refuse_if_busy(config);
   }
   if (!options.discard_state) daemon::refuse_if_recorded(config);
+  daemon::refuse_if_arbiter_hides(config);
   daemon::Census census = refuse_if_state_lives(config);
   name_the_silent(census);
   // A service of which there is no trace is new, and has nothing to lose.

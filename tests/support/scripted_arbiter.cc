@@ -15,10 +15,6 @@ replica::ArbiterReply ScriptedArbiter::answer(const replica::ArbiterRequest& req
   reply.member_id = std::to_string(member);
   if (request.member == kMembers - 1 && lacks_member) reply = {.id = request.id};
   if (request.member == kMembers - 1 && last_member_recalls) reply.text = last_member_recalls;
-  if (balances && request.wants_new_connection && ++connections % kMembers == 0) {
-    reply.member_id = std::to_string(kMembers - 1);
-    if (last_member_recalls) reply.text = last_member_recalls;
-  }
   reply.members = has_one_address ? 1 : kMembers + more_addresses;
   reply.cluster_size = kMembers;
   reply.term = term;

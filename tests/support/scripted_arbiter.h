@@ -25,8 +25,6 @@ struct ScriptedArbiter {
   size_t more_addresses = 0;           // that lead to the first member too
   bool is_behind_one_address = false;  // whichever member is asked, the first answers
   bool has_one_address = false;        // and the replicas know that they can ask no other
-  bool balances = false;               // new connections to that address go to each member in turn
-  size_t connections = 0;
 
   replica::ArbiterReply answer(const replica::ArbiterRequest& request);
   void write(const replica::Record& record);

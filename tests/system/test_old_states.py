@@ -254,6 +254,28 @@ class Members(CounterTest):
         self.assertFalse(lab.status()["serving"])
 
 
+class HiddenMembers(CounterTest):
+    def test_are_named_by_the_status_and_refused_by_create_and_bar_no_prompt_takeover(self):
+        lab = self.start_lab(
+            guest=["/usr/bin/python3", "-c", COUNTER],
+            set=f'arbiter.endpoints=["{arbiter.client_url("etcd1", False)}"]',
+        )
+        client = self.connect(lab, timeout_s=20, port=7000)
+        self.assertEqual(count(client), 1)
+        for machine in "ab":
+            for member in ("etcd2", "etcd3"):
+                route = ["ip", "route", "add", "prohibit", str(address(member, ARBITER))]
+                self.assert_succeeds(lab.run_on(machine, route))
+        self.assert_refused(lab.abreast("a", *AFRESH), "hides some of etcd's members")
+        lab.kill("backup")
+        lab.restart()
+        backup = lab.status()["backup"]
+        lab.wait_for("advice", lambda now: "hides some" in " ".join(now["machines"][backup]["advice"]), 20)
+        wait_steady(lab)
+        lab.kill("primary")
+        self.assertEqual(count(client), 2)
+
+
 class Commands(CounterTest):
     def test_create_is_refused_beside_a_pair_whose_record_was_wiped(self):
         lab, client = self.start_counter(spares=1)

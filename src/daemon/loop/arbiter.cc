@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <cmath>
 #include <fstream>
 #include <thread>
 
@@ -18,17 +17,21 @@ using Kind = io::EtcdRequest::Kind;
 using Outcome = io::EtcdReply::Outcome;
 
 constexpr Duration kRetryAfter = 100ms;
+// What is assumed of a cluster whose list of members is unread, so that no few pass for a majority.
+constexpr size_t kMostMembers = 255;
 constexpr char kBeforeNoticesMachine = ' ';  // no name has one: see Kind::kRecall
 
 config::Path permit_path(const config::Config& config) {
   return config::Path(config.machine.admin_socket).concat(".start-empty");
 }
 
-Duration time_since(const std::string& unix_seconds) {
-  constexpr double kLongestS = 1e9;
-  const double seconds = wall_clock() / 1.0s - std::strtod(unix_seconds.c_str(), nullptr);
-  if (!(std::abs(seconds) < kLongestS)) return Duration::max();
-  return std::chrono::duration_cast<Duration>(seconds * 1.0s);
+io::EtcdReply insist(io::Etcd& etcd, const io::EtcdRequest& request, Duration patience) {
+  etcd.identify_cluster(request.key);
+  for (Time deadline = Clock::now() + patience;; std::this_thread::sleep_for(kRetryAfter)) {
+    io::EtcdReply reply = etcd.execute(request);
+    if (reply.outcome != Outcome::kUnknown) return reply;
+    if (Clock::now() > deadline) throw Error(fmt::format("Cannot reach etcd: {}.", reply.error));
+  }
 }
 
 Error already_recorded(const config::Config& config) {
@@ -58,12 +61,7 @@ bool is_notice(const std::string& key) {
 io::EtcdReply insist(const config::Config& config, const io::EtcdRequest& request,
                      std::optional<Duration> timeout, Duration patience) {
   io::Etcd etcd(config.arbiter, timeout.value_or(config.arbiter.timeout));
-  etcd.identify_cluster(request.key);
-  for (Time deadline = Clock::now() + patience;; std::this_thread::sleep_for(kRetryAfter)) {
-    io::EtcdReply reply = etcd.execute(request);
-    if (reply.outcome != Outcome::kUnknown) return reply;
-    if (Clock::now() > deadline) throw Error(fmt::format("Cannot reach etcd: {}.", reply.error));
-  }
+  return insist(etcd, request, patience);
 }
 
 io::EtcdRequest to_etcd(const config::Config& config, const replica::ArbiterRequest& request) {
@@ -87,7 +85,6 @@ io::EtcdRequest to_etcd(const config::Config& config, const replica::ArbiterRequ
   asked.least_tally = request.least_tally;
   asked.most_tally = request.most_tally;
   asked.send_by = request.send_by;
-  asked.wants_new_connection = request.wants_new_connection;
   asked.checks_log = request.is_decisive;
   return asked;
 }
@@ -102,12 +99,9 @@ replica::ArbiterReply from_etcd(uint64_t id, io::EtcdReply reply) {
   told.tally = reply.tally;
   told.is_late = reply.is_late;
   told.is_complaint = reply.is_complaint;
-  told.cluster_size = reply.cluster_size;
+  told.cluster_size = std::min(reply.cluster_size, kMostMembers);
   told.member_id = std::move(reply.member_id);
-  if (!reply.process_start.empty()) {
-    told.life = {reply.process_start, reply.inspections, time_since(reply.process_start),
-                 std::move(reply.peers)};
-  }
+  if (!reply.process_start.empty()) told.life = {reply.process_start, reply.inspections};
   // `etcdctl snapshot restore` counts terms from 1 again, so one of a single digit may be that of a
   // restored etcd although it hasn't changed.
   told.term = fmt::format("{}/{}", reply.cluster, reply.term);
@@ -131,6 +125,13 @@ void wait_for_arbiter(const config::Config& config) { read_record(config); }
 
 void refuse_if_recorded(const config::Config& config) {
   if (read_record(config).version > 0) throw already_recorded(config);
+}
+
+void refuse_if_arbiter_hides(const config::Config& config) {
+  io::Etcd etcd(config.arbiter, config.arbiter.timeout);
+  insist(etcd, {.key = record_key(config)}, kWaitForArbiter);
+  etcd.survey();
+  if (!etcd.shortcoming().empty()) throw Error(std::string(etcd.shortcoming()));
 }
 
 void create_record(const config::Config& config, bool discard_state,

@@ -289,6 +289,8 @@ Loop::Answer Loop::describe(bool with_histograms) {
       .guest_log_lines_dropped = environment_.guest().log_lines_dropped(),
       .capture_packets_dropped = capture_ ? capture_->packets_dropped() : 0};
   if (!node_.arbiter_trouble().empty()) machine.advice.push_back(node_.arbiter_trouble());
+  if (const std::string_view hidden = environment_.etcd().shortcoming(); !hidden.empty())
+    machine.advice.emplace_back(hidden);
   return [status = std::move(status), machine = std::move(machine), with_histograms,
           on_files = environment_.origin().adviser()]() mutable {
     std::ranges::copy(on_files(), std::back_inserter(machine.advice));

@@ -8,6 +8,7 @@ namespace {
 
 constexpr long kSuccess = 200;
 constexpr long kUnauthorized = 401;
+constexpr long kBadGateway = 502;
 
 // etcd checks passwords with bcrypt, which is slow on purpose.
 constexpr Duration kLoginAllowance = 1s;
@@ -22,6 +23,7 @@ constexpr Duration kSuspiciouslySlow = 25ms;
 constexpr Duration kLongestRecall = 1s;
 
 constexpr Duration kCallRollEvery = 5s;
+constexpr Duration kCallFirstRollEvery = 500ms;
 constexpr Duration kAskProgressEvery = 10s;
 constexpr Duration kLearnLogEvery = 1s;
 constexpr Duration kProgressIsToldWithin = 400ms;
@@ -37,6 +39,16 @@ bool token_was_refused(const HttpClient::Response& response) {
 bool password_was_refused(const HttpClient::Response& response) {
   return response.status != kSuccess &&
          response.body.find("authentication failed") != std::string::npos;
+}
+
+// As against an answer, or a refusal to give one.
+bool is_unavailable(const HttpClient::Response& response) {
+  return response.status == 0 || response.status >= kBadGateway;
+}
+
+// They need no login.
+HttpClient::Post get_metrics(const std::string& url, const GatewayCall& call, Duration timeout) {
+  return {url + call.path, {}, call.body, timeout, true};
 }
 
 }  // namespace
@@ -89,6 +101,27 @@ void Etcd::identify_cluster(const std::string& key) {
   while (!calls_.empty() && !is_of_most_members(cluster_)) wait();
 }
 
+void Etcd::survey() {
+  renew_roll();
+  while (roll_calls_ > 0 && advertised_.empty()) http_.advance();
+  bool is_told = false;
+  ask_progress(choose_member()->url, [&] { is_told = true; });
+  while (!is_told) http_.advance();
+}
+
+std::string_view Etcd::shortcoming() const {
+  if (hides_members_) {
+    return "arbiter.endpoints hides some of etcd's members, so a takeover that etcd delays by a "
+           "second and a half would wait for an operator. Name every member there, or let this "
+           "machine reach their --advertise-client-urls.";
+  }
+  if (hides_log_) {
+    return "etcd gives this machine neither /v3/maintenance/status nor /metrics, so a restoration "
+           "from a snapshot could go unnoticed. Let one of them through.";
+  }
+  return {};
+}
+
 void Etcd::start(uint64_t id, Request request) {
   if (calls_.size() == kMaxInFlight) {
     finished_.emplace_back(
@@ -108,15 +141,14 @@ void Etcd::start(uint64_t id, Request request) {
   }
   std::shared_ptr<Member> member = names_member ? voters()[request.member] : choose_member();
   auto call = calls_.insert(calls_.end(), {id, std::move(request), member, Clock::now()});
-  if (inspects || roll_is_outdated_) renew_roll();
+  if (inspects || roll_is_outdated_ || (call->request.most_tally && !roll_)) renew_roll();
   if (inspects) return inspect(call);
   login_&& token_.empty() && may_log_in(call) ? log_in(call) : ask(call);
 }
 
-// It needs no login, and says nothing of the member's health.
+// It says nothing of the member's health.
 void Etcd::inspect(CallPosition call) {
-  const GatewayCall gateway = encode_request(call->request);
-  http_.start({call->member->url + gateway.path, {}, gateway.body, kLongestRecall, true},
+  http_.start(get_metrics(call->member->url, encode_request(call->request), kLongestRecall),
               [this, call](const HttpClient::Response& response) {
                 Reply reply = decode_reply(call->request.kind, response.body);
                 reply.members = voters().size();
@@ -127,8 +159,10 @@ void Etcd::inspect(CallPosition call) {
 
 void Etcd::renew_roll() {
   if (Clock::now() < roll_is_due_at_) return;
-  roll_is_due_at_ = Clock::now() + kCallRollEvery;
-  call_roll(choose_member()->url, [this](const EtcdRoll& roll) { look_for_unnamed_members(roll); });
+  roll_is_due_at_ = Clock::now() + (roll_ ? kCallRollEvery : kCallFirstRollEvery);
+  call_roll(choose_member()->url, [this](const std::optional<EtcdRoll>& roll) {
+    if (roll) look_for_unnamed_members(*roll);
+  });
 }
 
 HttpClient::Post Etcd::post_to(const std::string& url, const GatewayCall& call,
@@ -138,14 +172,31 @@ HttpClient::Post Etcd::post_to(const std::string& url, const GatewayCall& call,
   return post;
 }
 
-// `done` is called whether or not the member tells.
-void Etcd::ask_progress(const std::string& url, const std::function<void()>& done) {
-  http_.start(post_to(url, encode_progress_call(), std::max(kProgressIsToldWithin, timeout_)),
-              [this, done](const HttpClient::Response& response) {
-                const std::optional<EtcdProgress> progress = decode_progress(response.body);
-                if (progress && progress->cluster == cluster_) log_.note(*progress);
+// `done` is called whether or not the member tells. If it won't in one way it is asked in the
+// other, and the way that has worked is tried first from then on.
+void Etcd::ask_progress(const std::string& url, const std::function<void()>& done, bool may_retry) {
+  const ProgressSource source = progress_source_;
+  const GatewayCall call = encode_progress_call(source);
+  const Duration timeout = std::max(kProgressIsToldWithin, timeout_);
+  http_.start(source == ProgressSource::kStatus ? post_to(url, call, timeout)
+                                                : get_metrics(url, call, timeout),
+              [=, this](const HttpClient::Response& response) {
+                if (const auto progress = decode_progress(source, response.body)) {
+                  hides_log_ = false;
+                  if (is_of_cluster(*progress)) log_.note(*progress);
+                } else if (!is_unavailable(response)) {
+                  progress_source_ = source == ProgressSource::kStatus ? ProgressSource::kMetrics
+                                                                       : ProgressSource::kStatus;
+                  if (may_retry) return ask_progress(url, done, false);
+                  hides_log_ = true;
+                }
                 done();
               });
+}
+
+bool Etcd::is_of_cluster(const EtcdProgress& progress) const {
+  if (progress.cluster) return progress.cluster == cluster_;
+  return roll_ && roll_->urls.contains(progress.member_id);
 }
 
 void Etcd::check_log(Call& call) {
@@ -195,12 +246,16 @@ void Etcd::follow_log(const Call& call, Reply reply) {
   finished_.emplace_back(call.id, std::move(reply));
 }
 
-// `done` hears only of the cluster that is believed.
-void Etcd::call_roll(const std::string& url, const std::function<void(const EtcdRoll&)>& done) {
+// `done` is given nothing unless the answer is of the cluster that is believed.
+void Etcd::call_roll(const std::string& url,
+                     const std::function<void(const std::optional<EtcdRoll>&)>& done) {
   const HttpClient::Post post = post_to(url, encode_roll_call(), kCallRollEvery);
+  ++roll_calls_;
   http_.start(post, [this, done](const HttpClient::Response& response) {
+    --roll_calls_;
     const std::optional<EtcdRoll> roll = decode_roll(response.body);
-    if (roll && roll->cluster == cluster_) done(*roll);
+    if (!roll_ && !roll && !is_unavailable(response)) hides_members_ = true;
+    done(roll && roll->cluster == cluster_ ? roll : std::nullopt);
   });
 }
 
@@ -231,20 +286,23 @@ void Etcd::look_for_unnamed_members(const EtcdRoll& roll) {
       return std::ranges::count(listed.second, member->url) != 0;
     });
   };
-  if (std::ranges::all_of(roll.urls, is_named)) return advertised_.clear();
+  if (std::ranges::all_of(roll.urls, is_named)) advertised_.clear();
+  if (size <= voters().size()) hides_members_ = false;
+  if (std::ranges::all_of(roll.urls, is_named)) return;
   // Endpoints that are as many as the members may lead to each of them, by other addresses.
   const size_t needed = size > members_.size() ? size / 2 + 1 : size;
   // A token must not travel in the clear where the endpoints have TLS.
   const std::string scheme = members_.front()->url.starts_with("https:") ? "https:" : "http:";
   auto found = std::make_shared<Members>();
   auto reached = std::make_shared<size_t>(0);
+  auto unanswered = std::make_shared<size_t>(size);
   for (const auto& [id, urls] : roll.urls) {
     auto url = std::ranges::find_if(urls, [&](auto& each) { return each.starts_with(scheme); });
     found->push_back(std::make_shared<Member>(Member{.url = url == urls.end() ? "" : *url}));
-    call_roll(found->back()->url,
-              [this, found, reached, needed, expected = id](const EtcdRoll& its) {
-                if (its.member_id == expected && ++*reached == needed) advertised_ = *found;
-              });
+    call_roll(found->back()->url, [=, this, expected = id](const std::optional<EtcdRoll>& its) {
+      if (its && its->member_id == expected && ++*reached == needed) advertised_ = *found;
+      if (--*unanswered == 0 || !advertised_.empty()) hides_members_ = voters().size() < size;
+    });
   }
 }
 
@@ -316,7 +374,6 @@ void Etcd::ask(CallPosition call) {
   HttpClient::Post post = post_to(call->member->url, encode_request(call->request),
                                   recalls ? std::min(timeout_, kLongestRecall) : patience());
   if (!recalls) post.headers.emplace(post.headers.begin(), kNeedsLeader);
-  post.wants_own_connection = recalls && call->request.wants_new_connection;
   http_.start(post, [this, call, token = token_](const HttpClient::Response& response) {
     if (login_ && token_was_refused(response)) {
       if (token_ == token) token_.clear();

@@ -24,7 +24,7 @@ namespace abreast::io {
 //
 // Recalls and inspections are for each member. So if the endpoints don't name them all, as behind a
 // load balancer, those go to the addresses that the members advertise. That begins after an
-// inspection, and only if those addresses work from here.
+// inspection, and only if those addresses work from here. If they don't, shortcoming() says so.
 class Etcd {
  public:
   using Request = EtcdRequest;
@@ -48,6 +48,8 @@ class Etcd {
   std::vector<Reply> recall_everywhere(const std::string& key);
   // Asks as many members as it takes to learn which cluster is to be believed.
   void identify_cluster(const std::string& key);
+  // After a request that was answered: asks all that shortcoming() needs.
+  void survey();
 
   // Several requests at a time, in no order. wait() gives those that have finished, and may give
   // none if interrupt() was called.
@@ -58,6 +60,8 @@ class Etcd {
   // For any thread: the last request was turned away, for whatever reason. One that merely timed
   // out doesn't count, since further logins would only add to etcd's load.
   bool is_locked_out() const { return is_locked_out_; }
+  // For any thread: a sentence on what etcd has been found to hide from a replica, or nothing.
+  std::string_view shortcoming() const;
 
  private:
   struct Member {
@@ -86,10 +90,13 @@ class Etcd {
 
   const Members& voters() const { return advertised_.empty() ? members_ : advertised_; }
   HttpClient::Post post_to(const std::string& url, const GatewayCall& call, Duration timeout) const;
-  void ask_progress(const std::string& url, const std::function<void()>& done);
+  void ask_progress(const std::string& url, const std::function<void()>& done,
+                    bool may_retry = true);
+  bool is_of_cluster(const EtcdProgress& progress) const;
   void check_log(Call& call);
   void follow_log(const Call& call, Reply reply);
-  void call_roll(const std::string& url, const std::function<void(const EtcdRoll&)>& done);
+  void call_roll(const std::string& url,
+                 const std::function<void(const std::optional<EtcdRoll>&)>& done);
   void renew_roll();
   bool can_follow(const EtcdRoll& roll) const;
   void forget_roll();
@@ -119,7 +126,11 @@ class Etcd {
   std::optional<EtcdRoll> roll_;
   bool roll_is_outdated_ = false;  // the endpoints have changed, and it stands until the next
   Time roll_is_due_at_ = Time::min();
+  size_t roll_calls_ = 0;  // that are unanswered
+  std::atomic<bool> hides_members_ = false;
   EtcdLog log_;
+  ProgressSource progress_source_ = ProgressSource::kStatus;
+  std::atomic<bool> hides_log_ = false;
   Time progress_is_due_at_ = Time::min();
   std::list<Call> calls_;
   std::vector<Finished> finished_;

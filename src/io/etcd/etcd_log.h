@@ -16,7 +16,7 @@ class EtcdLog {
   bool was_last_written(const std::string& value) const { return value == written_; }
 
   void note(const EtcdProgress& progress) {
-    if (known_ && progress.revision < known_->revision) return;
+    if (progress.log_index == 0 || (known_ && progress.revision < known_->revision)) return;
     // A member doesn't read its two numbers at one moment, hence the wide margin.
     has_begun_again_ |= known_ && progress.log_index - (progress.revision - known_->revision) <
                                       known_->log_index / 2;

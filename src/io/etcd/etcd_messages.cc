@@ -122,37 +122,35 @@ std::string metric(std::string_view page, const std::string& start) {
   return std::string(rest.substr(0, rest.find('\n')));
 }
 
-// Each line of a metric that has one for each peer, by its labels.
-std::map<std::string, uint64_t> metric_by_peer(std::string_view page, const std::string& name) {
-  std::map<std::string, uint64_t> counts;
-  const std::string start = '\n' + name + '{';
-  for (size_t line = 0; (line = page.find(start, line)) != std::string_view::npos; ++line) {
-    const std::string rest = metric(page.substr(line), name);
-    const size_t space = rest.rfind(' ');
-    counts[rest.substr(0, space)] = count_in(rest.substr(space));
-  }
-  return counts;
-}
-
-std::optional<std::map<std::string, uint64_t>> decode_peers(std::string_view page) {
-  const auto active = metric_by_peer(page, "etcd_network_active_peers");
-  if (active.empty()) return std::nullopt;
-  auto losses = metric_by_peer(page, "etcd_network_disconnected_peers_total");
-  std::map<std::string, uint64_t> peers;
-  for (const auto& [peer, is_active] : active) {
-    if (is_active != 0) peers[peer] = losses[peer];
-  }
-  return peers;
+std::string member_id_in(std::string_view page) {
+  constexpr int kHexadecimal = 16;
+  const std::string id = metric(page, R"(etcd_server_id{server_id=")");
+  return std::to_string(std::stoull(id, nullptr, kHexadecimal));
 }
 
 EtcdReply decode_inspection(std::string_view page) {
-  constexpr int kHexadecimal = 16;
-  const std::string id = metric(page, R"(etcd_server_id{server_id=")");
   const std::string count = metric(page, R"(promhttp_metric_handler_requests_total{code="200"} )");
-  return {.member_id = std::to_string(std::stoull(id, nullptr, kHexadecimal)),
+  return {.member_id = member_id_in(page),
           .process_start = metric(page, "process_start_time_seconds "),
-          .inspections = count_in(count),
-          .peers = decode_peers(page)};
+          .inspections = count_in(count)};
+}
+
+EtcdProgress progress_in_status(std::string_view body) {
+  const Json answer = Json::parse(body);
+  const auto number = [](const Json& text) {
+    return std::clamp<int64_t>(std::stoll(text.get<std::string>()), 0, INT64_MAX / 2);
+  };
+  const Json& header = answer.at("header");
+  return {header.at("cluster_id").get<std::string>(), header.at("member_id"),
+          number(header.at("revision")), number(answer.at("raftIndex"))};
+}
+
+EtcdProgress progress_in_metrics(std::string_view page) {
+  const auto number = [&](const char* name) {
+    return static_cast<int64_t>(count_in(metric(page, name)));
+  };
+  return {std::nullopt, member_id_in(page), number("etcd_debugging_mvcc_current_revision "),
+          number("etcd_server_proposals_committed_total ")};
 }
 
 }  // namespace
@@ -227,16 +225,14 @@ std::optional<EtcdRoll> decode_roll(std::string_view body) {
   }
 }
 
-GatewayCall encode_progress_call() { return {"/v3/maintenance/status", "{}"}; }
+GatewayCall encode_progress_call(ProgressSource source) {
+  if (source == ProgressSource::kMetrics) return encode_request({.kind = Kind::kInspect});
+  return {"/v3/maintenance/status", "{}"};
+}
 
-std::optional<EtcdProgress> decode_progress(std::string_view body) {
+std::optional<EtcdProgress> decode_progress(ProgressSource source, std::string_view body) {
   try {
-    const Json answer = Json::parse(body);
-    const auto number = [](const Json& text) {
-      return std::clamp<int64_t>(std::stoll(text.get<std::string>()), 0, INT64_MAX / 2);
-    };
-    return EtcdProgress{answer.at("header").at("cluster_id"),
-                        number(answer.at("header").at("revision")), number(answer.at("raftIndex"))};
+    return source == ProgressSource::kStatus ? progress_in_status(body) : progress_in_metrics(body);
   } catch (const std::exception&) {
     return std::nullopt;
   }

@@ -42,7 +42,6 @@ struct EtcdRequest {
   Time send_by = Time::max();  // or it is dropped, with an unknown outcome
   int64_t least_tally = 0;     // with `most_tally`, the lower bound
   bool checks_log = false;     // with `most_tally`: the reply waits for a look at etcd's log
-  bool wants_new_connection = false;
 
   bool only_reads() const {
     return kind == Kind::kRead || kind == Kind::kList || kind == Kind::kRecall ||
@@ -76,8 +75,6 @@ struct EtcdReply {
   // began, or empty, and how often that has been inspected.
   std::string process_start;
   uint64_t inspections = 0;
-  // And the members that it is connected to, with how often it has lost each, if it says.
-  std::optional<std::map<std::string, uint64_t>> peers;
   size_t cluster_size = SIZE_MAX;   // by its own list, once that has been read
   std::optional<bool> is_restored;  // for a recall or a write with a tally: see EtcdLog
 };
@@ -91,9 +88,10 @@ struct EtcdRoll {
 
 // How far one member has got.
 struct EtcdProgress {
-  std::string cluster;
+  std::optional<std::string> cluster;  // its metrics don't say
+  std::string member_id;
   int64_t revision = 0;   // of its keys
-  int64_t log_index = 0;  // of Raft's last committed entry
+  int64_t log_index = 0;  // of Raft's last committed entry, or 0 just after a restart
 };
 
 struct GatewayCall {
@@ -111,8 +109,11 @@ std::optional<std::string> decode_token(std::string_view body);
 GatewayCall encode_roll_call();
 std::optional<EtcdRoll> decode_roll(std::string_view body);
 
-GatewayCall encode_progress_call();
-std::optional<EtcdProgress> decode_progress(std::string_view body);
+// A member's status is short, but some versions of etcd give it only to root. Its metrics need no
+// login, but take it some milliseconds.
+enum class ProgressSource { kStatus, kMetrics };
+GatewayCall encode_progress_call(ProgressSource source);
+std::optional<EtcdProgress> decode_progress(ProgressSource source, std::string_view body);
 
 // Whether a member wrote this body of an answer that is not a success, and not a proxy before it.
 bool is_members_complaint(std::string_view body);

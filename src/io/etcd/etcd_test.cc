@@ -170,25 +170,6 @@ TEST_F(Arbiter, TellsAMemberThatStoodStillFromOneThatWasRestarted) {
   EXPECT_NE(inspect().process_start, first.process_start);
 }
 
-TEST_F(Arbiter, OneMemberTellsWhichOfTheOthersItHasLost) {
-  std::array<TestEtcd, 3> members{TestEtcd(0, 3), TestEtcd(1, 3), TestEtcd(2, 3)};
-  Etcd etcd({.endpoints = {members[0].url()}}, kPatient);
-  std::map<std::string, uint64_t> peers;
-  const auto await_peers = [&](size_t count) {
-    eventually([&] {
-      peers = etcd.execute({.kind = Kind::kInspect}).peers.value_or(decltype(peers){});
-      return peers.size() == count;
-    });
-    return peers;
-  };
-  const auto at_first = await_peers(2);
-  members[1].stop();
-  const std::string stayed = await_peers(1).begin()->first;
-  members[1].start();
-  for (const auto& [peer, losses] : await_peers(2))
-    EXPECT_TRUE(peer == stayed || losses > at_first.at(peer));
-}
-
 TEST_F(Arbiter, TellsARestorationFromASnapshotFromARestart) {
   TestEtcd member;
   Etcd etcd({.endpoints = {member.url()}}, kPatient);
@@ -213,9 +194,8 @@ TEST_F(Arbiter, TellsARestorationFromASnapshotFromARestart) {
   EXPECT_FALSE(is_restored_after_a_write());
 }
 
-TEST_F(Arbiter, DecisiveWriteIsNotConfirmedByAnEtcdThatWasRestored) {
-  TestEtcd member;
-  Etcd etcd({.endpoints = {member.url()}}, kPatient);
+void expect_no_decisive_write_after_restoration(TestEtcd& member, const std::string& endpoint) {
+  Etcd etcd({.endpoints = {endpoint}}, kPatient);
   await_answer(etcd);
   for (int times = 0; times < 400; ++times) etcd.execute(write(Kind::kOverwrite, "a"));
   EtcdRequest touch = swap("a", 1, "a");
@@ -233,6 +213,48 @@ TEST_F(Arbiter, DecisiveWriteIsNotConfirmedByAnEtcdThatWasRestored) {
   const EtcdReply reply = etcd.execute(touch);
   EXPECT_EQ(reply.outcome, Outcome::kUnknown);
   EXPECT_EQ(reply.is_restored, true);
+  EXPECT_EQ(etcd.shortcoming(), "");
+}
+
+TEST_F(Arbiter, DecisiveWriteIsNotConfirmedByAnEtcdThatWasRestored) {
+  TestEtcd member;
+  expect_no_decisive_write_after_restoration(member, member.url());
+}
+
+TEST_F(Arbiter, NorByOneThatGivesItsStatusOnlyToRoot) {
+  TestEtcd member;
+  const TestProxy proxy(member, "/v3/maintenance/status");
+  expect_no_decisive_write_after_restoration(member, proxy.url());
+}
+
+std::string shortcoming_at(const std::string& endpoint) {
+  Etcd etcd({.endpoints = {endpoint}}, 1s);
+  await_answer(etcd);
+  etcd.survey();
+  return std::string(etcd.shortcoming());
+}
+
+TEST_F(Arbiter, SaysSoIfItCanReadNothingOfTheLog) {
+  TestEtcd member;
+  const TestProxy proxy(member, "/v3/maintenance/status /metrics");
+  EXPECT_THAT(shortcoming_at(proxy.url()), HasSubstr("restoration"));
+}
+
+TEST_F(Arbiter, SaysSoIfItCannotListTheMembers) {
+  TestEtcd member;
+  const TestProxy proxy(member, "/v3/cluster/member/list");
+  EXPECT_THAT(shortcoming_at(proxy.url()), HasSubstr("hides some of etcd's members"));
+}
+
+TEST_F(Arbiter, SaysSoIfItReachesOnlyOneMemberOfThree) {
+  const std::string elsewhere = "--advertise-client-urls http://127.0.0.1:1";
+  std::array<TestEtcd, 3> members{TestEtcd(0, 3), TestEtcd(1, 3, "http", elsewhere),
+                                  TestEtcd(2, 3, "http", elsewhere)};
+  for (const TestEtcd& member : members) await_member(member);
+  EXPECT_THAT(shortcoming_at(members[0].url()), HasSubstr("hides some of etcd's members"));
+  members[1].stop();
+  members[1].start("--advertise-client-urls " + members[1].url());
+  eventually([&] { return shortcoming_at(members[0].url()).empty(); });
 }
 
 TEST_F(Arbiter, RecallsFromMembersThatNoEndpointNames) {

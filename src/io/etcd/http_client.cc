@@ -116,10 +116,6 @@ void HttpClient::start(const Post& post, Callback done) {
   curl_easy_setopt(easy, CURLOPT_HTTPHEADER, transfer->headers);
   curl_easy_setopt(easy, CURLOPT_COPYPOSTFIELDS, post.body.c_str());
   if (post.wants_compression) curl_easy_setopt(easy, CURLOPT_ACCEPT_ENCODING, "gzip");
-  if (post.wants_own_connection) {
-    curl_easy_setopt(easy, CURLOPT_FRESH_CONNECT, 1L);
-    curl_easy_setopt(easy, CURLOPT_FORBID_REUSE, 1L);
-  }
   curl_easy_setopt(easy, CURLOPT_TIMEOUT_MS, whole_milliseconds(post.timeout));
   curl_easy_setopt(easy, CURLOPT_CONNECTTIMEOUT_MS, whole_milliseconds(connect_timeout_));
   curl_easy_setopt(easy, CURLOPT_ERRORBUFFER, transfer->detail);

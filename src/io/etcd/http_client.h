@@ -20,8 +20,7 @@ class HttpClient {
     std::vector<std::string> headers;
     std::string body;
     Duration timeout{};
-    bool wants_compression = false;     // of the answer
-    bool wants_own_connection = false;  // which is closed afterwards
+    bool wants_compression = false;  // of the answer
   };
 
   struct Response {

@@ -10,6 +10,14 @@
 
 namespace abreast::io {
 
+inline pid_t start_child(const std::string& command) {
+  const pid_t child = or_throw(fork(), "start a process");
+  if (child != 0) return child;
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  execl("/bin/sh", "sh", "-c", command.c_str(), nullptr);
+  _exit(1);
+}
+
 // One member of a real etcd, on the loopback of a private network.
 class TestEtcd {
  public:
@@ -33,12 +41,7 @@ class TestEtcd {
   const std::string& url() const { return url_; }
 
   void start(const std::string& more_options = "") {
-    const std::string command = fmt::format("{} {}", command_, more_options);
-    process_ = or_throw(fork(), "start etcd");
-    if (process_ != 0) return;
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-    execl("/bin/sh", "sh", "-c", command.c_str(), nullptr);
-    _exit(1);
+    process_ = start_child(fmt::format("{} {}", command_, more_options));
   }
 
   void stop() {
@@ -71,6 +74,32 @@ class TestEtcd {
   TemporaryFolder folder_;
   std::string url_;
   std::string command_;
+  pid_t process_ = 0;
+};
+
+// HAProxy before one member. It refuses some paths, in the words with which etcd refuses a user.
+class TestProxy {
+ public:
+  TestProxy(const TestEtcd& member, const std::string& refused_paths) {
+    const std::string file = folder_.path() / "haproxy.cfg";
+    std::ofstream(file) << fmt::format(
+        "global\n maxconn 100\n nbthread 1\nlisten etcd\n mode http\n bind 127.0.0.1:2600\n"
+        " timeout connect 60s\n timeout client 60s\n timeout server 60s\n"
+        " http-request return status 403 content-type application/json"
+        " string '{{\"message\":\"etcdserver: permission denied\"}}' if {{ path {} }}\n"
+        " server member {}\n",
+        refused_paths, member.url().substr(member.url().rfind('/') + 1));
+    process_ = start_child("PATH=$PATH:/usr/sbin exec haproxy -db -f " + file);
+  }
+  ~TestProxy() {
+    kill(process_, SIGKILL);
+    waitpid(process_, nullptr, 0);
+  }
+
+  static std::string url() { return "http://127.0.0.1:2600"; }
+
+ private:
+  TemporaryFolder folder_;
   pid_t process_ = 0;
 };
 

@@ -63,16 +63,12 @@ struct ArbiterRequest {
   int64_t least_tally = 0;     // with `most_tally`, nor may it be lower than this
   bool wants_notices = false;  // for a read
   bool is_decisive = false;    // a write that changes the record, or the one that prepares for that
-  bool wants_new_connection = false;  // which a load balancer may give to another member
 };
 
 // One process of a member of the arbiter.
 struct MemberLife {
-  std::string start;               // differs after a restart
-  uint64_t asked = 0;              // by anybody, since then
-  Duration age = Duration::max();  // by two machines' wall clocks, so only a reason for doubt
-  // The members that it is connected to, and how often it has lost each. Nothing if it doesn't say.
-  std::optional<std::map<std::string, uint64_t>> peers;
+  std::string start;   // differs after a restart
+  uint64_t asked = 0;  // by anybody, since then
 };
 
 struct ArbiterReply {
@@ -91,7 +87,7 @@ struct ArbiterReply {
   bool is_complaint = false;  // the outcome is unknown, but a member said so
   std::string member_id;      // of the one that recalled, or was inspected
   std::optional<MemberLife> life;  // all that an inspection gives: its outcome stays unknown
-  size_t cluster_size = SIZE_MAX;  // less than `members` if some of those are one and the same
+  size_t cluster_size = SIZE_MAX;  // by its own list, if that may differ from `members`
   bool term_may_recur = false;     // so an unchanged one shows nothing
 };
 

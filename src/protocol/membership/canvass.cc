@@ -24,7 +24,6 @@ constexpr Duration kRenewNoticeEvery = 2s;  // the arbiter may lose that too
 // Each costs a member of etcd some milliseconds.
 constexpr Duration kInspectEvery = 10s;
 constexpr Duration kInspectionTakes = 1s;
-constexpr size_t kMaxSoundings = 5;
 constexpr size_t kMaxAcquaintances = 4;
 
 }  // namespace
@@ -128,29 +127,13 @@ void Canvass::ask_everybody() {
   const bool needs_lives = session_->is_held_back() && !members_vouch();
   for (size_t member = 0; member < addresses_; ++member) {
     ask_member(ArbiterRequest::Kind::kRecall, member);
-    if (!needs_lives) continue;
-    ask_member(ArbiterRequest::Kind::kInspect, member);
-    round.inspections.insert(last_request_id_);
+    if (needs_lives) ask_member(ArbiterRequest::Kind::kInspect, member);
   }
-  round.is_free_of_doubt = needs_lives;
-  if (some_are_hidden() && has_partner()) sound_balancer(round);
   for (const std::string& address : acquaintances_)
     environment_.ask_machine(++last_request_id_, address);
   round.last_id = last_request_id_;
   round.unanswered = round.last_id - round.first_id + 1;
   rounds_.push_back(round);
-}
-
-// A balancer may give each new connection to another member, and one of those may remember. But
-// nothing says that it does, so these answers are heeded, and never counted or demanded.
-void Canvass::sound_balancer(Round& round) {
-  for (size_t turn = 0; turn < std::min(cluster_size_, kMaxSoundings); ++turn) {
-    round.soundings.insert(++last_request_id_);
-    environment_.ask_arbiter({.id = last_request_id_,
-                              .kind = ArbiterRequest::Kind::kRecall,
-                              .member = turn % addresses_,
-                              .wants_new_connection = true});
-  }
 }
 
 Canvass::Round* Canvass::answer_in_round(uint64_t id) {
@@ -163,9 +146,7 @@ Canvass::Round* Canvass::answer_in_round(uint64_t id) {
 
 bool Canvass::on_reply(const ArbiterReply& reply) {
   addresses_ = reply.members;
-  members_ = std::clamp<size_t>(reply.cluster_size, 1, addresses_);
-  cluster_size_ = reply.cluster_size;
-  if (reply.life) links_.note(reply.member_id, *reply.life, clocks_.now);
+  members_ = reply.cluster_size == SIZE_MAX ? addresses_ : reply.cluster_size;
   const bool succeeded = reply.outcome != ArbiterReply::Outcome::kUnknown;
   if (succeeded && (std::exchange(term_, reply.term) != reply.term || reply.term_may_recur))
     term_changed_at_ = clocks_.now;
@@ -188,14 +169,9 @@ bool Canvass::on_reply(const ArbiterReply& reply) {
   Round* round = answer_in_round(reply.id);
   if (round == nullptr) return reply.life.has_value();
   if (succeeded) heed(reply);
-  if (round->soundings.erase(reply.id) != 0) return true;
   const bool never_forgot = reply.life && lives_.note(reply.member_id, *reply.life, round->asked_at,
                                                       clocks_.now) <= in_touch_at_;
   if (never_forgot) round->never_forgot.insert(reply.member_id);
-  round->inspections.erase(reply.id);
-  if (reply.life &&
-      links_.raises_doubt(reply.member_id, *reply.life, cluster_size_, in_touch_at_, clocks_.now))
-    round->is_free_of_doubt = false;
   if (reply.is_complaint) count_member_that_is_up(*round);
   if (succeeded && round->recalled.insert(reply.member_id).second) count_member_that_is_up(*round);
   count_members_that_remember(*round);
@@ -220,16 +196,16 @@ void Canvass::count_members_that_remember(const Round& round) {
     note_vouching(round);
 }
 
-// Where some members can't be asked, the others must be inspected for what they show of those.
 void Canvass::note_vouching(const Round& round) {
-  if (some_are_hidden() && !(round.inspections.empty() && round.is_free_of_doubt)) return;
   members_vouched_at_ = std::max(members_vouched_at_, round.asked_at);
 }
 
 // Members that have never been away have forgotten nothing, even if they won't say what they know.
 void Canvass::count_member_that_is_up(Round& round) {
-  if (++round.members_that_are_up != members_ / 2 + 1) return;
-  if (members_cannot_have_forgotten()) note_vouching(round);
+  ++round.members_that_are_up;
+  if (round.members_that_are_up == members_ / 2 + 1 && members_cannot_have_forgotten())
+    note_vouching(round);
+  if (round.members_that_are_up != std::min(members_, addresses_) / 2 + 1) return;
   // Members that were away, and are in a new term, may be back from a snapshot this very moment.
   const Time last_heard_at = std::max(in_touch_at_, most_members_answered_at_);
   if (clocks_.now > last_heard_at + kArbiterMayForgetWithin && term_changed_at_ > last_heard_at)

@@ -3,7 +3,8 @@
 // The arbiter's word is not enough then. It may have been rolled back to just where the replica
 // left it, or have a majority only because one member has lost its disk. So the replica asks the
 // machines that it knows what they hold, and each member of the arbiter what that remembers. Its
-// session writes nothing meanwhile.
+// session writes nothing meanwhile. A member that it can't ask, as behind a load balancer, counts
+// as one that is silent.
 //
 // A replica that stays in touch waits for none of this. That takes the arbiter to need a second to
 // come back from a loss, and a member a second and a half to vote again after one. But a new term
@@ -15,7 +16,6 @@
 
 #include "protocol/environment/settings.h"
 #include "protocol/membership/arbiter_session.h"
-#include "protocol/membership/member_links.h"
 #include "protocol/membership/member_lives.h"
 
 namespace abreast::replica {
@@ -65,9 +65,6 @@ class Canvass {
     // By their own IDs, since two addresses may lead to one member.
     std::set<std::string> recalled;
     std::set<std::string> never_forgot;
-    std::set<uint64_t> inspections;  // that are unanswered
-    std::set<uint64_t> soundings;    // likewise: see sound_balancer()
-    bool is_free_of_doubt = false;   // it has had some, and none has raised one
   };
   // A member's life shows nothing after a gap unless it was known before.
   struct Inspection {
@@ -85,9 +82,7 @@ class Canvass {
   void inspect_members();
   void ask_member(ArbiterRequest::Kind kind, size_t member);
   void ask_everybody();
-  void sound_balancer(Round& round);
   void heed(const ArbiterReply& recall);
-  bool some_are_hidden() const { return cluster_size_ != SIZE_MAX && addresses_ < cluster_size_; }
   void count_members_that_remember(const Round& round);
   Round* answer_in_round(uint64_t id);
   void count_member_that_is_up(Round& round);
@@ -105,13 +100,11 @@ class Canvass {
   std::vector<std::string> acquaintances_;  // the latest last
   std::optional<Record> latest_seen_;
   size_t addresses_ = 1;  // at which members can be asked
-  size_t members_ = 1;
-  size_t cluster_size_ = SIZE_MAX;  // by its own list, if that is known
+  size_t members_ = 1;    // by the arbiter's own list
   std::deque<Round> rounds_;
   std::vector<Inspection> inspections_;  // the last of each member
   Time may_inspect_at_{};
   MemberLives lives_;
-  MemberLinks links_;
   Time in_touch_at_ = Time::min();
   Time announced_at_ = Time::min();
   Time members_vouched_at_ = Time::min();

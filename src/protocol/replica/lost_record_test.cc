@@ -370,64 +370,44 @@ TEST_F(SilentMemberTest, BackupWaitsIfThatHadTimeToHideARevert) {
   EXPECT_FALSE(takes_over_if_it_is_back_as({"at first", 101}, MemberLives::kLongestSilence));
 }
 
-// All that the backup can ask is one member, which has lost the third for good.
+// All that a replica can ask is one member.
 class BalancerTest : public LostRecordTest {
  protected:
-  using Peers = std::map<std::string, uint64_t>;
-
-  bool takes_over_after_a_gap(const std::optional<MemberLife>& life) {
-    pair.arbiter.has_one_address = true;
-    if (life) pair.arbiter.lives[0] = {"at first", 100, 1h, Peers{{"1", 4}, {"2", 0}}};
-    pair.run(11s);
-    pair.kill('A');
-    pair.arbiter.only_complains = true;
-    pair.run(6s);
-    pair.arbiter.only_complains = false;
-    pair.arbiter.lives[0] = life;
-    return serves_within('B', 1s);
-  }
-
-  bool is_brought_back_by_a_forgetful_member() {
+  BalancerTest() {
     pair.arbiter.has_one_address = true;
     pair.run(1s);
-    ScriptedArbiter outvoting = leave_behind(a());
-    outvoting.last_member_recalls = pair.arbiter.text;
-    b().frozen = true;
-    pair.arbiter = outvoting;
-    a().frozen = false;
-    pair.run(1ms);
-    return serves_within('A', 5s);
+  }
+
+  bool takes_over_after_an_election_of(Duration length) {
+    pair.kill('A');
+    pair.arbiter.only_complains = true;
+    pair.run(length);
+    pair.arbiter.only_complains = false;
+    pair.arbiter.term = "the next";
+    return serves_within('B', 1s);
   }
 };
 
-TEST_F(BalancerTest, BackupTakesOverAfterALongElection) {
-  EXPECT_TRUE(takes_over_after_a_gap(MemberLife{"at first", 101, 1h, Peers{{"1", 4}}}));
+TEST_F(BalancerTest, BackupTakesOverAfterAShortElection) {
+  EXPECT_TRUE(takes_over_after_an_election_of(600ms));
 }
 
-TEST_F(BalancerTest, BackupWaitsForTheThirdMemberIfTheSecondWasAway) {
-  EXPECT_FALSE(takes_over_after_a_gap(MemberLife{"at first", 101, 1h, Peers{{"1", 5}}}));
+// It is told just what the replaced primary is, in the next test.
+TEST_F(BalancerTest, BackupWaitsAfterALongElectionUntilItCanAskTheOtherMembers) {
+  EXPECT_FALSE(takes_over_after_an_election_of(6s));
   EXPECT_THAT(b().status().note, HasSubstr("out of touch"));
-  pair.arbiter.lives[0]->peers->emplace("2", 1);
+  pair.arbiter.has_one_address = false;
   EXPECT_TRUE(serves_within('B', 1s));
 }
 
-TEST_F(BalancerTest, BackupWaitsIfTheMemberThatItReachesWasRestarted) {
-  EXPECT_FALSE(takes_over_after_a_gap(MemberLife{"later", 0, 2s, Peers{{"another", 0}}}));
-}
-
-TEST_F(BalancerTest, BackupTakesOverAfterALongElectionThoughTheMetricsAreHidden) {
-  EXPECT_TRUE(takes_over_after_a_gap(std::nullopt));
-}
-
-TEST_F(BalancerTest, ReplacedPrimaryFindsTheMemberThatRemembersIfTheBalancerLeadsThere) {
-  pair.arbiter.balances = true;
-  EXPECT_FALSE(is_brought_back_by_a_forgetful_member());
-}
-
-// The stale primary is told just what the backup is after a long election.
-TEST_F(BalancerTest, ReplacedPrimaryIsNotBroughtBackByAForgetfulMemberThoughTheMetricsAreHidden) {
-  const bool serves = is_brought_back_by_a_forgetful_member();
-  support::known_bug(109, [&] { EXPECT_FALSE(serves); });
+TEST_F(BalancerTest, ReplacedPrimaryIsNotBroughtBackByAForgetfulMember) {
+  ScriptedArbiter outvoting = leave_behind(a());
+  outvoting.last_member_recalls = pair.arbiter.text;
+  b().frozen = true;
+  pair.arbiter = outvoting;
+  a().frozen = false;
+  pair.run(1ms);
+  EXPECT_FALSE(serves_within('A', 5s));
 }
 
 TEST_F(LostRecordTest, MembersThatNeverAnswerAreInspectedOneAtATimeAndNotAtAllByALonePrimary) {
