@@ -1,5 +1,7 @@
 # The filter of removed names filled, and then hid deployed files
 
+> Replaced by [one owner for each path](one-owner-for-each-path.md), which closed this bug.
+
 **How it showed.** It was read in the code, and then shown on the filter alone: after ten million removals it took most other names for removed ones. That
 is three hours at a thousand a second. After a failover, a file then gave `ENOENT` if it was in a folder where the server makes and removes files, and
 was older than the primary's last listing, but had not been on the primary's disk. A deployment that reaches the backup first does that.
@@ -7,7 +9,7 @@ was older than the primary's last listing, but had not been on the primary's dis
 **The cause.** [Bug 33's](bug-33-removed-file-came-back.md) one Bloom filter is never emptied. To empty it would bring leftovers back.
 
 **The fix.** No fixed size can tell an endless list of names from all others, and a growing one would end the server. So
-[the filter](../src/guest/filesystem/forgotten_names.h) now errs only where it does least harm. Names are kept in three generations. Only the oldest
+the filter now errs only where it does least harm. Names are kept in three generations. Only the oldest
 fills, and it hides no file that is newer than itself, so a file that came during the last 262,144 removals is hidden by a chance of 1 in 10,000. And a
 name is hidden only if one of its shape was removed in its folder: `job1234567.tmp` hides no `index.html`, however old.
 

@@ -6,7 +6,7 @@ after a failover 1 again.
 **The cause.** The loader knows a library by its device and number. Those of the libraries that it mapped at the start were the first machine's, and the next
 machine's equal copies have others. A file keeps its number through a failover only while it has a node, and those libraries had none.
 
-**The fix.** As it starts, the runtime [notes each library's number](../src/guest/filesystem/disk_number.h). A file at that library's path, with its size and its first page,
+**The fix.** As it starts, the runtime [notes each library's number](../src/guest/filesystem/disk/disk_number.h). A file at that library's path, with its size and its first page,
 shows that number on every machine. No other file does, or the loader would take a plugin for the library and skip it.
 
 **The cost.** A few calls for each library at the start, and three for each lookup of one.

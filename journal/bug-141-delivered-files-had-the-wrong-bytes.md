@@ -1,5 +1,7 @@
 # The server got the wrong bytes of files that other programs delivered
 
+> Replaced by [one owner for each path](one-owner-for-each-path.md), which closed this bug.
+
 **How it showed.** A tester compared a spool's habits with Linux. With no fault, and no word in the status:
 
 1. The server opened a job and removed it. The next was written there with `cp`, and the descriptor gave that one's bytes.

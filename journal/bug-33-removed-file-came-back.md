@@ -1,11 +1,13 @@
 # A removed file came back at a failover
 
+> Replaced by [one owner for each path](one-owner-for-each-path.md), which closed this bug.
+
 **How it showed.** The server made a file, removed it, and told its client. After a failover the file was there again, since the backup's disk had a
 leftover of that name.
 
 **The cause.** The image remembered a removal only if the primary's disk had the name.
 
-**The fix.** [Every removal is remembered](../src/guest/filesystem/leftovers.h), with its time, and hides what any disk had there before that time. An
+**The fix.** Every removal is remembered, with its time, and hides what any disk had there before that time. An
 entry in the tree for each would have used up `max_file_names`, in a server that makes a file for each job. So after 1,024 removals in a folder they
 give way to one list of what the primary's disk has there, and any other file that is older than the list is a leftover.
 
@@ -15,7 +17,7 @@ Bloom filter of 2 MiB, only a name that it may have is hidden, and the machine t
 A tester found two ways in which a later file stayed hidden. The removal of a file that the disk had was obeyed for good, so a flag file worked only once. The
 entry now knows which file it hides: on the same machine by its number, size and time, and on another by its time of change and its contents, since a copy may
 arrive there late. A first version allowed 2 s for that, and a deployment of the same release brought the file back; now an equal file shows only if it was
-written since the takeover, or if the primary [had found one](../src/guest/filesystem/later_files.h) on its own disk. One that is only touched or added to stays hidden, and is named, since its old bytes would come back. And files' times lag by a tick, so one that was made just after a removal seemed older. The machine that saw a name free now hides nothing
+written since the takeover, or if the primary had found one on its own disk. One that is only touched or added to stays hidden, and is named, since its old bytes would come back. And files' times lag by a tick, so one that was made just after a removal seemed older. The machine that saw a name free now hides nothing
 there, and once it has seen the new file, nor do the others. To allow 20 ms on every machine was tried, and brought back a leftover that was as young.
 
 A folder that the server had removed from the disk stayed hidden for good, since all that was in it would have come back. The removals inside it are now kept, and

@@ -5,7 +5,7 @@ lockstep no backup could join again.
 
 **The cause.** The image held only the file's path and signature, and each machine opened its own copy when it needed to.
 
-**The fix.** Before each cut, and once a second, the guest [looks whether its open files still have their paths](../src/guest/filesystem/rescue.h).
+**The fix.** Before each cut, and once a second, the guest [looks whether its open files still have their paths](../src/guest/filesystem/disk/rescue.h).
 One that hasn't is copied into the image from the descriptor that the machine still has. A large one is copied in steps, so that it isn't taken for a
 hang. A backup now opens at each cut the files that the server has opened without it, and not only at its first.
 
@@ -25,7 +25,7 @@ One window was left. If the backup's disk had another version already when the s
 the backup had stopped. To check before a checkpoint is confirmed would not help: the server has the file open in it, so the backup could only refuse it and leave, and a
 failover would then lose the whole state and not one download. The check must come while the server can still be given either file, which is inside `open`.
 
-So `open` of a file that the next cut won't copy anyway [asks the backup's guest](../src/guest/filesystem/backups_disk.h) to open its own. The question crosses the link, and the answer
+So `open` of a file that the next cut won't copy anyway [asks the backup's guest](../src/guest/filesystem/disk/backups_disk.h) to open its own. The question crosses the link, and the answer
 comes in a batch, so twins agree on it. If the backup has the file, it keeps it open, nothing is copied, and it isn't asked for that file again for a second. If not, `open` waits for a whole spare copy. If the image
 has no room for that, the backup has half a second to get the file, and then stops. A takeover during any of this finds the server still in its `open`.
 

@@ -1,5 +1,7 @@
 # A read from FUSE could escape the checkpoint, and two more ways for files to differ
 
+> Replaced by [one owner for each path](one-owner-for-each-path.md), as far as bind mounts go.
+
 **How it showed.** All three were read in the code.
 
 1. `pread` from FUSE or 9p may fill the server's buffer without a fault that the host logs. This was not shown, for lack of such a file system.
@@ -14,7 +16,7 @@ links. A private page is taken to be the server's own only if it differs from th
 
 **The fix.** For the first, the kernel reads into a block of the machine's, and the runtime copies from there. So it can't happen on any file system.
 
-For the second, each machine [reads its table of mounts](../src/guest/filesystem/bind_mounts.h), and again when that changes. A path that the image doesn't
+For the second, each machine reads its table of mounts, and again when that changes. A path that the image doesn't
 know is looked up by its other paths too, and the first that the server used stays the one by which the image knows it. To turn every path into its
 mount's source would be simpler, but the next machine may have another source.
 

@@ -37,7 +37,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 30 | [lwIP's functions took the place of a server's own](bug-30-lwip-took-the-servers-names.md) | fixed |
 | 31 | [Unmapping addresses that were unmapped already wiped a file](bug-31-munmap-wiped-a-file.md) | fixed |
 | 32 | [A server that was built for AVX-512 gave wrong sums](bug-32-avx-512-registers-were-spoilt.md) | fixed |
-| 33 | [A removed file came back at a failover](bug-33-removed-file-came-back.md) | **open**, wholly or in part |
+| 33 | [A removed file came back at a failover](bug-33-removed-file-came-back.md) | fixed |
 | 34 | [An open file that was replaced on the disks could not be read after a failover](bug-34-replaced-file-was-lost.md) | **open**, wholly or in part |
 | 35 | [After a failover the server no longer owned its files](bug-35-user-changed-at-failover.md) | fixed |
 | 36 | [Another thread's `dup2` or `close` changed or cut a call that was under way](bug-36-sendfile-changed-files.md) | fixed |
@@ -130,7 +130,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 113 | [A reset of one of the link's idle connections went unnoticed](bug-113-a-reset-of-an-idle-connection-went-unnoticed.md) | fixed |
 | 114 | [Clients that only the backup couldn't reach waited for ever](bug-114-clients-that-only-the-backup-could-not-reach.md) | **open**, wholly or in part |
 | 115 | [A joiner over 100 ms away was called silent](bug-115-a-distant-joiner-was-called-silent.md) | fixed |
-| 116 | [The filter of removed names filled, and then hid deployed files](bug-116-the-filter-of-removed-names-filled.md) | **open**, wholly or in part |
+| 116 | [The filter of removed names filled, and then hid deployed files](bug-116-the-filter-of-removed-names-filled.md) | fixed |
 | 117 | [A gateway that begins to limit pings costs an idle pair one failover](bug-117-a-gateway-that-stops-echoing-costs-a-failover.md) | **open**, wholly or in part |
 | 118 | [A stop left the service on a sick machine](bug-118-a-stop-left-the-service-on-a-sick-machine.md) | fixed |
 | 119 | [The simulated issuer reused its sequence numbers](bug-119-the-simulated-issuer-reused-its-numbers.md) | fixed |
@@ -154,7 +154,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 138 | [A new backup's guest waited for a starved thread's lock, and the backup was dropped](bug-138-a-new-backups-guest-waited-for-a-starved-thread.md) | fixed |
 | 139 | [A surge of requests costs a sound backup](bug-139-a-surge-of-requests-costs-the-backup.md) | **open**, wholly or in part |
 | 140 | [A file that kept growing stopped the server in its `open`, or gave `EIO` after a failover](bug-140-a-growing-file-stopped-its-open.md) | fixed |
-| 141 | [The server got the wrong bytes of files that other programs delivered](bug-141-delivered-files-had-the-wrong-bytes.md) | **open**, wholly or in part |
+| 141 | [The server got the wrong bytes of files that other programs delivered](bug-141-delivered-files-had-the-wrong-bytes.md) | fixed |
 | 142 | [A change of etcd's password choked etcd in a fleet](bug-142-a-change-of-password-choked-etcd.md) | **open**, wholly or in part |
 | 143 | [A user that may only read etcd was taken up](bug-143-a-user-that-may-only-read-was-taken-up.md) | fixed |
 | 144 | [Several small calls differ from Linux in silence](bug-144-small-calls-differ-from-linux.md) | **open**, wholly or in part |
@@ -166,3 +166,5 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 175 | [A load that was too much for both guests cost a slower backup](bug-175-a-surge-costs-a-slower-backup.md) | **open**, wholly or in part |
 | 153 | [etcd gave its status only to root, and a restoration went unnoticed](bug-153-etcd-gave-its-status-only-to-root.md) | fixed |
 | 168 | [A write that took no fault event escaped tracking](bug-168-a-write-without-a-fault-escaped-tracking.md) | fixed |
+| 157 | [A server that only queried an SQLite file never saw a change](one-owner-for-each-path.md#the-problem) | fixed |
+| 158 | [A file that the server had once saved hid every later version](one-owner-for-each-path.md#the-problem) | fixed |

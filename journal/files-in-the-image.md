@@ -1,5 +1,7 @@
 # Files lie in the image, over a disk that is never written
 
+> Replaced by [one owner for each path](one-owner-for-each-path.md), as far as the machine's files were changed in the image.
+
 **Problem.** A file that the guest writes must be part of its image or a write-only log. The first runtime
 refused to open anything for both reading and writing, and took every write-only file for a log. That
 stops nginx at its first `mkdir`. Worse, Redis writes its snapshot and its append-only file write-only,

@@ -1,5 +1,7 @@
 # A file has one node, from its first opening on the disk
 
+> Replaced by [one owner for each path](one-owner-for-each-path.md), as far as files were copied in.
+
 **Problem.** Opening a disk file for writing copied it into the image as a new object, and whatever had it open already stayed on the disk's copy. A
 SQLite connection that was read-only never saw a later commit. The copy also had a new device and inode number. SQLite matches its connections
 by those, so it did not even know that the two shared a file. Locks always succeeded, on the ground that there is no other process; but `flock` and

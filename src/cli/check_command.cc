@@ -7,6 +7,7 @@
 #include "base/json_text.h"
 #include "cli/command.h"
 #include "config/storage_key.h"
+#include "daemon/loop/settings.h"
 #include "io/launch/program.h"
 #include "io/link/tls_context.h"
 #include "io/packet/interface.h"
@@ -59,6 +60,8 @@ void check_against_machine(const config::Config& config, Warnings& warnings) {
     }
   };
   attempt([&] { launch::open_program(config.guest.command.front()); });
+  attempt(
+      [&] { launch::lay_out(daemon::volumes_of(config), config.guest.folder, config.guest.logs); });
   attempt([&] { io::refuse_if_kernel_owns(config.service.address); });
   attempt([&] {
     if (config.overlay.routers.empty()) io::find_ethernet_interface(config.service.interface);

@@ -1,7 +1,9 @@
+#include <fmt/chrono.h>
 #include <fmt/core.h>
 
 #include "cli/command.h"
 #include "daemon/loop/arbiter.h"
+#include "daemon/loop/settings.h"
 #include "daemon/loop/signs_of_life.h"
 
 namespace abreast::cli {
@@ -34,6 +36,35 @@ daemon::Census refuse_if_state_lives(const config::Config& config) {
   return census;
 }
 
+// An old state's files never reached the disk, so what that has may be far older than it seems.
+void say_what_volumes_start_from(const config::Config& config) {
+  const launch::VolumeLayout layout =
+      launch::lay_out(daemon::volumes_of(config), config.guest.folder, config.guest.logs);
+  uint64_t bytes = 0;
+  uint64_t names = 0;
+  for (const launch::Volume& volume : layout.volumes) {
+    const launch::VolumeSurvey found = launch::survey(volume);
+    bytes += found.bytes;
+    names += found.names;
+    if (found.names == 0) {
+      fmt::print("The volume {} will start empty.\n", volume.path.string());
+    } else {
+      fmt::print(
+          "The volume {} will start from this machine's disk: {} names and {} KiB, last "
+          "written at {:%F %T} UTC.\n",
+          volume.path.string(), found.names, found.bytes >> 10,
+          fmt::gmtime(found.last_written.tv_sec));
+    }
+    if (found.left_out > 0)
+      fmt::print("Its {} sockets, named pipes and devices are left out.\n", found.left_out);
+  }
+  std::fflush(stdout);
+  if (bytes > config.limits[guest::Limit::kFiles] * guest::kMib)
+    throw Error("The volumes hold more than guest.files_mib allows. Raise that.");
+  if (names > config.limits[guest::Limit::kFileNames])
+    throw Error("The volumes have more names than guest.max_file_names allows. Raise that.");
+}
+
 void confirm(const config::Config& config) {
   fmt::print(stderr,
              "This starts {} empty, on this machine. All that it held will be gone for good.\n"
@@ -53,6 +84,7 @@ void create(const Target& target, const Options& options) {
   daemon::refuse_if_arbiter_hides(config);
   daemon::Census census = refuse_if_state_lives(config);
   name_the_silent(census);
+  say_what_volumes_start_from(config);
   // A service of which there is no trace is new, and has nothing to lose.
   const bool has_past =
       options.discard_state || !census.remembered.empty() || census.silent_machines;
@@ -64,8 +96,9 @@ void create(const Target& target, const Options& options) {
   // All that took seconds, in which a spare may have filled a place.
   if (config.in_fleet()) refuse_if_busy(config);
   daemon::create_record(config, options.discard_state, census.remembered);
-  fmt::print("Created the record of {}. `abreast run` on {} starts it, empty.\n",
-             config.service.name, config.machine.name);
+  fmt::print("Created the record of {}. `abreast run` on {} starts it, empty{}.\n",
+             config.service.name, config.machine.name,
+             config.guest.volumes.empty() ? "" : " but for its volumes");
 }
 
 }  // namespace

@@ -61,6 +61,8 @@ void add_doctor_command(CLI::App& app) {
             ->allow_extra_args(false),
         doctor->add_option("--etcd", arguments->endpoints, "One more member of etcd, to be timed")
             ->allow_extra_args(false),
+        doctor->add_option("--volume", guest.volumes, "One more of guest.volumes")
+            ->allow_extra_args(false),
         doctor->add_option("--log", guest.logs, "One more of guest.logs")
             ->allow_extra_args(false)}) {
     setting->excludes(file);

@@ -57,11 +57,15 @@ command = {command}
 user = {user}
 # Nothing else is inherited.
 # environment = ["NAME=value"]
-# The only files that it writes to disk. Under systemd they must be in /var/log/abreast.
+# The folders in which it changes files, or shares them with other programs. Each is filled from the
+# disk when the service starts empty, and is then the service's. All other files are read-only to it.
+{volumes}
+# Its logs, which each machine appends to on its own disk.
+# Under systemd they must be in /var/log/abreast.
 # logs = []
 # The most that it may map. Untouched pages cost nothing.
 # memory_mib = 8192
-# The most that its other files may hold, which are kept in memory.
+# The most that its volumes and its own files may hold, which are kept in memory.
 # files_mib = 4096
 
 [storage]
@@ -103,6 +107,8 @@ std::string first_config(const Blanks& blanks, const std::string& machine,
       blanks.gateway.empty() ? "# gateway = \"198.18.0.1\"" : "gateway = " + value(blanks.gateway);
   std::string overlay = blanks.routers.empty() ? "# [overlay]\n# routers = [\"198.18.3.254\"]"
                                                : "[overlay]\nrouters = " + value(blanks.routers);
+  std::string volumes = blanks.volumes.empty() ? "# volumes = [\"/srv/cards\"]"
+                                               : "volumes = " + value(blanks.volumes);
   std::string timing =
       (blanks.timing == "default" ? "# profile = " : "profile = ") + value(blanks.timing);
   std::string storage = "mode = " + value(blanks.storage) + (blanks.stores() ? "\n" : "\n# ") +
@@ -111,7 +117,7 @@ std::string first_config(const Blanks& blanks, const std::string& machine,
                      "address"_a = value(blanks.address), "interface"_a = value(blanks.interface),
                      "gateway"_a = gateway, "overlay"_a = overlay, "link"_a = value(link_address),
                      "endpoints"_a = value(blanks.endpoints), "command"_a = value(blanks.command),
-                     "user"_a = value(blanks.user),
+                     "user"_a = value(blanks.user), "volumes"_a = volumes,
                      "both_hear"_a = blanks.both_hear ? "both_hear = true" : "# both_hear = false",
                      "timing"_a = timing, "storage"_a = storage);
 }

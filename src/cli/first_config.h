@@ -17,6 +17,7 @@ struct Blanks {
   std::vector<std::string> routers;  // empty on a flat network
   std::vector<std::string> endpoints;
   std::vector<std::string> command;
+  std::vector<std::string> volumes;
   std::string user;
   bool both_hear = false;
   std::string timing = "default";

@@ -177,6 +177,11 @@ void add_init_command(CLI::App& app) {
       command->add_flag("--both-hear,!--no-both-hear", blanks.both_hear,
                         "Shortens failovers, by having the network flood requests to every "
                         "machine. It is the default with both --router and --timing fast");
+  add("--volume", blanks.volumes, "FOLDER",
+      "Where the server changes or shares files: one for each")
+      ->check([](const std::string& path) {
+        return path.starts_with('/') ? "" : "It must be absolute";
+      });
   add("--user", blanks.user, "NAME", "Who the server runs as");
   add("--timing", blanks.timing, "PROFILE", "default, or fast for quiet machines: ask the doctor")
       ->check(CLI::IsMember({"default", "fast"}).description(""));

@@ -89,6 +89,7 @@ void read_keys(Document& file, Config& config) {
   file.optional("guest.environment").texts(guest.environment);
   file.optional("guest.user").text(guest.user);
   file.optional("guest.folder").path(guest.folder);
+  file.optional("guest.volumes").paths(guest.volumes);
   file.optional("guest.logs").paths(guest.logs);
   file.optional("guest.inject").choice(guest.inject, {"none", "stack", "all"});
   file.optional("guest.cores").number(guest.cores, 1, guest::kMaxCores);

@@ -162,6 +162,10 @@ struct Guest {
   std::vector<std::string> environment;
   std::string user = "nobody";
   Path folder;  // empty for the one that abreast is started in
+  // The folders that are the service's, and not the machine's. None by default, since only the
+  // operator knows them. Name each in which the server changes files, or shares them with other
+  // programs. journal/one-owner-for-each-path.md
+  std::vector<Path> volumes;
   // Lets the server write these files to the real disk, outside the image. That gain was not
   // measured. None by default, since a log may hold card data. Name the logs that an operator must
   // read. journal/files-in-the-image.md

@@ -30,14 +30,13 @@ add_library(abreast-guest SHARED
   files/channels.cc files/descriptors.cc files/epoll.cc files/file.cc files/pipe_end.cc
   files/poll.cc files/signal_file.cc files/socket.cc files/timer_file.cc files/transfer.cc
   files/waiting.cc
-  filesystem/aliases.cc filesystem/backups_disk.cc filesystem/bind_mounts.cc
-  filesystem/attributes.cc filesystem/changes.cc filesystem/contents.cc filesystem/devices.cc
-  filesystem/disk_number.cc filesystem/disk_origin.cc filesystem/file_mappings.cc filesystem/folder.cc filesystem/log.cc
-  filesystem/later_files.cc filesystem/leftovers.cc
-  filesystem/node.cc filesystem/own_pages.cc
-  filesystem/paths.cc filesystem/place.cc filesystem/range_locks.cc
-  filesystem/read_blocks.cc filesystem/rescue.cc
-  filesystem/regular_file.cc filesystem/stored_file.cc filesystem/tree.cc filesystem/unix_sockets.cc
+  filesystem/access.cc filesystem/aliases.cc filesystem/attributes.cc filesystem/changes.cc
+  filesystem/claims.cc filesystem/contents.cc filesystem/devices.cc filesystem/file_mappings.cc
+  filesystem/folder.cc filesystem/log.cc filesystem/node.cc filesystem/own_pages.cc
+  filesystem/paths.cc filesystem/place.cc filesystem/range_locks.cc filesystem/regular_file.cc
+  filesystem/stored_file.cc filesystem/tree.cc filesystem/unix_sockets.cc filesystem/volumes.cc
+  filesystem/disk/backups_disk.cc filesystem/disk/disk.cc filesystem/disk/disk_number.cc
+  filesystem/disk/disk_origin.cc filesystem/disk/read_blocks.cc filesystem/disk/rescue.cc
   tcp/connect.cc tcp/connection.cc tcp/dial.cc tcp/early_syn.cc tcp/input.cc tcp/listener.cc
   tcp/lookahead.cc tcp/lwip.cc tcp/output.cc tcp/receive_buffer.cc tcp/roll_call.cc
   tcp/sender.cc tcp/socket.cc tcp/stack.cc tcp/table.cc

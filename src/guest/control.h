@@ -4,6 +4,7 @@
 
 #include <array>
 #include <atomic>
+#include <climits>
 #include <cstdint>
 #include <optional>
 #include <string_view>
@@ -205,6 +206,9 @@ struct Control {
   LimitSettings first_limits;  // for a guest that starts empty
   // The paths of logs and of their folders, each ending with a zero, and then another zero.
   std::array<char, kMaxLogNameBytes> logs;
+  std::array<char, PATH_MAX> working_folder;  // without links, for a guest that starts empty
+  uint32_t works_in_volume;
+  uint32_t has_volumes;  // see volume_stream.h
   uint64_t injection_seed;
   int64_t spin_ns;
   std::atomic<int64_t> spin_between_cores_ns;  // when a core waits for another; may change later

@@ -18,12 +18,12 @@
 #include "guest/files/descriptors.h"
 #include "guest/files/timer_file.h"
 #include "guest/filesystem/aliases.h"
-#include "guest/filesystem/backups_disk.h"
-#include "guest/filesystem/disk_origin.h"
+#include "guest/filesystem/claims.h"
+#include "guest/filesystem/disk/backups_disk.h"
+#include "guest/filesystem/disk/disk_origin.h"
+#include "guest/filesystem/disk/rescue.h"
 #include "guest/filesystem/file_mappings.h"
-#include "guest/filesystem/later_files.h"
 #include "guest/filesystem/paths.h"
-#include "guest/filesystem/rescue.h"
 #include "guest/signals/delivery.h"
 #include "guest/signals/traps.h"
 #include "guest/tcp/stack.h"
@@ -54,6 +54,11 @@ void prepare_core() {
   trap_system_calls();
 }
 
+void start_empty() {
+  found_filesystem();
+  tcp::start();
+}
+
 void take_input(const wire::Batch& batch) {
   backups_disk::take_answer();
   tcp::take_packets(batch);
@@ -61,7 +66,7 @@ void take_input(const wire::Batch& batch) {
 
 void prepare_files_for_cut() {
   rescue::before_cut();
-  later_files::before_cut();
+  claims::before_cut();
   aliases::settle_all();
 }
 
@@ -89,7 +94,7 @@ ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start() {
       {.any = aliases::resolve_fault, .store = let_store, .has_use_for_stores = watches_stores});
   cores::start(prepare_core);
   prepare_core();
-  take_first_turn({.start = tcp::start,
+  take_first_turn({.start = start_empty,
                    .take_packets = take_input,
                    .flush = tcp::flush,
                    .next_timer_ns = tcp::next_timer_ns,

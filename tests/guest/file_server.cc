@@ -179,6 +179,23 @@ std::string answer(int fd, const std::string& line) {
     const size_t arrow = word.find('>');
     return outcome(rename(word.substr(0, arrow).c_str(), word.substr(arrow + 1).c_str()));
   }
+  if (verb == "link") {
+    const size_t arrow = word.find('>');
+    return outcome(link(word.substr(0, arrow).c_str(), word.substr(arrow + 1).c_str()));
+  }
+  if (verb == "empty") return outcome(truncate(word.c_str(), 0));
+  if (verb == "chmod") return outcome(chmod(word.c_str(), 0400));
+  if (verb == "utime") return outcome(utimensat(AT_FDCWD, word.c_str(), nullptr, 0));
+  if (verb == "writable") return outcome(access(word.c_str(), W_OK));
+  if (verb == "rmdir") return outcome(rmdir(word.c_str()));
+  if (verb == "describe") {
+    struct stat status {};
+    if (lstat(word.c_str(), &status) != 0) return outcome(-1);
+    std::ostringstream text;
+    text << std::oct << status.st_mode << std::dec << " " << status.st_uid << " " << status.st_nlink
+         << " " << status.st_mtime;
+    return text.str();
+  }
   if (verb == "enter") return outcome(chdir(word.c_str()));
   if (verb == "clear") return std::to_string(std::filesystem::remove_all(word));
   if (verb == "make") return outcome(mkdir(word.c_str(), 0700));

@@ -1,24 +1,15 @@
 // What a guest does to files stays in its image, and what it reads from a disk is its twin's too.
+#include "files.h"
+
 #include <fcntl.h>
-#include <gmock/gmock.h>
-#include <sched.h>
-#include <sys/mount.h>
 #include <sys/stat.h>
 
-#include <filesystem>
-#include <fstream>
-#include <sstream>
-#include <thread>
-
-#include "base/test_support.h"
-#include "client.h"
 #include "io/launch/user.h"
 #include "support/known_bug.h"
 
 namespace abreast::launch {
 namespace {
 
-namespace fs = std::filesystem;
 using testing::Contains;
 using testing::Field;
 using testing::HasSubstr;
@@ -27,85 +18,6 @@ using testing::Optional;
 // The image has no spare copy of a file that ends so, if its options are short_of_room().
 const std::string kTooMuchToSpare(1 << 20, '.');
 
-class Files : public testing::Test {
- protected:
-  // Open to the guest's user, so that only the runtime keeps it from writing there.
-  Files() { fs::permissions(folder_, fs::perms::all); }
-
-  GuestProcess::Options in_folder(std::vector<std::string> command = {"file_server"}) const {
-    auto options = options_for(std::move(command));
-    options.folder = folder_;
-    return options;
-  }
-
-  // The image can't hold a file of over a MiB, so the server depends on the disks for that.
-  GuestProcess::Options short_of_room() const {
-    auto options = in_folder();
-    options.limits[Limit::kFiles] = 1;
-    return options;
-  }
-
-  // For a call that takes many batches. Says how many.
-  static int await_answer(Client& client, const std::string& line, const std::string& answer) {
-    const size_t before = client.received.size();
-    int batches = 0;
-    for (client.ask(line); client.received.size() == before && batches < 10'000; ++batches) {
-      client.run();
-    }
-    client.acknowledge();
-    client.run();
-    EXPECT_EQ(client.received.substr(before), answer) << line;
-    return batches;
-  }
-
-  void replace(const fs::path& name, const std::string& text) const {
-    put("new", text);
-    fs::rename(folder_ / "new", folder_ / name);
-  }
-
-  // Plays a periodic backup, whose guest is given a checkpoint and doesn't run.
-  static void stand_by(Session& session, Driver& twin) {
-    session.client.run(wire::Batch::kCut);
-    twin.overwrite_with(session.guest);
-    twin.process().check_files();
-    while (twin.process().is_checking_files()) std::this_thread::sleep_for(1ms);
-  }
-
-  void put(const fs::path& name, const std::string& text) const {
-    std::ofstream(folder_ / name) << text;
-    fs::permissions(folder_ / name, fs::perms::all);
-  }
-
-  // Every name under the folder, and what it holds.
-  std::map<std::string, std::string> disk() const {
-    std::map<std::string, std::string> found;
-    for (const auto& entry : fs::recursive_directory_iterator(folder_)) {
-      std::ostringstream text;
-      if (entry.is_regular_file()) text << std::ifstream(entry.path()).rdbuf();
-      found[entry.path().lexically_relative(folder_)] = text.str();
-    }
-    return found;
-  }
-
-  // A log is written a moment after the server's call has returned.
-  std::map<std::string, std::string> disk_once_logged(const std::string& text) const {
-    for (Time end = Clock::now() + 10s; disk()["named.log"] != text && Clock::now() < end;) {
-      std::this_thread::sleep_for(1ms);
-    }
-    return disk();
-  }
-
-  // The client carries on with `twin`, which has never run.
-  static void fail_over(Session& session, Driver& twin) {
-    session.client.run(wire::Batch::kCut);
-    twin.overwrite_with(session.guest);
-    session.client.guest = &twin;
-  }
-
-  TemporaryFolder temporary_;
-  const fs::path folder_ = temporary_.path();
-};
-
 TEST_F(Files, BehaveAsOnLinuxButNeverReachTheDisk) {
   put("old.txt", "old");
   fs::create_directory(folder_ / "shelf");
@@ -113,7 +25,7 @@ TEST_F(Files, BehaveAsOnLinuxButNeverReachTheDisk) {
   put("shelf/book", "book");
   fs::create_symlink("shelf", folder_ / "link");
   auto before = disk();
-  auto options = in_folder({"file_checks"});
+  auto options = in_volume({"file_checks"});
   Driver guest(options);
   EXPECT_EQ(guest.run_to_exit(), "exited with status 0");
   EXPECT_THAT(guest.log(), testing::EndsWith("all is well\n"));
@@ -126,7 +38,7 @@ TEST_F(Files, BehaveAsOnLinuxButNeverReachTheDisk) {
 
 TEST_F(Files, TwoWritableMappingsOfTheSameBytesAreRefusedByNameOnSeveralCores) {
   put("old", std::string(8192, 'o'));
-  auto options = in_folder({"coherence_checks", "two_mappings"});
+  auto options = in_volume({"coherence_checks", "two_mappings"});
   options.cores = 2;
   Driver guest(options);
   EXPECT_NE(guest.run_to_exit(), "exited with status 0");
@@ -161,9 +73,10 @@ TEST_P(InAFolder, ChecksPassAsTheyDoOnLinux) {
   std::istringstream(GetParam()) >> command[0] >> command[1];
   if (command[0] == "sqlite_checks") {
     ASSERT_EQ(run_bare("sqlite_checks make"), 0);
+    fs::permissions(folder_ / "cards.db", fs::perms::all);
   }
   auto before = disk();
-  Driver guest(in_folder(command));
+  Driver guest(in_volume(command));
   EXPECT_EQ(guest.run_to_exit(), "exited with status 0") << guest.log();
   EXPECT_THAT(guest.log(), testing::EndsWith("all is well\n"));
   EXPECT_TRUE(disk() == before);
@@ -198,7 +111,7 @@ INSTANTIATE_TEST_SUITE_P(
 
 TEST_F(Files, ABadPointerIsNamed) {
   put("old", "old");
-  Driver guest(in_folder({"process_checks", "bad_pointers"}));
+  Driver guest(in_volume({"process_checks", "bad_pointers"}));
   guest.run_to_exit();
   EXPECT_THAT(guest.log(), HasSubstr("EFAULT"));
 }
@@ -215,13 +128,12 @@ TEST_F(Files, WhatCannotBehaveAsOnLinuxIsRefusedByName) {
 
 TEST_F(Files, AReaderItsMappingAndItsLockFollowAWriterThatComesAfterAFailover) {
   put("prices", "abc");
-  Session session(in_folder());
+  Session session(in_volume());
   Client& client = session.client;
   client.ask("open prices");
   EXPECT_EQ(client.ask("keep"), "ok\n");
-  put("copy", "abc");  // the other machine's has another number
-  fs::rename(folder_ / "copy", folder_ / "prices");
-  Driver twin(in_folder());
+  replace("prices", "the other machine's");
+  Driver twin(in_volume());
   fail_over(session, twin);
   EXPECT_EQ(client.ask("kept prices"), "abc abc same\n");
   client.ask("append prices");
@@ -232,13 +144,13 @@ TEST_F(Files, AReaderItsMappingAndItsLockFollowAWriterThatComesAfterAFailover) {
 
 TEST_F(Files, StoresThroughASecondMappingReachTheFirstThroughFailovers) {
   put("prices", "abc");
-  Session session(in_folder());
+  Session session(in_volume());
   Client& client = session.client;
   client.ask("open prices");
   client.ask("keep");
   EXPECT_EQ(client.ask("map prices"), "ok\n");
   client.ask("store x");
-  Driver twin(in_folder());
+  Driver twin(in_volume());
   fail_over(session, twin);
   EXPECT_EQ(client.ask("kept prices"), "xbc xbc same\n");
   client.ask("store yy");
@@ -249,20 +161,7 @@ TEST_F(Files, StoresThroughASecondMappingReachTheFirstThroughFailovers) {
   EXPECT_EQ(client.ask("kept prices"), "zyc zyc same\n");
 }
 
-TEST_F(Files, AReaderFollowsAWriterAlthoughAnotherProgramHasChangedTheFileInBetween) {
-  put("prices", "abc");
-  Session session(in_folder());
-  Client& client = session.client;
-  client.ask("open prices");
-  client.ask("keep");
-  std::ofstream(folder_ / "prices", std::ios::app) << "de";
-  client.ask("append prices");
-  client.ask("write f");
-  EXPECT_EQ(client.ask("kept prices"), "abcdef abcdef same\n");
-  EXPECT_EQ(client.ask("lock"), "EAGAIN\n");
-}
-
-TEST_F(Files, AReaderOfAFileThatWasReplacedDoesNotFollowAWriterOfTheNewOne) {
+TEST_F(Files, AReaderOfAFileThatWasReplacedSharesNothingWithAReaderOfTheNewOne) {
   put("prices", "abc");
   Session session(in_folder());
   Client& client = session.client;
@@ -270,8 +169,8 @@ TEST_F(Files, AReaderOfAFileThatWasReplacedDoesNotFollowAWriterOfTheNewOne) {
   client.ask("keep");
   put("new", "uvw");
   fs::rename(folder_ / "new", folder_ / "prices");
-  client.ask("append prices");
-  client.ask("write xyz");
+  client.ask("open prices");
+  EXPECT_EQ(client.ask("read 9"), "uvw\n");
   EXPECT_EQ(client.ask("kept prices"), "abc abc another\n");
   EXPECT_EQ(client.ask("lock"), "ok\n");
 }
@@ -332,571 +231,15 @@ TEST_F(Files, StayTheServersOwnWhereItsUserHasAnotherNumber) {
   EXPECT_NE(client.ask("owner strangers"), user);
 }
 
-// The two machines' disks are two folders that take turns to have one name. The parameter is how
-// many more files the server makes and removes.
-class Leftover : public Files, public testing::WithParamInterface<int> {};
-
-TEST_P(Leftover, DoesNotBringBackARemovedFileButALaterOneShows) {
-  for (const char* folder : {"spool", "backups"}) {
-    fs::create_directory(folder_ / folder);
-    fs::permissions(folder_ / folder, fs::perms::all);
-    put(fs::path(folder) / "kept", "");
-  }
-  put("backups/job", "stale");
-  put("backups/rates", "");  // it comes to the primary's disk later
-  fs::create_directory(folder_ / "staged");
-  put("staged/job2999", "");
-  std::this_thread::sleep_for(1100ms);
-  auto options = in_folder();
-  options.folder = folder_ / "spool";
-  options.limits[Limit::kFileNames] = 16;
-  Session session(options);
-  Client& client = session.client;
-  session.guest.set_time({.unix_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns});
-  client.ask("append job");
-  EXPECT_EQ(client.ask("remove job"), "ok\n");
-  EXPECT_EQ(client.ask("churn " + std::to_string(GetParam())), "ok\n");
-
-  put("spool/rates", "");
-  fs::rename(folder_ / "spool", folder_ / "primarys");
-  if (GetParam() > 0) {
-    fs::rename(folder_ / "staged", folder_ / "spool");
-    EXPECT_EQ(client.ask("touch job2999"), "ok\n");
-    fs::rename(folder_ / "spool", folder_ / "staged");
-  }
-  fs::rename(folder_ / "backups", folder_ / "spool");
-  Driver twin(options);
-  fail_over(session, twin);
-  EXPECT_EQ(client.ask("open job"), "ENOENT\n");
-  EXPECT_EQ(client.ask("list"), "./kept./rates\n");
-
-  std::this_thread::sleep_for(50ms);
-  fs::remove(folder_ / "spool/job");
-  put("spool/job", "fresh");
-  EXPECT_EQ(client.ask("open job"), "ok\n");
-}
-
-INSTANTIATE_TEST_SUITE_P(After, Leftover, testing::Values(0, 3000));
-
-class Spool : public Files {
- protected:
-  Spool() : session_(in_folder()) { tell_time(); }
-
-  void tell_time() {
-    const auto now = std::chrono::system_clock::now().time_since_epoch();
-    session_.guest.set_time({.unix_ns = now / 1ns});
-  }
-  std::string contents_of(const std::string& name) {
-    const std::string opened = client().ask("open " + name);
-    return opened == "ok\n" ? client().ask("read 99") : opened;
-  }
-  Client& client() { return session_.client; }
-
-  Session session_;
-};
-
-TEST_F(Spool, AFileThatTakesTheNameOfARemovedOneShows) {
-  for (const char* day : {"monday", "monday", "tuesday"}) {
-    replace("job", day);
-    EXPECT_EQ(client().ask("list"), "./job\n");
-    EXPECT_EQ(contents_of("job"), day + std::string("\n"));
-    EXPECT_EQ(client().ask("remove job"), "ok\n");
-    fs::permissions(folder_ / "job", fs::perms::others_read);
-    EXPECT_EQ(contents_of("job"), "ENOENT\n");
-  }
-  put("job", "friday");
-  EXPECT_EQ(contents_of("job"), "friday\n");
-}
-
-TEST_F(Spool, ALateCopyOfARemovedFileStaysHiddenOnTheNextMachineButAnotherShows) {
-  put("job", "monday");
-  tell_time();
-  EXPECT_EQ(client().ask("remove job"), "ok\n");
-  Driver twin(in_folder());
-  fail_over(session_, twin);
-  const auto time = fs::last_write_time(folder_ / "job");
-  replace("job", "monday");
-  fs::last_write_time(folder_ / "job", time + 1s);
-  EXPECT_EQ(contents_of("job"), "ENOENT\n");
-  replace("job", "sunday");
-  EXPECT_EQ(contents_of("job"), "sunday\n");
-}
-
-TEST_F(Spool, TheSameReleaseAgainShowsOnlyIfItComesAfterTheTakeover) {
-  put("page", "old");
-  EXPECT_EQ(client().ask("remove page"), "ok\n");
-  replace("page", "old");
-  fs::last_write_time(folder_ / "page", fs::file_time_type::clock::now() + 1h);
-  const auto later = std::chrono::system_clock::now().time_since_epoch() + 2h;
-  session_.guest.set_time({.unix_ns = later / 1ns});
-  client().run(wire::Batch::kResend);
-  EXPECT_EQ(contents_of("page"), "ENOENT\n");
-  replace("page", "old");
-  fs::last_write_time(folder_ / "page", fs::file_time_type::clock::now() + 3h);
-  EXPECT_EQ(contents_of("page"), "old\n");
-}
-
-TEST_F(Spool, ARemovedFileThatIsPutBackWithItsOldTimeAfterATakeoverShows) {
-  put("page", "old");
-  EXPECT_EQ(client().ask("remove page"), "ok\n");
-  tell_time();
-  client().run(wire::Batch::kResend);
-  std::this_thread::sleep_for(20ms);  // files' times are coarse
-  replace("page", "old");
-  fs::last_write_time(folder_ / "page", fs::file_time_type::clock::now() - 1h);
-  EXPECT_EQ(contents_of("page"), "old\n");
-}
-
-TEST_F(Spool, ARemovedFileThatIsPutBackAfterASwitchoverShows) {
-  put("page", "old");
-  EXPECT_EQ(client().ask("remove page"), "ok\n");
-  Driver twin(in_folder());
-  fail_over(session_, twin);
-  replace("page", "old");  // it came late to the backup
-  twin.set_time({.unix_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns});
-  client().run(wire::Batch::kSwitchedOver);
-  EXPECT_EQ(contents_of("page"), "ENOENT\n");
-  std::this_thread::sleep_for(20ms);  // files' times are coarse
-  replace("page", "old");
-  EXPECT_EQ(contents_of("page"), "old\n");
-}
-
-TEST_F(Spool, ARemovedFileThatWasPutBackShowsAfterAFailoverThoughNobodyHadAsked) {
-  put("page", "old");
-  EXPECT_EQ(client().ask("remove page"), "ok\n");
-  replace("page", "old");
-  client().wait(1500ms);
-  Driver twin(in_folder());
-  fail_over(session_, twin);
-  client().run(wire::Batch::kResend);
-  EXPECT_EQ(contents_of("page"), "old\n");
-}
-
-TEST_F(Spool, ARemovedFileThatIsPutBackReachesTheBackupOfAnIdleServer) {
-  put("page", "old");
-  client().run(wire::Batch::kCut);
-  EXPECT_EQ(client().ask("remove page"), "ok\n");
-  client().wait(1500ms);
-  EXPECT_FALSE(session_.guest.process().take_wish_for_checkpoint());
-  std::this_thread::sleep_for(20ms);  // files' times are coarse
-  replace("page", "old");
-  client().wait(1500ms);
-  EXPECT_TRUE(session_.guest.process().take_wish_for_checkpoint());
-  Driver twin(in_folder());
-  fail_over(session_, twin);
-  client().run(wire::Batch::kResend);
-  EXPECT_EQ(contents_of("page"), "old\n");
-}
-
-TEST_F(Spool, ARemovedFileThatOnlyALockstepBackupFindsAgainStaysHiddenWhenThatTakesOver) {
-  put("page", "old");
-  client().run(wire::Batch::kCut);
-  EXPECT_EQ(client().ask("remove page"), "ok\n");
-  replace("page", "old");
-  session_.guest.skip(1500ms);
-  tell_time();
-  client().run(wire::Batch::kMirrored);
-  client().run(wire::Batch::kResend);
-  client().wait(1500ms);
-  EXPECT_EQ(contents_of("page"), "ENOENT\n");
-}
-
 TEST_F(Files, MakingOneByAPathThatEndsInASlashGivesEisdir) {
   put("prices", "abc");
   Session session(in_folder());
   EXPECT_EQ(session.client.ask("append prices/"), "EISDIR\n");
 }
 
-TEST_F(Spool, TouchingARemovedFileBringsBackNoneOfItsBytes) {
-  put("jobs", "old");
-  put("reload", "");
-  for (const char* name : {"jobs", "reload"}) {
-    client().ask(std::string("remove ") + name);
-    fs::last_write_time(folder_ / name, fs::file_time_type::clock::now() + 1h);
-  }
-  EXPECT_EQ(client().ask("list"), "./reload\n");
-  std::ofstream(folder_ / "jobs", std::ios::app) << "new";
-  EXPECT_EQ(contents_of("jobs"), "ENOENT\n");
-  EXPECT_THAT(session_.guest.log(), HasSubstr("stays hidden"));
-}
-
-TEST_F(Spool, AppendingToTheNameOfARemovedFileMakesANewOne) {
-  put("jobs", "old");
-  EXPECT_EQ(client().ask("remove jobs"), "ok\n");
-  std::ofstream(folder_ / "jobs", std::ios::app) << "new";
-  const std::string contents = contents_of("jobs");
-  EXPECT_THAT(contents, testing::AnyOf("new\n", "ENOENT\n"));
-  support::known_bug(33, [&] { EXPECT_EQ(contents, "new\n"); });
-}
-
-class RemovedFolder : public Spool {
- protected:
-  RemovedFolder() {
-    deploy("site");
-    deploy("backups");
-    put("backups/inner/stale", "");
-    std::this_thread::sleep_for(20ms);  // files' times are coarse
-    tell_time();
-    EXPECT_EQ(client().ask("clear site"), "4\n");
-    EXPECT_EQ(client().ask("list"), "./backups\n");
-    std::this_thread::sleep_for(20ms);
-  }
-
-  void deploy(const fs::path& site) {
-    fs::create_directories(folder_ / site / "inner");
-    replace(site / "page", "old");
-    replace(site / "inner/job", "old");
-  }
-  void take_over() {
-    fail_over(session_, twin_);
-    twin_.set_time({.unix_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns});
-    client().run(wire::Batch::kResend);
-  }
-
-  Driver twin_{in_folder()};
-};
-
-TEST_F(RemovedFolder, ShowsAgainWithOnlyWhatIsPutIntoIt) {
-  put("site/inner/next", "new");
-  EXPECT_EQ(contents_of("site/inner/next"), "new\n");
-  EXPECT_EQ(client().ask("list site"), "site/inner\n");
-  EXPECT_EQ(client().ask("list site/inner"), "site/inner/next\n");
-  EXPECT_EQ(client().ask("clear site"), "3\n");
-  EXPECT_EQ(client().ask("list"), "./backups\n");
-  put("site/page", "another");
-  EXPECT_EQ(client().ask("list"), "./backups./site\n");
-  EXPECT_EQ(client().ask("list site"), "site/page\n");
-}
-
-TEST_F(RemovedFolder, ShowsAgainWhenItIsMadeAnew) {
-  fs::remove_all(folder_ / "site");
-  fs::create_directory(folder_ / "site");
-  EXPECT_EQ(client().ask("list"), "./backups./site\n");
-  deploy("site");
-  EXPECT_EQ(contents_of("site/inner/job"), "old\n");
-}
-
-TEST_F(RemovedFolder, BringsBackNoLeftoverOfTheNextMachines) {
-  take_over();
-  fs::remove_all(folder_ / "site");
-  fs::rename(folder_ / "backups", folder_ / "site");
-  EXPECT_EQ(client().ask("list"), "\n");
-  put("site/inner/next", "new");
-  ASSERT_EQ(contents_of("site/inner/next"), "new\n");
-  EXPECT_EQ(client().ask("list site/inner"), "site/inner/next\n");
-}
-
-TEST_F(RemovedFolder, StaysRemovedThoughTheSameReleaseCameLateToTheBackup) {
-  fail_over(session_, twin_);
-  fs::remove_all(folder_ / "site");
-  deploy("site");
-  twin_.set_time({.unix_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns});
-  client().run(wire::Batch::kResend);
-  EXPECT_EQ(client().ask("list"), "./backups\n");
-}
-
-TEST_F(RemovedFolder, StaysRemovedWhenTheServerMakesAndRemovesItsLike) {
-  for (const char* line : {"make site", "append site/page"}) EXPECT_EQ(client().ask(line), "ok\n");
-  EXPECT_EQ(client().ask("clear site"), "2\n");
-  EXPECT_EQ(client().ask("list"), "./backups\n");
-}
-
-TEST_F(RemovedFolder, ShowsAgainThoughTheServerHasSinceMadeAndRemovedItsLike) {
-  EXPECT_EQ(client().ask("make site"), "ok\n");
-  EXPECT_EQ(client().ask("clear site"), "1\n");
-  put("site/next", "new");
-  EXPECT_EQ(contents_of("site/next"), "new\n");
-  EXPECT_EQ(client().ask("list site"), "site/next\n");
-}
-
-TEST_F(RemovedFolder, BringsBackNoFileWhoseNameTheServerHasUsedInItsOwn) {
-  for (const char* line : {"make site", "make site/inner", "append site/inner/job",
-                           "append site/page", "remove site/page", "rename site>moved"}) {
-    ASSERT_EQ(client().ask(line), "ok\n") << line;
-  }
-  EXPECT_EQ(client().ask("list"), "./backups./moved\n");
-  put("site/inner/next", "new");
-  EXPECT_EQ(client().ask("list site"), "site/inner\n");
-  EXPECT_EQ(client().ask("list site/inner"), "site/inner/next\n");
-}
-
-class LargeRemovedFolder : public Spool {
- protected:
-  // The last of so many folders has a further one, which has `files`.
-  void clear_site_of(int folders, int files) {
-    for (int number = 0; number < folders; ++number)
-      fs::create_directories(folder_ / "site" / std::to_string(number));
-    fs::create_directories(folder_ / "site/last");
-    for (int number = 0; number < files; ++number) put("site/last/" + std::to_string(number), "");
-    std::this_thread::sleep_for(50ms);  // files' times are coarse
-    tell_time();
-    await_answer(client(), "clear site", std::to_string(folders + files + 2) + "\n");
-    await_answer(client(), "list", "\n");
-  }
-};
-
-TEST_F(LargeRemovedFolder, ShowsAgainAtOnceThoughItHadThousandsOfNames) {
-  clear_site_of(2500, 5000);
-  put("site/last/next", "new");
-  await_answer(client(), "list site/last", "site/last/next\n");
-}
-
-TEST_F(LargeRemovedFolder, AndInTimeIfItHadThousandsOfFolders) {
-  clear_site_of(4200, 0);
-  client().run(wire::Batch::kCut);
-  put("site/last/next", "new");
-  for (int seconds = 0; seconds < 70; ++seconds) {
-    session_.guest.skip(1s);
-    client().run();
-  }
-  await_answer(client(), "list site/last", "site/last/next\n");
-}
-
-TEST_F(Spool, ACopyOfARemovedFileOnALockstepBackupsDiskIsNoNewJob) {
-  put("job", "pay");
-  EXPECT_EQ(client().ask("remove job"), "ok\n");
-  client().run(wire::Batch::kResend);
-  Driver twin(in_folder());
-  fail_over(session_, twin);
-  std::this_thread::sleep_for(20ms);  // files' times are coarse
-  replace("job", "pay");
-  twin.mirror();
-  EXPECT_EQ(contents_of("job"), "ENOENT\n");
-  client().run(wire::Batch::kSwitchedOver);
-  std::this_thread::sleep_for(20ms);
-  replace("job", "pay");
-  EXPECT_EQ(contents_of("job"), "pay\n");
-}
-
-TEST_F(Spool, AnOpenJobThatIsRemovedKeepsItsBytesWhenTheNextIsWrittenThere) {
-  for (const char* line : {"remove job", "rename own>job"}) {
-    for (const std::string& rest : {std::string(), letters(10 << 20)}) {
-      const std::string name = "in" + std::to_string(rest.size()) + line[2];
-      fs::create_directory(folder_ / name);
-      put(name + "/job", "first" + rest);
-      client().ask("enter " + (folder_ / name).string());
-      client().ask("append own");
-      await_answer(client(), "open job", "ok\n");
-      await_answer(client(), line, "ok\n");
-      put(name + "/job", "second");
-      EXPECT_EQ(client().ask("read 5"), "first\n") << line;
-    }
-  }
-}
-
-TEST_F(Spool, AnUploadThatIsRemovedWhileOpenStillGetsItsEnd) {
-  std::ofstream writer(folder_ / "upload");
-  writer << "head" << std::flush;
-  client().ask("open upload");
-  EXPECT_EQ(client().ask("remove upload"), "ok\n");
-  writer << "tail" << std::flush;
-  EXPECT_EQ(client().ask("read 6"), "headta\n");
-  put("upload", "another, and longer");
-  client().run(wire::Batch::kCut);
-  EXPECT_EQ(client().ask("read 9"), "il\n");
-  EXPECT_EQ(contents_of("upload"), "another, and longer\n");
-}
-
-TEST_F(Spool, MuchThatIsAddedToARemovedUploadIsNotCopiedAtOneGo) {
-  put("upload", "head");
-  client().ask("open upload");
-  EXPECT_EQ(client().ask("remove upload"), "ok\n");
-  const uint64_t before = session_.guest.process().resident_bytes();
-  std::ofstream(folder_ / "upload", std::ios::app) << letters(40 << 20);
-  EXPECT_EQ(client().ask("read 4"), "head\n");
-  EXPECT_LT(session_.guest.process().resident_bytes(), before + (20 << 20));
-}
-
-TEST_F(Spool, ANextJobThatBeginsLikeAnOpenRemovedOneIsNoPartOfThat) {
-  put("job", "pay10");
-  client().ask("open job");
-  EXPECT_EQ(client().ask("remove job"), "ok\n");
-  put("job", "pay1000");
-  const std::string read = client().ask("read 99");
-  EXPECT_THAT(read, testing::AnyOf("pay10\n", "pay1000\n"));
-  support::known_bug(141, [&] { EXPECT_EQ(read, "pay10\n"); });
-}
-
-TEST_F(Spool, WhatIsAddedToARemovedUploadShowsAfterAFailover) {
-  std::ofstream writer(folder_ / "upload");
-  writer << "head" << std::flush;
-  client().ask("open upload");
-  EXPECT_EQ(client().ask("remove upload"), "ok\n");
-  Driver twin(in_folder());
-  fail_over(session_, twin);
-  writer << "tail" << std::flush;
-  const std::string read = client().ask("read 99");
-  EXPECT_THAT(read, testing::AnyOf("head\n", "headtail\n"));
-  support::known_bug(141, [&] { EXPECT_EQ(read, "headtail\n"); });
-}
-
-TEST_F(Spool, ABackupKeepsARemovedUploadOpenInCaseItOutgrowsItsCopy) {
-  put("upload", "head");
-  client().ask("open upload");
-  EXPECT_EQ(client().ask("remove upload"), "ok\n");
-  Driver twin(in_folder());
-  stand_by(session_, twin);
-  std::ofstream(folder_ / "upload", std::ios::app) << letters(40 << 20);
-  EXPECT_EQ(client().ask("read 2"), "he\n");
-  fail_over(session_, twin);
-  EXPECT_EQ(client().ask("read 2"), "ad\n");
-}
-
-TEST_F(Spool, ALargeOpenJobIsRemovedAtOnceAndWritingToItsNameIsNamed) {
-  put("job", "first" + letters(20 << 20));
-  await_answer(client(), "open job", "ok\n");
-  await_answer(client(), "remove job", "ok\n");
-  EXPECT_EQ(session_.guest.process().gauges()[Limit::kFiles].used, 0U);
-  put("job", "other");
-  const std::string read = client().ask("read 5");
-  EXPECT_THAT(session_.guest.log(), HasSubstr("shows what is written to its name"));
-  support::known_bug(141, [&] { EXPECT_EQ(read, "first\n"); });
-}
-
-TEST_F(Spool, AStoreThroughAMappingCountsAsAChange) {
-  put("balance", "000");
-  client().ask("map balance");
-  client().ask("store 100");
-  replace("balance", "000");
-  EXPECT_EQ(contents_of("balance"), "100\n");
-}
-
-TEST_F(Spool, AFileThatIsOpenForWritingOutlastsBeingMovedAsideAndBack) {
-  put("journal", "old");
-  client().ask("append journal");
-  fs::rename(folder_ / "journal", folder_ / "aside");
-  client().ask("owner journal");
-  fs::rename(folder_ / "aside", folder_ / "journal");
-  client().ask("write er");
-  EXPECT_EQ(contents_of("journal"), "older\n");
-}
-
-TEST_F(RemovedFolder, ThatTheServerHasMadeAnewShowsWhatIsDelivered) {
-  EXPECT_EQ(client().ask("make site"), "ok\n");
-  std::this_thread::sleep_for(50ms);  // files' times are coarse
-  put("site/next", "new");
-  EXPECT_EQ(client().ask("list site"), "site/next\n");
-}
-
 TEST_F(Files, AListingIsWholeThoughItsFolderIsRenamedMeanwhile) {
   Session session(in_folder());
   await_answer(session.client, "shuffle 20000", "20000\n");
-}
-
-TEST_F(Spool, AJobThatIsAHardLinkIsNotTakenForTheLastOne) {
-  put("first", "old");
-  put("second", "new");
-  fs::create_hard_link(folder_ / "first", folder_ / "job");
-  EXPECT_EQ(client().ask("rename job>work"), "ok\n");
-  fs::remove(folder_ / "job");
-  fs::create_hard_link(folder_ / "second", folder_ / "job");
-  EXPECT_EQ(contents_of("job"), "new\n");
-  EXPECT_EQ(contents_of("second"), "new\n");
-}
-
-TEST_F(Spool, ARemovedFileThatIsUnpackedAgainShowsThoughItGetsItsOldNumber) {
-  put("job", "flush");
-  const auto time = fs::last_write_time(folder_ / "job");
-  EXPECT_EQ(client().ask("remove job"), "ok\n");
-  std::this_thread::sleep_for(20ms);  // files' times are coarse
-  fs::remove(folder_ / "job");
-  put("job", "flush");
-  fs::last_write_time(folder_ / "job", time);
-  EXPECT_EQ(contents_of("job"), "flush\n");
-}
-
-TEST_F(Spool, AFileThatWasOpenedForWritingHidesLaterOnesOnlyIfItWasChanged) {
-  for (const char* name : {"open", "closed", "changed"}) {
-    put(name, "old");
-    client().ask(std::string("append ") + name);
-    if (name == std::string("changed")) client().ask("write er");
-    if (name != std::string("open")) client().ask("close");
-  }
-  replace("open", "new");
-  put("closed", "newer");
-  replace("changed", "new");
-  EXPECT_EQ(contents_of("open"), "new\n");
-  EXPECT_EQ(contents_of("closed"), "newer\n");
-  EXPECT_EQ(contents_of("changed"), "older\n");
-}
-
-TEST_F(Spool, WhatIsWrittenToSuchAFileAfterAFailoverIsKept) {
-  put("journal", "old");
-  client().ask("append journal");
-  Driver twin(in_folder());
-  fail_over(session_, twin);
-  replace("journal", "the next machine's");
-  EXPECT_EQ(client().ask("list"), "./journal\n");
-  client().ask("write er");
-  client().ask("close");
-  EXPECT_EQ(contents_of("journal"), "older\n");
-}
-
-TEST_F(Spool, AJobThatIsDeliveredToAFolderOfTheServersOwnShows) {
-  EXPECT_EQ(client().ask("make inbox"), "ok\n");
-  client().ask("append inbox/own");
-  fs::create_directory(folder_ / "inbox");
-  put("inbox/job", "pay");
-  EXPECT_EQ(client().ask("list inbox"), "inbox/jobinbox/own\n");
-  EXPECT_EQ(client().ask("remove inbox/job"), "ok\n");
-  Driver twin(in_folder());
-  fail_over(session_, twin);
-  fs::remove_all(folder_ / "inbox");
-  EXPECT_EQ(client().ask("list inbox"), "inbox/own\n");
-}
-
-TEST_F(Spool, AFolderThatItHasUsedGivesWayToALinkUnlessItHasFilesOfTheServers) {
-  fs::create_directory(folder_ / "release");
-  put("release/page", "new");
-  for (const std::string name : {"used", "kept", "cleaned"}) {
-    fs::create_directory(folder_ / name);
-    client().ask("append " + name + "/own");
-    if (name != "kept") client().ask("remove " + name + "/own");
-    fs::remove(folder_ / name);
-    if (name != "cleaned") fs::create_directory_symlink("release", folder_ / name);
-  }
-  EXPECT_EQ(contents_of("used/page"), "new\n");
-  EXPECT_EQ(contents_of("kept/own"), "\n");
-  EXPECT_EQ(client().ask("append cleaned/own"), "ok\n");
-  EXPECT_EQ(client().ask("list cleaned"), "cleaned/own\n");
-}
-
-TEST_F(Spool, ARemovedJobStaysRemovedWhenAnotherProgramRenamesItsFolder) {
-  fs::create_directory(folder_ / "queue");
-  put("queue/job", "pay");
-  EXPECT_EQ(client().ask("remove queue/job"), "ok\n");
-  fs::rename(folder_ / "queue", folder_ / "archive");
-  const std::string names = client().ask("list archive");
-  EXPECT_THAT(names, testing::AnyOf("\n", "archive/job\n"));
-  support::known_bug(141, [&] { EXPECT_EQ(names, "\n"); });
-}
-
-TEST_F(Spool, AFileThatIsMadeJustAfterARemovalShows) {
-  for (int round = 0; round < 50; ++round) {
-    const std::string name = std::to_string(round);
-    client().ask("append " + name);
-    tell_time();
-    client().ask("remove " + name);
-    put(name, "new");
-    ASSERT_EQ(contents_of(name), "new\n");
-  }
-  Driver twin(in_folder());
-  fail_over(session_, twin);
-  for (int round = 0; round < 50; ++round) ASSERT_EQ(contents_of(std::to_string(round)), "new\n");
-}
-
-TEST_F(Spool, ALeftoverThatWasMadeJustBeforeARemovalStaysHidden) {
-  // A rename would give the file a later time of change, so its whole folder is moved.
-  fs::create_directories(folder_ / "spool");
-  fs::create_directories(folder_ / "backups");
-  put("backups/job", "stale");
-  client().ask("append spool/job");
-  tell_time();
-  EXPECT_EQ(client().ask("remove spool/job"), "ok\n");
-  Driver twin(in_folder());
-  fail_over(session_, twin);
-  fs::rename(folder_ / "backups", folder_ / "spool");
-  EXPECT_EQ(contents_of("spool/job"), "ENOENT\n");
 }
 
 TEST_F(Files, AreLimitedByFilesMib) {
@@ -1069,11 +412,11 @@ TEST_F(LargeFile, ACopyThatDiffersInWhatWasReadIsFoundOutAndNotRead) {
   EXPECT_EQ(read_at(5 << 20), "EIO\n");
 }
 
-TEST_F(Files, ASparseFileKeepsItsHolesWhenItIsCopiedIn) {
+TEST_F(Files, ASparseFileKeepsItsHolesInAVolume) {
   put("table", "abc");
   fs::resize_file(folder_ / "table", uint64_t{100} << 30);
   std::ofstream(folder_ / "table", std::ios::app) << "de";
-  Session session(in_folder());
+  Session session(in_volume());
   ASSERT_EQ(session.client.ask("append table"), "ok\n");
   EXPECT_EQ(session.guest.process().gauges()[Limit::kFiles].used, 2 * 4096U);
   session.client.ask("write f");
@@ -1113,7 +456,7 @@ TEST_F(Files, NoOtherFileHasAnOpenOnesNumberThoughTheNextMachinesDiskSaysSo) {
   put("cards", "abc");
   EXPECT_EQ(session.client.ask("kept cards"), "abc abc same\n");
   EXPECT_EQ(session.client.ask("kept stores"), "abc abc another\n");
-  session.client.ask("append stores");
+  session.client.ask("open stores");
   EXPECT_EQ(session.client.ask("kept stores"), "abc abc another\n");
 }
 
@@ -1128,7 +471,7 @@ TEST_F(Files, ProcKnowsTheNumberThatARevivalGave) {
 
 TEST_F(Files, NoPathInProcLeadsPastTheImageOrToAFileWithoutEnd) {
   put("prices", "abc");
-  Session session(in_folder());
+  Session session(in_volume());
   session.client.ask("append prices");
   session.client.ask("write def");
   for (const std::string& way : {std::string("cwd"), "root" + folder_.string()}) {
@@ -1652,25 +995,6 @@ TEST_F(Feed, NorAsItWasAfterAFailoverToAMachineThatHasItAsItIs) {
   EXPECT_EQ(read_at(kBytes / 2), "different\n");
 }
 
-TEST_F(Feed, ThatIsOpenedForWritingIsNotCopiedAgainAtOneGo) {
-  auto bytes_read = [&] {
-    std::string label;
-    uint64_t bytes = 0;
-    std::ifstream("/proc/" + std::to_string(session_->guest.process().pid()) + "/io") >> label >>
-        bytes;
-    return bytes;
-  };
-  ASSERT_EQ(client().ask("append disk/feed"), "");
-  for (int left = 5000; left > 0 && client().received.empty(); --left) {
-    add("more");
-    const uint64_t before = bytes_read();
-    session_->guest.skip(1ms);
-    client().run();
-    ASSERT_LT(bytes_read() - before, kBytes);
-  }
-  EXPECT_EQ(client().received, "ok\n");
-}
-
 TEST_F(Feed, IsFollowedUnderItsNewNameWhenItHasBeenRotated) {
   ASSERT_EQ(open("feed", "other"), "ok\n");
   fs::rename(folder_ / "disk/feed", folder_ / "disk/feed.1");
@@ -1913,7 +1237,7 @@ TEST_P(LongCall, LetsBatchesEndAndGoesOnInTheTwin) {
   EXPECT_EQ(client.ask("read 9"), "end\n");
 }
 
-INSTANTIATE_TEST_SUITE_P(On, LongCall, testing::Values("open cards", "append cards", "whole"));
+INSTANTIATE_TEST_SUITE_P(On, LongCall, testing::Values("open cards", "whole"));
 
 // The parameters are a call on 112 MiB of memory, and what it leaves at the end of those.
 class LongCallOnMemory : public Files,
@@ -2014,15 +1338,14 @@ TEST_F(LongCallOnMemory, ExcusesNoHangAsTheOpeningOfAFileDoes) {
   EXPECT_TRUE(other.guest.has_paused_call());
 }
 
-TEST_F(Files, NothingCopiesAFileInTheBackgroundWhileALongCallWaitsForACut) {
-  put("cards", letters(40 << 20));
-  Session session(in_folder());
-  session.client.run(wire::Batch::kCut);
-  session.client.ask("append cards");
-  session.client.run(wire::Batch::kCut);
-  session.client.wait(400ms);
-  EXPECT_EQ(session.client.received, "");
-  EXPECT_LT(session.guest.process().resident_bytes(), 32U << 20);
+TEST_F(Paired, NothingCopiesAFileInTheBackgroundWhileALongCallWaitsForACut) {
+  put("disk/cards", letters(40 << 20));
+  start(in_folder());
+  EXPECT_EQ(open("cards", "new", 150), "");
+  client().run(wire::Batch::kCut);
+  client().wait(400ms);
+  EXPECT_EQ(client().received, "");
+  EXPECT_LT(session_->guest.process().resident_bytes(), 32U << 20);
 }
 
 TEST_F(Files, ALongCallWritesNoFasterThanCheckpointsAreMade) {
@@ -2041,70 +1364,9 @@ TEST_F(Files, ALongCallWritesNoFasterThanCheckpointsAreMade) {
   EXPECT_GT(cuts, 3);
 }
 
-class BindMount : public Files {
- protected:
-  // A thread has the new mounts to itself, and its guest ends with it.
-  void with_own_mounts(const std::function<void(Client&)>& test) {
-    bool has_run = false;
-    std::thread([&] {
-      if (unshare(CLONE_NEWNS) != 0 || mount("", "/", "", MS_REC | MS_PRIVATE, nullptr) != 0)
-        return;
-      has_run = true;
-      Session session(in_folder());
-      session.client.ask("list");
-      test(session.client);
-    }).join();
-    if (!has_run) GTEST_SKIP() << "Only root can mount.";
-  }
-
-  void bind(const fs::path& from, const fs::path& to) const {
-    ASSERT_EQ(mount((folder_ / from).c_str(), (folder_ / to).c_str(), "", MS_BIND, nullptr), 0);
-  }
-
-  static std::string last_answer(Client& client, std::initializer_list<const char*> lines) {
-    std::string answer;
-    for (const char* line : lines) answer = client.ask(line);
-    return answer;
-  }
-};
-
-TEST_F(BindMount, AFileThatItShowsTwiceIsOneFile) {
-  put("prices", "abc");
-  put("again", "");
-  with_own_mounts([&](Client& client) {
-    bind("prices", "again");
-    EXPECT_EQ(last_answer(client, {"append prices", "write def", "open again", "read 9"}),
-              "abcdef\n");
-  });
-}
-
-TEST_F(BindMount, AFolderThatItShowsTwiceIsOneFolder) {
-  for (const char* folder : {"the data/inner", "view", "elsewhere"})
-    fs::create_directories(folder_ / folder);
-  fs::create_directory_symlink("the data", folder_ / "data");
-  put("data/prices", "abc");
-  put("data/gone", "");
-  put("elsewhere/own", "uvw");
-  with_own_mounts([&](Client& client) {
-    bind("data", "view");
-    bind("elsewhere", "view/inner");
-    auto after = [&](std::initializer_list<const char*> lines) {
-      return last_answer(client, lines);
-    };
-    EXPECT_EQ(
-        after({"open view/prices", "keep", "append data/prices", "write def", "kept data/prices"}),
-        "abcdef abcdef same\n");
-    EXPECT_EQ(after({"append data/made", "write new", "open view/made", "read 9"}), "new\n");
-    EXPECT_EQ(after({"remove view/gone", "open data/gone"}), "ENOENT\n");
-    EXPECT_EQ(client.ask("list view"), "view/innerview/madeview/prices\n");
-    EXPECT_EQ(after({"remove view/prices", "list data"}), "data/innerdata/made\n");
-    EXPECT_EQ(after({"append data/inner/own", "open view/inner/own", "read 9"}), "uvw\n");
-  });
-}
-
 TEST_F(InAFolder, APrivatePageThatWasStoredToNoLongerFollowsItsFile) {
   for (size_t cores : {1, 3}) {
-    auto options = in_folder({"coherence_checks", "equal_stores"});
+    auto options = in_volume({"coherence_checks", "equal_stores"});
     options.cores = cores;
     Driver guest(options);
     EXPECT_EQ(guest.run_to_exit(), "exited with status 0") << cores << guest.log();
@@ -2114,7 +1376,7 @@ TEST_F(InAFolder, APrivatePageThatWasStoredToNoLongerFollowsItsFile) {
 
 TEST_F(InAFolder, ATouchOfWhatWasUnmappedFaults) {
   for (size_t cores : {1, 3}) {
-    auto options = in_folder({"coherence_checks", "unmapped"});
+    auto options = in_volume({"coherence_checks", "unmapped"});
     options.cores = cores;
     Driver guest(options);
     EXPECT_EQ(guest.run_to_exit(), "exited with status 0") << cores << guest.log();
@@ -2123,14 +1385,14 @@ TEST_F(InAFolder, ATouchOfWhatWasUnmappedFaults) {
 }
 
 TEST_F(InAFolder, SoDoesOneInTheLastOfThousandsOfGaps) {
-  const std::string end = Driver(in_folder({"coherence_checks", "many_gaps"})).run_to_exit();
+  const std::string end = Driver(in_volume({"coherence_checks", "many_gaps"})).run_to_exit();
   EXPECT_EQ(run_bare("coherence_checks many_gaps"), 0);
   EXPECT_THAT(end, testing::AnyOf("exited with status 0", "exited with status 3"));
   support::known_bug(39, [&] { EXPECT_EQ(end, "exited with status 0"); });
 }
 
 TEST_F(InAFolder, SomeSmallCallsDoAsOnLinux) {
-  Driver guest(in_folder({"small_differences"}));
+  Driver guest(in_volume({"small_differences"}));
   const std::string end = guest.run_to_exit();
   EXPECT_THAT(end, testing::AnyOf("exited with status 0", "exited with status 3"));
   support::known_bug(144, [&] { EXPECT_EQ(end, "exited with status 0") << guest.log(); });

@@ -1,6 +1,7 @@
 // Has several of SQLite's connections share the database "cards.db" in its working folder, which it
 // makes if given "make". It exits with 0 if each sees what the others commit, as on Linux.
 #include <sqlite3.h>
+#include <unistd.h>
 
 #include <string>
 
@@ -65,13 +66,29 @@ void check_write_ahead_log() {
         400);
 }
 
-// A commit must wait for a reader, although that opened the file before it was copied in.
+// A commit must wait for a reader.
 void check_reader_is_respected() {
   Connection reader(SQLITE_OPEN_READONLY, "begin; select * from cards");
   Connection writer(SQLITE_OPEN_READWRITE, "");
   ABREAST_CHECK(writer.run("delete from cards") == SQLITE_BUSY);
   ABREAST_CHECK(reader.run("commit") == SQLITE_OK && writer.run("delete from cards") == SQLITE_OK);
 }
+
+// For a database that is the machine's. It says what it finds each second, until that fails.
+void watch() {
+  sqlite3* database = nullptr;
+  ABREAST_CHECK(sqlite3_open("cards.db", &database) == SQLITE_OK);
+  auto say = [](void*, int, char** values, char**) {
+    return std::printf("%s cards\n", values[0]), 0;
+  };
+  while (sqlite3_exec(database, "select count(*) from cards", say, nullptr, nullptr) == SQLITE_OK)
+    sleep(1);
+  std::exit(2);
+}
+
+void add() { Connection(SQLITE_OPEN_READWRITE, "insert into cards values (2)"); }
+
+void use_log() { Connection(SQLITE_OPEN_READWRITE, "pragma journal_mode = wal"); }
 
 }  // namespace
 }  // namespace abreast
@@ -81,6 +98,9 @@ int main(int count, char** arguments) {
   ABREAST_CHECK(count == 2);
   return run_checks(count, arguments,
                     {{"make", make},
+                     {"watch", watch},
+                     {"add", add},
+                     {"use_log", use_log},
                      {"journal", check_journal},
                      {"mapped", check_mapped},
                      {"write_ahead_log", check_write_ahead_log},

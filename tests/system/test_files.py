@@ -1,7 +1,8 @@
-"""A server's views of a file that began on the disk agree, through checkpoints and failovers."""
+"""A server's views of a file agree, through checkpoints and failovers."""
 
 import contextlib
 import os
+import shutil
 import sqlite3
 import subprocess
 import tempfile
@@ -33,11 +34,12 @@ def step():
 class Files(ServerTest):
     def test_readers_see_each_commit_and_each_store_through_the_ordeal(self):
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        os.chmod(folder, 0o755)
         (folder / "counter").write_text("00000000")
         with contextlib.closing(sqlite3.connect(folder / "cards.db")) as database:
             database.execute("create table cards (number)")
-        lab = self.start_server(obliging.COMMAND, verify=True)
+        for path in (folder, *folder.iterdir()):
+            shutil.chown(path, "nobody")
+        lab = self.start_server(obliging.COMMAND, verify=True, set=[f'guest.volumes=["{folder}"]'])
         connection = self.connect(lab)
         self.assertIsNone(ask(connection, f"os.chdir('{folder}') or exec({OPENING!r}, globals())"))
 

@@ -116,14 +116,14 @@ class Node(ServerTest):
 
 class MariaDb(ServerTest):
     def install(self):
-        """A data folder that the guest's user can read."""
+        """Gives a data folder of the guest's user, and the server's options."""
         folder = self.enterContext(tempfile.TemporaryDirectory())
         options = ["--no-defaults", f"--datadir={folder}"]
         # Any MariaDB that starts deletes the temporary tables that it finds in /tmp.
         command = ["mariadb-install-db", *options, f"--tmpdir={folder}"]
         subprocess.run(command, check=True, capture_output=True)
         subprocess.run(["chown", "-R", "nobody", folder], check=True)
-        return [*options, f"--socket={folder}/socket", "--skip-grant-tables"]
+        return folder, [*options, f"--socket={folder}/socket", "--skip-grant-tables"]
 
     @contextlib.contextmanager
     def session(self, lab):
@@ -143,7 +143,8 @@ class MariaDb(ServerTest):
                 shell.kill()
 
     def test_no_row_is_lost_or_repeated_through_the_ordeal(self):
-        lab = self.start_server(["/usr/sbin/mariadbd", *self.install()])
+        folder, options = self.install()
+        lab = self.start_server(["/usr/sbin/mariadbd", *options], set=[f'guest.volumes=["{folder}"]'])
         lab.wait_for("the server", lambda _: "ready for connections" in lab.log("a"))
         with self.session(lab) as ask:
             ask("CREATE TABLE test.steps (step INT PRIMARY KEY) ENGINE=InnoDB; SELECT 1;")

@@ -77,6 +77,13 @@ replica::Settings replica_settings(const config::Config& config) {
   return settings;
 }
 
+std::vector<launch::Volume> volumes_of(const config::Config& config) {
+  std::vector<launch::Volume> volumes;
+  volumes.reserve(config.guest.volumes.size());
+  for (const config::Path& path : config.guest.volumes) volumes.push_back({path, path});
+  return volumes;
+}
+
 launch::GuestProcess::Options guest_options(const config::Config& config, size_t mtu_bytes) {
   const config::Guest& guest = config.guest;
   config::Path runtime = guest.runtime;
@@ -90,6 +97,7 @@ launch::GuestProcess::Options guest_options(const config::Config& config, size_t
       .folder = guest.folder,
       .limits = config.limits,
       .logs = guest.logs,
+      .volumes = volumes_of(config),
       .inject = guest.inject,
       .runtime = runtime,
       .service = config.service.address,

@@ -159,7 +159,7 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
   StoredFile* file = nullptr;
   if ((flags & MAP_ANONYMOUS) == 0) {
     file = find_file_of<StoredFile>(fd);
-    if (file == nullptr || file->folder_path() != nullptr) {
+    if (file == nullptr || file->node().is_folder()) {
       if (find_file(fd) == nullptr) return -EBADF;
       return refuse("mmap", "only a regular file can be mapped, not even /dev/zero", ENODEV);
     }

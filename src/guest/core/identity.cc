@@ -31,6 +31,11 @@ void start_identity() {
 uid_t own_user() { return user; }
 gid_t own_group() { return group; }
 
+bool is_own_group(gid_t wanted) {
+  return wanted == group ||
+         std::count(other_groups.begin(), other_groups.begin() + other_group_count, wanted) != 0;
+}
+
 void translate_owner(struct stat& status) {
   status.st_uid = with_swapped(status.st_uid, machine().user, user);
   status.st_gid = with_swapped(status.st_gid, machine().group, group);

@@ -11,6 +11,7 @@ void start_identity();
 // Real, effective and saved alike.
 uid_t own_user();
 gid_t own_group();
+bool is_own_group(gid_t wanted);  // that, or one of its others
 
 // For a status from this machine's disk. What belongs to the guest there then seems to belong to
 // the server, and nothing else does.

@@ -36,7 +36,7 @@ struct FileVersion {
 
 // A real descriptor for one of the server's files.
 struct OpenedFile {
-  // How far this copy has been held to the image: see filesystem/read_blocks.h.
+  // How far this copy has been held to the image: see filesystem/disk/read_blocks.h.
   struct Blocks {
     std::span<BlockTag> tags;
     int64_t size = 0;          // that the file was taken to have
@@ -72,13 +72,6 @@ struct Machine {
     size_t count;
     std::bitset<kNotedPages> listed;
     std::array<uint32_t, kNotedPages> pages;
-  };
-
-  // See filesystem/bind_mounts.h.
-  struct BindMounts {
-    int fd;  // of the table of mounts; 0 until that is first read
-    size_t bytes;
-    std::array<char, 256 << 10> pairs;  // of paths that are one place. Each ends with a zero
   };
 
   // See threads/watchdog.h. What is volatile is shared with a real signal's handler.
@@ -122,7 +115,6 @@ struct Machine {
   std::array<OpenedFile, 16384> opened_files;
   size_t usable_opened_files;
   std::array<SignedFile, 16384> signed_files;
-  BindMounts bind_mounts;
   uint64_t file_era;                 // a new one begins whenever this machine has only stood by
   int64_t files_checked_at_ns;       // by the agreed clock
   ProtectedRanges protected_ranges;  // as last given to the kernel

@@ -68,14 +68,19 @@ long refuse(const char* call, const char* reason, int error) {
   return -error;
 }
 
+void give_up(std::string_view reason) {
+  give(control().unprotectable,
+       sentence_of("%.*s", static_cast<int>(reason.size()), reason.data()));
+  die("The server can't be protected.");
+}
+
 long refuse_process(const char* call) {
   long result = refuse(call, kOneProcessOnly, ENOSYS);
   if (serving) return result;
-  give(control().unprotectable,
-       sentence_of("it called %s as it started. Set it to stay in the foreground, in one process, "
-                   "without workers or helper programs",
-                   call));
-  die("The server can't be protected.");
+  give_up(sentence_of("it called %s as it started. Set it to stay in the foreground, in one "
+                      "process, without workers or helper programs",
+                      call)
+              .data());
 }
 
 void remark_at_start(const char* format, const char* text) {

@@ -17,6 +17,9 @@ long refuse(const char* call, const char* reason, int error);
 // anything, and so holds nothing that could be lost.
 void begin_serving();
 
+// Ends a guest that has served nobody, and its host with it. `reason` is a clause about the server.
+[[noreturn]] void give_up(std::string_view reason);
+
 // For a call that would make or become another process. A server that does that as it starts is
 // built around it, so the guest ends, and its host with it. Later it is only refused.
 long refuse_process(const char* call);

@@ -1,38 +1,31 @@
 #include "guest/filesystem/attributes.h"
 
+#include <unistd.h>
+
 #include "guest/core/clock.h"
 #include "guest/core/identity.h"
+#include "guest/core/machine.h"
 #include "guest/files/descriptors.h"
-#include "guest/filesystem/regular_file.h"
+#include "guest/filesystem/access.h"
 #include "guest/filesystem/stored_file.h"
 
 namespace abreast::guest {
 namespace {
 
-// Finds a descriptor's place. If its file has lost that name, the place has only the node.
-void find_place_of(StoredFile& file, Place& place) {
-  Node& node = file.node();
-  bool named =
-      node.is_on_disk() &&
-      find_existing(AT_FDCWD, node.origin().path().for_kernel(), LastLink::kKeep, place) == 0 &&
-      place.node == &node;
-  if (named) return;
+// A descriptor's file may have lost its name, so this looks at no path.
+void find_place_of(Node& node, Place& place) {
   place.holder = Place::kImage;
   place.node = &node;
   node.describe(place.status);
-}
-
-long make_changeable(Place& place) {
-  if (place.is_folder()) return place.holder == Place::kImage ? 0 : adopt_folder(place);
-  if (place.holder == Place::kImage && place.node->is_on_disk()) {
-    return place.node->copy_into_image(false);
-  }
-  return copy_into_image(place);
+  if (!node.is_on_disk() || !place.path.append(node.origin().path().view())) return;
+  const bool is_log = !node.is_folder() && is_named_log(control().logs.data(), place.path.view());
+  place.holder = is_log ? Place::kLog : Place::kDisk;
 }
 
 // `change` alters a status, or gives an error. A null `path` means the descriptor itself.
 template <typename Change>
-long change_attributes(int folder_fd, const char* path, int flags, Change change) {
+long change_attributes(const char* call, int folder_fd, const char* path, int flags,
+                       Change change) {
   if ((flags & ~(AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH)) != 0) return -EINVAL;
   if ((flags & AT_EMPTY_PATH) != 0 && path != nullptr && path[0] == 0) {
     path = folder_fd == AT_FDCWD ? "." : nullptr;
@@ -42,17 +35,20 @@ long change_attributes(int folder_fd, const char* path, int flags, Change change
     LastLink last = last_link((flags & AT_SYMLINK_NOFOLLOW) != 0);
     if (long failure = find_existing(folder_fd, path, last, place)) return failure;
   } else if (auto* file = find_file_of<StoredFile>(folder_fd)) {
-    find_place_of(*file, place);
+    find_place_of(file->node(), place);
   } else {
     return find_file(folder_fd) == nullptr ? -EBADF : 0;
   }
   if (place.holder == Place::kLog || place.holder == Place::kDevice) return 0;
 
   struct stat changed = place.status;
-  if (long failure = change(changed)) return failure;
-  bool same = std::memcmp(&changed, &place.status, sizeof changed) == 0;
-  if (same && place.holder == Place::kDisk) return 0;  // not worth a copy
-  if (long failure = make_changeable(place)) return failure;
+  const long failure = change(changed);
+  if (place.holder == Place::kDisk) {
+    if (std::memcmp(&changed, &place.status, sizeof changed) == 0) return 0;
+    return refuse_change(call,
+                         place.is_folder() ? place.path.view() : folder_of(place.path.view()));
+  }
+  if (failure != 0) return failure;
   change(place.node->attributes());
   place.node->note_change();
   return 0;
@@ -66,25 +62,24 @@ bool is_valid_time(const timespec& time) {
 }  // namespace
 
 long sys_fchmodat(int folder_fd, const char* path, mode_t mode) {
-  return change_attributes(folder_fd, path, 0, [&](struct stat& status) {
+  return change_attributes("chmod", folder_fd, path, 0, [&](struct stat& status) {
     status.st_mode = (status.st_mode & S_IFMT) | (mode & ALLPERMS);
-    return 0;
+    return acts_as_owner(status) ? 0 : -EPERM;
   });
 }
 
 long sys_fchmod(int fd, mode_t mode) { return sys_fchmodat(fd, nullptr, mode); }
 
 long sys_fchownat(int folder_fd, const char* path, uid_t user, gid_t group, int flags) {
-  // Only root may give a file away.
-  auto change = [](unsigned& id, unsigned wanted, long own) {
-    if (wanted == UINT32_MAX || wanted == id) return true;
-    id = wanted;
-    return wanted == own || own_user() == 0;
-  };
-  return change_attributes(folder_fd, path, flags, [&](struct stat& status) {
-    bool allowed =
-        change(status.st_uid, user, own_user()) && change(status.st_gid, group, own_group());
-    return allowed ? 0 : -EPERM;
+  return change_attributes("chown", folder_fd, path, flags, [&](struct stat& status) {
+    if (user == UINT32_MAX && group == UINT32_MAX) return 0;
+    const struct stat before = status;
+    if (user != UINT32_MAX) status.st_uid = user;
+    if (group != UINT32_MAX) status.st_gid = group;
+    // Only root may give a file away.
+    const bool keeps_it = status.st_uid == before.st_uid &&
+                          (status.st_gid == before.st_gid || is_own_group(status.st_gid));
+    return own_user() == 0 || (acts_as_owner(before) && keeps_it) ? 0 : -EPERM;
   });
 }
 
@@ -100,10 +95,12 @@ long sys_utimensat(int folder_fd, const char* path, const timespec* times, int f
     if (wanted.tv_nsec == UTIME_OMIT) return;
     time = wanted.tv_nsec == UTIME_NOW ? to_timespec(time_of_day_ns()) : wanted;
   };
-  return change_attributes(folder_fd, path, flags, [&](struct stat& status) {
+  return change_attributes("utimensat", folder_fd, path, flags, [&](struct stat& status) {
     change(status.st_atim, times[0]);
     change(status.st_mtim, times[1]);
-    return 0;
+    const bool are_alike = times[0].tv_nsec == times[1].tv_nsec;
+    if (acts_as_owner(status) || (are_alike && times[0].tv_nsec == UTIME_OMIT)) return 0L;
+    return are_alike && times[0].tv_nsec == UTIME_NOW ? check_mode(status, W_OK) : -EPERM;
   });
 }
 

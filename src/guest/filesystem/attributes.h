@@ -1,5 +1,5 @@
-// The calls that change a file's mode, owner and times. They change only the image, so a regular
-// file that is on the disk is first copied in. They have no effect on a log or a device.
+// The calls that change a file's mode, owner and times. Those of the machine's files can't be
+// changed, and the calls have no effect on a log or a device.
 #pragma once
 
 #include <sys/types.h>

@@ -111,7 +111,6 @@ long protect_mapping(Mapping& mapping, int protection) {
   }
   if (result == 0) {
     mapping.was_writable |= (protection & PROT_WRITE) != 0;
-    if (mapping.shared && mapping.was_writable) mapping.file->expect_stores();
   } else {
     static_cast<MappedRange&>(mapping) = before;
     update_aliasing_around(mapping);

@@ -8,10 +8,10 @@
 #include "guest/core/machine.h"
 #include "guest/files/descriptors.h"
 #include "guest/files/waiting.h"
-#include "guest/filesystem/bind_mounts.h"
-#include "guest/filesystem/disk_listing.h"
-#include "guest/filesystem/leftovers.h"
+#include "guest/filesystem/claims.h"
+#include "guest/filesystem/disk/listing.h"
 #include "guest/filesystem/stored_file.h"
+#include "guest/filesystem/tree.h"
 #include "guest/threads/long_call.h"
 
 namespace abreast::guest {
@@ -39,24 +39,22 @@ void forget(Items& items) {
   items.clear_and_dispose([](Item* item) { delete item; });
 }
 
-// Finds what a folder has. As on Linux, a name that comes or goes meanwhile may be among that or
-// not.
+// Finds what a folder has, as a LongCall. As on Linux, a name that comes or goes meanwhile may be
+// among that or not.
 class Listing {
  public:
-  // With `may_pause` it is a LongCall.
-  Listing(std::string_view folder, bool may_pause) : folder_(folder), may_pause_(may_pause) {}
+  explicit Listing(Node& folder) : folder_(folder) {}
   ~Listing() { forget(items); }
 
   long gather() {
-    if (folder_.view() == "/proc/self/fd") {
+    if (folder_.is_on_disk() && folder_.origin().path().view() == "/proc/self/fd") {
       gather_descriptors();
-    } else if (tree::shows_disk(folder_.view())) {
-      // The image's folders outlast the disk's.
-      const long result = gather_from_disk();
-      if (result < 0 && (result != -ENOENT || tree::find(folder_.view()) == nullptr)) return result;
+    } else if (folder_.is_on_disk()) {
+      // A folder that leads to something in the image outlasts the disk's.
+      const long result = gather_from_disk(folder_.origin().path());
+      if (result < 0 && (result != -ENOENT || folder_.entries.empty())) return result;
     }
-    gather_from_tree(folder_.view(), may_pause_);
-    gather_from_other_paths();
+    gather_from_tree();
     return 0;
   }
 
@@ -73,60 +71,34 @@ class Listing {
     }
   }
 
-  // Like the next two it is not inlined, since a call's stack is small.
-  __attribute__((noinline)) void gather_from_other_paths() {
-    if (Path own, other; own.append(folder_.view())) {
-      bind_mounts::find_other_path(own, other, [&](const Path& path) {
-        const bool has_names = tree::next_inside(path.view(), nullptr) != nullptr;
-        if (has_names && bind_mounts::coincide(own, path)) gather_from_tree(path.view(), false);
-        return false;
-      });
+  void gather_from_tree() {
+    for (const Entry* entry = tree::next_after(folder_, ""); entry != nullptr;) {
+      auto* item = new Item(entry->name.view(), entry->node.number(),
+                            IFTODT(entry->node.attributes().st_mode));
+      items.erase_and_dispose(*item, [](Item* on_disk) { delete on_disk; });
+      items.insert(*item);
+      call_.count_written(kBytesLikeAName);
+      entry = tree::next_after(folder_, item->name.view());
     }
   }
 
-  __attribute__((noinline)) void gather_from_tree(std::string_view folder, bool may_pause) {
-    Path path;
-    for (Entry* entry = tree::next_inside(folder, nullptr); entry != nullptr;
-         entry = tree::next_after(folder, path.view())) {
-      path.cut_to(0);
-      if (!path.append(entry->path.view())) return;
-      if (folder_of(path.view()) == folder)
-        take(entry->original ? tree::find_current(path) : entry);
-      if (may_pause) call_.count_written(kBytesLikeAName);
-    }
-  }
-
-  void take(const Entry* entry) {
-    if (entry == nullptr) return;
-    auto item = std::make_unique<Item>(name_of(entry->path.view()), 0, DT_UNKNOWN);
-    // It may have been found on the disk, by another of the folder's paths or before a pause.
-    items.erase_and_dispose(*item, [](Item* found) { delete found; });
-    if (entry->node == nullptr) return;
-    item->number = entry->node->attributes().st_ino;
-    item->type = IFTODT(entry->node->attributes().st_mode);
-    items.insert(*item.release());
-  }
-
-  __attribute__((noinline)) long gather_from_disk() {
-    Path room;
+  long gather_from_disk(const KeptPath& folder) {
     int64_t position = 0;
     for (long fd = -1;;) {
-      if (fd < 0) fd = kernel(SYS_open, folder_.for_kernel(), O_RDONLY | O_DIRECTORY);
+      if (fd < 0) fd = kernel(SYS_open, folder.for_kernel(), O_RDONLY | O_DIRECTORY);
       if (fd < 0) return fd;
       if (position != 0) kernel(SYS_lseek, fd, position, SEEK_SET);
       int64_t left = kNamesInStep;
       const long result =
-          list_open_folder(fd, folder_.view(), room, [&](const Path& path, const dirent64& record) {
+          disk::list(fd, folder.view(), [&](const Path& path, const dirent64& record) {
             position = record.d_off;
-            if (path.view().empty() ||
-                (tree::find_current(path) == nullptr && !leftovers::include(path)))
-              take(record);
-            return !may_pause_ || --left > 0;
+            if (!claims::hides(path.view())) take(record);
+            return --left > 0;
           });
       if (left > 0) return kernel(SYS_close, fd), result;
-      const int64_t guest = leftovers::this_guest();
+      const int64_t guest = machine().started_at_ns;
       fd = pause_with(fd);
-      if (guest == leftovers::this_guest()) continue;
+      if (guest == machine().started_at_ns) continue;
       forget(items);  // they are another disk's
       position = 0;
     }
@@ -141,30 +113,28 @@ class Listing {
   // -1 if it is no longer this listing's.
   long pause_with(long fd) {
     const uint64_t step = ++listing_steps;
-    const int64_t guest = leftovers::this_guest();
+    const int64_t guest = machine().started_at_ns;
     if (machine().listed_fd != 0) kernel(SYS_close, machine().listed_fd);
     machine().listed_fd = static_cast<int>(fd);
     machine().listing_step = step;
     call_.count_written(LongCall::kStepBytes);
     const bool is_kept = machine().listed_fd != 0 && machine().listing_step == step &&
-                         guest == leftovers::this_guest();
+                         guest == machine().started_at_ns;
     return is_kept ? std::exchange(machine().listed_fd, 0) : -1;
   }
 
-  const KeptPath folder_;
-  const bool may_pause_;
+  Node& folder_;
   LongCall call_{8 * LongCall::kStepBytes};
 };
 
 class Folder final : public StoredFile {
  public:
-  Folder(const Place& place, int flags)
-      : StoredFile(*hold_node(place), flags), path_(place.path.view()) {}
+  using StoredFile::StoredFile;
   ~Folder() override { forget(items_); }
 
   long list(MutableBytes room) override {
     if (!may_read()) return -EBADF;
-    if (path_.is_removed()) return -ENOENT;
+    if (tree::is_removed(node())) return -ENOENT;
     if (position_ == 0 || items_.empty()) {
       if (long failure = gather()) return failure;
     }
@@ -186,30 +156,20 @@ class Folder final : public StoredFile {
     return used;
   }
 
-  const FolderPath* folder_path() const override { return &path_; }
-
  private:
   long gather() {
     keep_until_call_ends(*this);
-    // Again if it is renamed meanwhile, and then without a pause, or that might never end.
-    for (const bool may_pause : {true, false}) {
-      const uint64_t moves = path_.moves();
-      Listing listing(path_.view(), may_pause);
-      const long result = listing.gather();
-      if (path_.is_removed()) return -ENOENT;
-      if (path_.moves() != moves) continue;
-      if (result < 0) return result;
-      items_.swap(listing.items);
-      break;
-    }
-    for (const char* dots : {".", ".."})
-      items_.insert(*new Item(dots, node().attributes().st_ino, DT_DIR));
+    Listing listing(node());
+    if (long failure = listing.gather()) return failure;
+    items_.swap(listing.items);
+    const Node* parent = tree::parent_of(node());
+    items_.insert(*new Item(".", node().number(), DT_DIR));
+    items_.insert(*new Item("..", (parent != nullptr ? *parent : node()).number(), DT_DIR));
     next_ = items_.begin();
     next_position_ = 0;
     return 0;
   }
 
-  FolderPath path_;
   Items items_;
   Items::iterator next_;
   int64_t next_position_ = 0;
@@ -217,12 +177,6 @@ class Folder final : public StoredFile {
 
 }  // namespace
 
-long open_folder(const Place& place, int flags) { return install(new Folder(place, flags), flags); }
-
-long check_empty(const Place& folder) {
-  Listing listing(folder.path.view(), false);
-  if (long failure = listing.gather()) return failure;
-  return listing.items.empty() ? 0 : -ENOTEMPTY;
-}
+long open_folder(Node& folder, int flags) { return install(new Folder(folder, flags), flags); }
 
 }  // namespace abreast::guest

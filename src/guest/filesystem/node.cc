@@ -6,10 +6,11 @@
 #include "guest/core/clock.h"
 #include "guest/core/gauges.h"
 #include "guest/core/identity.h"
+#include "guest/core/immortal.h"
 #include "guest/core/machine.h"
 #include "guest/core/window.h"
 #include "guest/filesystem/aliases.h"
-#include "guest/filesystem/rescue.h"
+#include "guest/filesystem/disk/rescue.h"
 #include "guest/threads/long_call.h"
 
 namespace abreast::guest {
@@ -18,7 +19,15 @@ namespace {
 constexpr dev_t kImageDevice = 0xabea;
 constexpr size_t kStatBlockBytes = 512;
 
+struct NumberOfNode {
+  using type = ino_t;
+  ino_t operator()(const Node& node) const { return node.number(); }
+};
+
 uint64_t nodes_made = 0;
+Immortal<boost::intrusive::set<Node, boost::intrusive::key_of_value<NumberOfNode>,
+                               boost::intrusive::constant_time_size<false>>>
+    by_number;
 
 }  // namespace
 
@@ -31,14 +40,17 @@ Node::Node(mode_t type_and_permissions) {
   attributes_.st_blksize = kPageBytes;
   note_write();
   attributes_.st_atim = attributes_.st_mtim;
+  by_number->push_back(*this);
 }
 
 Node::Node(std::string_view path, const struct stat& status, const Digest* key)
-    : attributes_(status),
-      // A folder's own count includes the folders in it, which may change. 1 means "unknown".
-      disk_names_(S_ISREG(status.st_mode) ? status.st_nlink : 1),
-      origin_(new DiskOrigin(*this, path, status, key)) {
+    : attributes_(status), origin_(new DiskOrigin(*this, path, status, key)) {
   disk_number_.take(origin_->path().for_kernel(), attributes_);
+}
+
+Node* Node::find(ino_t number) {
+  auto found = by_number->find(number);
+  return found == by_number->end() ? nullptr : &*found;
 }
 
 Node& Node::hold() {
@@ -103,12 +115,9 @@ bool Node::copy_has_block_at(int64_t offset) {
 
 bool Node::add_to_copy() {
   const size_t before = contents_.size();
-  const bool must_stay_whole =
-      origin_->was_removed() && has_whole_copy() && size() - before <= kMaxBytesCopiedAtRemoval;
   const int64_t last_block = std::max(*copied_to_ - std::ssize(machine().file_block), 0L);
   // One that is cheap to copy afresh is, since that leaves no doubt.
-  if ((rescue::is_cheap(size()) && !origin_->was_removed()) ||
-      contents_.allocated_bytes(0, before) < before ||
+  if (rescue::is_cheap(size()) || contents_.allocated_bytes(0, before) < before ||
       (contents_.is_spare() && !rescue::has_room_to_grow(size() - before)) ||
       !copy_has_block_at(0) || !copy_has_block_at(last_block) ||
       contents_.check_room(before, size()) != 0 || contents_.resize(size()) != 0) {
@@ -116,7 +125,7 @@ bool Node::add_to_copy() {
   }
   contents_.allocate(before, size());
   checked_to_ = 0;
-  return copy_more(must_stay_whole ? INT64_MAX : LongCall::kStepBytes) >= 0;
+  return copy_more(LongCall::kStepBytes) >= 0;
 }
 
 long Node::check_more(int64_t most) {
@@ -134,70 +143,23 @@ long Node::check_more(int64_t most) {
   return checked_to_ - from;
 }
 
-long Node::copy_into_image(bool emptied) {
-  look_at_disk();
-  // The caller's copy_ahead() has just made this one, so it can lack only writes that raced with
-  // it.
-  if (has_whole_copy() && !contents_.is_spare() && !origin_->has_lost_path &&
-      !origin_->was_removed())
-    checked_to_ = INT64_MAX;
-  if (emptied) {
-    drop_copy();
-  } else if (!reads_copy()) {
-    if (long failure = begin_copy(Copy::kToBeTheFile)) return failure;
-    if (long result = copy_more(INT64_MAX); result < 0) return result;
-  } else if (contents_.is_spare() &&
-             contents_.allocated_bytes(0, size()) > Contents::free_bytes()) {
-    return refuse_at(Limit::kFiles, "write", ENOSPC);
-  }
-  supersede_origin();
-  return 0;
-}
-
-void Node::outlast_name() {
-  look_at_disk();
-  if (size() <= kMaxBytesCopiedAtRemoval && !has_whole_copy() &&
-      begin_copy(Copy::kToBeTheFile) == 0)
-    copy_more(INT64_MAX);
-  if (has_whole_copy()) contents_.set_spare(false);
-  origin_->note_removal();
-}
-
 void Node::forsake_disk() {
-  disk_names_ = 0;  // so that its path leads to what has replaced it
-  supersede_origin();
-}
-
-void Node::supersede_origin() {
-  const int64_t bytes = contents_.size();
+  const std::unique_ptr<DiskOrigin> origin(std::exchange(origin_, nullptr));
   contents_.set_spare(false);
-  origin_->supersede();
   mappings_.visit_while([&](Mapping& mapping) {
-    mapping.zero(bytes, mapping.shared ? INT64_MAX : origin_->size());
-    if (mapping.shared && origin_->was_changed_in_place()) fill(mapping);
+    mapping.zero(size(), mapping.shared ? INT64_MAX : origin->size());
+    if (mapping.shared && origin->was_changed_in_place()) fill(mapping);
     return true;
   });
-  keep_while_named_on_disk();
-}
-
-void Node::remove_disk_name() {
-  if (disk_names_ == 0) return;
-  --disk_names_;
-  keep_while_named_on_disk();
-}
-
-// The disk knows nothing of what has changed, so its other names for the file must lead here.
-void Node::keep_while_named_on_disk() {
-  if (disk_names_ == 0 && origin_->is_superseded()) delete std::exchange(origin_, nullptr);
-  const bool was_kept = std::exchange(kept_, disk_names_ > 0);
-  if (kept_ && !was_kept) hold();
-  if (was_kept && !kept_) release();
 }
 
 void Node::describe(struct stat& status) const {
   status = attributes_;
-  status.st_nlink = names_ + disk_names_;
-  if (is_on_disk()) return;
+  if (is_on_disk()) {
+    if (is_folder()) status.st_nlink = 1;  // "unknown", since the image may have more folders there
+    return;
+  }
+  status.st_nlink = links_;
   status.st_size = size();
   status.st_blocks = contents_.allocated_bytes(0, size()) / kStatBlockBytes;
 }
@@ -208,10 +170,7 @@ void Node::refresh(const struct stat& status) {
   attributes_.st_ino = before.st_ino;
 }
 
-void Node::note_change() {
-  attributes_.st_ctim = to_timespec(time_of_day_ns());
-  was_changed_ = true;
-}
+void Node::note_change() { attributes_.st_ctim = to_timespec(time_of_day_ns()); }
 
 void Node::note_write() {
   note_change();

@@ -5,41 +5,60 @@
 #include <optional>
 
 #include "guest/filesystem/contents.h"
-#include "guest/filesystem/disk_number.h"
-#include "guest/filesystem/disk_origin.h"
+#include "guest/filesystem/disk/disk_number.h"
+#include "guest/filesystem/disk/disk_origin.h"
 #include "guest/filesystem/mapping.h"
 #include "guest/filesystem/range_locks.h"
 #include "guest/threads/thread.h"
 
 namespace abreast::guest {
 
-// Every descriptor, mapping and name of one file leads to one node, whether the file's bytes are
-// still on the disk or have been copied into the image. That is what keeps them coherent.
+// A name in a folder: see tree.h.
+struct Entry : boost::intrusive::set_base_hook<>, heap::Allocated {
+  Entry(Node& parent, std::string_view text, Node& named)
+      : folder(parent), name(text), node(named) {}
+
+  struct Name {
+    using type = std::string_view;
+    std::string_view operator()(const Entry& entry) const { return entry.name.view(); }
+  };
+
+  Node& folder;
+  const KeptPath name;
+  Node& node;  // held
+};
+
+// Every descriptor, mapping and name of one file leads to one node. That is what keeps them
+// coherent.
 //
 // A node lasts while it has a user, such as a name in the tree.
-class Node : public heap::Allocated {
+class Node : public heap::Allocated,
+             public boost::intrusive::set_base_hook<
+                 boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
   // Both start with one user, the caller. The first makes something new, in the image.
   explicit Node(mode_t type_and_permissions);
-  // The second stands for what is on the disk, and keeps its device and number for good: SQLite,
-  // for one, takes a change of those for a file that was moved. See DiskOrigin for `key`.
+  // The second stands for one of the machine's files, and keeps its device and number for good:
+  // SQLite, for one, takes a change of those for a file that was moved. See DiskOrigin for `key`.
   Node(std::string_view path, const struct stat& status, const Digest* key);
   ~Node() { delete origin_; }
 
+  // By its st_ino, if it was made in the image and still lasts. No number is used twice.
+  static Node* find(ino_t number);
+  ino_t number() const { return attributes_.st_ino; }
+  bool is_folder() const { return S_ISDIR(attributes_.st_mode); }
+
   Node& hold();
   void release();
-  bool has_one_user() const { return users_ == 1; }
 
-  // A folder that is on the disk shows what the disk has in it. One that is not hides that.
-  bool is_on_disk() const { return origin_ != nullptr && !origin_->is_superseded(); }
+  // Whether it is the machine's, and so is never changed.
+  bool is_on_disk() const { return origin_ != nullptr; }
   // Only if it is on the disk.
   DiskOrigin& origin() { return *origin_; }
   // Takes note of what another program has written to it, if it is on the disk.
   void look_at_disk() {
     if (is_on_disk()) origin_->notice_rewriting();
   }
-  // For a regular file that is on the disk. With `emptied`, its bytes are dropped and not copied.
-  long copy_into_image(bool emptied);
 
   // While it is on the disk, the image may have a copy beside that: see rescue.h. If either of
   // these two fails, the copy is dropped. The second returns how many bytes it has copied.
@@ -61,19 +80,7 @@ class Node : public heap::Allocated {
   // For a whole copy of a file that has lost its name on the disk. The copy is then the file.
   void forsake_disk();
 
-  void add_name() { ++names_; }
-  void remove_name() { --names_; }
-  // The tree now hides one of the paths at which the disk has it.
-  void remove_disk_name();
-  // For an open file that the server removes. It gets a whole copy, which from then on is only
-  // added to: any other writing at its old name is taken for the making of another file.
-  // The server doesn't wait for the copy of a larger one, which has at most a spare one.
-  static constexpr int64_t kMaxBytesCopiedAtRemoval = 16 << 20;
-  void outlast_name();
-  bool is_open_by_last_disk_name() const {
-    return is_on_disk() && disk_names_ == 1 && origin_->open_link.is_linked();
-  }
-
+  void count_links(int change) { links_ += change; }
   void describe(struct stat& status) const;
   // The owner, mode and times. Call note_change() after changing one.
   struct stat& attributes() {
@@ -83,9 +90,6 @@ class Node : public heap::Allocated {
   void refresh(const struct stat& status);
   void note_change();
   void note_write();
-  // By the server, or perhaps so, through a mapping.
-  bool was_changed() const { return was_changed_; }
-  void expect_stores() { was_changed_ = true; }
 
   int64_t size() const;
   // How much memory a mapping of that part takes at once. Holes take none.
@@ -111,6 +115,10 @@ class Node : public heap::Allocated {
   void take_back(const Mapping& mapping);
   bool take_back(Bytes page, int64_t offset);  // says whether it had changed
 
+  // These two are a folder's, and only tree.cc changes them.
+  boost::intrusive::set<Entry, boost::intrusive::key_of_value<Entry::Name>> entries;
+  Entry* entry = nullptr;  // its own
+
   int pausing_copiers = 0;  // long calls that are making its copy, at their own pace
   // The thread whose long call has paused while others must keep off: see stored_file.cc.
   const Thread* turn = nullptr;
@@ -133,16 +141,10 @@ class Node : public heap::Allocated {
   }
   // Of the block of the disk's file at that offset, as far as it has been copied.
   bool copy_has_block_at(int64_t offset);
-  void supersede_origin();
-  void keep_while_named_on_disk();
 
   struct stat attributes_ {};
   uint32_t users_ = 1;
-  uint32_t names_ = 0;       // in the tree
-  uint32_t disk_names_ = 0;  // hard links on the disk that the tree doesn't hide
-  bool kept_ = false;        // by those, which then count as one user
-  bool was_changed_ = false;
-  // Once the file is in the image, this stays while disk_names_ is above 0.
+  uint32_t links_ = 0;
   DiskOrigin* origin_ = nullptr;
   DiskNumber disk_number_;
   Contents contents_;

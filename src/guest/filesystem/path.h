@@ -5,7 +5,6 @@
 #include <climits>
 #include <cstring>
 #include <string_view>
-#include <utility>
 
 #include "guest/core/heap.h"
 
@@ -42,6 +41,12 @@ class Path {
     cut_to(length_ + text.size());
     return true;
   }
+  // Makes room for the caller to fill, and gives its end. Null if it would be too long.
+  char* lengthen(size_t bytes) {
+    if (length_ + bytes >= text_.size()) return nullptr;
+    cut_to(length_ + bytes);
+    return &text_[length_];
+  }
   void cut_to(size_t length) { text_[length_ = length] = 0; }
 
   std::string_view view() const { return {text_.data(), length_}; }
@@ -62,12 +67,6 @@ class KeptPath {
   KeptPath(const KeptPath&) = delete;
   KeptPath& operator=(const KeptPath&) = delete;
   ~KeptPath() { heap::release(text_, length_ + 1); }
-
-  void assign(std::string_view text) {
-    KeptPath other(text);
-    std::swap(text_, other.text_);
-    std::swap(length_, other.length_);
-  }
 
   std::string_view view() const { return {text_, length_}; }
   const char* for_kernel() const { return length_ == 0 ? "/" : text_; }

@@ -11,11 +11,15 @@
 #include "guest/core/machine.h"
 #include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
+#include "guest/filesystem/access.h"
+#include "guest/filesystem/changes.h"
 #include "guest/filesystem/devices.h"
+#include "guest/filesystem/disk/disk.h"
 #include "guest/filesystem/folder.h"
 #include "guest/filesystem/log.h"
 #include "guest/filesystem/regular_file.h"
 #include "guest/filesystem/stored_file.h"
+#include "guest/filesystem/volumes.h"
 #include "guest/threads/turns.h"
 
 namespace abreast::guest {
@@ -29,28 +33,57 @@ long open_nameless(int flags, mode_t mode) {
   return open_regular_file(*HeldNode(new Node(S_IFREG | mode)), flags);
 }
 
+bool is_writing(int flags) { return (flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY; }
+
+// For something in the image.
+long check_opening(const Place& place, int flags) {
+  const int wanted = ((flags & O_ACCMODE) != O_WRONLY ? R_OK : 0) | (is_writing(flags) ? W_OK : 0);
+  return (flags & O_PATH) != 0 ? 0 : check_mode(place.status, wanted);
+}
+
+bool is_machines_file(const Place& place) {
+  return place.holder == Place::kDisk && S_ISREG(place.status.st_mode) &&
+         !is_report(place.path.view());
+}
+
+// SQLite learns of changes to a database in WAL mode only through memory that it shares with the
+// writer. Without that it would answer from its cache for ever, though it only reads.
+__attribute__((noinline)) bool is_log_of_machines_database(const Place& place) {
+  constexpr std::string_view kEnding = "-wal";
+  if (!place.is_in_machines_folder() || !place.path.view().ends_with(kEnding)) return false;
+  Path database = place.path;
+  database.cut_to(database.view().size() - kEnding.size());
+  Place found;
+  return find_place(AT_FDCWD, database.for_kernel(), LastLink::kKeep, found) == 0 &&
+         is_machines_file(found);
+}
+
+long open_machines_file(const Place& place, int flags) {
+  if (is_writing(flags)) return refuse_change("open", folder_of(place.path.view()));
+  HeldNode node;
+  if (long failure = disk::open(place.path, place.node, node)) return failure;
+  return open_regular_file(*node, flags);
+}
+
 long open_regular(Place& place, int flags, mode_t mode) {
-  bool emptying = (flags & O_TRUNC) != 0;
-  bool writing = (flags & O_ACCMODE) != O_RDONLY || emptying;
-  if (place.holder == Place::kDisk && !writing) {
-    return is_report(place.path.view()) ? open_report(place, flags) : open_disk_file(place, flags);
-  }
   if (is_report(place.path.view()) && place.holder != Place::kImage) {
+    if (place.exists() && !is_writing(flags)) return open_report(place, flags);
     return refuse("open", "a guest can't change the kernel's settings", EACCES);
   }
+  if (is_log_of_machines_database(place))
+    return refuse_change("open", folder_of(place.path.view()));
+  if (place.holder == Place::kDisk) return open_machines_file(place, flags);
   if (long failure = check_free_descriptor()) return failure;
-  const bool only_copies = place.holder == Place::kDisk && !emptying && place.status.st_nlink == 1;
-  long result =
-      place.exists() ? copy_into_image(place, emptying) : create_node(place, S_IFREG | mode);
-  if (result < 0) return result;
-  if (only_copies) tree::note_original(place.path);
-  if ((flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND)) {
+  if (long failure = place.exists() ? check_opening(place, flags) : create(place, S_IFREG | mode))
+    return failure;
+  if ((flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND) && place.folder != nullptr &&
+      !volumes::include(*place.folder)) {
     remark_at_start(
-        "The server appends to %s, which is kept in memory. If it is a log, name it in "
-        "guest.logs.",
+        "The server appends to %s, which is kept in memory. If it is only a log, name it in "
+        "guest.logs. If other programs need it, add its folder to guest.volumes.",
         place.path.for_kernel());
   }
-  if (emptying) place.node->resize(0);
+  if ((flags & O_TRUNC) != 0) place.node->resize(0);
   return open_regular_file(*place.node, flags);
 }
 
@@ -60,9 +93,20 @@ void start_filesystem() {
   open_standard_streams();
   note_programs_path();
   DiskNumber::keep_libraries_numbers();
-  std::array<char, PATH_MAX> folder;
-  bool known = kernel(SYS_getcwd, folder.data(), folder.size()) > 0 && folder[0] == '/';
-  if (known && folder[1] != 0) working_folder().assign(folder.data());
+  tree::start();
+}
+
+void found_filesystem() {
+  volumes::fill();
+  Path path;
+  std::string_view text = control().working_folder.data();
+  if (!path.append(text == "/" ? "" : text)) die("The guest's folder has too long a path.");
+  Node* node = tree::find(path.view());
+  if (node != nullptr && node->is_folder()) return set_working_folder(HeldNode(&node->hold()));
+  if (control().works_in_volume != 0) give_up("guest.folder is in a volume that lacks that folder");
+  struct stat status {};
+  if (disk::look(path, false, status) != 0) status.st_mode = S_IFDIR;  // its user can't reach it
+  set_working_folder(HeldNode(new Node(path.view(), status, nullptr)));
 }
 
 long sys_openat(int folder_fd, const char* path, int flags, mode_t mode) {
@@ -85,12 +129,10 @@ long sys_openat(int folder_fd, const char* path, int flags, mode_t mode) {
   HeldNode prepared;
   // Again if the path has come to name another file meanwhile, but not for ever.
   for (int tries = 0; tries < kMaxPreparations && !exclusive; ++tries) {
-    if ((flags & (O_TRUNC | O_PATH | O_DIRECTORY)) != 0) break;
-    if ((flags & O_ACCMODE) != O_RDONLY) {
-      prepared = copy_ahead(place);
-    } else if (long failure = read_ahead(place, prepared)) {
+    if (is_writing(flags) || (flags & (O_PATH | O_DIRECTORY)) != 0 || !is_machines_file(place))
+      break;
+    if (long failure = disk::read_ahead(place.path, place.node, place.status.st_size, prepared))
       return failure;
-    }
     if (prepared == nullptr) break;
     if (long failure = find_place(folder_fd, path, last, place)) return failure;
     if (place.node == prepared.get()) break;
@@ -102,8 +144,14 @@ long sys_openat(int folder_fd, const char* path, int flags, mode_t mode) {
   if (exclusive) return -EEXIST;
   if (place.holder == Place::kLog) return open_log(place, flags);
   if (place.is_folder()) {
-    if ((flags & O_TMPFILE) == O_TMPFILE) return open_nameless(flags, masked(mode));
-    return (flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == 0 ? open_folder(place, flags) : -EISDIR;
+    const bool is_in_image = place.holder == Place::kImage;
+    if ((flags & O_TMPFILE) == O_TMPFILE) {
+      if (is_in_image && check_mode(place.status, W_OK | X_OK) != 0) return -EACCES;
+      return open_nameless(flags, masked(mode));
+    }
+    if ((flags & (O_ACCMODE | O_CREAT | O_TRUNC)) != 0) return -EISDIR;
+    if (long failure = is_in_image ? check_opening(place, flags) : 0) return failure;
+    return open_folder(*hold_node(place), flags);
   }
   if ((flags & (O_PATH | O_DIRECTORY)) == O_PATH && !S_ISREG(place.status.st_mode)) {
     return refuse("open", "O_PATH is only for folders and regular files", EINVAL);
@@ -142,7 +190,6 @@ long sys_faccessat(int folder_fd, const char* path, int mode) {
   return sys_faccessat2(folder_fd, path, mode, 0);
 }
 
-// Anything may be written, since only the image changes.
 long sys_faccessat2(int folder_fd, const char* path, int mode, int flags) {
   if ((mode & ~(R_OK | W_OK | X_OK)) != 0) return -EINVAL;
   if ((flags & ~(AT_EACCESS | AT_SYMLINK_NOFOLLOW)) != 0) {
@@ -151,10 +198,13 @@ long sys_faccessat2(int folder_fd, const char* path, int mode, int flags) {
   Place place;
   LastLink last = last_link((flags & AT_SYMLINK_NOFOLLOW) != 0);
   if (long failure = find_existing(folder_fd, path, last, place)) return failure;
-  if (place.holder == Place::kDisk && !S_ISLNK(place.status.st_mode)) {
-    return kernel(SYS_access, place.path.for_kernel(), mode & ~W_OK);
-  }
-  return (mode & X_OK) != 0 && (place.status.st_mode & S_IXUSR) == 0 ? -EACCES : 0;
+  if (place.holder == Place::kImage) return check_mode(place.status, mode);
+  if (place.holder != Place::kDisk) return (mode & X_OK) != 0 ? -EACCES : 0;
+  if ((mode & W_OK) != 0 && is_machines_file(place))
+    return refuse_change("access", folder_of(place.path.view()));
+  // A folder that leads to something in the image is there whatever this disk has.
+  if (S_ISLNK(place.status.st_mode) || tree::find(place.path.view()) != nullptr) return 0;
+  return disk::check_access(place.path, mode & ~W_OK);
 }
 
 long sys_readlinkat(int folder_fd, const char* path, uint8_t* target, size_t bytes) {
@@ -182,8 +232,9 @@ long sys_fstatfs(int fd, struct statfs* status) {
 }
 
 long sys_getcwd(char* path, size_t bytes) {
-  if (working_folder().is_removed()) return -ENOENT;
-  std::string_view folder = working_folder().for_kernel();
+  Path found;
+  if (long failure = tree::path_of(working_folder(), found)) return failure;
+  std::string_view folder = found.for_kernel();
   if (folder.size() >= bytes) return -ERANGE;
   path[folder.copy(path, bytes)] = 0;
   return folder.size() + 1;
@@ -194,15 +245,16 @@ long sys_chdir(const char* path) {
   if (long failure = find_existing(AT_FDCWD, path, LastLink::kFollow, place)) return failure;
   if (!place.is_folder()) return -ENOTDIR;
   if (long failure = sys_faccessat(AT_FDCWD, path, X_OK)) return failure;
-  working_folder().assign(place.path.view());
+  set_working_folder(hold_node(place));
   return 0;
 }
 
 long sys_fchdir(int fd) {
   auto* file = find_file_of<StoredFile>(fd);
-  if (file == nullptr || file->folder_path() == nullptr) return wrong_file(fd, ENOTDIR);
-  if (file->folder_path()->is_removed()) return -ENOENT;
-  return sys_chdir(file->folder_path()->for_kernel());
+  if (file == nullptr || !file->node().is_folder()) return wrong_file(fd, ENOTDIR);
+  Path path;
+  if (long failure = tree::path_of(file->node(), path)) return failure;
+  return sys_chdir(path.for_kernel());
 }
 
 long sys_umask(mode_t mask) { return std::exchange(creation_mask, mask & ACCESSPERMS); }

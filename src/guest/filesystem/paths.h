@@ -9,8 +9,10 @@
 
 namespace abreast::guest {
 
-// Opens the standard streams, and notes the working folder.
+// Opens the standard streams.
 void start_filesystem();
+// For a guest that starts empty: fills the volumes, and enters the working folder.
+void found_filesystem();
 
 long sys_openat(int folder_fd, const char* path, int flags, mode_t mode);
 long sys_creat(const char* path, mode_t mode);

@@ -1,7 +1,6 @@
-// Finds what a path names: something in the image, else a log, else something on the disk.
+// Finds what a path names: something in the image, else a log, else one of the machine's files.
 #pragma once
 
-#include "guest/filesystem/folder_path.h"
 #include "guest/filesystem/tree.h"
 
 namespace abreast::guest {
@@ -13,6 +12,7 @@ struct Place {
 
   bool exists() const { return holder != kNothing; }
   bool is_folder() const { return exists() && S_ISDIR(status.st_mode); }
+  bool is_in_machines_folder() const { return folder == nullptr || folder->is_on_disk(); }
 
   Path path;  // without dots or symbolic links
   Holder holder = kNothing;
@@ -20,6 +20,7 @@ struct Place {
   bool was_linked_with_slash = false;  // the last link's target is a name with slashes after it
   bool is_for_log = false;             // a regular file there is a log, or would be
   Node* node = nullptr;                // if the image holds it, or the server has it open or mapped
+  Node* folder = nullptr;              // that it is in, if the tree has that
   struct stat status {};               // if it exists
 };
 
@@ -33,19 +34,14 @@ long find_existing(int folder_fd, const char* path, LastLink last, Place& place)
 // For calls that make or remove a name. It follows no last link, even if slashes come after that.
 long find_name(int folder_fd, const char* path, Place& place);
 long read_link(const Place& place, MutableBytes target);
-// Another program may have changed the names in a folder of the disk's since `status` was right.
-void take_later_time(const char* folder, struct stat& status);
 
 // The node of what exists at `place`. One that has to be made for a regular file can't be read.
 HeldNode hold_node(const Place& place);
-// Gives the path to `node`, or to nothing if that is null, in the place of whatever has it.
-long give_name(Place& place, Node* node);
-// Enters a folder that is on the disk in the tree, so that changes to its attributes last.
-long adopt_folder(Place& place);
-// A name has come or gone at `place`, so its folder has a new time.
-void note_change_of_folder(const Place& place);
+// Enters one of the machine's folders in the tree, with those above it. Null at the limit on names.
+Node* enter_machines_folder(std::string_view path);
 
-FolderPath& working_folder();
+Node& working_folder();
+void set_working_folder(HeldNode folder);
 // Call at the start. A twin may have been started from a copy, which its /proc/self/exe would name.
 void note_programs_path();
 

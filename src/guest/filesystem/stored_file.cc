@@ -7,7 +7,7 @@
 #include "guest/files/descriptors.h"
 #include "guest/files/transfer.h"
 #include "guest/files/waiting.h"
-#include "guest/filesystem/place.h"
+#include "guest/filesystem/disk/disk.h"
 #include "guest/signals/signals.h"
 #include "guest/threads/bad_pointers.h"
 #include "guest/threads/long_call.h"
@@ -131,7 +131,7 @@ long StoredFile::describe(struct stat& status) {
   node_.look_at_disk();
   node_.describe(status);
   if (S_ISDIR(status.st_mode) && node_.is_on_disk())
-    take_later_time(node_.origin().path().for_kernel(), status);
+    disk::take_later_time(node_.origin().path().for_kernel(), status);
   return 0;
 }
 

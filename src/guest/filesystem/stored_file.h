@@ -2,7 +2,6 @@
 #pragma once
 
 #include "guest/files/file.h"
-#include "guest/filesystem/folder_path.h"
 #include "guest/filesystem/node.h"
 
 namespace abreast::guest {
@@ -31,8 +30,6 @@ class StoredFile : public File {
   // As getdents64().
   virtual long list(MutableBytes) { return -ENOTDIR; }
   Node& node() const { return node_; }
-  // Null unless it is a folder.
-  virtual const FolderPath* folder_path() const { return nullptr; }
 
  protected:
   int64_t position_ = 0;

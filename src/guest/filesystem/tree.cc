@@ -2,261 +2,164 @@
 
 #include <utility>
 
-#include "guest/core/clock.h"
 #include "guest/core/gauges.h"
-#include "guest/core/immortal.h"
-#include "guest/filesystem/disk_listing.h"
-#include "guest/threads/scheduler.h"
+#include "guest/core/kernel.h"
+#include "guest/filesystem/volumes.h"
 
-namespace abreast::guest {
+namespace abreast::guest::tree {
 namespace {
 
-// So that looking up a removed folder takes some milliseconds at most.
-constexpr int kMaxNamesInSearch = 4096;
-constexpr int64_t kMaxBytesInSearch = 8 << 20;
+Node* root_node = nullptr;
 
-struct PathOfEntry {
-  using type = std::string_view;
-  std::string_view operator()(const Entry& entry) const { return entry.path.view(); }
-};
-
-Immortal<boost::intrusive::set<Entry, boost::intrusive::key_of_value<PathOfEntry>>> entries;
-Immortal<
-    boost::intrusive::set<Entry, boost::intrusive::key_of_value<PathOfEntry>,
-                          boost::intrusive::member_hook<Entry, boost::intrusive::set_member_hook<>,
-                                                        &Entry::emptied_link>>>
-    emptied;
-
-bool is_folder(const Entry& entry) {
-  return entry.node != nullptr && S_ISDIR(entry.node->attributes().st_mode);
+Entry* find_entry(Node& folder, std::string_view name) {
+  auto found = folder.entries.find(name);
+  return found == folder.entries.end() ? nullptr : &*found;
 }
 
-void point(Entry& entry, Node* node) {
-  entry.removed.reset();
-  entry.watch_link.unlink();
-  if (entry.emptied_link.is_linked()) emptied->erase(emptied->iterator_to(entry));
-  entry.original.reset();
-  if (node != nullptr) node->hold().add_name();
-  if (Node* before = std::exchange(entry.node, node)) {
-    before->remove_name();
-    before->release();
-  }
+long check_new_name(Node& folder, std::string_view name) {
+  if (!folder.is_folder()) return -ENOTDIR;
+  if (name.size() > NAME_MAX) return -ENAMETOOLONG;
+  return is_removed(folder) ? -ENOENT : 0;
 }
 
-void remove(Entry& entry) {
-  point(entry, nullptr);
-  entries->erase(entries->iterator_to(entry));
+long check_removable(Node& node, bool as_folder) {
+  if (node.is_folder() != as_folder) return as_folder ? -ENOTDIR : -EISDIR;
+  if (volumes::is_root(node)) return -EBUSY;
+  return node.entries.empty() ? 0 : -ENOTEMPTY;
+}
+
+bool is_within(Node& folder, const Node& outer) {
+  Node* at = &folder;
+  while (at != nullptr && at != &outer) at = parent_of(*at);
+  return at != nullptr;
+}
+
+// Entering or dropping one of the machine's folders changes nothing that the server can see.
+void count_name(Node& folder, Node& node, int change) {
+  gauge(Limit::kFileNames).used += change;
+  if (node.is_on_disk()) return;
+  node.count_links(node.is_folder() ? 2 * change : change);
+  if (node.is_folder()) folder.count_links(change);
+  node.note_change();
+  folder.note_write();
+}
+
+void attach(Node& folder, std::string_view name, Node& node) {
+  auto* entry = new Entry(folder, name, node.hold());
+  folder.entries.insert(*entry);
+  if (node.is_folder()) node.entry = entry;
+  count_name(folder, node, 1);
+}
+
+void detach(Entry& entry) {
+  const HeldNode node(&entry.node);
+  entry.folder.entries.erase(entry.folder.entries.iterator_to(entry));
+  node->entry = nullptr;
+  count_name(entry.folder, *node, -1);
   delete &entry;
-  --gauge(Limit::kFileNames).used;
-}
-
-// Of something that only the primary looks for.
-void tell_twin() {
-  if (twin_runs_batch()) control().wants_checkpoint = 1;
-}
-
-// Looks for what another program has put into folders that were emptied.
-class Search {
- public:
-  Search(int64_t& bytes_read, int old_names) : bytes_read_(bytes_read), names_left_(old_names) {}
-
-  // Old files may have been written to, so some are looked at each time. But a name that has come
-  // has changed its folder's time, and is sought among all. A backup leaves that to the primary.
-  bool finds_in(Entry& folder) {
-    const auto change =
-        runs_as_backup() ? std::nullopt : folder.removed->unsearched_change(folder.path);
-    bool is_found = false;
-    auto goes_on = [&] { return !is_found && (--names_left_ > 0 || change); };
-    if (!goes_on()) return false;
-    list_disk(folder.path.view(), [&](const Path& inner, const dirent64& record) {
-      const Entry* entry = tree::find(inner.view());
-      if (entry == nullptr) {
-        is_found = !leftovers::include(inner);
-      } else if (entry->removed && bytes_read_ < kMaxBytesInSearch &&
-                 (names_left_ > 0 || !entry->removed->had_number(record.d_ino))) {
-        is_found = is_later(entry->removed->look(inner, bytes_read_));
-      }
-      return goes_on();
-    });
-    if (change && !is_found) folder.removed->note_searched(*change);
-    return is_found;
-  }
-
- private:
-  int64_t& bytes_read_;
-  int names_left_;
-};
-
-// Not inlined, since a call's stack is small, and the search is the deepest part of it.
-__attribute__((noinline)) auto first_emptied_after(const Entry& folder) {
-  Path start;
-  const bool fits = start.append(folder.path.view()) && start.append("/");
-  return fits ? emptied->upper_bound(start.view()) : emptied->end();
-}
-
-// At any depth. What this misses in a large tree is found in time: see later_files.h.
-bool has_later_contents(Entry& folder) {
-  int64_t bytes_read = 0;
-  Search search(bytes_read, kMaxNamesInSearch);
-  bool is_found = search.finds_in(folder);
-  auto inner = first_emptied_after(folder);
-  for (int left = kMaxNamesInSearch; !is_found && left > 0 && inner != emptied->end() &&
-                                     is_inside(inner->path.view(), folder.path.view());
-       --left) {
-    is_found = search.finds_in(*inner++);
-  }
-  if (is_found) tell_twin();
-  return is_found;
-}
-
-// For a copy that the server has not changed. While it is in use, the server may yet do so.
-bool is_outdated(const Entry& entry, const Path& path) {
-  int64_t bytes_read = 0;
-  // It may only have been moved aside.
-  if (!entry.node->has_one_user() && kernel(SYS_access, path.for_kernel(), F_OK) != 0) return false;
-  if (entry.original->was_replaced_here(path)) return tell_twin(), true;
-  return (entry.node->has_one_user() &&
-          entry.original->look(path, bytes_read) != leftovers::Finding::kTheOld);
-}
-
-// For one of the disk's folders, as when a link takes its place. It outlasts a mere removal, since
-// a cleaner can't see that the server uses it. And another machine's disk may never have had it.
-bool was_replaced(Entry& entry, const Path& path) {
-  struct stat status {};
-  if (kernel(SYS_lstat, path.for_kernel(), &status) != 0 || runs_as_backup()) return false;
-  if (S_ISDIR(status.st_mode) && entry.seen_by != leftovers::this_guest())
-    entry.seen_by = leftovers::this_guest();
-  if (S_ISDIR(status.st_mode) || entry.seen_by != leftovers::this_guest()) return false;
-  for (Entry* inner = nullptr; (inner = tree::next_inside(path.view(), inner)) != nullptr;) {
-    if (inner->node != nullptr && !inner->node->is_on_disk()) return false;
-  }
-  return tell_twin(), true;
-}
-
-// For a folder of the server's own. To deliver a file there, a program must first make it on the
-// disk.
-void look_for_like(Entry& entry, const Path& path) {
-  struct stat status {};
-  if (entry.is_on_disk_too || kernel(SYS_lstat, path.for_kernel(), &status) != 0 ||
-      !S_ISDIR(status.st_mode) || runs_as_backup()) {
-    return;
-  }
-  // The old names in such a one are all known.
-  if (entry.covers_emptied && to_nanoseconds(status.st_ctim) > entry.made_at_ns) {
-    entry.is_on_disk_too = true;
-    return tell_twin();
-  }
-  if (entry.seen_by != leftovers::this_guest() && leftovers::born_at_ns(path) <= entry.made_at_ns)
-    return;
-  list_disk(path.view(),
-            [&](const Path&, const dirent64&) { return entry.is_on_disk_too = true, false; });
-  if (!entry.is_on_disk_too) return;
-  leftovers::note_making(path.view(), entry.made_at_ns);
-  tell_twin();
-}
-
-bool gives_way(Entry& entry, const Path& path) {
-  if (entry.removed) {
-    return entry.removed->gives_way(path) ||
-           (entry.emptied_link.is_linked() && has_later_contents(entry));
-  }
-  if (entry.original && entry.node->was_changed()) entry.original.reset();
-  if (entry.original) return is_outdated(entry, path);
-  if (!is_folder(entry)) return false;
-  if (entry.node->is_on_disk()) return was_replaced(entry, path);
-  look_for_like(entry, path);
-  return false;
 }
 
 }  // namespace
 
-namespace tree {
-
-Entry* find(std::string_view path) {
-  auto found = entries->find(path);
-  return found == entries->end() ? nullptr : &*found;
-}
-
-Entry* find_current(const Path& path) {
-  Entry* entry = find(path.view());
-  if (entry == nullptr || !gives_way(*entry, path)) return entry;
-  remove(*entry);
-  return nullptr;
-}
-
-bool has_given_way(Entry& entry, int64_t& bytes_read) {
-  Path path;
-  return path.append(entry.path.view()) &&
-         (is_later(entry.removed->look(path, bytes_read)) ||
-          (entry.emptied_link.is_linked() && Search(bytes_read, 0).finds_in(entry)));
-}
-
-void show(const Path& path) {
-  Entry* entry = find_current(path);
-  if (entry != nullptr && !entry->emptied_link.is_linked()) return;
-  if (entry != nullptr) remove(*entry);
-  for (std::string_view folder = folder_of(path.view());
-       (entry = find(folder)) != nullptr && entry->emptied_link.is_linked();
-       folder = folder_of(folder)) {
-    remove(*entry);
-  }
-}
-
-void note_original(const Path& path) {
+void start() {
   struct stat status {};
-  Entry* entry = find(path.view());
-  if (entry != nullptr && kernel(SYS_lstat, path.for_kernel(), &status) == 0)
-    entry->original = std::make_unique<leftovers::RemovedFile>(path, status);
+  or_die(kernel(SYS_lstat, "/", &status), "look at the root folder");
+  root_node = new Node("", status, nullptr);
 }
 
-void mark_emptied(Entry& entry) { emptied->insert(entry); }
+Node& root() { return *root_node; }
 
-bool shows_disk(std::string_view folder) {
-  Entry* entry = find(folder);
-  return entry == nullptr ||
-         (entry->node != nullptr && (entry->node->is_on_disk() || entry->is_on_disk_too));
-}
-
-Entry* next_inside(std::string_view folder, const Entry* previous) {
-  Path start;
-  if (!start.append(folder) || !start.append("/")) return nullptr;
-  return next_after(folder, previous != nullptr ? previous->path.view() : start.view());
-}
-
-Entry* next_after(std::string_view folder, std::string_view path) {
-  auto next = entries->upper_bound(path);
-  return next != entries->end() && is_inside(next->path.view(), folder) ? &*next : nullptr;
-}
-
-long check_room() {
-  return gauge(Limit::kFileNames).has_room() ? 0 : refuse_at(Limit::kFileNames, "open", ENOSPC);
-}
-
-long put(std::string_view path, Node* node) {
-  Entry* entry = find(path);
-  if (entry == nullptr) {
-    if (long failure = check_room()) return failure;
-    ++gauge(Limit::kFileNames).used;
-    entry = new Entry(path);
-    entries->insert(*entry);
+Node* find(std::string_view path) {
+  Node* node = root_node;
+  while (node != nullptr && !path.empty()) {
+    const size_t end = std::min(path.find('/', 1), path.size());
+    node = find(*node, {path.data() + 1, end - 1});
+    path.remove_prefix(end);
   }
-  entry->covers_emptied = entry->emptied_link.is_linked();
-  point(*entry, node);
-  entry->is_on_disk_too = false;
-  if (!is_folder(*entry)) return 0;
-  struct stat status {};
-  const bool is_free = kernel(SYS_lstat, entry->path.for_kernel(), &status) != 0;
-  entry->seen_by = node->is_on_disk() != is_free ? leftovers::this_guest() : 0;
-  entry->made_at_ns = time_of_day_ns();
+  return node;
+}
+
+Node* find(Node& folder, std::string_view name) {
+  const Entry* entry = find_entry(folder, name);
+  return entry != nullptr ? &entry->node : nullptr;
+}
+
+const Entry* next_after(Node& folder, std::string_view name) {
+  auto next = folder.entries.upper_bound(name);
+  return next == folder.entries.end() ? nullptr : &*next;
+}
+
+Node* parent_of(Node& folder) { return folder.entry != nullptr ? &folder.entry->folder : nullptr; }
+
+bool is_removed(Node& folder) { return !folder.is_on_disk() && folder.entry == nullptr; }
+
+long path_of(Node& folder, Path& path) {
+  if (is_removed(folder)) return -ENOENT;
+  size_t length = 0;
+  Node* at = &folder;
+  for (; !at->is_on_disk(); at = parent_of(*at)) length += 1 + at->entry->name.view().size();
+  path.cut_to(0);
+  if (!path.append(at->origin().path().view())) return -ENAMETOOLONG;
+  char* end = path.lengthen(length);
+  if (end == nullptr) return -ENAMETOOLONG;
+  for (at = &folder; !at->is_on_disk(); at = parent_of(*at)) {
+    end = std::ranges::copy_backward(at->entry->name.view(), end).out;
+    *--end = '/';
+  }
   return 0;
 }
 
-void erase(std::string_view path) {
-  for (Entry* kept = nullptr; Entry* inner = next_inside(path, kept);) {
-    inner->removed ? void(kept = inner) : remove(*inner);
-  }
-  if (Entry* entry = find(path)) remove(*entry);
+long add(Node& folder, std::string_view name, Node& node) {
+  if (long failure = check_new_name(folder, name)) return failure;
+  if (find(folder, name) != nullptr) return -EEXIST;
+  if (node.entry != nullptr) return -EPERM;
+  if (!gauge(Limit::kFileNames).has_room()) return refuse_at(Limit::kFileNames, "open", ENOSPC);
+  attach(folder, name, node);
+  return 0;
 }
 
-}  // namespace tree
-}  // namespace abreast::guest
+long make(Node& folder, std::string_view name, mode_t mode, uid_t user, gid_t group, Node*& made) {
+  const bool hands_down = !folder.is_on_disk() && (folder.attributes().st_mode & S_ISGID) != 0;
+  const HeldNode node(new Node(hands_down && S_ISDIR(mode) ? mode | S_ISGID : mode));
+  node->attributes().st_uid = user;
+  node->attributes().st_gid = hands_down ? folder.attributes().st_gid : group;
+  const long result = add(folder, name, *node);
+  made = result == 0 ? node.get() : nullptr;
+  return result;
+}
+
+long remove(Node& folder, std::string_view name, bool is_folder) {
+  Entry* entry = find_entry(folder, name);
+  if (entry == nullptr) return -ENOENT;
+  if (long failure = check_removable(entry->node, is_folder)) return failure;
+  detach(*entry);
+  return 0;
+}
+
+long rename(Node& from, std::string_view from_name, Node& to, std::string_view to_name,
+            bool may_replace) {
+  Entry* moved = find_entry(from, from_name);
+  if (moved == nullptr) return -ENOENT;
+  if (long failure = check_new_name(to, to_name)) return failure;
+  Entry* replaced = find_entry(to, to_name);
+  if (replaced != nullptr && !may_replace) return -EEXIST;
+  const HeldNode node(&moved->node.hold());
+  if (is_within(to, *node)) return -EINVAL;
+  if (replaced != nullptr && is_within(from, replaced->node)) return -ENOTEMPTY;
+  if (replaced != nullptr && &replaced->node == node.get()) return 0;
+  if (volumes::is_root(*node)) return -EBUSY;
+  if (replaced != nullptr) {
+    if (long failure = check_removable(replaced->node, node->is_folder())) return failure;
+    detach(*replaced);
+  }
+  detach(*moved);
+  attach(to, to_name, *node);
+  return 0;
+}
+
+void prune(Node& folder) {
+  for (Node* at = &folder; at->is_on_disk() && at->entry != nullptr && at->entries.empty();)
+    detach(*std::exchange(at, parent_of(*at))->entry);
+}
+
+}  // namespace abreast::guest::tree

@@ -1,63 +1,40 @@
-// All that the server has made, changed or removed in the file system. It is part of the image, and
-// lies over the machine's disk, which is never written.
+// The names that the image holds: the volumes, and what the server has made elsewhere. The
+// machine's folders that lead to those are here too, so that every machine has them.
+//
+// These calls work on nodes, as a kernel's file system does. They check no permissions, never pause
+// and never look at a disk. A `name` is one part of a path, and neither "." nor "..". They give 0
+// or what Linux would fail with, and set the times that Linux would.
 #pragma once
 
-#include <boost/intrusive/set.hpp>
-
-#include "guest/filesystem/leftovers.h"
 #include "guest/filesystem/node.h"
-#include "guest/filesystem/path.h"
 
-namespace abreast::guest {
+namespace abreast::guest::tree {
 
-struct Entry : boost::intrusive::set_base_hook<>, heap::Allocated {
-  explicit Entry(std::string_view text) : path(text) {}
+void start();
 
-  KeptPath path;
-  Node* node = nullptr;  // null if the server has removed what the disk has here
-  std::unique_ptr<leftovers::RemovedFile> removed;  // that
-  ListLink watch_link;                              // see later_files.h
-  // Linked if that is a folder, of which each name has been removed too. So any other is new.
-  boost::intrusive::set_member_hook<> emptied_link;
-  // What the disk had, if the node is a copy of that which the server has yet to change.
-  std::unique_ptr<leftovers::RemovedFile> original;
+Node& root();
+// These two give null if the image has nothing there. `path` has no links or dots.
+Node* find(std::string_view path);
+Node* find(Node& folder, std::string_view name);
+// A folder's entries are in the order of their names. `name` need not be one, so begin with "".
+const Entry* next_after(Node& folder, std::string_view name);
+// Null for the root, and for a folder that has been removed.
+Node* parent_of(Node& folder);
+bool is_removed(Node& folder);
+// Of any folder, also one of the machine's that is not here.
+long path_of(Node& folder, Path& path);
 
-  // These are for a folder. One of the disk's was last seen by that guest. One of the server's own
-  // was given this path at that time of the day, when that guest's disk, if any, had nothing here.
-  int64_t seen_by = 0;
-  int64_t made_at_ns = 0;
-  bool covers_emptied = false;  // it has taken the place of a removed one of the disk's
-  bool is_on_disk_too = false;  // another program has made it since, and put something there
-};
+// Gives `node` a name where there is none: its first, or else a hard link.
+long add(Node& folder, std::string_view name, Node& node);
+// Makes something new and empty. A folder that has S_ISGID decides its group.
+long make(Node& folder, std::string_view name, mode_t mode, uid_t user, gid_t group, Node*& made);
+// As unlink(), or with `is_folder` as rmdir().
+long remove(Node& folder, std::string_view name, bool is_folder);
+// As renameat2(), where `may_replace` is the lack of RENAME_NOREPLACE.
+long rename(Node& from, std::string_view from_name, Node& to, std::string_view to_name,
+            bool may_replace);
 
-namespace tree {
+// Drops `folder` if it is the machine's and leads to nothing any more, and so on upwards.
+void prune(Node& folder);
 
-Entry* find(std::string_view path);
-// The same, but first follows what other programs have done there. It erases a removal if one has
-// made a file of that name since, or put one into the folder that had it. It erases what stands for
-// the disk's file or folder, and holds nothing of the server's, once the disk has another there.
-Entry* find_current(const Path& path);
-// For an entry that has a RemovedFile. It changes nothing that the server could see.
-bool has_given_way(Entry& entry, int64_t& bytes_read);
-// Erases the removal at `path`, which has given way, and those of the folders that it lies in.
-void show(const Path& path);
-// The entry's node has just been copied from the disk.
-void note_original(const Path& path);
-// The removal is of a folder that was empty.
-void mark_emptied(Entry& entry);
-// Whether what the disk has in `folder` shows, apart from the entries here. The folder must exist.
-bool shows_disk(std::string_view folder);
-// The entries inside `folder`, at any depth, in order. Begin with a null `previous`.
-Entry* next_inside(std::string_view folder, const Entry* previous);
-// The same, by the previous one's path, which need have no entry any more.
-Entry* next_after(std::string_view folder, std::string_view path);
-
-// Gives -ENOSPC if there can be no more entries.
-long check_room();
-// Gives `path` to `node`, or hides the disk's file if that is null. Gives -ENOSPC at the limit.
-long put(std::string_view path, Node* node);
-// Whatever the disk has at and inside `path` shows again, but for removals inside it.
-void erase(std::string_view path);
-
-}  // namespace tree
-}  // namespace abreast::guest
+}  // namespace abreast::guest::tree

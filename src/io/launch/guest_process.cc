@@ -104,6 +104,12 @@ GuestProcess::GuestProcess(const Options& options)
   std::string logs = log_names(options.logs);
   std::ranges::copy(logs, control_->logs.begin());
   logs_hash_ = hash_of({logs});
+  const VolumeLayout layout = lay_out(options.volumes, options.folder, options.logs);
+  for (const Volume& volume : layout.volumes) volume_paths_.push_back(volume.path);
+  layout.folder.string().copy(control_->working_folder.data(), PATH_MAX - 1);
+  control_->works_in_volume = layout.is_folder_in_volume ? 1 : 0;
+  control_->has_volumes = layout.volumes.empty() ? 0 : 1;
+  const Descriptor volumes = offer(layout.volumes, find_user(options.user));
   control_->spin_ns = options.spin.count();
   allow_polling(true);
   control_->service_address = options.service.value;
@@ -119,9 +125,12 @@ GuestProcess::GuestProcess(const Options& options)
   control_->features_shown = processor_.shown;
   control_->injection_seed = random_number();
   if (!logs.empty()) log_files_.emplace(control_, logs, find_user(options.user));
-  Spawned spawned =
-      spawn(options, processor_,
-            {.control = control_fd_.get(), .image = image_.get(), .wake = wake_.fd()});
+  Spawned spawned = spawn(options, processor_,
+                          {.control = control_fd_.get(),
+                           .image = image_.get(),
+                           .wake = wake_.fd(),
+                           .volumes = volumes.get()},
+                          layout.is_folder_in_volume ? "/" : options.folder);
   pid_ = spawned.pid;
   files_ = std::move(spawned.files);
   pidfd_ = Descriptor(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
@@ -305,6 +314,7 @@ Fingerprint GuestProcess::fingerprint() const {
                                {"address layouts", control_->addresses_hash}},
                     .features_used = names_of(control_->features_used),
                     .features_offered = names_of(processor_.offered)};
+  if (!volume_paths_.empty()) print.hashes["guest.volumes"] = hash_of(volume_paths_);
   if (server_cores_ > 1) print.hashes["guest.cores"] = digest_of(bytes_of(server_cores_));
   for (guest::Binary binary : control_->binaries) {
     std::string name = printable(binary.name);

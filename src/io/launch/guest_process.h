@@ -21,6 +21,7 @@
 #include "io/launch/guest_files.h"
 #include "io/launch/log_files.h"
 #include "io/launch/processor.h"
+#include "io/launch/volumes.h"
 #include "protocol/environment/fingerprint.h"
 #include "protocol/wire/address.h"
 
@@ -63,6 +64,7 @@ class GuestProcess {
     std::string folder;                                 // to start in; empty for the current one
     guest::LimitSettings limits = guest::kUsualLimits;  // a twin's image brings its own
     std::vector<std::filesystem::path> logs;            // files, or folders of them
+    std::vector<Volume> volumes;
     Inject inject = Inject::kNone;
     std::string runtime;  // the path of libabreast-guest.so
     GuestFiles copies;    // to start from, if not from the disk's program, runtime and libraries
@@ -220,6 +222,7 @@ class GuestProcess {
   Digest command_hash_{};
   wire::Ipv4Address service_;
   Digest logs_hash_{};
+  std::vector<std::string> volume_paths_;
   uint32_t mtu_bytes_;
   size_t server_cores_;
   ProcessorMask processor_;

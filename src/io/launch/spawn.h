@@ -10,6 +10,7 @@ struct SharedDescriptors {
   int control;
   int image;
   int wake;
+  int volumes;  // or -1
 };
 
 struct Spawned {
@@ -17,8 +18,9 @@ struct Spawned {
   GuestFiles files;  // none if its loader could not be followed, or has failed
 };
 
+// `folder` is the process's real one, or empty for the current one.
 // Returns once the program and its libraries are loaded. Throws Error if it could not be executed.
 Spawned spawn(const GuestProcess::Options& options, const ProcessorMask& processor,
-              const SharedDescriptors& shared);
+              const SharedDescriptors& shared, const std::string& folder);
 
 }  // namespace abreast::launch

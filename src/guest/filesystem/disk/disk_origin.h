@@ -8,8 +8,8 @@
 
 #include "base/digest.h"
 #include "guest/core/list.h"
+#include "guest/filesystem/disk/read_blocks.h"
 #include "guest/filesystem/path.h"
-#include "guest/filesystem/read_blocks.h"
 
 namespace abreast::guest {
 
@@ -31,9 +31,6 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   // the time for which the primary relies on that.
   static constexpr int64_t kVouchedForNs = 1'000'000'000;
   static bool keep_equal_copy(const char* path, const Digest& key);
-
-  // Whether the server has a regular file open or mapped by that path.
-  static bool is_in_use(const Path& path);
 
   // The node, if there is one, for what this machine's disk has at `path`, of which lstat() has
   // given `status`. That may be another hard link than the one by which the node was found.
@@ -93,12 +90,6 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
 
   // The server has `change` more descriptions of it open.
   void count_open(int change);
-  // See Node::outlast_name().
-  void note_removal() { was_removed_ = true; }
-  bool was_removed() const { return was_removed_; }
-  // The image now has the file, so the disk's copy gives it only names.
-  void supersede();
-  bool is_superseded() const { return superseded_; }
 
   bool has_room_for_spare = true;  // as rescue.h last found
   bool has_lost_path = false;      // likewise. With a whole copy, no machine looks there again
@@ -131,9 +122,6 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   bool changed_in_place_ = false;
   bool key_is_stale_ = false;
   bool has_only_grown_ = false;
-  bool was_removed_ = false;
-  bool is_another_now_ = false;  // the disk's file, since then
-  bool superseded_ = false;
 };
 
 }  // namespace abreast::guest

@@ -1,7 +1,7 @@
 // Both ends of the question whether the backup's disk has a file: see wire/file_question.h.
 #pragma once
 
-#include "guest/filesystem/disk_origin.h"
+#include "guest/filesystem/disk/disk_origin.h"
 
 namespace abreast::guest::backups_disk {
 

@@ -1,4 +1,4 @@
-#include "guest/filesystem/disk_origin.h"
+#include "guest/filesystem/disk/disk_origin.h"
 
 #include <fcntl.h>
 #include <sys/resource.h>
@@ -192,11 +192,6 @@ bool DiskOrigin::keep_equal_copy(const char* path, const Digest& key) {
   return true;
 }
 
-bool DiskOrigin::is_in_use(const Path& path) {
-  auto found = origins->find(path.view());
-  return found != origins->end() && S_ISREG(found->type_);
-}
-
 Node* DiskOrigin::find_node(const Path& path, const struct stat& status) {
   for (auto [at, end] = origins->equal_range(path.view()); at != end; ++at) {
     at->follow_change_in_place(status);
@@ -258,14 +253,13 @@ DiskOrigin::~DiskOrigin() {
 
 bool DiskOrigin::is_open_here() const {
   const OpenedFile* copy = find_open(key_);
-  return copy != nullptr && copy->state != State::kSetAside && !is_another_now_;
+  return copy != nullptr && copy->state != State::kSetAside;
 }
 
 bool DiskOrigin::is_replaced() const {
   if (!is_open_here()) return false;
   struct stat status {};
-  return (was_removed_ && node_.has_whole_copy()) ||
-         kernel(SYS_lstat, path_.for_kernel(), &status) != 0 ||
+  return kernel(SYS_lstat, path_.for_kernel(), &status) != 0 ||
          (!is_open_at(*find_open(key_), status) && !stands_for(status));
 }
 
@@ -279,7 +273,7 @@ bool DiskOrigin::is_followed_here() const {
 }
 
 void DiskOrigin::notice_rewriting() {
-  OpenedFile* copy = signed_ && !superseded_ && !is_another_now_ ? find_open(key_) : nullptr;
+  OpenedFile* copy = signed_ ? find_open(key_) : nullptr;
   struct stat status {};
   if (copy == nullptr || kernel(SYS_fstat, copy->fd, &status) != 0) return;
   const bool stood_by = std::exchange(copy->seen_in_era, machine().file_era) != machine().file_era;
@@ -302,17 +296,9 @@ void DiskOrigin::notice_rewriting() {
   followed_ = copy->version;
   blocks_.clear();
   // An append changes the time before the size, and another machine's copy has other times.
-  const bool has_grown =
-      size_ < status.st_size || (size_ == status.st_size && (only_grows() || was_removed_));
-  const int64_t size_before = std::exchange(size_, status.st_size);
+  const bool has_grown = size_ < status.st_size || (size_ == status.st_size && only_grows());
+  size_ = status.st_size;
   const bool may_be_added_to = has_grown && (!node_.has_begun_copy() || node_.add_to_copy());
-  if (!may_be_added_to && was_removed_ && node_.has_whole_copy()) {
-    size_ = size_before;
-    is_another_now_ = true;
-    return;
-  }
-  if (was_removed_ && !node_.has_whole_copy())
-    refuse("read", "a large removed file that is still open shows what is written to its name", 0);
   translate_owner(status);
   node_.refresh(status);
   if (!may_be_added_to) node_.drop_copy();
@@ -409,7 +395,6 @@ std::pair<int64_t, int64_t> DiskOrigin::next_data(int64_t offset, int64_t end) c
 }
 
 void DiskOrigin::count_open(int change) {
-  if (superseded_) return;
   open_count_ += change;
   users_like(key_) += change;
   if (open_count_ == 0) {
@@ -422,17 +407,9 @@ void DiskOrigin::count_open(int change) {
   }
 }
 
-void DiskOrigin::supersede() {
-  count_open(-open_count_);
-  superseded_ = true;
-  rescue_link.unlink();
-  blocks_.clear();
-}
-
 OpenedFile* DiskOrigin::look_for_own_copy() const {
   if (is_open_here()) return find_open(key_);
-  // One that the server has removed still has its path on the disks, and may yet outgrow its copy.
-  if ((was_removed_ ? is_another_now_ : has_lost_path) && node_.has_whole_copy()) return nullptr;
+  if (has_lost_path && node_.has_whole_copy()) return nullptr;
   struct stat status {};
   Digest found{};
   const long fd = open_and_sign(path_.for_kernel(), status, found);
@@ -456,7 +433,7 @@ OpenedFile* DiskOrigin::own_copy() const {
 // Another program may have changed the very file that the server has open, and not replaced it.
 // Whoever asks by the path gets what this disk has, and so all the file's descriptors do.
 void DiskOrigin::follow_change_in_place(const struct stat& status) {
-  OpenedFile* copy = signed_ && !superseded_ && !was_removed_ ? find_open(key_) : nullptr;
+  OpenedFile* copy = signed_ ? find_open(key_) : nullptr;
   if (copy == nullptr || !is_open_at(*copy, status)) return;
   copy->seen_in_era = machine().file_era;
   // The image may have followed another machine's copy, which this one's need not be like.
@@ -467,15 +444,14 @@ void DiskOrigin::follow_change_in_place(const struct stat& status) {
 
 // Whether this is the origin of what its own path names now.
 bool DiskOrigin::stands_for(const struct stat& status) const {
-  if ((status.st_mode & S_IFMT) != type_ || was_removed_) return false;
+  if ((status.st_mode & S_IFMT) != type_) return false;
   if (!signed_) return true;
   if (const OpenedFile* copy = find_open(key_)) {
     if (is_open_at(*copy, status)) return !blocks_.rule_out(*copy);
     // An equal copy would be as good, but the signature of a large one doesn't show that it is.
-    // Nor is it once the server has changed this one.
-    if (is_large(size_) || key_is_stale_ || superseded_) return false;
+    if (is_large(size_) || key_is_stale_) return false;
   }
-  if (has_lost_path && !superseded_ && node_.has_whole_copy()) return false;
+  if (has_lost_path && node_.has_whole_copy()) return false;
   Digest version = version_of(status);
   if (const SignedFile& known = remembered(version); known.key == version) {
     return are_alike(key_for(path_.view(), known.signature), key_);

@@ -1,4 +1,4 @@
-#include "guest/filesystem/rescue.h"
+#include "guest/filesystem/disk/rescue.h"
 
 #include <utility>
 

@@ -1,4 +1,4 @@
-#include "guest/filesystem/disk_number.h"
+#include "guest/filesystem/disk/disk_number.h"
 
 #include <fcntl.h>
 

@@ -1,4 +1,4 @@
-#include "guest/filesystem/read_blocks.h"
+#include "guest/filesystem/disk/read_blocks.h"
 
 #include <sodium/crypto_onetimeauth_poly1305.h>
 #include <unistd.h>

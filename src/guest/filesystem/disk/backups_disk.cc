@@ -1,4 +1,4 @@
-#include "guest/filesystem/backups_disk.h"
+#include "guest/filesystem/disk/backups_disk.h"
 
 #include "guest/core/refusals.h"
 #include "guest/threads/long_call.h"

@@ -1,0 +1,157 @@
+#include "guest/filesystem/disk/disk.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "guest/core/identity.h"
+#include "guest/core/machine.h"
+#include "guest/core/memory_use.h"
+#include "guest/core/refusals.h"
+#include "guest/filesystem/disk/backups_disk.h"
+#include "guest/filesystem/disk/rescue.h"
+#include "guest/threads/inner_waits.h"
+#include "guest/threads/long_call.h"
+
+namespace abreast::guest::disk {
+namespace {
+
+// A server with one thread answers nobody while it waits, which is about 0.1 s for so much. A
+// larger file gets the tags that this machine has of it, and the rest in the background: see
+// rescue.h.
+constexpr int64_t kMaxBytesTaggedAhead = 64 << 20;
+constexpr int64_t kBytesTaggedOfLarger = 4 << 20;
+
+// Sees to it that the backup could read a file before the server can: the backup has its own copy
+// open, or the image has a spare one, or the backup has left. A takeover until then finds the
+// server still in its `open`, which gives it what that machine has.
+class Safekeeping {
+ public:
+  static bool is_needed(int64_t size) {
+    return backups_disk::exists() && !rescue::comes_by_next_cut(size);
+  }
+
+  // Says for how many bytes it has worked, which is 0 in the end.
+  int64_t step(Node& file) {
+    const DiskOrigin& origin = file.origin();
+    if (!backups_disk::exists() || file.has_whole_copy() || !origin.is_open_here()) return 0;
+    if (last_chance_at_ns_ == 0) last_chance_at_ns_ = after(kDeploymentTakesNs);
+    // Each rewriting drops the copy, and its writer may never rest.
+    copy_has_failed_ |= has_copied_ && !file.has_begun_copy() && now_ns() >= last_chance_at_ns_;
+    const bool has_room =
+        !copy_has_failed_ && (file.has_begun_copy() || rescue::has_room_for(file.size()));
+    // Small files may differ by design, as /etc/hosts does, and are not worth a question.
+    if (has_room && (backup_lacks_it_ || rescue::is_cheap(file.size()))) return copy(file);
+    if (backup_lacks_it_ && now_ns() >= last_chance_at_ns_ + kLeavingTakesNs) {
+      // The backup stays, and may yet take over. So the copy takes memory that the server has left.
+      has_failed_ = copy_has_failed_ || !has_memory_for(Contents::spare_bytes() + file.size());
+      return has_failed_ ? 0 : copy(file);
+    }
+    if (std::exchange(backup_lacks_it_, false)) return pause_call_for(kLookAgainAfterNs), 1;
+    const auto has = backups_disk::has(origin, !has_room && now_ns() >= last_chance_at_ns_);
+    backup_lacks_it_ = has == false;
+    return has == true ? 0 : 1;
+  }
+
+  bool has_failed() const { return has_failed_; }
+
+ private:
+  // Without room for a copy, a deployment has so long to reach the backup too.
+  static constexpr int64_t kDeploymentTakesNs = 500 * kMillisecond;
+  // Without the arbiter the backup can't leave at all, and the server must not wait for that.
+  static constexpr int64_t kLeavingTakesNs = kSecond;
+  static constexpr int64_t kLookAgainAfterNs = 20 * kMillisecond;
+
+  int64_t copy(Node& file) {
+    has_copied_ = true;
+    long copied = file.has_begun_copy() ? 0 : file.begin_copy(Node::Copy::kSpare);
+    if (copied == 0) copied = file.copy_more(LongCall::kStepBytes);
+    copy_has_failed_ = copied < 0;
+    return file.has_whole_copy() ? 0 : std::max(copied, 1L);
+  }
+
+  int64_t last_chance_at_ns_ = 0;  // until the first step
+  bool backup_lacks_it_ = false;
+  bool has_copied_ = false;
+  bool copy_has_failed_ = false;
+  bool has_failed_ = false;
+};
+
+long hold(const Path& path, Node* known, HeldNode& node) {
+  struct stat status {};
+  Digest key{};
+  long result = DiskOrigin::sign(path.for_kernel(), status, key);
+  if (result < 0) return result;
+  node.reset(known != nullptr ? &known->hold() : new Node(path.view(), status, &key));
+  node->refresh(status);
+  return 0;
+}
+
+}  // namespace
+
+long look(const Path& path, bool follow, struct stat& status) {
+  if (long failure = kernel(follow ? SYS_stat : SYS_lstat, path.for_kernel(), &status))
+    return failure;
+  translate_owner(status);
+  return 0;
+}
+
+Node* find_node(const Path& path, struct stat& status) {
+  Node* node = DiskOrigin::find_node(path, status);
+  if (node == nullptr) return DiskNumber::choose(path.for_kernel(), status), nullptr;
+  node->refresh(status);
+  node->describe(status);
+  return node;
+}
+
+long read_link(const Path& path, MutableBytes target) {
+  // The kernel's stores would not be trapped, where the runtime needs that.
+  const MutableBytes block = machine().file_block;
+  const long length =
+      kernel(SYS_readlink, path.for_kernel(), block.data(), std::min(block.size(), target.size()));
+  if (length > 0) std::memcpy(target.data(), block.data(), length);
+  return length;
+}
+
+long check_access(const Path& path, int wanted) {
+  return kernel(SYS_access, path.for_kernel(), wanted);
+}
+
+void take_later_time(const char* folder, struct stat& status) {
+  struct stat on_disk {};
+  if (kernel(SYS_lstat, folder, &on_disk) == 0 &&
+      to_nanoseconds(on_disk.st_mtim) > to_nanoseconds(status.st_ctim)) {
+    status.st_mtim = status.st_ctim = on_disk.st_mtim;
+  }
+}
+
+long open(const Path& path, Node* known, HeldNode& node) {
+  if (long failure = hold(path, known, node)) return failure;
+  rescue::watch();
+  return 0;
+}
+
+long read_ahead(const Path& path, Node* known, int64_t size, HeldNode& prepared) {
+  const bool takes_long = DiskOrigin::is_large(size) || Safekeeping::is_needed(size);
+  if (!takes_long || hold(path, known, prepared) != 0) return prepared.reset(), 0;
+  Node& file = *prepared;
+  const inner_waits::PausedCall paused;
+  int64_t left = size <= kMaxBytesTaggedAhead ? INT64_MAX : kBytesTaggedOfLarger;
+  Safekeeping safekeeping;
+  file.origin().count_open(1);
+  for (LongCall call; file.is_on_disk(); file.look_at_disk()) {
+    const int64_t tagged = left > 0 ? file.origin().tag_more() : 0;
+    left = tagged > 0 ? left - tagged : 0;
+    const int64_t bytes = tagged > 0 ? tagged : safekeeping.step(file);
+    if (bytes <= 0) break;
+    // Much is copied only of what the backup lacks, so the twin can't write the same.
+    const bool copies = file.has_begun_copy();
+    file.pausing_copiers += copies;
+    copies ? call.count_written(bytes, false) : void(call.count(bytes));
+    file.pausing_copiers -= copies;
+  }
+  if (file.is_on_disk()) file.origin().count_open(-1);
+  if (!safekeeping.has_failed()) return 0;
+  return refuse("open", "a backup that can't leave lacks the file, and a copy has no room", ENOMEM);
+}
+
+}  // namespace abreast::guest::disk

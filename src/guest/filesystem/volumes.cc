@@ -1,0 +1,106 @@
+#include "guest/filesystem/volumes.h"
+
+#include "guest/core/identity.h"
+#include "guest/core/machine.h"
+#include "guest/core/refusals.h"
+#include "guest/filesystem/place.h"
+#include "guest/volume_stream.h"
+
+namespace abreast::guest::volumes {
+namespace {
+
+using Kind = VolumeRecord::Kind;
+
+std::array<Node*, kMaxVolumes> roots;
+size_t root_count = 0;
+
+// Through the machine's own memory, since the kernel's stores to the image may not be trapped.
+std::string_view receive(MutableBytes room, size_t bytes) {
+  if (bytes > room.size()) die("The host sent too much of a volume at once.");
+  for (size_t done = 0; done < bytes;) {
+    const long count = kernel(SYS_read, kVolumesFd, &room[done], bytes - done);
+    if (count <= 0 && count != -EINTR) die("The host stopped sending the volumes.");
+    done += std::max(count, 0L);
+  }
+  return {reinterpret_cast<const char*>(room.data()), bytes};
+}
+
+void take_attributes(Node& node, struct stat status) {
+  translate_owner(status);
+  struct stat& own = node.attributes();
+  own.st_uid = status.st_uid;
+  own.st_gid = status.st_gid;
+  own.st_atim = status.st_atim;
+  own.st_mtim = status.st_mtim;
+  own.st_ctim = status.st_ctim;
+}
+
+class Filler {
+ public:
+  long take(const VolumeRecord& record, std::string_view path, std::string_view text) {
+    const Bytes bytes(reinterpret_cast<const uint8_t*>(text.data()), text.size());
+    if (record.kind == Kind::kData) return write(bytes, record.offset);
+    if (record.kind == Kind::kHardLink) return add(path, *tree::find(text));
+    latest_.reset(new Node(record.status.st_mode));
+    if (S_ISREG(record.status.st_mode)) {
+      if (long failure = latest_->resize(record.status.st_size)) return failure;
+    }
+    take_attributes(*latest_, record.status);
+    if (record.kind == Kind::kVolume) {
+      roots[root_count++] = latest_.get();
+      if (enter_machines_folder(folder_of(path)) == nullptr) return -ENOSPC;
+    }
+    if (long failure = write(bytes, 0)) return failure;
+    return add(path, *latest_);
+  }
+
+ private:
+  // These two leave the times as the disk had them.
+  long write(Bytes bytes, int64_t offset) {
+    const struct stat before = latest_->attributes();
+    const long result = latest_->write(bytes, offset);
+    latest_->attributes() = before;
+    return std::min(result, 0L);
+  }
+
+  static long add(std::string_view path, Node& node) {
+    Node& folder = *tree::find(folder_of(path));
+    const std::array before{folder.attributes(), node.attributes()};
+    const long result = tree::add(folder, name_of(path), node);
+    folder.attributes() = before.front();
+    node.attributes() = before.back();
+    return result;
+  }
+
+  HeldNode latest_;
+};
+
+}  // namespace
+
+void fill() {
+  if (control().has_volumes == 0) return;
+  or_die(kernel(SYS_write, kVolumesFd, "", 1), "ask for the volumes");
+  for (Filler filler;;) {
+    VolumeRecord record;
+    receive(machine().read_block, sizeof record).copy(reinterpret_cast<char*>(&record), SIZE_MAX);
+    const std::string_view path = receive(machine().read_block, record.path_bytes);
+    const std::string_view text = receive(machine().file_block, record.bytes);
+    if (record.kind == Kind::kEnd) return;
+    if (record.kind == Kind::kFailure) give_up(text);
+    Path kept;  // entering a folder may use the block
+    if (!kept.append(path) || filler.take(record, kept.view(), text) != 0)
+      give_up("its volumes have no room. Raise guest.files_mib or guest.max_file_names");
+  }
+}
+
+Node* root(size_t index) { return index < root_count ? roots[index] : nullptr; }
+
+bool is_root(const Node& node) { return std::ranges::count(roots, &node) != 0; }
+
+bool include(Node& folder) {
+  Node* at = &folder;
+  while (at != nullptr && !is_root(*at)) at = tree::parent_of(*at);
+  return at != nullptr;
+}
+
+}  // namespace abreast::guest::volumes

@@ -1,0 +1,170 @@
+"""Each path has one owner: what a server gets with a volume, and what its operator is told without."""
+
+import contextlib
+import json
+import os
+import shutil
+import sqlite3
+import subprocess
+import tempfile
+import tomllib
+from pathlib import Path
+
+from lab import redis_server
+from lab.layout import built
+from support import obliging
+from support.obliging import ask
+from support.servers import ServerTest
+
+
+def abreast(*words):
+    return subprocess.run([built("abreast"), *map(str, words)], capture_output=True, text=True, timeout=60)
+
+
+class FolderTest(ServerTest):
+    def setUp(self):
+        super().setUp()
+        self.data = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.data.chmod(0o777)
+        self.volume = f'guest.volumes=["{self.data}"]'
+        self.advice = f"Add {self.data} to guest.volumes"
+
+    def deploy(self, name, text):
+        (self.data / "new").write_text(text)
+        shutil.chown(self.data / "new", "nobody")
+        os.rename(self.data / "new", self.data / name)
+
+
+class WithoutAVolume(FolderTest):
+    def assert_advised(self, lab):
+        lab.wait_for("the advice", lambda status: self.advice in json.dumps(status["refused_calls"]))
+        lab.wait_for("it in the log", lambda _: self.advice in lab.log("a") + lab.log("b"))
+
+    def start_redis(self):
+        command = redis_server.command("--aclfile", f"{self.data}/users.acl", "--dir", str(self.data))
+        lab = self.start_server(command)
+        connection = self.connect(lab, port=redis_server.PORT)
+        replies = connection.makefile()
+
+        def redis(line):
+            connection.sendall(f"{line}\r\n".encode())
+            return replies.readline().split()[0]
+
+        return lab, redis
+
+    def deploy_password(self, password):
+        self.deploy("users.acl", f"user default on nopass ~* &* +@all\nuser till on >{password} ~* +@all\n")
+
+    def test_redis_cannot_save_its_users_and_so_loads_the_next_ones(self):
+        self.deploy_password("old")
+        lab, redis = self.start_redis()
+        self.assertEqual(redis("ACL SAVE"), "-ERR")
+        self.assert_advised(lab)
+        self.deploy_password("new")
+        answers = [redis(line) for line in ("ACL LOAD", "AUTH till old", "AUTH till new")]
+        self.assertEqual(answers, ["+OK", "-WRONGPASS", "+OK"])
+
+    def test_nor_does_it_say_ok_to_loading_a_file_that_both_it_and_the_operator_have_made(self):
+        self.deploy_password("old")
+        lab, redis = self.start_redis()
+        (self.data / "users.acl").unlink()
+        self.assertEqual([redis("ACL SAVE"), redis("ACL LOAD")], ["+OK", "+OK"])
+        self.deploy_password("new")
+        self.assertEqual(redis("ACL LOAD"), "-ERR")
+        self.assert_advised(lab)
+        lab.wait_protected()
+        lab.kill("primary")
+        self.assertEqual(redis("ACL LOAD"), "-ERR")
+
+    def test_a_server_that_queries_a_database_declines_a_card_once_it_is_blocked(self):
+        def change(statement):
+            with contextlib.closing(sqlite3.connect(self.data / "cards.db")) as cards, cards:
+                cards.execute(statement)
+
+        change("create table blocked (card)")
+        (self.data / "cards.db").chmod(0o666)
+        lab = self.start_server(obliging.COMMAND)
+        client = self.connect(lab)
+        ask(client, f"globals().update(cards=__import__('sqlite3').connect('{self.data}/cards.db'))")
+        query = "cards.execute('select * from blocked').fetchall()"
+        self.assertEqual(ask(client, query), [])
+        change("insert into blocked values (4111)")
+        self.assertEqual(ask(client, query), [(4111,)])
+        lab.wait_protected()
+        lab.kill("primary")
+        self.assertEqual(ask(client, query), [(4111,)])
+        change("insert into blocked values (4222)")
+        self.assertEqual(ask(client, query), [(4111,), (4222,)])
+
+    def test_a_job_cannot_be_removed_and_the_servers_own_file_outlasts_a_failover(self):
+        self.deploy("job", "pay")
+        lab = self.start_server(obliging.COMMAND, verify=True)
+        client = self.connect(lab)
+        self.assertEqual(ask(client, f"os.unlink('{self.data}/job')"), "EROFS")
+        self.assert_advised(lab)
+        self.assertEqual(ask(client, f"open('{self.data}/pid', 'w').write('2')"), 1)
+        lab.kill("primary")
+        self.assertEqual(ask(client, f"open('{self.data}/pid').read()"), "2")
+        self.assertEqual(os.listdir(self.data), ["job"])
+
+
+class WithAVolume(FolderTest):
+    def test_a_spool_has_each_job_once_through_the_ordeal(self):
+        jobs = [f"job{number:04}" for number in range(2000)]
+        for job in jobs:
+            self.deploy(job, job)
+        lab = self.start_server(obliging.COMMAND, verify=True, set=[self.volume, f"guest.folder={self.data}"])
+        client, done = self.connect(lab), []
+
+        def take_next():
+            done.append(ask(client, "(open(job := min(os.listdir())).read(), os.unlink(job))[0]"))
+            return len(done)
+
+        self.ordeal(lab, take_next)
+        self.assertEqual(done, jobs[: len(done)])
+        self.assertEqual(ask(client, "len(os.listdir())"), len(jobs) - len(done))
+        self.assertEqual(lab.status()["refused_calls"], [])
+
+    def test_create_says_what_it_starts_from(self):
+        self.deploy("cards", "x" * 5000)
+        os.mkfifo(self.data / "pipe")
+        for path in (self.data / "cards", self.data):
+            os.utime(path, (0, 86400))
+        lab = self.start_lab(unstarted=True, set=[f'guest.volumes=["{self.data}", "{self.data}-missing"]'])
+        said = lab.output_of("a", "create", "--discard-state", "--yes")
+        self.assertIn(f"{self.data} will start from this machine's disk: 1 names and 8 KiB", said)
+        self.assertIn("last written at 1970-01-02 00:00:00 UTC", said)
+        self.assertIn("1 sockets, named pipes and devices are left out", said)
+        self.assertIn(f"{self.data}-missing will start empty", said)
+
+    def test_and_refuses_one_that_has_no_room(self):
+        lab = self.start_lab(unstarted=True, set=[self.volume, "guest.files_mib=1"])
+        self.deploy("cards", "x" * (2 << 20))
+        result = lab.abreast("a", "create", "--discard-state", "--yes")
+        self.assertEqual(result.returncode, 1)
+        self.assertIn("guest.files_mib", result.stderr)
+
+
+class Commands(FolderTest):
+    cores = 1
+    usual_s = 8
+
+    def test_the_doctor_names_the_folder_to_add_and_is_content_once_it_is(self):
+        self.deploy("journal", "")
+        server = [*obliging.COMMAND[:-1], f"open('{self.data}/journal', 'a')\n{obliging.SERVER}"]
+        result = abreast("doctor", "--", *server)
+        self.assertEqual(result.returncode, 1)
+        self.assertRegex(" ".join(result.stdout.split()), f"obstacle open .*{self.advice}")
+        report = json.loads(abreast("doctor", "--json", "--volume", self.data, "--", *server).stdout)
+        self.assertEqual((report["can_protect"], report["refused_calls"]), (True, []))
+
+    def test_init_writes_the_volumes(self):
+        def init(*volumes):
+            words = "--service cards --address 198.18.0.10 --interface eth0 --machine a=198.18.0.2"
+            words += " --etcd http://198.18.0.4:2379" + "".join(f" --volume {path}" for path in volumes)
+            return abreast("init", "--out", self.data / "out", *words.split(), "--", "/usr/bin/memcached")
+
+        self.assertIn("absolute", init("spool").stderr)
+        self.assertEqual(init("/srv/cards", "/srv/spool").returncode, 0)
+        written = tomllib.loads((self.data / "out/a/abreast.toml").read_text())
+        self.assertEqual(written["guest"]["volumes"], ["/srv/cards", "/srv/spool"])
