@@ -1,0 +1,19 @@
+# The storage key, and what the operator is told
+
+Card data may reach a disk only encrypted, and some users may not store it at all. Nothing was measured for these choices.
+
+**One key for a service, not one for each machine.** A key for each machine would limit what one theft opens, but every disk holds the same state, so it limits nothing.
+With one key, a disk can be moved to another machine, and the operator has one secret to keep.
+
+**The link's key is not reused.** It is renewed while the service runs, and a store must outlast that.
+
+**Three sources.** A file is the simplest, and protects a discarded data disk, but not a stolen machine. A systemd credential can be sealed to a TPM. A command reaches any key service, so Abreast links to none.
+A file may name only one source: an order of preference would let a forgotten key file hide a broken credential.
+
+**A file from before stays in memory only.** An upgrade must not begin to store card data unasked, and has no key to do it with. A key without a `mode` is refused, since either guess could be a serious mistake.
+For the same reason, `init` gives a machine that is added later whatever the earlier ones have.
+
+**Risks are a field of their own in the status.** Running without storage, or without a spare, can be a deliberate and lasting choice. In `advice` those sentences would always be there, and teach operators to ignore that field.
+So `risks` has them, `abreast status` prints them last, and neither raises an alert.
+
+**The manual promises no time after which a request's bytes are gone.** A compaction removes old checkpoints, but the new one still holds whatever the server has not overwritten, and an idle service never compacts.
