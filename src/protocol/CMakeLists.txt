@@ -8,5 +8,5 @@ list(FILTER replica_sources EXCLUDE REGEX "_test.cc$")
 list(FILTER replica_tests INCLUDE REGEX "_test.cc$")
 
 abreast_library(replica SOURCES ${replica_sources}
-  USES lockstep memory fmt::fmt nlohmann_json::nlohmann_json)
+  USES lockstep memory store fmt::fmt nlohmann_json::nlohmann_json)
 abreast_test(replica_test SOURCES ${replica_tests} USES scripted rapidcheck)

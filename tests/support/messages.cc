@@ -61,7 +61,9 @@ std::vector<Body> sample_bodies() {
       Ping{.next_hop = kClientMac, .by_backup = 1, .target = {1}, .token = 2},
       Knock{},
       wire::FileQuestion{},
-      wire::FileAnswer{}};
+      wire::FileAnswer{},
+      Clearance{15, 16, 1},
+      Saved{{0, 1, 17}, DiskHealth::kPrompt}};
 }
 
 }  // namespace abreast::support

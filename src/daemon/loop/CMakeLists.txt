@@ -7,7 +7,7 @@ abreast_library(host
           fleet_files.cc fleet_witness.cc guest_origin.cc hold_up_log.cc kept_record.cc limit_log.cc memory_watch.cc
           resident_code.cc supervisor.cc upkeep.cc warm_copies.cc
           watchdog.cc
-  USES admin fleet mirror web OpenSSL::Crypto PkgConfig::SYSTEMD)
+  USES admin disk fleet mirror web OpenSSL::Crypto PkgConfig::SYSTEMD)
 
 abreast_test(host_test
   SOURCES frame_ages_test.cc memory_watch_test.cc settings_test.cc supervisor_test.cc watchdog_test.cc

@@ -82,6 +82,9 @@ io::EtcdRequest to_etcd(const config::Config& config, const replica::ArbiterRequ
                         request.member};
   if (!request.writer.empty())
     asked.tally_key = fmt::format("{}{}{} tally", asked.key, kBeforeNoticesMachine, request.writer);
+  if (!request.saved.empty())
+    asked.side_key = fmt::format("{}{}{} saved", asked.key, kBeforeNoticesMachine, request.writer);
+  asked.side_value = request.saved;
   asked.least_tally = request.least_tally;
   asked.most_tally = request.most_tally;
   asked.send_by = request.send_by;

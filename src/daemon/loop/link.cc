@@ -83,8 +83,26 @@ dirty::ImageThread::Setup Link::image_setup(dirty::TrackedImage& image) {
 
 void Link::start_image(const MakeImage& image, dirty::ImageThread::Role role, uint64_t epoch) {
   end_feed();
+  if (image_) retire_image_thread();
   try {
     image_ = std::make_unique<dirty::ImageThread>(image_setup(image()), role, epoch);
+  } catch (const std::exception& error) {
+    give_up_image(error);
+  }
+}
+
+void Link::start_image_alone(const MakeImage& image, dirty::ImageThread::Role role,
+                             store::Store& store, const std::function<store::Journal&()>& journal) {
+  if (image_ || image_failure_) return;
+  end_feed();
+  try {
+    image_ =
+        std::make_unique<dirty::ImageThread>(dirty::ImageThread::Setup{.image = image(),
+                                                                       .spin = config_.machine.spin,
+                                                                       .doorbell = doorbell_,
+                                                                       .store = &store,
+                                                                       .journal = &journal()},
+                                             role, 0);
   } catch (const std::exception& error) {
     give_up_image(error);
   }

@@ -104,7 +104,8 @@ void Loop::look_at_memory(Time now) {
     spdlog::warn("This machine can no longer hold the guest twice: give it more memory.");
     node_.leave();
   }
-  if (!environment_.uses_shadow()) return;
+  // A primary that stores can't answer without its shadow.
+  if (!environment_.uses_shadow() || (is_primary && config_.storage.is_on())) return;
   // A backup that has just won the record may still be installing from its shadow.
   if (is_primary && !record->backup && node_.status().role == "primary") {
     environment_.refuse_joiners();

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "config/machine_memory.h"
+#include "config/storage_key.h"
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/settings.h"
 #include "io/packet/overlay.h"
@@ -26,7 +27,11 @@ RealEnvironment::RealEnvironment(const config::Config& config, const io::EtcdAcc
       upkeep_(config, access,
               {.link = [this](io::TlsContext context) { link_.take_up(std::move(context)); },
                .etcd = [this](io::EtcdAccess renewed) { etcd_.take_up(std::move(renewed)); },
-               .is_locked_out = [this] { return etcd_.is_locked_out(); }}) {}
+               .is_locked_out = [this] { return etcd_.is_locked_out(); }}) {
+  if (config.storage.is_on())
+    store_thread_.emplace(config.storage.folder, config::load_storage_key(config.storage).bytes,
+                          doorbell_);
+}
 
 // Restarting a machine's network makes a VLAN or a bond anew, and may delete an overlay.
 void RealEnvironment::keep_interface() const {
@@ -53,17 +58,33 @@ replica::Fingerprint RealEnvironment::guest_fingerprint() {
 }
 
 dirty::TrackedImage& RealEnvironment::image() {
-  if (!image_) image_.emplace(*guest_, shadow_.bytes(), config_.checkpoint.tracking);
+  if (image_) return *image_;
+  image_.emplace(*guest_, shadow_.bytes(), config_.checkpoint.tracking);
+  if (store_thread_) image_->set_sink(&journal_.emplace(store(), shadow_.bytes()));
   return *image_;
 }
 
 void RealEnvironment::start_image(Role role, uint64_t epoch) {
   // Its guest is now known to be like the service's. A fleet has other services: see FleetFiles.
   if (role == Role::kReceiver && !config_.in_fleet()) origin_.prune();
-  if (role == Role::kSender && !memory_.has_room_for_shadow_of(guest_->resident_bytes()))
+  if (role == Role::kSender && !store_thread_ &&
+      !memory_.has_room_for_shadow_of(guest_->resident_bytes()))
     return link_.fail(kNoRoomForShadow);
   uses_shadow_ = true;
   link_.start_image(std::bind_front(&RealEnvironment::image, this), role, epoch);
+}
+
+void RealEnvironment::start_image_alone(Role role) {
+  if (link_.carries_image()) return;
+  uses_shadow_ = true;
+  link_.start_image_alone(std::bind_front(&RealEnvironment::image, this), role, store(),
+                          [this]() -> store::Journal& { return journal_.value(); });
+}
+
+const store::Status& RealEnvironment::store_status() {
+  if (const uint64_t changes = store().changes(); std::exchange(store_changes_, changes) != changes)
+    store_status_ = store().status();
+  return store_status_;
 }
 
 void RealEnvironment::give_up_shadow() {
@@ -71,6 +92,7 @@ void RealEnvironment::give_up_shadow() {
   link_.stop_image();
   link_.end_feed();
   image_ ? image_->discard_shadow() : discard_shadow();
+  if (image_ && journal_) journal_->keep_only({});
 }
 
 void RealEnvironment::refuse_joiners() {
@@ -93,7 +115,7 @@ bool RealEnvironment::has_room_for_frames() {
 
 void RealEnvironment::hang_up() {
   link_.hang_up();
-  if (image_ && !(expects_warm_joiner_ && image_->leftovers())) image_->stop_tracking();
+  if (image_ && !(needs_tracking() && image_->leftovers())) image_->stop_tracking();
 }
 
 void RealEnvironment::discard_shadow() {
@@ -104,7 +126,7 @@ void RealEnvironment::discard_shadow() {
 
 void RealEnvironment::expect_warm_joiner(bool expects) {
   const bool gives_up = std::exchange(expects_warm_joiner_, expects) && !expects;
-  if (gives_up && image_ && !link_.carries_image()) image_->stop_tracking();
+  if (gives_up && !needs_tracking() && image_ && !link_.carries_image()) image_->stop_tracking();
 }
 
 void RealEnvironment::ask_arbiter(const replica::ArbiterRequest& request) {

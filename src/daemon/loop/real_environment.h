@@ -7,6 +7,7 @@
 #include "daemon/loop/memory_watch.h"
 #include "daemon/loop/upkeep.h"
 #include "daemon/loop/wall_clock_reader.h"
+#include "io/disk/store_thread.h"
 #include "io/etcd/etcd_worker.h"
 #include "io/launch/guest_process.h"
 #include "io/packet/interface_watch.h"
@@ -96,6 +97,17 @@ class RealEnvironment final : public replica::Environment {
   void throttle_feed(bool throttled) override { link_.throttle_feed(throttled); }
   replica::Warmth fed_spare() override { return link_.fed_spare(); }
 
+  void open_store(uint64_t lineage, const std::vector<uint64_t>& ended) override {
+    store().open(lineage, ended);
+  }
+  const store::Status& store_status() override;
+  void describe_checkpoint(const store::Manifest& manifest) override { store().describe(manifest); }
+  void insist_on_store(bool insists) override { store().insist(insists); }
+  store::Table take_loaded_table() override { return store().take_loaded_table(); }
+  void keep_saving_image() override { start_image_alone(Role::kSender); }
+  void save_image() override { link_.command_image({Order::kSave}); }
+  void load_image() override { start_image_alone(Role::kLoader); }
+
   void ask_arbiter(const replica::ArbiterRequest& request) override;
   bool may_start_empty(uint64_t lineage) override { return permit() == lineage; }
   std::optional<uint64_t> permit() override;
@@ -119,6 +131,9 @@ class RealEnvironment final : public replica::Environment {
   void keep_interface() const;
   dirty::TrackedImage& image();
   void start_image(Role role, uint64_t epoch);
+  void start_image_alone(Role role);
+  store::Store& store() { return store_thread_.value().store(); }
+  bool needs_tracking() const { return expects_warm_joiner_ || store_thread_; }
 
   const config::Config& config_;
   Doorbell doorbell_;
@@ -134,6 +149,10 @@ class RealEnvironment final : public replica::Environment {
   // Outlives any one guest, so a replica that rejoins is sent only what has changed since.
   // It is mapped at once, so a machine that refuses the addresses does so before it holds a state.
   dirty::Mapping shadow_{guest::kImageBytes};
+  std::optional<disk::StoreThread> store_thread_;  // if storage is on
+  store::Status store_status_;
+  uint64_t store_changes_ = 0;
+  std::optional<store::Journal> journal_;     // likewise; it comes and goes with the next
   std::optional<dirty::TrackedImage> image_;  // made when first needed
   bool expects_warm_joiner_ = false;
   bool uses_shadow_ = false;

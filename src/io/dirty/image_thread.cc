@@ -20,8 +20,10 @@ ImageThread::ImageThread(Setup setup, Role role, uint64_t epoch, bool switched_o
       verdicts_(setup.verdicts),
       backup_runs_(setup.backup_runs),
       spin_(setup.spin),
-      link_(std::move(setup.bulk), std::move(setup.parallel), pool_),
+      store_(setup.store),
+      journal_(setup.journal),
       news_(kMaxQueued, &setup.doorbell) {
+  if (setup.bulk) link_.emplace(std::move(*setup.bulk), std::move(setup.parallel), pool_);
   start(role, epoch, switched_over);
 }
 
@@ -51,12 +53,15 @@ void ImageThread::start(Role role, uint64_t epoch, bool switched_over) {
   sender_.reset();
   receiver_.reset();
   verifier_.reset();
-  ImageEndpoint::Setup setup{image_, link_,         pool_,
+  checkpoint::ImageLink& link = link_ ? static_cast<checkpoint::ImageLink&>(*link_) : no_link_;
+  ImageEndpoint::Setup setup{image_, link,          pool_,
                              epoch,  switched_over, [this] { check_stopping(); }};
   if (role == Role::kSender) {
     checkpoint::PageHashKey key;
     ABREAST_CHECK(RAND_priv_bytes(key.data(), key.size()) == 1);
     sender_.emplace(std::move(setup), key, random_number(), verdicts_ != nullptr);
+  } else if (role == Role::kLoader) {
+    loader_.emplace(std::move(setup), *store_, *journal_);
   } else {
     Verifier* verifier = verdicts_ != nullptr ? &verifier_.emplace(image_, *verdicts_) : nullptr;
     receiver_.emplace(std::move(setup), backup_runs_, verifier);
@@ -85,6 +90,7 @@ void ImageThread::stop() {
 }
 
 ImageEndpoint& ImageThread::endpoint() {
+  if (loader_) return *loader_;
   return sender_ ? static_cast<ImageEndpoint&>(*sender_) : receiver_.value();
 }
 
@@ -112,6 +118,8 @@ void ImageThread::obey(const Command& command) {
       return sender_.value().prepare_cut();
     case Order::kCapture:
       return sender_.value().capture(command.checkpoint);
+    case Order::kSave:
+      return sender_.value().save();
     case Order::kReview:
       return receiver_.value().review();
     case Order::kInstall:
@@ -150,10 +158,10 @@ void ImageThread::await_file_check() {
 }
 
 void ImageThread::check_delivery(Time now) {
-  if (now < delivery_checked_at_ + kCheckDeliveryEvery) return;
+  if (!link_ || now < delivery_checked_at_ + kCheckDeliveryEvery) return;
   delivery_checked_at_ = now;
-  link_.check_connections();
-  delivered_bytes_.store(link_.sent_bytes() + link_.unsent_bytes() - link_.undelivered_bytes(),
+  link_->check_connections();
+  delivered_bytes_.store(link_->sent_bytes() + link_->unsent_bytes() - link_->undelivered_bytes(),
                          std::memory_order_relaxed);
 }
 
@@ -181,7 +189,7 @@ bool ImageThread::guest_stirs() {
 
 void ImageThread::wait(const ImageEndpoint::Wait& what, Time alert_until) {
   watched_ = {{wakeup_.fd(), POLLIN}};
-  link_.add_waits(watched_, what.for_message, what.for_room);
+  if (link_) link_->add_waits(watched_, what.for_message, what.for_room);
   const Time spin_until = spin_ > Duration{} ? alert_until : Time{};
   rests_until_.store(what.until, std::memory_order_relaxed);
   while (!poll_until(watched_, Clock::now() < spin_until ? Time{} : what.until)) {

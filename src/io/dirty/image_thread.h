@@ -8,23 +8,27 @@
 #include "io/dirty/tls_image_link.h"
 #include "io/dirty/verifier.h"
 #include "protocol/checkpoint/image_sender.h"
+#include "protocol/checkpoint/no_link.h"
+#include "protocol/store/loader.h"
 
 namespace abreast::dirty {
 
 class ImageThread {
  public:
-  enum class Role { kSender, kReceiver };
-  enum class Order { kPrepare, kCapture, kReview, kInstall };
+  enum class Role { kSender, kReceiver, kLoader };
+  enum class Order { kPrepare, kCapture, kSave, kReview, kInstall };
 
   // All that it refers to must outlive the thread.
   struct Setup {
-    TrackedImage& image;  // the thread's alone
-    io::TlsStream bulk;
+    TrackedImage& image;                // the thread's alone
+    std::optional<io::TlsStream> bulk;  // none for a loader, or a sender that only saves
     std::vector<io::TlsStream> parallel;
     Verdicts* verdicts = nullptr;  // if checkpoints are to be verified
     bool backup_runs = true;       // between checkpoints, from its first on
     Duration spin{};
-    const Doorbell& doorbell;  // rung when there is news
+    const Doorbell& doorbell;       // rung when there is news
+    store::Store* store = nullptr;  // these two for a loader
+    store::Journal* journal = nullptr;
   };
 
   struct Command {
@@ -82,10 +86,14 @@ class ImageThread {
   const bool backup_runs_;
   const Duration spin_;
   ThreadPool pool_{spin_};
-  TlsImageLink link_;
+  store::Store* const store_;
+  store::Journal* const journal_;
+  std::optional<TlsImageLink> link_;
+  checkpoint::NoLink no_link_;
   std::optional<Verifier> verifier_;
   std::optional<checkpoint::ImageSender> sender_;
   std::optional<checkpoint::ImageReceiver> receiver_;
+  std::optional<store::Loader> loader_;
   Time guest_checked_at_{};
   Time delivery_checked_at_{};
   int stopped_checks_ = 0;

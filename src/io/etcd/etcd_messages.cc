@@ -175,6 +175,11 @@ GatewayCall encode_request(const EtcdRequest& request) {
   Json transaction = {{"compare", conditions(request)},
                       {"success", Json::array({write, get})},
                       {"failure", Json::array({get})}};
+  if (!request.side_key.empty()) {
+    const Json side = {{"key", to_base64(request.side_key)},
+                       {"value", to_base64(request.side_value)}};
+    transaction["success"].push_back({{"request_put", side}});
+  }
   if (!request.tally_key.empty()) {
     const Json tally = {{"key", to_base64(request.tally_key)}};
     if (request.most_tally) transaction["success"].push_back({{"request_put", tally}});

@@ -2,6 +2,9 @@
 // on the other that is nowhere, and its comparator just keeps track of the streams.
 #pragma once
 
+#include <functional>
+
+#include "protocol/egress/output_gate.h"
 #include "protocol/health/path_probe.h"
 #include "protocol/lockstep/report.h"
 
@@ -12,37 +15,58 @@ class Outflow : public lockstep::Outlet {
   // `path_probe` must outlive it.
   explicit Outflow(PathProbe& path_probe) : path_probe_(path_probe) {}
 
-  // `outlet` must last until the next call of any of these.
+  // `outlet` must last until the next call of any of these, each of which empties the gate.
   void direct_to(lockstep::Outlet& outlet) {
+    discard();
     outlet_ = &outlet;
     is_alone_ = false;
   }
   // Likewise, for output that no other machine holds.
   void direct_alone_to(lockstep::Outlet& outlet) {
-    outlet_ = &outlet;
+    direct_to(outlet);
     is_alone_ = true;
   }
-  void discard() { outlet_ = nullptr; }
+  void discard() {
+    outlet_ = nullptr;
+    gate_.clear();
+  }
   bool discards() const { return outlet_ == nullptr; }
   // The other machine has been given these to send.
   uint64_t repeats_discarded() const { return repeats_discarded_; }
   uint64_t released_alone_bytes() const { return released_alone_bytes_; }
 
+  OutputGate& gate() { return gate_; }
+  // Sends what the gate has let through, as far as the outlet has room. Only call it with a lease.
+  void flush() {
+    while (gate_.has_due() && outlet_->has_room())
+      gate_.send_one(std::bind_front(&Outflow::send, this));
+  }
+
   void release(const wire::MacAddress& next_hop, const wire::Segment& segment) override {
-    if (outlet_ == nullptr) return;
-    if (is_alone_) released_alone_bytes_ += segment.payload.size();
-    outlet_->release(next_hop, segment);
+    if (outlet_ != nullptr) pass(next_hop, segment, false);
   }
   void repeat(const wire::MacAddress& next_hop, const wire::Segment& segment) override {
-    if (outlet_ != nullptr) return outlet_->repeat(next_hop, segment);
+    if (outlet_ != nullptr) return pass(next_hop, segment, true);
     ++repeats_discarded_;
     path_probe_.on_repeat(next_hop, segment);
   }
-  bool has_room() const override { return outlet_ == nullptr || outlet_->has_room(); }
+  bool has_room() const override {
+    return outlet_ == nullptr || (!gate_.has_due() && outlet_->has_room());
+  }
 
  private:
+  void pass(const wire::MacAddress& next_hop, const wire::Segment& segment, bool is_repeat) {
+    gate_.is_open() ? send(next_hop, segment, is_repeat) : gate_.hold(next_hop, segment, is_repeat);
+  }
+  void send(const wire::MacAddress& next_hop, const wire::Segment& segment, bool is_repeat) {
+    if (is_repeat) return outlet_->repeat(next_hop, segment);
+    if (is_alone_) released_alone_bytes_ += segment.payload.size();
+    outlet_->release(next_hop, segment);
+  }
+
   PathProbe& path_probe_;
   lockstep::Outlet* outlet_ = nullptr;
+  OutputGate gate_;
   bool is_alone_ = false;
   uint64_t repeats_discarded_ = 0;
   uint64_t released_alone_bytes_ = 0;

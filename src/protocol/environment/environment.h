@@ -17,6 +17,7 @@
 #include "protocol/checkpoint/throttle.h"
 #include "protocol/environment/clocks.h"
 #include "protocol/environment/fingerprint.h"
+#include "protocol/environment/store_port.h"
 #include "protocol/wire/file_question.h"
 
 namespace abreast::replica {
@@ -63,6 +64,8 @@ struct ArbiterRequest {
   int64_t least_tally = 0;     // with `most_tally`, nor may it be lower than this
   bool wants_notices = false;  // for a read
   bool is_decisive = false;    // a write that changes the record, or the one that prepares for that
+  // If a swap succeeds, this replaces a second notice of its writer's: see SavedNotice.
+  std::string saved;
 };
 
 // One process of a member of the arbiter.
@@ -240,6 +243,7 @@ class Environment : public GuestPort,
                     public LinkPort,
                     public ImagePort,
                     public FeedPort,
+                    public StorePort,
                     public ArbiterPort,
                     public Platform {};
 

@@ -52,6 +52,7 @@ struct Settings {
   bool warm_spare = true;
   bool pause_when_alone = false;
   bool pause_without_arbiter = false;
+  bool stores = false;  // see StorePort
 
   Duration checkpoint_spacing = kDefaultCheckpointSpacing;  // in periodic mode, the period
   Duration heartbeat = kDefaultHeartbeat;

@@ -335,4 +335,19 @@ inline constexpr Duration kPaceIsCautiousFor = 2s;
 // The queue may have been a hiccup, and a quiet service may have a frame for each connection.
 inline constexpr double kLeastCautiousFramesPerSecond = kLeastFramesPerSecond / 2;
 
+// Storage.
+
+// While output waits for the disks and they are idle, checkpoints begin this far apart.
+inline constexpr Duration kSaveSpacing = 1ms;
+inline constexpr Duration kSaveAgainAfter = 25ms;
+// So a disk's failure shows in an idle service too, and the stored clock is never far behind.
+inline constexpr Duration kIdleSaveEvery = 1s;
+// A disk is slow once it has been late for so long. The time is forgiven at that rate, and until
+// all of it has been, the disk stays slow.
+inline constexpr Duration kDiskIsLateAfter = 100ms;
+inline constexpr Duration kDiskIsSlowAfter = 500ms;
+inline constexpr int kDiskIsForgivenAtOneIn = 4;
+inline constexpr Duration kReplaceForDiskEvery = 30s;
+inline constexpr Duration kNotServingOnceDisksTake = 2s;
+
 }  // namespace abreast::replica::tuning

@@ -78,6 +78,20 @@ std::vector<Offset> Rewriter::take_changes() {
 
 std::vector<Offset> Rewriter::take_everything() {
   at_last_cut_.clear();
+  return all();
+}
+
+std::vector<Offset> Rewriter::take_unsaved(bool everything) {
+  const std::optional<Table> unsaved =
+      std::exchange(unsaved_, Table(0, at_last_cut_.hash_function()));
+  if (everything || !unsaved) return all();
+  std::vector<Offset> changes;
+  changes.reserve(unsaved->size());
+  for (const auto& [tuple, offset] : *unsaved) changes.push_back(offset);
+  return changes;
+}
+
+std::vector<Offset> Rewriter::all() const {
   std::vector<Offset> everything;
   everything.reserve(offsets_.size());
   offsets_.for_each_value([&](const Offset& offset) { everything.push_back(offset); });
@@ -96,6 +110,7 @@ Offset Rewriter::find(const wire::Tuple& tuple) const {
 }
 
 void Rewriter::store(const Offset& offset) {
+  if (unsaved_) (*unsaved_)[offset.tuple] = offset;
   if (offset.incarnation == 0) {
     offsets_.erase(offset.tuple);
   } else {

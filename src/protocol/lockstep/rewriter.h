@@ -51,6 +51,10 @@ class Rewriter {
   std::vector<Offset> take_changes();
   std::vector<Offset> take_everything();
 
+  // For a store: what has changed since the last call, in whatever way, or else `everything`.
+  // Nothing is kept for this until the first call.
+  std::vector<Offset> take_unsaved(bool everything);
+
   // On the backup: forgets what its own guest did since the last cut, and takes the primary's.
   void restore(const std::vector<Offset>& changes);
 
@@ -61,12 +65,14 @@ class Rewriter {
   using Table = boost::unordered_flat_map<wire::Tuple, Offset, KeyedHasher>;
 
   Offset find(const wire::Tuple& tuple) const;
+  std::vector<Offset> all() const;
   void store(const Offset& offset);
   void change(const Offset& offset);
 
   InitialSequence initial_sequence_;
   ShardedMap<wire::Tuple, Offset> offsets_;
   Table at_last_cut_;  // only the tuples that differ now
+  std::optional<Table> unsaved_;
 };
 
 }  // namespace abreast::lockstep

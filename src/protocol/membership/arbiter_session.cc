@@ -86,6 +86,7 @@ void ArbiterSession::write() {
                          .least_version = version_,
                          .next = encode_record(next_.value_or(record_))};
   request.least_tally = tally_;
+  if (saved_.batch != 0) request.saved = encode_saved_notice({self_.name, record_.lineage, saved_});
   request.is_decisive = next_ || wanted_since_;
   request.send_by = clocks_.now + kWriteLeavesWithin;
   if (record_.names(self_)) {
@@ -209,7 +210,7 @@ bool ArbiterSession::can_follow(const Record& found) const {
   if (found == record_ || found == next_ || is_joining() || record_.epoch == 0) return true;
   // Nobody but this replica makes it the primary.
   if (found.primary == self_) return is_restored;
-  if (found.backup == self_) return is_restored || found.epoch > record_.epoch;
+  if (found.backup == self_) return found.is_later_than(record_);
   if (saw_other_branch_ || partner() == nullptr || found.epoch <= record_.epoch) return false;
   return found.epoch > record_.epoch + 1 || is_of_pair(record_) || (next_ && is_of_pair(*next_));
 }
@@ -409,6 +410,7 @@ uint64_t ArbiterSession::restoration_to_testify() const {
 // It must count as later than whatever it is revived in spite of.
 void ArbiterSession::revive() {
   Record revived = with_only(self_, kRevivedReason);
+  revived.disks.clear();  // their states would come back with their connections
   revived.restoration = std::max(revived.restoration, greatest_restoration_);
   write_back(std::move(revived));
 }

@@ -53,6 +53,9 @@ class ArbiterSession {
   // Keeps writing, at least every `interval`.
   void advance(Duration interval);
   void on_reply(const ArbiterReply& reply);
+  void touch_now() { asked_at_ = Time::min(); }
+  // For the SavedNotice of each write from now on.
+  void note_saved(const store::Position& position) { saved_ = position; }
 
   // While writes are held, it only looks at the record. Nothing vouches for this replica then.
   void hold_writes(bool held);
@@ -165,6 +168,7 @@ class ArbiterSession {
   uint64_t& last_request_id_;
   const Member self_;
   Record record_;
+  store::Position saved_;
   int64_t version_;
   // Its own, since the last restoration. The partner's writes may hide a rollback from the version.
   int64_t tally_ = 0;

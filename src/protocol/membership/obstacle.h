@@ -18,6 +18,8 @@ enum class Obstacle : uint8_t {
   kBackupUndialable,
   kBackupLossy,
   kBackupOnTrial,
+  kDiskCatchingUp,
+  kDiskStruck,
 };
 
 // The backup then sends what it releases by way of the primary, without being told to.
@@ -30,7 +32,7 @@ struct ObstacleWords {
   const char* sentence;
 };
 
-inline constexpr std::array<ObstacleWords, 11> kObstacleWords = {{
+inline constexpr std::array<ObstacleWords, 13> kObstacleWords = {{
     {"none", ""},
     {"backup_untested",
      "The backup has yet to show that it can reach the clients, and be dialled."},
@@ -58,6 +60,10 @@ inline constexpr std::array<ObstacleWords, 11> kObstacleWords = {{
      "The backup loses frames on the clients' network, and the primary does not, so clients would "
      "suffer after a takeover. Check its card, its cable and its port on the switch."},
     {"backup_on_trial", "The pair has been unable to keep a backup, and this one has yet to last."},
+    {"disk_catching_up", "One replica's disk has yet to catch up, so only the other's counts."},
+    {"disk_struck",
+     "One replica's disk is slow, full or failing, so only the other's counts. If that machine is "
+     "lost in a power cut, so is the state."},
 }};
 
 inline ObstacleWords words_for(Obstacle obstacle) {

@@ -9,7 +9,12 @@
 namespace abreast::replica {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Predecessor, lineage, restoration)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Disk, machine, store)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Disk, machine, address, since)
+
+const Disk* Record::disk_of(const std::string& machine) const {
+  const auto found = std::ranges::find(disks, machine, &Disk::machine);
+  return found == disks.end() ? nullptr : &*found;
+}
 
 void Record::end(const Record& other) {
   auto add = [&](Predecessor ended) {
@@ -34,8 +39,8 @@ bool Record::replaces(const Record& other) const {
 
 bool Record::is_later_than(const Record& other) const {
   if (lineage != other.lineage) return replaces(other);
-  return std::tuple(restoration, epoch, !standby) >
-         std::tuple(other.restoration, other.epoch, !other.standby);
+  return std::tuple(restoration, epoch, !standby, disks_changed) >
+         std::tuple(other.restoration, other.epoch, !other.standby, other.disks_changed);
 }
 
 void to_json(nlohmann::json& json, const Member& member) {
@@ -59,6 +64,7 @@ void to_json(nlohmann::json& json, const Record& record) {
   if (record.backup) json["backup"] = *record.backup;
   if (!record.predecessors.empty()) json["predecessors"] = record.predecessors;
   if (!record.disks.empty()) json["disks"] = record.disks;
+  if (record.disks_changed != 0) json["disks_changed"] = record.disks_changed;
   if (record.standby) json["standby"] = *record.standby;
 }
 
@@ -71,6 +77,7 @@ void from_json(const nlohmann::json& json, Record& record) {
   json.at("reason").get_to(record.reason);
   if (json.contains("predecessors")) json.at("predecessors").get_to(record.predecessors);
   if (json.contains("disks")) json.at("disks").get_to(record.disks);
+  record.disks_changed = json.value("disks_changed", uint64_t{0});
   if (json.contains("standby")) record.standby = json.at("standby").get<StandbyPlace>();
 }
 

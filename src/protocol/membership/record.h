@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "protocol/store/position.h"
+
 namespace abreast::replica {
 
 // One life of a replica. A machine that restarts, or loses its place, is a new member.
@@ -42,7 +44,8 @@ struct StandbyPlace {
 // A machine's store, which holds all that has been released.
 struct Disk {
   std::string machine;
-  uint64_t store = 0;  // drawn when the store is made, so an empty or foreign disk is another
+  std::string address;    // of its link
+  store::Position since;  // what it had synced when it entered the list
 
   bool operator==(const Disk&) const = default;
 };
@@ -57,15 +60,18 @@ struct Record {
   std::optional<Member> backup;
   std::string reason;                     // why this epoch began
   std::vector<Predecessor> predecessors;  // the latest last
+  // Only the primary changes these, by swaps that it counts and that begin no epoch: see DiskRoll.
   std::vector<Disk> disks;
   // Never beside a backup. It leaves within the epoch, when the primary pairs or goes alone.
   std::optional<StandbyPlace> standby;
+  uint64_t disks_changed = 0;
 
   bool stands_by(const Member& member) const { return standby && standby->member == member; }
   // The replicas that have all that has been released. Only they may claim the service.
   bool names(const Member& member) const {
     return primary == member || backup == member || stands_by(member);
   }
+  const Disk* disk_of(const std::string& machine) const;  // or null
   // Counts `other` among the predecessors, and the predecessors of that. Where there are too many,
   // those of the last call stay.
   void end(const Record& other);

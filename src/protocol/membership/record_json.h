@@ -5,6 +5,12 @@
 
 #include "protocol/membership/record.h"
 
+namespace abreast::store {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Position, restoration, epoch, batch)
+
+}  // namespace abreast::store
+
 namespace abreast::replica {
 
 void to_json(nlohmann::json& json, const Member& member);

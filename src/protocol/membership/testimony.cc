@@ -11,6 +11,8 @@ void from_json(const nlohmann::json& json, Testimony& testimony) {
   if (json.contains("record")) testimony.record = json.at("record").get<Record>();
   if (json.contains("latest_seen")) testimony.latest_seen = json.at("latest_seen").get<Record>();
   if (json.contains("found")) testimony.found = json.at("found").get<Record>();
+  if (json.contains("stored")) testimony.stored = json.at("stored").get<store::Position>();
+  testimony.is_undecided = json.value("undecided", false);
   json.at("serves").get_to(testimony.serves);
   json.at("awaited_restoration").get_to(testimony.awaited_restoration);
   json.at("acquaintances").get_to(testimony.acquaintances);
@@ -27,6 +29,8 @@ std::string encode_testimony(const Testimony& testimony) {
                          {"acquaintances", testimony.acquaintances}};
   if (testimony.record) json["record"] = *testimony.record;
   if (testimony.has_lost_record) json["record_lost"] = true;
+  if (testimony.stored) json["stored"] = *testimony.stored;
+  if (testimony.is_undecided) json["undecided"] = true;
   if (testimony.latest_seen) json["latest_seen"] = *testimony.latest_seen;
   if (testimony.found) json["found"] = *testimony.found;
   return json_text(json);
@@ -34,6 +38,16 @@ std::string encode_testimony(const Testimony& testimony) {
 
 std::optional<Testimony> decode_testimony(std::string_view text) {
   return parse_json<Testimony>(text);
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SavedNotice, machine, lineage, position)
+
+std::string encode_saved_notice(const SavedNotice& notice) {
+  return json_text(nlohmann::json(notice));
+}
+
+std::optional<SavedNotice> decode_saved_notice(std::string_view text) {
+  return parse_json<SavedNotice>(text);
 }
 
 }  // namespace abreast::replica

@@ -17,9 +17,23 @@ struct Testimony {
   bool has_lost_record = false;            // so an operator may revive it at any moment
   std::optional<Record> latest_seen;       // by a machine that has no state
   std::optional<Record> found;  // in a notice: what the arbiter held in place of `record`
+  // By a spare of a service that is down: what it could bring back, or that it can't tell yet.
+  std::optional<store::Position> stored;
+  bool is_undecided = false;
 };
 
 std::string encode_testimony(const Testimony& testimony);
 std::optional<Testimony> decode_testimony(std::string_view text);
+
+// Each of a replica's writes leaves one beside the record, so that a disk which has been put back
+// to an older copy shows.
+struct SavedNotice {
+  std::string machine;
+  uint64_t lineage = 0;
+  store::Position position;  // that its disk had synced
+};
+
+std::string encode_saved_notice(const SavedNotice& notice);
+std::optional<SavedNotice> decode_saved_notice(std::string_view text);
 
 }  // namespace abreast::replica

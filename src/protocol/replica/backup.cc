@@ -28,6 +28,7 @@ Backup::Backup(Replica& replica)
     carry_on(*replica.inherited_link);
     return;
   }
+  replica.disk.start_over();
   replica.environment.start_receiving_image(epoch_);
   send(Hello{replica.self, terms_of(replica.settings)});
 }
@@ -64,6 +65,11 @@ bool Backup::on_message(const Message& message) {
   }
   if (const auto* question = std::get_if<wire::FileQuestion>(&message.body)) {
     file_question_ = *question;
+    return true;
+  }
+  if (const auto* clearance = std::get_if<Clearance>(&message.body)) {
+    clearance_ = *clearance;
+    keep_disk();
     return true;
   }
   if (!paused()) return on_stream(message);
@@ -225,7 +231,7 @@ Time Backup::report_progress() {
   Progress progress{
       .consumed = consumed_,
       .compared_batch = comparator_.compared_batch(),
-      .held_bytes = releaser_.held_bytes(),
+      .held_bytes = releaser_.held_bytes() + replica_.outflow.gate().held_bytes(),
       .new_miscompares = static_cast<uint32_t>(comparator_.miscompares() - miscompares_reported_),
       .needs_checkpoint = comparator_.needs_checkpoint(),
       .suspects_primary = replica_.answer_guard.suspects_primary()};
@@ -278,7 +284,10 @@ void Backup::install_if_whole() {
   const bool may_hang =
       (cut->has_inner_waits != 0 || consumed_.has_inner_waits != 0) && cut->has_paused_call == 0;
   if (may_hang && replica_.answer_guard.holds_checkpoint(releaser_.differences())) return;
-  installer_.install();
+  // The table that a joiner has been given may show what has never left.
+  if (installer_.confirmed() == 0) replica_.outflow.gate().cover(cut->batch);
+  installer_.install([&] { replica_.disk.describe(replica_.session->record(), *cut, guest_); });
+  replica_.disk.on_given();
   send(Confirm{});
   start_from(cut->batch);
 }
@@ -294,8 +303,29 @@ bool Backup::forgo_checkpoints() {
 // The guest is, or is about to be, the primary's as it was after `batch`.
 void Backup::start_from(uint64_t batch) {
   releaser_.commit(batch);
+  // Together with what follows the cut, the rest would have to wait for the next checkpoint.
+  if (clearance_) release_output();
+  releaser_.compare_kept();
   if (consumed_.batch != batch) consumed_ = {.batch = batch, .next_timer_ns = INT64_MAX};
   reported_.needs_checkpoint = 0;
+}
+
+// Says when to call again at the latest.
+Time Backup::release_output() {
+  const bool may_send = replica_.egress.has_lease() && !detour_is_emptying();
+  OutputGate& gate = replica_.outflow.gate();
+  gate.cover(releaser_.latest_batch());
+  if (may_send) replica_.outflow.flush();
+  const Time next = releaser_.advance(may_send, heartbeat_.health);
+  return may_send && gate.has_due() ? replica_.clocks.now + tuning::kRetrySendingAfter : next;
+}
+
+void Backup::keep_disk() {
+  if (!clearance_) return;
+  const Saved& saved = replica_.disk.saved();
+  replica_.disk.set_awaited(clearance_->awaits_backups_disk != 0);
+  replica_.outflow.gate().open_through(clearance_->through(saved.position.batch));
+  if (std::exchange(reported_saved_, saved) != saved) send(saved);
 }
 
 Time Backup::advance() {
@@ -306,8 +336,8 @@ Time Backup::advance() {
   }
   if (replica_.answer_guard.suspects_primary()) install_if_whole();
   if (paused()) releaser_.drain();
-  Time next =
-      releaser_.advance(replica_.egress.has_lease() && !detour_is_emptying(), heartbeat_.health);
+  keep_disk();
+  Time next = release_output();
   next = std::min(next, report_progress());
   if (primary_is_demoted() && agreeing())
     next = std::min(next, replica_.clocks.now + tuning::kRetrySendingAfter);

@@ -63,6 +63,8 @@ class Backup : public Role, private lockstep::Outlet {
   bool on_stream(const Message& message);
   bool on_checkpoint_part(const Message& message);
   Time report_progress();
+  Time release_output();
+  void keep_disk();
 
   // The way to the clients: a detour by way of the primary, for as long as this machine can't reach
   // them.
@@ -147,6 +149,9 @@ class Backup : public Role, private lockstep::Outlet {
   bool guest_was_stopped_ = false;
   bool forgoes_checkpoints_ = false;
   Stance stance_ = Stance::kAgreeing;
+
+  std::optional<Clearance> clearance_;
+  std::optional<Saved> reported_saved_;
 
   wire::Consumed consumed_;  // the guest's latest
   Progress reported_;

@@ -85,7 +85,8 @@ void Backup::keep_session() {
     cut_off_at_ = replica_.clocks.awake;
   // From the swap on, this replica is silent until its guest can serve.
   if (primary_is_demoted() && !why && agreeing() && !installer_.installing() &&
-      ready_for_switchover() && releaser_.drain() && replica_.environment.frames_have_left()) {
+      ready_for_switchover() && releaser_.drain() && replica_.outflow.gate().empty() &&
+      replica_.environment.frames_have_left()) {
     withdraw();
     return session.swap(session.exchanged());
   }

@@ -48,17 +48,21 @@ Time Checkpointer::advance() {
   // An ack from before the last install tells of drift that is gone.
   bool drifted = peer_.last_ack().stale_bytes > tuning::kMaxStaleBytes &&
                  Time(Duration(peer_.last_ack().heartbeat_sent_ns)) > confirmed_at_ + last_pause_;
-  if (step_ != Step::kIdle || capturing_ || !(needed_ || drifted || requested_)) return Time::max();
+  if (step_ != Step::kIdle || capturing_ || !(needed_ || drifted || requested_ || for_disks_))
+    return Time::max();
   // A mismatch after a quiet spell gets its checkpoint at once. In a storm they follow each other
   // at their spacing, and the pair behaves as if it were periodic until that passes. In periodic
   // mode all output waits for the checkpoint, so putting it off for a backlog would help nobody.
   Duration rest = batcher_.mirroring() ? controller_.checkpoint_rest(last_pause_)
                                        : std::min(last_pause_, tuning::kLongestRest);
-  Time earliest = std::max(began_at_ + settings_.checkpoint_spacing, confirmed_at_ + rest);
+  // The disks have a spacing of their own, but periodic mode keeps its period.
+  const Duration spacing =
+      for_disks_ && batcher_.mirroring() ? Duration{} : settings_.checkpoint_spacing;
+  Time earliest = std::max(began_at_ + spacing, confirmed_at_ + rest);
   if (clocks_.now < earliest) return earliest;
   step_ = Step::kPreparing;
   began_at_ = clocks_.now;
-  forced_ = settings_.mode == Mode::kLockstep;
+  forced_ = settings_.mode == Mode::kLockstep && !for_disks_;
   image_.prepare_cut();
   return Time::max();
 }
@@ -66,7 +70,7 @@ Time Checkpointer::advance() {
 void Checkpointer::cut(const wire::Batch& batch, bool last) {
   ABREAST_CHECK(step_ == Step::kReady && !capturing_);
   step_ = Step::kParking;
-  requested_ = false;
+  requested_ = for_disks_ = false;
   cut_ = {batch.number, batch.stamp_ns, last};
   cut_at_ = clocks_.now;
   cut_awake_ = clocks_.awake;
@@ -83,13 +87,14 @@ void Checkpointer::on_guest_consumed(const wire::Consumed& consumed) {
   cut_.has_paused_call = consumed.has_paused_call;
 }
 
-std::optional<Cut> Checkpointer::capture() {
+std::optional<Cut> Checkpointer::capture(const std::function<void()>& before) {
   if (step_ != Step::kParking || guest_.consumed() != cut_.batch) return std::nullopt;
   needed_ = false;
   step_ = Step::kConfirming;
   capturing_ = true;
   // The backup isn't charged for the time that our own guest took to get here.
   holding_since_ = *holding_since_ + (clocks_.awake - cut_awake_);
+  before();
   image_.capture_image(last_cut_);
   return cut_;
 }

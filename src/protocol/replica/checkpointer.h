@@ -36,6 +36,11 @@ class Checkpointer {
   Time advance();
   // An operator wants one more checkpoint, whose cut is yet to be made.
   void request() { requested_ = true; }
+  // So do the disks, and output waits for them if it `holds_output`.
+  void request_for_disks(bool holds_output) {
+    for_disks_ = true;
+    if (holds_output) need();
+  }
   bool wants_cut() const { return step_ == Step::kReady; }
   // After the `last` one the guest stays parked, until abandon().
   void cut(const wire::Batch& batch, bool last);
@@ -50,7 +55,8 @@ class Checkpointer {
   }
   void on_guest_consumed(const wire::Consumed& consumed);
   // The guest has parked. Gives nothing if that is at some older cut, which nobody wants any more.
-  std::optional<Cut> capture();
+  // Otherwise it first calls `before`.
+  std::optional<Cut> capture(const std::function<void()>& before);
   void on_image(ImageEvent event);
   bool on_confirm(uint64_t checkpoint);
 
@@ -94,6 +100,7 @@ class Checkpointer {
   bool forced_ = false;
   bool needed_ = false;
   bool requested_ = false;
+  bool for_disks_ = false;
   bool outrun_ = false;
   uint64_t last_cut_ = 0;
   uint64_t last_confirmed_ = 0;

@@ -24,7 +24,7 @@ TEST(Checkpointer, OutputThatMissedACutKeepsItsAgeThroughTheConfirmation) {
                             Checkpointer::Start::kCopying);
   checkpointer.on_image(ImageEvent::kReadyToCut);
   checkpointer.cut({}, false);
-  ASSERT_TRUE(checkpointer.capture());
+  ASSERT_TRUE(checkpointer.capture([] {}));
 
   checkpointer.need();
   checkpointer.advance();

@@ -25,9 +25,10 @@ std::optional<Cut> Installer::whole() const {
   return arrived_ != confirmed_ && guest_.parked() ? cut_ : std::nullopt;
 }
 
-void Installer::install() {
+void Installer::install(const std::function<void()>& with_offsets) {
   ABREAST_CHECK(whole() && !installing());
   guest_.restore(cut_->batch, std::exchange(offsets_, {}));
+  with_offsets();
   guest_state_ = GuestState::kBeingOverwritten;
   image_.install_image();
   ++confirmed_;

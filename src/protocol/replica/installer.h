@@ -26,7 +26,8 @@ class Installer {
   std::optional<Cut> whole() const;
   // Begins to install the checkpoint, which must be whole. That needs nothing more from the
   // primary, and must be finished before a takeover, so the checkpoint counts as confirmed.
-  void install();
+  // `with_offsets` is called once the guest has the checkpoint's, before its image is touched.
+  void install(const std::function<void()>& with_offsets);
   void on_installed() { guest_state_ = GuestState::kSound; }
   bool installing() const { return guest_state_ == GuestState::kBeingOverwritten; }
 

@@ -3,12 +3,10 @@
 #include <fmt/core.h>
 
 #include "base/json_text.h"
-#include "protocol/membership/record_json.h"
+#include "protocol/replica/service_json.h"
 
 namespace abreast::replica {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fingerprint, hashes, features_used, features_offered, files)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Event, unix_ms, kind, epoch, primary, backup, reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Welcome, record, version, secret, fingerprint, mode, history,
                                    terms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Hello, member, terms)
@@ -43,6 +41,8 @@ template <> constexpr uint16_t kKind<Ping> = 20;
 template <> constexpr uint16_t kKind<Knock> = 21;
 template <> constexpr uint16_t kKind<wire::FileQuestion> = 22;
 template <> constexpr uint16_t kKind<wire::FileAnswer> = 23;
+template <> constexpr uint16_t kKind<Clearance> = 26;
+template <> constexpr uint16_t kKind<Saved> = 27;
 // clang-format on
 
 struct Envelope {

@@ -22,6 +22,7 @@
 #include "protocol/lockstep/divergence.h"
 #include "protocol/lockstep/rewriter.h"
 #include "protocol/lockstep/summary.h"
+#include "protocol/membership/disk_roll.h"
 #include "protocol/membership/history.h"
 #include "protocol/membership/obstacle.h"
 #include "protocol/membership/record.h"
@@ -209,10 +210,10 @@ struct FeedOffer {
 // Its last words, so that the other doesn't blame the link when that closes.
 struct GuestLost {};
 
-using Body =
-    std::variant<Welcome, Heartbeat, Input, Offsets, Cut, Hello, HeartbeatAck, Progress,
-                 Divergences, Confirm, Withdraw, Summaries, Demoted, Promoted, Relay, Reports,
-                 Detour, GuestLost, FeedOffer, Ping, Knock, wire::FileQuestion, wire::FileAnswer>;
+using Body = std::variant<Welcome, Heartbeat, Input, Offsets, Cut, Hello, HeartbeatAck, Progress,
+                          Divergences, Confirm, Withdraw, Summaries, Demoted, Promoted, Relay,
+                          Reports, Detour, GuestLost, FeedOffer, Ping, Knock, wire::FileQuestion,
+                          wire::FileAnswer, Clearance, Saved>;
 
 struct Message {
   uint64_t epoch = 0;

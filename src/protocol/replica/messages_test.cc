@@ -93,7 +93,7 @@ TEST(Record, ComesBackAsItWasWritten) {
   EXPECT_EQ(decode_record(encode_record(record)), record);
   record.backup = {"b", "b:1", 3};
   record.standby = {{"d", "d:1", 6}, 2, 400};
-  record.disks = {{"a", 4}, {"c", UINT64_MAX}};
+  record.disks = {{"A", "10.0.0.1:7400", {0, 1, 5}}};
   EXPECT_EQ(decode_record(encode_record(record)), record);
 }
 

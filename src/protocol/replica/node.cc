@@ -49,6 +49,8 @@ Time Node::advance_role() {
                                                                     tuning::kWarmJoinerComesWithin);
   replica_.canvass.advance();
   if (replica_.canvass.notice_is_due()) replica_.canvass.post_notice(testify());
+  replica_.disk.advance();
+  if (replica_.session) replica_.session->note_saved(replica_.disk.saved().position);
   Time next = role_->advance();
   if (!replica_.input_queue.empty() && role_->wants_packets()) next = replica_.clocks.now;
   if (!role_->successor()) {
@@ -64,6 +66,7 @@ void Node::change_role() {
   if (!successor) return;
   note_history();
   role_.reset();
+  replica_.outflow.gate() = {};
   replica_.routing = replica_.settings;
   if (*successor == RoleName::kBackup && replica_.has_unlike_partner)
     route_by(replica_.partners_terms, replica_.routing);
@@ -109,7 +112,9 @@ std::string Node::note_on(Obstacle obstacle) const {
 
 void Node::log_obstacle() {
   const Obstacle obstacle = this->obstacle();
-  if (obstacle == logged_obstacle_ || obstacle == Obstacle::kBackupUntested) return;
+  const bool soon_passes =
+      obstacle == Obstacle::kBackupUntested || obstacle == Obstacle::kDiskCatchingUp;
+  if (obstacle == logged_obstacle_ || soon_passes) return;
   logged_obstacle_ = obstacle;
   if (obstacle != Obstacle::kNone) {
     replica_.environment.log(fmt::format("Not protected. {}", note_on(obstacle)));
@@ -150,6 +155,7 @@ std::optional<std::string> Node::request_switchover(bool confirmed) {
   // Handing over is the cure for a primary that has lost the arbiter, or that can't keep a backup.
   const bool is_allowed = now.obstacle == Obstacle::kBackupOnTrial ||
                           now.obstacle == Obstacle::kPrimaryWithoutArbiter ||
+                          now.obstacle == Obstacle::kDiskStruck ||
                           now.obstacle == Obstacle::kUnlikeSettings;
   if (is_allowed && replica_.has_unlike_partner && !confirmed)
     return note_on(Obstacle::kUnlikeSettings);
@@ -277,6 +283,7 @@ Testimony Node::testify() const {
                 .acquaintances = replica_.canvass.acquaintances()};
   if (!replica_.session || !replica_.session->record().names(replica_.self)) {
     own.latest_seen = replica_.canvass.latest_seen();
+    role_->testify(own);
     return own;
   }
   own.record = replica_.session->record();
@@ -339,6 +346,7 @@ Status Node::status() const {
   if (replica_.session) status.record = replica_.session->record();
   if (replica_.session) status.arbiter_silent_for = replica_.session->silent_for();
   role_->describe(status);
+  status.storage = replica_.disk.status(status.record);
   status.obstacle = obstacle();
   if (status.obstacle != Obstacle::kNone) {
     status.is_protected = false;

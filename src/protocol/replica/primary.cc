@@ -26,6 +26,9 @@ Primary::Primary(Replica& replica)
       has_listened_(!founding_),
       knows_table_(replica.hands_on_table) {
   replica.outflow.direct_alone_to(replica.egress);
+  update_clearance();
+  // The table may show what the last primary never let leave.
+  if (!replica.inherited_link) replica.outflow.gate().cover(first_batch_);
   replica.health.path_probe.on_backup_gone();
   replica.inherited_link ? inherit(*replica.inherited_link) : replica.environment.hang_up();
   for (const wire::NewLimit& limit : replica.settings.least_limits) batcher_.add(limit);
@@ -57,6 +60,7 @@ Time Primary::advance() {
   if (checkpointer_) replica_.environment.throttle_resync(controller_.resync_throttle());
   keep_authority();
   if (successor()) return clocks.now;
+  keep_disks();
   announce();
   if (is_resending()) rto_recovery_.ask_no_sooner_than(clocks.now + replica_.settings.heartbeat);
   rto_recovery_.advance(clocks.now, output_flows());
@@ -67,6 +71,7 @@ Time Primary::advance() {
   next = std::min(next, probe_gateway());
   const bool may_checkpoint =
       checkpointer_ && !triage_.primary_stands_aside() && !session_.swapping() && !paused();
+  next = std::min(next, keep_saving());
   if (may_checkpoint) next = std::min(next, keep_checkpoints());
   issue_input(may_checkpoint);
   if (checkpointer_ && !replica_.outflow.discards()) copy_table_ahead();
@@ -145,8 +150,10 @@ void Primary::issue_input(bool may_cut) {
                 (std::exchange(knows_table_, true) ? wire::Batch::kTableIsKnown : 0));
     resend_batch_ = guest_.last_fed();
     owed_batch_ = has_lease || founding_ ? std::nullopt : std::optional(wire::Batch::kResend);
-  } else if (may_cut && wants_cut()) {
+  } else if (may_cut && wants_cut() && save_step_ == SaveStep::kIdle) {
     cut();
+  } else if (wants_cut_alone()) {
+    cut_alone();
   } else if (!batcher_.empty() ||
              (takes_input() && (has_new_answer_ || replica_.clocks.now >= next_tick()))) {
     issue_batch(0);
@@ -157,9 +164,12 @@ void Primary::issue_input(bool may_cut) {
 Time Primary::release() {
   if (replica_.outflow.discards() || !replica_.egress.has_lease() || is_resending())
     return Time::max();
+  replica_.outflow.flush();
   comparator_.release(replica_.clocks.now);
   released_at_ = replica_.clocks.now;
-  return comparator_.has_output() ? replica_.clocks.now + tuning::kRetrySendingAfter : Time::max();
+  return comparator_.has_output() || replica_.outflow.gate().has_due()
+             ? replica_.clocks.now + tuning::kRetrySendingAfter
+             : Time::max();
 }
 
 // Clients wait for whatever is left of it at a joiner's first cut.
@@ -173,7 +183,8 @@ void Primary::copy_table_ahead() {
 void Primary::stop_releasing() {
   rto_recovery_.end();
   release();
-  if (comparator_.has_output() && !owed_batch_) owed_batch_ = wire::Batch::kResend;
+  const bool holds_some = comparator_.has_output() || !replica_.outflow.gate().empty();
+  if (holds_some && !owed_batch_) owed_batch_ = wire::Batch::kResend;
   replica_.outflow.discard();
   comparator_.release(replica_.clocks.now);
   stream_->send_table(comparator_.summaries());
@@ -186,6 +197,7 @@ void Primary::repeat_resets() {
   auto is_in_use = [&](const wire::Tuple& tuple) { return guest_.rewriter().has(tuple); };
   for (const lockstep::Report& reset :
        replica_.recent_resets.take_repeats(replica_.clocks.now, is_in_use)) {
+    replica_.outflow.gate().cover(guest_.consumed() + 1 + reset.batches_ahead);
     if (replica_.outflow.discards()) {
       stream_->add({reset});
     } else {
@@ -216,7 +228,8 @@ void Primary::note_released() {
 }
 
 size_t Primary::held_bytes() const {
-  return std::max(comparator_.held_bytes(), backups_held_bytes_);
+  return std::max(comparator_.held_bytes() + replica_.outflow.gate().held_bytes(),
+                  backups_held_bytes_);
 }
 
 // Without a lease the guest gets no batches, so its connections can't time out during an outage.
@@ -255,12 +268,18 @@ void Primary::on_packet(const wire::MacAddress& next_hop, const wire::Packet& pa
 
 void Primary::issue_batch(uint8_t flags) {
   if (controller_.has_backlog()) flags |= wire::Batch::kBacklog;
+  const bool is_cut = (flags & wire::Batch::kCut) != 0;
+  const bool is_backups_cut = is_cut && save_step_ == SaveStep::kIdle;
   if (!has_cut()) file_answer_ = {};
-  file_answer_.has_backup = (flags & wire::Batch::kCut) != 0 || has_cut();
+  file_answer_.has_backup = is_backups_cut || has_cut();
   has_new_answer_ = false;
   auto [header, bytes, waited] = batcher_.issue(flags, file_answer_);
   if (batcher_.mirroring()) stream_->send_input(bytes, waited);
-  if ((flags & wire::Batch::kCut) != 0) checkpointer_->cut(header, paused());
+  if (!is_cut) return;
+  last_cut_ = {header.number, header.stamp_ns};
+  last_cut_at_ = replica_.clocks.now;
+  save_is_requested_ = false;
+  if (is_backups_cut) checkpointer_->cut(header, paused());
 }
 
 void Primary::start_checkpointer(Checkpointer::Start start) {
@@ -294,6 +313,7 @@ void Primary::on_guest_output(const Output& output) {
   if (is_resent && !replica_.egress.has_lease() && !owed_batch_) owed_batch_ = wire::Batch::kResend;
   replica_.recent_resets.note(output.report, replica_.clocks.now);
   if (before_our_time && output.report.kind != lockstep::Report::Kind::kClosed) return;
+  replica_.outflow.gate().cover(guest_.consumed() + 1 + output.report.batches_ahead);
   Time timed_from = replica_.outflow.discards() ? Time{} : replica_.clocks.now;
   comparator_.take(lockstep::kPrimary, output.report, output.payload, timed_from);
   if (!replica_.outflow.discards()) return;
@@ -319,12 +339,16 @@ void Primary::on_guest_consumed(const wire::Consumed& consumed) {
 }
 
 void Primary::on_guest_parked() {
-  std::optional<Cut> cut = checkpointer_ ? checkpointer_->capture() : std::nullopt;
+  if (save_alone()) return;
+  auto describe = [&] { replica_.disk.describe(session_.record(), last_cut_, guest_); };
+  std::optional<Cut> cut = checkpointer_ ? checkpointer_->capture(describe) : std::nullopt;
   if (!cut) return guest_.resume();
   bool first = checkpointer_->last_cut() == 1;
   if (first) {
     stop_releasing();
     controller_.on_paired();
+    replica_.outflow.gate().cover(cut->batch);
+    meet_partners_disk();
   }
   stream_->send_cut(guest_.rewriter().take_changes(), *cut);
 }
@@ -348,6 +372,7 @@ bool Primary::on_message(const Message& message) {
     dial_back_.emplace(hello->member);
     replica_.environment.log(fmt::format("Resyncing {}.", hello->member.name));
     start_checkpointer(Checkpointer::Start::kCopying);
+    end_save();
     stream_->send_offsets(guest_.rewriter().take_everything());
     comparator_.begin_copy();
     return true;
@@ -367,6 +392,10 @@ bool Primary::on_message(const Message& message) {
   if (const auto* answer = std::get_if<wire::FileAnswer>(&message.body)) {
     file_answer_ = *answer;
     has_new_answer_ = true;
+    return true;
+  }
+  if (const auto* saved = std::get_if<Saved>(&message.body)) {
+    if (replica_.outflow.discards()) disks_.on_partners(*saved);
     return true;
   }
   if (std::holds_alternative<Withdraw>(message.body)) {
@@ -434,6 +463,10 @@ bool Primary::on_detour(const Detour& detour) {
 }
 
 void Primary::on_image(ImageEvent event, uint64_t /*checkpoint*/) {
+  if (event == ImageEvent::kCaptured) {
+    replica_.disk.on_given();
+    if (save_step_ == SaveStep::kCapturing) return end_save();
+  }
   if (!checkpointer_) return;
   if (event == ImageEvent::kJoinerIsWarm)
     replica_.environment.log("The joiner is warm, and needs only what has changed.");
@@ -448,7 +481,8 @@ void Primary::on_image(ImageEvent event, uint64_t /*checkpoint*/) {
 
 bool Primary::request_checkpoint() {
   if (checkpointer_) checkpointer_->request();
-  return checkpointer_.has_value();
+  save_is_requested_ = replica_.settings.stores;
+  return checkpointer_ || save_is_requested_;
 }
 
 void Primary::note_miscompares(const Divergences& found) {

@@ -49,6 +49,7 @@ class Primary : public Role {
 
  private:
   enum class SwitchoverPhase { kNone, kPaused, kDemoted };
+  enum class SaveStep { kIdle, kParking, kCapturing };  // of a checkpoint that no backup gets
   enum class Tenure {
     kWelcome,
     kEnding,  // its lease is being taken back, so that it can be dropped
@@ -82,6 +83,26 @@ class Primary : public Role {
   bool on_progress(const Progress& progress);
   bool on_detour(const Detour& detour);
   void note_miscompares(const Divergences& found);
+
+  // Storage, in primary_storage.cc.
+  void keep_disks();
+  void update_clearance();
+  void meet_partners_disk();
+  void send_clearance();
+  void change_disks();
+  bool may_replace_for_disk() const;
+  Time next_save() const;
+  Time keep_saving();
+  bool saves_alone() const;
+  bool wants_cut_alone() const;
+  void cut_alone();
+  bool save_alone();
+  void end_save();
+  void restart_saving();
+  // For how long output has waited for the disks, since they last got any further.
+  Duration disk_wait() const { return replica_.clocks.awake - cleared_at_; }
+  Obstacle disks_obstacle() const;
+  void describe_disks(Status& status) const;
 
   // Authority, in primary_authority.cc: the record, and leases.
   void keep_authority();
@@ -150,6 +171,18 @@ class Primary : public Role {
   std::optional<TakeoverWatch> takeover_;
   RunawayGuard runaway_guard_{replica_.environment, replica_.clocks, session_.record(),
                               replica_.settings};
+
+  DiskRoll disks_{replica_.self, guest_.last_fed(), replica_.clocks.now};
+  std::optional<Clearance> sent_clearance_;
+  std::optional<Time> disks_wanted_since_;
+  uint64_t cleared_batch_ = 0;
+  Time cleared_at_ = replica_.clocks.awake;
+  SaveStep save_step_ = SaveStep::kIdle;
+  bool save_is_requested_ = false;
+  bool is_replacing_backup_ = false;
+  Time may_save_at_ = Time::min();
+  Cut last_cut_;  // of either kind
+  Time last_cut_at_ = Time::min();
 
   const uint64_t first_epoch_ = session_.record().epoch;
   const uint64_t first_batch_;

@@ -127,12 +127,14 @@ void Primary::drop_peer() {
   replica_.health.on_partner_gone();
   replica_.environment.log(note_);
   replica_.environment.hang_up();
+  end_save();
   if (checkpointer_) checkpointer_->abandon();
+  disks_.on_partner_gone();
   switchover_phase_ = SwitchoverPhase::kNone;
   replica_.switchover.fail(session_.record().reason);
   resume_releasing();
   backups_tenure_ = Tenure::kWelcome;
-  joiner_has_installed_ = false;
+  joiner_has_installed_ = is_replacing_backup_ = false;
   dial_back_.reset();
   stream_.reset();
   checkpointer_.reset();
@@ -154,6 +156,7 @@ std::optional<std::string> Primary::peer_fault() const {
   if (paused() && checkpointer_->still_for() > replica_.settings.hold_limit) {
     return "a switchover took too long";
   }
+  if (is_replacing_backup_) return "its disk was slow, full or failing";
   // One that is leaving may have stopped taking checkpoints, which is no fault of the link's.
   if (auto cause = controller_.backup_must_go())
     return peer_->fault(/*may_leave=*/true).value_or(replica::describe(*cause));
@@ -175,7 +178,10 @@ void Primary::on_link_up() {
 }
 
 void Primary::on_link_down(const std::string& reason) {
-  if (peer_) peer_->lose(reason);
+  if (peer_) return peer_->lose(reason);
+  if (!replica_.settings.stores) return;
+  replica_.environment.log(fmt::format("Cannot save the image: {}.", reason));
+  restart_saving();
 }
 
 void Primary::on_guest_lost(const std::string& how) {
@@ -206,6 +212,9 @@ void Primary::inherit(const InheritedLink& link) {
   is_releasing_ = false;
   comparator_.commit(lockstep::Comparator::Mode::kAlone);
   comparator_.count_all_as_inherited();
+  last_cut_ = link.cut;
+  last_cut_at_ = replica_.clocks.now;
+  meet_partners_disk();
   owed_batch_ = wire::Batch::kSwitchedOver;  // nothing was lost, so nothing is sent again
 }
 
@@ -228,7 +237,9 @@ bool Primary::may_switch_over() const {
 }
 
 void Primary::demote_if_still() {
-  if (!checkpointer_->stands_still()) return;
+  if (!checkpointer_->stands_still() || session_.swapping() ||
+      disks_.cleared_batch() < std::min(last_cut_.batch, replica_.outflow.gate().covered()))
+    return;
   rto_recovery_.end();
   note_released();
   demoted_ = {replica_.clocks.now.time_since_epoch().count(),

@@ -154,7 +154,7 @@ DeliveryProbe::Situation Primary::delivery_situation() const {
           .repeats = replica_.outflow.repeats_discarded(),
           .transit = unread_for + batcher_.guest_lag() + replica_.health.gateway_probe.queueing() +
                      std::max({peer_->round_trip().recent(), batcher_.backup_lag(),
-                               checkpointer_->output_wait()}),
+                               checkpointer_->output_wait(), disk_wait()}),
           .hold_limit = controller_.hold_limit()};
 }
 
@@ -262,7 +262,7 @@ Obstacle Primary::own_obstacle() const {
   if (delivery_probe_.backup_has_failed_a_client()) return Obstacle::kBackupUntested;
   if (session_.is_out_of_touch(replica_.settings.touch_interval))
     return Obstacle::kPrimaryWithoutArbiter;
-  return controller_.backup_is_on_trial() ? Obstacle::kBackupOnTrial : Obstacle::kNone;
+  return controller_.backup_is_on_trial() ? Obstacle::kBackupOnTrial : disks_obstacle();
 }
 
 Obstacle Primary::obstacle() const {
@@ -300,6 +300,7 @@ void Primary::describe(Status& status) const {
         "Neither the gateway nor any client can be heard. Check service.interface, or start a "
         "machine that can reach them, which will take over. This one has the only state.";
   }
+  describe_disks(status);
   status.hearing = hearing();
   status.congested = controller_.congested();
   if (status.note.empty() && (status.congested || controller_.cause() != Cause::kNone)) {

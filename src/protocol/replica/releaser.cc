@@ -47,11 +47,17 @@ bool Releaser::on_primarys(const Reports& reports) {
   }
   if (reports.consumed == 0) return true;
   keeps ? append(after_cut_, bytes_of(Kept{.consumed = reports.consumed}))
-        : comparator_.consumed(kPrimary, reports.consumed);
+        : note_primarys_consumed(reports.consumed);
   return true;
 }
 
+void Releaser::note_primarys_consumed(uint64_t batch) {
+  primarys_batch_ = batch;
+  comparator_.consumed(kPrimary, batch);
+}
+
 void Releaser::take_primarys(lockstep::Report report, Bytes payload) {
+  latest_batch_ = std::max(latest_batch_, primarys_batch_ + 1 + report.batches_ahead);
   primarys_resets_.note(report, clocks_.now);
   // Before the first cut come only the RSTs of connections that the table no longer has.
   if (phase_ == Phase::kJoining) report.incarnation = 0;
@@ -89,13 +95,16 @@ void Releaser::commit(uint64_t batch) {
   if (!rto_recovery_) rto_recovery_.emplace(comparator_, clocks_.now);
   resets_.restore(primarys_resets_.perhaps_lost(clocks_.now), clocks_.now);
   primarys_resets_ = {};
-  comparator_.consumed(kPrimary, batch);
+  note_primarys_consumed(batch);
   comparator_.commit(mode_ == Mode::kLockstep ? Comparator::Mode::kCompare
                                               : Comparator::Mode::kHold);
+}
+
+void Releaser::compare_kept() {
   Reader reader(after_cut_);
   while (auto kept = reader.take<Kept>()) {
     if (kept->consumed != 0) {
-      comparator_.consumed(kPrimary, kept->consumed);
+      note_primarys_consumed(kept->consumed);
       continue;
     }
     auto report = reader.take<lockstep::Report>();

@@ -29,8 +29,11 @@ class Releaser {
   void on_cut();
   // Once both guests are at the cut. What the primary writes after it counts towards what it owes.
   lockstep::Comparator::Differences differences();
-  // This replica holds the primary's state as it was after `batch`.
+  // This replica holds the primary's state as it was after `batch`. compare_kept() must follow.
   void commit(uint64_t batch);
+  void compare_kept();
+  // No output of the primary's that has been compared is from a later one.
+  uint64_t latest_batch() const { return latest_batch_; }
 
   // Sends what has been agreed, if it may. Says when to call again at the latest.
   Time advance(bool has_lease, Health primarys_health);
@@ -42,6 +45,7 @@ class Releaser {
  private:
   enum class Phase { kJoining, kComparing, kPastCut };
 
+  void note_primarys_consumed(uint64_t batch);
   void take_primarys(lockstep::Report report, Bytes payload);
 
   lockstep::Comparator& comparator_;
@@ -50,6 +54,8 @@ class Releaser {
   const Mode mode_;
   Phase phase_ = Phase::kJoining;
   ReportDecoder decoder_;
+  uint64_t primarys_batch_ = 0;  // the last whose end has been compared
+  uint64_t latest_batch_ = 0;
   RecentResets primarys_resets_;             // since the last cut
   Buffer after_cut_;                         // bounded by the primary's limits on input in flight
   size_t previewed_bytes_ = 0;               // of that

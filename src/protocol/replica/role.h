@@ -14,6 +14,7 @@
 #include "protocol/replica/input_queue.h"
 #include "protocol/replica/messages.h"
 #include "protocol/replica/miscompares.h"
+#include "protocol/replica/own_disk.h"
 #include "protocol/replica/service_clock.h"
 #include "protocol/replica/status.h"
 #include "protocol/replica/switchover.h"
@@ -77,6 +78,8 @@ struct Replica {
   std::optional<lockstep::Comparator> comparator;  // it may last through a change of role
   std::optional<ArbiterSession> session;
 
+  OwnDisk disk{environment, settings, clocks, secret, history};
+  Time replaced_for_disk_at = Time::min();
   Canvass canvass{environment, settings, clocks, last_request_id, session};
 };
 
@@ -123,6 +126,8 @@ class Role {
   virtual void on_arbiter_reply(const ArbiterReply& reply) { replica_.session->on_reply(reply); }
 
   virtual void on_testimony(const Testimony& /*testimony*/) {}
+
+  virtual void testify(Testimony& /*own*/) const {}
 
   // Its state is about to be revived. False if it has none.
   virtual bool prepare_to_revive() { return false; }

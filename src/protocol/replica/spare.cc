@@ -38,6 +38,7 @@ Spare::Spare(Replica& replica) : Role(replica), first_request_id_(replica.last_r
   replica.service_clock = {};
   replica.self = {replica.settings.name, replica.settings.link_address,
                   random_number(replica.environment), replica.settings.host};
+  replica.disk.start_over();
   replica.environment.start_guest();
 }
 
@@ -47,9 +48,27 @@ Time Spare::advance() {
     on_link_down(call_->stage == Call::Stage::kFed ? "it was silent" : "it did not answer");
   const Duration read_every = replica_.only_keeps_copy ? kCopyReadsEvery : kReadEvery;
   if (now >= read_at_ + read_every) read_record();
+  recover();
   if (replica_.health.triage.is_fit_to_join()) return read_at_ + read_every;
   // It goes on measuring, and a pause shows only in a round that comes late.
   return std::min(replica_.health.gateway_probe.probe(), now + kDefaultHeartbeat);
+}
+
+void Spare::recover() {
+  recovery_.advance();
+  if (!recovery_.note().empty()) set_note(recovery_.note());
+  if (recovery_.step() == Recovery::Step::kFailed)
+    return become(RoleName::kSpare, "Starting another guest.");
+  if (recovery_.step() != Recovery::Step::kReady || !replica_.guest) return;
+  const ServiceDescription& service = recovery_.service();
+  if (guest_is_overwritten_)
+    return become(RoleName::kSpare, "Throwing away the copy, to load the service from the disk.");
+  if (starts_guest_like(service.fingerprint, replica_.settings.mode)) return;
+  if (auto obstacle = obstacle_to_twin(service.fingerprint, replica_.settings.mode))
+    return recovery_.refuse(
+        fmt::format("This machine cannot run what it has stored: {}.", *obstacle));
+  hang_up();
+  recovery_.load();
 }
 
 void Spare::read_record() {
@@ -57,11 +76,19 @@ void Spare::read_record() {
   const uint64_t id = ++replica_.last_request_id;
   const std::optional<uint64_t> permit = replica_.environment.permit();
   if (std::exchange(permit_, permit) != permit) first_read_with_permit_ = id;
-  replica_.environment.ask_arbiter({.id = id, .wants_notices = permit.has_value()});
+  first_read_with_notices_ =
+      recovery_.wants_notices() ? std::min(first_read_with_notices_, id) : UINT64_MAX;
+  replica_.environment.ask_arbiter(
+      {.id = id, .wants_notices = permit || recovery_.wants_notices()});
 }
 
 void Spare::on_arbiter_reply(const ArbiterReply& reply) {
   if (reply.id < first_request_id_) return;
+  if (recovery_.on_reply(reply)) {
+    if (recovery_.step() != Recovery::Step::kWon) return;
+    return become(RoleName::kPrimary, fmt::format("Serving from this machine's disk, in epoch {}.",
+                                                  replica_.session->record().epoch));
+  }
   if (reply.outcome == ArbiterReply::Outcome::kUnknown) return set_note("The arbiter is silent.");
   const std::optional<Record> last = std::exchange(record_, decode_record(reply.text.value_or("")));
   if (!record_) {
@@ -74,6 +101,7 @@ void Spare::on_arbiter_reply(const ArbiterReply& reply) {
               "its primary. If no machine is one, see the runbook.");
   }
   replica_.canvass.meet(*record_, /*is_in_use=*/record_ == last && reply.version > version_);
+  recovery_.on_record(*record_, reply, reply.id >= first_read_with_notices_);
   if (permit_ && reply.id >= first_read_with_permit_) forget_void_permit(*record_, reply);
   if (std::exchange(version_, reply.version) != reply.version) written_at_ = replica_.clocks.now;
   if (is_being_fed() && call_->source != record_->backup) hang_up();
@@ -82,6 +110,7 @@ void Spare::on_arbiter_reply(const ArbiterReply& reply) {
   } else if (!place_open_since_) {
     place_open_since_ = replica_.clocks.now;
   }
+  if (recovery_.service_is_down() || recovery_.is_under_way()) return;
   if (replica_.guest && (!call_ || is_being_fed())) look_for_place(*record_, reply.version);
 }
 
@@ -109,6 +138,8 @@ void Spare::look_for_place(const Record& record, int64_t version) {
         "This machine has no permit to start the service empty. If etcd has been rolled back, run "
         "`abreast restore-record` on the primary. If no machine is one, `abreast create "
         "--discard-state` gives a new permit.");
+  } else if (names_us && !record.backup && !record.disks.empty()) {
+    set_note("This machine was the last primary. Waiting to see whether the service is down.");
   } else if (names_us && !record.backup) {
     set_note(
         "The service's state was only on this machine, and is lost, unless etcd has been rolled "
@@ -200,6 +231,7 @@ void Spare::on_link_up() {
 }
 
 void Spare::on_link_down(const std::string& reason) {
+  if (recovery_.is_under_way()) return recovery_.fail("Cannot load the service: " + reason);
   const std::optional<Call> call = call_;
   const Time now = replica_.clocks.now;
   hang_up();
@@ -281,6 +313,8 @@ bool Spare::on_feed_offer(const FeedOffer& offer, uint64_t epoch) {
 
 void Spare::on_image(ImageEvent event, uint64_t /*checkpoint*/) {
   if (event == ImageEvent::kGuestStopped) return on_guest_lost("was stopped");
+  if (event == ImageEvent::kInstalled && recovery_.step() == Recovery::Step::kLoading)
+    return recovery_.on_loaded();
   if (call_) call_->heard_at = replica_.clocks.now;
   if (event != ImageEvent::kCopyAdvanced) return;
   if (std::exchange(copy_advanced_at_, replica_.clocks.now) == Time::min())

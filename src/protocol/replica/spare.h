@@ -5,7 +5,7 @@
 // state: the record doesn't name a spare, and it joins as any other does, only sooner.
 #pragma once
 
-#include "protocol/replica/role.h"
+#include "protocol/replica/recovery.h"
 
 namespace abreast::replica {
 
@@ -22,6 +22,8 @@ class Spare : public Role {
   void on_image(ImageEvent event, uint64_t checkpoint) override;
   bool is_being_fed() const override { return call_ && call_->source; }
   void on_arbiter_reply(const ArbiterReply& reply) override;
+  void on_testimony(const Testimony& testimony) override { recovery_.on_testimony(testimony); }
+  void testify(Testimony& own) const override { recovery_.testify(own); }
   bool may_end() const override { return true; }
   void describe(Status& status) const override;
 
@@ -49,8 +51,11 @@ class Spare : public Role {
   bool starts_guest_like(const Fingerprint& theirs, Mode mode);
   Warmth warmth() const;
   void start_empty(const Record& record, int64_t version);
+  void recover();
   void set_note(const std::string& note);
 
+  Recovery recovery_{replica_};
+  uint64_t first_read_with_notices_ = UINT64_MAX;
   std::optional<Record> record_;
   int64_t version_ = 0;
   Time written_at_{};  // when the version was first seen

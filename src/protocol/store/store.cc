@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/store/entries.h"
+
 namespace abreast::store {
 
 using Kind = Store::Job::Kind;
@@ -127,11 +129,9 @@ std::optional<Store::Job> Store::take_job() {
 
 void Store::run(Job& job) {
   if (job.kind == Kind::kOpen) return open_now(last_open_.emplace(std::move(job)));
+  if (job.kind == Kind::kDescribe) return take_manifest(job.manifest);
+  if (job.kind == Kind::kResumeLog) described_.table = std::move(job.table);
   if (!writer_) return;
-  if (job.kind == Kind::kDescribe) {
-    described_ = {job.manifest.ticket, job.manifest.mark};
-    return writer_->describe(job.manifest);
-  }
   const bool begins = job.kind == Kind::kBeginLog || job.kind == Kind::kResumeLog;
   if (job.log != last_log_ || (begins ? retry_at_ != Time::max() : !writer_->is_open())) return;
   if (job.kind != Kind::kAppend && job.kind != Kind::kCommit) sync();
@@ -140,16 +140,25 @@ void Store::run(Job& job) {
     case Kind::kBeginBase:
       return writer_->begin_base(job.kind == Kind::kBeginBase);
     case Kind::kResumeLog:
-      return writer_->resume(std::move(job.table));
+      return writer_->resume();
     case Kind::kEndBase:
       writer_->end_base();
       return publish([](Status& status) { ++status.bases; });
     case Kind::kCommit:
-      committed_ = described_;
+      committed_ = next_;
       return writer_->commit(job.entries, committed_.mark);
     default:
       return writer_->append(job.entries);
   }
+}
+
+// Each builds on the last, so it counts even while the disk can't be written.
+void Store::take_manifest(const Manifest& manifest) {
+  next_ = {manifest.ticket, manifest.mark};
+  if (manifest.description) described_.description = *manifest.description;
+  if (manifest.replaces_table) described_.table.clear();
+  for (const Row& row : manifest.rows) apply_row(row, described_.table);
+  if (writer_) writer_->describe(manifest);
 }
 
 void Store::open_now(const Job& job) {
@@ -163,7 +172,7 @@ void Store::open_now(const Job& job) {
   const Survey found = survey(disk_, key_, job.lineage);
   const Condition condition = found.found.condition;
   if (condition != Condition::kWrongKey && condition != Condition::kTooNew)
-    writer_.emplace(disk_, key_, job.lineage, found, tuning_.segment_bytes);
+    writer_.emplace(disk_, key_, described_, job.lineage, found, tuning_.segment_bytes);
   last_open_.reset();
   publish([&](Status& status) {
     if (opens_queued_ > 0) return;

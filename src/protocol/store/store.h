@@ -98,6 +98,7 @@ class Store {
  private:
   std::optional<Job> take_job();
   void run(Job& job);
+  void take_manifest(const Manifest& manifest);
   void open_now(const Job& job);
   void sync();
   void fail(const Error& error, Time now);
@@ -126,7 +127,8 @@ class Store {
   std::optional<Writer> writer_;
   std::optional<Job> last_open_;  // while it has yet to succeed
   uint64_t last_log_ = 0;
-  Manifest described_;  // but for its description and rows
+  Described described_;
+  Manifest next_;       // the last that was described, but for its description and rows
   Manifest committed_;  // likewise
   size_t jobs_before_sync_ = 0;
   Time retry_at_ = Time::max();

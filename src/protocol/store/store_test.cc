@@ -340,6 +340,20 @@ TEST_F(StoreTest, AFullDiskSaysSoKeepsItsCheckpointAndRecoversWithRoom) {
   EXPECT_TRUE(recover(disk_) == std::pair(uint64_t{3}, third));
 }
 
+TEST_F(StoreTest, ADiskThatFailedAsItWasOpenedLaterGetsTheWholeTable) {
+  fill(1);
+  disk_.fails = true;
+  Machine machine(disk_);
+  machine.serve_alone();
+  for (int count = 0; count < 10; ++count) machine.write(random_);
+  machine.capture(2);
+  for (int count = 0; count < 100; ++count) machine.step();
+  disk_.fails = false;
+  for (int count = 0; count < 1000; ++count) machine.step();
+  const State state = machine.save(3);
+  EXPECT_TRUE(recover(disk_) == std::pair(uint64_t{3}, state));
+}
+
 TEST_F(StoreTest, NothingThatItWasGivenCanBeReadFromTheDisk) {
   const std::string card = "4000000000000010";
   Machine machine(disk_);

@@ -7,15 +7,15 @@
 
 namespace abreast::store {
 
-Writer::Writer(Disk& disk, const Key& key, uint64_t lineage, const Survey& found,
-               uint64_t segment_bytes)
+Writer::Writer(Disk& disk, const Key& key, const Described& described, uint64_t lineage,
+               const Survey& found, uint64_t segment_bytes)
     : disk_(disk),
       key_(key),
+      described_(described),
       lineage_(lineage),
       segment_bytes_(segment_bytes),
       committed_{found.commit, found.chain.empty() ? 0 : found.chain.front().segment},
-      kept_through_(found.commit.segment),
-      description_(found.found.description) {
+      kept_through_(found.commit.segment) {
   for (uint64_t number : found.segments) {
     sizes_[number] = disk.size(SegmentName{lineage, number}.text());
     last_number_ = number;
@@ -31,7 +31,7 @@ void Writer::begin_base(bool continues) {
   sync();
   open_segment(continues ? segment_.value().end() : Place{});
   next_base_ = last_number_;
-  append_table(unwritten_, table_);
+  append_table(unwritten_, described_.table);
   remove_needless();
 }
 
@@ -40,8 +40,7 @@ void Writer::end_base() {
   remove_needless();
 }
 
-void Writer::resume(Table table) {
-  table_ = std::move(table);
+void Writer::resume() {
   open_segment(committed_.place);
   whole_base_ = committed_.first_segment;
   next_base_ = 0;
@@ -57,11 +56,8 @@ void Writer::abandon() {
 }
 
 void Writer::describe(const Manifest& manifest) {
-  if (manifest.description) description_ = *manifest.description;
-  if (manifest.replaces_table) table_.clear();
-  for (const Row& row : manifest.rows) apply_row(row, table_);
   if (!is_open()) return;
-  if (manifest.description) append_description(unwritten_, description_);
+  if (manifest.description) append_description(unwritten_, *manifest.description);
   if (manifest.replaces_table) append_entry(unwritten_, Tag::kClearTable, {});
   if (!manifest.rows.empty()) append_entry(unwritten_, Tag::kRows, bytes_of_all(manifest.rows));
 }
@@ -109,7 +105,7 @@ void Writer::open_segment(const Place& previous) {
   const SegmentLinks links{previous, committed_.place};
   sizes_[++last_number_] = kBlockBytes;
   segment_.emplace(disk_, key_, SegmentName{lineage_, last_number_}, links);
-  append_description(unwritten_, description_);
+  append_description(unwritten_, described_.description);
 }
 
 void Writer::write(Buffer& entries) {

@@ -10,23 +10,30 @@
 
 namespace abreast::store {
 
+// What the manifests so far add up to. A base repeats it.
+struct Described {
+  std::string description;
+  Table table;
+};
+
 // For one thread. After a call has thrown, abandon() must be the next.
 class Writer {
  public:
-  // `disk` and `key` must outlive it.
-  Writer(Disk& disk, const Key& key, uint64_t lineage, const Survey& found, uint64_t segment_bytes);
+  // The first three must outlive it.
+  Writer(Disk& disk, const Key& key, const Described& described, uint64_t lineage,
+         const Survey& found, uint64_t segment_bytes);
 
   // From here on the log has every page anew, until end_base(). If it `continues`, it goes on
   // describing the same image, so checkpoints can be committed meanwhile.
   void begin_base(bool continues);
   void end_base();
-  // The log goes on from the checkpoint that was found, which had this table.
-  void resume(Table table);
+  // The log goes on from the checkpoint that was found.
+  void resume();
   // Gives up on all since the last checkpoint that was synced. A new base must follow.
   void abandon();
   bool is_open() const { return segment_.has_value(); }
 
-  // All but its mark. It counts even while the log is not open.
+  // All but its mark.
   void describe(const Manifest& manifest);
   void append(Buffer& entries);
   // The log must have a whole base. The checkpoint is safe once sync() has returned.
@@ -51,6 +58,7 @@ class Writer {
 
   Disk& disk_;
   const Key& key_;
+  const Described& described_;
   const uint64_t lineage_;
   const uint64_t segment_bytes_;
   std::map<uint64_t, uint64_t> sizes_;  // of the segments, by their numbers
@@ -61,9 +69,7 @@ class Writer {
   std::optional<Committed> unsynced_commit_;
   uint64_t whole_base_ = 0;  // the segment in which the open log's last began, or 0
   uint64_t next_base_ = 0;   // likewise, of one that is being written
-  std::string description_;
-  Table table_;
-  Buffer unwritten_;  // entries, which go into the next frame
+  Buffer unwritten_;         // entries, which go into the next frame
   uint64_t written_bytes_ = 0;
 };
 

@@ -1,0 +1,37 @@
+// This machine's store, and the image's way to and from it. Only if Settings::stores is any of this
+// called.
+//
+// The store takes every checkpoint that ImagePort captures or installs, and follows a spare's feed.
+#pragma once
+
+#include <vector>
+
+#include "protocol/store/state.h"
+
+namespace abreast::replica {
+
+class StorePort {
+ public:
+  virtual ~StorePort() = default;
+
+  // As the methods of store::Store. The node comes round whenever the status has changed.
+  virtual void open_store(uint64_t /*lineage*/, const std::vector<uint64_t>& /*ended*/) {}
+  virtual const store::Status& store_status() {
+    static const store::Status none;
+    return none;
+  }
+  virtual void describe_checkpoint(const store::Manifest& /*manifest*/) {}
+  virtual void insist_on_store(bool /*insists*/) {}
+  virtual store::Table take_loaded_table() { return {}; }
+
+  // Starts a sender that has no link, unless a sender is at work. It lasts until hang_up() or
+  // start_sending_image(). The guest's writes stay tracked from one sender or receiver to the next.
+  virtual void keep_saving_image() {}
+  // Before a link's first checkpoint, with the guest parked: one for the store alone. Leads to
+  // kCaptured, unless the sender is ended first.
+  virtual void save_image() {}
+  // Fills a guest that has never run from the store. Leads to kInstalled or Node::on_link_down().
+  virtual void load_image() {}
+};
+
+}  // namespace abreast::replica

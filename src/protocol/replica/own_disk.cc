@@ -1,0 +1,104 @@
+#include "protocol/replica/own_disk.h"
+
+#include <fmt/core.h>
+
+#include "base/json_text.h"
+#include "protocol/flow/tuning.h"
+#include "protocol/replica/service_json.h"
+
+namespace abreast::replica {
+
+// This text is on disks, so a field may be added, but never required.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ServiceDescription, machine, secret, fingerprint, mode, history)
+
+constexpr size_t kMaxTimedCheckpoints = 1024;
+
+std::optional<ServiceDescription> decode_description(const std::string& text) {
+  return parse_json<ServiceDescription>(text);
+}
+
+void OwnDisk::start_over() {
+  if (!settings_.stores) return;
+  first_ticket_ = last_ticket_ + 1;
+  unsaved_.clear();
+  saved_ = {};
+  set_awaited(false);
+}
+
+void OwnDisk::describe(const Record& record, const Cut& cut, Guest& guest) {
+  if (!settings_.stores) return;
+  store::Manifest manifest{.ticket = ++last_ticket_,
+                           .mark = {{record.restoration, record.epoch, cut.batch},
+                                    cut.stamp_ns,
+                                    environment_.wall_clock_ns()},
+                           .replaces_table = last_ticket_ == first_ticket_};
+  const auto event = history_.empty() ? std::nullopt : std::optional(history_.back());
+  if (std::exchange(last_event_, event) != event || manifest.replaces_table) {
+    manifest.description = json_text(nlohmann::json(ServiceDescription{
+        settings_.name, secret_, environment_.guest_fingerprint(), settings_.mode, history_}));
+  }
+  for (const lockstep::Offset& each : guest.rewriter().take_unsaved(manifest.replaces_table))
+    manifest.rows.push_back({each.tuple.packed(), each.incarnation, each.guest_minus_wire});
+  environment_.describe_checkpoint(manifest);
+}
+
+void OwnDisk::on_given() {
+  if (settings_.stores && unsaved_.size() < kMaxTimedCheckpoints)
+    unsaved_.emplace_back(last_ticket_, clocks_.awake);
+}
+
+void OwnDisk::set_awaited(bool is_awaited) {
+  if (std::exchange(is_awaited_, is_awaited) != is_awaited && settings_.stores)
+    environment_.insist_on_store(is_awaited);
+}
+
+void OwnDisk::advance() {
+  if (!settings_.stores) return;
+  const store::Status& status = environment_.store_status();
+  if (status.saved_ticket >= first_ticket_) saved_.position = status.saved;
+  while (!unsaved_.empty() && unsaved_.front().first <= status.saved_ticket) unsaved_.pop_front();
+  const DiskHealth was = std::exchange(saved_.state, judge(status));
+  if (saved_.state == was) return;
+  if (saved_.state == DiskHealth::kFailing)
+    environment_.log(fmt::format("This machine's disk is failing. {}", status.trouble));
+  if (saved_.state == DiskHealth::kSlow) environment_.log("This machine's disk is slow.");
+}
+
+StorageStatus OwnDisk::status(const std::optional<Record>& record) const {
+  StorageStatus told;
+  for (const Disk& disk : record ? record->disks : std::vector<Disk>{})
+    told.disks_that_count.push_back(disk.machine);
+  if (!settings_.stores) return told;
+  const store::Status& status = environment_.store_status();
+  const bool is_listed = record && record->disk_of(settings_.name) != nullptr;
+  told.state = saved_.state == DiskHealth::kFailing ? DiskState::kFailing
+               : saved_.state == DiskHealth::kSlow  ? DiskState::kSlow
+               : is_listed                          ? DiskState::kCounts
+                                                    : DiskState::kCatchingUp;
+  told.note = status.trouble;
+  told.saved_batch = status.saved.batch;
+  told.written_bytes = status.written_bytes;
+  told.stored_bytes = status.stored_bytes;
+  told.compactions = status.bases;
+  return told;
+}
+
+// A first checkpoint may bring the whole image. It takes its time, unless it is awaited and stands
+// still.
+DiskHealth OwnDisk::judge(const store::Status& status) {
+  const Duration step = clocks_.awake - std::exchange(judged_at_, clocks_.awake);
+  const bool has_saved = saved_.position.batch != 0;
+  if (std::exchange(written_bytes_, status.written_bytes) != status.written_bytes && !has_saved &&
+      !unsaved_.empty())
+    unsaved_.front().second = clocks_.awake;
+  const bool is_late = (has_saved || is_awaited_) && !unsaved_.empty() &&
+                       clocks_.awake > unsaved_.front().second + tuning::kDiskIsLateAfter;
+  lateness_ = std::clamp(lateness_ + (is_late ? step : -step / tuning::kDiskIsForgivenAtOneIn),
+                         Duration{}, tuning::kDiskIsSlowAfter);
+  is_slow_ = lateness_ == tuning::kDiskIsSlowAfter || (is_slow_ && lateness_ > Duration{});
+  if (!status.trouble.empty()) return DiskHealth::kFailing;
+  if (is_slow_) return DiskHealth::kSlow;
+  return !has_saved ? DiskHealth::kCatchingUp : is_late ? DiskHealth::kLate : DiskHealth::kPrompt;
+}
+
+}  // namespace abreast::replica

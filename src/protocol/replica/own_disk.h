@@ -1,0 +1,68 @@
+// This machine's store, as its replica sees it: what it is told of each checkpoint, how far it has
+// got, and whether it keeps up. It lasts through changes of role.
+#pragma once
+
+#include <deque>
+
+#include "protocol/environment/storage_status.h"
+#include "protocol/membership/disk_roll.h"
+#include "protocol/replica/guest.h"
+
+namespace abreast::replica {
+
+// What a restart needs besides the image and the offsets.
+struct ServiceDescription {
+  std::string machine;
+  Secret secret{};
+  Fingerprint fingerprint;
+  Mode mode = Mode::kLockstep;
+  History history;
+};
+std::optional<ServiceDescription> decode_description(const std::string& text);
+
+class OwnDisk {
+ public:
+  // All of these must outlive it.
+  OwnDisk(Environment& environment, const Settings& settings, const Clocks& clocks,
+          const Secret& secret, const History& history)
+      : environment_(environment),
+        settings_(settings),
+        clocks_(clocks),
+        secret_(secret),
+        history_(history) {}
+
+  // The guest is about to hold another history than that of any checkpoint so far.
+  void start_over();
+  // Just before the image is captured or installed, with the guest's offsets as they are at `cut`.
+  void describe(const Record& record, const Cut& cut, Guest& guest);
+  // The store has been given that checkpoint, so its time runs.
+  void on_given();
+  // Whether output waits for this disk.
+  void set_awaited(bool is_awaited);
+  void advance();
+
+  const Saved& saved() const { return saved_; }
+  StorageStatus status(const std::optional<Record>& record) const;
+
+ private:
+  DiskHealth judge(const store::Status& status);
+
+  Environment& environment_;
+  const Settings& settings_;
+  const Clocks& clocks_;
+  const Secret& secret_;
+  const History& history_;
+
+  uint64_t last_ticket_ = 0;
+  uint64_t first_ticket_ = 1;                      // of the guest's present history
+  std::optional<Event> last_event_;                // that has been described
+  std::deque<std::pair<uint64_t, Time>> unsaved_;  // tickets, and when they were given
+  bool is_awaited_ = false;
+  Saved saved_{.state = settings_.stores ? DiskHealth::kCatchingUp : DiskHealth::kNone};
+  uint64_t written_bytes_ = 0;
+  Duration lateness_{};
+  Time judged_at_{};  // by the awake clock
+  bool is_slow_ = false;
+};
+
+}  // namespace abreast::replica

@@ -1,0 +1,180 @@
+// The primary's storage: checkpoints for the disks, the clearance of output, and the record's list
+// of the disks that count.
+#include <fmt/format.h>
+
+#include "protocol/flow/tuning.h"
+#include "protocol/replica/primary.h"
+
+namespace abreast::replica {
+
+void Primary::update_clearance() {
+  const Record& record = session_.record();
+  OutputGate& gate = replica_.outflow.gate();
+  disks_.on_own(replica_.disk.saved());
+  disks_.update(record, !session_.swapping(), last_cut_.batch);
+  replica_.disk.set_awaited(disks_.awaits_own());
+  gate.open_through(disks_.cleared_batch());
+  if (disks_.cleared_batch() > cleared_batch_ || gate.covered() <= cleared_batch_)
+    cleared_at_ = replica_.clocks.awake;
+  cleared_batch_ = disks_.cleared_batch();
+  if (replica_.outflow.discards() && switchover_phase_ != SwitchoverPhase::kDemoted)
+    send_clearance();
+}
+
+// Before anything is streamed that the partner may release.
+void Primary::meet_partners_disk() {
+  disks_.on_partner(peer_->member().value_or(Member{}), replica_.clocks.now);
+  sent_clearance_.reset();
+  update_clearance();
+}
+
+// After keep_authority(), so that the record is this replica's.
+void Primary::keep_disks() {
+  update_clearance();
+  change_disks();
+  if (!may_replace_for_disk()) return;
+  replica_.replaced_for_disk_at = replica_.clocks.now;
+  is_replacing_backup_ = disks_.partners_absence().has_value();
+  if (is_replacing_backup_) return;
+  replica_.environment.log("This machine's disk doesn't count, so it makes way for the spare.");
+  replica_.switchover.ask(replica_.clocks.now);
+}
+
+void Primary::send_clearance() {
+  const Clearance& clearance = disks_.clearance();
+  const bool is_needless = !sent_clearance_ && !disks_.holds_output();
+  if (is_needless || sent_clearance_ == clearance) return;
+  sent_clearance_ = clearance;
+  peer_->send(0, clearance);
+}
+
+// A replica that has been put out keeps its disk's place for as long as it keeps its own.
+void Primary::change_disks() {
+  const Record& record = session_.record();
+  const bool may_release =
+      record.backup || (!record.standby && !replica_.settings.pause_when_alone);
+  const bool may_swap = !founding_ && !session_.swapping() &&
+                        (may_release || record.disks.empty()) &&
+                        switchover_phase_ != SwitchoverPhase::kDemoted &&
+                        session_.trust() == ArbiterSession::Trust::kSound;
+  std::vector<Disk> wanted = disks_.wanted(record, replica_.clocks.now);
+  // A backup that is in trouble may be about to claim the service, and its disk with it.
+  if (wanted == record.disks || !may_swap ||
+      (record.backup && (peer_fault() || peer_->is_overdue())))
+    return disks_wanted_since_.reset();
+  // A swap that goes unanswered silences this replica.
+  if (!disks_wanted_since_) {
+    disks_wanted_since_ = replica_.clocks.now;
+    session_.touch_now();
+  }
+  if (session_.vouched_at() < *disks_wanted_since_) return;
+  std::vector<std::string> names;
+  names.reserve(wanted.size());
+  for (const Disk& disk : wanted) names.push_back(disk.machine);
+  replica_.environment.log(
+      names.empty() ? "This machine has no storage, so no disk counts from now on."
+                    : fmt::format("The disks that count are to be: {}.", fmt::join(names, ", ")));
+  Record next = record;
+  next.disks = std::move(wanted);
+  ++next.disks_changed;
+  session_.swap(std::move(next));
+  replica_.egress.set_lease(lease_until());
+  disks_wanted_since_.reset();
+}
+
+// The spare's disk may be no better, so this is not tried often.
+bool Primary::may_replace_for_disk() const {
+  return disks_obstacle() == Obstacle::kDiskStruck &&
+         !(disks_.own_absence() && disks_.partners_absence()) &&
+         session_.record().disks.size() == 1 && is_in_step() &&
+         peer_->last_ack().spare == Warmth::kWarm && !replica_.switchover.under_way() &&
+         replica_.clocks.now > replica_.replaced_for_disk_at + tuning::kReplaceForDiskEvery;
+}
+
+// When the disks next need a checkpoint.
+Time Primary::next_save() const {
+  if (!disks_.holds_output()) return Time::max();
+  const uint64_t needed = replica_.outflow.gate().covered();
+  const Duration spacing = replica_.settings.checkpoint_spacing;
+  // While a sync is under way, another checkpoint would only queue behind it.
+  if (needed > last_cut_.batch || save_is_requested_) {
+    return last_cut_at_ +
+           (disks_.have_saved(last_cut_.batch) ? std::min(spacing, tuning::kSaveSpacing) : spacing);
+  }
+  // A disk that was behind, or failing, has left checkpoints out.
+  const bool is_behind =
+      !disks_.have_saved(needed) || disks_.own_absence() || disks_.partners_absence();
+  return last_cut_at_ + (is_behind ? tuning::kSaveAgainAfter : tuning::kIdleSaveEvery);
+}
+
+// Until a joiner's first cut, checkpoints go to this machine's disk alone. A server that is still
+// filling its memory is spared the tracking, unless somebody waits.
+bool Primary::saves_alone() const {
+  return replica_.settings.stores && !has_cut() && started() &&
+         replica_.clocks.now >= may_save_at_ &&
+         (has_listened_ || !replica_.outflow.gate().empty() || last_cut_.batch != 0);
+}
+
+// Says when to call again at the latest.
+Time Primary::keep_saving() {
+  const Time due = next_save();
+  const bool is_due = replica_.clocks.now >= due;
+  if (has_cut() && is_due)
+    checkpointer_->request_for_disks(replica_.outflow.gate().covered() > last_cut_.batch);
+  if (saves_alone()) replica_.environment.keep_saving_image();
+  return is_due ? Time::max() : due;
+}
+
+bool Primary::wants_cut_alone() const {
+  return saves_alone() && save_step_ == SaveStep::kIdle && !guest_.parked() &&
+         replica_.clocks.now >= next_save();
+}
+
+void Primary::cut_alone() {
+  save_step_ = SaveStep::kParking;
+  issue_batch(wire::Batch::kCut);
+}
+
+// Says whether the guest is parked at such a cut.
+bool Primary::save_alone() {
+  if (save_step_ != SaveStep::kParking || guest_.consumed() != last_cut_.batch) return false;
+  save_step_ = SaveStep::kCapturing;
+  replica_.disk.describe(session_.record(), last_cut_, guest_);
+  replica_.environment.keep_saving_image();
+  replica_.environment.save_image();
+  return true;
+}
+
+// The capture is over, or its sender has been ended.
+void Primary::end_save() {
+  if (std::exchange(save_step_, SaveStep::kIdle) != SaveStep::kCapturing) return;
+  counts_.paused.add(replica_.clocks.now - last_cut_at_);
+  batcher_.guest_resumed();
+  if (guest_.parked()) guest_.resume();
+}
+
+// The sender that had no link has failed.
+void Primary::restart_saving() {
+  replica_.environment.hang_up();
+  end_save();
+  may_save_at_ = replica_.clocks.now + tuning::kIdleSaveEvery;
+}
+
+Obstacle Primary::disks_obstacle() const {
+  const std::optional<DiskHealth> absence =
+      std::max(disks_.own_absence(), disks_.partners_absence());
+  if (!absence || !disks_.holds_output()) return Obstacle::kNone;
+  return absence == DiskHealth::kCatchingUp ? Obstacle::kDiskCatchingUp : Obstacle::kDiskStruck;
+}
+
+void Primary::describe_disks(Status& status) const {
+  const bool has_none = replica_.settings.stores && session_.record().disks.empty();
+  if (!status.serving || (!has_none && disk_wait() < tuning::kNotServingOnceDisksTake)) return;
+  status.serving = status.is_protected = false;
+  status.note = replica_.disk.saved().state == DiskHealth::kFailing
+                    ? "No answer can leave, since this machine's disk is failing and no other "
+                      "counts. Give it room, or start a machine whose disk is sound."
+                    : "Waiting for a checkpoint to reach the disks.";
+}
+
+}  // namespace abreast::replica

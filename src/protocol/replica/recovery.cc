@@ -1,0 +1,256 @@
+#include "protocol/replica/recovery.h"
+
+#include <fmt/format.h>
+
+namespace abreast::replica {
+namespace {
+
+using store::Condition;
+
+constexpr Duration kLeastSilence = 600ms;
+constexpr int kTouchesMissed = 2;
+constexpr Duration kAskEvery = 200ms;
+constexpr Duration kTestimonyLasts = 1s;
+// For a machine that is slower to start. By then every lease of its last life has run out, too.
+constexpr Duration kWitnessesAnswerWithin = 4s;
+constexpr Duration kClaimAgainAfter = 100ms;
+// A replica saves a checkpoint each second, and speaks by its clock in between. The clock must come
+// back later than that, whatever this machine takes the time of day to be.
+constexpr Duration kShortestOutage = 3s;
+constexpr Duration kLongestOutage = 24h * 365;
+
+}  // namespace
+
+bool Recovery::service_is_down() const {
+  const Duration silence =
+      std::max(kLeastSilence, kTouchesMissed * replica_.settings.touch_interval);
+  return record_ && !record_->disks.empty() && read_at_ > written_at_ + silence;
+}
+
+void Recovery::on_record(const Record& record, const ArbiterReply& reply, bool has_notices) {
+  if (step_ >= Step::kClaiming) return;
+  if (!record_ || record_->lineage != record.lineage) open_store(record);
+  read_at_ = clocks_.now;
+  if (record != record_ || reply.version != version_) {
+    if (step_ == Step::kLoading) return fail("Another machine has gone on with the service.");
+    record_ = record;
+    version_ = reply.version;
+    written_at_ = clocks_.now;
+    has_notices_ = false;
+    later_record_.reset();
+    witnesses_.clear();
+  }
+  has_notices_ |= has_notices;
+  for (const std::string& text : reply.notices) {
+    const std::optional<SavedNotice> saved = decode_saved_notice(text);
+    if (saved && saved->machine == replica_.settings.name && saved->lineage == record.lineage)
+      last_touch_ = std::max(last_touch_, saved->position);
+    const std::optional<Testimony> notice = decode_testimony(text);
+    if (notice && notice->record && notice->record->is_later_than(record))
+      later_record_ = notice->record;
+  }
+}
+
+void Recovery::open_store(const Record& record) {
+  found_.reset();
+  last_touch_ = {};
+  if (!replica_.settings.stores) return;
+  std::vector<uint64_t> ended;
+  ended.reserve(record.predecessors.size());
+  for (const Predecessor& each : record.predecessors) ended.push_back(each.lineage);
+  replica_.environment.open_store(record.lineage, ended);
+}
+
+void Recovery::on_testimony(const Testimony& testimony) {
+  if (!record_ || testimony.service_address != replica_.settings.service_address.value) return;
+  for (const std::optional<Record>& theirs : {testimony.record, testimony.latest_seen}) {
+    if (theirs && theirs->is_later_than(*record_)) later_record_ = theirs;
+  }
+  if (others().contains(testimony.witness.name))
+    witnesses_[testimony.witness.name] = {clocks_.now, testimony};
+}
+
+void Recovery::testify(Testimony& testimony) const {
+  if (!replica_.settings.stores) return;
+  testimony.is_undecided = !found_ || !has_notices_;
+  if (!testimony.is_undecided && !own_flaw()) testimony.stored = found_->mark.position;
+}
+
+void Recovery::advance() {
+  if (step_ <= Step::kReady) watch();
+  if (step_ == Step::kClaiming && clocks_.now >= asked_at_ + kClaimAgainAfter) claim();
+}
+
+void Recovery::watch() {
+  step_ = Step::kWatching;
+  note_.clear();
+  if (record_ && !found_ && replica_.settings.stores) {
+    found_ = replica_.environment.store_status().found;
+    service_ = found_ ? decode_description(found_->description) : std::nullopt;
+  }
+  if (found_ && found_->condition >= Condition::kWrongKey) {
+    return replica_.environment.fail(fmt::format(
+        "The store in storage.folder cannot be opened, and has been left as it is: {} {}",
+        found_->detail,
+        found_->condition == Condition::kWrongKey ? "Give this machine the service's key."
+                                                  : "Run that release."));
+  }
+  if (!service_is_down()) return;
+  if (replica_.settings.stores && (!found_ || !has_notices_)) {
+    note_ = "The service is down. Looking at this machine's disk.";
+  } else if (const std::optional<std::string> flaw = own_flaw()) {
+    std::vector<std::string> names;
+    for (const Disk& disk : record_->disks) names.push_back(disk.machine);
+    note_ = fmt::format(
+        "The service is down, and can come back only from the disk of {}. {} If no such disk is "
+        "left, `abreast create --discard-state` starts the service empty.",
+        fmt::join(names, " or "), *flaw);
+  } else {
+    ask_witnesses();
+    note_ = reason_to_wait().value_or("");
+    if (note_.empty()) step_ = Step::kReady;
+  }
+}
+
+std::map<std::string, std::string> Recovery::others() const {
+  const Record& record = record_.value();
+  std::map<std::string, std::string> all;
+  for (const Disk& disk : record.disks) all[disk.machine] = disk.address;
+  all[record.primary.name] = record.primary.address;
+  if (record.backup) all[record.backup->name] = record.backup->address;
+  if (record.standby) all[record.standby->member.name] = record.standby->member.address;
+  all.erase(replica_.settings.name);
+  return all;
+}
+
+void Recovery::ask_witnesses() {
+  if (clocks_.now < asked_at_ + kAskEvery) return;
+  asked_at_ = clocks_.now;
+  std::set<std::string> addresses;
+  for (const auto& [name, address] : others()) addresses.insert(address);
+  for (const std::string& address : replica_.canvass.acquaintances()) addresses.insert(address);
+  for (const std::string& address : addresses)
+    replica_.environment.ask_machine(++replica_.last_request_id, address);
+}
+
+// Why this disk may not serve by itself.
+std::optional<std::string> Recovery::own_flaw() const {
+  if (!replica_.settings.stores) return "This machine has no storage.";
+  const Record& record = record_.value();
+  const store::Found& found = found_.value();
+  const store::Position& position = found.mark.position;
+  const Disk* listed = record.disk_of(replica_.settings.name);
+  if (found.condition == Condition::kDamaged) return "This machine's is damaged: " + found.detail;
+  if (found.condition == Condition::kForeign) return "This machine's is another service's.";
+  if (found.condition != Condition::kWhole) return "This machine's has no checkpoint.";
+  if (!service_ || service_->machine != replica_.settings.name)
+    return "This machine's is another machine's.";
+  const std::optional<Record>& seen = replica_.canvass.latest_seen();
+  if (position > store::Position{record.restoration, record.epoch, UINT64_MAX} || later_record_ ||
+      (seen && seen->is_later_than(record))) {
+    return "But etcd has been rolled back, so its list of those may be out of date.";
+  }
+  if (listed == nullptr) return "This machine's has an older state.";
+  if (position < std::max(listed->since, last_touch_))
+    return "This machine's has lost checkpoints, as if it had been put back to an older copy.";
+  return refusal_;
+}
+
+std::optional<std::string> Recovery::reason_to_wait() const {
+  const store::Position& own = found_.value().mark.position;
+  for (const auto& [name, address] : others()) {
+    const auto found = witnesses_.find(name);
+    const bool is_heard =
+        found != witnesses_.end() && clocks_.now < found->second.heard_at + kTestimonyLasts;
+    if (!is_heard || found->second.testimony.is_undecided) {
+      if (read_at_ >= written_at_ + kWitnessesAnswerWithin) continue;
+      return fmt::format("The service is down. Waiting to hear what {} has.", name);
+    }
+    const Testimony& theirs = found->second.testimony;
+    if (theirs.record && theirs.record->lineage == record_.value().lineage)
+      return fmt::format("{} has the service's state, but is not writing to etcd.", name);
+    if (theirs.stored > own || (theirs.stored == own && name < replica_.settings.name))
+      return fmt::format("The service is down. {} is bringing it back from its disk.", name);
+  }
+  return std::nullopt;
+}
+
+void Recovery::refuse(const std::string& sentence) {
+  refusal_ = sentence;
+  step_ = Step::kWatching;
+}
+
+void Recovery::load() {
+  step_ = Step::kLoading;
+  note_ = "Loading the service from this machine's disk.";
+  replica_.environment.load_image();
+}
+
+void Recovery::on_loaded() {
+  step_ = Step::kClaiming;
+  first_claim_id_ = replica_.last_request_id + 1;
+  claim();
+}
+
+void Recovery::fail(const std::string& sentence) {
+  step_ = Step::kFailed;
+  note_ = sentence;
+}
+
+// The other disks stay in the list until this one has a checkpoint of the new epoch.
+Record Recovery::claimed() const {
+  Record next = record_.value();
+  ++next.epoch;
+  next.primary = replica_.self;
+  next.backup.reset();
+  next.standby.reset();
+  next.reason = kRecoveredReason;
+  return next;
+}
+
+// Only while nobody has written the record. So one refusal settles all that were sent.
+void Recovery::claim() {
+  asked_at_ = clocks_.now;
+  replica_.environment.ask_arbiter({.id = ++replica_.last_request_id,
+                                    .kind = ArbiterRequest::Kind::kSwap,
+                                    .expected = encode_record(record_.value()),
+                                    .least_version = version_,
+                                    .next = encode_record(claimed()),
+                                    .most_version = version_});
+}
+
+bool Recovery::on_reply(const ArbiterReply& reply) {
+  if (step_ != Step::kClaiming) return step_ > Step::kClaiming;
+  if (reply.id < first_claim_id_ || reply.outcome == ArbiterReply::Outcome::kUnknown) return true;
+  if (reply.text == encode_record(claimed())) {
+    win(reply.version);
+  } else {
+    fail("Another machine has gone on with the service.");
+  }
+  return true;
+}
+
+void Recovery::win(int64_t version) {
+  Environment& environment = replica_.environment;
+  const store::Mark& mark = found_.value().mark;
+  std::vector<lockstep::Offset> offsets;
+  for (const auto& [tuple, row] : environment.take_loaded_table()) {
+    offsets.push_back({{{static_cast<uint32_t>(tuple >> 32)},
+                        static_cast<uint16_t>(tuple >> 16),
+                        static_cast<uint16_t>(tuple)},
+                       row.incarnation,
+                       static_cast<uint32_t>(row.offset)});
+  }
+  replica_.guest.value().restore(mark.position.batch, offsets);
+  replica_.secret = service().secret;
+  replica_.history = service().history;
+  const Duration outage = std::clamp(Duration(environment.wall_clock_ns() - mark.unix_ns),
+                                     kShortestOutage, kLongestOutage);
+  replica_.service_clock.follow(mark.stamp_ns + outage.count(), clocks_.now);
+  replica_.primary_heard_at = clocks_.now - outage;
+  replica_.session.emplace(environment, environment, clocks_, replica_.last_request_id,
+                           replica_.self, claimed(), version);
+  step_ = Step::kWon;
+}
+
+}  // namespace abreast::replica

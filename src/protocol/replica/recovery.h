@@ -1,0 +1,88 @@
+// Brings a service back from a spare's disk, once no replica has its state in memory.
+//
+// Nothing has left that a disk in the record's list lacks, and the swap that claims the service
+// fails if the list has changed. So the claim is safe at any time, provided that the disk has lost
+// nothing and the arbiter forgotten nothing. All the asking and waiting here is for those two, and
+// to leave the service to a replica that lives. journal/coming-back-from-a-disk.md
+#pragma once
+
+#include <map>
+
+#include "protocol/replica/role.h"
+
+namespace abreast::replica {
+
+class Recovery {
+ public:
+  enum class Step {
+    kWatching,
+    kReady,  // the disk has the state, and nobody has a better claim
+    kLoading,
+    kClaiming,
+    kWon,     // the replica has a session, and its guest is parked at the checkpoint
+    kFailed,  // and the guest is of no use
+  };
+
+  explicit Recovery(Replica& replica) : replica_(replica) {}
+
+  Step step() const { return step_; }
+  bool is_under_way() const { return step_ > Step::kReady; }
+  // The record lists disks, and nobody is writing to it.
+  bool service_is_down() const;
+  // What it waits for, or why it has failed.
+  const std::string& note() const { return note_; }
+  const ServiceDescription& service() const { return service_.value(); }  // from kReady on
+
+  // Takes each answer to a read of the record, which should ask for the notices if this says so.
+  bool wants_notices() const { return replica_.settings.stores && service_is_down(); }
+  void on_record(const Record& record, const ArbiterReply& reply, bool has_notices);
+  void on_testimony(const Testimony& testimony);
+  void testify(Testimony& testimony) const;
+  void advance();
+
+  // At kReady: one of these two. The guest must never have run nor been fed, and the link be down.
+  void load();
+  void refuse(const std::string& sentence);
+  void on_loaded();
+  void fail(const std::string& sentence);
+  // Says whether the reply was to the claim.
+  bool on_reply(const ArbiterReply& reply);
+
+ private:
+  struct Witness {
+    Time heard_at = Time::min();
+    Testimony testimony;
+  };
+
+  void open_store(const Record& record);
+  void watch();
+  void ask_witnesses();
+  std::map<std::string, std::string> others() const;  // their addresses, by their names
+  std::optional<std::string> own_flaw() const;
+  std::optional<std::string> reason_to_wait() const;
+  Record claimed() const;
+  void claim();
+  void win(int64_t version);
+
+  Replica& replica_;
+  const Clocks& clocks_ = replica_.clocks;
+  Step step_ = Step::kWatching;
+  std::string note_;
+
+  std::optional<Record> record_;
+  int64_t version_ = 0;
+  Time written_at_{};                   // when that version was first seen
+  Time read_at_{};                      // and last
+  bool has_notices_ = false;            // since then
+  store::Position last_touch_;          // what this disk had synced, by its own notice
+  std::optional<Record> later_record_;  // than the arbiter's, of which somebody knows
+  std::map<std::string, Witness> witnesses_;
+  Time asked_at_ = Time::min();
+
+  std::optional<store::Found> found_;
+  std::optional<ServiceDescription> service_;
+  std::optional<std::string> refusal_;
+  uint64_t first_claim_id_ = 0;
+};
+
+}  // namespace abreast::replica
