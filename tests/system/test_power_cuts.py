@@ -1,0 +1,232 @@
+"""All that clients were told outlasts a loss of power on every machine at once (P7)."""
+
+import os
+import re
+import shutil
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+from lab import processes, redis_server
+from lab.machines import STORAGE_KEY
+from lab.single_faults import wait_steady
+from support import ServiceAtFault, obliging
+from support.faults import FaultTest
+from support.obliging import ask
+from test_redis import Connection
+from test_security_secrets import CARD_NUMBER
+
+SERVES_WITHIN_S, PROTECTED_WITHIN_S = 15, 30
+# Longer than a machine waits for the others before it claims the service from its disk.
+CLAIMS_WITHIN_S = 10
+
+
+def is_left_out(machine, status):
+    return status["serving"] and machine not in status["storage"]["disks_that_count"]
+
+
+class PowerCutTest(FaultTest):
+    storage = "checkpoint"
+    usual_s = 25
+
+    def cut_power(self, lab, while_off=lambda: None, protected=True):
+        before = lab.status()
+        lab.fault("kill all")
+        while_off()
+        lab.fault("restart")
+        after = lab.wait_new_epoch(before, SERVES_WITHIN_S)
+        return lab.wait_protected(PROTECTED_WITHIN_S) if protected else after
+
+    def copy_disk(self, lab, machine):
+        """Gives a function that puts the copy back."""
+        copy = os.path.join(self.enterContext(tempfile.TemporaryDirectory(dir=self.folder)), "disk")
+        subprocess.run(["cp", "--sparse=always", lab.layout.disk(machine), copy], check=True)
+        return lambda: shutil.move(copy, lab.layout.disk(machine))
+
+    def start_counter(self, **options):
+        """A lab, and a function that gives the next number, always on the same connection."""
+        lab = self.start_lab(guest=obliging.COMMAND, **options)
+        client = self.connect(lab, timeout_s=30)
+        ask(client, "exec('import itertools; numbers = itertools.count(1)', globals())")
+        return lab, lambda: ask(client, "next(numbers)")
+
+    def assert_never_serves(self, lab):
+        lab.fault("restart")
+        with self.assertRaises(ServiceAtFault):
+            lab.wait_for("the service", lambda status: status["serving"], CLAIMS_WITHIN_S)
+
+
+class UnderLoad(PowerCutTest):
+    def endure(self, strike, load=None, **options):
+        lab = self.start_lab(**options)
+        with self.load_through_an_outage(lab, trickle=0, patience=60, **load or {}) as client:
+            time.sleep(0.5)
+            strike(lab)
+        self.assertEqual(client.result["closing_echoes"], client.result["connections_opened"])
+        return lab
+
+    def test_nothing_is_lost_and_no_disk_shows_a_card(self):
+        def cut_and_search(lab):
+            def search():
+                for machine in "ab":
+                    image = Path(lab.layout.disk(machine)).read_bytes()
+                    self.assertIn(b".log", image)
+                    self.assertIsNone(CARD_NUMBER.search(image), machine)
+
+            self.cut_power(lab, search)
+
+        self.endure(cut_and_search)
+
+    def test_nor_with_a_spare_several_cores_and_a_tenth_of_answers_different(self):
+        self.endure(self.cut_power, {"hw_share": 0.1}, spares=1, cores=2, threads=2)
+
+    def test_nor_in_periodic_mode(self):
+        self.endure(self.cut_power, mode="periodic")
+
+    def test_nor_what_a_lone_replica_answered(self):
+        def strike(lab):
+            survivor = lab.kill("primary")["primary"]
+            time.sleep(1)
+            self.assertEqual(self.cut_power(lab)["primary"], survivor)
+
+        self.endure(strike)
+
+    def test_either_disk_is_enough(self):
+        for role in ("primary", "backup"):
+            with self.subTest(role):
+
+                def strike(lab):
+                    wiped = lab.status()[role]
+                    self.assertNotEqual(self.cut_power(lab, lambda: lab.fault(f"wipe {wiped}"))["primary"], wiped)
+
+                self.endure(strike).command("down")
+
+    def test_a_full_disk_is_left_out_and_counts_again_once_it_has_room(self):
+        def strike(lab):
+            backup = lab.status()["backup"]
+            filler = f"{lab.layout.state_folder(backup)}/filler"
+            lab.run_on(backup, ["sh", "-c", f"fallocate -l 128G {filler}; sync {filler}"])
+            status = lab.wait_for("the strike", lambda now: is_left_out(backup, now), 30)
+            self.assertIn("Only the disk of", " ".join(status["risks"]))
+            self.assertFalse(status["protected"])
+            time.sleep(0.5)
+            self.assertNotEqual(self.cut_power(lab, protected=False)["primary"], backup)
+            lab.run_on(backup, ["rm", filler])
+            lab.wait_protected(60)
+
+        self.endure(strike)
+
+    def test_a_skipped_sync_is_caught(self):
+        lab = self.start_lab(plant="sync_skipped")
+        with self.assertRaises(ServiceAtFault), self.load_through_an_outage(lab, trickle=0, patience=20):
+            time.sleep(0.5)
+            self.cut_power(lab)
+
+
+class SlowDisks(PowerCutTest):
+    def test_one_is_left_out_within_the_promised_stall_and_comes_back(self):
+        lab = self.start_lab()
+        with self.load(lab):
+            for role in ("backup", "primary"):
+                wait_steady(lab, PROTECTED_WITHIN_S)
+                slow = lab.status()[role]
+                lab.fault(f"slow-disk {slow}")
+                lab.wait_for("the strike", lambda now: is_left_out(slow, now))
+                lab.fault("heal")
+            wait_steady(lab, PROTECTED_WITHIN_S)
+
+
+class BadDisks(PowerCutTest):
+    def test_a_disk_that_was_left_behind_waits_for_the_one_that_counts(self):
+        lab, count = self.start_counter()
+        self.assertEqual(count(), 1)
+        survivor = lab.kill("backup")["primary"]
+        self.assertEqual(count(), 2)
+        lab.fault("kill all")
+        put_back = self.copy_disk(lab, survivor)
+        lab.fault(f"wipe {survivor}")
+        self.assert_never_serves(lab)
+        lab.fault(f"kill {survivor}")
+        put_back()
+        lab.fault("restart")
+        self.assertEqual(count(), 3)
+
+    def test_old_copies_of_both_disks_never_serve(self):
+        lab, count = self.start_counter()
+        self.assertEqual(count(), 1)
+        put_back = [self.copy_disk(lab, machine) for machine in "ab"]
+        self.assertEqual(count(), 2)
+        time.sleep(1)  # for a touch of the record, which says how far each disk has come
+        lab.fault("kill all")
+        for each in put_back:
+            each()
+        self.assert_never_serves(lab)
+
+    def test_an_old_copy_of_one_gives_way_to_the_other(self):
+        lab, count = self.start_counter()
+        put_back = self.copy_disk(lab, "a")
+        self.assertEqual(count(), 1)
+        self.assertEqual(self.cut_power(lab, put_back)["primary"], "b")
+        self.assertEqual(count(), 2)
+
+    def test_a_damaged_store_gives_way_to_the_other(self):
+        def damage():
+            with lab.disk("a") as folder:
+                largest = max((folder / "store").iterdir(), key=lambda path: path.stat().st_size)
+                with largest.open("r+b") as file:
+                    file.seek(100_000)
+                    file.write(b"damage")
+
+        lab, count = self.start_counter()
+        self.assertEqual(count(), 1)
+        self.assertEqual(self.cut_power(lab, damage)["primary"], "b")
+        self.assertEqual(count(), 2)
+
+    def test_a_wrong_key_gets_a_clear_error_and_harms_nothing(self):
+        lab, count = self.start_counter()
+        self.assertEqual(count(), 1)
+        key = Path(lab.layout.file(STORAGE_KEY))
+        right = key.read_text()
+        lab.fault("kill all")
+        key.write_text(os.urandom(32).hex())
+        lab.fault("restart")
+        processes.wait_until_gone([lab.state().nodes[machine].process for machine in "ab"], 30)
+        for machine in "ab":
+            self.assertRegex(lab.log(machine).splitlines()[-1], re.compile("key", re.IGNORECASE))
+        key.write_text(right)
+        lab.fault("restart")
+        self.assertEqual(count(), 2)
+
+
+class Databases(PowerCutTest):
+    def volume(self):
+        folder = self.enterContext(tempfile.TemporaryDirectory())
+        shutil.chown(folder, "nobody")
+        return folder
+
+    def test_redis_that_syncs_each_write_loses_nothing(self):
+        folder = self.volume()
+        command = redis_server.command("--dir", folder, "--appendonly", "yes", "--appendfsync", "always")
+        lab = self.start_lab(guest=command, set=f'guest.volumes=["{folder}"]')
+        redis = Connection(self.connect(lab, timeout_s=30, port=redis_server.PORT))
+        for debit in range(1, 301):
+            self.assertEqual(redis("INCR", "debits"), debit)
+        logged = re.search(r"aof_current_size:\d+", redis("INFO", "persistence"))[0]
+        self.cut_power(lab)
+        self.assertIn(logged + "\r\n", redis("INFO", "persistence"))
+        self.assertEqual(redis("INCR", "debits"), 301)
+
+    def test_sqlite_has_every_commit_in_its_file(self):
+        folder = self.volume()
+        lab = self.start_lab(guest=obliging.COMMAND, set=f'guest.volumes=["{folder}"]')
+        client = self.connect(lab, timeout_s=30)
+        opening = f"__import__('sqlite3').connect('{folder}/cards.db', isolation_level=None)"
+        ask(client, f"globals().update(writer={opening})")
+        ask(client, "writer.execute('create table debits (number)').rowcount")
+        for number in range(100):
+            self.assertEqual(ask(client, f"writer.execute('insert into debits values ({number})').rowcount"), 1)
+        self.cut_power(lab)
+        self.assertEqual(ask(client, f"{opening}.execute('pragma integrity_check').fetchall()"), [("ok",)])
+        rows = ask(client, f"{opening}.execute('select count(*), sum(number) from debits').fetchone()")
+        self.assertEqual(rows, (100, sum(range(100))))
