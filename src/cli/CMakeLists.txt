@@ -15,6 +15,7 @@ abreast_library(cli
     restore_record_command.cc
     run_command.cc
     status_command.cc
+    stop_command.cc
     switchover_command.cc
     wait_command.cc
   USES doctor host CLI11::CLI11)

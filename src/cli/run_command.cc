@@ -75,6 +75,7 @@ void run_replica(const config::Config& config) {
   const daemon::Watchdog watchdog(
       {[&] { return loop.is_stuck(); }, [&] { return loop.is_left_out(); }});
   loop.run();
+  if (loop.was_stopped()) throw CLI::RuntimeError(daemon::kStoppedStatus);
 }
 
 // The other services need this agent all the same, and one's lone primary may be waiting for it.

@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 
 from lab import processes, redis_server
+from lab.layout import built
 from lab.machines import STORAGE_KEY
 from lab.single_faults import wait_steady
 from support import ServiceAtFault, obliging
@@ -122,6 +123,41 @@ class UnderLoad(PowerCutTest):
         with self.assertRaises(ServiceAtFault), self.load_through_an_outage(lab, trickle=0, patience=20):
             time.sleep(0.5)
             self.cut_power(lab)
+
+
+class Stopping(PowerCutTest):
+    def test_every_machine_ends_with_both_disks_counting_and_the_next_start_carries_on(self):
+        lab = self.start_lab(spares=1)
+        with self.load_through_an_outage(lab, trickle=0, patience=60):
+            before, running = lab.status(), [lab.state().nodes[machine].process for machine in "abc"]
+            unconfirmed = lab.run_on("c", ["sh", "-c", f"echo no | {built('abreast')} stop"])
+            self.assertIn("not the service's name", unconfirmed.stderr)
+            said = lab.command("abreast", "c", "stop", "--yes")
+            self.assertRegex(said, r"(?s)(\n[abc] has stopped\.){3}.*saved on [ab] and [ab]")
+            processes.wait_until_gone(running, 10)
+            self.assertEqual(lab.restart(PROTECTED_WITHIN_S)["epoch"], before["epoch"] + 1)
+            wait_steady(lab)
+
+    def test_the_labs_restart_waits_for_its_stop(self):
+        lab, count = self.start_counter()
+        self.assertEqual(count(), 1)
+        before = lab.status()
+        lab.fault("stop all")
+        lab.fault("restart")
+        lab.wait_new_epoch(before, SERVES_WITHIN_S)
+        self.assertEqual(count(), 2)
+
+    def test_without_etcd_nothing_is_stopped(self):
+        lab, count = self.start_counter()
+        lab.fault("pause arbiter")
+        self.assertIn("Cannot reach etcd", lab.abreast("a", "stop", "--yes").stderr)
+        self.assertEqual(count(), 1)
+
+    def test_it_is_refused_without_storage(self):
+        lab, count = self.start_counter(storage="none")
+        self.assertEqual(count(), 1)
+        self.assertIn("would lose", lab.abreast("a", "stop", "--yes").stderr)
+        self.assertEqual(count(), 2)
 
 
 class SlowDisks(PowerCutTest):

@@ -119,10 +119,8 @@ def _resume(state):
 def _stop_all(state):
     from lab.commands import abreast_command, run_on
 
-    for service in state.services or [None]:
-        machine = _require(_roles(state, service), "primary")
-        words = ["stop", "--yes", *(["--service", service] if service else [])]
-        power.start_helper(state, "stop", run_on, state, machine, abreast_command(state, machine, words))
+    machine = _require(_roles(state), "primary")
+    power.start_helper(state, "stop", run_on, state, machine, abreast_command(state, machine, ["stop", "--yes"]))
     state.stopping = [state.nodes[machine].process for machine in state.machines]
 
 

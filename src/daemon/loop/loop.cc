@@ -72,9 +72,9 @@ void Loop::run() {
     read_mailboxes();
     if (stop.received()) node_.leave();
     if (now >= memory_look_at_) look_at_memory(now);
-    if (leaving_ || node_.may_end()) return;
+    if (leaving_ || node_.may_end() || environment_.stop_watch().must_end(now)) return;
     traffic |= intake_.read(now);
-    next = node_.advance();
+    next = std::min(node_.advance(), environment_.stop_watch().advance(now));
     note_turn(now);
 
     environment_.port().flush();
@@ -199,6 +199,9 @@ void Loop::read_mailboxes() {
     const bool is_another = !cluster.empty() && cluster != etcd_cluster_ &&
                             !std::exchange(etcd_cluster_, cluster).empty();
     if (is_another || reply->second.is_restored.value_or(false)) node_.on_arbiter_replaced();
+    if (environment_.stop_watch().on_reply(reply->first, reply->second, node_.record(),
+                                           Clock::now()))
+      continue;
     node_.on_arbiter_reply(from_etcd(reply->first, std::move(reply->second)));
   }
   while (auto question = questions_.take()) {

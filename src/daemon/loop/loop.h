@@ -18,9 +18,11 @@ class Loop {
   // Throws Error if the replica can't be set up. `config` must outlive it.
   explicit Loop(const config::Config& config);
 
-  // Ends by throwing Error, when a spare is told by its fleet's agent to leave, or after SIGTERM
-  // once the service can do without this replica.
+  // Ends by throwing Error, when a spare is told by its fleet's agent to leave, for `abreast stop`,
+  // or after SIGTERM once the service can do without this replica.
   void run();
+  // Whether it has ended for `abreast stop`.
+  bool was_stopped() const { return environment_.stop_watch().is_stopping(); }
 
   // These two are for any thread.
   bool is_stuck() const;

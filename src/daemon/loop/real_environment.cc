@@ -130,7 +130,8 @@ void RealEnvironment::expect_warm_joiner(bool expects) {
 }
 
 void RealEnvironment::ask_arbiter(const replica::ArbiterRequest& request) {
-  etcd_.submit(request.id, to_etcd(config_, request));
+  io::EtcdRequest asked = to_etcd(config_, request);
+  if (!stop_watch_.is_stopping() || asked.only_reads()) etcd_.submit(request.id, std::move(asked));
 }
 
 // A fleet's machine may have one for another service.

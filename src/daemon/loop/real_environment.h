@@ -5,6 +5,7 @@
 #include "daemon/loop/kept_record.h"
 #include "daemon/loop/link.h"
 #include "daemon/loop/memory_watch.h"
+#include "daemon/loop/stop_order.h"
 #include "daemon/loop/upkeep.h"
 #include "daemon/loop/wall_clock_reader.h"
 #include "io/disk/store_thread.h"
@@ -25,6 +26,8 @@ class RealEnvironment final : public replica::Environment {
   io::PacketPort& port() { return port_; }
   Link& link() { return link_; }
   io::EtcdWorker& etcd() { return etcd_; }
+  StopWatch& stop_watch() { return stop_watch_; }
+  const StopWatch& stop_watch() const { return stop_watch_; }
   // A fleet's warm copy would share the file with a replica, until it has become that itself.
   void begin_keeping_records() { keeps_records_ = true; }
   const Upkeep& upkeep() const { return upkeep_; }
@@ -141,6 +144,7 @@ class RealEnvironment final : public replica::Environment {
   io::PacketPort port_;
   io::InterfaceWatch interface_watch_{[this] { keep_interface(); }};
   io::EtcdWorker etcd_;
+  StopWatch stop_watch_{config_, etcd_};
   KeptRecord kept_record_{kept_record_file(config_)};
   bool keeps_records_ = config_.fleet.copy_socket.empty();
   GuestOrigin origin_;

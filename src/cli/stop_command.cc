@@ -1,0 +1,94 @@
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "cli/command.h"
+#include "daemon/loop/arbiter.h"
+#include "daemon/loop/stop_order.h"
+
+namespace abreast::cli {
+namespace {
+
+constexpr Duration kLookEvery = 200ms;
+// A spare is in no record, so only time tells that all have had their chance.
+constexpr Duration kLeastWait = daemon::StopWatch::kReadEvery + daemon::StopWatch::kEndAfter;
+constexpr Duration kMostWait = 10s;
+
+void say(const std::string& line) {
+  fmt::print("{}\n", line);
+  std::fflush(stdout);
+}
+
+replica::Record stored_record(const config::Config& config) {
+  const std::optional<replica::Record> record = daemon::read_record(config).record;
+  if (!record) throw Error("etcd has no record of the service, so nothing was stopped.");
+  if (record->disks.empty()) {
+    throw Error(
+        "No disk has the service's state, so stopping it would lose that. See storage.md, or stop "
+        "each machine by itself.");
+  }
+  return *record;
+}
+
+std::set<std::string> replicas_of(const replica::Record& record) {
+  std::set<std::string> names{record.primary.name};
+  if (record.backup) names.insert(record.backup->name);
+  return names;
+}
+
+// Gives those of the record's replicas, and of the machines that took the order, that may live on.
+std::set<std::string> wait_until_ended(const config::Config& config,
+                                       const replica::Record& record) {
+  const std::string order = daemon::order_stop(config, record);
+  std::set<std::string> left = replicas_of(record);
+  std::set<std::string> ended;
+  for (const Time began = Clock::now();
+       Clock::now() < began + (left.empty() ? kLeastWait : kMostWait);) {
+    std::this_thread::sleep_for(kLookEvery);
+    for (const auto& [name, address] : daemon::machines_stopping(config, order)) {
+      if (ended.contains(name)) continue;
+      left.insert(name);
+      if (daemon::ask_machine(config, address)) continue;
+      left.erase(name);
+      ended.insert(name);
+      say(name + " has stopped.");
+    }
+  }
+  return left;
+}
+
+void stop(const Target& target, bool confirmed) {
+  const config::Config config = target.load();
+  if (config.in_fleet()) throw Error("A fleet has no storage, so stopping would lose the state.");
+  stored_record(config);
+  if (!confirmed) {
+    fmt::print(stderr,
+               "This ends {} on every machine. Clients get no answers until it is started.\n",
+               config.service.name);
+    demand_service_name(config);
+  }
+  const replica::Record record = stored_record(config);
+  say(fmt::format("Stopping {}.", config.service.name));
+  if (const std::set<std::string> left = wait_until_ended(config, record); !left.empty()) {
+    throw Error(
+        fmt::format("{} did not confirm the stop, and may still be running. Nothing is lost: run "
+                    "this again, or "
+                    "end `abreast` there.",
+                    fmt::join(left, " and ")));
+  }
+  std::vector<std::string> disks;
+  for (const replica::Disk& disk : stored_record(config).disks) disks.push_back(disk.machine);
+  say(fmt::format("The service is saved on {}. It carries on when `abreast run` starts there.",
+                  fmt::join(disks, " and ")));
+}
+
+}  // namespace
+
+void add_stop_command(CLI::App& app) {
+  auto confirmed = std::make_shared<bool>();
+  add_command(app, "stop", "Ends a service that has storage on every machine, until the next start",
+              [=](const Target& target) { stop(target, *confirmed); })
+      ->add_flag("--yes", *confirmed, "Doesn't ask for the service's name");
+}
+
+}  // namespace abreast::cli

@@ -1,0 +1,79 @@
+#include "daemon/loop/stop_order.h"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <sstream>
+
+#include "base/random.h"
+#include "daemon/loop/arbiter.h"
+
+namespace abreast::daemon {
+namespace {
+
+using Kind = io::EtcdRequest::Kind;
+
+// The protocol counts its own requests up from 1.
+constexpr uint64_t kReadId = UINT64_MAX;
+constexpr uint64_t kConfirmationId = UINT64_MAX - 1;
+
+// Beside the record, like a notice, and so open to the same user of etcd. No name has a space.
+std::string order_key(const config::Config& config) { return record_key(config) + "  stop"; }
+
+bool applies_to(const std::string& order, const replica::Record* record) {
+  uint64_t lineage = 0;
+  uint64_t epoch = 0;
+  if (!(std::istringstream(order) >> lineage >> epoch)) return false;
+  return record == nullptr || (record->lineage == lineage && record->epoch <= epoch);
+}
+
+}  // namespace
+
+Time StopWatch::advance(Time now) {
+  if (!config_.storage.is_on()) return Time::max();
+  if (now >= next_request_at_) {
+    next_request_at_ = now + kReadEvery;
+    if (is_stopping()) {
+      etcd_.submit(kConfirmationId, {.key = order_key(config_) + " " + config_.machine.name,
+                                     .kind = Kind::kOverwrite,
+                                     .new_value = order_ + " " + config_.link.address.text()});
+    } else {
+      etcd_.submit(kReadId, {.key = order_key(config_)});
+    }
+  }
+  return std::min(next_request_at_, ends_at_);
+}
+
+bool StopWatch::on_reply(uint64_t id, const io::EtcdReply& reply, const replica::Record* record,
+                         Time now) {
+  if (id != kReadId) return id == kConfirmationId;
+  if (reply.outcome == io::EtcdReply::Outcome::kUnknown || is_stopping()) return true;
+  const bool is_new = version_ && reply.version > *version_;
+  version_ = reply.version;
+  if (is_new && applies_to(reply.value.value_or(""), record)) {
+    spdlog::info("An operator stops the service. It carries on when its machines next start.");
+    order_ = reply.value.value_or("");
+    next_request_at_ = now;
+    ends_at_ = now + kEndAfter;
+  }
+  return true;
+}
+
+std::string order_stop(const config::Config& config, const replica::Record& record) {
+  std::string order = fmt::format("{} {} {}", record.lineage, record.epoch, random_number());
+  insist(config, {.key = order_key(config), .kind = Kind::kOverwrite, .new_value = order});
+  return order;
+}
+
+std::map<std::string, std::string> machines_stopping(const config::Config& config,
+                                                     const std::string& order) {
+  const std::string key = order_key(config);
+  std::map<std::string, std::string> addresses;
+  for (const auto& [name, text] : insist(config, {key, Kind::kReadAround}).listing) {
+    if (name != key && text.starts_with(order + " "))
+      addresses[name.substr(key.size() + 1)] = text.substr(order.size() + 1);
+  }
+  return addresses;
+}
+
+}  // namespace abreast::daemon

@@ -1,0 +1,52 @@
+// How `abreast stop` ends a service on every machine: by an order in etcd, which spares read too.
+//
+// With storage, all that clients know is on the disks at every moment, so ending is safe at any
+// time and in any order. The order only keeps it tidy. A machine that has read it writes no more to
+// the record, and ends once the others have had the time to read it. So no survivor takes over, and
+// every disk goes on counting. journal/stopping-is-a-planned-power-cut.md
+#pragma once
+
+#include "config/config.h"
+#include "io/etcd/etcd_worker.h"
+#include "protocol/membership/record.h"
+
+namespace abreast::daemon {
+
+// The exit status of a process that was ordered to stop, after which systemd doesn't restart it.
+inline constexpr int kStoppedStatus = 3;
+
+// A running machine's side. An order that was there when it started is not meant for it.
+class StopWatch {
+ public:
+  static constexpr Duration kReadEvery = 400ms;
+  static constexpr Duration kEndAfter = 3 * kReadEvery;
+
+  // Both must outlive it.
+  StopWatch(const config::Config& config, io::EtcdWorker& etcd) : config_(config), etcd_(etcd) {}
+
+  // Says when to call again.
+  Time advance(Time now);
+  // Says whether the reply was to one of its requests. `record` is the last that the machine knows.
+  bool on_reply(uint64_t id, const io::EtcdReply& reply, const replica::Record* record, Time now);
+
+  bool is_stopping() const { return ends_at_ != Time::max(); }
+  bool must_end(Time now) const { return now >= ends_at_; }
+
+ private:
+  const config::Config& config_;
+  io::EtcdWorker& etcd_;
+  Time next_request_at_{};
+  std::optional<int64_t> version_;  // of the order's key, as last read
+  std::string order_;               // that it obeys
+  Time ends_at_ = Time::max();
+};
+
+// The operator's side. These throw Error if etcd can't be reached.
+
+// Gives the order's text. It is void for machines that have gone on to an epoch after `record`'s.
+std::string order_stop(const config::Config& config, const replica::Record& record);
+// The link addresses of the machines that have taken that order, by their names.
+std::map<std::string, std::string> machines_stopping(const config::Config& config,
+                                                     const std::string& order);
+
+}  // namespace abreast::daemon
