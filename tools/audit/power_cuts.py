@@ -22,7 +22,7 @@ GIVES_UP_AFTER_S = 60
 # About as long as each of these takes, from the fault or the boot that begins it.
 FAILOVER_S, JOIN_S, RECOVERY_S, DISK_NOTICED_S = 0.4, 1.5, 5, 2
 FILLER = '"$STATE_DIRECTORY/filler"'
-FILL = f'fallocate -l "$(df -B1 --output=avail "$STATE_DIRECTORY" | tail -1)" {FILLER}; sync {FILLER}'
+FILL = f"fallocate -l 1T {FILLER} 2>/dev/null; sync {FILLER}"  # It keeps what it got before it failed.
 
 
 class PowerCut:
