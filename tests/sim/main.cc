@@ -11,6 +11,7 @@
 #include <future>
 #include <mutex>
 #include <random>
+#include <regex>
 #include <set>
 
 #include "base/cores.h"
@@ -26,6 +27,7 @@ struct Options {
   uint64_t runs = 1;
   unsigned threads = std::min(usable_cores(), 8U);
   uint64_t most_failures = 1;
+  std::optional<std::regex> until;
   Script script;
   std::string kept_scripts;  // a folder
   bool is_scripted = false;  // beyond asking for an overload
@@ -136,12 +138,12 @@ int run_all(const Options& options) {
   fmt::print("Running {} seeds from {}.\n", options.runs, options.first_seed);
   std::atomic<uint64_t> begun = 0;
   std::atomic<uint64_t> failures = 0;
+  std::atomic<bool> is_over = false;
   std::mutex mutex;
   Coverage total;
   auto work = [&] {
     Coverage coverage;
-    for (uint64_t index = 0;
-         failures < options.most_failures && (index = begun++) < options.runs;) {
+    for (uint64_t index = 0; !is_over && (index = begun++) < options.runs;) {
       uint64_t seed = options.first_seed + index;
       if (options.only_sick && !has_ailment(seed, options.script)) continue;
       const Result result = run_seed(options, seed, coverage);
@@ -149,7 +151,9 @@ int run_all(const Options& options) {
       if (is_kept(options, result)) {
         fmt::print("Seed {} is left to the test of its script: {}\n", seed, *result.failure);
       } else {
-        ++failures;
+        const bool is_last = ++failures >= options.most_failures;
+        if (options.until ? std::regex_search(*result.failure, *options.until) : is_last)
+          is_over = true;
         fmt::print("FAILED seed {}: {}\n", seed, *result.failure);
       }
     }
@@ -195,6 +199,9 @@ int main(int argc, char** argv) try {
   app.add_option("--threads", options.threads)->check(CLI::PositiveNumber);
   app.add_option("--most-failures", options.most_failures, "Stop after this many")
       ->check(CLI::PositiveNumber);
+  app.add_option_function<std::string>(
+      "--until", [&](const std::string& pattern) { options.until.emplace(pattern); },
+      "Stop only at a failure that matches this pattern");
   app.add_flag("--overload", options.overload, "Overload the pair, in place of faults");
   app.add_flag("--sick", options.only_sick, "Skip the seeds in which no machine is sick");
   app.add_flag("--trace", options.trace, "Print all that happens");
