@@ -1,9 +1,9 @@
 add_library(simulator STATIC
-  arbiter.cc bottleneck.cc client.cc copier.cc faults.cc feeder.cc guest.cc guest_dials.cc
+  arbiter.cc bottleneck.cc client.cc copier.cc disk.cc faults.cc feeder.cc guest.cc guest_dials.cc
   history.cc host.cc host_calls.cc image_link.cc issuer.cc link.cc network.cc oracle.cc
   overload.cc pair_rule.cc replays.cc run.cc scenario.cc script.cc server.cc sickness.cc tcp.cc tracker.cc)
 target_include_directories(simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(simulator PUBLIC replica memory)
+target_link_libraries(simulator PUBLIC replica memory store)
 add_executable(abreast-sim main.cc)
 target_link_libraries(abreast-sim PRIVATE simulator CLI11::CLI11)
 abreast_test(simulator_test SOURCES ends_test.cc replays_test.cc script_test.cc scripted_test.cc

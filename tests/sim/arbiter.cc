@@ -28,6 +28,9 @@ std::optional<Step> step_of(const ArbiterRequest& request) {
   auto from = replica::decode_record(request.expected);
   auto to = replica::decode_record(request.next);
   if (!from || !to || from->epoch == 0 || from->restoration != to->restoration) return std::nullopt;
+  if (!from->names(to->primary)) return Step::kRecoveryAsked;
+  if (to->epoch == from->epoch && to->backup == from->backup && to->standby == from->standby)
+    return Step::kDisksAsked;
   if (to->backup) return from->backup ? Step::kExchangeAsked : Step::kEnrolmentAsked;
   if (to->standby) return from->standby ? Step::kClaimAsked : Step::kEvictionAsked;
   return to->primary == from->primary ? Step::kAloneAsked : Step::kTakeoverAsked;
@@ -41,9 +44,9 @@ bool has_gone_on_without(const Host& other, const Host& host) {
          !host.is_in(*theirs);
 }
 
-bool has_seen_later_record(Host& other, const Host& host) {
+bool has_seen_later_record(const Host& other, const Host& host) {
   const Record held = host.status().record.value_or(Record{});
-  const Record seen = record_in(other.kept_record());
+  const Record seen = record_in(other.kept_record_text());
   return other.status().role == "spare" && seen.is_later_than(held) && !host.is_in(seen);
 }
 
@@ -156,6 +159,7 @@ ArbiterReply Arbiter::apply(const Host& host, const ArbiterRequest& request, con
       request.id, done ? ArbiterReply::Outcome::kDone : ArbiterReply::Outcome::kRefused,
       state.text, state.version,
       {},         kMembers};
+  if (request.wants_notices) reply.notices = notices_of(cluster);
   if (!request.writer.empty()) reply.tally = state.tallies.at(host.index());
   return reply;
 }
@@ -175,8 +179,22 @@ ArbiterReply Arbiter::recall(const Host& host, const ArbiterRequest& request) {
   }
   reply.outcome = ArbiterReply::Outcome::kDone;
   reply.text = dissents ? dissent_->remembered.text : cluster.states.back().text;
-  for (const auto& [machine, notice] : cluster.notices) reply.notices.push_back(notice);
+  reply.notices = notices_of(cluster);
   return reply;
+}
+
+std::vector<std::string> Arbiter::notices_of(const Cluster& cluster) {
+  std::vector<std::string> notices;
+  for (const auto& [machine, notice] : cluster.notices) notices.push_back(notice);
+  for (const std::string& saved : cluster.states.back().saved) {
+    if (!saved.empty()) notices.push_back(saved);
+  }
+  return notices;
+}
+
+store::Position Arbiter::position_posted_by(const Host& host) const {
+  const auto notice = replica::decode_saved_notice(cluster_.states.back().saved.at(host.index()));
+  return notice ? notice->position : store::Position{};
 }
 
 // `known` is what the writer had been told when it sent this.
@@ -187,7 +205,9 @@ void Arbiter::write(const Host& host, const ArbiterRequest& request, const Told&
   const Record next = record_in(request.next);
   const Record overwritten = record_in(request.expected);
   const bool restores = next.restoration > overwritten.restoration;
-  if (hides_loss_ && !strays && !restores && request.next != latest_) {
+  if (step_of(request) == Step::kRecoveryAsked) {
+    judge_recovery(host, request);
+  } else if (hides_loss_ && !strays && !restores && request.next != latest_) {
     const State& old = states.back();
     world_.require(known.furthest <= progress_of(old.text, old.version) &&
                        known.tally <= progress_of(old.text, old.tallies.at(host.index())),
@@ -200,7 +220,9 @@ void Arbiter::write(const Host& host, const ArbiterRequest& request, const Told&
     world_.count("takeovers beside a revival at a copy of the arbiter");
     judge_stale_write(host, request);
   }
-  states.push_back({request.next, states.back().version + 1, states.back().tallies});
+  states.push_back(
+      {request.next, states.back().version + 1, states.back().tallies, states.back().saved});
+  if (!request.saved.empty()) states.back().saved.at(host.index()) = request.saved;
   if (request.most_tally) ++states.back().tallies.at(host.index());
   if (changed) {
     latest_ = request.next;
@@ -211,6 +233,28 @@ void Arbiter::write(const Host& host, const ArbiterRequest& request, const Told&
     if (strays) world_.oracle->on_record_lost();  // no other machine will ever read it
   }
   world_.oracle->on_arbiter_write(host, next, request.next == latest_);
+}
+
+// Only the arbiter can say that a disk is too old, so it takes a fault of both to hide that.
+void Arbiter::judge_recovery(const Host& host, const ArbiterRequest& request) {
+  if (request.expected != latest_) {
+    world_.require(!record_in(host.kept_record_text()).is_later_than(record_in(request.expected)),
+                   "P5: {} went on from an old record, though its disk knew better", host.name());
+    judge_stale_write(host, request);
+  } else if (!host.disk().was_intact_when_loaded()) {
+    world_.require(restarts_ + splits_ > 0, "P7: {} serves from a disk that is too old",
+                   host.name());
+    excuse("runs in which a disk and the arbiter both forgot, and no evidence was left");
+  }
+}
+
+void Arbiter::excuse(const char* what) {
+  world_.require(world_.faults->may_overlap(), "P5: a single fault brought back an old state");
+  // Nothing after this can be judged, but all before it can.
+  world_.history->judge(world_.oracle->last_ledger());
+  world_.trace("EXCUSED: one of the {}", what);
+  world_.count(what);
+  world_.no_evidence_was_left = true;
 }
 
 // It goes on from a record that is not the latest. That is its fault if anybody could have told it.
@@ -240,14 +284,8 @@ void Arbiter::judge_stale_write(const Host& host, const ArbiterRequest& request)
                  had_witness ? "machine" : "member");
   world_.require(world_.now() <= without_notice_at_.at(host.index()) + kRestoringTakes,
                  "P5: {} went on from an old record, though a notice knew better", host.name());
-  world_.require(world_.faults->may_overlap(), "P5: a single fault brought back an old record");
-  // Nothing after this can be judged, but all before it can.
-  world_.history->judge(world_.oracle->last_ledger());
-  world_.trace("arbiter: {} goes on from an old record, and no evidence was left", host.name());
-  world_.count(loses_answers
-                   ? "runs in which the arbiter forgot answers, and no evidence was left"
-                   : "runs in which the arbiter forgot only a swap, and no evidence was left");
-  world_.no_evidence_was_left = true;
+  excuse(loses_answers ? "runs in which the arbiter forgot answers, and no evidence was left"
+                       : "runs in which the arbiter forgot only a swap, and no evidence was left");
 }
 
 bool Arbiter::partner_died_unaware(const Host& host, const Record& held) const {
@@ -303,7 +341,8 @@ void Arbiter::watch_witnesses() {
     if (dissent_ && world_.now() < dissent_->until) watch_partner(*host);
     const bool is_cut_off = split_ && !world_.hosts.at(split_->machine)->answers(*host);
     if (host->is_awake() && !is_cut_off) in_touch_at_.at(host->index()) = world_.now();
-    if (!(hides_loss_ || hides_revival_) || !has_witness(*host))
+    const bool may_mislead_disk = world_.scenario.settings.stores && !has_latest_record();
+    if (!(hides_loss_ || hides_revival_ || may_mislead_disk) || !has_witness(*host))
       unwitnessed_at_.at(host->index()) = world_.now();
     if (!hides_loss_ || !could_read_notice(*host))
       without_notice_at_.at(host->index()) = world_.now();

@@ -35,6 +35,8 @@ class Arbiter {
   void forget(Duration length);
   // For `length`, `host` has an arbiter to itself: an empty one, or one from a snapshot.
   void split(const Host& host, Duration length);
+  bool has_latest_record() const { return cluster_.states.back().text == latest_; }
+  store::Position position_posted_by(const Host& host) const;
   bool is_empty() const { return !cluster_.states.back().text; }
 
   // Call it every few milliseconds.
@@ -49,6 +51,7 @@ class Arbiter {
     std::optional<std::string> text;
     int64_t version = 0;
     std::array<int64_t, kMaxMachines> tallies{};
+    std::array<std::string, kMaxMachines> saved;  // what each machine has said of its disk
   };
   struct Cluster {
     std::vector<State> states;  // the last is the present
@@ -83,7 +86,10 @@ class Arbiter {
   replica::ArbiterReply apply(const Host& host, const replica::ArbiterRequest& request,
                               const Told& known);
   replica::ArbiterReply recall(const Host& host, const replica::ArbiterRequest& request);
+  static std::vector<std::string> notices_of(const Cluster& cluster);
   void write(const Host& host, const replica::ArbiterRequest& request, const Told& known);
+  void judge_recovery(const Host& host, const replica::ArbiterRequest& request);
+  void excuse(const char* what);
   void judge_stale_write(const Host& host, const replica::ArbiterRequest& request);
   bool partner_died_unaware(const Host& host, const replica::Record& held) const;
   void watch_partner(const Host& host);

@@ -20,6 +20,8 @@ class Client {
   void give_up() {
     if (session_ != nullptr) abandon();
   }
+  // Its timer has doubled, and may take seconds to send again what an outage has lost.
+  bool has_backed_off() const { return session_ != nullptr && tcp_.backoff > 0; }
   // For how long it has had an established connection that owes it something and gives it nothing.
   Duration stalled_for() const { return world_.now() - std::min(world_.now(), waiting_since_); }
 

@@ -13,6 +13,17 @@ Copier::Copier(World& world, Guest& guest, Tracker& tracker, Role role, uint64_t
   start(role, epoch, false);
 }
 
+Copier::Copier(World& world, Guest& guest, Tracker& tracker, store::Store& store,
+               store::Journal& journal)
+    : world_(world),
+      guest_(guest),
+      tracker_(tracker),
+      link_(world, guest, {}),
+      step_at_(world.now()) {
+  world.require(guest.parked(), "contract: a checkpoint was loaded into a running guest");
+  loader_.emplace(checkpoint::ImageEndpoint::Setup{tracker, no_link_, *this, 0}, store, journal);
+}
+
 void Copier::switch_over(uint64_t epoch) {
   checkpoint::Image image = tracker_.image();
   world_.require(guest_.parked() && std::ranges::equal(image.live, image.shadow),
@@ -23,8 +34,10 @@ void Copier::switch_over(uint64_t epoch) {
 void Copier::start(Role role, uint64_t epoch, bool switched_over) {
   sender_.reset();
   receiver_.reset();
-  checkpoint::ImageEndpoint::Setup setup{tracker_, link_, *this, epoch, switched_over};
-  if (role == Role::kSender) {
+  has_link_ = role != Role::kSaver;
+  checkpoint::ImageLink& link = has_link_ ? static_cast<checkpoint::ImageLink&>(link_) : no_link_;
+  checkpoint::ImageEndpoint::Setup setup{tracker_, link, *this, epoch, switched_over};
+  if (role != Role::kReceiver) {
     checkpoint::PageHashKey key{};
     copy_bytes(bytes_of(world_.random.next()), key.data());
     sender_.emplace(setup, key, world_.random.next(), world_.random.percent(10));
@@ -37,6 +50,7 @@ void Copier::start(Role role, uint64_t epoch, bool switched_over) {
 }
 
 checkpoint::ImageEndpoint& Copier::endpoint() {
+  if (loader_) return *loader_;
   if (sender_) return *sender_;
   return receiver_.value();
 }
@@ -44,7 +58,7 @@ checkpoint::ImageEndpoint& Copier::endpoint() {
 void Copier::step() {
   const Time now = world_.now();
   const auto wait = endpoint().step(now);
-  count_state();
+  if (has_link_) count_state();
   step_at_ = std::max(now, wait.until);
   waits_for_message_ = wait.for_message;
   if (link_.is_readable(waits_for_message_)) step_at_ = now;
@@ -93,6 +107,12 @@ void Copier::prepare_cut() {
 void Copier::capture(uint64_t checkpoint) {
   world_.require(guest_.parked(), "contract: a running guest was captured");
   sender_.value().capture(checkpoint);
+  on_order();
+}
+
+void Copier::save() {
+  world_.require(guest_.parked(), "contract: a running guest was saved");
+  sender_.value().save();
   on_order();
 }
 

@@ -5,6 +5,8 @@
 
 #include "protocol/checkpoint/image_receiver.h"
 #include "protocol/checkpoint/image_sender.h"
+#include "protocol/checkpoint/no_link.h"
+#include "protocol/store/loader.h"
 #include "sim/image_link.h"
 #include "sim/tracker.h"
 
@@ -12,11 +14,20 @@ namespace abreast::sim {
 
 class Copier final : checkpoint::WorkerPool, checkpoint::ProofChecker {
  public:
-  enum class Role { kSender, kReceiver };
+  enum class Role {
+    kSender,
+    kReceiver,
+    kSaver,  // a sender with no link
+  };
 
   Copier(World& world, Guest& guest, Tracker& tracker, Role role, uint64_t epoch,
          std::function<void(Parcel)> send);
+  // It loads the guest from the store.
+  Copier(World& world, Guest& guest, Tracker& tracker, store::Store& store,
+         store::Journal& journal);
 
+  bool has_link() const { return has_link_; }
+  bool loads() const { return loader_.has_value(); }
   Time next_step() const { return std::max(busy_until_, step_at_); }
   void step();
   std::optional<checkpoint::ImageNews> take_news() { return endpoint().take_news(); }
@@ -24,6 +35,7 @@ class Copier final : checkpoint::WorkerPool, checkpoint::ProofChecker {
 
   void prepare_cut();
   void capture(uint64_t checkpoint);
+  void save();
   void review();
   void install();
   void hand_over() { endpoint().hand_over(); }
@@ -49,6 +61,9 @@ class Copier final : checkpoint::WorkerPool, checkpoint::ProofChecker {
   Guest& guest_;
   Tracker& tracker_;
   ImageLink link_;
+  checkpoint::NoLink no_link_;
+  bool has_link_ = false;
+  std::optional<store::Loader> loader_;
   std::optional<checkpoint::ImageSender> sender_;
   std::optional<checkpoint::ImageReceiver> receiver_;
   Time step_at_;

@@ -9,10 +9,11 @@
 namespace abreast::sim {
 
 // In the order of Faults::Kind.
-constexpr std::array kKindNames = {"kill",     "power",   "stop",    "pause",    "g-kill", "g-hang",
-                                   "link",     "one-way", "reset",   "slow",     "lane",   "g-slow",
-                                   "mute",     "path",    "clients", "arbiter",  "flaky",  "wipe",
-                                   "rollback", "isolate", "all-cut", "snapshot", "forget", "split"};
+constexpr std::array kKindNames = {
+    "kill",   "power",    "stop",     "pause",   "g-kill",  "g-hang",   "link",    "one-way",
+    "reset",  "slow",     "lane",     "g-slow",  "mute",    "path",     "clients", "arbiter",
+    "flaky",  "wipe",     "rollback", "isolate", "all-cut", "snapshot", "forget",  "split",
+    "d-slow", "d-broken", "d-wipe",   "d-old",   "blackout"};
 static const auto& names_of(Faults::Kind /*any*/) { return kKindNames; }
 
 constexpr Duration kWaitForStep = 700ms;
@@ -58,8 +59,9 @@ void Faults::plan_switchovers() {
 }
 
 bool Faults::clients_have_recovered() const {
-  return std::ranges::all_of(world_.clients,
-                             [](const auto& client) { return client->stalled_for() < 100ms; });
+  return std::ranges::all_of(world_.clients, [&](const auto& client) {
+    return client->stalled_for() < 100ms && !(is_blacked_out_ && client->has_backed_off());
+  });
 }
 
 void Faults::advance() {
@@ -74,6 +76,7 @@ void Faults::advance() {
   if (was_protected_) world_.oracle->on_protected();
   if (aim_ && world_.now() >= aim_->at) strike("at random");
   bool recovered = healed() && was_protected_ && clients_have_recovered();
+  is_blacked_out_ &= !recovered;
   if (recovered && world_.now() >= arbiter_fails_until_) switchover_is_caught_ = false;
   if (left_ == 0 || aim_ || world_.oracle->record().epoch == 0) return;
   if (single_ && recovered) operator_comes_at_ = kNever;  // or the next fault would get help too
@@ -101,6 +104,10 @@ Faults::Aim Faults::draw_aim() {
   if (may_join && random_.percent(25)) {
     return {between(Step::kWelcomeSent, Step::kEnrolmentWritten), true, latest};
   }
+  if (world_.scenario.settings.stores && random_.percent(20)) {
+    const Step last = single_ ? Step::kSynced : Step::kRecoveryWritten;
+    return {between(Step::kAppended, last), false, is_blacked_out_ ? latest + 5s : latest};
+  }
   if (world_.hosts.size() > 2 && random_.percent(40))
     return {between(Step::kFeedOffered, Step::kCopyAdvanced), false, latest};
   if (between_switchovers_ != 0s && random_.percent(50)) {
@@ -114,8 +121,8 @@ Faults::Aim Faults::draw_aim() {
 
 void Faults::on_step(Step step) {
   if (!aim_ || aim_->step != step) return;
-  // A feed goes on for good, so the first chance would nearly always be early in its first pass.
-  if ((step == Step::kFeedApplied || step == Step::kCopyAdvanced) && random_.percent(75)) return;
+  // A feed and a store go on for good, so the first chance would nearly always be early in them.
+  if (step >= Step::kFeedApplied && step <= Step::kSynced && random_.percent(75)) return;
   if (step < Step::kPreparing || step > Step::kInstalled) return strike(name_of(step));
   if (aim_->in_join == world_.oracle->record().backup.has_value() || random_.percent(30)) return;
   strike(fmt::format("{}: {}", aim_->in_join ? "join" : "checkpoint", name_of(step)));
@@ -168,11 +175,16 @@ std::set<replica::Cause> Faults::true_causes_of(Kind kind) {
 }
 
 bool Faults::is_of_one_machine(Kind kind) {
-  return (kind <= Kind::kCutArbiter && kind != Kind::kSlowLink) || kind == Kind::kIsolate;
+  return (kind <= Kind::kCutArbiter && kind != Kind::kSlowLink) || kind == Kind::kIsolate ||
+         (kind >= Kind::kSlowDisk && kind != Kind::kBlackout);
 }
 
 Faults::Kind Faults::choose_kind() {
-  if (!single_) return static_cast<Kind>(random_.below(kKindNames.size()));
+  if (world_.scenario.settings.stores && random_.percent(35)) {
+    return random_.one_of({Kind::kSlowDisk, Kind::kBreakDisk, Kind::kWipeDisk, Kind::kRollBackDisk,
+                           Kind::kBlackout, Kind::kBlackout, Kind::kBlackout});
+  }
+  if (!single_) return static_cast<Kind>(random_.below(static_cast<int>(Kind::kSlowDisk)));
   // Until it has heard that its backup is in the record, a primary needs the arbiter.
   Kind last = was_protected_ ? Kind::kIsolate : Kind::kCutClients;
   return static_cast<Kind>(random_.below(static_cast<int>(last) + 1));
@@ -264,6 +276,13 @@ void Faults::inflict(Kind kind, Host& victim, Duration length, bool for_all) {
     case Kind::kMemberForgets:
     case Kind::kSplitArbiter:
       return lose_history(kind, victim, length);
+    case Kind::kSlowDisk:
+    case Kind::kBreakDisk:
+    case Kind::kWipeDisk:
+    case Kind::kRollBackDisk:
+      return strike_disk(kind, victim, length);
+    case Kind::kBlackout:
+      return black_out(victim, length);
     case Kind::kCutArbiter: {
       for (size_t other = 0; other < kMaxMachines; ++other) {
         if (for_all || other == index) raise_for(world_.arbiter_cuts.at(other), length);
@@ -325,6 +344,47 @@ void Faults::lose_history(Kind kind, Host& victim, Duration length) {
   const Duration over = kPairPartsWithin + down + length;
   operator_comes_at_ = world_.now() + over;
   heal_after(over + 300ms, [] {});
+}
+
+void Faults::strike_disk(Kind kind, Host& victim, Duration length) {
+  if (kind == Kind::kSlowDisk) {
+    raise_for(world_.slow_disks.at(victim.index()), 2 * length);
+    heal_after(2 * length + 300ms, [] {});
+  } else if (kind == Kind::kBreakDisk) {
+    const bool is_full = choose("is_full", random_.percent(50));
+    victim.disk().set_trouble(1, is_full);
+    heal_after(length, [&victim, is_full] { victim.disk().set_trouble(-1, is_full); });
+  } else {
+    victim.crash(false);
+    spoil_disk(kind, victim);
+    heal_after(length, [&victim] { victim.start(); });
+  }
+}
+
+void Faults::spoil_disk(Kind kind, Host& victim) {
+  if (kind == Kind::kWipeDisk) victim.disk().wipe();
+  if (kind == Kind::kRollBackDisk)
+    victim.disk().roll_back(world_.arbiter->position_posted_by(victim));
+}
+
+// The arbiter's members lose power too, but nothing that they have confirmed.
+void Faults::black_out(Host& victim, Duration length) {
+  const size_t disks = world_.oracle->record().disks.size();
+  const Kind spoilage = choose("spoilage", random_.one_of({Kind::kBlackout, Kind::kBlackout,
+                                                           Kind::kWipeDisk, Kind::kRollBackDisk}));
+  // A service that has yet to save anything has said nothing, and takes an operator to start again.
+  const bool strikes = disks > 0 || !single_;
+  is_blacked_out_ |= strikes;
+  for (const auto& host : world_.hosts) {
+    const std::string name = "off." + host->name();
+    const Duration off =
+        length + choose(name.c_str(), random_.up_to(random_.one_of<Duration>({20ms, 1s, 6s})));
+    if (!strikes) continue;
+    host->crash(false);
+    raise_for(world_.arbiter_cuts.at(host->index()), length);
+    heal_after(off, [&host] { host->start(); });
+  }
+  if (!single_ || (disks > 1 && was_protected_)) spoil_disk(spoilage, victim);
 }
 
 void Faults::cut_links(const Host& victim, bool outwards, bool inwards, Duration length) {

@@ -20,7 +20,9 @@ class Faults {
   // All have struck, and been healed.
   bool over() const { return left_ == 0 && healed(); }
   // Whether P3's limit on stalls holds just now.
-  bool stalls_are_limited() const { return stalls_are_limited_ && !switchover_is_caught_; }
+  bool stalls_are_limited() const {
+    return stalls_are_limited_ && !switchover_is_caught_ && !is_blacked_out_;
+  }
   // With each other, or with a switchover that has paused.
   bool may_overlap() const {
     return world_.scenario.weather == Weather::kOverlapping || switchover_is_caught_;
@@ -51,6 +53,12 @@ class Faults {
     kRestoreSnapshot,
     kMemberForgets,
     kSplitArbiter,
+    // Only with storage.
+    kSlowDisk,
+    kBreakDisk,
+    kWipeDisk,
+    kRollBackDisk,
+    kBlackout,
   };
 
  private:
@@ -82,6 +90,9 @@ class Faults {
   void raise_for(int& count, Duration length);
   void heal_after(Duration length, Scheduler::Action heal);
   void lose_history(Kind kind, Host& victim, Duration length);
+  void strike_disk(Kind kind, Host& victim, Duration length);
+  void spoil_disk(Kind kind, Host& victim);
+  void black_out(Host& victim, Duration length);
   void follow_note(Host& host);
   void play_operator();
 
@@ -101,6 +112,7 @@ class Faults {
   Time next_switchover_{};
   Time arbiter_fails_until_{};  // for everyone
   Time arbiter_seems_well_until_{};
+  bool is_blacked_out_ = false;        // and not yet recovered
   bool switchover_is_caught_ = false;  // paused by that failure, and not yet recovered
 };
 

@@ -71,6 +71,7 @@ void Host::start() {
   set_wall_clock();
   guest_paused_until_ = {};
   process_ = std::make_shared<Process>();
+  if (settings_.stores) disk_.start();
   process_->node.emplace(*this, settings_, clock());
   wake_by(world_.now());
 }
@@ -83,8 +84,10 @@ void Host::set_wall_clock() {
 }
 
 void Host::crash(bool closes_connections) {
+  if (!closes_connections) disk_.lose_power();
   if (!running()) return;
   process_->dead = true;
+  disk_.stop();
   for (const std::shared_ptr<Link>& link : {process_->link, process_->feed_link}) {
     if (!link) continue;
     if (!closes_connections || world_.random.percent(50)) link->lose_in_flight(index_);
@@ -256,7 +259,7 @@ void Host::read_guest() {
 Time Host::next_due(Lane lane) const {
   const Process& process = *process_;
   if (!running() || !process.link || process.link_down) return kNever;
-  if (lane == Lane::kImage && !process.copier) return kNever;
+  if (lane == Lane::kImage && !(process.copier && process.copier->has_link())) return kNever;
   return process.link->next_due(index_, lane);
 }
 
@@ -330,6 +333,11 @@ void Host::report(const checkpoint::ImageNews& news) {
   // No fault here garbles a message, so a refusal is a mistake in the protocol.
   if (news.failure) return world_.require(false, "contract: {}'s peer: {}", name(), *news.failure);
   using replica::ImageEvent;
+  if (process_->copier->loads()) {
+    disk_.check_loaded(process_->tracker->image().live);
+    process_->has_state = true;
+    process_->term = world_.oracle->begin_term();
+  }
   if (news.event == ImageEvent::kReadyToCut) world_.reached(Step::kReadyToCut, *this);
   if (news.event == ImageEvent::kCaptured) world_.reached(Step::kCaptured, *this);
   if (news.event == ImageEvent::kArrived) world_.reached(Step::kArrived, *this);

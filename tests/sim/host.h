@@ -5,6 +5,7 @@
 
 #include "protocol/replica/node.h"
 #include "sim/copier.h"
+#include "sim/disk.h"
 #include "sim/feeder.h"
 
 namespace abreast::sim {
@@ -36,6 +37,10 @@ class Host final : public replica::Environment {
     return world_.now() < std::max(process_->paused_until, process_->guest->hung_until());
   }
   bool is_awake() const { return running() && process_->paused_until <= world_.now(); }
+  Time paused_until() const { return process_->paused_until; }
+  const std::string& kept_record_text() const { return kept_record_; }
+  Disk& disk() { return disk_; }
+  const Disk& disk() const { return disk_; }
   uint64_t incarnation() const { return process_->incarnation; }
   // It would answer a question of the other's at once.
   bool answers(const Host& other) const;
@@ -54,7 +59,7 @@ class Host final : public replica::Environment {
 
   // Faults. They may strike in the middle of any call from the node.
   void start();
-  void crash(bool closes_connections);
+  void crash(bool closes_connections);  // if not, it has lost power
   void pause(Duration length, bool with_guest);
   void kill_guest();
   void hang_guest_until(Time time);
@@ -116,6 +121,16 @@ class Host final : public replica::Environment {
   void start_feeding(uint64_t epoch) override;
   void throttle_feed(bool throttled) override;
   replica::Warmth fed_spare() override;
+  void open_store(uint64_t lineage, const std::vector<uint64_t>& ended) override {
+    disk_.open(lineage, ended);
+  }
+  const store::Status& store_status() override { return disk_.status(); }
+  void describe_checkpoint(const store::Manifest& manifest) override { disk_.describe(manifest); }
+  void insist_on_store(bool insists) override { disk_.store().insist(insists); }
+  store::Table take_loaded_table() override { return disk_.store().take_loaded_table(); }
+  void keep_saving_image() override;
+  void save_image() override;
+  void load_image() override;
   void ask_arbiter(const replica::ArbiterRequest& request) override;
   bool may_start_empty(uint64_t /*lineage*/) override { return may_start_empty_; }
   void started_empty() override { may_start_empty_ = false; }
@@ -137,6 +152,7 @@ class Host final : public replica::Environment {
     std::optional<replica::Node> node;
     std::optional<Guest> guest;
     std::optional<Tracker> tracker;  // made when first needed, and lasts as long as the guest
+    std::optional<store::Journal> journal;  // likewise, with storage
     std::optional<Copier> copier;
     std::optional<Feeder> feeder;
     std::shared_ptr<Link> feed_link;
@@ -168,6 +184,7 @@ class Host final : public replica::Environment {
     Time speaks_until = Time::min();
     std::deque<std::pair<Buffer, Time>> frames;  // and when each arrived
     Time cut_at{};
+    bool cut_told_of_backup = false;
     Duration last_checkpoint_took{};
     Time checkpoint_asked_at = kNever;
     std::deque<Scheduler::Action> news;  // from its other threads
@@ -196,6 +213,8 @@ class Host final : public replica::Environment {
   void end_feed();
   void send_to_spare(Lane lane, Parcel parcel);
   void report(const checkpoint::ImageNews& news);
+  Tracker& tracker();
+  void end_copier();
   void start_copier(Copier::Role role, uint64_t epoch);
   Time next_due(Lane lane) const;
   Time next_work() const;
@@ -217,6 +236,7 @@ class Host final : public replica::Environment {
   replica::Settings settings_;
   Scheduler::Alarm& alarm_;
   Scheduler::Alarm& guest_alarm_;
+  Disk disk_{world_, *this};
   Duration clock_offset_{};
   double clock_rate_ = 1;
   replica::WallClock wall_;

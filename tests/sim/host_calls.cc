@@ -14,6 +14,7 @@ void Host::start_guest() {
   world_.oracle->before_discarding_state(*this);
   end_feed();
   process_->copier.reset();
+  process_->journal.reset();
   process_->tracker.reset();
   process_->guest.emplace(world_, *this);
   process_->has_state = process_->is_unchecked = process_->guest_killed = false;
@@ -53,10 +54,10 @@ void Host::write_to_guest(std::initializer_list<Bytes> record) {
     world_.count("skips of input that a checkpoint covered");
   if ((batch->flags & wire::Batch::kCut) != 0) {
     process_->cut_at = world_.now();
+    process_->cut_told_of_backup = batch->file_answer.has_backup;
     world_.reached(Step::kCutIssued, *this);
   }
-  world_.require((batch->flags & (wire::Batch::kCut | wire::Batch::kMirrored)) == 0 ||
-                     batch->file_answer.has_backup,
+  world_.require((batch->flags & wire::Batch::kMirrored) == 0 || batch->file_answer.has_backup,
                  "contract: a guest was not told of its backup");
   constexpr uint8_t kNewPrimary =
       wire::Batch::kSwitchedOver | wire::Batch::kResend | wire::Batch::kRevived;
@@ -189,9 +190,9 @@ void Host::hang_up() {
   process.follows_in.reset();
   ++process.hang_ups;
   end_feed();
-  if (process.copier) process.copier->hand_over();
-  process.copier.reset();
-  if (process.tracker && !process.expects_warm_joiner) process.tracker->stop_tracking();
+  end_copier();
+  if (process.tracker && !process.expects_warm_joiner && !settings_.stores)
+    process.tracker->stop_tracking();
   process.link_down = process.is_fed = false;
   if (auto link = std::exchange(process.link, nullptr)) act([this, link] { link->close(index_); });
 }
@@ -250,9 +251,9 @@ void Host::note_sent(const replica::Message& message) {
     oracle.on_timeout(index_, Duration(heartbeat->timeout_ns));
   } else if (std::holds_alternative<replica::Promoted>(body) ||
              (std::holds_alternative<replica::Cut>(body) && message.checkpoint == 1)) {
-    // What lacked room or a lease is sent again, but perhaps behind the next few batches' output.
+    // What lacked room, a lease or a sync is sent again, but perhaps behind the next few batches'.
     bool joins = std::holds_alternative<replica::Cut>(body);
-    if (joins && (process.full_at == world_.now() || !status().serving ||
+    if (joins && (settings_.stores || process.full_at == world_.now() || !status().serving ||
                   process.lease_regained_at >= process.cut_at)) {
       oracle.on_bytes_put_off();
     }
@@ -277,9 +278,22 @@ void Host::send_parcel(Lane lane, Parcel parcel) {
   });
 }
 
+Tracker& Host::tracker() {
+  Process& process = *process_;
+  if (process.tracker) return *process.tracker;
+  Tracker& made = process.tracker.emplace(world_, *process.guest);
+  if (settings_.stores) made.set_sink(&process.journal.emplace(disk_.store(), made.image().shadow));
+  return made;
+}
+
+void Host::end_copier() {
+  if (process_->copier) process_->copier->hand_over();
+  process_->copier.reset();
+}
+
 void Host::start_copier(Copier::Role role, uint64_t epoch) {
-  if (!process_->tracker) process_->tracker.emplace(world_, *process_->guest);
-  process_->copier.emplace(world_, *process_->guest, *process_->tracker, role, epoch,
+  end_copier();
+  process_->copier.emplace(world_, *process_->guest, tracker(), role, epoch,
                            [this](Parcel parcel) { send_parcel(Lane::kImage, std::move(parcel)); });
 }
 
@@ -324,7 +338,9 @@ void Host::prepare_cut() {
 }
 
 void Host::capture_image(uint64_t checkpoint) {
+  world_.require(process_->cut_told_of_backup, "contract: a guest was not told of its backup");
   process_->copier->capture(checkpoint);
+  disk_.note_image(process_->guest->memory());
   world_.reached(Step::kCapturing, *this);
 }
 
@@ -335,6 +351,7 @@ void Host::start_receiving_image(uint64_t epoch) {
 
 void Host::install_image() {
   process_->copier->install();
+  disk_.note_image(process_->tracker->shadow());
   process_->is_unchecked = !process_->has_state;
   process_->has_state = true;
   world_.reached(Step::kInstalling, *this);
@@ -343,7 +360,8 @@ void Host::install_image() {
 void Host::expect_warm_joiner(bool expects) {
   Process& process = *process_;
   process.expects_warm_joiner = expects;
-  if (!expects && process.tracker && !process.copier) process.tracker->stop_tracking();
+  if (!expects && process.tracker && !process.copier && !settings_.stores)
+    process.tracker->stop_tracking();
 }
 
 void Host::reverse_image(uint64_t epoch) {
@@ -388,6 +406,24 @@ void Host::end_feed() {
   process_->feeder.reset();
   if (auto link = std::exchange(process_->feed_link, nullptr))
     act([this, link] { link->close(index_); });
+}
+
+void Host::keep_saving_image() {
+  if (!process_->copier || process_->copier->sender() == nullptr)
+    start_copier(Copier::Role::kSaver, 0);
+}
+
+void Host::save_image() {
+  process_->copier->save();
+  disk_.note_image(process_->guest->memory());
+  world_.reached(Step::kCapturing, *this);
+}
+
+void Host::load_image() {
+  end_copier();
+  Tracker& made = tracker();
+  process_->copier.emplace(world_, *process_->guest, made, disk_.store(), *process_->journal);
+  world_.reached(Step::kLoading, *this);
 }
 
 void Host::ask_arbiter(const replica::ArbiterRequest& request) {

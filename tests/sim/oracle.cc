@@ -1,5 +1,6 @@
 #include "sim/oracle.h"
 
+#include "sim/arbiter.h"
 #include "sim/client.h"
 #include "sim/faults.h"
 #include "sim/host.h"
@@ -87,6 +88,14 @@ std::vector<Host*> Oracle::copies() const {
   return hosts;
 }
 
+bool Oracle::can_recover() const {
+  const auto has_disk = [&](const auto& host) {
+    return record_.disk_of(host->name()) != nullptr && host->disk().is_intact();
+  };
+  return primary() != nullptr || (partner() != nullptr && !backup_forgotten_) ||
+         (std::ranges::any_of(world_.hosts, has_disk) && world_.arbiter->has_latest_record());
+}
+
 bool Oracle::is_protected() const {
   auto says_so = [](const Host* host) { return host != nullptr && host->status().is_protected; };
   return says_so(primary()) && says_so(backup());
@@ -142,8 +151,13 @@ void Oracle::on_arbiter_write(const Host& host, const replica::Record& written,
 }
 
 void Oracle::on_new_record(const replica::Record& record, bool restores) {
+  const bool recovers = record_.epoch != 0 && !record_.names(record.primary) &&
+                        record_.disk_of(record.primary.name) != nullptr &&
+                        record.epoch > record_.epoch;
+  // Its clock may have lost the length of the outage, which only a time of day could tell it.
+  if (recovers) greatest_lead_ = Duration::min();
   bool follows = record.epoch >= record_.epoch &&
-                 (record_.epoch == 0 || record.primary == record_.primary ||
+                 (record_.epoch == 0 || recovers || record.primary == record_.primary ||
                   (record_.names(record.primary) && record.epoch > record_.epoch));
   // An operator may restore the record of an old primary that never heard of its switchover. Then
   // it never released for its successor, so no client has had a segment from that. If it was trying
@@ -162,12 +176,12 @@ void Oracle::on_new_record(const replica::Record& record, bool restores) {
                  record.standby.value_or(replica::StandbyPlace{}).member.name);
   bool exchanged = record.backup == record_.primary;
   const bool is_same_pair = record.primary == record_.primary && record.backup == record_.backup;
-  was_exchanged_ = exchanged || (was_exchanged_ && restores && is_same_pair);
+  was_exchanged_ = exchanged || (was_exchanged_ && is_same_pair);
   const bool primary_changed = record.primary != record_.primary;
   if (primary_changed && !exchanged) primary_since_epoch_ = record.epoch;
   switchovers_ += exchanged ? 1 : 0;
   if (primary_changed) holds_.excuse();
-  if (record_.backup && !record.backup) check_reason(record);
+  if (record_.backup && !record.backup && !recovers) check_reason(record);
   if (std::exchange(record_, record) != record) record_changed_at_ = world_.now();
   for (const auto& host : world_.hosts) {
     if (!exchanged || !host->is(record.primary)) continue;
@@ -176,8 +190,8 @@ void Oracle::on_new_record(const replica::Record& record, bool restores) {
     if (backup() != nullptr) granted_at_.at(host->index()).at(backup()->index()) = demoted_at_;
   }
   // A standby knows that it has a place, if it knew so before or was the primary.
-  backup_knows_its_place_ =
-      exchanged || (record.standby && (backup_knows_its_place_ || primary_changed));
+  backup_knows_its_place_ = exchanged || (backup_knows_its_place_ && is_same_pair && !restores) ||
+                            (record.standby && (backup_knows_its_place_ || primary_changed));
   backup_forgotten_ = false;
   for (const auto& host : world_.hosts) {
     bool named = host->is_in(record) && !(record.standby && host->is(record.standby->member));
@@ -407,7 +421,28 @@ void Oracle::check_segment(const Host& sender, const wire::Segment& segment) {
   stream.was_aborted |= segment.has(wire::kRst) && segment.has(wire::kAck);
   if (stream.term == kNoTerm) stream.term = last_term_;
   for (const Host* host : {primary(), partner()}) {
-    if (host != nullptr) check_contained(*host, incarnation, stream, segment);
+    if (host == nullptr) continue;
+    if (const char* part = part_missing_from(*host->state(), incarnation, stream, segment))
+      world_.require(false, "P1: port {} was sent {} that {} does not have",
+                     stream.tuple.client_port, part, host->name());
+  }
+  if (world_.scenario.settings.stores) check_is_on_disks(incarnation, stream, segment);
+}
+
+// So the power may fail everywhere at this very moment, and all but one of those disks be lost.
+void Oracle::check_is_on_disks(wire::Incarnation incarnation, const Stream& stream,
+                               const wire::Segment& segment) {
+  const uint16_t port = stream.tuple.client_port;
+  world_.require(!record_.disks.empty(), "P7: port {} was sent a segment while no disk counts",
+                 port);
+  for (const auto& host : world_.hosts) {
+    if (record_.disk_of(host->name()) == nullptr || !host->disk().is_intact()) continue;
+    const GuestMemory* image = host->disk().synced_image();
+    const char* part =
+        image == nullptr ? "a segment" : part_missing_from(*image, incarnation, stream, segment);
+    if (part != nullptr)
+      world_.require(false, "P7: port {} was sent {} that {}'s disk does not have", port, part,
+                     host->name());
   }
 }
 
@@ -444,13 +479,12 @@ void Oracle::check_timestamp_never_falls(const wire::Segment& segment) {
                  stream.tuple.client_port);
 }
 
-void Oracle::check_contained(const Host& host, wire::Incarnation incarnation, const Stream& stream,
-                             const wire::Segment& segment) {
+const char* Oracle::part_missing_from(const GuestMemory& memory, wire::Incarnation incarnation,
+                                      const Stream& stream, const wire::Segment& segment) {
+  const char* missing = nullptr;
   auto require = [&](bool holds, const char* what) {
-    world_.require(holds, "P1: port {} was sent {} that {} does not have", stream.tuple.client_port,
-                   what, host.name());
+    if (!holds && missing == nullptr) missing = what;
   };
-  const GuestMemory& memory = *host.state();
   uint32_t start = segment.sequence.distance_from(stream.initial);
   auto end = static_cast<uint32_t>(start + segment.payload.size());
   auto ack_from = [&](wire::Sequence peer_initial) {
@@ -460,11 +494,12 @@ void Oracle::check_contained(const Host& host, wire::Incarnation incarnation, co
   const auto* live =
       std::ranges::find(memory.connections, incarnation, &GuestMemory::Connection::incarnation);
   if (live == memory.connections.end()) {
-    if (segment.flags == wire::kRst) return;  // a RST for what is indeed no connection
+    if (segment.flags == wire::kRst) return nullptr;  // a RST for what is indeed no connection
     const End* ended = memory.ends.find(incarnation, older_ends_);
-    return require(ended != nullptr && end <= ended->written_end &&
-                       ack_from(ended->peer_initial) <= ended->received,
-                   "part of a connection");
+    require(ended != nullptr && end <= ended->written_end &&
+                ack_from(ended->peer_initial) <= ended->received,
+            "part of a connection");
+    return missing;
   }
   const Tcp& tcp = live->tcp;
   uint32_t ack = ack_from(tcp.peer_initial);
@@ -485,6 +520,7 @@ void Oracle::check_contained(const Host& host, wire::Incarnation incarnation, co
   for (uint32_t place = std::max(start, tcp.acked); place < end; ++place) {
     require(tcp.outgoing[place % Tcp::kBufferBytes] == segment.payload[place - start], "bytes");
   }
+  return missing;
 }
 
 }  // namespace abreast::sim

@@ -80,9 +80,7 @@ class Oracle {
   // Both say that they are.
   bool is_protected() const;
   // Some replica has the state, and a way to learn that it may serve it.
-  bool can_recover() const {
-    return primary() != nullptr || (partner() != nullptr && !backup_forgotten_);
-  }
+  bool can_recover() const;
   // For when no inquiry is possible: the ledger of the last replica to speak.
   const std::vector<LedgerEntry>& last_ledger() const { return last_ledger_; }
 
@@ -119,8 +117,11 @@ class Oracle {
   void check_timestamp_never_falls(const wire::Segment& segment);
   void check_segment(const Host& sender, const wire::Segment& segment);
   void check_same_as_before(Stream& stream, const wire::Segment& segment);
-  void check_contained(const Host& host, wire::Incarnation incarnation, const Stream& stream,
-                       const wire::Segment& segment);
+  void check_is_on_disks(wire::Incarnation incarnation, const Stream& stream,
+                         const wire::Segment& segment);
+  // Says what `memory` lacks, if anything.
+  const char* part_missing_from(const GuestMemory& memory, wire::Incarnation incarnation,
+                                const Stream& stream, const wire::Segment& segment);
 
   World& world_;
   Holds holds_;

@@ -62,6 +62,7 @@ void PairRule::destroy(const std::string& moment) {
   ++world_.coverage.faults_by_step[moment]["destroy"];
   is_down_ = has_destroyed_ = true;
   faulty_->crash(false);
+  faulty_->disk().wipe();
   world_.scheduler.after(down_for, [this, machine = faulty_] {
     is_down_ = false;
     machine->start();

@@ -263,6 +263,7 @@ void World::reached(Step step, const Host& host) {
   if (step == Step::kTakeoverWritten) count("takeovers");
   if (step == Step::kEvictionWritten) count("evictions that kept a standby");
   if (step == Step::kClaimWritten) count("claims by a standby");
+  if (step == Step::kRecoveryWritten) count("recoveries from a disk");
   if (step == Step::kAloneWritten) count("primaries that went alone");
   if (step == Step::kEnrolmentWritten) count("joins");
   if (step == Step::kExchangeWritten) count("switchovers");

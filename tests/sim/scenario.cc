@@ -51,7 +51,16 @@ Scenario::Scenario(Random& random, Script& script) {
   choose_timing(random, script);
   if (weather == Weather::kSingleFaults) choose_ailment(random, script);
   choose_pairing(random, script);
+  choose_storage(random, script);
   pin_the_rest(script);
+}
+
+// It draws from a copy too.
+void Scenario::choose_storage(Random random, Script& script) {
+  random = Random(random.next() + 3);
+  settings.stores = script.choose("stores", random.percent(50));
+  if (settings.stores)
+    sync_time = script.choose("sync_time", random.one_of<Duration>({200us, 1ms, 6ms}));
 }
 
 // It draws from a copy, like share_mac().

@@ -90,6 +90,7 @@ struct Scenario {
   size_t ring_records;
   Duration batch_time;
   Duration copy_time;
+  Duration sync_time{};    // of a disk, at most
   size_t drift_magnified;  // these images are too small to drift far enough for a checkpoint
 
   // Delays are one way.
@@ -130,6 +131,7 @@ struct Scenario {
   void choose_timing(Random random, Script& script);
   void choose_ailment(Random random, Script& script);
   void choose_pairing(Random random, Script& script);
+  void choose_storage(Random random, Script& script);
   void pin_the_rest(Script& script);
 };
 

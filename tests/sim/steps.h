@@ -43,6 +43,14 @@ enum class Step {
   kFeedOffered,
   kFeedApplied,
   kCopyAdvanced,
+  // A store is written, and the service comes back from one.
+  kAppended,
+  kSynced,
+  kDisksAsked,
+  kDisksWritten,
+  kLoading,
+  kRecoveryAsked,
+  kRecoveryWritten,
   // A pair exchanges roles.
   kSwitchoverAsked,
   kLastCutSent,
@@ -53,18 +61,18 @@ enum class Step {
   kRelayed,
 };
 
-inline constexpr std::array kStepNames = {"welcome sent",   "hello sent",       "preparing",
-                                          "ready to cut",   "cut issued",       "capturing",
-                                          "delta applied",  "captured",         "arrived",
-                                          "installing",     "confirm sent",     "confirm heard",
-                                          "installed",      "enrolment asked",  "enrolment written",
-                                          "eviction asked", "eviction written", "claim asked",
-                                          "claim written",  "alone asked",      "alone written",
-                                          "withdrawn",      "takeover asked",   "takeover written",
-                                          "resending",      "feed offered",     "feed applied",
-                                          "copy advanced",  "switchover asked", "last cut sent",
-                                          "demoted",        "exchange asked",   "exchange written",
-                                          "image reversed", "relayed"};
+inline constexpr std::array kStepNames = {
+    "welcome sent",     "hello sent",      "preparing",         "ready to cut",
+    "cut issued",       "capturing",       "delta applied",     "captured",
+    "arrived",          "installing",      "confirm sent",      "confirm heard",
+    "installed",        "enrolment asked", "enrolment written", "eviction asked",
+    "eviction written", "claim asked",     "claim written",     "alone asked",
+    "alone written",    "withdrawn",       "takeover asked",    "takeover written",
+    "resending",        "feed offered",    "feed applied",      "copy advanced",
+    "appended",         "synced",          "disks asked",       "disks written",
+    "loading",          "recovery asked",  "recovery written",  "switchover asked",
+    "last cut sent",    "demoted",         "exchange asked",    "exchange written",
+    "image reversed",   "relayed"};
 
 inline const auto& names_of(Step /*any*/) { return kStepNames; }
 inline const char* name_of(Step step) { return kStepNames.at(static_cast<size_t>(step)); }

@@ -87,6 +87,7 @@ struct World {
   std::array<int, kMaxMachines> bit_errors{};
   std::array<int, kMaxMachines> slow_cards{};
   std::array<int, kMaxMachines> starved_copiers{};
+  std::array<int, kMaxMachines> slow_disks{};
   bool some_backup_was_unheard = false;
   std::set<uint64_t> evicted_by_one_guest;  // from TIME_WAIT, since its twin had room
   int arbiter_troubles = 0;

@@ -1,0 +1,163 @@
+#include "sim/disk.h"
+
+#include "protocol/store/survey.h"
+#include "sim/host.h"
+
+namespace abreast::sim {
+
+constexpr store::Key kKey{1, 2, 3};
+// In proportion to these images, so that most runs compact several times.
+constexpr store::Tuning kTuning{.segment_bytes = 64 << 10,
+                                .frame_bytes = 8 << 10,
+                                .max_queued_bytes = 32 << 10,
+                                .max_unsynced_bytes = 32 << 10,
+                                .slack_bytes = 32 << 10,
+                                .base_bytes_per_second = 4 << 20,
+                                .retry_after = 100ms};
+constexpr Duration kSlowSync = 300ms;
+constexpr Duration kLongestAppend = 200us;
+constexpr Duration kCopyEvery = 700ms;
+constexpr uint32_t kAuditedPercent = 2;
+
+Disk::Disk(World& world, Host& host)
+    : world_(world), host_(host), alarm_(world.scheduler.add_alarm([this] { step(); })) {}
+
+void Disk::start() {
+  is_running_ = true;
+  store_.emplace(static_cast<store::Disk&>(*this), kKey, kTuning,
+                 [this] { alarm_.ring_by(std::max(world_.now(), busy_until_)); });
+  status_ = {};
+  changes_ = 0;
+  described_.reset();
+  busy_until_ = {};
+}
+
+void Disk::open(uint64_t lineage, const std::vector<uint64_t>& ended) {
+  lineage_ = lineage;
+  store_->open(lineage, ended);
+  status_.found.reset();
+}
+
+void Disk::describe(const store::Manifest& manifest) {
+  described_ = manifest.mark.position;
+  store_->describe(manifest);
+}
+
+void Disk::note_image(const GuestMemory& image) {
+  if (!is_running_) return;
+  world_.require(described_.has_value(),
+                 "contract: {} stores a checkpoint that it has not described", host_.name());
+  contents_.later.push_back({std::exchange(described_, std::nullopt).value_or(store::Position{}),
+                             std::make_shared<GuestMemory>(image)});
+}
+
+void Disk::check_loaded(Bytes live) {
+  was_intact_when_loaded_ = is_intact_;
+  const store::Position position = status_.found.value_or(store::Found{}).mark.position;
+  const auto later = std::ranges::find(contents_.later, position, &Checkpoint::position);
+  const GuestMemory* stored = later != contents_.later.end()    ? later->image.get()
+                              : position == contents_.synced_at ? synced_image()
+                                                                : nullptr;
+  world_.require(stored != nullptr && std::memcmp(live.data(), stored, live.size()) == 0,
+                 "P7: {} loaded something else than its last checkpoint", host_.name());
+}
+
+void Disk::step() {
+  if (!is_running_) return;
+  const Time now = world_.now();
+  if (const Time due = std::max(busy_until_, host_.paused_until()); due > now)
+    return alarm_.ring_by(due);
+  take_status();
+  const uint64_t saved = store_->status().saved_ticket;
+  has_synced_ = has_appended_ = false;
+  const Time next = store_->step(now);
+  if (const store::Status status = store_->status(); status.saved_ticket != saved && has_synced_)
+    note_synced(status.saved);
+  const Duration sync_time = world_.scenario.sync_time;
+  busy_until_ = now;
+  if (has_appended_) busy_until_ += world_.random.up_to(kLongestAppend);
+  if (has_synced_) busy_until_ += world_.random.between(sync_time / 2, sync_time);
+  if (has_synced_ && world_.slow_disks.at(host_.index()) > 0) busy_until_ += kSlowSync;
+  alarm_.ring_by(store_->changes() != changes_ ? busy_until_ : std::max(next, busy_until_));
+  if (has_appended_) world_.reached(Step::kAppended, host_);
+  if (has_synced_) world_.reached(Step::kSynced, host_);
+}
+
+void Disk::take_status() {
+  if (std::exchange(changes_, store_->changes()) == store_->changes()) return;
+  const uint64_t bases = std::exchange(status_, store_->status()).bases;
+  if (status_.bases > std::max<uint64_t>(bases, 1)) world_.count("compactions of a store");
+  host_.wake_by(world_.now());
+}
+
+void Disk::note_synced(const store::Position& position) {
+  std::deque<Checkpoint>& later = contents_.later;
+  const auto synced =
+      std::ranges::find(later.rbegin(), later.rend(), position, &Checkpoint::position);
+  world_.require(synced != later.rend(), "contract: {} saved a checkpoint that it never took",
+                 host_.name());
+  if (synced == later.rend()) return;
+  contents_.synced = synced->image;
+  contents_.synced_at = position;
+  later.erase(later.begin(), synced.base());
+  is_intact_ = true;
+  if (world_.random.percent(kAuditedPercent)) audit();
+  if (world_.now() < next_copy_at_) return;
+  next_copy_at_ = world_.now() + kCopyEvery;
+  copies_.push_back(contents_);
+}
+
+// The oracle goes by `synced`. This shows that the files bear it out.
+void Disk::audit() {
+  store::MemoryDisk left = contents_.files;
+  for (auto& [name, file] : left.files) file.bytes.resize(file.synced_bytes);
+  const store::Found found = store::survey(left, kKey, lineage_).found;
+  world_.require(
+      found.condition == store::Condition::kWhole && found.mark.position == contents_.synced_at,
+      "P7: a loss of power would take what {} says that it has saved", host_.name());
+}
+
+void Disk::lose_power() {
+  contents_.files.lose_power([&](uint64_t limit) { return world_.random.below(limit); });
+}
+
+void Disk::wipe() {
+  contents_ = {};
+  is_intact_ = false;
+  set_trouble(0, false);
+}
+
+void Disk::roll_back(const store::Position& posted) {
+  const auto end =
+      std::ranges::find_if(copies_, [&](const Contents& copy) { return copy.synced_at >= posted; });
+  if (end == copies_.begin()) return;
+  contents_ =
+      world_.random.percent(60) ? end[-1] : copies_.at(world_.random.below(end - copies_.begin()));
+  lose_power();
+  is_intact_ = false;
+  set_trouble(0, false);
+  world_.count("disks that were put back to an older copy");
+}
+
+void Disk::set_trouble(int change, bool is_full) {
+  troubles_.at(is_full ? 1 : 0) += change;
+  contents_.files.fails = troubles_[0] > 0;
+  contents_.files.capacity_bytes = troubles_[1] > 0 ? contents_.files.used_bytes() : UINT64_MAX;
+}
+
+void Disk::create(const std::string& name, Bytes contents) {
+  has_synced_ = true;
+  contents_.files.create(name, contents);
+}
+
+void Disk::append(const std::string& name, Bytes bytes) {
+  has_appended_ = true;
+  contents_.files.append(name, bytes);
+}
+
+void Disk::sync(const std::string& name) {
+  has_synced_ = true;
+  contents_.files.sync(name);
+}
+
+}  // namespace abreast::sim

@@ -1,0 +1,93 @@
+// One machine's disk, and the thread that writes it. The store on it is the real one.
+//
+// It also keeps the image of each checkpoint that it may hold, so that the oracle can tell what a
+// loss of power would leave without reading the store each time.
+#pragma once
+
+#include <deque>
+
+#include "protocol/store/memory_disk.h"
+#include "protocol/store/store.h"
+#include "sim/guest.h"
+
+namespace abreast::sim {
+
+class Disk final : store::Disk {
+ public:
+  Disk(World& world, Host& host);
+
+  // A process starts, or has ended. What the last had queued is gone.
+  void start();
+  void stop() { is_running_ = false; }
+  store::Store& store() { return *store_; }
+  // As of the last step that has taken its time.
+  const store::Status& status() const { return status_; }
+  void open(uint64_t lineage, const std::vector<uint64_t>& ended);
+  void describe(const store::Manifest& manifest);
+  // That of the checkpoint which was last described.
+  void note_image(const GuestMemory& image);
+  void check_loaded(Bytes live);
+
+  // What it would bring back after a loss of power. Null if it has no checkpoint.
+  const GuestMemory* synced_image() const { return contents_.synced.get(); }
+  // No fault has taken a synced checkpoint from it, or it has synced another since.
+  bool is_intact() const { return is_intact_; }
+  bool was_intact_when_loaded() const { return was_intact_when_loaded_; }
+
+  // Faults. All but the last are for a machine that is off.
+  void lose_power();
+  void wipe();
+  // To a copy from before `posted`, which the arbiter has, if there is one. A disk that has lost
+  // less can't be told from a sound one.
+  void roll_back(const store::Position& posted);
+  void set_trouble(int change, bool is_full);
+
+ private:
+  struct Checkpoint {
+    store::Position position;
+    std::shared_ptr<const GuestMemory> image;
+  };
+  struct Contents {
+    store::MemoryDisk files;
+    std::shared_ptr<const GuestMemory> synced;
+    store::Position synced_at;
+    std::deque<Checkpoint> later;  // that may have been written
+  };
+
+  void step();
+  void take_status();
+  void note_synced(const store::Position& position);
+  void audit();
+
+  std::vector<std::string> list() override { return contents_.files.list(); }
+  void create(const std::string& name, Bytes contents) override;
+  void append(const std::string& name, Bytes bytes) override;
+  void sync(const std::string& name) override;
+  void remove(const std::string& name) override { contents_.files.remove(name); }
+  uint64_t size(const std::string& name) override { return contents_.files.size(name); }
+  bool read(const std::string& name, uint64_t offset, MutableBytes bytes) override {
+    return contents_.files.read(name, offset, bytes);
+  }
+
+  World& world_;
+  Host& host_;
+  Scheduler::Alarm& alarm_;
+  Contents contents_;
+  std::vector<Contents> copies_;  // that an operator might put back
+  Time next_copy_at_{};
+  bool is_intact_ = true;
+  bool was_intact_when_loaded_ = true;
+  std::array<int, 2> troubles_{};  // it fails, and it is full
+
+  bool is_running_ = false;
+  std::optional<store::Store> store_;
+  store::Status status_;
+  uint64_t changes_ = 0;
+  uint64_t lineage_ = 0;
+  std::optional<store::Position> described_;
+  Time busy_until_{};
+  bool has_synced_ = false;  // in this step
+  bool has_appended_ = false;
+};
+
+}  // namespace abreast::sim
