@@ -66,6 +66,11 @@ TEST(Scripted, AStaleReplicaHeedsWhatItsSpareHasSeen) {
   support::known_bug(83, [&] { EXPECT_EQ(failure, ""); });
 }
 
+TEST(Scripted, AResetThatAPowerCutHeldUpLeavesAfterwards) {
+  const std::string failure = failure_of("reset_lost_in_blackout", "reset");
+  support::known_bug(176, [&] { EXPECT_EQ(failure, ""); });
+}
+
 TEST(Scripted, APrimaryWhoseCardFailsKeepsItsBackupInTheFastProfileToo) {
   const std::string failure = failure_of("failed_card", "P6");
   support::known_bug(9, [&] { EXPECT_EQ(failure, ""); });
