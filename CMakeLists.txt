@@ -8,9 +8,9 @@ include(cmake/targets.cmake)
 foreach(folder
     src/base
     src/protocol/wire src/protocol/lockstep src/protocol/checkpoint src/protocol/store
-    src/protocol src/protocol/fleet
-    src/guest src/openssl src/config src/io src/io/launch src/io/disk src/io/dirty
-    src/daemon/admin src/daemon/loop src/cli/doctor src/cli
+    src/protocol src/protocol/fleet src/protocol/mount
+    src/guest src/openssl src/config src/io src/io/launch src/io/disk src/io/dirty src/io/mount
+    src/daemon/admin src/daemon/loop src/daemon/mount src/cli/doctor src/cli
     examples/authorizer tools/load tools/lab tools/audit spec tests)
   add_subdirectory(${folder})
 endforeach()

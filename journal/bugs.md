@@ -168,4 +168,5 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 168 | [A write that took no fault event escaped tracking](bug-168-a-write-without-a-fault-escaped-tracking.md) | fixed |
 | 157 | [A server that only queried an SQLite file never saw a change](one-owner-for-each-path.md#the-problem) | fixed |
 | 158 | [A file that the server had once saved hid every later version](one-owner-for-each-path.md#the-problem) | fixed |
+| 159 | [The only settlement file that could be got out was not what clients were told](a-mount-is-a-tcp-client.md#the-problem) | fixed |
 | 176 | [A power cut loses a RST that had yet to leave](bug-176-a-power-cut-loses-a-reset.md) | **open**, wholly or in part |

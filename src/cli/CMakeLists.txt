@@ -11,6 +11,7 @@ abreast_library(cli
     history_commands.cc
     init_command.cc
     limits_command.cc
+    mount_command.cc
     overlay_command.cc
     restore_record_command.cc
     run_command.cc
@@ -18,7 +19,7 @@ abreast_library(cli
     stop_command.cc
     switchover_command.cc
     wait_command.cc
-  USES doctor host CLI11::CLI11)
+  USES doctor host mount CLI11::CLI11)
 set_property(SOURCE main.cc PROPERTY COMPILE_DEFINITIONS ABREAST_VERSION="${PROJECT_VERSION}")
 
 add_executable(abreast main.cc)

@@ -47,6 +47,7 @@ void add_history_command(CLI::App& app);
 void add_init_command(CLI::App& app);
 void add_limits_command(CLI::App& app);
 void add_miscompares_command(CLI::App& app);
+void add_mount_command(CLI::App& app);
 void add_overlay_command(CLI::App& app);
 void add_restore_record_command(CLI::App& app);
 void add_run_command(CLI::App& app);

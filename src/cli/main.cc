@@ -25,6 +25,7 @@ int run_command(int argc, char** argv) {
   add_check_command(app);
   add_create_command(app);
   add_run_command(app);
+  add_mount_command(app);
   add_status_command(app);
   add_wait_command(app);
   add_switchover_command(app);

@@ -41,6 +41,8 @@ add_library(abreast-guest SHARED
   tcp/lookahead.cc tcp/lwip.cc tcp/output.cc tcp/receive_buffer.cc tcp/roll_call.cc
   tcp/sender.cc tcp/socket.cc tcp/stack.cc tcp/table.cc
   tcp/timers.cc
+  tcp/mounts.cc file_server/file_server.cc file_server/known_nodes.cc file_server/names.cc
+  file_server/open_files.cc file_server/session.cc
   calls/dispatch.cc calls/filesystem.cc calls/fork.cc calls/interposed.cc calls/memory.cc calls/process.cc
   calls/residence.cc calls/scheduling.cc calls/time.cc)
 target_include_directories(abreast-guest PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

@@ -15,6 +15,7 @@
 #include "guest/core/processor.h"
 #include "guest/core/tracking.h"
 #include "guest/core/window.h"
+#include "guest/file_server/file_server.h"
 #include "guest/files/descriptors.h"
 #include "guest/files/timer_file.h"
 #include "guest/filesystem/aliases.h"
@@ -57,11 +58,18 @@ void prepare_core() {
 void start_empty() {
   found_filesystem();
   tcp::start();
+  file_server::start();
 }
 
 void take_input(const wire::Batch& batch) {
   backups_disk::take_answer();
   tcp::take_packets(batch);
+  file_server::serve(batch);
+}
+
+void flush() {
+  file_server::grant_locks();
+  tcp::flush();
 }
 
 void prepare_files_for_cut() {
@@ -96,7 +104,7 @@ ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start() {
   prepare_core();
   take_first_turn({.start = start_empty,
                    .take_packets = take_input,
-                   .flush = tcp::flush,
+                   .flush = flush,
                    .next_timer_ns = tcp::next_timer_ns,
                    .is_listening = tcp::is_listening,
                    .before_cut = prepare_files_for_cut,

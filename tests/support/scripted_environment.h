@@ -63,7 +63,8 @@ class ScriptedEnvironment : public replica::Environment {
   replica::WallClock wall{.lead = 1'700'000'000s};
 
   std::deque<Buffer> frames_in;
-  std::vector<Buffer> frames_out;  // never shorten it: the pair keeps its place in it
+  std::vector<wire::Segment> to_mounts;  // without their payloads
+  std::vector<Buffer> frames_out;        // never shorten it: the pair keeps its place in it
   std::vector<replica::ArbiterRequest> requests;  // asked, and not yet passed on
   std::vector<Time> captures;
   std::optional<std::set<uint64_t>> permits;  // the lineages that it may start: by default, any
@@ -94,6 +95,9 @@ class ScriptedEnvironment : public replica::Environment {
   void pace_frames(double /*per_second*/) override {}
   bool has_room_for_frames() override { return true; }
   void send_frame(Bytes frame, uint32_t flow) override;
+  void send_to_mount(const wire::Segment& segment) override {
+    to_mounts.emplace_back(segment).payload = {};
+  }
   bool frames_have_left() override { return !frames_held; }
   void send_probe(Bytes frame) override;
   void hear_shared_mac(bool /*hears*/) override {}

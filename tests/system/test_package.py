@@ -56,7 +56,13 @@ class Package(SystemTest):
             self.assertIn("JobTimeoutSec=infinity", added.read_text())
         self.assertIn("daemon-reload", output_of("dpkg-deb", "--info", package, "postinst"))
         unit.write_text(packed.replace("=/usr/bin/", f"={root}/usr/bin/"))
-        self.assertNotIn("abreast", output_of("systemd-analyze", "verify", "--man=no", unit))
+        mount_unit = root / "abreast-mount.service"
+        packed = (root / "lib/systemd/system/abreast-mount.service").read_text()
+        # Each of these would give it a mount namespace, and so hide its mounts.
+        self.assertNotRegex(packed, r"(?m)^(Protect|Private|Bind|Read|Inaccessible|Proc|Mount)")
+        mount_unit.write_text(packed.replace("=/usr/bin/", f"={root}/usr/bin/"))
+        verified = output_of("systemd-analyze", "verify", "--man=no", unit, mount_unit)
+        self.assertNotIn("abreast", verified)
         output_of("systemd-analyze", "security", "--offline=true", "--threshold=35", unit)
 
 

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Callable
 
-from bench import faults, fleet, network, servers, spares, vrrp
+from bench import faults, fleet, network, servers, spares, volumes, vrrp
 from bench.scenarios import agreement, costs, overload, rising_load, rising_size, steady, storm
 from bench.scenarios import false_alarms, racing, rising_cores, what_is_told
 from lab import java, memcached
@@ -243,6 +243,8 @@ BENCHMARKS = {
     "thin-link-churn-local": Benchmark(
         "with local churn, which outruns the link", what_is_told, THIN | LOCAL, join_s=30
     ),
+    "volume": Benchmark("1 GiB and 100,000 names through a mount, under load", volumes.through_a_mount),
+    "volume-server": Benchmark("the same by a server, with no other load", volumes.by_the_server),
     "keepalived": Benchmark(
         "two bare servers and VRRP, with the primary killed", vrrp.takeover, {"mode": "keepalived"}
     ),

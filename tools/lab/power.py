@@ -19,7 +19,7 @@ def environment(node):
     return inherited | node.environment
 
 
-def start(state, name, place=None, prepare=lambda: None):
+def start(state, name, place=None, prepare=lambda: None, finish=lambda: None):
     """Starts a node's program, in its own namespace or in that of `place`."""
     node = state.nodes[name]
 
@@ -27,11 +27,13 @@ def start(state, name, place=None, prepare=lambda: None):
         prepare()
         command = node.command
         if name in state.machines:
-            from lab.mounts import enter_machine
+            from lab import mounts, volumes
 
-            enter_machine(state, name)
+            mounts.enter_machine(state, name)
+            volumes.mount(state.layout, name, environment(node))
         else:
             command = state.layout.inside(place or name, command)
+        finish()
         os.chdir(state.directory if os.path.isdir(state.directory) else "/")
         most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
@@ -104,7 +106,8 @@ def restart(state, names=None):
         node = state.nodes[name]
         if not processes.is_alive(node.process):
             node.booting = True
-            start(state, name, prepare=lambda: _boot(state.layout, name, node))
+            layout = state.layout
+            start(state, name, prepare=lambda: _boot(layout, name, node), finish=lambda: _end_boot(layout, name))
 
 
 def _boot(layout, name, node):
@@ -115,6 +118,12 @@ def _boot(layout, name, node):
         run_in(layout, name, ["ss", "--kill", "--tcp", "--numeric", "state", "all"])
     with State.edit(layout) as state:
         booted = state.nodes[name]
-        booted.silent, booted.booting, booted.dying = False, False, []
+        booted.silent, booted.dying = False, []
         if node.silent:
             switch.apply_cuts(state)
+
+
+def _end_boot(layout, name):
+    """Only now may `lab on` run there, since the volumes are mounted."""
+    with State.edit(layout) as state:
+        state.nodes[name].booting = False

@@ -22,7 +22,7 @@ class Node:
         self.silent = silent  # from a kill until it has booted again
         self.frozen = list(frozen)  # the processes that `pause` stopped
         self.dying = list(dying)  # killed processes, which the next boot must outwait
-        self.booting = booting  # from `restart` until what ran there before has been ended
+        self.booting = booting  # from `restart` until what ran there before has ended, and volumes are mounted
 
     def is_running(self):
         return not self.silent and not self.frozen and is_alive(self.process)

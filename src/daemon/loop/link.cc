@@ -187,6 +187,8 @@ void Link::deliver_events(replica::Node& node) {
       const std::string testimony = node.testimony();
       asked->stream.send({Buffer(testimony.begin(), testimony.end())});
       asked->stream.flush();
+    } else if (auto* tunnelled = std::get_if<io::Tunnelled>(&*event)) {
+      mounts_.adopt(std::move(tunnelled->stream), Clock::now());
     } else if (auto* answered = std::get_if<io::Answered>(&*event)) {
       node.on_testimony(answered->question_id, answered->answer);
     } else if (auto& failed = std::get<io::DialFailed>(*event); failed.attempt_id == attempt_) {

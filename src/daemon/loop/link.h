@@ -7,6 +7,7 @@
 #include "io/dirty/feed_thread.h"
 #include "io/dirty/image_thread.h"
 #include "io/link/link_broker.h"
+#include "io/mount/mount_gateway.h"
 #include "protocol/replica/node.h"
 
 namespace abreast::daemon {
@@ -17,6 +18,7 @@ class Link {
 
   void listen() { broker_.listen(); }  // a warm copy does so only once it may take a place
   void take_up(io::TlsContext context) { broker_.take_up(std::move(context)); }  // on any thread
+  io::MountGateway& mounts() { return mounts_; }
   void dial(const std::string& address);
   void ask(uint64_t id, const std::string& address);
   void hang_up();
@@ -70,7 +72,7 @@ class Link {
 
   // What to poll, and whether there is more to deliver even if nothing is ready.
   pollfd watch(replica::Channel channel) const;
-  bool has_more() const { return more_[0] || more_[1]; }
+  bool has_more() const { return more_[0] || more_[1] || mounts_.has_more(); }
 
   // These tell `node` what has happened. The first says whether there was any message.
   bool deliver_messages(replica::Channel channel, bool readable, replica::Node& node);
@@ -88,6 +90,7 @@ class Link {
   const config::Config& config_;
   const Doorbell& doorbell_;
   io::LinkBroker broker_;
+  io::MountGateway mounts_{config_.machine.name, config_.service.address};
   uint64_t attempt_ = 0;  // the dial whose outcome is wanted
   std::optional<io::PeerLink> peer_;
   std::optional<io::PeerLink> hung_up_;  // kept until the node has done with its last message

@@ -9,6 +9,7 @@
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/hold_up_log.h"
 #include "daemon/loop/limit_log.h"
+#include "daemon/loop/mount_advice.h"
 #include "daemon/loop/replica_process.h"
 #include "daemon/loop/settings.h"
 #include "daemon/loop/stop_signal.h"
@@ -74,11 +75,14 @@ void Loop::run() {
     if (now >= memory_look_at_) look_at_memory(now);
     if (leaving_ || node_.may_end() || environment_.stop_watch().must_end(now)) return;
     traffic |= intake_.read(now);
+    traffic |= link.mounts().read(ready(kMounts), now,
+                                  [&](const auto& packet) { node_.on_mount_packet(packet); });
     next = std::min(node_.advance(), environment_.stop_watch().advance(now));
     note_turn(now);
 
     environment_.port().flush();
     link.flush(node_);
+    link.mounts().flush(node_.record(), now);
     if (capture_) capture_->flush_if_due(now);
     guest_signals.look(environment_.guest(), now);
     guest_limits.look(environment_.guest(), now);
@@ -147,6 +151,7 @@ void Loop::look(Time deadline) {
                      POLLIN};
   watched_[kControl] = environment_.link().watch(Channel::kControl);
   watched_[kStream] = environment_.link().watch(Channel::kStream);
+  watched_[kMounts] = {environment_.link().mounts().fd(), POLLIN};
 
   if (sleeps) guest.set_host_asleep(true);
   poll_until(watched_, sleeps && guest.output().empty() ? deadline : Time{});
@@ -296,8 +301,9 @@ Loop::Answer Loop::describe(bool with_histograms) {
   if (const std::string_view hidden = environment_.etcd().shortcoming(); !hidden.empty())
     machine.advice.emplace_back(hidden);
   return [status = std::move(status), machine = std::move(machine), with_histograms,
-          on_files = environment_.origin().adviser()]() mutable {
+          volumes = config_.guest.volumes, on_files = environment_.origin().adviser()]() mutable {
     std::ranges::copy(on_files(), std::back_inserter(machine.advice));
+    std::ranges::copy(advice_on_mounts(volumes), std::back_inserter(machine.advice));
     machine.machine_memory = config::machine_memory();
     return (with_histograms ? admin::measures_json : admin::status_json)(status, machine);
   };

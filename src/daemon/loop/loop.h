@@ -39,7 +39,16 @@ class Loop {
     Time expires_at;  // when its asker gives up
     std::promise<Answer> answer;
   };
-  enum Watched { kDoorbell, kGuestWake, kGuestExit, kPort, kControl, kStream, kWatchedCount };
+  enum Watched {
+    kDoorbell,
+    kGuestWake,
+    kGuestExit,
+    kPort,
+    kControl,
+    kStream,
+    kMounts,
+    kWatchedCount
+  };
 
   void look(Time deadline);
   bool ready(Watched watched) const { return (watched_[watched].revents & ~POLLOUT) != 0; }

@@ -66,6 +66,7 @@ class RealEnvironment final : public replica::Environment {
   bool has_room_for_frames() override;
   void send_frame_ahead(Bytes frame) override { port_.send_ahead(frame); }
   void send_frame(Bytes frame, uint32_t flow) override { port_.send(frame, flow); }
+  void send_to_mount(const wire::Segment& segment) override { link_.mounts().send(segment); }
   bool frames_have_left() override { return port_.is_drained(); }
   void send_probe(Bytes frame) override { port_.send_unfenced(frame); }
   void hear_shared_mac(bool hears) override { port_.hear_shared_mac(hears); }

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include "base/cores.h"
+#include "io/mount/mount_table.h"
 #include "io/packet/interface.h"
 
 namespace abreast::daemon {
@@ -81,7 +82,8 @@ replica::Settings replica_settings(const config::Config& config) {
 std::vector<launch::Volume> volumes_of(const config::Config& config) {
   std::vector<launch::Volume> volumes;
   volumes.reserve(config.guest.volumes.size());
-  for (const config::Path& path : config.guest.volumes) volumes.push_back({path, path});
+  for (const config::Path& path : config.guest.volumes)
+    volumes.push_back({path, io::disk_folder_of(launch::real_volume_path(path))});
   return volumes;
 }
 

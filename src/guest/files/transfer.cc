@@ -34,6 +34,9 @@ long receive(File* file, const iovec* vectors, size_t vector_count, int flags) {
   bool wait_for_all = (flags & MSG_WAITALL) != 0;
   long total = 0;
   std::optional<int64_t> deadline_ns;
+  // Even then a folder gives EISDIR.
+  if (buffers.remaining() == 0 && file->kind == File::Kind::kStored)
+    return file->read(buffers, flags);
   while (buffers.remaining() > 0) {
     long count = retry_while_blocked(*file, false, flags, deadline_ns, [&]() -> long {
       bool peeking_too_soon = wait_for_all && (flags & MSG_PEEK) != 0 && file->blocking() &&

@@ -39,7 +39,11 @@ bool acts_as_owner(const struct stat& status) {
 
 long check_change_of_name(const char* call, const Place& place) {
   if (place.holder == Place::kDisk) return refuse_change(call, folder_of(place.path.view()));
-  if (place.is_in_machines_folder()) return 0;
+  return refusal_by_mode(place);
+}
+
+long refusal_by_mode(const Place& place) {
+  if (place.holder == Place::kDisk || place.is_in_machines_folder()) return 0;
   const struct stat& folder = place.folder->attributes();
   if (long failure = check_mode(folder, W_OK | X_OK)) return failure;
   const bool is_guarded = place.exists() && (folder.st_mode & S_ISVTX) != 0;

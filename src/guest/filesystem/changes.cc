@@ -54,6 +54,25 @@ long change_name(const char* call, Place& place, Change change) {
   return result;
 }
 
+// As Debian's fs.protected_hardlinks has it.
+bool may_link(const struct stat& status) {
+  const bool is_harmless = S_ISREG(status.st_mode) && (status.st_mode & S_ISUID) == 0 &&
+                           (status.st_mode & (S_ISGID | S_IXGRP)) != (S_ISGID | S_IXGRP);
+  return acts_as_owner(status) || (is_harmless && check_mode(status, R_OK | W_OK) == 0);
+}
+
+// In the order in which Linux finds these.
+long check_rename(const Place& from, const Place& to) {
+  if (is_inside(to.path.view(), from.path.view())) return -EINVAL;
+  if (is_inside(from.path.view(), to.path.view())) return -ENOTEMPTY;
+  if (from.holder != Place::kImage || (to.holder == Place::kImage && from.node == to.node))
+    return 0;
+  if (long failure = refusal_by_mode(from)) return failure;
+  if (long failure = refusal_by_mode(to)) return failure;
+  if (to.holder != Place::kImage || from.is_folder() == to.is_folder()) return 0;
+  return to.is_folder() ? -EISDIR : -ENOTDIR;
+}
+
 long remove(Place& place, bool is_folder) {
   return change_name("unlink", place, [&](Node& folder, std::string_view name) {
     return tree::remove(folder, name, is_folder);
@@ -100,6 +119,8 @@ long sys_linkat(int from_fd, const char* from_path, int to_fd, const char* to_pa
   LastLink last = last_link((flags & AT_SYMLINK_FOLLOW) == 0);
   if (long failure = find_existing(from_fd, from_path, last, from)) return failure;
   if (long failure = find_free_name(to_fd, to_path, false, to)) return failure;
+  if (from.holder == Place::kImage && !may_link(from.status)) return -EPERM;
+  if (long failure = refusal_by_mode(to)) return failure;
   if (from.is_folder()) return -EPERM;
   if (to.is_for_log) return refuse_change_of_log();
   if (from.holder == Place::kDisk) return refuse_change("link", folder_of(from.path.view()));
@@ -115,6 +136,8 @@ long sys_unlinkat(int folder_fd, const char* path, int flags) {
   if (long failure = find_changeable(folder_fd, path, place)) return failure;
   if (!place.exists()) return -ENOENT;
   if (place.is_folder() != ((flags & AT_REMOVEDIR) != 0)) {
+    if (long failure = place.ending == Place::Ending::kName ? refusal_by_mode(place) : 0)
+      return failure;
     return place.is_folder() ? -EISDIR : -ENOTDIR;
   }
   if (ends_in_dots(place)) return place.ending == Place::Ending::kDot ? -EINVAL : -ENOTEMPTY;
@@ -139,6 +162,8 @@ long sys_renameat2(int from_fd, const char* from_path, int to_fd, const char* to
     return -ENOTDIR;
   if (from.path.view() == to.path.view()) return 0;
   if (to.is_for_log && !from.is_folder()) return refuse_change_of_log();
+  if (long failure = check_rename(from, to)) return failure;
+  if (from.holder == Place::kImage && to.holder == Place::kImage && from.node == to.node) return 0;
   if (from.holder == Place::kImage && from.is_folder() && from.folder != to.folder &&
       check_mode(from.status, W_OK) != 0) {
     return -EACCES;  // its ".." would change

@@ -40,6 +40,12 @@ void RangeLocks::unlock_all(const void* owner) {
   if (!locks_.empty()) set({.owner = owner, .type = F_UNLCK}, false);
 }
 
+size_t RangeLocks::size() {
+  size_t count = 0;
+  locks_.visit_while([&](const Lock&) { return ++count, true; });
+  return count;
+}
+
 void RangeLocks::replace(Range wanted) {
   locks_.visit_while([&](Lock& lock) {
     Range& held = lock.range;

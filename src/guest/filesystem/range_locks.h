@@ -9,11 +9,11 @@
 
 namespace abreast::guest {
 
-// Only the server's own descriptors contend here: no other program can see the image's files.
+// The server's descriptors contend here, and so do the programs that use a mounted volume.
 class RangeLocks {
  public:
   struct Range {
-    // An open file description, or null for the process as a whole.
+    // An open file description, another program, or null for the server's process as a whole.
     const void* owner = nullptr;
     int64_t first = 0;
     int64_t last = INT64_MAX;
@@ -26,6 +26,7 @@ class RangeLocks {
   // -EAGAIN, or with `wait` lets other threads run until it can; a signal gives -ERESTART.
   long set(const Range& wanted, bool wait);
   void unlock_all(const void* owner);
+  size_t size();
 
  private:
   struct Lock : heap::Allocated {

@@ -63,6 +63,7 @@ class Turn final : public KeptByCall, public heap::Allocated {
 // tries again doesn't skip it.
 long transfer_at(StoredFile& file, bool writing, Buffers& buffers, int64_t offset) {
   if (buffers.remaining() > static_cast<size_t>(INT64_MAX - offset)) return -EINVAL;
+  if (!writing && file.node().is_folder()) return -EISDIR;
   int64_t room = writing ? most_file_bytes() - offset : INT64_MAX;
   if (room <= 0 && buffers.remaining() > 0) return file_too_big();
   long total = 0;
@@ -282,7 +283,9 @@ long sys_fallocate(int fd, int mode, int64_t offset, int64_t bytes) {
   int64_t end = 0;
   if (offset < 0 || bytes <= 0 || __builtin_add_overflow(offset, bytes, &end)) return -EINVAL;
   Turn::await(*file);
-  return is_too_big(*file, end) ? file_too_big() : file->allocate(offset, end);
+  const long result = is_too_big(*file, end) ? file_too_big() : file->allocate(offset, end);
+  if (result == 0) file->node().note_write();
+  return result;
 }
 
 long sys_sendfile(int fd, int source_fd, int64_t* offset, size_t count) {

@@ -7,6 +7,7 @@
 #include "guest/tcp/sender.h"
 #include "guest/tcp/table.h"
 #include "guest/tcp/timers.h"
+#include "protocol/wire/mount_address.h"
 
 namespace abreast::guest::tcp {
 namespace {
@@ -21,7 +22,8 @@ constexpr size_t kMaxOutOfOrderBytes = 256 * kKeptSegmentBytes;
 }  // namespace
 
 long Connection::read(Buffers& buffers, int flags) {
-  choose_stream(noted(*this).entropy);
+  noted(*this);
+  if (!wire::is_mount(tuple.client)) choose_stream(entropy);  // no thread reads a mount's
   if (!unread.empty()) {
     size_t count = unread.read(buffers, flags, urgent_inline());
     if ((flags & MSG_PEEK) == 0) {

@@ -5,6 +5,7 @@
 #include "guest/tcp/dial.h"
 #include "guest/tcp/early_syn.h"
 #include "guest/tcp/listener.h"
+#include "guest/tcp/mounts.h"
 #include "guest/tcp/output.h"
 #include "guest/tcp/segment.h"
 #include "guest/tcp/sender.h"
@@ -268,6 +269,7 @@ void receive_rejection(Connection& connection, const Segment& notice) {
 
 void receive(const wire::InPacket& record, Bytes packet) {
   Segment segment = parse(record, packet);
+  if (wire::is_mount(segment.tuple.client) && !mounts::note_segment(segment.tuple)) return;
   Connection* connection = table::find(segment.tuple);
   if (segment.is_icmp()) [[unlikely]] {
     bool known = connection != nullptr && record.incarnation == connection->incarnation();

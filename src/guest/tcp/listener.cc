@@ -4,6 +4,7 @@
 #include "guest/core/immortal.h"
 #include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
+#include "guest/tcp/mounts.h"
 #include "guest/tcp/stack.h"
 
 namespace abreast::guest::tcp {
@@ -36,6 +37,7 @@ bool is_listening() {
 }
 
 Listener* Listener::find(const wire::Tuple& tuple) {
+  if (wire::is_mount(tuple.client)) return mounts::listener_for(tuple);
   auto serves = [&](const Listener& each) {
     return each.port_ == tuple.service_port && each.listening_;
   };

@@ -39,6 +39,8 @@ class Listener final : public TcpSocket {
   // Limit::kAcceptQueue takes the place of the server's backlog. One batch may complete thousands
   // of handshakes before the server can accept any. Counts a refusal if it says yes.
   bool turns_away() const;
+  // As accept(), for the runtime's own listener: it is no sign that the server has begun serving.
+  Connection* dequeue();
 
   ListLink bound_link;
 
@@ -49,7 +51,6 @@ class Listener final : public TcpSocket {
   // Whether another socket's use of `port` forbids this one's.
   bool collides(uint16_t port) const;
   void enqueue(Connection& connection);
-  Connection* dequeue();
   void reset_queue();
 
   wire::Ipv4Address address_;

@@ -94,7 +94,10 @@ void LinkBroker::run() {
     if (!reception && listens_) reception.emplace(&context_, &listener_);
     if (reception) {
       for (PeerLink& link : reception->advance(now)) events_.post(Accepted{std::move(link)});
-      while (auto asker = reception->take_question()) events_.post(Asked{std::move(*asker)});
+      while (auto asker = reception->take_lone(kQuestionChannel))
+        events_.post(Asked{std::move(*asker)});
+      while (auto mount = reception->take_lone(kMountChannel))
+        events_.post(Tunnelled{std::move(*mount)});
       reception->add_waits(waits);
     }
     for (const LinkDial& dial : dials) dial.add_waits(waits);

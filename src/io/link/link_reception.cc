@@ -107,12 +107,13 @@ bool LinkReception::hear(Caller& caller) {
   Reader reader(*message);
   caller.greeting = reader.take<Greeting>();
   return caller.greeting && reader.done() && caller.greeting->protocol == Greeting::kProtocol &&
-         (caller.greeting->channel < kChannels || caller.greeting->channel == kQuestionChannel);
+         (caller.greeting->channel < kChannels || caller.greeting->channel == kQuestionChannel ||
+          caller.greeting->channel == kMountChannel);
 }
 
-std::optional<TlsStream> LinkReception::take_question() {
-  auto asker = std::ranges::find_if(callers_, [](const Caller& caller) {
-    return caller.greeting && caller.greeting->channel == kQuestionChannel;
+std::optional<TlsStream> LinkReception::take_lone(uint8_t channel) {
+  auto asker = std::ranges::find_if(callers_, [&](const Caller& caller) {
+    return caller.greeting && caller.greeting->channel == channel;
   });
   if (asker == callers_.end()) return std::nullopt;
   TlsStream stream = std::move(asker->stream);

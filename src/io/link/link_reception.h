@@ -31,8 +31,8 @@ class LinkReception {
 
   // Does a bounded amount of what can be done without waiting, and gives the links that are ready.
   std::vector<PeerLink> advance(Time now);
-  // Gives a caller that advance() has found to have a question.
-  std::optional<TlsStream> take_question();
+  // Gives a caller that advance() has found to have greeted as that `channel`, of no link.
+  std::optional<TlsStream> take_lone(uint8_t channel);
   void add_waits(std::vector<pollfd>& waits) const;
   bool idle() const { return lobby_.empty() && callers_.empty() && can_accept_; }
 

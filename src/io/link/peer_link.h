@@ -45,6 +45,11 @@ struct Answered {
   bool nothing_listens = false;  // so the machine is up, and no replica runs there
 };
 
-using LinkEvent = std::variant<Accepted, Dialled, DialFailed, Asked, Answered>;
+// An authenticated peer's mount has dialled: see io/mount/tunnel.h.
+struct Tunnelled {
+  TlsStream stream;
+};
+
+using LinkEvent = std::variant<Accepted, Dialled, DialFailed, Asked, Answered, Tunnelled>;
 
 }  // namespace abreast::io

@@ -1,5 +1,7 @@
 #include "protocol/egress/egress.h"
 
+#include "protocol/wire/mount_address.h"
+
 namespace abreast::replica {
 namespace {
 
@@ -49,6 +51,7 @@ void Egress::send(const wire::MacAddress& hint, const wire::Segment& segment, bo
   ours.source = settings_.service_address;
   ours.ip_id = ++ip_id_;
   if (ours.timestamps) ours.timestamps->value = static_cast<uint32_t>(stamp_ns_ / kTimestampTickNs);
+  if (wire::is_mount(ours.destination)) return port_.send_to_mount(ours);
   auto [mac, hop] = next_hops_.choose(segment.destination, hint, repeat, clocks_.now);
   frame_.clear();
   // From this machine's own MAC address, so no switch learns another's on this port.

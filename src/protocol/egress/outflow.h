@@ -7,6 +7,7 @@
 #include "protocol/egress/output_gate.h"
 #include "protocol/health/path_probe.h"
 #include "protocol/lockstep/report.h"
+#include "protocol/wire/mount_address.h"
 
 namespace abreast::replica {
 
@@ -47,6 +48,7 @@ class Outflow : public lockstep::Outlet {
   }
   void repeat(const wire::MacAddress& next_hop, const wire::Segment& segment) override {
     if (outlet_ != nullptr) return pass(next_hop, segment, true);
+    if (wire::is_mount(segment.destination)) return;  // it says nothing of the way to clients
     ++repeats_discarded_;
     path_probe_.on_repeat(next_hop, segment);
   }

@@ -19,6 +19,7 @@
 #include "protocol/environment/fingerprint.h"
 #include "protocol/environment/store_port.h"
 #include "protocol/wire/file_question.h"
+#include "protocol/wire/tcp.h"
 
 namespace abreast::replica {
 
@@ -135,6 +136,8 @@ class FramePort {
   virtual void send_frame(Bytes frame, uint32_t flow) = 0;
   // Likewise, but ahead of those that wait for the pace, which a timed frame must not measure.
   virtual void send_frame_ahead(Bytes frame) { send_frame(frame, 0); }
+  // It goes by that mount's tunnel, and never as a frame: see wire/mount_address.h.
+  virtual void send_to_mount(const wire::Segment& /*segment*/) {}
   virtual bool frames_have_left() = 0;  // or have been dropped
   // For frames that don't speak for the service, and so need no deadline.
   virtual void send_probe(Bytes frame) = 0;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "protocol/flow/tuning.h"
+#include "protocol/wire/mount_address.h"
 
 namespace abreast::replica {
 namespace {
@@ -85,7 +86,7 @@ void DeliveryProbe::on_backup_gone() {
 
 void DeliveryProbe::on_output(const lockstep::Report& report, Bytes payload) {
   const size_t length = payload.size() + (report.has(wire::kSyn | wire::kFin) ? 1 : 0);
-  if (length != 0 && awaited_.size() < kMaxAwaited) {
+  if (length != 0 && !wire::is_mount(report.tuple.client) && awaited_.size() < kMaxAwaited) {
     if (awaited_.empty()) first_awaited_at_ = std::min(now_, entered_at_ + length_);
     awaited_.try_emplace(report.tuple, report.sequence + length);
   }

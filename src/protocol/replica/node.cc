@@ -211,6 +211,14 @@ void Node::on_frame(Bytes bytes, bool checksum_trusted, Duration waited) {
   ++malformed_frames_;
 }
 
+void Node::on_mount_packet(const wire::Packet& packet) {
+  if (packet.segment.destination != replica_.settings.service_address) return;
+  // Any hop but zeros, which would pass for a connection that the guest has dialled.
+  const wire::MacAddress& hop = wire::kBroadcastMac;
+  if (wants_frames()) return role_->on_packet(hop, packet, {});
+  replica_.input_queue.push(hop, packet.bytes, replica_.clocks.now);
+}
+
 void Node::on_guest_record(Bytes record) {
   if (!replica_.guest) {
     if (record.empty() || record[0] != static_cast<uint8_t>(wire::RecordKind::kParked)) {

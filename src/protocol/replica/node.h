@@ -35,6 +35,8 @@ class Node {
   bool has_room_for_frames() const { return replica_.input_queue.has_room(); }
   // `waited` is how long ago it reached this machine.
   void on_frame(Bytes frame, bool checksum_trusted, Duration waited = {});
+  // From an authenticated machine's mount: see wire/mount_address.h.
+  void on_mount_packet(const wire::Packet& packet);
 
   void on_guest_record(Bytes record);
   // `how` completes "The guest ...".

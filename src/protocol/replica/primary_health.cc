@@ -3,6 +3,7 @@
 
 #include "protocol/flow/tuning.h"
 #include "protocol/replica/primary.h"
+#include "protocol/wire/mount_address.h"
 
 namespace abreast::replica {
 
@@ -61,6 +62,7 @@ void Primary::hear_backups_health(const HeartbeatAck& ack) {
 }
 
 void Primary::watch_packet(const wire::Segment& segment) {
+  if (wire::is_mount(segment.source)) return;  // its tunnel shows nothing of the way to clients
   delivery_probe_.on_any_packet();
   if (delivery_probe_.listens()) [[unlikely]] {
     delivery_probe_.on_segment(segment);

@@ -4,8 +4,7 @@ import ast
 
 from lab.layout import SERVICE_PORT
 
-SERVER = f"""
-import errno, os, selectors, socket, sys, threading
+ANSWER = """
 def answer(line):
     try:
         return eval(line, globals())
@@ -13,6 +12,10 @@ def answer(line):
         return errno.errorcode[error.errno]
     except Exception as error:
         return type(error).__name__
+"""
+SERVER = f"""
+import errno, os, selectors, socket, sys, threading
+{ANSWER}
 listener, ready = socket.create_server(("", {SERVICE_PORT})), selectors.DefaultSelector()
 ready.register(listener, selectors.EVENT_READ)
 while True:

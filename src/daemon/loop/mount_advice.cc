@@ -1,0 +1,26 @@
+#include "daemon/loop/mount_advice.h"
+
+#include <fmt/core.h>
+
+#include "io/launch/volumes.h"
+#include "io/mount/mount_table.h"
+
+namespace abreast::daemon {
+
+std::vector<std::string> advice_on_mounts(const std::vector<config::Path>& volumes) {
+  std::vector<std::string> advice;
+  for (const config::Path& volume : volumes) {
+    try {
+      if (io::volume_mounts_at(launch::real_volume_path(volume)) > 0) continue;
+      advice.push_back(fmt::format(
+          "The volume {} is not mounted here, so other programs see the disk's stale files there. "
+          "Run `systemctl restart abreast-mount`, or else `abreast mount`.",
+          volume.string()));
+    } catch (const std::exception& error) {
+      advice.emplace_back(error.what());
+    }
+  }
+  return advice;
+}
+
+}  // namespace abreast::daemon

@@ -1,0 +1,417 @@
+#include "daemon/mount/file_system.h"
+
+#define FUSE_USE_VERSION 35
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <fuse_lowlevel.h>
+#include <sys/file.h>
+
+#include <climits>
+#include <cstdlib>
+
+#include "base/error.h"
+#include "protocol/mount/folder_numbers.h"
+
+namespace abreast::daemon {
+
+struct FileSystem::State {
+  // What has been listed of an open folder. A position is a place in that.
+  struct Listing {
+    std::vector<std::pair<std::string, wire::FolderEntry>> entries;
+    bool is_whole = false;
+  };
+
+  mount::Client& client;
+  uint16_t volume;
+  fuse_session* session = nullptr;
+  fuse_buf request{};
+  mount::FolderNumbers folders{};
+  std::map<uint64_t, Listing> listings{};
+  uint64_t listings_opened = 0;
+  std::map<fuse_req_t, uint64_t> waiting_locks{};  // their calls' numbers
+};
+
+namespace {
+
+using wire::FileCall;
+using Kind = FileCall::Kind;
+using State = FileSystem::State;
+using Request = fuse_req_t;
+using Inode = fuse_ino_t;
+
+static_assert(FUSE_ROOT_ID == wire::kRootNode);
+constexpr size_t kMaxRequestsAtOnce = 64;
+
+State& state_of(Request request) { return *static_cast<State*>(fuse_req_userdata(request)); }
+
+Bytes bytes_of_text(std::string_view text) {
+  return {reinterpret_cast<const uint8_t*>(text.data()), text.size()};
+}
+
+std::string both(const char* first, const char* second) {
+  return std::string(first) + '\0' + second;
+}
+
+// Makes the call, and replies with its error or else by `succeed(result, payload)`.
+template <typename Succeed>
+void ask(Request request, FileCall call, Bytes payload, Succeed succeed) {
+  State& state = state_of(request);
+  call.volume = state.volume;
+  call.node = state.folders.node_of(call.node);
+  if (call.kind == Kind::kRename) call.other = state.folders.node_of(call.other);
+  call.user = fuse_req_ctx(request)->uid;
+  call.group = fuse_req_ctx(request)->gid;
+  state.client.call(call, payload, [=](long result, Bytes reply) mutable {
+    result < 0 ? void(fuse_reply_err(request, -result)) : void(succeed(result, reply));
+  });
+}
+
+// The same for a reply that is one structure.
+template <typename Reply, typename Succeed>
+void ask_for(Request request, const FileCall& call, Bytes payload, Succeed succeed) {
+  ask(request, call, payload, [=](long, Bytes bytes) mutable {
+    const auto reply = Reader(bytes).take<Reply>();
+    reply ? void(succeed(*reply)) : void(fuse_reply_err(request, EIO));
+  });
+}
+
+void ask_for_nothing(Request request, const FileCall& call, std::string_view names = {}) {
+  ask(request, call, bytes_of_text(names), [=](long, Bytes) { fuse_reply_err(request, 0); });
+}
+
+timespec time_of(const wire::FileTime& time) { return {time.seconds, time.nanoseconds}; }
+
+// Its timeouts are 0.
+fuse_entry_param entry_of(const wire::FileStatus& status) {
+  return {.ino = status.node,
+          .attr = {.st_ino = status.inode,
+                   .st_nlink = status.links,
+                   .st_mode = status.mode,
+                   .st_uid = status.user,
+                   .st_gid = status.group,
+                   .st_size = status.size,
+                   .st_blksize = wire::kMaxFileDataBytes,  // since each call takes a round trip
+                   .st_blocks = status.blocks,
+                   .st_atim = time_of(status.accessed),
+                   .st_mtim = time_of(status.modified),
+                   .st_ctim = time_of(status.changed)}};
+}
+
+void ask_for_entry(Request request, const FileCall& call, std::string_view names) {
+  mount::FolderNumbers& folders = state_of(request).folders;
+  ask_for<wire::FileStatus>(request, call, bytes_of_text(names), [=, &folders](const auto& status) {
+    fuse_entry_param entry = entry_of(status);
+    if (S_ISDIR(status.mode)) entry.ino = folders.tell(call.node, status.node);
+    if (fuse_reply_entry(request, &entry) != 0) folders.forget(entry.ino, 1);
+  });
+}
+
+void rename(Request request, Inode from, const char* name, Inode to, const char* new_name,
+            unsigned flags) {
+  const FileCall call{.kind = Kind::kRename, .node = from, .other = to, .flags = flags};
+  ask_for<wire::FileStatus>(request, call, bytes_of_text(both(name, new_name)),
+                            [=](const auto& moved) {
+                              state_of(request).folders.note_move(moved.node, from, to);
+                              fuse_reply_err(request, 0);
+                            });
+}
+
+void ask_for_status(Request request, const FileCall& call, Bytes payload = {}) {
+  ask_for<wire::FileStatus>(request, call, payload, [=](const auto& status) {
+    const fuse_entry_param entry = entry_of(status);
+    fuse_reply_attr(request, &entry.attr, 0);
+  });
+}
+
+void ask_for_handle(Request request, const FileCall& call, std::string_view name = {}) {
+  mount::Client& client = state_of(request).client;
+  ask_for<wire::FileStatus>(request, call, bytes_of_text(name), [=, &client](const auto& status) {
+    const fuse_entry_param entry = entry_of(status);
+    const fuse_file_info file{.direct_io = 1, .fh = client.keep(status.handle)};
+    const int failure = call.kind == Kind::kCreate ? fuse_reply_create(request, &entry, &file)
+                                                   : fuse_reply_open(request, &file);
+    if (failure != 0)
+      client.call({.kind = Kind::kRelease, .handle = file.fh}, {}, [](long, Bytes) {});
+  });
+}
+
+uint64_t handle_of(const fuse_file_info* file) { return file != nullptr ? file->fh : 0; }
+
+void start(void*, fuse_conn_info* connection) {
+  connection->max_write = wire::kMaxFileDataBytes;
+  // The kernel is to clear set-user-ID bits. And a read is one call, at one moment.
+  connection->want &= ~(FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_ASYNC_DIO | FUSE_CAP_AUTO_INVAL_DATA);
+}
+
+void set_status(Request request, Inode node, struct stat* status, int which, fuse_file_info* file) {
+  const auto flag = [&](int bits, uint32_t ours) { return (which & bits) != 0 ? ours : 0; };
+  const auto time = [&](const timespec& given, int now_bit) {
+    return wire::FileTime{given.tv_sec, (which & now_bit) != 0 ? UTIME_NOW : given.tv_nsec};
+  };
+  const uint32_t flags = flag(FUSE_SET_ATTR_MODE, FileCall::kSetsMode) |
+                         flag(FUSE_SET_ATTR_UID, FileCall::kSetsUser) |
+                         flag(FUSE_SET_ATTR_GID, FileCall::kSetsGroup) |
+                         flag(FUSE_SET_ATTR_SIZE, FileCall::kSetsSize) |
+                         flag(FUSE_SET_ATTR_ATIME, FileCall::kSetsAccessed) |
+                         flag(FUSE_SET_ATTR_MTIME, FileCall::kSetsModified);
+  const wire::FileStatus wanted{.size = status->st_size,
+                                .accessed = time(status->st_atim, FUSE_SET_ATTR_ATIME_NOW),
+                                .modified = time(status->st_mtim, FUSE_SET_ATTR_MTIME_NOW),
+                                .mode = status->st_mode,
+                                .user = status->st_uid,
+                                .group = status->st_gid};
+  // Only a truncation is sure to come with a file's handle, if with any, and not with a folder's.
+  const uint64_t handle = (which & FUSE_SET_ATTR_SIZE) != 0 ? handle_of(file) : 0;
+  ask_for_status(request,
+                 {.kind = Kind::kSetStatus, .node = node, .handle = handle, .flags = flags},
+                 bytes_of(wanted));
+}
+
+void read_link(Request request, Inode node) {
+  ask(request, {.kind = Kind::kReadLink, .node = node}, {}, [=](long, Bytes target) {
+    fuse_reply_readlink(request, std::string(target.begin(), target.end()).c_str());
+  });
+}
+
+void make(Request request, Inode folder, std::string_view names, mode_t mode) {
+  ask_for_entry(request, {.kind = Kind::kMake, .node = folder, .mode = mode}, names);
+}
+
+void read_file(Request request, Inode, size_t bytes, off_t offset, fuse_file_info* file) {
+  const auto length = static_cast<int64_t>(bytes);
+  ask(request, {.kind = Kind::kRead, .handle = file->fh, .offset = offset, .length = length}, {},
+      [=](long, Bytes data) {
+        fuse_reply_buf(request, reinterpret_cast<const char*>(data.data()), data.size());
+      });
+}
+
+// The kernel's offset for O_APPEND is only a guess, so the file server finds the end.
+void write_file(Request request, Inode, const char* data, size_t bytes, off_t offset,
+                fuse_file_info* file) {
+  const auto flags = static_cast<uint32_t>(file->flags);
+  ask(request, {.kind = Kind::kWrite, .handle = file->fh, .offset = offset, .flags = flags},
+      bytes_of_text({data, bytes}), [=](long count, Bytes) { fuse_reply_write(request, count); });
+}
+
+void allocate(Request request, Inode, int mode, off_t offset, off_t length, fuse_file_info* file) {
+  if (mode != 0) return void(fuse_reply_err(request, EOPNOTSUPP));
+  ask_for_nothing(
+      request, {.kind = Kind::kAllocate, .handle = file->fh, .offset = offset, .length = length});
+}
+
+void open_folder(Request request, Inode, fuse_file_info* folder) {
+  State& state = state_of(request);
+  folder->fh = ++state.listings_opened;
+  if (fuse_reply_open(request, folder) == 0) state.listings.try_emplace(folder->fh);
+}
+
+void add_entries(State::Listing& listing, Bytes bytes) {
+  listing.is_whole = bytes.empty();
+  for (Reader reader(bytes); auto entry = reader.take<wire::FolderEntry>();) {
+    const Bytes name = reader.take_bytes(entry->name_bytes).value_or(Bytes{});
+    listing.entries.emplace_back(std::string(name.begin(), name.end()), *entry);
+  }
+  // Only "." and "..", which are no place to go on from.
+  listing.is_whole |= listing.entries.size() <= 2;
+}
+
+// The kernel releases no folder while it is reading it, so `listing` stays.
+void list(Request request, Inode node, size_t bytes, size_t position, State::Listing& listing) {
+  const auto& entries = listing.entries;
+  if (position >= entries.size() && !listing.is_whole) {
+    const Bytes last = entries.empty() ? Bytes{} : bytes_of_text(entries.back().first);
+    return ask(request, {.kind = Kind::kList, .node = node}, last, [=, &listing](long, Bytes more) {
+      add_entries(listing, more);
+      list(request, node, bytes, position, listing);
+    });
+  }
+  std::vector<char> reply(bytes);
+  size_t used = 0;
+  for (; position < entries.size(); ++position) {
+    const auto& [name, entry] = entries[position];
+    const struct stat status = {.st_ino = entry.inode, .st_mode = entry.mode};
+    const size_t needed =
+        fuse_add_direntry(request, reply.data() + used, bytes - used, name.c_str(), &status,
+                          static_cast<off_t>(position) + 1);
+    if (needed > bytes - used) break;
+    used += needed;
+  }
+  fuse_reply_buf(request, reply.data(), used);
+}
+
+void read_folder(Request request, Inode node, size_t bytes, off_t position,
+                 fuse_file_info* folder) {
+  State::Listing& listing = state_of(request).listings[folder->fh];
+  if (position == 0) listing = {};
+  list(request, node, bytes, position, listing);
+}
+
+void release_folder(Request request, Inode, fuse_file_info* folder) {
+  state_of(request).listings.erase(folder->fh);
+  fuse_reply_err(request, 0);
+}
+
+void describe_room(Request request, Inode) {
+  ask_for<wire::FileRoom>(request, {.kind = Kind::kRoom}, {}, [=](const wire::FileRoom& room) {
+    const struct statvfs status = {.f_bsize = room.block_bytes,
+                                   .f_frsize = room.block_bytes,
+                                   .f_blocks = room.blocks,
+                                   .f_bfree = room.free_blocks,
+                                   .f_bavail = room.free_blocks,
+                                   .f_files = room.names,
+                                   .f_ffree = room.free_names,
+                                   .f_namemax = NAME_MAX};
+    fuse_reply_statfs(request, &status);
+  });
+}
+
+wire::FileLock lock_of(const struct flock& lock) {
+  return {.first = lock.l_start,
+          .last = lock.l_len == 0 ? INT64_MAX : lock.l_start + (lock.l_len - 1),
+          .type = lock.l_type};
+}
+
+// The holder is given as process 0, as Linux gives one that this machine can't see.
+void test_lock(Request request, Inode, fuse_file_info* file, struct flock* wanted) {
+  const FileCall call{.kind = Kind::kTestLock, .handle = file->fh, .other = file->lock_owner};
+  ask_for<wire::FileLock>(request, call, bytes_of(lock_of(*wanted)), [=](const auto& held) {
+    const struct flock reply = {.l_type = static_cast<short>(held.type),
+                                .l_start = held.first,
+                                .l_len = held.last == INT64_MAX ? 0 : held.last - held.first + 1};
+    fuse_reply_lock(request, &reply);
+  });
+}
+
+// It must not reply from here, since libfuse holds the request's mutex.
+void cancel_lock(Request request, void*) {
+  State& state = state_of(request);
+  state.client.call({.kind = Kind::kCancel, .other = state.waiting_locks.at(request)}, {},
+                    [](long, Bytes) {});
+}
+
+void lock(Request request, const fuse_file_info& file, uint32_t flags,
+          const wire::FileLock& wanted) {
+  State& state = state_of(request);
+  const FileCall call{
+      .kind = Kind::kLock, .handle = file.fh, .other = file.lock_owner, .flags = flags};
+  const uint64_t number =
+      state.client.call(call, bytes_of(wanted), [=, &state](long result, Bytes) {
+        state.waiting_locks.erase(request);
+        fuse_reply_err(request, static_cast<int>(-result));
+      });
+  if (number == 0 || (flags & FileCall::kWaits) == 0) return;
+  state.waiting_locks[request] = number;
+  fuse_req_interrupt_func(request, cancel_lock, nullptr);
+}
+
+void lock_whole(Request request, Inode, fuse_file_info* file, int operation) {
+  const int kind = operation & ~LOCK_NB;
+  const int64_t type = kind == LOCK_UN ? F_UNLCK : kind == LOCK_SH ? F_RDLCK : F_WRLCK;
+  lock(request, *file, FileCall::kIsFlock | ((operation & LOCK_NB) == 0 ? FileCall::kWaits : 0),
+       {.last = INT64_MAX, .type = type});
+}
+
+void add_calls_on_names(fuse_lowlevel_ops& on) {
+  on.lookup = [](Request request, Inode folder, const char* name) {
+    ask_for_entry(request, {.kind = Kind::kLookUp, .node = folder}, name);
+  };
+  on.getattr = [](Request request, Inode node, fuse_file_info* file) {
+    ask_for_status(request, {.kind = Kind::kStatus, .node = node, .handle = handle_of(file)});
+  };
+  on.setattr = set_status;
+  on.readlink = read_link;
+  on.mknod = [](Request request, Inode folder, const char* name, mode_t mode, dev_t) {
+    make(request, folder, name, mode);
+  };
+  on.mkdir = [](Request request, Inode folder, const char* name, mode_t mode) {
+    make(request, folder, name, S_IFDIR | mode);
+  };
+  on.symlink = [](Request request, const char* target, Inode folder, const char* name) {
+    make(request, folder, both(name, target), S_IFLNK | ACCESSPERMS);
+  };
+  on.link = [](Request request, Inode node, Inode folder, const char* name) {
+    ask_for_entry(request, {.kind = Kind::kLink, .node = folder, .other = node}, name);
+  };
+  on.unlink = [](Request request, Inode folder, const char* name) {
+    ask_for_nothing(request, {.kind = Kind::kUnlink, .node = folder}, name);
+  };
+  on.rmdir = [](Request request, Inode folder, const char* name) {
+    ask_for_nothing(request, {.kind = Kind::kRemoveFolder, .node = folder}, name);
+  };
+  on.rename = rename;
+  on.forget = [](Request request, Inode node, uint64_t times) {
+    state_of(request).folders.forget(node, times);
+    fuse_reply_none(request);
+  };
+  on.opendir = open_folder;
+  on.readdir = read_folder;
+  on.releasedir = release_folder;
+  on.statfs = describe_room;
+}
+
+void add_calls_on_files(fuse_lowlevel_ops& on) {
+  on.open = [](Request request, Inode node, fuse_file_info* file) {
+    const auto flags = static_cast<uint32_t>(file->flags);
+    ask_for_handle(request, {.kind = Kind::kOpen, .node = node, .flags = flags});
+  };
+  on.create = [](Request request, Inode folder, const char* name, mode_t mode,
+                 fuse_file_info* file) {
+    const auto flags = static_cast<uint32_t>(file->flags);
+    ask_for_handle(request, {.kind = Kind::kCreate, .node = folder, .flags = flags, .mode = mode},
+                   name);
+  };
+  on.read = read_file;
+  on.write = write_file;
+  on.fallocate = allocate;
+  on.fsync = [](Request request, Inode, int, fuse_file_info* file) {
+    ask_for_nothing(request, {.kind = Kind::kSync, .handle = file->fh});
+  };
+  on.flush = [](Request request, Inode, fuse_file_info* file) {
+    ask_for_nothing(request, {.kind = Kind::kClose, .handle = file->fh, .other = file->lock_owner});
+  };
+  on.release = [](Request request, Inode, fuse_file_info* file) {
+    ask_for_nothing(request, {.kind = Kind::kRelease, .handle = file->fh});
+  };
+  on.getlk = test_lock;
+  on.setlk = [](Request request, Inode, fuse_file_info* file, struct flock* wanted, int waits) {
+    lock(request, *file, waits != 0 ? FileCall::kWaits : 0, lock_of(*wanted));
+  };
+  on.flock = lock_whole;
+}
+
+}  // namespace
+
+FileSystem::FileSystem(Descriptor device, uint16_t volume, mount::Client& client)
+    : state_(new State{client, volume}) {
+  fuse_lowlevel_ops operations{.init = start};
+  add_calls_on_names(operations);
+  add_calls_on_files(operations);
+  std::string program = "abreast";
+  std::array<char*, 2> words{program.data()};
+  fuse_args arguments{.argc = 1, .argv = words.data()};
+  state_->session = fuse_session_new(&arguments, &operations, sizeof operations, state_.get());
+  fuse_opt_free_args(&arguments);
+  if (state_->session == nullptr) throw Error("Cannot start a session of libfuse's.");
+  // libfuse closes the descriptor that it is given.
+  const int fd = or_throw(fcntl(device.get(), F_DUPFD_CLOEXEC, 0), "duplicate /dev/fuse");
+  if (fuse_session_mount(state_->session, fmt::format("/dev/fd/{}", fd).c_str()) != 0)
+    throw Error("Cannot give /dev/fuse to libfuse.");
+}
+
+FileSystem::~FileSystem() {
+  fuse_session_destroy(state_->session);
+  std::free(state_->request.mem);
+}
+
+int FileSystem::fd() const {
+  return fuse_session_exited(state_->session) != 0 ? -1 : fuse_session_fd(state_->session);
+}
+
+void FileSystem::take_requests() {
+  for (size_t count = 0; count < kMaxRequestsAtOnce && state_->client.has_room(); ++count) {
+    if (fuse_session_receive_buf(state_->session, &state_->request) <= 0) return;
+    fuse_session_process_buf(state_->session, &state_->request);
+  }
+}
+
+}  // namespace abreast::daemon

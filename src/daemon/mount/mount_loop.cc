@@ -1,0 +1,136 @@
+#include "daemon/mount/mount_loop.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/poll.h"
+#include "base/random.h"
+#include "daemon/loop/arbiter.h"
+#include "daemon/mount/mount_point.h"
+#include "io/launch/user.h"
+#include "io/launch/volumes.h"
+#include "protocol/wire/mount_address.h"
+
+namespace abreast::daemon {
+namespace {
+
+constexpr Duration kFindOutEvery = 250ms;
+constexpr Duration kLookForFindingsEvery = 2ms;
+
+mount::Client::Settings client_settings(const config::Config& config, wire::Ipv4Address address,
+                                        const std::vector<config::Path>& volumes) {
+  const launch::User user = launch::find_user(config.guest.user);
+  std::string paths;
+  for (const config::Path& path : volumes) paths += path.string() + '\0';
+  return {.own = address,
+          .service = config.service.address,
+          .random = random_number(),
+          .hello = {.kind = wire::FileCall::Kind::kHello,
+                    .flags = wire::kFileCallsVersion,
+                    .user = user.id,
+                    .group = user.group},
+          .volumes = Buffer(paths.begin(), paths.end())};
+}
+
+}  // namespace
+
+std::vector<config::Path> MountLoop::volumes_of(const config::Config& config) {
+  if (config.guest.volumes.size() > wire::kMaxMountedVolumes)
+    throw Error(fmt::format("At most {} volumes can be mounted.", wire::kMaxMountedVolumes));
+  std::vector<config::Path> paths;
+  for (const config::Path& path : config.guest.volumes)
+    paths.push_back(launch::real_volume_path(path));
+  return paths;
+}
+
+MountLoop::MountLoop(const config::Config& config)
+    : config_(config),
+      volumes_(volumes_of(config)),
+      address_{static_cast<uint32_t>(wire::kMountNetwork | random_number() % wire::kMountHostBits)},
+      tunnels_(io::TlsContext(config.link), config.link.address.text(),
+               {.mount = address_, .service = config.service.address}),
+      client_(client_settings(config, address_, volumes_),
+              [this](const wire::Segment& segment) { tunnels_.send(segment); }) {
+  for (const config::Path& volume : volumes_) {
+    file_systems_.emplace_back(mount_volume(volume, launch::find_user(config.guest.user)),
+                               file_systems_.size(), client_);
+    spdlog::info("The volume {} is mounted.", volume.string());
+  }
+}
+
+void MountLoop::run() {
+  std::vector<pollfd> waits;
+  for (Time next = Time::max();;) {
+    waits.clear();
+    for (const FileSystem& each : file_systems_)
+      waits.push_back({each.fd(), static_cast<short>(client_.has_room() ? POLLIN : 0)});
+    if (std::ranges::all_of(waits, [](const pollfd& each) { return each.fd < 0; })) return;
+    tunnels_.add_waits(waits);
+    poll_until(waits, next);
+
+    auto wait = waits.begin();
+    for (FileSystem& each : file_systems_) {
+      if ((wait++)->revents != 0) each.take_requests();
+    }
+    const Time now = Clock::now();
+    if (client_.is_in_use()) {
+      look_for_service(now);
+      if (tunnels_.read(now, [&](const wire::Segment& segment) { client_.on_segment(segment); }))
+        client_.on_new_primary();
+    }
+    next = client_.advance(now);
+    if (client_.is_in_use() && findings_.valid() && !tunnels_.has_primary())
+      next = std::min(next, now + kLookForFindingsEvery);
+    client_.is_in_use() ? tunnels_.flush() : tunnels_.hang_up();
+    log_trouble();
+  }
+}
+
+// While a primary speaks it names the machines, so a healthy pair needs no arbiter for this either.
+void MountLoop::look_for_service(Time now) {
+  if (findings_.valid() && findings_.wait_for(0s) == std::future_status::ready) {
+    Findings found = findings_.get();
+    config_ = std::move(found.config);
+    if (found.context) tunnels_.take_up(std::move(*found.context));
+    if (found.machines) tunnels_.suggest(std::move(*found.machines));
+  }
+  // That primary may have been replaced, and not know it.
+  const bool is_served = tunnels_.reaches_all() && !client_.is_kept_waiting();
+  if (is_served || findings_.valid() || now < find_out_at_) return;
+  find_out_at_ = now + kFindOutEvery;
+  findings_ = std::async(std::launch::async, find_out, config_);
+}
+
+// Certificates and passwords may have been renewed. The replica's log says if they can't be used.
+MountLoop::Findings MountLoop::find_out(config::Config last) {
+  Findings found{std::move(last)};
+  config::Config& config = found.config;
+  const auto attempt = [](const auto& step) {
+    try {
+      step();
+    } catch (const std::exception&) {  // What was in use stays so.
+    }
+  };
+  attempt([&] {
+    config = config::load_config(config.machine.file, config.in_fleet() ? config.service.name : "",
+                                 config.machine.text);
+  });
+  attempt([&] { found.context.emplace(config.link); });
+  attempt([&] {
+    const std::optional<replica::Record> record = read_record(config, kTryEachMember).record;
+    if (!record) return;
+    found.machines = {{record->primary.address}};
+    if (record->backup) found.machines->insert(record->backup->address);
+  });
+  return found;
+}
+
+void MountLoop::log_trouble() {
+  if (client_.trouble() == logged_trouble_) return;
+  logged_trouble_ = client_.trouble();
+  if (logged_trouble_.empty()) return spdlog::info("The volumes work again.");
+  spdlog::warn(logged_trouble_);
+  if (!tunnels_.last_failure().empty())
+    spdlog::info("The last tunnel that failed was to {}.", tunnels_.last_failure());
+}
+
+}  // namespace abreast::daemon

@@ -1,0 +1,19 @@
+// Puts a FUSE mount on a volume's path, and keeps the disk's folder within reach: see
+// io/mount/mount_table.h.
+//
+// Nothing here ever uncovers that folder, whose files are stale. A mount whose process has ended
+// stays, and gives ENOTCONN.
+#pragma once
+
+#include <filesystem>
+
+#include "base/descriptor.h"
+#include "io/launch/user.h"
+
+namespace abreast::daemon {
+
+// `volume` has no links or dots. If it is missing, it is made for `owner`. Gives the mount's
+// /dev/fuse, which doesn't block. Throws Error.
+Descriptor mount_volume(const std::filesystem::path& volume, launch::User owner);
+
+}  // namespace abreast::daemon

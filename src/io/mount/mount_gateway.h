@@ -1,0 +1,56 @@
+// A replica's ends of the mounts' tunnels. For the main loop, which it never blocks.
+#pragma once
+
+#include <functional>
+#include <list>
+
+#include "base/time.h"
+#include "io/mount/tunnel.h"
+#include "protocol/membership/record.h"
+
+namespace abreast::io {
+
+class MountGateway {
+ public:
+  // Throws Error.
+  MountGateway(std::string machine, wire::Ipv4Address service);
+
+  // For a connection that has greeted as kMountChannel.
+  void adopt(TlsStream stream, Time now);
+
+  // Poll it for POLLIN, but don't sleep while there is more.
+  int fd() const { return epoll_.get(); }
+  bool has_more() const { return has_more_; }
+  // Says whether there were any segments, other than signs of life.
+  bool read(bool readable, Time now, const std::function<void(const wire::Packet&)>& take);
+
+  // It is dropped if its mount has no tunnel here, or has stopped reading.
+  void send(const wire::Segment& segment);
+  // `record` is what the replica knows, if anything.
+  void flush(const replica::Record* record, Time now);
+
+ private:
+  static constexpr size_t kMaxTunnels = 256;
+
+  struct Tunnel {
+    TlsStream stream;
+    Time heard_at;
+    Time tell_at = Time::max();
+    wire::Ipv4Address mount{};  // until its Hello, none
+    bool is_astray = false;     // it is for another service
+    bool awaits_room = false;
+  };
+
+  void take_hello(Tunnel& tunnel, Bytes message, Time now) const;
+  void watch(Tunnel& tunnel, int operation);
+
+  const std::string machine_;
+  const wire::Ipv4Address service_;
+  const Descriptor epoll_;
+  std::list<Tunnel> tunnels_;
+  std::optional<replica::Record> told_;
+  bool has_more_ = false;
+  Buffer packet_;
+};
+
+}  // namespace abreast::io
