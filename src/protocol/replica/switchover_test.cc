@@ -152,12 +152,14 @@ TEST_F(SwitchoverTest, WaitsUntilTheLastOutputHasLeft) {
   EXPECT_TRUE(reaches('A', State::kDone));
 }
 
-TEST_F(SwitchoverTest, OldPrimaryMayHearOfItBeforeTheNewOneHasInstalledTheLastCheckpoint) {
+TEST_F(SwitchoverTest, ExchangesThePlacesAsSoonAsTheLastCheckpointIsInstalled) {
   b().install_held = true;
   ASSERT_TRUE(pause());
-  ASSERT_TRUE(pair.run_until([&] { return a().status().role == "backup"; }));
-  pair.run(5ms);
+  pair.run(20ms);
+  EXPECT_EQ(pair.arbiter.record().epoch, 1U);
   b().install_held = false;
+  pair.run(5ms);
+  EXPECT_EQ(a().status().role, "backup");
   EXPECT_EQ(ask("?"), "B");
   EXPECT_EQ(pair.arbiter.record().epoch, 2U);
 }
