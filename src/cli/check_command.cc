@@ -60,8 +60,11 @@ void check_against_machine(const config::Config& config, Warnings& warnings) {
     }
   };
   attempt([&] { launch::open_program(config.guest.command.front()); });
-  attempt(
-      [&] { launch::lay_out(daemon::volumes_of(config), config.guest.folder, config.guest.logs); });
+  attempt([&] {
+    const config::Guest& guest = config.guest;
+    const auto layout = launch::lay_out(daemon::volumes_of(config), guest.folder, guest.logs);
+    launch::refuse_if_in_volume(guest.command.front(), layout);
+  });
   attempt([&] { io::refuse_if_kernel_owns(config.service.address); });
   attempt([&] {
     if (config.overlay.routers.empty()) io::find_ethernet_interface(config.service.interface);

@@ -40,6 +40,7 @@ daemon::Census refuse_if_state_lives(const config::Config& config) {
 void say_what_volumes_start_from(const config::Config& config) {
   const launch::VolumeLayout layout =
       launch::lay_out(daemon::volumes_of(config), config.guest.folder, config.guest.logs);
+  launch::refuse_if_in_volume(config.guest.command.front(), layout);
   uint64_t bytes = 0;
   uint64_t names = 0;
   for (const launch::Volume& volume : layout.volumes) {

@@ -213,6 +213,11 @@ TEST_F(Volumes, ShareNoPathWithEachOtherOrWithALog) {
   EXPECT_THAT(complaint({"/"}, {}), HasSubstr("can't be one of guest.volumes"));
 }
 
+TEST_F(Volumes, MayNotHoldTheServersProgram) {
+  options_.volumes = {{BUILD_FOLDER, BUILD_FOLDER}};
+  EXPECT_THAT([&] { Driver{options_}; }, testing::ThrowsMessage<Error>(HasSubstr("Move it out")));
+}
+
 // Neither its open nor a failover waits for a disk, as they may for one of the machine's files.
 TEST_F(Volumes, HaveALargeFileAtOnceThoughTheBackupsDiskLacksIt) {
   put("site/cards", letters(100 << 20) + "end");
@@ -321,6 +326,7 @@ TEST_F(OwnFiles, AlsoAfterAFailoverThoughNobodyHadAsked) {
   put("site/users", "new");
   session_->client.wait(1500ms);
   EXPECT_TRUE(session_->guest.process().take_wish_for_checkpoint());
+  expect_advice("site");
   take_over();
   EXPECT_EQ(contents_of("users"), "ESTALE");
   put("site/rates", "new");

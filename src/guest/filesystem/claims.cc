@@ -9,6 +9,7 @@
 #include "guest/core/list.h"
 #include "guest/core/machine.h"
 #include "guest/core/timer.h"
+#include "guest/filesystem/access.h"
 #include "guest/threads/scheduler.h"
 
 namespace abreast::guest::claims {
@@ -101,7 +102,9 @@ class Watcher final : public Timer {
       Claim& claim = held->front();
       held->pop_front();
       held->push_back(claim);
-      claim.look_for_contest();
+      // The server may have it open, and never ask for the path again.
+      if (!claim.is_contested && claim.look_for_contest())
+        refuse_contested(folder_of(claim.path.view()));
     }
     keep_looking();
   }

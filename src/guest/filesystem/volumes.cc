@@ -87,8 +87,7 @@ void fill() {
     const std::string_view text = receive(machine().file_block, record.bytes);
     if (record.kind == Kind::kEnd) return;
     if (record.kind == Kind::kFailure) give_up(text);
-    Path kept;  // entering a folder may use the block
-    if (!kept.append(path) || filler.take(record, kept.view(), text) != 0)
+    if (filler.take(record, path, text) != 0)
       give_up("its volumes have no room. Raise guest.files_mib or guest.max_file_names");
   }
 }

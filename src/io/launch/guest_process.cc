@@ -101,10 +101,11 @@ GuestProcess::GuestProcess(const Options& options)
       server_cores_(options.cores),
       processor_(options.portable, options.hidden_features) {
   control_->first_limits = options.limits;
+  const VolumeLayout layout = lay_out(options.volumes, options.folder, options.logs);
+  if (!options.command.empty()) refuse_if_in_volume(options.command.front(), layout);
   std::string logs = log_names(options.logs);
   std::ranges::copy(logs, control_->logs.begin());
   logs_hash_ = hash_of({logs});
-  const VolumeLayout layout = lay_out(options.volumes, options.folder, options.logs);
   for (const Volume& volume : layout.volumes) volume_paths_.push_back(volume.path);
   layout.folder.string().copy(control_->working_folder.data(), PATH_MAX - 1);
   control_->works_in_volume = layout.is_folder_in_volume ? 1 : 0;

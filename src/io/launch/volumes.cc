@@ -161,6 +161,8 @@ class Sender {
     empty.status.st_mode = S_IFDIR | S_IRWXU;
     empty.status.st_uid = owner_.id;
     empty.status.st_gid = owner_.group;
+    clock_gettime(CLOCK_REALTIME, &empty.status.st_mtim);
+    empty.status.st_atim = empty.status.st_ctim = empty.status.st_mtim;
     add(empty, volume.path.native());
   }
 
@@ -230,6 +232,15 @@ VolumeLayout lay_out(const std::vector<Volume>& volumes, const fs::path& folder,
   return layout;
 }
 
+void refuse_if_in_volume(const std::string& program, const VolumeLayout& layout) {
+  if (program.find('/') == std::string::npos) return;
+  for (const Volume& volume : layout.volumes) {
+    if (!is_within(resolve(program, layout.volumes), volume.path)) continue;
+    throw Error("The guest's program " + program + " can't be in the volume " +
+                volume.path.string() + ". Move it out, or name only the folder of its data.");
+  }
+}
+
 VolumeSurvey survey(const Volume& volume) {
   constexpr int64_t kPage = guest::kPageBytes;
   VolumeSurvey found;
@@ -237,6 +248,7 @@ VolumeSurvey survey(const Volume& volume) {
                 const Descriptor& file) {
     if (status.st_mtim.tv_sec > found.last_written.tv_sec) found.last_written = status.st_mtim;
     if (kind != Kind::kVolume) ++found.names;
+    if (kind == Kind::kName && S_ISLNK(status.st_mode)) found.bytes += kPage;
     if (kind != Kind::kName || !S_ISREG(status.st_mode)) return;
     for_each_stretch(file, path, status.st_size, [&](int64_t from, int64_t to) {
       found.bytes += ((to + kPage - 1) / kPage - from / kPage) * kPage;

@@ -30,6 +30,9 @@ struct VolumeLayout {
 VolumeLayout lay_out(const std::vector<Volume>& volumes, const std::filesystem::path& folder,
                      const std::vector<std::filesystem::path>& logs);
 
+// Throws Error if `program` is in one. It is loaded from the disk, before there are any volumes.
+void refuse_if_in_volume(const std::string& program, const VolumeLayout& layout);
+
 // What a volume would start from.
 struct VolumeSurvey {
   bool exists = false;
