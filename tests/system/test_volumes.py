@@ -125,6 +125,22 @@ class WithAVolume(FolderTest):
         self.assertEqual(ask(client, "len(os.listdir())"), len(jobs) - len(done))
         self.assertEqual(lab.status()["refused_calls"], [])
 
+    def test_a_power_cut_brings_back_the_last_state_and_not_the_disks_files(self):
+        self.deploy("balance", "1000")
+        self.deploy("job", "pay")
+        other = self.enterContext(tempfile.TemporaryDirectory())
+        os.chmod(other, 0o755)
+        lab = self.start_server(obliging.COMMAND, storage="checkpoint", set=[self.volume])
+        client = self.connect(lab, timeout_s=30)
+        for path, text in ((self.data / "balance", "100"), (f"{other}/pid", "2")):
+            self.assertEqual(ask(client, f"open('{path}', 'w').write('{text}')"), len(text))
+        self.assertIsNone(ask(client, f"os.unlink('{self.data}/job')"))
+        lab.fault("kill all")
+        Path(other, "pid").write_text("77")
+        lab.restart()
+        found = f"os.listdir('{self.data}'), open('{self.data}/balance').read(), open('{other}/pid').read()"
+        self.assertEqual(ask(client, found), (["balance"], "100", "2"))
+
     def test_create_says_what_it_starts_from(self):
         self.deploy("cards", "x" * 5000)
         os.mkfifo(self.data / "pipe")
