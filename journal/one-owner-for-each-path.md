@@ -40,6 +40,7 @@ Leaving such files out would lose them in silence, and refusing would refuse the
 
 - Comparing the file's time with the claim's alone was simpler. But then a file on the backup's disk alone would have failed the server after a failover.
 - Looking only when the server asks would have missed a file that was deployed on both machines before a failover. So the primary looks each second. A file that comes in the last second before a failover is taken for the next disk's leftover.
+- A start from storage looked like any takeover at first, so a file that was deployed while the service was stopped passed for a leftover. Now such a guest compares with the claim's own time.
 - Dropping a claim with its file would show the next disk's leftover as soon as the server removed its own. So the last 16,384 are kept, by their exact paths. They can hide only a file that had that very path before the server removed its own.
 
 **SQLite needed one rule of its own.** Given `EROFS` it opens the database read-only, and then sees each commit, as it should. But in WAL mode it made its own `-wal` and `-shm`, as new files, and would have answered from its cache for ever.

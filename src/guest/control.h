@@ -257,7 +257,9 @@ struct Control {
   alignas(128) std::atomic<uint32_t> resumes;
   std::atomic<FileCheck> file_check;       // see `unlike_twin`
   std::atomic<uint32_t> checks_all_files;  // from the host: the next check is to be like the first
-  std::atomic<CutGuard> cut_guard;         // from the host
+  std::atomic<uint32_t>
+      is_from_store;                // from the host: the image was read from this machine's disk
+  std::atomic<CutGuard> cut_guard;  // from the host
   // From the host: see core/allowance.h. 0 is no limit.
   alignas(128) std::atomic<uint64_t> image_allowance_bytes;
   // The host sets it before it sleeps, and the guest clears it when it rings.

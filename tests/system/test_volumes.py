@@ -132,14 +132,15 @@ class WithAVolume(FolderTest):
         os.chmod(other, 0o755)
         lab = self.start_server(obliging.COMMAND, storage="checkpoint", set=[self.volume])
         client = self.connect(lab, timeout_s=30)
-        for path, text in ((self.data / "balance", "100"), (f"{other}/pid", "2")):
+        for path, text in ((self.data / "balance", "100"), (f"{other}/pid", "2"), (f"{other}/users", "old")):
             self.assertEqual(ask(client, f"open('{path}', 'w').write('{text}')"), len(text))
         self.assertIsNone(ask(client, f"os.unlink('{self.data}/job')"))
         lab.fault("kill all")
-        Path(other, "pid").write_text("77")
+        Path(other, "users").write_text("new")
         lab.restart()
         found = f"os.listdir('{self.data}'), open('{self.data}/balance').read(), open('{other}/pid').read()"
         self.assertEqual(ask(client, found), (["balance"], "100", "2"))
+        self.assertEqual(ask(client, f"open('{other}/users').read()"), "ESTALE")
 
     def test_create_says_what_it_starts_from(self):
         self.deploy("cards", "x" * 5000)

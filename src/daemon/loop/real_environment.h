@@ -110,7 +110,10 @@ class RealEnvironment final : public replica::Environment {
   store::Table take_loaded_table() override { return store().take_loaded_table(); }
   void keep_saving_image() override { start_image_alone(Role::kSender); }
   void save_image() override { link_.command_image({Order::kSave}); }
-  void load_image() override { start_image_alone(Role::kLoader); }
+  void load_image() override {
+    start_image_alone(Role::kLoader);
+    guest().note_loading_from_store();
+  }
 
   void ask_arbiter(const replica::ArbiterRequest& request) override;
   bool may_start_empty(uint64_t lineage) override { return permit() == lineage; }

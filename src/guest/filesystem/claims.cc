@@ -41,7 +41,9 @@ struct Claim : boost::intrusive::set_base_hook<>, heap::Allocated {
   // Only the primary's disk counts. What a backup's has is ignored if it takes over.
   bool look_for_contest() {
     if (runs_as_backup()) return is_contested;
-    const std::optional<bool> is_later = has_come(std::max(changed_at_ns, takeovers().last_at_ns));
+    // But no primary was there to see what was deployed while the service was down.
+    const int64_t took_over_at_ns = control().is_from_store != 0 ? 0 : takeovers().last_at_ns;
+    const std::optional<bool> is_later = has_come(std::max(changed_at_ns, took_over_at_ns));
     if ((is_later && (*is_later || is_contested)) != is_contested) {
       is_contested = !is_contested;
       control().wants_checkpoint = 1;

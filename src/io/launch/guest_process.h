@@ -188,6 +188,7 @@ class GuestProcess {
   void reconsider_unlike_twin() const {
     if (control_->unlike_twin.given.exchange(0) != 0) control_->checks_all_files = 1;
   }
+  void note_loading_from_store() const { control_->is_from_store = 1; }
   bool is_checking_files() const { return control_->file_check != guest::FileCheck::kOver; }
   // Unless the guest has begun.
   void call_off_file_check() const {
