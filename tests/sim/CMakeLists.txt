@@ -99,6 +99,9 @@ sim_catches(mute_backup_trusted "P3" --runs 9000)
 sim_catches(put_out_without_evidence "P6: a single fault lost" --runs 60000 --sick ${bare_pair})
 sim_catches(arp_proves_a_card "P6: a single fault lost" --runs 60000 --sick ${bare_pair})
 sim_catches(backups_ip_untested "P6: a single fault lost" --runs 60000 --sick ${bare_pair})
+sim_catches(dying_primary_copied "(P3: session [0-9]+ was reset|P6: a single fault lost)"
+  --runs 30000 --sick)
+sim_catches(failing_twin_protects "protected: the disk" --runs 30000 --sick)
 sim_catches(blocked_primary_stays "sick" --runs 30000 --sick)
 sim_catches(held_up_backup_dropped "sick: a backup was dropped" --runs 30000 --sick)
 sim_catches(starved_copier_blames_link "(blame|P6: a single fault lost)"

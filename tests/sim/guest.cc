@@ -7,7 +7,7 @@
 
 namespace abreast::sim {
 
-Guest::Guest(World& world, const Host& host)
+Guest::Guest(World& world, Host& host)
     : world_(world),
       host_(host),
       name_(host.name()),
@@ -43,6 +43,9 @@ void Guest::publish() {
 void Guest::resume() {
   world_.require(parked_, "contract: {} resumed a guest that was running", name_);
   parked_ = false;
+  if (std::exchange(was_failing_, false) && memory_->exits_at == Time{})
+    world_.twin_mended_at.at(host_.index()) = world_.now();
+  if (memory_->setbacks != 0) dirty(memory_->setbacks) = 0;
   plan_step();
 }
 
@@ -60,6 +63,7 @@ void Guest::step() {
   step_at_ = kNever;
   if (std::exchange(parking_, false)) {
     has_started_ = parked_ = true;
+    was_failing_ = memory_->setbacks != 0;
     return tell(wire::Parked{});
   }
   Reader record(input_.front());
@@ -116,7 +120,12 @@ void Guest::run_batch(const wire::Batch& batch) {
     if (connection.incarnation != 0)
       next_timer = std::min(next_timer, connection.tcp.next_timer(habits_));
   }
-  tell(wire::Consumed{.batch = batch.number,
+  if (memory.exits_at != Time{}) {
+    if (habits_.now >= memory.exits_at) return host_.kill_guest();
+    next_timer = std::min(next_timer, memory.exits_at);
+  }
+  tell(wire::Consumed{.setbacks = memory.setbacks,
+                      .batch = batch.number,
                       .next_timer_ns = next_timer.time_since_epoch().count()});
 }
 
@@ -212,10 +221,22 @@ void Guest::serve(Connection& connection) {
     connection.tcp.fin_written |= habits_.now >= connection.close_at;
     return;
   }
+  if (world_.failed_disks.at(host_.index()) > 0 && connection.tcp.readable() > 0 &&
+      connection.tcp.state == Tcp::State::kEstablished)
+    return fail_request(connection);
   Books& books = memory_->books;
   uint32_t entries = books.entries;
   connection.conversation.serve(connection.tcp, books, habits_);
   if (books.entries != entries) dirty(books);
+}
+
+// As a server does that can't read a file: it drops the client, and gives the others a moment.
+void Guest::fail_request(Connection& connection) {
+  world_.count("requests that a disk failed");
+  connection.tcp.abort(habits_);
+  if (memory_->exits_at != Time{}) return;
+  dirty(memory_->setbacks) = random_.percent(50) ? 1 : wire::Consumed::kGivenUp;
+  dirty(memory_->exits_at) = habits_.now + random_.between(1ms, 2s);
 }
 
 void Guest::finish_batch_for(Connection& connection) {

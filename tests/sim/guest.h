@@ -29,6 +29,8 @@ struct alignas(checkpoint::kPageBytes) GuestMemory {
   Ends ends;
   uint32_t advices_sent;
   uint32_t dials;
+  uint8_t setbacks;  // since the last cut
+  Time exits_at;     // if it is not zero
   Books books;
   std::array<Connection, kMaxConnections> connections;
   // Written now and then for no reason, by one twin or by both.
@@ -40,7 +42,7 @@ inline constexpr size_t kImagePages = sizeof(GuestMemory) / checkpoint::kPageByt
 class Guest {
  public:
   // It will take its first step at next_step().
-  Guest(World& world, const Host& host);
+  Guest(World& world, Host& host);
 
   bool has_room(size_t records) const;
   void write(std::initializer_list<Bytes> record);
@@ -72,6 +74,7 @@ class Guest {
   void send_advices();
   Connection* dial(uint16_t issuer_port);
   void serve(Connection& connection);
+  void fail_request(Connection& connection);
   void finish_batch_for(Connection& connection);
   void forget(Connection& connection);
   // What TCP sends from now on is this connection's, which may be written.
@@ -85,7 +88,7 @@ class Guest {
   void plan_step();
 
   World& world_;
-  const Host& host_;
+  Host& host_;
   const std::string name_;
   std::unique_ptr<GuestMemory> memory_ = std::make_unique<GuestMemory>();
   uint32_t dirty_ = 0;
@@ -102,6 +105,7 @@ class Guest {
   bool has_started_ = false;
   bool parking_ = true;
   bool parked_ = false;
+  bool was_failing_ = false;  // as it parked
 };
 
 template <typename Part>

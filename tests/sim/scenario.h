@@ -54,6 +54,7 @@ enum class Ailment {
   kPause,  // of its replica alone, once
   kDeaf,   // to all but ARP
   kMute,   // likewise
+  kDisk,   // its server fails each request, and soon exits
 };
 
 inline constexpr std::array kWeatherNames = {"calm", "single faults", "overlapping faults",
@@ -62,8 +63,8 @@ inline constexpr std::array kStrainNames = {"a full network",    "one guest craw
                                             "both guests crawl", "write faults",
                                             "a thin link",       "writes outrun the link"};
 inline constexpr std::array kAilmentNames = {
-    "a card fails",     "loss",    "bit errors", "a slow card", "a stutter", "a crawl",
-    "a starved copier", "a pause", "deafness",   "muteness"};
+    "a card fails",     "loss",    "bit errors", "a slow card", "a stutter",    "a crawl",
+    "a starved copier", "a pause", "deafness",   "muteness",    "a failed disk"};
 inline const auto& names_of(Weather /*any*/) { return kWeatherNames; }
 inline const auto& names_of(Strain /*any*/) { return kStrainNames; }
 inline const auto& names_of(Ailment /*any*/) { return kAilmentNames; }

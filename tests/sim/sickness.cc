@@ -13,6 +13,7 @@ constexpr Duration kSettledAfter = 500ms;
 // It takes that long to find a primary that nothing hears.
 constexpr Duration kMuteGoesWithin = 1500ms;
 constexpr Duration kLongestBornePause = 300ms;
+constexpr Duration kStatusFollowsWithin = 100ms;
 constexpr Duration kArbiterIsHeldUpFor = 100ms;
 
 void Sickness::advance() {
@@ -21,11 +22,21 @@ void Sickness::advance() {
                           (!world_.scenario.awaits_spare || world_.pair_rule->spare_is_warm());
     until_ = is_ready ? std::min(until_, world_.now() + kSettledAfter) : kNever;
   }
+  if (phase_ == Phase::kSick) check_failing_twin();
   if (over() || world_.now() < until_) return;
   if (phase_ == Phase::kBefore) return begin();
   if (phase_ == Phase::kSick) return end();
   victim_->start();
   phase_ = Phase::kOver;
+}
+
+void Sickness::check_failing_twin() {
+  const Duration since = world_.now() - world_.twin_mended_at.at(victim_->index());
+  if (world_.twin_mended_at.at(victim_->index()) == Time{} || since < kStatusFollowsWithin ||
+      since > 1s)
+    return;
+  world_.require(world_.oracle->backup() != victim_ || !world_.oracle->is_protected(),
+                 "protected: the disk of {} fails its server", victim_->name());
 }
 
 void Sickness::begin() {
@@ -111,6 +122,9 @@ void Sickness::afflict(int change) {
       break;
     case Ailment::kMute:
       world_.muted.at(index) += change;
+      break;
+    case Ailment::kDisk:
+      world_.failed_disks.at(index) += change;
       break;
   }
 }

@@ -23,6 +23,7 @@ class Sickness {
   T choose(const std::string& name, T drawn) {
     return world_.script.choose("sickness." + name, drawn);
   }
+  void check_failing_twin();
   void begin();
   void afflict(int change);
   void hold_up_arbiter(const Host& host);

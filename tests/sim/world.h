@@ -88,6 +88,8 @@ struct World {
   std::array<int, kMaxMachines> slow_cards{};
   std::array<int, kMaxMachines> starved_copiers{};
   std::array<int, kMaxMachines> slow_disks{};
+  std::array<int, kMaxMachines> failed_disks{};
+  std::array<Time, kMaxMachines> twin_mended_at{};  // by a checkpoint, after its disk had failed it
   bool some_backup_was_unheard = false;
   std::set<uint64_t> evicted_by_one_guest;  // from TIME_WAIT, since its twin had room
   int arbiter_troubles = 0;

@@ -51,9 +51,12 @@ void EchoGuest::run() {
                                                      .deadlocks = deadlocks,
                                                      .has_inner_waits = has_inner_waits,
                                                      .has_paused_call = has_paused_call,
+                                                     .setbacks = setbacks,
+                                                     .lacks_file = lacks_file,
                                                      .batch = batch.number,
                                                      .next_timer_ns = next_timer_ns})}));
     parked = (batch.flags & wire::Batch::kCut) != 0;
+    if (parked) setbacks = 0;
     if (parked) outbox.push_back(joined({bytes_of(wire::Parked{})}));
   }
 }

@@ -42,6 +42,8 @@ class EchoGuest {
   uint8_t deadlocks = 0;        // nor these
   bool has_inner_waits = false;
   bool has_paused_call = false;
+  uint8_t setbacks = 0;  // until the next cut
+  bool lacks_file = false;
   int64_t next_timer_ns = INT64_MAX;
   std::vector<int> questions;    // the numbers of those that it was asked
   wire::FileAnswer file_answer;  // the latest batch's

@@ -119,6 +119,8 @@ struct Machine {
   int64_t files_checked_at_ns;       // by the agreed clock
   ProtectedRanges protected_ranges;  // as last given to the kernel
   Digest published_remarks_hash;
+  uint64_t lost_file;  // see core/setbacks.h
+  int64_t warns_of_loss_at_ns;
   // The folder that a paused listing is reading, and what it will ask for next. 0 is none.
   int listed_fd;
   uint64_t listing_step;

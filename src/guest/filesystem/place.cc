@@ -7,6 +7,7 @@
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
 #include "guest/core/refusals.h"
+#include "guest/core/setbacks.h"
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/access.h"
 #include "guest/filesystem/claims.h"
@@ -50,6 +51,9 @@ long look_on_disk(Place& place, bool keep_link) {
   // Where the links in /proc lead depends on the machine.
   bool follow = is_inside(path, "/proc") && !keep_link;
   long result = claims::hides(path) ? -ENOENT : disk::look(place.path, follow, place.status);
+  // Processes and logs are each machine's own.
+  if (!is_inside(path, "/proc") && !is_named_log(control().logs.data(), path))
+    setbacks::note(setbacks::Use::kLook, path, result);
   if (result < 0 && result != -ENOENT) return result;
   if (result == 0) place.holder = Place::kDisk;
   if ((result < 0 || S_ISREG(place.status.st_mode)) && is_named_log(control().logs.data(), path)) {

@@ -6,6 +6,7 @@
 #include "guest/core/noted.h"
 #include "guest/core/protection.h"
 #include "guest/core/refusals.h"
+#include "guest/core/setbacks.h"
 #include "guest/core/timer.h"
 #include "guest/threads/inner_waits.h"
 #include "guest/threads/mutex_waits.h"
@@ -53,11 +54,15 @@ void publish_progress() {
 uint8_t as_reported(size_t count) { return std::min<size_t>(count, UINT8_MAX); }
 
 void report_oldest(int64_t next_ns, size_t runaway_threads) {
-  send_record({bytes_of(wire::Consumed{.not_listening = !hooks.is_listening(),
+  const bool is_listening = hooks.is_listening();
+  setbacks::note_listening(is_listening);
+  send_record({bytes_of(wire::Consumed{.not_listening = !is_listening,
                                        .runaway_threads = as_reported(runaway_threads),
                                        .deadlocks = as_reported(deadlocks()),
                                        .has_inner_waits = inner_waits::any(),
                                        .has_paused_call = inner_waits::paused_call_count > 0,
+                                       .setbacks = setbacks::count(),
+                                       .lacks_file = setbacks::lacks_file(),
                                        .batch = batch.number - --open_count,
                                        .next_timer_ns = next_ns})});
   publish_records();
@@ -137,6 +142,7 @@ void finish_batch(int64_t deadline_ns, size_t runaway_threads) {
   apply_protections();
   publish_remarks();
   publish_gauges();
+  setbacks::forget();
   hooks.after_cut();
 }
 

@@ -20,6 +20,7 @@ enum class Obstacle : uint8_t {
   kBackupOnTrial,
   kDiskCatchingUp,
   kDiskStruck,
+  kBackupFailsServer,
 };
 
 // The backup then sends what it releases by way of the primary, without being told to.
@@ -32,7 +33,7 @@ struct ObstacleWords {
   const char* sentence;
 };
 
-inline constexpr std::array<ObstacleWords, 13> kObstacleWords = {{
+inline constexpr std::array<ObstacleWords, 14> kObstacleWords = {{
     {"none", ""},
     {"backup_untested",
      "The backup has yet to show that it can reach the clients, and be dialled."},
@@ -64,6 +65,9 @@ inline constexpr std::array<ObstacleWords, 13> kObstacleWords = {{
     {"disk_struck",
      "One replica's disk is slow, full or failing, so only the other's counts. If that machine is "
      "lost in a power cut, so is the state."},
+    {"backup_fails_server",
+     "The backup's machine has lately failed the server where the primary's has not, so the server "
+     "may fail after a takeover. Check its disks and mounts. Its log names the file."},
 }};
 
 inline ObstacleWords words_for(Obstacle obstacle) {

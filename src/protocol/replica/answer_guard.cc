@@ -7,28 +7,56 @@ namespace abreast::replica {
 // All output waits meanwhile. With the deadline it stays under the second for which that may last.
 constexpr Duration kAnswerMayLagBy = 300ms;
 constexpr Duration kRacesAreRememberedFor = 5min;
+// Only a request shows that a lost file is back, and only another that the primary has lost it too.
+constexpr Duration kSetbackCountsFor = 5s;
+constexpr Duration kLostFileCountsFor = 60s;
 
-bool AnswerGuard::holds_checkpoint(const lockstep::Comparator::Differences& differences) {
+AnswerGuard::Sign AnswerGuard::sign_against_primary(const Signs& signs) {
   const Time now = clocks_.awake;
+  const auto& [primarys, twins, differences] = signs;
   if (differences.backup_owes_answers) backup_owed_at_ = now;
+  if (primarys > twins)
+    return primarys == wire::Consumed::kGivenUp ? Sign::kGivenUp : Sign::kSetback;
   const bool twins_race = differences.has_others && now < backup_owed_at_ + kRacesAreRememberedFor;
-  const bool may_have_hung = differences.primary_owes_answers && !twins_race;
+  const bool may_have_hung = differences.primary_owes_answers && !twins_race && twins == primarys;
+  return may_have_hung ? Sign::kMissingAnswer : Sign::kNone;
+}
+
+bool AnswerGuard::holds_checkpoint(const Signs& signs) {
+  const Time now = clocks_.awake;
+  if (signs.twins_setbacks > signs.primarys_setbacks) {
+    twin_fared_worse_at_ = now;
+  } else if (signs.primarys_setbacks > 0) {
+    twin_fared_worse_at_ = Time::min();
+  }
+  sign_ = sign_against_primary(signs);
   if (now > recurred_at_ + kRacesAreRememberedFor) takeovers_ = 0;
-  const bool is_futile = may_have_hung && takeovers_ >= tuning::kMostFutileTakeovers;
+  const bool is_futile = sign_ != Sign::kNone && takeovers_ >= tuning::kMostFutileTakeovers;
   if (is_futile) recurred_at_ = now;
   const Time since = holding_since_.value_or(now);
-  const bool holds =
-      may_have_hung && !is_futile && now < since + kAnswerMayLagBy + tuning::kTakeoverComesWithin;
+  const bool is_overdue = now >= since + kAnswerMayLagBy + tuning::kTakeoverComesWithin;
+  const bool holds = sign_ == Sign::kGivenUp || (sign_ != Sign::kNone && !is_futile && !is_overdue);
   holding_since_ = holds ? std::optional(since) : std::nullopt;
   return holds;
 }
 
-bool AnswerGuard::primary_has_hung() const {
-  return holding_since_ && clocks_.awake >= *holding_since_ + kAnswerMayLagBy;
+std::optional<std::string> AnswerGuard::verdict() const {
+  if (!holding_since_) return std::nullopt;
+  if (sign_ == Sign::kGivenUp)
+    return "the primary's server stopped listening, and its twin did not";
+  if (sign_ == Sign::kSetback)
+    return "the primary's machine failed its server over a file, and its twin's did not";
+  if (clocks_.awake < *holding_since_ + kAnswerMayLagBy) return std::nullopt;
+  return "the primary's guest left a client waiting that its twin had answered";
+}
+
+bool AnswerGuard::twin_is_unfit(const wire::Consumed& twins_latest) const {
+  return clocks_.awake < twin_fared_worse_at_ + (twins_latest.lacks_file != 0 ? kLostFileCountsFor
+                                                                              : kSetbackCountsFor);
 }
 
 void AnswerGuard::on_takeover() {
-  if (!primary_has_hung()) return;
+  if (!verdict()) return;
   ++takeovers_;
   recurred_at_ = clocks_.awake;
 }

@@ -1,13 +1,19 @@
-// Keeps a backup from installing a checkpoint of a primary that has left a client waiting.
+// Judges at each cut which guest has fared worse. A primary that has is not copied over its twin,
+// which takes over instead. A twin that has is mended by the checkpoint, but is no protection.
 //
-// A thread that waits for ever looks idle, whatever it waits for, so RunawayGuard can't count it.
-// But its twin has answered where it has not. So the checkpoint is held back until the primary,
-// which runs on meanwhile, has written something there too. If it doesn't, the backup takes over.
+// There are two signs. One is setbacks (wire::Consumed::setbacks): a guest has had more than its
+// twin, so its machine has failed it, or it is on its way out.
+//
+// The other is a client that only the primary has left waiting. A thread that waits for ever looks
+// idle, whatever it waits for, so RunawayGuard can't count it. But its twin has answered where it
+// has not. So the checkpoint is held back until the primary, which runs on meanwhile, has written
+// something there too.
 //
 // Twins that race can differ like that for no fault, as when each gives a queue's last item to
-// another client. So the guard is only for a server that has wire::Consumed::has_inner_waits. And
-// it stands aside on signs of a race: the backup has left a client waiting too, or has lately done
-// so and the twins differ in more now, or taking over has not made an end of it.
+// another client. So that sign is only for a server that has wire::Consumed::has_inner_waits, and
+// not if the backup has left a client waiting too, or has lately done so and the twins differ in
+// more now. And the guard stands aside once taking over has not made an end of a sign, unless the
+// primary's server has given up.
 #pragma once
 
 #include <optional>
@@ -20,22 +26,38 @@ namespace abreast::replica {
 // It lasts through changes of role, to see whether taking over helps.
 class AnswerGuard {
  public:
+  // Of both guests, at one cut.
+  struct Signs {
+    uint8_t primarys_setbacks = 0;
+    uint8_t twins_setbacks = 0;
+    lockstep::Comparator::Differences differences;  // none unless the server may hang
+  };
+
   // `clocks` must outlive it.
   explicit AnswerGuard(const Clocks& clocks) : clocks_(clocks) {}
 
   // Ask in each round in which a checkpoint could be installed. The wait has a deadline, for a
-  // backup that can't take over.
-  bool holds_checkpoint(const lockstep::Comparator::Differences& differences);
+  // backup that can't take over, unless the primary's server has given up.
+  bool holds_checkpoint(const Signs& signs);
   bool suspects_primary() const { return holding_since_.has_value(); }
-  bool primary_has_hung() const;
+  // The reason to take over, if there is one by now.
+  std::optional<std::string> verdict() const;
+  // This machine has lately failed its guest, and the primary's has not.
+  bool twin_is_unfit(const wire::Consumed& twins_latest) const;
 
   void on_takeover();
   void on_primary_gone() { holding_since_.reset(); }
 
  private:
+  enum class Sign { kNone, kMissingAnswer, kSetback, kGivenUp };
+
+  Sign sign_against_primary(const Signs& signs);
+
   const Clocks& clocks_;
-  std::optional<Time> holding_since_;  // by the awake clock, as are the next two
+  Sign sign_ = Sign::kNone;            // for which the checkpoint is held
+  std::optional<Time> holding_since_;  // by the awake clock, as are the next three
   Time backup_owed_at_ = Time::min();
+  Time twin_fared_worse_at_ = Time::min();
   Time recurred_at_{};
   int takeovers_ = 0;
 };

@@ -111,5 +111,84 @@ TEST_F(MissingAnswer, ThatIsTheServersHabitSoonCostsNoMoreFailovers) {
   EXPECT_EQ(failovers, 4);
 }
 
+class Setback : public support::PairFixture {
+ protected:
+  std::string primary() const { return pair.arbiter.record().primary.name; }
+  // With a request whose answers differ.
+  void strike(support::ScriptedEnvironment& machine, uint8_t setbacks = 1) {
+    machine.guest().setbacks = setbacks;
+    send("?");
+  }
+};
+
+TEST_F(Setback, OfThePrimaryAloneMakesItsTwinAnswer) {
+  strike(a());
+  EXPECT_TRUE(receives_within("B", 50ms));
+}
+
+TEST_F(Setback, OfBothCostsNothing) {
+  b().guest().setbacks = 1;
+  strike(a());
+  EXPECT_TRUE(receives_within("A", 20ms));
+  pair.run(100ms);
+  EXPECT_TRUE(a().status().is_protected);
+}
+
+TEST_F(Setback, OfTheTwinAloneIsNoProtectionThoughNoAnswerDiffers) {
+  b().guest().setbacks = 1;
+  send("x");
+  pair.run(100ms);
+  EXPECT_EQ(a().status().obstacle, Obstacle::kBackupFailsServer);
+  EXPECT_EQ(a().status().checkpoints, 2U);
+  EXPECT_TRUE(a().node().request_switchover().has_value());
+  pair.run(5s);
+  EXPECT_TRUE(a().status().is_protected);
+}
+
+TEST_F(Setback, CountsUntilTheTwinHasFoundItsFileAgain) {
+  b().guest().lacks_file = true;
+  strike(b());
+  pair.run(20s);
+  EXPECT_FALSE(a().status().is_protected);
+  b().guest().lacks_file = false;
+  send("x");
+  pair.run(100ms);
+  EXPECT_TRUE(a().status().is_protected);
+}
+
+TEST_F(Setback, OrThePrimaryHasLostItToo) {
+  b().guest().lacks_file = true;
+  strike(b());
+  pair.run(100ms);
+  b().guest().setbacks = 1;
+  strike(a());
+  pair.run(100ms);
+  EXPECT_TRUE(a().status().is_protected);
+}
+
+TEST_F(Setback, HoldsNothingUpForASecondIfTheBackupCannotTakeOver) {
+  a().arbiter_cut = b().arbiter_cut = true;
+  strike(a());
+  EXPECT_TRUE(receives_within("A", 1s));
+}
+
+TEST_F(Setback, ButAServerThatHasGivenUpIsNeverCopied) {
+  a().arbiter_cut = b().arbiter_cut = true;
+  strike(a(), wire::Consumed::kGivenUp);
+  EXPECT_FALSE(receives_within("A", 3s));
+  b().arbiter_cut = false;
+  EXPECT_TRUE(receives_within("B", 3s));
+}
+
+TEST_F(Setback, NorHoweverOftenThatHappens) {
+  for (int round = 0; round < 6; ++round) {
+    const std::string before = primary();
+    strike(before == "A" ? a() : b(), wire::Consumed::kGivenUp);
+    pair.run(1s);
+    ASSERT_TRUE(pair.run_until_protected());
+    EXPECT_NE(primary(), before);
+  }
+}
+
 }  // namespace
 }  // namespace abreast::replica

@@ -233,7 +233,7 @@ Time Backup::report_progress() {
       .compared_batch = comparator_.compared_batch(),
       .held_bytes = releaser_.held_bytes() + replica_.outflow.gate().held_bytes(),
       .new_miscompares = static_cast<uint32_t>(comparator_.miscompares() - miscompares_reported_),
-      .needs_checkpoint = comparator_.needs_checkpoint(),
+      .needs_checkpoint = comparator_.needs_checkpoint() || consumed_.setbacks != 0,
       .suspects_primary = replica_.answer_guard.suspects_primary()};
   // The primary may be waiting for the last two at a cut: see RunawayGuard.
   bool urgent = progress.needs_checkpoint > reported_.needs_checkpoint ||
@@ -280,10 +280,7 @@ void Backup::on_image(ImageEvent event, uint64_t checkpoint) {
 
 void Backup::install_if_whole() {
   std::optional<Cut> cut = agreeing() && !link_lost_ ? installer_.whole() : std::nullopt;
-  if (!cut || forgoes_checkpoints_) return;
-  const bool may_hang =
-      (cut->has_inner_waits != 0 || consumed_.has_inner_waits != 0) && cut->has_paused_call == 0;
-  if (may_hang && replica_.answer_guard.holds_checkpoint(releaser_.differences())) return;
+  if (!cut || forgoes_checkpoints_ || holds_checkpoint(*cut)) return;
   // The table that a joiner has been given may show what has never left.
   if (installer_.confirmed() == 0) replica_.outflow.gate().cover(cut->batch);
   installer_.install([&] { replica_.disk.describe(replica_.session->record(), *cut, guest_); });
@@ -307,6 +304,7 @@ void Backup::start_from(uint64_t batch) {
   if (clearance_) release_output();
   releaser_.compare_kept();
   if (consumed_.batch != batch) consumed_ = {.batch = batch, .next_timer_ns = INT64_MAX};
+  consumed_.setbacks = 0;
   reported_.needs_checkpoint = 0;
 }
 

@@ -59,6 +59,7 @@ class Backup : public Role, private lockstep::Outlet {
   void withdraw();
   void on_heartbeat(const Heartbeat& heartbeat);
   void install_if_whole();
+  bool holds_checkpoint(const Cut& cut);
   void start_from(uint64_t batch);
   bool on_stream(const Message& message);
   bool on_checkpoint_part(const Message& message);

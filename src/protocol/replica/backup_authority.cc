@@ -63,9 +63,7 @@ std::optional<std::string> Backup::doubt() const {
   if (link_lost_) return link_lost_;
   if (patience_left() <= Duration{}) return "the primary was silent";
   if (heartbeat_.health != Health::kHealthy) return replica::describe(heartbeat_.health);
-  if (replica_.answer_guard.primary_has_hung())
-    return "the primary's guest left a client waiting that its twin had answered";
-  return std::nullopt;
+  return replica_.answer_guard.verdict();
 }
 
 void Backup::keep_session() {

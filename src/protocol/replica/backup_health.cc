@@ -58,6 +58,16 @@ void Backup::listen_for_primarys_machine() {
   send(Knock{});
 }
 
+// A joiner has no state to prefer. A twin that doesn't run, as in periodic mode, has had no
+// setback.
+bool Backup::holds_checkpoint(const Cut& cut) {
+  if (installer_.confirmed() == 0) return false;
+  AnswerGuard::Signs signs{.primarys_setbacks = cut.setbacks, .twins_setbacks = consumed_.setbacks};
+  if ((cut.has_inner_waits != 0 || consumed_.has_inner_waits != 0) && cut.has_paused_call == 0)
+    signs.differences = releaser_.differences();
+  return replica_.answer_guard.holds_checkpoint(signs);
+}
+
 Obstacle Backup::own_obstacle() const {
   switch (replica_.health.gateway_probe.reach()) {
     case GatewayProbe::Reach::kUntested:
@@ -70,6 +80,7 @@ Obstacle Backup::own_obstacle() const {
       break;
   }
   if (replica_.health.triage.is_lossy()) return Obstacle::kBackupLossy;
+  if (replica_.answer_guard.twin_is_unfit(consumed_)) return Obstacle::kBackupFailsServer;
   return replica_.session->is_out_of_touch(replica_.settings.touch_interval)
              ? Obstacle::kBackupWithoutArbiter
              : Obstacle::kNone;

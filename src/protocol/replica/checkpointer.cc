@@ -85,6 +85,7 @@ void Checkpointer::on_guest_consumed(const wire::Consumed& consumed) {
   cut_.deadlocks = consumed.deadlocks;
   cut_.has_inner_waits = consumed.has_inner_waits;
   cut_.has_paused_call = consumed.has_paused_call;
+  cut_.setbacks = consumed.setbacks;
 }
 
 std::optional<Cut> Checkpointer::capture(const std::function<void()>& before) {

@@ -97,7 +97,8 @@ struct Cut {
   uint8_t deadlocks = 0;
   uint8_t has_inner_waits = 0;
   uint8_t has_paused_call = 0;
-  uint8_t unused[3] = {};
+  uint8_t setbacks = 0;
+  uint8_t unused[2] = {};
 };
 
 // Some of its table of connections, ahead of the first cut. It has released all that is in there.

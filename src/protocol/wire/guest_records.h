@@ -176,6 +176,9 @@ struct Closed {
 
 // All that the batch caused is in the ring before this. Each batch gets one, in order.
 struct Consumed {
+  // As `setbacks`, the worst: the server has closed its last listener.
+  static constexpr uint8_t kGivenUp = UINT8_MAX;
+
   RecordKind kind = RecordKind::kConsumed;
   uint8_t not_listening = 0;  // the server has no port that clients could reach
   // Threads that were preempted in mid-computation, and one more if a fault is being handled. Each
@@ -190,7 +193,9 @@ struct Consumed {
   // A thread has paused in readying a file of the disk's, as when it opens one that the backup
   // lacks. Its twin's may be over, so neither a missing answer nor a wait for a mutex shows a hang.
   uint8_t has_paused_call = 0;
-  uint8_t unused[2] = {};
+  // How often since the last cut this machine has failed the server: see guest/core/setbacks.h.
+  uint8_t setbacks = 0;
+  uint8_t lacks_file = 0;  // the last that this machine had lost has not been found since
   uint64_t batch = 0;
   int64_t next_timer_ns = 0;  // the stamp at which it next wants a batch; INT64_MAX for never
 };

@@ -7,6 +7,7 @@
 #include "guest/core/machine.h"
 #include "guest/core/memory_use.h"
 #include "guest/core/refusals.h"
+#include "guest/core/setbacks.h"
 #include "guest/filesystem/disk/backups_disk.h"
 #include "guest/filesystem/disk/rescue.h"
 #include "guest/threads/inner_waits.h"
@@ -125,7 +126,10 @@ void take_later_time(const char* folder, struct stat& status) {
 }
 
 long open(const Path& path, Node* known, HeldNode& node) {
-  if (long failure = hold(path, known, node)) return failure;
+  const long result = hold(path, known, node);
+  // A file that has gone since it was looked at counts at the next look, as it does for the twin.
+  if (result != -ENOENT) setbacks::note(setbacks::Use::kOpen, path.view(), result);
+  if (result != 0) return result;
   rescue::watch();
   return 0;
 }

@@ -13,6 +13,7 @@
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
 #include "guest/core/refusals.h"
+#include "guest/core/setbacks.h"
 #include "guest/filesystem/node.h"
 
 namespace abreast::guest {
@@ -378,6 +379,7 @@ long DiskOrigin::read(MutableBytes destination, int64_t offset) {
   while (done < count) {
     long more =
         kernel(SYS_pread64, fd, block.data(), std::min(block.size(), count - done), offset + done);
+    if (more < 0) setbacks::note_failure();
     if (more <= 0) return done > 0 ? static_cast<long>(done) : more;
     std::memcpy(&destination[done], block.data(), more);
     done += more;

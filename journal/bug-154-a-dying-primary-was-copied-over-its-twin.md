@@ -1,0 +1,43 @@
+# Bugs 154 and 155: a dying primary was copied over its twin, and a failing twin counted as protection
+
+Found by: outside testing.
+
+**How they showed.** One machine loses a mount from which the server reads a file for each request. The server there drops the client, gives the others a moment, and exits.
+
+- On the primary (154), the close passed for a miscompare. The checkpoint copied the dying server over the twin that had the right answer, and both exited.
+- On the backup (155), each checkpoint mended the twin, and the status said `protected`. After one kill the survivor failed its first request, and exited.
+
+**Cause.** A checkpoint takes any difference for chance, and the primary's word for as good as the twin's. Nothing told it that one of the two had been let down by its machine.
+
+**Options.**
+
+| | |
+|---|---|
+| Prefer the guest that answered to the one that closed | Not built. It misses a server that answers with an error, and one whose twin closes by a race would fail over for no fault. |
+| Hold each such checkpoint, to see whether the primary exits | Not built. Output may be held for a second, and servers give their clients half a minute. |
+| Take a twin that miscompares on nearly every request for unfit | Not built. So does a sound twin whose answers have a random number. |
+| Count each guest's failed calls | Not built. Servers look for missing files all the time, and twins that race look for different ones, so the counts differ for no fault. |
+| Send each lookup's outcome over the link, and match them by path | Not built. It is exact, but needs a table on each side and traffic for each `stat`. |
+| **Count only what the server has had before, and is now refused** | Chosen. It is rare, so a difference between the twins means something, and one byte at the cut carries it. |
+
+**Fix.** The runtime counts [setbacks](../src/guest/core/setbacks.h) since the last cut. There are three kinds:
+
+- A path that the server has looked at or opened before, on any machine, is refused now. The image remembers 8,192 of those by their hashes.
+- The machine fails a call in a way that no sound one does, such as `EIO`.
+- The server closes its last listener. That counts as the worst, and covers an orderly exit whose cause no call shows, such as a damaged file.
+
+At each cut the backup's [`AnswerGuard`](../src/protocol/replica/answer_guard.h) compares the two counts, so it doesn't matter why the checkpoint was cut, or whether any answer differs.
+If the primary has had more, the backup installs nothing, and takes over at once. If the twin has, it is mended, and the obstacle is `backup_fails_server`. A twin's setback asks for a checkpoint, so that this is noticed although no answer differs.
+The obstacle lasts for 5 s. After a lost file it lasts until the twin finds that again or the primary loses it too, for at most a minute after the last failure.
+
+At first periodic mode was left out, since its twin doesn't run, and so can't show that a file has gone from both machines. The simulator then reset a client there within five seeds. Now that twin counts as having had no setback.
+
+**Cost.** A hash for each component of a path that is looked up on the disk, and 64 KiB of image at most. A file that is removed from the primary first costs a failover, if the server asks for it before it has gone from the backup too. In periodic mode any removed file that it asks for does.
+Each machine takes over for that at most twice, until five minutes have passed without it. That limit, and the 0.8 s for which a checkpoint is held, don't apply to a server that has stopped listening: to copy that can only end the service.
+
+**What no rule here tells.** In each of these the two guests have only given different answers, as sound twins do.
+
+- A file has the wrong contents, or is one that the server has never had, and the server goes on listening until it exits. If both guests then end, what is on disk is all that is left.
+- A backup has lost a file that the server hasn't asked for lately, or its guest exits in the very batch in which it fails. The status says `protected` until the next such request.
+
+**Tests.** [test_failing_disks.py](../tests/system/test_failing_disks.py); `Setback` in [answer_guard_test.cc](../src/protocol/replica/answer_guard_test.cc); the simulator's ailment "a failed disk", with `sim_catches_dying_primary_copied` and `sim_catches_failing_twin_protects`.
