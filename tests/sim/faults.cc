@@ -375,15 +375,18 @@ void Faults::black_out(Host& victim, Duration length) {
   // A service that has yet to save anything has said nothing, and takes an operator to start again.
   const bool strikes = disks > 0 || !single_;
   is_blacked_out_ |= strikes;
+  Duration longest{};
   for (const auto& host : world_.hosts) {
     const std::string name = "off." + host->name();
     const Duration off =
         length + choose(name.c_str(), random_.up_to(random_.one_of<Duration>({20ms, 1s, 6s})));
     if (!strikes) continue;
+    longest = std::max(longest, off);
     host->crash(false);
     raise_for(world_.arbiter_cuts.at(host->index()), length);
     heal_after(off, [&host] { host->start(); });
   }
+  time_blacked_out_ += longest;
   if (!single_ || (disks > 1 && was_protected_)) spoil_disk(spoilage, victim);
 }
 
