@@ -46,7 +46,8 @@ PairRule::Doom PairRule::choose_doom() {
   const Duration within =
       step ? kLatestDoom : random.up_to(random.one_of({kLatestDoom / 4, kLatestDoom}));
   return {choose("step", step), world_.now() + choose("within", within),
-          choose("down_for", random.between(100ms, 2500ms))};
+          choose("down_for", random.between(100ms, 2500ms)),
+          choose("closes_links", random.percent(30))};
 }
 
 void PairRule::on_step(Step step) {
@@ -57,13 +58,13 @@ void PairRule::on_step(Step step) {
 }
 
 void PairRule::destroy(const std::string& moment) {
-  const Duration down_for = std::exchange(doom_, std::nullopt).value_or(Doom{}).down_for;
+  const Doom doom = std::exchange(doom_, std::nullopt).value_or(Doom{});
   world_.trace("FAULT: {} is destroyed, {}", faulty_->name(), moment);
   ++world_.coverage.faults_by_step[moment]["destroy"];
   is_down_ = has_destroyed_ = true;
-  faulty_->crash(false);
+  faulty_->crash(doom.closes_links);
   faulty_->disk().wipe();
-  world_.scheduler.after(down_for, [this, machine = faulty_] {
+  world_.scheduler.after(doom.down_for, [this, machine = faulty_] {
     is_down_ = false;
     machine->start();
   });

@@ -32,6 +32,7 @@ class PairRule {
     std::optional<Step> step;
     Time at;  // if the step doesn't come before
     Duration down_for;
+    bool closes_links;  // its process goes first
   };
 
   Doom choose_doom();

@@ -67,7 +67,9 @@ class Director {
     const Time deadline = world_.now() + kPatience;
     const Duration blacked_out_before = world_.faults->time_blacked_out();
     while (!condition()) {
-      world_.require(world_.now() < deadline + world_.faults->time_blacked_out() - blacked_out_before, "recovery: it was never so that {}", what);
+      world_.require(
+          world_.now() < deadline + world_.faults->time_blacked_out() - blacked_out_before,
+          "recovery: it was never so that {}", what);
       alarm_.ring_by(world_.now() + kLookEvery);
       for (looking_ = false; !looking_ && !world_.result.failure;) {
         world_.scheduler.step();
