@@ -11,7 +11,7 @@ The lab also had to make a sync slow, at any moment and from outside the product
 | The same under `dm-delay`, `nbd` or `ublk` | | yes | The kernel that we test on has none of them. |
 | Delaying `fsync` by ptrace or seccomp | | partly | It misses `O_DSYNC` and io_uring, and changes how the product runs. Not built. |
 | A FUSE file system with a cache of its own | what we say | yes | We would have to invent what a crash does to renames and folders. Not built. |
-| **ext4 on a loop device, on one FUSE file** | the page cache, and the drive's cache | yes | Linux's own ext4 decides what a crash does. Our part is a drive of about 200 lines. |
+| **ext4 on a loop device, on one FUSE file** | the page cache, and the drive's cache | yes | Linux's own ext4 decides what a crash does. Our part is a drive of under 300 lines. |
 
 The last was chosen. One signal cuts the drive's power, and from then on nothing can reach the image, however long the machine's processes take to end.
 
@@ -33,6 +33,8 @@ The drive could skip the host's sync, since the host keeps its power. That would
 
 ## Details that mattered
 
+- **Discards are put off.** The first drive punched each hole in the image as it was asked to. When a compaction removed 5 GiB, syncs waited behind that, and we suspect it of the main load's p99 of 500 ms.
+  With 2 GiB removed on a busy host, the longest sync took 620 ms. Freeing 1 MiB every 2 ms made that 74 (one run each).
 - **One flush for a sync.** A loop device has no FUA, so ext4's usual commit flushes twice, and `--disk-sync` would count double. `journal_async_commit` flushes once. It needs `data=writeback`.
 - **The disk stops before the network.** Silencing a machine takes some milliseconds. A sync that ended meanwhile would save an answer that had left too early, and hide that bug.
 - **Only the machine mounts its disk.** Every new mount namespace copies the host's mounts, so a mount on the host would be pinned by other labs. As it is, the kernel unmounts the disk and frees the loop device when the machine's last process ends, even after a crash. The drive stays outside that namespace, since it must serve the unmount.

@@ -13,22 +13,30 @@
 
 #include <fcntl.h>
 #include <fuse_lowlevel.h>
+#include <malloc.h>
 #include <sys/prctl.h>
 
 #include <CLI/CLI.hpp>
 #include <array>
+#include <boost/icl/interval_set.hpp>
 #include <csignal>
 #include <deque>
 
 #include "base/bytes.h"
 #include "base/descriptor.h"
 #include "base/error.h"
+#include "base/poll.h"
+#include "base/time.h"
 
 namespace abreast {
 namespace {
 
-constexpr size_t kCacheBytes = 2 << 20;
+constexpr size_t kCacheBytes = 1 << 19;
 constexpr size_t kCacheEntries = 512;
+// Like a drive, it frees what is discarded in the background, so much at a time. The host takes
+// about a second to free a few GiB, for which no flush may wait. Zeros are written in smaller runs.
+constexpr off_t kFreedBytes = 1 << 20;
+constexpr Duration kFreeEvery = 2ms;
 constexpr double kForeverS = 1e9;
 // The bytes of the control file that are locked while the disk has power, and while we live.
 constexpr off_t kPoweredByte = 0;
@@ -99,7 +107,23 @@ class Disk {
     return fdatasync(sink_.get()) == 0 || has_power_ == 0 ? 0 : errno;
   }
 
+  // Frees a little of what has been discarded, if that is due. Says when to call again.
+  Time tidy(Time now) {
+    if (discarded_.empty()) return Time::max();
+    if (now < tidy_at_) return tidy_at_;
+    const off_t offset = discarded_.begin()->lower();
+    const off_t size = std::min(discarded_.begin()->upper() - offset, kFreedBytes);
+    punch(offset, size);
+    discarded_ -= range(offset, size);
+    return tidy_at_ = now + kFreeEvery;
+  }
+
  private:
+  using Ranges = boost::icl::interval_set<off_t>;
+  static Ranges::interval_type range(off_t offset, off_t size) {
+    return Ranges::interval_type::right_open(offset, offset + size);
+  }
+
   struct Change {
     off_t offset;
     off_t size;
@@ -122,14 +146,24 @@ class Disk {
     return 0;
   }
 
-  int store(const Change& change) const {
-    if (change.bytes.empty()) {
-      const int mode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
-      return fallocate(sink_.get(), mode, change.offset, change.size) == 0 ? 0 : errno;
+  int store(const Change& change) {
+    if (change.bytes.empty() && change.size >= kFreedBytes) {
+      discarded_ += range(change.offset, change.size);
+      return 0;
     }
+    discarded_ -= range(change.offset, change.size);
+    if (change.bytes.empty()) return punch(change.offset, change.size);
     const ssize_t count = pwrite(sink_.get(), change.bytes.data(), change.size, change.offset);
     if (count < 0) return errno;
+    // The host can write a long run while the next one arrives.
+    if (change.bytes.size() >= kCacheBytes)
+      sync_file_range(sink_.get(), change.offset, change.size, SYNC_FILE_RANGE_WRITE);
     return count == change.size ? 0 : ENOSPC;
+  }
+
+  int punch(off_t offset, off_t size) const {
+    const int mode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
+    return fallocate(sink_.get(), mode, offset, size) == 0 ? 0 : errno;
   }
 
   const off_t size_;
@@ -140,6 +174,8 @@ class Disk {
   volatile sig_atomic_t has_power_ = 1;
   std::deque<Change> cache_;  // the oldest first
   size_t cached_bytes_ = 0;
+  Ranges discarded_;  // and not yet freed
+  Time tidy_at_{};
 };
 
 Disk* disk = nullptr;  // for the signal handler and libfuse's callbacks
@@ -192,6 +228,9 @@ void serve(char* program, int device) {
   sigaction(SIGUSR1, &cut, nullptr);
   disk->power_on();
   prctl(PR_SET_TIMERSLACK, 1000);
+  // Fresh pages for each request would cost more than copying it.
+  mallopt(M_MMAP_THRESHOLD, 16 << 20);
+  mallopt(M_TRIM_THRESHOLD, 64 << 20);
   // Reclaiming memory on our behalf must not wait for writes that only we can finish.
   prctl(PR_SET_IO_FLUSHER, 1, 0, 0, 0);
 
@@ -202,7 +241,18 @@ void serve(char* program, int device) {
   if (session == nullptr || fuse_session_mount(session, mounted.c_str()) != 0) {
     throw Error("Cannot serve the disk.");
   }
-  fuse_session_loop(session);
+  fuse_buf request{};
+  while (fuse_session_exited(session) == 0) {
+    std::array waits = {pollfd{device, POLLIN, 0}};
+    if (const Time next = disk->tidy(Clock::now()); next != Time::max()) {
+      poll_until(waits, next);
+      if (waits[0].revents == 0) continue;
+    }
+    const int size = fuse_session_receive_buf(session, &request);
+    if (size > 0) fuse_session_process_buf(session, &request);
+    if (size <= 0 && size != -EINTR) break;
+  }
+  std::free(request.mem);
   fuse_session_destroy(session);
   fuse_opt_free_args(&arguments);
 }

@@ -20,6 +20,7 @@ from lab.state import State, locked
 CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
 MS_RDONLY, MS_NOATIME, MS_REC, MS_SLAVE, MNT_DETACH = 1, 1 << 10, 1 << 14, 1 << 19, 2
 LOOP_CTL_GET_FREE, LOOP_CONFIGURE, LO_FLAGS_AUTOCLEAR = 0x4C82, 0x4C0A, 4
+BLKRASET, READ_AHEAD_SECTORS = 0x1262, 16384
 LOOP_CONFIG = struct.Struct("II52xI240x")  # the file, the size of a block, and flags
 # With an asynchronous commit a sync is one flush of the disk, and not two. What is not synced stays
 # in memory for as long as Linux lets it. Removed files give their room back to the host.
@@ -134,7 +135,9 @@ def _attach_loop(file: int, stack: contextlib.ExitStack) -> str:
         path = f"/dev/loop{fcntl.ioctl(control, LOOP_CTL_GET_FREE)}"
         try:
             with contextlib.ExitStack() as attempt:
-                fcntl.ioctl(attempt.enter_context(open(path, "r+b", buffering=0)), LOOP_CONFIGURE, settings)
+                device = attempt.enter_context(open(path, "r+b", buffering=0))
+                fcntl.ioctl(device, LOOP_CONFIGURE, settings)
+                fcntl.ioctl(device, BLKRASET, READ_AHEAD_SECTORS)
                 stack.push(attempt.pop_all())
             return path
         except OSError as error:
