@@ -107,7 +107,10 @@ class Stalls:
             if FOURTH_TRY_S < end - start < math.inf:
                 owed = (each.answered_at or 0 for each in record.exchanges if each.sent_at < end)
                 cleared = max(owed, default=0)
-                waits = [(start if end <= at < cleared else at, until) for at, until in waits]
+                waits = [
+                    (start if end <= at < cleared and until - at > MOST_STALL_S else at, until)
+                    for at, until in waits
+                ]
         return waits
 
     def _meets_outage(self, wait):
