@@ -436,7 +436,7 @@ void Faults::play_operator() {
   // One that was left behind can't tell that it was, and keeps its state until it is restarted.
   for (const auto& other : world_.hosts) {
     bool asks_for_help = other->status().record_lost;
-    if (!asks_for_help || other.get() == host || other.get() == world_.oracle->partner()) continue;
+    if (!asks_for_help || other.get() == host || other.get() == world_.oracle->backup()) continue;
     world_.count("replicas restarted by the operator");
     other->crash(true);
     other->start();
