@@ -17,6 +17,7 @@ constexpr std::array kKindNames = {
 static const auto& names_of(Faults::Kind /*any*/) { return kKindNames; }
 
 constexpr Duration kWaitForStep = 700ms;
+constexpr Duration kMostSetAsideForAFault = 12s;
 constexpr uint64_t kLooksPerClockStep = 200;
 
 Faults::Faults(World& world)
@@ -77,6 +78,10 @@ void Faults::advance() {
   if (aim_ && world_.now() >= aim_->at) strike("at random");
   bool recovered = healed() && was_protected_ && clients_have_recovered();
   is_blacked_out_ &= !recovered;
+  const Duration elapsed = world_.now() - std::exchange(advanced_at_, world_.now());
+  if (is_blacked_out_ || !world_.pair_rule->is_idle() ||
+      (recovered && left_ > 0 && !aim_ && world_.scenario.awaits_spare))
+    set_aside_ = std::min(set_aside_ + elapsed, struck_ * kMostSetAsideForAFault);
   if (recovered && world_.now() >= arbiter_fails_until_) switchover_is_caught_ = false;
   if (left_ == 0 || aim_ || world_.oracle->record().epoch == 0) return;
   if (single_ && recovered) operator_comes_at_ = kNever;  // or the next fault would get help too
@@ -375,18 +380,15 @@ void Faults::black_out(Host& victim, Duration length) {
   // A service that has yet to save anything has said nothing, and takes an operator to start again.
   const bool strikes = disks > 0 || !single_;
   is_blacked_out_ |= strikes;
-  Duration longest{};
   for (const auto& host : world_.hosts) {
     const std::string name = "off." + host->name();
     const Duration off =
         length + choose(name.c_str(), random_.up_to(random_.one_of<Duration>({20ms, 1s, 6s})));
     if (!strikes) continue;
-    longest = std::max(longest, off);
     host->crash(false);
     raise_for(world_.arbiter_cuts.at(host->index()), length);
     heal_after(off, [&host] { host->start(); });
   }
-  time_blacked_out_ += longest;
   if (!single_ || (disks > 1 && was_protected_)) spoil_disk(spoilage, victim);
 }
 

@@ -23,8 +23,8 @@ class Faults {
   bool stalls_are_limited() const {
     return stalls_are_limited_ && !switchover_is_caught_ && !is_blacked_out_;
   }
-  // From each blackout until the last machine had power again, summed.
-  Duration time_blacked_out() const { return time_blacked_out_; }
+  // What blackouts, destructions and waits for a warm spare have taken, within reason.
+  Duration time_set_aside() const { return set_aside_; }
   // With each other, or with a switchover that has paused.
   bool may_overlap() const {
     return world_.scenario.weather == Weather::kOverlapping || switchover_is_caught_;
@@ -114,7 +114,8 @@ class Faults {
   Time next_switchover_{};
   Time arbiter_fails_until_{};  // for everyone
   Time arbiter_seems_well_until_{};
-  Duration time_blacked_out_{};
+  Duration set_aside_{};
+  Time advanced_at_{};
   bool is_blacked_out_ = false;        // and not yet recovered
   bool switchover_is_caught_ = false;  // paused by that failure, and not yet recovered
 };

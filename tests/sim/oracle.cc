@@ -238,13 +238,14 @@ void Oracle::on_revival() {
 }
 
 void Oracle::before_discarding_state(const Host& host) {
+  // One that was asked to stop may go once it has been put out.
+  if (standby() == &host && host.stopping()) return;
   // A joiner may have asked in vain just before a primary's last request put it in the record.
   bool is_last = (primary() == &host && partner() == nullptr) ||
                  (partner() == &host && primary() == nullptr && backup_knows_its_place_);
   world_.require(!is_last, "P6: {} threw away the only state there was", host.name());
-  world_.require(
-      standby() != &host || !backup_knows_its_place_ || host.stopping() || host.guest_has_hung(),
-      "rule 21: {} threw its state away while the record counted on it", host.name());
+  world_.require(standby() != &host || !backup_knows_its_place_ || host.guest_has_hung(),
+                 "rule 21: {} threw its state away while the record counted on it", host.name());
 }
 
 void Oracle::on_frame(const Host& sender, Bytes bytes) {

@@ -65,11 +65,10 @@ class Director {
   template <typename Condition>
   bool go_until(const char* what, Condition condition) {
     const Time deadline = world_.now() + kPatience;
-    const Duration blacked_out_before = world_.faults->time_blacked_out();
+    const Duration set_aside_before = world_.faults->time_set_aside();
     while (!condition()) {
-      world_.require(
-          world_.now() < deadline + world_.faults->time_blacked_out() - blacked_out_before,
-          "recovery: it was never so that {}", what);
+      world_.require(world_.now() < deadline + world_.faults->time_set_aside() - set_aside_before,
+                     "recovery: it was never so that {}", what);
       alarm_.ring_by(world_.now() + kLookEvery);
       for (looking_ = false; !looking_ && !world_.result.failure;) {
         world_.scheduler.step();
