@@ -1,5 +1,7 @@
 # A peer's RST that died with the primary was never asked for again
 
+Since [bug 160](bug-160-probes-reset-clients-behind-a-nat.md), only peers that the server has dialled are probed.
+
 **How it showed.** An issuer reset its links to HAProxy while the primary was being killed. The clients of those that it had reset before the takeover went on waiting, until the keepalive after 10 minutes.
 
 **Cause.** Nobody repeats a RST, and a takeover sent nothing on a connection that had nothing outstanding.

@@ -163,6 +163,14 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 147 | [Under a light load, a crawling primary stays](bug-147-a-crawling-primary-stays-under-a-light-load.md) | **open**, wholly or in part |
 | 148 | [A switchover is taken back if its last checkpoint is slow to install](bug-148-a-slow-install-undoes-a-switchover.md) | fixed |
 | 149 | [A backup that clients can hear again is tried late](bug-149-a-backup-that-is-heard-again-is-tried-late.md) | **open**, wholly or in part |
+| 160 | [One failure reset every idle client that a NAT had forgotten](bug-160-probes-reset-clients-behind-a-nat.md) | fixed |
+| 161 | [A client that dialled again through a NAT connected, and was then reset](bug-161-a-kept-syn-was-answered-behind-a-nat.md) | fixed |
+| 162 | [Timers that never passed a second filled a thin line with repeats](bug-162-timers-filled-a-thin-line.md) | fixed |
+| 163 | [Frames with a priority tag were dropped](bug-163-priority-tags-made-the-pair-deaf.md) | fixed |
+| 164 | [Large answers hung once the MTU was lowered](bug-164-a-lowered-mtu-hung-large-answers.md) | fixed |
+| 165 | [A firewall forgot the link's idle connections](bug-165-a-firewall-forgot-the-link.md) | fixed |
+| 166 | [A peek for more than 64 KiB never ended](bug-166-a-large-peek-never-ended.md) | fixed |
+| 167 | [A RST with the number of the client's FIN was ignored](bug-167-a-reset-after-a-fin-was-ignored.md) | fixed |
 | 175 | [A load that was too much for both guests cost a slower backup](bug-175-a-surge-costs-a-slower-backup.md) | **open**, wholly or in part |
 | 153 | [etcd gave its status only to root, and a restoration went unnoticed](bug-153-etcd-gave-its-status-only-to-root.md) | fixed |
 | 154, 155 | [A dying primary was copied over its twin, and a failing twin counted as protection](bug-154-a-dying-primary-was-copied-over-its-twin.md) | fixed |

@@ -1,5 +1,7 @@
 # Some client must hear the backup
 
+Since [bug 160](bug-160-probes-reset-clients-behind-a-nat.md), the keepalives below carry an old ACK, so that they can end no connection.
+
 **Problem.** The backup sends all answers, and only ARP showed that it could. A filter on source addresses, a black hole or a stuck sending thread lets ARP pass.
 The service was then down for good, while the status said `protected`.
 

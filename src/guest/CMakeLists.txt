@@ -37,8 +37,8 @@ add_library(abreast-guest SHARED
   filesystem/stored_file.cc filesystem/tree.cc filesystem/unix_sockets.cc filesystem/volumes.cc
   filesystem/disk/backups_disk.cc filesystem/disk/disk.cc filesystem/disk/disk_number.cc
   filesystem/disk/disk_origin.cc filesystem/disk/read_blocks.cc filesystem/disk/rescue.cc
-  tcp/connect.cc tcp/connection.cc tcp/dial.cc tcp/early_syn.cc tcp/input.cc tcp/listener.cc
-  tcp/lookahead.cc tcp/lwip.cc tcp/output.cc tcp/receive_buffer.cc tcp/roll_call.cc
+  tcp/connect.cc tcp/connection.cc tcp/dial.cc tcp/input.cc tcp/listener.cc
+  tcp/lookahead.cc tcp/lwip.cc tcp/output.cc tcp/receive_buffer.cc tcp/roll_call.cc tcp/round_trip.cc
   tcp/sender.cc tcp/socket.cc tcp/stack.cc tcp/table.cc
   tcp/timers.cc
   tcp/mounts.cc file_server/file_server.cc file_server/known_nodes.cc file_server/names.cc

@@ -12,6 +12,7 @@ abreast_library(net
     etcd/etcd_worker.cc
     etcd/http_client.cc
     link/framing.cc
+    link/idle_watch.cc
     link/link_broker.cc
     link/link_dial.cc
     link/link_passes.cc

@@ -31,7 +31,7 @@ abreast_test(guest_test SHARDS 6
   SOURCES clock_test.cc cores_test.cc libraries_test.cc memory_test.cc
           buffers_test.cc dial_test.cc entropy_test.cc files_test.cc hostile_test.cc launch_test.cc
           processor_test.cc servers_test.cc tcp_test.cc threads_test.cc twins_test.cc
-          patching_test.cc volumes_test.cc
+          patching_test.cc real_clients_test.cc volumes_test.cc
   USES digest guest_driver)
 
 abreast_test(tracking_test SOURCES page_hashes_test.cc tracking_test.cc

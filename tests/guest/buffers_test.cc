@@ -238,7 +238,7 @@ TEST(Buffers, NorByWaitingForAProbeEachTime) {
 // The pools are small, so windows and shares keep changing under lwIP, which aborts on any doubt.
 TEST(Buffers, NonsenseUnderPressureEndsNothingAndLeaksNothing) {
   constexpr uint8_t kUrgent = 0x20;
-  auto options = sample_options();
+  auto options = sample_options_with_keepalive();
   options.limits[Limit::kSendBuffers] = options.limits[Limit::kReceiveBuffers] = 1;
   Session session(options);
   std::mt19937 random(1);

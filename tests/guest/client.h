@@ -62,6 +62,10 @@ inline GuestProcess::Options sample_options(Inject inject = Inject::kStack) {
   return options_for({"sample_server", "level"}, inject);
 }
 
+inline GuestProcess::Options sample_options_with_keepalive() {
+  return options_for({"sample_server", "level", "keepalive"});
+}
+
 // A started sample server, and one client connected to it.
 struct Session {
   explicit Session(const GuestProcess::Options& options = sample_options());

@@ -301,6 +301,30 @@ TEST_F(Dial, KeepaliveFindsADeadPeerAndSparesALiveOne) {
   EXPECT_EQ(to_issuer.size(), 4U);  // three probes and a RST
 }
 
+// A peer's RST may have died with the primary, and it sends another only if it is spoken to.
+TEST_F(Dial, AfterAResendEachPeerThatStaysSilentIsProbedOnceAndNotAllAtOnce) {
+  constexpr uint32_t kSilent = 900;
+  for (uint32_t links = 0; links <= kSilent; ++links) {
+    call("socket");
+    establish();
+    issuer.send("x");
+    wait(50ms);
+  }
+  run(wire::Batch::kResend | wire::Batch::kTableIsKnown);
+  wait(10ms);
+  issuer.acknowledge();
+  run();
+  std::multiset<wire::Incarnation> probed;
+  for (int tenth = 0; tenth < 50; ++tenth) {
+    const Output output = guest.wait(100ms);
+    EXPECT_LT(output.packets.size(), 600U);
+    for (const Sent& sent : output.packets) probed.insert(sent.record.incarnation);
+  }
+  EXPECT_EQ(probed.size(), kSilent);
+  EXPECT_EQ(std::set(probed.begin(), probed.end()).size(), kSilent);
+  EXPECT_FALSE(probed.contains(issuer.record.incarnation));
+}
+
 // A single failure may swallow all probes, or their answers, for up to 2 s.
 TEST_F(Dial, KeepaliveOutlastsAFailureHoweverFewProbesItAllows) {
   using Calls = std::vector<std::string>;

@@ -211,7 +211,9 @@ TEST_F(Greedy, DrawsOnlyItsBudgetByRepeatingASyn) {
   EXPECT_LE(answers, kBudget);
 }
 
-TEST_F(Hostile, NonsenseInsideTheWindowLeavesTheGuestSound) {
+TEST(HostileWithKeepalive, NonsenseInsideTheWindowLeavesTheGuestSound) {
+  Session session(sample_options_with_keepalive());
+  auto& [guest, client] = session;
   std::mt19937 random(1);
   std::string text(65000, 'x');
   std::multiset<wire::Incarnation> closed;

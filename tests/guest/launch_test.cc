@@ -123,7 +123,9 @@ TEST(Launch, TwinsHaveOneFingerprintAndOthersDoNot) {
   EXPECT_FALSE(differs(options_for({"posix_checks"}), "copies of libc.so.6"));
   auto narrow = sample_options();
   narrow.mtu_bytes = 1450;
-  EXPECT_TRUE(differs(narrow, "interfaces' MTUs or service.mss"));
+  EXPECT_FALSE(differs(narrow, "service.mss"));
+  narrow.most_mss = 1410;
+  EXPECT_TRUE(differs(narrow, "service.mss"));
 }
 
 }  // namespace

@@ -1,8 +1,10 @@
 // An ordinary server on port 7000 that obeys lines of text. Its argument says how it waits: level,
-// edge, oneshot, busy, poll, select or blocking. It listens on IPv6 with IPv4 mapped.
+// edge, oneshot, busy, poll, select or blocking. It listens on IPv6 with IPv4 mapped. A second
+// argument has it give up silent clients after 15 minutes.
 #include <cpuid.h>
 #include <fcntl.h>
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/random.h>
@@ -37,7 +39,7 @@ int listener = -1;
 int epoll = -1;
 uint64_t commands = 0;
 
-std::string answer(Peer& peer, const std::string& command) {
+std::string answer(int fd, Peer& peer, const std::string& command) {
   ++commands;
   if (command == "count") return std::to_string(commands) + "\n";
   if (command == "peers") return std::to_string(peers.size()) + "\n";
@@ -65,6 +67,8 @@ std::string answer(Peer& peer, const std::string& command) {
     for (size_t index = 0; index < letters.size(); ++index) letters[index] = 'a' + index % 23;
     return letters;
   }
+  if (const int on = 1; command == "keepalive")
+    ABREAST_CHECK(setsockopt(fd, SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on) == 0);
   peer.deaf |= command == "deaf";
   peer.streaming |= command == "stream";
   peer.closing |= command == "close";
@@ -102,7 +106,7 @@ bool converse(int fd, Peer& peer) {
     peer.closing = count == 0;
     peer.input.append(block.data(), count);
     for (size_t end = 0; (end = peer.input.find('\n')) != std::string::npos;) {
-      peer.output += answer(peer, peer.input.substr(0, end));
+      peer.output += answer(fd, peer, peer.input.substr(0, end));
       peer.input.erase(0, end + 1);
     }
   }
@@ -156,11 +160,21 @@ std::vector<int> ready_by_select() {
   return ready;
 }
 
+void keep_alive() {
+  for (auto [level, name, value] : {std::array<int, 3>{SOL_SOCKET, SO_KEEPALIVE, 1},
+                                    {IPPROTO_TCP, TCP_KEEPIDLE, 600},
+                                    {IPPROTO_TCP, TCP_KEEPINTVL, 30},
+                                    {IPPROTO_TCP, TCP_KEEPCNT, 10}}) {
+    ABREAST_CHECK(setsockopt(listener, level, name, &value, sizeof value) == 0);
+  }
+}
+
 }  // namespace
 
-int main(int, char** arguments) {
+int main(int count, char** arguments) {
   style = arguments[1];
   listener = socket(AF_INET6, SOCK_STREAM, 0);
+  if (count > 2) keep_alive();
   sockaddr_in6 address{.sin6_family = AF_INET6, .sin6_port = htons(7000)};
   ABREAST_CHECK(bind(listener, reinterpret_cast<sockaddr*>(&address), sizeof address) == 0);
   ABREAST_CHECK(listen(listener, 16) == 0);

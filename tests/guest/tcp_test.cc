@@ -228,19 +228,6 @@ TEST_F(Tcp, LwipFaultSynInTimeWaitHangs) {
   EXPECT_EQ(again.ask("hello"), "hello\n");
 }
 
-TEST_F(Tcp, AChallengedSynIsAnsweredOnceItsClientHasResetTheOldConnection) {
-  Client again(guest, 2);
-  again.tuple = client.tuple;
-  again.next = client.next + 1'000'000;
-  again.send_syn();
-  EXPECT_THAT(again.run().closed, IsEmpty());
-  ASSERT_FALSE(again.opened);
-  client.send({}, wire::kRst);
-  EXPECT_THAT(again.run().closed, ElementsAre(1));
-  ASSERT_TRUE(again.opened);
-  EXPECT_EQ(again.ask("hello"), "hello\n");
-}
-
 TEST_F(Tcp, TimeWaitEndsWithinSeconds) {
   client.ask("close");
   client.send({}, wire::kAck | wire::kFin);
@@ -257,13 +244,19 @@ TEST_F(Tcp, AnAckIsDelayedAtMost40Ms) {
   EXPECT_EQ(packets[0].segment.ack, client.next);
 }
 
-TEST_F(Tcp, RetransmitsSoonThenEverySecondAndGivesUpAfter15Minutes) {
+TEST_F(Tcp, RetransmitsSoonThenEverMoreSeldomAndGivesUpAfter15Minutes) {
   client.send("hello\n");
   guest.run();
   EXPECT_THAT(guest.wait(190ms).packets, IsEmpty());
   EXPECT_EQ(guest.wait(30ms).packets.size(), 1U);
-  for (int second = 0; second < 30; ++second) EXPECT_FALSE(guest.wait(1s).packets.empty());
-  EXPECT_THAT(guest.wait(14min).closed, IsEmpty());
+  EXPECT_EQ(guest.wait(2s).packets.size(), 5U);
+  for (int seconds : {2, 4, 8, 16})
+    EXPECT_EQ(guest.wait(seconds * 1s).packets.size(), 1U) << seconds;
+  for (int time = 0; time < 7; ++time) {
+    const Output output = guest.wait(2min);
+    EXPECT_FALSE(output.packets.empty());
+    EXPECT_THAT(output.closed, IsEmpty());
+  }
   EXPECT_THAT(guest.wait(1min).closed, ElementsAre(1));
 }
 
@@ -424,17 +417,20 @@ TEST_F(Tcp, AnOutageFiresTimersOnceAndKillsNothing) {
   guest.run();
   guest.skip(5h);
   Output output = client.run();
-  EXPECT_EQ(output.packets.size(), 2U);  // a retransmission and a keepalive
+  EXPECT_EQ(output.packets.size(), 1U);  // a retransmission
   EXPECT_THAT(output.closed, IsEmpty());
   EXPECT_EQ(client.received, "hello\n");
   EXPECT_EQ(idle.ask("peers"), "2\n");
 }
 
-TEST_F(Tcp, AVanishedClientIsReclaimedAndAnIdleOneIsNot) {
+TEST_F(Tcp, KeepaliveReclaimsAVanishedClientAfterLinuxsTimesAndNotAnIdleOne) {
   Client vanished(guest, 2);
   vanished.connect();
+  for (Client* each : {&client, &vanished}) each->ask("keepalive");
+  EXPECT_THAT(guest.wait(119min).packets, IsEmpty());
   std::vector<wire::Incarnation> closed;
-  for (int minute = 0; minute < 60; ++minute) {
+  for (int minute = 0; minute < 13; ++minute) {
+    EXPECT_THAT(closed, IsEmpty());
     Output output = guest.wait(1min);
     closed.insert(closed.end(), output.closed.begin(), output.closed.end());
     for (const Sent& sent : output.packets) {
@@ -532,25 +528,6 @@ TEST(TcpResend, OfManyAnswersThoseThatHaveWaitedLongestGoFirst) {
     EXPECT_EQ(groups.size(), clients.size());
     EXPECT_TRUE(std::ranges::is_sorted(groups));
   }
-}
-
-// A peer's RST may have died with the primary, and it sends another only if it is spoken to.
-TEST_F(Tcp, AfterAResendEachPeerThatStaysSilentIsProbedOnceAndNotAllAtOnce) {
-  constexpr uint32_t kSilent = 3000;
-  for (uint32_t number = 2; number < 2 + kSilent; ++number) Client(guest, number).connect();
-  guest.wait(10ms);
-  guest.run(wire::Batch::kResend | wire::Batch::kTableIsKnown);
-  guest.wait(10ms);
-  client.ask("hello");
-  std::multiset<wire::Incarnation> probed;
-  for (int tenth = 0; tenth < 50; ++tenth) {
-    const Output output = guest.wait(100ms);
-    EXPECT_LT(output.packets.size(), 600U);
-    for (const Sent& sent : output.packets) probed.insert(sent.record.incarnation);
-  }
-  EXPECT_EQ(probed.size(), kSilent);
-  EXPECT_EQ(std::set(probed.begin(), probed.end()).size(), kSilent);
-  EXPECT_FALSE(probed.contains(1));
 }
 
 TEST_F(Tcp, ResendRepeatsAWindowThatReopened) {

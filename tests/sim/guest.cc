@@ -279,6 +279,10 @@ void Guest::emit(const Connection& connection, const wire::Segment& segment, uin
         connection.incarnation,
         segment.sequence.distance_from(tcp.initial) + segment.payload.size());
   }
+  if (segment.payload.empty() && segment.sequence == tcp.initial + (tcp.highest - 1) &&
+      segment.flags == wire::kAck) {
+    world_.oracle->on_keepalive(connection.incarnation);
+  }
   if (world_.tracing) {
     world_.trace("{} guest: {:x} port {} {}{}", name_, connection.incarnation,
                  connection.tuple.client_port, describe(segment, tcp.initial, tcp.peer_initial),

@@ -359,6 +359,12 @@ void Oracle::check_lease(const Host& sender, bool for_segment) {
   }
 }
 
+// A question may acknowledge less than the stream's first byte.
+static wire::Sequence with_ack_of_its_time(const wire::Segment& segment) {
+  const bool may_be_question = segment.flags == wire::kAck && segment.payload.empty();
+  return segment.ack + (may_be_question ? lockstep::kQuestionLagBytes : 0);
+}
+
 // The one whose numbers lie closest. A RST with no ACK number must name a place that has been sent.
 wire::Incarnation Oracle::identify(const wire::Segment& segment, bool heeds_dialled_ack) const {
   wire::Tuple tuple{segment.destination, segment.destination_port, segment.source_port};
@@ -372,7 +378,7 @@ wire::Incarnation Oracle::identify(const wire::Segment& segment, bool heeds_dial
     if (wire::is_dialled(entry->second)) {
       first_ack = heeds_dialled_ack ? stream.first_ack.value_or(segment.ack) : segment.ack;
     }
-    bool ack_fits = segment.ack.distance_from(first_ack) < kLongestStreamBytes;
+    bool ack_fits = with_ack_of_its_time(segment).distance_from(first_ack) < kLongestStreamBytes;
     bool fits = segment.has(wire::kAck) ? ack_fits : place <= stream.bytes.size();
     if (!fits || place >= least) continue;
     closest = entry->second;
@@ -417,6 +423,8 @@ void Oracle::check_segment(const Host& sender, const wire::Segment& segment) {
                  "P2: {} left a gap before port {}'s bytes", sender.name(),
                  segment.destination_port);
   if (!segment.sack.empty()) world_.count("segments with SACK blocks");
+  if (sender.follows_in(record_.epoch) && !sender.sends_late())
+    check_question(incarnation, stream, segment);
   check_same_as_before(stream, segment);
   const bool is_current = sender.is(record_.primary) || sender.follows_in(record_.epoch);
   if (is_current && !sender.sends_late()) check_window_is_kept(stream, segment);
@@ -448,6 +456,26 @@ void Oracle::check_is_on_disks(wire::Incarnation incarnation, const Stream& stre
       world_.require(false, "P7: port {} was sent {} that {}'s disk does not have", port, part,
                      host->name());
   }
+}
+
+// A NAT that has forgotten the connection answers with a RST whose number is the segment's ACK. No
+// keepalive but the server's own may give it one that the guest would believe.
+void Oracle::check_question(wire::Incarnation incarnation, const Stream& stream,
+                            const wire::Segment& segment) {
+  if (primary() == nullptr || segment.flags != wire::kAck || !segment.payload.empty() ||
+      kept_alive_.contains(incarnation)) {
+    return;
+  }
+  const auto& connections = primary()->state()->connections;
+  const auto* live =
+      std::ranges::find(connections, incarnation, &GuestMemory::Connection::incarnation);
+  if (live == connections.end() || live->tcp.acked != live->tcp.written_end() ||
+      segment.sequence.distance_from(stream.initial) != live->tcp.acked - 1) {
+    return;
+  }
+  world_.count("questions to idle clients");
+  world_.require(segment.ack.distance_from(live->tcp.peer_initial) != live->tcp.received,
+                 "P3: a forgetful NAT would have reset port {}", stream.tuple.client_port);
 }
 
 void Oracle::check_same_as_before(Stream& stream, const wire::Segment& segment) {
@@ -492,7 +520,9 @@ const char* Oracle::part_missing_from(const GuestMemory& memory, wire::Incarnati
   uint32_t start = segment.sequence.distance_from(stream.initial);
   auto end = static_cast<uint32_t>(start + segment.payload.size());
   auto ack_from = [&](wire::Sequence peer_initial) {
-    return segment.has(wire::kAck) ? segment.ack.distance_from(peer_initial) : 0;
+    const bool precedes_stream = segment.ack + 1 == peer_initial;  // as a question's may
+    return segment.has(wire::kAck) && !precedes_stream ? segment.ack.distance_from(peer_initial)
+                                                       : 0;
   };
 
   const auto* live =

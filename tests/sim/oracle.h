@@ -4,6 +4,8 @@
 // has done.
 #pragma once
 
+#include <set>
+
 #include "protocol/environment/environment.h"
 #include "protocol/membership/record.h"
 #include "sim/guest.h"
@@ -68,6 +70,8 @@ class Oracle {
 
   OlderEnds& older_ends() { return older_ends_; }
   Holds& holds() { return holds_; }
+  // The server's own keepalive, which may well end its connection.
+  void on_keepalive(wire::Incarnation incarnation) { kept_alive_.insert(incarnation); }
   bool has_revived() const { return revived_in_epoch_ != 0; }
   // Whether a client has been sent a segment under a record of a later epoch.
   bool has_released_after(uint64_t epoch) const { return last_epoch_released_in_ > epoch; }
@@ -111,6 +115,8 @@ class Oracle {
   wire::Incarnation identify(const wire::Segment& segment, bool heeds_dialled_ack) const;
   wire::Sequence initial_of(wire::Incarnation incarnation, const wire::Tuple& tuple) const;
   void check_numbers_rise(wire::Incarnation dialled, const Stream& stream);
+  void check_question(wire::Incarnation incarnation, const Stream& stream,
+                      const wire::Segment& segment);
   void undo_epoch();
   void check_reason(const replica::Record& record);
   void check_timeout(Duration timeout);
@@ -131,6 +137,7 @@ class Oracle {
   // Whether a RST that a power cut held up must leave afterwards. It is off because the store
   // doesn't keep RSTs. Turn it on with the fix of journal/bug-176-a-power-cut-loses-a-reset.md.
   const bool resets_outlast_recovery_;
+  std::set<wire::Incarnation> kept_alive_;
   replica::Secret secret_{};
   replica::Record record_;
   bool backup_knows_its_place_ = false;

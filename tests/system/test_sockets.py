@@ -165,6 +165,38 @@ def a_client_that_does_not_read(server):
     server.show("peer.setblocking(True), peer.sendall(bytes(1 << 24))")
 
 
+def peeks_that_wait_for_all(server):
+    def peek(count, flags=0):
+        server.show(f"len(peer.recv({count}, MSG_PEEK | MSG_WAITALL | {flags}))")
+
+    def accept(seconds):
+        client = server.accept()
+        server.do("peer.setblocking(True)")
+        server.do(f"peer.setsockopt(SOL_SOCKET, SO_RCVTIMEO, struct.pack('ll', {seconds}, 0))")
+        return client
+
+    client = accept(1)
+    peek(10, socket.MSG_DONTWAIT)
+    send(client, b"abc")
+    peek(10, socket.MSG_DONTWAIT)
+    peek(10)
+    server.show("len(ends := socketpair()), ends[0].send(b'abc'), ends[1].recv(9, MSG_PEEK | MSG_WAITALL)")
+    for count in 80_000, 300_000:
+        client = accept(5)
+        sender = threading.Thread(target=client.sendall, args=(bytes(count),))
+        sender.start()
+        peek(count)
+        server.show(f"len(peer.recv({count}, MSG_WAITALL))")
+        sender.join()
+        server.do("listener.setsockopt(SOL_SOCKET, SO_RCVBUF, 200_000)")
+
+
+def a_large_send_buffer(server):
+    server.accept()
+    server.do("peer.setsockopt(SOL_SOCKET, SO_SNDBUF, 200_000)")
+    server.show("peer.send(bytes(1 << 20)) > 300_000")
+
+
 class Sockets(SystemTest):
     cores = 3
 
@@ -181,6 +213,9 @@ class Sockets(SystemTest):
 
     def test_options_are_as_on_linux(self):
         self.assert_as_on_linux(option_values, listeners, a_client_that_does_not_read)
+
+    def test_peeks_and_large_buffers_are_as_on_linux(self):
+        self.assert_as_on_linux(peeks_that_wait_for_all, a_large_send_buffer)
 
 
 class Dials(SystemTest):

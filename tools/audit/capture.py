@@ -21,6 +21,7 @@ ASKING_S = 1
 # Beyond this, a sequence number belongs to an earlier connection from the same port.
 MOST_STREAM_BYTES = 1 << 27
 MOST_GAP_BYTES = 1 << 20
+QUESTION_LAG_BYTES = 2
 NO_OPERATION, WINDOW_SCALE, SACK, TIMESTAMPS = 1, 3, 5, 8
 
 
@@ -74,6 +75,11 @@ class Stream:
         just_after = any(end < at < end + ASKING_S for _, end in outages)
         keeps_own_word = acknowledged >= self.own_acks[machine]
         return just_after and keeps_own_word and stamps[4:] == bytes(4)
+
+    def is_question(self, position, acknowledgement):
+        """A keepalive whose ACK is old by just so much. No client takes anything from it."""
+        lag = (self.client_first + self.acknowledged - acknowledgement) % 2**32
+        return lag == QUESTION_LAG_BYTES and (position + 2) % 2**32 < len(self.data) + 2
 
     def note_ack(self, machine, at, acknowledged):
         """An old ACK is made good only by one that comes in time."""
@@ -200,6 +206,9 @@ def judge(path, service_address, records, spans, verdict, has_queue=False):
         if stream is None or flags & (RST | ACK) != ACK:
             continue
         position = (sequence - stream.first) % 2**32
+        if not payload and stream.is_question(position, acknowledgement):
+            acknowledgement += QUESTION_LAG_BYTES
+            verdict.count("questions")
         if position == 2**32 - 1 and not payload:  # a keepalive, before the stream's first byte
             position = 0
         acknowledged = (acknowledgement - stream.client_first) % 2**32

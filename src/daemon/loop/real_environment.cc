@@ -38,11 +38,11 @@ void RealEnvironment::keep_interface() const {
   const std::string& name = config_.service.interface;
   if (!config_.overlay.routers.empty() && if_nametoindex(name.c_str()) == 0)
     io::join_overlay(name, config_.overlay);
-  const std::optional<io::Interface> made_anew = port_.follow_interface();
-  if (!made_anew) return;
-  spdlog::info("The interface {} was made anew, and is in use again.", name);
-  if (made_anew->mtu < port_.mtu())
-    spdlog::warn("Set the MTU of {} back to {}, or long frames will be lost.", name, port_.mtu());
+  const size_t old_mtu = port_.mtu();
+  if (port_.follow_interface())
+    spdlog::info("The interface {} was made anew, and is in use again.", name);
+  if (port_.mtu() != old_mtu)
+    spdlog::info("The MTU of {} is now {}, and segments are cut to fit it.", name, port_.mtu());
 }
 
 void RealEnvironment::start_guest() {

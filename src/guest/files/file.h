@@ -78,6 +78,8 @@ class File : public heap::Allocated {
   // EPOLLIN and so on.
   virtual uint32_t readiness() { return EPOLLIN | EPOLLOUT; }
   virtual size_t unread_bytes() const { return 0; }
+  // Whether a peek with MSG_WAITALL for so many has to wait. In Linux only TCP's does.
+  virtual bool keeps_peek_waiting(size_t /*bytes*/) { return false; }
   // For what is no StoredFile: whether lseek() gives 0, and not ESPIPE.
   virtual bool ignores_seeks() const { return false; }
   virtual long describe(struct stat& status);

@@ -24,6 +24,14 @@ void note_transfer(const File& file, Errand errand) {
   if (thread.errand != Errand::kNone) thread.errand = errand;
 }
 
+// However the wait ends, the bytes that have come so far are the result.
+long peek_at_all(File& file, Buffers& buffers, int flags) {
+  const long result = retry_while_blocked(file, false, flags, [&] {
+    return file.keeps_peek_waiting(buffers.remaining()) ? -EAGAIN : file.read(buffers, flags);
+  });
+  return result < 0 && file.unread_bytes() > 0 ? file.read(buffers, flags) : result;
+}
+
 long receive(File* file, const iovec* vectors, size_t vector_count, int flags) {
   if (file == nullptr || !file->may_read()) return -EBADF;
   if (vector_count > IOV_MAX) return -EINVAL;
@@ -32,6 +40,8 @@ long receive(File* file, const iovec* vectors, size_t vector_count, int flags) {
   if ((flags & MSG_OOB) != 0) return file->read_urgent(buffers, flags);
   note_transfer(*file, Errand::kBegun);
   bool wait_for_all = (flags & MSG_WAITALL) != 0;
+  if (wait_for_all && (flags & MSG_PEEK) != 0 && buffers.remaining() > 0)
+    return peek_at_all(*file, buffers, flags);
   long total = 0;
   std::optional<int64_t> deadline_ns;
   // Even then a folder gives EISDIR.
@@ -39,17 +49,14 @@ long receive(File* file, const iovec* vectors, size_t vector_count, int flags) {
     return file->read(buffers, flags);
   while (buffers.remaining() > 0) {
     long count = retry_while_blocked(*file, false, flags, deadline_ns, [&]() -> long {
-      bool peeking_too_soon = wait_for_all && (flags & MSG_PEEK) != 0 && file->blocking() &&
-                              file->unread_bytes() < buffers.remaining() &&
-                              (file->readiness() & EPOLLRDHUP) == 0 && !file->urgent_mark();
       if (total > 0 &&
           (file->urgent_mark() == 0 || (file->unread_bytes() == 0 && has_failed(*file))))
         return 0;
-      return peeking_too_soon ? -EAGAIN : file->read(buffers, flags);
+      return file->read(buffers, flags);
     });
     if (count <= 0) return total > 0 ? total : count;
     total += count;
-    if (!wait_for_all || (flags & MSG_PEEK) != 0) break;
+    if (!wait_for_all) break;
   }
   return total;
 }

@@ -26,15 +26,29 @@ long Connection::read(Buffers& buffers, int flags) {
   if (!wire::is_mount(tuple.client)) choose_stream(entropy);  // no thread reads a mount's
   if (!unread.empty()) {
     size_t count = unread.read(buffers, flags, urgent_inline());
-    if ((flags & MSG_PEEK) == 0) {
-      Focus focus(*this);
-      if (has_pcb && !client_finished) tcp_recved(&pcb, window_growth(true));
-    }
+    if ((flags & MSG_PEEK) == 0) reopen_window();
     if (count > 0) return count;
   }
   if (client_finished) return 0;
   if (error != 0) return -std::exchange(error, 0);
   return reading_shut || !has_pcb ? 0 : -EAGAIN;
+}
+
+// Only a wider window can bring what the peek is waiting for.
+bool Connection::keeps_peek_waiting(size_t bytes) {
+  if (unread_bytes() >= bytes || urgent_mark() || (readiness() & EPOLLRDHUP) != 0) return false;
+  if (!unread.empty()) reopen_window();
+  return true;
+}
+
+void Connection::reopen_window() {
+  Focus focus(*this);
+  if (!has_pcb || client_finished) return;
+  const size_t growth = window_growth(true);
+  // The silence begins with the ACK that tells of it.
+  if (growth > 0 && peer_awaits_ack && outstanding() == 0 && unanswered_checks == 0)
+    note_sign_of_life(*this);
+  tcp_recved(&pcb, growth);
 }
 
 long Connection::read_urgent(Buffers& buffers, int flags) {
@@ -72,7 +86,7 @@ long Connection::write(Buffers& buffers) {
 // What is inside the client's window will drain. What is beyond it waits for the client to read, so
 // under pressure a client that doesn't read is left with the floor, and the others are not.
 size_t Connection::send_limit() const {
-  size_t wanted = std::min<size_t>(kSendBufferBytes, tuning().send_buffer_bytes);
+  size_t wanted = tuning().send_buffer_bytes;
   if (size_t unsent_bytes = tuning().most_unsent_bytes) {
     // Twins differ in what is unsent, but not in what is beyond the window.
     wanted = std::min(wanted, pcb.snd_wnd + unsent_bytes);
@@ -164,8 +178,8 @@ void Connection::release() {
 }
 
 size_t Connection::window_growth(bool reading) const {
-  size_t most = std::min<size_t>(ReceiveWindow::kMostBytes, tuning().receive_buffer_bytes);
-  return beyond(unread.size() + pcb.rcv_wnd, window.capacity(unread.size(), most, reading));
+  const size_t capacity = window.capacity(unread.size(), tuning().receive_buffer_bytes, reading);
+  return beyond(unread.size() + pcb.rcv_wnd, capacity);
 }
 
 void Connection::expect_data(size_t bytes) {

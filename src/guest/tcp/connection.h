@@ -28,8 +28,6 @@ struct WheelTicks {
   int64_t lifetime = 0;
 };
 
-inline constexpr int kEarlySynPlaceBits = 13;
-
 class Connection final : public TcpSocket {
  public:
   long read(Buffers& buffers, int flags) override;
@@ -38,6 +36,7 @@ class Connection final : public TcpSocket {
   std::optional<size_t> urgent_mark() const override { return unread.mark(); }
   uint32_t readiness() override;
   size_t unread_bytes() const override;
+  bool keeps_peek_waiting(size_t bytes) override;
   void release() override;
 
   long connect(int fd, const SocketAddress& peer) override;  // in connect.cc
@@ -121,7 +120,11 @@ class Connection final : public TcpSocket {
   uint8_t retransmissions : 7 = 0;
   bool has_reopened : 1 = false;  // the client's window, since it last acknowledged anything
   uint8_t unanswered_checks = 0;
-  uint16_t early_syn_place : kEarlySynPlaceBits = 0;
+  uint16_t has_met_false_syn : 1 = false;  // see supersedes()
+  uint16_t backoff : 4 = 0;                // these four are round_trip.h's
+  uint16_t has_round_trip : 1 = false;
+  uint16_t timed_segment_was_repeated : 1 = false;
+  uint16_t timed_segment_met_failure : 1 = false;
   uint16_t unearned_repeats : 3 = 0;  // by its timer: see credit_acknowledged()
   int64_t retransmit_at_ns = kNever;
   int64_t acknowledge_at_ns = kNever;
@@ -138,6 +141,7 @@ class Connection final : public TcpSocket {
   bool writable() const;
   void finish_writing();
   void linger();
+  void reopen_window();
   bool urgent_inline() const { return options.is_on(Switch::kUrgentInline); }
   size_t window_growth(bool reading) const;
   size_t out_of_order_bytes() const;

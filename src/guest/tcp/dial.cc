@@ -6,6 +6,7 @@
 #include "guest/core/refusals.h"
 #include "guest/tcp/listener.h"
 #include "guest/tcp/output.h"
+#include "guest/tcp/round_trip.h"
 #include "guest/tcp/sender.h"
 #include "guest/tcp/table.h"
 #include "guest/tcp/timers.h"
@@ -85,11 +86,11 @@ void leap_past(Connection& connection, uint32_t peers_next) {
 }
 
 void establish(Connection& connection, Bytes syn_ack) {
+  round_trip::take_ack(connection, connection.pcb.snd_nxt, false);
   give_to_lwip(syn_ack, {});
   ABREAST_CHECK(connection.pcb.state == ESTABLISHED);
   tcp_pcb& pcb = connection.pcb;
   pcb.cwnd = kInitialWindowSegments * pcb.mss;
-  pcb.rttest = 0;  // lwIP would go on timing the SYN until some data was acknowledged
   connection.answered = connection.peer_awaits_ack = true;
   begin_serving();
   note_sign_of_life(connection);

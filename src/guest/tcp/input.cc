@@ -3,10 +3,10 @@
 #include "guest/core/machine.h"
 #include "guest/tcp/client_budgets.h"
 #include "guest/tcp/dial.h"
-#include "guest/tcp/early_syn.h"
 #include "guest/tcp/listener.h"
 #include "guest/tcp/mounts.h"
 #include "guest/tcp/output.h"
+#include "guest/tcp/round_trip.h"
 #include "guest/tcp/segment.h"
 #include "guest/tcp/sender.h"
 #include "guest/tcp/table.h"
@@ -15,7 +15,8 @@
 namespace abreast::guest::tcp {
 namespace {
 
-constexpr uint32_t kMaxTimedTicks = kSecond / kLwipTickNs;
+// By then a client has repeated a SYN that the failure swallowed.
+constexpr int64_t kRedialsFollowFailureForNs = 5 * kSecond;
 constexpr uint32_t kSegmentsPerInjectedAck = 16;
 
 void reset_stray(const Segment& segment) {
@@ -25,6 +26,10 @@ void reset_stray(const Segment& segment) {
   } else {
     send_stray_reset(segment.tuple, segment.next_hop, 0, segment.end());
   }
+}
+
+int reset_error(const Connection& connection) {
+  return connection.client_finished ? EPIPE : ECONNRESET;
 }
 
 void challenge(Connection& connection) {
@@ -47,6 +52,7 @@ void open_connection(const Segment& syn, wire::Incarnation incarnation) {
   connection->has_timestamps = syn.options().timestamps.has_value();
   connection->permits_sack = syn.options().syn.permits_sack != 0;
   take_timestamp(*connection, syn);
+  if (auto timestamps = syn.options().timestamps) connection->paws.take(timestamps->value);
   note_sign_of_life(*connection);
   Focus focus(*connection);
   give_to_lwip(syn.header_and_options, {});
@@ -55,23 +61,38 @@ void open_connection(const Segment& syn, wire::Incarnation incarnation) {
   arm_transmission_timers(*connection);
 }
 
+// Whether the SYN shows that the client has given the connection up, with a RST that died with the
+// primary. A challenge would cost that client another second, on top of the failure's.
+//
+// The proof is the client's own clock (RFC 6191), which a forger off the path would have to guess.
+// A connection allows one guess.
+bool supersedes(const Segment& syn, Connection& existing) {
+  const auto timestamps = syn.options().timestamps;
+  if (!timestamps || existing.has_met_false_syn || syn.sequence + 1 == existing.pcb.rcv_nxt ||
+      now_ns() > last_resend_ns() + kRedialsFollowFailureForNs) {
+    return false;
+  }
+  if (existing.paws.is_clocks_present_reading(timestamps->value)) return true;
+  noted(existing).has_met_false_syn = true;
+  return false;
+}
+
+// A SYN that is challenged is never answered later. The client's RST has closed its entry in any
+// NAT on the way, and only another SYN opens one.
 void receive_syn(const Segment& syn, wire::Incarnation incarnation, Connection* existing) {
   if (existing != nullptr) {
-    if (existing->pcb.state != SYN_RCVD && existing->pcb.state != TIME_WAIT) {
-      return challenge(*existing);
-    }
+    const tcp_state state = existing->pcb.state;
+    const bool is_over = state == TIME_WAIT || (incarnation != 0 && supersedes(syn, *existing));
+    if (!is_over && state != SYN_RCVD) return challenge(*existing);
     Focus focus(*existing);
-    if (existing->pcb.state == SYN_RCVD) {
+    if (!is_over) {
       if (syn.sequence + 1 == existing->pcb.rcv_nxt) take_timestamp(*existing, syn);
       return retransmit(*existing);
     }
-    existing->abort(0, false);  // lwIP would keep the new client waiting
+    // In TIME_WAIT, lwIP would keep the new client waiting.
+    existing->abort(state == TIME_WAIT ? 0 : reset_error(*existing), false);
   }
   if (incarnation != 0) open_connection(syn, incarnation);
-}
-
-bool is_new_attempt(const Connection& existing, const Segment& syn, const wire::InPacket& record) {
-  return record.incarnation != 0 && syn.payload.empty() && syn.end() != existing.pcb.rcv_nxt;
 }
 
 bool is_in_window(const tcp_pcb& pcb, const Segment& segment) {
@@ -166,10 +187,11 @@ void accept_segment(Connection& connection, Segment& segment) {
   bool was_recovering = (pcb.flags & TF_INFR) != 0;
   uint32_t acknowledged = pcb.lastack;
   const int segments_queued = pcb.snd_queuelen;
-  const uint32_t timed_since = pcb.rttest;
-  const uint32_t timed_sequence = pcb.rtseq;
-  if (tcp_ticks - pcb.rttest > kMaxTimedTicks) pcb.rttest = 0;  // an outage is no round trip
+  if (auto sent_ns = round_trip::take_ack(connection, segment.acknowledgement, segment.stale))
+    note_delivery(connection, *sent_ns);
   connection.expect_data(segment.payload.size());
+  // A FIN takes no room, so a shut window doesn't keep it out.
+  if (pcb.rcv_wnd == 0 && segment.has(TCP_FIN) && segment.end() == pcb.rcv_nxt + 1) pcb.rcv_wnd = 1;
   if (segment.has(TCP_URG)) connection.take_urgent_pointer(segment.urgent_sequence());
   // A client that is filling a gap waits to hear of it (RFC 5681).
   if (trim(connection, segment) ||
@@ -189,15 +211,16 @@ void accept_segment(Connection& connection, Segment& segment) {
   bool progressed = pcb.lastack != acknowledged;
   bool reopened = was_shut && pcb.snd_wnd > 0;
   if (progressed || !awaits_progress(connection)) note_sign_of_life(connection);
-  if (timed_since != 0 && precedes(timed_sequence, pcb.lastack))
-    note_delivery(connection, timed_since);
   if (progressed) {
     client_budgets.on_acknowledged(connection.tuple.client, pcb.lastack - acknowledged, pcb.mss);
     credit_acknowledged(connection, segments_queued - pcb.snd_queuelen);
   }
   // Or a client that acknowledges nothing could flap its window, and never count as silent.
-  if (progressed || (reopened && !connection.has_reopened))
+  if (reopened && (progressed || !connection.has_reopened)) {
     restart_retransmission_timer(connection);
+  } else if (progressed) {
+    note_progress(connection);
+  }
   if (progressed || reopened) connection.has_reopened = !progressed;
   connection.take_acknowledgement();  // a wider window may have made room too
   continue_recovery(connection, was_recovering, progressed);
@@ -205,14 +228,15 @@ void accept_segment(Connection& connection, Segment& segment) {
   flush_later(connection);
 }
 
-void accept_reset(Connection& connection, const Segment& reset) {
-  // A client that is dialling answers a challenge without an ACK. One that is closing sends one.
-  const EarlySyn* syn = reset.has(TCP_ACK) ? nullptr : find_early_syn(connection);
-  {
-    Focus focus(connection);
-    connection.abort(connection.client_finished ? EPIPE : ECONNRESET, false);
-  }
-  if (syn != nullptr) open_connection(parse(syn->record, syn->headers), syn->record.incarnation);
+// Beside the next number (RFC 5961), Linux believes two that real clients use: that of their FIN,
+// and the end of what they have sent beyond a gap.
+bool is_true_reset(const Connection& connection, uint32_t sequence) {
+  const tcp_pcb& pcb = connection.pcb;
+  if (sequence == pcb.rcv_nxt) return true;
+  if (connection.client_finished) return sequence == pcb.rcv_nxt - 1;
+  const tcp_seg* last = connection.permits_sack ? pcb.ooseq : nullptr;
+  while (last != nullptr && last->next != nullptr) last = last->next;
+  return last != nullptr && sequence == last->tcphdr->seqno + TCP_TCPLEN(last);
 }
 
 void receive_on(Connection& connection, Segment& segment) {
@@ -225,8 +249,9 @@ void receive_on(Connection& connection, Segment& segment) {
   } else if (segment.has(TCP_SYN)) {
     challenge(connection);  // a SYN-ACK again, so our ACK was lost
   } else if (segment.has(TCP_RST)) {
-    if (segment.sequence == pcb.rcv_nxt) {
-      accept_reset(connection, segment);
+    if (is_true_reset(connection, segment.sequence)) {
+      Focus focus(connection);
+      connection.abort(reset_error(connection), false);
     } else if (segment.sequence - pcb.rcv_nxt <= pcb.rcv_wnd) {
       challenge(connection);
     }
@@ -277,12 +302,7 @@ void receive(const wire::InPacket& record, Bytes packet) {
     const bool has_errno = segment.header.wnd == 0 && segment.sequence != 0;
     has_errno ? receive_rejection(*connection, segment) : receive_too_big(*connection, segment);
   } else if (segment.has(TCP_SYN) && !segment.has(TCP_ACK)) {
-    if (!segment.has(TCP_RST | TCP_FIN)) {
-      if (connection != nullptr && is_new_attempt(*connection, segment, record)) {
-        keep_early_syn(*connection, record, packet.first(segment.payload.data() - packet.data()));
-      }
-      receive_syn(segment, record.incarnation, connection);
-    }
+    if (!segment.has(TCP_RST | TCP_FIN)) receive_syn(segment, record.incarnation, connection);
   } else if (connection == nullptr) {
     if (record.incarnation == 0) reset_stray(segment);
   } else if (record.incarnation == connection->incarnation()) {

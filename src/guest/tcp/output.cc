@@ -4,6 +4,7 @@
 
 #include "guest/core/machine.h"
 #include "guest/tcp/client_budgets.h"
+#include "guest/tcp/round_trip.h"
 #include "guest/threads/scheduler.h"
 #include "protocol/wire/tcp_options.h"
 
@@ -127,16 +128,18 @@ void send_segment(Connection& connection, MutableBytes segment) {
   if (segment.size() == TCP_HLEN && (TCPH_FLAGS(header) & TCP_FIN) == 0) {
     header->seqno = htonl(acceptable_sequence(connection.pcb));
   }
+  const size_t payload_bytes = segment.size() - TCPH_HDRLEN_BYTES(header);
+  const bool was_sent = precedes(ntohl(header->seqno), connection.pcb.snd_nxt);
+  if (payload_bytes > 0 || (TCPH_FLAGS(header) & (TCP_SYN | TCP_FIN)) != 0)
+    round_trip::note_sent(connection, ntohl(header->seqno), was_sent);
   if (next_cut != 0) [[unlikely]] {
     const size_t cut = std::exchange(next_cut, 0);
     if (TCPH_HDRLEN_BYTES(header) == TCP_HLEN && TCP_HLEN + cut < segment.size()) {
       return send_in_two(connection, segment, cut);
     }
   }
-  const size_t payload_bytes = segment.size() - TCPH_HDRLEN_BYTES(header);
   const bool answers_syn = is_syn && (TCPH_FLAGS(header) & TCP_ACK) != 0;
-  const bool is_repeat =
-      (payload_bytes > 0 || answers_syn) && precedes(ntohl(header->seqno), connection.pcb.snd_nxt);
+  const bool is_repeat = (payload_bytes > 0 || answers_syn) && was_sent;
   if (is_repeat && !repeats_are_unasked) [[unlikely]] {
     return send_drawn_repeat(connection, segment, payload_bytes);
   }

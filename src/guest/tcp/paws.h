@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <cstdlib>
 
 #include "guest/core/clock.h"
 
@@ -14,8 +15,16 @@ class Paws {
   bool is_old_duplicate(uint32_t timestamp) const {
     return is_fresh() && static_cast<int32_t>(newest_ - timestamp) > kReorderedByTicks;
   }
+  // Whether the client's clock can have run on to that since it was last seen, a tick a
+  // millisecond.
+  bool is_clocks_present_reading(uint32_t timestamp) const {
+    const int64_t silent_s = now_s() - (expires_s_ - kLongestLifetimeS);
+    const int64_t ticks = static_cast<int32_t>(timestamp - newest_);
+    return expires_s_ != 0 && ticks > 0 && std::abs(ticks - silent_s * 1000) <= kReorderedByTicks;
+  }
   // Of a segment that has been accepted in order.
   void take(uint32_t timestamp) {
+    if (timestamp == 0) return;  // some stacks start their clocks only after the handshake
     if (is_fresh() && static_cast<int32_t>(timestamp - newest_) < 0) return;
     newest_ = timestamp;
     expires_s_ = now_s() + kLongestLifetimeS;

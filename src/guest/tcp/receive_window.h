@@ -17,7 +17,7 @@ class ReceiveWindow {
  public:
   // More than the ten segments with which a client starts.
   static constexpr size_t kLeastBytes = 16 << 10;
-  static constexpr size_t kMostBytes = UINT16_MAX;
+  static constexpr size_t kMostBytes = UINT16_MAX;  // of the window alone
 
   void count_arrival(size_t bytes) {
     constexpr int64_t kPeriodNs = 1 << 28;  // about a quarter of a second
@@ -31,7 +31,7 @@ class ReceiveWindow {
   size_t capacity(size_t unread_bytes, size_t most_bytes, bool reading) const {
     // Four times the recent traffic stays ahead of a client in slow start.
     size_t wanted = std::max(size_t{arrived_bytes_} * 4, unread_bytes * 2);
-    wanted = beyond(kLeastBytes, std::min(wanted, most_bytes));
+    wanted = beyond(kLeastBytes, std::min({wanted, most_bytes, unread_bytes + kMostBytes}));
     if (wanted == 0) return kLeastBytes;
     size_t share = ReceivePool::share(wanted, reading ? wanted : 0);
     if (reading && share < wanted) ReceivePool::count_refusal();

@@ -16,7 +16,7 @@ constexpr size_t kBucketsPerStep = 4096;
 }  // namespace
 
 void RollCall::begin() {
-  if (gauge(Limit::kConnections).used == 0) return;
+  if (gauge(Limit::kDiallingPorts).used == 0) return;
   if (buckets_left_ == 0) next_ns_ = after(kFirstStepAfterNs);
   began_ns_ = now_ns();
   buckets_left_ = table::buckets().size();
@@ -32,6 +32,7 @@ void RollCall::advance(bool backlog) {
        ++seen, --buckets_left_) {
     for (Connection* each = buckets[next_bucket_++ % buckets.size()]; each != nullptr;
          each = each->next) {
+      if (!wire::is_dialled(each->incarnation())) continue;
       // Whatever is outstanding is being sent again anyway.
       if (!each->held || each->outstanding() > 0 || each->quiet_since_ns > began_ns_) continue;
       send_empty_segment(*each, EmptySegment::kKeepalive);

@@ -1,7 +1,12 @@
-// After a failure, one keepalive for each peer that has been silent since before it.
+// After a failure, one keepalive for each peer that the server has dialled and that has been silent
+// since before it.
 //
 // A RST on its way in may have died with the primary. Nobody repeats one unasked, so the server
-// would keep that connection, and whatever waits on it, until its own keepalive.
+// would keep that link, and whatever waits on it, until its own keepalive.
+//
+// Clients are never called: only the side that opened a connection can break a silence safely. A
+// NAT that has forgotten the connection learns it again from that side, and resets it for the
+// other.
 #pragma once
 
 #include <cstdint>

@@ -28,7 +28,7 @@ struct Segment {
     return sequence + payload.size() + (has(TCP_SYN) ? 1 : 0) + (has(TCP_FIN) ? 1 : 0);
   }
   wire::Options options() const {
-    return wire::parse_options(header_and_options.subspan(TCP_HLEN)).value_or(wire::Options{});
+    return wire::parse_options(header_and_options.subspan(TCP_HLEN));
   }
   // As BSD and Linux have it, the pointer is to the byte after the urgent one.
   uint32_t urgent_sequence() const { return sequence + std::max<int>(ntohs(header.urgp), 1) - 1; }

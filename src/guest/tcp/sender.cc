@@ -7,6 +7,7 @@
 #include "guest/core/immortal.h"
 #include "guest/core/machine.h"
 #include "guest/tcp/output.h"
+#include "guest/tcp/round_trip.h"
 #include "guest/tcp/stack.h"
 #include "guest/tcp/table.h"
 #include "guest/tcp/timers.h"
@@ -25,11 +26,13 @@ constexpr uint16_t kMaxSegmentsInFlightAmongMany = 4;
 constexpr uint64_t kMostHalfOpenToResend = 4096;
 // To send to more connections than this may take a tight network most of a second.
 constexpr size_t kMostResentInAnyOrder = 4096;
+constexpr int64_t kFailureLastsNs = 2 * kSecond;
 constexpr size_t kWaitClasses = 10;
 constexpr int64_t kWaitClassNs = 100 * kMillisecond;
 constexpr uint32_t kSegmentsPerInjectedCut = 16;
 
 Immortal<List<Connection, &Connection::flush_link>> changed;
+int64_t resent_at_ns = 0;
 
 bool in_handshake(const tcp_pcb& pcb) { return pcb.state == SYN_SENT || pcb.state == SYN_RCVD; }
 
@@ -47,7 +50,7 @@ bool may_add_segment(const tcp_pcb& pcb) {
 
 size_t room_to_send(const tcp_pcb& pcb) {
   if (!may_add_segment(pcb)) return 0;
-  uint32_t window = std::min(pcb.snd_wnd, pcb.cwnd);
+  uint32_t window = std::min({pcb.snd_wnd, pcb.cwnd, uint32_t{kSendBufferBytes}});
   return window - std::min(window, pcb.snd_lbb - pcb.lastack);
 }
 
@@ -116,6 +119,7 @@ void forget_echo(Connection& connection) { noted(connection).echo = wire::Timest
 void resend(Connection& connection) {
   Focus focus(connection);
   tcp_pcb& pcb = connection.pcb;
+  round_trip::note_failure(connection);
   // All clients wait for the resend, and this one has probably gone. If not, its ACK draws the
   // rest.
   if (pcb.snd_wnd != 0 && is_silent_download(connection)) {
@@ -133,9 +137,17 @@ void resend(Connection& connection) {
     transmit(connection);
   }
   restart_retransmission_timer(connection);
-  connection.unearned_repeats = 0;                                             // the fault was ours
-  if (pcb.snd_wnd == 0 && !in_handshake(pcb)) connection.retransmissions = 1;  // that probe
+  connection.unearned_repeats = 0;  // the fault was ours
+  if (pcb.snd_wnd == 0 && !in_handshake(pcb))
+    connection.retransmissions = connection.backoff = 1;  // that probe
   flush_later(connection);
+}
+
+// Whether the failure may have swallowed a bare ACK that the peer is waiting for. A client whose
+// window reopened before that has been told, and must be left in peace: see RollCall.
+bool owes_ack(const Connection& connection) {
+  return connection.peer_awaits_ack && (wire::is_dialled(connection.incarnation()) ||
+                                        now_ns() < connection.quiet_since_ns + kFailureLastsNs);
 }
 
 // For how long its client has gone without an answer, going by the segment that is being timed. A
@@ -177,7 +189,7 @@ void tune_new_pcb(Connection& connection) {
   tcp_pcb& pcb = connection.pcb;
   tcp_nagle_disable(&pcb);
   pcb.mss = std::max(pcb.mss, kMinMssBytes);
-  pcb.sv = 0;  // lwIP starts from a timeout of seconds
+  if (pcb.sa == 0) pcb.sv = 0;  // lwIP starts from a timeout of seconds
   pcb.ssthresh = kSendBufferBytes;
   connection.recovery_end = pcb.lastack;
   if (pcb.state == SYN_SENT) return;  // lwIP asserts that a SYN-ACK finds the window as it left it
@@ -260,9 +272,12 @@ void reset_everything() {
   });
 }
 
+int64_t last_resend_ns() { return resent_at_ns; }
+
 void resend_everything(bool reports_idle) {
+  resent_at_ns = now_ns();
   auto awaited = [](const Connection& connection) {
-    return connection.outstanding() > 0 || connection.peer_awaits_ack;
+    return connection.outstanding() > 0 || owes_ack(connection);
   };
   const bool is_flooded = table::half_open_count() > kMostHalfOpenToResend;
   auto answer = [&](Connection& connection) {
@@ -270,7 +285,7 @@ void resend_everything(bool reports_idle) {
     send_empty_segment(connection, EmptySegment::kQuietAck);
     if (is_flooded && connection.pcb.state == SYN_RCVD) return;
     if (connection.outstanding() > 0) resend(connection);
-    if (connection.peer_awaits_ack) send_empty_segment(connection, EmptySegment::kAck);
+    if (owes_ack(connection)) send_empty_segment(connection, EmptySegment::kAck);
   };
   std::array<size_t, kWaitClasses> counts{};
   for_each_connection([&](const Connection& connection) {

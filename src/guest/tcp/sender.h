@@ -12,6 +12,8 @@ inline constexpr uint32_t kInitialWindowSegments = 10;
 void flush_later(Connection& connection);
 // See wire::Batch::kResend.
 void resend_everything(bool reports_idle);
+// When that was last done, which is when the last failure ended.
+int64_t last_resend_ns();
 // See wire::Batch::kRevived.
 void reset_everything();
 

@@ -74,7 +74,7 @@ const Knob* find_knob(int key) {
 
 // What Linux makes of the number that it is given.
 int adjusted(const Knob& knob, int number) {
-  constexpr unsigned kMostBufferBytes = 208 << 10;
+  constexpr unsigned kMostBufferBytes = 4 << 20;
   constexpr int kLongestSynAckWaitS = 120;
   int doubled = 2 * static_cast<int>(std::min<unsigned>(number, kMostBufferBytes));
   if (knob.value == &Tuning::send_buffer_bytes) return std::max(doubled, 4608);

@@ -8,6 +8,7 @@
 
 namespace abreast::guest::tcp {
 
+// Unless the server sets another. No more is ever in flight, whatever it sets.
 inline constexpr size_t kSendBufferBytes = 256 << 10;
 
 // Options that are on or off, and that nothing but is_on() needs to know of.
@@ -33,16 +34,16 @@ struct SocketOptions {
   bool ipv6_only = false;
   uint8_t switches = bit_of(Switch::kQuickAck);
   uint16_t linger_s = 0;
-  uint16_t keepalive_idle_s = 600;
-  uint16_t keepalive_interval_s = 30;
-  uint16_t keepalive_count = 10;
+  uint16_t keepalive_idle_s = 7200;  // Linux's defaults
+  uint16_t keepalive_interval_s = 75;
+  uint16_t keepalive_count = 9;
 };
 
 // Options that few servers set, as getsockopt() gives them. Apart, so that a connection stays
 // small.
 struct Tuning : heap::Allocated {
   int send_buffer_bytes = kSendBufferBytes;
-  int receive_buffer_bytes = UINT16_MAX;
+  int receive_buffer_bytes = 128 << 10;
   int most_unsent_bytes = 0;  // 0: any number
   int user_timeout_ms = 0;    // 0: none
   int syn_repeats = 5;

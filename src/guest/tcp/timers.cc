@@ -7,6 +7,7 @@
 #include "guest/tcp/output.h"
 #include "guest/tcp/repeat_budget.h"
 #include "guest/tcp/roll_call.h"
+#include "guest/tcp/round_trip.h"
 #include "guest/tcp/sender.h"
 #include "guest/tcp/stack.h"
 #include "guest/tcp/timer_wheel.h"
@@ -14,13 +15,17 @@
 namespace abreast::guest::tcp {
 namespace {
 
+using round_trip::kMinTimeoutNs;
+
 constexpr int64_t kTransmissionTickNs = 10 * kMillisecond;
-constexpr int64_t kMinTimeoutNs = 200 * kMillisecond;
 constexpr int64_t kBacklogGraceNs = 600 * kMillisecond;
 // A client may delay one ACK by 40 ms, and so send a later one first.
 constexpr int64_t kAcksReorderByNs = 50 * kMillisecond;
 constexpr int64_t kAckDelayNs = 20 * kMillisecond;
-// A stall of 2 s breaks a promise, so backoff stays short until the client is probably gone.
+// As in Linux. No failure of the pair's waits for it: see resend_everything().
+constexpr int64_t kLongestTimeoutNs = 120 * kSecond;
+// A SYN and a probe of a shut window can't fill a line, so they back off no further than this until
+// the peer is probably gone.
 constexpr int64_t kEagerTimeoutNs = kSecond - 2 * kTransmissionTickNs;
 constexpr int kEagerRetransmissions = 36;
 // A lone answer that is lost again and again is no sign that its connection sends too much.
@@ -32,8 +37,13 @@ constexpr int64_t kPatientTimeoutNs = 5 * kSecond;
 constexpr int kEagerSynAckRetransmissions = 5;
 constexpr int kMaxSynAckRetransmissions = 8;
 constexpr int64_t kFirstPatientSynAckTimeoutNs = 4 * kSecond;
-// So many take longer than any single failure lasts.
+// No single failure lasts as long as so many repeats take, or as this backoff takes to reach.
 constexpr int kRetransmissionsBeforeSilent = 6;
+constexpr int kBackoffOfSilent = 4;
+constexpr int64_t kDownloadIsSilentAfterNs = 4 * kSecond;
+// Once an outage has ended, on either side, a timer goes on from here: under a second.
+constexpr int kBackoffAfterOutage = 2;
+constexpr int64_t kLookForOutagesEndEveryNs = 500 * kMillisecond;
 constexpr int kRetransmissionsBeforeRouting = 2;
 
 // How long a silent client is borne with. This counts checks rather than time, so that a jump of
@@ -44,7 +54,7 @@ struct Patience {
   int checks;  // at the one after these, it is given up
 };
 constexpr Patience kHalfOpen = {5, 5, 11};
-constexpr Patience kOpen = {600, 30, 10};
+constexpr Patience kSending = {600, 30, 10};
 constexpr Patience kOrphanSending = {30, 30, 29};
 constexpr Patience kOrphanAwaitingFin = {30, 30, 1};
 constexpr Patience kTimeWait = {3, 0, 0};
@@ -61,20 +71,22 @@ RollCall roll_call;
 int64_t injected_phase_ns() { return injected_below(kTransmissionTickNs); }
 
 int64_t retransmission_timeout_ns(const Connection& connection) {
-  if (connection.retransmissions >= kEagerRetransmissions) return kPatientTimeoutNs;
+  const tcp_pcb& pcb = connection.pcb;
   if (int late = connection.retransmissions - kEagerSynAckRetransmissions;
-      late >= 0 && connection.pcb.state == SYN_RCVD) {
+      late >= 0 && pcb.state == SYN_RCVD) {
     return kFirstPatientSynAckTimeoutNs << late;
   }
-  // lwIP keeps eight times the mean round trip, and four times its deviation.
-  int64_t timeout_ns = connection.pcb.sa / 8 * kLwipTickNs +
-                       std::max(kMinTimeoutNs, connection.pcb.sv * kLwipTickNs);
+  const int64_t timeout_ns = round_trip::timeout_ns(connection);
   // A SYN-ACK has only a few repeats, which must not be used up so soon.
-  bool thin = connection.pcb.state != SYN_RCVD &&
-              connection.outstanding() <= kMaxThinSegments * connection.pcb.mss &&
+  bool thin = pcb.state != SYN_RCVD && connection.outstanding() <= kMaxThinSegments * pcb.mss &&
               repeat_budget.has_room();
-  int doublings = connection.retransmissions - (thin ? kThinRepeatsWithoutBackoff - 1 : 0);
-  return std::min(timeout_ns << std::clamp(doublings, 0, 3), kEagerTimeoutNs);
+  const int doublings = connection.backoff - (thin ? kThinRepeatsWithoutBackoff - 1 : 0);
+  const bool only_asks = pcb.state == SYN_SENT || pcb.state == SYN_RCVD || pcb.snd_wnd == 0;
+  const int64_t longest_ns = !only_asks ? kLongestTimeoutNs
+                             : connection.retransmissions < kEagerRetransmissions
+                                 ? kEagerTimeoutNs
+                                 : kPatientTimeoutNs;
+  return std::max(timeout_ns, std::min(timeout_ns << std::max(doublings, 0), longest_ns));
 }
 
 // Whether a timer that has run out should wait longer. In a backlog the ACK is probably on its way,
@@ -91,13 +103,41 @@ bool holds_back_repeat(const Connection& connection, bool backlog) {
 // that are free, until it earns them back: see credit_acknowledged(). Any more need room in a
 // budget for its address. Takes that room if there is some.
 bool may_repeat_to_silent_client(const Connection& connection) {
-  if (connection.unearned_repeats < kRetransmissionsBeforeSilent) return true;
+  if (connection.unearned_repeats < kRetransmissionsBeforeSilent &&
+      connection.backoff <= kBackoffOfSilent) {
+    return true;
+  }
   if (!silent_client_budgets.can_afford(connection.tuple.client, 1)) return false;
   silent_client_budgets.spend(connection.tuple.client, 1);
   return true;
 }
 
+// Its timer has backed off for longer than a single failure lasts, and has long to run.
+bool awaits_end_of_outage(const Connection& connection) {
+  return connection.retransmissions >= kBackoffOfSilent && connection.pcb.state >= ESTABLISHED &&
+         connection.retransmit_at_ns > after(kEagerTimeoutNs + kTransmissionTickNs);
+}
+
+void remind_of_transmission(Connection& connection, int64_t due_ns) {
+  if (awaits_end_of_outage(connection)) [[unlikely]] {
+    due_ns = std::min(due_ns, after(kLookForOutagesEndEveryNs));
+  }
+  transmission_wheel.remind_by(connection, due_ns);
+}
+
+// When a client machine is back, all its connections go on, and not each when its own timer ends.
+void notice_end_of_outage(Connection& connection) {
+  const int64_t last_look_ns = now_ns() - kLookForOutagesEndEveryNs - 2 * kTransmissionTickNs;
+  if (!awaits_end_of_outage(connection) ||
+      !delivery_clock.has_come_back(connection.tuple.client, last_look_ns)) {
+    return;
+  }
+  noted(connection).backoff = kBackoffAfterOutage - 1;  // the repeat adds one
+  connection.retransmit_at_ns = now_ns() - kBacklogGraceNs;
+}
+
 void check_transmission(Connection& connection, bool backlog) {
+  notice_end_of_outage(connection);
   int64_t retransmit_at_ns = connection.retransmit_at_ns;
   if (retransmit_at_ns <= now_ns() && holds_back_repeat(connection, backlog)) {
     retransmit_at_ns = after(kMinTimeoutNs / 2);
@@ -108,7 +148,7 @@ void check_transmission(Connection& connection, bool backlog) {
     retransmit_at_ns = after(kTransmissionTickNs + static_cast<int64_t>(spread % kEagerTimeoutNs));
   }
   int64_t due_ns = std::min(retransmit_at_ns, connection.acknowledge_at_ns);
-  if (due_ns > now_ns()) return transmission_wheel.remind_by(connection, due_ns);
+  if (due_ns > now_ns()) return remind_of_transmission(connection, due_ns);
   Focus focus(connection);
   if (retransmit_at_ns <= now_ns()) {
     // Its router may have been replaced, and a peer that only answers would never tell us.
@@ -118,6 +158,7 @@ void check_transmission(Connection& connection, bool backlog) {
     }
     retransmit(connection);
     repeat_budget.spend();
+    round_trip::back_off(connection);
     if (connection.retransmissions < kEagerRetransmissions) ++connection.retransmissions;
     if (connection.pcb.state >= ESTABLISHED &&
         connection.unearned_repeats < kRetransmissionsBeforeSilent)
@@ -149,11 +190,13 @@ Patience probing(int idle_s, int interval_s, int probes) {
   return {idle_s, (probes * interval_s + kLeastProbes - 1) / kLeastProbes, kLeastProbes};
 }
 
-Patience patience_with(const Connection& connection) {
+// Nothing for one that may stay silent for ever. As in Linux, only the server's keepalive breaks a
+// silence: a NAT that has forgotten the connection would answer any probe with a RST.
+std::optional<Patience> patience_with(const Connection& connection) {
   if (connection.pcb.state == SYN_RCVD) return kHalfOpen;
   if (connection.pcb.state == TIME_WAIT) return kTimeWait;
   const Tuning& tuning = connection.tuning();
-  if (connection.deferred) return {tuning.defer_accept_s, 0, 0};
+  if (connection.deferred) return Patience{tuning.defer_accept_s, 0, 0};
   bool sending = connection.outstanding() > 0;
   int timeout_s = static_cast<int>((tuning.user_timeout_ms + int64_t{999}) / 1000);
   if (sending && timeout_s != 0) return about(timeout_s);
@@ -163,7 +206,8 @@ Patience patience_with(const Connection& connection) {
   }
   if (connection.orphaned()) return sending ? kOrphanSending : kOrphanAwaitingFin;
   const SocketOptions& options = connection.options;
-  if (sending || !options.keepalive) return kOpen;
+  if (sending) return kSending;
+  if (!options.keepalive) return std::nullopt;
   int idle_s = options.keepalive_idle_s;
   int interval_s = options.keepalive_interval_s;
   if (timeout_s == 0) return probing(idle_s, interval_s, options.keepalive_count);
@@ -172,18 +216,20 @@ Patience patience_with(const Connection& connection) {
 }
 
 int64_t next_check_ns(const Connection& connection) {
-  Patience patience = patience_with(connection);
+  const std::optional<Patience> patience = patience_with(connection);
+  if (!patience) return kNever;
   bool first = connection.unanswered_checks == 0;
   return connection.quiet_since_ns +
-         (first ? patience.first_check_s : patience.later_checks_s) * kSecond;
+         (first ? patience->first_check_s : patience->later_checks_s) * kSecond;
 }
 
 void check_lifetime(Connection& connection) {
   Focus focus(connection);
-  if (next_check_ns(connection) > now_ns()) return;
+  const std::optional<Patience> patience = patience_with(connection);
+  if (!patience || next_check_ns(connection) > now_ns()) return;
   connection.quiet_since_ns = now_ns();
   if (connection.deferred) return Listener::admit(connection);
-  if (connection.unanswered_checks++ >= patience_with(connection).checks) {
+  if (connection.unanswered_checks++ >= patience->checks) {
     connection.abort(connection.pcb.state == TIME_WAIT ? 0 : ETIMEDOUT,
                      connection.held && !connection.dialling());
   } else if (connection.held && connection.outstanding() == 0) {
@@ -208,8 +254,8 @@ void arm_transmission_timers(Connection& connection) {
   } else if (connection.acknowledge_at_ns == kNever) {
     connection.acknowledge_at_ns = after(kAckDelayNs + injected_phase_ns());
   }
-  transmission_wheel.remind_by(connection,
-                               std::min(connection.retransmit_at_ns, connection.acknowledge_at_ns));
+  remind_of_transmission(connection,
+                         std::min(connection.retransmit_at_ns, connection.acknowledge_at_ns));
 }
 
 void credit_acknowledged(Connection& connection, int segments) {
@@ -224,27 +270,35 @@ void credit_acknowledged(Connection& connection, int segments) {
       std::min<int>(connection.unearned_repeats, ClientBudgets::kRepeatsEarned * segments);
 }
 
-void restart_retransmission_timer(Connection& connection) {
+void note_progress(Connection& connection) {
+  delivery_clock.on_progress(connection.tuple.client);
   connection.retransmissions = 0;
   connection.retransmit_at_ns = kNever;
 }
 
+void restart_retransmission_timer(Connection& connection) {
+  connection.retransmissions = connection.backoff = 0;
+  connection.retransmit_at_ns = kNever;
+}
+
 bool is_silent_download(const Connection& connection) {
-  return connection.retransmissions >= kRetransmissionsBeforeSilent &&
-         connection.outstanding() > kMaxThinSegments * connection.pcb.mss;
+  const bool is_silent = connection.retransmissions >= kRetransmissionsBeforeSilent ||
+                         (connection.backoff >= kBackoffOfSilent &&
+                          now_ns() >= connection.quiet_since_ns + kDownloadIsSilentAfterNs);
+  return is_silent && connection.outstanding() > kMaxThinSegments * connection.pcb.mss;
 }
 
 void restart_silent_timer(Connection& connection) {
   connection.retransmissions = kRetransmissionsBeforeSilent;
   connection.unearned_repeats = kRetransmissionsBeforeSilent;
+  connection.backoff = kBackoffAfterOutage;
   connection.retransmit_at_ns = kNever;
 }
 
-void note_delivery(const Connection& connection, uint32_t sent_tick) {
+void note_delivery(const Connection& connection, int64_t sent_ns) {
   // The ACK of a repeat may be the first copy's.
   if (connection.retransmissions != 0) return;
-  delivery_clock.on_acknowledged(connection.tuple.client,
-                                 now_ns() - (tcp_ticks - sent_tick) * kLwipTickNs);
+  delivery_clock.on_acknowledged(connection.tuple.client, sent_ns);
 }
 
 bool awaits_progress(const Connection& connection) {

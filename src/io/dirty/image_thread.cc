@@ -160,7 +160,7 @@ void ImageThread::await_file_check() {
 void ImageThread::check_delivery(Time now) {
   if (!link_ || now < delivery_checked_at_ + kCheckDeliveryEvery) return;
   delivery_checked_at_ = now;
-  link_->check_connections();
+  link_->check_connections(now);
   delivered_bytes_.store(link_->sent_bytes() + link_->unsent_bytes() - link_->undelivered_bytes(),
                          std::memory_order_relaxed);
 }

@@ -51,11 +51,14 @@ std::optional<Bytes> TlsImageLink::receive() {
   return message;
 }
 
-void TlsImageLink::check_connections() const {
-  std::vector<pollfd> connections = {{main_.fd()}};
-  for (const io::TlsStream& stream : parallel_.streams()) connections.push_back({stream.fd()});
-  if (poll(connections.data(), connections.size(), 0) > 0)
-    throw Error("one of its connections was reset");
+void TlsImageLink::check_connections(Time now) {
+  std::vector<int> connections = {main_.fd()};
+  for (const io::TlsStream& stream : parallel_.streams()) connections.push_back(stream.fd());
+  std::vector<pollfd> waits;
+  for (int fd : connections) waits.push_back({fd});
+  if (poll(waits.data(), waits.size(), 0) > 0) throw Error("one of its connections was reset");
+  if (idle_watch_.finds_one_ignored(connections, now))
+    throw Error("one of its connections carries nothing, while others do");
 }
 
 void TlsImageLink::add_waits(std::vector<pollfd>& waits, bool for_message, bool for_room) const {

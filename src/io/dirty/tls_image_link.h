@@ -2,6 +2,7 @@
 #pragma once
 
 #include "io/dirty/parallel_streams.h"
+#include "io/link/idle_watch.h"
 
 namespace abreast::dirty {
 
@@ -29,14 +30,15 @@ class TlsImageLink final : public checkpoint::ImageLink {
   void await_parts(StreamSet streams) override { parallel_.await(streams); }
   std::optional<std::vector<Bytes>> receive_parts() override { return parallel_.receive(); }
 
-  // Throws Error if a connection has been reset, which an idle one would not show.
-  void check_connections() const;
+  // Throws Error if a connection has been reset or cut, which an idle one would not show.
+  void check_connections(Time now);
   // What to poll for the awaited parts, and for these two.
   void add_waits(std::vector<pollfd>& waits, bool for_message, bool for_room) const;
 
  private:
   io::TlsStream main_;
   ParallelStreams parallel_;
+  io::IdleWatch idle_watch_;
 };
 
 }  // namespace abreast::dirty

@@ -98,6 +98,7 @@ GuestProcess::GuestProcess(const Options& options)
       command_hash_(hash_of(options.environment, hash_of(options.command))),
       service_(options.service),
       mtu_bytes_(options.mtu_bytes),
+      most_mss_(options.most_mss),
       server_cores_(options.cores),
       processor_(options.portable, options.hidden_features) {
   control_->first_limits = options.limits;
@@ -311,7 +312,7 @@ Fingerprint GuestProcess::fingerprint() const {
   Fingerprint print{.hashes = {{replica::kCommandsPhrase, command_hash_},
                                {"service addresses", digest_of(bytes_of(service_))},
                                {"logs", logs_hash_},
-                               {"interfaces' MTUs or service.mss", digest_of(bytes_of(mtu_bytes_))},
+                               {"service.mss", digest_of(bytes_of(most_mss_))},
                                {"address layouts", control_->addresses_hash}},
                     .features_used = names_of(control_->features_used),
                     .features_offered = names_of(processor_.offered)};

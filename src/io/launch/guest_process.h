@@ -70,9 +70,10 @@ class GuestProcess {
     GuestFiles copies;    // to start from, if not from the disk's program, runtime and libraries
     wire::Ipv4Address service;
     std::vector<wire::Destination> destinations;  // at most wire::kMaxDestinations
-    uint32_t mtu_bytes = 1500;
-    size_t cores = 1;      // for the server: see guest/core/cores.h
-    bool portable = true;  // see ProcessorMask
+    uint32_t mtu_bytes = 1500;  // counts only if the service starts from this guest
+    uint32_t most_mss = 1460;   // that the settings allow
+    size_t cores = 1;           // for the server: see guest/core/cores.h
+    bool portable = true;       // see ProcessorMask
     std::vector<std::string> hidden_features;
     Duration spin{};  // how long the guest polls for input, or for resume(), before it sleeps
     int log_fd = 2;   // its standard output and error. The guest waits if this blocks
@@ -225,6 +226,7 @@ class GuestProcess {
   Digest logs_hash_{};
   std::vector<std::string> volume_paths_;
   uint32_t mtu_bytes_;
+  uint32_t most_mss_;
   size_t server_cores_;
   ProcessorMask processor_;
   pid_t pid_ = -1;

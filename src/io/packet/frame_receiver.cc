@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <atomic>
 #include <bit>
+#include <cstring>
 
 #include "base/error.h"
 #include "io/socket/sockets.h"
@@ -31,9 +32,24 @@ constexpr unsigned kBlockBytes = 512 << 10;
 // A frame that is too long for its slot is also put whole on the socket's ordinary queue.
 constexpr int kLongFrameQueueBytes = 32 << 20;
 constexpr size_t kMaxFrameBytes = ETH_HLEN + 65536;
+constexpr uint16_t kVlanBits = 0x0fff;
+
+// Says whether that left no tag.
+bool remove_priority_tags(MutableBytes& frame) {
+  constexpr size_t kTypeAt = 2 * ETH_ALEN;
+  constexpr size_t kTagBytes = 4;
+  for (; frame.size() >= ETH_HLEN + kTagBytes; frame = frame.subspan(kTagBytes)) {
+    const uint16_t type = wire::load16(&frame[kTypeAt]);
+    if (type != ETH_P_8021Q && type != ETH_P_8021AD) break;
+    if ((wire::load16(&frame[ETH_HLEN]) & kVlanBits) != 0) return false;
+    std::memmove(&frame[kTagBytes], frame.data(), kTypeAt);
+  }
+  return true;
+}
 
 // Passes frames to any of `macs`, and broadcast ARP that is a reply, asks after `address`, or is
-// gratuitous and no other service's routine. Jumps count the instructions to skip.
+// gratuitous and no other service's routine. A broadcast with more tags than one may be such ARP
+// too. Jumps count the instructions to skip.
 void attach_filter(int fd, std::initializer_list<wire::MacAddress> macs,
                    wire::Ipv4Address address) {
   constexpr uint32_t kArpOperationAt = ETH_HLEN + 6;
@@ -53,10 +69,12 @@ void attach_filter(int fd, std::initializer_list<wire::MacAddress> macs,
   }
   const sock_filter passes_arp[] = {
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0xffffffff, 0, 16),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0xffffffff, 0, 18),
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 4),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0xffff, 0, 14),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0xffff, 0, 16),
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 12),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ETH_P_8021Q, 13, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ETH_P_8021AD, 12, 0),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ETH_P_ARP, 0, 12),
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, kArpOperationAt),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ARPOP_REQUEST, 0, 9),
@@ -158,21 +176,25 @@ std::optional<Frame> FrameReceiver::receive() {
     lent_ = header;
     __builtin_prefetch(slot(++next_slot_));
 
-    if (std::optional<Bytes> bytes = whole_frame(*header)) {
+    if (std::optional<MutableBytes> bytes = whole_frame(*header)) {
+      // The kernel has taken the outer tag out.
+      const bool in_vlan =
+          ((status & TP_STATUS_VLAN_VALID) != 0 && (header->tp_vlan_tci & kVlanBits) != 0) ||
+          !remove_priority_tags(*bytes);
       return Frame{
           .bytes = *bytes,
           .checksum_trusted = (status & (TP_STATUS_CSUMNOTREADY | TP_STATUS_CSUM_VALID)) != 0,
           .arrived_at = std::chrono::seconds(header->tp_sec) + Duration(header->tp_nsec),
-          .vlan_tagged = (status & TP_STATUS_VLAN_VALID) != 0};
+          .vlan_tagged = in_vlan};
     }
     ++drops_;
   }
 }
 
-std::optional<Bytes> FrameReceiver::whole_frame(const tpacket2_hdr& header) {
+std::optional<MutableBytes> FrameReceiver::whole_frame(tpacket2_hdr& header) {
   if ((header.tp_status & TP_STATUS_COPY) == 0) {
     if (header.tp_snaplen != header.tp_len) return std::nullopt;
-    return Bytes(reinterpret_cast<const uint8_t*>(&header) + header.tp_mac, header.tp_len);
+    return MutableBytes(reinterpret_cast<uint8_t*>(&header) + header.tp_mac, header.tp_len);
   }
   // News that the interface went down comes ahead of the queue, which must stay in step with the
   // ring.
@@ -181,7 +203,7 @@ std::optional<Bytes> FrameReceiver::whole_frame(const tpacket2_hdr& header) {
     length = recv(fd(), long_frame_.data(), long_frame_.size(), 0);
   } while (length < 0 && errno == ENETDOWN);
   if (length != ssize_t{header.tp_len}) return std::nullopt;
-  return Bytes(long_frame_).first(length);
+  return MutableBytes(long_frame_).first(length);
 }
 
 void FrameReceiver::clear_error() { take_socket_error(fd()); }

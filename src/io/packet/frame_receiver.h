@@ -19,8 +19,10 @@ struct Frame {
   // The TCP checksum is not to be checked: the device has done so, or it was never filled in
   // because the frame never left this machine.
   bool checksum_trusted = false;
-  Duration arrived_at{};     // since 1970, by the wall clock
-  bool vlan_tagged = false;  // the kernel has taken the tag out of `bytes`
+  Duration arrived_at{};  // since 1970, by the wall clock
+  // It belongs to some VLAN, and so not to this interface. A tag for VLAN 0 only gives a priority:
+  // as in Linux, any number of those count for nothing, and `bytes` has none of them.
+  bool vlan_tagged = false;
 };
 
 class FrameReceiver {
@@ -45,7 +47,7 @@ class FrameReceiver {
 
  private:
   tpacket2_hdr* slot(size_t index) const;
-  std::optional<Bytes> whole_frame(const tpacket2_hdr& header);
+  std::optional<MutableBytes> whole_frame(tpacket2_hdr& header);
 
   const wire::MacAddress mac_;
   const std::optional<wire::MacAddress> shared_mac_;

@@ -18,7 +18,7 @@ constexpr int kBusyDeviceWaitMs = 1;
 FrameSender::FrameSender(const Interface& interface, const std::atomic<Time>* fence,
                          std::optional<Duration> thread_spin, Pace* pace)
     : fence_(fence),
-      max_frame_bytes_(ETH_HLEN + interface.mtu),
+      max_frame_bytes_(ETH_HLEN + std::max<size_t>(interface.mtu, ETH_DATA_LEN)),  // it may rise
       pace_(pace),
       socket_(open_packet_socket()),
       ring_(std::make_unique<Ring<kQueueBytes>>()),

@@ -1,6 +1,10 @@
 #include "io/packet/packet_port.h"
 
+#include <linux/if_ether.h>
+
 #include <algorithm>
+
+#include "protocol/wire/resegment.h"
 
 namespace abreast::io {
 namespace {
@@ -29,15 +33,24 @@ PacketPort::PacketPort(const config::Service& service, const Options& options)
   }
 }
 
-std::optional<Interface> PacketPort::follow_interface() const {
+bool PacketPort::follow_interface() const {
   Interface present = find_ethernet_interface(interface_.name);
-  if (present.index == receiver_.attached_to()) return std::nullopt;
+  mtu_.store(present.mtu, std::memory_order_relaxed);
+  if (present.index == receiver_.attached_to()) return false;
   for (const auto& sender : senders_) sender->attach(present);
   receiver_.attach(present);  // last, so that a failure is tried again
-  return present;
+  return true;
 }
 
+// Segments are made for the MTU with which the service started, on whichever machine that was.
 bool PacketPort::send(Bytes frame, uint32_t flow) {
+  if (mtu() >= ETH_DATA_LEN) return queue(frame, flow);
+  const std::vector<Buffer> pieces = wire::resegment(frame, mtu());
+  if (pieces.empty()) return queue(frame, flow);
+  return std::ranges::all_of(pieces, [&](const Buffer& piece) { return queue(piece, flow); });
+}
+
+bool PacketPort::queue(Bytes frame, uint32_t flow) {
   // Mixed first, because flows made from port numbers are often all even.
   const size_t group = static_cast<uint32_t>(flow * 0x9e3779b1U) * routes_.size() >> 32;
   Route& route = routes_[group];

@@ -40,9 +40,9 @@ class PacketPort {
   // service's address.
   PacketPort(const config::Service& service, const Options& options);
 
-  // For any thread. If the interface of that name has been made anew, moves to it and gives it.
-  // Throws Error if there is none.
-  std::optional<Interface> follow_interface() const;
+  // For any thread. Takes up the MTU of the interface of that name, and moves to it if it has been
+  // made anew, which it then says. Throws Error if there is none.
+  bool follow_interface() const;
 
   // The next frame for our MAC address, or broadcast ARP that may concern the service. Makes no
   // system call if there is none.
@@ -59,8 +59,9 @@ class PacketPort {
   int fd() const { return receiver_.fd(); }
   void clear_error() { receiver_.clear_error(); }
 
-  // Copies a complete frame of at most mtu() + 14 bytes. Frames of one `flow` leave in order, after
-  // flush() at the latest. Returns false, and counts it, if the frame had to be dropped.
+  // Copies a complete frame. One of TCP's is cut to suit mtu(), and any other must fit it. Frames
+  // of one `flow` leave in order, after flush() at the latest. Returns false, and counts it, if the
+  // frame had to be dropped.
   bool send(Bytes frame, uint32_t flow);
   void flush();
   // Every frame has been given to the kernel, or dropped.
@@ -84,7 +85,7 @@ class PacketPort {
   // Sends at once and whatever the fence says: only for probes that don't speak for the service.
   void send_unfenced(Bytes frame);
 
-  size_t mtu() const { return interface_.mtu; }
+  size_t mtu() const { return mtu_.load(std::memory_order_relaxed); }
   Counters counters();  // makes a system call
 
  private:
@@ -94,9 +95,11 @@ class PacketPort {
     uint64_t last_frame = 0;
   };
 
+  bool queue(Bytes frame, uint32_t flow);
   size_t best_sender(size_t group);
 
   const Interface interface_;  // as it was at the start
+  mutable std::atomic<size_t> mtu_ = interface_.mtu;
   FrameReceiver receiver_;
   std::atomic<Time> fence_{Time::min()};
   const size_t max_frames_per_s_;

@@ -5,6 +5,7 @@
 
 #include "io/socket/test_network.h"
 #include "protocol/wire/ethernet.h"
+#include "protocol/wire/tcp.h"
 
 namespace abreast::io {
 namespace {
@@ -113,6 +114,62 @@ TEST_P(Ports, ReportsAVlanTag) {
   Frame plain = *eventually([&] { return far_->receive(); });
   EXPECT_FALSE(plain.vlan_tagged);
   EXPECT_FALSE(plain.checksum_trusted);
+}
+
+TEST_P(Ports, TakesNoNoticeOfTagsThatOnlyGiveAPriority) {
+  Buffer arp;
+  wire::append_frame(arp, {wire::kBroadcastMac, kNear, wire::kEtherTypeArp});
+  wire::append_arp(arp, {false, kNear, {}, {}, service_on("").address});
+  for (const Buffer& plain : {frame_to(kFar, 7), arp}) {
+    Buffer tagged = plain;
+    for (const Buffer& tag : {Buffer{0x81, 0x00, 0xa0, 0x00}, Buffer{0x88, 0xa8, 0x20, 0x00}}) {
+      tagged.insert(tagged.begin() + 12, tag.begin(), tag.end());
+      send(tagged);
+      const Frame frame = *eventually([&] { return far_->receive(); });
+      EXPECT_FALSE(frame.vlan_tagged);
+      EXPECT_TRUE(std::ranges::equal(frame.bytes, plain));
+    }
+    tagged[19] = 5;  // the inner one names a VLAN
+    send(tagged);
+    EXPECT_TRUE(eventually([&] { return far_->receive(); })->vlan_tagged);
+  }
+}
+
+TEST_P(Ports, CutsSegmentsToSuitAnMtuThatFallsAndRises) {
+  const Buffer payload = frame_to(kFar, 1, 1448);
+  auto sent_as = [&](uint8_t flags, Bytes bytes, size_t frames) {
+    Buffer frame;
+    wire::append_frame(frame, {kFar, kNear, wire::kEtherTypeIpv4});
+    wire::append_packet(frame, {.sequence = {100},
+                                .flags = flags,
+                                .options = {.mss = 1460},
+                                .timestamps = wire::Timestamps{1, 2},
+                                .payload = bytes});
+    send(frame);
+    std::vector<std::array<size_t, 4>> pieces;
+    Buffer joined;
+    while (pieces.size() < frames) {
+      frame = receive();
+      const wire::Packet packet = wire::parse_packet(Bytes(frame).subspan(ETH_HLEN)).value();
+      const wire::Segment& piece = packet.segment;
+      EXPECT_TRUE(wire::tcp_checksum_is_right(packet) && piece.timestamps);
+      pieces.push_back(
+          {piece.sequence.value, piece.payload.size(), piece.flags, piece.options.mss});
+      append(joined, piece.payload);
+    }
+    EXPECT_TRUE(std::ranges::equal(joined, bytes));
+    return pieces;
+  };
+  using Pieces = std::vector<std::array<size_t, 4>>;
+  constexpr uint8_t kLast = wire::kAck | wire::kFin;
+  shell("ip link set near mtu 600");
+  near_->follow_interface();
+  EXPECT_EQ(sent_as(kLast, payload, 3),
+            (Pieces{{100, 548, wire::kAck, 0}, {648, 548, wire::kAck, 0}, {1196, 352, kLast, 0}}));
+  EXPECT_EQ(sent_as(wire::kSyn, {}, 1), (Pieces{{100, 0, wire::kSyn, 560}}));
+  shell("ip link set near mtu 1500");
+  near_->follow_interface();
+  EXPECT_EQ(sent_as(kLast, payload, 1), (Pieces{{100, 1448, kLast, 0}}));
 }
 
 TEST_P(Ports, TrustsAChecksumThatTheLocalKernelLeftUnfinished) {

@@ -52,6 +52,9 @@ void tune_for_link(int fd) {
   set_option(fd, IPPROTO_TCP, kTcpRtoMaxMs, 1000);
   // Quicker retries would use up TCP's patience in seconds. When to give up is for the replicas.
   set_option(fd, IPPROTO_TCP, TCP_USER_TIMEOUT, kGiveUpMs);
+  // Most of a link's connections are idle for hours, and a firewall on the way would forget them.
+  set_option(fd, SOL_SOCKET, SO_KEEPALIVE, 1);
+  for (int option : {TCP_KEEPIDLE, TCP_KEEPINTVL}) set_option(fd, IPPROTO_TCP, option, 1);
 }
 
 int take_socket_error(int fd) {
@@ -97,6 +100,13 @@ Duration least_round_trip(int fd) {
 }
 
 uint64_t acknowledged_bytes(int fd) { return info_of(fd).tcpi_bytes_acked; }
+
+bool is_answered(int fd) {
+  constexpr uint32_t kKeepaliveIsAnsweredWithinMs = 2000;
+  return info_of(fd).tcpi_last_ack_recv < kKeepaliveIsAnsweredWithinMs;
+}
+
+bool has_unanswered_probes(int fd) { return info_of(fd).tcpi_probes > 1; }
 
 void give_priority(int fd) {
   set_option(fd, IPPROTO_IP, IP_TOS, int{IPTOS_DSCP_EF});

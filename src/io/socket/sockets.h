@@ -38,6 +38,9 @@ bool choose_congestion_control(int fd);
 Duration least_round_trip(int fd);
 // How much of what was sent the other machine has acknowledged.
 uint64_t acknowledged_bytes(int fd);
+// Of a connection that is tuned for the link, and so is probed each second while it is idle.
+bool is_answered(int fd);
+bool has_unanswered_probes(int fd);
 
 // Lets its packets pass others in this machine's queues, and in those of switches that care.
 void give_priority(int fd);

@@ -32,8 +32,12 @@ class Outflow : public lockstep::Outlet {
     gate_.clear();
   }
   bool discards() const { return outlet_ == nullptr; }
-  // The other machine has been given these to send.
+  // The other machine has been given these to send. A SYN-ACK's timer knows nothing of how far away
+  // its client is, so its repeats are no sign of loss. They count only once the client repeats too.
   uint64_t repeats_discarded() const { return repeats_discarded_; }
+  void note_repeated_syn(wire::Ipv4Address client) {
+    if (!wire::is_mount(client)) ++repeats_discarded_;
+  }
   uint64_t released_alone_bytes() const { return released_alone_bytes_; }
 
   OutputGate& gate() { return gate_; }
@@ -49,7 +53,7 @@ class Outflow : public lockstep::Outlet {
   void repeat(const wire::MacAddress& next_hop, const wire::Segment& segment) override {
     if (outlet_ != nullptr) return pass(next_hop, segment, true);
     if (wire::is_mount(segment.destination)) return;  // it says nothing of the way to clients
-    ++repeats_discarded_;
+    if (segment.dials() || !segment.has(wire::kSyn)) ++repeats_discarded_;
     path_probe_.on_repeat(next_hop, segment);
   }
   bool has_room() const override {

@@ -80,7 +80,7 @@ class Comparator {
   bool ask_again();
   void trust_timestamps();
 
-  // Sends keepalives to at most `count` clients, and to others at each call. Only with a lease.
+  // Sends questions to at most `count` clients, and to others at each call. Only with a lease.
   void ask_some(size_t count);
   // A client sends such a segment only because it has heard from the service.
   bool is_reply(Incarnation incarnation, const wire::Segment& segment) const;

@@ -317,6 +317,14 @@ TEST_F(ComparatorTest, KeepaliveThatAsksAClientComesBeforeAnyProbeOfAShutWindow)
   EXPECT_EQ(asks_at(), 3);
 }
 
+// A NAT that has forgotten the client makes a RST of that number.
+TEST_F(ComparatorTest, AQuestionAcknowledgesLessThanAnyGuestWouldTakeForAReset) {
+  twins.both_send(flow, {.acked = 10});
+  twins.release();
+  twins.comparator().ask_some(1);
+  EXPECT_EQ(twins.release(), Lines{"ACK 8"});
+}
+
 TEST_F(ComparatorTest, NothingLeavesWhileTheOutletIsFull) {
   twins.set_room(false);
   twins.both_send(flow, {.text = "bye", .flags = wire::kFin});

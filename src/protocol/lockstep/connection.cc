@@ -448,19 +448,24 @@ bool Connection::ask_again(Outlet& outlet) {
 
 bool Connection::ask(Outlet& outlet) const {
   const bool is_open = released_.opened && released_.ack != 0 && !released_.fin && !released_.reset;
-  if (is_open) send_keepalive(outlet);
-  return is_open;
+  if (!is_open) return false;
+  wire::Segment question = keepalive();
+  question.ack = question.ack - kQuestionLagBytes;
+  question.sack = {};
+  outlet.release(next_hop_, question);
+  return true;
 }
 
 bool Connection::is_reply(const wire::Segment& segment) const {
   const Sequence expected = wire::sequence_at(sides_[kPrimary].ack);
+  if (segment.flags == wire::kRst) return segment.sequence == expected - kQuestionLagBytes;
   return segment.flags == wire::kAck && segment.payload.empty() &&
          segment.sequence.distance_from(expected) < kBeyondAnyWindowBytes;
 }
 
 // A client replies only if this starts before all that it has yet to take.
-void Connection::send_keepalive(Outlet& outlet) const {
-  send(0, released_.data_end + released_.fin - (may_end_in_probe_ ? 2 : 1), {}, outlet);
+wire::Segment Connection::keepalive() const {
+  return segment(0, released_.data_end + released_.fin - (may_end_in_probe_ ? 2 : 1), {});
 }
 
 wire::Segment Connection::segment(uint8_t flags, Position start, Bytes payload) const {

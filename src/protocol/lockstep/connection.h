@@ -24,6 +24,12 @@ namespace abreast::lockstep {
 enum Side : uint8_t { kPrimary = 0, kBackup = 1 };
 inline Side other(Side side) { return side == kPrimary ? kBackup : kPrimary; }
 
+// A question is a keepalive that the server never asked for, so it must not be able to end the
+// connection. A NAT that has forgotten an idle client answers with a RST, which takes its number
+// from our ACK. So that ACK is this old, and no guest believes the RST. One byte would be too few:
+// a RST may bear the number of the client's FIN.
+inline constexpr uint32_t kQuestionLagBytes = 2;
+
 // NOLINTNEXTLINE(bugprone-exception-escape): see SmallWrites.
 class Connection {
  public:
@@ -96,9 +102,9 @@ class Connection {
   // Sends another keepalive if an ACK is waiting, and says so. If none is, none will have to.
   bool ask_again(Outlet& outlet);
   void trust_echo() { echo_.trust(); }
-  // Sends a keepalive if the client is there to answer one, and says so.
+  // Sends a question if the client is there to answer one, and says so: see kQuestionLagBytes.
   bool ask(Outlet& outlet) const;
-  // It is a bare ACK, and no keepalive of the client's own.
+  // It is a bare ACK, and no keepalive of the client's own. Or it is a NAT's RST for a question.
   bool is_reply(const wire::Segment& segment) const;
   const wire::Tuple& tuple() const { return tuple_; }
 
@@ -152,7 +158,8 @@ class Connection {
   void send_again(Repeat repeat, Outlet& outlet);
   void release_repeats(Outlet& outlet);
   void count_as_released(size_t bytes);
-  void send_keepalive(Outlet& outlet) const;
+  wire::Segment keepalive() const;
+  void send_keepalive(Outlet& outlet) const { outlet.release(next_hop_, keepalive()); }
   void catch_up(bool with_ack);  // what is sent from now on offers all that is agreed
   void diverge(Cause cause);
   void send(uint8_t flags, Position start, Bytes payload, Outlet& outlet) const {

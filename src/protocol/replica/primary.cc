@@ -318,6 +318,8 @@ void Primary::on_guest_output(const Output& output) {
   comparator_.take(lockstep::kPrimary, output.report, output.payload, timed_from);
   if (!replica_.outflow.discards()) return;
   if (!output.payload.empty()) hold_timer_.on_response(guest_.consumed() + 1, replica_.clocks);
+  if (output.report.is_drawn != 0 && output.report.has(wire::kSyn))
+    replica_.outflow.note_repeated_syn(output.report.tuple.client);
   if (delivery_probe_.listens()) delivery_probe_.on_output(output.report, output.payload);
   if (guest_.consumed() + 1 == resend_batch_ && !output.payload.empty())
     delivery_probe_.on_bytes_resent();

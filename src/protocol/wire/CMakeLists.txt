@@ -1,5 +1,5 @@
 abreast_library(wire SOURCES address.cc destination.cc ethernet.cc ingress.cc ipv4.cc
-  reassembler.cc tcp.cc USES base)
+  reassembler.cc resegment.cc tcp.cc USES base)
 
 abreast_test(wire_test
   SOURCES destination_test.cc ethernet_test.cc ingress_test.cc sequence_test.cc tcp_test.cc

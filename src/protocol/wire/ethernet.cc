@@ -9,6 +9,8 @@ namespace {
 
 // Ethernet hardware, IPv4, and the lengths of their addresses.
 constexpr std::array<uint8_t, 6> kArpPreamble = {0, 1, 8, 0, 6, 4};
+constexpr uint16_t kEthernet = 1;
+constexpr uint16_t kIeee802 = 6;  // which Linux takes for the same (RFC 2225)
 constexpr uint16_t kArpRequest = 1;
 constexpr uint16_t kArpReply = 2;
 
@@ -39,7 +41,11 @@ void append_frame(Buffer& out, const Frame& frame) {
 
 std::optional<Arp> parse_arp(Bytes payload) {
   if (payload.size() < kArpBytes) return std::nullopt;
-  if (!std::ranges::equal(payload.first(kArpPreamble.size()), kArpPreamble)) return std::nullopt;
+  const uint16_t hardware = load16(payload.data());
+  if ((hardware != kEthernet && hardware != kIeee802) ||
+      !std::ranges::equal(payload.subspan(2, 4), Bytes(kArpPreamble).subspan(2))) {
+    return std::nullopt;
+  }
   uint16_t operation = load16(&payload[6]);
   if (operation != kArpRequest && operation != kArpReply) return std::nullopt;
   return Arp{.is_reply = operation == kArpReply,

@@ -73,9 +73,9 @@ struct Batch {
   // The clients may have missed output, and the proxy may know no connection. Before taking this
   // batch's packets the guest reports each connection with a quiet ACK. After that, where there is
   // one, come the SYN-ACK or all that is unacknowledged, at once and whatever the congestion window
-  // or backoff; a probe if the client's window is shut; a plain ACK if its own window has reopened
-  // since the client last sent data, or if it has dialled and been sent no data yet. A connection
-  // that is still dialling is reported only by its SYN.
+  // or backoff; a probe if the client's window is shut; a plain ACK if its own window has lately
+  // reopened since the client last sent data, or if it has dialled and been sent no data yet. A
+  // connection that is still dialling is reported only by its SYN.
   static constexpr uint8_t kResend = 2;
   // Input or output is queueing, so ACKs that seem overdue are probably just late.
   static constexpr uint8_t kBacklog = 4;

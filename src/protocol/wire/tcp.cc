@@ -90,12 +90,12 @@ std::optional<Packet> parse_packet(Bytes bytes) {
                   .flags = tcp[13],
                   .window = load16(&tcp[14]),
                   .payload = tcp.subspan(payload_offset)};
-  auto options = parse_options(tcp.subspan(kTcpHeaderBytes, payload_offset - kTcpHeaderBytes));
-  if (!options || !flags_make_sense(segment)) return std::nullopt;
-  if (segment.has(kSyn)) segment.options = options->syn;
-  segment.timestamps = options->timestamps;
-  for (Bytes edges = options->sack_edges; edges.size() >= 8;
-       edges = edges.first(edges.size() - 8)) {
+  const Options options =
+      parse_options(tcp.subspan(kTcpHeaderBytes, payload_offset - kTcpHeaderBytes));
+  if (!flags_make_sense(segment)) return std::nullopt;
+  if (segment.has(kSyn)) segment.options = options.syn;
+  segment.timestamps = options.timestamps;
+  for (Bytes edges = options.sack_edges; edges.size() >= 8; edges = edges.first(edges.size() - 8)) {
     const uint8_t* block = edges.last(8).data();
     segment.sack.add(load32(block) - segment.ack.value, load32(block + 4) - segment.ack.value);
   }

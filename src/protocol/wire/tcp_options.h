@@ -68,19 +68,19 @@ struct SackBlocks {
   std::array<Block, kMost> blocks{};
 };
 
-// Calls `visit` with each option, from its kind on. Says whether their lengths are sound.
+// Calls `visit` with each option, from its kind on. As in Linux, one whose length is unsound ends
+// them, and the segment still counts.
 template <typename Span, typename Visit>
-bool for_each_option(Span bytes, Visit visit) {
+void for_each_option(Span bytes, Visit visit) {
   while (!bytes.empty() && bytes[0] != kOptionEnd) {
     size_t length = 1;
     if (bytes[0] != kOptionNothing) {
-      if (bytes.size() < 2 || bytes[1] < 2 || bytes[1] > bytes.size()) return false;
+      if (bytes.size() < 2 || bytes[1] < 2 || bytes[1] > bytes.size()) return;
       length = bytes[1];
       visit(bytes.first(length));
     }
     bytes = bytes.subspan(length);
   }
-  return true;
 }
 
 // The only ones that are ever negotiated. Only SACK needs translating: see overwrite_ack().
@@ -90,10 +90,9 @@ struct Options {
   Bytes sack_edges;
 };
 
-// Gives nothing if their lengths are unsound.
-inline std::optional<Options> parse_options(Bytes bytes) {
+inline Options parse_options(Bytes bytes) {
   Options options;
-  const bool sound = for_each_option(bytes, [&](Bytes option) {
+  for_each_option(bytes, [&](Bytes option) {
     auto is = [&](uint8_t kind, size_t length) {
       return option[0] == kind && option.size() == length;
     };
@@ -105,7 +104,7 @@ inline std::optional<Options> parse_options(Bytes bytes) {
       options.timestamps = {load32(&option[2]), load32(&option[6])};
     }
   });
-  return sound ? std::optional(options) : std::nullopt;
+  return options;
 }
 
 }  // namespace abreast::wire

@@ -68,9 +68,17 @@ TEST(Tcp, UnsoundHeadersAreRefused) {
   EXPECT_FALSE(parse_packet(changed(7, 1))) << "later fragment";
   EXPECT_FALSE(parse_packet(changed(32, 0x40))) << "TCP header too short";
   EXPECT_FALSE(parse_packet(changed(32, 0xf0))) << "TCP header too long";
-  for (uint8_t length : {0, 1, 21}) EXPECT_FALSE(parse_packet(changed(kOptionsAt + 1, length)));
   for (uint8_t flags : {0, +kFin, +kPush, kSyn | kFin, kSyn | kRst}) {
     EXPECT_FALSE(parse_packet(changed(kFlagsAt, flags))) << int{flags};
+  }
+}
+
+TEST(Tcp, AnOptionOfUnsoundLengthEndsTheOptionsAndNotTheSegment) {
+  for (uint8_t length : {0, 1, 21}) {
+    const Buffer bytes = changed(kOptionsAt + 5, length);  // of the second
+    const Segment segment = parse_packet(bytes).value().segment;
+    EXPECT_EQ(segment.options, SynOptions{.mss = 1460});
+    EXPECT_FALSE(segment.timestamps);
   }
 }
 
