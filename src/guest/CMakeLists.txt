@@ -17,6 +17,11 @@ list(TRANSFORM names REPLACE "#define __NR_([a-z0-9_]+) ([0-9]+)" "case \\2: ret
 list(JOIN names ";\n" names)
 file(CONFIGURE OUTPUT system_call_names.inc CONTENT "${names};\n")
 
+# Only these can see lwIP's headers.
+set(lwip_drivers tcp/lwip.cc tcp/lwip_block.cc tcp/lwip_input.cc tcp/lwip_sender.cc)
+list(TRANSFORM LWIP_INCLUDE_DIRS PREPEND -isystem OUTPUT_VARIABLE lwip_headers)
+set_source_files_properties(${lwip_drivers} PROPERTIES COMPILE_OPTIONS "${lwip_headers}")
+
 add_library(abreast-guest SHARED
   start.cc liblwip.s core/allowance.cc
   core/chunk_queue.cc core/clock.cc core/code_copies.cc core/cores.cc core/entropy.cc core/entry.S
@@ -38,7 +43,7 @@ add_library(abreast-guest SHARED
   filesystem/disk/backups_disk.cc filesystem/disk/disk.cc filesystem/disk/disk_number.cc
   filesystem/disk/disk_origin.cc filesystem/disk/read_blocks.cc filesystem/disk/rescue.cc
   tcp/connect.cc tcp/connection.cc tcp/dial.cc tcp/input.cc tcp/listener.cc
-  tcp/lookahead.cc tcp/lwip.cc tcp/output.cc tcp/receive_buffer.cc tcp/roll_call.cc tcp/round_trip.cc
+  tcp/lookahead.cc ${lwip_drivers} tcp/output.cc tcp/receive_buffer.cc tcp/roll_call.cc tcp/round_trip.cc
   tcp/sender.cc tcp/socket.cc tcp/stack.cc tcp/table.cc
   tcp/timers.cc
   tcp/mounts.cc file_server/file_server.cc file_server/known_nodes.cc file_server/names.cc
@@ -46,7 +51,6 @@ add_library(abreast-guest SHARED
   calls/dispatch.cc calls/filesystem.cc calls/fork.cc calls/interposed.cc calls/memory.cc calls/process.cc
   calls/residence.cc calls/scheduling.cc calls/time.cc)
 target_include_directories(abreast-guest PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
-target_include_directories(abreast-guest SYSTEM PRIVATE ${LWIP_INCLUDE_DIRS})
 target_link_libraries(abreast-guest PRIVATE base ${SODIUM_ARCHIVE})
 set_target_properties(abreast-guest PROPERTIES LINK_DEPENDS "${embedded_layout};${exports}")
 # The runtime starts before libc does and moves the process's memory, which no sanitizer survives.

@@ -57,19 +57,19 @@ void prepare_core() {
 
 void start_empty() {
   found_filesystem();
-  tcp::start();
+  tcp::only_stack().start();
   file_server::start();
 }
 
 void take_input(const wire::Batch& batch) {
   backups_disk::take_answer();
-  tcp::take_packets(batch);
+  tcp::only_stack().take_packets(batch);
   file_server::serve(batch);
 }
 
 void flush() {
   file_server::grant_locks();
-  tcp::flush();
+  tcp::only_stack().flush();
 }
 
 void prepare_files_for_cut() {
@@ -105,8 +105,8 @@ ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start() {
   take_first_turn({.start = start_empty,
                    .take_packets = take_input,
                    .flush = flush,
-                   .next_timer_ns = tcp::next_timer_ns,
-                   .is_listening = tcp::is_listening,
+                   .next_timer_ns = [] { return tcp::only_stack().next_timer_ns(); },
+                   .is_listening = [] { return tcp::only_stack().is_listening(); },
                    .before_cut = prepare_files_for_cut,
                    .after_cut = DiskOrigin::check_open_files,
                    .after_clock_step = cancel_timer_files});

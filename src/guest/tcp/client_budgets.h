@@ -51,6 +51,4 @@ class ClientBudgets {
   int64_t all_full_at_ns_ = 0;
 };
 
-inline ClientBudgets client_budgets;
-
 }  // namespace abreast::guest::tcp

@@ -4,9 +4,7 @@
 #include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
 #include "guest/files/waiting.h"
-#include "guest/tcp/dial.h"
-#include "guest/tcp/listener.h"
-#include "guest/tcp/table.h"
+#include "guest/tcp/stack.h"
 
 namespace abreast::guest::tcp {
 namespace {
@@ -39,7 +37,7 @@ long await_answer(Connection& connection, int unfinished) {
 long dial_in_place_of(const TcpSocket& socket, int fd, const wire::Tuple& tuple,
                       bool port_was_named) {
   Connection* connection = nullptr;
-  if (long failure = dial(tuple, connection)) return failure;
+  if (long failure = socket.stack().dialler.dial(socket.stack(), tuple, connection)) return failure;
   connection->inherit_options(socket);
   connection->owes_success = true;
   connection->port_was_named = port_was_named;
@@ -56,7 +54,7 @@ long Listener::connect(int fd, const SocketAddress& peer) {
   if (long failure = read_peer(options, peer, tuple)) return failure;
   // A port that bind() chose is kept if it can be, but bind() didn't know the destination.
   tuple.service_port = port_;
-  if (chose_port_ && table::find(tuple) != nullptr) tuple.service_port = 0;
+  if (chose_port_ && stack().table.find(tuple) != nullptr) tuple.service_port = 0;
   return dial_in_place_of(*this, fd, tuple, port_ != 0 && !chose_port_);
 }
 
@@ -64,7 +62,7 @@ long Connection::connect(int fd, const SocketAddress& peer) {
   if (peer.family() == AF_UNSPEC) {
     if (!has_pcb) return 0;
     Focus focus(*this);
-    abort(ECONNRESET, !dialling() && pcb.state != TIME_WAIT);
+    abort(ECONNRESET, !dialling() && !block.in_time_wait());
     return 0;
   }
   if (has_pcb && owes_success) return await_answer(*this, EALREADY);

@@ -3,16 +3,11 @@
 #include <utility>
 
 #include "guest/files/waiting.h"
-#include "guest/tcp/dial.h"
-#include "guest/tcp/sender.h"
-#include "guest/tcp/table.h"
-#include "guest/tcp/timers.h"
+#include "guest/tcp/stack.h"
 #include "protocol/wire/mount_address.h"
 
 namespace abreast::guest::tcp {
 namespace {
-
-static_assert(ReceiveWindow::kMostBytes <= TCP_WND, "lwIP offers no more");
 
 // What a segment that is kept out of order counts for, whatever its payload.
 constexpr size_t kKeptSegmentBytes = 2 << 10;
@@ -48,7 +43,7 @@ void Connection::reopen_window() {
   // The silence begins with the ACK that tells of it.
   if (growth > 0 && peer_awaits_ack && outstanding() == 0 && unanswered_checks == 0)
     note_sign_of_life(*this);
-  tcp_recved(&pcb, growth);
+  lwip::offer_window(*this, growth);
 }
 
 long Connection::read_urgent(Buffers& buffers, int flags) {
@@ -79,7 +74,7 @@ long Connection::write(Buffers& buffers) {
   if (count == 0) return -EAGAIN;
   written_end += count;
   update_loans();
-  flush_later(*this);
+  flush_later();
   return count;
 }
 
@@ -89,10 +84,10 @@ size_t Connection::send_limit() const {
   size_t wanted = tuning().send_buffer_bytes;
   if (size_t unsent_bytes = tuning().most_unsent_bytes) {
     // Twins differ in what is unsent, but not in what is beyond the window.
-    wanted = std::min(wanted, pcb.snd_wnd + unsent_bytes);
+    wanted = std::min(wanted, block.peer_window() + unsent_bytes);
   }
   return kLeastSendBufferBytes +
-         SendPool::share(beyond(kLeastSendBufferBytes, wanted), pcb.snd_wnd);
+         SendPool::share(beyond(kLeastSendBufferBytes, wanted), block.peer_window());
 }
 
 bool Connection::writable() const { return outstanding() <= send_limit() / 3 * 2; }
@@ -111,13 +106,15 @@ uint32_t Connection::readiness() {
   return events;
 }
 
+void Connection::flush_later() { stack().sender.flush_later(*this); }
+
 void Connection::finish_writing() {
   if (server_finished) return;
   if (outstanding() == 0) note_sign_of_life(*this);  // as in write()
   server_finished = true;
   server_finished_first = !client_finished;
   ++written_end;
-  flush_later(*this);
+  flush_later();
 }
 
 long Connection::shutdown(int how) {
@@ -144,7 +141,7 @@ SocketAddress Connection::peer_address() const {
 
 long Connection::set_option(int level, int name, Bytes value) {
   long result = TcpSocket::set_option(level, name, value);
-  if (has_pcb) schedule_lifetime_check(*this);  // keepalive may now be due sooner
+  if (has_pcb) stack().timers.schedule_lifetime_check(*this);  // keepalive may now be due sooner
   return result;
 }
 
@@ -173,29 +170,29 @@ void Connection::release() {
   if (dialling()) return abort(0, false);
   note_sign_of_life(*this);
   if (!reset) return finish_writing();
-  transmit(*this);
+  lwip::transmit(*this);
   abort(ECONNABORTED, true);
 }
 
 size_t Connection::window_growth(bool reading) const {
   const size_t capacity = window.capacity(unread.size(), tuning().receive_buffer_bytes, reading);
-  return beyond(unread.size() + pcb.rcv_wnd, capacity);
+  return beyond(unread.size() + block.receive_window(), capacity);
 }
 
 void Connection::expect_data(size_t bytes) {
   if (bytes == 0 || client_finished) return;
   window.count_arrival(bytes);
-  pcb.rcv_wnd += window_growth(false);
+  block.widen_receive_window(window_growth(false));
 }
 
 void Connection::take_urgent_pointer(uint32_t sequence) {
-  if (client_finished || precedes(sequence, pcb.rcv_nxt)) return;
-  unread.mark_urgent(sequence - pcb.rcv_nxt, urgent_inline());
+  if (client_finished || precedes(sequence, block.received_end())) return;
+  unread.mark_urgent(sequence - block.received_end(), urgent_inline());
 }
 
 void Connection::take_data(Bytes data) {
   unread.append(data);
-  peer_awaits_ack = pcb.rcv_wnd < unread.size();
+  peer_awaits_ack = block.receive_window() < unread.size();
   notify(unread.has_urgent() ? EPOLLIN | EPOLLPRI : EPOLLIN);
 }
 
@@ -212,16 +209,11 @@ void Connection::take_acknowledgement() {
 
 void Connection::abort(int reason, bool tell_client) {
   error = reason;
-  tcp_clear_flags(&pcb, TF_ACK_DELAY);
-  tcp_abandon(&pcb, tell_client ? 1 : 0);
+  lwip::abandon(*this, tell_client);
 }
 
 size_t Connection::out_of_order_bytes() const {
-  size_t bytes = 0;
-  for (const tcp_seg* kept = pcb.ooseq; kept != nullptr; kept = kept->next) {
-    bytes += kKeptSegmentBytes;
-  }
-  return bytes;
+  return block.out_of_order_segments() * kKeptSegmentBytes;
 }
 
 bool Connection::has_room_out_of_order() const {
@@ -230,7 +222,7 @@ bool Connection::has_room_out_of_order() const {
 }
 
 void Connection::update_loans() {
-  size_t promised = has_pcb && !client_finished && !orphaned() ? pcb.rcv_wnd : 0;
+  size_t promised = has_pcb && !client_finished && !orphaned() ? block.receive_window() : 0;
   receive_loan.set(beyond(ReceiveWindow::kLeastBytes, unread.size() + promised) +
                    (has_pcb ? out_of_order_bytes() : 0));
   send_loan.set(has_pcb ? beyond(kLeastSendBufferBytes, outstanding()) : 0);
@@ -239,17 +231,17 @@ void Connection::update_loans() {
 void Connection::settle() {
   if (!has_pcb && !held) unread.clear();
   update_loans();
-  if (has_pcb) return schedule_lifetime_check(*this);
+  if (has_pcb) return stack().timers.schedule_lifetime_check(*this);
   if (in_table) {
     unsent.clear();
     flush_link.unlink();
-    if (wire::is_dialled(incarnation())) free_dialling_port(*this);
-    table::remove(*this);
+    if (wire::is_dialled(incarnation())) stack().dialler.free_port(*this);
+    stack().table.remove(*this);
     notify(EPOLLHUP);
   }
   if (held) return;
   forget_tuning();
-  table::recycle(*this);
+  stack().table.recycle(*this);
 }
 
 }  // namespace abreast::guest::tcp

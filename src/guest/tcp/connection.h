@@ -7,6 +7,7 @@
 #pragma once
 
 #include "guest/core/entropy.h"
+#include "guest/tcp/control_block.h"
 #include "guest/tcp/lwip.h"
 #include "guest/tcp/paws.h"
 #include "guest/tcp/receive_buffer.h"
@@ -48,13 +49,19 @@ class Connection final : public TcpSocket {
 
   wire::Incarnation incarnation() const { return entropy.name; }
   // Written by the server and not yet acknowledged, counting the SYN and the FIN.
-  uint32_t outstanding() const { return written_end - pcb.lastack; }
+  uint32_t outstanding() const { return written_end - block.acknowledged_end(); }
+  // For an empty segment. After a probe the next number is beyond a shut window, and the client
+  // would ignore a segment there.
+  uint32_t acceptable_sequence() const {
+    uint32_t window_end = block.acknowledged_end() + block.peer_window();
+    return precedes(window_end, block.sent_end()) ? window_end : block.sent_end();
+  }
   // Whether one more segment, of at most an MSS, may be kept out of order.
   bool has_room_out_of_order() const;
   // The server has called connect(), and the peer has not answered yet.
   bool dialling() const { return !answered && has_pcb; }
   // The server has closed it, but TCP has not finished.
-  bool orphaned() const { return !held && !deferred && pcb.state != SYN_RCVD; }
+  bool orphaned() const { return !held && !deferred && !block.is_syn_received(); }
 
   // All that a reminder looks at if it turns out to be needless.
   void prefetch_timers() const {
@@ -65,10 +72,13 @@ class Connection final : public TcpSocket {
 
   // All that a walk of the table looks at, if the connection turns out to be idle.
   void prefetch_progress() const {
-    __builtin_prefetch(&pcb.lastack);
+    block.prefetch_acknowledged_end();
     __builtin_prefetch(&written_end);
     __builtin_prefetch(&next);
   }
+
+  // See Sender.
+  void flush_later();
 
   // These are called while the connection is in focus.
   // Before lwIP sees a segment with that much payload. May widen the window, and never narrows it.
@@ -81,8 +91,7 @@ class Connection final : public TcpSocket {
   // Brings the table, the timers and the totals up to date with whatever has happened.
   void settle();
 
-  tcp_pcb pcb{};
-  tcp_seg* newest_sent = nullptr;  // if set, and nothing is waiting, the last of `pcb.unacked`
+  ControlBlock block;  // in use only while `has_pcb`
   [[no_unique_address]] ReceiveBuffer unread;
   ReceivePool::Loan receive_loan;
   [[no_unique_address]] ChunkQueue unsent;  // what lwIP has not been given yet
@@ -136,7 +145,7 @@ class Connection final : public TcpSocket {
   ListLink flush_link;
 
  private:
-  int segment_bytes() const override { return pcb.mss; }
+  int segment_bytes() const override { return block.mss(); }
   size_t send_limit() const;
   bool writable() const;
   void finish_writing();

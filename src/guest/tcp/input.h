@@ -7,6 +7,8 @@
 
 namespace abreast::guest::tcp {
 
-void receive(const wire::InPacket& record, Bytes packet);
+class Stack;
+
+void receive(Stack& stack, const wire::InPacket& record, Bytes packet);
 
 }  // namespace abreast::guest::tcp

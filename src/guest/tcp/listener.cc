@@ -1,7 +1,6 @@
 #include "guest/tcp/listener.h"
 
 #include "guest/core/gauges.h"
-#include "guest/core/immortal.h"
 #include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
 #include "guest/tcp/mounts.h"
@@ -11,13 +10,6 @@ namespace abreast::guest::tcp {
 namespace {
 
 constexpr uint32_t kLoopbackNetwork = 127;
-
-uint32_t ports_chosen = 0;
-Immortal<List<Listener, &Listener::bound_link>> reachable_listeners;
-
-Listener* bound_to(uint16_t port) {
-  return reachable_listeners->find([&](const Listener& each) { return each.port() == port; });
-}
 
 }  // namespace
 
@@ -31,30 +23,28 @@ long open_socket(int family, int type, int protocol) {
   return install(new Listener(family), type);
 }
 
-bool is_listening() {
-  return reachable_listeners->find([](const Listener& each) { return each.listening(); }) !=
-         nullptr;
+bool Ports::has_listener() {
+  return bound.find([](const Listener& each) { return each.listening(); }) != nullptr;
 }
 
-Listener* Listener::find(const wire::Tuple& tuple) {
-  if (wire::is_mount(tuple.client)) return mounts::listener_for(tuple);
+Listener* Ports::find(const wire::Tuple& tuple) {
+  if (wire::is_mount(tuple.client)) return mounts::listener_for(*this, tuple);
   auto serves = [&](const Listener& each) {
-    return each.port_ == tuple.service_port && each.listening_;
+    return each.port() == tuple.service_port && each.listening();
   };
-  Listener* first = reachable_listeners->find(serves);
+  Listener* first = bound.find(serves);
   if (first == nullptr || !first->options.is_on(Switch::kReusePort)) return first;
   uint64_t count = 0;
-  reachable_listeners->visit_while([&](const Listener& each) {
+  bound.visit_while([&](const Listener& each) {
     if (serves(each)) ++count;
     return true;
   });
   uint64_t chosen = keyed_hash(HashUse::kPorts, tuple.packed()) % count;
-  return reachable_listeners->find(
-      [&](const Listener& each) { return serves(each) && chosen-- == 0; });
+  return bound.find([&](const Listener& each) { return serves(each) && chosen-- == 0; });
 }
 
 void Listener::take_established(Connection& connection) {
-  Listener* listener = find(connection.tuple);
+  Listener* listener = connection.stack().ports.find(connection.tuple);
   if (listener == nullptr) return connection.abort(ECONNABORTED, true);
   connection.inherit_options(*listener);
   connection.deferred = listener->tuning().defer_accept_s > 0;
@@ -62,13 +52,15 @@ void Listener::take_established(Connection& connection) {
 }
 
 void Listener::admit(Connection& connection) {
-  Listener* listener = find(connection.tuple);
+  Listener* listener = connection.stack().ports.find(connection.tuple);
   if (listener == nullptr) return connection.abort(ECONNABORTED, true);
   connection.deferred = false;
   listener->enqueue(connection);
 }
 
-bool Listener::is_bound(uint16_t port) { return bound_to(port) != nullptr; }
+bool Ports::is_bound(uint16_t port) {
+  return bound.find([&](const Listener& each) { return each.port() == port; }) != nullptr;
+}
 
 Listener::Listener(int family) { options.family = family; }
 
@@ -101,7 +93,7 @@ long Listener::shutdown(int how) {
 }
 
 bool Listener::collides(uint16_t port) const {
-  return reachable_listeners->find([&](const Listener& other) {
+  return stack().ports.bound.find([&](const Listener& other) {
     auto both = [&](Switch which) { return options.is_on(which) && other.options.is_on(which); };
     return &other != this && other.port_ == port && !both(Switch::kReusePort) &&
            (other.listening_ || !both(Switch::kReuseAddress));
@@ -140,13 +132,13 @@ long Listener::take_port(wire::Ipv4Address address, uint16_t port, bool reachabl
   if (port_ != 0) return -EINVAL;
   chose_port_ = port == 0;
   for (uint32_t tries = 0; chose_port_ && tries < kChosenPorts; ++tries) {
-    port = kFirstChosenPort + ports_chosen++ % kChosenPorts;
-    if (!is_bound(port)) break;
+    port = kFirstChosenPort + stack().ports.chosen_count++ % kChosenPorts;
+    if (!stack().ports.is_bound(port)) break;
   }
   if (reachable && collides(port)) return -EADDRINUSE;
   address_ = address;
   port_ = port;
-  if (reachable) reachable_listeners->push_back(*this);
+  if (reachable) stack().ports.bound.push_back(*this);
   return 0;
 }
 

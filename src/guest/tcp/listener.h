@@ -11,10 +11,6 @@ inline constexpr uint32_t kChosenPorts = 32768;
 // What socket() makes. connect() puts a Connection in its place.
 class Listener final : public TcpSocket {
  public:
-  // The listener for a client's connection, or null. Those that share a port share its clients.
-  static Listener* find(const wire::Tuple& tuple);
-  static bool is_bound(uint16_t port);
-
   // These two need the connection in focus, and reset it if nothing listens any more.
   static void take_established(Connection& connection);
   // Puts one that was deferred in the queue.
@@ -59,6 +55,20 @@ class Listener final : public TcpSocket {
   bool listening_ = false;
   ConnectionQueue queue_;
   size_t queued_ = 0;
+};
+
+// The sockets that are bound where clients can reach them.
+struct Ports {
+  // The listener for a client's connection, or null. Those that share a port share its clients.
+  Listener* find(const wire::Tuple& tuple);
+  bool is_bound(uint16_t port);
+  bool has_listener();
+
+  List<Listener, &Listener::bound_link> bound;
+  uint32_t chosen_count = 0;  // for sockets that named none
+  // See mounts.h.
+  Listener* mounts_listener = nullptr;
+  void (*tell_of_mounts_segment)(const wire::Tuple&) = nullptr;
 };
 
 }  // namespace abreast::guest::tcp

@@ -10,21 +10,18 @@ namespace {
 
 constexpr size_t kSteps = 5;
 constexpr size_t kPacketsBetweenSteps = 2;
-// From the size that precedes a buffer to the end of the TCP header in it.
-constexpr size_t kBufferHeadBytes = 128;
 
 const Connection* fetched(const Connection* connection) {
   if (connection != nullptr) prefetch_to_write(connection, sizeof(Connection));
   return connection;
 }
 
-const tcp_seg* oldest_in_flight(const Connection* connection) {
-  return connection != nullptr && connection->has_pcb ? connection->pcb.unacked : nullptr;
-}
+bool has_pcb(const Connection* connection) { return connection != nullptr && connection->has_pcb; }
 
 }  // namespace
 
-Lookahead::Lookahead(std::span<const Bytes> packets) : packets_(packets) {
+Lookahead::Lookahead(const Table& table, std::span<const Bytes> packets)
+    : table_(table), packets_(packets) {
   static_assert(kSteps * kPacketsBetweenSteps <= kTrails);
   while (time_ + 1 < kSteps * kPacketsBetweenSteps) advance();
 }
@@ -38,7 +35,7 @@ void Lookahead::take_step(size_t step, Step on_trail) {
 void Lookahead::advance() {
   take_step(0, [&](Trail& trail) {
     trail.tuple = parse({}, packets_[time_]).tuple;
-    __builtin_prefetch(trail.bucket = &table::bucket_of(trail.tuple));
+    __builtin_prefetch(trail.bucket = &table_.bucket_of(trail.tuple));
   });
   take_step(1, [](Trail& trail) { trail.connection = fetched(*trail.bucket); });
   take_step(2, [](Trail& trail) {
@@ -48,14 +45,10 @@ void Lookahead::advance() {
   });
   take_step(3, [](Trail& trail) {
     if (trail.connection != nullptr) prefetch_file(trail.connection->watches.fd);
-    if (const tcp_seg* oldest = oldest_in_flight(trail.connection)) {
-      prefetch_to_write(oldest, sizeof *oldest);
-    }
+    if (has_pcb(trail.connection)) trail.connection->block.prefetch_oldest_segment();
   });
   take_step(4, [](Trail& trail) {
-    if (const tcp_seg* oldest = oldest_in_flight(trail.connection)) {
-      prefetch_to_write(reinterpret_cast<const size_t*>(oldest->p) - 1, kBufferHeadBytes);
-    }
+    if (has_pcb(trail.connection)) trail.connection->block.prefetch_oldest_segments_bytes();
   });
   ++time_;
 }

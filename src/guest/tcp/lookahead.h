@@ -12,13 +12,14 @@
 namespace abreast::guest::tcp {
 
 class Connection;
+class Table;
 
 class Lookahead {
  public:
   static constexpr size_t kMaxPackets = 64;
 
-  // The packets must outlive it.
-  explicit Lookahead(std::span<const Bytes> packets);
+  // The table and the packets must outlive it.
+  Lookahead(const Table& table, std::span<const Bytes> packets);
 
   // Call before receiving each packet.
   void advance();
@@ -35,6 +36,7 @@ class Lookahead {
   template <typename Step>
   void take_step(size_t step, Step on_trail);
 
+  const Table& table_;
   std::span<const Bytes> packets_;
   std::array<Trail, kTrails> trails_;
   size_t time_ = 0;

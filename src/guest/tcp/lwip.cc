@@ -8,18 +8,21 @@
 #include "base/check.h"
 #include "guest/core/clock.h"
 #include "guest/core/machine.h"
-#include "guest/tcp/connection.h"
-#include "guest/tcp/output.h"
+#include "guest/tcp/lwip_state.h"
+#include "guest/tcp/stack.h"
 
 namespace abreast::guest::tcp {
 namespace {
 
+// These belong with lwIP's own variables. None but the first two outlasts a Focus, and those are
+// made from the settings.
 netif interface;
 // Stands in for whichever of the server's listeners a SYN is for.
 tcp_pcb_listen listener;
 Connection* focused = nullptr;
 bool sent_in_focus = false;
-size_t segments = 0;
+
+tcp_seg*& newest_sent() { return Lwip::of(focused->block).newest_sent; }
 
 err_t on_established(void*, tcp_pcb*, err_t) { return ERR_OK; }
 
@@ -54,7 +57,7 @@ void note_segments(const tcp_pcb& pcb) {
 
 }  // namespace
 
-void start_lwip() {
+void lwip::start() {
   ip_addr_set_ip4_u32_val(interface.ip_addr, htonl(control().service_address));
   ip_addr_set_ip4_u32_val(interface.netmask, IPADDR_BROADCAST);
   interface.mtu = control().mtu_bytes;
@@ -72,20 +75,18 @@ Focus::Focus(Connection& connection) {
   ABREAST_CHECK(focused == nullptr);
   focused = &noted(connection);
   sent_in_focus = false;
-  tcp_ticks = now_ns() / kLwipTickNs;
+  tcp_ticks = now_ns() / kTickNs;
   if (!connection.has_pcb) return;
-  (connection.pcb.state == TIME_WAIT ? tcp_tw_pcbs : tcp_active_pcbs) = &connection.pcb;
+  (connection.block.in_time_wait() ? tcp_tw_pcbs : tcp_active_pcbs) = &pcb_of(connection);
 }
 
 Focus::~Focus() {
-  if (focused->has_pcb) note_segments(focused->pcb);
+  if (focused->has_pcb) note_segments(pcb_of(*focused));
   tcp_active_pcbs = tcp_tw_pcbs = nullptr;
   std::exchange(focused, nullptr)->settle();
 }
 
-size_t segment_count() { return segments; }
-
-void give_to_lwip(Bytes header, Bytes payload) {
+void lwip::give(Bytes header, Bytes payload) {
   pbuf* segment = pbuf_alloc(PBUF_RAW, header.size() + payload.size(), PBUF_RAM);
   copy_bytes(payload, copy_bytes(header, segment->payload));
   ip_addr_set_ip4_u32_val(ip_data.current_iphdr_src, htonl(focused->tuple.client.value));
@@ -95,19 +96,19 @@ void give_to_lwip(Bytes header, Bytes payload) {
 
 // lwIP would walk through all the segments in flight to find their end, so the longer a backlog
 // grew the slower it would drain. It is shown only the last.
-void send_new_segment() {
-  tcp_pcb& pcb = focused->pcb;
+void lwip::send_new_segment() {
+  tcp_pcb& pcb = pcb_of(*focused);
   tcp_seg* fresh = pcb.unsent;
-  if (pcb.unacked == nullptr || focused->newest_sent == nullptr) {
+  if (pcb.unacked == nullptr || newest_sent() == nullptr) {
     tcp_output(&pcb);
   } else {
     bool had_sent = sent_in_focus;
-    tcp_seg* oldest = std::exchange(pcb.unacked, &noted(*focused->newest_sent));
+    tcp_seg* oldest = std::exchange(pcb.unacked, &noted(*newest_sent()));
     tcp_output(&pcb);
     pcb.unacked = oldest;
     sent_in_focus = had_sent;  // only the last link and the new segment have changed
   }
-  focused->newest_sent = pcb.unsent == nullptr && fresh->next == nullptr ? fresh : nullptr;
+  newest_sent() = pcb.unsent == nullptr && fresh->next == nullptr ? fresh : nullptr;
 }
 
 // lwIP's own functions are weak (see cmake/embed_library.py), so these take their places.
@@ -126,31 +127,31 @@ extern "C" err_t ip4_output_if(pbuf* segment, const ip4_addr_t*, const ip4_addr_
                                u8_t, netif*) {
   ABREAST_CHECK(segment->next == nullptr);
   note_buffer(segment);
-  if (focused->pcb.unsent != nullptr) {  // or else it is only an ACK
+  if (pcb_of(*focused).unsent != nullptr) {  // or else it is only an ACK
     sent_in_focus = true;
-    focused->newest_sent = nullptr;
+    newest_sent() = nullptr;
   }
-  send_segment(*focused, {static_cast<uint8_t*>(segment->payload), segment->len});
+  lwip::pass_on(*focused, {static_cast<uint8_t*>(segment->payload), segment->len});
   return ERR_OK;
 }
 
 extern "C" void* memp_malloc(memp_t type) {
   if (type == MEMP_TCP_SEG) {
-    ++segments;
+    ++focused->stack().segment_count;
     return heap::allocate_noted(sizeof(tcp_seg));
   }
   ABREAST_CHECK(type == MEMP_TCP_PCB && !focused->has_pcb);
   focused->has_pcb = true;
-  return &focused->pcb;
+  return &pcb_of(*focused);
 }
 
 extern "C" void memp_free(memp_t type, void* block) {
   if (type == MEMP_TCP_SEG) {
-    --segments;
-    if (block == focused->newest_sent) focused->newest_sent = nullptr;
+    --focused->stack().segment_count;
+    if (block == newest_sent()) newest_sent() = nullptr;
     return heap::release(block, sizeof(tcp_seg));
   }
-  ABREAST_CHECK(block == &focused->pcb);
+  ABREAST_CHECK(block == &pcb_of(*focused));
   focused->has_pcb = false;
 }
 

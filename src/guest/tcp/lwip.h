@@ -1,34 +1,14 @@
-// lwIP's headers, and the parts of it that we replace.
+// All that the stack asks of lwIP, in TCP's own terms. lwIP runs the state machine and the
+// congestion window, and keeps the segments that are in flight or out of order.
+//
+// lwIP's own variables are the process's, so only one connection of all stacks can be in focus.
 #pragma once
 
-#include <arpa/inet.h>
-#include <lwip/ip.h>
-#include <lwip/priv/tcp_priv.h>
-#include <lwip/prot/ip4.h>
-
-#include <cstdint>
-
-#include "base/bytes.h"
+#include "guest/tcp/segment.h"
 
 namespace abreast::guest::tcp {
 
 class Connection;
-
-// Whether sequence number `first` comes before `second`.
-inline bool precedes(uint32_t first, uint32_t second) {
-  return static_cast<int32_t>(first - second) < 0;
-}
-
-// The bytes of one of lwIP's headers.
-template <typename Header>
-MutableBytes raw(Header& header) {
-  return {reinterpret_cast<uint8_t*>(&header), sizeof header};
-}
-
-// The unit of lwIP's estimates of the round trip.
-inline constexpr int64_t kLwipTickNs = 10'000'000;
-
-void start_lwip();
 
 // lwIP may be called for a connection only while one of these exists. It makes that connection the
 // only one that lwIP knows, and afterwards lets the connection settle. They don't nest.
@@ -40,12 +20,37 @@ class Focus {
   Focus& operator=(const Focus&) = delete;
 };
 
-// How many segments lwIP holds, of all connections. Twins differ in this.
-size_t segment_count();
+// All but the first need the connection in focus.
+namespace lwip {
 
-// Gives lwIP a segment for the connection in focus. If that has no pcb yet, the segment is a SYN.
-void give_to_lwip(Bytes header, Bytes payload);
-// Has lwIP send what the connection in focus has just queued, when nothing else was waiting.
-void send_new_segment();
+void start();
 
+// Each of these two puts the connection's block in use, though the first may decline to.
+void answer_syn(Connection& connection, const Segment& syn);
+void send_syn(Connection& connection);
+// Only one that acknowledges that SYN.
+void take_syn_ack(Connection& connection, const Segment& syn_ack);
+// Any other that has passed input.h's checks. It is cut to what the connection can hold, and may
+// end it.
+void take_segment(Connection& connection, Segment& segment);
+// Call it once the rest of the connection has caught up with take_segment().
+void continue_recovery(Connection& connection, bool was_recovering, bool progressed);
+bool is_recovering(const Connection& connection);
+
+// Widens the receive window, and tells the peer if that is worth a segment.
+void offer_window(Connection& connection, size_t more_bytes);
+void send_delayed_ack(Connection& connection);
+void abandon(Connection& connection, bool sends_reset);
+
+// Sends all that the peer's window and the congestion window allow.
+void transmit(Connection& connection);
+// Takes everything in flight for lost, so that it is sent again.
+void rewind(Connection& connection);
+// These three follow that. They send a SYN, or a byte into a shut window; or the first segment, in
+// slow start; or all that the peer's window allows.
+void probe(Connection& connection);
+void transmit_after_timeout(Connection& connection);
+void transmit_regardless(Connection& connection);
+
+}  // namespace lwip
 }  // namespace abreast::guest::tcp

@@ -1,26 +1,23 @@
 #include "guest/tcp/mounts.h"
 
+#include "guest/tcp/stack.h"
+
 namespace abreast::guest::tcp::mounts {
-namespace {
-
-Listener* listener = nullptr;
-void (*tell_of_segment)(const wire::Tuple&) = nullptr;
-
-}  // namespace
 
 void listen(void (*on_segment)(const wire::Tuple&)) {
-  listener = new Listener(AF_INET);
-  tell_of_segment = on_segment;
+  Ports& ports = only_stack().ports;
+  ports.mounts_listener = new Listener(AF_INET);
+  ports.tell_of_mounts_segment = on_segment;
 }
 
-Connection* accept() { return listener->dequeue(); }
+Connection* accept() { return only_stack().ports.mounts_listener->dequeue(); }
 
-Listener* listener_for(const wire::Tuple& tuple) {
-  return tuple.service_port == wire::kFileServerPort ? listener : nullptr;
+Listener* listener_for(const Ports& ports, const wire::Tuple& tuple) {
+  return tuple.service_port == wire::kFileServerPort ? ports.mounts_listener : nullptr;
 }
 
-bool note_segment(const wire::Tuple& tuple) {
-  tell_of_segment(tuple);
+bool note_segment(const Ports& ports, const wire::Tuple& tuple) {
+  ports.tell_of_mounts_segment(tuple);
   return tuple.service_port != wire::kSignOfLifePort;
 }
 

@@ -13,8 +13,8 @@ void listen(void (*on_segment)(const wire::Tuple&));
 Connection* accept();
 
 // These two are for tuples whose client is a mount.
-Listener* listener_for(const wire::Tuple& tuple);
+Listener* listener_for(const Ports& ports, const wire::Tuple& tuple);
 // Says whether the segment is for TCP.
-bool note_segment(const wire::Tuple& tuple);
+bool note_segment(const Ports& ports, const wire::Tuple& tuple);
 
 }  // namespace abreast::guest::tcp::mounts

@@ -15,12 +15,14 @@
 
 namespace abreast::guest::tcp {
 
+class Stack;
+
 class RollCall {
  public:
   // One that is under way goes on from where it is, for a whole round.
-  void begin();
+  void begin(const Stack& stack);
   // No connection may be in focus. See wire::Batch::kBacklog.
-  void advance(bool backlog);
+  void advance(Stack& stack, bool backlog);
   int64_t next_ns() const { return buckets_left_ == 0 ? kNever : next_ns_; }
 
  private:

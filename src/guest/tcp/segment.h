@@ -2,66 +2,68 @@
 #pragma once
 
 #include <algorithm>
-#include <cstring>
 
-#include "guest/tcp/lwip.h"
+#include "protocol/wire/big_endian.h"
 #include "protocol/wire/guest_records.h"
-#include "protocol/wire/tcp_options.h"
+#include "protocol/wire/tcp.h"
 
 namespace abreast::guest::tcp {
+
+inline constexpr size_t kTcpHeaderBytes = 20;  // without options
+inline constexpr uint8_t kUrgent = 0x20;
 
 struct Segment {
   wire::Tuple tuple;
   wire::MacAddress next_hop;
-  tcp_hdr header;
-  Bytes header_and_options;
+  Bytes header_and_options;  // as it came
   Bytes payload;
   uint32_t sequence;
   uint32_t acknowledgement;
-  uint8_t flags;
-  bool stale;  // see wire::InPacket
+  uint8_t flags;  // without those of ECN
+  bool stale;     // see wire::InPacket
 
   bool has(uint8_t flag) const { return (flags & flag) != 0; }
-  // See wire::kTooBigFlags, which lwIP's `flags` can't hold.
   bool is_icmp() const { return header_and_options[13] == wire::kTooBigFlags; }
+  uint16_t window() const { return wire::load16(&header_and_options[14]); }
   uint32_t end() const {
-    return sequence + payload.size() + (has(TCP_SYN) ? 1 : 0) + (has(TCP_FIN) ? 1 : 0);
+    return sequence + payload.size() + (has(wire::kSyn) ? 1 : 0) + (has(wire::kFin) ? 1 : 0);
   }
   wire::Options options() const {
-    return wire::parse_options(header_and_options.subspan(TCP_HLEN));
+    return wire::parse_options(header_and_options.subspan(kTcpHeaderBytes));
   }
   // As BSD and Linux have it, the pointer is to the byte after the urgent one.
-  uint32_t urgent_sequence() const { return sequence + std::max<int>(ntohs(header.urgp), 1) - 1; }
+  uint32_t urgent_sequence() const {
+    return sequence + std::max<int>(wire::load16(&header_and_options[18]), 1) - 1;
+  }
   // Takes the first `bytes` of the payload away, as a segment of their own.
   Segment split_off(size_t bytes) {
     Segment first = *this;
     first.truncate(bytes);
     payload = payload.subspan(bytes);
-    header.seqno = htonl(sequence += bytes);
+    sequence += bytes;
     return first;
   }
   void truncate(size_t bytes) {
-    if (bytes <= payload.size()) flags &= ~TCP_FIN;
+    if (bytes <= payload.size()) flags &= ~wire::kFin;
     payload = payload.first(std::min(bytes, payload.size()));
   }
 };
 
-// The host has checked the packet, and lwIP is given the header again, so wire's parser won't do.
+inline size_t header_bytes_of(Bytes segment) { return static_cast<size_t>(segment[12] >> 4) * 4; }
+
+// The host has checked the packet, so this is quicker than wire's parser.
 inline Segment parse(const wire::InPacket& record, Bytes packet) {
-  ip_hdr ip{};
-  std::memcpy(&ip, packet.data(), sizeof ip);
-  Bytes bytes = packet.first(ntohs(IPH_LEN(&ip))).subspan(IPH_HL_BYTES(&ip));
-  tcp_hdr header{};
-  std::memcpy(&header, bytes.data(), sizeof header);
-  return {.tuple = {{ntohl(ip.src.addr)}, ntohs(header.src), ntohs(header.dest)},
-          .next_hop = record.next_hop,
-          .header = header,
-          .header_and_options = bytes.first(TCPH_HDRLEN_BYTES(&header)),
-          .payload = bytes.subspan(TCPH_HDRLEN_BYTES(&header)),
-          .sequence = ntohl(header.seqno),
-          .acknowledgement = ntohl(header.ackno),
-          .flags = TCPH_FLAGS(&header),
-          .stale = record.stale != 0};
+  constexpr uint8_t kPlainFlags = 0x3f;
+  Bytes bytes = packet.first(wire::load16(&packet[2])).subspan(size_t{packet[0] & 0x0fU} * 4);
+  return {
+      .tuple = {{wire::load32(&packet[12])}, wire::load16(bytes.data()), wire::load16(&bytes[2])},
+      .next_hop = record.next_hop,
+      .header_and_options = bytes.first(header_bytes_of(bytes)),
+      .payload = bytes.subspan(header_bytes_of(bytes)),
+      .sequence = wire::load32(&bytes[4]),
+      .acknowledgement = wire::load32(&bytes[8]),
+      .flags = static_cast<uint8_t>(bytes[13] & kPlainFlags),
+      .stale = record.stale != 0};
 }
 
 }  // namespace abreast::guest::tcp

@@ -1,31 +1,30 @@
-// Decides what is sent, and sent again. lwIP is given data only when it can send it at once, cut to
-// fit the windows exactly, so its own queue holds nothing but retransmissions.
+// Decides when connections send, and send again.
 #pragma once
 
 #include "guest/tcp/connection.h"
 
 namespace abreast::guest::tcp {
 
-inline constexpr uint32_t kInitialWindowSegments = 10;
+class Sender {
+ public:
+  // Has flush() visit the connection.
+  void flush_later(Connection& connection) {
+    if (!connection.flush_link.is_linked()) changed_.push_back(connection);
+  }
+  void flush();
 
-// Has flush() visit the connection.
-void flush_later(Connection& connection);
-// See wire::Batch::kResend.
-void resend_everything(bool reports_idle);
-// When that was last done, which is when the last failure ended.
-int64_t last_resend_ns();
-// See wire::Batch::kRevived.
-void reset_everything();
+  // See wire::Batch::kResend.
+  void resend_everything(Stack& stack, bool reports_idle);
+  // When that was last done, which is when the last failure ended.
+  int64_t last_resend_ns() const { return resent_at_ns_; }
 
-// The rest need the connection in focus.
+ private:
+  List<Connection, &Connection::flush_link> changed_;
+  int64_t resent_at_ns_ = 0;
+};
 
-// Replaces lwIP's defaults, whenever it has sent or taken a SYN.
-void tune_new_pcb(Connection& connection);
-// Sends all that the client's window and the congestion window allow.
-void transmit(Connection& connection);
-// Takes everything in flight for lost, so that it is sent again.
-void rewind(Connection& connection);
 // For when nothing was acknowledged in time: resends the first segment, or probes a shut window.
+// The connection must be in focus.
 void retransmit(Connection& connection);
 
 }  // namespace abreast::guest::tcp

@@ -1,31 +1,17 @@
 #include "guest/tcp/socket.h"
 
+#include <netinet/tcp.h>
+
 #include <climits>
 #include <string_view>
 #include <utility>
 
 #include "guest/core/refusals.h"
-#include "guest/tcp/lwip.h"
+#include "guest/tcp/stack.h"
 
 namespace abreast::guest::tcp {
 namespace {
 
-// <netinet/tcp.h> can't be included beside lwIP, which has other meanings for some of its names.
-enum TcpOption {
-  kNoDelay = 1,
-  kMaxSegment = 2,
-  kCork = 3,
-  kKeepIdle = 4,
-  kKeepInterval = 5,
-  kKeepCount = 6,
-  kSynCount = 7,
-  kDeferAccept = 9,
-  kQuickAck = 12,
-  kCongestion = 13,
-  kUserTimeout = 18,
-  kFastOpen = 23,
-  kNotSentLowWater = 25,
-};
 constexpr int kMaxKeepaliveSeconds = 32767;
 constexpr int kMaxKeepaliveCount = 127;
 constexpr std::array<char, 16> kCongestionControl = {"reno"};
@@ -36,8 +22,8 @@ constexpr int option(int level, int name) { return level << 16 | name; }
 constexpr std::array kSwitches = {
     option(SOL_SOCKET, SO_REUSEADDR), option(SOL_SOCKET, SO_REUSEPORT),
     option(SOL_SOCKET, SO_OOBINLINE), option(IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT),
-    option(IPPROTO_IP, IP_FREEBIND),  option(IPPROTO_TCP, kNoDelay),
-    option(IPPROTO_TCP, kCork),       option(IPPROTO_TCP, kQuickAck)};
+    option(IPPROTO_IP, IP_FREEBIND),  option(IPPROTO_TCP, TCP_NODELAY),
+    option(IPPROTO_TCP, TCP_CORK),    option(IPPROTO_TCP, TCP_QUICKACK)};
 
 // 0 if the option is not a switch.
 uint8_t switch_bit(int key) {
@@ -60,11 +46,11 @@ constexpr Knob kKnobs[] = {
     {option(IPPROTO_IP, IP_TOS), &Tuning::type_of_service, INT_MIN, INT_MAX},
     {option(IPPROTO_IP, IP_TTL), &Tuning::time_to_live, -1, UINT8_MAX},
     {option(IPPROTO_IPV6, IPV6_TCLASS), &Tuning::traffic_class, -1, UINT8_MAX},
-    {option(IPPROTO_TCP, kSynCount), &Tuning::syn_repeats, 1, INT8_MAX},
-    {option(IPPROTO_TCP, kDeferAccept), &Tuning::defer_accept_s, INT_MIN, INT_MAX},
-    {option(IPPROTO_TCP, kUserTimeout), &Tuning::user_timeout_ms, 0, INT_MAX},
-    {option(IPPROTO_TCP, kFastOpen), &Tuning::fast_open_queue, 0, INT_MAX},
-    {option(IPPROTO_TCP, kNotSentLowWater), &Tuning::most_unsent_bytes, INT_MIN, INT_MAX},
+    {option(IPPROTO_TCP, TCP_SYNCNT), &Tuning::syn_repeats, 1, INT8_MAX},
+    {option(IPPROTO_TCP, TCP_DEFER_ACCEPT), &Tuning::defer_accept_s, INT_MIN, INT_MAX},
+    {option(IPPROTO_TCP, TCP_USER_TIMEOUT), &Tuning::user_timeout_ms, 0, INT_MAX},
+    {option(IPPROTO_TCP, TCP_FASTOPEN), &Tuning::fast_open_queue, 0, INT_MAX},
+    {option(IPPROTO_TCP, TCP_NOTSENT_LOWAT), &Tuning::most_unsent_bytes, INT_MIN, INT_MAX},
 };
 
 const Knob* find_knob(int key) {
@@ -112,7 +98,7 @@ long set_linger(SocketOptions& options, Bytes value) {
 }  // namespace
 
 long TcpSocket::set_option(int level, int name, Bytes value) {
-  if (level == IPPROTO_TCP && name == kCongestion) return set_congestion_control(value);
+  if (level == IPPROTO_TCP && name == TCP_CONGESTION) return set_congestion_control(value);
   if (value.size() < sizeof(int)) return -EINVAL;
   int number = Reader(value).take<int>().value_or(0);
   int key = option(level, name);
@@ -125,13 +111,13 @@ long TcpSocket::set_option(int level, int name, Bytes value) {
       return 0;
     case option(SOL_SOCKET, SO_LINGER):
       return set_linger(options, value);
-    case option(IPPROTO_TCP, kKeepIdle):
+    case option(IPPROTO_TCP, TCP_KEEPIDLE):
       return set_in_range(options.keepalive_idle_s, number, kMaxKeepaliveSeconds);
-    case option(IPPROTO_TCP, kKeepInterval):
+    case option(IPPROTO_TCP, TCP_KEEPINTVL):
       return set_in_range(options.keepalive_interval_s, number, kMaxKeepaliveSeconds);
-    case option(IPPROTO_TCP, kKeepCount):
+    case option(IPPROTO_TCP, TCP_KEEPCNT):
       return set_in_range(options.keepalive_count, number, kMaxKeepaliveCount);
-    case option(IPPROTO_TCP, kMaxSegment):
+    case option(IPPROTO_TCP, TCP_MAXSEG):
       if (number == 0 || number >= segment_bytes()) return 0;
       return refuse("setsockopt", "TCP_MAXSEG can't make segments smaller", EINVAL);
     default:
@@ -155,7 +141,7 @@ long TcpSocket::get_option(int level, int name, OptionRoom room) {
       return room.give<int>(std::exchange(error, 0));
     case option(SOL_SOCKET, SO_PROTOCOL):
       return room.give<int>(IPPROTO_TCP);
-    case option(IPPROTO_TCP, kCongestion):
+    case option(IPPROTO_TCP, TCP_CONGESTION):
       return room.give(kCongestionControl);
     case option(SOL_SOCKET, SO_KEEPALIVE):
       return room.give<int>(options.keepalive);
@@ -163,13 +149,13 @@ long TcpSocket::get_option(int level, int name, OptionRoom room) {
       return room.give(linger{options.reset_on_close || options.linger_s != 0, options.linger_s});
     case option(IPPROTO_IPV6, IPV6_V6ONLY):
       return room.give<int>(options.ipv6_only);
-    case option(IPPROTO_TCP, kMaxSegment):
+    case option(IPPROTO_TCP, TCP_MAXSEG):
       return room.give(segment_bytes());
-    case option(IPPROTO_TCP, kKeepIdle):
+    case option(IPPROTO_TCP, TCP_KEEPIDLE):
       return room.give<int>(options.keepalive_idle_s);
-    case option(IPPROTO_TCP, kKeepInterval):
+    case option(IPPROTO_TCP, TCP_KEEPINTVL):
       return room.give<int>(options.keepalive_interval_s);
-    case option(IPPROTO_TCP, kKeepCount):
+    case option(IPPROTO_TCP, TCP_KEEPCNT):
       return room.give<int>(options.keepalive_count);
     default:
       if (uint8_t bit = switch_bit(key)) return room.give<int>((options.switches & bit) != 0);
@@ -177,6 +163,9 @@ long TcpSocket::get_option(int level, int name, OptionRoom room) {
       return Socket::get_option(level, name, room);
   }
 }
+
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static)
+Stack& TcpSocket::stack() const { return only_stack(); }
 
 void TcpSocket::inherit_options(const TcpSocket& other) {
   options = other.options;
@@ -192,7 +181,7 @@ Tuning& TcpSocket::own_tuning() {
   return *tuning_;
 }
 
-int TcpSocket::segment_bytes() const { return TCP_MSS; }
+int TcpSocket::segment_bytes() const { return kMostMss; }
 
 SocketAddress TcpSocket::make_address(wire::Ipv4Address address, uint16_t port) const {
   SocketAddress made;

@@ -1,12 +1,16 @@
 // What listeners and connections have in common.
 #pragma once
 
+#include <netinet/in.h>
+
 #include <utility>
 
 #include "guest/files/socket.h"
 #include "protocol/wire/address.h"
 
 namespace abreast::guest::tcp {
+
+class Stack;
 
 // Unless the server sets another. No more is ever in flight, whatever it sets.
 inline constexpr size_t kSendBufferBytes = 256 << 10;
@@ -62,6 +66,9 @@ class TcpSocket : public Socket {
  public:
   long set_option(int level, int name, Bytes value) override;
   long get_option(int level, int name, OptionRoom room) final;
+
+  // The one that it belongs to for life. There is only one so far.
+  Stack& stack() const;
 
   // A connection starts with those of its listener, or of the socket that it replaces.
   void inherit_options(const TcpSocket& other);

@@ -1,19 +1,22 @@
 #include "guest/tcp/stack.h"
 
+#include "guest/core/immortal.h"
 #include "guest/core/machine.h"
 #include "guest/tcp/input.h"
 #include "guest/tcp/lookahead.h"
-#include "guest/tcp/output.h"
-#include "guest/tcp/sender.h"
-#include "guest/tcp/table.h"
-#include "guest/tcp/timers.h"
 
 namespace abreast::guest::tcp {
 namespace {
 
+Immortal<Stack> the_stack;
+
+}  // namespace
+
+Stack& only_stack() { return *the_stack; }
+
 // Takes many at once, so that their cache misses overlap. The further behind the guest is, the
 // larger its batches are, and so the quicker it gets. Returns how many it took.
-size_t take_some_packets(size_t most) {
+size_t Stack::take_some_packets(size_t most) {
   std::array<wire::InPacket, Lookahead::kMaxPackets> records;
   std::array<Bytes, Lookahead::kMaxPackets> packets;
   MutableBytes room = machine().record;
@@ -24,32 +27,40 @@ size_t take_some_packets(size_t most) {
     records[count] = take_record<wire::InPacket>(record);
     packets[count] = record.rest();
   }
-  Lookahead lookahead({packets.data(), count});
+  Lookahead lookahead(table, {packets.data(), count});
   for (size_t index = 0; index < count; ++index) {
     lookahead.advance();
-    receive(records[index], packets[index]);
+    receive(*this, records[index], packets[index]);
   }
   return count;
 }
 
-}  // namespace
-
-void start() {
-  start_lwip();
-  table::start();
+void Stack::start() {
+  lwip::start();
+  table.start();
 }
 
-void take_packets(const wire::Batch& batch) {
+// See wire::Batch::kRevived.
+void Stack::reset_everything() const {
+  table.for_each([](Connection& connection) {
+    Focus focus(connection);
+    // What the server has yet to read, another replica may have acted on already.
+    connection.unread.clear();
+    connection.abort(connection.block.in_time_wait() ? 0 : ECONNRESET, !connection.dialling());
+  });
+}
+
+void Stack::take_packets(const wire::Batch& batch) {
   if ((batch.flags & wire::Batch::kRevived) != 0) reset_everything();
   if ((batch.flags & wire::Batch::kResend) != 0) {
-    const UnaskedRepeats unasked;
-    resend_everything((batch.flags & wire::Batch::kTableIsKnown) == 0);
-    begin_roll_call();
+    const Output::UnaskedRepeats unasked(output);
+    sender.resend_everything(*this, (batch.flags & wire::Batch::kTableIsKnown) == 0);
+    timers.begin_roll_call(*this);
   }
   for (size_t left = batch.packet_count; left > 0;) left -= take_some_packets(left);
   // After the packets, which may make a retransmission needless.
-  const UnaskedRepeats unasked;
-  fire_timers((batch.flags & wire::Batch::kBacklog) != 0);
+  const Output::UnaskedRepeats unasked(output);
+  timers.fire(*this, (batch.flags & wire::Batch::kBacklog) != 0);
 }
 
 }  // namespace abreast::guest::tcp

@@ -1,20 +1,48 @@
-// TCP, as the scheduler sees it. The protocol is lwIP's. The table of connections, the buffers and
-// the timers are ours, since lwIP's own cost time for every connection on every packet and tick.
+// One instance of TCP, and all of its state but for the sockets themselves. Each of those knows its
+// stack. Stacks share only the limits' gauges, the heap, and lwIP's own variables: see lwip.h.
+//
+// The protocol is lwIP's. The table of connections, the buffers and the timers are ours, since
+// lwIP's own cost time for every connection on every packet and tick.
 #pragma once
 
-#include "protocol/wire/guest_records.h"
+#include "guest/tcp/client_budgets.h"
+#include "guest/tcp/dial.h"
+#include "guest/tcp/listener.h"
+#include "guest/tcp/output.h"
+#include "guest/tcp/sender.h"
+#include "guest/tcp/table.h"
+#include "guest/tcp/timers.h"
 
 namespace abreast::guest::tcp {
 
-// Call once entropy has been seeded.
-void start();
+class Stack {
+ public:
+  // Call once entropy has been seeded.
+  void start();
 
-bool is_listening();
+  bool is_listening() { return ports.has_listener(); }
 
-// Reads the batch's packets from the ring, and fires the timers that its stamp has made due.
-void take_packets(const wire::Batch& batch);
-// Sends what can be sent on every connection that has changed since the last call.
-void flush();
-int64_t next_timer_ns();
+  // Reads the batch's packets from the ring, and fires the timers that its stamp has made due.
+  void take_packets(const wire::Batch& batch);
+  // Sends what can be sent on every connection that has changed since the last call.
+  void flush() { sender.flush(); }
+  int64_t next_timer_ns() const { return timers.next_ns(); }
+
+  // Its parts, for this folder alone. Those that every request writes to come first, on one page.
+  size_t segment_count = 0;  // that lwIP holds, of all connections. Twins differ in this
+  Output output;
+  Sender sender;
+  Table table;
+  Ports ports;
+  Timers timers;
+  ClientBudgets client_budgets;
+  Dialler dialler;
+
+ private:
+  size_t take_some_packets(size_t most);
+  void reset_everything() const;
+};
+
+Stack& only_stack();
 
 }  // namespace abreast::guest::tcp

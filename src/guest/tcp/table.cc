@@ -4,12 +4,11 @@
 #include <utility>
 
 #include "guest/core/gauges.h"
-#include "guest/core/immortal.h"
 #include "guest/core/machine.h"
 #include "guest/core/window.h"
 #include "guest/threads/scheduler.h"
 
-namespace abreast::guest::tcp::table {
+namespace abreast::guest::tcp {
 namespace {
 
 // In a full table a handshake this young is more likely a client's than a flood's, and is kept.
@@ -18,22 +17,20 @@ constexpr int64_t kHandshakeGraceNs = 200 * kMillisecond;
 constexpr size_t kConnectionsPerPage = kPageBytes / sizeof(Connection);
 static_assert(kConnectionsPerPage >= 7, "a larger Connection spreads the load over more pages");
 
-std::span<Connection*> heads;
-Connection* free_connections = nullptr;
-Immortal<ConnectionQueue> half_open;  // oldest first
+}  // namespace
 
-void keep_free(Connection& connection) {
-  noted(connection).next = std::exchange(free_connections, &connection);
+void Table::keep_free(Connection& connection) {
+  noted(connection).next = std::exchange(free_, &connection);
 }
 
-Connection& allocate() {
-  if (free_connections == nullptr) {
+Connection& Table::allocate() {
+  if (free_ == nullptr) {
     auto* page = static_cast<Connection*>(heap::allocate_noted(kPageBytes));
     for (size_t index = 0; index < kConnectionsPerPage; ++index) {
       keep_free(*::new (page + index) Connection);
     }
   }
-  Connection* connection = std::exchange(free_connections, free_connections->next);
+  Connection* connection = std::exchange(free_, free_->next);
   WheelTicks ticks = connection->wheel_ticks;
   ::new (&noted(*connection)) Connection;
   connection->wheel_ticks = ticks;
@@ -41,22 +38,22 @@ Connection& allocate() {
 }
 
 // The operator may have raised max_connections. The old buckets stay readable, for Lookahead.
-void grow_buckets() {
+void Table::grow_buckets() {
   size_t count = std::bit_ceil<size_t>(gauge(Limit::kConnections).limit);
   auto* memory = static_cast<Connection**>(window::take_for_runtime(count * sizeof(void*)));
-  for (Connection* chain : std::exchange(heads, {memory, count})) {
+  for (Connection* chain : std::exchange(heads_, {memory, count})) {
     while (Connection* moved = chain) {
       chain = std::exchange(noted(*moved).next, std::exchange(bucket_of(moved->tuple), moved));
     }
   }
 }
 
-bool make_room() {
+bool Table::make_room() {
   bool may_open = gauge(Limit::kHalfOpen).has_room();
   if (may_open && gauge(Limit::kConnections).has_room()) return true;
   ++gauge(may_open ? Limit::kConnections : Limit::kHalfOpen).refusals;  // this one, or the oldest
-  if (half_open->empty()) return false;
-  Connection& oldest = half_open->front();
+  if (half_open_.empty()) return false;
+  Connection& oldest = half_open_.front();
   bool young =
       oldest.unanswered_checks == 0 && now_ns() - oldest.quiet_since_ns < kHandshakeGraceNs;
   if (may_open && young) return false;
@@ -65,44 +62,36 @@ bool make_room() {
   return true;
 }
 
-}  // namespace
-
-void start() { grow_buckets(); }
-
-Connection*& bucket_of(const wire::Tuple& tuple) {
-  return heads[keyed_hash(HashUse::kConnectionTable, tuple.packed()) & (heads.size() - 1)];
+Connection*& Table::bucket_of(const wire::Tuple& tuple) const {
+  return heads_[keyed_hash(HashUse::kConnectionTable, tuple.packed()) & (heads_.size() - 1)];
 }
 
-Connection* find(const wire::Tuple& tuple) {
+Connection* Table::find(const wire::Tuple& tuple) const {
   Connection* connection = bucket_of(tuple);
   while (connection != nullptr && connection->tuple != tuple) connection = connection->next;
   return connection;
 }
 
-std::span<Connection* const> buckets() { return heads; }
-
-Connection* add(const wire::Tuple& tuple, wire::Incarnation incarnation) {
+Connection* Table::add(const wire::Tuple& tuple, wire::Incarnation incarnation) {
   if (!make_room()) return nullptr;
-  if (gauge(Limit::kConnections).used > 2 * heads.size()) grow_buckets();
+  if (gauge(Limit::kConnections).used > 2 * heads_.size()) grow_buckets();
   Connection& connection = allocate();
   connection.tuple = tuple;
   connection.entropy.name = incarnation;
   connection.in_table = true;
   connection.next = std::exchange(bucket_of(tuple), &connection);
   ++gauge(Limit::kConnections).used;
-  half_open->push_back(connection);
+  half_open_.push_back(connection);
   ++gauge(Limit::kHalfOpen).used;
   return &connection;
 }
 
-uint64_t half_open_count() { return gauge(Limit::kHalfOpen).used; }
-
-void leave_half_open(Connection& connection) {
+void Table::leave_half_open(Connection& connection) {
   connection.queue_link.unlink();
   --gauge(Limit::kHalfOpen).used;
 }
 
-void remove(Connection& connection) {
+void Table::remove(Connection& connection) const {
   if (!connection.held && connection.queue_link.is_linked()) leave_half_open(connection);
   Connection** link = &bucket_of(connection.tuple);
   while (*link != &connection) link = &(*link)->next;
@@ -113,9 +102,9 @@ void remove(Connection& connection) {
                                      .tuple = connection.tuple})});
 }
 
-void recycle(Connection& connection) {
+void Table::recycle(Connection& connection) {
   --gauge(Limit::kConnections).used;
   keep_free(connection);
 }
 
-}  // namespace abreast::guest::tcp::table
+}  // namespace abreast::guest::tcp

@@ -1,25 +1,60 @@
-// Every connection that TCP knows, from its SYN to the end of TIME_WAIT.
+// Every connection that a stack knows, from its SYN to the end of TIME_WAIT.
 #pragma once
 
 #include "guest/tcp/connection.h"
 
-namespace abreast::guest::tcp::table {
+namespace abreast::guest::tcp {
 
-void start();
-Connection*& bucket_of(const wire::Tuple& tuple);
-Connection* find(const wire::Tuple& tuple);
-// The first connection of each bucket, or null. The others follow by `next`.
-std::span<Connection* const> buckets();
+class Table {
+ public:
+  void start() { grow_buckets(); }
+  Connection*& bucket_of(const wire::Tuple& tuple) const;
+  Connection* find(const wire::Tuple& tuple) const;
+  // The first connection of each bucket, or null. The others follow by `next`.
+  std::span<Connection* const> buckets() const { return heads_; }
+  template <typename Visit>
+  void for_each(Visit visit) const;
 
-// A new half-open connection, with no pcb yet; or null if the table is full. May evict another
-// that is half-open, so no connection may be in focus.
-Connection* add(const wire::Tuple& tuple, wire::Incarnation incarnation);
-void leave_half_open(Connection& connection);
-uint64_t half_open_count();
-// Also tells the host.
-void remove(Connection& connection);
-// Until now the connection has counted towards max_connections, since one that has been reset keeps
-// its unread bytes. The object stays readable, and without a pcb, until it is used again.
-void recycle(Connection& connection);
+  // A new half-open connection, with no pcb yet; or null if the table is full. May evict another
+  // that is half-open, so no connection may be in focus.
+  Connection* add(const wire::Tuple& tuple, wire::Incarnation incarnation);
+  static void leave_half_open(Connection& connection);
+  // Also tells the host.
+  void remove(Connection& connection) const;
+  // Until now the connection has counted towards max_connections, since one that has been reset
+  // keeps its unread bytes. The object stays readable, and without a pcb, until it is used again.
+  void recycle(Connection& connection);
 
-}  // namespace abreast::guest::tcp::table
+ private:
+  void keep_free(Connection& connection);
+  Connection& allocate();
+  void grow_buckets();
+  bool make_room();
+
+  std::span<Connection*> heads_;
+  Connection* free_ = nullptr;
+  ConnectionQueue half_open_;  // oldest first
+};
+
+// Clients wait for a walk, and nearly every connection is cold. So they are fetched in groups.
+template <typename Visit>
+void Table::for_each(Visit visit) const {
+  constexpr size_t kBucketsAtOnce = 256;
+  std::array<Connection*, kBucketsAtOnce> chains;
+  for (std::span<Connection* const> buckets = heads_; !buckets.empty();) {
+    const size_t taken = std::min(buckets.size(), kBucketsAtOnce);
+    size_t count = 0;
+    for (Connection* head : buckets.first(taken)) {
+      chains[count] = head;
+      count += head != nullptr ? 1 : 0;
+    }
+    buckets = buckets.subspan(taken);
+    for (Connection* head : std::span(chains).first(count)) head->prefetch_progress();
+    for (Connection* connection : std::span(chains).first(count)) {
+      // The visit may take it out of the table.
+      while (connection != nullptr) visit(*std::exchange(connection, connection->next));
+    }
+  }
+}
+
+}  // namespace abreast::guest::tcp

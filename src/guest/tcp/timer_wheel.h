@@ -17,12 +17,12 @@ namespace abreast::guest::tcp {
 // to the connection. So a timer that is set and then not needed, as nearly all are, dirties no page
 // of any connection. In return a reminder may come early or needlessly: the owner checks the real
 // deadline, and asks again.
-template <int64_t kTickNs, int64_t WheelTicks::*kPendingTick>
+template <int64_t kSlotNs, int64_t WheelTicks::*kPendingTick>
 class TimerWheel {
  public:
   void remind_by(Connection& connection, int64_t time_ns) {
     if (time_ns == kNever) return;
-    int64_t tick = std::clamp((time_ns + kTickNs - 1) / kTickNs, tick_ + 1, tick_ + kSlots - 1);
+    int64_t tick = std::clamp((time_ns + kSlotNs - 1) / kSlotNs, tick_ + 1, tick_ + kSlots - 1);
     int64_t& pending = connection.wheel_ticks.*kPendingTick;
     if (pending > tick_ && pending <= tick) return;
     noted(pending) = tick;
@@ -35,7 +35,7 @@ class TimerWheel {
     block->connections[block->count++] = &connection;
   }
 
-  int64_t next_ns() const { return earliest_ == kNever ? kNever : earliest_ * kTickNs; }
+  int64_t next_ns() const { return earliest_ == kNever ? kNever : earliest_ * kSlotNs; }
 
   // However far the clock has jumped, each reminder comes once.
   template <typename Look>
@@ -61,7 +61,7 @@ class TimerWheel {
 
   Block* take_due() {
     int64_t horizon = tick_ + kSlots;
-    tick_ = now_ns() / kTickNs;
+    tick_ = now_ns() / kSlotNs;
     Block* due = nullptr;
     Block** end = &due;
     for (; earliest_ < horizon; ++earliest_) {

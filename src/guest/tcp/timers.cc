@@ -1,23 +1,14 @@
 #include "guest/tcp/timers.h"
 
 #include "guest/core/machine.h"
-#include "guest/tcp/client_budgets.h"
-#include "guest/tcp/delivery_clock.h"
-#include "guest/tcp/listener.h"
-#include "guest/tcp/output.h"
-#include "guest/tcp/repeat_budget.h"
-#include "guest/tcp/roll_call.h"
 #include "guest/tcp/round_trip.h"
-#include "guest/tcp/sender.h"
 #include "guest/tcp/stack.h"
-#include "guest/tcp/timer_wheel.h"
 
 namespace abreast::guest::tcp {
 namespace {
 
 using round_trip::kMinTimeoutNs;
 
-constexpr int64_t kTransmissionTickNs = 10 * kMillisecond;
 constexpr int64_t kBacklogGraceNs = 600 * kMillisecond;
 // A client may delay one ACK by 40 ms, and so send a later one first.
 constexpr int64_t kAcksReorderByNs = 50 * kMillisecond;
@@ -59,116 +50,12 @@ constexpr Patience kOrphanSending = {30, 30, 29};
 constexpr Patience kOrphanAwaitingFin = {30, 30, 1};
 constexpr Patience kTimeWait = {3, 0, 0};
 
-TimerWheel<kTransmissionTickNs, &WheelTicks::transmission> transmission_wheel;
-TimerWheel<kSecond, &WheelTicks::lifetime> lifetime_wheel;
-
-RepeatBudget repeat_budget;
-// Apart from `client_budgets`, so that an address's silent connections can't hinder its others.
-ClientBudgets silent_client_budgets;
-DeliveryClock delivery_clock;
-RollCall roll_call;
-
 int64_t injected_phase_ns() { return injected_below(kTransmissionTickNs); }
-
-int64_t retransmission_timeout_ns(const Connection& connection) {
-  const tcp_pcb& pcb = connection.pcb;
-  if (int late = connection.retransmissions - kEagerSynAckRetransmissions;
-      late >= 0 && pcb.state == SYN_RCVD) {
-    return kFirstPatientSynAckTimeoutNs << late;
-  }
-  const int64_t timeout_ns = round_trip::timeout_ns(connection);
-  // A SYN-ACK has only a few repeats, which must not be used up so soon.
-  bool thin = pcb.state != SYN_RCVD && connection.outstanding() <= kMaxThinSegments * pcb.mss &&
-              repeat_budget.has_room();
-  const int doublings = connection.backoff - (thin ? kThinRepeatsWithoutBackoff - 1 : 0);
-  const bool only_asks = pcb.state == SYN_SENT || pcb.state == SYN_RCVD || pcb.snd_wnd == 0;
-  const int64_t longest_ns = !only_asks ? kLongestTimeoutNs
-                             : connection.retransmissions < kEagerRetransmissions
-                                 ? kEagerTimeoutNs
-                                 : kPatientTimeoutNs;
-  return std::max(timeout_ns, std::min(timeout_ns << std::max(doublings, 0), longest_ns));
-}
-
-// Whether a timer that has run out should wait longer. In a backlog the ACK is probably on its way,
-// if the segment has even left. So it is if many timers run out, and nothing shows a loss.
-bool holds_back_repeat(const Connection& connection, bool backlog) {
-  const bool in_grace = now_ns() < connection.retransmit_at_ns + kBacklogGraceNs;
-  if (backlog) return in_grace || !repeat_budget.has_room();
-  const int64_t sent_by_ns = connection.retransmit_at_ns - kMinTimeoutNs;
-  return in_grace && !repeat_budget.has_room() &&
-         !delivery_clock.has_reached(connection.tuple.client, sent_by_ns + kAcksReorderByNs);
-}
-
-// A client with many connections can draw repeats by saying nothing at all. So each has only a few
-// that are free, until it earns them back: see credit_acknowledged(). Any more need room in a
-// budget for its address. Takes that room if there is some.
-bool may_repeat_to_silent_client(const Connection& connection) {
-  if (connection.unearned_repeats < kRetransmissionsBeforeSilent &&
-      connection.backoff <= kBackoffOfSilent) {
-    return true;
-  }
-  if (!silent_client_budgets.can_afford(connection.tuple.client, 1)) return false;
-  silent_client_budgets.spend(connection.tuple.client, 1);
-  return true;
-}
 
 // Its timer has backed off for longer than a single failure lasts, and has long to run.
 bool awaits_end_of_outage(const Connection& connection) {
-  return connection.retransmissions >= kBackoffOfSilent && connection.pcb.state >= ESTABLISHED &&
+  return connection.retransmissions >= kBackoffOfSilent && connection.block.is_synchronized() &&
          connection.retransmit_at_ns > after(kEagerTimeoutNs + kTransmissionTickNs);
-}
-
-void remind_of_transmission(Connection& connection, int64_t due_ns) {
-  if (awaits_end_of_outage(connection)) [[unlikely]] {
-    due_ns = std::min(due_ns, after(kLookForOutagesEndEveryNs));
-  }
-  transmission_wheel.remind_by(connection, due_ns);
-}
-
-// When a client machine is back, all its connections go on, and not each when its own timer ends.
-void notice_end_of_outage(Connection& connection) {
-  const int64_t last_look_ns = now_ns() - kLookForOutagesEndEveryNs - 2 * kTransmissionTickNs;
-  if (!awaits_end_of_outage(connection) ||
-      !delivery_clock.has_come_back(connection.tuple.client, last_look_ns)) {
-    return;
-  }
-  noted(connection).backoff = kBackoffAfterOutage - 1;  // the repeat adds one
-  connection.retransmit_at_ns = now_ns() - kBacklogGraceNs;
-}
-
-void check_transmission(Connection& connection, bool backlog) {
-  notice_end_of_outage(connection);
-  int64_t retransmit_at_ns = connection.retransmit_at_ns;
-  if (retransmit_at_ns <= now_ns() && holds_back_repeat(connection, backlog)) {
-    retransmit_at_ns = after(kMinTimeoutNs / 2);
-  } else if (retransmit_at_ns <= now_ns() && !may_repeat_to_silent_client(connection)) {
-    // Those that were refused together must not all come back together.
-    const uint64_t spread =
-        keyed_hash(HashUse::kConnectionTable, connection.incarnation() + now_ns());
-    retransmit_at_ns = after(kTransmissionTickNs + static_cast<int64_t>(spread % kEagerTimeoutNs));
-  }
-  int64_t due_ns = std::min(retransmit_at_ns, connection.acknowledge_at_ns);
-  if (due_ns > now_ns()) return remind_of_transmission(connection, due_ns);
-  Focus focus(connection);
-  if (retransmit_at_ns <= now_ns()) {
-    // Its router may have been replaced, and a peer that only answers would never tell us.
-    if (connection.retransmissions == kRetransmissionsBeforeRouting &&
-        wire::is_dialled(connection.incarnation())) {
-      connection.next_hop = {};
-    }
-    retransmit(connection);
-    repeat_budget.spend();
-    round_trip::back_off(connection);
-    if (connection.retransmissions < kEagerRetransmissions) ++connection.retransmissions;
-    if (connection.pcb.state >= ESTABLISHED &&
-        connection.unearned_repeats < kRetransmissionsBeforeSilent)
-      ++connection.unearned_repeats;
-    connection.retransmit_at_ns = kNever;
-  }
-  if (connection.acknowledge_at_ns <= now_ns() && (connection.pcb.flags & TF_ACK_DELAY) != 0) {
-    tcp_send_empty_ack(&connection.pcb);
-  }
-  arm_transmission_timers(connection);
 }
 
 // The last second is a check of its own, for the peer to be heard in after an outage.
@@ -193,8 +80,8 @@ Patience probing(int idle_s, int interval_s, int probes) {
 // Nothing for one that may stay silent for ever. As in Linux, only the server's keepalive breaks a
 // silence: a NAT that has forgotten the connection would answer any probe with a RST.
 std::optional<Patience> patience_with(const Connection& connection) {
-  if (connection.pcb.state == SYN_RCVD) return kHalfOpen;
-  if (connection.pcb.state == TIME_WAIT) return kTimeWait;
+  if (connection.block.is_syn_received()) return kHalfOpen;
+  if (connection.block.in_time_wait()) return kTimeWait;
   const Tuning& tuning = connection.tuning();
   if (connection.deferred) return Patience{tuning.defer_accept_s, 0, 0};
   bool sending = connection.outstanding() > 0;
@@ -230,26 +117,122 @@ void check_lifetime(Connection& connection) {
   connection.quiet_since_ns = now_ns();
   if (connection.deferred) return Listener::admit(connection);
   if (connection.unanswered_checks++ >= patience->checks) {
-    connection.abort(connection.pcb.state == TIME_WAIT ? 0 : ETIMEDOUT,
+    connection.abort(connection.block.in_time_wait() ? 0 : ETIMEDOUT,
                      connection.held && !connection.dialling());
   } else if (connection.held && connection.outstanding() == 0) {
-    send_empty_segment(connection, EmptySegment::kKeepalive);
+    connection.stack().output.send_empty_segment(connection, EmptySegment::kKeepalive);
   }
 }
 
 }  // namespace
 
-void arm_transmission_timers(Connection& connection) {
+int64_t Timers::retransmission_timeout_ns(const Connection& connection) const {
+  const ControlBlock& block = connection.block;
+  if (int late = connection.retransmissions - kEagerSynAckRetransmissions;
+      late >= 0 && block.is_syn_received()) {
+    return kFirstPatientSynAckTimeoutNs << late;
+  }
+  const int64_t timeout_ns = round_trip::timeout_ns(connection);
+  // A SYN-ACK has only a few repeats, which must not be used up so soon.
+  bool thin = !block.is_syn_received() &&
+              connection.outstanding() <= kMaxThinSegments * block.mss() &&
+              repeat_budget_.has_room();
+  const int doublings = connection.backoff - (thin ? kThinRepeatsWithoutBackoff - 1 : 0);
+  const bool only_asks = block.in_handshake() || block.peer_window() == 0;
+  const int64_t longest_ns = !only_asks ? kLongestTimeoutNs
+                             : connection.retransmissions < kEagerRetransmissions
+                                 ? kEagerTimeoutNs
+                                 : kPatientTimeoutNs;
+  return std::max(timeout_ns, std::min(timeout_ns << std::max(doublings, 0), longest_ns));
+}
+
+// Whether a timer that has run out should wait longer. In a backlog the ACK is probably on its way,
+// if the segment has even left. So it is if many timers run out, and nothing shows a loss.
+bool Timers::holds_back_repeat(const Connection& connection, bool backlog) const {
+  const bool in_grace = now_ns() < connection.retransmit_at_ns + kBacklogGraceNs;
+  if (backlog) return in_grace || !repeat_budget_.has_room();
+  const int64_t sent_by_ns = connection.retransmit_at_ns - kMinTimeoutNs;
+  return in_grace && !repeat_budget_.has_room() &&
+         !delivery_clock_.has_reached(connection.tuple.client, sent_by_ns + kAcksReorderByNs);
+}
+
+// A client with many connections can draw repeats by saying nothing at all. So each has only a few
+// that are free, until it earns them back: see credit_acknowledged(). Any more need room in a
+// budget for its address. Takes that room if there is some.
+bool Timers::may_repeat_to_silent_client(const Connection& connection) {
+  if (connection.unearned_repeats < kRetransmissionsBeforeSilent &&
+      connection.backoff <= kBackoffOfSilent) {
+    return true;
+  }
+  if (!silent_client_budgets_.can_afford(connection.tuple.client, 1)) return false;
+  silent_client_budgets_.spend(connection.tuple.client, 1);
+  return true;
+}
+
+void Timers::remind_of_transmission(Connection& connection, int64_t due_ns) {
+  if (awaits_end_of_outage(connection)) [[unlikely]] {
+    due_ns = std::min(due_ns, after(kLookForOutagesEndEveryNs));
+  }
+  transmission_wheel_.remind_by(connection, due_ns);
+}
+
+// When a client machine is back, all its connections go on, and not each when its own timer ends.
+void Timers::notice_end_of_outage(Connection& connection) const {
+  const int64_t last_look_ns = now_ns() - kLookForOutagesEndEveryNs - 2 * kTransmissionTickNs;
+  if (!awaits_end_of_outage(connection) ||
+      !delivery_clock_.has_come_back(connection.tuple.client, last_look_ns)) {
+    return;
+  }
+  noted(connection).backoff = kBackoffAfterOutage - 1;  // the repeat adds one
+  connection.retransmit_at_ns = now_ns() - kBacklogGraceNs;
+}
+
+void Timers::check_transmission(Connection& connection, bool backlog) {
+  notice_end_of_outage(connection);
+  int64_t retransmit_at_ns = connection.retransmit_at_ns;
+  if (retransmit_at_ns <= now_ns() && holds_back_repeat(connection, backlog)) {
+    retransmit_at_ns = after(kMinTimeoutNs / 2);
+  } else if (retransmit_at_ns <= now_ns() && !may_repeat_to_silent_client(connection)) {
+    // Those that were refused together must not all come back together.
+    const uint64_t spread =
+        keyed_hash(HashUse::kConnectionTable, connection.incarnation() + now_ns());
+    retransmit_at_ns = after(kTransmissionTickNs + static_cast<int64_t>(spread % kEagerTimeoutNs));
+  }
+  int64_t due_ns = std::min(retransmit_at_ns, connection.acknowledge_at_ns);
+  if (due_ns > now_ns()) return remind_of_transmission(connection, due_ns);
+  Focus focus(connection);
+  if (retransmit_at_ns <= now_ns()) {
+    // Its router may have been replaced, and a peer that only answers would never tell us.
+    if (connection.retransmissions == kRetransmissionsBeforeRouting &&
+        wire::is_dialled(connection.incarnation())) {
+      connection.next_hop = {};
+    }
+    retransmit(connection);
+    repeat_budget_.spend();
+    round_trip::back_off(connection);
+    if (connection.retransmissions < kEagerRetransmissions) ++connection.retransmissions;
+    if (connection.block.is_synchronized() &&
+        connection.unearned_repeats < kRetransmissionsBeforeSilent)
+      ++connection.unearned_repeats;
+    connection.retransmit_at_ns = kNever;
+  }
+  if (connection.acknowledge_at_ns <= now_ns() && connection.block.delays_ack()) {
+    lwip::send_delayed_ack(connection);
+  }
+  arm_for_transmission(connection);
+}
+
+void Timers::arm_for_transmission(Connection& connection) {
   // A flood's forged addresses are not sent much.
   bool given_up =
-      connection.pcb.state == SYN_RCVD && connection.retransmissions >= kMaxSynAckRetransmissions;
+      connection.block.is_syn_received() && connection.retransmissions >= kMaxSynAckRetransmissions;
   if (connection.outstanding() == 0 || given_up) {
     connection.retransmit_at_ns = kNever;
   } else if (connection.retransmit_at_ns == kNever) {
     connection.retransmit_at_ns =
         after(retransmission_timeout_ns(connection) + injected_phase_ns());
   }
-  if ((connection.pcb.flags & TF_ACK_DELAY) == 0) {
+  if (!connection.block.delays_ack()) {
     connection.acknowledge_at_ns = kNever;
   } else if (connection.acknowledge_at_ns == kNever) {
     connection.acknowledge_at_ns = after(kAckDelayNs + injected_phase_ns());
@@ -258,20 +241,20 @@ void arm_transmission_timers(Connection& connection) {
                          std::min(connection.retransmit_at_ns, connection.acknowledge_at_ns));
 }
 
-void credit_acknowledged(Connection& connection, int segments) {
+void Timers::credit_acknowledged(Connection& connection, int segments) {
   if (segments <= 0 || connection.unearned_repeats == 0) return;
   // However short its answer was, so that a client that is back soon gets all of them.
   if (connection.retransmissions >= kRetransmissionsBeforeSilent) {
-    silent_client_budgets.on_acknowledged(connection.tuple.client, connection.pcb.mss,
-                                          connection.pcb.mss);
+    silent_client_budgets_.on_acknowledged(connection.tuple.client, connection.block.mss(),
+                                           connection.block.mss());
     --segments;
   }
   connection.unearned_repeats -=
       std::min<int>(connection.unearned_repeats, ClientBudgets::kRepeatsEarned * segments);
 }
 
-void note_progress(Connection& connection) {
-  delivery_clock.on_progress(connection.tuple.client);
+void Timers::note_progress(Connection& connection) {
+  delivery_clock_.on_progress(connection.tuple.client);
   connection.retransmissions = 0;
   connection.retransmit_at_ns = kNever;
 }
@@ -285,7 +268,7 @@ bool is_silent_download(const Connection& connection) {
   const bool is_silent = connection.retransmissions >= kRetransmissionsBeforeSilent ||
                          (connection.backoff >= kBackoffOfSilent &&
                           now_ns() >= connection.quiet_since_ns + kDownloadIsSilentAfterNs);
-  return is_silent && connection.outstanding() > kMaxThinSegments * connection.pcb.mss;
+  return is_silent && connection.outstanding() > kMaxThinSegments * connection.block.mss();
 }
 
 void restart_silent_timer(Connection& connection) {
@@ -295,14 +278,14 @@ void restart_silent_timer(Connection& connection) {
   connection.retransmit_at_ns = kNever;
 }
 
-void note_delivery(const Connection& connection, int64_t sent_ns) {
+void Timers::note_delivery(const Connection& connection, int64_t sent_ns) {
   // The ACK of a repeat may be the first copy's.
   if (connection.retransmissions != 0) return;
-  delivery_clock.on_acknowledged(connection.tuple.client, sent_ns);
+  delivery_clock_.on_acknowledged(connection.tuple.client, sent_ns);
 }
 
 bool awaits_progress(const Connection& connection) {
-  if (connection.orphaned()) return connection.pcb.state != TIME_WAIT;
+  if (connection.orphaned()) return !connection.block.in_time_wait();
   return connection.tuning().user_timeout_ms != 0 && connection.outstanding() > 0;
 }
 
@@ -311,20 +294,18 @@ void note_sign_of_life(Connection& connection) {
   connection.unanswered_checks = 0;
 }
 
-void schedule_lifetime_check(Connection& connection) {
-  lifetime_wheel.remind_by(connection, next_check_ns(connection));
+void Timers::schedule_lifetime_check(Connection& connection) {
+  lifetime_wheel_.remind_by(connection, next_check_ns(connection));
 }
 
-void begin_roll_call() { roll_call.begin(); }
-
-void fire_timers(bool backlog) {
-  transmission_wheel.advance([&](Connection& each) { check_transmission(each, backlog); });
-  lifetime_wheel.advance(check_lifetime);
-  roll_call.advance(backlog);
+void Timers::fire(Stack& stack, bool backlog) {
+  transmission_wheel_.advance([&](Connection& each) { check_transmission(each, backlog); });
+  lifetime_wheel_.advance(check_lifetime);
+  roll_call_.advance(stack, backlog);
 }
 
-int64_t next_timer_ns() {
-  return std::min({transmission_wheel.next_ns(), lifetime_wheel.next_ns(), roll_call.next_ns()});
+int64_t Timers::next_ns() const {
+  return std::min({transmission_wheel_.next_ns(), lifetime_wheel_.next_ns(), roll_call_.next_ns()});
 }
 
 }  // namespace abreast::guest::tcp

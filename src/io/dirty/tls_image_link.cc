@@ -5,6 +5,8 @@
 #include <netinet/in.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "io/socket/sockets.h"
 
@@ -54,8 +56,8 @@ std::optional<Bytes> TlsImageLink::receive() {
 void TlsImageLink::check_connections(Time now) {
   std::vector<int> connections = {main_.fd()};
   for (const io::TlsStream& stream : parallel_.streams()) connections.push_back(stream.fd());
-  std::vector<pollfd> waits;
-  for (int fd : connections) waits.push_back({fd});
+  std::vector<pollfd> waits(connections.size());
+  std::ranges::transform(connections, waits.begin(), [](int fd) { return pollfd{fd}; });
   if (poll(waits.data(), waits.size(), 0) > 0) throw Error("one of its connections was reset");
   if (idle_watch_.finds_one_ignored(connections, now))
     throw Error("one of its connections carries nothing, while others do");
