@@ -103,13 +103,15 @@ class BadSetUps(SystemTest):
         result = lab.abreast("a", "run", wrapper=["setpriv", "--bounding-set=-net_raw"])
         self.assert_refused(result, "CAP_NET_RAW|privilege|root")
 
-    def refuse_twin(self, change_command):
+    def refuse_twin(self, change_command, is_new=False):
         """Machine b comes back with another guest. It is turned away, and no client is harmed."""
         lab = self.start_lab()
         with Load(lab, connections=20, hw_share=0.01):
             before = lab.status()
             lab.stop("b")
             lab.wait_new_epoch(before)
+            if is_new:
+                lab.fault("wipe b")
             self.configure(lab, "b", "guest", "command", change_command)
             self.assert_refused(lab.abreast("b", "run"), "match|differ|same")
             self.assertFalse(lab.status()["protected"])
@@ -122,11 +124,10 @@ class BadSetUps(SystemTest):
             changed = Path(shutil.copy(command[0], command[0] + ".new"))
             changed.write_bytes(changed.read_bytes().replace(b"--cards", b"--Cards", 1))
             changed.rename(command[0])
-            # As on a new machine. One that has kept the old program would run that.
-            shutil.rmtree(changed.with_name("state-b"))
             return command
 
-        self.refuse_twin(rebuild)
+        # A machine that has kept the old program would run that.
+        self.refuse_twin(rebuild, is_new=True)
 
     def test_an_unsupported_system_call_is_named(self):
         # A System V message queue would be state outside the checkpoint.
