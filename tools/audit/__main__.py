@@ -5,6 +5,7 @@ import functools
 import os
 import random
 import shutil
+import subprocess
 import sys
 import time
 from concurrent.futures import ProcessPoolExecutor
@@ -195,7 +196,12 @@ def run(seed, name):
     random.seed(f"{seed} {name}")  # so its draws don't depend on which other trials run
     faults = random.sample(trial.faults, len(trial.faults)) if trial.shuffled else trial.faults
     offset_s = time.time() - time.monotonic()
-    run_trial(folder, trial, faults, verdict)
+    try:
+        run_trial(folder, trial, faults, verdict)
+    except subprocess.CalledProcessError as error:  # The other trials' verdicts are still wanted.
+        if trial.must_break:
+            raise
+        verdict.check("P6", False, f"the trial could not go on: {error}")
     if step_s := round(time.time() - time.monotonic() - offset_s):  # It excuses nothing.
         verdict.count("seconds by which the host's clock was stepped", step_s)
     print(f"\n{name}{' (planted)' if trial.must_break else ''}, seed {seed}: {verdict}", flush=True)

@@ -108,10 +108,13 @@ class Stalls:
                 owed = (each.answered_at or 0 for each in record.exchanges if each.sent_at < end)
                 cleared = max(owed, default=0)
                 waits = [
-                    (start if end <= at < cleared and until - at > MOST_STALL_S else at, until)
+                    (start if end <= at < cleared and self._needs_excuse((at, until)) else at, until)
                     for at, until in waits
                 ]
         return waits
+
+    def _needs_excuse(self, wait):
+        return wait[1] - wait[0] > MOST_STALL_S and not self._meets_outage(wait)
 
     def _meets_outage(self, wait):
         return any(start < wait[1] and wait[0] < end for start, end in self._outages)

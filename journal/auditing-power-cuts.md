@@ -1,0 +1,32 @@
+# Auditing power cuts
+
+The first run of `./run audit power-all --at-once 4 --seed 976847`, on the first build that could come back from a disk. The host had 32 cores and a load of 50 to 97, from other work.
+Six of the seven labs ran, with 45 cuts each. **In those 270 cuts no answer was lost or wrong, and no connection was reset.**
+
+| trial | longest until serving, s | until protected, s | P3's complaints | after the judge was mended |
+|---|---|---|---|---|
+| plain | 2.7 | 4.0 | 27 | 0 |
+| 2 ms apart, slower disks | 2.6 | 4.3 | 1 | 1 |
+| with a spare | 3.7 | 4.6 | 61 | 0 |
+| a tenth different | 4.8 | 7.5 | 53 | 0 |
+| periodic | 5.1 | 7.7 | 22 | 0 |
+| three cores | 3.1 | 6.8 | 1,185, and one of P5 | 425, and that one |
+| compacting | never started | | | |
+
+## What failed
+
+**A backup could not join a primary that rewrote 100 MiB a second.** With no client at all, each resync stood still and was given up, for 180 s. So the trial that was to cut the power during compactions did not run.
+
+**The judge was wrong about slow readers.** After a long outage it dates a connection's later waits back to the outage's start, to excuse a client that waits for its own timer. It did that to every wait, until the connection's old requests were answered.
+A slow download went on for many seconds, in waits of 0.1 s, and each was then found late. Now only a wait of over 2 s that meets no outage of its own is dated back. The last column is the same records, judged again.
+
+**One client waited 2.8 s, three seconds after the service was back.** A failover had taken one of its segments, and the power cut a later one. It repeated the first after 5.2 s, got that answer, and repeated the second only when its doubled timer ran out.
+That is Linux's timer after two faults, but the judge does not model it, and was left as it is.
+
+**On three cores the pair changed primary again and again between cuts.** Its log says that the guests waited for processors, and each in turn was taken for stuck. We take that for the host's load, but have not repeated it on a quiet one.
+
+## At the main load
+
+`./run bench stored power-cut --seconds 15`, three runs on an idle 32-core VM, before [the lab's drive put off its discards](the-labs-disks.md). Each was cut short after 130 s, and the first gave no figures.
+The other two had a p50 of 18 ms and a p99 of 495 and 531, wrote 1,500 to 1,600 bytes a request, and were protected for 82% of the time. After the cut they served within about 13 s of their start, nearly all of it spent loading.
+Neither was protected again before its run was ended. A first join took 17 to 29 s.
