@@ -21,7 +21,7 @@ struct Blanks {
   std::string user;
   bool both_hear = false;
   std::string timing = "default";
-  std::string storage = "none";
+  std::string storage = "checkpoint";
 
   bool stores() const { return storage != "none"; }
 };

@@ -66,7 +66,7 @@ class Files(CommandTest):
         self.assertEqual(self.contents(), before)
 
     def test_init_gives_every_machine_one_storage_key_even_one_that_is_added_later(self):
-        self.assert_says(self.init("a", "b", options=["--storage", "checkpoint"]), 0, "Two machines can't")
+        self.assert_says(self.init("a", "b"), 0, "Two machines can't")
         self.assertNotRegex(self.init("c").stdout, "Two machines|Storage is off")
         keys = [self.out / "storage.key", *(self.out / machine / "storage.key" for machine in "abc")]
         self.assertEqual(len({key.read_text() for key in keys}), 1)

@@ -42,6 +42,12 @@ class SingleFaultTest(FaultTest):
 class Each(SingleFaultTest):
     """A test for each fault. It strikes twice, so the second meets a replica that has rejoined."""
 
+    storage = None
+
+
+class EachInMemory(Each):
+    storage = "none"
+
 
 for _words in SINGLE_FAULTS:
     setattr(
@@ -65,6 +71,9 @@ class Schedules(SingleFaultTest):
 
     def test_random_faults_with_a_spare(self):
         self.endure_all(random_schedule(self.generator(), 12), spares=1)
+
+    def test_random_faults_with_a_spare_and_storage(self):
+        self.endure_all(random_schedule(self.generator(), 12), spares=1, storage=None)
 
     def test_random_faults_in_a_fleet(self):
         self.endure_all(random_schedule(self.generator(), 12), pairs=1, spares=1)

@@ -90,7 +90,7 @@ class Commands(SystemTest):
         self.assertEqual(lab.layout.nodes_with_namespaces(), [])
 
     def test_a_lab_has_the_settings_that_init_writes(self):
-        lab = self.start_lab(unstarted=True, inject="none")
+        lab = self.start_lab(unstarted=True, inject="none", storage=None)
         ours = tomllib.loads(Path(lab.layout.configuration("a")).read_text())
         words = [
             *f"init --out {self.folder}/files --service lab --address {SERVICE_ADDRESS}".split(),
@@ -103,9 +103,9 @@ class Commands(SystemTest):
         def flat(settings):
             return {(key, str(value)) for part in settings.values() for key, value in part.items()}
 
-        defaults = {("mode", "lockstep"), ("inject", "none"), ("mode", "none"), ("user", "nobody")}
+        defaults = {("mode", "lockstep"), ("inject", "none"), ("user", "nobody")}
         differing = (flat(ours) ^ flat(tomllib.loads(file.read_text()))) - defaults
-        places = {"admin_socket", "certificate", "key", "user"}
+        places = {"admin_socket", "certificate", "key", "user", "folder"}
         # The gateway's address is an option of `init` too.
         tuned = {key for key, value in differing if value != CLIENT_ADDRESSES[0]} - places
         self.assertEqual(tuned, set())

@@ -6,11 +6,12 @@ import shutil
 import subprocess
 import tempfile
 import time
+import tomllib
 from pathlib import Path
 
 from lab import processes, redis_server
 from lab.layout import built
-from lab.machines import STORAGE_KEY
+from lab.machines import STORAGE_KEY, write_toml
 from lab.single_faults import wait_steady
 from support import ServiceAtFault, obliging
 from support.faults import FaultTest
@@ -28,7 +29,7 @@ def is_left_out(machine, status):
 
 
 class PowerCutTest(FaultTest):
-    storage = "checkpoint"
+    storage = None
     usual_s = 25
 
     def cut_power(self, lab, while_off=lambda: None, protected=True):
@@ -158,6 +159,54 @@ class Stopping(PowerCutTest):
         self.assertEqual(count(), 1)
         self.assertIn("would lose", lab.abreast("a", "stop", "--yes").stderr)
         self.assertEqual(count(), 2)
+
+
+class Upkeep(PowerCutTest):
+    def service_each(self, lab, change):
+        """Restarts the machines in turn, with `change(machine, settings)` made to each one's file."""
+        for machine in "ba":
+            wait_steady(lab, PROTECTED_WITHIN_S)
+            running = lab.state().nodes[machine].process
+            lab.fault(f"stop {machine}")
+            processes.wait_until_gone([running], 20)
+            path = Path(lab.layout.configuration(machine))
+            change(machine, settings := tomllib.loads(path.read_text()))
+            write_toml(path, settings)
+            lab.restart(PROTECTED_WITHIN_S)
+
+    def give_key(self, lab, name):
+        Path(lab.layout.file(name)).write_text(os.urandom(32).hex())
+        return {"mode": "checkpoint", "key_command": ["cat", lab.layout.file(name)]}
+
+    def test_storage_is_turned_on_under_load(self):
+        lab = self.start_lab(storage="none")
+        storage = self.give_key(lab, "first.key")
+        with self.load_through_an_outage(lab, trickle=0, patience=60):
+            self.service_each(lab, lambda _, settings: settings.update(storage=storage))
+            lab.wait_for("both disks", lambda now: len(now["storage"]["disks_that_count"]) == 2)
+            self.cut_power(lab)
+
+    def test_the_key_is_changed_under_load(self):
+        def change(machine, settings):
+            lab.wait_for("the strike", lambda now: is_left_out(machine, now))
+            lab.run_on(machine, ["rm", "-r", settings["storage"]["folder"]])
+            settings["storage"] = storage
+
+        lab = self.start_lab()
+        storage = self.give_key(lab, "second.key")
+        with self.load_through_an_outage(lab, trickle=0, patience=60):
+            self.service_each(lab, change)
+            self.cut_power(lab)
+
+    def test_storage_is_turned_off_under_load_and_no_disk_brings_back_its_old_state(self):
+        lab = self.start_lab()
+        with self.load(lab):
+            self.service_each(lab, lambda _, settings: settings["storage"].update(mode="none"))
+        self.assertEqual(lab.status()["storage"]["disks_that_count"], [])
+        lab.fault("kill all")
+        for path in map(Path, map(lab.layout.configuration, "ab")):
+            path.write_text(path.read_text().replace('mode = "none"', 'mode = "checkpoint"'))
+        self.assert_never_serves(lab)
 
 
 class SlowDisks(PowerCutTest):

@@ -54,7 +54,6 @@ COMBINED = f"{HEARING} {FAST} {WARM} {CORES}"
 # Only on such a link does a resync have a window, or get throttled.
 THIN_LINK = "--link-rtt 1.4 --link-mbit 2000"
 TIGHT = "--link-rtt 2 --machine-pps 200000"
-STORING = "--storage checkpoint"
 # The store is then being compacted for most of the time.
 COMPACTING = "--fill --churn 100 --churn-from local"
 PACED = "--set service.max_frames_per_s="
@@ -121,7 +120,7 @@ TRIALS = {
     "joining": Trial("authorizer", OF_JOINER + ["kill primary"], "--fill --link-mbit 100"),
     "mute": Trial("authorizer", MUTED + ["kill primary"], "--link-rtt 2"),
     "combined": Trial("authorizer", OF_ALL_KINDS + [OUTAGE], COMBINED, job=DIALLING_JOB),
-    "power": Trial("authorizer", CUTS, STORING),
+    "power": Trial("authorizer", CUTS),
     "deaths": Trial("authorizer", SICKNESSES, WARM, kill_stall_ms=400),
     **{style: Trial(style, FEW) for style in ("blocking", "poll", "select", "edge")},
     **{
@@ -138,7 +137,7 @@ TRIALS = {
 USUAL = [*TRIALS]
 # Together these are 315 cuts, which take about 15 s each. The name `power-all` stands for them.
 POWER = {
-    f"power-{name}": Trial("authorizer", CUTS * 5, f"{STORING} {options}", job=job)
+    f"power-{name}": Trial("authorizer", CUTS * 5, options, job=job)
     for name, options, job in (
         ("plain", "", SMALL_JOB),
         ("far", "--link-rtt 2 --disk-sync 1", SMALL_JOB),
@@ -171,7 +170,7 @@ TRIALS |= {
         ("combined", OF_ALL_KINDS, COMBINED),
     )
 }
-TRIALS["main-power"] = Trial("authorizer", CUTS[:1] * 3, f"{STORING} --fill", job=MAIN_JOB)
+TRIALS["main-power"] = Trial("authorizer", CUTS[:1] * 3, "--fill", job=MAIN_JOB)
 TRIALS |= {
     f"main-deaths{name}": Trial("authorizer", faults, f"{WARM} {options}", job=MAIN_JOB, kill_stall_ms=most)
     for name, faults, options, most in (

@@ -1,6 +1,7 @@
-"""`./run demo`: both machines die in turn under load, and no connection notices."""
+"""`./run demo`: both machines die in turn under load, then all at once, and no connection is lost."""
 
 import argparse
+import functools
 import os
 import sys
 import time
@@ -11,13 +12,15 @@ from lab.layout import built
 from lab.relay import Relay
 
 CONNECTIONS, RATE, HW_SHARE = 2000, 5000, 0.001
+MOST_FAILOVER_STALL_MS = 2000
 
 
-def _show_progress(line):
+def _show_progress(line, waits_ms):
     if line.startswith("problem"):
         print(f"      {line}")
     elif line.startswith("progress"):
         now = figures_in(line)
+        waits_ms.append(float(now["max_ms"]))
         print(
             f"      {now['seconds']:>3} s {int(now['answered']):>9,} answers checked, "
             f"{now['wrong']} wrong, {now['resets']} resets, slowest {float(now['max_ms']):7.1f} ms"
@@ -39,22 +42,37 @@ def _kill_primary(lab):
 
 
 def _restart(lab):
-    print("==> Restarting the dead machine, empty.")
+    print("==> Restarting the dead machine.")
     start = time.monotonic()
     backup = lab.restart(timeout_s=60)["backup"]
     print(f"==> Protected again after {time.monotonic() - start:.1f} s, with {backup} as backup.")
 
 
-def _summarise(result):
+def _cut_all_power(lab):
+    before = lab.status()
+    print("==> Cutting the power to both machines and to etcd. Whatever was not synced is lost.")
+    lab.fault("kill all")
+    lab.fault("restart")
+    start = time.monotonic()
+    primary = lab.wait_new_epoch(before, 60)["primary"]
+    print(f"==> Machine {primary} came back from its disk, {time.monotonic() - start:.1f} s after the power did.")
+    lab.wait_protected(60)
+
+
+def _summarise(result, failover_stall_ms):
     print(f"\n  answers checked        {result['answered']:,}")
     print(f"  wrong or missing       {result['wrong'] + result['unanswered']}")
     print(f"  connections reset      {result['resets']}")
     print(f"  still working          {result['closing_echoes']:,} of {CONNECTIONS:,} connections")
     print(f"  cards proved intact    {result['cards_verified']:,} of {result['cards_touched']:,}")
     print(f"  median latency         {result['p50_ms']:.2f} ms")
-    print(f"  longest wait           {result['longest_stall_ms']:.0f} ms\n")
+    print(f"  longest wait           {failover_stall_ms:.0f} ms in the failovers")
+    print(f"                         {result['longest_stall_ms'] / 1000:.1f} s in the power cut\n")
+    if failover_stall_ms > MOST_FAILOVER_STALL_MS:
+        result["ok"] = False
+        result["problems"].append("A failover stalled clients for longer than is promised.")
     if result["ok"]:
-        print("The primary died twice. No connection was lost, and no answer was wrong.")
+        print("The primary died twice, and then everything. No connection was lost, and no answer was wrong.")
     else:
         print("The demo FAILED:", *result["problems"], sep="\n  ")
 
@@ -79,11 +97,16 @@ def main(arguments):
         print(f"\n    Watch it live at {page.url}\n")
         print(f"==> Opening {CONNECTIONS:,} connections, and sending {RATE:,} requests a second.")
         options = {"connections": CONNECTIONS, "rate": RATE, "hw_share": HW_SHARE}
-        with Load(lab, may_fail=True, on_progress=_show_progress, **options) as load:
+        waits_ms = []
+        show = functools.partial(_show_progress, waits_ms=waits_ms)
+        with Load(lab, may_fail=True, on_progress=show, max_stall_ms=None, patience=90, **options) as load:
             time.sleep(pause_s)
-            for act in (_kill_primary, _restart, _kill_primary):
+            for act in (_kill_primary, _restart, _kill_primary, _restart):
                 act(lab)
                 time.sleep(pause_s)
-            print("==> Asking the survivor to prove that it holds every approval a client saw.")
-    _summarise(load.result)
+            failover_stall_ms = max(waits_ms, default=0)
+            _cut_all_power(lab)
+            time.sleep(pause_s)
+            print("==> Asking the service to prove that it holds every approval a client saw.")
+    _summarise(load.result, failover_stall_ms)
     return 0 if load.result["ok"] else 1

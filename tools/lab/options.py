@@ -5,7 +5,7 @@ import tomllib
 
 from lab.layout import BARE_MODES, MACHINE_NAMES, MOST_FLEET_MACHINES, MOST_PAIRS, PAIRED_MODES
 
-USUAL_STORAGE = "none"  # as `abreast init` has it
+USUAL_STORAGE = "checkpoint"  # as `abreast init` has it
 
 
 def _number(kind, most):
