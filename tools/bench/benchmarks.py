@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Callable
 
-from bench import faults, fleet, network, servers, spares, volumes, vrrp
+from bench import faults, fleet, network, servers, spares, storage, volumes, vrrp
 from bench.scenarios import agreement, costs, overload, rising_load, rising_size, steady, storm
 from bench.scenarios import false_alarms, racing, rising_cores, what_is_told
 from lab import java, memcached
@@ -148,6 +148,17 @@ BENCHMARKS = {
         "2 ms between the machines",
         lab=FAR,
         targets={"p99_ms": 3.5, "p999_ms": 8, "epoch_changes": 0, "link_bytes": 450},
+    ),
+    "stored": Benchmark(
+        "2 ms apart, with a full guest", storage.steady, FAR | {"fill": True}, targets={"p99_ms": 5}
+    ),
+    "power-cut": Benchmark(
+        "the same, with every machine and etcd losing power",
+        storage.power_cut,
+        FAR | {"fill": True},
+        load={"max_stall_ms": None, "patience": 120},
+        seconds=30,
+        targets={"serving_s": 15, "protected_s": 30},
     ),
     "endurance-fast": Benchmark(
         "thirty minutes with fast timing, in which no alarm should be false",

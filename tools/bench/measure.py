@@ -17,7 +17,7 @@ from lab.layout import built
 
 LAB_OPTIONS = (
     "mode inject timing cores cards churn churn_from threads work pairs spares "
-    "link_rtt link_mbit machine_pps client_rtt client_loss client_rps"
+    "link_rtt link_mbit machine_pps client_rtt client_loss client_rps storage disk_sync"
 ).split()
 LOAD_OPTIONS = "connections rate hw_share card_skew connection_skew workers seed".split()
 BRIEF_WIDTH = 189
@@ -27,7 +27,7 @@ def _parse(arguments):
     listing = "\n".join(f"  {name:24}{each.about}" for name, each in BENCHMARKS.items())
     parser = argparse.ArgumentParser(
         prog="./run bench",
-        epilog=f"benchmarks:\n{listing}\n\nSee docs/lab.md and docs/load.md for the options.",
+        epilog=f"benchmarks:\n{listing}\n\nSee docs/benchmarks.md, docs/lab.md and docs/load.md for the options.",
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
     parser.add_argument("names", nargs="*", default=["main"], metavar="NAME")
