@@ -172,6 +172,9 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 166 | [A peek for more than 64 KiB never ended](bug-166-a-large-peek-never-ended.md) | fixed |
 | 167 | [A RST with the number of the client's FIN was ignored](bug-167-a-reset-after-a-fin-was-ignored.md) | fixed |
 | 175 | [A load that was too much for both guests cost a slower backup](bug-175-a-surge-costs-a-slower-backup.md) | **open**, wholly or in part |
+| 150 | [A crowded primary dropped its sound backup, and kept the only copy](a-pair-outranks-a-lone-replica.md#the-problem) | fixed |
+| 151 | [`when_alone = "pause"` prevented no loss](a-pair-outranks-a-lone-replica.md#the-problem) | fixed |
+| 152 | [A backup whose link port failed after a pause took over from a sound primary](a-pair-outranks-a-lone-replica.md#the-problem) | fixed, with a warm spare |
 | 153 | [etcd gave its status only to root, and a restoration went unnoticed](bug-153-etcd-gave-its-status-only-to-root.md) | fixed |
 | 154, 155 | [A dying primary was copied over its twin, and a failing twin counted as protection](bug-154-a-dying-primary-was-copied-over-its-twin.md) | fixed |
 | 168 | [A write that took no fault event escaped tracking](bug-168-a-write-without-a-fault-escaped-tracking.md) | fixed |

@@ -233,8 +233,9 @@ void Host::read_frames() {
     process.forwarding = !follows();  // segments that waited for an answer to ARP
     if (is_for_shared_mac(frame) && status().role != "primary") {
       process.is_overhearing = true;
-      world_.replays->on_heard(index_, frame, world_.now() - (clock() - arrived_at),
-                               process.has_state);
+      world_.replays->on_heard(
+          index_, frame, world_.now() - (clock() - arrived_at),
+          process.has_state && !(world_.oracle->standby() == this && status().role == "joining"));
     }
     process.reads_frame = true;
     world_.arbiter->note_heard(*this, frame, world_.now() - (clock() - arrived_at));

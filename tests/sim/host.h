@@ -112,6 +112,7 @@ class Host final : public replica::Environment {
   Duration copier_processor_time() override;
   uint64_t guest_faults() override;
   void start_receiving_image(uint64_t epoch) override;
+  void start_receiving_beside_guest(uint64_t epoch) override;
   void review_image() override { process_->copier->review(); }
   void install_image() override;
   size_t stale_image_bytes() override;

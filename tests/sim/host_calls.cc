@@ -61,9 +61,10 @@ void Host::write_to_guest(std::initializer_list<Bytes> record) {
                  "contract: a guest was not told of its backup");
   constexpr uint8_t kNewPrimary =
       wire::Batch::kSwitchedOver | wire::Batch::kResend | wire::Batch::kRevived;
-  world_.require(
-      !std::exchange(process_->owes_word_of_switchover, false) || (batch->flags & kNewPrimary) != 0,
-      "contract: a guest was not told of a switchover");
+  // A standby only parks its guest.
+  world_.require(!std::exchange(process_->owes_word_of_switchover, false) ||
+                     (batch->flags & kNewPrimary) != 0 || status().role == "standby",
+                 "contract: a guest was not told of a switchover");
   if ((batch->flags & wire::Batch::kRevived) != 0) world_.oracle->on_revival();
   if ((batch->flags & wire::Batch::kResend) == 0) return;
   bool backup_releases = process_->term == kNoTerm && process_->link;
@@ -347,6 +348,12 @@ void Host::capture_image(uint64_t checkpoint) {
 void Host::start_receiving_image(uint64_t epoch) {
   process_->is_fed = process_->link->is_feed;
   start_copier(Copier::Role::kReceiver, epoch);
+}
+
+void Host::start_receiving_beside_guest(uint64_t epoch) {
+  process_->tracker->guest_has_state() = true;
+  world_.replays->on_new_guest(index_);  // what it has heard so far, a checkpoint will cover
+  start_receiving_image(epoch);
 }
 
 void Host::install_image() {

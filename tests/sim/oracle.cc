@@ -124,7 +124,7 @@ bool Oracle::time_of_day_is_right() const {
 }
 
 void Oracle::check_no_time_was_lost() {
-  Duration lost = greatest_lead_ - lead_of(primary()->state()->now);
+  Duration lost = greatest_lead_ - queued_stamps_ - lead_of(primary()->state()->now);
   const Duration most =
       std::max<Duration>(kMostLostTime, switchovers_ * 2 * world_.scenario.link_delay);
   world_.require(lost < most, "clock: the guest's has lost {:.0f} ms", to_milliseconds(lost));
@@ -162,6 +162,8 @@ void Oracle::on_new_record(const replica::Record& record, bool restores) {
   bool follows = record.epoch >= record_.epoch &&
                  (record_.epoch == 0 || recovers || record.primary == record_.primary ||
                   (record_.names(record.primary) && record.epoch > record_.epoch));
+  // An operator may revive a standby that never heard of its eviction, and so of that epoch.
+  follows |= restores && record_.stands_by(record.primary);
   // An operator may restore the record of an old primary that never heard of its switchover. Then
   // it never released for its successor, so no client has had a segment from that. If it was trying
   // to go alone, the record that it restores has the switchover's epoch. If it never heard of an

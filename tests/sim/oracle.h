@@ -51,6 +51,8 @@ class Oracle {
   // A heartbeat asks the backup to bear a silence this long.
   void on_timeout(size_t from, Duration timeout);
   void on_arbiter_write(const Host& host, const replica::Record& written, bool of_latest_record);
+  // The new primary's last stamp has waited in the queues for that long.
+  void on_takeover_behind(Duration queues) { queued_stamps_ += queues; }
   void on_protected() { backup_knows_its_place_ = true; }
   void on_record_lost() { backup_forgotten_ |= !backup_knows_its_place_; }
   // It `restores` if it counts more restorations than what it overwrote, if anything.
@@ -145,6 +147,7 @@ class Oracle {
   std::vector<LedgerEntry> last_ledger_;
   uint64_t switchovers_ = 0;
   uint64_t revived_in_epoch_ = 0;
+  Duration queued_stamps_{};
   Duration greatest_lead_{};    // of any stamp over the slowest clock
   bool was_exchanged_ = false;  // the record is a switchover's
   Time record_changed_at_{};

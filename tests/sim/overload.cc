@@ -167,8 +167,10 @@ void Overload::judge_status() {
     too_late_at_ = now;
   }
   if (longest_backlog() > 1ms) queued_at_ = now;
-  // A lone primary has only its gateway's answers to go by, and may get none for seconds.
-  const bool is_blind = backup == nullptr && network_of(primary->index()).loses_a_third();
+  // A lone primary has only its gateway's answers to go by, and may get none for seconds. One that
+  // pairs has no clients.
+  const bool is_blind = world_.oracle->record().standby ||
+                        (backup == nullptr && network_of(primary->index()).loses_a_third());
   noticeable_since_ =
       one_way > kNoticeableBacklog && !is_blind ? std::min(noticeable_since_, now) : kNever;
 
@@ -186,6 +188,17 @@ void Overload::on_parting(const replica::Record& before, const replica::Record& 
   if (!world_.scenario.strain || std::exchange(backup_was_killed_, false)) return;
   const bool takes_over = record.primary != before.primary;
   const replica::Member& gone = takes_over ? before.primary : before.backup.value();
+  if (record.standby || record.reason == describe(replica::Health::kLeftOutOnTrial)) {
+    world_.oracle->on_takeover_behind(network_of(0).backlog() + network_of(1).backlog() +
+                                      network_of(2).backlog());
+  }
+  // With a spare, the other two machines are tried, but only once.
+  if (record.reason == describe(replica::Health::kLeftOutOnTrial)) {
+    return world_.require(world_.hosts.size() > 2 &&
+                              (crawler_ == nullptr || gone.name == crawler_->name()) &&
+                              !std::exchange(has_tried_others_, true),
+                          "swap: {} took over, and can do no better", record.primary.name);
+  }
   // Its twin may have begun the same batch only after the overload, and so been much the faster.
   const bool began_slow = world_.scenario.strain == Strain::kBothCrawl &&
                           phase_ > Phase::kStrained &&

@@ -54,6 +54,7 @@ class Overload {
   uint64_t write_faults_ = 0;
   const Host* crawler_ = nullptr;  // whose twin doesn't
   std::string may_be_stuck_;
+  bool has_tried_others_ = false;
   bool backup_was_killed_ = false;
   Time noticeable_since_ = kNever;  // the queue of a replica in the record
   Time queued_at_ = Time::min();    // anywhere

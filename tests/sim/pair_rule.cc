@@ -12,7 +12,13 @@ constexpr Duration kLatestDoom = 1600ms;
 void PairRule::advance() {
   Host* backup = world_.oracle->backup();
   was_protected_ = world_.oracle->is_protected();
-  const bool is_warm = was_protected_ && backup->fed_spare() == replica::Warmth::kWarm;
+  // A backup takes a while to notice that its spare has been destroyed.
+  const auto is_warm_spare = [](const auto& host) {
+    const replica::Status status = host->status();
+    return status.role == "spare" && status.spare == replica::Warmth::kWarm;
+  };
+  const bool is_warm = was_protected_ && backup->fed_spare() == replica::Warmth::kWarm &&
+                       std::ranges::any_of(world_.hosts, is_warm_spare);
   warm_since_ = is_warm ? std::min(warm_since_, world_.now()) : kNever;
   if (doom_ && world_.now() >= doom_->at) destroy("at random");
   check_a_sound_machine_has_all();

@@ -63,7 +63,8 @@ std::vector<Body> sample_bodies() {
       wire::FileQuestion{},
       wire::FileAnswer{},
       Clearance{15, 16, 1},
-      Saved{{0, 1, 17}, DiskHealth::kPrompt}};
+      Saved{{0, 1, 17}, DiskHealth::kPrompt},
+      Summons{}};
 }
 
 }  // namespace abreast::support

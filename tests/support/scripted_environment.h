@@ -56,8 +56,9 @@ class ScriptedEnvironment : public replica::Environment {
   Duration card_takes_per_frame{};
   bool arbiter_cut = false;
   std::optional<Duration> guest_ran;
-  std::optional<ScriptedArbiter> stray_arbiter;  // it answers in place of the pair's
-  std::optional<uint64_t> forged_checkpoint;     // goes on the reports that this machine sends
+  std::optional<ScriptedArbiter> stray_arbiter;    // it answers in place of the pair's
+  std::optional<uint64_t> forged_checkpoint;       // goes on the reports that this machine sends
+  replica::Warmth spare = replica::Warmth::kNone;  // as far as the node can tell: there is none
   uint64_t faults = 0;
   replica::Fingerprint fingerprint{.hashes = {{"programs", {1}}}};
   replica::WallClock wall{.lead = 1'700'000'000s};
@@ -121,6 +122,7 @@ class ScriptedEnvironment : public replica::Environment {
   }
   uint64_t guest_faults() override { return faults; }
   void start_receiving_image(uint64_t /*epoch*/) override {}
+  void start_receiving_beside_guest(uint64_t epoch) override { start_receiving_image(epoch); }
   void review_image() override {}
   void install_image() override { installing = true; }
   size_t stale_image_bytes() override { return 0; }
@@ -129,7 +131,7 @@ class ScriptedEnvironment : public replica::Environment {
   void reverse_image(uint64_t /*epoch*/) override {}
   void start_feeding(uint64_t /*epoch*/) override {}
   void throttle_feed(bool /*throttled*/) override {}
-  replica::Warmth fed_spare() override { return replica::Warmth::kNone; }
+  replica::Warmth fed_spare() override { return spare; }
   void ask_arbiter(const replica::ArbiterRequest& request) override { requests.push_back(request); }
   bool may_start_empty(uint64_t lineage) override { return !permits || permits->contains(lineage); }
   std::optional<uint64_t> permit() override {

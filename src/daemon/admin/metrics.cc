@@ -180,7 +180,7 @@ std::string metrics_text(const Sample& sample) {
   families.add("live", "Whether the main loop answers. If not, the rest is left out.", live);
   if (!live) return families.text();
 
-  for (const char* role : {"primary", "backup", "joining", "spare", "waiting"}) {
+  for (const char* role : {"primary", "backup", "joining", "standby", "spare", "waiting"}) {
     families.add("role", "1 for the role that this machine has.", measures.at("role") == role)
         .label.push_back({"role", role});
   }

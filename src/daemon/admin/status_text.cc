@@ -27,7 +27,8 @@ std::string resync_bar(const Json& status) {
 }
 
 bool holds_state(const Json& status) {
-  return status.at("role") == "primary" || status.at("role") == "backup";
+  return status.at("role") == "primary" || status.at("role") == "backup" ||
+         status.at("role") == "standby";
 }
 
 bool is_in_step(const Json& status) {

@@ -90,6 +90,10 @@ class RealEnvironment final : public replica::Environment {
   Duration copier_processor_time() override { return link_.copier_processor_time(); }
   uint64_t guest_faults() override { return image_ ? image_->faults() : 0; }
   void start_receiving_image(uint64_t epoch) override { start_image(Role::kReceiver, epoch); }
+  void start_receiving_beside_guest(uint64_t epoch) override {
+    image_.value().guest_has_state() = true;
+    start_receiving_image(epoch);
+  }
   void review_image() override { link_.command_image({Order::kReview}); }
   void install_image() override { link_.command_image({Order::kInstall}); }
   size_t stale_image_bytes() override { return link_.stale_bytes(); }

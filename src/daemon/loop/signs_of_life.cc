@@ -34,7 +34,8 @@ bool holds_state_here(const config::Config& config) {
   try {
     auto status = nlohmann::json::parse(admin::ask(config.machine.admin_socket, "status"));
     return status["service"] == config.service.name &&
-           (status["role"] == "primary" || status["role"] == "backup");
+           (status["role"] == "primary" || status["role"] == "backup" ||
+            status["role"] == "standby");
   } catch (const Error&) {
     return false;  // It isn't running.
   }

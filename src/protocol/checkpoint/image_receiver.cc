@@ -135,8 +135,8 @@ bool ImageReceiver::listen(Time now) {
     tell_failure(error.what());
     return true;
   }
-  // Before the first checkpoint the guest has never run, and there is nothing to keep whole.
-  if (checkpoint_ == 1) install_changes();
+  // Before the first checkpoint a guest that has never run has nothing to keep whole.
+  if (checkpoint_ == 1 && !guest_has_state_) install_changes();
   if (state_ != State::kAwaitingExtents && page_messages_owed_ == 0) log_.settle();
   if (state_ == State::kAwaitingPages && page_messages_owed_ == 0) {
     state_ = State::kArrived;

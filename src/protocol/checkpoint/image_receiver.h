@@ -75,6 +75,7 @@ class ImageReceiver final : public ImageEndpoint {
   bool judge_hashes();
 
   const bool guest_runs_;
+  const bool guest_has_state_ = std::exchange(tracker_.guest_has_state(), false);
   ProofChecker* const checker_;
   ShadowLog& log_ = tracker_.shadow_log();
   Restorer restorer_{tracker_.image(), setup_.pool, &log_, sink_};

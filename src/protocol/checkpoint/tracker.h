@@ -72,6 +72,8 @@ class Tracker {
   // Set while this is a spare that has been fed. Its guest has never run, equals its shadow, and is
   // still tracked.
   std::optional<ShadowVersion>& warm_copy() { return warm_copy_; }
+  // Set for the next receiver, if the guest must stay whole through its resync.
+  bool& guest_has_state() { return guest_has_state_; }
   // Set between two links, if tracking has gone on. The guest then differs from the shadow only in
   // these pages, and in those that are still to be taken.
   std::optional<PageList>& leftovers() { return leftovers_; }
@@ -81,6 +83,7 @@ class Tracker {
   ShadowLog shadow_log_;
   Sink* sink_ = nullptr;
   std::optional<ShadowVersion> warm_copy_;
+  bool guest_has_state_ = false;
 };
 
 // Just before a cut, pages are taken this often, until no more than this many wait to be protected.

@@ -24,7 +24,8 @@ uint32_t flow_of(const wire::Segment& segment) {
 Egress::Egress(FramePort& port, const Settings& settings, const Clocks& clocks)
     : port_(port), settings_(settings), clocks_(clocks) {}
 
-void Egress::set_lease(Time until) {
+void Egress::set_lease(Time until, Leave leave) {
+  leave_ = leave;
   if (until == lease_until_) return;
   if (until > clocks_.now) {
     if (!has_lease()) leased_since_ = clocks_.now;
@@ -41,7 +42,7 @@ void Egress::silence() {
 }
 
 void Egress::send(const wire::MacAddress& hint, const wire::Segment& segment, bool repeat) {
-  if (!has_lease()) return;
+  if (!may_release()) return;
   if (hint == wire::MacAddress{} &&
       !wire::is_among(settings_.destinations, segment.destination, segment.destination_port)) {
     return;
@@ -79,7 +80,7 @@ void Egress::ask_neighbours() {
 void Egress::send_to(const wire::MacAddress& next_hop, MutableBytes frame) {
   std::ranges::copy(next_hop, frame.begin());
   auto packet = wire::parse_packet(frame.subspan(wire::kEthernetHeaderBytes));
-  if (packet && has_lease()) port_.send_frame(frame, flow_of(packet->segment));
+  if (packet && may_release()) port_.send_frame(frame, flow_of(packet->segment));
 }
 
 void Egress::on_arp(const wire::Arp& arp) {
@@ -126,6 +127,8 @@ void Egress::announce(const wire::MacAddress& mac) {
   if (!has_lease() || !due) return;
   announced_at_ = clocks_.now;
   wire::Arp request{false, mac, settings_.service_address, {}, settings_.service_address};
+  // Nobody else heeds that field. It tells a standby that it has not been overtaken: see Canvass.
+  if (leave_ == Leave::kAddress) request.target_mac = wire::kBroadcastMac;
   arp_frame(wire::kBroadcastMac, request);
   // An overlay's router learns from this where to send bare ACKs.
   if (mac == settings_.shared_mac && !settings_.replicas_are_neighbours)

@@ -183,6 +183,8 @@ class ImagePort {
   // The backup's image, or a warm spare's. Once a checkpoint has arrived, the next waits until it
   // is installed.
   virtual void start_receiving_image(uint64_t epoch) = 0;
+  // The same for a parked guest that has a state, which only the first install may touch.
+  virtual void start_receiving_beside_guest(uint64_t epoch) = 0;
   virtual void review_image() = 0;   // a hint: the guest has parked at a cut
   virtual void install_image() = 0;  // the guest is parked; leads to kInstalled
   virtual size_t stale_image_bytes() = 0;

@@ -129,6 +129,8 @@ class Controller {
   std::optional<Cause> backup_must_go() const { return verdict_; }
   // A backup can't be dropped while it has a lease, so none may outlast the deadline for output.
   Duration longest_lease() const;
+  // The age of the oldest output that the backup may still hold.
+  Duration oldest_output() const { return oldest_output_; }
   bool admits_backup() const;
   bool lets_joiner_cut() const;
   // Why the last backup went, if this one will likely go the same way, and has yet to outlast that.

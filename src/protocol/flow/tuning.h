@@ -155,6 +155,39 @@ inline constexpr Duration kTakeoverHelpedAfter = 1s;
 // A sick joiner is still better than none, so it is tried after this long.
 inline constexpr Duration kSickJoinerWaits = 10s;
 
+// Pairing before answering: see standby.h.
+
+// All attempts to pair end this long after the oldest output was held. Clients repeat at 1.4 s, and
+// then only at 3.
+inline constexpr Duration kPairingDeadline = 1100ms;
+// However late the verdict or the claim came, there is time for one attempt. A warm spare of the
+// main load's needs about 200 ms.
+inline constexpr Duration kLeastPairingWindow = 300ms;
+// A primary that has gone alone for lack of time lets clients recover for this long, before a
+// joiner's first cut may hold them up again.
+inline constexpr Duration kRestAfterFailedPairing = 1s;
+// A primary has kept clients waiting for about this long when it says that it is sick.
+inline constexpr Duration kSicknessShowsAfter = 400ms;
+// A spare still counts for this long after its feed has ended, as that does at a switchover.
+inline constexpr Duration kSpareCountsFor = 3s;
+// A primary that does not answer a spare for this long has had its turn. One that does gets half of
+// its window, or the second.
+inline constexpr Duration kWinnerWelcomesWithin = 200ms;
+inline constexpr Duration kLeastTurn = 250ms;
+// While a primary tries to pair, it writes the record this often, and each write lets it hold the
+// address for the second. Its standby takes it for dead after so many of its own writes in a row.
+inline constexpr Duration kTouchWhilePairingEvery = 25ms;
+inline constexpr Duration kPairingLeaseLasts = 250ms;
+inline constexpr int kWritesMissedByADeadPrimary = 6;
+// If a second backup is as slow as the first within this time, the primary is left out instead.
+// After that neither it nor its successor tries so again for the second.
+inline constexpr Duration kTroubleRecursWithin = 10s;
+inline constexpr Duration kPrimaryIsLeftOutEvery = 60s;
+// So it is if clients wait in its own network's queue for this long, which leaves time to pair
+// before their third repeat. But a new pair first gets the second, to work off its backlog.
+inline constexpr Duration kQueueIsBorneFor = 300ms;
+inline constexpr Duration kNewPairDrainsWithin = 2s;
+
 // The ladder, by delay. Its upper steps are `timing.lag_limit_ms` and `timing.hold_limit_ms`.
 
 // Checkpoints are spaced by this many times the guests' backlog, which leaves them most of their

@@ -34,6 +34,8 @@ const char* describe(Health health) {
       return "the primary's copying of its image was starved of the processor";
     case Health::kSlowCard:
       return "the primary's network card was much slower than the backup's";
+    case Health::kLeftOutOnTrial:
+      return "clients were waiting, so the other two machines were tried";
     default:
       return "the primary could not reach the clients";
   }
@@ -131,6 +133,7 @@ void Triage::on_partner(const Vitals& vitals, Duration deaf_for) {
 }
 
 void Triage::on_partner_gone() {
+  if (health_ == Health::kLeftOutOnTrial) primary_left_out_at_ = clocks_.now;
   if (partner_) {
     last_partners_held_up_ = share_of(partner_->held_up_percent);
     parted_at_ = clocks_.now;
@@ -246,15 +249,18 @@ Duration Triage::ping_interval(bool has_lost_one) const {
 
 Triage::Grade Triage::grade() const {
   const int missed = std::max(missed_in_silence(), cross_check_.pings_lost(in_touch_at_));
-  if (health_ != Health::kHealthy || missed >= tuning::kSuspectLoss || has_runaway_ || is_lossy_ ||
-      loses_ip_ || lacks_gateways_answer() || excess_held_up() >= tuning::kSickHeldUp) {
+  if (is_ailing() || missed >= tuning::kSuspectLoss || has_runaway_ || is_lossy_ || loses_ip_ ||
+      lacks_gateways_answer() || excess_held_up() >= tuning::kSickHeldUp) {
     return Grade::kSick;
   }
   const bool has_missed = loss_ > 0 || gateway_.has_just_missed_a_probe();
   const bool loses_more = has_missed && partner_ && partner_->reaches_gateway != 0 &&
                           partner_->loss <= loss_ && !gateway_.is_behind_a_queue();
   const bool has_worse_card = card_is_slower() || card_loses_more() || doubts_ip_;
-  return missed > 0 || loses_more || has_worse_card || excess_held_up() >= tuning::kDoubtfulHeldUp
+  const bool makes_way = health_ == Health::kLeftOutOnTrial && verdict_since_ &&
+                         clocks_.now < left_out_at_ + tuning::kTroubleRecursWithin;
+  return missed > 0 || makes_way || loses_more || has_worse_card ||
+                 excess_held_up() >= tuning::kDoubtfulHeldUp
              ? Grade::kDoubtful
              : Grade::kWell;
 }
@@ -288,6 +294,12 @@ bool Triage::is_fit_to_join() const {
 void Triage::examine_primary(const std::optional<Symptoms>& symptoms) {
   const Time now = clocks_.awake;
   if (symptoms && symptoms->waits_for_network) cards_doubted_at_ = now;
+  if (!symptoms) unpaired_at_ = now;
+  // The link's round trip passes the backup's queue too. If that is as long, the network is full.
+  const Duration queue = gateway_.queueing();
+  const bool has_own_queue = symptoms && symptoms->clients_wait && queue >= tuning::kCongestedAt &&
+                             symptoms->link_queueing < queue * 3 / 2;
+  if (!has_own_queue || now < unpaired_at_ + tuning::kNewPairDrainsWithin) unqueued_at_ = now;
   has_runaway_ = symptoms && symptoms->has_runaway;
   // A policer lets the first of the quick pings pass.
   const bool none_passed = symptoms && now > partner_heard_at_ + settings_.peer_timeout &&
@@ -351,15 +363,38 @@ Health Triage::machines_health(const Symptoms& symptoms) const {
       (stays_in_doubt && excess_held_up() >= tuning::kDoubtfulHeldUp)) {
     return Health::kHeldUp;
   }
-  return Health::kHealthy;
+  return is_next_to_be_left_out(symptoms, must_part) ? Health::kLeftOutOnTrial : Health::kHealthy;
+}
+
+// The primary is tried last, once a second backup has done no better than the first. Or first, if
+// clients wait while it has a queue of its own, or loses pings. If that does no good, the load is
+// to blame, and the primaries stop changing.
+bool Triage::is_next_to_be_left_out(const Symptoms& symptoms, bool must_part) const {
+  if (!symptoms.backup_reaches_clients || symptoms.backup_must_go == Cause::kBackup ||
+      symptoms.backup_must_go == Cause::kDetour ||
+      clocks_.now < primary_left_out_at_ + tuning::kPrimaryIsLeftOutEvery) {
+    return false;
+  }
+  if (must_part && symptoms.backup != left_out_ &&
+      clocks_.now < left_out_at_ + tuning::kTroubleRecursWithin)
+    return true;
+  const bool is_in_doubt = symptoms.clients_wait && doubts_ip_;
+  return symptoms.has_warm_spare &&
+         (is_in_doubt || clocks_.awake > unqueued_at_ + tuning::kQueueIsBorneFor);
+}
+
+void Triage::on_trying_without(const std::string& machine) {
+  left_out_ = machine;
+  left_out_at_ = clocks_.now;
 }
 
 // A backup that can't reach the arbiter never takes over, and the service must go on without that.
 bool Triage::primary_stands_aside() const {
-  return health_ != Health::kHealthy && clocks_.awake < healthy_at_ + tuning::kTakeoverComesWithin;
+  return is_ailing() && clocks_.awake < healthy_at_ + tuning::kTakeoverComesWithin;
 }
 
 void Triage::on_took_over(Health primarys) {
+  if (primarys == Health::kLeftOutOnTrial) primary_left_out_at_ = clocks_.now;
   if (may_go_with_role(primarys))
     ++futile_takeovers_;  // until this replica has been well beside a backup
 }

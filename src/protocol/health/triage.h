@@ -1,6 +1,6 @@
 // Judges which replica of a pair is the sick one, by the same rules in both roles.
 //
-// To put the other replica out can't be undone: that one throws its state away. So it takes
+// Without a spare, to put the other replica out can't be undone. So it takes
 // evidence of being well. Each replica measures the same vital signs all the time, and sends them
 // with each heartbeat or ack. A sign counts against a replica only if its partner's was better,
 // since a gateway that is down, or a host that is crowded, is the fault of neither.
@@ -29,6 +29,7 @@ enum class Health : uint8_t {
   kBlocked,
   kCopierStarved,
   kSlowCard,
+  kLeftOutOnTrial,  // no diagnosis: clients wait, and the other two machines may do better
 };
 // Of a primary that isn't healthy. Completes "... because".
 const char* describe(Health health);
@@ -65,6 +66,9 @@ class Triage {
     bool lacks_an_echo = false;
     std::optional<Time> pings_unanswered_since;
     std::optional<Cause> backup_must_go;
+    Duration link_queueing{};
+    bool has_warm_spare = false;
+    std::string_view backup;  // its name
   };
 
   // All of these must outlive it.
@@ -110,9 +114,12 @@ class Triage {
   Health primarys_health() const { return health_; }
   // It is waiting for its backup to take over, and makes no checkpoint meanwhile.
   bool primary_stands_aside() const;
+  // This primary has left that machine out, to try the spare in its place.
+  void on_trying_without(const std::string& machine);
   // The backup has taken over from a primary that said this of itself.
   void on_took_over(Health primarys);
 
+  bool guest_stands_still() const;
   bool is_well() const { return !guest_stands_still() && grade() == Grade::kWell; }
   // Since when the replicas have not heard each other, by the awake clock.
   Time in_touch_at() const { return in_touch_at_; }
@@ -133,6 +140,9 @@ class Triage {
   void listen_to_partners_machine();
   Duration partners_longest_pause() const;
   bool partner_is_only_held_up() const;
+  bool is_ailing() const {
+    return health_ != Health::kHealthy && health_ != Health::kLeftOutOnTrial;
+  }
   Grade grade() const;
   bool lacks_gateways_answer() const;
   int missed_in_silence() const;
@@ -142,12 +152,12 @@ class Triage {
   bool card_is_slower() const;
   bool card_loses_more() const;
   bool partners_card_is_worse() const;
-  bool guest_stands_still() const;
   double excess_held_up() const;
   bool hears_partner() const;
   Health guests_health(const Symptoms& symptoms) const;
   Health machines_health(const Symptoms& symptoms) const;
   bool takeovers_are_futile() const;
+  bool is_next_to_be_left_out(const Symptoms& symptoms, bool must_part) const;
 
   LinkPort& link_;
   const Settings& settings_;
@@ -185,6 +195,11 @@ class Triage {
   Time ailing_at_{};  // or it had no backup
   std::optional<Time> verdict_since_;
   int futile_takeovers_ = 0;
+  Time unpaired_at_{};
+  Time unqueued_at_{};  // when clients last waited for no queue of this machine's
+  std::string left_out_;
+  Time left_out_at_ = Time::min();
+  Time primary_left_out_at_ = Time::min();
 };
 
 }  // namespace abreast::replica

@@ -52,8 +52,13 @@ ArbiterSession::ArbiterSession(ArbiterPort& arbiter, Platform& platform, const C
 const Member* ArbiterSession::partner() const {
   if (is_joining()) return nullptr;
   const Record& pair = record_.backup || !next_ ? record_ : *next_;
-  if (!pair.backup) return nullptr;
-  return pair.primary == self_ ? &*pair.backup : &pair.primary;
+  if (pair.backup) return pair.primary == self_ ? &*pair.backup : &pair.primary;
+  if (!record_.standby) return nullptr;
+  return record_.primary == self_ ? &record_.standby->member : &record_.primary;
+}
+
+Time ArbiterSession::pairing_ends_at() const {
+  return epoch_began_at_ + (record_.standby ? record_.standby->window_ms * 1ms : 0ms);
 }
 
 void ArbiterSession::advance(Duration interval) {
@@ -127,7 +132,14 @@ void ArbiterSession::on_reply(const ArbiterReply& reply) {
   }
   if (*found != record_) adopt(*found, reply.version);
   if (trust_ == Trust::kSound) accounts_for(reply);
+  count_lonely_write(reply);
   vouch(reply, asked);
+}
+
+void ArbiterSession::count_lonely_write(const ArbiterReply& reply) {
+  if (!reply.tally || reply.version < version_) return;
+  const int64_t others = reply.version - *reply.tally;
+  lonely_writes_ = std::exchange(others_writes_, others) == others ? lonely_writes_ + 1 : 0;
 }
 
 void ArbiterSession::vouch(const ArbiterReply& reply, const Asked& asked) {
@@ -147,6 +159,7 @@ bool ArbiterSession::is_out_of_touch(Duration interval) const {
 void ArbiterSession::judge(const std::optional<Record>& found, const ArbiterReply& reply,
                            const Asked& asked) {
   seen_ = reply.text;
+  seen_version_ = reply.version;
   if (!reply.text) return distrust(Trust::kWiped);
   if (!found) return distrust(Trust::kForeign);
   if (found->lineage == record_.lineage) return judge_own_lineage(*found, reply, asked);
@@ -210,13 +223,19 @@ bool ArbiterSession::can_follow(const Record& found) const {
   if (found == record_ || found == next_ || is_joining() || record_.epoch == 0) return true;
   // Nobody but this replica makes it the primary.
   if (found.primary == self_) return is_restored;
+  // Its primary has paired, or gone alone.
+  if (record_.stands_by(self_) && found.epoch == record_.epoch && found.primary == record_.primary)
+    return !saw_other_branch_;
   if (found.backup == self_) return found.is_later_than(record_);
   if (saw_other_branch_ || partner() == nullptr || found.epoch <= record_.epoch) return false;
+  if (record_.stands_by(self_)) return true;  // any spare may have entered the record since
   return found.epoch > record_.epoch + 1 || is_of_pair(record_) || (next_ && is_of_pair(*next_));
 }
 
 void ArbiterSession::adopt(const Record& record, int64_t version) {
   if (!is_same_restoration(record, record_)) tally_ = 0;
+  if (record.epoch != record_.epoch) epoch_began_at_ = clocks_.now;
+  lonely_writes_ = 0;
   record_ = record;
   version_ = version;
   own_writes_ = is_alone() ? WriteCount(version) : WriteCount();
@@ -291,6 +310,12 @@ bool ArbiterSession::on_testimony(const Testimony& testimony) {
   const Record& theirs = testimony.record.value();
   on_living_replica(testimony.witness, theirs);
   if (partner() == nullptr || testimony.witness != *partner() || !theirs.names(self_)) return false;
+  // The partner has put it out and got no further, so the arbiter has lost nothing that matters.
+  if (trust_ == Trust::kRolledBack && !forked_ && !testimony.has_lost_record &&
+      theirs.stands_by(self_) && theirs.is_later_than(record_) && theirs == found()) {
+    tally_ = 0;
+    adopt(theirs, seen_version_);
+  }
   // As its heartbeats would say, if they were heard. Its arbiter may not be this replica's.
   if (testimony.has_lost_record && theirs.primary == testimony.witness &&
       theirs.restoration >= record_.restoration)
@@ -327,6 +352,7 @@ Record ArbiterSession::with_only(const Member& primary, const std::string& reaso
   ++next.epoch;
   next.primary = primary;
   next.backup.reset();
+  next.standby.reset();
   next.reason = reason;
   return next;
 }

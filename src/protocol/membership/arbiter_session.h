@@ -45,6 +45,12 @@ class ArbiterSession {
   Duration silent_for() const {
     return clocks_.now - (vouched_at_ == Time::min() ? in_touch_at_ : vouched_at_);
   }
+  // When this replica first saw the record's epoch.
+  Time epoch_began_at() const { return epoch_began_at_; }
+  // Of a record that has a standby: when the primary's time for pairing is over.
+  Time pairing_ends_at() const;
+  // How many of this replica's writes have followed the last by anybody else.
+  int lonely_writes() const { return lonely_writes_; }
   // How long the last such write took.
   Duration round_trip() const { return round_trip_; }
   // Writes that are made every `interval` have failed for longer than an election takes.
@@ -87,7 +93,7 @@ class ArbiterSession {
   void swap(Record next);
   bool swapping() const { return next_.has_value(); }
 
-  // The next epoch, with no backup.
+  // The next epoch, with no backup and no standby.
   Record with_only(const Member& primary, const std::string& reason) const;
 
   // The backup says that it has written exchanged(), as the record's `version`.
@@ -144,7 +150,7 @@ class ArbiterSession {
     bool may_revive = false;
   };
 
-  bool is_alone() const { return record_.primary == self_ && !record_.backup; }
+  bool is_alone() const { return record_.primary == self_ && !record_.backup && !record_.standby; }
   bool is_inquired_of() const;
   bool is_rival(const Record& other) const;
   void yield_to(const Record& rival);
@@ -154,6 +160,7 @@ class ArbiterSession {
   void look();
   void write();
   void ask(ArbiterRequest request);
+  void count_lonely_write(const ArbiterReply& reply);
   bool accounts_for(const ArbiterReply& reply);
   void vouch(const ArbiterReply& reply, const Asked& asked);
   void write_back(Record record);
@@ -176,8 +183,9 @@ class ArbiterSession {
   WriteCount own_writes_;
   Trust trust_ = Trust::kSound;
   std::optional<std::string> seen_;  // what an arbiter that is not sound holds
-  bool forked_ = false;              // it has been kForeign, whatever it is now
-  bool saw_other_branch_ = false;    // a record of this lineage that can't follow from record_
+  int64_t seen_version_ = 0;
+  bool forked_ = false;            // it has been kForeign, whatever it is now
+  bool saw_other_branch_ = false;  // a record of this lineage that can't follow from record_
   std::optional<Record> rival_;
   uint64_t greatest_restoration_ = 0;  // that anybody is known to have had
   bool writes_are_held_ = false;
@@ -192,6 +200,9 @@ class ArbiterSession {
   Duration round_trip_{};
   Time late_at_ = Time::min();
   Time in_touch_at_ = clocks_.now;  // outlasts a change of the record
+  Time epoch_began_at_ = clocks_.now;
+  int lonely_writes_ = 0;
+  int64_t others_writes_ = 0;
   Time asked_at_ = Time::min();
   std::map<uint64_t, Asked> unanswered_;
 };

@@ -55,7 +55,7 @@ void from_json(const nlohmann::json& json, Member& member) {
   member.host = json.value("host", "");
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StandbyPlace, member, attempt, window_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StandbyPlace, member, attempt, window_ms, is_sick)
 
 void to_json(nlohmann::json& json, const Record& record) {
   json = {{"lineage", record.lineage}, {"restoration", record.restoration},

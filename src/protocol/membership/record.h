@@ -37,6 +37,8 @@ struct StandbyPlace {
   Member member;
   uint32_t attempt = 1;    // one more than the claims that have been made since the pair parted
   uint32_t window_ms = 0;  // for how long after this swap the primary tries, before it goes alone
+  // Its guest or machine was measured to be the sick one, so the primary gets the whole window.
+  bool is_sick = false;
 
   bool operator==(const StandbyPlace&) const = default;
 };

@@ -17,6 +17,7 @@ void from_json(const nlohmann::json& json, Testimony& testimony) {
   json.at("awaited_restoration").get_to(testimony.awaited_restoration);
   json.at("acquaintances").get_to(testimony.acquaintances);
   testimony.is_protected = json.value("protected", false);
+  testimony.would_claim = json.value("would_claim", false);
   testimony.has_lost_record = json.value("record_lost", false);
 }
 
@@ -28,6 +29,7 @@ std::string encode_testimony(const Testimony& testimony) {
                          {"awaited_restoration", testimony.awaited_restoration},
                          {"acquaintances", testimony.acquaintances}};
   if (testimony.record) json["record"] = *testimony.record;
+  if (testimony.would_claim) json["would_claim"] = true;
   if (testimony.has_lost_record) json["record_lost"] = true;
   if (testimony.stored) json["stored"] = *testimony.stored;
   if (testimony.is_undecided) json["undecided"] = true;

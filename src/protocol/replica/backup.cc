@@ -29,7 +29,8 @@ Backup::Backup(Replica& replica)
     return;
   }
   replica.disk.start_over();
-  replica.environment.start_receiving_image(epoch_);
+  replica.kept_guest ? replica.environment.start_receiving_beside_guest(epoch_)
+                     : replica.environment.start_receiving_image(epoch_);
   send(Hello{replica.self, terms_of(replica.settings)});
 }
 
@@ -148,7 +149,7 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
   if (heartbeat.delivery.asks != 0 && installer_.confirmed() > 0) ask_clients();
   replica_.environment.throttle_feed(heartbeat.throttles_feed != 0);
   const Warmth spare = replica_.environment.fed_spare();
-  if (spare == Warmth::kWarm) replica_.other_spare_fed_at = replica_.clocks.now;
+  replica_.note_spare(spare);
   send(HeartbeatAck{.heartbeat_sent_ns = heartbeat.sent_ns,
                     .sent_ns = replica_.clocks.now.time_since_epoch().count(),
                     .timeout_ns = timeout.count(),
@@ -166,6 +167,7 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
                     .detours = detours_ || detour_is_emptying(),
                     .spare = spare,
                     .installs = installer_.installing(),
+                    .counts_on_spare = replica_.has_warm_spare,
                     .vitals = replica_.health.triage.vitals(),
                     .echo = replica_.health.echo_probe.news(replica_.egress.pings_sent())});
 }

@@ -32,6 +32,7 @@ class Backup : public Role, private lockstep::Outlet {
   void on_guest_answer(wire::FileAnswer answer) override { send(answer); }
   bool accepts_feed() const override;
   void on_feed_up() override;
+  void on_link_up() override { replica_.summoner.summon(); }
   void on_link_down(const std::string& reason) override;
   bool on_message(const Message& message) override;
   void on_image(ImageEvent event, uint64_t checkpoint) override;
@@ -95,6 +96,8 @@ class Backup : public Role, private lockstep::Outlet {
   void keep_authority();
   void take_lease(const Heartbeat& heartbeat);
   void keep_session();
+  void step_aside(const std::string& why);
+  bool gives_up_on_winner();
   bool enrolled() const { return replica_.session->record().backup == replica_.self; }
   Duration patience_left() const;  // with the primary's silence
   bool primary_is_overdue() const;
@@ -102,6 +105,7 @@ class Backup : public Role, private lockstep::Outlet {
   bool is_in_step() const override { return enrolled() && agreeing() && !doubt(); }
   bool defers_to_primary();
   void promote_table();
+  size_t replay_heard_input();
   void take_over();
 
   void carry_on(InheritedLink& link);

@@ -6,22 +6,25 @@
 
 namespace abreast::replica {
 
-// So that it knows at any moment of a switchover that the arbiter is answering.
-constexpr Duration kTouchEveryBeforeSwitchover = 10ms;
+// So that it knows at any moment of a switchover that the arbiter is answering, and as a joiner
+// hears at once of a standby's claim.
+constexpr Duration kUrgentTouchEvery = 10ms;
 constexpr Duration kDeferFor = 500ms;
 // The primary's call to the arbiter may have hung just before that came back, for 300 ms.
 constexpr Duration kDeferAfterOutageFor = 400ms;
 constexpr Duration kQuietBeforeLeaving = 100ms;
 
 void Backup::keep_authority() {
+  if (installer_.confirmed() > 0) replica_.kept_guest.reset();
   keep_session();
   if (unlike_twin_ && successor() == RoleName::kSpare) {
     replica_.environment.fail(
         fmt::format("This machine cannot be the twin of {}: {}.", primary_.name, *unlike_twin_));
   }
   if (successor()) return;
-  replica_.session->advance(switchover_is_wanted() ? kTouchEveryBeforeSwitchover
-                                                   : replica_.settings.touch_interval);
+  const bool is_urgent =
+      switchover_is_wanted() || replica_.summoner.is_urgent(replica_.session->record());
+  replica_.session->advance(is_urgent ? kUrgentTouchEvery : replica_.settings.touch_interval);
   if (replica_.session->swapping() && !paused()) promote_table();
 }
 
@@ -75,8 +78,9 @@ void Backup::keep_session() {
     return;
   }
   if (record.epoch != epoch_ || record.primary != primary_ || (record.backup && !enrolled())) {
-    return become(RoleName::kSpare, fmt::format("Dropped from the pair: {}.", record.reason));
+    return step_aside(fmt::format("Dropped from the pair: {}.", record.reason));
   }
+  if (gives_up_on_winner()) return;
 
   std::optional<std::string> why = doubt();
   if (why && session.is_out_of_touch(replica_.settings.touch_interval))
@@ -108,12 +112,48 @@ void Backup::keep_session() {
   std::string reason = why.value_or("the backup had stopped agreeing");
   if (!enrolled()) {
     replica_.join_failed_at = replica_.clocks.now;
-    return become(RoleName::kSpare, fmt::format("Could not join: {}.", reason));
+    return step_aside(fmt::format("Could not join: {}.", reason));
   }
   if (agreeing() && defers_to_primary()) return;
 
   withdraw();
-  session.swap(session.with_only(replica_.self, reason));
+  const bool primary_is_sick =
+      heartbeat_.health != Health::kHealthy || replica_.answer_guard.verdict();
+  const Duration waited = replica_.clocks.awake - heard_at_ +
+                          (primary_is_sick ? tuning::kSicknessShowsAfter : Duration{});
+  session.swap(replica_.eviction(reason, waited,
+                                 primary_is_sick && heartbeat_.health != Health::kLeftOutOnTrial));
+}
+
+// It keeps its guest for as long as the record counts on that, unless the guest is of no use.
+void Backup::step_aside(const std::string& why) {
+  if (!replica_.session->record().stands_by(replica_.self) || unlike_twin_ || guest_was_stopped_)
+    return become(RoleName::kSpare, why);
+  replica_.primary_heard_at = replica_.clocks.now - (replica_.clocks.awake - heard_at_);
+  if (installer_.installing()) return;
+  replay_heard_input();
+  become(RoleName::kStandby, why);
+}
+
+// For a spare that joins a primary which has a standby. True if there is no more to do this round.
+// Once it has confirmed, an enrolment may be on its way that will overtake the standby. So it keeps
+// its state until the window has ended, or the record has changed.
+bool Backup::gives_up_on_winner() {
+  const Record& record = replica_.session->record();
+  if (!record.standby || record.stands_by(replica_.self)) return false;
+  Summoner& summoner = replica_.summoner;
+  const bool has_failed = doubt().has_value();
+  const bool summons = summoner.advance(record, /*has_welcomed=*/!has_failed);
+  if (installer_.confirmed() == 0) {
+    if (summons) become(RoleName::kSpare, "Could not join: the primary's turn was over.");
+    return summons;
+  }
+  if (summons && !installer_.installing()) {
+    withdraw();
+    on_link_down("its turn was over");
+    summoner.dial();
+  }
+  return doubt() && summoner.is_urgent(record);
 }
 
 void Backup::withdraw() {
@@ -147,6 +187,10 @@ void Backup::promote_table() {
   if (std::exchange(stance_, Stance::kPromoted) != Stance::kPromoted) comparator_.promote_backup();
 }
 
+size_t Backup::replay_heard_input() {
+  return replay_log_ ? replay_log_->replay_into(replica_.input_queue, replica_.clocks.now) : 0;
+}
+
 void Backup::take_over() {
   const Record& record = replica_.session->record();
   if (record.backup && primary_is_demoted()) {
@@ -163,9 +207,7 @@ void Backup::take_over() {
     replica_.switchover.fail(record.reason);
     replica_.primary_heard_at = replica_.clocks.now - (replica_.clocks.awake - heard_at_);
   }
-  if (replay_log_)
-    replica_.replayed_segments +=
-        replay_log_->replay_into(replica_.input_queue, replica_.clocks.now);
+  replica_.replayed_segments += replay_heard_input();
   replica_.hands_on_table = record.reason != kRevivedReason;
   become(RoleName::kPrimary,
          fmt::format("Taking over in epoch {}: {}.", record.epoch, record.reason));

@@ -41,6 +41,7 @@ template <> constexpr uint16_t kKind<Ping> = 20;
 template <> constexpr uint16_t kKind<Knock> = 21;
 template <> constexpr uint16_t kKind<wire::FileQuestion> = 22;
 template <> constexpr uint16_t kKind<wire::FileAnswer> = 23;
+template <> constexpr uint16_t kKind<Summons> = 24;
 template <> constexpr uint16_t kKind<Clearance> = 26;
 template <> constexpr uint16_t kKind<Saved> = 27;
 // clang-format on

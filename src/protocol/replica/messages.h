@@ -158,7 +158,8 @@ struct HeartbeatAck {
   uint8_t detours = 0;  // it sends by way of the primary, or waits for the last of that to leave
   Warmth spare = Warmth::kNone;
   uint8_t installs = 0;  // a checkpoint is being put into its guest, which can't run meanwhile
-  uint8_t unused[7] = {};
+  uint8_t counts_on_spare = 0;  // see Replica::has_warm_spare
+  uint8_t unused[6] = {};
   // The health section.
   Vitals vitals;
   EchoNews echo;
@@ -206,6 +207,9 @@ struct FeedOffer {
   Mode mode = Mode::kLockstep;
 };
 
+// From a spare to a standby: it can't pair with this epoch's primary. See standby.h.
+struct Summons {};
+
 // From either.
 
 // Its last words, so that the other doesn't blame the link when that closes.
@@ -214,7 +218,7 @@ struct GuestLost {};
 using Body = std::variant<Welcome, Heartbeat, Input, Offsets, Cut, Hello, HeartbeatAck, Progress,
                           Divergences, Confirm, Withdraw, Summaries, Demoted, Promoted, Relay,
                           Reports, Detour, GuestLost, FeedOffer, Ping, Knock, wire::FileQuestion,
-                          wire::FileAnswer, Clearance, Saved>;
+                          wire::FileAnswer, Clearance, Saved, Summons>;
 
 struct Message {
   uint64_t epoch = 0;

@@ -5,6 +5,7 @@
 #include "protocol/replica/backup.h"
 #include "protocol/replica/primary.h"
 #include "protocol/replica/spare.h"
+#include "protocol/replica/standby.h"
 
 namespace abreast::replica {
 
@@ -17,7 +18,8 @@ constexpr const char* kWaitingToLeave =
 
 static bool is_lone_primarys_announcement(const wire::Arp& arp, const Settings& settings) {
   return !arp.is_reply && arp.sender == settings.service_address && arp.target == arp.sender &&
-         arp.sender_mac != settings.mac && arp.sender_mac != settings.shared_mac;
+         arp.target_mac != wire::kBroadcastMac && arp.sender_mac != settings.mac &&
+         arp.sender_mac != settings.shared_mac;
 }
 
 Node::Node(Environment& environment, Settings settings, Time now)
@@ -45,7 +47,9 @@ Time Node::advance_role() {
   uint64_t segments = replica_.comparator ? replica_.comparator->new_segments() : 0;
   if (auto pace = replica_.pacer.frames_per_second(replica_.clocks.now, segments))
     replica_.environment.pace_frames(*pace);
-  replica_.environment.expect_warm_joiner(replica_.clocks.now < replica_.other_spare_fed_at +
+  const bool is_pairing = record() != nullptr && record()->standby && replica_.has_warm_spare;
+  replica_.environment.expect_warm_joiner(is_pairing ||
+                                          replica_.clocks.now < replica_.other_spare_fed_at +
                                                                     tuning::kWarmJoinerComesWithin);
   replica_.canvass.advance();
   if (replica_.canvass.notice_is_due()) replica_.canvass.post_notice(testify());
@@ -74,6 +78,9 @@ void Node::change_role() {
   switch (*successor) {
     case RoleName::kSpare:
       role_ = std::make_unique<Spare>(replica_);
+      break;
+    case RoleName::kStandby:
+      role_ = std::make_unique<Standby>(replica_);
       break;
     case RoleName::kBackup:
       role_ = std::make_unique<Backup>(replica_);
@@ -163,7 +170,7 @@ std::optional<std::string> Node::request_switchover(bool confirmed) {
     replica_.switchover.ask(replica_.clocks.now);
     return std::nullopt;
   }
-  if (now.role == "spare") return "This machine is not in the pair.";
+  if (now.role == "spare" || now.role == "standby") return "This machine is not in the pair.";
   bool has_backup = now.record && now.record->backup;
   return fmt::format("The pair is not protected{}.{}{}", has_backup ? "" : ": it has no backup",
                      now.note.empty() ? "" : " ", now.note);
@@ -265,7 +272,9 @@ void Node::on_message(Bytes bytes) {
       return replica_.environment.fail(
           fmt::format("This machine cannot join the primary: {}.", *mismatch));
     }
-    role_->on_link_down(mismatch.value_or("it sent a message that made no sense"));
+    const bool is_summons = message && std::holds_alternative<Summons>(message->body);
+    role_->on_link_down(mismatch.value_or(is_summons ? "it had yet to hear of the takeover"
+                                                     : "it sent a message that made no sense"));
   }
   change_role();
 }
@@ -295,7 +304,8 @@ Testimony Node::testify() const {
     return own;
   }
   own.record = replica_.session->record();
-  own.serves = replica_.egress.has_lease();
+  own.serves = replica_.egress.may_release();
+  role_->testify(own);
   own.is_protected = status().is_protected;
   own.has_lost_record = replica_.session->trust() != ArbiterSession::Trust::kSound;
   own.awaited_restoration = replica_.session->restoration_to_testify();
@@ -305,7 +315,11 @@ Testimony Node::testify() const {
 void Node::on_testimony(uint64_t id, const std::optional<std::string>& text) {
   const std::optional<Testimony> testimony = text ? decode_testimony(*text) : std::nullopt;
   replica_.canvass.on_testimony(id, testimony);
-  if (testimony) role_->on_testimony(*testimony);
+  if (!testimony) return;
+  // A standby that lives is the next spare.
+  if (replica_.summoner.on_testimony(id, *testimony) && testimony->witness != replica_.self)
+    replica_.count_on_spare();
+  role_->on_testimony(*testimony);
 }
 
 // Whatever its role makes of the message, which may have stopped listening.
@@ -316,6 +330,7 @@ void Node::note_partner(const Message& message) {
     // By this machine's own clock, since the message may have waited through a pause.
     replica_.canvass.note_partners_word(Time(Duration(heartbeat->ack_sent_ns)));
   } else if (const auto* ack = std::get_if<HeartbeatAck>(&message.body)) {
+    if (replica_.session->record().standby) return;  // a joiner can't speak for that
     replica_.session->on_backup_heard(ack->awaited_restoration);
     replica_.canvass.note_partners_word(Time(Duration(ack->heartbeat_sent_ns)));
   }

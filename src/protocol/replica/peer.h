@@ -55,6 +55,7 @@ class Peer {
   const RoundTrip& round_trip() const { return round_trip_; }
   // A queue that has only just built up shows here first, by the heartbeats that are still in it.
   Duration latest_queueing() const;
+  Duration unheard_for() const { return clocks_.awake - heard_at_; }
   bool is_silent() const {
     return member_ && unheard_for() > std::max(timeout(), own_forbearance_);
   }
@@ -67,7 +68,6 @@ class Peer {
   std::optional<std::string> fault(bool may_leave) const;
 
  private:
-  Duration unheard_for() const { return clocks_.awake - heard_at_; }
   bool has_answered() const { return answered_beat_ != Time::min(); }
   bool is_enrolled() const { return answered_beat_ > enrolled_at_; }
   Time next_look() const;

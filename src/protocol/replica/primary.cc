@@ -57,7 +57,7 @@ Time Primary::advance() {
   controller_.update(readings());
   examine();
   replica_.pacer.set_queueing(controller_.paced_queueing());
-  if (checkpointer_) replica_.environment.throttle_resync(controller_.resync_throttle());
+  if (checkpointer_) replica_.environment.throttle_resync(resync_throttle());
   keep_authority();
   if (successor()) return clocks.now;
   keep_disks();
@@ -80,7 +80,7 @@ Time Primary::advance() {
     next = std::min(next, next_tick());
   }
   if (stream_) next = std::min(next, stream_->advance());
-  if (takeover_ && started() && clients.has_lease()) {
+  if (takeover_ && started() && clients.may_release()) {
     takeover_->serving(clocks.now, clients.resets_sent());
   }
   if (switchover_phase_ == SwitchoverPhase::kPaused) demote_if_still();
@@ -91,7 +91,7 @@ Time Primary::advance() {
 bool Primary::output_flows() const {
   bool is_released = !replica_.outflow.discards() || !comparator_.has_output() ||
                      replica_.clocks.now < released_at_ + tuning::kGuestIsSilentAfter;
-  return is_released && replica_.egress.has_lease() &&
+  return is_released && replica_.egress.may_release() &&
          batcher_.guest_stuck_for() < tuning::kGuestIsSilentAfter;
 }
 
@@ -134,13 +134,14 @@ Time Primary::keep_checkpoints() {
 }
 
 void Primary::issue_input(bool may_cut) {
-  const bool has_lease = replica_.egress.has_lease();
+  const bool has_lease = replica_.egress.may_release();
   // What a guest sends again, even by its own timers, must not fall into the moment before the
-  // lease is in. But a service that is starting, or that pauses when alone, needs a first batch
+  // lease is in. But a service that is starting, or that must pair first, needs a first batch
   // before any lease.
   const bool is_first = guest_.last_fed() < first_batch_;
   const bool needs_no_lease =
-      is_first && (founding_ || (replica_.settings.pause_when_alone && !session_.record().backup));
+      is_first && (founding_ || is_pairing() ||
+                   (replica_.settings.pause_when_alone && !session_.record().backup));
   // The output of any batch after a joiner's first cut is the joiner's to release.
   const bool can_resend = has_lease && (!has_cut() || peer_->has_taken_lease());
   if (owed_batch_ && (can_resend || needs_no_lease)) {
@@ -162,7 +163,7 @@ void Primary::issue_input(bool may_cut) {
 
 // What a guest is about to send again would otherwise leave twice.
 Time Primary::release() {
-  if (replica_.outflow.discards() || !replica_.egress.has_lease() || is_resending())
+  if (replica_.outflow.discards() || !replica_.egress.may_release() || is_resending())
     return Time::max();
   replica_.outflow.flush();
   comparator_.release(replica_.clocks.now);
@@ -174,7 +175,8 @@ Time Primary::release() {
 
 // Clients wait for whatever is left of it at a joiner's first cut.
 void Primary::copy_table_ahead() {
-  if (replica_.clocks.now < next_table_copy_ || controller_.throttles_resync()) return;
+  if (replica_.clocks.now < next_table_copy_ || (controller_.throttles_resync() && !is_pairing()))
+    return;
   next_table_copy_ = replica_.clocks.now + tuning::kTableCopyEvery;
   stream_->send_table(comparator_.copy_more(tuning::kSlotsInTableCopy));
 }
@@ -236,7 +238,7 @@ size_t Primary::held_bytes() const {
 bool Primary::takes_input() const {
   // A guest that is suspected needs its time to pass, to show that it has not hung.
   const bool pushes_back = controller_.pushes_back() && !is_suspected_;
-  return replica_.egress.has_lease() && !owed_batch_ && batcher_.has_room() &&
+  return replica_.egress.may_release() && !owed_batch_ && batcher_.has_room() &&
          held_bytes() < tuning::kMaxHeldBytes && !pushes_back && !paused();
 }
 
@@ -290,7 +292,7 @@ void Primary::start_checkpointer(Checkpointer::Start start) {
 }
 
 bool Primary::wants_cut() const {
-  if (checkpointer_->last_cut() == 0 && !controller_.lets_joiner_cut()) return false;
+  if (checkpointer_->last_cut() == 0 && !lets_joiner_cut()) return false;
   return checkpointer_->wants_cut() && guest_.last_fed() >= first_batch_ &&
          !runaway_guard_.delays_cut();
 }
@@ -310,7 +312,8 @@ void Primary::on_guest_output(const Output& output) {
   bool before_our_time = guest_.consumed() + 1 < first_batch_;
   // What a guest sends again isn't held, so without a lease it is lost and must be asked for anew.
   bool is_resent = guest_.consumed() + 1 == resend_batch_ && !replica_.outflow.discards();
-  if (is_resent && !replica_.egress.has_lease() && !owed_batch_) owed_batch_ = wire::Batch::kResend;
+  if (is_resent && !replica_.egress.may_release() && !owed_batch_)
+    owed_batch_ = wire::Batch::kResend;
   replica_.recent_resets.note(output.report, replica_.clocks.now);
   if (before_our_time && output.report.kind != lockstep::Report::Kind::kClosed) return;
   replica_.outflow.gate().cover(guest_.consumed() + 1 + output.report.batches_ahead);
@@ -429,7 +432,7 @@ void Primary::on_ack(const HeartbeatAck& ack) {
   const bool changes_way = ack.detours != peer_->last_ack().detours;
   peer_->on_ack(ack);
   hear_backups_health(ack);
-  if (ack.spare == Warmth::kWarm) replica_.other_spare_fed_at = replica_.clocks.now;
+  note_spare(ack);
   way_changes_.note_cause(forces_detour(ack.obstacle));
   if (changes_way && replica_.outflow.discards() && switchover_phase_ == SwitchoverPhase::kNone &&
       way_changes_.calls_for_resend(ack.detours != 0, replica_.clocks.awake)) {

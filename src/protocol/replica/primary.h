@@ -116,8 +116,18 @@ class Primary : public Role {
   Time arbiter_allows_until() const;
   Time lease_until() const;
   Time grant_until() const;
+  // It has put its partner out, and may release nothing until it has another or goes alone.
+  bool is_pairing() const { return session_.record().standby.has_value(); }
+  void note_spare(const HeartbeatAck& ack);
+  void go_alone_if_due();
+  bool lets_joiner_cut() const;
+  Duration touch_interval() const;
+  // Clients wait for the resync while it pairs.
+  checkpoint::Throttle resync_throttle() const {
+    return is_pairing() ? checkpoint::Throttle::kNone : controller_.resync_throttle();
+  }
   bool started() const { return guest_.consumed() >= first_batch_; }
-  bool serving() const { return replica_.egress.has_lease() && started() && has_listened_; }
+  bool serving() const { return replica_.egress.may_release() && started() && has_listened_; }
 
   // Health, in primary_health.cc.
   void bear_pauses();
@@ -206,6 +216,7 @@ class Primary : public Role {
   bool is_proven_well_ = false;
   bool is_suspected_ = false;  // by the backup's AnswerGuard
   uint64_t miscompares_ = 0;
+  Time rests_until_ = Time::min();  // see tuning::kRestAfterFailedPairing
   Tenure backups_tenure_ = Tenure::kWelcome;
   // Its first checkpoint, by its own word. Only then does it know whether it is a twin.
   bool joiner_has_installed_ = false;

@@ -16,14 +16,24 @@ constexpr const char* kResyncStoodStill =
 void Primary::keep_authority() {
   keep_session();
   if (successor()) return;
-  session_.advance(session_.record().backup ? replica_.settings.touch_interval : kTouchEveryAlone);
+  session_.advance(touch_interval());
   replica_.egress.follow_clock(replica_.service_clock.stamp(replica_.clocks.now));
-  replica_.egress.set_lease(lease_until());
+  replica_.egress.set_lease(lease_until(),
+                            is_pairing() ? Egress::Leave::kAddress : Egress::Leave::kAll);
+}
+
+Duration Primary::touch_interval() const {
+  if (session_.record().backup) return replica_.settings.touch_interval;
+  return is_pairing() && replica_.clocks.now < session_.pairing_ends_at()
+             ? tuning::kTouchWhilePairingEvery
+             : kTouchEveryAlone;
 }
 
 Time Primary::arbiter_allows_until() const {
   const Settings& settings = replica_.settings;
   if (founding_ || session_.trust() == ArbiterSession::Trust::kForeign) return Time::min();
+  if (is_pairing())
+    return std::min(session_.vouched_at() + tuning::kPairingLeaseLasts, session_.pairing_ends_at());
   Time by_arbiter = session_.vouched_at() + kArbiterLeaseLasts;
   if (!session_.record().backup) return settings.pause_when_alone ? Time::min() : by_arbiter;
   return settings.pause_without_arbiter ? by_arbiter : Time::max();
@@ -36,7 +46,7 @@ Time Primary::lease_until() const {
 }
 
 Time Primary::grant_until() const {
-  if (backups_tenure_ == Tenure::kEnding || is_releasing_) return Time::min();
+  if (backups_tenure_ == Tenure::kEnding || is_releasing_ || is_pairing()) return Time::min();
   return std::min(arbiter_allows_until(), replica_.clocks.now + controller_.longest_lease());
 }
 
@@ -57,7 +67,8 @@ void Primary::keep_session() {
     replica_.environment.log("The service has started.");
   }
   if (peer_ && peer_->epoch() != record.epoch) {
-    note_ = fmt::format("Alone in epoch {}: {}.", record.epoch, record.reason);
+    note_ = fmt::format("{} in epoch {}: {}.", is_pairing() ? "Pairing anew" : "Alone",
+                        record.epoch, record.reason);
     drop_peer();
   }
   if (record.backup) {
@@ -65,6 +76,35 @@ void Primary::keep_session() {
   } else if (peer_) {
     keep_joiner();
   }
+  go_alone_if_due();
+}
+
+void Primary::note_spare(const HeartbeatAck& ack) {
+  if (!session_.record().backup) return;
+  replica_.note_spare(ack.spare);
+  replica_.has_warm_spare |= ack.counts_on_spare != 0;
+}
+
+// A guest that stands still could answer nobody, and the standby's may.
+void Primary::go_alone_if_due() {
+  if (!is_pairing() || session_.swapping() || replica_.settings.pause_when_alone ||
+      replica_.clocks.now < session_.pairing_ends_at() || triage_.guest_stands_still()) {
+    return;
+  }
+  Record next = session_.record();
+  next.standby.reset();
+  note_ =
+      fmt::format("Alone in epoch {}, since no spare paired in time: {}.", next.epoch, next.reason);
+  replica_.environment.log(note_);
+  replica_.forget_spare();
+  rests_until_ = replica_.clocks.now + tuning::kRestAfterFailedPairing;
+  if (has_cut() && checkpointer_->last_confirmed() == 0)
+    peer_->lose("its first checkpoint came too late");
+  session_.swap(std::move(next));
+}
+
+bool Primary::lets_joiner_cut() const {
+  return replica_.clocks.now >= rests_until_ && (is_pairing() || controller_.lets_joiner_cut());
 }
 
 // Only once the guest is up, so a server that can't start doesn't use up the operator's word.
@@ -91,6 +131,9 @@ void Primary::keep_joiner() {
   if (!has_state || peer_->is_overdue() || !session_.arbiter_answers()) return;
   Record next = session_.record();
   next.backup = peer_->member();
+  next.standby.reset();
+  replica_.forget_spare();
+  replica_.has_warm_spare = peer_->last_ack().counts_on_spare != 0;
   replica_.environment.log(
       fmt::format("{} has caught up, and enters the record.", next.backup->name));
   session_.swap(std::move(next));
@@ -108,7 +151,11 @@ void Primary::keep_backup() {
   backups_tenure_ = drops ? Tenure::kEnding : Tenure::kWelcome;
   // One machine releases at a time.
   if (!drops || (peer_ && peer_->may_release())) return;
-  session_.swap(session_.with_only(replica_.self, *fault));
+  const Duration waited =
+      std::max({hold_timer_.longest_wait(replica_.clocks.awake), controller_.oldest_output(),
+                peer_ ? peer_->unheard_for() : Duration{}});
+  if (replica_.has_warm_spare) triage_.on_trying_without(session_.record().backup->name);
+  session_.swap(replica_.eviction(*fault, waited, controller_.backup_must_go() == Cause::kBackup));
 }
 
 void Primary::repair_rollback() {
@@ -120,7 +167,7 @@ void Primary::repair_rollback() {
 
 void Primary::drop_peer() {
   // A pair that parts because of its load needs all the relief that it can get.
-  if (controller_.backup_must_go()) replica_.other_spare_fed_at = Time::min();
+  if (controller_.backup_must_go() && !is_pairing()) replica_.other_spare_fed_at = Time::min();
   controller_.on_backup_gone();
   delivery_probe_.on_backup_gone();
   replica_.health.path_probe.on_backup_gone();
@@ -166,7 +213,7 @@ std::optional<std::string> Primary::peer_fault() const {
 bool Primary::accepts_link() const {
   return replica_.settings.mode != Mode::kSolo && !peer_ && !founding_ && !session_.swapping() &&
          !session_.record().backup && session_.trust() == ArbiterSession::Trust::kSound &&
-         started() && controller_.admits_backup();
+         (is_pairing() || (started() && controller_.admits_backup()));
 }
 
 void Primary::on_link_up() {
@@ -185,7 +232,7 @@ void Primary::on_link_down(const std::string& reason) {
 }
 
 void Primary::on_guest_lost(const std::string& how) {
-  if (!session_.record().backup && !session_.swapping()) {
+  if (!session_.record().backup && !is_pairing() && !session_.swapping()) {
     return replica_.environment.fail(
         fmt::format("The guest {}, and no backup has its state.", how));
   }
@@ -261,8 +308,10 @@ bool Primary::on_promoted(const Promoted& promoted) {
 void Primary::step_down() {
   const Record& record = session_.record();
   if (switchover_phase_ != SwitchoverPhase::kDemoted || record.backup != replica_.self) {
-    return become(RoleName::kSpare, fmt::format("{} is the primary in epoch {}: {}.",
-                                                record.primary.name, record.epoch, record.reason));
+    replica_.primary_heard_at = released_at_;
+    return become(record.stands_by(replica_.self) ? RoleName::kStandby : RoleName::kSpare,
+                  fmt::format("{} is the primary in epoch {}: {}.", record.primary.name,
+                              record.epoch, record.reason));
   }
   replica_.inherited_link.emplace(
       InheritedLink{peer_->lost().has_value(), demoted_, Time(Duration(demoted_.sent_ns))});

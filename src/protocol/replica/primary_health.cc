@@ -216,7 +216,7 @@ Readings Primary::readings() const {
 
 // Whenever input waits because of the backup, the fault may be this machine's.
 bool Primary::awaits_probes() const {
-  if (triage_.seeks_evidence()) return true;
+  if (triage_.seeks_evidence() || (is_pairing() && replica_.egress.has_lease())) return true;
   // While it is out of touch, another may announce the address: see Canvass.
   if (!session_.record().backup || !peer_) return session_.is_out_of_touch(Duration{});
   const bool has_gateway = replica_.health.gateway_probe.gateway() != nullptr;
@@ -243,7 +243,10 @@ std::optional<Triage::Symptoms> Primary::symptoms() const {
       .loses_pings = replica_.health.echo_probe.primary_loses_pings(),
       .lacks_an_echo = replica_.health.echo_probe.primary_passes_only_some(),
       .pings_unanswered_since = replica_.health.echo_probe.primary_unanswered_since(),
-      .backup_must_go = controller_.backup_must_go()};
+      .backup_must_go = controller_.backup_must_go(),
+      .link_queueing = peer_->round_trip().queueing(),
+      .has_warm_spare = replica_.has_warm_spare,
+      .backup = session_.record().backup->name};
 }
 
 void Primary::on_testimony(const Testimony& testimony) {
@@ -288,7 +291,10 @@ void Primary::describe(Status& status) const {
                         session_.trust() == ArbiterSession::Trust::kSound;
   if (peer_) status.spare = std::min(peer_->last_ack().spare, Warmth::kWarm);
   status.note = session_.record().backup ? "" : note_;
-  if (!status.serving) {
+  if (is_pairing()) {
+    status.note =
+        fmt::format("Output waits for a new backup, because {}.", session_.record().reason);
+  } else if (!status.serving) {
     status.note = has_listened_ ? "Waiting for a lease." : "Waiting for the server to listen.";
   } else if (batcher_.guest_stuck_for() > kNotServingOnceStuckFor) {
     status.serving = status.is_protected = false;

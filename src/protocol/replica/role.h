@@ -1,4 +1,4 @@
-// What the three roles have in common.
+// What the roles have in common.
 #pragma once
 
 #include "protocol/egress/egress.h"
@@ -17,6 +17,7 @@
 #include "protocol/replica/own_disk.h"
 #include "protocol/replica/service_clock.h"
 #include "protocol/replica/status.h"
+#include "protocol/replica/summoner.h"
 #include "protocol/replica/switchover.h"
 
 namespace abreast::replica {
@@ -38,6 +39,25 @@ struct Replica {
     partners_terms = terms;
     has_unlike_partner = terms != terms_of(settings);
   }
+
+  // What the backup says of the spare that it feeds. One that has been warm counts for as long as
+  // its feed lives, so a sick machine gains nothing by starving that.
+  void note_spare(Warmth spare) {
+    if (spare == Warmth::kWarm || (spare == Warmth::kWarming && has_warm_spare))
+      other_spare_fed_at = spare_counted_at = clocks.now;
+    has_warm_spare = clocks.now < spare_counted_at + tuning::kSpareCountsFor;
+  }
+  // Some machine has nearly all of the image, and is about to be fed.
+  void count_on_spare() {
+    has_warm_spare = true;
+    spare_counted_at = clocks.now;
+  }
+  void forget_spare() {
+    has_warm_spare = false;
+    spare_counted_at = Time::min();
+  }
+  // The record in which this replica has put its partner out. Output has `waited` that long.
+  Record eviction(const std::string& reason, Duration waited, bool partner_is_sick) const;
 
   Environment& environment;
   const Settings settings;
@@ -67,6 +87,9 @@ struct Replica {
   RecentResets recent_resets;
   // When the pair was last known to be feeding another spare, which should get the next place.
   Time other_spare_fed_at = Time::min();
+  Time spare_counted_at = Time::min();
+  bool has_warm_spare = false;  // when the partner was last heard
+  Summoner summoner{environment, clocks, last_request_id};
   Time join_failed_at = Time::min();
   bool leaving = false;  // see Node::leave()
 
@@ -75,6 +98,8 @@ struct Replica {
   Secret secret{};
   ServiceClock service_clock;
   std::optional<Guest> guest;
+  // While a standby joins, until its first install: the same process, with the state that it has.
+  std::optional<Guest> kept_guest;
   std::optional<lockstep::Comparator> comparator;  // it may last through a change of role
   std::optional<ArbiterSession> session;
 
@@ -83,7 +108,7 @@ struct Replica {
   Canvass canvass{environment, settings, clocks, last_request_id, session};
 };
 
-enum class RoleName { kSpare, kBackup, kPrimary };
+enum class RoleName { kSpare, kStandby, kBackup, kPrimary };
 
 class Role {
  public:

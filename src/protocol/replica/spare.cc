@@ -8,6 +8,10 @@ namespace abreast::replica {
 namespace {
 
 constexpr Duration kReadEvery = 100ms;
+// Clients wait while a primary pairs, and a warm spare is the last to hear that its source has
+// died.
+constexpr Duration kWarmSpareReadsEvery = 40ms;
+constexpr Duration kReadWhilePairingEvery = 15ms;
 constexpr Duration kCopyReadsEvery = 1s;  // its agent watches for places
 // Living replicas keep writing their record.
 constexpr int kTouchesMissedByTheDead = 3;
@@ -31,6 +35,8 @@ Spare::Spare(Replica& replica) : Role(replica), first_request_id_(replica.last_r
   replica.switchover.fail("this replica lost its place in the pair");
   replica.session.reset();
   replica.guest.reset();
+  replica.kept_guest.reset();
+  replica.forget_spare();
   replica.outflow.discard();
   replica.comparator.reset();
   replica.recent_resets = {};
@@ -46,7 +52,8 @@ Time Spare::advance() {
   Time now = replica_.clocks.now;
   if (call_ && now > call_->heard_at + std::max(kWelcomeWithin, checkpoint::kFeedSilenceLimit))
     on_link_down(call_->stage == Call::Stage::kFed ? "it was silent" : "it did not answer");
-  const Duration read_every = replica_.only_keeps_copy ? kCopyReadsEvery : kReadEvery;
+  const Duration read_every = this->read_every();
+  summon_if_due();
   if (now >= read_at_ + read_every) read_record();
   recover();
   if (replica_.health.triage.is_fit_to_join()) return read_at_ + read_every;
@@ -69,6 +76,26 @@ void Spare::recover() {
         fmt::format("This machine cannot run what it has stored: {}.", *obstacle));
   hang_up();
   recovery_.load();
+}
+
+Duration Spare::read_every() {
+  if (replica_.only_keeps_copy) return kCopyReadsEvery;
+  if (record_ && replica_.summoner.is_urgent(*record_)) return kReadWhilePairingEvery;
+  return warmth() == Warmth::kWarm ? kWarmSpareReadsEvery : kReadEvery;
+}
+
+// A cold spare that the primary has turned away knows only that another was quicker.
+void Spare::summon_if_due() {
+  if (!record_ || !record_->standby ||
+      replica_.join_epoch.value_or(record_->epoch) != record_->epoch)
+    return;
+  if (turned_away_in_epoch_ == record_->epoch && copy_advanced_at_ == Time::min()) return;
+  if (defers_to_warm_spare() || record_->standby->member.shares_host_with(replica_.self)) return;
+  if (!replica_.summoner.advance(*record_, /*has_welcomed=*/false)) return;
+  replica_.environment.log(fmt::format("Cannot pair with {}, so {} is asked to take over.",
+                                       record_->primary.name, record_->standby->member.name));
+  replica_.summoner.dial();
+  call_ = Call{.heard_at = replica_.clocks.now, .epoch = record_->epoch, .summons = true};
 }
 
 void Spare::read_record() {
@@ -105,6 +132,7 @@ void Spare::on_arbiter_reply(const ArbiterReply& reply) {
   if (permit_ && reply.id >= first_read_with_permit_) forget_void_permit(*record_, reply);
   if (std::exchange(version_, reply.version) != reply.version) written_at_ = replica_.clocks.now;
   if (is_being_fed() && call_->source != record_->backup) hang_up();
+  if (call_ && !call_->source && call_->epoch < record_->epoch) hang_up();
   if (record_->backup) {
     place_open_since_.reset();
   } else if (!place_open_since_) {
@@ -138,6 +166,8 @@ void Spare::look_for_place(const Record& record, int64_t version) {
         "This machine has no permit to start the service empty. If etcd has been rolled back, run "
         "`abreast restore-record` on the primary. If no machine is one, `abreast create "
         "--discard-state` gives a new permit.");
+  } else if (names_us && record.standby) {
+    set_note(fmt::format("Waiting for {} to take over.", record.standby->member.name));
   } else if (names_us && !record.backup && !record.disks.empty()) {
     set_note("This machine was the last primary. Waiting to see whether the service is down.");
   } else if (names_us && !record.backup) {
@@ -153,10 +183,11 @@ void Spare::look_for_place(const Record& record, int64_t version) {
     set_note(fmt::format("The primary is on this host too, {}.", replica_.self.host));
   } else if (replica_.join_epoch.value_or(record.epoch) != record.epoch) {
     note_ = "Waiting for a claim to the empty place.";
-  } else if (!replica_.health.triage.is_fit_to_join()) {
+  } else if (!record.standby && !replica_.health.triage.is_fit_to_join()) {
     set_note("Waiting to join, since this machine is losing frames or keeps standing still.");
   } else if (replica_.settings.mode != Mode::kSolo && !defers_to_warm_spare() &&
-             replica_.clocks.now >= replica_.join_failed_at + tuning::kFailedJoinerDefersFor) {
+             (replica_.summoner.is_urgent(record) ||
+              replica_.clocks.now >= replica_.join_failed_at + tuning::kFailedJoinerDefersFor)) {
     dial(record.primary.address, std::nullopt);
   }
 }
@@ -200,7 +231,8 @@ bool Spare::defers_to_warm_spare() const {
 }
 
 void Spare::dial(const std::string& address, std::optional<Member> source) {
-  call_ = {std::move(source), replica_.clocks.now};
+  call_ = Call{
+      .source = std::move(source), .heard_at = replica_.clocks.now, .epoch = record_.value().epoch};
   replica_.environment.dial(address);
 }
 
@@ -227,7 +259,10 @@ void Spare::start_empty(const Record& record, int64_t version) {
 }
 
 void Spare::on_link_up() {
-  if (call_) *call_ = {call_->source, replica_.clocks.now, Call::Stage::kConnected};
+  if (!call_) return;
+  call_->heard_at = replica_.clocks.now;
+  call_->stage = Call::Stage::kConnected;
+  if (call_->summons) replica_.summoner.summon();
 }
 
 void Spare::on_link_down(const std::string& reason) {
@@ -235,6 +270,12 @@ void Spare::on_link_down(const std::string& reason) {
   const std::optional<Call> call = call_;
   const Time now = replica_.clocks.now;
   hang_up();
+  if (call && call->summons) {
+    read_at_ = Time::min();
+    return;
+  }
+  if (call && !call->source && call->stage == Call::Stage::kConnected)
+    turned_away_in_epoch_ = call->epoch;
   if (!call || !call->source) return set_note(fmt::format("Cannot join the primary: {}.", reason));
   if (call->stage == Call::Stage::kFed) {
     replica_.environment.log(
@@ -282,6 +323,11 @@ bool Spare::on_welcome(const Welcome& welcome, uint64_t epoch) {
     environment.fail(fmt::format("This machine cannot be the twin of {}: {}.", primary, *obstacle));
     return true;
   }
+  replica_.other_spare_fed_at = Time::min();
+  // The primary was waiting for a warm spare, and this cold one has been quicker.
+  const std::optional<StandbyPlace>& place = welcome.record.standby;
+  if (place && place->attempt == 1 && place->window_ms > 0 && copy_advanced_at_ == Time::min())
+    replica_.count_on_spare();
   replica_.secret = welcome.secret;
   replica_.history = welcome.history;
   replica_.meet_partner(welcome.terms);

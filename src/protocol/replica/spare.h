@@ -35,8 +35,12 @@ class Spare : public Role {
     std::optional<Member> source;  // the backup that was dialled for a feed, or else nothing
     Time heard_at;
     Stage stage = Stage::kDialling;
+    uint64_t epoch = 0;
+    bool summons = false;  // it is to the standby
   };
 
+  Duration read_every();
+  void summon_if_due();
   void read_record();
   void forget_void_permit(const Record& record, const ArbiterReply& reply);
   void look_for_place(const Record& record, int64_t version);
@@ -66,6 +70,7 @@ class Spare : public Role {
   std::optional<uint64_t> permit_;
   uint64_t first_read_with_permit_ = 0;  // an earlier one may be older than the permit's record
   std::optional<Call> call_;
+  uint64_t turned_away_in_epoch_ = 0;
   Time next_feed_dial_{};
   std::optional<Time> place_open_since_;
   bool guest_is_overwritten_ = false;  // by a feed, so it can never start empty

@@ -1,0 +1,18 @@
+#include "protocol/replica/role.h"
+
+namespace abreast::replica {
+
+Record Replica::eviction(const std::string& reason, Duration waited, bool partner_is_sick) const {
+  const Record& pair = session.value().record();
+  Record next = session.value().with_only(self, reason);
+  if (!has_warm_spare && !settings.pause_when_alone) return next;
+  const Duration window =
+      has_warm_spare ? std::max(tuning::kPairingDeadline - waited, tuning::kLeastPairingWindow)
+                     : Duration{};
+  next.standby = {.member = pair.primary == self ? pair.backup.value() : pair.primary,
+                  .window_ms = static_cast<uint32_t>(window / 1ms),
+                  .is_sick = partner_is_sick};
+  return next;
+}
+
+}  // namespace abreast::replica

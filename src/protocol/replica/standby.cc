@@ -1,0 +1,174 @@
+#include "protocol/replica/standby.h"
+
+#include <fmt/core.h>
+
+#include "protocol/replica/batcher.h"
+
+namespace abreast::replica {
+namespace {
+
+// Less often than its primary, or it would take that for dead.
+constexpr Duration kTouchEvery = 2 * tuning::kTouchWhilePairingEvery;
+constexpr Duration kTouchAfterWindowEvery = 100ms;
+constexpr uint32_t kMostDoublings = 3;
+constexpr Duration kPrimaryGoesAloneWithin = 300ms;  // of its window's end
+constexpr Duration kSummonsComesWithin = 100ms;
+constexpr Duration kWelcomeComesWithin = 4s;
+constexpr Duration kDialEvery = 300ms;
+constexpr Duration kGuestParksWithin = 2s;
+
+}  // namespace
+
+Standby::Standby(Replica& replica)
+    : Role(replica),
+      guest_(replica.kept_guest ? replica.guest.emplace(std::move(*replica.kept_guest))
+                                : *replica.guest),
+      session_(*replica.session) {
+  replica.kept_guest.reset();
+  replica.egress.silence();
+  replica.environment.hang_up();
+  replica.switchover.fail("this replica lost its place in the pair");
+  replica.outflow.discard();
+  replica.comparator.reset();
+  session_.never_mind();
+}
+
+Time Standby::advance() {
+  const Time now = replica_.clocks.now;
+  const Record& record = session_.record();
+  guest_.pump();
+  if (record.primary == replica_.self) {
+    become(RoleName::kPrimary,
+           fmt::format("Taking over in epoch {}: {}.", record.epoch, record.reason));
+  } else if (!record.names(replica_.self)) {
+    become(RoleName::kSpare,
+           fmt::format("{} has gone on without this replica.", record.primary.name));
+  } else if (!session_.swapping()) {
+    if (const auto reason = reason_to_claim()) {
+      claim(*reason);
+    } else if (primary_pauses() && !replica_.leaving) {
+      rejoin();
+    }
+  }
+  if (successor()) return now;
+  const Duration patience = call_ == Call::kAccepted ? kSummonsComesWithin : kWelcomeComesWithin;
+  if (call_ != Call::kNone && now > called_at_ + patience && !session_.swapping()) hang_up();
+  session_.advance(now < session_.pairing_ends_at() ? kTouchEvery : kTouchAfterWindowEvery);
+  return now + replica_.settings.heartbeat;
+}
+
+bool Standby::would_claim() const {
+  return session_.record().stands_by(replica_.self) && !replica_.leaving &&
+         session_.trust() == ArbiterSession::Trust::kSound &&
+         !replica_.health.triage.guest_stands_still();
+}
+
+// The record may name it as the backup, if it was enrolled just as it gave up a join.
+std::optional<std::string> Standby::reason_to_claim() const {
+  if (session_.trust() != ArbiterSession::Trust::kSound) return std::nullopt;
+  const Record& record = session_.record();
+  const uint32_t doublings =
+      record.standby ? std::min(record.standby->attempt - 1, kMostDoublings) : 0;
+  if (session_.lonely_writes() >= tuning::kWritesMissedByADeadPrimary << doublings)
+    return "the primary was silent";
+  if (!would_claim()) return std::nullopt;
+  if (summoned_in_epoch_ == record.epoch) return "the primary could not pair with the spare";
+  const Time overdue_at = session_.pairing_ends_at() + kPrimaryGoesAloneWithin * (1 << doublings);
+  if (!replica_.settings.pause_when_alone && session_.vouched_at() > overdue_at &&
+      !record.standby->is_sick)
+    return "the primary neither paired nor went alone";
+  return std::nullopt;
+}
+
+void Standby::claim(const std::string& reason) {
+  const Record& record = session_.record();
+  const Duration left =
+      std::max(session_.pairing_ends_at() - replica_.clocks.now, tuning::kLeastPairingWindow);
+  Record next = session_.with_only(replica_.self, reason);
+  next.standby = {.member = record.primary,
+                  .attempt = record.standby ? record.standby->attempt + 1 : 1,
+                  .window_ms = static_cast<uint32_t>(left / 1ms)};
+  session_.swap(std::move(next));
+}
+
+// It lives, and has had its window.
+bool Standby::primary_pauses() const {
+  return replica_.settings.pause_when_alone && session_.record().standby && !session_.swapping() &&
+         session_.vouched_at() > session_.pairing_ends_at() && session_.lonely_writes() == 0;
+}
+
+void Standby::rejoin() {
+  if (!guest_is_at_rest()) return bring_guest_to_rest();
+  if (call_ != Call::kNone ||
+      replica_.clocks.now < std::max(called_at_, replica_.join_failed_at) + kDialEvery)
+    return;
+  call_ = Call::kDialled;
+  called_at_ = replica_.clocks.now;
+  replica_.environment.dial(session_.record().primary.address);
+}
+
+// An install needs a guest that is parked, with no batch ahead of it.
+void Standby::bring_guest_to_rest() {
+  if (!parking_since_) {
+    parking_since_ = replica_.clocks.awake;
+    guest_.set_follows(false);
+    Batcher(replica_.environment, guest_, replica_.clocks, replica_.service_clock)
+        .issue(wire::Batch::kCut, {.has_backup = true});
+  }
+  if (guest_.parked()) {
+    guest_.resume();
+  } else if (replica_.clocks.awake > *parking_since_ + kGuestParksWithin) {
+    become(RoleName::kSpare, "The guest is stuck, so this replica joins with a new one.");
+  }
+}
+
+void Standby::on_guest_output(const Output& output) {
+  replica_.recent_resets.note(output.report, replica_.clocks.now);
+}
+
+void Standby::on_guest_lost(const std::string& how) {
+  become(RoleName::kSpare, fmt::format("The guest {}, so this replica gives up its place.", how));
+}
+
+void Standby::on_link_up() {
+  if (call_ == Call::kNone) call_ = Call::kAccepted;
+  called_at_ = replica_.clocks.now;
+}
+
+void Standby::on_link_down(const std::string& /*reason*/) { hang_up(); }
+
+void Standby::hang_up() {
+  replica_.environment.hang_up();
+  call_ = Call::kNone;
+}
+
+bool Standby::on_message(const Message& message) {
+  if (message.epoch != session_.record().epoch) return false;
+  if (call_ == Call::kAccepted && std::holds_alternative<Summons>(message.body)) {
+    summoned_in_epoch_ = message.epoch;
+    return true;
+  }
+  const auto* welcome = std::get_if<Welcome>(&message.body);
+  return call_ == Call::kDialled && welcome != nullptr && on_welcome(*welcome);
+}
+
+bool Standby::on_welcome(const Welcome& welcome) {
+  if (welcome.record != session_.record() || session_.swapping()) return false;
+  Environment& environment = replica_.environment;
+  replica_.meet_partner(welcome.terms);
+  environment.guard_cut(0, 0, 0);  // the primary will use its batches' numbers again
+  replica_.kept_guest.emplace(std::move(guest_));
+  replica_.guest.emplace(environment, environment, replica_.secret,
+                         replica_.settings.max_connections);
+  become(RoleName::kBackup,
+         fmt::format("Joining {} in epoch {}.", welcome.record.primary.name, welcome.record.epoch));
+  return true;
+}
+
+void Standby::describe(Status& status) const {
+  status.role = "standby";
+  status.note = fmt::format("Keeping its state until {} has a backup or serves alone.",
+                            session_.record().primary.name);
+}
+
+}  // namespace abreast::replica

@@ -1,0 +1,65 @@
+// A replica that has been put out, and not yet overtaken. Two machines can't tell which of them is
+// at fault, so a verdict only gives the winner the first turn at pairing with the spare.
+//
+//   evict      one swap makes the winner the primary, and the loser its standby
+//   pair       the primary holds the address and all output, and resyncs the spare
+//   enrol      one swap makes the spare the backup, and so overtakes the standby. Output flows
+//   claim      or the standby exchanges the two places, and has its own turn
+//   go alone   or the window ends, and the primary strikes the standby out
+//
+// Invariant: nothing is released while the record names a standby, so its guest has all that
+// clients were told. It keeps that guest until the record names it no more.
+//
+// It claims when a spare summons it (see Summoner), or the primary has stopped writing the record,
+// or has outstayed its window. Where nobody may go alone, it joins the primary itself once the
+// window has ended.
+#pragma once
+
+#include "protocol/replica/role.h"
+
+namespace abreast::replica {
+
+class Standby : public Role {
+ public:
+  // The session's record names this replica as the standby, and no install is under way.
+  explicit Standby(Replica& replica);
+
+  Time advance() override;
+  // Clients' frames wait in the InputQueue, in case it claims.
+  bool wants_packets() override { return false; }
+  bool awaits_probes() const override { return true; }
+  void on_guest_output(const Output& output) override;
+  void on_guest_lost(const std::string& how) override;
+  bool accepts_link() const override { return call_ == Call::kNone && would_claim(); }
+  void on_link_up() override;
+  void on_link_down(const std::string& reason) override;
+  bool on_message(const Message& message) override;
+  void testify(Testimony& own) const override { own.would_claim = would_claim(); }
+  bool prepare_to_revive() override { return true; }
+  bool may_end() const override { return primary_pauses(); }
+  void describe(Status& status) const override;
+
+ private:
+  enum class Call { kNone, kAccepted, kDialled };
+
+  bool would_claim() const;
+  std::optional<std::string> reason_to_claim() const;
+  void claim(const std::string& reason);
+  bool primary_pauses() const;
+  void rejoin();
+  bool guest_is_at_rest() const {
+    return guest_.parked() && guest_.consumed() == guest_.last_fed();
+  }
+  void bring_guest_to_rest();
+  bool on_welcome(const Welcome& welcome);
+  void hang_up();
+
+  Guest& guest_;
+  ArbiterSession& session_;
+  Call call_ = Call::kNone;
+  Time called_at_ = Time::min();
+  uint64_t summoned_in_epoch_ = 0;
+  std::optional<Time> parking_since_;  // by the awake clock
+};
+
+}  // namespace abreast::replica

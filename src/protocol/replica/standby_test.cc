@@ -1,0 +1,144 @@
+// Rules 20 and 21 with two scripted machines. The simulator has the third.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "protocol/flow/tuning.h"
+#include "support/scripted_pair.h"
+
+namespace abreast::replica {
+namespace {
+
+using support::ScriptedEnvironment;
+
+class StandbyTest : public testing::Test {
+ protected:
+  explicit StandbyTest(Settings settings = {}) : pair(std::move(settings)) {}
+
+  void start(Warmth spare) {
+    ASSERT_TRUE(pair.run_until_protected());
+    b().spare = spare;
+    client = &pair.connect();
+    ASSERT_NE(pair.ask(*client, "one"), "");
+    pair.run(50ms);
+  }
+  ScriptedEnvironment& a() { return pair.machine('A'); }
+  ScriptedEnvironment& b() { return pair.machine('B'); }
+  Record record() const { return pair.arbiter.record(); }
+  bool comes_to_stand_by(const std::string& name) {
+    return pair.run_until(
+        [&] { return record().standby && record().standby->member.name == name; });
+  }
+  // For how long a request that is sent now waits.
+  Duration wait_for_answer() {
+    const Time asked_at = pair.now();
+    EXPECT_NE(pair.ask(*client, "two"), "");
+    return pair.now() - asked_at;
+  }
+
+  support::ScriptedPair pair;
+  support::Client* client = nullptr;
+};
+
+TEST_F(StandbyTest, WithoutAWarmSpareTheSurvivorGoesAloneAtOnce) {
+  start(Warmth::kWarming);
+  pair.kill('B');
+  EXPECT_LT(wait_for_answer(), 200ms);
+  EXPECT_FALSE(record().standby);
+}
+
+TEST_F(StandbyTest, WithOneNothingIsReleasedAloneBeforeTheDeadline) {
+  start(Warmth::kWarm);
+  pair.kill('B');
+  EXPECT_EQ(a().status().released_alone_bytes, 0U);
+  const Duration waited = wait_for_answer();
+  EXPECT_GT(waited, tuning::kPairingDeadline - 50ms);
+  EXPECT_LT(waited, tuning::kPairingDeadline + 50ms);
+  EXPECT_GT(a().status().released_alone_bytes, 0U);
+  EXPECT_EQ(record().epoch, 2U);
+}
+
+TEST_F(StandbyTest, ASpareWhoseFeedIsStarvedStillCounts) {
+  start(Warmth::kWarm);
+  b().spare = Warmth::kWarming;
+  pair.run(2 * tuning::kSpareCountsFor);
+  pair.kill('A');
+  EXPECT_TRUE(comes_to_stand_by("A"));
+}
+
+TEST_F(StandbyTest, ButNotOneThatIsLongGone) {
+  start(Warmth::kWarm);
+  b().spare = Warmth::kNone;
+  pair.run(2 * tuning::kSpareCountsFor);
+  pair.kill('B');
+  EXPECT_LT(wait_for_answer(), 200ms);
+}
+
+TEST_F(StandbyTest, ABackupThatIsPutOutTakesOverIfTheWinnerDies) {
+  start(Warmth::kWarm);
+  b().frozen = true;
+  ASSERT_TRUE(comes_to_stand_by("B"));
+  pair.kill('A');
+  b().frozen = false;
+  ASSERT_TRUE(pair.run_until([&] { return b().status().serving; }));
+  EXPECT_EQ(b().guests_started, 1);
+  EXPECT_LT(wait_for_answer(), 50ms);
+}
+
+TEST_F(StandbyTest, AndSoDoesAPrimary) {
+  start(Warmth::kWarm);
+  a().frozen = true;
+  ASSERT_TRUE(comes_to_stand_by("A"));
+  pair.kill('B');
+  a().frozen = false;
+  ASSERT_TRUE(pair.run_until([&] { return record().epoch == 3 && a().status().serving; }));
+  EXPECT_EQ(a().guests_started, 1);
+  EXPECT_LT(wait_for_answer(), 50ms);
+}
+
+TEST_F(StandbyTest, ItGivesItsGuestUpOnlyOnceItIsOvertaken) {
+  start(Warmth::kWarm);
+  b().frozen = true;
+  ASSERT_TRUE(comes_to_stand_by("B"));
+  b().frozen = false;
+  ASSERT_TRUE(pair.run_until([&] { return !record().standby; }));
+  EXPECT_EQ(b().guests_started, 1);
+  EXPECT_EQ(record().primary.name, "A");
+  EXPECT_TRUE(pair.run_until([&] { return b().guests_started == 2; }));
+}
+
+class StandbyOfAPairThatPauses : public StandbyTest {
+ protected:
+  StandbyOfAPairThatPauses() : StandbyTest({.pause_when_alone = true}) {}
+
+  void put_backup_out() {
+    start(Warmth::kNone);
+    b().frozen = true;
+    ASSERT_TRUE(comes_to_stand_by("B"));
+    b().frozen = false;
+  }
+};
+
+TEST_F(StandbyOfAPairThatPauses, JoinsAgainWithoutGivingItsGuestUp) {
+  put_backup_out();
+  ASSERT_TRUE(pair.run_until([&] { return record().backup.has_value(); }));
+  EXPECT_LT(wait_for_answer(), 100ms);
+  EXPECT_EQ(b().guests_started, 1);
+  EXPECT_EQ(a().status().released_alone_bytes, 0U);
+}
+
+TEST_F(StandbyOfAPairThatPauses, StillHasTheStateIfThePrimaryDiesDuringThatJoin) {
+  put_backup_out();
+  b().image_held = true;
+  ASSERT_TRUE(pair.run_until([&] { return b().status().role == "joining"; }));
+  pair.run(20ms);
+  pair.kill('A');
+  b().image_held = false;
+  ASSERT_TRUE(pair.run_until([&] { return record().primary.name == "B"; }, 5s));
+  pair.restart('A');
+  ASSERT_TRUE(pair.run_until_protected());
+  EXPECT_LT(wait_for_answer(), 100ms);
+  EXPECT_EQ(b().guests_started, 1);
+}
+
+}  // namespace
+}  // namespace abreast::replica

@@ -1,0 +1,72 @@
+#include "protocol/replica/summoner.h"
+
+#include "protocol/flow/tuning.h"
+#include "protocol/replica/messages.h"
+
+namespace abreast::replica {
+
+constexpr Duration kAskEvery = 100ms;
+constexpr Duration kAnswerCountsFor = 500ms;
+constexpr Duration kSummonEvery = 300ms;
+constexpr uint32_t kMostDoublings = 16;
+
+void Summoner::follow(const Record& record) {
+  if (record.epoch == epoch_ && record.standby == place_) return;
+  epoch_ = record.epoch;
+  place_ = record.standby.value();
+  began_at_ = next_question_ = next_summons_ = clocks_.now;
+  standby_heard_at_ = Time::min();
+  first_question_id_ = last_request_id_ + 1;
+}
+
+bool Summoner::is_urgent(const Record& record) {
+  if (!record.standby) return false;
+  follow(record);
+  return clocks_.now < window_ends_at();
+}
+
+// Only the first winner is ever cut short in a resync, and each later one gets twice as long to
+// answer. So the two replicas can't take turns for ever.
+Time Summoner::turn_ends_at(bool has_welcomed) const {
+  const Duration window = place_.window_ms * 1ms;
+  if (has_welcomed) {
+    const bool is_shared = place_.attempt == 1 && !place_.is_sick && clocks_.now < window_ends_at();
+    return is_shared ? began_at_ + std::max(window / 2, tuning::kLeastTurn) : Time::max();
+  }
+  const Duration turn =
+      tuning::kWinnerWelcomesWithin * (1 << std::min(place_.attempt - 1, kMostDoublings));
+  return (place_.is_sick || place_.attempt > 1 ? std::max(window_ends_at(), tried_since_)
+                                               : tried_since_) +
+         turn;
+}
+
+bool Summoner::advance(const Record& record, bool has_welcomed) {
+  if (!record.standby) return false;
+  follow(record);
+  const Time now = clocks_.now;
+  const bool is_first = last_question_id_ < first_question_id_;
+  if (is_first) tried_since_ = now;
+  const Time ends_at = turn_ends_at(has_welcomed);
+  if (is_first || now >= std::max(ends_at - kAskEvery, next_question_)) {
+    next_question_ = now + kAskEvery;
+    last_question_id_ = ++last_request_id_;
+    link_.ask_machine(last_question_id_, place_.member.address);
+  }
+  return now >= std::max(ends_at, next_summons_) && now < standby_heard_at_ + kAnswerCountsFor;
+}
+
+bool Summoner::on_testimony(uint64_t id, const Testimony& testimony) {
+  if (testimony.witness == place_.member && testimony.would_claim) standby_heard_at_ = clocks_.now;
+  return id >= first_question_id_ && id <= last_question_id_ &&
+         testimony.witness.name == place_.member.name;
+}
+
+void Summoner::dial() {
+  next_summons_ = clocks_.now + kSummonEvery;
+  link_.hang_up();
+  link_.dial(place_.member.address);
+}
+
+void Summoner::summon() { send_message(link_, {epoch_, 0, Summons{}}); }
+
+}  // namespace abreast::replica

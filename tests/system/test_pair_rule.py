@@ -1,0 +1,98 @@
+"""With a warm spare, a wrong verdict on which machine is sick costs time, and never the state."""
+
+import os
+import signal
+import time
+
+from lab.layout import FRONT, LINK, port
+from lab.single_faults import wait_steady
+from support.faults import FaultTest
+
+
+class PairRule(FaultTest):
+    usual_s = 15
+
+    def drop(self, lab, machine, which):
+        rules = "; ".join(f'{side} "{port(machine, LINK)}" {which} drop' for side in ("iifname", "oifname"))
+        chain = "chain passing { type filter hook forward priority 0; %s; }" % rules
+        self.assert_succeeds(lab.run_on("switch", ["nft", f"table bridge sick_{machine} {{ {chain}; }}"]))
+
+    def outlive(self, role, sicken, **load):
+        """The load checks each answer, and that none took over 2 s."""
+        lab = self.start_lab(spares=1)
+        with self.load(lab, **load):
+            wait_steady(lab)
+            before = lab.wait_warm()
+            sick = before[role]
+            sicken(lab, sick)
+
+            def others_have_paired(status):
+                return status["protected"] and sick not in (status["primary"], status["backup"])
+
+            lab.wait_for("a pair of the other two", others_have_paired)
+            lab.fault(f"kill {sick}")
+            time.sleep(0.5)
+            for name, machine in lab.status()["machines"].items():
+                if machine:
+                    alone_before = before["machines"][name]["released_alone_bytes_total"]
+                    self.assertEqual(machine["released_alone_bytes_total"], alone_before)
+
+    def test_the_primary_dies(self):
+        self.outlive("primary", lambda lab, name: lab.fault(f"kill {name}"))
+
+    def test_the_backup_dies(self):
+        self.outlive("backup", lambda lab, name: lab.fault(f"kill {name}"))
+
+    def test_the_primarys_link_port_is_dead(self):
+        self.outlive("primary", lambda lab, name: self.drop(lab, name, ""))
+
+    def test_the_link_port_of_a_backup_that_has_lately_paused_is_dead(self):
+        """The primary remembers the pause and waits longer, so the wrong replica wins the record."""
+
+        def sicken(lab, name):
+            replica = lab.state().nodes[name].process[0]
+            os.kill(replica, signal.SIGSTOP)
+            time.sleep(0.2)
+            os.kill(replica, signal.SIGCONT)
+            time.sleep(0.5)
+            self.drop(lab, name, "")
+
+        self.outlive("backup", sicken)
+
+    def test_the_primarys_card_is_slow_only_on_the_way_in(self):
+        def sicken(lab, name):
+            for network in (FRONT, LINK):
+                shaper = f"tc qdisc replace dev {port(name, network)} root tbf rate 3mbit burst 16k limit 64k"
+                self.assert_succeeds(lab.run_on("switch", shaper.split()))
+
+        self.outlive("primary", sicken, rate=5000, trickle=0)
+
+    def test_the_service_goes_on_if_the_whole_link_network_is_dead(self):
+        lab = self.start_lab(spares=1)
+        with self.load(lab):
+            wait_steady(lab)
+            before = lab.wait_warm()
+            self.assert_succeeds(lab.run_on("switch", f"ip link set {LINK} down".split()))
+            lab.wait_for("a lone primary", lambda now: now["serving"] and now["epoch"] > before["epoch"])
+            time.sleep(1)
+            self.assertEqual(lab.status()["epoch"], before["epoch"] + 1)
+
+    def test_a_backup_that_is_put_out_of_a_pair_that_pauses_keeps_the_state(self):
+        lab = self.start_lab(set="service.when_alone=pause")
+        with self.load_through_an_outage(lab):
+            wait_steady(lab)
+            before = lab.status()
+            backup = before["backup"]
+            guest = before["machines"][backup]["guest_pid"]
+            for primary_dies in (False, True):
+                lab.fault(f"pause {backup}")
+                time.sleep(0.6)
+                if primary_dies:
+                    lab.fault(f"kill {before['primary']}")
+                lab.fault("resume")
+                if primary_dies:
+                    lab.wait_for("a takeover", lambda now: now["primary"] == backup)
+                    lab.fault("restart")
+                status = lab.wait_for("a new pair", lambda now: now["protected"] and now["epoch"] > before["epoch"])
+                self.assertEqual(status["machines"][backup]["guest_pid"], guest)
+                time.sleep(0.5)
