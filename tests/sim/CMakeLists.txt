@@ -44,6 +44,11 @@ set(trio --set machines=3 --set "weather=single faults" --set pause_when_alone=f
 sim_catches(alone_beside_a_spare "rule 20" --runs 1500 ${trio})
 sim_catches(standby_never_summoned "rule 20" --runs 6000 ${trio})
 sim_catches(standby_discards_its_guest "rule 21" --runs 1500 ${trio})
+sim_catches(old_primary_discards_its_guest "rule 21" --runs 1500 ${trio})
+sim_catches(deadline_not_awaited "rule 20" --runs 3000 ${trio})
+sim_catches(released_while_pairing "(P1|P5)" --runs 1500 ${trio})
+sim_catches(joiner_forgets "rule 20: the state would be lost"
+  --runs 3000 --script ${aims}/late_enrolment.script)
 sim_catches(primary_releases_early "(P1|P5)" --runs 1500)
 sim_catches(ack_ahead_of_backup "P1: port [0-9]+ was sent an ACK" --runs 1500)
 sim_catches(sack_ahead_of_backup "P1: port [0-9]+ was sent a SACK block" --runs 1500)
