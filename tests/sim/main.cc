@@ -164,14 +164,14 @@ int run_all(const Options& options) {
   for (auto& thread : threads) thread = std::async(std::launch::async, work);
   for (auto& thread : threads) thread.get();
 
+  const bool misses_a_rung = !is_over && options.overload && !options.is_scripted &&
+                             options.runs >= kRunsThatReachEachRung && !reaches_each_rung(total);
   if (failures > 0) {
     fmt::print("To see why, add --trace --seed SEED --runs 1. To keep it, add --write-script.\n");
     return 1;
   }
   if (!options.trace) print(total);
-  if (options.overload && !options.is_scripted && options.runs >= kRunsThatReachEachRung &&
-      !reaches_each_rung(total))
-    return 1;
+  if (misses_a_rung) return 1;
   fmt::print("All {} seeds passed.\n", options.runs);
   return 0;
 }
