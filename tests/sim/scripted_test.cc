@@ -71,6 +71,16 @@ TEST(Scripted, AResetThatAPowerCutHeldUpLeavesAfterwards) {
   support::known_bug(176, [&] { EXPECT_EQ(failure, ""); });
 }
 
+TEST(Scripted, OutputIsNotHeldForASecondByDisksBehindAFullNetwork) {
+  const std::string failure = failure_of("held_for_disks", "held");
+  support::known_bug(177, [&] { EXPECT_EQ(failure, ""); });
+}
+
+TEST(Scripted, AThinLinkBetweenThreeMachinesStallsNobodyForTwoSeconds) {
+  const std::string failure = failure_of("joiner_on_thin_link", "P3");
+  support::known_bug(178, [&] { EXPECT_EQ(failure, ""); });
+}
+
 TEST(Scripted, APrimaryWhoseCardFailsKeepsItsBackupInTheFastProfileToo) {
   const std::string failure = failure_of("failed_card", "P6");
   support::known_bug(9, [&] { EXPECT_EQ(failure, ""); });
