@@ -84,7 +84,7 @@ void Faults::advance() {
     set_aside_ = std::min(set_aside_ + elapsed, struck_ * kMostSetAsideForAFault);
   if (recovered && world_.now() >= arbiter_fails_until_) switchover_is_caught_ = false;
   if (left_ == 0 || aim_ || world_.oracle->record().epoch == 0) return;
-  if (world_.scenario.awaits_spare && !world_.pair_rule->spare_is_warm()) return;
+  if (world_.pair_rule->awaits_spare()) return;
   if (single_ && recovered) operator_comes_at_ = kNever;  // or the next fault would get help too
   if (!single_ || struck_ == 0 || recovered) aim_ = choose_aim();
 }

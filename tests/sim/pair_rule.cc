@@ -26,6 +26,12 @@ void PairRule::advance() {
 
 bool PairRule::spare_is_warm() const { return world_.now() - kWarmthIsKnownAfter >= warm_since_; }
 
+bool PairRule::awaits_spare() const {
+  return world_.scenario.awaits_spare && !spare_is_warm() &&
+         !(was_protected_ && world_.oracle->primary() != nullptr &&
+           world_.oracle->primary()->status().congested);
+}
+
 void PairRule::on_fault(Host* machine) {
   const Scenario& scenario = world_.scenario;
   const bool may_pause = scenario.settings.pause_when_alone && was_protected_;

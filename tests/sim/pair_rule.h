@@ -23,6 +23,8 @@ class PairRule {
 
   // The pair is protected, and has had time to learn that its spare is warm.
   bool spare_is_warm() const;
+  // The next fault is to wait for that. A network that seems full stops the feed, perhaps for good.
+  bool awaits_spare() const;
   // No machine is about to be destroyed, or still down for that.
   bool is_idle() const { return !doom_ && !is_down_; }
   bool has_destroyed() const { return has_destroyed_; }

@@ -41,6 +41,10 @@ TEST(Scripted, OutputIsNotHeldForASecondBehindAVeryThinLink) { expect_to_pass("t
 
 TEST(Scripted, AJoinerWithABadCardStallsNobody) { expect_to_pass("joiner_with_bad_card"); }
 
+TEST(Scripted, ASpareThatLosesThePlaceToARestartedMachineStillCounts) {
+  expect_to_pass("spare_beaten");
+}
+
 TEST(Scripted, AHealedBackupIsTriedBeforeTheRunEnds) {
   const std::string failure = failure_of("healed_backup", "recovery");
   support::known_bug(149, [&] { EXPECT_EQ(failure, ""); });

@@ -18,8 +18,7 @@ constexpr Duration kArbiterIsHeldUpFor = 100ms;
 
 void Sickness::advance() {
   if (phase_ == Phase::kBefore) {
-    const bool is_ready = world_.oracle->is_protected() &&
-                          (!world_.scenario.awaits_spare || world_.pair_rule->spare_is_warm());
+    const bool is_ready = world_.oracle->is_protected() && !world_.pair_rule->awaits_spare();
     until_ = is_ready ? std::min(until_, world_.now() + kSettledAfter) : kNever;
   }
   if (phase_ == Phase::kSick) check_failing_twin();
