@@ -60,4 +60,20 @@ The table's rows have tests in the same file, in [etcd_test.cc](../src/io/etcd/e
 A tester saw one more thing, which has no test. If the files name a copy of etcd while the old one still runs, an election of that one can pass for its end, and a replica moves to the copy: in 1 of 30 elections, on crowded cores. Stop the old etcd before the files name its copy.
 And by reading, a swap is confirmed unchecked if the look at etcd's log beside it takes over 400 ms.
 
-[A review of the simulator's excuse](the-excuse-that-no-evidence-was-left.md) found a third trace that is not used: the pair's warm spare may have read the later record. `AStaleReplicaHeedsWhatItsSpareHasSeen` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
+## What a third machine closes
+
+[A review of the simulator's excuse](the-excuse-that-no-evidence-was-left.md) found a trace that was not used. The pair's spare reads each record, and may even have taken the stale replica's place. But no record of the stale replica's names it, so it was never asked.
+
+| how the replicas could learn its address | |
+|---|---|
+| The spare tells the backup that feeds it, and that tells the primary | Not built. It takes two new messages, a feed has no way back to the main loop, and a cold spare has no feed. |
+| The spare posts the later record as a notice, as a fleet's agent does | Not built. Such a notice must be taken back after a revival, which went wrong once, and it needs the spare to reach the restored etcd. |
+| **The spare posts only its address** | Chosen. A snapshot that can mislead a replica has that replica's last write, and so has every notice from before that. |
+
+After a gap, each recall of the record brings the notices, and [`Canvass`](../src/protocol/membership/canvass.h) asks up to eight spares in the same round. What a spare says is judged like any machine's word.
+A spare posts once for each history, and not while it may know of a later record, since a machine has only one notice. A spare that has gone for good costs what a silent partner does: up to 0.5 s, after a gap.
+The simulator had dropped all notices at a restoration. It now keeps the spares' from before the snapshot, as etcd does, and counts a warm spare as a witness.
+
+**What is left** is the proof above, with every machine that has seen the later record dead or out of reach, the spare included.
+
+The tests are `AStaleReplicaHeedsWhatItsSpareHasSeen` in [scripted_test.cc](../tests/sim/scripted_test.cc), `sim_catches_spare_not_asked`, and one in [test_old_states.py](../tests/system/test_old_states.py).

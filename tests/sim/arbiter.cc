@@ -53,7 +53,7 @@ bool has_seen_later_record(const Host& other, const Host& host) {
 }  // namespace
 
 Arbiter::Arbiter(World& world)
-    : world_(world), counts_spares_(world.script.choose("spare_is_a_witness", false)) {
+    : world_(world), counts_spares_(world.script.choose("spare_is_a_witness", true)) {
   const uint64_t lineage = world.random.next();
   cluster_.states.push_back({encode_record(Record{.lineage = lineage, .primary = {"a"}}), 1});
   lives_.fill({"0", kInspectionsAtFirst});
@@ -142,6 +142,8 @@ ArbiterReply Arbiter::apply(const Host& host, const ArbiterRequest& request, con
       state = cluster.states[world_.random.below(cluster.states.size())];
   } else if (request.kind == Kind::kPostNotice) {
     cluster.notices[host.index()] = request.next;
+    if (!replica::decode_testimony(request.next).value().record)
+      cluster.states.back().introductions[host.index()] = request.next;
   } else {
     done = request.kind == Kind::kCreate
                ? !state.text
@@ -220,8 +222,9 @@ void Arbiter::write(const Host& host, const ArbiterRequest& request, const Told&
     world_.count("takeovers beside a revival at a copy of the arbiter");
     judge_stale_write(host, request);
   }
-  states.push_back(
-      {request.next, states.back().version + 1, states.back().tallies, states.back().saved});
+  states.push_back(State(states.back()));
+  states.back().text = request.next;
+  ++states.back().version;
   if (!request.saved.empty()) states.back().saved.at(host.index()) = request.saved;
   if (request.most_tally) ++states.back().tallies.at(host.index());
   if (changed) {
@@ -426,7 +429,7 @@ void Arbiter::restart_from(State state) {
   world_.trace("arbiter: now has version {} of {}", state.version, state.text.value_or("nothing"));
   if (state.text != latest_) world_.oracle->on_record_lost();
   hides_loss_ = !could_be_noticed(state);
-  cluster_ = {{std::move(state)}};
+  cluster_ = {{state}, state.introductions};
   dissent_.reset();
   partner_has_vouched_ = {};
   ++restarts_;

@@ -52,6 +52,8 @@ class Arbiter {
     int64_t version = 0;
     std::array<int64_t, kMaxMachines> tallies{};
     std::array<std::string, kMaxMachines> saved;  // what each machine has said of its disk
+    // The spares' notices. Any other is later than every snapshot.
+    std::map<size_t, std::string> introductions;
   };
   struct Cluster {
     std::vector<State> states;  // the last is the present

@@ -65,10 +65,7 @@ TEST(Scripted, LoadThatIsTooMuchForBothGuestsKeepsTheSlowerBackup) {
   support::known_bug(175, [&] { EXPECT_EQ(failure, ""); });
 }
 
-TEST(Scripted, AStaleReplicaHeedsWhatItsSpareHasSeen) {
-  const std::string failure = failure_of("spare_knew_better", "P5");
-  support::known_bug(83, [&] { EXPECT_EQ(failure, ""); });
-}
+TEST(Scripted, AStaleReplicaHeedsWhatItsSpareHasSeen) { expect_to_pass("spare_knew_better"); }
 
 TEST(Scripted, AResetThatAPowerCutHeldUpLeavesAfterwards) {
   const std::string failure = failure_of("reset_lost_in_blackout", "reset");

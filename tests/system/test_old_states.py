@@ -143,6 +143,20 @@ class Members(CounterTest):
         self.assertFalse(machines[old]["serving"])
         self.assertEqual(machines[new]["guest_pid"], before["machines"][new]["guest_pid"])
 
+    def test_a_backup_that_wakes_after_a_rollback_asks_the_spare_that_has_taken_its_place(self):
+        lab, client = self.start_counter(spares=1)
+        before = lab.wait_warm()
+        [spare] = set(before["machines"]) - {before["primary"], before["backup"]}
+        for words in ("cut arbiter", "snapshot arbiter", "pause backup", "heal"):
+            lab.fault(words)
+        lab.wait_for("the spare to join", lambda now: now["backup"] == spare and now["protected"], 20)
+        self.assertEqual(count(client), 1)
+        self.assert_succeeds(lab.run_on(spare, ["ip", "link", "set", ARBITER, "down"]))
+        for words in (f"kill {before['primary']}", "rollback arbiter", "resume"):
+            lab.fault(words)
+        self.wait_record_lost(lab, before["backup"])
+        self.assertFalse(lab.status()["machines"][before["backup"]]["serving"])
+
     def test_a_backup_that_wakes_after_a_rollback_asks_its_primary(self):
         lab, client = self.start_counter()
         before = lab.status()

@@ -25,6 +25,7 @@ constexpr Duration kRenewNoticeEvery = 2s;  // the arbiter may lose that too
 constexpr Duration kInspectEvery = 10s;
 constexpr Duration kInspectionTakes = 1s;
 constexpr size_t kMaxAcquaintances = 4;
+constexpr size_t kMaxSparesAsked = 8;
 
 }  // namespace
 
@@ -38,11 +39,18 @@ Canvass::Canvass(Environment& environment, const Settings& settings, const Clock
       latest_seen_(decode_record(environment.kept_record())) {}
 
 void Canvass::meet(const Record& record, bool is_in_use) {
+  // Otherwise its introduction could replace a notice of a later state, from its last life.
+  const bool knows_no_better =
+      is_in_use || !latest_seen_ ||
+      (latest_seen_->lineage == record.lineage && !latest_seen_->is_later_than(record));
+  const bool stands_by = !session_ && record.backup && knows_no_better;
   const bool is_overtaken = !is_in_use && latest_seen_ && latest_seen_->is_later_than(record);
   if (record != latest_seen_ && !is_overtaken) {
     latest_seen_ = record;
     environment_.keep_record(encode_record(record));
   }
+  stands_by_for_ =
+      stands_by ? std::optional(Era(record.lineage, record.restoration)) : std::nullopt;
   auto remember = [&](const Member& member) {
     if (member.address.empty() || member.address == settings_.link_address) return;
     std::erase(acquaintances_, member.address);
@@ -137,8 +145,10 @@ void Canvass::ask_everybody() {
 }
 
 Canvass::Round* Canvass::answer_in_round(uint64_t id) {
-  auto round = std::ranges::find_if(
-      rounds_, [&](const Round& each) { return each.first_id <= id && id <= each.last_id; });
+  auto round = std::ranges::find_if(rounds_, [&](const Round& each) {
+    return (each.first_id <= id && id <= each.last_id) ||
+           std::ranges::any_of(each.spares, [&](const auto& spare) { return spare.second == id; });
+  });
   if (round == rounds_.end() || !session_) return nullptr;
   --round->unanswered;
   return &*round;
@@ -153,7 +163,8 @@ bool Canvass::on_reply(const ArbiterReply& reply) {
   // One member's own term, as a recall gives it, may be anything.
   if (succeeded && reply.tally) note_term_of_write(reply.term);
   if (reply.id == notice_id_) {
-    if (succeeded) next_notice_ = clocks_.now + kRenewNoticeEvery;
+    if (succeeded && !introducing_to_) next_notice_ = clocks_.now + kRenewNoticeEvery;
+    if (succeeded) introduced_to_ = introducing_to_;
     return true;
   }
   if (auto routine = std::ranges::find(inspections_, reply.id, &Inspection::id);
@@ -168,7 +179,7 @@ bool Canvass::on_reply(const ArbiterReply& reply) {
   }
   Round* round = answer_in_round(reply.id);
   if (round == nullptr) return reply.life.has_value();
-  if (succeeded) heed(reply);
+  if (succeeded) heed(reply, *round);
   const bool never_forgot = reply.life && lives_.note(reply.member_id, *reply.life, round->asked_at,
                                                       clocks_.now) <= in_touch_at_;
   if (never_forgot) round->never_forgot.insert(reply.member_id);
@@ -178,12 +189,22 @@ bool Canvass::on_reply(const ArbiterReply& reply) {
   return true;
 }
 
-void Canvass::heed(const ArbiterReply& recall) {
+void Canvass::heed(const ArbiterReply& recall, Round& round) {
   if (auto record = decode_record(recall.text.value_or(""))) session_->on_evidence(*record);
   for (const std::string& text : recall.notices) {
     auto notice = decode_testimony(text);
     if (notice && notice->record) session_->on_notice(*notice);
+    if (notice && !notice->record) ask_spare(notice->witness.address, round);
   }
+}
+
+void Canvass::ask_spare(const std::string& address, Round& round) {
+  const bool is_asked =
+      std::ranges::count(acquaintances_, address) != 0 || round.spares.contains(address);
+  if (is_asked || address == settings_.link_address || round.spares.size() == kMaxSparesAsked)
+    return;
+  environment_.ask_machine(round.spares[address] = ++last_request_id_, address);
+  ++round.unanswered;
 }
 
 // A later record was written to a majority. One member more than a majority has two of that, and
@@ -267,9 +288,24 @@ void Canvass::post_notice(Testimony own) {
   next_notice_ = clocks_.now + kAskEvery;
   if (!own.record) return;
   own.found = session_->found();
+  introducing_to_.reset();
+  post(own);
+}
+
+void Canvass::introduce(const Member& self) {
+  if (session_ || !stands_by_for_ || stands_by_for_ == introduced_to_ ||
+      clocks_.now < next_introduction_)
+    return;
+  next_introduction_ = clocks_.now + kAskEvery;
+  introducing_to_ = stands_by_for_;
+  post({.witness = self, .service_address = settings_.service_address.value});
+}
+
+void Canvass::post(const Testimony& notice) {
   notice_id_ = ++last_request_id_;
-  environment_.ask_arbiter(
-      {.id = notice_id_, .kind = ArbiterRequest::Kind::kPostNotice, .next = encode_testimony(own)});
+  environment_.ask_arbiter({.id = notice_id_,
+                            .kind = ArbiterRequest::Kind::kPostNotice,
+                            .next = encode_testimony(notice)});
 }
 
 }  // namespace abreast::replica

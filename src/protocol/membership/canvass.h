@@ -2,9 +2,9 @@
 //
 // The arbiter's word is not enough then. It may have been rolled back to just where the replica
 // left it, or have a majority only because one member has lost its disk. So the replica asks the
-// machines that it knows what they hold, and each member of the arbiter what that remembers. Its
-// session writes nothing meanwhile. A member that it can't ask, as behind a load balancer, counts
-// as one that is silent.
+// machines that it knows, and the spares, what they hold, and each member of the arbiter what that
+// remembers. Its session writes nothing meanwhile. A member that it can't ask, as behind a load
+// balancer, counts as one that is silent.
 //
 // A replica that stays in touch waits for none of this. That takes the arbiter to need a second to
 // come back from a loss, and a member a second and a half to vote again after one. But a new term
@@ -12,6 +12,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "protocol/environment/settings.h"
@@ -53,6 +54,9 @@ class Canvass {
   // A replica whose record is lost says so at the arbiter, where others will look for it.
   bool notice_is_due() const;
   void post_notice(Testimony own);
+  // No record names a spare, though it reads each. So it leaves its address in a notice, once for
+  // each history of a pair. Call it in each round, unless in a fleet.
+  void introduce(const Member& self);
 
  private:
   // One question to each member and each acquaintance, with consecutive IDs.
@@ -65,6 +69,7 @@ class Canvass {
     // By their own IDs, since two addresses may lead to one member.
     std::set<std::string> recalled;
     std::set<std::string> never_forgot;
+    std::map<std::string, uint64_t> spares;  // the IDs of questions that notices have led to
   };
   // A member's life shows nothing after a gap unless it was known before.
   struct Inspection {
@@ -79,10 +84,12 @@ class Canvass {
   bool has_reason_to_ask() const;
   bool has_found_nobody() const;
   bool has_partner() const;
+  void post(const Testimony& notice);
   void inspect_members();
   void ask_member(ArbiterRequest::Kind kind, size_t member);
   void ask_everybody();
-  void heed(const ArbiterReply& recall);
+  void heed(const ArbiterReply& recall, Round& round);
+  void ask_spare(const std::string& address, Round& round);
   void count_members_that_remember(const Round& round);
   Round* answer_in_round(uint64_t id);
   void count_member_that_is_up(Round& round);
@@ -118,6 +125,12 @@ class Canvass {
   bool was_held_back_ = false;
   uint64_t notice_id_ = 0;
   Time next_notice_{};
+  // By lineage and restoration.
+  using Era = std::pair<uint64_t, uint64_t>;
+  std::optional<Era> stands_by_for_;
+  std::optional<Era> introducing_to_;  // by the last notice, if that was an introduction
+  std::optional<Era> introduced_to_;
+  Time next_introduction_{};
 };
 
 }  // namespace abreast::replica

@@ -53,6 +53,7 @@ Time Node::advance_role() {
                                                                     tuning::kWarmJoinerComesWithin);
   replica_.canvass.advance();
   if (replica_.canvass.notice_is_due()) replica_.canvass.post_notice(testify());
+  if (!replica_.join_epoch) replica_.canvass.introduce(replica_.self);
   replica_.disk.advance();
   if (replica_.session) replica_.session->note_saved(replica_.disk.saved().position);
   Time next = role_->advance();
