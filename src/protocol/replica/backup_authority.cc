@@ -148,7 +148,8 @@ bool Backup::gives_up_on_winner() {
     if (summons) become(RoleName::kSpare, "Could not join: the primary's turn was over.");
     return summons;
   }
-  if (summons && !installer_.installing()) {
+  // A primary that is still heard lacks only one swap.
+  if (summons && has_failed && !installer_.installing()) {
     withdraw();
     on_link_down("its turn was over");
     summoner.dial();
