@@ -49,6 +49,11 @@ The simulator found each of these before any landed.
 - The first rule for a queue fired when every machine's network was full. The new primary could not pair, went alone, and its network never drained. Now the link's queue must be no longer than the primary's own.
 - A cold spare that was leaving the place to a warm one summoned the standby, without having tried the primary.
 
+The lab found two more, on a crowded machine.
+
+- A joiner that had confirmed gave the primary up when the turn ended, just as it was being enrolled. That broke the new pair, and clients waited for 3.2 and 4.5 s. It now stays for as long as it hears the primary.
+- An overtaken standby left the next place to the warm spare for 0.5 s, though that spare was by then the backup.
+
 ## What is left
 
 - A spare whose join fails starts a new guest, and its next resync compares every page. With a large image a claimant then goes alone before it has paired. The state is on the sound machine by then, but only there.

@@ -41,6 +41,7 @@ Time Standby::advance() {
     become(RoleName::kPrimary,
            fmt::format("Taking over in epoch {}: {}.", record.epoch, record.reason));
   } else if (!record.names(replica_.self)) {
+    if (record.backup) replica_.other_spare_fed_at = Time::min();  // that one has its place now
     become(RoleName::kSpare,
            fmt::format("{} has gone on without this replica.", record.primary.name));
   } else if (!session_.swapping()) {
