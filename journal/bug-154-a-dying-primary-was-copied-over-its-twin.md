@@ -30,6 +30,8 @@ At each cut the backup's [`AnswerGuard`](../src/protocol/replica/answer_guard.h)
 If the primary has had more, the backup installs nothing, and takes over at once. If the twin has, it is mended, and the obstacle is `backup_fails_server`. A twin's setback asks for a checkpoint, so that this is noticed although no answer differs.
 The obstacle lasts for 5 s. After a lost file it lasts until the twin finds that again or the primary loses it too, for at most a minute after the last failure.
 
+A primary that is put out becomes the standby, and a spare may summon a standby if the winner is slow to pair. A dying guest could so have come back, and paired with the spare. So that standby claims only from a winner that is silent.
+
 At first periodic mode was left out, since its twin doesn't run, and so can't show that a file has gone from both machines. The simulator then reset a client there within five seeds. Now that twin counts as having had no setback.
 
 **Cost.** A hash for each component of a path that is looked up on the disk, and 64 KiB of image at most. A file that is removed from the primary first costs a failover, if the server asks for it before it has gone from the backup too. In periodic mode any removed file that it asks for does.

@@ -84,6 +84,7 @@ void Host::set_wall_clock() {
 }
 
 void Host::crash(bool closes_connections) {
+  world_.twin_mended_at.at(index_) = {};  // its next process has yet to meet a request
   if (!closes_connections) disk_.lose_power();
   if (!running()) return;
   process_->dead = true;

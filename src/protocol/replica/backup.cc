@@ -239,6 +239,7 @@ Time Backup::report_progress() {
       .suspects_primary = replica_.answer_guard.suspects_primary()};
   // The primary may be waiting for the last two at a cut: see RunawayGuard.
   bool urgent = progress.needs_checkpoint > reported_.needs_checkpoint ||
+                progress.suspects_primary > reported_.suspects_primary ||
                 consumed_.runaway_threads != reported_.consumed.runaway_threads ||
                 (consumed_.runaway_threads != 0 && guest_.parked());
   if (std::ranges::equal(bytes_of(progress), bytes_of(reported_))) return Time::max();

@@ -309,6 +309,7 @@ void Primary::step_down() {
   const Record& record = session_.record();
   if (switchover_phase_ != SwitchoverPhase::kDemoted || record.backup != replica_.self) {
     replica_.primary_heard_at = released_at_;
+    replica_.guest_fared_worse = is_suspected_ && record.stands_by(replica_.self);
     return become(record.stands_by(replica_.self) ? RoleName::kStandby : RoleName::kSpare,
                   fmt::format("{} is the primary in epoch {}: {}.", record.primary.name,
                               record.epoch, record.reason));

@@ -82,6 +82,7 @@ struct Replica {
   std::optional<InheritedLink> inherited_link;  // only while one role is replaced by the next
   bool hands_on_table = false;                  // likewise: `comparator` is of use to the next
   bool took_over_from_stuck_guest = false;      // likewise
+  bool guest_fared_worse = false;               // likewise, by the twin's AnswerGuard
   InputQueue input_queue;
   uint64_t replayed_segments = 0;
   RecentResets recent_resets;

@@ -23,7 +23,8 @@ Standby::Standby(Replica& replica)
     : Role(replica),
       guest_(replica.kept_guest ? replica.guest.emplace(std::move(*replica.kept_guest))
                                 : *replica.guest),
-      session_(*replica.session) {
+      session_(*replica.session),
+      guest_fared_worse_(std::exchange(replica.guest_fared_worse, false)) {
   replica.kept_guest.reset();
   replica.egress.silence();
   replica.environment.hang_up();
@@ -59,7 +60,7 @@ Time Standby::advance() {
 }
 
 bool Standby::would_claim() const {
-  return session_.record().stands_by(replica_.self) && !replica_.leaving &&
+  return session_.record().stands_by(replica_.self) && !replica_.leaving && !guest_fared_worse_ &&
          session_.trust() == ArbiterSession::Trust::kSound &&
          !replica_.health.triage.guest_stands_still();
 }

@@ -56,6 +56,9 @@ class Standby : public Role {
 
   Guest& guest_;
   ArbiterSession& session_;
+  // Its server may be on its way out, and would take the spare with it. So it claims only from a
+  // primary that is silent.
+  const bool guest_fared_worse_;
   Call call_ = Call::kNone;
   Time called_at_ = Time::min();
   uint64_t summoned_in_epoch_ = 0;

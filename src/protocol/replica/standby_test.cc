@@ -95,6 +95,16 @@ TEST_F(StandbyTest, AndSoDoesAPrimary) {
   EXPECT_LT(wait_for_answer(), 50ms);
 }
 
+TEST_F(StandbyTest, APrimaryThatItsMachineHasFailedLetsNoSpareSummonItButOutlivesTheWinner) {
+  start(Warmth::kWarm);
+  a().guest().setbacks = 1;
+  pair.send(*client, "?");
+  ASSERT_TRUE(pair.run_until([&] { return a().status().role == "standby"; }));
+  EXPECT_FALSE(a().node().accepts_link());
+  pair.kill('B');
+  EXPECT_TRUE(pair.run_until([&] { return record().epoch == 3 && a().status().serving; }));
+}
+
 TEST_F(StandbyTest, ItGivesItsGuestUpOnlyOnceItIsOvertaken) {
   start(Warmth::kWarm);
   b().frozen = true;
