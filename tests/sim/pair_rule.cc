@@ -35,8 +35,7 @@ bool PairRule::awaits_spare() const {
 void PairRule::on_fault(Host* machine) {
   const Scenario& scenario = world_.scenario;
   const bool may_pause = scenario.settings.pause_when_alone && was_protected_;
-  const bool applies = scenario.demands_pair_rule && scenario.weather != Weather::kOverlapping &&
-                       (spare_is_warm() || may_pause);
+  const bool applies = scenario.weather != Weather::kOverlapping && (spare_is_warm() || may_pause);
   ++faults_;
   faulty_ = applies ? machine : nullptr;
   if (scenario.destroys_the_faulty) doom_ = choose_doom();

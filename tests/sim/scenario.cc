@@ -65,7 +65,6 @@ void Scenario::choose_storage(Random random, Script& script) {
 
 // It draws from a copy, like share_mac().
 void Scenario::choose_pairing(Random random, Script& script) {
-  demands_pair_rule = script.choose("demands_pair_rule", true);
   if (weather != Weather::kSingleFaults) return;
   random = Random(random.next() + 2);
   awaits_spare = script.choose("awaits_spare", machines > 2 && random.percent(75));

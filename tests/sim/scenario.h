@@ -118,7 +118,6 @@ struct Scenario {
   // Only with single faults.
   bool awaits_spare = false;         // each comes once the spare is warm
   bool destroys_the_faulty = false;  // where the state must outlast that: see PairRule
-  bool demands_pair_rule = false;
 
   // Only in an overload.
   std::optional<Strain> strain;
