@@ -52,8 +52,7 @@ bool has_seen_later_record(const Host& other, const Host& host) {
 
 }  // namespace
 
-Arbiter::Arbiter(World& world)
-    : world_(world), counts_spares_(world.script.choose("spare_is_a_witness", true)) {
+Arbiter::Arbiter(World& world) : world_(world) {
   const uint64_t lineage = world.random.next();
   cluster_.states.push_back({encode_record(Record{.lineage = lineage, .primary = {"a"}}), 1});
   lives_.fill({"0", kInspectionsAtFirst});
@@ -316,7 +315,7 @@ bool Arbiter::has_witness(const Host& host) const {
            const bool is_known = held->primary.name == other->name() ||
                                  (held->backup && held->backup->name == other->name()) ||
                                  (held->standby && held->standby->member.name == other->name());
-           const bool was_spare = counts_spares_ && warm_spare_of_.at(host.index()) == other.get();
+           const bool was_spare = warm_spare_of_.at(host.index()) == other.get();
            return (is_known || was_spare) && other->answers(host) &&
                   (has_gone_on_without(*other, host) || has_seen_later_record(*other, host));
          });
@@ -335,7 +334,7 @@ bool Arbiter::could_read_notice(const Host& host) {
 
 void Arbiter::watch_witnesses() {
   for (const auto& host : world_.hosts) {
-    if (counts_spares_ && world_.oracle->is_protected() && host->status().role == "spare" &&
+    if (world_.oracle->is_protected() && host->status().role == "spare" &&
         host->status().spare == replica::Warmth::kWarm) {
       for (const Host* each : {world_.oracle->primary(), world_.oracle->backup()})
         warm_spare_of_.at(each->index()) = host.get();

@@ -106,10 +106,6 @@ class Arbiter {
   Duration delay();
 
   World& world_;
-  // Whether a stale replica must heed what its pair's spare has seen. That narrows the excuse, and
-  // is off because no replica asks its spare yet. Turn it on with that fix: see
-  // journal/the-excuse-that-no-evidence-was-left.md.
-  const bool counts_spares_;
   std::array<const Host*, kMaxMachines>
       warm_spare_of_{};  // each machine's pair, when it last had one
   Cluster cluster_;
