@@ -184,3 +184,4 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 176 | [A power cut loses a RST that had yet to leave](bug-176-a-power-cut-loses-a-reset.md) | **open**, wholly or in part |
 | 177 | [With storage, a full network holds output for over a second](bug-177-disks-behind-a-full-network-hold-output.md) | **open**, wholly or in part |
 | 178 | [A thin link between three machines stalls a client for over 2 s](bug-178-a-thin-link-stalls-three-machines.md) | **open**, wholly or in part |
+| 212 | [A plain `create` started the service empty while disks had its state](bug-212-create-started-empty-over-the-disks.md) | fixed |

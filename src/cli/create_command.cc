@@ -1,5 +1,5 @@
 #include <fmt/chrono.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "cli/command.h"
 #include "daemon/loop/arbiter.h"
@@ -85,6 +85,12 @@ void create(const Target& target, const Options& options) {
   daemon::refuse_if_arbiter_hides(config);
   daemon::Census census = refuse_if_state_lives(config);
   name_the_silent(census);
+  if (!options.discard_state && !census.disks.empty()) {
+    throw Error(
+        fmt::format("The state of {} may still be on the disk of {}: see the runbook's "
+                    "AbreastRecordLost. Only --discard-state starts the service empty.",
+                    config.service.name, fmt::join(census.disks, " or ")));
+  }
   say_what_volumes_start_from(config);
   // A service of which there is no trace is new, and has nothing to lose.
   const bool has_past =

@@ -270,6 +270,20 @@ class BadDisks(PowerCutTest):
         self.assertEqual(self.cut_power(lab, damage)["primary"], "b")
         self.assertEqual(count(), 2)
 
+    def test_plain_create_does_not_start_empty_over_the_disks_after_etcd_is_wiped(self):
+        lab, count = self.start_counter()
+        self.assertEqual(count(), 1)
+        for machine in "ab":
+            kept = lab.state_folder(machine) / "records/lab"
+            lab.wait_for("the kept record", lambda _: kept.exists() and "disks" in kept.read_text())
+            lab.run_on(machine, ["sync", "--file-system", lab.layout.state_folder(machine)])
+        for words in ("kill a,b", "wipe arbiter", "restart"):
+            lab.fault(words)
+        lab.wait_for("the machines", lambda status: all(status["machines"].values()))
+        refusal = lab.abreast("b", "create", "--yes")
+        self.assertEqual(refusal.returncode, 1)
+        self.assertRegex(refusal.stderr, "may still be on the disk of a")
+
     def test_a_wrong_key_gets_a_clear_error_and_harms_nothing(self):
         lab, count = self.start_counter()
         self.assertEqual(count(), 1)

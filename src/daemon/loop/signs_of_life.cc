@@ -104,8 +104,16 @@ std::optional<std::string> sign_of_other(const config::Config& config, const Cen
 
 std::set<std::string> addresses_in(const std::optional<replica::Record>& record) {
   if (!record) return {};
-  if (!record->backup) return {record->primary.address};
-  return {record->primary.address, record->backup->address};
+  std::set<std::string> addresses{record->primary.address};
+  if (record->backup) addresses.insert(record->backup->address);
+  if (record->standby) addresses.insert(record->standby->member.address);
+  for (const replica::Disk& disk : record->disks) addresses.insert(disk.address);
+  return addresses;
+}
+
+void note_disks(const std::optional<replica::Record>& record, Census& census) {
+  if (!record) return;
+  for (const replica::Disk& disk : record->disks) census.disks.insert(disk.machine);
 }
 
 // Gives the addresses of the machines that the members know of.
@@ -218,6 +226,7 @@ void ask_machines(const config::Config& config, const std::set<std::string>& fir
     if (!testimony || testimony->service_address != config.service.address.value) continue;
     std::ranges::for_each(testimony->acquaintances, ask);
     std::ranges::for_each(addresses_in(testimony->latest_seen), ask);
+    note_disks(testimony->latest_seen, census);
     if (!testimony->record) continue;
     if (is_here) {
       census.own = testimony;
@@ -231,7 +240,10 @@ Census take_census_from(const config::Config& config, std::set<std::string> addr
   Census census;
   addresses.merge(ask_members(config, census));
   // After a reboot and a loss of etcd, only the disk may know of the others.
-  addresses.merge(addresses_in(replica::decode_record(read_kept_record(kept_record_file(config)))));
+  const auto kept = replica::decode_record(read_kept_record(kept_record_file(config)));
+  addresses.merge(addresses_in(kept));
+  note_disks(kept, census);
+  for (const replica::Record& record : census.remembered) note_disks(record, census);
   if (config.in_fleet()) add_fleets_machines(config, addresses);
   ask_machines(config, addresses, census);
   return census;

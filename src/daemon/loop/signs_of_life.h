@@ -4,6 +4,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "config/config.h"
 #include "protocol/membership/testimony.h"
@@ -17,6 +18,7 @@ struct Census {
   std::vector<replica::Testimony> holders;  // of the others that have a state of this service
   std::vector<std::string> silent;          // machines and members, by their addresses
   bool silent_machines = false;
+  std::set<std::string> disks;  // the machines whose disks count, by any record that is known
 };
 Census take_census(const config::Config& config);
 // For a record that is to be created. The state may live under another name at the same address, so
