@@ -129,6 +129,8 @@ time.sleep(0.01)
 class OneOwner(VolumeTest):
     """Each of these had a wrong answer while the image lay over a disk that others wrote."""
 
+    storage = "checkpoint"
+
     def test_a_card_that_sqlite3_blocks_is_refused_at_once(self):  # bug 157
         with contextlib.closing(sqlite3.connect(self.volume / "cards.db")) as database:
             database.executescript("create table cards (number, blocked); insert into cards values (1, 0), (2, 0)")
@@ -189,7 +191,7 @@ class OneOwner(VolumeTest):
                          (["next"], ["next"], "heading\n"))
 
     def test_no_number_of_removals_hides_a_file_and_no_disk_adds_one(self):  # bug 116
-        lab = self.start()
+        lab = self.start(storage="none")
         self.shell_on_disk("b", "touch only-on-the-disk")
         self.shell("b", "touch $(seq -f job9%08g 200)")
         jobs = "for job in range({0}, {0} + 5000): os.close(os.open(f'job{{job:09}}', os.O_CREAT)); " \
@@ -204,6 +206,8 @@ class OneOwner(VolumeTest):
 
 
 class Locks(VolumeTest):
+    storage = "checkpoint"
+
     def setUp(self):
         super().setUp()
         self.put_on_disk("ledger")
@@ -275,7 +279,7 @@ class Outages(VolumeTest):
     usual_s = 20
 
     def test_each_append_is_applied_once_through_every_kind_of_failover(self):
-        lab = self.start(spares=2, inject="all")
+        lab = self.start(spares=2, inject="all", storage="checkpoint")
         wait_steady(lab)
         writer = self.program("d")
         run(writer, "file = os.open('lines', os.O_WRONLY | os.O_CREAT | os.O_APPEND)")

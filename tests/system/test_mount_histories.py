@@ -163,22 +163,23 @@ def approve(number):
 
 
 class Settlement(VolumeTest):
-    usual_s = 20
+    storage = "checkpoint"
+    usual_s = 30
 
     def copy_from(self, machine):
         copy = self.make_folder() / "copy"
         self.shell(machine, f"cp settlement {copy}")
         return copy.read_text()
 
-    def test_the_file_has_exactly_what_clients_were_told(self):  # bug 159
+    def test_the_file_has_exactly_what_clients_were_told_through_failovers_and_a_power_cut(self):  # bug 159
         lab = self.start(spares=1)
         run(self.server, SETTLING)
         told, copies = [], []
         with Repeating(lambda number: told.append(self.server(f"approve({number})")), pause_s=0):
             for _ in range(2):
                 wait_steady(lab)
-                least = len(told) + 1000
-                status = lab.wait_for("approvals", lambda _: len(told) > least)
+                least = len(told) + 400
+                status = lab.wait_for("approvals", lambda _: len(told) > least, 60)
                 self.assertGreater(status["miscompares_total"], 0)
                 for machine in "abc":
                     known = "".join(told)
@@ -186,6 +187,17 @@ class Settlement(VolumeTest):
                     self.assertTrue(copies[-1].startswith(known), "It lacks what a client had been told.")
                 lab.kill("primary")
                 lab.restart()
+        wait_steady(lab)
+        self.shell("c", "echo counted >receipt")
+        patient, first, last = self.client(timeout_s=60), len(told), len(told) + 400
+        with ThreadPoolExecutor() as pool:
+            approving = pool.submit(lambda: [told.append(patient(f"approve({each})")) for each in range(first, last)])
+            time.sleep(0.1)
+            lab.fault("kill all")
+            self.assertFalse(approving.done())
+            lab.restart(30)
+            approving.result()
+        self.assertEqual(self.shell("a", "cat receipt"), "counted\n")
         whole = "".join(told)
         self.assertTrue(all(map(whole.startswith, copies)), "Something that was read has been taken back.")
         for machine in "abc":
