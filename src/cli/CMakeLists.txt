@@ -1,5 +1,6 @@
 abreast_library(cli
   SOURCES
+    archives.cc
     certificates.cc
     check_command.cc
     checkpoint_command.cc
@@ -13,8 +14,10 @@ abreast_library(cli
     limits_command.cc
     mount_command.cc
     overlay_command.cc
+    restore_command.cc
     restore_record_command.cc
     run_command.cc
+    save_command.cc
     status_command.cc
     stop_command.cc
     switchover_command.cc

@@ -1,5 +1,7 @@
 #include "cli/command.h"
 
+#include <fmt/core.h>
+
 #include <iostream>
 
 #include "daemon/admin/admin_socket.h"
@@ -10,13 +12,17 @@ namespace {
 CLI::App* add(CLI::App& app, const char* name, const char* help, const Action& action,
               const std::shared_ptr<Target>& target) {
   CLI::App* command = app.add_subcommand(name, help);
-  command->add_option("FILE", target->file, "This machine's configuration")
-      ->envname("ABREAST_CONFIG")
-      ->capture_default_str();
+  add_file_argument(*command, *target);
   return command->callback([=] { action(*target); });
 }
 
 }  // namespace
+
+void add_file_argument(CLI::App& command, Target& target) {
+  command.add_option("FILE", target.file, "This machine's configuration")
+      ->envname("ABREAST_CONFIG")
+      ->capture_default_str();
+}
 
 CLI::App* add_command(CLI::App& app, const char* name, const char* help, const Action& action) {
   return add(app, name, help, action, std::make_shared<Target>());
@@ -39,6 +45,15 @@ nlohmann::json ask(const config::Config& config, const std::string& command) {
 void name_the_silent(const daemon::Census& census) {
   for (const std::string& address : census.silent)
     std::cerr << "No answer from " << address << ".\n";
+}
+
+daemon::Census refuse_if_state_lives(const config::Config& config) {
+  daemon::Census census = daemon::take_wide_census(config);
+  if (auto sign = daemon::sign_of_life(config, census)) {
+    throw Error(fmt::format("The state of {} is not lost: {}. To discard it, stop its replicas.",
+                            config.service.name, *sign));
+  }
+  return census;
 }
 
 void demand_service_name(const config::Config& config) {

@@ -23,6 +23,8 @@ struct Target {
 
 using Action = std::function<void(const Target&)>;
 
+// `target` must last as long as the command.
+void add_file_argument(CLI::App& command, Target& target);
 // Adds a subcommand that takes the machine's FILE. The caller may add options to what is returned.
 CLI::App* add_command(CLI::App& app, const char* name, const char* help, const Action& action);
 // The same, and takes --service.
@@ -35,6 +37,8 @@ nlohmann::json ask(const config::Config& config, const std::string& command);
 // Has the operator confirm what can't be undone, by typing the name. Throws Error otherwise.
 void demand_service_name(const config::Config& config);
 
+// Before a record is written afresh. Throws Error if any replica gives a sign of life.
+daemon::Census refuse_if_state_lives(const config::Config& config);
 // Tells the operator whom a command could not ask.
 void name_the_silent(const daemon::Census& census);
 
@@ -49,8 +53,10 @@ void add_limits_command(CLI::App& app);
 void add_miscompares_command(CLI::App& app);
 void add_mount_command(CLI::App& app);
 void add_overlay_command(CLI::App& app);
+void add_restore_command(CLI::App& app);
 void add_restore_record_command(CLI::App& app);
 void add_run_command(CLI::App& app);
+void add_save_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_stop_command(CLI::App& app);
 void add_switchover_command(CLI::App& app);

@@ -27,15 +27,6 @@ void refuse_if_busy(const config::Config& config) {
                           status["service"].get<std::string>()));
 }
 
-daemon::Census refuse_if_state_lives(const config::Config& config) {
-  daemon::Census census = daemon::take_wide_census(config);
-  if (auto sign = daemon::sign_of_life(config, census)) {
-    throw Error(fmt::format("The state of {} is not lost: {}. To discard it, stop its replicas.",
-                            config.service.name, *sign));
-  }
-  return census;
-}
-
 // An old state's files never reached the disk, so what that has may be far older than it seems.
 void say_what_volumes_start_from(const config::Config& config) {
   const launch::VolumeLayout layout =

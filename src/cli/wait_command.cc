@@ -1,9 +1,9 @@
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <thread>
 
 #include "cli/command.h"
+#include "cli/progress.h"
 #include "daemon/admin/status_text.h"
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/fleet_status.h"
@@ -14,38 +14,6 @@ namespace {
 
 constexpr Duration kLookEvery = 100ms;
 constexpr Duration kAskReplicasEvery = 400ms;  // each question costs them a handshake
-constexpr Duration kLogAtMostEvery = 1s;
-constexpr size_t kMaxRedrawnColumns = 79;
-
-std::string without_figures(std::string line) {
-  std::erase_if(line, [](unsigned char character) { return std::isdigit(character) != 0; });
-  return line;
-}
-
-// One line that is redrawn on a terminal. Elsewhere, a line for each change, but only now and then
-// if just its figures have changed.
-class Progress {
- public:
-  ~Progress() { redraw(""); }
-
-  void show(const std::string& line) {
-    redraw(line.substr(0, kMaxRedrawnColumns));
-    if (on_terminal_ || line == logged_) return;
-    if (Clock::now() < log_at_ && without_figures(line) == without_figures(logged_)) return;
-    std::fprintf(stderr, "%s\n", line.c_str());
-    logged_ = line;
-    log_at_ = Clock::now() + kLogAtMostEvery;
-  }
-
- private:
-  void redraw(const std::string& line) const {
-    if (on_terminal_) std::fprintf(stderr, "\r\033[K%s", line.c_str());
-  }
-
-  const bool on_terminal_ = isatty(STDERR_FILENO) != 0;
-  std::string logged_;
-  Time log_at_{};
-};
 
 // Each of these says what protection is still waiting for, if anything.
 using Obstacle = std::optional<std::string>;

@@ -137,6 +137,17 @@ void refuse_if_arbiter_hides(const config::Config& config) {
   if (!etcd.shortcoming().empty()) throw Error(std::string(etcd.shortcoming()));
 }
 
+// Conditional, so that a late copy of this request can't undo what has happened since.
+void replace_record(const config::Config& config, const std::optional<std::string>& old,
+                    const replica::Record& record) {
+  io::EtcdReply reply = insist(config, {record_key(config), old ? Kind::kSwap : Kind::kCreate,
+                                        old.value_or(""), 0, encode_record(record)});
+  auto found = replica::decode_record(reply.value.value_or(""));
+  if (!found || found->lineage != record.lineage) {
+    throw Error("The record changed meanwhile, so some replica of this service is still running.");
+  }
+}
+
 void create_record(const config::Config& config, bool discard_state,
                    const std::deque<replica::Record>& ended) {
   std::optional<std::string> old = insist(config, {.key = record_key(config)}).value;
@@ -157,13 +168,7 @@ void create_record(const config::Config& config, bool discard_state,
   if (!(std::ofstream(permit) << record.lineage << ' ' << config.service.name << std::endl)) {
     throw Error(fmt::format("Cannot write {}.", permit.string()));
   }
-  // Conditional, so that a late copy of this request can't undo what has happened since.
-  io::EtcdReply reply = insist(config, {record_key(config), old ? Kind::kSwap : Kind::kCreate,
-                                        old.value_or(""), 0, encode_record(record)});
-  auto found = replica::decode_record(reply.value.value_or(""));
-  if (!found || found->lineage != record.lineage) {
-    throw Error("The record changed meanwhile, so some replica of this service is still running.");
-  }
+  replace_record(config, old, record);
   // Only now, so that whoever sees the permit, and then another record, knows it to be void.
   or_throw(rename(permit.c_str(), permit_path(config).c_str()), "rename " + permit.string());
 }

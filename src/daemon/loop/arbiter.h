@@ -40,6 +40,9 @@ void wait_for_arbiter(const config::Config& config);
 void refuse_if_recorded(const config::Config& config);
 // Throws Error with Etcd::shortcoming(), if there is one.
 void refuse_if_arbiter_hides(const config::Config& config);
+// Writes the first record of a new history. Throws Error if etcd no longer has the text `old`.
+void replace_record(const config::Config& config, const std::optional<std::string>& old,
+                    const replica::Record& record);
 // Starts a new history, which this machine may begin with an empty guest. Throws Error if there is
 // a record already, unless it is to be discarded. `ended` are the earlier records that are known.
 void create_record(const config::Config& config, bool discard_state,

@@ -4,7 +4,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
-#include "base/error.h"
+#include "io/disk/whole_transfers.h"
 
 namespace abreast::disk {
 namespace {
@@ -22,14 +22,6 @@ void make_folder(const std::filesystem::path& path) {
   make_folder(path.parent_path());
   if (mkdir(path.c_str(), 0700) < 0 && errno != EEXIST) or_throw(-1, "create " + path.string());
   or_throw(fsync(open_folder(path.parent_path()).get()), "sync " + path.parent_path().string());
-}
-
-void write_all(int fd, Bytes bytes, const std::string& path) {
-  while (!bytes.empty()) {
-    const ssize_t count = write(fd, bytes.data(), bytes.size());
-    if (count < 0 && errno != EINTR) or_throw(count, "write " + path);
-    bytes = bytes.subspan(std::max<ssize_t>(count, 0));
-  }
 }
 
 }  // namespace
@@ -99,16 +91,7 @@ uint64_t Folder::size(const std::string& name) {
 }
 
 bool Folder::read(const std::string& name, uint64_t offset, MutableBytes bytes) {
-  const File file = open(name);
-  while (!bytes.empty()) {
-    const ssize_t count = pread(file->get(), bytes.data(), bytes.size(), offset);
-    if (count == 0) return false;
-    if (count < 0 && errno == EINTR) continue;
-    if (count < 0) or_throw(count, "read " + path_of(name));
-    bytes = bytes.subspan(count);
-    offset += count;
-  }
-  return true;
+  return read_all(open(name)->get(), offset, bytes, path_of(name));
 }
 
 Folder::File Folder::open(const std::string& name) {

@@ -13,8 +13,18 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ServiceDescription, machine, secret, fingerpr
 
 constexpr size_t kMaxTimedCheckpoints = 1024;
 
+constexpr const char* kIsArchive = "is_archive";
+
+std::string encode_description(const ServiceDescription& service) {
+  nlohmann::json json = service;
+  if (service.is_archive) json[kIsArchive] = true;
+  return json_text(json);
+}
+
 std::optional<ServiceDescription> decode_description(const std::string& text) {
-  return parse_json<ServiceDescription>(text);
+  std::optional<ServiceDescription> service = parse_json<ServiceDescription>(text);
+  if (service) service->is_archive = nlohmann::json::parse(text).contains(kIsArchive);
+  return service;
 }
 
 void OwnDisk::start_over() {
@@ -34,8 +44,8 @@ void OwnDisk::describe(const Record& record, const Cut& cut, Guest& guest) {
                            .replaces_table = last_ticket_ == first_ticket_};
   const auto event = history_.empty() ? std::nullopt : std::optional(history_.back());
   if (std::exchange(last_event_, event) != event || manifest.replaces_table) {
-    manifest.description = json_text(nlohmann::json(ServiceDescription{
-        settings_.name, secret_, environment_.guest_fingerprint(), settings_.mode, history_}));
+    manifest.description = encode_description(
+        {settings_.name, secret_, environment_.guest_fingerprint(), settings_.mode, history_});
   }
   for (const lockstep::Offset& each : guest.rewriter().take_unsaved(manifest.replaces_table))
     manifest.rows.push_back({each.tuple.packed(), each.incarnation, each.guest_minus_wire});

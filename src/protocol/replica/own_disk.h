@@ -17,7 +17,10 @@ struct ServiceDescription {
   Fingerprint fingerprint;
   Mode mode = Mode::kLockstep;
   History history;
+  // `abreast restore` has put it there. Clients may know a later state, so it can only be revived.
+  bool is_archive = false;
 };
+std::string encode_description(const ServiceDescription& service);
 std::optional<ServiceDescription> decode_description(const std::string& text);
 
 class OwnDisk {

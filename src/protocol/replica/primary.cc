@@ -151,6 +151,8 @@ void Primary::issue_input(bool may_cut) {
                 (std::exchange(knows_table_, true) ? wire::Batch::kTableIsKnown : 0));
     resend_batch_ = guest_.last_fed();
     owed_batch_ = has_lease || founding_ ? std::nullopt : std::optional(wire::Batch::kResend);
+  } else if (owed_batch_ == wire::Batch::kRevived) {
+    return;  // A checkpoint of the state as it is would pass for the latest.
   } else if (may_cut && wants_cut() && save_step_ == SaveStep::kIdle) {
     cut();
   } else if (wants_cut_alone()) {

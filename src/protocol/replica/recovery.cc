@@ -204,7 +204,7 @@ Record Recovery::claimed() const {
   next.primary = replica_.self;
   next.backup.reset();
   next.standby.reset();
-  next.reason = kRecoveredReason;
+  next.reason = service().is_archive ? kRevivedReason : kRecoveredReason;
   return next;
 }
 

@@ -17,6 +17,9 @@ enum class Tag : uint32_t {
   kCommit = 7,  // a Commit, which ends its frame
   // A reader passes over those from here on that it doesn't know, and refuses any other.
   kFirstOptional = 0x8000,
+  // These two are only in an archive.
+  kAttachment = 0x8000,   // a file's name, a zero, and its next bytes
+  kArchiveMark = 0x8001,  // the Commit that it will end with
 };
 
 // All that comes before it, from the start of that segment on, makes a checkpoint.

@@ -16,13 +16,18 @@ def answer(line):
 SERVER = f"""
 import errno, os, selectors, socket, sys, threading
 {ANSWER}
+def receive(client):
+    try:
+        return client.recv(4096)
+    except ConnectionResetError:
+        return b""
 listener, ready = socket.create_server(("", {SERVICE_PORT})), selectors.DefaultSelector()
 ready.register(listener, selectors.EVENT_READ)
 while True:
     for key, _ in ready.select():
         if key.fileobj is listener:
             ready.register(listener.accept()[0], selectors.EVENT_READ)
-        elif line := key.fileobj.recv(4096):
+        elif line := receive(key.fileobj):
             key.fileobj.sendall(repr(answer(line)).encode())
         else:
             ready.unregister(key.fileobj).fileobj.close()

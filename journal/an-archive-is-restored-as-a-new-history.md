@@ -1,0 +1,32 @@
+# An archive is restored as a new history
+
+## The problem
+
+Two disks outlast a power cut, but not the loss of a site, nor an operator's mistake that both twins have faithfully applied. That takes a copy from which the service can be brought back, later and elsewhere.
+Such a state is older than what clients know. So it must never serve by itself, and must come back with fresh entropy and no connections.
+
+## Saving
+
+| | | |
+|---|---|---|
+| Ask the replica for a fresh base, as for a spare | It would be as small as the image. But it needs a living replica, a second reader of the shadow, and work in the main loop. | not built |
+| Copy the store's folder | Segments come and go during the copy, and a copy that is cut short still has earlier commits, so it passes for whole. | not built |
+| Open all segments at once, and seal their entries anew in one file | It needs no replica, and checks every byte as it goes. Only the last commit is kept, so a short file has none. It is up to three images long. | **built** |
+
+An open segment stays readable when a compaction removes it. The record says whether this disk has all that clients were told, so `save` reads that before it opens anything.
+
+The archive carries the kept copies of the program and its libraries. An image is useless without exactly those, and new machines will have had their updates.
+
+## Restoring
+
+The first idea was to put the files back under their own lineage, with a record that lists the disk. Then the old machines' disks have later checkpoints of the same lineage, and each rule that compares positions would need an exception.
+As a new lineage, a restoration is `create --discard-state` with a checkpoint in place of an empty guest. Recovery loads it as it would after a power cut.
+
+**What says "revive" is in the checkpoint, and not in the record.** The record changes as soon as the machine claims the service. If the power failed then, the next start would have found the same old checkpoint under an ordinary record, and gone on with its connections and its entropy.
+For the same reason a primary now makes no checkpoint before the batch that revives its guest. It could have, while it waited for its first lease. Both were found by reading, and the first has a test.
+
+**Everything that can refuse does so before the record is written,** since machines remove an ended lineage from their disks at once. So `restore` starts a guest and compares its fingerprint, and reads the whole archive first.
+
+## What is left
+
+If etcd refuses the last swap, the restored files stay in the store's folder, unused. An archive can be restored only by a release that can host the runtime in it.

@@ -1,0 +1,26 @@
+// What `abreast save` and `abreast restore` share.
+#pragma once
+
+#include "cli/command.h"
+#include "protocol/replica/own_disk.h"
+#include "protocol/store/archive.h"
+
+namespace abreast::cli {
+
+using ArchiveAction = std::function<void(const config::Config&, const config::Path& archive)>;
+
+// Adds a subcommand that takes a ARCHIVE and then the machine's FILE, which must have storage.
+CLI::App* add_archive_command(CLI::App& app, const char* name, const char* help,
+                              const ArchiveAction& action);
+
+// Shows "`doing`: 12% of 345 MiB".
+store::OnProgress show_progress(std::string doing);
+// Such as "2027-01-08 14:07:00 UTC".
+std::string time_of(const store::Mark& mark);
+// Throws Error if it is none.
+replica::ServiceDescription service_in(const std::string& description);
+// Where this machine keeps, or would keep, that service's program and libraries. Empty if they are
+// not known.
+config::Path kept_files_of(const replica::ServiceDescription& service);
+
+}  // namespace abreast::cli

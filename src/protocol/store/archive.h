@@ -1,0 +1,50 @@
+// A store's checkpoint as one file, which can be taken to other machines: see docs/store-format.md.
+//
+// It is a segment like any other, and as safe. Both directions throw Unusable at what is damaged,
+// and Error if a disk fails.
+#pragma once
+
+#include <functional>
+
+#include "protocol/store/survey.h"
+
+namespace abreast::store {
+
+inline constexpr SegmentName kArchiveName{.lineage = 0, .number = 1};
+
+// Files that travel with the checkpoint, by their names.
+using Attachments = std::map<std::string, Buffer>;
+// Is called after each frame.
+using OnProgress = std::function<void(uint64_t done_bytes, uint64_t total_bytes)>;
+
+// `found` is a survey of `lineage` on `disk`, and whole. The file on `out` is synced in the end.
+void write_archive(Disk& disk, const Key& key, uint64_t lineage, const Survey& found,
+                   const Attachments& attachments, Disk& out, const OnProgress& on_progress);
+
+class ArchiveReader {
+ public:
+  // Reads as far as the image. `file` and `key` must outlive it.
+  ArchiveReader(Disk& file, const Key& key);
+
+  const Mark& mark() const { return mark_; }
+  const std::string& description() const { return description_; }
+  const Attachments& attachments() const { return attachments_; }
+
+  // Makes it the checkpoint of a `lineage` that `disk` doesn't have yet, with that mark and that
+  // description. Only if all of the archive is sound does the lineage get its commit.
+  void copy_to(Disk& disk, uint64_t lineage, const Mark& mark, const std::string& description,
+               const OnProgress& on_progress);
+
+ private:
+  SegmentReader::Frame next_frame();
+
+  Disk& file_;
+  const Key& key_;
+  SegmentReader segment_;
+  uint64_t offset_ = kBlockBytes;
+  Mark mark_;
+  std::string description_;
+  Attachments attachments_;
+};
+
+}  // namespace abreast::store

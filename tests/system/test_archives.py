@@ -1,0 +1,171 @@
+"""`abreast save` makes an archive under load, and `abreast restore` brings it back on other machines."""
+
+import os
+import shutil
+import tempfile
+import time
+from pathlib import Path
+
+from lab.layout import built
+from lab.machines import STORAGE_KEY
+from lab.single_faults import wait_steady
+from support import obliging
+from support.faults import FaultTest
+from support.obliging import ask
+from support.servers import Repeating
+from test_security_secrets import CARD_NUMBER
+
+
+class Archives(FaultTest):
+    storage = "checkpoint"
+    usual_s = 25
+
+    def setUp(self):
+        super().setUp()
+        self.archive = Path(self.enterContext(tempfile.TemporaryDirectory(dir=self.folder)), "archive")
+
+    def abreast(self, lab, machine, command, *options):
+        program = lab.state().nodes[machine].command[0]
+        return lab.run_on(machine, [program, command, str(self.archive), *options])
+
+    def save(self, lab, machine, *options):
+        self.assert_succeeds(result := self.abreast(lab, machine, "save", *options))
+        return result
+
+    def assert_refused(self, result, words):
+        self.assertEqual(result.returncode, 1, result)
+        self.assertIn(words, result.stderr)
+
+    def start_counter(self, **options):
+        lab = self.start_lab(guest=obliging.COMMAND, **options)
+        client = self.connect(lab, timeout_s=30)
+        ask(client, "exec('import itertools; numbers = itertools.count(1)', globals())")
+        return lab, client
+
+    def start_elsewhere(self, saved, **options):
+        """Machines that are off, with empty disks, and the saved service's key."""
+        lab = self.start_lab(unstarted=True, **options)
+        shutil.copy(saved.layout.file(STORAGE_KEY), lab.layout.file(STORAGE_KEY))
+        return lab
+
+    def end_replicas(self, lab):
+        lab.output_of("a", "stop", "--yes")
+
+    def test_one_saved_while_clients_are_served_has_all_that_they_had_been_told(self):
+        lab, client = self.start_counter()
+        with Repeating(lambda number: self.assertEqual(ask(client, "next(numbers)"), number + 1)) as counting:
+            time.sleep(0.5)
+            told = counting.progress()
+            self.assertRegex(self.save(lab, "b").stderr, r"Saving: \d+% of \d+ MiB")
+            told_by_the_end = counting.progress()
+        self.assertEqual((self.archive.stat().st_mode & 0o777, os.listdir(self.archive.parent)), (0o600, ["archive"]))
+        lab.fault("kill all")
+        other = self.restore_elsewhere(lab, "a")
+        client = self.connect(other, timeout_s=30)
+        self.assertTrue(told < (first := ask(client, "next(numbers)")) <= told_by_the_end + 2, first)
+        self.assertIn("revived", other.output_of("a", "history"))
+        wait_steady(other)
+        other.kill("primary")
+        other.fault("kill all")
+        other.restart(30)
+        self.assertEqual(ask(client, "next(numbers)"), first + 1)
+
+    def restore_elsewhere(self, saved, machine, **options):
+        lab = self.start_elsewhere(saved, **{"guest": obliging.COMMAND} | options)
+        self.assert_succeeds(result := self.abreast(lab, machine, "restore", "--yes"))
+        self.assertRegex(result.stderr, r"Restoring: \d+% of \d+ MiB")
+        lab.restart(30)
+        return lab
+
+    def test_saving_during_compactions_costs_the_load_nothing_and_shows_no_card(self):
+        lab = self.start_lab(churn=50, churn_from="shared")
+        with self.load(lab):
+            for machine in "abab":
+                self.save(lab, machine)
+        self.assertEqual(lab.status()["epoch"], 1)
+        self.assertIsNone(CARD_NUMBER.search(self.archive.read_bytes()[: 64 << 20]))
+
+    def test_going_back_resets_connections_and_repeats_no_entropy_even_through_a_power_cut(self):
+        lab, client = self.start_counter()
+        self.assertEqual(ask(client, "next(numbers)"), 1)
+        self.save(lab, "a")
+        drawn = {ask(client, "os.urandom(8)")}
+        self.assertEqual(ask(client, "next(numbers)"), 2)
+        self.assert_refused(self.abreast(lab, "a", "restore", "--yes"), "is not lost")
+        for cuts_power in (False, True):
+            self.end_replicas(lab)
+            self.assert_refused(self.abreast(lab, "b", "restore"), "Type the service's name")
+            self.assert_succeeds(self.abreast(lab, "b", "restore", "--yes"))
+            if cuts_power:
+                self.cut_power_once_claimed(lab)
+            lab.restart(30)
+            with self.assertRaises((ConnectionResetError, BrokenPipeError)):
+                ask(client, "next(numbers)")
+            client = self.connect(lab, timeout_s=30)
+            self.assertEqual(ask(client, "next(numbers)"), 2)
+            self.assertNotIn(random := ask(client, "os.urandom(8)"), drawn)
+            drawn.add(random)
+
+    def cut_power_once_claimed(self, lab):
+        """Before the revived state has reached the disk, which is slow."""
+        claims = lab.log("b").count("Serving from this machine's disk")
+        lab.fault("slow-disk b")
+        lab.fault("restart")
+        lab.wait_for("the claim", lambda _: lab.log("b").count("Serving from this machine's disk") > claims, 30)
+        lab.fault("kill all")
+        lab.fault("heal")
+
+    def test_an_archive_that_cannot_be_used_is_refused_and_costs_the_state_nothing(self):
+        lab, client = self.start_counter()
+        self.save(lab, "a")
+        self.assertEqual(ask(client, "next(numbers)"), 1)
+        self.end_replicas(lab)
+        whole = self.archive.read_bytes()
+        for contents in (whole[:-8192], whole[:-8192] + bytes(8192), b"no archive"):
+            self.archive.write_bytes(contents)
+            self.assert_refused(self.abreast(lab, "a", "restore", "--yes"), "is damaged, cut short, or no archive")
+        self.archive.write_bytes(whole)
+        for file, old, new, words in (
+            (lab.layout.file(STORAGE_KEY), None, "ab" * 32, "another storage key"),
+            (lab.layout.configuration("a"), '"-S"', '"-S", "-B"', "commands or environments differ"),
+        ):
+            text = Path(file).read_text()
+            Path(file).write_text(text.replace(old or text, new))
+            self.assert_refused(self.abreast(lab, "a", "restore", "--yes"), words)
+            Path(file).write_text(text)
+        lab.restart(30)
+        self.assertEqual(ask(client, "next(numbers)"), 2)
+
+    def test_a_disk_that_does_not_count_is_saved_only_on_request(self):
+        lab, client = self.start_counter()
+        self.assertEqual(ask(client, "next(numbers)"), 1)
+        wait_steady(lab)
+        lab.kill("primary")
+        self.assertEqual(ask(client, "next(numbers)"), 2)
+        lab.fault("kill all")
+        self.save(lab, "a", "--even-if-stale")
+        other = self.restore_elsewhere(lab, "b")
+        self.assertEqual(ask(self.connect(other, timeout_s=30), "next(numbers)"), 2)
+
+    def test_a_spare_names_the_machines_that_can_save(self):
+        lab = self.start_lab(spares=1)
+        backup = lab.status()["backup"]
+        self.assert_refused(self.abreast(lab, "c" if backup == "b" else "b", "save"), f"Run this on a or {backup}")
+        self.assertFalse(self.archive.exists())
+
+    def test_it_brings_its_program_along_for_machines_that_have_a_later_one(self):
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        folder.chmod(0o755)
+        program = shutil.copy(built("authorizer"), folder)
+        command = [program, "--port", "8583", "--cards", "131072"]
+        lab = self.start_lab(guest=command)
+        self.save(lab, "a")
+        lab.fault("kill all")
+        shutil.copy("/bin/sleep", folder / "later")
+        os.rename(folder / "later", program)
+        other = self.start_elsewhere(lab, guest=command)
+        self.assert_succeeds(self.abreast(other, "a", "restore", "--yes"))
+        other.fault("restart")
+        other.wait_for("the service", lambda status: status["serving"], 30)
+        with self.load(other):
+            time.sleep(0.3)
