@@ -47,7 +47,7 @@ void Egress::send(const wire::MacAddress& hint, const wire::Segment& segment, bo
       !wire::is_among(settings_.destinations, segment.destination, segment.destination_port)) {
     return;
   }
-  if ((segment.flags & wire::kRst) != 0) ++resets_sent_;
+  if (segment.has(wire::kRst) && !wire::is_mount(segment.destination)) ++resets_sent_;
   wire::Segment ours = segment;
   ours.source = settings_.service_address;
   ours.ip_id = ++ip_id_;

@@ -12,7 +12,7 @@ struct Position {
   uint64_t epoch = 0;
   uint64_t batch = 0;
 
-  auto operator<=>(const Position&) const = default;
+  auto operator<=>(const Position&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
 }  // namespace abreast::store
