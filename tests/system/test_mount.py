@@ -336,16 +336,17 @@ class Outages(VolumeTest):
 
     def test_a_fresh_start_fills_from_beneath_the_mount_and_old_handles_lead_nowhere(self):
         self.put_on_disk("rates", "from the disk")
-        lab = self.start()
+        lab = self.start(spares=1)
+        backup = lab.status()["backup"]
+        spare = "c" if backup == "b" else "b"
         self.shell("a", "echo changed >rates; mkdir old")
-        program = self.program("b")
+        program = self.program(spare)
         run(program, "file = os.open('rates', os.O_RDONLY); os.chdir('old')")
-        for machine in lab.status()["machines"].values():
-            os.kill(machine["guest_pid"], signal.SIGKILL)
-        lab.wait_for("the loss", lambda now: all(each["role"] == "spare" for each in now["machines"].values()))
+        for fault in (f"pause {spare}", "kill a", f"kill {backup}", "resume", "restart"):
+            lab.fault(fault)
         self.shell_on_disk("a", "echo ', and amended' >>rates; mkdir one two three")
         lab.output_of("a", "create", "--discard-state", "--yes")
-        lab.wait_protected()
+        lab.wait_for("the fresh start", lambda status: status["serving"])
         self.assertEqual(self.shell("a", "cat rates"), "from the disk, and amended\n")
         self.assertEqual([program(each) for each in ("os.listdir()", "os.read(file, 9)")], ["ESTALE", "EIO"])
 
