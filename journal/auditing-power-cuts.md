@@ -25,6 +25,14 @@ That is Linux's timer after two faults, but the judge does not model it, and was
 
 **On three cores the pair changed primary again and again between cuts.** Its log says that the guests waited for processors, and each in turn was taken for stuck. We take that for the host's load, but have not repeated it on a quiet one.
 
+## Sicknesses that end in death
+
+`./run audit deaths --seed 806496` at `93bfc5c`, with storage, on a host with a load of up to 130. In 29 deaths nothing was lost or reset, and the longest stall was 1.96 s. The trial failed all the same:
+
+- One kill stalled clients for 490 ms, where 400 are allowed.
+- After the backup's guest was stopped, the primary had 300 ms left to pair. The warm spare's first checkpoint came later, so the primary went alone.
+- A second after a new pair had formed, its backup took over from a primary that the host kept stalling. No spare was left, so it served alone.
+
 ## At the main load
 
 `./run bench stored power-cut --seconds 15`, three runs on an idle 32-core VM, before [the lab's drive put off its discards](the-labs-disks.md). Each was cut short after 130 s, and the first gave no figures.
