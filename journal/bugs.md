@@ -185,3 +185,5 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 177 | [With storage, a full network holds output for over a second](bug-177-disks-behind-a-full-network-hold-output.md) | **open**, wholly or in part |
 | 178 | [A thin link between three machines stalls a client for over 2 s](bug-178-a-thin-link-stalls-three-machines.md) | **open**, wholly or in part |
 | 212 | [A plain `create` started the service empty while disks had its state](bug-212-create-started-empty-over-the-disks.md) | fixed |
+| 179 | [A joiner that dies before its Hello keeps the warm spare out](bug-179-a-silent-joiner-keeps-the-spare-out.md) | **open**, wholly or in part |
+| 219 | [A backup whose enrolment etcd has forgotten asks to be restarted](bug-219-a-forgotten-backup-asks-to-be-restarted.md) | **open**, wholly or in part |

@@ -45,6 +45,8 @@ TEST(Scripted, ASpareThatLosesThePlaceToARestartedMachineStillCounts) {
   expect_to_pass("spare_beaten");
 }
 
+TEST(Scripted, ARecoveryTakesNoReadForTheAnswerToItsClaim) { expect_to_pass("claim_misread"); }
+
 TEST(Scripted, AHealedBackupIsTriedBeforeTheRunEnds) {
   const std::string failure = failure_of("healed_backup", "recovery");
   support::known_bug(149, [&] { EXPECT_EQ(failure, ""); });
@@ -80,6 +82,16 @@ TEST(Scripted, OutputIsNotHeldForASecondByDisksBehindAFullNetwork) {
 TEST(Scripted, AThinLinkBetweenThreeMachinesStallsNobodyForTwoSeconds) {
   const std::string failure = failure_of("joiner_on_thin_link", "P3");
   support::known_bug(178, [&] { EXPECT_EQ(failure, ""); });
+}
+
+TEST(Scripted, AJoinerThatDiesBeforeItsHelloKeepsNoSpareOut) {
+  const std::string failure = failure_of("silent_joiner", "rule 20");
+  support::known_bug(179, [&] { EXPECT_EQ(failure, ""); });
+}
+
+TEST(Scripted, ABackupWhoseEnrolmentWasForgottenDoesNotAskToBeRestarted) {
+  const std::string failure = failure_of("joiner_after_forgetting", "note");
+  support::known_bug(219, [&] { EXPECT_EQ(failure, ""); });
 }
 
 TEST(Scripted, APrimaryWhoseCardFailsKeepsItsBackupInTheFastProfileToo) {
