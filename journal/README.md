@@ -14,6 +14,7 @@ repeated at their own commits, and the designs that lost then survive only as de
 | **I/O and tools** | [HTTP](http-beside-the-main-loop.md), [link, port and etcd](link-packet-port-and-etcd-client.md), [the lab's network](the-labs-network.md), [the lab's disks](the-labs-disks.md), [one queue for a machine](one-queue-for-each-machine.md), [checking every answer](checking-every-answer-as-it-comes.md), [strangers](peers-show-a-pass-before-the-handshake.md) |
 | **The guest** | [a process as an image](a-process-as-an-image.md), [driving lwIP](driving-lwip.md), [its stack](one-object-holds-tcp.md), [buffer pools](buffers-are-lent-from-pools.md), [entropy and TLS](entropy-that-never-repeats.md), [threads](threads-that-take-turns.md), [several cores](a-process-for-each-core.md), [their review](a-review-of-several-cores.md), [short stretches](short-stretches-stay-on-core-0.md), [their stacks](a-stack-for-each-threads-calls.md), [hangs](a-hang-that-finishes-batches.md), [guard pages](guard-pages.md), [a sparse image](a-sparse-image-counted-by-its-pages.md), [files](files-in-the-image.md), [one node for each file](one-node-for-each-file.md), [one owner for each path](one-owner-for-each-path.md), [the mount](a-mount-is-a-tcp-client.md), [fatal refusals](which-refusals-are-fatal.md), [stray signals](stray-signals-are-dropped.md), [clocks](a-monotonic-stamp-and-a-settable-time-of-day.md), [large files](large-files-are-compared-as-they-are-read.md), [bad pointers](a-call-that-faults-is-abandoned.md) |
 | **I/O and tools** | [HTTP](http-beside-the-main-loop.md), [link, port and etcd](link-packet-port-and-etcd-client.md), [the lab's network](the-labs-network.md), [one queue for a machine](one-queue-for-each-machine.md), [checking every answer](checking-every-answer-as-it-comes.md), [strangers](peers-show-a-pass-before-the-handshake.md) |
+| **Storage** | [a redo log of the shadow](a-redo-log-of-the-shadow.md), [where output waits](output-waits-behind-the-comparator.md), [coming back from a disk](coming-back-from-a-disk.md) |
 | **Fleets** | [claiming places](claiming-places.md), [fifty pairs, and a thousand](a-thousand-pairs.md) |
 | **Evidence** | [power cuts audited](auditing-power-cuts.md), [simulator](simulator.md), [scripted runs](scripted-runs.md), [an excuse reviewed](the-excuse-that-no-evidence-was-left.md), [its checks of overload](the-overloaded-simulator-is-strict-again.md), [changed tests](reviewing-changed-tests.md), [a verified pair that lost its backup](the-wait-for-a-reply-follows-the-hold-limit.md), [a start that held a core](nothing-holds-a-core-while-it-starts.md), [its rare failures](only-the-queue-probe-asks-in-the-services-name.md), [three unit tests that found bugs](three-rare-test-failures-were-bugs.md), [model](spin-model.md), [of three machines](a-model-of-three-machines.md), [fault tests](fault-tests.md), [fuzzing](fuzzing.md), [planted bugs](planted-bugs-are-patches.md), [independent review](independent-review.md), [auditing the chain](auditing-the-chain.md), [reading the runtime whole](reading-the-runtime-whole.md), [attacking the fixes](files-count-their-pages-and-keep-their-numbers.md) |
 | **Evidence** | [simulator](simulator.md), [scripted runs](scripted-runs.md), [pairs and disks](simulating-pairs-and-disks.md), [an excuse reviewed](the-excuse-that-no-evidence-was-left.md), [its checks of overload](the-overloaded-simulator-is-strict-again.md), [changed tests](reviewing-changed-tests.md), [a verified pair that lost its backup](the-wait-for-a-reply-follows-the-hold-limit.md), [a start that held a core](nothing-holds-a-core-while-it-starts.md), [its rare failures](only-the-queue-probe-asks-in-the-services-name.md), [three unit tests that found bugs](three-rare-test-failures-were-bugs.md), [model](spin-model.md), [of three machines](a-model-of-three-machines.md), [fault tests](fault-tests.md), [fuzzing](fuzzing.md), [planted bugs](planted-bugs-are-patches.md), [independent review](independent-review.md), [auditing the chain](auditing-the-chain.md), [reading the runtime whole](reading-the-runtime-whole.md), [attacking the fixes](files-count-their-pages-and-keep-their-numbers.md) |

@@ -7,4 +7,6 @@ A client whose request had been acknowledged has nothing to send again, and wait
 
 **Cause.** A guest forgets a connection as it resets it, so only [RecentResets](../src/protocol/egress/recent_resets.h) can send a RST again. That goes to the backup with each checkpoint, but not to the store.
 
-**Test.** `AResetThatAPowerCutHeldUpLeavesAfterwards` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail. Other runs don't demand such a RST, unless they set `resets_outlast_recovery`.
+**Fix.** Each checkpoint gives the store its new RSTs, and the store keeps those of ten seconds. A recovery notes them again, and the new primary repeats them as it would after a takeover.
+
+**Test.** `AResetThatAPowerCutHeldUpLeavesAfterwards` in [scripted_test.cc](../tests/sim/scripted_test.cc). Every other run demands such a RST too.

@@ -7,7 +7,9 @@ Found by: outside testing.
 
 **Cause.** The state is in the memory of two machines, or of one while it is alone, and nowhere else.
 
-**Open. Why no fix is possible.** Only a disk keeps anything through a loss of power, and the image, the inputs and the checkpoints [may never reach one](../docs/promises.md#security).
+**Fixed by storage,** once card data was allowed on a disk if encrypted: [the log](a-redo-log-of-the-shadow.md), [the gate](output-waits-behind-the-comparator.md) and [the recovery](coming-back-from-a-disk.md). The first loss below remains, as a stated limit.
+
+**Why no fix seemed possible before.** Only a disk keeps anything through a loss of power, and the image, the inputs and the checkpoints [may never reach one](../docs/promises.md#security).
 So while that promise stands, nothing outlasts the last running replica. Without it, two of the three losses here would remain.
 
 - *A lone replica's machine is lost for good.* One failure may stall clients for 2 s at most. The survivor may have no other machine to copy to, and where it has one, 4 GiB take longer than that.
@@ -20,4 +22,4 @@ So while that promise stands, nothing outlasts the last running replica. Without
 
 What is promised is that the pair never hides the loss: it does not start again from an empty or an older state by itself. A service that must outlast both machines has to send what it confirms to a durable store, over [a connection that it dials](dialling-out.md).
 
-**Test.** `LostState.test_what_a_lone_replica_confirmed_outlasts_it` in [test_faults_silence.py](../tests/system/test_faults_silence.py), which is expected to fail.
+**Tests.** [test_power_cuts.py](../tests/system/test_power_cuts.py).

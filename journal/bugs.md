@@ -95,7 +95,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 78 | [Nothing was sent again as a detour ended](bug-78-nothing-was-sent-again-as-a-detour-ended.md) | fixed |
 | 79 | [A backup was blamed for a thin link](bug-79-a-backup-was-blamed-for-a-thin-link.md) | fixed |
 | 80 | [A simulated network sometimes drained too slowly](bug-80-a-simulated-network-drains-too-slowly.md) | fixed |
-| 81 | [The state is lost with its last copy](bug-81-the-state-is-lost-with-its-last-copy.md) | **open**, wholly or in part |
+| 81 | [The state is lost with its last copy](bug-81-the-state-is-lost-with-its-last-copy.md) | fixed |
 | 82 | [A server's own bug ends both twins](bug-82-a-servers-own-bug-ends-both-twins.md) | **open**, wholly or in part |
 | 83 | [An old state comes back when nothing is left to tell of the newer](bug-83-nothing-is-left-to-tell-of-a-newer-state.md) | **open**, wholly or in part |
 | 84 | [A lost request waits for its client's timer](bug-84-a-lost-request-waits-for-its-clients-timer.md) | **open**, wholly or in part |
@@ -178,10 +178,11 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 153 | [etcd gave its status only to root, and a restoration went unnoticed](bug-153-etcd-gave-its-status-only-to-root.md) | fixed |
 | 154, 155 | [A dying primary was copied over its twin, and a failing twin counted as protection](bug-154-a-dying-primary-was-copied-over-its-twin.md) | fixed |
 | 168 | [A write that took no fault event escaped tracking](bug-168-a-write-without-a-fault-escaped-tracking.md) | fixed |
+| 156 | [A server's `fsync` succeeded and saved nothing](a-redo-log-of-the-shadow.md) | fixed |
 | 157 | [A server that only queried an SQLite file never saw a change](one-owner-for-each-path.md#the-problem) | fixed |
 | 158 | [A file that the server had once saved hid every later version](one-owner-for-each-path.md#the-problem) | fixed |
 | 159 | [The only settlement file that could be got out was not what clients were told](a-mount-is-a-tcp-client.md#the-problem) | fixed |
-| 176 | [A power cut loses a RST that had yet to leave](bug-176-a-power-cut-loses-a-reset.md) | **open**, wholly or in part |
+| 176 | [A power cut loses a RST that had yet to leave](bug-176-a-power-cut-loses-a-reset.md) | fixed |
 | 177 | [With storage, a full network holds output for over a second](bug-177-disks-behind-a-full-network-hold-output.md) | **open**, wholly or in part |
 | 178 | [A thin link between three machines stalls a client for over 2 s](bug-178-a-thin-link-stalls-three-machines.md) | **open**, wholly or in part |
 | 212 | [A plain `create` started the service empty while disks had its state](bug-212-create-started-empty-over-the-disks.md) | fixed |

@@ -128,7 +128,9 @@ class Host final : public replica::Environment {
   const store::Status& store_status() override { return disk_.status(); }
   void describe_checkpoint(const store::Manifest& manifest) override { disk_.describe(manifest); }
   void insist_on_store(bool insists) override { disk_.store().insist(insists); }
-  store::Table take_loaded_table() override { return disk_.store().take_loaded_table(); }
+  store::Connections take_loaded_connections() override {
+    return disk_.store().take_loaded_connections();
+  }
   void keep_saving_image() override;
   void save_image() override;
   void load_image() override;

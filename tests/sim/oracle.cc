@@ -156,9 +156,6 @@ void Oracle::on_new_record(const replica::Record& record, bool restores) {
                         record.epoch > record_.epoch;
   // Its clock may have lost the length of the outage, which only a time of day could tell it.
   if (recovers) greatest_lead_ = Duration::min();
-  if (recovers && !resets_outlast_recovery_) {
-    for (auto& [incarnation, stream] : streams_) stream.lost_frames = true;
-  }
   bool follows = record.epoch >= record_.epoch &&
                  (record_.epoch == 0 || recovers || record.primary == record_.primary ||
                   (record_.names(record.primary) && record.epoch > record_.epoch));

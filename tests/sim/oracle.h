@@ -15,10 +15,7 @@ namespace abreast::sim {
 
 class Oracle {
  public:
-  explicit Oracle(World& world)
-      : world_(world),
-        holds_(world.scheduler),
-        resets_outlast_recovery_(world.script.choose("resets_outlast_recovery", false)) {}
+  explicit Oracle(World& world) : world_(world), holds_(world.scheduler) {}
 
   void on_founding(const replica::Secret& secret) { secret_ = secret; }
   void on_accept(wire::Incarnation incarnation, const wire::Tuple& tuple, wire::Sequence initial);
@@ -136,9 +133,6 @@ class Oracle {
 
   World& world_;
   Holds holds_;
-  // Whether a RST that a power cut held up must leave afterwards. It is off because the store
-  // doesn't keep RSTs. Turn it on with the fix of journal/bug-176-a-power-cut-loses-a-reset.md.
-  const bool resets_outlast_recovery_;
   std::set<wire::Incarnation> kept_alive_;
   replica::Secret secret_{};
   replica::Record record_;

@@ -70,8 +70,7 @@ TEST(Scripted, LoadThatIsTooMuchForBothGuestsKeepsTheSlowerBackup) {
 TEST(Scripted, AStaleReplicaHeedsWhatItsSpareHasSeen) { expect_to_pass("spare_knew_better"); }
 
 TEST(Scripted, AResetThatAPowerCutHeldUpLeavesAfterwards) {
-  const std::string failure = failure_of("reset_lost_in_blackout", "reset");
-  support::known_bug(176, [&] { EXPECT_EQ(failure, ""); });
+  EXPECT_EQ(failure_of("reset_lost_in_blackout", "reset"), "");
 }
 
 TEST(Scripted, OutputIsNotHeldForASecondByDisksBehindAFullNetwork) {

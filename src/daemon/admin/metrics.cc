@@ -46,6 +46,8 @@ constexpr Plain kPlain[] = {
     {"resets_sent_total", "/resets_sent_total", "TCP resets sent, for whatever reason."},
     {"released_alone_bytes_total", "/released_alone_bytes_total",
      "Released while no other machine held them."},
+    {"crash_recoveries_total", "/crash_recoveries_total", "Returns from the disk after a crash."},
+    {"crashing_connections_total", "/crashing_connections_total", "Reset for crashing the server."},
     {"replayed_segments_total", "/replayed_segments_total", "Replayed on taking over."},
     {"malformed_packets_total", "/malformed_packets_total", "Frames dropped as unsound."},
     {"frames_not_received_total", "/frames_not_received_total", "Lost on their way in."},

@@ -121,6 +121,8 @@ Json status_fields(const replica::Status& status, const MachineStatus& machine) 
               {"max_connections", machine.gauges[guest::Limit::kConnections].limit},
               {"resets_sent_total", status.resets_sent},
               {"released_alone_bytes_total", status.released_alone_bytes},
+              {"crash_recoveries_total", status.crash_recoveries},
+              {"crashing_connections_total", status.crashing_connections},
               {"replayed_segments_total", status.replayed_segments},
               {"offsets_tracked", status.offsets},
               {"held_bytes", status.held_bytes},

@@ -111,7 +111,9 @@ class RealEnvironment final : public replica::Environment {
   const store::Status& store_status() override;
   void describe_checkpoint(const store::Manifest& manifest) override { store().describe(manifest); }
   void insist_on_store(bool insists) override { store().insist(insists); }
-  store::Table take_loaded_table() override { return store().take_loaded_table(); }
+  store::Connections take_loaded_connections() override {
+    return store().take_loaded_connections();
+  }
   void keep_saving_image() override { start_image_alone(Role::kSender); }
   void save_image() override { link_.command_image({Order::kSave}); }
   void load_image() override {

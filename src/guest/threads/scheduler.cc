@@ -12,6 +12,7 @@
 #include "guest/threads/mutex_waits.h"
 #include "guest/threads/process_id.h"
 #include "guest/threads/thread.h"
+#include "guest/threads/turns.h"
 
 namespace abreast::guest {
 namespace {
@@ -64,7 +65,8 @@ void report_oldest(int64_t next_ns, size_t runaway_threads) {
                                        .setbacks = setbacks::count(),
                                        .lacks_file = setbacks::lacks_file(),
                                        .batch = batch.number - --open_count,
-                                       .next_timer_ns = next_ns})});
+                                       .next_timer_ns = next_ns,
+                                       .handles_fault = is_crashing()})});
   publish_records();
   publish_notes();
   publish_gauges();

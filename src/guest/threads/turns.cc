@@ -120,7 +120,7 @@ size_t idle_helpers() {
 
 // What would make this guest a bad one to copy, unless its twin has as many.
 size_t runaway_threads() {
-  const size_t count = busy_threads() + (now_ns() < crashing_until_ns ? 1 : 0) + deadlocks();
+  const size_t count = busy_threads() + (is_crashing() ? 1 : 0) + deadlocks();
   // A wait for a mutex is mostly no fault, so it takes a twin that runs to show that one is. Either
   // way a helper counts the same whether it is parked or spins.
   return twin_runs_batch() ? count + MutexWait::weight() : count - idle_helpers();
@@ -407,6 +407,8 @@ void preempt_running_thread() {
 }
 
 void suspect_crash_until(int64_t time_ns) { crashing_until_ns = time_ns; }
+
+bool is_crashing() { return now_ns() < crashing_until_ns; }
 
 void take_first_turn(const BatchHooks& hooks) {
   running_thread->effort_left = kEffortPerBatch;

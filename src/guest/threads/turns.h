@@ -72,6 +72,7 @@ void preempt_running_thread();
 // While a handler for a fault runs, the server is probably crashing. That counts as a runaway
 // thread.
 void suspect_crash_until(int64_t time_ns);
+bool is_crashing();
 
 // The first thread calls this once. It returns in the first batch, unless the image is replaced.
 void take_first_turn(const BatchHooks& hooks);

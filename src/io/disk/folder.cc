@@ -59,7 +59,10 @@ void Folder::create(const std::string& name, Bytes contents) {
 }
 
 void Folder::append(const std::string& name, Bytes bytes) {
-  write_all(open(name)->get(), bytes, path_of(name));
+  const File file = open(name);
+  write_all(file->get(), bytes, path_of(name));
+  // The disk can then work while the next frame is sealed. Any error shows at the sync.
+  sync_file_range(file->get(), 0, 0, SYNC_FILE_RANGE_WRITE);
 }
 
 // The log is read only after a restart, so it has no claim on the machine's memory.

@@ -96,7 +96,7 @@ ImageSender::Wait ImageSender::step(Time now) {
   if (state_ == State::kFailed) return kUntilOrdered;
   rhythm_.set_time(now);
   try {
-    return step_sink(now, sink_holds_shadow() ? kUntilOrdered : work(now));
+    return step_sink(now, sink_holds_shadow() ? work_beside_sink(now) : work(now));
   } catch (const Error& error) {
     state_ = State::kFailed;
     tell_failure(error.what());
@@ -104,7 +104,23 @@ ImageSender::Wait ImageSender::step(Time now) {
   }
 }
 
+// A resync's first pass only reads the shadow.
+ImageSender::Wait ImageSender::work_beside_sink(Time now) {
+  if (state_ == State::kStarting) {
+    start(now);
+    return {Time::max(), state_ == State::kStarting};
+  }
+  read_answers();
+  flush(now);
+  if (state_ != State::kResyncCopying || pass_.empty() || !link_has_room())
+    return {now + kLookForRoomEvery};
+  copy_part();
+  return kNoWait;
+}
+
 ImageSender::Wait ImageSender::work(Time now) {
+  // A guest that writes faster than its disk stays parked meanwhile, and so is slowed to that.
+  if (std::exchange(owes_captured_, false)) tell(ImageEvent::kCaptured);
   if (sink_ != nullptr && !knows_all_writes_) start_following();
   // The guest is parked, so a capture waits for nothing.
   if (state_ == State::kCapturing) return advance(now);
@@ -151,7 +167,7 @@ void ImageSender::save_pages() {
   send_all_changes();
   tracker_.end_resync();
   sink_->commit();
-  tell(ImageEvent::kCaptured);
+  owes_captured_ = true;
   if (link_.unsent_bytes() > kMaxUnsentBytesAtSave)
     throw Error("the guest changed its memory faster than the link carried it");
 }
@@ -200,7 +216,7 @@ ImageSender::Wait ImageSender::advance(Time now) {
 ImageSender::Wait ImageSender::start(Time now) {
   std::optional<Message> first = setup_.switched_over ? std::nullopt : receive();
   if (!setup_.switched_over && !first) {
-    if (sink_ == nullptr) return {Time::max(), true};
+    if (sink_ == nullptr || sink_holds_shadow()) return {Time::max(), true};
     if (now < rhythm_.due()) return {rhythm_.due(), true};
     begin_round(now);
     return kNoWait;

@@ -77,6 +77,7 @@ class ImageSender final : public ImageEndpoint {
   };
 
   Wait work(Time now);
+  Wait work_beside_sink(Time now);
   void start_following();
   void save_pages();
   // What each state does, once the link has room and no round is under way or due.
@@ -132,6 +133,7 @@ class ImageSender final : public ImageEndpoint {
   State state_ = State::kStarting;
   bool cut_wanted_ = false;
   bool save_wanted_ = false;
+  bool owes_captured_ = false;     // for a save, once the sink has taken all of it
   bool backup_is_behind_ = false;  // it has yet to answer kCaughtUp
   Time complain_at_{};
   Time insist_at_{};

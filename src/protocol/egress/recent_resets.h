@@ -9,6 +9,7 @@
 #include <array>
 #include <deque>
 #include <unordered_set>
+#include <utility>
 #include <vector>
 
 #include "base/time.h"
@@ -36,6 +37,15 @@ class RecentResets {
       note(report, now);
       resets_.back().checkpointed = true;
     }
+  }
+
+  // For a store: those that it has yet to be given, or else all that `perhaps_lost`.
+  std::vector<lockstep::Report> take_unsaved(bool all, Time now) {
+    std::vector<lockstep::Report> reports;
+    for (auto each = resets_.rbegin(); each != resets_.rend() && !std::exchange(each->saved, true);
+         ++each)
+      reports.push_back(each->report);
+    return all ? perhaps_lost(now) : reports;
   }
 
   // Nothing could be released for that long, so it doesn't count towards their age.
@@ -104,6 +114,7 @@ class RecentResets {
     Time made_at;  // less the outages before it
     lockstep::Report report;
     bool checkpointed = false;
+    bool saved = false;
   };
 
   void begin_round(Time now) {

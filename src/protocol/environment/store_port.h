@@ -22,7 +22,7 @@ class StorePort {
   }
   virtual void describe_checkpoint(const store::Manifest& /*manifest*/) {}
   virtual void insist_on_store(bool /*insists*/) {}
-  virtual store::Table take_loaded_table() { return {}; }
+  virtual store::Connections take_loaded_connections() { return {}; }
 
   // Starts a sender that has no link, unless a sender is at work. It lasts until hang_up() or
   // start_sending_image(). The guest's writes stay tracked from one sender or receiver to the next.

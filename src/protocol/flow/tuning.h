@@ -380,6 +380,9 @@ inline constexpr Duration kIdleSaveEvery = 1s;
 inline constexpr Duration kDiskIsLateAfter = 100ms;
 inline constexpr Duration kDiskIsSlowAfter = 500ms;
 inline constexpr int kDiskIsForgivenAtOneIn = 4;
+inline constexpr Duration kDiskHasHungAfter = 3s;
+// After it has closed its last listener, if it is going to.
+inline constexpr Duration kServerEndsWithin = 300ms;
 inline constexpr Duration kReplaceForDiskEvery = 30s;
 inline constexpr Duration kNotServingOnceDisksTake = 2s;
 

@@ -29,6 +29,8 @@ Backup::Backup(Replica& replica)
     return;
   }
   replica.disk.start_over();
+  // In periodic mode a crash ends one guest at a time, so the trial goes on at the next takeover.
+  if (replica.settings.mode != Mode::kPeriodic) replica.crash_trial.dismiss();
   replica.kept_guest ? replica.environment.start_receiving_beside_guest(epoch_)
                      : replica.environment.start_receiving_image(epoch_);
   send(Hello{replica.self, terms_of(replica.settings)});
@@ -89,6 +91,7 @@ bool Backup::on_stream(const Message& message) {
     auto batch = decoded ? guest_.feed(*decoded) : std::nullopt;
     if (!batch) return false;
     replica_.service_clock.follow(batch->stamp_ns, replica_.clocks.now);
+    if (replica_.settings.stores) replica_.crash_trial.on_input(batch->number, *decoded);
     if (replay_log_) note_streamed(*decoded);
     releaser_.on_input(*decoded, std::clamp<Duration>(Duration(input->waited_ns), 0s, 1h));
     return true;
@@ -286,7 +289,10 @@ void Backup::install_if_whole() {
   if (!cut || forgoes_checkpoints_ || holds_checkpoint(*cut)) return;
   // The table that a joiner has been given may show what has never left.
   if (installer_.confirmed() == 0) replica_.outflow.gate().cover(cut->batch);
-  installer_.install([&] { replica_.disk.describe(replica_.session->record(), *cut, guest_); });
+  installer_.install([&] {
+    releaser_.adopt_resets();
+    replica_.disk.describe(replica_.session->record(), *cut, guest_);
+  });
   replica_.disk.on_given();
   send(Confirm{});
   start_from(cut->batch);

@@ -55,6 +55,7 @@ Time Node::advance_role() {
   if (replica_.canvass.notice_is_due()) replica_.canvass.post_notice(testify());
   if (!replica_.join_epoch) replica_.canvass.introduce(replica_.self);
   replica_.disk.advance();
+  replica_.crash_trial.on_saved(replica_.disk.saved().position.batch);
   if (replica_.session) replica_.session->note_saved(replica_.disk.saved().position);
   Time next = role_->advance();
   if (!replica_.input_queue.empty() && role_->wants_packets()) next = replica_.clocks.now;
@@ -250,6 +251,7 @@ void Node::on_guest_record(Bytes record) {
 }
 
 void Node::on_guest_lost(const std::string& how) {
+  if (replica_.settings.stores && replica_.session) replica_.crash_trial.on_guest_lost();
   role_->on_guest_lost(how);
   change_role();
 }
@@ -364,6 +366,8 @@ Restoration Node::restore_record(bool confirmed) {
 Status Node::status() const {
   Status status{.malformed_packets = malformed_frames_ + ingress_.malformed()};
   if (replica_.guest) status.offsets = replica_.guest->offsets();
+  status.crash_recoveries = replica_.crash_trial.recoveries();
+  status.crashing_connections = replica_.crash_trial.connections_reset();
   status.replayed_segments = replica_.replayed_segments;
   status.released_alone_bytes = replica_.outflow.released_alone_bytes();
   status.resets_sent = replica_.egress.resets_sent();

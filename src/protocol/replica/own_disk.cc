@@ -41,7 +41,9 @@ void OwnDisk::describe(const Record& record, const Cut& cut, Guest& guest) {
                            .mark = {{record.restoration, record.epoch, cut.batch},
                                     cut.stamp_ns,
                                     environment_.wall_clock_ns()},
-                           .replaces_table = last_ticket_ == first_ticket_};
+                           .replaces_table = last_ticket_ == first_ticket_,
+                           .is_left_out = cut.may_be_dying != 0};
+  is_left_out_ = manifest.is_left_out;
   const auto event = history_.empty() ? std::nullopt : std::optional(history_.back());
   if (std::exchange(last_event_, event) != event || manifest.replaces_table) {
     manifest.description = encode_description(
@@ -49,17 +51,44 @@ void OwnDisk::describe(const Record& record, const Cut& cut, Guest& guest) {
   }
   for (const lockstep::Offset& each : guest.rewriter().take_unsaved(manifest.replaces_table))
     manifest.rows.push_back({each.tuple.packed(), each.incarnation, each.guest_minus_wire});
+  for (const lockstep::Report& each : resets_.take_unsaved(manifest.replaces_table, clocks_.now)) {
+    manifest.resets.push_back({cut.stamp_ns, each.tuple.packed(), each.incarnation,
+                               each.sequence.value, each.ack.value, each.next_hop, each.flags});
+  }
   environment_.describe_checkpoint(manifest);
 }
 
+void OwnDisk::restore_connections(const store::Mark& mark, Time taken_at, Guest& guest) {
+  const auto [table, resets] = environment_.take_loaded_connections();
+  std::vector<lockstep::Offset> offsets;
+  offsets.reserve(table.size());
+  for (const auto& [tuple, row] : table)
+    offsets.push_back(
+        {wire::Tuple::unpack(tuple), row.incarnation, static_cast<uint32_t>(row.offset)});
+  guest.restore(mark.position.batch, offsets);
+  for (const store::Reset& each : resets) {
+    resets_.note({.incarnation = each.incarnation,
+                  .tuple = wire::Tuple::unpack(each.tuple),
+                  .next_hop = each.next_hop,
+                  .flags = static_cast<uint8_t>(each.flags),
+                  .sequence = {each.sequence},
+                  .ack = {each.ack}},
+                 taken_at - Duration(mark.stamp_ns - each.stamp_ns));
+  }
+  resets_.note_outage(clocks_.now - taken_at);
+}
+
 void OwnDisk::on_given() {
-  if (settings_.stores && unsaved_.size() < kMaxTimedCheckpoints)
+  if (settings_.stores && !is_left_out_ && unsaved_.size() < kMaxTimedCheckpoints)
     unsaved_.emplace_back(last_ticket_, clocks_.awake);
 }
 
+// Nothing is gained by waiting for a disk that has hung, and a joiner could not replace it.
 void OwnDisk::set_awaited(bool is_awaited) {
-  if (std::exchange(is_awaited_, is_awaited) != is_awaited && settings_.stores)
-    environment_.insist_on_store(is_awaited);
+  is_awaited_ = is_awaited;
+  const bool insists = is_awaited && clocks_.awake < moved_at_ + tuning::kDiskHasHungAfter;
+  if (std::exchange(insists_, insists) != insists && settings_.stores)
+    environment_.insist_on_store(insists);
 }
 
 void OwnDisk::advance() {
@@ -98,9 +127,10 @@ StorageStatus OwnDisk::status(const std::optional<Record>& record) const {
 DiskHealth OwnDisk::judge(const store::Status& status) {
   const Duration step = clocks_.awake - std::exchange(judged_at_, clocks_.awake);
   const bool has_saved = saved_.position.batch != 0;
-  if (std::exchange(written_bytes_, status.written_bytes) != status.written_bytes && !has_saved &&
-      !unsaved_.empty())
-    unsaved_.front().second = clocks_.awake;
+  const bool has_moved =
+      std::exchange(written_bytes_, status.written_bytes) != status.written_bytes;
+  if (has_moved && !has_saved && !unsaved_.empty()) unsaved_.front().second = clocks_.awake;
+  if (has_moved || status.saved_ticket == last_ticket_) moved_at_ = clocks_.awake;
   const bool is_late = (has_saved || is_awaited_) && !unsaved_.empty() &&
                        clocks_.awake > unsaved_.front().second + tuning::kDiskIsLateAfter;
   lateness_ = std::clamp(lateness_ + (is_late ? step : -step / tuning::kDiskIsForgivenAtOneIn),

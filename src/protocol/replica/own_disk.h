@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "protocol/egress/recent_resets.h"
 #include "protocol/environment/storage_status.h"
 #include "protocol/membership/disk_roll.h"
 #include "protocol/replica/guest.h"
@@ -27,17 +28,20 @@ class OwnDisk {
  public:
   // All of these must outlive it.
   OwnDisk(Environment& environment, const Settings& settings, const Clocks& clocks,
-          const Secret& secret, const History& history)
+          const Secret& secret, const History& history, RecentResets& resets)
       : environment_(environment),
         settings_(settings),
         clocks_(clocks),
         secret_(secret),
-        history_(history) {}
+        history_(history),
+        resets_(resets) {}
 
   // The guest is about to hold another history than that of any checkpoint so far.
   void start_over();
   // Just before the image is captured or installed, with the guest's offsets as they are at `cut`.
   void describe(const Record& record, const Cut& cut, Guest& guest);
+  // The guest has been loaded with the checkpoint of `mark`, which was taken at `taken_at`.
+  void restore_connections(const store::Mark& mark, Time taken_at, Guest& guest);
   // The store has been given that checkpoint, so its time runs.
   void on_given();
   // Whether output waits for this disk.
@@ -55,14 +59,18 @@ class OwnDisk {
   const Clocks& clocks_;
   const Secret& secret_;
   const History& history_;
+  RecentResets& resets_;
 
   uint64_t last_ticket_ = 0;
   uint64_t first_ticket_ = 1;                      // of the guest's present history
   std::optional<Event> last_event_;                // that has been described
   std::deque<std::pair<uint64_t, Time>> unsaved_;  // tickets, and when they were given
+  bool is_left_out_ = false;                       // the last that was described
   bool is_awaited_ = false;
   Saved saved_{.state = settings_.stores ? DiskHealth::kCatchingUp : DiskHealth::kNone};
   uint64_t written_bytes_ = 0;
+  Time moved_at_{};  // by the awake clock: when that last rose, or there was nothing to write
+  bool insists_ = false;
   Duration lateness_{};
   Time judged_at_{};  // by the awake clock
   bool is_slow_ = false;

@@ -74,6 +74,7 @@ Time Primary::advance() {
   next = std::min(next, keep_saving());
   if (may_checkpoint) next = std::min(next, keep_checkpoints());
   issue_input(may_checkpoint);
+  if (replica_.crash_trial.is_under_way()) try_next_suspect();
   if (checkpointer_ && !replica_.outflow.discards()) copy_table_ahead();
   if (takes_input()) {
     took_input_at_ = clocks.now;
@@ -251,8 +252,8 @@ Time Primary::next_tick() const {
 }
 
 bool Primary::wants_packets() {
-  bool wants =
-      (takes_input() && !batcher_.full()) || switchover_phase_ == SwitchoverPhase::kDemoted;
+  bool wants = (takes_input() && !batcher_.full() && !replica_.crash_trial.is_under_way()) ||
+               switchover_phase_ == SwitchoverPhase::kDemoted;
   if (!wants) {
     replica_.health.gateway_probe.excuse();
     replica_.health.shared_mac.excuse();
@@ -265,6 +266,7 @@ void Primary::on_packet(const wire::MacAddress& next_hop, const wire::Packet& pa
   if (switchover_phase_ == SwitchoverPhase::kDemoted) [[unlikely]] {
     return peer_->send(0, Relay{next_hop, packet.bytes});
   }
+  if (packet.segment.dials() && replica_.crash_trial.bars(packet.segment.source)) return;
   rto_recovery_.on_segment(packet.segment, replica_.clocks.now, waited);
   watch_packet(packet.segment);
   batcher_.add(next_hop, packet, waited, controller_.has_backlog());
@@ -279,6 +281,7 @@ void Primary::issue_batch(uint8_t flags) {
   has_new_answer_ = false;
   auto [header, bytes, waited] = batcher_.issue(flags, file_answer_);
   if (batcher_.mirroring()) stream_->send_input(bytes, waited);
+  if (replica_.settings.stores) replica_.crash_trial.on_input(header.number, bytes);
   if (!is_cut) return;
   last_cut_ = {header.number, header.stamp_ns};
   last_cut_at_ = replica_.clocks.now;
@@ -338,6 +341,7 @@ void Primary::on_guest_consumed(const wire::Consumed& consumed) {
   guest_consumed_at_ = replica_.clocks.awake;
   if (consumed.batch == first_batch_) replica_.switchover.finish(replica_.clocks.now);
   if (consumed.batch >= resend_batch_ && !owed_batch_) repeat_resets();
+  watch_for_death(consumed);
   runaway_guard_.primary_consumed(consumed);
   batcher_.primary_consumed(consumed.batch, replica_.settings.guest_timeout / 2);
   comparator_.consumed(lockstep::kPrimary, consumed.batch);
@@ -350,6 +354,7 @@ void Primary::on_guest_parked() {
   auto describe = [&] { replica_.disk.describe(session_.record(), last_cut_, guest_); };
   std::optional<Cut> cut = checkpointer_ ? checkpointer_->capture(describe) : std::nullopt;
   if (!cut) return guest_.resume();
+  cut->may_be_dying = last_cut_.may_be_dying;
   bool first = checkpointer_->last_cut() == 1;
   if (first) {
     stop_releasing();

@@ -99,6 +99,8 @@ class Primary : public Role {
   bool save_alone();
   void end_save();
   void restart_saving();
+  void watch_for_death(const wire::Consumed& consumed);
+  void try_next_suspect();
   // For how long output has waited for the disks, since they last got any further.
   Duration disk_wait() const { return replica_.clocks.awake - cleared_at_; }
   Obstacle disks_obstacle() const;
@@ -190,6 +192,8 @@ class Primary : public Role {
   SaveStep save_step_ = SaveStep::kIdle;
   bool save_is_requested_ = false;
   bool is_replacing_backup_ = false;
+  bool is_listening_ = false;
+  Time listened_at_ = Time::min();  // by the awake clock
   Time may_save_at_ = Time::min();
   Cut last_cut_;  // of either kind
   Time last_cut_at_ = Time::min();

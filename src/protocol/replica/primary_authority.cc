@@ -211,6 +211,9 @@ std::optional<std::string> Primary::peer_fault() const {
 }
 
 bool Primary::accepts_link() const {
+  // A new service's resync would stand still until its first checkpoint was on the disk.
+  if (session_.record().disks.empty() && replica_.disk.saved().state == DiskHealth::kCatchingUp)
+    return false;
   return replica_.settings.mode != Mode::kSolo && !peer_ && !founding_ && !session_.swapping() &&
          !session_.record().backup && session_.trust() == ArbiterSession::Trust::kSound &&
          (is_pairing() || (started() && controller_.admits_backup()));
@@ -232,7 +235,8 @@ void Primary::on_link_down(const std::string& reason) {
 }
 
 void Primary::on_guest_lost(const std::string& how) {
-  if (!session_.record().backup && !is_pairing() && !session_.swapping()) {
+  if (session_.record().disks.empty() && !session_.record().backup && !is_pairing() &&
+      !session_.swapping()) {
     return replica_.environment.fail(
         fmt::format("The guest {}, and no backup has its state.", how));
   }

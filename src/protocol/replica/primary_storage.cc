@@ -149,8 +149,31 @@ bool Primary::save_alone() {
 void Primary::end_save() {
   if (std::exchange(save_step_, SaveStep::kIdle) != SaveStep::kCapturing) return;
   counts_.paused.add(replica_.clocks.now - last_cut_at_);
+  last_cut_at_ = replica_.clocks.now;  // a resync needs the time in between
   batcher_.guest_resumed();
   if (guest_.parked()) guest_.resume();
+}
+
+// A checkpoint of a server that is on its way out would only bring it back to die.
+void Primary::watch_for_death(const wire::Consumed& consumed) {
+  if (std::exchange(is_listening_, consumed.not_listening == 0))
+    listened_at_ = replica_.clocks.awake;
+  if (consumed.batch != last_cut_.batch) return;
+  const bool has_just_closed =
+      !is_listening_ && replica_.clocks.awake < listened_at_ + tuning::kServerEndsWithin;
+  last_cut_.may_be_dying = consumed.handles_fault != 0 || has_just_closed;
+}
+
+void Primary::try_next_suspect() {
+  if (!takes_input() || !batcher_.empty()) return;
+  const CrashTrial::Packets* packets = replica_.crash_trial.next_turn(guest_.last_fed() + 1);
+  if (packets == nullptr) return;
+  for (const InputQueue::Entry& each : *packets) {
+    if (const auto packet = wire::parse_packet(each.packet))
+      batcher_.add(each.next_hop, *packet, Duration{}, false);
+  }
+  issue_batch(0);
+  replica_.outflow.gate().cover(guest_.last_fed());
 }
 
 // The sender that had no link has failed.

@@ -14,6 +14,7 @@ constexpr Duration kTestimonyLasts = 1s;
 // For a machine that is slower to start. By then every lease of its last life has run out, too.
 constexpr Duration kWitnessesAnswerWithin = 4s;
 constexpr Duration kClaimAgainAfter = 100ms;
+constexpr size_t kMaxClaims = 32;  // whose answers are awaited
 // A replica saves a checkpoint each second, and speaks by its clock in between. The clock must come
 // back later than that, whatever this machine takes the time of day to be.
 constexpr Duration kShortestOutage = 3s;
@@ -95,9 +96,12 @@ void Recovery::watch() {
         found_->condition == Condition::kWrongKey ? "Give this machine the service's key."
                                                   : "Run that release."));
   }
+  if (!later_record_) later_since_ = clocks_.now;
   if (!service_is_down()) return;
   if (replica_.settings.stores && (!found_ || !has_notices_)) {
     note_ = "The service is down. Looking at this machine's disk.";
+  } else if (later_record_ && read_at_ < later_since_ + kLeastSilence) {
+    note_ = "Another machine knows of a later record. Looking for it in etcd.";
   } else if (const std::optional<std::string> flaw = own_flaw()) {
     std::vector<std::string> names;
     for (const Disk& disk : record_->disks) names.push_back(disk.machine);
@@ -167,11 +171,13 @@ std::optional<std::string> Recovery::reason_to_wait() const {
       return fmt::format("The service is down. Waiting to hear what {} has.", name);
     }
     const Testimony& theirs = found->second.testimony;
-    if (theirs.record && theirs.record->lineage == record_.value().lineage)
+    if (theirs.record && record_.value().names(theirs.witness))
       return fmt::format("{} has the service's state, but is not writing to etcd.", name);
     if (theirs.stored > own || (theirs.stored == own && name < replica_.settings.name))
       return fmt::format("The service is down. {} is bringing it back from its disk.", name);
   }
+  if (clocks_.now < replica_.crash_trial.may_recover_at())
+    return "The server crashed again soon after it had come back. Waiting to try once more.";
   return std::nullopt;
 }
 
@@ -188,7 +194,6 @@ void Recovery::load() {
 
 void Recovery::on_loaded() {
   step_ = Step::kClaiming;
-  first_claim_id_ = replica_.last_request_id + 1;
   claim();
 }
 
@@ -211,7 +216,9 @@ Record Recovery::claimed() const {
 // Only while nobody has written the record. So one refusal settles all that were sent.
 void Recovery::claim() {
   asked_at_ = clocks_.now;
-  replica_.environment.ask_arbiter({.id = ++replica_.last_request_id,
+  claims_.push_back(++replica_.last_request_id);
+  if (claims_.size() > kMaxClaims) claims_.pop_front();
+  replica_.environment.ask_arbiter({.id = claims_.back(),
                                     .kind = ArbiterRequest::Kind::kSwap,
                                     .expected = encode_record(record_.value()),
                                     .least_version = version_,
@@ -221,7 +228,10 @@ void Recovery::claim() {
 
 bool Recovery::on_reply(const ArbiterReply& reply) {
   if (step_ != Step::kClaiming) return step_ > Step::kClaiming;
-  if (reply.id < first_claim_id_ || reply.outcome == ArbiterReply::Outcome::kUnknown) return true;
+  // A read may show the old record though a claim is about to land.
+  if (std::ranges::count(claims_, reply.id) == 0 ||
+      reply.outcome == ArbiterReply::Outcome::kUnknown)
+    return true;
   if (reply.text == encode_record(claimed())) {
     win(reply.version);
   } else {
@@ -233,23 +243,16 @@ bool Recovery::on_reply(const ArbiterReply& reply) {
 void Recovery::win(int64_t version) {
   Environment& environment = replica_.environment;
   const store::Mark& mark = found_.value().mark;
-  std::vector<lockstep::Offset> offsets;
-  for (const auto& [tuple, row] : environment.take_loaded_table()) {
-    offsets.push_back({{{static_cast<uint32_t>(tuple >> 32)},
-                        static_cast<uint16_t>(tuple >> 16),
-                        static_cast<uint16_t>(tuple)},
-                       row.incarnation,
-                       static_cast<uint32_t>(row.offset)});
-  }
-  replica_.guest.value().restore(mark.position.batch, offsets);
   replica_.secret = service().secret;
   replica_.history = service().history;
   const Duration outage = std::clamp(Duration(environment.wall_clock_ns() - mark.unix_ns),
                                      kShortestOutage, kLongestOutage);
   replica_.service_clock.follow(mark.stamp_ns + outage.count(), clocks_.now);
   replica_.primary_heard_at = clocks_.now - outage;
+  replica_.disk.restore_connections(mark, replica_.primary_heard_at, replica_.guest.value());
   replica_.session.emplace(environment, environment, clocks_, replica_.last_request_id,
                            replica_.self, claimed(), version);
+  replica_.crash_trial.on_recovered();
   step_ = Step::kWon;
 }
 

@@ -6,6 +6,7 @@
 // to leave the service to a replica that lives. journal/coming-back-from-a-disk.md
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "protocol/replica/role.h"
@@ -76,13 +77,14 @@ class Recovery {
   bool has_notices_ = false;            // since then
   store::Position last_touch_;          // what this disk had synced, by its own notice
   std::optional<Record> later_record_;  // than the arbiter's, of which somebody knows
+  Time later_since_{};
   std::map<std::string, Witness> witnesses_;
   Time asked_at_ = Time::min();
 
   std::optional<store::Found> found_;
   std::optional<ServiceDescription> service_;
   std::optional<std::string> refusal_;
-  uint64_t first_claim_id_ = 0;
+  std::deque<uint64_t> claims_;  // the IDs of those requests
 };
 
 }  // namespace abreast::replica

@@ -90,11 +90,15 @@ Comparator::Differences Releaser::differences() {
   return comparator_.differences();
 }
 
+void Releaser::adopt_resets() {
+  resets_.restore(primarys_resets_.perhaps_lost(clocks_.now), clocks_.now);
+  primarys_resets_ = {};
+}
+
 void Releaser::commit(uint64_t batch) {
   phase_ = Phase::kComparing;
   if (!rto_recovery_) rto_recovery_.emplace(comparator_, clocks_.now);
-  resets_.restore(primarys_resets_.perhaps_lost(clocks_.now), clocks_.now);
-  primarys_resets_ = {};
+  adopt_resets();
   note_primarys_consumed(batch);
   comparator_.commit(mode_ == Mode::kLockstep ? Comparator::Mode::kCompare
                                               : Comparator::Mode::kHold);

@@ -29,6 +29,8 @@ class Releaser {
   void on_cut();
   // Once both guests are at the cut. What the primary writes after it counts towards what it owes.
   lockstep::Comparator::Differences differences();
+  // The RSTs of the primary's guest replace those of this one's. commit() does that too.
+  void adopt_resets();
   // This replica holds the primary's state as it was after `batch`. compare_kept() must follow.
   void commit(uint64_t batch);
   void compare_kept();

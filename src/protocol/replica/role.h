@@ -10,6 +10,7 @@
 #include "protocol/lockstep/comparator.h"
 #include "protocol/membership/canvass.h"
 #include "protocol/replica/answer_guard.h"
+#include "protocol/replica/crash_trial.h"
 #include "protocol/replica/guest.h"
 #include "protocol/replica/input_queue.h"
 #include "protocol/replica/messages.h"
@@ -104,7 +105,8 @@ struct Replica {
   std::optional<lockstep::Comparator> comparator;  // it may last through a change of role
   std::optional<ArbiterSession> session;
 
-  OwnDisk disk{environment, settings, clocks, secret, history};
+  OwnDisk disk{environment, settings, clocks, secret, history, recent_resets};
+  CrashTrial crash_trial{environment, clocks};
   Time replaced_for_disk_at = Time::min();
   Canvass canvass{environment, settings, clocks, last_request_id, session};
 };

@@ -38,6 +38,8 @@ struct Status {
   uint64_t connections = 0;
   uint64_t resets_sent = 0;
   uint64_t replayed_segments = 0;
+  uint64_t crash_recoveries = 0;
+  uint64_t crashing_connections = 0;
   uint64_t released_alone_bytes = 0;
   uint64_t offsets = 0;
   uint64_t held_bytes = 0;

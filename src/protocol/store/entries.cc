@@ -8,7 +8,11 @@ namespace {
 using checkpoint::LineMask;
 using checkpoint::PageNumber;
 
-static_assert(sizeof(Commit) == 48 && sizeof(Row) == 24 && sizeof(checkpoint::Extent) == 8);
+static_assert(sizeof(Commit) == 48 && sizeof(Row) == 24 && sizeof(Reset) == 40 &&
+              sizeof(checkpoint::Extent) == 8);
+
+constexpr size_t kMaxResets = 262144;
+constexpr int64_t kResetsAreKeptNs = 10'000'000'000;
 
 struct EntryHeader {
   Tag tag{};
@@ -43,12 +47,20 @@ void append_description(Buffer& body, const std::string& description) {
                {reinterpret_cast<const uint8_t*>(description.data()), description.size()});
 }
 
-void append_table(Buffer& body, const Table& table) {
+void append_connections(Buffer& body, const Connections& connections) {
+  const auto& [table, resets] = connections;
   std::vector<Row> rows;
   rows.reserve(table.size());
   for (const auto& [tuple, row] : table) rows.push_back(row);
   append_entry(body, Tag::kClearTable, {});
   append_entry(body, Tag::kRows, bytes_of_all(rows));
+  append_entry(body, Tag::kResets, bytes_of_all(std::vector(resets.begin(), resets.end())));
+}
+
+void Connections::add(const Reset& reset) {
+  resets.push_back(reset);
+  while (resets.size() > kMaxResets || resets.front().stamp_ns < reset.stamp_ns - kResetsAreKeptNs)
+    resets.pop_front();
 }
 
 void apply_row(const Row& row, Table& table) {
@@ -61,7 +73,7 @@ void apply_row(const Row& row, Table& table) {
 
 Entry take_entry(Reader& body) {
   const auto [tag, value_bytes] = understood(body.take<EntryHeader>());
-  const bool may_go_on = (tag >= Tag::kLines && tag <= Tag::kCommit) || tag >= Tag::kFirstOptional;
+  const bool may_go_on = (tag >= Tag::kLines && tag <= Tag::kResets) || tag >= Tag::kFirstOptional;
   return {tag, understood(may_go_on ? body.take_bytes(value_bytes) : std::nullopt)};
 }
 

@@ -12,9 +12,10 @@ enum class Tag : uint32_t {
   kPage = 2,         // the same, and its other lines are zeros
   kKeepOnly = 3,     // extents, outside which the image is zeros
   kDescription = 4,  // text
-  kClearTable = 5,
+  kClearTable = 5,   // and the resets
   kRows = 6,
   kCommit = 7,  // a Commit, which ends its frame
+  kResets = 8,
   // A reader passes over those from here on that it doesn't know, and refuses any other.
   kFirstOptional = 0x8000,
   // These two are only in an archive.
@@ -44,7 +45,7 @@ void append_entry(Buffer& body, Tag tag, Bytes value);
 void append_lines(Buffer& body, Tag tag, checkpoint::PageNumber page, checkpoint::LineMask lines,
                   const uint8_t* bytes);
 void append_description(Buffer& body, const std::string& description);
-void append_table(Buffer& body, const Table& table);
+void append_connections(Buffer& body, const Connections& connections);
 void apply_row(const Row& row, Table& table);
 
 // These throw Unusable at what they don't understand.

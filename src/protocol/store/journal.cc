@@ -14,7 +14,7 @@ constexpr Duration kWriteChangesEvery = 100ms;
 constexpr Duration kLookForRoomEvery = 500us;
 constexpr Duration kLookForLogEvery = 50ms;
 // What no client waits for keeps the queue this short, in frames.
-constexpr size_t kBackgroundFrames = 8;
+constexpr size_t kBackgroundFrames = 4;
 constexpr size_t kMaxPagesInStep = 256;
 // So the log grows by at most half an image while a base is written.
 constexpr uint64_t kBaseBytesForEachOther = 2;
@@ -22,12 +22,12 @@ constexpr std::array<uint8_t, kPageBytes> kZeros{};
 
 }  // namespace
 
-void Journal::resume(const Extents& extents, uint64_t log_bytes, Table table) {
+void Journal::resume(const Extents& extents, uint64_t log_bytes, Connections connections) {
   set_pages(extents);
   log_ = store_.open_log();
   has_base_ = true;
   log_bytes_ = log_bytes;
-  store_.post({.kind = Kind::kResumeLog, .log = log_, .table = std::move(table)});
+  store_.post({.kind = Kind::kResumeLog, .log = log_, .connections = std::move(connections)});
 }
 
 void Journal::keep_only(const Extents& extents) {
@@ -68,17 +68,17 @@ void Journal::note(PageNumber page, LineMask lines) {
   if (lines == 0) return;
   add_page(page);
   if (log_ == 0) return;
-  LineMask& unwritten = unwritten_[page];
-  if (unwritten == 0) unwritten_order_.push_back(page);
+  const auto [entry, is_new] = unwritten_.try_emplace(page);
+  if (is_new) unwritten_order_.push_back(page);
+  LineMask& unwritten = entry->second;
   unwritten_bytes_ += std::popcount(lines & ~unwritten) * kLineBytes;
   unwritten |= lines;
 }
 
 void Journal::commit() {
-  store_.post_manifests();
-  is_committing_ = true;
+  is_committing_ = store_.post_manifests();
   follow_store();
-  try_to_commit();
+  if (is_committing_) try_to_commit();
 }
 
 Time Journal::step(Time now) {
@@ -94,9 +94,11 @@ Time Journal::step(Time now) {
   if (store_.queued_bytes() >= kBackgroundFrames * tuning_.frame_bytes || !has_room())
     return now + kLookForRoomEvery;
   if (unwritten_.empty()) written_at_ = now;
-  if (unwritten_bytes_ >= tuning_.frame_bytes || now >= written_at_ + kWriteChangesEvery) {
+  // A first base would only write those pages again.
+  if (has_base_ &&
+      (unwritten_bytes_ >= tuning_.frame_bytes || now >= written_at_ + kWriteChangesEvery)) {
     write_changes();
-    post(Kind::kAppend);
+    if (!entries_.empty()) post(Kind::kAppend);
     return now;
   }
   // Until there is a first base no checkpoint can be saved, so that one is not paced.
@@ -148,6 +150,7 @@ void Journal::write_changes() {
     const LineMask lines = found->second;
     unwritten_.erase(found);
     unwritten_bytes_ -= std::popcount(lines) * kLineBytes;
+    if (lines == 0) continue;
     const uint8_t* bytes = &shadow_[page * kPageBytes];
     if (lines == checkpoint::kAllLines) {
       append_lines(entries_, Tag::kPage, page, checkpoint::differing_lines(bytes, kZeros.data()),
@@ -193,8 +196,11 @@ uint64_t Journal::write_base() {
 // lines that cleared it have been noted.
 void Journal::write_page(PageNumber page) {
   const uint8_t* bytes = &shadow_[page * kPageBytes];
-  if (const LineMask lines = checkpoint::differing_lines(bytes, kZeros.data()))
+  if (const LineMask lines = checkpoint::differing_lines(bytes, kZeros.data())) {
+    if (const auto found = unwritten_.find(page); found != unwritten_.end())
+      unwritten_bytes_ -= std::popcount(std::exchange(found->second, 0)) * kLineBytes;
     return append_lines(entries_, Tag::kPage, page, lines, bytes);
+  }
   const auto block = pages_.find(page / kPagesInBlock);
   block->second.reset(page % kPagesInBlock);
   --page_count_;

@@ -20,8 +20,9 @@ class Journal final : public checkpoint::Sink {
   // Both must outlive it. It writes nothing before keep_only() or resume().
   Journal(Store& store, Bytes shadow) : store_(store), shadow_(shadow) {}
 
-  // The shadow is the checkpoint that the store found, which took `log_bytes` and had `table`.
-  void resume(const checkpoint::Extents& extents, uint64_t log_bytes, Table table);
+  // The shadow is the checkpoint that the store found, which took `log_bytes` and had
+  // `connections`.
+  void resume(const checkpoint::Extents& extents, uint64_t log_bytes, Connections connections);
 
   void keep_only(const checkpoint::Extents& extents) override;
   void note(checkpoint::PageNumber page, checkpoint::LineMask lines) override;

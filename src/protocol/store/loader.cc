@@ -76,9 +76,13 @@ void Loader::apply(const Entry& entry) {
     case Tag::kKeepOnly:
       return keep_only(all_in<checkpoint::Extent>(entry));
     case Tag::kClearTable:
-      return table_.clear();
+      connections_ = {};
+      return;
+    case Tag::kResets:
+      for (const Reset& reset : all_in<Reset>(entry)) connections_.add(reset);
+      return;
     case Tag::kRows:
-      for (const Row& row : all_in<Row>(entry)) apply_row(row, table_);
+      for (const Row& row : all_in<Row>(entry)) apply_row(row, connections_.table);
       return;
     default:
       return;
@@ -135,8 +139,8 @@ void Loader::install_part() {
   installed_ += part.size();
   if (installed_ < to_install_.size()) return;
   tracker_.end_resync();
-  store_.keep_loaded_table(table_);
-  journal_.resume(extents_, log_bytes_, std::move(table_));
+  store_.keep_loaded_connections(connections_);
+  journal_.resume(extents_, log_bytes_, std::move(connections_));
   progress_ = {};
   state_ = State::kInstalled;
   tell(checkpoint::ImageEvent::kInstalled);

@@ -41,7 +41,7 @@ class Loader final : public checkpoint::ImageEndpoint {
   uint64_t offset_ = 0;
   uint64_t log_bytes_ = 0;
   boost::unordered_flat_set<checkpoint::PageNumber> written_;  // in the shadow
-  Table table_;
+  Connections connections_;
   checkpoint::Extents extents_;
   checkpoint::PageList to_install_;
   size_t installed_ = 0;

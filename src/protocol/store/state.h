@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <map>
 #include <optional>
 #include <string>
@@ -32,12 +33,35 @@ struct Row {
 };
 using Table = std::map<uint64_t, Row>;  // by tuple
 
+// The RST that ended a connection. It may never have left, and the guest has forgotten it.
+struct Reset {
+  int64_t stamp_ns = 0;  // of the first checkpoint that had it
+  uint64_t tuple = 0;
+  uint64_t incarnation = 0;
+  uint32_t sequence = 0;
+  uint32_t ack = 0;
+  std::array<uint8_t, 6> next_hop{};
+  uint16_t flags = 0;
+
+  bool operator==(const Reset&) const = default;
+};
+
+struct Connections {
+  // Forgets those that are far older than the last.
+  void add(const Reset& reset);
+
+  Table table;
+  std::deque<Reset> resets;
+};
+
 struct Manifest {
   uint64_t ticket = 0;  // the caller's name for the checkpoint, which is not stored
   Mark mark;
   std::optional<std::string> description;  // of the service, if that has changed
   bool replaces_table = false;             // or else `rows` are only those that have changed
   std::vector<Row> rows;
+  std::vector<Reset> resets;  // new ones, or else all if it replaces the table
+  bool is_left_out = false;   // the checkpoint is not to be saved
 };
 
 // What the disk holds of one lineage.

@@ -41,14 +41,14 @@ Status Store::status() const {
   return status_;
 }
 
-Table Store::take_loaded_table() {
+Connections Store::take_loaded_connections() {
   const std::lock_guard lock(mutex_);
-  return std::exchange(loaded_table_, {});
+  return std::exchange(loaded_, {});
 }
 
-void Store::keep_loaded_table(Table table) {
+void Store::keep_loaded_connections(Connections connections) {
   const std::lock_guard lock(mutex_);
-  loaded_table_ = std::move(table);
+  loaded_ = std::move(connections);
 }
 
 void Store::post(Job job) {
@@ -60,13 +60,16 @@ void Store::post(Job job) {
   on_work_();
 }
 
-void Store::post_manifests() {
+bool Store::post_manifests() {
+  bool is_wanted = false;
   {
     const std::lock_guard lock(mutex_);
+    is_wanted = !manifests_.empty() && !manifests_.back().is_left_out;
     for (Manifest& manifest : std::exchange(manifests_, {}))
       jobs_.push_back({.kind = Kind::kDescribe, .manifest = std::move(manifest)});
   }
   on_work_();
+  return is_wanted;
 }
 
 std::vector<Place> Store::chain() const {
@@ -130,7 +133,7 @@ std::optional<Store::Job> Store::take_job() {
 void Store::run(Job& job) {
   if (job.kind == Kind::kOpen) return open_now(last_open_.emplace(std::move(job)));
   if (job.kind == Kind::kDescribe) return take_manifest(job.manifest);
-  if (job.kind == Kind::kResumeLog) described_.table = std::move(job.table);
+  if (job.kind == Kind::kResumeLog) described_.connections = std::move(job.connections);
   if (!writer_) return;
   const bool begins = job.kind == Kind::kBeginLog || job.kind == Kind::kResumeLog;
   if (job.log != last_log_ || (begins ? retry_at_ != Time::max() : !writer_->is_open())) return;
@@ -156,8 +159,9 @@ void Store::run(Job& job) {
 void Store::take_manifest(const Manifest& manifest) {
   next_ = {manifest.ticket, manifest.mark};
   if (manifest.description) described_.description = *manifest.description;
-  if (manifest.replaces_table) described_.table.clear();
-  for (const Row& row : manifest.rows) apply_row(row, described_.table);
+  if (manifest.replaces_table) described_.connections = {};
+  for (const Row& row : manifest.rows) apply_row(row, described_.connections.table);
+  for (const Reset& reset : manifest.resets) described_.connections.add(reset);
   if (writer_) writer_->describe(manifest);
 }
 

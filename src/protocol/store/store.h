@@ -24,7 +24,7 @@ struct Tuning {
   size_t frame_bytes = 256 << 10;
   size_t max_queued_bytes = 32 << 20;
   // A checkpoint's sync waits for whatever else is unsynced.
-  uint64_t max_unsynced_bytes = 4 << 20;
+  uint64_t max_unsynced_bytes = 32 << 20;
   // A new base is begun once the log has this much more than one and a half images.
   uint64_t slack_bytes = 32 << 20;
   uint64_t base_bytes_per_second = 200 << 20;
@@ -51,7 +51,7 @@ class Store {
     uint64_t log = 0;  // see open_log()
     Buffer entries;
     Manifest manifest;
-    Table table;
+    Connections connections;
     uint64_t lineage = 0;
     std::vector<uint64_t> ended;
   };
@@ -72,8 +72,8 @@ class Store {
   Status status() const;
   // Rises whenever status() changes.
   uint64_t changes() const { return changes_; }
-  // That of the checkpoint which a Loader has installed.
-  Table take_loaded_table();
+  // Those of the checkpoint which a Loader has installed.
+  Connections take_loaded_connections();
 
   // For the image's thread.
 
@@ -82,15 +82,15 @@ class Store {
   void post(Job job);
   size_t queued_bytes() const { return queued_bytes_; }
   bool insists() const { return insists_; }
-  // Posts all that describe() has been given.
-  void post_manifests();
+  // Posts all that describe() has been given, and says whether the last is to be saved.
+  bool post_manifests();
   const Tuning& tuning() const { return tuning_; }
   // What the last open() found. Its segments stay until a later checkpoint has been synced.
   std::vector<Place> chain() const;
   SegmentReader read_segment(uint64_t number) const;
   // The checkpoint that was found has turned out to be unusable.
   void condemn(const Unusable& error);
-  void keep_loaded_table(Table table);
+  void keep_loaded_connections(Connections connections);
 
   // For the disk's thread. It writes or syncs once, and says when to call again at the latest.
   Time step(Time now);
@@ -115,7 +115,7 @@ class Store {
   Status status_;
   std::vector<Place> chain_;
   std::optional<std::pair<Place, Found>> condemned_;  // a survey would take it for whole
-  Table loaded_table_;
+  Connections loaded_;
   uint64_t lineage_ = 0;
   size_t opens_queued_ = 0;
   std::atomic<size_t> queued_bytes_ = 0;

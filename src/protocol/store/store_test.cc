@@ -102,7 +102,7 @@ struct Machine {
     }
     loader.hand_over();
     if (loader.take_news().value().failure) return std::nullopt;
-    table = store.take_loaded_table();
+    table = store.take_loaded_connections().table;
     return State{guest.live, table};
   }
 
@@ -352,6 +352,14 @@ TEST_F(StoreTest, ADiskThatFailedAsItWasOpenedLaterGetsTheWholeTable) {
   for (int count = 0; count < 1000; ++count) machine.step();
   const State state = machine.save(3);
   EXPECT_TRUE(recover(disk_) == std::pair(uint64_t{3}, state));
+}
+
+TEST_F(StoreTest, WritesAFirstImageOnce) {
+  Machine machine(disk_);
+  machine.guest.write(0, Buffer(kImageBytes, 1));
+  machine.serve_alone();
+  machine.save(1);
+  EXPECT_LT(machine.store.status().written_bytes, 2 * kImageBytes);  // with its padding
 }
 
 TEST_F(StoreTest, NothingThatItWasGivenCanBeReadFromTheDisk) {

@@ -31,7 +31,7 @@ void Writer::begin_base(bool continues) {
   sync();
   open_segment(continues ? segment_.value().end() : Place{});
   next_base_ = last_number_;
-  append_table(unwritten_, described_.table);
+  append_connections(unwritten_, described_.connections);
   remove_needless();
 }
 
@@ -60,6 +60,8 @@ void Writer::describe(const Manifest& manifest) {
   if (manifest.description) append_description(unwritten_, *manifest.description);
   if (manifest.replaces_table) append_entry(unwritten_, Tag::kClearTable, {});
   if (!manifest.rows.empty()) append_entry(unwritten_, Tag::kRows, bytes_of_all(manifest.rows));
+  if (!manifest.resets.empty())
+    append_entry(unwritten_, Tag::kResets, bytes_of_all(manifest.resets));
 }
 
 void Writer::append(Buffer& entries) {

@@ -13,7 +13,7 @@ namespace abreast::store {
 // What the manifests so far add up to. A base repeats it.
 struct Described {
   std::string description;
-  Table table;
+  Connections connections;
 };
 
 // For one thread. After a call has thrown, abandon() must be the next.

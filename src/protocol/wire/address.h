@@ -63,6 +63,11 @@ struct Tuple {
   uint64_t packed() const {
     return uint64_t{client.value} << 32 | uint64_t{client_port} << 16 | service_port;
   }
+  static Tuple unpack(uint64_t packed) {
+    return {{static_cast<uint32_t>(packed >> 32)},
+            static_cast<uint16_t>(packed >> 16),
+            static_cast<uint16_t>(packed)};
+  }
   auto operator<=>(const Tuple&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 

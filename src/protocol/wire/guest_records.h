@@ -198,6 +198,8 @@ struct Consumed {
   uint8_t lacks_file = 0;  // the last that this machine had lost has not been found since
   uint64_t batch = 0;
   int64_t next_timer_ns = 0;  // the stamp at which it next wants a batch; INT64_MAX for never
+  uint8_t handles_fault = 0;  // a handler for a fault has begun within the last second, and runs
+  uint8_t spare[7] = {};
 };
 
 // The guest's whole state is in its image, which it won't touch until it is resumed. The image may

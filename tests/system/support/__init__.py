@@ -14,7 +14,7 @@ support/faults.py.
 
 A test of a bug that is still open puts the assertion about that bug, and nothing else, in a block:
 
-            with self.known_bug(81):
+            with self.known_bug(82):
                 self.assertEqual(client.ask("GET"), "7")
 """
 

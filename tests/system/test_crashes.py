@@ -1,0 +1,92 @@
+"""With storage, a request that crashes both servers costs only its own connection."""
+
+import contextlib
+import select
+import time
+
+from lab import redis_server
+from support import obliging
+from support.faults import FaultTest
+from support.obliging import ask
+from test_redis import Connection
+
+CRASH = b"os.abort()"
+# The obliging server dies of a connection that is reset.
+RECEIVE = """
+def receive(connection):
+    try:
+        return connection.recv(4096)
+    except ConnectionResetError:
+        return b""
+"""
+STURDY = [*obliging.COMMAND[:-1], RECEIVE + obliging.SERVER.replace("key.fileobj.recv(4096)", "receive(key.fileobj)")]
+
+
+class Crashes(FaultTest):
+    storage = "checkpoint"
+    usual_s = 20
+
+    def start_counter(self, guest=STURDY, **options):
+        """A lab, and a function that gives the next number, always on the same connection."""
+        lab = self.start_lab(guest=guest, **options)
+        client = self.connect(lab, timeout_s=30)
+        ask(client, "exec('import itertools; numbers = itertools.count(1)', globals())")
+        return lab, lambda: ask(client, "next(numbers)")
+
+    def assert_is_reset(self, lab, request, **where):
+        culprit = self.connect(lab, timeout_s=30, **where)
+        culprit.sendall(request)
+        self.assertRaises(ConnectionResetError, culprit.recv, 4096)
+
+    def test_redis_keeps_what_it_confirmed_though_its_handler_writes_a_report_first(self):
+        lab = self.start_lab(guest=redis_server.command("--enable-debug-command", "yes"))
+        redis = Connection(self.connect(lab, timeout_s=30, port=redis_server.PORT))
+        self.assertEqual(redis("INCR", "paid"), 1)
+        self.assert_is_reset(lab, b"DEBUG SEGFAULT\r\n", port=redis_server.PORT)
+        self.assertEqual(redis("INCR", "paid"), 2)
+        lab.wait_protected()
+
+    def test_a_client_that_asks_at_the_same_moment_is_answered_once(self):
+        lab, count = self.start_counter(spares=1)
+        self.assertEqual(count(), 1)
+        bystander, culprit = self.connect(lab, timeout_s=30), self.connect(lab, timeout_s=30)
+        culprit.sendall(CRASH)
+        bystander.sendall(b"next(numbers)")
+        self.assertRaises(ConnectionResetError, culprit.recv, 4096)
+        self.assertEqual(bystander.recv(4096), b"2")
+        self.assertEqual(count(), 3)
+        self.assertEqual(lab.status()["crashing_connections_total"], 1)
+
+    def test_so_it_is_in_periodic_mode(self):
+        lab, count = self.start_counter(mode="periodic")
+        self.assertEqual(count(), 1)
+        self.assert_is_reset(lab, CRASH)
+        self.assertEqual(count(), 2)
+
+    def test_a_server_that_dies_of_the_reset_too_is_given_a_fin(self):
+        lab, count = self.start_counter(obliging.COMMAND)
+        culprit = self.connect(lab, timeout_s=30)
+        self.assertEqual(ask(culprit, "next(numbers)"), 1)
+        culprit.sendall(CRASH)
+        with contextlib.suppress(ConnectionResetError):
+            self.assertEqual(culprit.recv(4096), b"")
+        self.assertEqual(count(), 2)
+
+    def test_a_lone_server_that_is_killed_under_load_comes_back_and_resets_nobody(self):
+        lab = self.start_lab()
+        with self.load_through_an_outage(lab, trickle=0, patience=30):
+            before = lab.kill("backup")
+            time.sleep(0.5)
+            lab.fault("kill-guest primary")
+            self.assertEqual(lab.wait_new_epoch(before, 15)["crash_recoveries_total"], 1)
+
+    def test_what_a_server_confirmed_outlasts_a_request_that_crashes_it_later(self):
+        lab, count = self.start_counter()
+        self.assertEqual(count(), 1)
+        client = self.connect(lab, timeout_s=6)
+        ask(client, "threading.Timer(1, os.abort).start()")
+        time.sleep(2)
+        client.sendall(b"next(numbers)")
+        answers = [client.recv(4096) for _ in select.select([client], [], [], 5)[0]]
+        with self.known_bug(82):
+            self.assertEqual(answers, [b"2"])
