@@ -93,6 +93,16 @@ TEST(Scripted, ABackupWhoseEnrolmentWasForgottenDoesNotAskToBeRestarted) {
   support::known_bug(219, [&] { EXPECT_EQ(failure, ""); });
 }
 
+TEST(Scripted, AStandbyWhoseGuestWasStoppedKeepsIt) {
+  const std::string failure = failure_of("stopped_standby", "P6");
+  support::known_bug(218, [&] { EXPECT_EQ(failure, ""); });
+}
+
+TEST(Scripted, ANewBackupTakesNoOfferOfWindowBack) {
+  const std::string failure = failure_of("window_taken_back", "P1");
+  support::known_bug(217, [&] { EXPECT_EQ(failure, ""); });
+}
+
 TEST(Scripted, APrimaryWhoseCardFailsKeepsItsBackupInTheFastProfileToo) {
   const std::string failure = failure_of("failed_card", "P6");
   support::known_bug(9, [&] { EXPECT_EQ(failure, ""); });
