@@ -47,15 +47,18 @@ The simulator found each of these before any landed.
 - The window was counted from the oldest response that had not been compared. Output that waited for a checkpoint was older, and over a thin link two attempts then stalled clients for over 2 s.
 - A claimant that had gone alone let the same slow spare cut at once, which stalled clients a second time. It now rests for 1 s.
 - The first rule for a queue fired when every machine's network was full. The new primary could not pair, went alone, and its network never drained. Now the link's queue must be no longer than the primary's own.
+- A claimant behind a full network took the queue for the gateway's distance, and never slowed its pace. A backup's first answer from the gateway now bounds that distance.
 - A cold spare that was leaving the place to a warm one summoned the standby, without having tried the primary.
 
-The lab found two more, on a crowded machine.
+The lab found three more, on a crowded machine.
 
 - A joiner that had confirmed gave the primary up when the turn ended, just as it was being enrolled. That broke the new pair, and clients waited for 3.2 and 4.5 s. It now stays for as long as it hears the primary.
+- A crowded primary left itself out, and its sound successor needed more than half of the window to pair. The crowded one claimed the service back, went alone, and took the state with it. A primary that has asked to be left out is no longer summoned within the window.
 - An overtaken standby left the next place to the warm spare for 0.5 s, though that spare was by then the backup.
 
 ## What is left
 
 - A spare whose join fails starts a new guest, and its next resync compares every page. With a large image a claimant then goes alone before it has paired. The state is on the sound machine by then, but only there.
+- If a sound winner needs over half of the window, and the standby is sick but answers and has not been found so, the sick one gets the last turn and may go alone.
 - An overtaken standby is warm again only once its feed has compared every page.
 - The spare dials only after the eviction, and its feed still stops while the network is full.

@@ -122,6 +122,7 @@ void GatewayProbe::follow(const GatewayNews& news) {
     gateway_.reset();
   } else if (!gateway_ || gateway_->target() != news.gateway) {
     gateway_.emplace(news.gateway, now);
+    first_probed_at_ = clocks_.now;
   }
   probe();
 
@@ -151,6 +152,10 @@ void GatewayProbe::on_arp(const wire::Arp& arp, Duration waited) {
   const bool answers_probe = gateway_ && arp.is_reply && arp.sender == gateway_->target() &&
                              arp.target == wire::Ipv4Address{};
   if (answers_probe && card_.on_answer(clocks_.now - waited, !gateway_->awaits_answer())) return;
+  if (answers_probe && first_probed_at_) {
+    queue_.bound_distance(clocks_.now - *first_probed_at_);
+    first_probed_at_.reset();
+  }
   if (gateway_) gateway_->on_arp(arp, clocks_.awake, waited);
   // A sudden queue ends the primary's lease, and with it the requests that would time that queue.
   if (clocks_.awake < excused_at_ + tuning::kQueueProbeEvery && answers_probe) {

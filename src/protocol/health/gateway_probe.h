@@ -100,6 +100,7 @@ class GatewayProbe {
     return std::min(queue_.queueing(clocks_.now),
                     second_path_.queueing(clocks_.now).value_or(Duration::max()));
   }
+  Duration most_queueing() const { return queue_.most_queueing(clocks_.now); }
 
  private:
   void advance(ArpProbe& probe, Duration longest_interval = Duration::max());
@@ -119,6 +120,7 @@ class GatewayProbe {
   bool backup_lacks_gateway_ = false;
   std::optional<wire::Ipv4Address> last_client_;
   ArpProbe primary_;
+  std::optional<Time> first_probed_at_;  // as a backup, until the first answer
   QueueProbe queue_;
   SecondPath second_path_;
   CardCheck card_;

@@ -40,6 +40,10 @@ class QueueProbe {
     return other;
   }
 
+  // Some round trip took no longer. A machine that takes over behind a full queue would otherwise
+  // take that for distance.
+  void bound_distance(Duration round_trip) { least_ = std::min(least_, round_trip); }
+
   // It has answered any probe.
   void on_gateway_heard(Time now) { heard_at_ = now; }
   // `arrived_at` is when the answer reached this machine, however long it lay unread.

@@ -296,9 +296,10 @@ void Triage::examine_primary(const std::optional<Symptoms>& symptoms) {
   if (symptoms && symptoms->waits_for_network) cards_doubted_at_ = now;
   if (!symptoms) unpaired_at_ = now;
   // The link's round trip passes the backup's queue too. If that is as long, the network is full.
-  const Duration queue = gateway_.queueing();
-  const bool has_own_queue = symptoms && symptoms->clients_wait && queue >= tuning::kCongestedAt &&
-                             symptoms->link_queueing < queue * 3 / 2;
+  // While a queue grows, the gateway's few answers show it later than heartbeats do.
+  const bool has_own_queue = symptoms && symptoms->clients_wait &&
+                             gateway_.queueing() >= tuning::kCongestedAt &&
+                             symptoms->link_queueing < gateway_.most_queueing() * 3 / 2;
   if (!has_own_queue || now < unpaired_at_ + tuning::kNewPairDrainsWithin) unqueued_at_ = now;
   has_runaway_ = symptoms && symptoms->has_runaway;
   // A policer lets the first of the quick pings pass.

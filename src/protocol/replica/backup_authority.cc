@@ -121,8 +121,7 @@ void Backup::keep_session() {
       heartbeat_.health != Health::kHealthy || replica_.answer_guard.verdict();
   const Duration waited = replica_.clocks.awake - heard_at_ +
                           (primary_is_sick ? tuning::kSicknessShowsAfter : Duration{});
-  session.swap(replica_.eviction(reason, waited,
-                                 primary_is_sick && heartbeat_.health != Health::kLeftOutOnTrial));
+  session.swap(replica_.eviction(reason, waited, primary_is_sick));
 }
 
 // It keeps its guest for as long as the record counts on that, unless the guest is of no use.
