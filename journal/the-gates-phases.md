@@ -1,0 +1,20 @@
+# The gate computes first, and keeps deadlines afterwards
+
+**The problem.** `./run test` took 28 minutes at `9392a07`, and storage, volumes and pairing add tests. Ten of those minutes came before the system tests, in phases that each ended on a few cores.
+Tests with deadlines also ran beside three compilers, and `WebTest.StrangersFromManyAddressesKeepNobodyOut` had once failed there, under the thread sanitizer.
+
+**The rule.** Work that only takes longer on a crowded machine runs all at once: the sanitizers' builds, the fuzzers, clang-tidy, the simulations and Spin. Work with deadlines runs afterwards, with no compiler beside it.
+
+| change | why |
+|---|---|
+| ccache, with paths hashed relative to the checkout | A whole build takes 35 minutes of processor time, and every fresh clone repeated it. |
+| clang-tidy's clean verdicts are kept by a hash of all that the compiler read | The old stamps went by the files' times, and so were of no use to a fresh clone. |
+| `guest_test` in six shards | Its cases ran in series. The shards took 20 to 40 s each, and 192 s in sum, on a shared machine. |
+
+These were made together, and only the last was timed by itself.
+
+**Not done.** The system tests still reserve what they did. 44 of them, with 4 to 6 cores each, kept 7.9 of 16 cores busy, so they could be packed tighter.
+But they measure stalls, and a gate that fails by chance costs more than the minutes are worth. Running the simulations at idle priority beside them was left for the same reason.
+
+**The web test's failure was not reproduced.** Under the thread sanitizer it passed 14 times of 14: alone, eight at once on four cores, and with the server's thread or the test's own sharing a core with up to six spinning processes.
+So its cause is not known. The test is unchanged, and no longer runs beside a compiler.
