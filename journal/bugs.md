@@ -190,3 +190,4 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 219 | [A backup whose enrolment etcd has forgotten asks to be restarted](bug-219-a-forgotten-backup-asks-to-be-restarted.md) | **open**, wholly or in part |
 | 217 | [A new backup took back two bytes of window](bug-217-a-new-backup-took-back-some-window.md) | **open**, wholly or in part |
 | 218 | [A standby whose guest was stopped gives that guest up](bug-218-a-stopped-standby-gives-up-its-guest.md) | **open**, wholly or in part |
+| 213 | [With storage, a server stands still at half of a machine](bug-213-a-storing-server-stands-still-at-half-a-machine.md) | **open**, wholly or in part |

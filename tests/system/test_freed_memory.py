@@ -287,3 +287,19 @@ class FreedMemory(SystemTest):
                 os.kill(host, signal.SIGSTOP)
         follow(1)
         self.assertGreater(max(least_mib.values()), 0, "Linux would have killed both replicas.")
+
+    def test_a_stored_server_that_outgrows_half_of_its_machines_loses_nothing(self):
+        self.storage = None
+        self.start_with_false_meminfo(memory_mib=1024, verify=False)
+        self.assertEqual(self.ask("burst"), 1)
+        has_both = lambda now: now["protected"] and self.held_bytes(now["primary"]) > 400 * MIB
+        self.lab.wait_for("the shadow to follow", has_both, 30)
+        self.leave_available(10)
+        time.sleep(1)
+        self.connection.sendall(b"burst\n")
+        says_why = lambda now: any("no memory left" in (each or {}).get("note", "") for each in now["machines"].values())
+        self.lab.wait_for("the status to say why", says_why, 20)
+        with self.known_bug(213):
+            self.lab.wait_for("the server to go on", lambda now: not says_why(now), 2)
+        self.leave_available(3000, 4000)
+        self.assertEqual((int(self.answers.readline()), self.ask("burst")), (2, 3))

@@ -28,6 +28,9 @@ using replica::Channel;
 constexpr size_t kRecordsForEachLook = 64;
 // A guest that has input and says nothing for this long may be dying.
 constexpr Duration kLookAtQuietGuestAfter = 5ms;
+constexpr const char* kGuestAwaitsMemory =
+    "The server stands still, since this machine has no memory left to hold it twice. Free some, "
+    "or restart the service on larger machines.";
 constexpr Duration kLookAtMemoryEvery = 5ms;
 constexpr Duration kStuckAfter = 2s;
 constexpr size_t kMaxQuestions = 16;
@@ -100,9 +103,13 @@ void Loop::look_at_memory(Time now) {
   const bool is_primary = record != nullptr && record->primary.name == name;
   const bool is_backup = record != nullptr && record->backup && record->backup->name == name;
   MemoryWatch& memory = environment_.memory();
-  memory.note_image(environment_.guest().resident_bytes(), is_primary || is_backup, now);
-  environment_.guest().allow_image(
-      environment_.uses_shadow() ? std::optional(memory.image_allowance_bytes()) : std::nullopt);
+  const uint64_t image_bytes = environment_.guest().resident_bytes();
+  memory.note_image(image_bytes, is_primary || is_backup, now);
+  const std::optional<uint64_t> allowance =
+      environment_.uses_shadow() ? std::optional(memory.image_allowance_bytes()) : std::nullopt;
+  environment_.guest().allow_image(allowance);
+  const bool awaited = std::exchange(guest_awaits_memory_, allowance && image_bytes > *allowance);
+  if (guest_awaits_memory_ && !awaited) spdlog::warn(kGuestAwaitsMemory);
   if (record == nullptr || !memory.is_outgrown()) return;
   if (!is_primary && !std::exchange(leaves_for_memory_, true)) {
     spdlog::warn("This machine can no longer hold the guest twice: give it more memory.");
@@ -271,6 +278,7 @@ void Loop::set_limit(const admin::LimitChange& change) {
 
 Loop::Answer Loop::describe(bool with_histograms) {
   replica::Status status = node_.status();
+  if (guest_awaits_memory_) status.note = kGuestAwaitsMemory;
   status.malformed_packets += intake_.tagged_frames();
   const dirty::Verdicts& verdicts = environment_.link().verdicts();
   checkpoint::ResyncProgress resync = environment_.link().resync_progress();

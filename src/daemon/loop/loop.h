@@ -76,6 +76,7 @@ class Loop {
   bool leaving_ = false;
   Time memory_look_at_{};
   bool leaves_for_memory_ = false;
+  bool guest_awaits_memory_ = false;
   std::atomic<Time> turned_at_ = Clock::now();
   std::atomic<uint64_t> lineage_ = 0;  // of the state that it holds, or 0
   std::atomic<uint64_t> epoch_ = 0;
