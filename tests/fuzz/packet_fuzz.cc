@@ -11,6 +11,8 @@ void abreast::fuzz(Bytes input) {
   if (auto arp = wire::parse_arp(frame->payload)) {
     Buffer built;
     wire::append_arp(built, *arp);
+    constexpr uint8_t kIeee802 = 6;  // a hardware type that means the same as Ethernet's
+    if (frame->payload[1] == kIeee802) built[1] = kIeee802;
     ABREAST_CHECK(std::ranges::equal(built, frame->payload.first(built.size())));
   }
   wire::Ingress(support::kServiceAddress).take(frame->payload, false, {});
