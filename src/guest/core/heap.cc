@@ -63,7 +63,6 @@ void* take_block(SizeClasses& classes, size_t bytes, std::byte* (*take_fresh_run
   if (blocks.free == nullptr && blocks.fresh_bytes < block) {
     std::byte* run = take_fresh_run();
     if (run == nullptr) return nullptr;
-    touched += kRunBytes;
     blocks = {.fresh = run, .fresh_bytes = kRunBytes};
   }
   if (Link* taken = blocks.free) {
@@ -71,6 +70,7 @@ void* take_block(SizeClasses& classes, size_t bytes, std::byte* (*take_fresh_run
     if (blocks.free != nullptr) prefetch_to_write(blocks.free, std::min(block, kPrefetchedBytes));
     return taken;
   }
+  touched += block;
   blocks.fresh_bytes -= block;
   return std::exchange(blocks.fresh, blocks.fresh + block);
 }
