@@ -144,7 +144,6 @@ class LostState(FaultTest):
         machine = status["machines"]["a"]
         return machine and "--discard-state" in machine["note"]
 
-    @staticmethod
     def assert_waits_for_an_operator(self, lab):
         lab.wait_for("a note for the operator", self.asks_for_an_operator)
         self.assert_silent(lab)
