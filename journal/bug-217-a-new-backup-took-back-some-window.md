@@ -5,6 +5,8 @@ Found by: the simulator, in 1 of about 25,000 fresh seeds.
 **How it shows.** In periodic mode, after overlapping faults, a machine had released a segment with ACK 4835 and a window of 400. The first segment from the next pair's backup had ACK 4849 and a window of 384, so its offer ended two bytes earlier.
 Its guest had received 4851 bytes, with that window. No byte was lost or wrong.
 
-**Cause.** Not traced further. The segment has a keepalive's number, and seems to join an older ACK to a newer window.
+**Cause.** The segment was a question to the client, whose ACK is two bytes old on purpose, but whose window was not. Mostly the client has had the true ACK already, and ignores the question's window. Here that ACK had never left.
 
-**Test.** `ANewBackupTakesNoOfferOfWindowBack` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
+**Fix.** A question's window is two bytes larger, so its offer ends where it did.
+
+**Test.** `ANewBackupTakesNoOfferOfWindowBack` in [scripted_test.cc](../tests/sim/scripted_test.cc).

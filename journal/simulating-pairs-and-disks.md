@@ -44,3 +44,15 @@ These were the simulator's own mistakes:
 A planted bug's search used to go on until 40 runs had failed, from seed 1, with a limit of runs that had been tuned to today's draws. Making three machines the usual number was enough for `later_record_forgotten` to be missed in 30,000 runs.
 A search now ends at its first catch, and eight rare bugs have a script that aims at them. That one is now caught by seed 2, and `partition_blamed_on_writes`, which showed in one seed of 5,000, by seed 3.
 Guessing a script failed for two of the eight, in five tries. What worked was to search freely for one catch, and write out its script.
+
+## Fresh seeds after the redesign
+
+42,000 fresh seeds at `0284416` and `e6a658a`, 3,000 of them overloads, had 20 failures.
+
+| failures | what |
+|---|---|
+| 5 | The misread claim, above. |
+| 3 | The simulator's mistake: it blamed a machine for stopping in mid-recovery, though its disk had the state. |
+| 3 | The same complaint as those eight, and not traced. |
+| 3 | [Bug 177](bug-177-disks-behind-a-full-network-hold-output.md), by their complaint. One was traced. |
+| 1 each | Bugs [175](bug-175-a-surge-costs-a-slower-backup.md), [178](bug-178-a-thin-link-stalls-three-machines.md), [179](bug-179-a-silent-joiner-keeps-the-spare-out.md), [217](bug-217-a-new-backup-took-back-some-window.md), [218](bug-218-a-stopped-standby-gives-up-its-guest.md) and [219](bug-219-a-forgotten-backup-asks-to-be-restarted.md). |

@@ -89,7 +89,7 @@ sim_catches(testimony_ignored "P5: . went on from an old record, though a machin
 sim_catches(later_record_forgotten "P5: . went on from an old record, though a machine"
   --runs 20000 --script ${aims}/snapshot_and_restart.script)
 sim_catches(spare_not_asked "P5: . went on from an old record, though a machine"
-  --runs 500 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/spare_knew_better/1.script)
+  --runs 3000 --script ${aims}/only_the_spare_knows.script)
 sim_catches(notices_not_awaited "P5: . went on from an old record, though a notice"
   --runs 20000 --script ${aims}/snapshot.script)
 sim_catches(bare_majority_believed "P5: . went on from an old record, though a member"

@@ -89,8 +89,7 @@ TEST(Scripted, AJoinerThatDiesBeforeItsHelloKeepsNoSpareOut) {
 }
 
 TEST(Scripted, ABackupWhoseEnrolmentWasForgottenDoesNotAskToBeRestarted) {
-  const std::string failure = failure_of("joiner_after_forgetting", "note");
-  support::known_bug(219, [&] { EXPECT_EQ(failure, ""); });
+  expect_to_pass("joiner_after_forgetting");
 }
 
 TEST(Scripted, AStandbyWhoseGuestWasStoppedKeepsIt) {
@@ -98,10 +97,7 @@ TEST(Scripted, AStandbyWhoseGuestWasStoppedKeepsIt) {
   support::known_bug(218, [&] { EXPECT_EQ(failure, ""); });
 }
 
-TEST(Scripted, ANewBackupTakesNoOfferOfWindowBack) {
-  const std::string failure = failure_of("window_taken_back", "P1");
-  support::known_bug(217, [&] { EXPECT_EQ(failure, ""); });
-}
+TEST(Scripted, ANewBackupTakesNoOfferOfWindowBack) { expect_to_pass("window_taken_back"); }
 
 TEST(Scripted, APrimaryWhoseCardFailsKeepsItsBackupInTheFastProfileToo) {
   const std::string failure = failure_of("failed_card", "P6");
