@@ -1,5 +1,6 @@
 // abreast-sim: runs many seeds, or traces one. See docs/simulator.md.
 #include <fmt/core.h>
+#include <regex.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -11,7 +12,6 @@
 #include <future>
 #include <mutex>
 #include <random>
-#include <regex>
 #include <set>
 
 #include "base/cores.h"
@@ -27,7 +27,7 @@ struct Options {
   uint64_t runs = 1;
   unsigned threads = std::min(usable_cores(), 8U);
   uint64_t most_failures = 1;
-  std::optional<std::regex> until;
+  std::optional<regex_t> until;
   Script script;
   std::string kept_scripts;  // a folder
   bool is_scripted = false;  // beyond asking for an overload
@@ -80,6 +80,10 @@ bool is_kept(const Options& options, const Result& result) {
         std::ifstream file(entry.path());
         return std::string(std::istreambuf_iterator<char>(file), {}).ends_with(result.script);
       });
+}
+
+bool matches(const regex_t& pattern, const std::string& text) {
+  return regexec(&pattern, text.c_str(), 0, nullptr, 0) == 0;
 }
 
 bool has_ailment(uint64_t seed, Script script) {
@@ -152,8 +156,7 @@ int run_all(const Options& options) {
         fmt::print("Seed {} is left to the test of its script: {}\n", seed, *result.failure);
       } else {
         const bool is_last = ++failures >= options.most_failures;
-        if (options.until ? std::regex_search(*result.failure, *options.until) : is_last)
-          is_over = true;
+        if (options.until ? matches(*options.until, *result.failure) : is_last) is_over = true;
         fmt::print("FAILED seed {}: {}\n", seed, *result.failure);
       }
     }
@@ -200,7 +203,11 @@ int main(int argc, char** argv) try {
   app.add_option("--most-failures", options.most_failures, "Stop after this many")
       ->check(CLI::PositiveNumber);
   app.add_option_function<std::string>(
-      "--until", [&](const std::string& pattern) { options.until.emplace(pattern); },
+      "--until",
+      [&](const std::string& pattern) {
+        if (regcomp(&options.until.emplace(), pattern.c_str(), REG_EXTENDED | REG_NOSUB) != 0)
+          throw CLI::ValidationError("--until", "That is no regular expression.");
+      },
       "Stop only at a failure that matches this pattern");
   app.add_flag("--overload", options.overload, "Overload the pair, in place of faults");
   app.add_flag("--sick", options.only_sick, "Skip the seeds in which no machine is sick");
