@@ -191,3 +191,4 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 217 | [A new backup took back two bytes of window](bug-217-a-new-backup-took-back-some-window.md) | fixed |
 | 218 | [A standby whose guest was stopped gives that guest up](bug-218-a-stopped-standby-gives-up-its-guest.md) | **open**, wholly or in part |
 | 213 | [With storage, a server stands still at half of a machine](bug-213-a-storing-server-stands-still-at-half-a-machine.md) | **open**, wholly or in part |
+| 210 | [No disk could serve once etcd had lost the record](bug-210-no-disk-could-serve-once-etcd-had-lost-the-record.md) | fixed |

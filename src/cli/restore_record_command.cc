@@ -4,6 +4,7 @@
 
 #include "cli/command.h"
 #include "daemon/loop/arbiter.h"
+#include "protocol/membership/record_from_disks.h"
 
 namespace abreast::cli {
 namespace {
@@ -40,6 +41,42 @@ void confirm(const config::Config& config) {
   demand_service_name(config);
 }
 
+// Where no replica has the state in memory. Says whether there was a record to write.
+bool restore_from_disks(const config::Config& config, const Options& options) {
+  const std::optional<std::string> old =
+      daemon::insist(config, {.key = daemon::record_key(config)}).value;
+  const daemon::Census census = daemon::take_census(config);
+  const replica::RecordFromDisks disks(replica::decode_record(old.value_or("")),
+                                       {census.remembered.begin(), census.remembered.end()},
+                                       census.spares);
+  if (!disks.is_needed()) return false;
+  const auto refuse_if_state_lives = [&](const daemon::Census& taken) {
+    if (const auto sign = daemon::sign_of_life(config, taken)) {
+      throw Error(
+          fmt::format("No disk may speak for {}: {}. If the record is lost there, run this there.",
+                      config.service.name, *sign));
+    }
+  };
+  refuse_if_state_lives(census);
+  name_the_silent(census);
+  const std::optional<std::string> doubt = disks.doubt();
+  if (doubt && !options.revive) {
+    throw Error(fmt::format(
+        "The disks may lack the latest state, since {}. Start every machine, and try again. If "
+        "that "
+        "can't help, `abreast restore-record --revive` resets every connection, and serves the "
+        "latest disk of those that answer.",
+        *doubt));
+  }
+  if (doubt && !options.confirmed) {
+    confirm(config);
+    refuse_if_state_lives(daemon::take_census(config));
+  }
+  daemon::replace_record(config, old, doubt ? disks.revived() : disks.restored());
+  fmt::print("Wrote the record of {}. The latest disk now brings it back.\n", config.service.name);
+  return true;
+}
+
 void restore_record(Target target, const Options& options) {
   config::Config config = target.load();
   const nlohmann::json status = ask(config, "status");
@@ -47,6 +84,8 @@ void restore_record(Target target, const Options& options) {
     target.service = status["service"].get<std::string>();
     config = target.load();
   }
+  if (status["role"] == "spare" && !config.in_fleet() && restore_from_disks(config, options))
+    return;
   if (status["record_lost"] == true) refuse_if_rival_lives(config, /*revives=*/false);
   std::string command = "restore-record";
   nlohmann::json answer = ask(config, command);
@@ -86,8 +125,8 @@ void add_restore_record_command(CLI::App& app) {
   auto options = std::make_shared<Options>();
   CLI::App* command =
       add_command(app, "restore-record",
-                  "Writes this replica's record back into an etcd that has lost it, if it provably "
-                  "has the latest state",
+                  "Writes the record back into an etcd that has lost it, if this replica or the "
+                  "disks provably have the latest state",
                   [=](const Target& target) { restore_record(target, *options); });
   // This saves an older state where the latest is lost, and --yes lets a script do so. Both are off
   // because answers that clients have seen are undone, and have no gain to measure. Use them once

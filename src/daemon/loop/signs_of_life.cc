@@ -227,8 +227,9 @@ void ask_machines(const config::Config& config, const std::set<std::string>& fir
     std::ranges::for_each(testimony->acquaintances, ask);
     std::ranges::for_each(addresses_in(testimony->latest_seen), ask);
     note_disks(testimony->latest_seen, census);
-    if (!testimony->record) continue;
-    if (is_here) {
+    if (!testimony->record) {
+      census.spares.push_back(*testimony);
+    } else if (is_here) {
       census.own = testimony;
     } else {
       census.holders.push_back(*testimony);

@@ -16,6 +16,7 @@ struct Census {
   std::deque<replica::Record> remembered;   // notices first, since those may be of long ago
   std::optional<replica::Testimony> own;    // this machine's, if it has the state
   std::vector<replica::Testimony> holders;  // of the others that have a state of this service
+  std::vector<replica::Testimony> spares;   // of all that have none in memory, this one included
   std::vector<std::string> silent;          // machines and members, by their addresses
   bool silent_machines = false;
   std::set<std::string> disks;  // the machines whose disks count, by any record that is known

@@ -103,17 +103,40 @@ void Recovery::watch() {
   } else if (later_record_ && read_at_ < later_since_ + kLeastSilence) {
     note_ = "Another machine knows of a later record. Looking for it in etcd.";
   } else if (const std::optional<std::string> flaw = own_flaw()) {
-    std::vector<std::string> names;
-    for (const Disk& disk : record_->disks) names.push_back(disk.machine);
-    note_ = fmt::format(
-        "The service is down, and can come back only from the disk of {}. {} If no such disk is "
-        "left, `abreast create --discard-state` starts the service empty.",
-        fmt::join(names, " or "), *flaw);
+    note_ = note_on(*flaw);
   } else {
     ask_witnesses();
     note_ = reason_to_wait().value_or("");
     if (note_.empty()) step_ = Step::kReady;
   }
+}
+
+std::string Recovery::note_on(const std::string& flaw) const {
+  if (arbiter_is_behind()) return flaw;
+  std::vector<std::string> names;
+  for (const Disk& disk : record_.value().disks) names.push_back(disk.machine);
+  return fmt::format(
+      "The service is down, and can come back only from the disk of {}. {} If no such disk is "
+      "left, "
+      "`abreast restore-record --revive` serves an older one.",
+      fmt::join(names, " or "), flaw);
+}
+
+bool Recovery::arbiter_is_behind() const {
+  const Record& record = record_.value();
+  const std::optional<Record>& seen = replica_.canvass.latest_seen();
+  const store::Position last_of_record{record.restoration, record.epoch, UINT64_MAX};
+  return later_record_ || (seen && seen->is_later_than(record)) ||
+         (found_ && found_->condition == Condition::kWhole &&
+          found_->mark.position > last_of_record);
+}
+
+// An operator has given up what came after this state, and no checkpoint has been stored since.
+bool Recovery::is_revival() const {
+  if (service().is_archive) return true;
+  const Record& record = record_.value();
+  return record.reason == kRevivedReason &&
+         found_.value().mark.position.restoration < record.restoration;
 }
 
 std::map<std::string, std::string> Recovery::others() const {
@@ -139,6 +162,10 @@ void Recovery::ask_witnesses() {
 
 // Why this disk may not serve by itself.
 std::optional<std::string> Recovery::own_flaw() const {
+  if (arbiter_is_behind()) {
+    return "The service is down, and etcd has been rolled back. Start every machine, and run "
+           "`abreast restore-record` on any of them.";
+  }
   if (!replica_.settings.stores) return "This machine has no storage.";
   const Record& record = record_.value();
   const store::Found& found = found_.value();
@@ -149,13 +176,8 @@ std::optional<std::string> Recovery::own_flaw() const {
   if (found.condition != Condition::kWhole) return "This machine's has no checkpoint.";
   if (!service_ || service_->machine != replica_.settings.name)
     return "This machine's is another machine's.";
-  const std::optional<Record>& seen = replica_.canvass.latest_seen();
-  if (position > store::Position{record.restoration, record.epoch, UINT64_MAX} || later_record_ ||
-      (seen && seen->is_later_than(record))) {
-    return "But etcd has been rolled back, so its list of those may be out of date.";
-  }
   if (listed == nullptr) return "This machine's has an older state.";
-  if (position < std::max(listed->since, last_touch_))
+  if (position < std::max(listed->since, last_touch_) && !is_revival())
     return "This machine's has lost checkpoints, as if it had been put back to an older copy.";
   return refusal_;
 }
@@ -209,7 +231,7 @@ Record Recovery::claimed() const {
   next.primary = replica_.self;
   next.backup.reset();
   next.standby.reset();
-  next.reason = service().is_archive ? kRevivedReason : kRecoveredReason;
+  next.reason = is_revival() ? kRevivedReason : kRecoveredReason;
   return next;
 }
 

@@ -59,6 +59,9 @@ class Recovery {
   void watch();
   void ask_witnesses();
   std::map<std::string, std::string> others() const;  // their addresses, by their names
+  std::string note_on(const std::string& flaw) const;
+  bool arbiter_is_behind() const;
+  bool is_revival() const;
   std::optional<std::string> own_flaw() const;
   std::optional<std::string> reason_to_wait() const;
   Record claimed() const;

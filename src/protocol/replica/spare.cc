@@ -118,6 +118,13 @@ void Spare::on_arbiter_reply(const ArbiterReply& reply) {
   }
   if (reply.outcome == ArbiterReply::Outcome::kUnknown) return set_note("The arbiter is silent.");
   const std::optional<Record> last = std::exchange(record_, decode_record(reply.text.value_or("")));
+  const std::optional<Record>& seen = replica_.canvass.latest_seen();
+  if (!record_ && seen && !seen->disks.empty()) {
+    return set_note(
+        "The arbiter no longer has the record of this pair: run `abreast restore-record` on its "
+        "primary. If no machine is one, start them all and run it on any: the disks have the "
+        "state.");
+  }
   if (!record_) {
     return set_note(
         replica_.canvass.acquaintances().empty()

@@ -1,0 +1,77 @@
+#include "protocol/membership/record_from_disks.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "protocol/membership/history.h"
+
+namespace abreast::replica {
+
+RecordFromDisks::RecordFromDisks(std::optional<Record> found, const std::vector<Record>& remembered,
+                                 std::vector<Testimony> spares)
+    : found_(std::move(found)), spares_(std::move(spares)), latest_(found_) {
+  auto consider = [&](const Record& record) {
+    if (!latest_ || record.is_later_than(*latest_)) latest_ = record;
+  };
+  for (const Testimony& spare : spares_) {
+    if (spare.latest_seen) consider(*spare.latest_seen);
+  }
+  std::ranges::for_each(remembered, consider);
+}
+
+bool RecordFromDisks::is_needed() const {
+  if (!latest_ || latest_->disks.empty()) return false;
+  return latest_ != found_ || std::ranges::none_of(spares_, [](const Testimony& spare) {
+           return spare.stored || spare.is_undecided;
+         });
+}
+
+bool RecordFromDisks::has_kept_latest(const std::string& machine) const {
+  return std::ranges::any_of(spares_, [&](const Testimony& spare) {
+    return spare.witness.name == machine && spare.latest_seen &&
+           spare.latest_seen->lineage == latest_.value().lineage &&
+           !latest_.value().is_later_than(*spare.latest_seen);
+  });
+}
+
+std::optional<std::string> RecordFromDisks::doubt() const {
+  const Record& latest = latest_.value();
+  if (latest == found_) return "no machine that answers has a disk that counts";
+  std::vector<std::string> named{latest.primary.name};
+  if (latest.backup) named.push_back(latest.backup->name);
+  if (latest.standby) named.push_back(latest.standby->member.name);
+  for (const Disk& disk : latest.disks) named.push_back(disk.machine);
+  for (const std::string& machine : named) {
+    if (!has_kept_latest(machine))
+      return fmt::format("{} is silent or has not kept the latest record, and may have gone on",
+                         machine);
+  }
+  for (const Testimony& spare : spares_) {
+    const std::optional<Record>& theirs = spare.latest_seen;
+    if (theirs && theirs->lineage != latest.lineage && !latest.replaces(*theirs))
+      return fmt::format("{} knows of another history", spare.witness.name);
+  }
+  return std::nullopt;
+}
+
+// It names no process, so a replica that was only frozen can't take it for its own.
+Record RecordFromDisks::restored() const {
+  Record record = latest_.value();
+  ++record.restoration;
+  record.primary.incarnation = 0;
+  record.backup.reset();
+  record.standby.reset();
+  return record;
+}
+
+Record RecordFromDisks::revived() const {
+  Record record = restored();
+  record.reason = kRevivedReason;
+  record.disks.clear();
+  for (const Testimony& spare : spares_)
+    record.disks.push_back({spare.witness.name, spare.witness.address});
+  return record;
+}
+
+}  // namespace abreast::replica

@@ -1,0 +1,82 @@
+#include "protocol/membership/record_from_disks.h"
+
+#include <gmock/gmock.h>
+
+#include "protocol/membership/history.h"
+
+namespace abreast::replica {
+namespace {
+
+using testing::HasSubstr;
+
+Record pair_of(const std::string& primary, const std::string& backup, uint64_t epoch) {
+  return {.lineage = 1,
+          .epoch = epoch,
+          .primary = {primary, primary, 7},
+          .backup = Member{backup, backup, 8},
+          .disks = {{primary, primary}, {backup, backup}}};
+}
+
+Testimony spare(const std::string& name, const std::optional<Record>& kept) {
+  return {.witness = {name, name}, .latest_seen = kept};
+}
+
+std::string doubt_of(const RecordFromDisks& disks) {
+  EXPECT_TRUE(disks.is_needed());
+  return disks.doubt().value_or("");
+}
+
+class FromDisks : public testing::Test {
+ protected:
+  const Record first = pair_of("a", "b", 1);
+  const Record last = pair_of("a", "c", 2);
+};
+
+TEST_F(FromDisks, TheLastRecordIsProvenByAllTheMachinesThatItNames) {
+  for (const std::optional<Record>& found : {std::optional(first), std::optional<Record>()}) {
+    const RecordFromDisks disks(found, {}, {spare("b", first), spare("a", last), spare("c", last)});
+    EXPECT_EQ(doubt_of(disks), "");
+    const Record restored = disks.restored();
+    EXPECT_TRUE(restored.is_later_than(last));
+    EXPECT_EQ(restored.disks, last.disks);
+    EXPECT_FALSE(restored.names(last.primary) || restored.backup);
+  }
+}
+
+TEST_F(FromDisks, NotWhileOneIsSilent) {
+  EXPECT_THAT(doubt_of({first, {}, {spare("a", last), spare("b", first)}}),
+              HasSubstr("c is silent"));
+  EXPECT_THAT(doubt_of({std::nullopt, {}, {spare("b", first)}}), HasSubstr("a is silent"));
+}
+
+TEST_F(FromDisks, NorIfOneKnowsOnlyWhatTheArbiterHasSinceToldIt) {
+  EXPECT_THAT(doubt_of({first, {}, {spare("a", last), spare("c", first)}}),
+              HasSubstr("c is silent"));
+}
+
+TEST_F(FromDisks, NorIfANoticeTellsOfALaterRecord) {
+  EXPECT_NE(doubt_of({std::nullopt, {last}, {spare("a", first), spare("b", first)}}), "");
+}
+
+TEST_F(FromDisks, NorBesideAnotherHistory) {
+  Record other = first;
+  other.lineage = 2;
+  EXPECT_THAT(doubt_of({first, {}, {spare("a", last), spare("c", last), spare("b", other)}}),
+              HasSubstr("another history"));
+}
+
+TEST_F(FromDisks, ARevivalListsOnlyTheDisksThatAreThere) {
+  const RecordFromDisks disks(last, {}, {spare("b", last)});
+  EXPECT_NE(doubt_of(disks), "");
+  EXPECT_EQ(disks.revived().disks, (std::vector<Disk>{{"b", "b"}}));
+  EXPECT_EQ(disks.revived().reason, kRevivedReason);
+}
+
+TEST_F(FromDisks, NothingIsWrittenOverARecordFromWhichADiskCanServe) {
+  Testimony ready = spare("a", last);
+  ready.stored.emplace();
+  EXPECT_FALSE(RecordFromDisks(last, {}, {ready}).is_needed());
+}
+
+}  // namespace
+}  // namespace abreast::replica

@@ -1,0 +1,80 @@
+"""The disks bring the service back though etcd has lost the record too, but only on an operator's word."""
+
+import time
+
+from lab.single_faults import wait_steady
+from support.obliging import ask
+from test_power_cuts import SERVES_WITHIN_S, PowerCutTest
+
+REVIVE = ("restore-record", "--revive", "--yes")
+
+
+def note_of(status, machine):
+    return (status["machines"][machine] or {}).get("note", "")
+
+
+class DisksWithoutRecord(PowerCutTest):
+    def wait_for_advice(self, lab, machine):
+        status = lab.wait_for("the note", lambda now: "restore-record" in note_of(now, machine), 20)
+        self.assertFalse(status["serving"])
+        self.assertNotIn("abreast create", note_of(status, machine))
+
+    def wait_serving(self, lab):
+        lab.wait_for("the service", lambda status: status["serving"], SERVES_WITHIN_S)
+
+    def test_after_a_wipe_nothing_is_lost_and_connections_carry_on(self):
+        lab, number = self.start_counter()
+        self.assertEqual(number(), 1)
+        wait_steady(lab)
+        for words in ("kill all", "wipe arbiter", "restart"):
+            lab.fault(words)
+        for machine in "ab":
+            self.wait_for_advice(lab, machine)
+        self.assert_succeeds(lab.abreast("b", "restore-record"))
+        self.wait_serving(lab)
+        self.assertEqual(number(), 2)
+        self.fail_over(lab)
+        self.assertEqual(number(), 3)
+
+    def test_after_a_rollback_the_latest_disk_serves_wherever_the_command_is_given(self):
+        lab, number = self.start_counter()
+        wait_steady(lab)
+        before = lab.status()
+        lab.fault("snapshot arbiter")
+        lab.kill("backup")
+        self.assertEqual(number(), 1)
+        time.sleep(0.5)
+        for words in ("kill all", "rollback arbiter", "restart"):
+            lab.fault(words)
+        for machine in "ab":
+            self.wait_for_advice(lab, machine)
+        self.assert_succeeds(lab.abreast(before["backup"], "restore-record"))
+        self.wait_serving(lab)
+        self.assertEqual(number(), 2)
+
+    def revive_the_old_backups_disk(self, *faults):
+        lab, number = self.start_counter()
+        self.assertEqual(number(), 1)
+        wait_steady(lab)
+        before = lab.status()
+        lab.kill("backup")
+        self.assertEqual(number(), 2)
+        for words in ("kill all", f"wipe {before['primary']}", *faults, "restart"):
+            lab.fault(words)
+        for machine in "ab":
+            lab.wait_for("the note", lambda now: "restore-record" in note_of(now, machine), 20)
+        refused = lab.abreast(before["backup"], "restore-record")
+        self.assertEqual(refused.returncode, 1)
+        self.assertIn("--revive", refused.stderr)
+        self.assert_succeeds(lab.abreast(before["backup"], *REVIVE))
+        self.wait_serving(lab)
+        with self.assertRaises(ConnectionError):
+            number()
+        self.assertEqual(ask(self.connect(lab), "next(numbers)"), 2)
+        lab.wait_protected(30)
+
+    def test_a_disk_that_may_be_old_takes_a_revival(self):
+        self.revive_the_old_backups_disk("wipe arbiter")
+
+    def test_so_does_one_that_etcd_knows_to_be_old(self):
+        self.revive_the_old_backups_disk()
