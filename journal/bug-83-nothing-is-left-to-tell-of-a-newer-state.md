@@ -6,7 +6,7 @@ Found by: outside testing.
 A revival that is followed by a wipe does the same to a lone primary that was away for both.
 And a primary may be revived at a copy of etcd, while its backup is cut off from it and still reaches the first etcd. Both then serve. The simulator failed on that once in some 200,000 runs (seed 237223265788027 at `d0a9beb`). There the backup could have heard the revived primary on the clients' network, which it now heeds.
 
-**Open: no fix is possible.** Compare two runs. In the first, the backup's machine is paused, the primary's dies for good at that very moment, and etcd is merely restarted. In the second, the primary first goes alone and answers clients, then dies, and etcd's folders are copied back from a snapshot of that moment.
+**Open, by choice: no rule both stays safe here and returns by itself.** To wait for the partner, its disk or an operator after each gap would be safe. Compare two runs. In the first, the backup's machine is paused, the primary's dies for good at that very moment, and etcd is merely restarted. In the second, the primary first goes alone and answers clients, then dies, and etcd's folders are copied back from a snapshot of that moment.
 The backup's memory, every member's disk, and every answer that any machine can give are the same in both. So the backup does the same in both. In the first it has the only copy of all that clients were told, and must serve: a pause may cost time, but not the service. So it serves in the second.
 
 The revival at a copy takes three runs, in which the two machines share no network. In the first the primary is dead, and the backup must take over. In the second the backup is dead and etcd has lost the record, and the operator's revival must work.

@@ -114,6 +114,8 @@ void read_keys(Document& file, Config& config) {
   file.optional("storage.key_file").path(storage.key_file);
   file.optional("storage.key_credential").name(storage.key_credential, kMaxNameBytes);
   file.optional("storage.key_command").command(storage.key_command);
+  file.optional("storage.wait_for_other_disk_ms")
+      .duration(storage.wait_for_other_disk, 4000ms, 86'400'000ms);
 
   file.optional("timing.profile").choice(timing.profile, {"default", "fast"});
   if (timing.profile == TimingProfile::kFast) {

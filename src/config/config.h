@@ -212,6 +212,11 @@ struct Storage {
   Path key_file;
   std::string key_credential;  // the name of one that systemd passes
   std::vector<std::string> key_command;
+  // After a power cut, before one disk that counts serves while another is silent. A longer wait
+  // keeps a disk that has lately lost synced writes from serving. It is short since the service
+  // stays down that long if a machine never comes back. Raise it where machines boot slowly, or
+  // disks are snapshotted. journal/bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md
+  Duration wait_for_other_disk = replica::kDefaultWaitForOtherDisk;
 
   bool is_on() const { return mode != StorageMode::kNone; }
 };

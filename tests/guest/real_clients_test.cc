@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "client.h"
+#include "support/known_bug.h"
 
 namespace abreast::launch {
 namespace {
@@ -129,6 +130,13 @@ TEST_F(Redial, ThatIsForgedAfterAFailureHasOneGuessAtTheClientsClock) {
   EXPECT_THAT(dial(again, 4000), IsEmpty());
   EXPECT_THAT(dial(again), IsEmpty());
   EXPECT_EQ(old.ask("hello"), "hello\n");
+}
+
+// The guest is told just what it is when the client's RST has died with the primary.
+TEST_F(Redial, ThatIsForgedByOneWhoKnowsTheClientsClockEndsNoConnection) {
+  guest.run(kFailure);
+  const std::vector<wire::Incarnation> ended = dial(again);
+  support::known_bug(215, [&] { EXPECT_THAT(ended, IsEmpty()); });
 }
 
 // Downloads share one line, on which nothing but a full queue loses anything.

@@ -58,6 +58,7 @@ replica::Settings replica_settings(const config::Config& config) {
       .pause_when_alone = service.when_alone == config::Reaction::kPause,
       .pause_without_arbiter = service.when_arbiter_lost == config::Reaction::kPause,
       .stores = config.storage.is_on(),
+      .wait_for_other_disk = config.storage.wait_for_other_disk,
       .checkpoint_spacing = periodic ? config.checkpoint.period : config.checkpoint.spacing,
       .heartbeat = config.timing.heartbeat,
       .peer_timeout = config.timing.peer_timeout,

@@ -21,6 +21,7 @@ inline constexpr Duration kDefaultPeerTimeout = 100ms;
 inline constexpr Duration kDefaultGuestTimeout = 300ms;
 inline constexpr Duration kDefaultLagLimit = 80ms;
 inline constexpr Duration kDefaultTouchInterval = 250ms;
+inline constexpr Duration kDefaultWaitForOtherDisk = 4s;
 inline constexpr Duration kDefaultHoldLimit = 600ms;
 // The profile for quiet machines, on which no thread waits more than a few milliseconds for a core.
 inline constexpr Duration kFastHeartbeat = 1ms;
@@ -52,7 +53,8 @@ struct Settings {
   bool warm_spare = true;
   bool pause_when_alone = false;
   bool pause_without_arbiter = false;
-  bool stores = false;  // see StorePort
+  bool stores = false;                                      // see StorePort
+  Duration wait_for_other_disk = kDefaultWaitForOtherDisk;  // see Recovery
 
   Duration checkpoint_spacing = kDefaultCheckpointSpacing;  // in periodic mode, the period
   Duration heartbeat = kDefaultHeartbeat;

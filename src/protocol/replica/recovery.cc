@@ -189,7 +189,10 @@ std::optional<std::string> Recovery::reason_to_wait() const {
     const bool is_heard =
         found != witnesses_.end() && clocks_.now < found->second.heard_at + kTestimonyLasts;
     if (!is_heard || found->second.testimony.is_undecided) {
-      if (read_at_ >= written_at_ + kWitnessesAnswerWithin) continue;
+      const Duration patience = record_.value().disk_of(name) != nullptr
+                                    ? replica_.settings.wait_for_other_disk
+                                    : kWitnessesAnswerWithin;
+      if (read_at_ >= written_at_ + patience) continue;
       return fmt::format("The service is down. Waiting to hear what {} has.", name);
     }
     const Testimony& theirs = found->second.testimony;
