@@ -52,14 +52,16 @@ class DisksWithoutRecord(PowerCutTest):
         self.wait_serving(lab)
         self.assertEqual(number(), 2)
 
-    def revive_the_old_backups_disk(self, *faults):
+    def revive_the_old_backups_disk(self, *faults, before_revival=lambda lab: None):
         lab, number = self.start_counter()
         self.assertEqual(number(), 1)
         wait_steady(lab)
         before = lab.status()
         lab.kill("backup")
         self.assertEqual(number(), 2)
-        for words in ("kill all", f"wipe {before['primary']}", *faults, "restart"):
+        lab.fault("kill all")
+        before_revival(lab)
+        for words in (f"wipe {before['primary']}", *faults, "restart"):
             lab.fault(words)
         for machine in "ab":
             lab.wait_for("the note", lambda now: "restore-record" in note_of(now, machine), 20)
@@ -72,9 +74,19 @@ class DisksWithoutRecord(PowerCutTest):
             number()
         self.assertEqual(ask(self.connect(lab), "next(numbers)"), 2)
         lab.wait_protected(30)
+        return lab
 
     def test_a_disk_that_may_be_old_takes_a_revival(self):
         self.revive_the_old_backups_disk("wipe arbiter")
 
     def test_so_does_one_that_etcd_knows_to_be_old(self):
         self.revive_the_old_backups_disk()
+
+    def test_a_copy_from_before_a_revival_does_not_serve_afterwards(self):
+        put_back = []
+        lab = self.revive_the_old_backups_disk(before_revival=lambda lab: put_back.append(self.copy_disk(lab, "b")))
+        time.sleep(1)  # for a touch of the record, which says how far each disk has come
+        for words in ("kill all", "wipe a"):
+            lab.fault(words)
+        put_back[0]()
+        self.assert_never_serves(lab)

@@ -177,7 +177,9 @@ std::optional<std::string> Recovery::own_flaw() const {
   if (!service_ || service_->machine != replica_.settings.name)
     return "This machine's is another machine's.";
   if (listed == nullptr) return "This machine's has an older state.";
-  if (position < std::max(listed->since, last_touch_) && !is_revival())
+  // A revival gives up what was stored before it, and nothing that has been stored since.
+  const bool touch_is_given_up = is_revival() && last_touch_.restoration < record.restoration;
+  if (position < listed->since || (position < last_touch_ && !touch_is_given_up))
     return "This machine's has lost checkpoints, as if it had been put back to an older copy.";
   return refusal_;
 }
