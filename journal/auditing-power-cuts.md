@@ -38,3 +38,9 @@ That is Linux's timer after two faults, but the judge does not model it, and was
 `./run bench stored power-cut --seconds 15`, three runs on an idle 32-core VM, before [the lab's drive put off its discards](the-labs-disks.md). Each was cut short after 130 s, and the first gave no figures.
 The other two had a p50 of 18 ms and a p99 of 495 and 531, wrote 1,500 to 1,600 bytes a request, and were protected for 82% of the time. After the cut they served within about 13 s of their start, nearly all of it spent loading.
 Neither was protected again before its run was ended. A first join took 17 to 29 s.
+
+With the discards put off, at `e6a658a`, two runs of `stored` for 20 s gave a p50 of 23 and 14 ms, a p99 of 54 and 45, and 1,950 and 1,850 bytes a request. Both were protected throughout, and the host stole 0.1 and 7 s.
+So the lab's drive had caused most of that p99. The target of 5 ms is still missed about tenfold.
+
+One run of `power-cut` there served 14 s after the machines had started. The lone primary then had to carry the load, its own disk and a resync. It called its disk slow, its receive buffers filled, and it was still unprotected when the run was ended, over a minute later.
+The target is 30 s. The mend for joins that stand still came later, and these runs have not been repeated with it.

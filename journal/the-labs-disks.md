@@ -33,7 +33,7 @@ The drive could skip the host's sync, since the host keeps its power. That would
 
 ## Details that mattered
 
-- **Discards are put off.** The first drive punched each hole in the image as it was asked to. When a compaction removed 5 GiB, syncs waited behind that, and we suspect it of the main load's p99 of 500 ms.
+- **Discards are put off.** The first drive punched each hole in the image as it was asked to. When a compaction removed 5 GiB, syncs waited behind that, and the main load's p99 was 500 ms, where it has [since been 45 to 54](auditing-power-cuts.md#at-the-main-load).
   With 2 GiB removed on a busy host, the longest sync took 620 ms. Freeing 1 MiB every 2 ms made that 74 (one run each).
 - **One flush for a sync.** A loop device has no FUA, so ext4's usual commit flushes twice, and `--disk-sync` would count double. `journal_async_commit` flushes once. It needs `data=writeback`.
 - **The disk stops before the network.** Silencing a machine takes some milliseconds. A sync that ended meanwhile would save an answer that had left too early, and hide that bug.
