@@ -254,8 +254,13 @@ BENCHMARKS = {
     "thin-link-churn-local": Benchmark(
         "with local churn, which outruns the link", what_is_told, THIN | LOCAL, join_s=30
     ),
-    "volume": Benchmark("1 GiB and 100,000 names through a mount, under load", volumes.through_a_mount),
-    "volume-server": Benchmark("the same by a server, with no other load", volumes.by_the_server),
+    "volume": Benchmark(
+        "1 GiB and 100,000 names through a mount, under load", volumes.through_a_mount, {"storage": "none"}
+    ),
+    "volume-stored": Benchmark(
+        "16 MiB and 100 names, with storage", lambda run: volumes.through_a_mount(run, mib=16, names=100)
+    ),
+    "volume-server": Benchmark("1 GiB and 100,000 names by a server, with no other load", volumes.by_the_server),
     "keepalived": Benchmark(
         "two bare servers and VRRP, with the primary killed", vrrp.takeover, {"mode": "keepalived"}
     ),

@@ -11,14 +11,6 @@ from typing import Any
 from lab import LabError
 from lab.layout import SERVICE_ADDRESS, SERVICE_PORT
 
-# Each step is one statement, which either side runs in the volume.
-STEPS = {
-    "write_gib": "for _ in range(1024): os.write(file, block)",
-    "read_gib": "for n in range(1024): assert os.pread(file, len(block), n * len(block)) == block",
-    "make_names": "for n in range(100_000): os.close(os.open(f'names/{n}', os.O_CREAT))",
-    "list_names": "assert len(os.listdir('names')) == 100_000",
-    "stat_names": "for n in range(100_000): os.stat(f'names/{n}')",
-}
 PRELUDE = """
 import os, random, socket, sys
 os.chdir(sys.argv[1])
@@ -36,6 +28,17 @@ QUIET_S = 10
 STEP_LIMIT_S = 600
 
 
+def _steps(mib: int, names: int) -> dict[str, str]:
+    """Each is one statement, which either side runs in the volume."""
+    return {
+        "write": f"for _ in range({mib}): os.write(file, block)",
+        "read": f"for n in range({mib}): assert os.pread(file, len(block), n * len(block)) == block",
+        "make": f"for n in range({names}): os.close(os.open('names/%d' % n, os.O_CREAT))",
+        "list": f"assert len(os.listdir('names')) == {names}",
+        "stat": f"for n in range({names}): os.stat('names/%d' % n)",
+    }
+
+
 @contextlib.contextmanager
 def _volume(run: Any) -> Iterator[tuple[str, dict[str, Any]]]:
     """Gives its path, and the options of a lab that has it."""
@@ -47,18 +50,18 @@ def _volume(run: Any) -> Iterator[tuple[str, dict[str, Any]]]:
             run.close_lab()
 
 
-def through_a_mount(run: Any) -> dict[str, float]:
+def through_a_mount(run: Any, mib: int = 1024, names: int = 100_000) -> dict[str, float]:
     """On the backup's machine, beside the main load."""
-    spans = {}
+    spans, steps = {}, _steps(mib, names)
     with _volume(run) as (folder, options), run.load(options, duration=0, histograms=True):
         machine = run.lab.status()["backup"]
-        for name, step in ({"quiet": f"__import__('time').sleep({QUIET_S})"} | STEPS).items():
+        for name, step in ({"quiet": f"__import__('time').sleep({QUIET_S})"} | steps).items():
             began_ms = time.time() * 1000
             result = run.lab.run_on(machine, [*PYTHON, PRELUDE + step, folder], STEP_LIMIT_S)
             if result.returncode:
                 raise LabError(f"{name} failed: {result.stderr}")
             spans[name] = began_ms, time.time() * 1000
-    figures = {f"{name}_s": (end - start) / 1000 for name, (start, end) in spans.items() if name in STEPS}
+    figures = {f"{name}_s": (end - start) / 1000 for name, (start, end) in spans.items() if name in steps}
     return figures | {f"{name}_p99": run.timeline.within(*span).percentile_ms(0.99) for name, span in spans.items()}
 
 
@@ -71,7 +74,7 @@ def by_the_server(run: Any) -> dict[str, float]:
         with lab.inside("clients"):
             client = socket.create_connection((SERVICE_ADDRESS, SERVICE_PORT), STEP_LIMIT_S)
         with client:
-            for name, step in STEPS.items():
+            for name, step in _steps(1024, 100_000).items():
                 began = time.monotonic()
                 client.sendall(step.encode())
                 if client.recv(1) != b".":
