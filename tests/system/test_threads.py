@@ -124,6 +124,15 @@ class Threads(ServerTest):
         with self.known_bug(6):
             self.assertTrue(select.select([reaper], [], [], 2)[0], "The client had no answer.")
 
+    def test_nor_is_it_by_the_checkpoints_that_storage_takes(self):
+        lab = self.start_server(["tests/threaded_server"], storage="checkpoint")
+        ask, reaper = self.asker(lab), self.connect(lab, port=PORT)
+        self.light_fuse(lab.status(), int(ask("fuse")))
+        ask("sow")
+        reaper.sendall(b"reap\n")
+        with self.known_bug(214):
+            self.assertTrue(select.select([reaper], [], [], 2)[0], "The client had no answer.")
+
     def light_fuse(self, status, address):
         """In the primary's guest alone."""
         with open(f"/proc/{status['guest_pid']}/mem", "r+b", buffering=0) as memory:
