@@ -52,3 +52,5 @@ So opening `NAME-wal` is refused where `NAME` is one of the machine's files.
 
 Removed names of the machine's files, with their filter, listings and searches; later files; copying a file in to change it, and keeping it coherent with its other hard links; files that outlast a name on the disk; bind mounts.
 What keeps a read-only file the same on both machines stayed, and is now apart, in [`disk/`](../src/guest/filesystem/disk/disk.h). [Bug 34](bug-34-replaced-file-was-lost.md) stays open for those files, and no file in a volume can meet it.
+
+`src/guest/filesystem` went from 6,437 lines to 5,702 with this change, although it gained volumes and permissions. In one lab on a busy machine, a volume of 1 GiB and 100,000 names was filled and its server running 2.3 s after the start.

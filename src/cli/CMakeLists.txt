@@ -14,6 +14,7 @@ abreast_library(cli
     limits_command.cc
     mount_command.cc
     overlay_command.cc
+    restart_command.cc
     restore_command.cc
     restore_record_command.cc
     run_command.cc

@@ -30,6 +30,7 @@ int run_command(int argc, char** argv) {
   add_wait_command(app);
   add_switchover_command(app);
   add_stop_command(app);
+  add_restart_command(app);
   add_limits_command(app);
   add_history_command(app);
   add_miscompares_command(app);

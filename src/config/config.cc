@@ -91,6 +91,7 @@ void read_keys(Document& file, Config& config) {
   file.optional("guest.folder").path(guest.folder);
   file.optional("guest.volumes").paths(guest.volumes);
   file.optional("guest.logs").paths(guest.logs);
+  file.optional("guest.restart").flag(guest.restart);
   file.optional("guest.inject").choice(guest.inject, {"none", "stack", "all"});
   file.optional("guest.cores").number(guest.cores, 1, guest::kMaxCores);
   file.optional("guest.processor").choice(guest.processor, {"portable", "native"});

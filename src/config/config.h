@@ -170,6 +170,11 @@ struct Guest {
   // measured. None by default, since a log may hold card data. Name the logs that an operator must
   // read. journal/files-in-the-image.md
   std::vector<Path> logs;
+  // Starts the server anew on its files, unasked, once its state has crashed by itself after three
+  // recoveries in a row. That ends an outage which otherwise lasts until `abreast restart`. It is
+  // off because it forgets the server's memory. Turn it on if the server keeps in files all that it
+  // confirms. journal/a-restart-is-a-recovery-with-a-new-guest.md
+  bool restart = false;
   // Makes twins differ as far as they may, which shows what comparing can't look past. It gains a
   // service nothing, and `all` made 134 of 469 TLS handshakes miscompare, against none with
   // `stack`. Turn it on only in tests. journal/entropy-that-never-repeats.md

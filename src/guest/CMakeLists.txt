@@ -37,7 +37,8 @@ add_library(abreast-guest SHARED
   files/waiting.cc
   filesystem/access.cc filesystem/aliases.cc filesystem/attributes.cc filesystem/changes.cc
   filesystem/claims.cc filesystem/contents.cc filesystem/devices.cc filesystem/file_mappings.cc
-  filesystem/folder.cc filesystem/log.cc filesystem/node.cc filesystem/own_pages.cc
+  filesystem/folder.cc filesystem/hand_over.cc
+  filesystem/log.cc filesystem/node.cc filesystem/own_pages.cc
   filesystem/paths.cc filesystem/place.cc filesystem/range_locks.cc filesystem/regular_file.cc
   filesystem/stored_file.cc filesystem/tree.cc filesystem/unix_sockets.cc filesystem/volumes.cc
   filesystem/disk/backups_disk.cc filesystem/disk/disk.cc filesystem/disk/disk_number.cc

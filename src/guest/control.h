@@ -41,6 +41,7 @@ inline constexpr int kControlFd = 3;
 inline constexpr int kImageFd = 4;
 inline constexpr int kWakeFd = 5;
 inline constexpr int kRuntimeFd = 6;
+inline constexpr int kHandOverFd = 7;  // see filesystem/hand_over.h
 
 enum class Inject : uint32_t { kNone, kStack, kAll };
 
@@ -208,7 +209,7 @@ struct Control {
   std::array<char, kMaxLogNameBytes> logs;
   std::array<char, PATH_MAX> working_folder;  // without links, for a guest that starts empty
   uint32_t works_in_volume;
-  uint32_t has_volumes;  // see volume_stream.h
+  uint32_t is_given_files;  // see volume_stream.h
   uint64_t injection_seed;
   int64_t spin_ns;
   std::atomic<int64_t> spin_between_cores_ns;  // when a core waits for another; may change later
@@ -258,8 +259,9 @@ struct Control {
   std::atomic<FileCheck> file_check;       // see `unlike_twin`
   std::atomic<uint32_t> checks_all_files;  // from the host: the next check is to be like the first
   std::atomic<uint32_t>
-      is_from_store;                // from the host: the image was read from this machine's disk
-  std::atomic<CutGuard> cut_guard;  // from the host
+      is_from_store;  // from the host: the image was read from this machine's disk
+  std::atomic<uint32_t> hands_over_files;  // from the host: in the place of the next check
+  std::atomic<CutGuard> cut_guard;         // from the host
   // From the host: see core/allowance.h. 0 is no limit.
   alignas(128) std::atomic<uint64_t> image_allowance_bytes;
   // The host sets it before it sleeps, and the guest clears it when it rings.

@@ -24,6 +24,7 @@
 #include "guest/filesystem/disk/disk_origin.h"
 #include "guest/filesystem/disk/rescue.h"
 #include "guest/filesystem/file_mappings.h"
+#include "guest/filesystem/hand_over.h"
 #include "guest/filesystem/paths.h"
 #include "guest/signals/delivery.h"
 #include "guest/signals/traps.h"
@@ -72,6 +73,11 @@ void flush() {
   tcp::only_stack().flush();
 }
 
+void check_files() {
+  if (control().hands_over_files != 0) hand_over_files();
+  DiskOrigin::check_open_files();
+}
+
 void prepare_files_for_cut() {
   rescue::before_cut();
   claims::before_cut();
@@ -108,7 +114,7 @@ ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start() {
                    .next_timer_ns = [] { return tcp::only_stack().next_timer_ns(); },
                    .is_listening = [] { return tcp::only_stack().is_listening(); },
                    .before_cut = prepare_files_for_cut,
-                   .after_cut = DiskOrigin::check_open_files,
+                   .after_cut = check_files,
                    .after_clock_step = cancel_timer_files});
   leave_runtime();
 }

@@ -1,5 +1,6 @@
-// How a guest that starts empty is given its volumes. Its real standard input is a socket. It sends
-// one byte there, and the host answers with these records, each followed by its path and its bytes.
+// How a guest that starts empty is given its files. Its real standard input is a socket. It sends
+// one byte there, and is answered with these records, each followed by its path and its bytes. They
+// come from the host, which reads the volumes from the disk, or at a restart from the last guest.
 #pragma once
 
 #include <sys/stat.h>
@@ -14,20 +15,26 @@ inline constexpr size_t kMaxVolumes = 64;
 struct VolumeRecord {
   static constexpr size_t kMaxBytes = 64 << 10;
 
-  enum class Kind : uint32_t {
+  static constexpr uint16_t kVersion = 1;
+
+  // Their numbers are for good. A reader refuses a later version.
+  enum class Kind : uint16_t {
     kVolume,    // its root, before all that is in it
-    kName,      // in a folder that has come. The bytes are a symbolic link's target
+    kName,      // in a folder that has come, or one of the machine's. Any bytes are its first
     kHardLink,  // the bytes are a path that has come
     kData,      // of the latest kName, at `offset`. It has no path, and holes are left out
     kFailure,   // the bytes say why the volumes can't be read
     kEnd,
+    kClaim,  // of a path that has come, which has been the server's since `offset`: see claims.h
+    kRoom,   // first of all. The bytes are two 64-bit limits, on the files' bytes and names
   };
 
   Kind kind = Kind::kEnd;
+  uint16_t version = kVersion;
   uint32_t path_bytes = 0;
   uint64_t bytes = 0;
   int64_t offset = 0;
-  struct stat status {};  // on the disk, for kVolume and kName
+  struct stat status {};  // for kVolume and kName, with this machine's numbers for owners
 };
 
 }  // namespace abreast::guest

@@ -1,6 +1,9 @@
 // Each path has one owner: a volume is the service's, the machine's files are only read, and what
 // the server makes elsewhere is its own.
+#include <poll.h>
 #include <sys/stat.h>
+
+#include <csignal>
 
 #include "files.h"
 
@@ -391,6 +394,80 @@ TEST_F(OwnFiles, KeepTheirFolderOnlyWhileTheyLast) {
     fs::create_directory_symlink("release", folder_ / "site" / name);
   }
   EXPECT_EQ(contents_of("used/page") + contents_of("kept/own"), "new");
+}
+
+class Restart : public Owners {
+ protected:
+  // As a machine does that has loaded the image from its store.
+  void restart() {
+    twin_.emplace(options_);
+    fail_over(*session_, *twin_);
+    const Descriptor files = twin_->process().hand_over_files();
+    twin_.reset();
+    auto options = options_;
+    options.last_files_fd = files.get();
+    session_.emplace(options);
+    tell_time();
+  }
+};
+
+TEST_F(Restart, KeepsEveryFileOfTheImageAndTakesNoneFromTheDisk) {
+  make_folder("site/data");
+  make_folder("site/data/inner");
+  make_folder("site/other");
+  put("site/data/done", "monday");
+  put("site/data/inner/cards", letters(300'000) + "end");
+  put("site/data/balance", "000");
+  fs::create_symlink("inner/cards", folder_ / "site/data/link");
+  options_.cores = 2;
+  start({"site/data"});
+  EXPECT_EQ(ask({"remove data/done", "map data/balance", "store 100", "append other/pid", "write 2",
+                 "link other/pid>data/pid", "make tmp", "make tmp/empty", "append tmp/sparse",
+                 "resize 100000000000", "write x", "chmod tmp/sparse"}),
+            "ok");
+  auto descriptions = [&] {
+    std::string text;
+    for (const char* name : {"data", "data/link", "data/pid", "tmp", "tmp/empty", "tmp/sparse"})
+      text += ask(std::string("describe ") + name) + "\n";
+    return text;
+  };
+  const std::string before = descriptions();
+  restart();
+  EXPECT_EQ(descriptions(), before);
+  EXPECT_EQ(ask("list data"), "data/balancedata/innerdata/linkdata/pid");
+  EXPECT_EQ(contents_of("data/balance"), "100");
+  EXPECT_EQ(ask({"open data/link", "seek 300000", "read 9"}), "end");
+  EXPECT_EQ(ask({"open tmp/sparse", "seek 100000000000", "read 9"}), "x");
+  EXPECT_EQ(ask({"append data/pid", "write 3", "open other/pid", "read 9"}), "23");
+  EXPECT_LT(session_->guest.process().gauges()[Limit::kFiles].used, 1U << 20);
+  put("site/other/pid", "77");
+  EXPECT_EQ(contents_of("other/pid"), "ESTALE");
+}
+
+TEST_F(Restart, KeepsFilesThatAreBeyondTheLimitAndTheLimitToo) {
+  options_.limits[Limit::kFiles] = 1;
+  start();
+  session_->guest.set_limit(Limit::kFiles, 4);
+  EXPECT_EQ(ask({"append journal", "writev 3000000"}), "3000002");
+  session_->guest.set_limit(Limit::kFiles, 2);
+  ask("list");
+  restart();
+  EXPECT_EQ(ask({"open journal", "seek 3000000", "read 9"}), "bc");
+  EXPECT_EQ(session_->guest.process().gauges()[Limit::kFiles].limit, 2U << 20);
+}
+
+TEST_F(Restart, NeverStartsOnHalfOfTheFiles) {
+  start();
+  EXPECT_EQ(ask({"append journal", "writev 3000000"}), "3000002");
+  session_->client.run(wire::Batch::kCut);
+  const Descriptor files = session_->guest.process().hand_over_files();
+  pollfd begun{files.get(), POLLIN};
+  ASSERT_EQ(poll(&begun, 1, 10'000), 1);
+  kill(session_->guest.process().pid(), SIGKILL);
+  options_.last_files_fd = files.get();
+  Driver next(options_);
+  EXPECT_EQ(next.run_to_exit(), "exited with status 1");
+  EXPECT_THAT(next.process().unprotectable(), Optional(HasSubstr("stopped coming")));
 }
 
 TEST_F(OwnFiles, MayBeMovedIntoAVolumeAndOut) {

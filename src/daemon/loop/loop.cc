@@ -81,6 +81,7 @@ void Loop::run() {
     traffic |= link.mounts().read(ready(kMounts), now,
                                   [&](const auto& packet) { node_.on_mount_packet(packet); });
     next = std::min(node_.advance(), environment_.stop_watch().advance(now));
+    next = std::min(next, environment_.restart_watch().advance(now));
     note_turn(now);
 
     environment_.port().flush();
@@ -214,6 +215,7 @@ void Loop::read_mailboxes() {
     if (environment_.stop_watch().on_reply(reply->first, reply->second, node_.record(),
                                            Clock::now()))
       continue;
+    if (RestartWatch::on_reply(reply->first, reply->second, node_)) continue;
     node_.on_arbiter_reply(from_etcd(reply->first, std::move(reply->second)));
   }
   while (auto question = questions_.take()) {

@@ -51,6 +51,16 @@ void RealEnvironment::start_guest() {
   origin_.start(guest_, guest_options(config_, port_.mtu()));
 }
 
+void RealEnvironment::start_guest_on_files() {
+  image_.reset();
+  discard_shadow();
+  const Descriptor files = guest_->hand_over_files();
+  launch::GuestProcess::Options options = guest_options(config_, port_.mtu());
+  options.last_files_fd = files.get();
+  origin_.choose("");
+  origin_.start(guest_, std::move(options));
+}
+
 replica::Fingerprint RealEnvironment::guest_fingerprint() {
   replica::Fingerprint print = guest_->fingerprint();
   print.files = origin_.folder();

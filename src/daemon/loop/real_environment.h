@@ -5,6 +5,7 @@
 #include "daemon/loop/kept_record.h"
 #include "daemon/loop/link.h"
 #include "daemon/loop/memory_watch.h"
+#include "daemon/loop/restart_order.h"
 #include "daemon/loop/stop_order.h"
 #include "daemon/loop/upkeep.h"
 #include "daemon/loop/wall_clock_reader.h"
@@ -26,6 +27,7 @@ class RealEnvironment final : public replica::Environment {
   io::PacketPort& port() { return port_; }
   Link& link() { return link_; }
   io::EtcdWorker& etcd() { return etcd_; }
+  RestartWatch& restart_watch() { return restart_watch_; }
   StopWatch& stop_watch() { return stop_watch_; }
   const StopWatch& stop_watch() const { return stop_watch_; }
   // A fleet's warm copy would share the file with a replica, until it has become that itself.
@@ -120,6 +122,7 @@ class RealEnvironment final : public replica::Environment {
     start_image_alone(Role::kLoader);
     guest().note_loading_from_store();
   }
+  void start_guest_on_files() override;
 
   void ask_arbiter(const replica::ArbiterRequest& request) override;
   bool may_start_empty(uint64_t lineage) override { return permit() == lineage; }
@@ -155,6 +158,7 @@ class RealEnvironment final : public replica::Environment {
   io::InterfaceWatch interface_watch_{[this] { keep_interface(); }};
   io::EtcdWorker etcd_;
   StopWatch stop_watch_{config_, etcd_};
+  RestartWatch restart_watch_{config_, etcd_};
   KeptRecord kept_record_{kept_record_file(config_)};
   bool keeps_records_ = config_.fleet.copy_socket.empty();
   GuestOrigin origin_;

@@ -130,6 +130,18 @@ void release(std::string_view path) {
   if (released_count > kMaxReleased) forget_released(released->front());
 }
 
+int64_t held_since(std::string_view path) {
+  const Claim* claim = find(path);
+  return claim == nullptr || claim->is_contested ? 0 : claim->changed_at_ns;
+}
+
+void inherit(std::string_view path, int64_t since_ns) {
+  take(path);
+  Claim& claim = *find(path);
+  claim.free_in = {};
+  claim.changed_at_ns = since_ns;
+}
+
 bool is_contested(std::string_view path) {
   Claim* claim = find(path);
   return claim != nullptr && claim->look_for_contest();

@@ -13,6 +13,10 @@ void take(std::string_view path);
 // It no longer has. The latest of such paths stay free until a program makes them.
 void release(std::string_view path);
 
+// For a restart. Whatever a disk has got at that path since then contests the claim.
+int64_t held_since(std::string_view path);
+void inherit(std::string_view path, int64_t since_ns);
+
 // For a path at which the server has something.
 bool is_contested(std::string_view path);
 // For one at which it has nothing: whether what this disk has there was there before a release.

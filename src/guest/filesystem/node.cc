@@ -190,6 +190,10 @@ long Node::read(MutableBytes destination, int64_t offset) {
     return reads_copy() ? contents_.read(destination, offset) : origin_->read(destination, offset);
   }
   aliases::settle(*this);
+  return read_at_rest(destination, offset);
+}
+
+long Node::read_at_rest(MutableBytes destination, int64_t offset) {
   if (offset >= size()) return 0;
   int64_t end = offset + std::min<size_t>(destination.size(), size() - offset);
   // A piece at a time, since `destination` may itself be one of the mappings.

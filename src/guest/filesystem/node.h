@@ -95,6 +95,10 @@ class Node : public heap::Allocated,
   // How much memory a mapping of that part takes at once. Holes take none.
   size_t stored_bytes(int64_t offset, size_t bytes) const;
   long read(MutableBytes destination, int64_t offset);
+  // These two are for a file in the image. The first needs its mappings to be at rest, as at a cut.
+  long read_at_rest(MutableBytes destination, int64_t offset);
+  // The first page of [offset, end) that may be no hole, or else `end`.
+  int64_t next_data(int64_t offset, int64_t end);
   // Just after a takeover, read() may first have to compare much of a large file. This does a step
   // of that, for a caller that can pause in between, and says for how many bytes: 0 in the end.
   int64_t compare_more(int64_t offset, size_t bytes) const {
@@ -129,8 +133,6 @@ class Node : public heap::Allocated,
   RangeLocks whole_locks;   // of flock()
 
  private:
-  // The first page of [offset, end) that may be no hole, or else `end`.
-  int64_t next_data(int64_t offset, int64_t end);
   // Calls `visit(the mapping's page, its offset)` for each such page.
   template <typename Visit>
   void for_each_page_of_data(const Mapping& mapping, Visit visit);

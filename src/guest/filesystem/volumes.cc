@@ -1,8 +1,12 @@
 #include "guest/filesystem/volumes.h"
 
+#include <sys/socket.h>
+
+#include "guest/core/gauges.h"
 #include "guest/core/identity.h"
 #include "guest/core/machine.h"
 #include "guest/core/refusals.h"
+#include "guest/filesystem/claims.h"
 #include "guest/filesystem/place.h"
 #include "guest/volume_stream.h"
 
@@ -16,10 +20,10 @@ size_t root_count = 0;
 
 // Through the machine's own memory, since the kernel's stores to the image may not be trapped.
 std::string_view receive(MutableBytes room, size_t bytes) {
-  if (bytes > room.size()) die("The host sent too much of a volume at once.");
+  if (bytes > room.size()) die("Too much of a file came at once.");
   for (size_t done = 0; done < bytes;) {
     const long count = kernel(SYS_read, kVolumesFd, &room[done], bytes - done);
-    if (count <= 0 && count != -EINTR) die("The host stopped sending the volumes.");
+    if (count <= 0 && count != -EINTR) give_up("its files stopped coming as it started");
     done += std::max(count, 0L);
   }
   return {reinterpret_cast<const char*>(room.data()), bytes};
@@ -37,24 +41,38 @@ void take_attributes(Node& node, struct stat status) {
 
 class Filler {
  public:
+  ~Filler() {
+    for (size_t index = 0; index < kLifted.size(); ++index)
+      gauge(kLifted[index]).limit = limits_[index];
+  }
+
   long take(const VolumeRecord& record, std::string_view path, std::string_view text) {
     const Bytes bytes(reinterpret_cast<const uint8_t*>(text.data()), text.size());
     if (record.kind == Kind::kData) return write(bytes, record.offset);
+    if (record.kind == Kind::kRoom) return take_limits(bytes), 0;
+    if (record.kind == Kind::kClaim) return claims::inherit(path, record.offset), 0;
     if (record.kind == Kind::kHardLink) return add(path, *tree::find(text));
     latest_.reset(new Node(record.status.st_mode));
     if (S_ISREG(record.status.st_mode)) {
       if (long failure = latest_->resize(record.status.st_size)) return failure;
     }
     take_attributes(*latest_, record.status);
-    if (record.kind == Kind::kVolume) {
-      roots[root_count++] = latest_.get();
-      if (enter_machines_folder(folder_of(path)) == nullptr) return -ENOSPC;
-    }
+    if (record.kind == Kind::kVolume) roots[root_count++] = latest_.get();
     if (long failure = write(bytes, 0)) return failure;
     return add(path, *latest_);
   }
 
  private:
+  // An operator may have raised the last guest's. But it may also have been beyond them, by stores
+  // through a mapping or a limit that was lowered, and that must not cost a file.
+  void take_limits(Bytes bytes) {
+    Reader reader(bytes);
+    for (size_t index = 0; index < kLifted.size(); ++index) {
+      limits_[index] = std::max(limits_[index], reader.take<uint64_t>().value_or(0));
+      gauge(kLifted[index]).limit = UINT64_MAX;
+    }
+  }
+
   // These two leave the times as the disk had them.
   long write(Bytes bytes, int64_t offset) {
     const struct stat before = latest_->attributes();
@@ -64,7 +82,10 @@ class Filler {
   }
 
   static long add(std::string_view path, Node& node) {
-    Node& folder = *tree::find(folder_of(path));
+    Node* found = tree::find(folder_of(path));
+    if (found == nullptr) found = enter_machines_folder(folder_of(path));
+    if (found == nullptr) return -ENOSPC;
+    Node& folder = *found;
     const std::array before{folder.attributes(), node.attributes()};
     const long result = tree::add(folder, name_of(path), node);
     folder.attributes() = before.front();
@@ -72,17 +93,21 @@ class Filler {
     return result;
   }
 
+  static constexpr std::array kLifted{Limit::kFiles, Limit::kFileNames};
+  std::array<uint64_t, 2> limits_{gauge(kLifted.front()).limit, gauge(kLifted.back()).limit};
   HeldNode latest_;
 };
 
 }  // namespace
 
 void fill() {
-  if (control().has_volumes == 0) return;
-  or_die(kernel(SYS_write, kVolumesFd, "", 1), "ask for the volumes");
+  if (control().is_given_files == 0) return;
+  // A guest that hands over doesn't wait for this, and may have ended.
+  kernel(SYS_sendto, kVolumesFd, "", 1, MSG_NOSIGNAL, nullptr, 0);
   for (Filler filler;;) {
     VolumeRecord record;
     receive(machine().read_block, sizeof record).copy(reinterpret_cast<char*>(&record), SIZE_MAX);
+    if (record.version > VolumeRecord::kVersion) give_up("its files are of a later release");
     const std::string_view path = receive(machine().read_block, record.path_bytes);
     const std::string_view text = receive(machine().file_block, record.bytes);
     if (record.kind == Kind::kEnd) return;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/futex.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/utsname.h>
@@ -110,8 +111,15 @@ GuestProcess::GuestProcess(const Options& options)
   for (const Volume& volume : layout.volumes) volume_paths_.push_back(volume.path);
   layout.folder.string().copy(control_->working_folder.data(), PATH_MAX - 1);
   control_->works_in_volume = layout.is_folder_in_volume ? 1 : 0;
-  control_->has_volumes = layout.volumes.empty() ? 0 : 1;
-  const Descriptor volumes = offer(layout.volumes, find_user(options.user));
+  const bool is_restart = options.last_files_fd >= 0;
+  control_->is_given_files = is_restart || !layout.volumes.empty() ? 1 : 0;
+  control_->is_from_store = is_restart ? 1 : 0;
+  const Descriptor volumes =
+      is_restart ? Descriptor() : offer(layout.volumes, find_user(options.user));
+  std::array<int, 2> ends{};
+  or_throw(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "create a socket");
+  files_reader_ = Descriptor(ends[0]);
+  const Descriptor files_writer(ends[1]);
   control_->spin_ns = options.spin.count();
   allow_polling(true);
   control_->service_address = options.service.value;
@@ -131,7 +139,8 @@ GuestProcess::GuestProcess(const Options& options)
                           {.control = control_fd_.get(),
                            .image = image_.get(),
                            .wake = wake_.fd(),
-                           .volumes = volumes.get()},
+                           .volumes = is_restart ? options.last_files_fd : volumes.get(),
+                           .hand_over = files_writer.get()},
                           layout.is_folder_in_volume ? "/" : options.folder);
   pid_ = spawned.pid;
   files_ = std::move(spawned.files);
@@ -140,8 +149,14 @@ GuestProcess::GuestProcess(const Options& options)
   or_throw(pidfd_.get(), "watch the guest's process");
 }
 
+Descriptor GuestProcess::hand_over_files() {
+  control_->hands_over_files = 1;
+  check_files();
+  return std::move(files_reader_);
+}
+
 GuestProcess::~GuestProcess() {
-  kill(pid_, SIGKILL);
+  if (files_reader_) kill(pid_, SIGKILL);
   // Whoever closes the image last pays for freeing it.
   std::thread([pid = pid_, image = std::move(image_)] {
     TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));

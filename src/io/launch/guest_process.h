@@ -65,6 +65,7 @@ class GuestProcess {
     guest::LimitSettings limits = guest::kUsualLimits;  // a twin's image brings its own
     std::vector<std::filesystem::path> logs;            // files, or folders of them
     std::vector<Volume> volumes;
+    int last_files_fd = -1;  // from another's hand_over_files(), in the place of the disk's volumes
     Inject inject = Inject::kNone;
     std::string runtime;  // the path of libabreast-guest.so
     GuestFiles copies;    // to start from, if not from the disk's program, runtime and libraries
@@ -189,6 +190,9 @@ class GuestProcess {
   void reconsider_unlike_twin() const {
     if (control_->unlike_twin.given.exchange(0) != 0) control_->checks_all_files = 1;
   }
+  // Has a parked guest send its files to what this gives, and end. It outlives this object for
+  // that.
+  Descriptor hand_over_files();
   void note_loading_from_store() const { control_->is_from_store = 1; }
   bool is_checking_files() const { return control_->file_check != guest::FileCheck::kOver; }
   // Unless the guest has begun.
@@ -231,6 +235,7 @@ class GuestProcess {
   ProcessorMask processor_;
   pid_t pid_ = -1;
   Descriptor pidfd_;
+  Descriptor files_reader_;  // until it has been given away
   GuestFiles files_;
   std::optional<LogFiles> log_files_;  // if there are any
 };

@@ -22,7 +22,7 @@
 namespace abreast::launch {
 namespace {
 
-constexpr int kProgramFd = guest::kRuntimeFd + 1;
+constexpr int kProgramFd = guest::kHandOverFd + 1;
 constexpr int kFirstSpareFd = kProgramFd + 1;
 
 // All that the child needs, made beforehand because it may not allocate.
@@ -200,20 +200,20 @@ Spawned spawn(const GuestProcess::Options& options, const ProcessorMask& process
   const int program_fd = loading.program_fd();
   files =
       std::async(std::launch::async, [&] { return follow_child(loading, to_child, is_of_copies); });
-  pid_t pid =
-      start_child({.descriptors = {shared.volumes >= 0 ? shared.volumes : no_input.get(),
-                                   options.log_fd, options.log_fd, shared.control, shared.image,
-                                   shared.wake, (runtime ? runtime : no_input).get(), program_fd},
-                   .user = user.id,
-                   .group = user.group,
-                   .parent = getpid(),
-                   .folder = folder.c_str(),
-                   .runtime_path = runtime_path.c_str(),
-                   .arguments = pointers_to(arguments).data(),
-                   .environment = pointers_to(environment).data(),
-                   .failure_fd = failure_writer.get(),
-                   .inherited = inherited,
-                   .tracer_fd = to_tracer.get()});
+  pid_t pid = start_child(
+      {.descriptors = {shared.volumes >= 0 ? shared.volumes : no_input.get(), options.log_fd,
+                       options.log_fd, shared.control, shared.image, shared.wake,
+                       (runtime ? runtime : no_input).get(), shared.hand_over, program_fd},
+       .user = user.id,
+       .group = user.group,
+       .parent = getpid(),
+       .folder = folder.c_str(),
+       .runtime_path = runtime_path.c_str(),
+       .arguments = pointers_to(arguments).data(),
+       .environment = pointers_to(environment).data(),
+       .failure_fd = failure_writer.get(),
+       .inherited = inherited,
+       .tracer_fd = to_tracer.get()});
   to_tracer = Descriptor();
   failure_writer = Descriptor();
   Failure failure{};

@@ -11,6 +11,7 @@ struct SharedDescriptors {
   int image;
   int wake;
   int volumes;  // or -1
+  int hand_over;
 };
 
 struct Spawned {

@@ -32,6 +32,9 @@ class StorePort {
   virtual void save_image() {}
   // Fills a guest that has never run from the store. Leads to kInstalled or Node::on_link_down().
   virtual void load_image() {}
+  // After that and hang_up(): as start_guest(), but when the new guest starts empty, it has the
+  // files that the loaded one had. It runs the program that is on the disk now.
+  virtual void start_guest_on_files() {}
 };
 
 }  // namespace abreast::replica

@@ -19,6 +19,8 @@ void note_record(History& history, const Record& record, int64_t unix_ms) {
     event.reason = fmt::format("{} caught up", event.backup);
   } else if (event.reason == kRevivedReason) {
     event.kind = "revived";
+  } else if (event.reason == kRestartedReason) {
+    event.kind = "restarted";
   } else if (event.reason == kRecoveredReason) {
     event.kind = "recovered";
   } else if (event.epoch != history.back().epoch + 1) {

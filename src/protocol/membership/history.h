@@ -9,6 +9,7 @@ namespace abreast::replica {
 
 inline constexpr const char* kSwitchoverReason = "the primary handed over, as it was asked to";
 inline constexpr const char* kRecoveredReason = "the service came back from a disk";
+inline constexpr const char* kRestartedReason = "the server was started anew on its files";
 inline constexpr const char* kRevivedReason = "an operator revived a state that may be stale";
 
 // One change of the record.

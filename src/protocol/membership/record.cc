@@ -65,6 +65,7 @@ void to_json(nlohmann::json& json, const Record& record) {
   if (!record.predecessors.empty()) json["predecessors"] = record.predecessors;
   if (!record.disks.empty()) json["disks"] = record.disks;
   if (record.disks_changed != 0) json["disks_changed"] = record.disks_changed;
+  if (record.restarts != 0) json["restarts"] = record.restarts;
   if (record.standby) json["standby"] = *record.standby;
 }
 
@@ -78,6 +79,7 @@ void from_json(const nlohmann::json& json, Record& record) {
   if (json.contains("predecessors")) json.at("predecessors").get_to(record.predecessors);
   if (json.contains("disks")) json.at("disks").get_to(record.disks);
   record.disks_changed = json.value("disks_changed", uint64_t{0});
+  record.restarts = json.value("restarts", uint64_t{0});
   if (json.contains("standby")) record.standby = json.at("standby").get<StandbyPlace>();
 }
 

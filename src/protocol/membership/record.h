@@ -67,6 +67,7 @@ struct Record {
   // Never beside a backup. It leaves within the epoch, when the primary pairs or goes alone.
   std::optional<StandbyPlace> standby;
   uint64_t disks_changed = 0;
+  uint64_t restarts = 0;  // counts the times that the server was started anew on its files
 
   bool stands_by(const Member& member) const { return standby && standby->member == member; }
   // The replicas that have all that has been released. Only they may claim the service.
@@ -82,6 +83,16 @@ struct Record {
   // This was written after `other`, as far as the two can tell.
   bool is_later_than(const Record& other) const;
   bool operator==(const Record&) const = default;
+};
+
+// An operator's word to start the server anew. It holds until the record counts another restart.
+struct RestartOrder {
+  uint64_t lineage = 0;
+  uint64_t restarts = 0;
+
+  bool applies_to(const Record& record) const {
+    return lineage == record.lineage && restarts == record.restarts;
+  }
 };
 
 // Equal records have equal text, which is what the arbiter compares.

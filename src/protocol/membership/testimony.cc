@@ -16,6 +16,7 @@ void from_json(const nlohmann::json& json, Testimony& testimony) {
   json.at("serves").get_to(testimony.serves);
   json.at("awaited_restoration").get_to(testimony.awaited_restoration);
   json.at("acquaintances").get_to(testimony.acquaintances);
+  testimony.answers = json.value("answers", false);
   testimony.is_protected = json.value("protected", false);
   testimony.would_claim = json.value("would_claim", false);
   testimony.has_lost_record = json.value("record_lost", false);
@@ -32,6 +33,7 @@ std::string encode_testimony(const Testimony& testimony) {
   if (testimony.would_claim) json["would_claim"] = true;
   if (testimony.has_lost_record) json["record_lost"] = true;
   if (testimony.stored) json["stored"] = *testimony.stored;
+  if (testimony.answers) json["answers"] = true;
   if (testimony.is_undecided) json["undecided"] = true;
   if (testimony.latest_seen) json["latest_seen"] = *testimony.latest_seen;
   if (testimony.found) json["found"] = *testimony.found;

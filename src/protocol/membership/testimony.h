@@ -14,6 +14,7 @@ struct Testimony {
   uint64_t awaited_restoration = 0;        // see ArbiterSession
   std::vector<std::string> acquaintances;  // links' addresses, from the last records that it saw
   bool is_protected = false;               // as its own status says
+  bool answers = false;                    // likewise: its server listens, and output can leave
   bool has_lost_record = false;            // so an operator may revive it at any moment
   std::optional<Record> latest_seen;       // by a machine that has no state
   std::optional<Record> found;  // in a notice: what the arbiter held in place of `record`

@@ -19,6 +19,9 @@ constexpr Duration kSuspectsAreKeptFor = 2min;  // a client repeats itself at le
 constexpr Duration kSoundAfter = 5s;
 constexpr Duration kFirstBackoff = 250ms;
 constexpr Duration kLongestBackoff = 30s;
+constexpr Duration kHopelessAtBackoff = 4 * kFirstBackoff;  // after the third recovery
+// By then another machine has gone on, and what this one knew is out of date.
+constexpr Duration kRecoveryBeginsWithin = 10s;
 
 constexpr int kCrashesBeforeBar = 3;
 constexpr Duration kCrashesCountFor = 1h;
@@ -76,6 +79,8 @@ void CrashTrial::on_guest_lost() {
     backoff_ = std::clamp(2 * backoff_, kFirstBackoff, kLongestBackoff);
   }
   may_recover_at_ = clocks_.now + backoff_;
+  const bool is_hopeless = !has_culprit && backoff_ >= kHopelessAtBackoff;
+  is_hopeless_until_ = is_hopeless ? may_recover_at_ + kRecoveryBeginsWithin : Time::min();
 }
 
 // A bare ACK tells the server nothing, and a SYN nothing yet. The latest senders go first.

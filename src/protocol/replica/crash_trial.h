@@ -35,6 +35,8 @@ class CrashTrial {
 
   // For a spare. A state that crashes by itself is tried less and less often.
   Time may_recover_at() const { return may_recover_at_; }
+  // It has just crashed by itself yet again, each time soon after a recovery.
+  bool state_cannot_go_on() const { return has_crashed_ && clocks_.now < is_hopeless_until_; }
   void on_recovered();
 
   // For a primary, which takes no other input meanwhile.
@@ -76,6 +78,7 @@ class CrashTrial {
   Time recovered_at_ = Time::min();
   Duration backoff_{};
   Time may_recover_at_ = Time::min();
+  Time is_hopeless_until_ = Time::min();
   uint64_t recoveries_ = 0;
   uint64_t connections_reset_ = 0;
 };

@@ -193,6 +193,16 @@ void Node::leave() {
   replica_.environment.log(at_once ? "Asked to stop." : kWaitingToLeave);
 }
 
+// Only a replica whose disk counts gives up its guest, since that has all that has been released.
+void Node::on_restart_order(const std::optional<RestartOrder>& order) {
+  replica_.restart_order = order;
+  if (!order || !replica_.session || role_->successor()) return;
+  const Record& record = replica_.session->record();
+  if (!order->applies_to(record) || record.disk_of(replica_.settings.name) == nullptr) return;
+  role_->end_for_restart();
+  change_role();
+}
+
 void Node::on_frame(Bytes bytes, bool checksum_trusted, Duration waited) {
   auto frame = wire::parse_frame(bytes);
   const bool is_shared = frame && frame->destination == replica_.settings.shared_mac;
@@ -309,7 +319,9 @@ Testimony Node::testify() const {
   own.record = replica_.session->record();
   own.serves = replica_.egress.may_release();
   role_->testify(own);
-  own.is_protected = status().is_protected;
+  const Status now = status();
+  own.is_protected = now.is_protected;
+  own.answers = now.serving;
   own.has_lost_record = replica_.session->trust() != ArbiterSession::Trust::kSound;
   own.awaited_restoration = replica_.session->restoration_to_testify();
   return own;

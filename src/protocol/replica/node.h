@@ -92,6 +92,8 @@ class Node {
   // An operator wants this process to end. A primary switches over, once it has a backup to switch
   // to. A backup has itself dropped. Until may_end(), the replica does all that it would have done.
   void leave();
+  // What the arbiter now has of that kind.
+  void on_restart_order(const std::optional<RestartOrder>& order);
   // The machine needs the shadow's memory at once. If this returns true, the image may be stopped
   // and its shadow discarded: the pair is parting, and this replica's state needs neither.
   bool forgo_checkpoints() { return role_->forgo_checkpoints(); }

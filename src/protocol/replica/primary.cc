@@ -23,7 +23,7 @@ Primary::Primary(Replica& replica)
       comparator_(first_comparator(replica)),
       first_batch_(guest_.last_fed() + 1),
       founding_(session_.record().epoch == 0),
-      has_listened_(!founding_),
+      has_listened_(!founding_ && session_.record().reason != kRestartedReason),
       knows_table_(replica.hands_on_table) {
   replica.outflow.direct_alone_to(replica.egress);
   update_clearance();

@@ -33,7 +33,7 @@ void Recovery::on_record(const Record& record, const ArbiterReply& reply, bool h
   if (!record_ || record_->lineage != record.lineage) open_store(record);
   read_at_ = clocks_.now;
   if (record != record_ || reply.version != version_) {
-    if (step_ == Step::kLoading) return fail("Another machine has gone on with the service.");
+    if (is_under_way()) return fail("Another machine has gone on with the service.");
     record_ = record;
     version_ = reply.version;
     written_at_ = clocks_.now;
@@ -79,6 +79,7 @@ void Recovery::testify(Testimony& testimony) const {
 
 void Recovery::advance() {
   if (step_ <= Step::kReady) watch();
+  if (step_ == Step::kRestarting && replica_.guest) on_loaded();
   if (step_ == Step::kClaiming && clocks_.now >= asked_at_ + kClaimAgainAfter) claim();
 }
 
@@ -203,8 +204,10 @@ std::optional<std::string> Recovery::reason_to_wait() const {
     if (theirs.stored > own || (theirs.stored == own && name < replica_.settings.name))
       return fmt::format("The service is down. {} is bringing it back from its disk.", name);
   }
-  if (clocks_.now < replica_.crash_trial.may_recover_at())
-    return "The server crashed again soon after it had come back. Waiting to try once more.";
+  if (clocks_.now < replica_.crash_trial.may_recover_at() && !is_restart_ordered()) {
+    return "The server crashed again soon after it had come back. Waiting to try once more. "
+           "`abreast restart` starts it anew on its files.";
+  }
   return std::nullopt;
 }
 
@@ -215,11 +218,25 @@ void Recovery::refuse(const std::string& sentence) {
 
 void Recovery::load() {
   step_ = Step::kLoading;
+  is_restart_ = replica_.settings.restarts_server && replica_.crash_trial.state_cannot_go_on();
   note_ = "Loading the service from this machine's disk.";
   replica_.environment.load_image();
 }
 
+bool Recovery::is_restart_ordered() const {
+  return replica_.restart_order && replica_.restart_order->applies_to(record_.value());
+}
+
+// The disk keeps the old state until it has a whole one of the new server's.
 void Recovery::on_loaded() {
+  if (step_ == Step::kLoading && (is_restart_ || is_restart_ordered())) {
+    is_restart_ = true;
+    step_ = Step::kRestarting;
+    note_ = "Starting the server anew on its files.";
+    replica_.guest.reset();
+    replica_.environment.hang_up();
+    return replica_.environment.start_guest_on_files();
+  }
   step_ = Step::kClaiming;
   claim();
 }
@@ -237,6 +254,8 @@ Record Recovery::claimed() const {
   next.backup.reset();
   next.standby.reset();
   next.reason = is_revival() ? kRevivedReason : kRecoveredReason;
+  if (is_restart_) next.reason = kRestartedReason;
+  next.restarts += is_restart_ ? 1 : 0;
   return next;
 }
 
@@ -276,7 +295,12 @@ void Recovery::win(int64_t version) {
                                      kShortestOutage, kLongestOutage);
   replica_.service_clock.follow(mark.stamp_ns + outage.count(), clocks_.now);
   replica_.primary_heard_at = clocks_.now - outage;
-  replica_.disk.restore_connections(mark, replica_.primary_heard_at, replica_.guest.value());
+  if (is_restart_) {
+    environment.seed_guest();
+    replica_.crash_trial.dismiss();
+  } else {
+    replica_.disk.restore_connections(mark, replica_.primary_heard_at, replica_.guest.value());
+  }
   replica_.session.emplace(environment, environment, clocks_, replica_.last_request_id,
                            replica_.self, claimed(), version);
   replica_.crash_trial.on_recovered();

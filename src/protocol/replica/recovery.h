@@ -19,6 +19,7 @@ class Recovery {
     kWatching,
     kReady,  // the disk has the state, and nobody has a better claim
     kLoading,
+    kRestarting,  // another guest is starting, to be given the loaded one's files
     kClaiming,
     kWon,     // the replica has a session, and its guest is parked at the checkpoint
     kFailed,  // and the guest is of no use
@@ -65,6 +66,7 @@ class Recovery {
   std::optional<std::string> own_flaw() const;
   std::optional<std::string> reason_to_wait() const;
   Record claimed() const;
+  bool is_restart_ordered() const;
   void claim();
   void win(int64_t version);
 
@@ -88,6 +90,7 @@ class Recovery {
   std::optional<ServiceDescription> service_;
   std::optional<std::string> refusal_;
   std::deque<uint64_t> claims_;  // the IDs of those requests
+  bool is_restart_ = false;
 };
 
 }  // namespace abreast::replica

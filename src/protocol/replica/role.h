@@ -93,7 +93,8 @@ struct Replica {
   bool has_warm_spare = false;  // when the partner was last heard
   Summoner summoner{environment, clocks, last_request_id};
   Time join_failed_at = Time::min();
-  bool leaving = false;  // see Node::leave()
+  std::optional<RestartOrder> restart_order;  // the latest, which may be void
+  bool leaving = false;                       // see Node::leave()
 
   // These are all made afresh on becoming a spare. A spare has no session, and at first no guest.
   Member self;
@@ -175,6 +176,8 @@ class Role {
 
   // The role that this one has asked to be replaced by. It then gets no more events.
   std::optional<RoleName> successor() const { return successor_; }
+
+  void end_for_restart() { become(RoleName::kSpare, "An operator restarts the server."); }
 
  protected:
   void become(RoleName role, const std::string& why) {

@@ -1,0 +1,130 @@
+#include "guest/filesystem/hand_over.h"
+
+#include <sys/socket.h>
+
+#include <boost/container/map.hpp>
+
+#include "guest/core/gauges.h"
+#include "guest/core/identity.h"
+#include "guest/core/machine.h"
+#include "guest/filesystem/claims.h"
+#include "guest/filesystem/tree.h"
+#include "guest/filesystem/volumes.h"
+#include "guest/volume_stream.h"
+
+namespace abreast::guest {
+namespace {
+
+using Kind = VolumeRecord::Kind;
+
+// Whatever goes wrong, the next guest finds the stream cut short.
+[[noreturn]] void end() {
+  while (true) kernel(SYS_exit_group, 0);
+}
+
+void send(Bytes bytes) {
+  while (!bytes.empty()) {
+    const long count =
+        kernel(SYS_sendto, kHandOverFd, bytes.data(), bytes.size(), MSG_NOSIGNAL, nullptr, 0);
+    if (count < 0 && count != -EINTR) end();
+    bytes = bytes.subspan(std::max(count, 0L));
+  }
+}
+
+Bytes bytes_in(std::string_view text) {
+  return {reinterpret_cast<const uint8_t*>(text.data()), text.size()};
+}
+
+void send(VolumeRecord record, std::string_view path = {}, Bytes bytes = {}) {
+  record.path_bytes = path.size();
+  record.bytes = bytes.size();
+  for (Bytes part : {bytes_of(record), bytes_in(path), bytes}) send(part);
+}
+
+class Sender {
+ public:
+  void send_volume(Node& root) {
+    if (tree::path_of(root, path_) != 0) fail();
+    send_node(Kind::kVolume, root);
+    send_inside(root);
+  }
+
+  void send_own_files() {
+    path_.cut_to(0);
+    send_inside(tree::root());
+  }
+
+ private:
+  [[noreturn]] static void fail() {
+    send({.kind = Kind::kFailure}, {}, bytes_in("one of its files has too long a path"));
+    end();
+  }
+
+  // Folders first, and without recursion. It leaves out any volume beneath `top`.
+  void send_inside(Node& top) {
+    Node* folder = &top;
+    for (std::string_view last;;) {
+      const Entry* entry = tree::next_after(*folder, last);
+      if (entry == nullptr && folder == &top) return;
+      if (entry != nullptr) {
+        if (!path_.append("/") || !path_.append(entry->name.view())) fail();
+        const bool is_volume = volumes::is_root(entry->node);
+        if (!is_volume && !entry->node.is_on_disk()) send_node(Kind::kName, entry->node);
+        if (!is_volume && folder->is_on_disk() && !entry->node.is_on_disk())
+          send({.kind = Kind::kClaim, .offset = claims::held_since(path_.view())}, path_.view());
+        if (!is_volume && entry->node.is_folder()) {
+          folder = &entry->node;
+          last = {};
+          continue;
+        }
+      } else {
+        entry = folder->entry;
+        folder = &entry->folder;
+      }
+      last = entry->name.view();
+      path_.cut_to(folder_of(path_.view()).size());
+    }
+  }
+
+  void send_node(Kind kind, Node& node) {
+    VolumeRecord record{.kind = kind};
+    node.describe(record.status);
+    translate_owner(record.status);
+    if (!node.is_folder() && record.status.st_nlink > 1) {
+      const auto [first, is_new] = first_paths_.try_emplace(&node, path_.view());
+      if (!is_new)
+        return send({.kind = Kind::kHardLink}, path_.view(), bytes_in(first->second.view()));
+    }
+    send(record, path_.view());
+    const MutableBytes block = machine().file_block;
+    for (int64_t at = 0;
+         at < node.size() && (at = node.next_data(at, node.size())) < node.size();) {
+      int64_t end = at + kPageBytes;
+      while (end < node.size() && end - at < std::ssize(block) &&
+             node.next_data(end, end + 1) == end)
+        end += kPageBytes;
+      const long count = node.read_at_rest(block.first(end - at), at);
+      send({.kind = Kind::kData, .offset = at}, {}, block.first(count));
+      at = end;
+    }
+  }
+
+  Path path_;
+  boost::container::map<Node*, KeptPath, std::less<>,
+                        heap::Allocator<std::pair<Node* const, KeptPath>>>
+      first_paths_;
+};
+
+}  // namespace
+
+void hand_over_files() {
+  const std::array<uint64_t, 2> limits{gauge(Limit::kFiles).limit, gauge(Limit::kFileNames).limit};
+  send({.kind = Kind::kRoom}, {}, bytes_of(limits));
+  Sender sender;
+  for (size_t index = 0; Node* root = volumes::root(index); ++index) sender.send_volume(*root);
+  sender.send_own_files();
+  send({.kind = Kind::kEnd});
+  end();
+}
+
+}  // namespace abreast::guest

@@ -1,0 +1,127 @@
+"""`abreast restart` starts the server anew on its files, and loses nothing that a client was told."""
+
+import contextlib
+import os
+import tempfile
+import threading
+
+from lab import redis_server
+from support import obliging
+from support.obliging import ask
+from support.servers import ServerTest
+
+LEDGER = """
+import sqlite3
+ledger = sqlite3.connect("ledger.db", isolation_level=None)
+ledger.executescript("pragma journal_mode = wal; create table if not exists debits (number)")
+"""
+
+
+class RestartTest(ServerTest):
+    storage = "checkpoint"
+
+    def start(self, command, *settings, **options):
+        self.data = self.enterContext(tempfile.TemporaryDirectory())
+        os.chmod(self.data, 0o777)
+        settings = [f'guest.volumes=["{self.data}"]', f"guest.folder={self.data}", *settings]
+        return self.start_server(command, set=settings, **options)
+
+    def restart(self, lab, machine="b"):
+        self.assertIn("has started anew", lab.output_of(machine, "restart", "--yes"))
+
+    def assert_reset(self, connection):
+        with self.assertRaises(ConnectionError):
+            connection.sendall(b"1\r\n")
+            connection.recv(100)
+
+    def open_ledger(self, lab):
+        client = self.connect(lab, timeout_s=20)
+        self.assertEqual(ask(client, "ledger"), "NameError")
+        self.assertIsNone(ask(client, f"exec({LEDGER!r}, globals())"))
+        return client
+
+    def debit(self, client, numbers):
+        for number in numbers:
+            self.assertEqual(ask(client, f"ledger.execute('insert into debits values ({number})').rowcount"), 1)
+
+    def assert_debits(self, client, count):
+        found = ask(client, "ledger.execute('select count(*), sum(number) from debits').fetchone()")
+        self.assertEqual(found, (count, sum(range(count))))
+
+
+class Restart(RestartTest):
+    def test_redis_keeps_each_increment_that_it_confirmed_under_load(self):
+        lab = self.start(redis_server.command("--appendonly", "yes", "--appendfsync", "always"))
+
+        def increment(told):
+            connection = self.connect(lab, port=redis_server.PORT, timeout_s=30)
+            with contextlib.suppress(ConnectionError):
+                while connection.sendall(b"INCR debits\r\n") or (reply := connection.recv(100)):
+                    told.append(int(reply[1:]))
+
+        last = 0
+        for machine in "ab":
+            client = threading.Thread(target=increment, args=[told := []])
+            client.start()
+            lab.wait_for("increments", lambda _: len(told) > 100)
+            self.restart(lab, machine)
+            client.join()
+            self.assertIn(told[0] - last, (1, 2))  # The last may have been saved, and not told.
+            self.assertEqual(told, list(range(told[0], told[-1] + 1)))
+            last = told[-1]
+            lab.wait_protected(20)
+        connection = self.connect(lab, port=redis_server.PORT)
+        connection.sendall(b"INCR debits\r\n")
+        self.assertIn(int(connection.recv(100)[1:]) - last, (1, 2))
+
+    def test_it_ends_a_hang_of_both_twins_and_the_new_server_is_protected_like_any(self):
+        lab = self.start(obliging.COMMAND, spares=1)
+        client = self.open_ledger(lab)
+        self.debit(client, range(20))
+        self.assertIsNone(ask(client, "globals().update(lock=threading.Lock())"))
+        client.sendall(b"lock.acquire(), lock.acquire()")
+        self.restart(lab, "c")
+        self.assert_reset(client)
+        client = self.open_ledger(lab)
+        self.debit(client, range(20, 30))
+        status = lab.wait_protected(20)
+        self.assertIn("restarted", lab.output_of(status["primary"], "history"))
+        listing = lab.run_on(status["backup"], ["ls", self.data]).stdout
+        self.assertEqual(listing.split(), ["ledger.db", "ledger.db-shm", "ledger.db-wal"])
+        lab.kill("primary")
+        self.debit(client, range(30, 40))
+        lab.fault("kill all")
+        lab.restart(30)
+        self.assert_debits(client, 40)
+
+    def plant_a_crash(self, lab):
+        """It comes after the next checkpoint, and so after each recovery too."""
+        client = self.open_ledger(lab)
+        self.debit(client, range(20))
+        self.assertIsNone(ask(client, "threading.Timer(1, os.abort).start()"))
+        return client
+
+    def test_a_state_that_crashes_by_itself_is_kept_until_the_operator_restarts_it(self):
+        lab = self.start(obliging.COMMAND)
+        client = self.plant_a_crash(lab)
+        lab.wait_for("four more crashes", lambda _: lab.log("a").count("`abreast restart`") >= 4, 60)
+        self.assertNotIn("Starting the server anew", lab.log("a") + lab.log("b"))
+        self.restart(lab)
+        self.assert_reset(client)
+        self.assert_debits(self.open_ledger(lab), 20)
+
+    def test_or_the_setting_does(self):
+        lab = self.start(obliging.COMMAND, "guest.restart=true")
+        client = self.plant_a_crash(lab)
+        lab.wait_for("a restart", lambda _: "Starting the server anew" in lab.log("a") + lab.log("b"), 60)
+        lab.wait_protected(20)
+        self.assert_reset(client)
+        self.assert_debits(self.open_ledger(lab), 20)
+
+    def test_without_storage_it_is_refused_and_harms_nothing(self):
+        lab = self.start(obliging.COMMAND, storage="none")
+        client = self.open_ledger(lab)
+        result = lab.abreast("a", "restart", "--yes")
+        self.assertEqual(result.returncode, 1)
+        self.assertIn("No disk has the service's state", result.stderr)
+        self.debit(client, range(3))
