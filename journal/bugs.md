@@ -190,6 +190,10 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 219 | [A backup whose enrolment etcd has forgotten asks to be restarted](bug-219-a-forgotten-backup-asks-to-be-restarted.md) | fixed |
 | 217 | [A new backup took back two bytes of window](bug-217-a-new-backup-took-back-some-window.md) | fixed |
 | 218 | [A standby whose guest was stopped gives that guest up](bug-218-a-stopped-standby-gives-up-its-guest.md) | **open**, wholly or in part |
+| 179 | [A joiner that dies before its Hello keeps the warm spare out](bug-179-a-silent-joiner-keeps-the-spare-out.md) | fixed |
+| 219 | [A backup whose enrolment etcd has forgotten asks to be restarted](bug-219-a-forgotten-backup-asks-to-be-restarted.md) | **open**, wholly or in part |
+| 217 | [A new backup took back two bytes of window](bug-217-a-new-backup-took-back-some-window.md) | **open**, wholly or in part |
+| 218 | [A standby whose guest was stopped gives that guest up](bug-218-a-stopped-standby-gives-up-its-guest.md) | fixed |
 | 213 | [With storage, a server stands still at half of a machine](bug-213-a-storing-server-stands-still-at-half-a-machine.md) | **open**, wholly or in part |
 | 210 | [No disk could serve once etcd had lost the record](bug-210-no-disk-could-serve-once-etcd-had-lost-the-record.md) | fixed |
 | 211 | [A disk that has lost its last writes can serve](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md) | **open**, wholly or in part |

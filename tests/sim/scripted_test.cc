@@ -85,7 +85,7 @@ TEST(Scripted, AThinLinkBetweenThreeMachinesStallsNobodyForTwoSeconds) {
 
 TEST(Scripted, AJoinerThatDiesBeforeItsHelloKeepsNoSpareOut) {
   const std::string failure = failure_of("silent_joiner", "rule 20");
-  support::known_bug(179, [&] { EXPECT_EQ(failure, ""); });
+  EXPECT_EQ(failure, "");
 }
 
 TEST(Scripted, ABackupWhoseEnrolmentWasForgottenDoesNotAskToBeRestarted) {
@@ -94,7 +94,7 @@ TEST(Scripted, ABackupWhoseEnrolmentWasForgottenDoesNotAskToBeRestarted) {
 
 TEST(Scripted, AStandbyWhoseGuestWasStoppedKeepsIt) {
   const std::string failure = failure_of("stopped_standby", "P6");
-  support::known_bug(218, [&] { EXPECT_EQ(failure, ""); });
+  EXPECT_EQ(failure, "");
 }
 
 TEST(Scripted, ANewBackupTakesNoOfferOfWindowBack) { expect_to_pass("window_taken_back"); }

@@ -124,9 +124,12 @@ void Backup::keep_session() {
   session.swap(replica_.eviction(reason, waited, primary_is_sick));
 }
 
-// It keeps its guest for as long as the record counts on that, unless the guest is of no use.
+// It keeps its guest for as long as the record counts on that. A guest that is stopped may run
+// again, but one that has kept a standby from joining must make way for another.
 void Backup::step_aside(const std::string& why) {
-  if (!replica_.session->record().stands_by(replica_.self) || unlike_twin_ || guest_was_stopped_)
+  const bool cannot_rejoin =
+      guest_was_stopped_ && heartbeat_.enrolled == 0 && switched_over_at_ == Time::min();
+  if (!replica_.session->record().stands_by(replica_.self) || unlike_twin_ || cannot_rejoin)
     return become(RoleName::kSpare, why);
   replica_.primary_heard_at = replica_.clocks.now - (replica_.clocks.awake - heard_at_);
   if (installer_.installing()) return;

@@ -117,6 +117,10 @@ void Primary::claim_first_epoch() {
 }
 
 void Primary::keep_joiner() {
+  // It may have died as it dialled, and would keep the warm spare out for all of the window.
+  if (is_pairing() && !peer_->member() &&
+      peer_->unheard_for() > tuning::kWinnerWelcomesWithin + 2 * replica_.environment.distance())
+    peer_->lose("it never said hello");
   std::optional<std::string> fault = peer_fault();
   backups_tenure_ = fault ? Tenure::kEnding : Tenure::kWelcome;
   if (fault) {
@@ -155,7 +159,9 @@ void Primary::keep_backup() {
       std::max({hold_timer_.longest_wait(replica_.clocks.awake), controller_.oldest_output(),
                 peer_ ? peer_->unheard_for() : Duration{}});
   if (replica_.has_warm_spare) triage_.on_trying_without(session_.record().backup->name);
-  session_.swap(replica_.eviction(*fault, waited, controller_.backup_must_go() == Cause::kBackup));
+  const bool backup_is_sick = controller_.backup_must_go() == Cause::kBackup ||
+                              (peer_ && peer_->last_ack().leaving != Leaving::kNo);
+  session_.swap(replica_.eviction(*fault, waited, backup_is_sick));
 }
 
 void Primary::repair_rollback() {
