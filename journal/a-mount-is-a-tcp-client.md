@@ -47,3 +47,22 @@ Apart, open files also outlast a restart of the machine's replica. libfuse's own
 - In the server's own calls it found three more: `unlink`, `rmdir` and `rename` gave their errors in another order than Linux, a read of no bytes from a folder succeeded, and any file could be linked.
 - The settlement test ran `cp` on a machine that was still booting, and got the disk's folder. A real machine's jobs could too, so the unit now mounts before `basic.target`, and `lab on` waits for the mount.
 - Two differences are FUSE's, and the seeded test steps round them. The kernel guesses the position after an append, and tells of a last `close` only after that has returned.
+
+## Speed
+
+No work on speed has been done. These are three runs of `./run bench volume`, on 32 cores of an AMD EPYC with about 1 s stolen in each. The mount was the backup's, beside the main load, with no storage. No answer was wrong, and no epoch changed.
+
+| step | seconds | the main load's p99 meanwhile, in ms |
+|---|---|---|
+| nothing | | 0.36, 0.50, 0.56 |
+| writing 1 GiB | 27.3, 19.5, 20.8 | 10.7, 4.5, 4.5 |
+| reading it | 8.6, 9.5, 9.6 | 1.8, 2.0, 1.9 |
+| making 100,000 names | 191, 198, 199 | 0.54, 0.51, 0.52 |
+| listing them | 0.22, 0.16, 0.13 | 1.2, 1.0, and too short to tell |
+| `stat` of each | 136, 132, 138 | 0.49, 0.45, 0.52 |
+
+A path of two parts takes five or six round trips, since the kernel asks for each folder's status before it looks a name up. Checking permissions in the file server would halve that.
+
+`volume-stored` and `volume-server` ran only once each, with storage, on a machine with a load average near 100 and at 1,000 requests a second, so these figures show only the order of things.
+Through a mount each round trip then waits for the disks, and a write moves one window of 64 KiB in each: 16 MiB took 2.2 s to write and 1.5 s to read, and a name 30 ms to make.
+The server itself wrote 1 GiB in 10.6 s and read it in 0.16 s, made 100,000 names in 1.6 s, listed them in 0.29 s and looked at each in 0.59 s. The epoch changed once in that run, and the cause was not looked into.
