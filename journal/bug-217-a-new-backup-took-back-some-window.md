@@ -7,6 +7,6 @@ Its guest had received 4851 bytes, with that window. No byte was lost or wrong.
 
 **Cause.** The segment was a question to the client, whose ACK is two bytes old on purpose, but whose window was not. Mostly the client has had the true ACK already, and ignores the question's window. Here that ACK had never left.
 
-**Fix.** A question's window is two bytes larger, so its offer ends where it did.
+**Open.** Making a question's window two bytes larger was tried, and taken back. The simulator then failed P1 in about one run of nine, probably because it takes an ACK from before the stream's start for the first byte's. The audit adds two bytes to a question's ACK as well. Both must learn of that window first.
 
-**Test.** `ANewBackupTakesNoOfferOfWindowBack` in [scripted_test.cc](../tests/sim/scripted_test.cc).
+**Test.** `ANewBackupTakesNoOfferOfWindowBack` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.

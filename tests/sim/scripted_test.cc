@@ -97,7 +97,10 @@ TEST(Scripted, AStandbyWhoseGuestWasStoppedKeepsIt) {
   EXPECT_EQ(failure, "");
 }
 
-TEST(Scripted, ANewBackupTakesNoOfferOfWindowBack) { expect_to_pass("window_taken_back"); }
+TEST(Scripted, ANewBackupTakesNoOfferOfWindowBack) {
+  const std::string failure = failure_of("window_taken_back", "P1");
+  support::known_bug(217, [&] { EXPECT_EQ(failure, ""); });
+}
 
 TEST(Scripted, APrimaryWhoseCardFailsKeepsItsBackupInTheFastProfileToo) {
   const std::string failure = failure_of("failed_card", "P6");

@@ -451,8 +451,6 @@ bool Connection::ask(Outlet& outlet) const {
   if (!is_open) return false;
   wire::Segment question = keepalive();
   question.ack = question.ack - kQuestionLagBytes;
-  // The offer still ends where it did.
-  question.window = std::min<uint32_t>(question.window + kQuestionLagBytes, UINT16_MAX);
   question.sack = {};
   outlet.release(next_hop_, question);
   return true;
