@@ -186,12 +186,9 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 177 | [With storage, a full network holds output for over a second](bug-177-disks-behind-a-full-network-hold-output.md) | **open**, wholly or in part |
 | 178 | [A thin link between three machines stalls a client for over 2 s](bug-178-a-thin-link-stalls-three-machines.md) | **open**, wholly or in part |
 | 212 | [A plain `create` started the service empty while disks had its state](bug-212-create-started-empty-over-the-disks.md) | fixed |
-| 179 | [A joiner that dies before its Hello keeps the warm spare out](bug-179-a-silent-joiner-keeps-the-spare-out.md) | **open**, wholly or in part |
 | 219 | [A backup whose enrolment etcd has forgotten asks to be restarted](bug-219-a-forgotten-backup-asks-to-be-restarted.md) | fixed |
 | 217 | [A new backup took back two bytes of window](bug-217-a-new-backup-took-back-some-window.md) | **open**, wholly or in part |
-| 218 | [A standby whose guest was stopped gives that guest up](bug-218-a-stopped-standby-gives-up-its-guest.md) | **open**, wholly or in part |
 | 179 | [A joiner that dies before its Hello keeps the warm spare out](bug-179-a-silent-joiner-keeps-the-spare-out.md) | fixed |
-| 219 | [A backup whose enrolment etcd has forgotten asks to be restarted](bug-219-a-forgotten-backup-asks-to-be-restarted.md) | **open**, wholly or in part |
 | 217 | [A new backup took back two bytes of window](bug-217-a-new-backup-took-back-some-window.md) | **open**, wholly or in part |
 | 218 | [A standby whose guest was stopped gives that guest up](bug-218-a-stopped-standby-gives-up-its-guest.md) | fixed |
 | 213 | [With storage, a server stands still at half of a machine](bug-213-a-storing-server-stands-still-at-half-a-machine.md) | **open**, wholly or in part |
