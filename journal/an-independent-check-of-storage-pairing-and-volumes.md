@@ -24,7 +24,7 @@ Unless said otherwise, labs had the default storage and one spare. The load was 
 
 At `93bfc5c`, `be4709b` and `e6a658a`. These runs had **no wrong answer, no reset, and no lost or repeated line**.
 
-| faults | scenarios | of which cuts of all power | answers | lines |
+| faults | scenarios | cuts of all power | answers | lines |
 |---|---|---|---|---|
 | Power cuts: plain, twice running, in a failover or a join, with a wiped disk, with all disks old; `stop` | 29 | 36 | 264,048 | 1,786 |
 | Kills, pauses, cuts, crowding, slow disks, two faults within 0.5 s, faults in a switchover | 36 | 4 | 311,318 | 1,404 |
@@ -40,11 +40,34 @@ That fits the clients' own backoff, but no capture was taken to prove it. With `
 
 ## Findings
 
-FINDINGS
+| bug | how it showed | at `1deecf8` |
+|---|---|---|
+| [210](bug-210-no-disk-could-serve-once-etcd-had-lost-the-record.md) | After a power cut, etcd was rolled back or wiped. Two disks had the whole state, no command could serve it, and the status advised discarding it. | Fixed |
+| [211](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md) | One disk lost its last 300 KB, or was put back to a copy from an outage of etcd, and the other machines booted late. It served by itself, and confirmed answers and lines were lost, in 3 runs of 3. With the others up in time, nothing was. | **Open** |
+| [212](bug-212-create-started-empty-over-the-disks.md) | After `stop` and a wipe of etcd, a plain `create` asked nothing and started the service empty. | Fixed |
+| [213](bug-213-a-storing-server-stands-still-at-half-a-machine.md) | Found by reading [bug 22](bug-22-freed-memory-was-never-given-back.md)'s fix, which was tested only without storage. A server that outgrew half of its machine stood still for good. Nothing was lost. | **Open**, but the status now says why |
+| [214](bug-214-checkpoints-for-the-disks-copy-a-hang.md) | A worker hung on the primary alone. Without storage the healthy twin took over, in 3 runs of 3. With it the hang was copied in 3 of 3, while the status said `protected`. | **Open** |
+| [215](bug-215-a-forged-syn-can-end-a-connection-after-a-failure.md) | Found by reading: see below. | **Open** |
+
+So promises 1, 2, 4 and 6 held wherever etcd and the disks kept what they had synced. Promise 3 is broken by bug 211, and promise 5 by that and by bug 83.
+
+## The second pass
+
+At `1deecf8`, after those fixes. The first two rows had no wrong answer, no reset, and no lost or repeated line.
+
+| faults | scenarios | cuts of all power | answers | lines |
+|---|---|---|---|---|
+| The first pass's kills, pauses, cuts, slow and wiped disks, power cuts and `stop` | 13 | 3 | 111,542 | 380 |
+| etcd rolled back or wiped in a power cut, then `restore-record` (5); both servers killed at once (2); plain power cuts (2) | 9 | 7 | 42,279 | 268 |
+| `restore-record --revive` with one disk wiped, then a power cut and a disk from before the revival | 1 | 2 | 5,134 | 144 |
+| `abreast restart` | 1 | 0 | not judged | 261 |
+
+The last two reset every connection, as they should, and lost no line. In the third row the old disk was refused. A first draft of bug 210's fix would have served it, which was found by reading and mended before it was run.
+Bugs 213 and 214 showed again. Bug 211 was not run again.
 
 ## Tests that were replaced
 
-Each was read beside its old form. None hides a fault, but these ask for less than before.
+Each was judged against the rule that changed. The system tests, the oracle and the audit were read beside their old forms. Of the guest's tests of files and TCP, only the names and the reasons were. These ask for less than before.
 
 | change | verdict |
 |---|---|
@@ -70,8 +93,8 @@ It is not true of a checkpoint for an operator or for the disks. The twins have 
 
 ## By reading
 
-The store's order of writes and syncs, the list of disks, the claim after a power cut, and the standby's rules showed no further way to lose an answer.
+The store's order of writes and syncs, the list of disks, the claim after a power cut, the trial after a crash, and the standby's rules showed no further way to lose an answer.
 
 ## Not tried
 
-The main load; images of more than 20 MiB, and so long compactions and joins; full or failing disks; several cores; periodic mode; fleets; NATs and thin lines, which were only read; and real disks or machines.
+The main load; images of more than about 20 MiB in a power cut, and so long compactions and joins; full or failing disks; a request that crashes the server; several cores; periodic mode; fleets; NATs and thin lines, which were only read; and real disks or machines.
