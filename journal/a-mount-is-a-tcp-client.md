@@ -63,6 +63,7 @@ No work on speed has been done. These are three runs of `./run bench volume`, on
 
 A path of two parts takes five or six round trips, since the kernel asks for each folder's status before it looks a name up. Checking permissions in the file server would halve that.
 
-`volume-stored` and `volume-server` ran only once each, with storage, on a machine with a load average near 100 and at 1,000 requests a second, so these figures show only the order of things.
+`volume-stored` ran once, at 1,000 requests a second, and `volume-server` twice. Both had storage, on a machine with a load average of 50 to 100, so these figures show only the order of things.
 Through a mount each round trip then waits for the disks, and a write moves one window of 64 KiB in each: 16 MiB took 2.2 s to write and 1.5 s to read, and a name 30 ms to make.
-The server itself wrote 1 GiB in 10.6 s and read it in 0.16 s, made 100,000 names in 1.6 s, listed them in 0.29 s and looked at each in 0.59 s. The epoch changed once in that run, and the cause was not looked into.
+The server itself wrote 1 GiB in 10.6 and 9.1 s, and read it in 0.16 and 0.13 s. It made 100,000 names in 1.6 and 0.9 s, listed them in 0.29 and 0.21 s, and looked at each in 0.59 and 0.50 s.
+**The epoch changed in both runs.** In the second, the primary went alone because "each checkpoint stops the guest for too long". So such a burst of the server's own can cost the backup, where it should only be slowed. That is open.
