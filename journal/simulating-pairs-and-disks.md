@@ -30,6 +30,7 @@ Against the old protocol the check failed ten seeds in the first 50. Faults most
 | A machine threw away the state that it had just recovered | 1 in 2,500 | It took the answer to a routine read for the answer to its claim. |
 | A RST never left | 2 in 2,500 | [Bug 176](bug-176-a-power-cut-loses-a-reset.md). |
 | A new primary dropped the spare's link as nonsense | 2 in 3,000 | The spare's summons arrived just after the standby had claimed by itself. |
+| After a switchover the new backup refused the image's key | one seed of the gate's; its script, 9 of 40 | A sender had begun a resync while the disk still held the shadow, and before it tracked the guest's writes. Starting that then began its log anew. Now such a sender waits for the disk. |
 | A sound primary went alone beside a warm spare | 1 in 3,000 | The faulty machine had restarted and beaten that spare to the place, and the primary then forgot the spare. |
 
 These were the simulator's own mistakes:

@@ -47,6 +47,8 @@ TEST(Scripted, ASpareThatLosesThePlaceToARestartedMachineStillCounts) {
 
 TEST(Scripted, ARecoveryTakesNoReadForTheAnswerToItsClaim) { expect_to_pass("claim_misread"); }
 
+TEST(Scripted, AResyncBesideABusyDiskLeavesBothLogsLevel) { expect_to_pass("resync_beside_disk"); }
+
 TEST(Scripted, AHealedBackupIsTriedBeforeTheRunEnds) {
   const std::string failure = failure_of("healed_backup", "recovery");
   support::known_bug(149, [&] { EXPECT_EQ(failure, ""); });

@@ -107,6 +107,8 @@ ImageSender::Wait ImageSender::step(Time now) {
 // A resync's first pass only reads the shadow.
 ImageSender::Wait ImageSender::work_beside_sink(Time now) {
   if (state_ == State::kStarting) {
+    // start_following() would then begin the log and the shadow anew, in the middle of the resync.
+    if (!knows_all_writes_ && !leftovers_) return {now + kLookForRoomEvery};
     start(now);
     return {Time::max(), state_ == State::kStarting};
   }
