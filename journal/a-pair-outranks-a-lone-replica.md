@@ -58,6 +58,8 @@ The lab found three more, on a crowded machine.
 
 ## What is left
 
+- A crowded primary no longer costs the state, but may still stall clients for too long. With 4,000,000 cards, 30,000 requests a second and a primary limited to 45,000 packets a second,
+  three runs stalled for 1.5, 2.5 and 3.4 s, and lost nothing. The host was itself overloaded in all three, and no run was made on quiet cores.
 - A spare whose join fails starts a new guest, and its next resync compares every page. With a large image a claimant then goes alone before it has paired. The state is on the sound machine by then, but only there.
 - If a sound winner needs over half of the window, and the standby is sick but answers and has not been found so, the sick one gets the last turn and may go alone.
 - An overtaken standby is warm again only once its feed has compared every page.
