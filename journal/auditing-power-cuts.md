@@ -16,6 +16,8 @@ Six of the seven labs ran, with 45 cuts each. **In those 270 cuts no answer was 
 ## What failed
 
 **A backup could not join a primary that rewrote 100 MiB a second.** With no client at all, each resync stood still and was given up, for 180 s. So the trial that was to cut the power during compactions did not run.
+At `1deecf8` the backup joins, and a shortened trial made four cuts, with service 3.2 to 7.7 s after each. But after the first, the pair dropped its backup again and again, and was still unprotected after 60 s.
+That trial ran out of time before its judges did, so **power cuts during compactions have yet to be checked.**
 
 **The judge was wrong about slow readers.** After a long outage it dates a connection's later waits back to the outage's start, to excuse a client that waits for its own timer. It did that to every wait, until the connection's old requests were answered.
 A slow download went on for many seconds, in waits of 0.1 s, and each was then found late. Now only a wait of over 2 s that meets no outage of its own is dated back. The last column is the same records, judged again.
