@@ -104,6 +104,11 @@ TEST(Scripted, ANewBackupTakesNoOfferOfWindowBack) {
   support::known_bug(217, [&] { EXPECT_EQ(failure, ""); });
 }
 
+TEST(Scripted, OneClientThatLosesPacketsCostsNoBackup) {
+  const std::string failure = failure_of("lossy_client", "rule 20");
+  support::known_bug(216, [&] { EXPECT_EQ(failure, ""); });
+}
+
 TEST(Scripted, APrimaryWhoseCardFailsKeepsItsBackupInTheFastProfileToo) {
   const std::string failure = failure_of("failed_card", "P6");
   support::known_bug(9, [&] { EXPECT_EQ(failure, ""); });
