@@ -197,3 +197,4 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 215 | [A forged SYN can end a connection after a failure](bug-215-a-forged-syn-can-end-a-connection-after-a-failure.md) | **open**, wholly or in part |
 | 214 | [Checkpoints for the disks copy a hang](bug-214-checkpoints-for-the-disks-copy-a-hang.md) | **open**, wholly or in part |
 | 216 | [One client that loses packets costs a sound backup](bug-216-a-lossy-client-costs-the-backup.md) | **open**, wholly or in part |
+| 214 | [Checkpoints for the disks copy a hang](bug-214-checkpoints-for-the-disks-copy-a-hang.md) | fixed |

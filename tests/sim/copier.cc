@@ -127,6 +127,12 @@ void Copier::install() {
   on_order();
 }
 
+void Copier::keep_aside() {
+  world_.require(guest_.parked(), "contract: a checkpoint was kept aside from a running guest");
+  receiver_.value().keep_aside();
+  on_order();
+}
+
 const GuestMemory* Copier::installing() const {
   bool ordered = receiver_ && receiver_->state() == ImageReceiver::State::kInstalling;
   return ordered ? &tracker_.shadow() : nullptr;
@@ -146,8 +152,8 @@ bool Copier::take(uint64_t first_page, Bytes pages) {
   return true;
 }
 
-void Copier::judge(uint64_t checkpoint) {
-  const Bytes live = tracker_.image().live;
+void Copier::judge(uint64_t checkpoint, bool is_installed) {
+  const Bytes live = is_installed ? tracker_.image().live : tracker_.image().shadow;
   const GuestMemory* at_cut = link_.image_at_cut();
   world_.require(at_cut != nullptr && std::memcmp(live.data(), at_cut, live.size()) == 0,
                  "image: after checkpoint {} the backup is not the primary's twin", checkpoint);

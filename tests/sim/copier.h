@@ -38,6 +38,7 @@ class Copier final : checkpoint::WorkerPool, checkpoint::ProofChecker {
   void save();
   void review();
   void install();
+  void keep_aside();
   void hand_over() { endpoint().hand_over(); }
   // It becomes the other side's.
   void switch_over(uint64_t epoch);
@@ -55,7 +56,7 @@ class Copier final : checkpoint::WorkerPool, checkpoint::ProofChecker {
 
   void run(size_t pages, const std::function<void(checkpoint::Share)>& job) override;
   bool take(uint64_t first_page, Bytes pages) override;
-  void judge(uint64_t checkpoint) override;
+  void judge(uint64_t checkpoint, bool is_installed) override;
 
   World& world_;
   Guest& guest_;

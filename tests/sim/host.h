@@ -115,6 +115,7 @@ class Host final : public replica::Environment {
   void start_receiving_beside_guest(uint64_t epoch) override;
   void review_image() override { process_->copier->review(); }
   void install_image() override;
+  void keep_image_aside() override;
   size_t stale_image_bytes() override;
   void discard_shadow() override {}  // each guest gets one that holds anything
   void expect_warm_joiner(bool expects) override;

@@ -364,6 +364,13 @@ void Host::install_image() {
   world_.reached(Step::kInstalling, *this);
 }
 
+void Host::keep_image_aside() {
+  process_->copier->keep_aside();
+  disk_.note_image(process_->tracker->shadow());
+  world_.count("checkpoints kept aside for the disk");
+  world_.reached(Step::kInstalling, *this);
+}
+
 void Host::expect_warm_joiner(bool expects) {
   Process& process = *process_;
   process.expects_warm_joiner = expects;

@@ -124,14 +124,13 @@ class Threads(ServerTest):
         with self.known_bug(6):
             self.assertTrue(select.select([reaper], [], [], 2)[0], "The client had no answer.")
 
-    def test_nor_is_it_by_the_checkpoints_that_storage_takes(self):
+    def test_the_checkpoints_that_storage_takes_do_not_copy_such_a_thread(self):
         lab = self.start_server(["tests/threaded_server"], storage="checkpoint")
         ask, reaper = self.asker(lab), self.connect(lab, port=PORT)
         self.light_fuse(lab.status(), int(ask("fuse")))
         ask("sow")
         reaper.sendall(b"reap\n")
-        with self.known_bug(214):
-            self.assertTrue(select.select([reaper], [], [], 2)[0], "The client had no answer.")
+        self.assertTrue(select.select([reaper], [], [], 2)[0], "The client had no answer.")
 
     def light_fuse(self, status, address):
         """In the primary's guest alone."""

@@ -118,6 +118,7 @@ class RealEnvironment final : public replica::Environment {
   }
   void keep_saving_image() override { start_image_alone(Role::kSender); }
   void save_image() override { link_.command_image({Order::kSave}); }
+  void keep_image_aside() override { link_.command_image({Order::kKeepAside}); }
   void load_image() override {
     start_image_alone(Role::kLoader);
     guest().note_loading_from_store();

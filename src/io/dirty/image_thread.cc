@@ -122,6 +122,8 @@ void ImageThread::obey(const Command& command) {
       return sender_.value().save();
     case Order::kReview:
       return receiver_.value().review();
+    case Order::kKeepAside:
+      return receiver_.value().keep_aside();
     case Order::kInstall:
       image_.guest().call_off_file_check();
       await_file_check();

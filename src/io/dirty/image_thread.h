@@ -16,7 +16,7 @@ namespace abreast::dirty {
 class ImageThread {
  public:
   enum class Role { kSender, kReceiver, kLoader };
-  enum class Order { kPrepare, kCapture, kSave, kReview, kInstall };
+  enum class Order { kPrepare, kCapture, kSave, kReview, kInstall, kKeepAside };
 
   // All that it refers to must outlive the thread.
   struct Setup {

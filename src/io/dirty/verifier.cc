@@ -17,7 +17,7 @@ bool Verifier::take(uint64_t first_page, Bytes pages) {
   return true;
 }
 
-void Verifier::judge(uint64_t checkpoint) {
+void Verifier::judge(uint64_t checkpoint, bool is_installed) {
   if (taken_.empty()) return;  // the primary isn't verifying
   // What exists in neither image is zeros in both.
   Extents extents = image_.existing();
@@ -25,7 +25,8 @@ void Verifier::judge(uint64_t checkpoint) {
   // The shadow too: a write that tracking missed doesn't show in the guests if both have made it.
   // Nor does a hole, so the shadow is also compared where the primary had pages the time before.
   const checkpoint::Image image = image_.image();
-  std::optional<size_t> offset = first_difference(image.live, extents);
+  std::optional<size_t> offset =
+      is_installed ? first_difference(image.live, extents) : std::nullopt;
   if (!offset) offset = first_difference(image.shadow, extents);
   if (!offset) offset = first_difference(image.shadow, taken_before_);
   if (offset) {

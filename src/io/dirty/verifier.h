@@ -19,7 +19,7 @@ class Verifier final : public checkpoint::ProofChecker {
       : image_(image), verdicts_(verdicts), primary_(image.image().live.size()) {}
 
   bool take(uint64_t first_page, Bytes pages) override;
-  void judge(uint64_t checkpoint) override;
+  void judge(uint64_t checkpoint, bool is_installed) override;
 
  private:
   std::optional<size_t> first_difference(MutableBytes copy, const Extents& extents) const;

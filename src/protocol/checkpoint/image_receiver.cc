@@ -24,6 +24,12 @@ void ImageReceiver::install() {
   state_ = State::kInstalling;
 }
 
+void ImageReceiver::keep_aside() {
+  ABREAST_CHECK(checkpoint_ > 1 && guest_runs_);
+  install();
+  state_ = State::kKeepingAside;
+}
+
 ImageReceiver::Wait ImageReceiver::step(Time now) { return step_sink(now, work(now)); }
 
 ImageReceiver::Wait ImageReceiver::work(Time now) {
@@ -35,6 +41,8 @@ ImageReceiver::Wait ImageReceiver::work(Time now) {
     review_all();
   } else if (state_ == State::kInstalling) {
     finish_install();
+  } else if (state_ == State::kKeepingAside) {
+    end_checkpoint();
   } else if (now >= review_due()) {
     review_some();
     listen(now);  // however long reviews take, they mustn't keep the deltas waiting
@@ -86,7 +94,11 @@ void ImageReceiver::finish_install() {
     restorer_.install();
   }
   if (!guest_runs_) restorer_.list_changes_in(changed_);
-  if (checker_ != nullptr) checker_->judge(checkpoint_);
+  end_checkpoint();
+}
+
+void ImageReceiver::end_checkpoint() {
+  if (checker_ != nullptr) checker_->judge(checkpoint_, state_ == State::kInstalling);
   tell(ImageEvent::kInstalled);
   ++checkpoint_;
   state_ = State::kListening;

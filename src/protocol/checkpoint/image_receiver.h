@@ -17,8 +17,8 @@ class ProofChecker {
   virtual ~ProofChecker() = default;
   // Returns false if the pages lie outside the image.
   virtual bool take(uint64_t first_page, Bytes pages) = 0;
-  // The checkpoint is installed, and the guest still parked.
-  virtual void judge(uint64_t checkpoint) = 0;
+  // The checkpoint is in the shadow, and in the guest too if it `is_installed`. That is parked.
+  virtual void judge(uint64_t checkpoint, bool is_installed) = 0;
 };
 
 class ImageReceiver final : public ImageEndpoint {
@@ -35,6 +35,7 @@ class ImageReceiver final : public ImageEndpoint {
     kAwaitingPages,  // the checkpoint has ended, and pages that were missed are still owed
     kArrived,
     kInstalling,
+    kKeepingAside,
     kFailed,
   };
 
@@ -45,6 +46,8 @@ class ImageReceiver final : public ImageEndpoint {
   void review();
   // After kArrived, with the guest parked. Leads to kInstalled. The sink gets the checkpoint too.
   void install();
+  // The same, but only the sink gets it, and the guest stays as it is.
+  void keep_aside();
 
   Wait step(Time now) override;
   void hand_over() override;
@@ -61,6 +64,7 @@ class ImageReceiver final : public ImageEndpoint {
   void review_some();
   void review_all();
   void finish_install();
+  void end_checkpoint();
   void install_changes();
 
   bool reads_messages() const;

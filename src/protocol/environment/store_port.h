@@ -30,6 +30,9 @@ class StorePort {
   // Before a link's first checkpoint, with the guest parked: one for the store alone. Leads to
   // kCaptured, unless the sender is ended first.
   virtual void save_image() {}
+  // In place of ImagePort::install_image(): the store takes the checkpoint, and the guest doesn't.
+  // Leads to kInstalled all the same.
+  virtual void keep_image_aside() {}
   // Fills a guest that has never run from the store. Leads to kInstalled or Node::on_link_down().
   virtual void load_image() {}
   // After that and hang_up(): as start_guest(), but when the new guest starts empty, it has the

@@ -380,6 +380,8 @@ inline constexpr Duration kIdleSaveEvery = 1s;
 inline constexpr Duration kDiskIsLateAfter = 100ms;
 inline constexpr Duration kDiskIsSlowAfter = 500ms;
 inline constexpr int kDiskIsForgivenAtOneIn = 4;
+// A checkpoint is installed once so many changes of offsets have been kept aside.
+inline constexpr size_t kMaxOffsetsAside = 16384;
 inline constexpr Duration kDiskHasHungAfter = 3s;
 // After it has closed its last listener, if it is going to.
 inline constexpr Duration kServerEndsWithin = 300ms;

@@ -91,6 +91,11 @@ std::vector<Offset> Rewriter::take_unsaved(bool everything) {
   return changes;
 }
 
+void Rewriter::note_unsaved(const std::vector<Offset>& others) {
+  if (!unsaved_) return;
+  for (const Offset& other : others) (*unsaved_)[other.tuple] = find(other.tuple);
+}
+
 std::vector<Offset> Rewriter::all() const {
   std::vector<Offset> everything;
   everything.reserve(offsets_.size());

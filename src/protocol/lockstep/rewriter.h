@@ -54,6 +54,8 @@ class Rewriter {
   // For a store: what has changed since the last call, in whatever way, or else `everything`.
   // Nothing is kept for this until the first call.
   std::vector<Offset> take_unsaved(bool everything);
+  // The store has been given another guest's offsets for those tuples.
+  void note_unsaved(const std::vector<Offset>& others);
 
   // On the backup: forgets what its own guest did since the last cut, and takes the primary's.
   void restore(const std::vector<Offset>& changes);

@@ -19,7 +19,7 @@ Backup::Backup(Replica& replica)
       comparator_(replica.inherited_link ? *replica.comparator
                                          : replica.comparator.emplace(
                                                replica.outflow, replica.settings.max_connections)),
-      installer_(replica.environment, guest_, replica.inherited_link ? 1 : 0),
+      installer_(replica.environment, replica.environment, guest_, replica.inherited_link ? 1 : 0),
       heard_at_(replica.clocks.awake) {
   replica.egress.silence();
   replica.outflow.direct_to(*this);
@@ -287,6 +287,7 @@ void Backup::on_image(ImageEvent event, uint64_t checkpoint) {
 void Backup::install_if_whole() {
   std::optional<Cut> cut = agreeing() && !link_lost_ ? installer_.whole() : std::nullopt;
   if (!cut || forgoes_checkpoints_ || holds_checkpoint(*cut)) return;
+  if (may_keep_aside(*cut)) return keep_aside(*cut);
   // The table that a joiner has been given may show what has never left.
   if (installer_.confirmed() == 0) replica_.outflow.gate().cover(cut->batch);
   installer_.install([&] {
@@ -296,6 +297,26 @@ void Backup::install_if_whole() {
   replica_.disk.on_given();
   send(Confirm{});
   start_from(cut->batch);
+}
+
+// A twin that has not differed is worth more than a copy, since the primary may have a hang that
+// has yet to show. Setbacks are counted from cut to cut, and a paused call awaits a true copy.
+bool Backup::may_keep_aside(const Cut& cut) const {
+  return cut.is_for_disks != 0 && replica_.settings.mode == Mode::kLockstep &&
+         installer_.confirmed() > 0 && !comparator_.needs_checkpoint() && cut.setbacks == 0 &&
+         consumed_.setbacks == 0 && cut.has_paused_call == 0 && consumed_.has_paused_call == 0 &&
+         installer_.offsets_aside() < tuning::kMaxOffsetsAside &&
+         replica_.environment.stale_image_bytes() <= tuning::kMaxStaleBytes;
+}
+
+void Backup::keep_aside(const Cut& cut) {
+  installer_.keep_aside([&](const std::vector<lockstep::Offset>& changes) {
+    replica_.disk.describe_aside(replica_.session->record(), cut, guest_, changes);
+  });
+  replica_.disk.on_given();
+  send(Confirm{});
+  releaser_.pass_cut();
+  go_on_comparing();
 }
 
 // Its guest holds all that clients have been told, so it can still take over. But a checkpoint that
@@ -309,12 +330,16 @@ bool Backup::forgo_checkpoints() {
 // The guest is, or is about to be, the primary's as it was after `batch`.
 void Backup::start_from(uint64_t batch) {
   releaser_.commit(batch);
-  // Together with what follows the cut, the rest would have to wait for the next checkpoint.
-  if (clearance_) release_output();
-  releaser_.compare_kept();
+  go_on_comparing();
   if (consumed_.batch != batch) consumed_ = {.batch = batch, .next_timer_ns = INT64_MAX};
   consumed_.setbacks = 0;
   reported_.needs_checkpoint = 0;
+}
+
+void Backup::go_on_comparing() {
+  // Together with what follows the cut, the rest would have to wait for the next checkpoint.
+  if (clearance_) release_output();
+  releaser_.compare_kept();
 }
 
 // Says when to call again at the latest.

@@ -61,7 +61,10 @@ class Backup : public Role, private lockstep::Outlet {
   void on_heartbeat(const Heartbeat& heartbeat);
   void install_if_whole();
   bool holds_checkpoint(const Cut& cut);
+  bool may_keep_aside(const Cut& cut) const;
+  void keep_aside(const Cut& cut);
   void start_from(uint64_t batch);
+  void go_on_comparing();
   bool on_stream(const Message& message);
   bool on_checkpoint_part(const Message& message);
   Time report_progress();

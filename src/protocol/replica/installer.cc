@@ -26,11 +26,25 @@ std::optional<Cut> Installer::whole() const {
 }
 
 void Installer::install(const std::function<void()>& with_offsets) {
-  ABREAST_CHECK(whole() && !installing());
-  guest_.restore(cut_->batch, std::exchange(offsets_, {}));
+  const uint64_t batch = whole().value().batch;
+  confirm();
+  guest_.restore(batch, std::exchange(offsets_aside_, {}));
   with_offsets();
-  guest_state_ = GuestState::kBeingOverwritten;
   image_.install_image();
+}
+
+void Installer::keep_aside(
+    const std::function<void(const std::vector<lockstep::Offset>&)>& with_changes) {
+  with_changes(offsets_);
+  confirm();
+  store_.keep_image_aside();
+}
+
+void Installer::confirm() {
+  ABREAST_CHECK(whole() && !installing());
+  offsets_aside_.insert(offsets_aside_.end(), offsets_.begin(), offsets_.end());
+  offsets_ = {};
+  guest_state_ = GuestState::kBeingOverwritten;
   ++confirmed_;
   cut_.reset();
 }

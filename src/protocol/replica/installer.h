@@ -9,10 +9,10 @@ namespace abreast::replica {
 
 class Installer {
  public:
-  // `image` and `guest` must outlive it. `confirmed` is the checkpoint that the guest has: 0 for
+  // The first three must outlive it. `confirmed` is the checkpoint that the guest has: 0 for
   // none.
-  Installer(ImagePort& image, Guest& guest, uint64_t confirmed)
-      : image_(image), guest_(guest), confirmed_(confirmed) {}
+  Installer(ImagePort& image, StorePort& store, Guest& guest, uint64_t confirmed)
+      : image_(image), store_(store), guest_(guest), confirmed_(confirmed) {}
 
   // Whether a part of `checkpoint` may come on the stream now.
   bool expects(uint64_t checkpoint) const { return checkpoint == confirmed_ + 1 && !cut_; }
@@ -28,6 +28,10 @@ class Installer {
   // primary, and must be finished before a takeover, so the checkpoint counts as confirmed.
   // `with_offsets` is called once the guest has the checkpoint's, before its image is touched.
   void install(const std::function<void()>& with_offsets);
+  // Likewise, but the guest goes on as it is. `with_changes` is given the primary's offsets that
+  // have changed since the last checkpoint.
+  void keep_aside(const std::function<void(const std::vector<lockstep::Offset>&)>& with_changes);
+  size_t offsets_aside() const { return offsets_aside_.size(); }
   void on_installed() { guest_state_ = GuestState::kSound; }
   bool installing() const { return guest_state_ == GuestState::kBeingOverwritten; }
 
@@ -38,11 +42,16 @@ class Installer {
  private:
   enum class GuestState { kSound, kBeingOverwritten };
 
+  // Adds the checkpoint's offsets to those that are kept aside.
+  void confirm();
+
   ImagePort& image_;
+  StorePort& store_;
   Guest& guest_;
   uint64_t confirmed_;
   uint64_t arrived_ = confirmed_;
   std::vector<lockstep::Offset> offsets_;
+  std::vector<lockstep::Offset> offsets_aside_;  // of those since the last install, in order
   std::optional<Cut> cut_;
   GuestState guest_state_ = GuestState::kSound;
 };

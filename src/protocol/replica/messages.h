@@ -100,6 +100,7 @@ struct Cut {
   uint8_t setbacks = 0;
   uint8_t unused[2] = {};
   uint64_t may_be_dying = 0;  // so no disk is to have it in place of an earlier one
+  uint64_t is_for_disks = 0;  // alone, as far as the primary knows, so it need not be installed
 };
 
 // Some of its table of connections, ahead of the first cut. It has released all that is in there.

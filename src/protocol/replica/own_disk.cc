@@ -36,7 +36,20 @@ void OwnDisk::start_over() {
 }
 
 void OwnDisk::describe(const Record& record, const Cut& cut, Guest& guest) {
+  if (settings_.stores)
+    describe(record, cut, guest.rewriter().take_unsaved(last_ticket_ < first_ticket_));
+}
+
+// The twins have not differed, so they have made the same RSTs.
+void OwnDisk::describe_aside(const Record& record, const Cut& cut, Guest& guest,
+                             const std::vector<lockstep::Offset>& changes) {
   if (!settings_.stores) return;
+  guest.rewriter().note_unsaved(changes);
+  describe(record, cut, changes);
+}
+
+void OwnDisk::describe(const Record& record, const Cut& cut,
+                       const std::vector<lockstep::Offset>& offsets) {
   store::Manifest manifest{.ticket = ++last_ticket_,
                            .mark = {{record.restoration, record.epoch, cut.batch},
                                     cut.stamp_ns,
@@ -49,7 +62,7 @@ void OwnDisk::describe(const Record& record, const Cut& cut, Guest& guest) {
     manifest.description = encode_description(
         {settings_.name, secret_, environment_.guest_fingerprint(), settings_.mode, history_});
   }
-  for (const lockstep::Offset& each : guest.rewriter().take_unsaved(manifest.replaces_table))
+  for (const lockstep::Offset& each : offsets)
     manifest.rows.push_back({each.tuple.packed(), each.incarnation, each.guest_minus_wire});
   for (const lockstep::Report& each : resets_.take_unsaved(manifest.replaces_table, clocks_.now)) {
     manifest.resets.push_back({cut.stamp_ns, each.tuple.packed(), each.incarnation,

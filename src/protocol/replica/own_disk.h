@@ -40,6 +40,9 @@ class OwnDisk {
   void start_over();
   // Just before the image is captured or installed, with the guest's offsets as they are at `cut`.
   void describe(const Record& record, const Cut& cut, Guest& guest);
+  // Likewise for a checkpoint that is kept aside, in which those offsets of the primary's changed.
+  void describe_aside(const Record& record, const Cut& cut, Guest& guest,
+                      const std::vector<lockstep::Offset>& changes);
   // The guest has been loaded with the checkpoint of `mark`, which was taken at `taken_at`.
   void restore_connections(const store::Mark& mark, Time taken_at, Guest& guest);
   // The store has been given that checkpoint, so its time runs.
@@ -52,6 +55,7 @@ class OwnDisk {
   StorageStatus status(const std::optional<Record>& record) const;
 
  private:
+  void describe(const Record& record, const Cut& cut, const std::vector<lockstep::Offset>& offsets);
   DiskHealth judge(const store::Status& status);
 
   Environment& environment_;

@@ -33,6 +33,8 @@ class Releaser {
   void adopt_resets();
   // This replica holds the primary's state as it was after `batch`. compare_kept() must follow.
   void commit(uint64_t batch);
+  // Or else its guest goes on from the cut as it is. Likewise.
+  void pass_cut() { phase_ = Phase::kComparing; }
   void compare_kept();
   // No output of the primary's that has been compared is from a later one.
   uint64_t latest_batch() const { return latest_batch_; }
