@@ -96,10 +96,12 @@ Time Primary::next_save() const {
   if (!disks_.holds_output()) return Time::max();
   const uint64_t needed = replica_.outflow.gate().covered();
   const Duration spacing = replica_.settings.checkpoint_spacing;
-  // While a sync is under way, another checkpoint would only queue behind it.
   if (needed > last_cut_.batch || save_is_requested_) {
-    return last_cut_at_ +
-           (disks_.have_saved(last_cut_.batch) ? std::min(spacing, tuning::kSaveSpacing) : spacing);
+    // While a sync is under way, another checkpoint would only queue behind it.
+    const Duration gap =
+        disks_.have_saved(last_cut_.batch) ? std::min(spacing, tuning::kSaveSpacing) : spacing;
+    // A guest that is behind needs most of its time. For a pair, the checkpointer sees to that.
+    return last_cut_at_ + (has_cut() ? gap : std::max(gap, controller_.checkpoint_rest({})));
   }
   // A disk that was behind, or failing, has left checkpoints out.
   const bool is_behind =
