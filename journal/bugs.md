@@ -198,3 +198,5 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 214 | [Checkpoints for the disks copy a hang](bug-214-checkpoints-for-the-disks-copy-a-hang.md) | **open**, wholly or in part |
 | 216 | [One client that loses packets costs a sound backup](bug-216-a-lossy-client-costs-the-backup.md) | **open**, wholly or in part |
 | 214 | [Checkpoints for the disks copy a hang](bug-214-checkpoints-for-the-disks-copy-a-hang.md) | fixed |
+| 220 | [A stored RST acknowledges a byte that the state lacks](bug-220-a-stored-reset-acknowledges-too-much.md) | **open**, wholly or in part |
+| 221 | [A recovery whose claim etcd forgot gives up the state that it loaded](bug-221-a-forgotten-claim-costs-a-second-load.md) | **open**, wholly or in part |

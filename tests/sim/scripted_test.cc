@@ -109,6 +109,16 @@ TEST(Scripted, OneClientThatLosesPacketsCostsNoBackup) {
   support::known_bug(216, [&] { EXPECT_EQ(failure, ""); });
 }
 
+TEST(Scripted, ARepeatedResetAcknowledgesOnlyWhatTheStateHas) {
+  const std::string failure = failure_of("stored_reset", "P1");
+  support::known_bug(220, [&] { EXPECT_EQ(failure, ""); });
+}
+
+TEST(Scripted, ARecoveryWhoseClaimIsForgottenKeepsItsGuest) {
+  const std::string failure = failure_of("claim_forgotten", "P6");
+  support::known_bug(221, [&] { EXPECT_EQ(failure, ""); });
+}
+
 TEST(Scripted, APrimaryWhoseCardFailsKeepsItsBackupInTheFastProfileToo) {
   const std::string failure = failure_of("failed_card", "P6");
   support::known_bug(9, [&] { EXPECT_EQ(failure, ""); });
