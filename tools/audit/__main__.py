@@ -13,7 +13,9 @@ from typing import NamedTuple
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
 
 from audit import BUILD
+from audit.deaths import SICKNESSES, UNTIL_DEATH
 from audit.faults import FOR_AGES, FOR_LONG, LONG_OUTAGE, MIDWAY, OUTAGE, SWITCHOVER, TWO_KILLS
+from audit.power_cuts import POWER_CUT
 from audit.trial import Job, run_trial
 from audit.verdict import PROMISES, Verdict
 
@@ -40,6 +42,10 @@ TAKEOVERS = OF_PRIMARY + ["kill backup", "cut clients", SWITCHOVER]
 OF_SPARE = ["kill spare", "pause spare"]
 WITH_SPARE = [TWO_KILLS, "pause primary", "kill backup", "stop primary", *OF_SPARE]
 OF_ALL_KINDS = [TWO_KILLS, *OF_PRIMARY[1:], "cut link", "mute backup", SWITCHOVER]
+MOMENTS = ("at random", "in a failover", "while alone", "in a join", "in a recovery")
+BAD_DISKS = ("with a wiped disk", "with a full disk", "with an old disk")
+CUTS = [f"{POWER_CUT} {when}" for when in MOMENTS + BAD_DISKS]
+KILLS = [f"kill {role}{UNTIL_DEATH}" for role in ("primary", "backup")]
 
 HEARING, FAST = "--both-hear", "--timing fast"
 WARM, CORES = "--spares 1 --fill", "--cores 3 --threads 3"
@@ -47,6 +53,9 @@ COMBINED = f"{HEARING} {FAST} {WARM} {CORES}"
 # Only on such a link does a resync have a window, or get throttled.
 THIN_LINK = "--link-rtt 1.4 --link-mbit 2000"
 TIGHT = "--link-rtt 2 --machine-pps 200000"
+STORING = "--storage checkpoint"
+# The store is then being compacted for most of the time.
+COMPACTING = "--fill --churn 100 --churn-from local"
 PACED = "--set service.max_frames_per_s="
 
 SMALL_JOB = Job(cards=100_000, connections=500, rate=3000, hw_share=0.002)
@@ -67,6 +76,7 @@ class Trial(NamedTuple):
     loss: float = 0  # the share of clients' packets, each way
     shuffled: bool = True
     image_crosses_in_s: float = 0  # at the link's full rate, as it must once no spare is left
+    kill_stall_ms: float = 0  # if given, the most that the death of a sound machine may stall clients
 
     @property
     def warms(self):
@@ -110,6 +120,8 @@ TRIALS = {
     "joining": Trial("authorizer", OF_JOINER + ["kill primary"], "--fill --link-mbit 100"),
     "mute": Trial("authorizer", MUTED + ["kill primary"], "--link-rtt 2"),
     "combined": Trial("authorizer", OF_ALL_KINDS + [OUTAGE], COMBINED, job=DIALLING_JOB),
+    "power": Trial("authorizer", CUTS, STORING),
+    "deaths": Trial("authorizer", SICKNESSES, WARM, kill_stall_ms=400),
     **{style: Trial(style, FEW) for style in ("blocking", "poll", "select", "edge")},
     **{
         bug: Trial(guest, faults, f"--plant {bug} --link-rtt 10", promise)
@@ -123,6 +135,21 @@ TRIALS = {
     },
 }
 USUAL = [*TRIALS]
+# Together these are 315 cuts, which take about 15 s each. The name `power-all` stands for them.
+POWER = {
+    f"power-{name}": Trial("authorizer", CUTS * 5, f"{STORING} {options}", job=job)
+    for name, options, job in (
+        ("plain", "", SMALL_JOB),
+        ("far", "--link-rtt 2 --disk-sync 1", SMALL_JOB),
+        ("spare", WARM, SMALL_JOB),
+        ("compacting", COMPACTING, SMALL_JOB),
+        ("cores", CORES, SMALL_JOB),
+        ("storm", "", SMALL_JOB._replace(hw_share=0.1)),
+        ("periodic", "--mode periodic", SMALL_JOB),
+    )
+}
+TRIALS |= POWER
+SMALL = [*TRIALS]
 # Each of these needs 16 cores and 20 GiB to itself, so they run only if named, and in turn.
 TRIALS |= {
     f"main-{name}": Trial("authorizer", faults, options, job=MAIN_JOB)
@@ -141,6 +168,15 @@ TRIALS |= {
         ("joining", OF_JOINER + ["kill primary"], TIGHT),
         ("mute", MUTED, TIGHT),
         ("combined", OF_ALL_KINDS, COMBINED),
+    )
+}
+TRIALS["main-power"] = Trial("authorizer", CUTS[:1] * 3, f"{STORING} --fill", job=MAIN_JOB)
+TRIALS |= {
+    f"main-deaths{name}": Trial("authorizer", faults, f"{WARM} {options}", job=MAIN_JOB, kill_stall_ms=most)
+    for name, faults, options, most in (
+        ("", SICKNESSES * 3 + KILLS * 7, "", 400),
+        ("-in-memory", SICKNESSES * 3 + KILLS * 7, "--storage none", 400),
+        ("-fast", KILLS * 5, f"{HEARING} {FAST}", 100),
     )
 }
 TRIALS["main-outage"] = around(OUTAGE, MAIN_JOB)
@@ -180,11 +216,11 @@ def main():
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="of the faults")
     parser.add_argument("--at-once", type=int, help="trials; by default, as the cores allow")
     arguments = parser.parse_args()
-    names = arguments.trials or USUAL
+    names = [each for name in arguments.trials or USUAL for each in (POWER if name == "power-all" else [name])]
     if unknown := set(names) - set(TRIALS):
         parser.error(f"no such trial: {' '.join(unknown)}")
     print(f"To draw the same faults again: --seed {arguments.seed}", flush=True)
-    at_once = len(os.sched_getaffinity(0)) // CORES_FOR_TRIAL if set(names) <= set(USUAL) else 1
+    at_once = len(os.sched_getaffinity(0)) // CORES_FOR_TRIAL if set(names) <= set(SMALL) else 1
     with ProcessPoolExecutor(arguments.at_once or max(1, at_once)) as pool:
         broken = dict(zip(names, pool.map(functools.partial(run, arguments.seed), names)))
 
@@ -194,6 +230,8 @@ def main():
     print(f"{len(bugs) - len(missed)} of {len(bugs)} planted bugs caught", *missed)
     real = [name for name in names if name not in bugs]
     for promise, words in PROMISES.items() if real else ():
+        if promise == "P7" and not any(set(TRIALS[name].faults) & set(CUTS) for name in real):
+            continue
         where = [name for name in real if promise in broken[name]]
         print(f"{promise} {'BROKEN in ' + ', '.join(where) if where else 'held'}: {words}")
     return 1 if missed or any(broken[name] for name in real) else 0

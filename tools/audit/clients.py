@@ -17,7 +17,8 @@ def follow(habit, *arguments):
         habit(*arguments)
 
 
-def main(guest, first_card, source, server, path):
+def main(guest, first_card, source, server, path, patience_s):
+    Line.patience_s = float(patience_s)
     cards.CARDS += range(int(first_card), int(first_card) + cards.CARD_COUNT)
     kind = cards if guest == "authorizer" else chain
     route, stop = (source, server), threading.Event()

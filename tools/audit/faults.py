@@ -99,6 +99,7 @@ class Spans:
     def __init__(self):
         self.outages = []  # no single failures, so P3's 2 s does not apply
         self.strikes = []  # just the time at which each single fault began
+        self.plain_kills = []  # those of them that were the death of a machine that was well
         self.silences = []  # no replica had a lease
         self.switchovers = []  # in each, one is undone at once, and may be followed by a resync
         self.turns = []  # just the times at which a backup joined or was dropped
@@ -205,31 +206,3 @@ def check_who_went(fault, before, after, verdict):
         verdict.check("P6", survived, f"the spare is not the primary after {fault}")
     elif (well := WELL.get(target)) and not fault.endswith("briefly"):
         verdict.check("P3", after["primary"] == before[well], f"the {well} went after {fault}")
-
-
-def inflict(folder, faults, verdict, spans, trial):
-    undone, earlier = "the start", None
-    with open(os.path.join(folder, "faults.log"), "w", buffering=1) as log:
-        for done, fault in enumerate([*faults, None]):
-            wire_s = trial.image_crosses_in_s if undone == TWO_KILLS else 0
-            before = becomes_steady(folder, PROTECTED_WITHIN_S + wire_s)
-            verdict.check("P6", before, f"unprotected after {undone}")
-            if earlier and before:
-                check_who_went(undone, earlier, before, verdict)
-            if not fault:
-                return
-            if before and trial.warms and status_of(folder)["spare"] != "warm":
-                await_warm_spare(folder, verdict)
-                before = becomes_steady(folder, steady_s=0)
-            if not before and not trial.must_break:
-                before = second_chance(folder, verdict)
-            if not before:  # Striking a lone replica would only lose the state, as promised.
-                verdict.count("faults left untried", len(faults) - done)
-                return
-            print(f"{time.time():.3f} {fault}", file=log)
-            spans.successions.append((time.time(), 2 if fault.endswith(MIDWAY) else 1))
-            if fault == SWITCHOVER:
-                log.write(switch_over(folder, before, verdict))
-            else:
-                log.write(strike(folder, fault, before, verdict, spans))
-            undone, earlier = fault, before

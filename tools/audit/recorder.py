@@ -43,6 +43,7 @@ class Ended(Exception):
 
 class Line:
     records = []
+    patience_s = PATIENCE_S
     ports = itertools.cycle(range(10_000, 30_000))
 
     def __init__(self, route, habit, port=None, receive_buffer=None):
@@ -51,7 +52,7 @@ class Line:
         self.records.append(self.record)
         self._taken = 0
         self._socket = socket.socket()
-        self._socket.settimeout(PATIENCE_S)
+        self._socket.settimeout(self.patience_s)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if receive_buffer:

@@ -9,6 +9,7 @@ PROMISES = {
     "P4": "what was answered stays so",
     "P5": "never two speakers, and none without a lease",
     "P6": "right answers and protection after every fault",
+    "P7": "every answer outlasts a power cut, and the service returns by itself",
 }
 COMPLAINTS_SHOWN = 3
 
@@ -52,6 +53,8 @@ class Verdict:
         stalls = [f"{who} {wait_s * 1000:.0f}" for who, wait_s in self.longest_stall_s.items()]
         lines = [", ".join(figures), f"longest stalls, in ms: {', '.join(stalls)}"]
         for promise, words in PROMISES.items():
+            if promise == "P7" and not self.counts[promise]:
+                continue
             complaints = self.complaints.get(promise, [])
             outcome = f"BROKEN {len(complaints)} times" if complaints else "held"
             lines.append(f"{promise} {outcome} in {self.counts[promise]} checks: {words}")
