@@ -19,6 +19,8 @@
 #include <array>
 #include <csignal>
 #include <deque>
+#include <chrono>
+#include <poll.h>
 
 #include "base/bytes.h"
 #include "base/descriptor.h"
@@ -154,8 +156,18 @@ fuse_lowlevel_ops operations() {
     status.st_size = disk->size();
     fuse_reply_attr(request, &status, kForeverS);
   };
+  all.init = [](void*, fuse_conn_info* c) { if (getenv("X_WB")) c->want |= FUSE_CAP_WRITEBACK_CACHE; };
+  all.setattr = [](fuse_req_t request, fuse_ino_t inode, struct stat*, int, fuse_file_info*) {
+    struct stat status {};
+    status.st_ino = inode;
+    status.st_mode = S_IFREG | S_IRUSR | S_IWUSR;
+    status.st_nlink = 1;
+    status.st_size = disk->size();
+    fuse_reply_attr(request, &status, kForeverS);
+  };
   all.open = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
-    file->direct_io = 1;
+    file->direct_io = getenv("X_WB") ? 0 : 1;
+    file->keep_cache = 1;
     fuse_reply_open(request, file);
   };
   all.read = [](fuse_req_t request, fuse_ino_t, size_t size, off_t offset, fuse_file_info*) {
@@ -202,7 +214,16 @@ void serve(char* program, int device) {
   if (session == nullptr || fuse_session_mount(session, mounted.c_str()) != 0) {
     throw Error("Cannot serve the disk.");
   }
-  fuse_session_loop(session);
+  fuse_buf buffer{};
+  const bool spins = getenv("X_SPIN");
+  for (;;) {
+    pollfd ready{device, POLLIN, 0};
+    for (auto until = std::chrono::steady_clock::now() + std::chrono::microseconds(150); spins && poll(&ready, 1, 0) == 0 && std::chrono::steady_clock::now() < until;) {}
+    const int got = fuse_session_receive_buf(session, &buffer);
+    if (got == -EINTR) continue;
+    if (got <= 0) break;
+    fuse_session_process_buf(session, &buffer);
+  }
   fuse_session_destroy(session);
   fuse_opt_free_args(&arguments);
 }

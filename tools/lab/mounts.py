@@ -85,12 +85,17 @@ def _make_mounts(layout: Layout, machine: str) -> None:
         _call("mount", "", "/", None, MS_REC | MS_SLAVE, None)
         options = f"fd={fuse.fileno()},rootmode=100600,user_id=0,group_id=0"
         _call("mount", disks.PROGRAM, control, "fuse", 0, options)
-        _start_disk(layout, machine, fuse.fileno(), home.fileno())
+        if "X_PLAIN" not in os.environ:
+            _start_disk(layout, machine, fuse.fileno(), home.fileno())
     join_network(layout, machine)
     _call("umount2", "/sys", MNT_DETACH)
     _call("mount", layout.namespace(machine), "/sys", "sysfs", 0, None)
     try:
-        _mount_disk(control, folder)
+        if "X_PLAIN" in os.environ:
+            os.truncate(layout.disk(machine), disks.DISK_BYTES)
+            processes.run(["mount", "-o", "loop", layout.disk(machine), folder])
+        else:
+            _mount_disk(control, folder)
     except OSError as error:
         print(f"--- the disk of {machine} can't be mounted, so it has none: {error} ---", file=sys.stderr)
         _call("mount", "none", folder, "tmpfs", MS_RDONLY, "mode=755")
@@ -123,7 +128,7 @@ def _mount_disk(served: str, folder: str) -> None:
     with contextlib.ExitStack() as stack:
         stack.callback(os.close, file)
         device = _attach_loop(file, stack)
-        _call("mount", device, folder, "ext4", MS_NOATIME, EXT4_OPTIONS)
+        _call("mount", device, folder, "ext4", MS_NOATIME, EXT4_OPTIONS + (",nodioread_nolock" if "X_NODIO" in os.environ else ""))
 
 
 def _attach_loop(file: int, stack: contextlib.ExitStack) -> str:
