@@ -34,6 +34,16 @@ A repair would hide a bug from `checkpoint.verify`, so the tests of whole images
 | 548 MiB | 0.9 ms | 30 ms | 0.16 s | 16 s |
 | 4 GiB, by proportion | 7 ms | 0.24 s | 1.2 s | 2 minutes |
 
+`./run bench main` without storage, alternating on an idle EPYC with 32 cores, with under 0.2 s stolen in each run:
+
+| | p50 ms | p99 ms | p99.9 ms | cut to confirmation, ms | the primary's cores |
+|---|---|---|---|---|---|
+| before, `b840a20` | 0.099, 0.107, 0.111 | 0.356, 0.377, 0.422 | 1.43, 1.32, 1.65 | 0.24, 0.25, 0.26 | 2.39, 2.40, 2.40 |
+| with the scrubber, `6f1030a` | 0.114, 0.106, 0.116 | 0.465, 0.387, 0.479 | 1.47, 1.43, 1.52 | 0.30, 0.27, 0.32 | 2.43, 2.42, 2.46 |
+
+The aim was to leave p99 alone, and that was missed: it was higher in each of the three pairs, by 0.09 ms between the medians.
+The likely cause is that a patrol also runs in the hurried rounds just before a cut, where the backup's review waits for its slice. To keep the patrols out of those rounds has not been tried.
+
 **What is left.** A checkpoint of a guest of over 64 MiB lacks such a write if it is cut before the patrol has come by, and a failover in that moment loses the page's changes.
 That is one lap of the page tables. It is one lap of the comparison if a batched protect has covered the page first, which only a guest without idle moments makes.
 Nothing is counted until the next checkpoint, which is also the first moment at which the write could matter.
