@@ -29,6 +29,11 @@ CHURNING = PROTECTED | {"p99_ms": 25}
 CHURNING_RESYNC = {"p99_ms": 25, "copy_p99": 25, "epoch_changes": 1}
 AGREEING = {"hw_share": 0}
 MANY = {"connections": 100_000}
+EIGHT_CORES = {"threads": 8, "cores": 8}
+SALE_CARDS = {"cards": 67_108_864, "fill": True, "set": ["guest.memory_mib=20480"]}
+SALE_LAB = FAR | EIGHT_CORES | SALE_CARDS | {"work": 32}
+SALE_LOAD = MANY | {"rate": 150_000}
+HALF_MILLION = {"rate": 500_000, "workers": 8}
 # These end beyond what the pair can carry, where a long wait is the clients' own queueing.
 OVERLOADING = {"max_stall_ms": None, "patience": 60}
 CLIMBING = OVERLOADING | {"step_every": 3, "workers": 8}
@@ -120,6 +125,32 @@ BENCHMARKS = {
         faults.in_turn("kill primary"),
         FOUR_CORES,
         {"rate": 250_000},
+    ),
+    "half-million": Benchmark(
+        "500,000 requests/s without work, on four cores",
+        racing,
+        FOUR_CORES,
+        HALF_MILLION,
+        targets=PROTECTED | {"p99_ms": 10},
+    ),
+    "half-million-failover": Benchmark(
+        "the same, with the primary killed", faults.in_turn("kill primary"), FOUR_CORES, HALF_MILLION
+    ),
+    "sale": Benchmark(
+        "100,000 connections, 150,000 requests/s of 45 µs each, 16 GiB, eight cores, 2 ms apart",
+        racing,
+        SALE_LAB,
+        SALE_LOAD,
+        join_s=120,
+        targets=PROTECTED | {"p99_ms": 10},
+    ),
+    "sale-failover": Benchmark(
+        "the same, with the primary killed",
+        faults.in_turn("kill primary"),
+        SALE_LAB,
+        SALE_LOAD,
+        join_s=120,
+        targets={"worst_stall": 500, "rejoin_s": 60},
     ),
     "curve-cores": Benchmark(
         "the highest rate with a p99 of 10 ms, on 1, 2, 4 and 8 cores",

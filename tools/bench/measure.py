@@ -56,7 +56,9 @@ def _settings(given, benchmark):
     def overrides(*names):
         return {name: value for name in names if (value := getattr(given, name)) is not None}
 
-    lab = MAIN_LAB | benchmark.lab | overrides(*LAB_OPTIONS, "fill", "both_hear", "routed", "set")
+    lab = MAIN_LAB | benchmark.lab | overrides(*LAB_OPTIONS, "fill", "both_hear", "routed")
+    if given.set:
+        lab["set"] = [*lab.get("set", []), *given.set]
     load = MAIN_LOAD | benchmark.load | overrides(*LOAD_OPTIONS)
     for name, _, value in (each.partition("=") for each in given.load):
         load[name.replace("-", "_")] = value or True
@@ -105,6 +107,7 @@ def _usual(run):
         **dict(zip(("p50", "p99", "p999", "stall"), run.figures["latencies"].values())),
         "epochs": pair["epoch_changes"],
         "prot": round(pair["protected_share"], 2),
+        "stolen_s": round(run.figures["checks"]["stolen_s"]),
         "link": round(pair["link_mb_s"]),
         "link_bytes": round(run.figures["network"]["link_bytes"]),
     }

@@ -66,7 +66,7 @@ def build_network(state, options):
         for machine in state.machines:
             _limit_packets(layout, machine, options.machine_pps)
     if options.client_rps:
-        _spread_receiving(layout, options.client_rps)
+        _steer_to_clients_cores(layout, state.machines, options.client_rps)
     ports = sum(map(len, networks.values()))
     wait_for(state, "the switch's ports", lambda: _forwarding_ports(layout) == ports)
 
@@ -183,12 +183,15 @@ def shape_packets(layout, device, packets_per_s, limit=MACHINE_QUEUE_PACKETS):
     run_in(layout, "switch", shaper.split())
 
 
-def _spread_receiving(layout, cores):
-    """Receive packet steering picks a core by connection, so each connection keeps its order."""
+def _steer_to_clients_cores(layout, machines, cores):
+    """A send on a veth would run the bridge and the client's TCP on the machine's own core.
+
+    Receive packet steering picks a core by connection, so each connection keeps its order.
+    """
     mask = f"{sum(1 << core for core in sorted(os.sched_getaffinity(0))[-cores:]):x}"
     words = [mask[max(end - 8, 0) : end] for end in range(len(mask), 0, -8)]
-    path = f"/sys/class/net/{FRONT}/queues/rx-0/rps_cpus"
-    processes.run(layout.inside("clients", ["tee", path]), ",".join(reversed(words)))
+    paths = [f"/sys/class/net/{port(machine, FRONT)}/queues/rx-0/rps_cpus" for machine in machines]
+    processes.run(layout.inside("switch", ["tee", *paths]), ",".join(reversed(words)))
 
 
 def _forwarding_ports(layout):
