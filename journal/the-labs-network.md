@@ -42,3 +42,14 @@ The bare server at 60,000 requests/s, p50 and p99 ms for each 4 s run:
 
 All cores was far worse, probably because each packet then wakes an idle virtual processor. One core was
 within the noise of none. It is off by default, and `--client-rps` is there to try again.
+
+The option now steers at the machines' ports of the switch, which moves the bridge too. A pair without storage, on 32 EPYC cores,
+with nothing pinned. Each cell has p50 and p99 ms of two runs of 6 s. The host disturbed a third round badly, and it is left out.
+
+| steering | main load | 150,000 requests/s, which the pair couldn't carry |
+|---|---|---|
+| none | 0.11, 0.38; 0.12, 0.51 | 298, 1,544; 633, 3,154 |
+| to two cores | 0.20, 0.71; 0.15, 0.61 | |
+| to six cores | 0.19, 0.73; 0.17, 0.52 | 679, 5,067; 1,065, 6,879 |
+
+It saved the backup 0.8 of a core, and made every latency worse. The likely cause is that the steered work lands on cores where a guest or a main loop is running.
