@@ -2,8 +2,8 @@
 add_library(authorizer_core STATIC cards.cc churn.cc iso8583.cc service.cc)
 target_include_directories(authorizer_core PUBLIC ${PROJECT_SOURCE_DIR}/examples)
 
-add_executable(authorizer entropy.cc main.cc server.cc)
-target_link_libraries(authorizer PRIVATE authorizer_core CLI11::CLI11)
+add_executable(authorizer entropy.cc handover.cc main.cc server.cc)
+target_link_libraries(authorizer PRIVATE authorizer_core CLI11::CLI11 PkgConfig::SYSTEMD)
 
 abreast_test(authorizer_test
   SOURCES cards_test.cc churn_test.cc iso8583_test.cc service_fuzz.cc service_test.cc

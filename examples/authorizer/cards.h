@@ -5,8 +5,8 @@
 #include <atomic>
 #include <cstdint>
 #include <mutex>
+#include <span>
 #include <string_view>
-#include <vector>
 
 namespace authorizer {
 
@@ -35,8 +35,12 @@ class Cards {
  public:
   static constexpr size_t kJournalBytes = 64 << 20;
 
-  // All its memory is resident once this returns.
-  explicit Cards(size_t count);
+  // All its memory is resident once this returns. If `fd` is given, the cards live in that memfd:
+  // new ones if it is empty, and else those that it has. Throws if those are not `count` cards.
+  explicit Cards(size_t count, int fd = -1);
+  ~Cards();
+  Cards(const Cards&) = delete;
+  Cards& operator=(const Cards&) = delete;
 
   // Gives each card a filling that doesn't compress. `random` seeds it afresh for each page.
   void fill(uint64_t (*random)());
@@ -64,10 +68,18 @@ class Cards {
     ApprovalCode code;
   };
 
-  std::vector<Card> cards_;
-  std::vector<JournalEntry> journal_;
+  // The memory has this, the journal, and the cards. Other builds read it, so a change to any of
+  // the three needs a new version.
+  struct alignas(4096) Header {
+    uint64_t version = 1;
+    std::atomic<uint64_t> approvals = 0;
+  };
+
+  size_t bytes_;
+  Header* header_;
+  std::span<JournalEntry> journal_;
+  std::span<Card> cards_;
   std::array<Lock, kLocks> locks_;
-  std::atomic<uint64_t> approvals_ = 0;
 };
 
 }  // namespace authorizer

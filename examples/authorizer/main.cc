@@ -1,13 +1,20 @@
 // The sample card service. docs/protocol.md says what it does.
+#include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/signalfd.h>
 
 #include <CLI/CLI.hpp>
+#include <csignal>
 #include <cstdio>
+#include <latch>
 #include <list>
 #include <optional>
 #include <thread>
+#include <utility>
 
+#include "authorizer/checked.h"
 #include "authorizer/entropy.h"
+#include "authorizer/handover.h"
 #include "authorizer/server.h"
 
 namespace authorizer {
@@ -20,14 +27,22 @@ void raise_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// From now on SIGTERM only makes that descriptor readable.
+int catch_sigterm() {
+  sigset_t signals{};
+  sigaddset(&signals, SIGTERM);
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  return checked(signalfd(-1, &signals, SFD_CLOEXEC), "Cannot wait for SIGTERM");
+}
+
 // Nothing may be destroyed while other threads use it, so no exception leaves this.
-[[noreturn]] void serve_or_exit(Server& server) {
+void serve_or_exit(Server& server, int stop) {
   try {
-    server.run();
+    server.run(stop);
   } catch (const std::exception& error) {
     std::fprintf(stderr, "authorizer: %s.\n", error.what());
+    std::_Exit(1);
   }
-  std::_Exit(1);
 }
 
 int run(int argc, char** argv) {
@@ -58,21 +73,40 @@ int run(int argc, char** argv) {
 
   if (!processor_has_generator()) throw std::runtime_error("This processor lacks RDRAND");
   raise_descriptor_limit();
-  Service service(cards, {random_from_kernel, random_from_processor}, work_thousands * 1000);
-  if (fill) service.fill_cards();
+  Handover last = has_store() ? Handover::take() : Handover{};
+  const bool is_first = last.cards < 0;
+  const int memory = is_first && has_store()
+                         ? checked(memfd_create("cards", MFD_CLOEXEC), "Cannot create a memfd")
+                         : last.cards;
+  Service service(cards, {random_from_kernel, random_from_processor}, work_thousands * 1000,
+                  memory);
+  if (fill && is_first) service.fill_cards();
   std::optional<Churn> churn;
   if (churn_mib_per_second > 0) {
     churn.emplace(Churn::kTablePages, churn_mib_per_second,
                   churn_from == "local" ? random_from_processor : nullptr);
   }
 
-  Server server(port, service, churn ? &*churn : nullptr);
+  Server server(port, last.listener, service, churn ? &*churn : nullptr);
   std::list<Server> others;
   while (others.size() + 1 < threads) others.emplace_back(&server);
-  for (Server& other : others) std::thread(serve_or_exit, std::ref(other)).detach();
+  for (Server::Connection& connection : std::exchange(last.connections, {}))
+    server.adopt(std::move(connection));
+  const int stop = has_store() ? catch_sigterm() : -1;
+  std::latch stopped(std::ssize(others));
+  for (Server& other : others) {
+    std::thread([&] {
+      serve_or_exit(other, stop);
+      stopped.count_down();
+    }).detach();
+  }
+  last.say_ready();
   std::printf("authorizer: listening on port %u with %zu cards\n", server.port(), cards);
   std::fflush(stdout);
-  serve_or_exit(server);
+  serve_or_exit(server, stop);
+  stopped.wait();
+  Handover{memory, server.listener(), server.connections()}.store();
+  std::_Exit(0);  // to unmap the cards first would only keep clients waiting
 }
 
 }  // namespace

@@ -7,7 +7,8 @@
 
 #include <cerrno>
 #include <chrono>
-#include <system_error>
+
+#include "authorizer/checked.h"
 
 namespace authorizer {
 namespace {
@@ -16,17 +17,21 @@ using Next = Service::Next;
 
 constexpr int kListenBacklog = 65535;
 
-int checked(int result, const char* failure) {
-  if (result < 0) throw std::system_error(errno, std::generic_category(), failure);
-  return result;
-}
-
 void switch_on(int fd, int level, int option) {
   int on = 1;
   setsockopt(fd, level, option, &on, sizeof on);
 }
 
-int listen_on(uint16_t port) {
+uint16_t port_of(int fd) {
+  sockaddr_in address{};
+  socklen_t size = sizeof address;
+  checked(getsockname(fd, reinterpret_cast<sockaddr*>(&address), &size), "Cannot learn the port");
+  return ntohs(address.sin_port);
+}
+
+int listen_on(uint16_t port, int last) {
+  if (last >= 0 && (port == 0 || port == port_of(last))) return last;
+  if (last >= 0) close(last);
   int fd = checked(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                    "Cannot create a socket");
   switch_on(fd, SOL_SOCKET, SO_REUSEADDR);
@@ -49,6 +54,11 @@ bool send_some(int fd, std::string_view bytes, std::string& unsent) {
   return true;
 }
 
+// A client that doesn't take its answers is not read from.
+uint32_t event_for(const Server::Backlog& backlog) {
+  return !backlog.output.empty() || backlog.next == Next::kRespond ? EPOLLOUT : EPOLLIN;
+}
+
 int64_t unix_seconds() {
   using namespace std::chrono;
   return duration_cast<seconds>(system_clock::now().time_since_epoch()).count();
@@ -56,26 +66,50 @@ int64_t unix_seconds() {
 
 }  // namespace
 
-Server::Server(uint16_t port, Service& service, Churn* churn)
-    : service_(service), churn_(churn), listener_(listen_on(port)), epoll_(create_epoll()) {
+Server::Server(uint16_t port, int listener, Service& service, Churn* churn)
+    : service_(service),
+      churn_(churn),
+      listener_(listen_on(port, listener)),
+      epoll_(create_epoll()) {
   output_.reserve(Service::kOutputLimitBytes + kMaxMessageBytes);
   set_accepting(true);
 }
 
-Server::Server(Server* listening) : service_(listening->service_), epoll_(create_epoll()) {
+Server::Server(Server* listening)
+    : service_(listening->service_), epoll_(create_epoll()), listening_(*listening) {
   output_.reserve(Service::kOutputLimitBytes + kMaxMessageBytes);
   listening->takers_.push_back(this);
 }
 
-uint16_t Server::port() const {
-  sockaddr_in address{};
-  socklen_t size = sizeof address;
-  checked(getsockname(listener_, reinterpret_cast<sockaddr*>(&address), &size),
-          "Cannot learn the port");
-  return ntohs(address.sin_port);
+uint16_t Server::port() const { return port_of(listener_); }
+
+void Server::adopt(Connection connection) {
+  Backlog& backlog = connection.backlog;
+  backlog.awaited_event = event_for(backlog);
+  Server* taker = deal(connection.fd, backlog.awaited_event);
+  if (taker == nullptr)
+    throw std::runtime_error("Cannot watch one of the last build's connections");
+  if (!backlog.empty()) taker->backlogs_.emplace(connection.fd, std::move(backlog));
 }
 
-void Server::run() {
+std::vector<Server::Connection> Server::connections() const {
+  std::vector<Connection> all;
+  std::vector<bool> is_idle = is_open_;
+  all.reserve(is_idle.size());
+  for (const Server* taker : takers_) {
+    for (const auto& [fd, backlog] : taker->backlogs_) {
+      all.push_back({fd, backlog});
+      is_idle[fd] = false;
+    }
+  }
+  for (int fd = 0; fd < std::ssize(is_idle); ++fd) {
+    if (is_idle[fd]) all.push_back({fd, {}});
+  }
+  return all;
+}
+
+void Server::run(int stop) {
+  if (stop >= 0 && !watch(EPOLL_CTL_ADD, stop, EPOLLIN)) checked(-1, "Cannot watch for SIGTERM");
   std::array<epoll_event, kEventsPerWait> events{};
   for (;;) {
     int ready = epoll_wait(epoll_, events.data(), kEventsPerWait, wait_ms());
@@ -85,6 +119,7 @@ void Server::run() {
     if (timed_out || takers_.size() > 1) set_accepting(true);
     for (int i = 0; i < ready; ++i) {
       int fd = events[i].data.fd;
+      if (fd == stop) return;
       fd == listener_ ? accept_connections() : serve(fd);
     }
   }
@@ -108,8 +143,29 @@ void Server::accept_connections() {
       return;
     }
     switch_on(fd, IPPROTO_TCP, TCP_NODELAY);
-    if (!takers_[accepted_++ % takers_.size()]->watch(EPOLL_CTL_ADD, fd, EPOLLIN)) close(fd);
+    deal(fd, EPOLLIN);
   }
+}
+
+// Says who has it. If nobody can, it is closed.
+Server* Server::deal(int fd, uint32_t event) {
+  {
+    const std::scoped_lock lock(open_lock_);
+    if (fd >= std::ssize(is_open_)) is_open_.resize(fd + 1);
+    is_open_[fd] = true;
+  }
+  Server* taker = takers_[accepted_++ % takers_.size()];
+  if (taker->watch(EPOLL_CTL_ADD, fd, event)) return taker;
+  close_connection(fd);
+  return nullptr;
+}
+
+void Server::close_connection(int fd) {
+  {
+    const std::scoped_lock lock(listening_.open_lock_);
+    listening_.is_open_[fd] = false;
+  }
+  close(fd);
 }
 
 void Server::set_accepting(bool accepting) {
@@ -124,8 +180,7 @@ void Server::serve(int fd) {
   Backlog& backlog = was_stored ? stored->second : fresh;
 
   bool open = take_turn(fd, backlog);
-  // A client that doesn't take its answers is not read from.
-  uint32_t event = !backlog.output.empty() || backlog.next == Next::kRespond ? EPOLLOUT : EPOLLIN;
+  uint32_t event = event_for(backlog);
   if (open && event != backlog.awaited_event) {
     backlog.awaited_event = event;
     open = watch(EPOLL_CTL_MOD, fd, event);
@@ -137,7 +192,7 @@ void Server::serve(int fd) {
     backlogs_.emplace(fd, std::move(fresh));
   }
   if (!open) {
-    close(fd);
+    close_connection(fd);
     set_accepting(true);
   }
 }

@@ -31,15 +31,16 @@ class Service {
   // One call's output passes this by less than one message.
   static constexpr size_t kOutputLimitBytes = 32 << 10;
 
+  // They pass to other builds by their numbers.
   enum class Next {
     kRead,     // Every whole request has been answered.
     kRespond,  // The output is full: call again once it has been sent.
     kClose,    // The stream is beyond repair: send the output, then close.
   };
 
-  // Each request about a card costs `work_steps` dependent multiply-adds more.
-  Service(size_t card_count, Entropy entropy, uint64_t work_steps = 0)
-      : cards_(card_count), entropy_(entropy), work_steps_(work_steps) {}
+  // Each request about a card costs `work_steps` dependent multiply-adds more. See Cards for `fd`.
+  Service(size_t card_count, Entropy entropy, uint64_t work_steps = 0, int fd = -1)
+      : cards_(card_count, fd), entropy_(entropy), work_steps_(work_steps) {}
 
   void fill_cards() { cards_.fill(entropy_.from_processor); }
 

@@ -18,7 +18,7 @@ list(JOIN names ";\n" names)
 file(CONFIGURE OUTPUT system_call_names.inc CONTENT "${names};\n")
 
 # Only these can see lwIP's headers.
-set(lwip_drivers tcp/lwip.cc tcp/lwip_block.cc tcp/lwip_input.cc tcp/lwip_sender.cc)
+set(lwip_drivers tcp/lwip.cc tcp/lwip_block.cc tcp/lwip_hand_over.cc tcp/lwip_input.cc tcp/lwip_sender.cc)
 list(TRANSFORM LWIP_INCLUDE_DIRS PREPEND -isystem OUTPUT_VARIABLE lwip_headers)
 set_source_files_properties(${lwip_drivers} PROPERTIES COMPILE_OPTIONS "${lwip_headers}")
 
@@ -30,7 +30,7 @@ add_library(abreast-guest SHARED
   core/gauges.cc core/log_output.cc core/resource_limits.cc core/timer.cc core/tracking.cc
   core/memory_use.cc core/scavenger.cc core/setbacks.cc core/window.cc
   threads/dispatcher.cc threads/futex.cc threads/long_call.cc threads/mutex_waits.cc threads/interest.cc threads/scheduler.cc
-  threads/signal_queue.cc threads/thread.cc threads/turns.cc threads/watchdog.cc
+  threads/phase.cc threads/signal_queue.cc threads/thread.cc threads/turns.cc threads/watchdog.cc
   signals/alarms.cc signals/delivery.cc signals/signals.cc signals/traps.cc
   files/channels.cc files/descriptors.cc files/epoll.cc files/file.cc files/pipe_end.cc
   files/poll.cc files/signal_file.cc files/socket.cc files/timer_file.cc files/transfer.cc
@@ -43,12 +43,14 @@ add_library(abreast-guest SHARED
   filesystem/stored_file.cc filesystem/tree.cc filesystem/unix_sockets.cc filesystem/volumes.cc
   filesystem/disk/backups_disk.cc filesystem/disk/disk.cc filesystem/disk/disk_number.cc
   filesystem/disk/disk_origin.cc filesystem/disk/read_blocks.cc filesystem/disk/rescue.cc
-  tcp/connect.cc tcp/connection.cc tcp/dial.cc tcp/input.cc tcp/listener.cc
+  tcp/connect.cc tcp/connection.cc tcp/dial.cc tcp/hand_over.cc tcp/input.cc tcp/listener.cc
   tcp/lookahead.cc ${lwip_drivers} tcp/output.cc tcp/receive_buffer.cc tcp/roll_call.cc tcp/round_trip.cc
   tcp/sender.cc tcp/socket.cc tcp/stack.cc tcp/table.cc
   tcp/timers.cc
   tcp/mounts.cc file_server/file_server.cc file_server/known_nodes.cc file_server/names.cc
   file_server/open_files.cc file_server/session.cc
+  succession/descriptor_store.cc succession/memory_files.cc succession/notify_socket.cc
+  succession/succession.cc
   calls/dispatch.cc calls/filesystem.cc calls/fork.cc calls/interposed.cc calls/memory.cc calls/process.cc
   calls/residence.cc calls/scheduling.cc calls/time.cc)
 target_include_directories(abreast-guest PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

@@ -201,6 +201,19 @@ struct DroppedSignals {
   std::array<std::atomic<int32_t>, 64> senders;
 };
 
+inline constexpr size_t kRememberedSignals = 64;
+
+// What a server that has ended for a deploy leaves to the next build.
+struct Bequest {
+  int32_t exit_status = 0;  // as a shell shows it
+  uint32_t stored_sockets = 0;
+  uint32_t stored_files = 0;
+  uint32_t lost_connections = 0;  // that it had neither closed nor stored
+  // These pages are not handed over. The next guest's image must have them at the same addresses.
+  uint32_t kept_count = 0;
+  std::array<Region, 64> kept{};
+};
+
 // All zeros is the state at launch.
 struct Control {
   // From the host, before launch.
@@ -210,6 +223,7 @@ struct Control {
   std::array<char, PATH_MAX> working_folder;  // without links, for a guest that starts empty
   uint32_t works_in_volume;
   uint32_t is_given_files;  // see volume_stream.h
+  uint32_t drops_store;     // the server gets none of what the last build stored
   uint64_t injection_seed;
   int64_t spin_ns;
   std::atomic<int64_t> spin_between_cores_ns;  // when a core waits for another; may change later
@@ -250,7 +264,10 @@ struct Control {
   Slot<wire::FileQuestion> question_from_twin;  // from the host
   Slot<wire::FileAnswer> answer_for_twin;
   DroppedSignals stray_signals;
-  std::atomic<uint32_t> has_stopped_core;  // and core 0 is waiting for it
+  std::array<std::atomic<uint64_t>, kRememberedSignals> signal_ids;  // see wire::Order::kSignal
+  std::atomic<uint64_t> unhandled_signal_id;  // the last for which the server had no use
+  Bequest bequest;                            // before it reports wire::ServerPhase::kEnded
+  std::atomic<uint32_t> has_stopped_core;     // and core 0 is waiting for it
 
   alignas(128) PerLimit<PublishedGauge> gauges;       // see core/gauges.h
   std::atomic<uint64_t> other_bytes;                  // see memory_in_use()

@@ -26,14 +26,18 @@
 #include "guest/filesystem/file_mappings.h"
 #include "guest/filesystem/hand_over.h"
 #include "guest/filesystem/paths.h"
+#include "guest/filesystem/volumes.h"
 #include "guest/signals/delivery.h"
 #include "guest/signals/traps.h"
+#include "guest/succession/succession.h"
 #include "guest/tcp/stack.h"
 #include "guest/threads/turns.h"
 #include "guest/threads/watchdog.h"
 
 namespace abreast::guest {
 namespace {
+
+char** first_environment = nullptr;
 
 void make_fit_for_any_machine(uintptr_t begin, uintptr_t end) {
   redirect_vdso(begin, end);
@@ -57,9 +61,11 @@ void prepare_core() {
 }
 
 void start_empty() {
-  found_filesystem();
   tcp::only_stack().start();
+  volumes::fill(succession::inherit);
+  found_filesystem();
   file_server::start();
+  succession::start_server(first_environment);
 }
 
 void take_input(const wire::Batch& batch) {
@@ -70,11 +76,13 @@ void take_input(const wire::Batch& batch) {
 
 void flush() {
   file_server::grant_locks();
+  succession::advance();
   tcp::only_stack().flush();
 }
 
 void check_files() {
-  if (control().hands_over_files != 0) hand_over_files();
+  if (control().hands_over_files != 0) hand_over_files(succession::bequeath);
+  succession::publish();
   DiskOrigin::check_open_files();
 }
 
@@ -88,7 +96,9 @@ void prepare_files_for_cut() {
 
 // The library is linked with -z initfirst, so this runs before any other initializer, even libc's.
 // The host knows the runtime by this name.
-ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start() {
+ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start(int, char**,
+                                                                     char** environment) {
+  first_environment = environment;
   map_machine();
   machine().started_at_ns = real_time_ns();
   machine().answer_twin = backups_disk::give_answer;
@@ -108,14 +118,17 @@ ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start() {
       {.any = aliases::resolve_fault, .store = let_store, .has_use_for_stores = watches_stores});
   cores::start(prepare_core);
   prepare_core();
-  take_first_turn({.start = start_empty,
-                   .take_packets = take_input,
-                   .flush = flush,
-                   .next_timer_ns = [] { return tcp::only_stack().next_timer_ns(); },
-                   .is_listening = [] { return tcp::only_stack().is_listening(); },
-                   .before_cut = prepare_files_for_cut,
-                   .after_cut = check_files,
-                   .after_clock_step = cancel_timer_files});
+  take_first_turn(
+      {.start = start_empty,
+       .obey = succession::obey,
+       .take_packets = take_input,
+       .flush = flush,
+       .next_timer_ns =
+           [] { return std::min(tcp::only_stack().next_timer_ns(), succession::next_timer_ns()); },
+       .is_listening = [] { return tcp::only_stack().is_listening(); },
+       .before_cut = prepare_files_for_cut,
+       .after_cut = check_files,
+       .after_clock_step = cancel_timer_files});
   leave_runtime();
 }
 

@@ -27,6 +27,7 @@ struct VolumeRecord {
     kEnd,
     kClaim,  // of a path that has come, which has been the server's since `offset`: see claims.h
     kRoom,   // first of all. The bytes are two 64-bit limits, on the files' bytes and names
+    kState,  // at a deploy, before any file. The bytes are a block of state_records.h's
   };
 
   Kind kind = Kind::kEnd;

@@ -22,6 +22,7 @@ abreast_fuzzer(page_hashes page_hashes_fuzz.cc memory)
 abreast_fuzzer(vacancies vacancies_fuzz.cc fleet scripted)
 abreast_fuzzer(etcd etcd_fuzz.cc net)
 abreast_fuzzer(framing framing_fuzz.cc net)
+abreast_fuzzer(state_records state_records_fuzz.cc base)
 abreast_fuzzer(config config_fuzz.cc config)
 abreast_fuzzer(iso8583 ${PROJECT_SOURCE_DIR}/examples/authorizer/service_fuzz.cc authorizer_core)
 

@@ -8,6 +8,7 @@
 #include "config/text_file.h"
 #include "fuzz/serving_pair.h"
 #include "fuzz/steps.h"
+#include "guest/state_records.h"
 #include "io/link/framing.h"
 #include "protocol/checkpoint/delta.h"
 #include "protocol/fleet/overview.h"
@@ -183,6 +184,14 @@ void seed_configuration() {
   seed("config", as_bytes(example.substr(0, example.find("```"))));
 }
 
+void seed_state_records() {
+  static std::array<uint8_t, guest::state::kMaxBlockBytes> room;
+  guest::state::Writer writer(room, [](Bytes block) { seed("state_records", block); });
+  writer.add(guest::state::Connection{.incarnation = 1});
+  writer.add_named(guest::state::Holder{.who = guest::state::Holder::kStore}, "peer");
+  writer.flush();
+}
+
 void seed_iso8583() {
   using namespace authorizer;
   for (const char* type : {"0100", "0300", "0800"}) {
@@ -216,7 +225,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): any fai
   folder = argv[1];
   for (auto write :
        {seed_frames, seed_messages, seed_streams, seed_guest_records, seed_reports, seed_delta,
-        seed_link_and_arbiter, seed_board, seed_configuration, seed_iso8583}) {
+        seed_link_and_arbiter, seed_board, seed_configuration, seed_state_records, seed_iso8583}) {
     write();
   }
 }

@@ -2,7 +2,7 @@
 set(programs coherence_checks small_differences lock_checks process_checks sqlite_checks memory_checks memory_server
     clock_server cloned_program older_linux signal_checks thread_checks threaded_server
     file_checks file_server library_checks page_writer racing_server register_checks
-    sample_dialler sample_server posix_checks static_program patching_server waiting_checks)
+    sample_dialler sample_server posix_checks storing_server static_program patching_server waiting_checks)
 foreach(program ${programs})
   add_executable(${program} ${program}.cc)
   target_link_libraries(${program} PRIVATE base)
@@ -12,6 +12,7 @@ foreach(program ${programs})
 endforeach()
 find_package(SQLite3 REQUIRED)
 target_link_libraries(sqlite_checks PRIVATE SQLite::SQLite3)
+target_link_libraries(storing_server PRIVATE PkgConfig::SYSTEMD)
 target_link_options(static_program PRIVATE -static)
 set_target_properties(library_checks PROPERTIES ENABLE_EXPORTS ON)
 
@@ -25,13 +26,13 @@ endforeach()
 
 abreast_library(guest_driver SOURCES client.cc driver.cc USES launch)
 target_compile_definitions(guest_driver PUBLIC BUILD_FOLDER="${PROJECT_BINARY_DIR}")
-add_dependencies(guest_driver ${programs} ${modules})
+add_dependencies(guest_driver authorizer ${programs} ${modules})
 
 abreast_test(guest_test SHARDS 6
   SOURCES clock_test.cc cores_test.cc libraries_test.cc memory_test.cc
           buffers_test.cc dial_test.cc entropy_test.cc files_test.cc hostile_test.cc launch_test.cc
           processor_test.cc servers_test.cc tcp_test.cc threads_test.cc twins_test.cc
-          patching_test.cc real_clients_test.cc volumes_test.cc
+          patching_test.cc real_clients_test.cc succession_test.cc volumes_test.cc
   USES digest guest_driver)
 
 abreast_test(tracking_test SOURCES page_hashes_test.cc tracking_test.cc

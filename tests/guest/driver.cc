@@ -69,15 +69,15 @@ void Driver::feed(uint8_t flags) {
   flags |= flags_;
   if (time_) flags |= wire::Batch::kSetsTime;
   wire::Batch batch{.flags = flags,
-                    .limit_count = limit_.has_value(),
+                    .order_count = order_.has_value(),
                     .file_answer = file_answer_,
                     .packet_count = static_cast<uint32_t>(queued_.size()),
                     .number = ++batch_,
                     .stamp_ns = now_ns_};
   ABREAST_CHECK(process_.input().write(
-      {bytes_of(batch), time_ ? bytes_of(*time_) : Bytes{}, limit_ ? bytes_of(*limit_) : Bytes{}}));
+      {bytes_of(batch), time_ ? bytes_of(*time_) : Bytes{}, order_ ? bytes_of(*order_) : Bytes{}}));
   time_.reset();
-  limit_.reset();
+  order_.reset();
   for (const Buffer& record : queued_) ABREAST_CHECK(process_.input().write({record}));
   queued_.clear();
   process_.publish();
@@ -113,6 +113,7 @@ void Driver::read_until(wire::RecordKind last, Output& output) {
       auto consumed = take<wire::Consumed>(reader);
       ABREAST_CHECK(consumed.batch == batch_);
       next_timer_ns_ = consumed.next_timer_ns;
+      phase_ = consumed.phase;
       runaway_threads_ = consumed.runaway_threads;
       has_paused_call_ = consumed.has_paused_call != 0;
       has_inner_waits_ = consumed.has_inner_waits != 0;
@@ -162,6 +163,22 @@ void Driver::overwrite_with(const Driver& twin) {
   twin.for_each_extent([&](uint64_t at, Bytes bytes) { std::ranges::copy(bytes, &image_[at]); });
   now_ns_ = twin.now_ns_;
   next_timer_ns_ = twin.next_timer_ns_;
+}
+
+std::unique_ptr<Driver> Driver::hand_over(GuestProcess::Options options) {
+  ABREAST_CHECK(parked_);
+  const guest::Bequest bequest = process_.bequest();
+  const Descriptor stream = process_.hand_over_files();
+  options.last_files_fd = stream.get();
+  auto next = std::make_unique<Driver>(std::move(options));
+  const Region window = next->process_.layout().back();
+  for (const Region& kept : std::span(bequest.kept).first(bequest.kept_count)) {
+    const uint64_t offset = window.image_offset + kept.guest_address - window.guest_address;
+    std::memcpy(&next->image_[offset], &image_[kept.image_offset], kept.bytes);
+  }
+  next->now_ns_ = now_ns_;
+  next->batch_ = batch_;
+  return next;
 }
 
 std::string Driver::log() const {

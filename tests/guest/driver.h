@@ -42,8 +42,9 @@ class Driver {
   void mirror() { flags_ = wire::Batch::kMirrored; }
   // With the next batch.
   void set_limit(Limit limit, uint64_t value) {
-    limit_ = {.limit = static_cast<uint8_t>(limit), .value = value};
+    give({.limit = static_cast<uint8_t>(limit), .value = value});
   }
+  void give(const wire::Order& order) { order_ = order; }
   // Runs one batch, resuming the guest first if it is parked. Throws Error if it has ended.
   Output run(uint8_t flags = 0);
   // Only hands it over. Call nothing but this afterwards, since its output stays unread.
@@ -59,6 +60,8 @@ class Driver {
   void erase_image();
   // Both must be parked.
   void overwrite_with(const Driver& twin);
+  // It must be parked, and ends. Gives the next build's guest, in its first park.
+  std::unique_ptr<Driver> hand_over(GuestProcess::Options options);
   // Calls `visit` with each stretch of the image that exists.
   void for_each_extent(const std::function<void(uint64_t offset, Bytes bytes)>& visit) const;
 
@@ -69,6 +72,7 @@ class Driver {
   int runaway_threads() const { return runaway_threads_; }
   bool has_inner_waits() const { return has_inner_waits_; }
   bool has_paused_call() const { return has_paused_call_; }
+  wire::ServerPhase phase() const { return phase_; }
   std::string log() const;
 
  private:
@@ -80,7 +84,8 @@ class Driver {
   Buffer scratch_ = Buffer(wire::kMaxRecordBytes);
   std::vector<Buffer> queued_;
   std::optional<wire::TimeOfDay> time_;
-  std::optional<wire::NewLimit> limit_;
+  std::optional<wire::Order> order_;
+  wire::ServerPhase phase_{};
   wire::FileAnswer file_answer_;
   bool parked_ = true;
   uint8_t flags_ = 0;

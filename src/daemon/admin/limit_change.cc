@@ -40,7 +40,7 @@ std::string LimitChange::command() const {
   return fmt::format("{}{}={}", kCommandWord, row_of(limit).setting, value);
 }
 
-wire::NewLimit LimitChange::checked_against(const guest::Gauges& gauges) const {
+wire::Order LimitChange::checked_against(const guest::Gauges& gauges) const {
   const guest::LimitRow& row = row_of(limit);
   const guest::Gauge& gauge = gauges[limit];
   if (value * row.unit < std::min(gauge.used, gauge.limit)) {

@@ -18,7 +18,7 @@ struct LimitChange {
 
   std::string command() const;
   // Throws Error if more than that is in use already.
-  wire::NewLimit checked_against(const guest::Gauges& gauges) const;
+  wire::Order checked_against(const guest::Gauges& gauges) const;
 
   guest::Limit limit;
   uint64_t value;  // in the setting's unit

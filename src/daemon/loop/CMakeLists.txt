@@ -1,5 +1,5 @@
 find_package(PkgConfig REQUIRED)
-pkg_check_modules(SYSTEMD REQUIRED IMPORTED_TARGET libsystemd)
+pkg_check_modules(SYSTEMD REQUIRED IMPORTED_TARGET GLOBAL libsystemd)
 
 abreast_library(host
   SOURCES arbiter.cc credentials.cc fleet_status.cc intake.cc link.cc loop.cc real_environment.cc replica_process.cc

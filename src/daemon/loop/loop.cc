@@ -272,7 +272,7 @@ Loop::Answer Loop::answer(const std::string& command) {
 }
 
 void Loop::set_limit(const admin::LimitChange& change) {
-  if (!node_.set_limit(change.checked_against(environment_.guest().gauges()))) {
+  if (!node_.give(change.checked_against(environment_.guest().gauges()))) {
     throw Error("Only a primary that serves can change a limit. `abreast status` names it.");
   }
   spdlog::info("An operator sets {} to {}.", row_of(change.limit).setting, change.value);

@@ -26,6 +26,7 @@
 #include "guest/signals/delivery.h"
 #include "guest/signals/signals.h"
 #include "guest/signals/traps.h"
+#include "guest/succession/notify_socket.h"
 #include "guest/tcp/socket.h"
 #include "guest/threads/futex.h"
 
@@ -33,6 +34,8 @@ namespace abreast::guest {
 namespace {
 
 long sys_socket(int family, int type, int protocol) {
+  if (family == AF_UNIX && (type & ~(SOCK_NONBLOCK | SOCK_CLOEXEC)) == SOCK_DGRAM)
+    return open_notify_socket(type);
   return family == AF_UNIX ? open_unix_socket(type) : tcp::open_socket(family, type, protocol);
 }
 

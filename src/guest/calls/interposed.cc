@@ -108,7 +108,7 @@ ABREAST_INTERPOSE_WAIT(write, (int fd, const void* buffer, size_t count),
 ABREAST_INTERPOSE_WAIT(writev, (int fd, const iovec* vectors, int count),
                        sys_writev(fd, vectors, count))
 ABREAST_INTERPOSE_WAIT(send, (int fd, const void* buffer, size_t count, int flags),
-                       sys_sendto(fd, buffer, count, flags))
+                       sys_sendto(fd, buffer, count, flags, nullptr, 0))
 ABREAST_INTERPOSE_WAIT(sendmsg, (int fd, const msghdr* message, int flags),
                        sys_sendmsg(fd, message, flags))
 

@@ -172,6 +172,18 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
   if (!fixed && (flags & MAP_32BIT) != 0) {
     return refuse("mmap", "the server's memory lies above 4 GiB", ENOMEM);
   }
+  // What the last build left is given in place if that is what is asked for, and else is copied.
+  while (const Mapping* left =
+             file != nullptr ? claim_mapping(file->node(), offset, bytes) : nullptr) {
+    const Stretch stretch(left->begin, left->end);
+    if (shared && !fixed && protection == kReadWrite && left->offset == offset &&
+        length(stretch) == bytes) {
+      *backed += stretch;
+      return stretch.lower();
+    }
+    keep_until_call_ends(*file);
+    sys_munmap(stretch.lower(), length(stretch));
+  }
   bool is_data = !shared && (protection & PROT_WRITE) != 0;
   bool replaces = fixed && window::contains(address, bytes) && window::is_taken(address, bytes);
   if (!within_own_limits(replaces ? 0 : bytes, is_data ? bytes : 0)) return -ENOMEM;

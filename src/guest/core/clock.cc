@@ -52,6 +52,15 @@ bool set_time_of_day(const wire::TimeOfDay& time) {
   return steps;
 }
 
+state::Clock describe_clock() { return {current_ns, started_ns, time_of_day_ns(), tai_offset_ns}; }
+
+void restore_clock(const state::Clock& form) {
+  current_ns = form.now_ns;
+  started_ns = form.started_ns;
+  day_offset_ns = form.time_of_day_ns - form.now_ns;
+  tai_offset_ns = form.tai_offset_ns;
+}
+
 bool is_clock(clockid_t clock) { return clock <= CLOCK_TAI && clock != kRetiredClock; }
 
 int64_t reading_of(clockid_t clock) {

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <ctime>
 
+#include "guest/state_records.h"
 #include "protocol/wire/guest_records.h"
 
 namespace abreast::guest {
@@ -62,5 +63,8 @@ inline int64_t deadline_of(int timeout_ms) {
 inline int64_t deadline_of(const timespec* timeout) {
   return timeout == nullptr ? kNever : after(to_nanoseconds(*timeout));
 }
+
+state::Clock describe_clock();
+void restore_clock(const state::Clock& form);
 
 }  // namespace abreast::guest

@@ -50,6 +50,14 @@ void renew_entropy(int64_t stamp_ns, bool taking_over) {
                      key.size());
 }
 
+state::Entropy describe_entropy() { return {key, common_stream.blocks_drawn, hash_keys}; }
+
+void restore_entropy(const state::Entropy& form) {
+  key = form.key;
+  common_stream.blocks_drawn = form.common_blocks_drawn;
+  hash_keys = form.hash_keys;
+}
+
 void choose_stream(EntropyStream& stream) {
   if (std::exchange(chosen, &stream) == &stream || thread_choice == nullptr) return;
   thread_choice->stream = &stream;

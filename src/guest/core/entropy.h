@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "guest/control.h"
 #include "guest/core/list.h"
+#include "guest/state_records.h"
 
 namespace abreast::guest {
 
@@ -43,6 +44,10 @@ void draw_entropy(MutableBytes bytes);
 // Hashes that a client can't predict.
 enum class HashUse : uint8_t { kConnectionTable, kInitialSequence, kPorts, kFiles };
 uint64_t keyed_hash(HashUse use, uint64_t value);
+
+state::Entropy describe_entropy();
+// Before anything has been hashed.
+void restore_entropy(const state::Entropy& form);
 
 long sys_getrandom(uint8_t* buffer, size_t count, unsigned flags);
 

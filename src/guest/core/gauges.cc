@@ -22,7 +22,7 @@ void start_gauges() {
   publish_gauges();
 }
 
-void move_limit(const wire::NewLimit& change) {
+void move_limit(const wire::Order& change) {
   if (change.limit >= kLimitCount) return;
   auto limit = static_cast<Limit>(change.limit);
   const LimitRow& row = row_of(limit);

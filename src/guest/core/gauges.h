@@ -21,7 +21,7 @@ uint64_t other_bytes();
 // Takes the limits from this machine's settings. A twin's image replaces them.
 void start_gauges();
 
-void move_limit(const wire::NewLimit& change);
+void move_limit(const wire::Order& change);
 
 // Counts that `call` failed at the limit, and tells the operator. Returns -error.
 long refuse_at(Limit limit, const char* call, int error);

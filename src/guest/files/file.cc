@@ -67,8 +67,7 @@ size_t Buffers::drain_to(ChunkQueue& destination, size_t most) {
 }
 
 uint32_t new_inode_number() {
-  static uint32_t last = 0;
-  return ++last != 0 ? last : ++last;
+  return ++last_inode_number != 0 ? last_inode_number : ++last_inode_number;
 }
 
 bool is_lock_command(int command) {

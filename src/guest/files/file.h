@@ -55,6 +55,7 @@ struct Watch : heap::Allocated {
 bool is_lock_command(int fcntl_command);
 // An inode number for a socket or a pipe. Like Linux's, they come round after 2^32.
 uint32_t new_inode_number();
+inline uint32_t last_inode_number = 0;
 
 // No method blocks, but for a lock. They give -EAGAIN, and the caller waits if the file's flags say
 // so.
@@ -103,7 +104,8 @@ class File : public heap::Allocated {
   void notify(uint32_t events);
 
   const Kind kind;
-  bool awaited = false;  // false only if no thread is waiting for it
+  bool awaited : 1 = false;    // false only if no thread is waiting for it
+  bool is_stored : 1 = false;  // in the store of descriptors
   uint16_t status_flags;
   uint32_t descriptor_count = 0;  // a thread that is blocked on it counts as one
   // The head of the list is held inline: nearly every file has one watch, and then it shares a page

@@ -121,7 +121,7 @@ long sys_getsockopt(int fd, int level, int name, void* value, socklen_t* length)
       return room.give(to_timeval(socket.timeout_ns(name == SO_SNDTIMEO)));
     }
     if (level == SOL_SOCKET) {
-      if (name == SO_TYPE) return room.give<int>(SOCK_STREAM);
+      if (name == SO_TYPE) return room.give(socket.type());
       if (name == SO_DOMAIN) return room.give<int>(socket.own_address().family());
       if (name == SO_ACCEPTCONN) return room.give<int>(socket.listening() ? 1 : 0);
     }

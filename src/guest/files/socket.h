@@ -46,6 +46,9 @@ class Socket : public File {
 
   Socket() : File(kKind) {}
 
+  virtual int type() const { return SOCK_STREAM; }
+  // Only for SOCK_DGRAM. It never waits.
+  virtual long send_datagram(const msghdr&) { return -EOPNOTSUPP; }
   virtual long bind(const SocketAddress&) { return -EINVAL; }
   virtual long listen() { return -EINVAL; }
   virtual bool listening() const { return false; }

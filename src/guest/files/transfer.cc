@@ -6,6 +6,7 @@
 
 #include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
+#include "guest/files/socket.h"
 #include "guest/files/waiting.h"
 #include "guest/signals/signals.h"
 #include "guest/threads/inner_waits.h"
@@ -85,6 +86,12 @@ long send(File* file, const iovec* vectors, size_t vector_count, int flags) {
 
 bool is_no_socket(const File* file) { return file != nullptr && file->kind != File::Kind::kSocket; }
 
+Socket* as_datagram_socket(File* file) {
+  if (file == nullptr || is_no_socket(file)) return nullptr;
+  auto* socket = static_cast<Socket*>(file);
+  return socket->type() == SOCK_DGRAM ? socket : nullptr;
+}
+
 }  // namespace
 
 long write_to(File& file, Bytes bytes) {
@@ -128,15 +135,19 @@ long sys_writev(int fd, const iovec* vectors, int count) {
   return send(find_file(fd), vectors, count, 0);
 }
 
-long sys_sendto(int fd, const void* buffer, size_t count, int flags) {
+long sys_sendto(int fd, const void* buffer, size_t count, int flags, const sockaddr* address,
+                socklen_t address_length) {
   iovec vector{const_cast<void*>(buffer), count};
   File* file = find_file(fd);
+  if (Socket* socket = address != nullptr ? as_datagram_socket(file) : nullptr)
+    return socket->send_datagram({const_cast<sockaddr*>(address), address_length, &vector, 1});
   return is_no_socket(file) ? -ENOTSOCK : send(file, &vector, 1, flags);
 }
 
 long sys_sendmsg(int fd, const msghdr* message, int flags) {
   File* file = find_file(fd);
   if (is_no_socket(file)) return -ENOTSOCK;
+  if (Socket* socket = as_datagram_socket(file)) return socket->send_datagram(*message);
   if (message->msg_controllen != 0) {
     return refuse("sendmsg", "control messages are not supported", EOPNOTSUPP);
   }

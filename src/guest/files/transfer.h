@@ -20,7 +20,8 @@ long sys_recvmsg(int fd, msghdr* message, int flags);
 
 long sys_write(int fd, const void* buffer, size_t count);
 long sys_writev(int fd, const iovec* vectors, int count);
-long sys_sendto(int fd, const void* buffer, size_t count, int flags);
+long sys_sendto(int fd, const void* buffer, size_t count, int flags, const sockaddr* address,
+                socklen_t address_length);
 long sys_sendmsg(int fd, const msghdr* message, int flags);
 
 }  // namespace abreast::guest

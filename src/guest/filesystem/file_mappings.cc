@@ -32,11 +32,18 @@ void add(Mapping& mapping) {
   by_address->insert(mapping);
 }
 
+void claim(Mapping& mapping) {
+  if (!mapping.is_unclaimed) return;
+  mapping.is_unclaimed = false;
+  mapping.file->hold();
+}
+
 // Splits the mapping, if any, that straddles `address`.
 void split_at(uintptr_t address) {
   auto found = by_address->upper_bound(address);
   if (found == by_address->end() || found->begin >= address) return;
   Mapping& upper = *found;
+  claim(upper);
   auto& lower = *new Mapping;
   static_cast<MappedRange&>(lower) = upper;
   lower.end = address;
@@ -51,7 +58,10 @@ auto mappings_in(uintptr_t address, size_t bytes) {
   split_at(address + bytes);
   auto found = boost::make_iterator_range(by_address->upper_bound(address),
                                           by_address->upper_bound(address + bytes));
-  for (Mapping& mapping : found) aliases::settle(*mapping.file);
+  for (Mapping& mapping : found) {
+    claim(mapping);
+    aliases::settle(*mapping.file);
+  }
   return found;
 }
 
@@ -219,6 +229,41 @@ long map_file(const MappedRange& range, bool may_pause) {
   if (range.end - range.begin <= SoleCall::kBytesAtOnce) return range.file->fill(mapping);
   const SoleCall sole;
   return fill_in_steps(range);
+}
+
+bool adopt_mapping(Node& file, int64_t offset, uintptr_t address, size_t bytes) {
+  if (!window::is_free(address, bytes)) return false;
+  gauge(Limit::kMemory).used += window::take_at(address, bytes);
+  auto& mapping = *new Mapping;
+  static_cast<MappedRange&>(mapping) = {.file = &file,
+                                        .begin = address,
+                                        .end = address + bytes,
+                                        .offset = offset,
+                                        .protection = kReadWrite,
+                                        .shared = true,
+                                        .may_write = true,
+                                        .was_writable = true,
+                                        .is_unclaimed = true};
+  file.mappings().push_back(mapping);
+  by_address->insert(mapping);
+  return true;
+}
+
+const Mapping* claim_mapping(Node& file, int64_t offset, size_t bytes) {
+  Mapping* found = file.mappings().find([&](const Mapping& mapping) {
+    return mapping.is_unclaimed && !mapping.part(offset, offset + bytes).empty();
+  });
+  if (found != nullptr) claim(*found);
+  return found;
+}
+
+void drop_unclaimed_mappings(Node& file) {
+  file.mappings().visit_while([](Mapping& mapping) {
+    gauge(Limit::kMemory).used -= window::give_back(mapping.begin, mapping.end - mapping.begin);
+    by_address->erase(by_address->iterator_to(mapping));
+    delete &mapping;
+    return true;
+  });
 }
 
 long protect_memory(uintptr_t address, size_t bytes, int protection) {

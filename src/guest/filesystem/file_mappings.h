@@ -24,6 +24,13 @@ bool watches_stores();
 // LongCall, and otherwise a SoleCall.
 long map_file(const MappedRange& range, bool may_pause);
 
+// Takes pages that the last build left in the image as a shared, writable mapping. False if their
+// addresses are not free. Until it is claimed the mapping doesn't hold its file, and goes with it.
+bool adopt_mapping(Node& file, int64_t offset, uintptr_t address, size_t bytes);
+// One such that has some of those bytes, or null. It is the server's from then on.
+const Mapping* claim_mapping(Node& file, int64_t offset, size_t bytes);
+void drop_unclaimed_mappings(Node& file);
+
 // Like set_protection(), for memory that may map files.
 long protect_memory(uintptr_t address, size_t bytes, int protection);
 

@@ -117,9 +117,13 @@ class Sender {
 
 }  // namespace
 
-void hand_over_files() {
+void hand_over_files(void (*write_state)(state::Writer&)) {
   const std::array<uint64_t, 2> limits{gauge(Limit::kFiles).limit, gauge(Limit::kFileNames).limit};
   send({.kind = Kind::kRoom}, {}, bytes_of(limits));
+  state::Writer writer(std::span(machine().record).first<state::kMaxBlockBytes>(),
+                       [](Bytes block) { send({.kind = Kind::kState}, {}, block); });
+  write_state(writer);
+  writer.flush();
   Sender sender;
   for (size_t index = 0; Node* root = volumes::root(index); ++index) sender.send_volume(*root);
   sender.send_own_files();

@@ -1,9 +1,12 @@
 // Gives all the files that the image holds to the guest of a new start: see volume_stream.h.
 #pragma once
 
+#include "guest/state_records.h"
+
 namespace abreast::guest {
 
 // For a parked guest, which then ends. It waits for the next one to read them.
-[[noreturn]] void hand_over_files();
+// `write_state` adds whatever else passes on.
+[[noreturn]] void hand_over_files(void (*write_state)(state::Writer&));
 
 }  // namespace abreast::guest

@@ -33,8 +33,9 @@ struct MappedRange {
   bool shared = false;
   bool may_write = false;  // its descriptor could
   bool was_writable = false;
-  bool aliased = false;  // see aliases.h
-  bool watched = false;  // see own_pages.h. Its own pages may be writable
+  bool is_unclaimed = false;  // see adopt_mapping()
+  bool aliased = false;       // see aliases.h
+  bool watched = false;       // see own_pages.h. Its own pages may be writable
 };
 
 // The memory holds a copy of the file's bytes, which the node keeps up to date. While a mapping is

@@ -11,6 +11,7 @@
 #include "guest/core/window.h"
 #include "guest/filesystem/aliases.h"
 #include "guest/filesystem/disk/rescue.h"
+#include "guest/filesystem/file_mappings.h"
 #include "guest/threads/long_call.h"
 
 namespace abreast::guest {
@@ -59,7 +60,9 @@ Node& Node::hold() {
 }
 
 void Node::release() {
-  if (--users_ == 0) delete this;
+  if (--users_ > 0) return;
+  drop_unclaimed_mappings(*this);
+  delete this;
 }
 
 // Holes stay holes. All the room is taken first, so that a file that is too large is not read.

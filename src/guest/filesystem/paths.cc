@@ -97,7 +97,6 @@ void start_filesystem() {
 }
 
 void found_filesystem() {
-  volumes::fill();
   Path path;
   std::string_view text = control().working_folder.data();
   if (!path.append(text == "/" ? "" : text)) die("The guest's folder has too long a path.");

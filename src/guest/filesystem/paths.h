@@ -11,7 +11,7 @@ namespace abreast::guest {
 
 // Opens the standard streams.
 void start_filesystem();
-// For a guest that starts empty: fills the volumes, and enters the working folder.
+// For a guest that starts empty: enters the working folder, once the volumes are filled.
 void found_filesystem();
 
 long sys_openat(int folder_fd, const char* path, int flags, mode_t mode);

@@ -208,7 +208,7 @@ long UnixSocket::get_option(int level, int name, OptionRoom room) {
 
 long check_stream(const char* call, int family, int type) {
   if (family == AF_UNIX && (type & ~(SOCK_NONBLOCK | SOCK_CLOEXEC)) == SOCK_STREAM) return 0;
-  return refuse(call, "of Unix sockets a guest has only streams, so it can't reach syslog",
+  return refuse(call, "of Unix sockets a guest has only streams, and datagrams for NOTIFY_SOCKET",
                 EPROTONOSUPPORT);
 }
 

@@ -100,7 +100,7 @@ class Filler {
 
 }  // namespace
 
-void fill() {
+void fill(void (*take_state)(Bytes)) {
   if (control().is_given_files == 0) return;
   // A guest that hands over doesn't wait for this, and may have ended.
   kernel(SYS_sendto, kVolumesFd, "", 1, MSG_NOSIGNAL, nullptr, 0);
@@ -112,8 +112,11 @@ void fill() {
     const std::string_view text = receive(machine().file_block, record.bytes);
     if (record.kind == Kind::kEnd) return;
     if (record.kind == Kind::kFailure) give_up(text);
-    if (filler.take(record, path, text) != 0)
+    if (record.kind == Kind::kState) {
+      take_state({machine().file_block.data(), text.size()});
+    } else if (filler.take(record, path, text) != 0) {
       give_up("its volumes have no room. Raise guest.files_mib or guest.max_file_names");
+    }
   }
 }
 

@@ -8,7 +8,8 @@ namespace abreast::guest::volumes {
 
 // Call once, before the server's first instruction. If a volume can't be read whole, or has no
 // room, the guest ends and says why.
-void fill();
+// `take_state` is given each block of state_records.h's that comes with them.
+void fill(void (*take_state)(Bytes));
 
 // In the order of guest.volumes. Null beyond the last. A root is never removed or renamed.
 Node* root(size_t index);

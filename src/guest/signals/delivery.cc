@@ -6,6 +6,7 @@
 #include "guest/core/kernel.h"
 #include "guest/core/window.h"
 #include "guest/signals/signals.h"
+#include "guest/threads/phase.h"
 #include "guest/threads/turns.h"
 
 namespace abreast::guest {
@@ -71,7 +72,10 @@ bool restarts_calls(int signal) {
 void deliver(const siginfo_t& details, Frame* frame) {
   int signal = details.si_signo;
   if (is_ignored(signal)) return;
-  if (action_for(signal).is_default()) die_of_signal(signal);
+  if (action_for(signal).is_default()) {
+    if (signal == SIGTERM) end_server_if_told(128 + signal);
+    die_of_signal(signal);
+  }
 
   ThreadSignals& signals = running_thread->signals;
   Delivery delivery{action_for(signal), details, frame,

@@ -46,6 +46,8 @@ class Connection final : public TcpSocket {
   SocketAddress own_address() const override;
   SocketAddress peer_address() const override;
   long set_option(int level, int name, Bytes value) override;
+  void hand_over(state::Writer& writer, const state::Holder& holder,
+                 std::string_view name) override;
 
   wire::Incarnation incarnation() const { return entropy.name; }
   // Written by the server and not yet acknowledged, counting the SYN and the FIN.

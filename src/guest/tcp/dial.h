@@ -12,6 +12,12 @@ class Dialler {
   long dial(Stack& stack, wire::Tuple tuple, Connection*& made);
   // The connection was dialled, and is leaving the table.
   void free_port(const Connection& connection) { count_port(connection.incarnation(), -1); }
+  // These three are for a hand-over.
+  void take_port(const Connection& connection) { count_port(connection.incarnation(), +1); }
+  Bytes counts() const { return bytes_of(counts_); }
+  void restore_counts(Bytes bytes) {
+    counts_ = Reader(bytes).take<decltype(counts_)>().value_or(counts_);
+  }
 
  private:
   static constexpr int kCountBits = 44;

@@ -5,6 +5,7 @@
 #include "guest/files/descriptors.h"
 #include "guest/tcp/mounts.h"
 #include "guest/tcp/stack.h"
+#include "guest/threads/phase.h"
 
 namespace abreast::guest::tcp {
 namespace {
@@ -65,11 +66,32 @@ bool Ports::is_bound(uint16_t port) {
 Listener::Listener(int family) { options.family = family; }
 
 Listener::~Listener() {
-  reset_queue();
+  stop_listening();
   forget_tuning();
 }
 
-void Listener::reset_queue() {
+void Ports::drop_stand_ins() {
+  bound.visit_while([](Listener& each) {
+    if (each.is_stand_in) delete &each;
+    return true;
+  });
+}
+
+void Listener::take_queue_of(Listener& other) {
+  while (Connection* connection = other.dequeue()) {
+    connection->inherit_options(*this);
+    enqueue(*connection);
+  }
+}
+
+void Listener::stop_listening() {
+  if (std::exchange(listening_, false) && bound_link.is_linked() && !is_stand_in &&
+      server_phase != wire::ServerPhase::kServing) {
+    auto* stand_in = new Listener(state::Listener{
+        address_.value, port_, state::Listener::kListening | state::Listener::kReachable});
+    stand_in->is_stand_in = true;
+    stand_in->take_queue_of(*this);
+  }
   while (Connection* connection = dequeue()) {
     connection->options.reset_on_close = true;
     connection->release();
@@ -86,8 +108,7 @@ long Listener::shutdown(int how) {
   if (how != SHUT_RD && how != SHUT_WR && how != SHUT_RDWR) return -EINVAL;
   if (!listening_) return -ENOTCONN;
   if (how == SHUT_WR) return 0;
-  listening_ = false;
-  reset_queue();
+  stop_listening();
   notify(EPOLLHUP);
   return 0;
 }
@@ -95,8 +116,8 @@ long Listener::shutdown(int how) {
 bool Listener::collides(uint16_t port) const {
   return stack().ports.bound.find([&](const Listener& other) {
     auto both = [&](Switch which) { return options.is_on(which) && other.options.is_on(which); };
-    return &other != this && other.port_ == port && !both(Switch::kReusePort) &&
-           (other.listening_ || !both(Switch::kReuseAddress));
+    return &other != this && !other.is_stand_in && other.port_ == port &&
+           !both(Switch::kReusePort) && (other.listening_ || !both(Switch::kReuseAddress));
   }) != nullptr;
 }
 
@@ -146,7 +167,15 @@ long Listener::listen() {
   if (port_ == 0) take_port(address_, 0, !options.ipv6_only);
   if (bound_link.is_linked() && collides(port_)) return -EADDRINUSE;
   listening_ = true;
-  if (bound_link.is_linked()) control().listening_port = port_;
+  if (!bound_link.is_linked()) return 0;
+  control().listening_port = port_;
+  stack().ports.server_has_listened = true;
+  stack().ports.bound.visit_while([&](Listener& other) {
+    if (!other.is_stand_in || other.port_ != port_) return true;
+    take_queue_of(other);
+    delete &other;
+    return true;
+  });
   return 0;
 }
 

@@ -17,6 +17,7 @@ class Listener final : public TcpSocket {
   static void admit(Connection& connection);
 
   explicit Listener(int family);
+  explicit Listener(const state::Listener& form);
   ~Listener() override;
 
   long read(Buffers&, int) override { return -ENOTCONN; }
@@ -30,6 +31,8 @@ class Listener final : public TcpSocket {
   long connect(int fd, const SocketAddress& peer) override;  // in connect.cc
   long shutdown(int how) override;
   SocketAddress own_address() const override { return make_address(address_, port_); }
+  void hand_over(state::Writer& writer, const state::Holder& holder,
+                 std::string_view name) override;
 
   uint16_t port() const { return port_; }
   // Limit::kAcceptQueue takes the place of the server's backlog. One batch may complete thousands
@@ -37,8 +40,12 @@ class Listener final : public TcpSocket {
   bool turns_away() const;
   // As accept(), for the runtime's own listener: it is no sign that the server has begun serving.
   Connection* dequeue();
+  void enqueue(Connection& connection);
 
   ListLink bound_link;
+  // No server has it. During a deploy it queues the clients of a port, until the next build
+  // listens.
+  bool is_stand_in = false;
 
  private:
   long bind_ipv4(wire::Ipv4Address address, uint16_t port);
@@ -46,8 +53,8 @@ class Listener final : public TcpSocket {
   long take_port(wire::Ipv4Address address, uint16_t port, bool reachable);
   // Whether another socket's use of `port` forbids this one's.
   bool collides(uint16_t port) const;
-  void enqueue(Connection& connection);
-  void reset_queue();
+  void take_queue_of(Listener& other);
+  void stop_listening();
 
   wire::Ipv4Address address_;
   uint16_t port_ = 0;
@@ -63,9 +70,11 @@ struct Ports {
   Listener* find(const wire::Tuple& tuple);
   bool is_bound(uint16_t port);
   bool has_listener();
+  void drop_stand_ins();
 
   List<Listener, &Listener::bound_link> bound;
   uint32_t chosen_count = 0;  // for sockets that named none
+  bool server_has_listened = false;
   // See mounts.h.
   Listener* mounts_listener = nullptr;
   void (*tell_of_mounts_segment)(const wire::Tuple&) = nullptr;

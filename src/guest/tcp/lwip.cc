@@ -86,6 +86,18 @@ Focus::~Focus() {
   std::exchange(focused, nullptr)->settle();
 }
 
+tcp_pcb& lwip::make_pcb(Connection& connection) {
+  tcp_pcb& pcb = *tcp_new_ip_type(IPADDR_TYPE_V4);
+  pcb.local_ip = interface.ip_addr;
+  pcb.local_port = connection.tuple.service_port;
+  ip_addr_set_ip4_u32_val(pcb.remote_ip, htonl(connection.tuple.client.value));
+  pcb.remote_port = connection.tuple.client_port;
+  pcb.netif_idx = listener.netif_idx;
+  pcb.listener = &listener;
+  pcb.recv = on_data;
+  return pcb;
+}
+
 void lwip::give(Bytes header, Bytes payload) {
   pbuf* segment = pbuf_alloc(PBUF_RAW, header.size() + payload.size(), PBUF_RAM);
   copy_bytes(payload, copy_bytes(header, segment->payload));

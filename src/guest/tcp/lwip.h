@@ -4,6 +4,7 @@
 // lwIP's own variables are the process's, so only one connection of all stacks can be in focus.
 #pragma once
 
+#include "guest/state_records.h"
 #include "guest/tcp/segment.h"
 
 namespace abreast::guest::tcp {
@@ -51,6 +52,12 @@ void rewind(Connection& connection);
 void probe(Connection& connection);
 void transmit_after_timeout(Connection& connection);
 void transmit_regardless(Connection& connection);
+
+// For a hand-over. The first two need no focus, and restore() puts the block in use.
+void describe(Connection& connection, state::Connection& form);
+void write_segments(Connection& connection, state::Writer& writer);
+void restore(Connection& connection, const state::Connection& form);
+void restore_segment(Connection& connection, const state::Segment& form, Bytes payload);
 
 }  // namespace lwip
 }  // namespace abreast::guest::tcp

@@ -25,12 +25,6 @@ void tune_new_pcb(Connection& connection) {
   pcb.rcv_ann_right_edge = pcb.rcv_nxt + pcb.rcv_wnd;
 }
 
-// lwIP calls this before it acknowledges the SYN-ACK, and so offers a window.
-err_t on_answered(void* connection, tcp_pcb*, err_t) {
-  tune_new_pcb(*static_cast<Connection*>(connection));
-  return ERR_OK;
-}
-
 // Returns whether anything was cut off. lwIP asserts on some segments that overrun its window.
 bool trim(Connection& connection, Segment& segment) {
   const tcp_pcb& pcb = pcb_of(connection);
@@ -82,6 +76,11 @@ void give_in_pieces(Connection& connection, Segment& segment) {
 }
 
 }  // namespace
+
+err_t on_answered(void* connection, tcp_pcb*, err_t) {
+  tune_new_pcb(*static_cast<Connection*>(connection));
+  return ERR_OK;
+}
 
 void answer_syn(Connection& connection, const Segment& syn) {
   give(syn.header_and_options, {});

@@ -43,6 +43,10 @@ void give(Bytes header, Bytes payload);
 void send_new_segment();
 // Mends a whole segment that lwIP has made, and hands it to Output.
 void pass_on(Connection& connection, MutableBytes segment);
+// Gives the connection in focus a pcb for its tuple, in no state yet.
+tcp_pcb& make_pcb(Connection& connection);
+// lwIP calls this before it acknowledges a SYN-ACK, and so offers a window.
+err_t on_answered(void* connection, tcp_pcb*, err_t);
 
 }  // namespace lwip
 }  // namespace abreast::guest::tcp

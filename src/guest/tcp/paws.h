@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "guest/core/clock.h"
+#include "guest/state_records.h"
 
 namespace abreast::guest::tcp {
 
@@ -28,6 +29,15 @@ class Paws {
     if (is_fresh() && static_cast<int32_t>(timestamp - newest_) < 0) return;
     newest_ = timestamp;
     expires_s_ = now_s() + kLongestLifetimeS;
+  }
+
+  void describe(state::Connection& form) const {
+    form.newest_timestamp = newest_;
+    form.timestamp_expires_s = expires_s_;
+  }
+  void restore(const state::Connection& form) {
+    newest_ = form.newest_timestamp;
+    expires_s_ = form.timestamp_expires_s;
   }
 
  private:

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "guest/files/file.h"
+#include "guest/state_records.h"
 
 namespace abreast::guest::tcp {
 
@@ -32,6 +33,19 @@ class ReceiveBuffer {
   size_t read(Buffers& buffers, int flags, bool urgent_inline);
   // Only if has_urgent().
   size_t read_urgent(Buffers& buffers, int flags);
+
+  const ChunkQueue& bytes() const { return bytes_; }
+  // These two are for the mark alone.
+  void describe(state::Connection& form) const {
+    form.urgent_mark = mark_;
+    form.set(state::Connection::kHasUnreadUrgent, urgency_ == Urgency::kUnread);
+    form.set(state::Connection::kHasReadUrgent, urgency_ == Urgency::kRead);
+  }
+  void restore(const state::Connection& form) {
+    mark_ = form.urgent_mark;
+    if (form.has(state::Connection::kHasUnreadUrgent)) urgency_ = Urgency::kUnread;
+    if (form.has(state::Connection::kHasReadUrgent)) urgency_ = Urgency::kRead;
+  }
 
  private:
   enum class Urgency : uint8_t { kNone, kUnread, kRead };

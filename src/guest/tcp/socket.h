@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "guest/files/socket.h"
+#include "guest/state_records.h"
 #include "protocol/wire/address.h"
 
 namespace abreast::guest::tcp {
@@ -15,7 +16,8 @@ class Stack;
 // Unless the server sets another. No more is ever in flight, whatever it sets.
 inline constexpr size_t kSendBufferBytes = 256 << 10;
 
-// Options that are on or off, and that nothing but is_on() needs to know of.
+// Options that are on or off, and that nothing but is_on() needs to know of. They pass to other
+// builds by their numbers.
 enum class Switch : uint8_t {
   kReuseAddress,
   kReusePort,
@@ -73,6 +75,11 @@ class TcpSocket : public Socket {
   // A connection starts with those of its listener, or of the socket that it replaces.
   void inherit_options(const TcpSocket& other);
 
+  // Writes its records for the next build, and those of the connections in its queue.
+  virtual void hand_over(state::Writer& writer, const state::Holder& holder,
+                         std::string_view name) = 0;
+  void restore_options(const state::Record& record);
+
   const Tuning& tuning() const { return tuning_ != nullptr ? *tuning_ : kUsualTuning; }
 
   SocketOptions options;
@@ -82,6 +89,7 @@ class TcpSocket : public Socket {
   // Each socket must call this in the end.
   void forget_tuning() { delete std::exchange(tuning_, nullptr); }
   virtual int segment_bytes() const;
+  void write_options(state::Writer& writer) const;
   // In the socket's own family.
   SocketAddress make_address(wire::Ipv4Address address, uint16_t port) const;
 

@@ -4,6 +4,7 @@
 #include "guest/core/machine.h"
 #include "guest/tcp/input.h"
 #include "guest/tcp/lookahead.h"
+#include "protocol/wire/mount_address.h"
 
 namespace abreast::guest::tcp {
 namespace {
@@ -50,7 +51,18 @@ void Stack::reset_everything() const {
   });
 }
 
+void Stack::close_left_open() {
+  while (!left_open.empty()) {
+    Connection& connection = left_open.front();
+    left_open.pop_front();
+    connection.options.linger_s = 0;
+    connection.options.reset_on_close |= wire::is_mount(connection.tuple.client);
+    connection.release();
+  }
+}
+
 void Stack::take_packets(const wire::Batch& batch) {
+  close_left_open();
   if ((batch.flags & wire::Batch::kRevived) != 0) reset_everything();
   if ((batch.flags & wire::Batch::kResend) != 0) {
     const Output::UnaskedRepeats unasked(output);

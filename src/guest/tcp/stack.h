@@ -37,10 +37,12 @@ class Stack {
   Timers timers;
   ClientBudgets client_budgets;
   Dialler dialler;
+  ConnectionQueue left_open;  // by the last build as it ended. The first batch closes them
 
  private:
   size_t take_some_packets(size_t most);
   void reset_everything() const;
+  void close_left_open();
 };
 
 Stack& only_stack();

@@ -73,7 +73,10 @@ Connection* Table::find(const wire::Tuple& tuple) const {
 }
 
 Connection* Table::add(const wire::Tuple& tuple, wire::Incarnation incarnation) {
-  if (!make_room()) return nullptr;
+  return make_room() ? &add_regardless(tuple, incarnation) : nullptr;
+}
+
+Connection& Table::add_regardless(const wire::Tuple& tuple, wire::Incarnation incarnation) {
   if (gauge(Limit::kConnections).used > 2 * heads_.size()) grow_buckets();
   Connection& connection = allocate();
   connection.tuple = tuple;
@@ -83,7 +86,7 @@ Connection* Table::add(const wire::Tuple& tuple, wire::Incarnation incarnation) 
   ++gauge(Limit::kConnections).used;
   half_open_.push_back(connection);
   ++gauge(Limit::kHalfOpen).used;
-  return &connection;
+  return connection;
 }
 
 void Table::leave_half_open(Connection& connection) {
@@ -91,12 +94,16 @@ void Table::leave_half_open(Connection& connection) {
   --gauge(Limit::kHalfOpen).used;
 }
 
-void Table::remove(Connection& connection) const {
+void Table::take_out(Connection& connection) const {
   if (!connection.held && connection.queue_link.is_linked()) leave_half_open(connection);
   Connection** link = &bucket_of(connection.tuple);
   while (*link != &connection) link = &(*link)->next;
   noted(*link) = connection.next;
   connection.in_table = false;
+}
+
+void Table::remove(Connection& connection) const {
+  take_out(connection);
   send_record({bytes_of(wire::Closed{.batches_ahead = batches_ahead(),
                                      .incarnation = connection.incarnation(),
                                      .tuple = connection.tuple})});

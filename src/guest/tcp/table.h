@@ -18,7 +18,9 @@ class Table {
   // A new half-open connection, with no pcb yet; or null if the table is full. May evict another
   // that is half-open, so no connection may be in focus.
   Connection* add(const wire::Tuple& tuple, wire::Incarnation incarnation);
+  Connection& add_regardless(const wire::Tuple& tuple, wire::Incarnation incarnation);
   static void leave_half_open(Connection& connection);
+  void take_out(Connection& connection) const;
   // Also tells the host.
   void remove(Connection& connection) const;
   // Until now the connection has counted towards max_connections, since one that has been reset

@@ -10,6 +10,7 @@
 #include "guest/core/timer.h"
 #include "guest/threads/inner_waits.h"
 #include "guest/threads/mutex_waits.h"
+#include "guest/threads/phase.h"
 #include "guest/threads/process_id.h"
 #include "guest/threads/thread.h"
 #include "guest/threads/turns.h"
@@ -66,7 +67,8 @@ void report_oldest(int64_t next_ns, size_t runaway_threads) {
                                        .lacks_file = setbacks::lacks_file(),
                                        .batch = batch.number - --open_count,
                                        .next_timer_ns = next_ns,
-                                       .handles_fault = is_crashing()})});
+                                       .handles_fault = is_crashing(),
+                                       .phase = server_phase})});
   publish_records();
   publish_notes();
   publish_gauges();
@@ -84,7 +86,7 @@ void take_batch() {
   auto time =
       (batch.flags & wire::Batch::kSetsTime) != 0 ? header.take<wire::TimeOfDay>() : std::nullopt;
   if (time && set_time_of_day(*time)) hooks.after_clock_step();
-  while (auto change = header.take<wire::NewLimit>()) move_limit(*change);
+  while (auto order = header.take<wire::Order>()) hooks.obey(*order);
   renew_entropy(batch.stamp_ns, (batch.flags & wire::Batch::kResend) != 0);
   if ((batch.flags & (wire::Batch::kResend | wire::Batch::kSwitchedOver)) != 0)
     seen_takeovers = {seen_takeovers.count + 1, time_of_day_ns()};
@@ -110,6 +112,7 @@ bool twin_runs_batch() { return (batch.flags & wire::Batch::kMirrored) != 0; }
 bool runs_as_backup() { return primarys_start_ns != machine().started_at_ns; }
 
 size_t deadlocks() {
+  if (server_has_ended()) return 0;
   return std::max<size_t>(MutexWait::deadlocks(), inner_waits::are_endless() ? 1 : 0);
 }
 

@@ -11,6 +11,7 @@ namespace abreast::guest {
 // A batch also concerns TCP and the files, which are built on threads. start.cc ties them together.
 struct BatchHooks {
   void (*start)();
+  void (*obey)(const wire::Order&);
   void (*take_packets)(const wire::Batch&);
   void (*flush)();
   int64_t (*next_timer_ns)();

@@ -11,6 +11,7 @@
 #include "guest/core/window.h"
 #include "guest/threads/bad_pointers.h"
 #include "guest/threads/futex.h"
+#include "guest/threads/phase.h"
 #include "guest/threads/scheduler.h"
 #include "guest/threads/turns.h"
 
@@ -105,6 +106,7 @@ long sys_clone(const Frame& caller, uint64_t flags, uintptr_t stack, int* parent
 }
 
 long sys_exit_group(int status) {
+  end_server_if_told(status & UINT8_MAX);
   flush_output();
   return kernel(SYS_exit_group, status);
 }

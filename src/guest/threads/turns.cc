@@ -7,6 +7,7 @@
 #include "guest/threads/dispatcher.h"
 #include "guest/threads/inner_waits.h"
 #include "guest/threads/mutex_waits.h"
+#include "guest/threads/phase.h"
 #include "guest/threads/watchdog.h"
 
 namespace abreast::guest {
@@ -120,6 +121,7 @@ size_t idle_helpers() {
 
 // What would make this guest a bad one to copy, unless its twin has as many.
 size_t runaway_threads() {
+  if (server_has_ended()) return 0;
   const size_t count = busy_threads() + (is_crashing() ? 1 : 0) + deadlocks();
   // A wait for a mutex is mostly no fault, so it takes a twin that runs to show that one is. Either
   // way a helper counts the same whether it is parked or spins.

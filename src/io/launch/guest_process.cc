@@ -113,6 +113,7 @@ GuestProcess::GuestProcess(const Options& options)
   control_->works_in_volume = layout.is_folder_in_volume ? 1 : 0;
   const bool is_restart = options.last_files_fd >= 0;
   control_->is_given_files = is_restart || !layout.volumes.empty() ? 1 : 0;
+  control_->drops_store = options.drops_store ? 1 : 0;
   control_->is_from_store = is_restart ? 1 : 0;
   const Descriptor volumes =
       is_restart ? Descriptor() : offer(layout.volumes, find_user(options.user));

@@ -66,6 +66,7 @@ class GuestProcess {
     std::vector<std::filesystem::path> logs;            // files, or folders of them
     std::vector<Volume> volumes;
     int last_files_fd = -1;  // from another's hand_over_files(), in the place of the disk's volumes
+    bool drops_store = false;  // the server gets no descriptor that the last build has stored
     Inject inject = Inject::kNone;
     std::string runtime;  // the path of libabreast-guest.so
     GuestFiles copies;    // to start from, if not from the disk's program, runtime and libraries
@@ -193,6 +194,13 @@ class GuestProcess {
   // Has a parked guest send its files to what this gives, and end. It outlives this object for
   // that.
   Descriptor hand_over_files();
+  // Once it has reported wire::ServerPhase::kEnded. The guest may have written anything there.
+  guest::Bequest bequest() const { return control_->bequest; }
+  // See wire::Order::kSignal.
+  bool has_had_signal(uint64_t id) const {
+    return std::count(control_->signal_ids.begin(), control_->signal_ids.end(), id) != 0;
+  }
+  uint64_t unhandled_signal_id() const { return control_->unhandled_signal_id; }
   void note_loading_from_store() const { control_->is_from_store = 1; }
   bool is_checking_files() const { return control_->file_check != guest::FileCheck::kOver; }
   // Unless the guest has begun.

@@ -14,6 +14,7 @@
 #include <csignal>
 #include <future>
 
+#include "guest/manager.h"
 #include "io/launch/dumpable.h"
 #include "io/launch/loading.h"
 #include "io/launch/program.h"
@@ -186,6 +187,9 @@ Spawned spawn(const GuestProcess::Options& options, const ProcessorMask& process
   // With rseq the kernel would write this machine's processor number into the image.
   prepend(environment, "GLIBC_TUNABLES", "glibc.pthread.rseq=0");
   prepend(environment, "GLIBC_TUNABLES", "glibc.cpu.hwcaps=" + processor.glibc_hwcaps());
+  environment.push_back("NOTIFY_SOCKET=" + std::string(guest::kNotifySocket));
+  environment.push_back("FDSTORE=" + std::to_string(guest::kMaxStoredDescriptors));
+  for (std::string_view spare : guest::kSpareVariables) environment.emplace_back(spare);
   environment.push_back("OPENSSL_ia32cap=" + processor.openssl_capabilities());
 
   std::array<int, 2> ends{};

@@ -49,7 +49,7 @@ struct Settings {
   std::vector<wire::Subnet> local_subnets;  // that one and the machine's own: see Ingress
   Mode mode = Mode::kLockstep;
   size_t max_connections = kDefaultMaxConnections;
-  std::vector<wire::NewLimit> least_limits;  // given to the guests on becoming the primary
+  std::vector<wire::Order> least_limits;  // given to the guests on becoming the primary
   bool warm_spare = true;
   bool pause_when_alone = false;
   bool restarts_server = false;  // see config::Guest::restart

@@ -36,9 +36,9 @@ void Batcher::add(const wire::MacAddress& next_hop, const wire::Packet& packet, 
   longest_wait_ = std::max(longest_wait_, waited);
 }
 
-bool Batcher::add(const wire::NewLimit& limit) {
-  if (new_limits_.size() == UINT8_MAX) return false;
-  new_limits_.push_back(limit);
+bool Batcher::add(const wire::Order& order) {
+  if (orders_.size() == UINT8_MAX) return false;
+  orders_.push_back(order);
   return true;
 }
 
@@ -47,10 +47,10 @@ bool Batcher::full() const {
 }
 
 Batcher::Issued Batcher::issue(uint8_t flags, wire::FileAnswer file_answer) {
-  if (!new_limits_.empty()) {
-    const auto* bytes = reinterpret_cast<const uint8_t*>(new_limits_.data());
+  if (!orders_.empty()) {
+    const auto* bytes = reinterpret_cast<const uint8_t*>(orders_.data());
     filling_.insert(filling_.begin() + sizeof(wire::Batch), bytes,
-                    bytes + new_limits_.size() * sizeof(wire::NewLimit));
+                    bytes + orders_.size() * sizeof(wire::Order));
   }
   if (auto time = service_clock_.time_to_set(platform_, clocks_.now)) {
     flags |= wire::Batch::kSetsTime;
@@ -59,13 +59,13 @@ Batcher::Issued Batcher::issue(uint8_t flags, wire::FileAnswer file_answer) {
   }
   if (mirroring()) flags |= wire::Batch::kMirrored;
   wire::Batch header{.flags = flags,
-                     .limit_count = static_cast<uint8_t>(new_limits_.size()),
+                     .order_count = static_cast<uint8_t>(orders_.size()),
                      .file_answer = file_answer,
                      .packet_count = std::exchange(packet_count_, 0),
                      .number = guest_.last_fed() + 1,
                      .stamp_ns = service_clock_.stamp(clocks_.now)};
   std::ranges::copy(bytes_of(header), filling_.begin());
-  new_limits_.clear();
+  orders_.clear();
   std::swap(filling_, issued_);
   filling_.resize(sizeof header);
 

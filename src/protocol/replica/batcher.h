@@ -24,7 +24,7 @@ class Batcher {
 
   // Goes into the next batch, and so reaches both guests at one place in their input. False if too
   // many are waiting for that.
-  bool add(const wire::NewLimit& limit);
+  bool add(const wire::Order& order);
 
   // Feeds the guest what has been added, perhaps nothing. The result is valid until the next call.
   struct Issued {
@@ -88,7 +88,7 @@ class Batcher {
   ServiceClock& service_clock_;
   Buffer filling_;
   Buffer issued_;
-  std::vector<wire::NewLimit> new_limits_;
+  std::vector<wire::Order> orders_;
   uint32_t packet_count_ = 0;
   Duration longest_wait_{};
   lockstep::RepeatFilter repeats_;

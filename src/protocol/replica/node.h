@@ -84,7 +84,7 @@ class Node {
   // An operator wants a checkpoint. False unless this is a primary that has a peer to send it to.
   bool request_checkpoint() { return role_->request_checkpoint(); }
   // An operator wants a limit of the guests' changed. False unless this is a primary.
-  bool set_limit(const wire::NewLimit& limit) { return role_->set_limit(limit); }
+  bool give(const wire::Order& order) { return role_->give(order); }
   // An operator wants primary and backup to exchange roles. Says why not, if they can't now.
   // To go over to a backup whose settings differ must be `confirmed`.
   std::optional<std::string> request_switchover(bool confirmed = false);

@@ -31,7 +31,7 @@ Primary::Primary(Replica& replica)
   if (!replica.inherited_link) replica.outflow.gate().cover(first_batch_);
   replica.health.path_probe.on_backup_gone();
   replica.inherited_link ? inherit(*replica.inherited_link) : replica.environment.hang_up();
-  for (const wire::NewLimit& limit : replica.settings.least_limits) batcher_.add(limit);
+  for (const wire::Order& limit : replica.settings.least_limits) batcher_.add(limit);
   guest_.set_follows(false);
   if (session_.record().reason == kRevivedReason) {
     // Another replica may have used this epoch's incarnations, and so their sequence numbers.

@@ -40,7 +40,7 @@ class Primary : public Role {
   bool prepare_to_revive() override;
   bool request_checkpoint() override;
   // In a switchover's pause there may never be another batch.
-  bool set_limit(const wire::NewLimit& limit) override { return !paused() && batcher_.add(limit); }
+  bool give(const wire::Order& order) override { return !paused() && batcher_.add(order); }
   bool forgo_checkpoints() override { return backups_tenure_ == Tenure::kEnding && !paused(); }
   bool may_end() const override;
   Obstacle obstacle() const override;

@@ -162,7 +162,7 @@ class Role {
   virtual bool prepare_to_revive() { return false; }
   virtual bool request_checkpoint() { return false; }
   virtual bool forgo_checkpoints() { return false; }
-  virtual bool set_limit(const wire::NewLimit& /*limit*/) { return false; }
+  virtual bool give(const wire::Order& /*order*/) { return false; }
   // Whether the process could end now, and take nothing that the service needs.
   virtual bool may_end() const { return false; }
   // It is a replica of a whole pair, and has no doubt of the other.

@@ -195,11 +195,11 @@ TEST_F(SwitchoverTest, DoesNotPauseWhileTheBackupCannotReachTheArbiter) {
 }
 
 TEST_F(SwitchoverTest, ALimitThatCouldNotReachTheNewPrimaryIsRefused) {
-  ASSERT_TRUE(a().node().set_limit({}));
+  ASSERT_TRUE(a().node().give({}));
   ASSERT_TRUE(pause());
-  EXPECT_FALSE(a().node().set_limit({}));
+  EXPECT_FALSE(a().node().give({}));
   ASSERT_TRUE(reaches('A', State::kDone));
-  EXPECT_TRUE(b().node().set_limit({}));
+  EXPECT_TRUE(b().node().give({}));
 }
 
 TEST_F(SwitchoverTest, TableOfOneThatWasCalledOffIsForgotten) {

@@ -58,12 +58,32 @@ struct TimeOfDay {
   uint32_t unused = 0;
 };
 
-// Moves one of the limits in guest/limits.h, for good, before the batch's packets are taken.
-struct NewLimit {
+// What an operator wants of the guest. It is done before the batch's packets are taken.
+struct Order {
+  enum Kind : uint8_t {
+    kMoveLimit,  // one of those in guest/limits.h, for good
+    // Unless one with that id has been given lately, the server neither handles nor blocks it, or
+    // the phase is not kServing.
+    kSignal,
+    kEndServer,  // by SIGTERM, for a deploy: see ServerPhase
+  };
+
   uint8_t limit = 0;
   uint8_t only_raises = 0;  // a limit that is higher already stays as it is
-  uint8_t unused[6] = {};
-  uint64_t value = 0;  // in the unit of its setting
+  Kind kind = kMoveLimit;
+  uint8_t signal = 0;
+  uint8_t unused[4] = {};
+  uint64_t value = 0;  // a limit in the unit of its setting, or a signal's id, which is not 0
+};
+
+enum class ServerPhase : uint8_t {
+  kServing,
+  // It has been told to end. From now on a port that it closes goes on queueing clients.
+  kEnding,
+  // Its threads have stopped for good. The runtime carries on, and can hand its state over.
+  kEnded,
+  // It has another build's state, and has neither sent READY=1 nor begun to listen.
+  kStarting,
 };
 
 // Followed in the ring by `packet_count` InPacket records, all published together.
@@ -94,7 +114,7 @@ struct Batch {
 
   RecordKind kind = RecordKind::kBatch;
   uint8_t flags = 0;
-  uint8_t limit_count = 0;  // so many NewLimit end the record
+  uint8_t order_count = 0;  // so many Order end the record
   FileAnswer file_answer;
   uint32_t packet_count = 0;
   uint64_t number = 0;   // rises, but may jump after a restore
@@ -102,7 +122,7 @@ struct Batch {
 
   size_t record_bytes() const {
     return sizeof(Batch) + ((flags & kSetsTime) != 0 ? sizeof(TimeOfDay) : 0) +
-           limit_count * sizeof(NewLimit);
+           order_count * sizeof(Order);
   }
 };
 
@@ -199,7 +219,8 @@ struct Consumed {
   uint64_t batch = 0;
   int64_t next_timer_ns = 0;  // the stamp at which it next wants a batch; INT64_MAX for never
   uint8_t handles_fault = 0;  // a handler for a fault has begun within the last second, and runs
-  uint8_t spare[7] = {};
+  ServerPhase phase = ServerPhase::kServing;
+  uint8_t spare[6] = {};
 };
 
 // The guest's whole state is in its image, which it won't touch until it is resumed. The image may

@@ -1,0 +1,68 @@
+#include "guest/succession/memory_files.h"
+
+#include "guest/core/refusals.h"
+#include "guest/files/descriptors.h"
+#include "guest/filesystem/file_mappings.h"
+#include "guest/filesystem/regular_file.h"
+
+namespace abreast::guest::memory_files {
+namespace {
+
+Region region_of(const Mapping& mapping) {
+  return {mapping.begin, window::offset_of(mapping.begin), mapping.end - mapping.begin};
+}
+
+void check_room(long result) {
+  if (result < 0) give_up("there is no room for a memfd that the last build stored");
+}
+
+}  // namespace
+
+void list_kept(StoredFile& file, Bequest& bequest) {
+  file.node().mappings().visit_while([&](const Mapping& mapping) {
+    if (bequest.kept_count == bequest.kept.size()) return false;
+    if (mapping.holds_bytes()) bequest.kept[bequest.kept_count++] = region_of(mapping);
+    return true;
+  });
+}
+
+void write(StoredFile& file, const Bequest& bequest, state::Writer& writer) {
+  Node& node = file.node();
+  auto is_kept = [&](const Mapping& mapping) {
+    return std::ranges::count(bequest.kept, region_of(mapping)) != 0;
+  };
+  writer.add(state::File{node.size(), file.seek(0, SEEK_CUR), node.attributes().st_mode});
+  const MutableBytes page(machine().file_block.data(), kPageBytes);
+  for (int64_t at = 0; at < node.size() && (at = node.next_data(at, node.size())) < node.size();) {
+    const Mapping* kept = node.mappings().find([&](const Mapping& mapping) {
+      return !mapping.part(at, at + 1).empty() && is_kept(mapping);
+    });
+    if (kept == nullptr) writer.add(state::FileData{at}, page.first(node.read_at_rest(page, at)));
+    at = kept != nullptr ? kept->end_offset() : at + std::ssize(page);
+  }
+  node.mappings().visit_while([&](const Mapping& mapping) {
+    if (is_kept(mapping))
+      writer.add(state::KeptMemory{mapping.offset, mapping.begin, mapping.end - mapping.begin});
+    return true;
+  });
+}
+
+StoredFile& restore(const state::File& form) {
+  const HeldNode node(new Node(form.mode));
+  check_room(node->resize(form.size));
+  const long fd = open_regular_file(*node, O_RDWR);
+  check_room(fd);
+  auto& file = static_cast<StoredFile&>(take_out(static_cast<int>(fd)));
+  file.seek(form.position, SEEK_SET);
+  return file;
+}
+
+void restore_part(StoredFile& file, const state::Record& record) {
+  if (record.tag == state::Tag::kFileData)
+    return check_room(file.node().write(record.tail, record.as<state::FileData>().offset));
+  const auto kept = record.as<state::KeptMemory>();
+  if (!adopt_mapping(file.node(), kept.offset, kept.address, kept.bytes))
+    give_up("the addresses of a memfd that the last build stored are taken");
+}
+
+}  // namespace abreast::guest::memory_files
