@@ -27,6 +27,6 @@ Three of some 300,000 other fresh seeds also found the break too late, while onl
 **Test.** `MuteBackup.test_a_client_that_only_the_backup_cannot_reach_is_served_by_the_detour` in [test_routers.py](../tests/system/test_routers.py), and [path_probe_test.cc](../src/protocol/health/path_probe_test.cc).
 The simulator has the fault `path`, and catches `broken_path_ignored`. The open part's test, beside the first, is expected to fail.
 
-**Also open.** In the simulator's seed 278025269677038, the backup's path to one of two clients broke, and no detour had begun 2 s later. The clients were 20 ms away, and the primary said that the network was full. Why the trial was late was not traced.
-`APathThatOnlyTheBackupHasLostIsFoundInTime` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
+**Fixed since.** In the simulator's seed 278025269677038, the backup's path to one of two clients broke, and no detour had begun 2 s later. The clients were 20 ms away, and the primary said that the network was full. The trial was late because [a far neighbour had passed for a full network](tracing-the-last-fresh-seeds.md#a-far-neighbour-passed-for-a-full-network).
+`APathThatOnlyTheBackupHasLostIsFoundInTime` in [scripted_test.cc](../tests/sim/scripted_test.cc) tests it.
 Seed 229368602893126 fails in the same way. Both have no gateway, and a network that delivers 15% of its frames twice.

@@ -54,6 +54,6 @@ Guessing a script failed for two of the eight, in five tries. What worked was to
 |---|---|
 | 5 | The misread claim, above. |
 | 3 | The simulator's mistake: it blamed a machine for stopping in mid-recovery, though its disk had the state. |
-| 3 | The same complaint as those eight, and not traced. |
+| 3 | The same complaint as those eight. [Traced later](tracing-the-last-fresh-seeds.md), they were the misread claim too. |
 | 3 | [Bug 177](bug-177-disks-behind-a-full-network-hold-output.md), by their complaint. One was traced. |
 | 1 each | Bugs [175](bug-175-a-surge-costs-a-slower-backup.md), [178](bug-178-a-thin-link-stalls-three-machines.md), [179](bug-179-a-silent-joiner-keeps-the-spare-out.md), [217](bug-217-a-new-backup-took-back-some-window.md), [218](bug-218-a-stopped-standby-gives-up-its-guest.md) and [219](bug-219-a-forgotten-backup-asks-to-be-restarted.md). |

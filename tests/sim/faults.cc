@@ -18,6 +18,7 @@ static const auto& names_of(Faults::Kind /*any*/) { return kKindNames; }
 
 constexpr Duration kWaitForStep = 700ms;
 constexpr Duration kMostSetAsideForAFault = 12s;
+constexpr Duration kStandbyIsWatchedFor = 5s;
 constexpr uint64_t kLooksPerClockStep = 200;
 
 Faults::Faults(World& world)
@@ -421,6 +422,17 @@ void Faults::follow_note(Host& host) {
                  "note: {} asks to be restarted, and is of the latest pair", host.name());
 }
 
+// Bug 250: a standby that has seen the arbiter lose the record never rejoins by itself.
+// Wherever its primary can overtake it, by going alone or with a spare, it is left to rule 21.
+bool Faults::only_a_restart_ends_the_pause() const {
+  const Host* primary = world_.oracle->primary();
+  return world_.scenario.settings.pause_when_alone && world_.hosts.size() == 2 && left_ == 0 &&
+         unhealed_ == 0 && world_.oracle->standby() != nullptr && primary != nullptr &&
+         !primary->status().record_lost &&
+         world_.now() > world_.oracle->record_changed_at() + kStandbyIsWatchedFor &&
+         world_.scenario.operator_restarts_standby;
+}
+
 // The operator does as the notes say. Where that is not enough, it knows which replica has the
 // latest state, and runs `restore-record --revive` there.
 void Faults::play_operator() {
@@ -438,7 +450,8 @@ void Faults::play_operator() {
   // One that was left behind can't tell that it was, and keeps its state until it is restarted.
   for (const auto& other : world_.hosts) {
     bool asks_for_help = other->status().record_lost;
-    if (!asks_for_help || other.get() == host || other.get() == world_.oracle->backup()) continue;
+    if (!asks_for_help || other.get() == host) continue;
+    if (other.get() == world_.oracle->partner() && !only_a_restart_ends_the_pause()) continue;
     world_.count("replicas restarted by the operator");
     other->crash(true);
     other->start();

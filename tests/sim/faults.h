@@ -96,6 +96,7 @@ class Faults {
   void spoil_disk(Kind kind, Host& victim);
   void black_out(Host& victim, Duration length);
   void follow_note(Host& host);
+  bool only_a_restart_ends_the_pause() const;
   void play_operator();
 
   World& world_;

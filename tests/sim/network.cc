@@ -118,7 +118,11 @@ void Network::pass_probe(const Buffer& frame, const wire::Arp& probe) {
   }
   if (!mac) return;
   wire::Arp reply{true, *mac, probe.target, probe.sender_mac, probe.sender};
-  to_hosts_soon(make_frame(probe.sender_mac, *mac, reply));
+  // A neighbour is no nearer for a probe than for any other ARP request.
+  const Duration round_trip =
+      *mac == kGatewayMac ? kProbeDelay : std::max(kProbeDelay, 2 * world_.scenario.client_delay);
+  world_.scheduler.after(
+      round_trip, [this, answer = make_frame(probe.sender_mac, *mac, reply)] { to_hosts(answer); });
 }
 
 bool is_ping(Bytes frame) {

@@ -237,9 +237,10 @@ void Oracle::on_revival() {
 }
 
 void Oracle::before_discarding_state(const Host& host) {
-  // One that was asked to stop may go once it has been put out, or if its disk has the state.
+  // One that was asked to stop may go if its disk has the state, or a primary that put it out.
   const bool is_on_disk = record_.disk_of(host.name()) != nullptr && host.disk().is_intact();
-  if ((standby() == &host || is_on_disk) && host.stopping()) return;
+  const bool is_with_primary = standby() == &host && primary() != nullptr;
+  if ((is_with_primary || is_on_disk) && host.stopping()) return;
   // A joiner may have asked in vain just before a primary's last request put it in the record.
   bool is_last = (primary() == &host && partner() == nullptr) ||
                  (partner() == &host && primary() == nullptr && backup_knows_its_place_);

@@ -60,6 +60,7 @@ class Oracle {
 
   // The last record written, even if the arbiter has lost it since.
   const replica::Record& record() const { return record_; }
+  Time record_changed_at() const { return record_changed_at_; }
   // Those that it names, if they are alive and have the service's state.
   Host* primary() const { return holder(record_.primary); }
   Host* backup() const { return record_.backup ? holder(*record_.backup) : nullptr; }

@@ -93,6 +93,7 @@ void Scenario::pin_the_rest(Script& script) {
   script.pin("drift_magnified", drift_magnified);
   script.pin("link_delay", link_delay);
   script.pin("arbiter_delay", arbiter_delay);
+  script.pin("operator_restarts_standby", operator_restarts_standby);
   script.pin("client_delay", client_delay);
   script.pin("loss_percent", loss_percent);
   script.pin("duplicate_percent", duplicate_percent);

@@ -116,8 +116,9 @@ struct Scenario {
   std::optional<Ailment> ailment;  // then that is the one single fault
 
   // Only with single faults.
-  bool awaits_spare = false;         // each comes once the spare is warm
-  bool destroys_the_faulty = false;  // where the state must outlast that: see PairRule
+  bool awaits_spare = false;              // each comes once the spare is warm
+  bool destroys_the_faulty = false;       // where the state must outlast that: see PairRule
+  bool operator_restarts_standby = true;  // as the way around bug 250
 
   // Only in an overload.
   std::optional<Strain> strain;

@@ -47,6 +47,30 @@ TEST(Scripted, ASpareThatLosesThePlaceToARestartedMachineStillCounts) {
 
 TEST(Scripted, ARecoveryTakesNoReadForTheAnswerToItsClaim) { expect_to_pass("claim_misread"); }
 
+TEST(Scripted, AStandbyThatIsAskedToStopOutlivesAPrimaryThatDiedAsItPutItOut) {
+  expect_to_pass("stopped_beside_dead_primary");
+}
+
+TEST(Scripted, APrimaryThatIsLeftOutOnTrialGetsItsTurn) {
+  expect_to_pass("faulty_winner_of_a_try");
+}
+
+TEST(Scripted, AStandbyThatDistrustsTheRecordKeepsItsState) {
+  expect_to_pass("standby_after_a_wipe");
+}
+
+TEST(Scripted, AStandbyThatDistrustsTheRecordRejoinsWithoutARestart) {
+  const std::string failure = failure_of("distrustful_standby", "recovery");
+  support::known_bug(250, [&] { EXPECT_EQ(failure, ""); });
+}
+
+TEST(Scripted, TheEndOfAnOverloadPassesForNoStuckGuest) {
+  const std::string failure = failure_of("slow_batch_after_tracking", "blame");
+  support::known_bug(251, [&] { EXPECT_EQ(failure, ""); });
+}
+
+TEST(Scripted, AFarNeighbourIsNoFullNetworkAfterATakeover) { expect_to_pass("far_neighbour"); }
+
 TEST(Scripted, AResyncBesideABusyDiskLeavesBothLogsLevel) { expect_to_pass("resync_beside_disk"); }
 
 TEST(Scripted, AHealedBackupIsTriedBeforeTheRunEnds) {
@@ -55,8 +79,7 @@ TEST(Scripted, AHealedBackupIsTriedBeforeTheRunEnds) {
 }
 
 TEST(Scripted, APathThatOnlyTheBackupHasLostIsFoundInTime) {
-  const std::string failure = failure_of("backups_broken_path", "P3");
-  support::known_bug(114, [&] { EXPECT_EQ(failure, ""); });
+  expect_to_pass("backups_broken_path");
 }
 
 TEST(Scripted, AMuteBackupIsFoundInTimeThoughTheNetworkSeemsFull) {
@@ -104,15 +127,9 @@ TEST(Scripted, ANewBackupTakesNoOfferOfWindowBack) {
   support::known_bug(217, [&] { EXPECT_EQ(failure, ""); });
 }
 
-TEST(Scripted, OneClientThatLosesPacketsCostsNoBackup) {
-  const std::string failure = failure_of("lossy_client", "rule 20");
-  support::known_bug(216, [&] { EXPECT_EQ(failure, ""); });
-}
+TEST(Scripted, OneClientThatLosesPacketsCostsNoBackup) { expect_to_pass("lossy_client"); }
 
-TEST(Scripted, ARepeatedResetAcknowledgesOnlyWhatTheStateHas) {
-  const std::string failure = failure_of("stored_reset", "P1");
-  support::known_bug(220, [&] { EXPECT_EQ(failure, ""); });
-}
+TEST(Scripted, ARepeatedResetAcknowledgesOnlyWhatTheStateHas) { expect_to_pass("stored_reset"); }
 
 TEST(Scripted, ARecoveryWhoseClaimIsForgottenKeepsItsGuest) {
   const std::string failure = failure_of("claim_forgotten", "P6");

@@ -24,7 +24,10 @@ class QueueProbe {
                           : was_in_doubt_ ? tuning::kAveragingTime
                           : was_early     ? tuning::kQueueProbeEvery + samples_[1] + samples_[2]
                                           : std::max(tuning::kQueueProbeEvery, median());
-    if (now < sent_at_ + wait) return false;
+    // Nor is a request sent before the last one's own answer can have come, or each would be given
+    // the answer to the one before.
+    const Duration distance = std::min(least_, tuning::kAveragingTime);
+    if (now < sent_at_ + std::max(wait, distance + distance / 4)) return false;
     // A queue that was long, and now loses requests, is as long as it can be.
     const Duration longest = std::max(median(), samples_[2]);
     const bool was_long = std::exchange(sent_congested_, congested) || congested ||
@@ -53,8 +56,8 @@ class QueueProbe {
     last_trip_ = samples_[2];
     was_in_doubt_ = unanswered_ > 1 && samples_[2] < tuning::kQueueProbeEvery;
     // A duplicate, or after a loss an earlier request's answer, would pass for a shorter path.
-    if (std::exchange(unanswered_, 0) == 1)
-      least_ = std::min(least_, std::max(samples_[1], samples_[2]));
+    trips_[answers_++ % trips_.size()] = last_trip_;
+    if (std::exchange(unanswered_, 0) == 1) least_ = std::min(least_, std::ranges::max(trips_));
   }
 
   // An answer to another probe, while none of these may be sent. Which probe is unknown, so it took
@@ -92,6 +95,7 @@ class QueueProbe {
   static constexpr Duration kLateBy = 3ms;
   // So many more than were prompt, since a router may be slow over one for reasons of its own.
   static constexpr int kLateAnswersInQueue = 2;
+  static constexpr size_t kAnswersThatShowDistance = 8;
 
   Duration median() const {
     const auto [low, high] = std::minmax(samples_[0], samples_[1]);
@@ -109,6 +113,8 @@ class QueueProbe {
   Duration least_ = Duration::max();
   Duration last_trip_{};
   std::array<Duration, 3> samples_{};
+  std::array<Duration, kAnswersThatShowDistance> trips_{};
+  size_t answers_ = 0;
   int late_answers_ = 0;
   Time others_queued_at_ = Time::min();
 };

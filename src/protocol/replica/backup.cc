@@ -305,6 +305,7 @@ bool Backup::may_keep_aside(const Cut& cut) const {
   return cut.is_for_disks != 0 && replica_.settings.mode == Mode::kLockstep &&
          installer_.confirmed() > 0 && !comparator_.needs_checkpoint() && cut.setbacks == 0 &&
          consumed_.setbacks == 0 && cut.has_paused_call == 0 && consumed_.has_paused_call == 0 &&
+         releaser_.twins_made_same_resets() &&
          installer_.offsets_aside() < tuning::kMaxOffsetsAside &&
          replica_.environment.stale_image_bytes() <= tuning::kMaxStaleBytes;
 }

@@ -121,7 +121,9 @@ void Backup::keep_session() {
       heartbeat_.health != Health::kHealthy || replica_.answer_guard.verdict();
   const Duration waited = replica_.clocks.awake - heard_at_ +
                           (primary_is_sick ? tuning::kSicknessShowsAfter : Duration{});
-  session.swap(replica_.eviction(reason, waited, primary_is_sick));
+  // A try is no diagnosis. The fault may be this machine's, so the other must get its turn.
+  const bool is_a_try = heartbeat_.health == Health::kLeftOutOnTrial;
+  session.swap(replica_.eviction(reason, waited, primary_is_sick && !is_a_try));
 }
 
 // It keeps its guest for as long as the record counts on that. A guest that is stopped may run

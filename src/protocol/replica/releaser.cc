@@ -59,14 +59,24 @@ void Releaser::note_primarys_consumed(uint64_t batch) {
 void Releaser::take_primarys(lockstep::Report report, Bytes payload) {
   latest_batch_ = std::max(latest_batch_, primarys_batch_ + 1 + report.batches_ahead);
   primarys_resets_.note(report, clocks_.now);
+  match_reset(report, 1);
   // Before the first cut come only the RSTs of connections that the table no longer has.
   if (phase_ == Phase::kJoining) report.incarnation = 0;
   comparator_.take(kPrimary, report, payload);
 }
 
+void Releaser::match_reset(const lockstep::Report& report, int count) {
+  if (!report.has(wire::kRst) || report.incarnation == 0) return;
+  // At the limit it stays full, until the next commit.
+  if (unmatched_resets_.size() == RecentResets::kMostKept) return;
+  const std::tuple key{report.incarnation, report.sequence.value, report.ack.value};
+  if ((unmatched_resets_[key] += count) == 0) unmatched_resets_.erase(key);
+}
+
 void Releaser::on_own(const Output& output) {
   active_at_[kBackup] = clocks_.now;
   resets_.note(output.report, clocks_.now);
+  match_reset(output.report, -1);
   comparator_.take(kBackup, output.report, output.payload);
 }
 
@@ -93,6 +103,7 @@ Comparator::Differences Releaser::differences() {
 void Releaser::adopt_resets() {
   resets_.restore(primarys_resets_.perhaps_lost(clocks_.now), clocks_.now);
   primarys_resets_ = {};
+  unmatched_resets_.clear();
 }
 
 void Releaser::commit(uint64_t batch) {

@@ -5,6 +5,9 @@
 // output of the restored guest.
 #pragma once
 
+#include <map>
+#include <tuple>
+
 #include "protocol/egress/recent_resets.h"
 #include "protocol/egress/rto_recovery.h"
 #include "protocol/environment/clocks.h"
@@ -31,6 +34,8 @@ class Releaser {
   lockstep::Comparator::Differences differences();
   // The RSTs of the primary's guest replace those of this one's. commit() does that too.
   void adopt_resets();
+  // Since the last commit. Two RSTs that pass the comparison may still differ in their ACKs.
+  bool twins_made_same_resets() const { return unmatched_resets_.empty(); }
   // This replica holds the primary's state as it was after `batch`. compare_kept() must follow.
   void commit(uint64_t batch);
   // Or else its guest goes on from the cut as it is. Likewise.
@@ -51,6 +56,7 @@ class Releaser {
 
   void note_primarys_consumed(uint64_t batch);
   void take_primarys(lockstep::Report report, Bytes payload);
+  void match_reset(const lockstep::Report& report, int count);
 
   lockstep::Comparator& comparator_;
   RecentResets& resets_;
@@ -60,7 +66,9 @@ class Releaser {
   ReportDecoder decoder_;
   uint64_t primarys_batch_ = 0;  // the last whose end has been compared
   uint64_t latest_batch_ = 0;
-  RecentResets primarys_resets_;             // since the last cut
+  RecentResets primarys_resets_;  // since the last cut
+  // By incarnation, sequence and ACK: how many more the primary has made than the backup, unless 0.
+  std::map<std::tuple<wire::Incarnation, uint32_t, uint32_t>, int> unmatched_resets_;
   Buffer after_cut_;                         // bounded by the primary's limits on input in flight
   size_t previewed_bytes_ = 0;               // of that
   std::optional<RtoRecovery> rto_recovery_;  // from the first commit on

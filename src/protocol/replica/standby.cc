@@ -38,6 +38,8 @@ Time Standby::advance() {
   const Time now = replica_.clocks.now;
   const Record& record = session_.record();
   guest_.pump();
+  if (session_.vouched_at() != Time::min())
+    first_wrote_at_ = std::min(first_wrote_at_, session_.vouched_at());
   if (record.primary == replica_.self) {
     become(RoleName::kPrimary,
            fmt::format("Taking over in epoch {}: {}.", record.epoch, record.reason));
@@ -97,6 +99,11 @@ void Standby::claim(const std::string& reason) {
 bool Standby::primary_pauses() const {
   return replica_.settings.pause_when_alone && session_.record().standby && !session_.swapping() &&
          session_.vouched_at() > session_.pairing_ends_at() && session_.lonely_writes() == 0;
+}
+
+// Its first write shows only the eviction, which may have been the primary's last act.
+bool Standby::may_end() const {
+  return primary_pauses() && session_.vouched_at() > first_wrote_at_;
 }
 
 void Standby::rejoin() {

@@ -36,7 +36,7 @@ class Standby : public Role {
   bool on_message(const Message& message) override;
   void testify(Testimony& own) const override { own.would_claim = would_claim(); }
   bool prepare_to_revive() override { return true; }
-  bool may_end() const override { return primary_pauses(); }
+  bool may_end() const override;
   void describe(Status& status) const override;
 
  private:
@@ -62,6 +62,7 @@ class Standby : public Role {
   Call call_ = Call::kNone;
   Time called_at_ = Time::min();
   uint64_t summoned_in_epoch_ = 0;
+  Time first_wrote_at_ = Time::max();
   std::optional<Time> parking_since_;  // by the awake clock
 };
 

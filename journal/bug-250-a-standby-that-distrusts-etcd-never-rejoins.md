@@ -1,0 +1,11 @@
+# Bug 250: a standby that has seen etcd lose the record never rejoins
+
+Found by: the simulator, in 3 of about 31,000 fresh seeds, once its operator no longer restarted standbys.
+
+**How it shows.** Two machines have `when_alone = "pause"`. One of them alone sees an empty or older etcd for a while, and is put out or already stands by. The primary never sees that, and waits for a backup. The service stays paused until the standby is restarted. Nothing is lost.
+
+**Cause.** A replica that has seen etcd go back believes no record until one has been restored. A backup asks its primary for that, but a standby has no link, and doesn't dial while it distrusts etcd.
+
+**Not chosen.** The standby could believe any record that names it. But that record may be a snapshot's, and the standby would then claim the service with an old state.
+
+**Test.** `AStandbyThatDistrustsTheRecordRejoinsWithoutARestart` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.

@@ -1,0 +1,39 @@
+# Tracing the fresh seeds that still failed
+
+**Problem.** About one fresh seed in 1,500 to 3,500 failed. That could hide a loss of data, and it made `./run test` fail by chance. A reviewer had also found two checks weakened.
+
+## Three old failures of P6
+
+The three that [had not been traced](simulating-pairs-and-disks.md#fresh-seeds-after-the-redesign) were replayed with a build of `e6a658a`. In each, a recovery took a flaky arbiter's read for the answer to its claim, which had been fixed since. The disk still had the state.
+Their scripts fail with 17 of 180 seeds at that commit, and with none at `ac467c7`. They are in `claim_misread`.
+
+## Two checks, made strict
+
+**A standby that is asked to stop** had been excused from P6 altogether. It now needs a living primary or an intact disk, and that at once showed a loss of data.
+With `when_alone = "pause"`, a primary put out a backup that was stopping, and its own guest died as it did so. The standby took the eviction itself for a sign of life, and ended with the only state.
+It now ends only once somebody has written the record between two writes of its own. The script lost the state with 194 of 200 seeds, and now with none.
+A primary that dies in the last 0.1 s before the standby ends still takes the state with it, as one that dies just afterwards does. The check has no excuse for that, so a fresh seed may show it.
+
+**The simulated operator** had restarted any standby that asked for help. Without that, 3 of about 31,000 seeds never recovered, which is [bug 250](bug-250-a-standby-that-distrusts-etcd-never-rejoins.md).
+The operator now does so only in that bug's conditions, and only after rule 21 has been checked for 5 s.
+
+## A try passed for a diagnosis
+
+A backup whose link had a blocked lane took over, because its primary was left out on trial. The record called that primary sick, so the spare did not summon it within the window. The faulty machine went alone, against rule 20.
+A try no longer marks anybody as sick. The script failed with 74 of 200 seeds, and now with none.
+
+## A far neighbour passed for a full network
+
+Seven scripts stalled a client or lost a backup while the primary wrongly said that the network was full, which turns the search for broken paths off. In each, a client 20 ms away stood in for the gateway, and the shortest round trip to it had been measured too short. There were two causes.
+
+The first was the simulator's. That neighbour answered a backup's probes in 0.2 ms, and all other ARP in 38 ms. It now answers all ARP late. Answering all of it early would have hidden the second cause. Four scripts failed with 526 of 800 seeds, and now with none.
+
+The second was the product's. A duplicate of an ARP answer passed for a quick answer to the next request, and from then on each request was given the answer to the one before.
+
+| seeds that fail, in % | `backups_broken_path` | `mute_backup` | `lossy_client/2` |
+|---|---|---|---|
+| the distance is the longer of 2 answers (100 seeds) | 31 | 19 | 6 |
+| the longest of 16 (100 seeds) | 10 | 4 | 0 |
+| the longest of 8, and no request follows another within that distance (300 seeds): chosen | 0 | 0.3 | 0.3 |
+
+The last failure of `lossy_client/2` was [bug 220](bug-220-a-stored-reset-acknowledges-too-much.md). That of `mute_backup` was not traced, so its test keeps its mark.
