@@ -17,22 +17,55 @@ The same three loads then had no failover in 28,000 miscompares. A tester got me
 **Third fix: a server that nothing can wake.** If every thread waits for something other than a socket or a poll, and no timer is set, the server will never run again. That takes no twin to tell, so it counts as a deadlock in either mode, and before any client has missed it.
 It covers an event loop that has missed a wake-up, with any number of idle workers beside it.
 
-**Open, since no rule can tell:** a thread that waits while others still take clients, or have timers. The choice between the two states can't be put off.
-Output may be held for only a second, and once some has left that the other state did not produce, that state can never serve ([P1](../docs/promises.md)). So the rule has only what the guests have done by then, and in each case below a healthy primary does the very same.
+**Fourth fix: a twin that has not differed is left running.** An earlier proof here said that the choice between the two states can't be put off. A reviewer showed that it can, until an answer differs.
+So the backup keeps a checkpoint aside if only the disks want it ([bug 214](bug-214-checkpoints-for-the-disks-copy-a-hang.md)), or only a command does: `abreast checkpoint`, or a change of a limit. No timer makes any other in lockstep mode.
+A thread that opens a large file in both guests no longer makes the backup install one, nor excuses a missing answer. `abreast checkpoint --overwrite` does what the command did before, and the tests of restoring use it.
 
-- *Periodic mode.* The primary has read a request, has not answered it, and has a thread waiting at a semaphore. With `oversleep` in the test's server that is a hang. With `await` it is the same call on the same semaphore, and another client posts it later.
-  A rule that fails over for the first does so for every blocking request, such as a queue's, and then for its repeat on the new primary, without end. What tells them apart is a twin that runs the request too, and that is lockstep mode.
-- *A checkpoint before any client has missed the thread.* The twins have given the same answers, and one has a thread waiting where the other has none. If the thread was to do a job and end, the one that waits has hung. If it is a worker that should wait for jobs, the other has lost it.
-  Only the server's later code says which, so any rule that saves the one server ends the healthy twin of the other. A mutex differs in that it names an owner, who must let go.
-- *While the guard stands aside.* Each twin has left a client waiting that the other has answered, so the two are alike in just that way.
+## What no rule can close
 
-In each, the state that is kept is one that a single server with the same fault would have had. No answer is wrong, and none that a client has had is lost.
+**Assumptions.**
+
+1. The server is any unmodified program with threads. It can draw bits that the runtime can neither see nor repeat, as by `RDRAND`.
+2. A state may serve only if it has produced every byte that clients have had ([P1 and P2](../docs/promises.md)). Abreast runs, copies and discards states, as many as it likes, but never edits the server's memory or wakes its threads for no cause.
+3. While no machine fails, a request that every guest has answered gets one of those answers within a bounded time, whether or not more input comes.
+4. A rule may know all of each guest's memory, code and past, but not what clients will send.
+
+**Claim.** No rule ensures that, whenever one guest would answer a client's next request and the other would hang, the client is answered.
+
+**Proof.** Take this server. To `DRAW` it draws a number of 128 bits, starts a worker that waits on semaphore 0 or 1, as the number's last bit says, and answers with the number. To `POST k` it posts semaphore `k`, waits for the worker to end, and answers with the number again.
+So it misses a wake-up for good unless `k` is that bit. A client has chosen `k` beforehand. It sends `DRAW`, waits for the answer, and sends `POST k`.
+
+In half of all runs the two guests draw different last bits. By 3, one number leaves before `POST` is sent. The runs with `k` = 0 and `k` = 1 are the same until then, so by 4 the rule's choice doesn't depend on `k`.
+For one of the two values the chosen guest hangs, and the other would have answered. By 2, the other can't serve, whether it was overwritten or kept on a third machine or a disk, since it has another number.
+An older state that runs `DRAW` again draws another number too, by 1. And any state that has the released number has the hang. So each rule fails for one of the two clients, and a rule that tosses a coin fails half of the time.
+
+That covers a checkpoint which a miscompare forces, whether the difference comes from `RDRAND` or from a race. It covers periodic mode too, where some run's number must leave just the same.
+
+**A second claim, for periodic mode,** is about a request that is never answered. It assumes that the backup doesn't run, and that a sound primary must not be put out for a request that blocks.
+The test server's `await` waits at a semaphore until another client sends `post`. If one will, the primary is sound, and if none will, it has hung. The two runs are the same up to any moment before that `post`, so by 4 no rule puts out only the second. A rule that may cost a sound primary a failover is not excluded.
+
+## What is open, and not proved
+
+The claim says that the bug can't be closed for every server. It doesn't say that today's rule saves all that could be saved. These ways are left by choice, or for want of work:
+
+| The twin is lost | What closing that would take |
+|---|---|
+| By a miscompare that has nothing to do with the hang. | Guessing from the threads' waits which guest is well. A thread that waits in only one guest may have hung there, or be a worker that the other has lost. |
+| When the guests have drifted by 48 MiB, or 16,384 changes of offsets are kept aside. | No bound on drift. The next miscompare would then hold output while up to the whole image is put back. |
+| When the primary's guest asks for a checkpoint, or it alone is in a paused `open`, as for a file that the backup lacks. | Leaving the backup without that file, so that the pair is not protected. |
+| While the guard stands aside for twins that seem to race, or after two takeovers, or after 800 ms. | A failover for each such race, or a pause for as long as the arbiter is away. |
+| By a switchover, or `--overwrite`. | A switchover that exchanges the roles without a copy. |
+| By a second fault: the backup fails or is dropped, or the power is cut. Both disks have the primary's state. | For a power cut, each disk storing its own guest, and a recovery that resumes both as twins. |
+
+In each, the state that is kept is one that a single server with the same fault would have had. No answer is wrong, but the server's memory is out of reach.
+
+## Cost and tests
 
 **Cost.** All output waits while a checkpoint is held: for up to 300 ms, or 800 if the backup can't take over. An answer that is later than that on the primary alone costs a failover, and so can a race in a server whose threads hand requests to each other, up to four in a row.
 A rare wait for a mutex that outlasts a cut on the primary alone costs one too. Batches have one more flag, and three messages have new fields.
 
 **Test.** [`test_threads.py`](../tests/system/test_threads.py), from `test_so_does_one_that_deadlocks` on; [`answer_guard_test.cc`](../src/protocol/replica/answer_guard_test.cc); and `Periodic` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
-`test_in_periodic_mode_a_primary_that_has_missed_a_wake_up_steps_down` and `test_a_thread_that_hangs_before_any_client_needs_it_is_not_copied` are expected to fail.
+`test_in_periodic_mode_a_primary_that_has_missed_a_wake_up_steps_down` and `test_nor_by_a_checkpoint_that_differing_answers_force` are expected to fail.
 The second fix's five tests of a hang fail at `2c098f5`. That of a late deadlock did not at first: its server read the fuse again after the checkpoint, which doesn't carry it, and so only the primary hung. The simulator's guests have no threads, so it tests none of this. To it, a held checkpoint is one that is slow to arrive.
 
 Found by: outside testing.

@@ -5,9 +5,9 @@
 namespace abreast::cli {
 namespace {
 
-void checkpoint(const config::Config& config) {
+void checkpoint(const config::Config& config, bool overwrites) {
   auto total = [&](const char* command) { return ask(config, command)["checkpoints_total"]; };
-  auto before = total("checkpoint");
+  auto before = total(overwrites ? "overwrite-backup" : "checkpoint");
   for (Time deadline = Clock::now() + 5s; total("status") <= before;
        std::this_thread::sleep_for(5ms)) {
     if (Clock::now() > deadline) throw Error("The backup did not confirm a checkpoint.");
@@ -17,8 +17,11 @@ void checkpoint(const config::Config& config) {
 }  // namespace
 
 void add_checkpoint_command(CLI::App& app) {
-  add_command(app, "checkpoint", "Has this primary copy its guest's state over the backup's",
-              [](const Target& target) { checkpoint(target.load()); });
+  auto overwrites = std::make_shared<bool>(false);
+  add_command(app, "checkpoint", "Has this primary give its guest's state to the backup",
+              [=](const Target& target) { checkpoint(target.load(), *overwrites); })
+      ->add_flag("--overwrite", *overwrites,
+                 "Restores the backup's guest from it, even if the two have not differed");
 }
 
 }  // namespace abreast::cli

@@ -36,6 +36,25 @@ TEST_F(Files, BehaveAsOnLinuxButNeverReachTheDisk) {
   EXPECT_EQ(std::system(bare.c_str()), 0);
 }
 
+// The name is one whose hash has the same low bits as its folder's.
+TEST_F(Files, ALostOneIsASetbackWhateverItsName) {
+  auto place = [](const fs::path& path) { return std::hash<std::string>{}(path.string()) % 8192; };
+  int number = 0;
+  while (place(folder_ / std::to_string(number)) != place(folder_)) ++number;
+  put(std::to_string(number), "1");
+  const std::string path = folder_ / std::to_string(number);
+  auto options = options_for({"file_checks"});
+  options.command = {
+      "/usr/bin/python3", "-ISc",
+      "import os, sys, time; os.stat(sys.argv[1]); time.sleep(5); os.path.exists(sys.argv[1])",
+      path};
+  Driver guest(options);
+  guest.wait(3s);
+  fs::remove(path);
+  EXPECT_EQ(guest.run_to_exit(), "exited with status 0");
+  EXPECT_THAT(guest.log(), HasSubstr("The server has had " + path));
+}
+
 TEST_F(Files, TwoWritableMappingsOfTheSameBytesAreRefusedByNameOnSeveralCores) {
   put("old", std::string(8192, 'o'));
   auto options = in_volume({"coherence_checks", "two_mappings"});

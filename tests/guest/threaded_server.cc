@@ -124,6 +124,7 @@ std::string answer(const std::string& command) {
     for (int signal : {SIGURG, SIGTERM, SIGSEGV}) std::signal(signal, [](int) { _exit(1); });
   }
   if (command == "fuse") return std::to_string(reinterpret_cast<uintptr_t>(&fuse));
+  if (command == "lit") return fuse ? "yes" : "no";
   if (command == "wait" || (command == "risk" && fuse)) {
     spinning = true;
     spin(0);

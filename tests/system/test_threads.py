@@ -119,7 +119,16 @@ class Threads(ServerTest):
         ask, reaper = self.asker(lab), self.connect(lab, port=PORT)
         self.light_fuse(lab.status(), int(ask("fuse")))
         ask("sow")
-        lab.checkpoint()
+        lab.checkpoint(overwrite=False)
+        reaper.sendall(b"reap\n")
+        self.assertTrue(select.select([reaper], [], [], 2)[0], "The client had no answer.")
+
+    def test_nor_by_a_checkpoint_that_differing_answers_force(self):
+        lab = self.start_threaded()
+        ask, reaper = self.asker(lab), self.connect(lab, port=PORT)
+        self.light_fuse(lab.status(), int(ask("fuse")))
+        ask("sow")
+        ask("lit")
         reaper.sendall(b"reap\n")
         with self.known_bug(6):
             self.assertTrue(select.select([reaper], [], [], 2)[0], "The client had no answer.")

@@ -98,9 +98,9 @@ class Lab:
         self.fault("restart")
         return self.wait_protected(timeout_s)
 
-    def checkpoint(self):
+    def checkpoint(self, overwrite=True):
         """Forces a checkpoint, and returns once the backup has confirmed it."""
-        self.output_of(self.wait_protected()["primary"], "checkpoint")
+        self.output_of(self.wait_protected()["primary"], "checkpoint", *(["--overwrite"] if overwrite else []))
 
     def switch_over(self, role="primary"):
         """Runs `abreast switchover` on the machine with that role, and returns its report."""

@@ -262,11 +262,12 @@ Loop::Answer Loop::answer(const std::string& command) {
     node_.join_only_in(order->join_epoch);
   } else if (auto change = admin::LimitChange::from_command(command)) {
     set_limit(*change);
-  } else if (command != "status" && command != "measures" && command != "checkpoint") {
+  } else if (command == "checkpoint" || command == "overwrite-backup") {
+    using enum replica::Overwrite;
+    if (!node_.request_checkpoint(command == "checkpoint" ? kIfTwinsDiffer : kAlways))
+      throw Error("Only a primary with a backup can make a checkpoint.");
+  } else if (command != "status" && command != "measures") {
     throw Error("There is no such command.");
-  }
-  if (command == "checkpoint" && !node_.request_checkpoint()) {
-    throw Error("Only a primary with a backup can make a checkpoint.");
   }
   return describe(command == "measures");
 }

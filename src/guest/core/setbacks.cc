@@ -1,5 +1,6 @@
 #include "guest/core/setbacks.h"
 
+#include <algorithm>
 #include <cstdio>
 #include <functional>
 
@@ -12,9 +13,10 @@ namespace {
 
 constexpr int64_t kWarnEveryNs = 10 * kSecond;
 
-// By their hashes, each in one place. A folder is looked at on the way to each of its files, so it
-// is seldom pushed out for long.
-std::array<uint64_t, 8192> had;
+// By their hashes. With one place for each, a folder could push out its own file at every lookup.
+using Bucket = std::array<uint64_t, 16>;
+std::array<Bucket, 512> had;
+size_t evictions = 0;
 uint8_t failures = 0;
 bool was_listening = false;
 bool has_given_up = false;
@@ -23,6 +25,11 @@ bool has_given_up = false;
 template <typename T>
 void update(T& variable, T value) {
   if (variable != value) variable = value;
+}
+
+uint64_t& room_in(Bucket& bucket) {
+  auto* free = std::ranges::find(bucket, uint64_t{0});
+  return free != bucket.end() ? *free : bucket[evictions++ % bucket.size()];
 }
 
 bool is_machines_fault(long result) {
@@ -45,12 +52,13 @@ void warn_of_loss(std::string_view path, long result) {
 
 void note(Use use, std::string_view path, long result) {
   const uint64_t key = std::hash<std::string_view>{}(path) + static_cast<uint64_t>(use);
-  uint64_t& entry = had[key % had.size()];
+  Bucket& bucket = had[key % had.size()];
+  auto* entry = std::ranges::find(bucket, key);
   if (result >= 0) {
-    update(entry, key);
+    if (entry == bucket.end()) room_in(bucket) = key;
     if (machine().lost_file == key) machine().lost_file = 0;
-  } else if (entry == key) {
-    entry = 0;
+  } else if (entry != bucket.end()) {
+    *entry = 0;
     machine().lost_file = key;
     warn_of_loss(path, result);
     note_failure();

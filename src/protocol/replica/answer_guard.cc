@@ -34,7 +34,8 @@ bool AnswerGuard::holds_checkpoint(const Signs& signs) {
   const bool is_futile = sign_ != Sign::kNone && takeovers_ >= tuning::kMostFutileTakeovers;
   if (is_futile) recurred_at_ = now;
   const Time since = holding_since_.value_or(now);
-  const bool is_overdue = now >= since + kAnswerMayLagBy + tuning::kTakeoverComesWithin;
+  const bool is_overdue = sign_ == Sign::kMissingAnswer &&
+                          now >= since + kAnswerMayLagBy + tuning::kTakeoverComesWithin;
   const bool holds = sign_ == Sign::kGivenUp || (sign_ != Sign::kNone && !is_futile && !is_overdue);
   holding_since_ = holds ? std::optional(since) : std::nullopt;
   return holds;

@@ -36,8 +36,8 @@ class AnswerGuard {
   // `clocks` must outlive it.
   explicit AnswerGuard(const Clocks& clocks) : clocks_(clocks) {}
 
-  // Ask in each round in which a checkpoint could be installed. The wait has a deadline, for a
-  // backup that can't take over, unless the primary's server has given up.
+  // Ask in each round in which a checkpoint could be installed. A missing answer may be no fault,
+  // so that wait has a deadline, for a backup that can't take over. A setback's has none.
   bool holds_checkpoint(const Signs& signs);
   bool suspects_primary() const { return holding_since_.has_value(); }
   // The reason to take over, if there is one by now.

@@ -63,6 +63,12 @@ TEST_F(MissingAnswer, NorIfThePrimaryIsInALongCall) {
   EXPECT_TRUE(is_copied_within(20ms));
 }
 
+TEST_F(MissingAnswer, UnlessItsTwinIsInOneToo) {
+  a().guest().has_paused_call = b().guest().has_paused_call = true;
+  send("A");
+  EXPECT_TRUE(receives_within("A", 400ms));
+}
+
 TEST_F(MissingAnswer, NorIfEachTwinHasAnsweredAnotherClient) {
   support::Client& other = pair.connect();
   pair.send(other, "B");
@@ -113,6 +119,8 @@ TEST_F(MissingAnswer, ThatIsTheServersHabitSoonCostsNoMoreFailovers) {
 
 class Setback : public support::PairFixture {
  protected:
+  explicit Setback(Settings settings = {}) : PairFixture(std::move(settings)) {}
+
   std::string primary() const { return pair.arbiter.record().primary.name; }
   // With a request whose answers differ.
   void strike(support::ScriptedEnvironment& machine, uint8_t setbacks = 1) {
@@ -166,13 +174,60 @@ TEST_F(Setback, OrThePrimaryHasLostItToo) {
   EXPECT_TRUE(a().status().is_protected);
 }
 
-TEST_F(Setback, HoldsNothingUpForASecondIfTheBackupCannotTakeOver) {
+TEST_F(Setback, CountsAtACutThatComesBeforeAnyAnswerDiffers) {
+  a().guest().setbacks = 1;
+  ASSERT_TRUE(a().node().request_checkpoint());
+  EXPECT_TRUE(pair.run_until([&] { return primary() == "B"; }, 50ms));
+}
+
+TEST_F(Setback, IsNotCopiedHoweverSlowTheArbiterIs) {
   a().arbiter_cut = b().arbiter_cut = true;
+  strike(a());
+  EXPECT_FALSE(receives_within("A", 3s));
+  a().arbiter_cut = b().arbiter_cut = false;
+  EXPECT_TRUE(receives_within("B", 3s));
+}
+
+TEST_F(Setback, KeepsThePrimaryFromDroppingABackupThatCannotYetTakeOver) {
+  b().arbiter_cut = true;
+  strike(a(), wire::Consumed::kGivenUp);
+  EXPECT_FALSE(receives_within("A", 8s));
+  b().arbiter_cut = false;
+  EXPECT_TRUE(receives_within("B", 3s));
+}
+
+TEST_F(Setback, OrOneThatPausesBeforeItHasSeenTheCut) {
+  b().frozen = true;
+  strike(a());
+  EXPECT_FALSE(receives_within("A", 500ms));
+  b().frozen = false;
+  EXPECT_TRUE(receives_within("B", 2s));
+}
+
+TEST_F(Setback, ButADeadBackupIsDroppedWithinASecond) {
+  pair.kill('B');
   strike(a());
   EXPECT_TRUE(receives_within("A", 1s));
 }
 
-TEST_F(Setback, ButAServerThatHasGivenUpIsNeverCopied) {
+TEST_F(Setback, AndOneThatDiesAfterItsVerdictIsDroppedInTheEnd) {
+  b().arbiter_cut = true;
+  strike(a());
+  pair.run(100ms);
+  pair.kill('B');
+  EXPECT_TRUE(receives_within("A", 7s));
+}
+
+TEST_F(Setback, OfBothIsNotHeldAgainstThePrimaryLater) {
+  b().guest().setbacks = 1;
+  strike(a());
+  ASSERT_TRUE(receives_within("A", 20ms));
+  pair.run(100ms);
+  b().frozen = true;
+  EXPECT_TRUE(pair.run_until([&] { return !pair.arbiter.record().backup; }, 400ms));
+}
+
+TEST_F(Setback, AServerThatHasGivenUpIsNeverCopied) {
   a().arbiter_cut = b().arbiter_cut = true;
   strike(a(), wire::Consumed::kGivenUp);
   EXPECT_FALSE(receives_within("A", 3s));
@@ -188,6 +243,18 @@ TEST_F(Setback, NorHoweverOftenThatHappens) {
     ASSERT_TRUE(pair.run_until_protected());
     EXPECT_NE(primary(), before);
   }
+}
+
+struct PeriodicSetback : Setback {
+  PeriodicSetback() : Setback({.mode = Mode::kPeriodic}) {}
+};
+
+TEST_F(PeriodicSetback, KeepsThePrimaryFromDroppingABackupThatCannotYetTakeOver) {
+  b().arbiter_cut = true;
+  strike(a());
+  EXPECT_FALSE(receives_within("A", 3s));
+  b().arbiter_cut = false;
+  EXPECT_TRUE(pair.run_until([&] { return primary() == "B"; }, 3s));
 }
 
 }  // namespace

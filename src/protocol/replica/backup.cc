@@ -171,6 +171,7 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
                     .spare = spare,
                     .installs = installer_.installing(),
                     .counts_on_spare = replica_.has_warm_spare,
+                    .suspects_primary = replica_.answer_guard.suspects_primary(),
                     .vitals = replica_.health.triage.vitals(),
                     .echo = replica_.health.echo_probe.news(replica_.egress.pings_sent())});
 }
@@ -238,11 +239,9 @@ Time Backup::report_progress() {
       .compared_batch = comparator_.compared_batch(),
       .held_bytes = releaser_.held_bytes() + replica_.outflow.gate().held_bytes(),
       .new_miscompares = static_cast<uint32_t>(comparator_.miscompares() - miscompares_reported_),
-      .needs_checkpoint = comparator_.needs_checkpoint() || consumed_.setbacks != 0,
-      .suspects_primary = replica_.answer_guard.suspects_primary()};
+      .needs_checkpoint = comparator_.needs_checkpoint() || consumed_.setbacks != 0};
   // The primary may be waiting for the last two at a cut: see RunawayGuard.
   bool urgent = progress.needs_checkpoint > reported_.needs_checkpoint ||
-                progress.suspects_primary > reported_.suspects_primary ||
                 consumed_.runaway_threads != reported_.consumed.runaway_threads ||
                 (consumed_.runaway_threads != 0 && guest_.parked());
   if (std::ranges::equal(bytes_of(progress), bytes_of(reported_))) return Time::max();
@@ -300,12 +299,13 @@ void Backup::install_if_whole() {
 }
 
 // A twin that has not differed is worth more than a copy, since the primary may have a hang that
-// has yet to show. Setbacks are counted from cut to cut, and a paused call awaits a true copy.
+// has yet to show. Setbacks are counted from cut to cut, and a call that only one guest has paused
+// is a difference.
 bool Backup::may_keep_aside(const Cut& cut) const {
-  return cut.is_for_disks != 0 && replica_.settings.mode == Mode::kLockstep &&
+  return cut.may_stay_aside != 0 && replica_.settings.mode == Mode::kLockstep &&
          installer_.confirmed() > 0 && !comparator_.needs_checkpoint() && cut.setbacks == 0 &&
-         consumed_.setbacks == 0 && cut.has_paused_call == 0 && consumed_.has_paused_call == 0 &&
-         releaser_.twins_made_same_resets() &&
+         releaser_.twins_made_same_resets() && consumed_.setbacks == 0 &&
+         cut.has_paused_call == consumed_.has_paused_call &&
          installer_.offsets_aside() < tuning::kMaxOffsetsAside &&
          replica_.environment.stale_image_bytes() <= tuning::kMaxStaleBytes;
 }

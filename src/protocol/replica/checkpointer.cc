@@ -71,8 +71,8 @@ void Checkpointer::cut(const wire::Batch& batch, bool last) {
   ABREAST_CHECK(step_ == Step::kReady && !capturing_);
   step_ = Step::kParking;
   cut_ = {batch.number, batch.stamp_ns, last};
-  cut_.is_for_disks = for_disks_ && !requested_ && !last && last_cut_ > 0;
-  requested_ = for_disks_ = false;
+  cut_.may_stay_aside = (for_disks_ || requested_) && !overwrites_ && !last && last_cut_ > 0;
+  requested_ = overwrites_ = for_disks_ = false;
   cut_at_ = clocks_.now;
   cut_awake_ = clocks_.awake;
   if (!holding_since_) holding_since_ = clocks_.awake;

@@ -35,7 +35,10 @@ class Checkpointer {
   // Begins a checkpoint if one is needed and allowed. Says when to call again at the latest.
   Time advance();
   // An operator wants one more checkpoint, whose cut is yet to be made.
-  void request() { requested_ = true; }
+  void request(Overwrite overwrite) {
+    requested_ = true;
+    overwrites_ |= overwrite == Overwrite::kAlways;
+  }
   // So do the disks, and output waits for them if it `holds_output`.
   void request_for_disks(bool holds_output) {
     for_disks_ = true;
@@ -99,6 +102,7 @@ class Checkpointer {
   bool capturing_ = false;  // the confirmation can overtake the news that capturing is over
   bool forced_ = false;
   bool needed_ = false;
+  bool overwrites_ = false;
   bool requested_ = false;
   bool for_disks_ = false;
   bool outrun_ = false;

@@ -87,6 +87,9 @@ struct Offsets {
   std::vector<lockstep::Offset> offsets;
 };
 
+// What a checkpoint that is asked for does to the twin, which may be the only guest that is well.
+enum class Overwrite { kIfTwinsDiffer, kAlways };
+
 // The checkpoint's offsets have all been sent. It holds the guest as it was after `batch`.
 struct Cut {
   uint64_t batch = 0;
@@ -99,8 +102,8 @@ struct Cut {
   uint8_t has_paused_call = 0;
   uint8_t setbacks = 0;
   uint8_t unused[2] = {};
-  uint64_t may_be_dying = 0;  // so no disk is to have it in place of an earlier one
-  uint64_t is_for_disks = 0;  // alone, as far as the primary knows, so it need not be installed
+  uint64_t may_be_dying = 0;    // so no disk is to have it in place of an earlier one
+  uint64_t may_stay_aside = 0;  // the primary knows of no reason to install it
 };
 
 // Some of its table of connections, ahead of the first cut. It has released all that is in there.
@@ -160,8 +163,9 @@ struct HeartbeatAck {
   uint8_t detours = 0;  // it sends by way of the primary, or waits for the last of that to leave
   Warmth spare = Warmth::kNone;
   uint8_t installs = 0;  // a checkpoint is being put into its guest, which can't run meanwhile
-  uint8_t counts_on_spare = 0;  // see Replica::has_warm_spare
-  uint8_t unused[6] = {};
+  uint8_t counts_on_spare = 0;   // see Replica::has_warm_spare
+  uint8_t suspects_primary = 0;  // see AnswerGuard
+  uint8_t unused[5] = {};
   // The health section.
   Vitals vitals;
   EchoNews echo;
@@ -174,8 +178,7 @@ struct Progress {
   uint64_t held_bytes = 0;
   uint32_t new_miscompares = 0;
   uint8_t needs_checkpoint = 0;
-  uint8_t suspects_primary = 0;  // see AnswerGuard
-  uint8_t unused[2] = {};
+  uint8_t unused[3] = {};
 };
 
 // Where some of those miscompares were.

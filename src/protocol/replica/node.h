@@ -82,7 +82,9 @@ class Node {
   // A state that is not provably the latest is revived if `confirmed`: see wire::Batch::kRevived.
   Restoration restore_record(bool confirmed);
   // An operator wants a checkpoint. False unless this is a primary that has a peer to send it to.
-  bool request_checkpoint() { return role_->request_checkpoint(); }
+  bool request_checkpoint(Overwrite overwrite = Overwrite::kAlways) {
+    return role_->request_checkpoint(overwrite);
+  }
   // An operator wants a limit of the guests' changed. False unless this is a primary.
   bool give(const wire::Order& order) { return role_->give(order); }
   // An operator wants primary and backup to exchange roles. Says why not, if they can't now.

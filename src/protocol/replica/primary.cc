@@ -125,7 +125,7 @@ Time Primary::send_heartbeat() {
 }
 
 Time Primary::keep_checkpoints() {
-  if (may_switch_over()) checkpointer_->request();
+  if (may_switch_over()) checkpointer_->request(Overwrite::kAlways);
   // In periodic mode only a confirmation clears this comparator of an ACK that has waited.
   if (!batcher_.mirroring() && comparator_.has_output() &&
       checkpointer_->last_confirmed() == std::max<uint64_t>(checkpointer_->last_cut(), 1)) {
@@ -217,7 +217,7 @@ void Primary::resume_releasing() {
   replica_.outflow.direct_alone_to(replica_.egress);
   is_releasing_ = true;
   hold_timer_.on_released_through(UINT64_MAX, replica_.clocks.now);
-  is_suspected_ = false;
+  suspicion_ = {};
   backups_held_bytes_ = 0;
   owed_batch_ = wire::Batch::kResend;
 }
@@ -240,7 +240,7 @@ size_t Primary::held_bytes() const {
 // Without a lease the guest gets no batches, so its connections can't time out during an outage.
 bool Primary::takes_input() const {
   // A guest that is suspected needs its time to pass, to show that it has not hung.
-  const bool pushes_back = controller_.pushes_back() && !is_suspected_;
+  const bool pushes_back = controller_.pushes_back() && !suspicion_.is_voiced();
   return replica_.egress.may_release() && !owed_batch_ && batcher_.has_room() &&
          held_bytes() < tuning::kMaxHeldBytes && !pushes_back && !paused();
 }
@@ -342,6 +342,7 @@ void Primary::on_guest_consumed(const wire::Consumed& consumed) {
   if (consumed.batch == first_batch_) replica_.switchover.finish(replica_.clocks.now);
   if (consumed.batch >= resend_batch_ && !owed_batch_) repeat_resets();
   watch_for_death(consumed);
+  suspicion_.on_guest_consumed(consumed);
   runaway_guard_.primary_consumed(consumed);
   batcher_.primary_consumed(consumed.batch, replica_.settings.guest_timeout / 2);
   comparator_.consumed(lockstep::kPrimary, consumed.batch);
@@ -412,11 +413,13 @@ bool Primary::on_message(const Message& message) {
   }
   if (std::holds_alternative<Withdraw>(message.body)) {
     peer_->withdraw();
+    suspicion_.on_withdrawal();
     replica_.egress.silence();
     return true;
   }
   if (std::holds_alternative<Confirm>(message.body)) {
     if (!checkpointer_->on_confirm(message.checkpoint)) return false;
+    suspicion_.on_confirmed(checkpointer_->last_cuts_batch());
     hold_timer_.on_released_through(checkpointer_->last_cuts_batch(), replica_.clocks.now);
     note_released();
     return true;
@@ -439,6 +442,7 @@ void Primary::on_ack(const HeartbeatAck& ack) {
   const bool changes_way = ack.detours != peer_->last_ack().detours;
   peer_->on_ack(ack);
   hear_backups_health(ack);
+  suspicion_.on_backups_word(ack.suspects_primary != 0);
   note_spare(ack);
   way_changes_.note_cause(forces_detour(ack.obstacle));
   if (changes_way && replica_.outflow.discards() && switchover_phase_ == SwitchoverPhase::kNone &&
@@ -455,7 +459,6 @@ bool Primary::on_progress(const Progress& progress) {
   const Duration waited = std::max(lag, hold_timer_.longest_wait(replica_.clocks.awake));
   hold_timer_.on_released_through(progress.compared_batch, replica_.clocks.now);
   runaway_guard_.backup_consumed(progress.consumed);
-  is_suspected_ = progress.suspects_primary != 0;
   backups_held_bytes_ = progress.held_bytes;
   miscompares_ += progress.new_miscompares;
   if (progress.needs_checkpoint != 0) checkpointer_->need(waited);
@@ -491,8 +494,8 @@ void Primary::on_image(ImageEvent event, uint64_t /*checkpoint*/) {
   }
 }
 
-bool Primary::request_checkpoint() {
-  if (checkpointer_) checkpointer_->request();
+bool Primary::request_checkpoint(Overwrite overwrite) {
+  if (checkpointer_) checkpointer_->request(overwrite);
   save_is_requested_ = replica_.settings.stores;
   return checkpointer_ || save_is_requested_;
 }

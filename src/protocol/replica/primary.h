@@ -12,6 +12,7 @@
 #include "protocol/replica/replication_stream.h"
 #include "protocol/replica/role.h"
 #include "protocol/replica/runaway_guard.h"
+#include "protocol/replica/suspicion.h"
 
 namespace abreast::replica {
 
@@ -38,7 +39,7 @@ class Primary : public Role {
   void on_image(ImageEvent event, uint64_t checkpoint) override;
   void on_testimony(const Testimony& testimony) override;
   bool prepare_to_revive() override;
-  bool request_checkpoint() override;
+  bool request_checkpoint(Overwrite overwrite) override;
   // In a switchover's pause there may never be another batch.
   bool give(const wire::Order& order) override { return !paused() && batcher_.add(order); }
   bool forgo_checkpoints() override { return backups_tenure_ == Tenure::kEnding && !paused(); }
@@ -218,7 +219,7 @@ class Primary : public Role {
   uint64_t backups_held_bytes_ = 0;
   bool backup_was_silent_ = false;
   bool is_proven_well_ = false;
-  bool is_suspected_ = false;  // by the backup's AnswerGuard
+  Suspicion suspicion_;
   uint64_t miscompares_ = 0;
   Time rests_until_ = Time::min();  // see tuning::kRestAfterFailedPairing
   Tenure backups_tenure_ = Tenure::kWelcome;

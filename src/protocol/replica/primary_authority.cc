@@ -151,7 +151,8 @@ void Primary::keep_backup() {
   // A sick primary still asks, to learn soon that it has been replaced.
   const bool may_part = fault && session_.arbiter_answers();
   if (!may_part) triage_.never_mind();
-  const bool drops = may_part && triage_.may_put_out();
+  const bool drops = may_part && triage_.may_put_out() &&
+                     !(peer_ && suspicion_.spares_backup(peer_->unheard_for()));
   backups_tenure_ = drops ? Tenure::kEnding : Tenure::kWelcome;
   // One machine releases at a time.
   if (!drops || (peer_ && peer_->may_release())) return;
@@ -319,7 +320,7 @@ void Primary::step_down() {
   const Record& record = session_.record();
   if (switchover_phase_ != SwitchoverPhase::kDemoted || record.backup != replica_.self) {
     replica_.primary_heard_at = released_at_;
-    replica_.guest_fared_worse = is_suspected_ && record.stands_by(replica_.self);
+    replica_.guest_fared_worse = suspicion_.exists() && record.stands_by(replica_.self);
     return become(record.stands_by(replica_.self) ? RoleName::kStandby : RoleName::kSpare,
                   fmt::format("{} is the primary in epoch {}: {}.", record.primary.name,
                               record.epoch, record.reason));

@@ -234,7 +234,7 @@ std::optional<Triage::Symptoms> Primary::symptoms() const {
       .parking_for = checkpointer_->parking_for(),
       .guest_crawls = controller_.primary_must_step_down(),
       .copier_is_starved = controller_.copier_is_starved(),
-      .has_runaway = runaway_guard_.suspects_primary() || is_suspected_,
+      .has_runaway = runaway_guard_.suspects_primary() || suspicion_.exists(),
       .clients_wait = controller_.pauses_may_matter(),
       .is_congested = controller_.congested(),
       .waits_for_network = controller_.waits_for_network(),

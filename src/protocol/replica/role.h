@@ -160,7 +160,7 @@ class Role {
 
   // Its state is about to be revived. False if it has none.
   virtual bool prepare_to_revive() { return false; }
-  virtual bool request_checkpoint() { return false; }
+  virtual bool request_checkpoint(Overwrite /*overwrite*/) { return false; }
   virtual bool forgo_checkpoints() { return false; }
   virtual bool give(const wire::Order& /*order*/) { return false; }
   // Whether the process could end now, and take nothing that the service needs.

@@ -127,8 +127,9 @@ void take_later_time(const char* folder, struct stat& status) {
 
 long open(const Path& path, Node* known, HeldNode& node) {
   const long result = hold(path, known, node);
-  // A file that has gone since it was looked at counts at the next look, as it does for the twin.
-  if (result != -ENOENT) setbacks::note(setbacks::Use::kOpen, path.view(), result);
+  // A file that has gone since it was looked at counts as a look, which the twin's may be.
+  setbacks::note(result == -ENOENT ? setbacks::Use::kLook : setbacks::Use::kOpen, path.view(),
+                 result);
   if (result != 0) return result;
   rescue::watch();
   return 0;
