@@ -35,7 +35,30 @@ A primary that is put out becomes the standby, and a spare may summon a standby 
 At first periodic mode was left out, since its twin doesn't run, and so can't show that a file has gone from both machines. The simulator then reset a client there within five seeds. Now that twin counts as having had no setback.
 
 **Cost.** A hash for each component of a path that is looked up on the disk, and 64 KiB of image at most. A file that is removed from the primary first costs a failover, if the server asks for it before it has gone from the backup too. In periodic mode any removed file that it asks for does.
-Each machine takes over for that at most twice, until five minutes have passed without it. That limit, and the 0.8 s for which a checkpoint is held, don't apply to a server that has stopped listening: to copy that can only end the service.
+Each machine takes over for that at most twice, until five minutes have passed without it. That limit doesn't apply to a server that has stopped listening: to copy that can only end the service.
+
+**It came back.** `test_nor_without_storage` once failed on a busy machine: the client had the sick primary's close. No log was kept, so which of these it was is not known. Crowding alone did not repeat it. Reading found five ways:
+
+| Way | Fix |
+|---|---|
+| Each remembered path had one place in the table. If a folder shared its file's place, it pushed the file out at every lookup, and the loss never counted. The test's folder has a random name, so that is about 1 run in 4,000. | A path may be in any of 16 places. |
+| The checkpoint was installed after 0.8 s. A slow etcd uses that up, and a backup that has lately been held up waits for 0.6 s of it by its own rule. | A setback's hold has no deadline. |
+| The primary dropped a backup that was slow to take over. Only the backup's word made it wait, for 0.6 s, and in periodic mode that word never came. | The primary [minds its own setbacks](../src/protocol/replica/suspicion.h) until a checkpoint is confirmed, and heartbeats' acks carry the backup's word. After that word, or a withdrawal, it drops the backup only for 5 s of silence. |
+| Takeovers for missing answers used up the limit of two for setbacks too. | Each has its own count. |
+| A file that went between its lookup and its opening counted only at the next lookup, which a dying server never makes. | It counts at once. This one has no test, since nothing can come between those two calls on demand. |
+
+Two guesses were wrong. A cut between the refusal and the close forgets nothing, since that cut is itself held. And the twin's answers about files play no part in the count.
+
+Failures of test_failing_disks.py, with the same workload and assertions:
+
+| | Before | After |
+|---|---|---|
+| 16 labs at once on 4 cores | 0 of 128 | 0 of 128 |
+| etcd stopped for 1.2 s just before the request | 8 of 14 | 0 of 16 |
+| A folder whose hash has its file's low bits | 8 of 14 | 0 of 16 |
+
+The price is a pause. If only the primary has lost a file while the backup can't reach etcd, output waits until it can, as it would had the primary died. In periodic mode that holds for a file that both have lost, too.
+A primary with a setback is still kept if its backup is silent for 0.7 s before it has seen the cut, since that is what a dead backup does, and at a machine's third takeover for setbacks.
 
 **What no rule here tells.** In each of these the two guests have only given different answers, as sound twins do.
 

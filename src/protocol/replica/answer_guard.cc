@@ -30,9 +30,10 @@ bool AnswerGuard::holds_checkpoint(const Signs& signs) {
     twin_fared_worse_at_ = Time::min();
   }
   sign_ = sign_against_primary(signs);
-  if (now > recurred_at_ + kRacesAreRememberedFor) takeovers_ = 0;
-  const bool is_futile = sign_ != Sign::kNone && takeovers_ >= tuning::kMostFutileTakeovers;
-  if (is_futile) recurred_at_ = now;
+  auto& [recurred_at, takeovers] = tally();
+  if (now > recurred_at + kRacesAreRememberedFor) takeovers = 0;
+  const bool is_futile = sign_ != Sign::kNone && takeovers >= tuning::kMostFutileTakeovers;
+  if (is_futile) recurred_at = now;
   const Time since = holding_since_.value_or(now);
   const bool is_overdue = sign_ == Sign::kMissingAnswer &&
                           now >= since + kAnswerMayLagBy + tuning::kTakeoverComesWithin;
@@ -58,8 +59,8 @@ bool AnswerGuard::twin_is_unfit(const wire::Consumed& twins_latest) const {
 
 void AnswerGuard::on_takeover() {
   if (!verdict()) return;
-  ++takeovers_;
-  recurred_at_ = clocks_.awake;
+  ++tally().takeovers;
+  tally().recurred_at = clocks_.awake;
 }
 
 }  // namespace abreast::replica

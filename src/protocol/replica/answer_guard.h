@@ -51,15 +51,22 @@ class AnswerGuard {
  private:
   enum class Sign { kNone, kMissingAnswer, kSetback, kGivenUp };
 
+  // Each sign has its own, so a server that races is still guarded against a failing machine.
+  struct Tally {
+    Time recurred_at{};
+    int takeovers = 0;
+  };
+
   Sign sign_against_primary(const Signs& signs);
+  Tally& tally() { return sign_ == Sign::kMissingAnswer ? missing_answers_ : setbacks_; }
 
   const Clocks& clocks_;
   Sign sign_ = Sign::kNone;            // for which the checkpoint is held
-  std::optional<Time> holding_since_;  // by the awake clock, as are the next three
+  std::optional<Time> holding_since_;  // by the awake clock, as are all times here
   Time backup_owed_at_ = Time::min();
   Time twin_fared_worse_at_ = Time::min();
-  Time recurred_at_{};
-  int takeovers_ = 0;
+  Tally missing_answers_;
+  Tally setbacks_;
 };
 
 }  // namespace abreast::replica

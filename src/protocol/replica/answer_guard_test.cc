@@ -115,6 +115,9 @@ TEST_F(MissingAnswer, ThatIsTheServersHabitSoonCostsNoMoreFailovers) {
     failovers += primary() != before ? 1 : 0;
   }
   EXPECT_EQ(failovers, 4);
+  a().guest().setbacks = 1;
+  send("?");
+  EXPECT_TRUE(pair.run_until([&] { return primary() == "B"; }, 50ms)) << "a setback still does";
 }
 
 class Setback : public support::PairFixture {
