@@ -130,6 +130,33 @@ class SickMachine(FaultTest):
         lab.wait_for("the obstacle", lambda status: status["obstacle"] == "backup_cut_off")
 
 
+class WrongVerdictOfTwoMachines(FaultTest):
+    """The primary's link port is dead, so it puts its sound backup out. Then it loses power."""
+
+    usual_s = 15
+
+    def outlive(self, lab, while_off=lambda machine: None):
+        with self.load_through_an_outage(lab, trickle=0):
+            wait_steady(lab)
+            before = lab.status()
+            sick = before["primary"]
+            self.assert_succeeds(lab.run_on("switch", ["ip", "link", "set", port(sick, LINK), "nomaster"]))
+            lab.wait_for("a verdict", lambda now: now["epoch"] > before["epoch"])
+            time.sleep(0.5)
+            lab.fault(f"kill {sick}")
+            while_off(sick)
+            self.assert_succeeds(lab.run_on("switch", ["ip", "link", "set", port(sick, LINK), "master", LINK]))
+            lab.fault("restart")
+            lab.wait_protected(30)
+
+    def test_with_storage_nothing_is_lost_if_its_disk_comes_back(self):
+        self.outlive(self.start_lab(storage=None))
+
+    def test_a_pair_that_pauses_loses_nothing_even_with_that_disk(self):
+        lab = self.start_lab(storage=None, set="service.when_alone=pause")
+        self.outlive(lab, lambda machine: lab.fault(f"wipe {machine}"))
+
+
 class BothStutter(FaultTest):
     cores = ALONE
     usual_s = 15
