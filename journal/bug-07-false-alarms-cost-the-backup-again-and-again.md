@@ -1,5 +1,7 @@
 # A healthy backup was dropped for a false alarm, again and again
 
+Storage and the pair rule have since changed what this costs: see [what two machines cannot decide](what-two-machines-cannot-decide.md).
+
 **How it showed.** On crowded machines the main load alone changed the epoch, and a fault in the time that followed would have lost the state.
 
 **Cause.** A silence was borne for the same time, whether the machine had died or was only held up. And the primary blamed the backup for delays that were its own.

@@ -1,5 +1,7 @@
 # A primary whose network passed ARP but not IP never yielded
 
+Storage and the pair rule have since changed what this costs: see [what two machines cannot decide](what-two-machines-cannot-decide.md).
+
 **How it showed.** If it heard no IP, nobody was answered, while the status said `protected`. If it could send none, nothing showed until the backup died.
 
 **Cause.** A primary judged its reach by ARP alone. And `init` set no gateway, so there was often nobody to probe.

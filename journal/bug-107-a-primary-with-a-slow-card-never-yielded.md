@@ -1,5 +1,7 @@
 # A primary whose card had fallen back to a low speed never yielded
 
+Storage and the pair rule have since changed what this costs: see [what two machines cannot decide](what-two-machines-cannot-decide.md).
+
 **How it showed.** With both ports at 10 Mbit/s it dropped its healthy backup for a slow link, and its death lost the state. With the clients' port alone at 3 Mbit/s, clients waited for as long as that lasted.
 
 **Cause.** A queue excused every sign of sickness, since a load that fills one machine's network would fill the other's. Nothing compared the two cards.
