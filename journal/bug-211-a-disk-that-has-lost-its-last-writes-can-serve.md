@@ -2,19 +2,34 @@
 
 Found by: an independent check of the promises.
 
-**How it shows.** Every machine loses power. One replica's disk has lost synced writes, or is put back to a copy, and the other's machine is over 4 s late. The first disk serves, and confirmed answers are lost.
-With etcd away since before the copy was made, that was 5,511 answers. With etcd well it is what came after the machine's last write to the record, up to 0.25 s.
+**How it showed.** Every machine lost power. One replica's disk had lost synced writes, or was put back to a copy, and the other's machine was over 4 s late. The first disk served, and confirmed answers were lost.
+With etcd away since before the copy was made, that was 5,511 answers. With etcd well it was what came after the machine's last write to the record, up to 0.25 s.
 
-**Open, by choice.** Compare two runs. In the first, the power fails at the moment of the copy, and the other machine never comes back. In the second the pair serves on, etcd hears nothing more from this machine, the power fails, and the copy is put back.
-The disk and etcd are the same in both. So the machine serves in both or in neither.
+**Cause.** A disk can't tell a machine that is late from one that is gone. Compare two runs. In the first, the power fails at the moment of the copy, and the other machine never comes back. In the second the pair serves on, etcd hears nothing more from this machine, the power fails, and the copy is put back.
+The disk and etcd are the same in both, so the machine serves in both or in neither. We had assumed that it must serve in the first. No promise says so: P3 is about one failure, and P7 is kept by a disk that waits. P6 forbids serving in the second.
 
 | option | |
 |---|---|
-| Never serve while a disk that counts is silent | It closes the bug for a pair's disks. But a power cut that breaks one machine, which is common, then needs an operator, to guard against a disk that loses synced writes, which is rare. |
-| Write each checkpoint's position to etcd before its answers leave | Not built. Every answer would wait for etcd, and a healthy pair would stop without it. |
+| **Never serve while a machine of the record is silent** | Chosen. It needs no clock, and an outage of etcd doesn't widen it. |
+| Let the operator choose the wait | Tried first, with a default of 4 s. That left the bug under the default. |
+| Write each checkpoint's position to etcd, or to the spare, before its answers leave | Not built. Every answer would wait for a third sync, and a healthy pair would need that third party. |
+| Ask the spare how far its copy had come | Not built. Answers don't wait for the spare, so it would shrink the window and leave one. |
 | Wait only if the disk's last checkpoint is much later than its last write to etcd | Not built. It misses any copy from before an outage of etcd's, or from its first seconds. |
-| **Let the operator choose the wait** | `storage.wait_for_other_disk_ms`, from 4 s to a day. It narrows the bug, and doesn't close it under the default. |
+| Heed clients' ACKs for bytes that the state lacks | Not built. The client that was told may have closed, and another may be answered first. |
 
-A lone replica's disk has no other to wait for, so there etcd's position is the only guard. A lone replica stops without etcd, so that loss is under one lease.
+**Fix.** [Recovery](../src/protocol/replica/recovery.h) claims the service only after each other machine that the record names or lists has looked at its own disk, and said what that has. So the late disk is neither overtaken nor overwritten.
+A machine with a wiped or damaged disk says that it has nothing, and the service returns by itself. If a machine is gone for good, the status names it, and `abreast restore-record --revive` serves without it.
 
-**Tests.** [test_late_disks.py](../tests/system/test_late_disks.py). The one with the default wait is expected to fail.
+**Cost.** A power cut that also breaks a replica's machine needs an operator, and the revival resets the connections. `storage.wait_for_other_disk_ms`, which is now off by default, buys that back at the old risk.
+
+**The limit that is left** is a sole disk. Assume that etcd has kept what it confirmed (else see [bug 83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md)). Every listed disk had synced each answer before it left, and the latest listed disk that can serve wins. So an answer is lost only if *no* listed disk can still serve it.
+Then a disk serves only if it has at least the position that its machine last wrote to etcd. That leaves two cases:
+
+- One disk was listed, and it lost less than that. A lone replica stops within a lease of its last write to etcd. A pair with one disk struck does not.
+- Two were listed, and both failed: one lost less than that, and the other lost the answer too, or can't be served.
+
+For a pair, "less than that" is 0.25 s while etcd answers, and otherwise as long as etcd's outage. Neither case can be closed while answers don't wait for etcd.
+Take the run in which the power failed at the moment of the copy, and the other disk, if there is one, was wiped. The listed disks and etcd are the same as in the faulty run, and P7 demands that the service returns by itself.
+A spare's store may differ between those two runs, and is not consulted: it would shorten the second case during an outage of etcd, which takes three faults and a power cut.
+
+**Tests.** [test_late_disks.py](../tests/system/test_late_disks.py). The simulator's blackout now puts a disk back to any copy that is older than the other disk, where it used to choose only those that etcd exposes, and `sim_catches_late_disk_not_awaited` plants the old wait.

@@ -6,17 +6,47 @@ Found by: outside testing.
 A revival that is followed by a wipe does the same to a lone primary that was away for both.
 And a primary may be revived at a copy of etcd, while its backup is cut off from it and still reaches the first etcd. Both then serve. The simulator failed on that once in some 200,000 runs (seed 237223265788027 at `d0a9beb`). There the backup could have heard the revived primary on the clients' network, which it now heeds.
 
-**Open, by choice: no rule both stays safe here and returns by itself.** To wait for the partner, its disk or an operator after each gap would be safe. Compare two runs. In the first, the backup's machine is paused, the primary's dies for good at that very moment, and etcd is merely restarted. In the second, the primary first goes alone and answers clients, then dies, and etcd's folders are copied back from a snapshot of that moment.
-The backup's memory, every member's disk, and every answer that any machine can give are the same in both. So the backup does the same in both. In the first it has the only copy of all that clients were told, and must serve: a pause may cost time, but not the service. So it serves in the second.
+**The first of those is closed.** The first proof said that it could not be. It compared that run with one in which the backup is paused, the primary dies for good, and etcd is merely restarted, and held that the backup must serve there.
+A reviewer refused it: that run has three faults, and no promise forbids waiting. So a replica now waits wherever it can see that etcd may have been restored.
+
+| who | waits for |
+|---|---|
+| A disk, after a power cut | Every other machine that the record names or lists, however late ([bug 211](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md)). Only those can have written the next record. Each tells its kept record, and whether its store has a later epoch than etcd's record. |
+| A replica with a partner, after 1.5 s without that partner and without most members | Proof that at least half of the members are the processes that they were before the gap. Each majority has one of those, so they would show a later record. Without that proof it waits for its partner's machine, or for `--revive`. |
+
+If the partner's machine comes back without its memory, its disk decides. A disk that counts had synced each answer before that left. If it is no later than the waiting replica's, that replica goes on.
+If it is later, clients may have seen the difference, so the replica gives up its guest, and the later disk brings the service back with its connections. If it is empty, damaged or of a later epoch, the replica goes on waiting.
+Where the partner has no disk that counts, its kept record is all that there is to go by.
+
+## What is left, and why
+
+Each way needs the stale replica's etcd to lack the later record, and every machine that remembers that record to be dead or out of reach, the spare included.
+The exception is a gap of under 1 s in one term of etcd's, after which a replica waits for nobody's word. Only the first way fits in that.
+
+**1. Members that forget without a restart,** as when their virtual machines are reverted with their memory, to a moment after the replica last read their `/metrics`. This can't be closed.
+Assume that messages may be delayed or lost, and that nothing but etcd must be written before a replica goes alone. In run A the primary's machine dies at time t, and nothing else fails, though the backup's and the spare's messages are delayed, by less than P3 allows.
+In run B those two are cut off at t, and the primary goes alone, answers a client and dies. The members are then reverted to t, and the cut heals, all within that delay.
+The backup's memory, its disk, its clock and each message that it gets are the same in both. P3 forces it to serve in A, within 2 s, so it serves in B.
+With a longer gap, run A has a second fault, such as a pause of the backup, and P3 no longer applies. Serving there rests on an assumption and not on this proof: that a process which has not restarted, and whose count of requests has not fallen, has kept its memory.
+
+**2. A restoration within 1.5 s** of the replica's last contact with most members or its partner, from copied folders. The partner must go alone, answer and die in that time too. This is an assumption about time, and no impossibility, since the members' `/metrics` would show a restart.
+But they are read only every 10 s. So the replica would be told the same in a run in which the members were restarted in turn during those seconds, and the primary then died with etcd's leader. P3 covers that run.
+
+**3. A partner's machine that comes back, and has forgotten too.** After a power cut, its disk was wiped or put back, and so was etcd. That is the same, to every machine, as a power cut at the moment of the snapshot, from which P7 demands a return, also with one disk wiped.
+A living replica is misled only by a disk that was put back to a copy which etcd's snapshot doesn't expose, or, where the partner's disk doesn't count or was struck since, by a kept record that was lost. That record is synced, but answers don't wait for it.
+No promise forces a living replica to serve there. It does so since otherwise no word of any machine could ever end its wait.
+
+**4. An operator's revival beside a replica that is out of reach.** A lone primary that was away for a revival and for a rollback that hides it is told just what it is after a restart of etcd. It could only wait for an operator after each of those, and doesn't.
 
 The revival at a copy takes three runs, in which the two machines share no network. In the first the primary is dead, and the backup must take over. In the second the backup is dead and etcd has lost the record, and the operator's revival must work.
 In the third the backup is told all that it is in the first, and the primary and its operator all that they are in the second. Only the operator can tell, by looking: the command names the silent replica, and says to restart it.
 So the simulator must excuse such a run, and does so only where that run's own facts show that nothing could have warned the backup.
 
+## The evidence that is used
+
 | tried | why it is no fix |
 |---|---|
-| Never go on after a gap without the partner's word | It gives up the first run. An outage of etcd together with one machine, such as a rack's power, would need an operator and reset every connection. |
-| Keep the epoch on each machine's disk | The machine that knows is the one that is gone. It helps once that is back: see below. |
+| Never go on without the partner's word | It gives up run A, and so P3. |
 | Look at etcd's term or revision | With the folders copied back, a restart raises the term in both runs, and other services raise the revision. |
 | Ask the clients | Only one with a connection that moved on could tell, by an ACK for bytes never sent, and any stranger can forge that. |
 
@@ -35,8 +65,7 @@ The argument needs the runs to be the same in everything. Where they differ a li
 | The newer replica is of a history that was created on an empty etcd, on a machine of the old record, and can reach only etcd | Its notice says that it has found the old record, which names an earlier life of its machine. The stale replica stays silent. |
 | The same, but on other machines | Nothing. The two histories know nothing of each other, so the stale replica is told just what a sound one is when a replica of an older history wakes. Only wall clocks could order them. |
 
-Two traces are still not used, each by choice, and neither was tried. The kept record is not synced, since a thread that waits for a disk would put off the end of a killed process, so a loss of power in the next seconds can lose it.
-And a replica without a partner ignores the log, since only an operator can have gone on without it.
+A replica without a partner ignores the log, since only an operator can have gone on without it.
 
 At first a lone primary too stayed silent after an announcement, though etcd showed its record. That was undone: one ARP frame from any neighbour, during an outage of etcd, stopped it for good, and all that it guarded against was a revival beside a living primary followed by a rollback.
 
@@ -47,13 +76,15 @@ All members' virtual machines, reverted within a second, show neither sign. The 
 
 A joiner's acks also ended its primary's gap, and with that the meaning of an announcement, though a joiner knows only what its primary has sent it. Only a partner's word counts now. That was found by reading.
 
-**Cost.** A backup whose primary is lost needs `--revive` after `etcdctl snapshot restore`, even if the snapshot had everything. So does one whose partner is lost, or a lone one whose record is, if some other host announces the service's address during its gap: ARP can be forged.
+**Cost.** If most of etcd's members and one replica lose power together, the other replica waits until that machine is back. If it stays away, or is a fleet's, which answers no questions once it has left the service, that takes `--revive`. So does any such gap where `/metrics` is hidden.
+A backup whose primary is lost needs `--revive` after `etcdctl snapshot restore`, even if the snapshot had everything. So does one whose partner is lost, or a lone one whose record is, if some other host announces the service's address during its gap: ARP can be forged.
 A takeover that meets an election of etcd's waits up to 0.5 s more for the silent partner, until about 0.9 s after the fault. Each swap costs two more requests, which run beside it.
 A replica of a pair asks one member for its status every 10 s, and after a gap each member, which takes one more round trip. Each machine has one more thread and one small file. A testimony has three more fields.
 
 Before restoring etcd from a snapshot, stop any replica that has been out of touch since it was taken.
 
 **Tests.** `BackupServesNoOldStateEvenIfNothingIsLeftOfTheNewer` and `RevivalAtACopyTest.NorIfTheTwoShareNothing` in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc) are expected to fail. The simulator counts such runs, and the model has `limit_any_snapshot`.
+The wait has `RestartedMembersTest` there, tests in [test_late_disks.py](../tests/system/test_late_disks.py), and `sim_catches_restarted_arbiter_believed`.
 The short gaps have `HoweverBrieflyItHasSleptIfTheArbiterWasRestarted` and the two after it, and `DecisiveWriteIsNotConfirmedByAnEtcdThatWasRestored`; the joiner has `JoinersAcksProveNothingOfALonePrimarysState`. The simulator runs that code, but has no check of its own for it.
 The table's rows have tests in the same file, in [etcd_test.cc](../src/io/etcd/etcd_test.cc) and in [test_old_states.py](../tests/system/test_old_states.py), and `sim_catches_later_record_forgotten`.
 
@@ -73,7 +104,5 @@ And by reading, a swap is confirmed unchecked if the look at etcd's log beside i
 After a gap, each recall of the record brings the notices, and [`Canvass`](../src/protocol/membership/canvass.h) asks up to eight spares in the same round. What a spare says is judged like any machine's word.
 A spare posts once for each history, and not while it may know of a later record, since a machine has only one notice. A spare that has gone for good costs what a silent partner does: up to 0.5 s, after a gap.
 The simulator had dropped all notices at a restoration. It now keeps the spares' from before the snapshot, as etcd does, and counts a warm spare as a witness.
-
-**What is left** is the proof above, with every machine that has seen the later record dead or out of reach, the spare included.
 
 The tests are `AStaleReplicaHeedsWhatItsSpareHasSeen` in [scripted_test.cc](../tests/sim/scripted_test.cc), `sim_catches_spare_not_asked`, and one in [test_old_states.py](../tests/system/test_old_states.py).

@@ -193,7 +193,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 218 | [A standby whose guest was stopped gives that guest up](bug-218-a-stopped-standby-gives-up-its-guest.md) | fixed |
 | 213 | [With storage, a server stands still at half of a machine](bug-213-a-storing-server-stands-still-at-half-a-machine.md) | **open**, wholly or in part |
 | 210 | [No disk could serve once etcd had lost the record](bug-210-no-disk-could-serve-once-etcd-had-lost-the-record.md) | fixed |
-| 211 | [A disk that has lost its last writes can serve](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md) | **open**, wholly or in part |
+| 211 | [A disk that has lost its last writes can serve](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md) | fixed |
 | 215 | [A forged SYN can end a connection after a failure](bug-215-a-forged-syn-can-end-a-connection-after-a-failure.md) | **open**, wholly or in part |
 | 214 | [Checkpoints for the disks copy a hang](bug-214-checkpoints-for-the-disks-copy-a-hang.md) | **open**, wholly or in part |
 | 216 | [One client that loses packets costs a sound backup](bug-216-a-lossy-client-costs-the-backup.md) | fixed |

@@ -1,5 +1,7 @@
 # Coming back from a disk
 
+The wait of 4 s has since lost its end: see [bug 211](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md).
+
 **The problem.** After a power cut every machine is a spare, and the record names processes that are gone. One of them must serve again, but never from an older state than clients saw (P6).
 
 **The claim is one swap, and needs no clock.** Nothing has left that a listed disk lacks, and the swap fails if anybody has written the record since it was read. The other disks stay listed until the winner has a checkpoint of its own epoch, so a second cut

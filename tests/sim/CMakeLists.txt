@@ -96,6 +96,10 @@ sim_catches(bare_majority_believed "P5: . went on from an old record, though a m
   --runs 20000 --script ${aims}/member_forgets.script)
 sim_catches(restarted_member_believed "P5: . went on from an old record, though a member"
   --runs 20000 --script ${aims}/member_forgets.script)
+sim_catches(restarted_arbiter_believed "P5: . went on from an old record, though every member"
+  --runs 3000 --script ${aims}/nobody_is_left_to_tell.script)
+sim_catches(late_disk_not_awaited "P7: . serves from a disk that is too old"
+  --runs 3000 --script ${aims}/old_disk_boots_first.script)
 sim_catches(sync_skipped "P7" --runs 500 --set stores=true)
 sim_catches(stale_next_hop "(P3|recovery)" --runs 1500)
 sim_catches(icmp_ignored "(P3|recovery)" --runs 1500)

@@ -15,6 +15,7 @@ using replica::Record;
 
 constexpr Duration kLongestDelay = 2500ms;
 constexpr Duration kLongestTimeout = 500ms;
+constexpr Duration kSureGap = 2s;  // by any machine's clock, longer than a member takes to forget
 constexpr uint64_t kInspectionsAtFirst = 1000;
 
 Record record_in(const std::optional<std::string>& text) {
@@ -130,8 +131,26 @@ Arbiter::Cluster& Arbiter::cluster_of(const Host& host) {
   return strays ? split_->stray : cluster_;
 }
 
+void Arbiter::note_contact(const Host& host) {
+  Contact& contact = contacts_.at(host.index());
+  const Time last = std::max(std::exchange(contact.arbiter_at, world_.now()), contact.partner_at);
+  if (last < all_restarted_at_ && world_.now() > last + kSureGap) contact.missed_restart = true;
+}
+
+void Arbiter::watch_partners_machine(const Host& host) {
+  const std::optional<Record> held = host.status().record;
+  const auto is_awaited = [&](const auto& other) {
+    return other.get() != &host && !other->answers(host) && held && held->backup &&
+           (held->primary.name == other->name() || held->backup->name == other->name());
+  };
+  if (std::ranges::any_of(world_.hosts, is_awaited) && host.is_in(held.value())) return;
+  contacts_.at(host.index()).partner_at = world_.now();
+  contacts_.at(host.index()).missed_restart = false;
+}
+
 ArbiterReply Arbiter::apply(const Host& host, const ArbiterRequest& request, const Told& known) {
   using Kind = ArbiterRequest::Kind;
+  note_contact(host);
   if (request.kind == Kind::kRecall || request.kind == Kind::kInspect) return recall(host, request);
   Cluster& cluster = cluster_of(host);
   State state = cluster.states.back();
@@ -286,6 +305,10 @@ void Arbiter::judge_stale_write(const Host& host, const ArbiterRequest& request)
                  had_witness ? "machine" : "member");
   world_.require(world_.now() <= without_notice_at_.at(host.index()) + kRestoringTakes,
                  "P5: {} went on from an old record, though a notice knew better", host.name());
+  world_.require(!contacts_.at(host.index()).missed_restart,
+                 "P5: {} went on from an old record, though every member had been restarted and "
+                 "its partner was silent",
+                 host.name());
   excuse(loses_answers ? "runs in which the arbiter forgot answers, and no evidence was left"
                        : "runs in which the arbiter forgot only a swap, and no evidence was left");
 }
@@ -339,6 +362,7 @@ void Arbiter::watch_witnesses() {
       for (const Host* each : {world_.oracle->primary(), world_.oracle->backup()})
         warm_spare_of_.at(each->index()) = host.get();
     }
+    watch_partners_machine(*host);
     told_.at(host->index()).has_heard_revival &= hides_revival_;
     if (dissent_ && world_.now() < dissent_->until) watch_partner(*host);
     const bool is_cut_off = split_ && !world_.hosts.at(split_->machine)->answers(*host);
@@ -389,7 +413,9 @@ void Arbiter::restore_snapshot() {
 void Arbiter::forget(Duration length) {
   const State remembered = cluster_.states.back();
   const auto lives = lives_;
+  const Time all_restarted_at = all_restarted_at_;
   restore_snapshot();
+  all_restarted_at_ = all_restarted_at;
   std::copy(lives.begin() + 1, lives.end(), lives_.begin() + 1);
   const bool was_reverted = remembered.version % 2 == 0 && lives[0].asked >= kInspectionsAtFirst;
   if (was_reverted) lives_[0] = {lives[0].start, 0};
@@ -432,6 +458,7 @@ void Arbiter::restart_from(State state) {
   dissent_.reset();
   partner_has_vouched_ = {};
   ++restarts_;
+  all_restarted_at_ = world_.now();
   lives_.fill({std::to_string(restarts_), kInspectionsAtFirst});
 }
 

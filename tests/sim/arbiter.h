@@ -94,6 +94,8 @@ class Arbiter {
   void excuse(const char* what);
   void judge_stale_write(const Host& host, const replica::ArbiterRequest& request);
   bool partner_died_unaware(const Host& host, const replica::Record& held) const;
+  void note_contact(const Host& host);
+  void watch_partners_machine(const Host& host);
   void watch_partner(const Host& host);
   bool has_witness(const Host& host) const;
   bool could_read_notice(const Host& host);
@@ -105,7 +107,16 @@ class Arbiter {
   bool loses(const Host& host);
   Duration delay();
 
+  // When a machine last reached the arbiter, and last had no partner whose machine was silent.
+  struct Contact {
+    Time arbiter_at{};
+    Time partner_at{};
+    bool missed_restart = false;  // of every member, and its partner has been silent since
+  };
+
   World& world_;
+  std::array<Contact, kMaxMachines> contacts_{};
+  Time all_restarted_at_ = Time::min();
   std::array<const Host*, kMaxMachines>
       warm_spare_of_{};  // each machine's pair, when it last had one
   Cluster cluster_;

@@ -30,6 +30,7 @@ class Disk final : store::Disk {
 
   // What it would bring back after a loss of power. Null if it has no checkpoint.
   const GuestMemory* synced_image() const { return contents_.synced.get(); }
+  const store::Position& synced_at() const { return contents_.synced_at; }
   // No fault has taken a synced checkpoint from it, or it has synced another since.
   bool is_intact() const { return is_intact_; }
   bool was_intact_when_loaded() const { return was_intact_when_loaded_; }
@@ -37,8 +38,8 @@ class Disk final : store::Disk {
   // Faults. All but the last are for a machine that is off.
   void lose_power();
   void wipe();
-  // To a copy from before `posted`, which the arbiter has, if there is one. A disk that has lost
-  // less can't be told from a sound one.
+  // To a copy from before `posted`, which the arbiter or the other disk has, if there is one. A
+  // disk that has lost less can't be told from a sound one.
   void roll_back(const store::Position& posted);
   void set_trouble(int change, bool is_full);
 

@@ -390,7 +390,15 @@ void Faults::black_out(Host& victim, Duration length) {
     raise_for(world_.arbiter_cuts.at(host->index()), length);
     heal_after(off, [&host] { host->start(); });
   }
-  if (!single_ || (disks > 1 && was_protected_)) spoil_disk(spoilage, victim);
+  if (single_ && (disks < 2 || !was_protected_)) return;
+  if (!single_ || spoilage != Kind::kRollBackDisk) return spoil_disk(spoilage, victim);
+  // No second fault takes the other disk, so that shows a loss which the arbiter can't.
+  store::Position known = world_.arbiter->position_posted_by(victim);
+  for (const auto& host : world_.hosts) {
+    if (host.get() != &victim && world_.oracle->record().disk_of(host->name()) != nullptr)
+      known = std::max(known, host->disk().synced_at());
+  }
+  victim.disk().roll_back(known);
 }
 
 void Faults::cut_links(const Host& victim, bool outwards, bool inwards, Duration length) {

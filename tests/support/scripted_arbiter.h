@@ -21,7 +21,9 @@ struct ScriptedArbiter {
   std::map<std::string, int64_t> tallies;
   std::string term;
   static constexpr size_t kMembers = 3;
-  std::array<std::optional<replica::MemberLife>, kMembers> lives;  // none are told by default
+  static inline const replica::MemberLife kFirstLife{"at first", 100};
+  std::array<std::optional<replica::MemberLife>, kMembers> lives{kFirstLife, kFirstLife,
+                                                                 kFirstLife};
   size_t more_addresses = 0;           // that lead to the first member too
   bool is_behind_one_address = false;  // whichever member is asked, the first answers
   bool has_one_address = false;        // and the replicas know that they can ask no other

@@ -1,4 +1,6 @@
-"""After a power cut, one machine comes back with an old copy of its disk, and the other is late."""
+"""After a power cut, one machine comes back with a state that may be old, and the other is late."""
+
+import time
 
 from lab import power
 from lab.layout import MEMBERS
@@ -28,14 +30,91 @@ class LateDisks(PowerCutTest):
             return lab, count, False
         return lab, count, True
 
-    def test_the_old_copy_waits_for_as_long_as_it_is_told_to(self):
-        lab, count, serves = self.boot_an_old_copy_alone(set="storage.wait_for_other_disk_ms=600000")
-        self.assertFalse(serves)
+    def assert_returns_with_all(self, lab, count):
         lab.fault("restart")
         lab.wait_for("the service", lambda status: status["serving"], SERVES_WITHIN_S)
         self.assertEqual(count(), 3)
 
-    def test_and_with_the_default_settings_too(self):
-        _, _, serves = self.boot_an_old_copy_alone()
-        with self.known_bug(211):
-            self.assertFalse(serves)
+    def test_the_old_copy_waits_for_the_late_machine(self):
+        lab, count, serves = self.boot_an_old_copy_alone()
+        self.assertFalse(serves)
+        self.assert_returns_with_all(lab, count)
+
+    def test_only_a_revival_serves_it_without_that_machine(self):
+        lab, count, _ = self.boot_an_old_copy_alone()
+        lab.wait_for("the advice", lambda _: "If b is gone for good" in lab.log("a"))
+        self.assertIn("b is silent", lab.abreast("a", "restore-record").stderr)
+        lab.command("abreast", "a", "restore-record", "--revive", "--yes")
+        lab.wait_for("the service", lambda status: status["serving"], SERVES_WITHIN_S)
+        with self.assertRaises(ConnectionError):
+            count()
+
+    def test_or_a_setting_that_ends_the_wait(self):
+        lab, _, _ = self.boot_an_old_copy_alone(set="storage.wait_for_other_disk_ms=4000")
+        lab.wait_for("the service", lambda status: status["serving"], SERVES_WITHIN_S)
+
+    def leave_the_backup_behind(self, fault):
+        """The primary answers alone and dies, and etcd goes back to where the backup left it."""
+        lab, count = self.start_counter()
+        self.assertEqual(count(), 1)
+        wait_steady(lab)
+        before = lab.status()
+        for words in ("cut arbiter", "snapshot arbiter", f"{fault} {before['backup']}", "heal"):
+            lab.fault(words)
+        lab.wait_new_epoch(before, SERVES_WITHIN_S)
+        self.assertEqual(count(), 2)
+        for words in (f"kill {before['primary']}", "rollback arbiter"):
+            lab.fault(words)
+        return lab, count, before["backup"]
+
+    def assert_stays_down(self, lab):
+        with self.assertRaises(ServiceAtFault):
+            lab.wait_for("the service", lambda status: status["serving"], CLAIMS_WITHIN_S)
+
+    def test_a_struck_disk_waits_though_etcd_has_forgotten_the_strike(self):
+        lab, _, stale = self.leave_the_backup_behind("kill")
+        with State.edit(lab.layout) as state:
+            power.restart(state, [stale])
+        self.assert_stays_down(lab)
+        lab.fault("restart")
+        lab.wait_for("the news", lambda _: "etcd has been rolled back" in lab.log(stale), SERVES_WITHIN_S)
+        self.assertNotIn("Serving from", lab.log(stale))
+
+    def lose_a_replica_with_etcd(self, role, beforehand=lambda lab: None):
+        """The other waits for that machine, and then nothing is lost. Gives the other's log."""
+        lab, count = self.start_counter()
+        self.assertEqual((count(), count()), (1, 2))
+        wait_steady(lab)
+        before = lab.status()
+        [other] = {"a", "b"} - {before[role]}
+        lab.fault("kill arbiter")
+        beforehand(lab)
+        for words in (f"kill {before[role]}", "heal"):
+            lab.fault(words)
+        time.sleep(2)  # a shorter gap is taken to hide nothing
+        with State.edit(lab.layout) as state:
+            power.restart(state, MEMBERS)
+        lab.wait_for("the wait", lambda now: "out of touch" in now["machines"][other]["note"], 30)
+        self.assert_returns_with_all(lab, count)
+        return lab.log(other)
+
+    def test_a_backup_that_missed_a_restart_of_etcd_waits_for_its_partners_disk(self):
+        self.lose_a_replica_with_etcd("primary")
+
+    def test_and_so_does_a_primary(self):
+        self.lose_a_replica_with_etcd("backup")
+
+    def test_and_gives_way_if_that_disk_is_later(self):
+        def part(lab):
+            def is_ahead(status):
+                primary, backup = (status["machines"][before[role]] for role in ("primary", "backup"))
+                has_settled = backup["arbiter_silent_ms"] > silent_ms + 2000
+                return has_settled and primary["storage"]["saved_batch"] > backup["storage"]["saved_batch"]
+
+            # The primary still hears that the last checkpoint was confirmed, and so saves one more.
+            lab.fault("cut one-way")
+            before = lab.status()
+            silent_ms = before["machines"][before["backup"]]["arbiter_silent_ms"]
+            lab.wait_for("a checkpoint that the backup lacks", is_ahead, 30)
+
+        self.assertIn("has a later state", self.lose_a_replica_with_etcd("primary", part))

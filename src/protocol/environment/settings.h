@@ -21,7 +21,7 @@ inline constexpr Duration kDefaultPeerTimeout = 100ms;
 inline constexpr Duration kDefaultGuestTimeout = 300ms;
 inline constexpr Duration kDefaultLagLimit = 80ms;
 inline constexpr Duration kDefaultTouchInterval = 250ms;
-inline constexpr Duration kDefaultWaitForOtherDisk = 4s;
+inline constexpr Duration kDefaultWaitForOtherDisk = Duration::max();
 inline constexpr Duration kDefaultHoldLimit = 600ms;
 // The profile for quiet machines, on which no thread waits more than a few milliseconds for a core.
 inline constexpr Duration kFastHeartbeat = 1ms;

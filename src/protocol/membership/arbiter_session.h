@@ -62,6 +62,7 @@ class ArbiterSession {
   void touch_now() { asked_at_ = Time::min(); }
   // For the SavedNotice of each write from now on.
   void note_saved(const store::Position& position) { saved_ = position; }
+  const store::Position& saved() const { return saved_; }
 
   // While writes are held, it only looks at the record. Nothing vouches for this replica then.
   void hold_writes(bool held);

@@ -180,9 +180,11 @@ bool Canvass::on_reply(const ArbiterReply& reply) {
   Round* round = answer_in_round(reply.id);
   if (round == nullptr) return reply.life.has_value();
   if (succeeded) heed(reply, *round);
-  const bool never_forgot = reply.life && lives_.note(reply.member_id, *reply.life, round->asked_at,
-                                                      clocks_.now) <= in_touch_at_;
-  if (never_forgot) round->never_forgot.insert(reply.member_id);
+  if (reply.life) {
+    const auto since = lives_.note(reply.member_id, *reply.life, round->asked_at, clocks_.now);
+    if (since.same_process <= in_touch_at_) round->never_restarted.insert(reply.member_id);
+    if (since.kept_memory <= in_touch_at_) round->never_forgot.insert(reply.member_id);
+  }
   if (reply.is_complaint) count_member_that_is_up(*round);
   if (succeeded && round->recalled.insert(reply.member_id).second) count_member_that_is_up(*round);
   count_members_that_remember(*round);
@@ -208,12 +210,17 @@ void Canvass::ask_spare(const std::string& address, Round& round) {
 }
 
 // A later record was written to a majority. One member more than a majority has two of that, and
-// one of those may have forgotten. A bare majority will do if none of it can have.
+// one of those may have forgotten. A bare majority will do if none of it can have. But members
+// that were restarted together may all have forgotten.
 void Canvass::count_members_that_remember(const Round& round) {
   const size_t enough = (members_ + 1) / 2 + 1;
-  const size_t reliable = std::ranges::count_if(
-      round.recalled, [&](const std::string& id) { return round.never_forgot.contains(id); });
-  if (round.recalled.size() >= std::min(enough, members_) || reliable > members_ / 2)
+  const auto recalled_of = [&](const std::set<std::string>& some) -> size_t {
+    return std::ranges::count_if(some, [&](const auto& id) { return round.recalled.contains(id); });
+  };
+  const bool hides_no_snapshot = 2 * recalled_of(round.never_restarted) >= members_ ||
+                                 round.partners_machine == PartnersMachine::kHasNothingLater;
+  if ((round.recalled.size() >= std::min(enough, members_) && hides_no_snapshot) ||
+      recalled_of(round.never_forgot) > members_ / 2)
     note_vouching(round);
 }
 
@@ -235,13 +242,30 @@ void Canvass::count_member_that_is_up(Round& round) {
 }
 
 void Canvass::on_testimony(uint64_t id, const std::optional<Testimony>& testimony) {
-  const Round* round = answer_in_round(id);
+  Round* round = answer_in_round(id);
   if (round == nullptr || !testimony) return;
   // A fleet's machine may work for another service by now.
   if (testimony->service_address != settings_.service_address.value) return;
   if (testimony->latest_seen) session_->on_evidence(*testimony->latest_seen);
-  if (!testimony->record) return;
-  if (session_->on_testimony(*testimony)) note_partners_word(round->asked_at);
+  if (testimony->record) {
+    if (session_->on_testimony(*testimony)) note_partners_word(round->asked_at);
+  } else if (session_->partner() != nullptr &&
+             session_->partner()->name == testimony->witness.name) {
+    round->partners_machine = judge_partners_machine(*testimony);
+    count_members_that_remember(*round);
+  }
+}
+
+// A later record, if it has kept one, has silenced the session already. But that is not synced,
+// and a disk that counts is, before any answer leaves.
+Canvass::PartnersMachine Canvass::judge_partners_machine(const Testimony& testimony) const {
+  if (testimony.disk_is_ahead) return PartnersMachine::kCannotTell;
+  const Record& record = session_->record();
+  if (testimony.is_undecided && !record.disks.empty()) return PartnersMachine::kCannotTell;
+  if (record.disk_of(testimony.witness.name) == nullptr) return PartnersMachine::kHasNothingLater;
+  if (!testimony.stored) return PartnersMachine::kCannotTell;
+  return *testimony.stored > session_->saved() ? PartnersMachine::kHasLaterDisk
+                                               : PartnersMachine::kHasNothingLater;
 }
 
 bool Canvass::members_cannot_have_forgotten() const {
@@ -277,6 +301,13 @@ bool Canvass::has_asked_everybody() const {
 
 bool Canvass::lacks_proof() const {
   return session_ && session_->is_held_back() && has_asked_everybody() && !members_vouch();
+}
+
+// The members have had a whole round in which to vouch.
+bool Canvass::must_yield_to_disk() const {
+  return std::ranges::count(rounds_, PartnersMachine::kHasLaterDisk, &Round::partners_machine) >
+             1 &&
+         lacks_proof() && !session_->rival() && !another_has_served();
 }
 
 bool Canvass::notice_is_due() const {

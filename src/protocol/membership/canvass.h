@@ -4,7 +4,8 @@
 // left it, or have a majority only because one member has lost its disk. So the replica asks the
 // machines that it knows, and the spares, what they hold, and each member of the arbiter what that
 // remembers. Its session writes nothing meanwhile. A member that it can't ask, as behind a load
-// balancer, counts as one that is silent.
+// balancer, counts as one that is silent. If most members have been restarted, all of them may be
+// back from a snapshot, and only the partner's machine can tell: the replica waits for that.
 //
 // A replica that stays in touch waits for none of this. That takes the arbiter to need a second to
 // come back from a loss, and a member a second and a half to vote again after one. But a new term
@@ -48,8 +49,11 @@ class Canvass {
   void on_testimony(uint64_t id, const std::optional<Testimony>& testimony);
 
   // The other replica is silent. And another has served, or too few members answer to make up for
-  // one that has forgotten.
+  // those that may have forgotten.
   bool lacks_proof() const;
+  // And the partner's machine is back with a disk that counts, and is later than this replica's.
+  // Clients may have seen the difference, so the service must come back from the disks.
+  bool must_yield_to_disk() const;
 
   // A replica whose record is lost says so at the arbiter, where others will look for it.
   bool notice_is_due() const;
@@ -59,6 +63,8 @@ class Canvass {
   void introduce(const Member& self);
 
  private:
+  // What that says in a later life.
+  enum class PartnersMachine { kCannotTell, kHasNothingLater, kHasLaterDisk };
   // One question to each member and each acquaintance, with consecutive IDs.
   struct Round {
     Time asked_at;
@@ -68,7 +74,9 @@ class Canvass {
     size_t members_that_are_up = 0;
     // By their own IDs, since two addresses may lead to one member.
     std::set<std::string> recalled;
+    std::set<std::string> never_restarted;
     std::set<std::string> never_forgot;
+    PartnersMachine partners_machine = PartnersMachine::kCannotTell;
     std::map<std::string, uint64_t> spares;  // the IDs of questions that notices have led to
   };
   // A member's life shows nothing after a gap unless it was known before.
@@ -90,6 +98,7 @@ class Canvass {
   void ask_everybody();
   void heed(const ArbiterReply& recall, Round& round);
   void ask_spare(const std::string& address, Round& round);
+  PartnersMachine judge_partners_machine(const Testimony& testimony) const;
   void count_members_that_remember(const Round& round);
   Round* answer_in_round(uint64_t id);
   void count_member_that_is_up(Round& round);

@@ -16,22 +16,27 @@ class MemberLives {
   // A member that was reverted to long ago could catch up with its count in a longer silence.
   static constexpr Duration kLongestSilence = 60s;
 
-  // Gives the time since which `member` is known to have kept its memory, or Time::max().
-  Time note(const std::string& member, const MemberLife& life, Time asked_at, Time now) {
-    std::erase_if(known_,
-                  [&](const auto& entry) { return entry.second.seen_at + kLongestSilence < now; });
-    Known& known = known_.try_emplace(member, Known{life, now, now}).first->second;
+  // Since when each is known of a member.
+  struct Since {
+    Time same_process = Time::max();
+    Time kept_memory = Time::max();  // and no long silence can have hidden a reversion
+  };
+
+  Since note(const std::string& member, const MemberLife& life, Time asked_at, Time now) {
+    Known& known = known_.try_emplace(member, Known{life, {now, now}, now}).first->second;
     // It may have been counted before the last answer was.
-    if (asked_at < known.seen_at) return Time::max();
-    const bool goes_on = life.start == known.life.start && life.asked >= known.life.asked;
-    known = {life, goes_on ? known.since : now, now};
+    if (asked_at < known.seen_at) return {};
+    if (life.start != known.life.start || life.asked < known.life.asked) known.since = {now, now};
+    if (known.seen_at + kLongestSilence < now) known.since.kept_memory = now;
+    known.life = life;
+    known.seen_at = now;
     return known.since;
   }
 
  private:
   struct Known {
     MemberLife life;
-    Time since;
+    Since since;
     Time seen_at;
   };
 

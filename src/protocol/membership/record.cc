@@ -16,6 +16,16 @@ const Disk* Record::disk_of(const std::string& machine) const {
   return found == disks.end() ? nullptr : &*found;
 }
 
+std::map<std::string, std::string> Record::claimants() const {
+  std::map<std::string, std::string> all;
+  for (const Disk& disk : disks) all[disk.machine] = disk.address;
+  // A record that an operator's command has made names no process.
+  if (primary.incarnation != 0) all[primary.name] = primary.address;
+  if (backup) all[backup->name] = backup->address;
+  if (standby) all[standby->member.name] = standby->member.address;
+  return all;
+}
+
 void Record::end(const Record& other) {
   auto add = [&](Predecessor ended) {
     auto known = std::ranges::find(predecessors, ended.lineage, &Predecessor::lineage);

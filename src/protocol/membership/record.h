@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -75,6 +76,8 @@ struct Record {
     return primary == member || backup == member || stands_by(member);
   }
   const Disk* disk_of(const std::string& machine) const;  // or null
+  // The machines that could write the next record, from memory or from a disk: addresses by names.
+  std::map<std::string, std::string> claimants() const;
   // Counts `other` among the predecessors, and the predecessors of that. Where there are too many,
   // those of the last call stay.
   void end(const Record& other);

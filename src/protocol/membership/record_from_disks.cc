@@ -22,9 +22,17 @@ RecordFromDisks::RecordFromDisks(std::optional<Record> found, const std::vector<
 
 bool RecordFromDisks::is_needed() const {
   if (!latest_ || latest_->disks.empty()) return false;
-  return latest_ != found_ || std::ranges::none_of(spares_, [](const Testimony& spare) {
-           return spare.stored || spare.is_undecided;
-         });
+  const auto may_serve = [](const Testimony& spare) { return spare.stored || spare.is_undecided; };
+  // A spare looks at its disk only once nobody writes the record.
+  const auto waits = [](const Testimony& spare) { return spare.stored.has_value(); };
+  return latest_ != found_ || std::ranges::none_of(spares_, may_serve) ||
+         (silent_claimant() && std::ranges::any_of(spares_, waits));
+}
+
+std::optional<std::string> RecordFromDisks::silent_claimant() const {
+  std::map<std::string, std::string> silent = latest_.value().claimants();
+  for (const Testimony& spare : spares_) silent.erase(spare.witness.name);
+  return silent.empty() ? std::nullopt : std::optional(silent.begin()->first);
 }
 
 bool RecordFromDisks::has_kept_latest(const std::string& machine) const {
@@ -37,7 +45,11 @@ bool RecordFromDisks::has_kept_latest(const std::string& machine) const {
 
 std::optional<std::string> RecordFromDisks::doubt() const {
   const Record& latest = latest_.value();
-  if (latest == found_) return "no machine that answers has a disk that counts";
+  if (latest == found_) {
+    const std::optional<std::string> silent = silent_claimant();
+    return silent ? fmt::format("{} is silent", *silent)
+                  : "no machine that answers has a disk that counts";
+  }
   std::vector<std::string> named{latest.primary.name};
   if (latest.backup) named.push_back(latest.backup->name);
   if (latest.standby) named.push_back(latest.standby->member.name);

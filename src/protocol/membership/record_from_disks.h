@@ -30,6 +30,7 @@ class RecordFromDisks {
   Record revived() const;
 
  private:
+  std::optional<std::string> silent_claimant() const;
   bool has_kept_latest(const std::string& machine) const;
 
   const std::optional<Record> found_;

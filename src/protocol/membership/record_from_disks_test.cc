@@ -75,7 +75,13 @@ TEST_F(FromDisks, ARevivalListsOnlyTheDisksThatAreThere) {
 TEST_F(FromDisks, NothingIsWrittenOverARecordFromWhichADiskCanServe) {
   Testimony ready = spare("a", last);
   ready.stored.emplace();
-  EXPECT_FALSE(RecordFromDisks(last, {}, {ready}).is_needed());
+  EXPECT_FALSE(RecordFromDisks(last, {}, {ready, spare("c", last)}).is_needed());
+}
+
+TEST_F(FromDisks, ButOnlyARevivalGoesOnWithoutAMachineThatIsSilent) {
+  Testimony ready = spare("a", last);
+  ready.stored.emplace();
+  EXPECT_EQ(doubt_of({last, {}, {ready}}), "c is silent");
 }
 
 }  // namespace

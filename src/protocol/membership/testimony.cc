@@ -13,6 +13,7 @@ void from_json(const nlohmann::json& json, Testimony& testimony) {
   if (json.contains("found")) testimony.found = json.at("found").get<Record>();
   if (json.contains("stored")) testimony.stored = json.at("stored").get<store::Position>();
   testimony.is_undecided = json.value("undecided", false);
+  testimony.disk_is_ahead = json.value("disk_ahead", false);
   json.at("serves").get_to(testimony.serves);
   json.at("awaited_restoration").get_to(testimony.awaited_restoration);
   json.at("acquaintances").get_to(testimony.acquaintances);
@@ -35,6 +36,7 @@ std::string encode_testimony(const Testimony& testimony) {
   if (testimony.stored) json["stored"] = *testimony.stored;
   if (testimony.answers) json["answers"] = true;
   if (testimony.is_undecided) json["undecided"] = true;
+  if (testimony.disk_is_ahead) json["disk_ahead"] = true;
   if (testimony.latest_seen) json["latest_seen"] = *testimony.latest_seen;
   if (testimony.found) json["found"] = *testimony.found;
   return json_text(json);

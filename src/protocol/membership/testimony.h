@@ -22,6 +22,7 @@ struct Testimony {
   // By a spare of a service that is down: what it could bring back, or that it can't tell yet.
   std::optional<store::Position> stored;
   bool is_undecided = false;
+  bool disk_is_ahead = false;  // it has a checkpoint of an epoch that the arbiter has forgotten
 };
 
 std::string encode_testimony(const Testimony& testimony);

@@ -314,6 +314,7 @@ TEST_F(LostRecordTest, BareMajorityIsNotEnoughAfterAGap) {
   a().frozen = b().frozen = true;
   pair.run(2s);
   pair.arbiter.lacks_member = true;
+  pair.arbiter.lives[1] = MemberLife{"later"};
   b().frozen = false;
   EXPECT_FALSE(serves_within('B', 5s));
   EXPECT_THAT(b().status().note, HasSubstr("out of touch"));
@@ -370,6 +371,49 @@ TEST_F(SilentMemberTest, BackupWaitsIfThatHadTimeToHideARevert) {
   EXPECT_FALSE(takes_over_if_it_is_back_as({"at first", 101}, MemberLives::kLongestSilence));
 }
 
+// Any of them may be back from a snapshot.
+class RestartedMembersTest : public LostRecordTest {
+ protected:
+  void lose_primary_in_a_gap(size_t restarted, Duration gap = 2s) {
+    pair.run(3s);
+    pair.kill('A');
+    b().arbiter_cut = true;
+    pair.run(gap);
+    std::fill_n(pair.arbiter.lives.begin(), restarted, MemberLife{"later"});
+    b().arbiter_cut = false;
+  }
+};
+
+TEST_F(RestartedMembersTest, BackupServesNoOldStateThoughNothingIsLeftOfTheNewer) {
+  pair.arbiter = leave_behind(b());
+  pair.kill('A');
+  pair.arbiter.lives.fill(MemberLife{"later"});
+  b().frozen = false;
+  EXPECT_FALSE(serves_within('B', 10s));
+  EXPECT_THAT(b().status().note, HasSubstr("out of touch"));
+}
+
+TEST_F(RestartedMembersTest, BackupWaitsUntilItsPartnersMachineIsBack) {
+  lose_primary_in_a_gap(2);
+  EXPECT_FALSE(serves_within('B', 10s));
+  pair.restart('A');
+  EXPECT_TRUE(serves_within('B', 2s));
+}
+
+TEST_F(RestartedMembersTest, OrUntilAnOperatorRevivesIt) {
+  lose_primary_in_a_gap(3);
+  pair.run(3s);
+  EXPECT_EQ(b().node().restore_record(false), Restoration::kNeedsConfirmation);
+  EXPECT_TRUE(
+      pair.run_until([&] { return b().node().restore_record(true) == Restoration::kUnderWay; }));
+  EXPECT_TRUE(serves_within('B', 1s));
+}
+
+TEST_F(RestartedMembersTest, BackupTakesOverIfMostStayedUpHoweverLongTheGap) {
+  lose_primary_in_a_gap(1, MemberLives::kLongestSilence + 1s);
+  EXPECT_TRUE(serves_within('B', 2s));
+}
+
 // All that a replica can ask is one member.
 class BalancerTest : public LostRecordTest {
  protected:
@@ -393,10 +437,12 @@ TEST_F(BalancerTest, BackupTakesOverAfterAShortElection) {
 }
 
 // It is told just what the replaced primary is, in the next test.
-TEST_F(BalancerTest, BackupWaitsAfterALongElectionUntilItCanAskTheOtherMembers) {
+TEST_F(BalancerTest, BackupWaitsAfterALongElectionUntilItCanAskTheOtherMembersAndItsPartner) {
   EXPECT_FALSE(takes_over_after_an_election_of(6s));
   EXPECT_THAT(b().status().note, HasSubstr("out of touch"));
   pair.arbiter.has_one_address = false;
+  EXPECT_FALSE(serves_within('B', 3s));  // they may have been restarted, for all that it knows
+  pair.restart('A');
   EXPECT_TRUE(serves_within('B', 1s));
 }
 
@@ -440,6 +486,7 @@ TEST_F(LostRecordTest, BareMajorityIsNotEnoughForAJoinerThatLearnsOfItsPlaceAfte
   pair.kill('A');
   pair.arbiter = outvoting;
   pair.arbiter.lacks_member = true;
+  pair.arbiter.lives[1] = MemberLife{"later"};
   b().frozen = false;
   EXPECT_FALSE(serves_within('B', 5s));
 }
@@ -448,6 +495,7 @@ TEST_F(LostRecordTest, BareMajorityIsEnoughForAnOperatorsRevival) {
   pair.kill('A');
   b().frozen = pair.arbiter.lacks_member = true;
   pair.run(2s);
+  pair.arbiter.lives[1] = MemberLife{"later"};
   b().frozen = false;
   pair.run(1s);
   EXPECT_TRUE(
@@ -574,7 +622,8 @@ TEST_F(LostRecordTest, SwitchoverThatMeetsAWipeIsRestoredWithItsConnections) {
   EXPECT_EQ(ask("x"), "x");
 }
 
-// Nothing that the backup can reach differs from a world in which its primary simply died.
+// The members are reverted with their memory. So nothing that the backup can reach differs from a
+// world in which its primary simply died.
 TEST_F(LostRecordTest, BackupServesNoOldStateEvenIfNothingIsLeftOfTheNewer) {
   const ScriptedArbiter snapshot = leave_behind(b());
   pair.kill('A');

@@ -57,6 +57,10 @@ Time Node::advance_role() {
   replica_.disk.advance();
   replica_.crash_trial.on_saved(replica_.disk.saved().position.batch);
   if (replica_.session) replica_.session->note_saved(replica_.disk.saved().position);
+  if (replica_.canvass.must_yield_to_disk()) {
+    role_->yield_to_disk();
+    change_role();
+  }
   Time next = role_->advance();
   if (!replica_.input_queue.empty() && role_->wants_packets()) next = replica_.clocks.now;
   if (!role_->successor()) {
@@ -313,6 +317,7 @@ Testimony Node::testify() const {
                 .acquaintances = replica_.canvass.acquaintances()};
   if (!replica_.session || !replica_.session->record().names(replica_.self)) {
     own.latest_seen = replica_.canvass.latest_seen();
+    own.is_undecided = replica_.settings.stores;  // only a spare looks at its disk
     role_->testify(own);
     return own;
   }
@@ -410,7 +415,8 @@ std::string Node::note_on_gap() const {
   }
   return fmt::format(
       "This replica was out of touch, and {} may have gone on without it, for all that the "
-      "members of etcd which answer can prove. Bring back that replica, or the other members.",
+      "members of etcd which answer can prove. Bring back that machine, and any member that is "
+      "silent. If that can't help, see the runbook.",
       replica_.session->partner()->name);
 }
 

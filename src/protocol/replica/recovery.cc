@@ -11,8 +11,6 @@ constexpr Duration kLeastSilence = 600ms;
 constexpr int kTouchesMissed = 2;
 constexpr Duration kAskEvery = 200ms;
 constexpr Duration kTestimonyLasts = 1s;
-// For a machine that is slower to start. By then every lease of its last life has run out, too.
-constexpr Duration kWitnessesAnswerWithin = 4s;
 constexpr Duration kClaimAgainAfter = 100ms;
 constexpr size_t kMaxClaims = 32;  // whose answers are awaited
 // A replica saves a checkpoint each second, and speaks by its clock in between. The clock must come
@@ -74,7 +72,9 @@ void Recovery::on_testimony(const Testimony& testimony) {
 void Recovery::testify(Testimony& testimony) const {
   if (!replica_.settings.stores) return;
   testimony.is_undecided = !found_ || !has_notices_;
-  if (!testimony.is_undecided && !own_flaw()) testimony.stored = found_->mark.position;
+  if (testimony.is_undecided) return;
+  testimony.disk_is_ahead = disk_is_ahead();
+  if (!own_flaw()) testimony.stored = found_.value().mark.position;
 }
 
 void Recovery::advance() {
@@ -123,13 +123,20 @@ std::string Recovery::note_on(const std::string& flaw) const {
       fmt::join(names, " or "), flaw);
 }
 
-bool Recovery::arbiter_is_behind() const {
+bool Recovery::disk_is_ahead() const {
   const Record& record = record_.value();
-  const std::optional<Record>& seen = replica_.canvass.latest_seen();
   const store::Position last_of_record{record.restoration, record.epoch, UINT64_MAX};
-  return later_record_ || (seen && seen->is_later_than(record)) ||
-         (found_ && found_->condition == Condition::kWhole &&
-          found_->mark.position > last_of_record);
+  return found_ && found_->condition == Condition::kWhole && found_->mark.position > last_of_record;
+}
+
+bool Recovery::arbiter_is_behind() const {
+  const std::optional<Record>& seen = replica_.canvass.latest_seen();
+  const auto is_ahead = [&](const auto& entry) {
+    const Witness& witness = entry.second;
+    return witness.testimony.disk_is_ahead && witness.testimony.latest_seen == record_;
+  };
+  return later_record_ || (seen && seen->is_later_than(record_.value())) || disk_is_ahead() ||
+         std::ranges::any_of(witnesses_, is_ahead);
 }
 
 // An operator has given up what came after this state, and no checkpoint has been stored since.
@@ -141,12 +148,7 @@ bool Recovery::is_revival() const {
 }
 
 std::map<std::string, std::string> Recovery::others() const {
-  const Record& record = record_.value();
-  std::map<std::string, std::string> all;
-  for (const Disk& disk : record.disks) all[disk.machine] = disk.address;
-  all[record.primary.name] = record.primary.address;
-  if (record.backup) all[record.backup->name] = record.backup->address;
-  if (record.standby) all[record.standby->member.name] = record.standby->member.address;
+  std::map<std::string, std::string> all = record_.value().claimants();
   all.erase(replica_.settings.name);
   return all;
 }
@@ -192,15 +194,17 @@ std::optional<std::string> Recovery::reason_to_wait() const {
     const bool is_heard =
         found != witnesses_.end() && clocks_.now < found->second.heard_at + kTestimonyLasts;
     if (!is_heard || found->second.testimony.is_undecided) {
-      const Duration patience = record_.value().disk_of(name) != nullptr
-                                    ? replica_.settings.wait_for_other_disk
-                                    : kWitnessesAnswerWithin;
-      if (read_at_ >= written_at_ + patience) continue;
-      return fmt::format("The service is down. Waiting to hear what {} has.", name);
+      if (read_at_ - written_at_ >= replica_.settings.wait_for_other_disk) continue;
+      return fmt::format(
+          "The service is down. Waiting to hear what {0} has, which may be later. If {0} is gone "
+          "for good, `abreast restore-record --revive` serves without it.",
+          name);
     }
     const Testimony& theirs = found->second.testimony;
     if (theirs.record && record_.value().names(theirs.witness))
       return fmt::format("{} has the service's state, but is not writing to etcd.", name);
+    if (theirs.record && record_.value().disk_of(name) != nullptr)
+      return fmt::format("The service is down. Waiting for {} to look at its disk.", name);
     if (theirs.stored > own || (theirs.stored == own && name < replica_.settings.name))
       return fmt::format("The service is down. {} is bringing it back from its disk.", name);
   }

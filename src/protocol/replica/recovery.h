@@ -3,7 +3,8 @@
 // Nothing has left that a disk in the record's list lacks, and the swap that claims the service
 // fails if the list has changed. So the claim is safe at any time, provided that the disk has lost
 // nothing and the arbiter forgotten nothing. All the asking and waiting here is for those two, and
-// to leave the service to a replica that lives. journal/coming-back-from-a-disk.md
+// to leave the service to a replica that lives. Any machine of the record may know better, so each
+// must be heard, however late. journal/coming-back-from-a-disk.md
 #pragma once
 
 #include <deque>
@@ -61,6 +62,7 @@ class Recovery {
   void ask_witnesses();
   std::map<std::string, std::string> others() const;  // their addresses, by their names
   std::string note_on(const std::string& flaw) const;
+  bool disk_is_ahead() const;
   bool arbiter_is_behind() const;
   bool is_revival() const;
   std::optional<std::string> own_flaw() const;

@@ -178,6 +178,10 @@ class Role {
   std::optional<RoleName> successor() const { return successor_; }
 
   void end_for_restart() { become(RoleName::kSpare, "An operator restarts the server."); }
+  void yield_to_disk() {
+    become(RoleName::kSpare,
+           "The partner's disk has a later state, so the service returns from that.");
+  }
 
  protected:
   void become(RoleName role, const std::string& why) {
