@@ -3,6 +3,7 @@
 Found by: the simulator, in 3 of about 31,000 fresh seeds, once its operator no longer restarted standbys.
 
 **How it shows.** Two machines have `when_alone = "pause"`. One of them alone sees an empty or older etcd for a while, and is put out or already stands by. The primary never sees that, and waits for a backup. The service stays paused until the standby is restarted. Nothing is lost.
+With three machines the service goes on, but that replica never becomes its spare. One rollback in mid-switchover is enough for that.
 
 **Cause.** A replica that has seen etcd go back believes no record until one has been restored. A backup asks its primary for that, but a standby has no link, and doesn't dial while it distrusts etcd.
 

@@ -37,3 +37,16 @@ The second was the product's. A duplicate of an ARP answer passed for a quick an
 | the longest of 8, and no request follows another within that distance (300 seeds): chosen | 0 | 0.3 | 0.3 |
 
 The last failure of `lossy_client/2` was [bug 220](bug-220-a-stored-reset-acknowledges-too-much.md). That of `mute_backup` was not traced, so its test keeps its mark.
+
+## What was left
+
+Over 52,000 more seeds had four failures, and each has a script.
+
+| script | what |
+|---|---|
+| `spare_beaten` | The faulty machine restarted and beat the warm spare to the place, so the primary forgot that spare, and later went alone. It now goes on counting on a spare if it enrols the machine that it had put out. |
+| `failed_card` | Bug 9, with the default timing. The spare had not been fed in the half second since the pair had formed. |
+| `joiner_on_thin_link` | [Bug 178](bug-178-a-thin-link-stalls-three-machines.md): every link was slow, and four tries at pairing took 2 s. |
+| `distrustful_standby` | Bug 250, with three machines. |
+
+Two older failures no longer show. `three_blackouts` had outlasted a run's patience, before blackouts were allowed for. `false_alarm` passes with 4,000 seeds, and its cause is unknown.

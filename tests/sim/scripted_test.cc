@@ -69,6 +69,10 @@ TEST(Scripted, TheEndOfAnOverloadPassesForNoStuckGuest) {
   support::known_bug(251, [&] { EXPECT_EQ(failure, ""); });
 }
 
+TEST(Scripted, TheServiceOutlastsThreeLongBlackouts) { expect_to_pass("three_blackouts"); }
+
+TEST(Scripted, APrimarysBrokenPathRaisesNoAlarmAboutItsBackup) { expect_to_pass("false_alarm"); }
+
 TEST(Scripted, AFarNeighbourIsNoFullNetworkAfterATakeover) { expect_to_pass("far_neighbour"); }
 
 TEST(Scripted, AResyncBesideABusyDiskLeavesBothLogsLevel) { expect_to_pass("resync_beside_disk"); }

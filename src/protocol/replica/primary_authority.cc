@@ -136,8 +136,12 @@ void Primary::keep_joiner() {
   Record next = session_.record();
   next.backup = peer_->member();
   next.standby.reset();
-  replica_.forget_spare();
-  replica_.has_warm_spare = peer_->last_ack().counts_on_spare != 0;
+  // The machine that was put out may have restarted, and beaten the warm spare to the place.
+  const std::optional<StandbyPlace>& loser = session_.record().standby;
+  const bool spare_is_left =
+      replica_.has_warm_spare && loser && loser->member.name == next.backup->name;
+  spare_is_left ? replica_.count_on_spare() : replica_.forget_spare();
+  replica_.has_warm_spare |= peer_->last_ack().counts_on_spare != 0;
   replica_.environment.log(
       fmt::format("{} has caught up, and enters the record.", next.backup->name));
   session_.swap(std::move(next));
