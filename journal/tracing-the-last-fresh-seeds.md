@@ -50,3 +50,5 @@ Over 52,000 more seeds had four failures, and each has a script.
 | `distrustful_standby` | Bug 250, with three machines. |
 
 Two older failures no longer show. `three_blackouts` had outlasted a run's patience, before blackouts were allowed for. `false_alarm` passes with 4,000 seeds, and its cause is unknown.
+
+The next 8,000 seeds had one failure, now in `joiner_after_forgetting`. Beside a rollback, a joiner took its own primary's going alone for another history, and asked to be restarted. No record of that primary's epoch is now a rival to a joiner.
