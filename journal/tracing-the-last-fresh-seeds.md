@@ -52,3 +52,8 @@ Over 52,000 more seeds had four failures, and each has a script.
 Two older failures no longer show. `three_blackouts` had outlasted a run's patience, before blackouts were allowed for. `false_alarm` passes with 4,000 seeds, and its cause is unknown.
 
 The next 8,000 seeds had one failure, now in `joiner_after_forgetting`. Beside a rollback, a joiner took its own primary's going alone for another history, and asked to be restarted. No record of that primary's epoch is now a rival to a joiner.
+
+## A late answer's version was ignored
+
+The next 6,000 seeds had one failure, of P5. A replica kept the version from an answer of etcd's only if it held or adopted that answer's record. So it learned nothing from an answer that it no longer awaited, if that showed a later record which still named it.
+When etcd was then put back to a snapshot, it wrote its old record again. It now keeps the version of any answer from the same restoration. The two scripts in `late_answer` failed with 12 of 600 seeds, and now with none.

@@ -73,6 +73,8 @@ TEST(Scripted, TheServiceOutlastsThreeLongBlackouts) { expect_to_pass("three_bla
 
 TEST(Scripted, APrimarysBrokenPathRaisesNoAlarmAboutItsBackup) { expect_to_pass("false_alarm"); }
 
+TEST(Scripted, ALateAnswerWithALaterRecordExposesARollback) { expect_to_pass("late_answer"); }
+
 TEST(Scripted, AFarNeighbourIsNoFullNetworkAfterATakeover) { expect_to_pass("far_neighbour"); }
 
 TEST(Scripted, AResyncBesideABusyDiskLeavesBothLogsLevel) { expect_to_pass("resync_beside_disk"); }

@@ -119,9 +119,10 @@ void ArbiterSession::on_reply(const ArbiterReply& reply) {
   if (reply.outcome == ArbiterReply::Outcome::kUnknown) return;
   auto found = reply.text ? decode_record(*reply.text) : std::nullopt;
   // Any answer, however late, shows how far the arbiter had got, and so exposes a rollback.
-  if (found == record_) version_ = std::max(version_, reply.version);
-  if (found && is_same_restoration(*found, record_))
+  if (found && is_same_restoration(*found, record_)) {
+    version_ = std::max(version_, reply.version);
     tally_ = std::max(tally_, reply.tally.value_or(0));
+  }
   if (entry.empty()) {
     if (found) on_evidence(*found);
     return;
