@@ -12,6 +12,9 @@ if(ABREAST_TESTS)
   add_test(NAME authorizer_server_test
     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/server_test.py
     WORKING_DIRECTORY ${PROJECT_BINARY_DIR})
-  set_tests_properties(authorizer_server_test PROPERTIES
+  add_test(NAME authorizer_handover_test
+    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/handover_test.py
+    WORKING_DIRECTORY ${PROJECT_BINARY_DIR})
+  set_tests_properties(authorizer_server_test authorizer_handover_test PROPERTIES
     ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tools/load)
 endif()

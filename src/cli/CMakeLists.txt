@@ -13,12 +13,14 @@ abreast_library(cli
     init_command.cc
     limits_command.cc
     mount_command.cc
+    orders.cc
     overlay_command.cc
     restart_command.cc
     restore_command.cc
     restore_record_command.cc
     run_command.cc
     save_command.cc
+    signal_command.cc
     status_command.cc
     stop_command.cc
     switchover_command.cc

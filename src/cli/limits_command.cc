@@ -1,8 +1,6 @@
 #include <fmt/core.h>
 
-#include <thread>
-
-#include "cli/command.h"
+#include "cli/orders.h"
 #include "daemon/admin/limit_change.h"
 #include "daemon/admin/status_text.h"
 
@@ -11,8 +9,6 @@ namespace {
 
 using admin::LimitChange;
 using Json = nlohmann::json;
-
-constexpr Duration kChangeTakesAtMost = 10s;
 
 struct Options {
   std::vector<std::string> assignments;
@@ -30,40 +26,17 @@ uint64_t value_now(const Json& status, guest::Limit limit) {
   return given(status.at("limits").at(row.name)) / row.unit;
 }
 
-template <typename Condition>
-Json wait_until(const config::Config& config, const char* failure, Condition holds) {
-  for (Time deadline = Clock::now() + kChangeTakesAtMost; Clock::now() < deadline;) {
-    Json status = ask(config, "status");
-    if (status.at("role") != "primary") break;
-    if (holds(status)) return status;
-    std::this_thread::sleep_for(5ms);
-  }
-  throw Error(failure);
-}
-
 // Returns once the change would survive a failover, in whatever mode.
 void make(const config::Config& config, const std::vector<LimitChange>& changes) {
   for (const LimitChange& change : changes) ask(config, change.command());
-  Json changed = wait_until(config, "The guest has not taken the new limit yet: see the status.",
-                            [&](const Json& status) {
-                              return std::ranges::all_of(changes, [&](const LimitChange& change) {
-                                return value_now(status, change.limit) == change.value;
-                              });
-                            });
-  // The next checkpoint to be confirmed may have been cut before the change.
-  uint64_t enough = changed.at("checkpoints_total").get<uint64_t>() + 2;
-  wait_until(config, "The backup may not have the new limit yet: give the command again.",
-             [&](const Json& status) {
-               if (status.at("backup").is_null() || status.at("checkpoints_total") >= enough) {
-                 return true;
-               }
-               try {
-                 ask(config, "checkpoint");
-               } catch (const Error&) {
-                 // The backup has just been dropped.
-               }
-               return false;
-             });
+  wait_on_primary(config, "The guest has not taken the new limit yet: see the status.",
+                  [&](const Json& status) {
+                    return std::ranges::all_of(changes, [&](const LimitChange& change) {
+                      return value_now(status, change.limit) == change.value;
+                    });
+                  });
+  wait_for_backups_copy(config,
+                        "The backup may not have the new limit yet: give the command again.");
 }
 
 void run(Target target, const Options& options) {

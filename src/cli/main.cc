@@ -31,6 +31,7 @@ int run_command(int argc, char** argv) {
   add_switchover_command(app);
   add_stop_command(app);
   add_restart_command(app);
+  add_signal_command(app);
   add_limits_command(app);
   add_history_command(app);
   add_miscompares_command(app);

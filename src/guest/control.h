@@ -266,8 +266,10 @@ struct Control {
   DroppedSignals stray_signals;
   std::array<std::atomic<uint64_t>, kRememberedSignals> signal_ids;  // see wire::Order::kSignal
   std::atomic<uint64_t> unhandled_signal_id;  // the last for which the server had no use
-  Bequest bequest;                            // before it reports wire::ServerPhase::kEnded
-  std::atomic<uint32_t> has_stopped_core;     // and core 0 is waiting for it
+  // It was passed descriptors, and said READY=1 without a listener of its own.
+  std::atomic<uint32_t> took_store;
+  Bequest bequest;                         // before it reports wire::ServerPhase::kEnded
+  std::atomic<uint32_t> has_stopped_core;  // and core 0 is waiting for it
 
   alignas(128) PerLimit<PublishedGauge> gauges;       // see core/gauges.h
   std::atomic<uint64_t> other_bytes;                  // see memory_in_use()

@@ -31,6 +31,7 @@
 #include "guest/signals/traps.h"
 #include "guest/succession/succession.h"
 #include "guest/tcp/stack.h"
+#include "guest/threads/phase.h"
 #include "guest/threads/turns.h"
 #include "guest/threads/watchdog.h"
 
@@ -81,7 +82,12 @@ void flush() {
 }
 
 void check_files() {
-  if (control().hands_over_files != 0) hand_over_files(succession::bequeath);
+  if (control().hands_over_files.exchange(0) != 0) {
+    hand_over_files(succession::bequeath);
+    // After a deploy that fails, this process carries on from a checkpoint.
+    if (!server_has_ended()) kernel(SYS_exit_group, 0);
+    return;
+  }
   succession::publish();
   DiskOrigin::check_open_files();
 }

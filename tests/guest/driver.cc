@@ -2,9 +2,12 @@
 
 #include <pwd.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 
+#include <csignal>
 #include <fstream>
 #include <sstream>
+#include <thread>
 
 #include "base/check.h"
 
@@ -169,7 +172,16 @@ std::unique_ptr<Driver> Driver::hand_over(GuestProcess::Options options) {
   ABREAST_CHECK(parked_);
   const guest::Bequest bequest = process_.bequest();
   const Descriptor stream = process_.hand_over_files();
-  options.last_files_fd = stream.get();
+  const Descriptor copy(memfd_create("state", MFD_CLOEXEC));
+  for (bool is_sending = true; is_sending; std::this_thread::sleep_for(100us)) {
+    is_sending = process_.is_checking_files();
+    for (ssize_t count = 0;
+         (count = recv(stream.get(), scratch_.data(), scratch_.size(), MSG_DONTWAIT)) > 0;)
+      ABREAST_CHECK(write(copy.get(), scratch_.data(), count) == count);
+  }
+  kill(process_.pid(), SIGKILL);
+  lseek(copy.get(), 0, SEEK_SET);
+  options.last_files_fd = copy.get();
   auto next = std::make_unique<Driver>(std::move(options));
   const Region window = next->process_.layout().back();
   for (const Region& kept : std::span(bequest.kept).first(bequest.kept_count)) {

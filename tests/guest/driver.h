@@ -60,7 +60,7 @@ class Driver {
   void erase_image();
   // Both must be parked.
   void overwrite_with(const Driver& twin);
-  // It must be parked, and ends. Gives the next build's guest, in its first park.
+  // It must be parked, and is killed. Gives the next build's guest, in its first park.
   std::unique_ptr<Driver> hand_over(GuestProcess::Options options);
   // Calls `visit` with each stretch of the image that exists.
   void for_each_extent(const std::function<void(uint64_t offset, Bytes bytes)>& visit) const;

@@ -42,6 +42,7 @@ TEST(Libraries, TheRuntimeBringsNoNamesButLibcsIntoTheProcess) {
                                                   "epoll_ctl",
                                                   "epoll_pwait",
                                                   "epoll_wait",
+                                                  "fcntl64",
                                                   "getrandom",
                                                   "gettimeofday",
                                                   "poll",

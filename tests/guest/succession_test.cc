@@ -88,6 +88,7 @@ TEST_F(Succession, StoredMemoryStaysInPlaceThroughBuildsWithOtherCores) {
     EXPECT_EQ(bequest.lost_connections, 0);
     EXPECT_EQ(std::to_string(bequest.kept[0].guest_address) + "\n", address);
     start_next(storing_options(cores));
+    EXPECT_TRUE(guest_->process().took_store());
     EXPECT_EQ(client.ask("address"), address);
   }
   EXPECT_EQ(connected().ask("count"), "4\n");
@@ -197,6 +198,7 @@ TEST_F(Succession, AStoreThatIsDroppedLeavesItsPortToTheNextBuild) {
   auto options = sample_options();
   options.drops_store = true;
   deploy(options);
+  EXPECT_FALSE(guest_->process().took_store());
   EXPECT_TRUE(old.finished);
   EXPECT_EQ(connected().ask("count"), "1\n");
 }

@@ -19,7 +19,8 @@ set_source_files_properties(metrics.cc PROPERTIES
 
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(WEB REQUIRED IMPORTED_TARGET cpp-httplib prometheus-cpp-core)
-abreast_library(web SOURCES metrics.cc page_files.cc sampler.cc trend.cc web.cc
+abreast_library(web SOURCES metrics.cc page_files.cc sampler.cc
+    signal_order.cc trend.cc web.cc
   USES admin net PkgConfig::WEB spdlog::spdlog)
 
 abreast_test(admin_test

@@ -252,6 +252,7 @@ Loop::Answer Loop::answer(const std::string& command) {
   if (switches || command == "last-switchover") {
     return later(admin::switchover_json, node_.switchover());
   }
+  if (auto signal = admin::SignalOrder::from_command(command)) return give_signal(*signal);
   if (command == "history") return later(admin::history_json, node_.history());
   if (command == "miscompares") return later(admin::miscompares_json, node_.miscompares());
   if (auto order = config_.in_fleet() ? decode_order(command) : std::nullopt) {
@@ -277,6 +278,17 @@ void Loop::set_limit(const admin::LimitChange& change) {
     throw Error("Only a primary that serves can change a limit. `abreast status` names it.");
   }
   spdlog::info("An operator sets {} to {}.", row_of(change.limit).setting, change.value);
+}
+
+Loop::Answer Loop::give_signal(const admin::SignalOrder& signal) {
+  if (!node_.give(signal.order())) throw Error("This machine does not serve just now.");
+  const auto& guest = environment_.guest();
+  const char* outcome = guest.has_had_signal(signal.id)            ? "given"
+                        : guest.unhandled_signal_id() == signal.id ? "unhandled"
+                                                                   : "waiting";
+  if (guest.has_had_signal(signal.id))
+    spdlog::info("An operator has given the server {}, with id {}.", signal.name(), signal.id);
+  return [outcome] { return fmt::format(R"({{"outcome": "{}"}})", outcome); };
 }
 
 Loop::Answer Loop::describe(bool with_histograms) {

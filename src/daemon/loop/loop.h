@@ -6,6 +6,7 @@
 
 #include "daemon/admin/admin_socket.h"
 #include "daemon/admin/limit_change.h"
+#include "daemon/admin/signal_order.h"
 #include "daemon/admin/web.h"
 #include "daemon/loop/intake.h"
 #include "daemon/loop/real_environment.h"
@@ -62,6 +63,7 @@ class Loop {
   // Throws Error if the command is refused.
   Answer answer(const std::string& command);
   void set_limit(const admin::LimitChange& change);
+  Answer give_signal(const admin::SignalOrder& signal);
   Answer describe(bool with_histograms);
 
   const config::Config& config_;

@@ -49,6 +49,11 @@ Function* as_function(Typed* function) {
   return reinterpret_cast<Function*>(reinterpret_cast<void*>(function));
 }
 
+long serve_fcntl(int fd, int command, long argument) {
+  auto call = [&] { return sys_fcntl(fd, command, argument); };
+  return command == F_SETLKW || command == F_OFD_SETLKW ? serve_or_cancel(call) : serve(call);
+}
+
 }  // namespace
 
 struct Route {
@@ -130,6 +135,8 @@ ABREAST_INTERPOSE_WAIT(epoll_pwait, (int fd, epoll_event* events, int capacity, 
 ABREAST_INTERPOSE_WAIT(poll, (pollfd* entries, nfds_t count, int timeout_ms),
                        sys_poll(entries, count, timeout_ms))
 
+// sd_listen_fds() makes two of these for each connection, while clients wait for a deploy.
+ABREAST_DEFINE(fcntl64, (int fd, int command, long argument), serve_fcntl(fd, command, argument))
 ABREAST_INTERPOSE(getrandom, (uint8_t* buffer, size_t count, unsigned flags),
                   sys_getrandom(buffer, count, flags))
 // libc would hand out the vDSO's own versions of these two.

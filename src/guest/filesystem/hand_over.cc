@@ -18,15 +18,13 @@ namespace {
 using Kind = VolumeRecord::Kind;
 
 // Whatever goes wrong, the next guest finds the stream cut short.
-[[noreturn]] void end() {
-  while (true) kernel(SYS_exit_group, 0);
-}
+bool has_failed = false;
 
 void send(Bytes bytes) {
-  while (!bytes.empty()) {
+  while (!bytes.empty() && !has_failed) {
     const long count =
         kernel(SYS_sendto, kHandOverFd, bytes.data(), bytes.size(), MSG_NOSIGNAL, nullptr, 0);
-    if (count < 0 && count != -EINTR) end();
+    if (count < 0 && count != -EINTR) has_failed = true;
     bytes = bytes.subspan(std::max(count, 0L));
   }
 }
@@ -44,7 +42,7 @@ void send(VolumeRecord record, std::string_view path = {}, Bytes bytes = {}) {
 class Sender {
  public:
   void send_volume(Node& root) {
-    if (tree::path_of(root, path_) != 0) fail();
+    if (tree::path_of(root, path_) != 0) return fail();
     send_node(Kind::kVolume, root);
     send_inside(root);
   }
@@ -55,9 +53,9 @@ class Sender {
   }
 
  private:
-  [[noreturn]] static void fail() {
+  static void fail() {
     send({.kind = Kind::kFailure}, {}, bytes_in("one of its files has too long a path"));
-    end();
+    has_failed = true;
   }
 
   // Folders first, and without recursion. It leaves out any volume beneath `top`.
@@ -67,7 +65,7 @@ class Sender {
       const Entry* entry = tree::next_after(*folder, last);
       if (entry == nullptr && folder == &top) return;
       if (entry != nullptr) {
-        if (!path_.append("/") || !path_.append(entry->name.view())) fail();
+        if (!path_.append("/") || !path_.append(entry->name.view())) return fail();
         const bool is_volume = volumes::is_root(entry->node);
         if (!is_volume && !entry->node.is_on_disk()) send_node(Kind::kName, entry->node);
         if (!is_volume && folder->is_on_disk() && !entry->node.is_on_disk())
@@ -128,7 +126,7 @@ void hand_over_files(void (*write_state)(state::Writer&)) {
   for (size_t index = 0; Node* root = volumes::root(index); ++index) sender.send_volume(*root);
   sender.send_own_files();
   send({.kind = Kind::kEnd});
-  end();
+  has_failed = false;
 }
 
 }  // namespace abreast::guest

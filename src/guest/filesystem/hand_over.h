@@ -5,8 +5,8 @@
 
 namespace abreast::guest {
 
-// For a parked guest, which then ends. It waits for the next one to read them.
+// For a parked guest. It waits for them to be read.
 // `write_state` adds whatever else passes on.
-[[noreturn]] void hand_over_files(void (*write_state)(state::Writer&));
+void hand_over_files(void (*write_state)(state::Writer&));
 
 }  // namespace abreast::guest

@@ -135,8 +135,8 @@ void for_each(void (*visit)(const Stored&, void*), void* context) {
   }
 }
 
-void pass_to_server(char** environment) {
-  if (count == 0) return;
+bool pass_to_server(char** environment) {
+  if (count == 0) return false;
   count_when_pruned = count;
   size_t name_bytes = 0;
   for_each([&](const Stored& stored) {
@@ -153,6 +153,7 @@ void pass_to_server(char** environment) {
     });
     text[-1] = 0;
   });
+  return true;
 }
 
 }  // namespace abreast::guest::descriptor_store

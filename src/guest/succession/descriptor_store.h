@@ -28,7 +28,7 @@ void for_each(Visit visit) {
 }
 
 // Gives them all to a server that has not begun, from descriptor 3 up, and says so in its
-// environment. They stay in the store too.
-void pass_to_server(char** environment);
+// environment. They stay in the store too. Says whether there were any.
+bool pass_to_server(char** environment);
 
 }  // namespace abreast::guest::descriptor_store

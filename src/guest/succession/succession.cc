@@ -22,6 +22,7 @@ constexpr int64_t kPortsWaitNs = 10 * kSecond;
 // The latest, oldest first. An operator who can't know whether one was given asks again.
 std::array<uint64_t, kRememberedSignals> signal_ids;
 int64_t drop_stand_ins_at_ns = kNever;
+bool was_passed_descriptors = false;
 bool has_settled_bequest = false;
 
 std::optional<tcp::Heir> sockets;
@@ -120,6 +121,8 @@ void obey(const wire::Order& order) {
 void note_ready() {
   if (server_phase != ServerPhase::kStarting) return;
   server_phase = ServerPhase::kServing;
+  control().took_store =
+      was_passed_descriptors && !tcp::only_stack().ports.server_has_listened ? 1 : 0;
   drop_stand_ins_at_ns = after(kPortsWaitNs);
 }
 
@@ -184,6 +187,8 @@ void inherit(Bytes block) {
   }
 }
 
-void start_server(char** environment) { descriptor_store::pass_to_server(environment); }
+void start_server(char** environment) {
+  was_passed_descriptors = descriptor_store::pass_to_server(environment);
+}
 
 }  // namespace abreast::guest::succession

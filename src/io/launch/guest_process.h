@@ -196,6 +196,7 @@ class GuestProcess {
   Descriptor hand_over_files();
   // Once it has reported wire::ServerPhase::kEnded. The guest may have written anything there.
   guest::Bequest bequest() const { return control_->bequest; }
+  bool took_store() const { return control_->took_store != 0; }
   // See wire::Order::kSignal.
   bool has_had_signal(uint64_t id) const {
     return std::count(control_->signal_ids.begin(), control_->signal_ids.end(), id) != 0;

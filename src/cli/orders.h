@@ -1,0 +1,15 @@
+// Waiting on a primary that has been told to change something in its guest.
+#pragma once
+
+#include "cli/command.h"
+
+namespace abreast::cli {
+
+// Both throw Error with `failure` if it takes too long, or the machine stops being the primary.
+// The first gives the status of which the condition held.
+nlohmann::json wait_on_primary(const config::Config& config, const char* failure,
+                               const std::function<bool(const nlohmann::json& status)>& holds);
+// Until all that the guest has done so far would survive a failover, in whatever mode.
+void wait_for_backups_copy(const config::Config& config, const char* failure);
+
+}  // namespace abreast::cli

@@ -1,0 +1,37 @@
+#include "daemon/admin/signal_order.h"
+
+#include <fmt/core.h>
+
+#include <csignal>
+#include <cstring>
+#include <sstream>
+
+#include "base/error.h"
+
+namespace abreast::admin {
+
+SignalOrder SignalOrder::parse(std::string_view name, uint64_t id) {
+  if (id == 0) throw Error("A signal's id can't be 0.");
+  if (name.starts_with("SIG")) name.remove_prefix(3);
+  for (int signal : {SIGHUP, SIGUSR1, SIGUSR2, SIGWINCH, SIGQUIT}) {
+    if (name == sigabbrev_np(signal)) return {static_cast<uint8_t>(signal), id};
+  }
+  throw Error(
+      "The signal must be HUP, USR1, USR2, WINCH or QUIT. To end the server, use `abreast restart` "
+      "or `abreast stop`.");
+}
+
+std::optional<SignalOrder> SignalOrder::from_command(const std::string& command) {
+  std::string verb;
+  std::string name;
+  uint64_t id = 0;
+  if (!command.starts_with("signal ")) return std::nullopt;
+  std::istringstream(command) >> verb >> name >> id;
+  return parse(name, id);
+}
+
+std::string SignalOrder::name() const { return fmt::format("SIG{}", sigabbrev_np(signal)); }
+
+std::string SignalOrder::command() const { return fmt::format("signal {} {}", name(), id); }
+
+}  // namespace abreast::admin

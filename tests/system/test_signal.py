@@ -1,0 +1,82 @@
+"""`abreast signal` reaches the server exactly once, and what it changes outlasts a failover."""
+
+import hashlib
+import os
+import ssl
+import tempfile
+
+from lab.layout import Layout
+from lab.machines import make_certificate
+from lab.single_faults import wait_steady
+from support.servers import Repeating, ServerTest
+
+# Loads its certificate again on SIGHUP, and answers each line with how often it has.
+SERVER = """
+import asyncio, signal, ssl, sys
+context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+loads = []
+def load():
+    loads.append(context.load_cert_chain(sys.argv[1] + "/server.pem", sys.argv[1] + "/server.key"))
+async def serve(reader, writer):
+    while await reader.readline():
+        writer.write(b"%d" % (len(loads) - 1))
+    writer.close()
+async def main():
+    load()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, load)
+    await (await asyncio.start_server(serve, "0.0.0.0", 7000, ssl=context)).serve_forever()
+asyncio.run(main())
+"""
+
+
+def reloads(connection):
+    connection.sendall(b"\n")
+    return int(connection.recv(10))
+
+
+class Signal(ServerTest):
+    def new_certificate(self):
+        make_certificate(self.files, "new", [])
+        os.chmod(self.files.file("new.key"), 0o644)
+        for ending in ("key", "pem"):
+            os.rename(self.files.file(f"new.{ending}"), self.files.file(f"server.{ending}"))
+        with open(self.files.file("server.pem"), encoding="ascii") as file:
+            return hashlib.sha256(ssl.PEM_cert_to_DER_cert(file.read())).hexdigest()
+
+    def secure_connection(self, lab, certificate):
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        connection = self.enterContext(context.wrap_socket(self.connect(lab, port=7000)))
+        self.assertEqual(hashlib.sha256(connection.getpeercert(True)).hexdigest(), certificate)
+        return connection
+
+    def test_a_server_changes_its_certificate_under_load_once_and_for_good(self):
+        folder = self.enterContext(tempfile.TemporaryDirectory())
+        os.chmod(folder, 0o755)
+        self.files = Layout(folder)
+        first = self.new_certificate()
+        lab = self.start_server(["/usr/bin/python3", "-c", SERVER, folder], storage=None)
+
+        def signal(role, *words):
+            machine = lab.status()[role]
+            program = lab.state().nodes[machine].command[0]
+            return lab.run_on(machine, [program, "signal", *words, lab.layout.configuration(machine)])
+
+        busy, idle = (self.secure_connection(lab, first) for _ in range(2))
+        with Repeating(lambda _: reloads(busy)) as client:
+            wait_steady(lab)
+            self.assertIn("Only the primary", signal("backup", "HUP").stderr)
+            self.assertIn("must be HUP", signal("primary", "KILL").stderr)
+            self.assertIn("doesn't handle SIGUSR1", signal("primary", "USR1").stderr)
+
+            second = self.new_certificate()
+            self.assertIn("has been given SIGHUP", signal("primary", "HUP", "--id", "7").stdout)
+            lab.wait_for("the reload", lambda _: reloads(idle) == 1)
+            self.secure_connection(lab, second)
+            wait_steady(lab)
+            lab.kill("primary")
+            self.assert_progress("the kill", client.progress)
+            self.assertIn("has been given SIGHUP", signal("primary", "HUP", "--id", "7").stdout)
+            self.assertEqual(reloads(self.secure_connection(lab, second)), 1)
+            self.assertEqual(signal("primary", "SIGHUP").returncode, 0)
+            lab.wait_for("another reload", lambda _: reloads(idle) == 2)
