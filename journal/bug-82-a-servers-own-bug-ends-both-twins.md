@@ -31,6 +31,35 @@ The tests' own server died of the RST, and so crashed for ever. Such a server is
 In periodic mode the first build went back and forth for ever: the backup took over, the crashed machine joined it again and forgot its suspects, and the client's repeat crashed the other. There a joiner now keeps them.
 A client that dials again and repeats the request costs two more recoveries each time. After its third crash its address can open no connection for a minute, and each further one doubles that.
 
-**Open:** the first case, a deadlock of both twins, and a crash that a checkpoint overtakes, as when a worker thread takes its time. That state stays on the disks, and is tried less and less often. Nothing yet starts the server anew on its files.
+## What no design can close
 
-**Tests.** [test_crashes.py](../tests/system/test_crashes.py), of which the last is expected to fail.
+**Assumptions.**
+
+1. The server is any unmodified program. Abreast can run it, copy it and give it input. It can't edit its memory with understanding, and doesn't know what its bytes mean.
+2. A state serves unasked only if it follows from a run that produced all that has been released ([P1, P2 and P6](../docs/promises.md)). An ACK counts, since its client then drops its copy of those bytes.
+3. In such a run calls behave as on Linux: a timer fires, a thread that can run does, and `abort` ends the process.
+4. A healthy server's output is held for a bounded time, and its connections are not reset (P3).
+
+Call a state *doomed* if every run from it crashes or hangs, whatever input follows, resets included.
+
+**Claim 1: once output has left that only doomed states account for, no design keeps that server going.** By 2 whichever state serves is one of those, and by 1 and 3 it then crashes or hangs. More replicas, older checkpoints and a log of input only offer states that 2 forbids or that are doomed too.
+
+**Claim 2: no design can always keep such output back.** Take two servers that answer a request, and start a timer for an hour. When it fires, each runs one long computation, and aborts if the result is odd. They differ in a constant, so that one is doomed and the other healthy.
+Make the computation longer than all that the machines can do within the bound of 4, so that running a copy ahead of the clock shows nothing. By 1 nothing else tells them apart. By 4 the healthy one's answer leaves, and so the other's does too.
+The same holds with a deadlock in place of the abort, and with a bare ACK in place of the answer.
+
+So for some servers the failure can't be avoided. The claims don't say that of each server: see the table below.
+
+**What is kept then.** With storage, nothing that clients were told is destroyed. The disks' state is replaced only by a later one of the same run, and a hung server stays in memory. Only [`abreast restart`](a-restart-is-a-recovery-with-a-new-guest.md), or `guest.restart`, which is off by default, gives up the memory. It keeps the files.
+A single server on Linux has no more than those files after the same bug. `storage = "none"` is the operator's choice to keep nothing beyond the two processes.
+
+## What is not proved, and not built
+
+| case | what could be done | what happens today |
+|---|---|---|
+| A request deadlocks the whole server at once, so that the runtime sees that nothing can wake it before the request's ACK leaves | Leave that checkpoint out, end both guests, and try the input as after a crash. But a server that waits for an operator's signal looks the same, and its client would be reset. | The state is kept, and hangs until a restart. |
+| A crash follows its request by less than the bound of 4, but after the next checkpoint | Hold all output for that long. Every answer would pay for it, and a slightly later crash would still get through. | The state is kept, and tried less and less often. |
+| Only ACKs have left since the fatal request | Keep older checkpoints, and let an operator go back to one, with a reset of those connections. Assumption 2 forbids that only unasked. | The same. A backup from `abreast save` is the only older state. |
+| Without storage, in lockstep, a request crashes both twins before its ACK leaves | Keep a third copy in memory, and make output wait for its checkpoints. That is storage with `storage.folder` in memory, at storage's cost in latency. | **The state is lost,** with the volumes' files. |
+
+**Tests.** [test_crashes.py](../tests/system/test_crashes.py), of which the last is expected to fail: it is an instance of claim 1. [test_restart.py](../tests/system/test_restart.py) shows that a state which hangs or crashes by itself is kept, and that a restart has every debit that SQLite confirmed.
