@@ -7,4 +7,6 @@ The seed's script fails with 9 of 60 seeds.
 
 **Cause.** The fix of [bug 139](bug-139-a-surge-of-requests-costs-the-backup.md) excuses no backup whose guest is busy for 1.3 times as long as its twin. This backup is at just that ratio, so noise decides. Another ratio would only move the failure to another pair of machines.
 
-**Test.** `LoadThatIsTooMuchForBothGuestsKeepsTheSlowerBackup` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
+**Fix.** A surge excuses a backup unless it has become 1.5 times slower than it was: see [the decision](load-never-costs-a-copy.md).
+
+**Test.** `LoadThatIsTooMuchForBothGuestsKeepsTheSlowerBackup` in [scripted_test.cc](../tests/sim/scripted_test.cc).

@@ -62,6 +62,7 @@ void read_keys(Document& file, Config& config) {
   file.optional("service.max_frames_per_s").number(service.max_frames_per_s, 10'000, 100'000'000);
   file.optional("service.when_alone").choice(service.when_alone, {"serve", "pause"});
   file.optional("service.when_arbiter_lost").choice(service.when_arbiter_lost, {"serve", "pause"});
+  file.optional("service.when_overloaded").choice(service.when_overloaded, {"slow", "alone"});
 
   file.optional("outbound.allow").destinations(outbound.allow);
   file.optional("outbound.gateway").address(outbound.gateway);

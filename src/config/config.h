@@ -32,6 +32,7 @@ inline constexpr size_t kLeastPathMtu = 626;  // leaves the 576 bytes that every
 using guest::Inject;
 using replica::Mode;
 enum class Reaction { kServe, kPause };
+enum class OverloadReaction { kSlow, kAlone };
 enum class Processor { kPortable, kNative };
 enum class StorageMode { kNone, kCheckpoint };
 enum class TimingProfile { kDefault, kFast };
@@ -106,6 +107,10 @@ struct Service {
   // healthy pair is safe without etcd, whose outages would become the service's. Neither was
   // measured. Turn it on where a rule demands that. journal/the-second-vote.md
   Reaction when_arbiter_lost = Reaction::kServe;
+  // To go alone lets a server that outruns its backup, its link or its tracking run at full speed.
+  // It is off because the state then has one copy for as long as the load lasts. Turn it on where a
+  // slow answer is worse than that risk. journal/load-never-costs-a-copy.md
+  OverloadReaction when_overloaded = OverloadReaction::kSlow;
 };
 
 // Empty by default, so that a server which has been broken into can dial nowhere. `allow` lets it

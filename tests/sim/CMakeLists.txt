@@ -130,5 +130,7 @@ sim_catches(crawling_primary_stays "(sick|P3)" --runs 300 --overload)
 sim_catches(surge_blamed_on_backup "needless: a load" --runs 4500 --overload)
 sim_catches(deadline_ignores_round_trip "held" --runs 900 --overload)
 sim_catches(resync_not_slowed "ladder 2" --runs 600 --overload)
+sim_catches(load_taken_for_failure "rule 22" --runs 300 --overload)
+sim_catches(failure_taken_for_load "(held|P3)" --runs 300 --overload)
 sim_catches(partition_blamed_on_writes "blame: .the guest changes"
   --runs 20000 --script ${aims}/cut_in_checkpoint.script)

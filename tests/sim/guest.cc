@@ -54,6 +54,7 @@ void Guest::plan_step() {
   step_at_ = world_.now() + random_.up_to(world_.scenario.batch_time);
   if (parking_) return;
   auto batch = Reader(input_.front()).take<wire::Batch>().value_or(wire::Batch{});
+  world_.overload->on_batch(host_);
   step_at_ += world_.overload->time_for(host_, batch.packet_count);
 }
 

@@ -108,6 +108,7 @@ class Host final : public replica::Environment {
   void capture_image(uint64_t checkpoint) override;
   uint64_t resynced_bytes() override { return 0; }
   uint64_t delivered_image_bytes() override;
+  checkpoint::Effort image_effort() override;
   bool copier_has_work() override;
   Duration copier_processor_time() override;
   uint64_t guest_faults() override;

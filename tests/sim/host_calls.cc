@@ -310,6 +310,8 @@ uint64_t Host::delivered_image_bytes() {
   return process_->link->image_bytes_taken.at(peer().index()) + world_.overload->bulk_bytes();
 }
 
+checkpoint::Effort Host::image_effort() { return process_->copier->sender()->effort(); }
+
 // A guest spins when it is idle. One that crawls alone is starved, and twins that both do have
 // work.
 std::optional<Duration> Host::guest_processor_time() {

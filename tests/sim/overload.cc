@@ -12,7 +12,10 @@ constexpr Duration kLoadedAfter = 1s;
 // That keeps a healthy guest busy for about a third of the time.
 constexpr Duration kTimePerPacket = 1500us;
 constexpr uint64_t kFaultsPerLook = 100;
-constexpr uint64_t kBulkBytesPerLook = 1 << 20;
+constexpr uint64_t kBulkBytesPerMs = 200 << 10;
+constexpr int kWritesPerCarried = 4;
+// A guest that was held makes up for only so much.
+constexpr Duration kMostArrears = 20ms;
 constexpr Duration kNoticeableBacklog = 40ms;
 // News of a queue must itself pass that queue, both ways and more than once.
 constexpr Duration kStatusFollowsWithin = 2s;
@@ -40,6 +43,7 @@ bool Overload::strains(Strain strain) const {
 
 bool Overload::stalls_are_limited() const {
   const Scenario& scenario = world_.scenario;
+  if (scenario.strain == Strain::kWriteFaults) return scenario.settings.alone_when_overloaded;
   return scenario.strain != Strain::kFullNetwork && scenario.strain != Strain::kBothCrawl;
 }
 
@@ -54,6 +58,25 @@ std::optional<double> Overload::link_rate() const {
   return strains(Strain::kThinLink) ? std::optional(link_rate_) : std::nullopt;
 }
 
+void Overload::on_batch(const Host& host) {
+  if (&host != world_.oracle->primary()) return;
+  const Duration since = world_.now() - std::exchange(wrote_at_, world_.now());
+  if (strains(Strain::kWritesOutrunLink))
+    bulk_backlog_ += kWritesPerCarried * std::min(since, kMostArrears);
+}
+
+// A pair that would rather part meets writes that no pause of its input stops.
+bool Overload::writes_outrun_link() const {
+  return world_.scenario.settings.alone_when_overloaded ? strains(Strain::kWritesOutrunLink)
+                                                        : bulk_backlog_ > Duration{};
+}
+
+void Overload::carry_bulk() {
+  const Duration elapsed = world_.now() - std::exchange(carried_at_, world_.now());
+  if (writes_outrun_link()) bulk_bytes_ += kBulkBytesPerMs * elapsed / 1ms;
+  bulk_backlog_ = std::max(bulk_backlog_ - elapsed, Duration{});
+}
+
 Duration Overload::longest_backlog() {
   Duration longest{};
   for (Bottleneck& network : networks_) longest = std::max(longest, network.backlog());
@@ -63,6 +86,7 @@ Duration Overload::longest_backlog() {
 void Overload::advance() {
   if (!world_.scenario.strain) return;
   judge_status();
+  carry_bulk();
   const Duration spent = world_.now() - phase_began_;
   switch (phase_) {
     case Phase::kBefore:
@@ -70,7 +94,6 @@ void Overload::advance() {
       break;
     case Phase::kStrained:
       if (strains(Strain::kWriteFaults)) write_faults_ += kFaultsPerLook;
-      if (writes_outrun_link()) bulk_bytes_ += kBulkBytesPerLook;
       world_.require(
           crawler_ == nullptr || world_.oracle->primary() != crawler_ || spent < kCrawlerGoesWithin,
           "sick: a primary whose guest crawls has not gone");
@@ -174,6 +197,11 @@ void Overload::judge_status() {
   noticeable_since_ =
       one_way > kNoticeableBacklog && !is_blind ? std::min(noticeable_since_, now) : kNever;
 
+  if (writes_outrun_link() && primary->status().is_protected &&
+      !world_.scenario.settings.alone_when_overloaded &&
+      primary->status().note.ends_with(std::string(describe(Cause::kImage)) + ".")) {
+    world_.reached(Rung::kGuestSlowed);
+  }
   if (primary->status().hearing == replica::Hearing::kNoRoom) world_.reached(Rung::kFloodStopped);
   if (primary->status().congested) {
     world_.require(now < queued_at_ + kStatusFollowsWithin, "congested: said of an empty network");
@@ -186,6 +214,10 @@ void Overload::judge_status() {
 
 void Overload::on_parting(const replica::Record& before, const replica::Record& record) {
   if (!world_.scenario.strain || std::exchange(backup_was_killed_, false)) return;
+  const bool is_only_writing = world_.scenario.strain == Strain::kWriteFaults ||
+                               world_.scenario.strain == Strain::kWritesOutrunLink;
+  world_.require(!is_only_writing || world_.scenario.settings.alone_when_overloaded,
+                 "rule 22: the guest's writes parted the pair, because {}", record.reason);
   const bool takes_over = record.primary != before.primary;
   const replica::Member& gone = takes_over ? before.primary : before.backup.value();
   if (record.standby || record.reason == describe(replica::Health::kLeftOutOnTrial)) {

@@ -25,7 +25,9 @@ class Overload {
   // The bytes a second that each lane of the link carries, if that is limited. Heartbeats need few.
   std::optional<double> link_rate() const;
   bool starves(const Host& host) const { return strains(Strain::kOneCrawls) && crawler_ == &host; }
-  bool writes_outrun_link() const { return strains(Strain::kWritesOutrunLink); }
+  // The primary's guest has been given a batch, in which it writes for the time since its last.
+  void on_batch(const Host& host);
+  bool writes_outrun_link() const;
   // What the link has carried of those writes. No image here is big enough to hold them.
   uint64_t bulk_bytes() const { return bulk_bytes_; }
   uint64_t write_faults() const { return write_faults_; }
@@ -41,6 +43,7 @@ class Overload {
   void begin();
   void end();
   void judge_status();
+  void carry_bulk();
   Duration longest_backlog();
 
   World& world_;
@@ -51,6 +54,9 @@ class Overload {
   std::array<double, kMaxMachines> slowness_;
   double link_rate_ = 0;
   uint64_t bulk_bytes_ = 0;
+  Duration bulk_backlog_{};  // as long as the link would take over it
+  Time wrote_at_{};
+  Time carried_at_{};
   uint64_t write_faults_ = 0;
   const Host* crawler_ = nullptr;  // whose twin doesn't
   std::string may_be_stuck_;

@@ -18,17 +18,19 @@ enum class Rung {
   kFloodStopped,
   kRepeatHeldBack,
   kInputPushedBack,
+  kGuestSlowed,
   kBackupKeptOut,
   kCongestedPair,
   kCongestedAlone,
 };
 
 inline constexpr std::array kRungNames = {
-    "ladder 1: checkpoints spaced", "ladder 2: a feed stopped",
-    "ladder 2: a resync slowed",    "ladder 2: the pace slowed",
-    "ladder 2: flooding stopped",   "ladder 3: repeats held back",
-    "ladder 4: input pushed back",  "ladder 6: a backup kept out",
-    "status: congested, in a pair", "status: congested, with no backup"};
+    "ladder 1: checkpoints spaced",     "ladder 2: a feed stopped",
+    "ladder 2: a resync slowed",        "ladder 2: the pace slowed",
+    "ladder 2: flooding stopped",       "ladder 3: repeats held back",
+    "ladder 4: input pushed back",      "ladder 4: the guest slowed",
+    "ladder 6: a backup kept out",      "status: congested, in a pair",
+    "status: congested, with no backup"};
 
 inline constexpr std::array kReasonsToPart = {replica::Cause::kNetwork,  replica::Cause::kPrimary,
                                               replica::Cause::kTracking, replica::Cause::kBackup,

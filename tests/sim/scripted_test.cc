@@ -94,8 +94,7 @@ TEST(Scripted, AMuteBackupIsFoundInTimeThoughTheNetworkSeemsFull) {
 }
 
 TEST(Scripted, LoadThatIsTooMuchForBothGuestsKeepsTheSlowerBackup) {
-  const std::string failure = failure_of("load_on_both_guests", "needless");
-  support::known_bug(175, [&] { EXPECT_EQ(failure, ""); });
+  expect_to_pass("load_on_both_guests");
 }
 
 TEST(Scripted, AStaleReplicaHeedsWhatItsSpareHasSeen) { expect_to_pass("spare_knew_better"); }

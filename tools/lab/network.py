@@ -61,7 +61,7 @@ def build_network(state, options):
 
     if options.link_mbit:
         for machine in state.machines:
-            _shape(layout, machine, options.link_mbit)
+            set_link_rate(layout, machine, options.link_mbit)
     if options.machine_pps:
         for machine in state.machines:
             _limit_packets(layout, machine, options.machine_pps)
@@ -144,7 +144,7 @@ def _start_delay_line(state, node, network, impairment):
         run_in(layout, place, f"tc qdisc add dev {tap} root noqueue".split())
 
 
-def _shape(layout, machine, mbit):
+def set_link_rate(layout, machine, mbit):
     bytes_per_ms = mbit * 125
     burst = int(max(bytes_per_ms / 2, 2 * MTU[LINK]))
     # The queue must take two of TCP's largest bursts, or it would drop them even when idle.

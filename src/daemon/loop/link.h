@@ -48,6 +48,9 @@ class Link {
   }
   size_t stale_bytes() const { return image_ ? image_->stale_bytes() : 0; }
   uint64_t delivered_image_bytes() const { return image_ ? image_->delivered_bytes() : 0; }
+  checkpoint::Effort image_effort() const {
+    return image_ ? image_->effort() : checkpoint::Effort{};
+  }
   bool copier_has_work() const { return image_ && image_->has_work(); }
   Duration copier_processor_time() const { return image_ ? image_->processor_time() : Duration{}; }
   uint64_t guest_batched_protects() const { return image_ ? image_->guest_batched_protects() : 0; }

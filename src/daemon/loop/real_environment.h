@@ -88,6 +88,7 @@ class RealEnvironment final : public replica::Environment {
   void capture_image(uint64_t number) override { link_.command_image({Order::kCapture, number}); }
   uint64_t resynced_bytes() override { return link_.resync_progress().done_bytes; }
   uint64_t delivered_image_bytes() override { return link_.delivered_image_bytes(); }
+  checkpoint::Effort image_effort() override { return link_.image_effort(); }
   bool copier_has_work() override { return link_.copier_has_work(); }
   Duration copier_processor_time() override { return link_.copier_processor_time(); }
   uint64_t guest_faults() override { return image_ ? image_->faults() : 0; }

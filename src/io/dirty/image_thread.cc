@@ -136,6 +136,9 @@ void ImageThread::publish(ImageEndpoint& endpoint) {
   resynced_bytes_.store(progress.done_bytes, std::memory_order_relaxed);
   resync_bytes_.store(progress.total_bytes, std::memory_order_relaxed);
   if (receiver_) stale_bytes_.store(receiver_->stale_bytes(), std::memory_order_relaxed);
+  const checkpoint::Effort effort = sender_ ? sender_->effort() : checkpoint::Effort{};
+  sent_pages_.store(effort.pages, std::memory_order_relaxed);
+  is_behind_.store(effort.is_behind, std::memory_order_relaxed);
   while (auto news = endpoint.take_news()) {
     if (!news->failure && news->event == checkpoint::ImageEvent::kInstalled)
       check_files(news->checkpoint);

@@ -57,6 +57,10 @@ class ImageThread {
   checkpoint::ResyncProgress resync_progress() const;
   size_t stale_bytes() const { return stale_bytes_.load(std::memory_order_relaxed); }
   uint64_t delivered_bytes() const { return delivered_bytes_.load(std::memory_order_relaxed); }
+  checkpoint::Effort effort() const {
+    return {sent_pages_.load(std::memory_order_relaxed),
+            is_behind_.load(std::memory_order_relaxed)};
+  }
   // It is working, or would be if it had a processor.
   bool has_work() const { return Clock::now() > rests_until_.load(std::memory_order_relaxed); }
   Duration processor_time();
@@ -109,6 +113,8 @@ class ImageThread {
   std::atomic<uint64_t> resync_bytes_ = 0;
   std::atomic<size_t> stale_bytes_ = 0;
   std::atomic<uint64_t> delivered_bytes_ = 0;
+  std::atomic<uint64_t> sent_pages_ = 0;
+  std::atomic<bool> is_behind_ = false;
   std::atomic<Time> rests_until_ = Time{};
   std::thread thread_;
 };

@@ -12,7 +12,11 @@ constexpr size_t kPagesInMessage = 512;
 constexpr size_t kMaxUnsentBytes = 1 << 20;
 
 // Each save() adds to what a joiner has yet to be sent, whether or not the link has room.
-constexpr size_t kMaxUnsentBytesAtSave = 128 << 20;
+constexpr size_t kMaxUnsentBytesAtSave = 512 << 20;
+// One message of a pass or a round leaves less than this.
+constexpr size_t kUnsentBytesOfOutrunLink = 4 << 20;
+// Saves go ahead of a resync's pass. After one that fills the link, the guest waits for this too.
+constexpr size_t kPagesInTurnOfPass = 8192;
 
 constexpr size_t kMaxUnansweredHashMessages = 16;
 // While hashes mostly miss, some are tried now and then to see whether that has changed.
@@ -27,6 +31,7 @@ constexpr size_t kMaxUndeliveredAtCut = 512 << 10;
 constexpr Duration kMaxRoundAtCut = 5ms;
 constexpr size_t kMaxBacklogAtCut = 1024;
 constexpr Duration kOutrunAfter = 3s;
+constexpr Duration kJudgeEffortEvery = 2ms;
 constexpr Duration kRoundOfOutrunLink = 500ms;
 // Then it gives the guests a moment to protect their pages, each of which would lengthen the pause.
 constexpr Duration kMaxWaitForGuests = 800us;
@@ -96,6 +101,10 @@ ImageSender::Wait ImageSender::step(Time now) {
   if (state_ == State::kFailed) return kUntilOrdered;
   rhythm_.set_time(now);
   try {
+    if (now >= effort_judged_at_ + kJudgeEffortEvery) {
+      effort_judged_at_ = now;
+      effort_.is_behind = is_behind(now);
+    }
     return step_sink(now, sink_holds_shadow() ? work_beside_sink(now) : work(now));
   } catch (const Error& error) {
     state_ = State::kFailed;
@@ -131,6 +140,11 @@ ImageSender::Wait ImageSender::work(Time now) {
     return kNoWait;
   }
 
+  if (state_ == State::kResyncComparing && round_began_ && !has_long_round_ &&
+      now > *round_began_ + kRoundOfOutrunLink) {
+    has_long_round_ = true;
+    report_outrun();
+  }
   read_answers();
   const bool sent_any = flush(now);
   if (!link_has_room()) {
@@ -139,7 +153,7 @@ ImageSender::Wait ImageSender::work(Time now) {
   }
 
   if (!round_.empty()) {
-    send_changes(round_.take_part(sends_deferred() ? kDeferredPagesInMessage : kPagesInMessage));
+    send_from_round(sends_deferred() ? kDeferredPagesInMessage : kPagesInMessage);
   } else if (round_began_) {
     end_round(now);
   } else if (!round_due_) {
@@ -170,6 +184,9 @@ void ImageSender::save_pages() {
   tracker_.end_resync();
   sink_->commit();
   owes_captured_ = true;
+  if (link_.unsent_bytes() > kUnsentBytesOfOutrunLink)
+    pass_has_turn_until_ = pass_.taken + kPagesInTurnOfPass;
+  if (link_.unsent_bytes() > 2 * kUnsentBytesOfOutrunLink) report_outrun();
   if (link_.unsent_bytes() > kMaxUnsentBytesAtSave)
     throw Error("the guest changed its memory faster than the link carried it");
 }
@@ -334,7 +351,7 @@ void ImageSender::catch_up(Time now) {
     return;
   }
   const bool many_dirty = tracker_.backlog() > kMaxBacklogAtCut;
-  if (last_round_ > tracker_.period() + kMaxRoundAtCut || many_dirty || link_is_behind()) {
+  if (is_long(last_round_) || many_dirty || link_is_behind()) {
     if (many_dirty) tracker_.protect_in_batch();
     round_due_ = now + kHurriedPeriod;
     return;
@@ -348,6 +365,21 @@ bool ImageSender::link_is_behind() {
   const size_t undelivered = link_.undelivered_bytes();
   return undelivered > kMaxUndeliveredAtCut &&
          undelivered > kMaxUndeliveredAtCut + link_.bytes_in_flight();
+}
+
+bool ImageSender::is_long(Duration round) const {
+  return round > tracker_.period() + kMaxRoundAtCut;
+}
+
+// A resync's passes fill the link by themselves.
+bool ImageSender::is_behind(Time now) {
+  if (link_.unsent_bytes() > kUnsentBytesOfOutrunLink) return true;
+  if (state_ < State::kFollowing && !pass_.empty() && pass_.taken < pass_has_turn_until_)
+    return true;
+  if (state_ < State::kResyncComparing) return false;
+  if (effort_.is_behind && cut_wanted_ && state_ >= State::kFollowing) return true;
+  return is_long(std::max(last_round_, now - round_began_.value_or(now))) ||
+         (state_ >= State::kFollowing && link_is_behind());
 }
 
 // Only the connections that differ wait for this, and everyone waits for whatever it leaves.
@@ -400,6 +432,7 @@ void ImageSender::be_ready() {
   // So nothing is read beyond the last kMisses, which a switchover's messages may follow.
   backup_is_behind_ = false;
   cut_wanted_ = false;
+  effort_.is_behind = false;
   state_ = State::kReady;
   tell(ImageEvent::kReadyToCut);
 }
@@ -407,7 +440,7 @@ void ImageSender::be_ready() {
 void ImageSender::send_all_changes() {
   auto send_round = [&] {
     for (; !round_.empty(); setup_.interruption_point()) {
-      send_changes(round_.take_part(kPagesInMessage));
+      send_from_round(kPagesInMessage);
     }
   };
   send_round();
@@ -471,6 +504,7 @@ void ImageSender::hand_over() {
 void ImageSender::begin_round(Time now) {
   round_due_.reset();
   round_began_ = now;
+  has_long_round_ = false;
   take_pages(Take::kSome);
   cut_is_near() ? deferred_.release_into(round_.pages) : deferred_.exchange(round_.pages, now);
 }
@@ -480,7 +514,6 @@ void ImageSender::end_round(Time now) {
   const Duration before = std::exchange(last_round_, now - began);
   // One long round may only mean that the joiner was slow to start.
   if (window_ && before > kInsistEvery && last_round_ > before) window_->insist();
-  if (state_ == State::kResyncComparing && last_round_ > kRoundOfOutrunLink) report_outrun();
 }
 
 // A resync that is throttled is slow for no fault of the guest's.
@@ -492,6 +525,12 @@ size_t ImageSender::compress_from_bytes() const {
   if (is_neighbour()) return DeltaWriter::kNeverCompress;
   if (state_ == State::kCapturing) return kCompressCaptureFromBytes;
   return cut_is_near() ? kCompressNearCutFromBytes : kCompressFromBytes;
+}
+
+void ImageSender::send_from_round(size_t most_pages) {
+  const Pages part = round_.take_part(most_pages);
+  effort_.pages += part.size();
+  send_changes(part);
 }
 
 void ImageSender::send_changes(Pages part) {

@@ -14,6 +14,7 @@
 
 #include "protocol/checkpoint/deferred_pages.h"
 #include "protocol/checkpoint/delta.h"
+#include "protocol/checkpoint/effort.h"
 #include "protocol/checkpoint/image_endpoint.h"
 #include "protocol/checkpoint/resync_window.h"
 
@@ -55,6 +56,7 @@ class ImageSender final : public ImageEndpoint {
   Wait step(Time now) override;
   void hand_over() override;
   State state() const { return state_; }
+  Effort effort() const { return effort_; }
 
  private:
   // Pages to be sent, a message at a time.
@@ -93,6 +95,8 @@ class ImageSender final : public ImageEndpoint {
   void shrink(Time now);
   void await_backup(Time now);
   bool link_is_behind();
+  bool is_long(Duration round) const;
+  bool is_behind(Time now);
   void start_shrinking(Time now);
   void be_ready();
   void capture_pages();
@@ -112,6 +116,7 @@ class ImageSender final : public ImageEndpoint {
   }
   bool sends_deferred() const { return cut_is_near() && !is_neighbour(); }
   size_t compress_from_bytes() const;
+  void send_from_round(size_t most_pages);
   void send_changes(Pages part);
   void copy_changes(Pages part);
   void tell_sink();
@@ -143,12 +148,16 @@ class ImageSender final : public ImageEndpoint {
   PageQueue round_;
   std::optional<Time> round_due_;
   std::optional<Time> round_began_;  // a round lasts until all of it has left
+  bool has_long_round_ = false;
   Duration last_round_{};
+  Effort effort_;
+  Time effort_judged_at_{};
   // Every page that differs from the shadow is deferred, in the round, or still to be taken.
   bool knows_all_writes_ = setup_.switched_over;
   std::optional<PageList> leftovers_ = std::exchange(tracker_.leftovers(), std::nullopt);
   Extents resync_extents_;
   PageQueue pass_;  // of a resync or a proof
+  size_t pass_has_turn_until_ = 0;
   std::array<Gathered, WorkerPool::kMaxWorkers> gathered_;
 
   Duration round_trip_{};

@@ -13,6 +13,7 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "protocol/checkpoint/effort.h"
 #include "protocol/checkpoint/image_endpoint.h"
 #include "protocol/checkpoint/throttle.h"
 #include "protocol/environment/clocks.h"
@@ -175,6 +176,7 @@ class ImagePort {
   virtual uint64_t guest_faults() = 0;                  // so far, or 0 if they aren't counted
   virtual uint64_t resynced_bytes() = 0;                // whether they were sent, or found equal
   virtual uint64_t delivered_image_bytes() = 0;         // so far; it may be a few milliseconds old
+  virtual checkpoint::Effort image_effort() { return {}; }
   // Whether the thread that does this has work, and waits neither for the link nor for a timer. And
   // for how long it has had a processor.
   virtual bool copier_has_work() = 0;

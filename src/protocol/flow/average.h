@@ -36,4 +36,23 @@ class AverageRate {
   double rate_ = 0;
 };
 
+// The mean of a value over the times at which it is given, as far back as `over`.
+class Mean {
+ public:
+  explicit Mean(Duration over) : over_(over) {}
+
+  void add(Duration elapsed, double value) {
+    if (elapsed <= Duration{}) return;
+    covered_ = std::min(covered_, over_) + elapsed;
+    value_ += (value - value_) * (1.0 * elapsed / covered_);
+  }
+
+  double value() const { return value_; }
+
+ private:
+  Duration over_;
+  Duration covered_{};
+  double value_ = 0;
+};
+
 }  // namespace abreast::replica

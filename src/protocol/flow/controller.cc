@@ -93,6 +93,7 @@ void Controller::update(const Readings& readings) {
   if (!admit_at_) admit_at_ = leased_at_ = now_ = readings.now;
   const Duration elapsed = readings.now - std::exchange(now_, readings.now);
   follow_rates(readings, elapsed);
+  follow_work(readings, elapsed);
   follow_delays(readings);
   follow_network(readings, elapsed);
 
@@ -101,6 +102,7 @@ void Controller::update(const Readings& readings) {
                           readings, is_overdue() ? oldest_output_ : replication_delay_)};
   cause_ = causes.own == Cause::kNone || replication_delay_ > own_delay_ ? causes.replications
                                                                          : causes.own;
+  if (brake_.is_on() && cause_ != Cause::kPrimary) cause_ = Cause::kImage;
   ease_backlog(readings, causes);
   primarys_strain_.update(now_, elapsed, own_delay_, causes.own == Cause::kPrimary);
   judge_backup(readings, causes, elapsed);
@@ -112,10 +114,7 @@ void Controller::follow_rates(const Readings& readings, Duration elapsed) {
   copier_ran_.update(now_, seconds(readings.copier_ran));
   guest_busy_.update(now_, seconds(readings.guest_busy));
   load_.update(now_, seconds(readings.guest_busy));
-  if (!has_backlog() && elapsed > Duration{}) {
-    kept_up_for_ = std::min(kept_up_for_, tuning::kUsualLoadAveragingTime) + elapsed;
-    usual_load_ += (load_.per_second() - usual_load_) * seconds(elapsed) / seconds(kept_up_for_);
-  }
+  if (!has_backlog()) usual_load_.add(elapsed, load_.per_second());
   if (readings.guest_ran) guest_ran_.update(now_, seconds(*readings.guest_ran));
   // A joiner's count begins with all that its machine's guests have ever done. It is as busy as its
   // twin until it shows otherwise, or any busy primary would seem to crawl beside it.
@@ -128,11 +127,46 @@ void Controller::follow_rates(const Readings& readings, Duration elapsed) {
   const double weight = std::min(seconds(elapsed) / seconds(tuning::kTwinsComparedOver), 1.0);
   primarys_share_ += weight * (guest_busy_.per_second() - primarys_share_);
   backups_share_ += weight * (backups_guest_busy_.per_second() - backups_share_);
-  packets_.update(now_, static_cast<double>(readings.packets));
+  if (!has_backlog() && knows_backups_guest_) {
+    primarys_usual_share_.add(elapsed, guest_busy_.per_second());
+    backups_usual_share_.add(elapsed, backups_guest_busy_.per_second());
+  }
   if (readings.write_faults)
     write_faults_.update(now_, static_cast<double>(*readings.write_faults));
   if (std::exchange(image_bytes_, readings.image_bytes) != readings.image_bytes)
     image_moved_at_ = now_;
+}
+
+// Once input is pushed back, only so much work is left. So no load can hide a failure for long.
+void Controller::follow_work(const Readings& readings, Duration elapsed) {
+  const checkpoint::Effort& effort = readings.image_effort;
+  const bool keeps_up = !has_backlog() && !congested() && !brake_.is_on();
+  const bool image_keeps_up = keeps_up && paired_at_ && !effort.is_behind;
+  packets_.update(now_, elapsed, readings.packets, keeps_up);
+  compared_.update(now_, elapsed, readings.compared_bytes, keeps_up);
+  const Duration worth =
+      std::max(carried_.update(now_, elapsed, readings.image_bytes, image_keeps_up),
+               copied_.update(now_, elapsed, effort.pages, image_keeps_up));
+  if (settings_.alone_when_overloaded) return;
+
+  // A capture waits for no other machine, and counts its pages only when it is over.
+  const bool captures = readings.captures && readings.copier_has_work &&
+                        readings.checkpoint_wait > settings_.lag_limit && !copier_is_starved();
+  const Duration earns = captures ? 2 * elapsed : effort.is_behind ? worth : Duration{};
+  // What took long to send may take as long again to install.
+  const Duration most = std::max({earned_, 2 * settings_.lag_limit, held(readings)});
+  earned_ = std::clamp(earned_ + earns - elapsed, Duration{}, most);
+  const bool image_is_loaded = earned_ > settings_.lag_limit / 2;
+  const bool network_is_loaded = congested() && packets_.has_grown() &&
+                                 packets_.per_second() > tuning::kPacketsThatMayFillANetwork;
+  const bool outlet_is_loaded =
+      readings.held_bytes >= tuning::kBytesHeldByDownloads / 2 && compared_.has_grown();
+  if (image_is_loaded || network_is_loaded || outlet_is_loaded) loaded_at_ = now_;
+
+  const bool needs_level_image = paired_at_ || (readings.outruns_joiner && !throttles_resync());
+  // No client gains from a joiner yet, so none waits for it beyond P3's bound.
+  brake_.update(now_, needs_level_image && image_is_loaded && effort.is_behind,
+                own_delay_ > settings_.heartbeat, paired_at_ ? Duration(1h) : 2 * hold_limit());
 }
 
 void Controller::follow_delays(const Readings& readings) {
@@ -142,13 +176,18 @@ void Controller::follow_delays(const Readings& readings) {
   if (readings.backup_is_silent) silent_at_ = now_;
   replication_delay_ =
       std::max(std::min(held_beyond_distance(readings), now_ - silent_at_), Duration{});
+  // A request that took the primary's guest long takes its twin long too.
+  if (readings.long_batch > readings.backup_lag && !settings_.alone_when_overloaded)
+    loaded_at_ = now_;
+  unexplained_delay_ = std::min(replication_delay_, now_ - loaded_at_);
   if (own_delay_ + replication_delay_ > settings_.lag_limit) lagged_at_ = now_;
   if (!readings.lease_has_lapsed) leased_at_ = now_;
-  round_trip_ = std::min(readings.round_trip, now_ - silent_at_);
+  const Duration counts_for = now_ - std::max(silent_at_, loaded_at_);
+  round_trip_ = std::min(readings.round_trip, counts_for);
   const Duration oldest =
       std::max({readings.backup_lag, readings.checkpoint_wait + readings.checkpoint_head_start,
                 now_ - leased_at_ + round_trip_ / 2});
-  oldest_output_ = std::clamp(oldest, round_trip_, now_ - silent_at_);
+  oldest_output_ = std::clamp(oldest, round_trip_, counts_for);
 }
 
 // The ladder's lower steps, which change nothing about the pair.
@@ -174,39 +213,47 @@ void Controller::ease_backlog(const Readings& readings, Causes causes) {
       replication_delay_ - readings.queueing > tuning::kPushBackAtLagLimits * settings_.lag_limit;
 }
 
+// How many times as long as its twin the backup's guest took while the pair kept up.
+double Controller::backups_usual_slowness() const {
+  const double primarys = primarys_usual_share_.value();
+  if (settings_.alone_when_overloaded || primarys <= 0) return 1;
+  return std::clamp(backups_usual_share_.value() / primarys, 1.0, tuning::kCrawlsAt);
+}
+
 // Of two guests that have all they can do, the backup's is usually the slower, and stays as far
 // behind as input is let run. That is the load's doing if the pair gets more done than it did while
 // it kept up.
 bool Controller::load_has_grown() const {
-  const double usual = std::clamp(tuning::kSurgeOverUsual * usual_load_, tuning::kMostlyBusy,
-                                  tuning::kLittleToSpare);
+  const double usual =
+      std::clamp(tuning::kSurgeOverUsual * usual_load_.value(),
+                 tuning::kMostlyBusy / backups_usual_slowness(), tuning::kLittleToSpare);
   return load_.per_second() > usual && backups_guest_busy_.per_second() > tuning::kMostlyBusy;
 }
 
-// A backup that takes much longer than its twin over the same work can't hide in a surge.
+// A backup that has become much slower can't hide in a surge.
 bool Controller::is_in_surge() const {
   return own_delay_ > settings_.lag_limit && load_has_grown() &&
-         backups_share_ < tuning::kUnequalTwinsAt * primarys_share_;
+         backups_share_ < tuning::kBackupHasSlowedAt * backups_usual_slowness() * primarys_share_;
 }
 
 void Controller::judge_backup(const Readings& readings, Causes causes, Duration elapsed) {
   const auto [own, replications] = causes;
-  const bool lags = replication_delay_ > settings_.lag_limit || is_overdue();
+  const bool is_tracking = own == Cause::kTracking && settings_.alone_when_overloaded;
+  const bool lags = unexplained_delay_ > settings_.lag_limit || is_overdue();
   // A sudden queue shows in the round trip only once several heartbeats have passed it.
   const bool heartbeats_wait_too = replications == Cause::kLink && readings.lease_has_lapsed;
   const Cause of_lag = heartbeats_wait_too ? Cause::kNetwork : replications;
   // A guest that is working off what something else kept from it adds nothing to the strain.
   const bool catches_up = of_lag == Cause::kBackup && backups_strain_.is_falling();
   blame_.update(elapsed,
-                lags && !catches_up       ? of_lag
-                : own == Cause::kTracking ? own
-                                          : Cause::kNone,
+                lags && !catches_up ? of_lag
+                : is_tracking       ? own
+                                    : Cause::kNone,
                 hold_limit() / 2);
   // A path or a shared host slows for most of a second and comes back, and a drop would then stall
   // clients for longer than it did. So such delays count only by their share of the hold limit.
   const Duration delay = own_delay_ + replication_delay_;
   const bool is_behind = lags && replications != Cause::kNetwork && !is_in_surge();
-  const bool is_tracking = own == Cause::kTracking;
   const double weight =
       is_behind && !is_tracking ? std::min(seconds(delay) / seconds(hold_limit()), 1.0) : 1;
   backups_strain_.update(now_, duration_cast<Duration>(elapsed * weight), delay,
@@ -218,14 +265,15 @@ void Controller::judge_backup(const Readings& readings, Causes causes, Duration 
   if (load_has_grown()) surged_at_ = now_;
   const bool was_in_surge = now_ < surged_at_ + hold_limit();
   const bool is_sick = replications == Cause::kBackup && blame_.greatest() == Cause::kBackup &&
-                       replication_delay_ > guest_timeout() && !backups_strain_.is_falling() &&
+                       unexplained_delay_ > guest_timeout() && !backups_strain_.is_falling() &&
                        crawls(backups_guest_busy_, guest_busy_) && !was_in_surge;
   // A drop takes a round trip, in which the backup has no lease. If the verdict wavered, output
   // would wait for a drop that never came, and the cause would be found in the drop's own delays.
   const bool must_go = is_sick || backups_strain_.built() + settings_.lag_limit > hold_limit() ||
-                       replication_delay_ > hold_limit() || is_overdue();
+                       unexplained_delay_ > hold_limit() || is_overdue();
   // Its pauses hold up every answer, yet each is over before it adds up to any strain.
-  const bool stutters = readings.backup_stutters && pauses_may_matter() && !is_in_surge();
+  const bool stutters = readings.backup_stutters && pauses_may_matter() && !is_in_surge() &&
+                        now_ > loaded_at_ + hold_limit() / 2;
   if (stutters && !verdict_) verdict_ = Cause::kBackup;
   const bool detour_crowds = readings.backup_detours && congested();
   if (detour_crowds && !verdict_) verdict_ = Cause::kDetour;
@@ -345,7 +393,9 @@ void Controller::on_backup_gone() {
   verdict_.reset();
   blame_ = {};
   primarys_strain_ = backups_strain_ = {};
-  replication_delay_ = oldest_output_ = round_trip_ = {};
+  replication_delay_ = unexplained_delay_ = oldest_output_ = round_trip_ = earned_ = {};
+  primarys_usual_share_ = backups_usual_share_ = Mean(tuning::kUsualLoadAveragingTime);
+  brake_ = {};
   pushes_back_ = false;
 }
 

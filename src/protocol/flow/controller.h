@@ -5,21 +5,23 @@
 //   2. stop a spare's feed, slow the resync, stop flooding clients' frames to the backup, and slow
 //      the pace of answers
 //   3. hold back repeats, the clients' and the guests'
-//   4. push back input
+//   4. push back input, and slow a guest that outruns the copy of its image
 //   5. part with the replica that is to blame: the primary steps down, or the backup is dropped
 //   6. admit a backup again, with backoff
 //
-// Only the last two change the pair, and only they need the cause. A full network, or a load that
-// is too much for both guests, is no replica's fault, and one alone would do no better. Its numbers
+// Only the last two change the pair, and only they need the cause. Load alone never does: a wait
+// counts towards them only if whatever is waited for gets less done than it used to. The numbers
 // are in tuning.h.
 #pragma once
 
 #include <map>
 #include <optional>
 
+#include "protocol/checkpoint/effort.h"
 #include "protocol/checkpoint/throttle.h"
 #include "protocol/environment/settings.h"
-#include "protocol/flow/average.h"
+#include "protocol/flow/brake.h"
+#include "protocol/flow/throughput.h"
 
 namespace abreast::replica {
 
@@ -32,16 +34,20 @@ struct Readings {
   Duration guest_lag{};   // the age of the oldest batch that its guest hasn't finished
   // The delay after that. A lone primary has none.
   Duration backup_lag{};       // since its guest finished the oldest batch that the backup hasn't
+  Duration long_batch{};       // what its own guest took over that batch, if that was long
   Duration checkpoint_wait{};  // for how long output has been waiting for a checkpoint
   Duration checkpoint_head_start{};  // and how old it was before the primary knew that
   bool image_is_behind = false;      // and that can't even be cut yet
   bool captures = false;     // or the guest stands still, while the last of its writes are found
   uint64_t image_bytes = 0;  // that have reached the backup
+  checkpoint::Effort image_effort;
+  bool outruns_joiner = false;   // see Checkpointer
   bool copier_has_work = false;  // see ImagePort
   Duration copier_ran{};
   // The delay after that: how long agreed output is waiting for the pace.
   Duration release_wait{};
   uint64_t held_bytes = 0;
+  uint64_t compared_bytes = 0;  // of output, by the backup
 
   Duration round_trip{};
   Duration queueing{};          // the part of the round trip that is spent in queues
@@ -116,7 +122,7 @@ class Controller {
   bool pauses_may_matter() const { return now_ < pauses_matter_until_; }
   // When clients last waited beyond the lag limit, before or after the primary's guest.
   Time lagged_at() const { return lagged_at_; }
-  bool pushes_back() const { return pushes_back_; }
+  bool pushes_back() const { return pushes_back_ || brake_.holds(); }
   // For how long a backup may keep output waiting, and so input pushed back.
   Duration hold_limit() const {
     return std::max({settings_.hold_limit, 2 * settings_.lag_limit,
@@ -194,8 +200,10 @@ class Controller {
   bool has_lasted() const { return paired_at_ && now_ >= *paired_at_ + tuning::kLongestBackoff; }
   void follow_rates(const Readings& readings, Duration elapsed);
   void follow_delays(const Readings& readings);
+  void follow_work(const Readings& readings, Duration elapsed);
   void follow_network(const Readings& readings, Duration elapsed);
   void ease_backlog(const Readings& readings, Causes causes);
+  double backups_usual_slowness() const;
   bool load_has_grown() const;
   bool is_in_surge() const;
   void judge_backup(const Readings& readings, Causes causes, Duration elapsed);
@@ -205,9 +213,8 @@ class Controller {
   const Settings& settings_;
   Time now_{};
   AverageRate guest_busy_;
-  AverageRate load_{tuning::kLoadAveragingTime};  // the same share, over longer
-  double usual_load_ = 0;                         // while clients were not kept waiting
-  Duration kept_up_for_{};                        // as far as that average looks back
+  AverageRate load_{tuning::kLoadAveragingTime};      // the same share, over longer
+  Mean usual_load_{tuning::kUsualLoadAveragingTime};  // while clients were not kept waiting
   AverageRate guest_ran_;
   Duration copier_busy_for_{};
   AverageRate copier_busy_;
@@ -216,8 +223,16 @@ class Controller {
   bool knows_backups_guest_ = false;
   double primarys_share_ = 0;  // of time in which each guest is busy, over long enough to compare
   double backups_share_ = 0;
-  AverageRate packets_;
+  Mean primarys_usual_share_{tuning::kUsualLoadAveragingTime};
+  Mean backups_usual_share_{tuning::kUsualLoadAveragingTime};
   AverageRate write_faults_;
+  Throughput packets_{tuning::kUsualLoadAveragingTime};
+  Throughput compared_{tuning::kUsualLoadAveragingTime};
+  Throughput carried_{tuning::kUsualWorkAveragingTime, tuning::kLeastSoundBytesPerSecond};
+  Throughput copied_{tuning::kUsualWorkAveragingTime, tuning::kLeastSoundPagesPerSecond};
+  Duration earned_{};  // for how much longer the work that has been done explains a wait
+  Time loaded_at_{};   // when load last explained all of it
+  Brake brake_;
 
   Cause cause_ = Cause::kNone;
   Blame blame_;
@@ -231,7 +246,8 @@ class Controller {
   Duration checkpoints_network_delay_{};  // the longest during that wait
   Duration own_delay_{};
   Duration replication_delay_{};
-  Duration oldest_output_{};  // that the backup may still hold
+  Duration unexplained_delay_{};  // the part of that for which no load accounts
+  Duration oldest_output_{};      // that the backup may still hold
   Duration round_trip_{};
   bool pushes_back_ = false;
   Strain primarys_strain_;

@@ -310,6 +310,65 @@ TEST_F(ControllerTest, NotWhenTheLinkCarriesNoneOfThem) {
   EXPECT_EQ(controller.backup_must_go(), Cause::kLink);
 }
 
+// The link has carried 100 MB/s before, and now output waits for an image that is behind.
+struct ImageIsBehind : ControllerTest {
+  ImageIsBehind() {
+    run(1s, [this] { readings.image_bytes += 100'000; });
+    run(5s, [this] { readings.image_bytes += 1'000; });
+    readings.image_is_behind = readings.image_effort.is_behind = true;
+  }
+  Duration carry(Duration time, uint64_t bytes_each_ms) {
+    return run(time, [=, this] {
+      readings.checkpoint_wait += 1ms;
+      readings.image_bytes += bytes_each_ms;
+    });
+  }
+};
+
+TEST_F(ImageIsBehind, AndTheGuestIsSlowedIfTheLinkIsAsFastAsEver) {
+  EXPECT_EQ(carry(10s, 100'000), 10s);
+  EXPECT_EQ(controller.cause(), Cause::kImage);
+  EXPECT_TRUE(controller.pushes_back());
+  EXPECT_GT(controller.longest_lease(), settings.peer_timeout);
+  readings.image_is_behind = readings.image_effort.is_behind = false;
+  readings.checkpoint_wait = {};
+  run(3s);
+  EXPECT_EQ(controller.cause(), Cause::kNone);
+  EXPECT_FALSE(controller.pushes_back());
+}
+
+TEST_F(ImageIsBehind, EvenBeforeAnyOutputWaitsForIt) {
+  run(100ms, [this] { readings.image_bytes += 100'000; });
+  EXPECT_TRUE(controller.pushes_back());
+}
+
+TEST_F(ImageIsBehind, ButThePairPartsIfTheLinkHasBecomeSlower) {
+  EXPECT_NEAR(carry(10s, 5'000) / 1ms, 600, 5);
+}
+
+TEST_F(ImageIsBehind, AlsoInTheMiddleOfSuchALoad) {
+  carry(300ms, 100'000);
+  EXPECT_LT(carry(10s, 0), 1s);
+}
+
+TEST_F(ImageIsBehind, OrIfTheOperatorWouldRatherGoAlone) {
+  settings.alone_when_overloaded = true;
+  EXPECT_NEAR(carry(10s, 100'000) / 1ms, 600, 5);
+}
+
+TEST_F(ControllerTest, NetworkThatClientsHaveFilledCostsNoBackup) {
+  packets *= 2;
+  readings.queueing = 250ms;
+  readings.round_trip = readings.backup_lag = 252ms;
+  EXPECT_EQ(run(2s, [&] { readings.checkpoint_wait += 1ms; }), 2s);
+}
+
+TEST_F(ControllerTest, TwinMayTakeTwiceAsLongOverALongRequest) {
+  backups_guest_busy = 1ms;
+  readings.long_batch = 2s;
+  EXPECT_NEAR(run(10s, [&] { readings.backup_lag += 1ms; }) / 1ms, 2300, 10);
+}
+
 TEST_F(ControllerTest, DeadlineCountsFromWhenOutputWasMadeUntilADropWouldTakeEffect) {
   readings.queueing = 250ms;
   readings.round_trip = readings.backup_lag = readings.checkpoint_head_start = 252ms;
@@ -387,7 +446,15 @@ TEST_F(ControllerTest, NorDoesItCostABackupThatIsSlowerByAHair) {
   EXPECT_EQ(controller.backup_must_go(), std::nullopt);
 }
 
-TEST_F(ControllerTest, UnlessTrackingWritesIsMostOfIt) {
+TEST_F(ControllerTest, NorIfTrackingWritesIsMostOfIt) {
+  backups_guest_busy = 1ms;
+  faults = 150;
+  EXPECT_EQ(run(10s, falling_behind(100us)), 10s);
+  EXPECT_EQ(controller.cause(), Cause::kTracking);
+}
+
+TEST_F(ControllerTest, UnlessTheOperatorWouldRatherGoAlone) {
+  settings.alone_when_overloaded = true;
   backups_guest_busy = 1ms;
   faults = 150;
   run(10s, falling_behind(100us));
@@ -396,6 +463,7 @@ TEST_F(ControllerTest, UnlessTrackingWritesIsMostOfIt) {
 }
 
 TEST_F(ControllerTest, EvenThenNotWhileTheGuestIsCatchingUp) {
+  settings.alone_when_overloaded = true;
   backups_guest_busy = 1ms;
   faults = 150;
   readings.input_wait = 400ms;
@@ -427,6 +495,12 @@ TEST_F(BackupSetsThePace, AndStaysIfItIsTheLoadThatHasGrown) {
 TEST_F(BackupSetsThePace, ButNotIfItsGuestIsMuchSlowerThanItsTwin) {
   EXPECT_LT(run_behind(20s, 1ms), 1500ms);
   EXPECT_EQ(controller.backup_must_go(), Cause::kBackup);
+}
+
+TEST_F(BackupSetsThePace, UnlessItAlwaysWas) {
+  backups_guest_busy = 555us;
+  run(20s);
+  EXPECT_EQ(run_behind(20s, 1ms), 20s);
 }
 
 TEST_F(BackupSetsThePace, ButNotIfItHasSlowedUnderTheUsualLoad) {
@@ -538,6 +612,9 @@ TEST(Pacer, DoesNotFloodANetworkThatWasFullAMomentAgo) {
 
 class BacklogTest : public support::PairFixture {
  protected:
+  // Only then does it matter to the pair whether tracking is to blame.
+  BacklogTest() : PairFixture({.alone_when_overloaded = true}) {}
+
   // Each millisecond A reads five segments twice over, all 300 ms late, and takes so many faults.
   void run_with_backlog(Duration time, uint64_t faults, const std::string& payload = "x") {
     for (Time end = pair.now() + time; pair.now() < end; pair.run(1ms)) {

@@ -76,9 +76,9 @@ inline constexpr double kSurgeOverUsual = 1.1;
 inline constexpr Duration kUsualLoadAveragingTime = 10s;
 // So is any beyond this, where the primary could do little more if it never waited for its backup.
 inline constexpr double kLittleToSpare = 0.75;
-// A surge excuses no backup whose guest is busy for this many times as long as the primary's. Equal
-// twins take turns when input is pushed back, so they are compared over several turns.
-inline constexpr double kUnequalTwinsAt = 1.3;
+// A surge excuses no backup whose guest has become this much slower than it was, each beside its
+// twin. Twins take turns when input is pushed back, so they are compared over several turns.
+inline constexpr double kBackupHasSlowedAt = 1.5;
 inline constexpr Duration kTwinsComparedOver = 500ms;
 // A primary is not taken to crawl sooner than this, whatever `guest_timeout` allows one that hangs.
 // Over less, one long batch or one cut makes the two shares differ by as much.
@@ -86,6 +86,21 @@ inline constexpr Duration kShortestCrawl = 3 * kAveragingTime;
 // The network is to blame if its queues explain half of a delay. Output that waits for a checkpoint
 // waits for them up to this many times: for the one before, for missed pages, and for its own.
 inline constexpr int kRoundTripsInHold = 3;
+
+// Telling load from failure: see throughput.h.
+
+// A stage that is behind has failed if it does less than this share of what it did while it kept
+// up.
+inline constexpr double kSoundShareOfUsual = 0.8;
+inline constexpr Duration kUsualWorkAveragingTime = 1s;
+// Or less than this share of the most that it has done. Some work is several times as hard as
+// other.
+inline constexpr double kSoundShareOfBest = 0.125;
+// That fades, so a link that stays slower comes to count as sound.
+inline constexpr Duration kCapacityIsRememberedFor = 60s;
+// Below these, one message is a large part of what is measured. No sound link or copier is so slow.
+inline constexpr double kLeastSoundBytesPerSecond = 1e6;
+inline constexpr double kLeastSoundPagesPerSecond = 5e3;
 
 // Telling who is sick: see triage.h.
 
@@ -216,8 +231,13 @@ inline constexpr Duration kHoldRepeatsAt = 120ms;
 inline constexpr size_t kBytesHeldByDownloads = 4 << 20;
 // Input is pushed back at this many lag limits. At one, that would hide a backup that is too slow.
 inline constexpr int kPushBackAtLagLimits = 2;
-// Output is never held for 1 s. A backup's lease ends this many hold limits after the oldest output
-// was made, however slow the link, which leaves time for the arbiter and for the guest to resend.
+// A guest is held once the copy of its image has been behind for this long, which no hiccup is.
+// While it works off the input that waited through its last hold, it may run for the second.
+inline constexpr Duration kShortestTurn = 40ms;
+inline constexpr Duration kLongestTurn = 160ms;
+// No fault holds output for 1 s. A backup's lease ends this many hold limits after the oldest
+// output was made, however slow the link, which leaves time for the arbiter and for the guest to
+// resend.
 inline constexpr double kDeadlineInHoldLimits = 1.4;
 // A lease runs from the ack before the heartbeat that brings it, and must last until the next.
 inline constexpr int kLeastHeartbeatsInHold = 3;
@@ -380,6 +400,11 @@ inline constexpr Duration kIdleSaveEvery = 1s;
 inline constexpr Duration kDiskIsLateAfter = 100ms;
 inline constexpr Duration kDiskIsSlowAfter = 500ms;
 inline constexpr int kDiskIsForgivenAtOneIn = 4;
+// Nor does the time count that its writes would take at this many times its usual rate, within the
+// two bounds that follow.
+inline constexpr double kLoadedDiskOverUsual = 3;
+inline constexpr double kLeastLoadedDiskBytesPerSecond = 16 << 20;
+inline constexpr double kSoundDiskBytesPerSecond = 100 << 20;
 // A checkpoint is installed once so many changes of offsets have been kept aside.
 inline constexpr size_t kMaxOffsetsAside = 16384;
 inline constexpr Duration kDiskHasHungAfter = 3s;

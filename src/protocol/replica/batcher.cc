@@ -80,6 +80,9 @@ Batcher::Issued Batcher::issue(uint8_t flags, wire::FileAnswer file_answer) {
 }
 
 bool Batcher::has_room() const {
+  // Each batch carries some time. A server whose timers write would make up for all of a long
+  // pause, and so make the next one longer.
+  if (guest_.parked() && guest_lag() > tuning::kLongestTurn) return false;
   return packets_before_guest_ + packet_count_ < most_packets_before_guest_ &&
          packets_in_flight_ < tuning::kMaxPacketsInFlight &&
          bytes_in_flight_ < tuning::kMaxBytesInFlight &&
@@ -107,6 +110,7 @@ void Batcher::primary_consumed(uint64_t batch, Duration longest_lag) {
   if (!in_flight_.empty() && batch >= in_flight_.front().number) {
     InFlight& consumed = in_flight_[batch - in_flight_.front().number];
     consumed.consumed_at = progress_at_;
+    consumed.took = took;
     consumed.output_bytes = std::exchange(latest_output_bytes_, 0);
     packets_before_guest_ -= consumed.packets;
     if (consumed.packets > 0) {
@@ -153,6 +157,7 @@ void Batcher::retire() {
     packets_in_flight_ -= in_flight_.front().packets;
     bytes_in_flight_ -= in_flight_.front().bytes;
     output_in_flight_ -= in_flight_.front().output_bytes;
+    retired_output_bytes_ += in_flight_.front().output_bytes;
   }
 }
 
@@ -174,6 +179,10 @@ Duration Batcher::guest_lag() const {
 Duration Batcher::backup_lag() const {
   if (!backup_consumed_ || *backup_consumed_ >= guest_.consumed()) return {};
   return clocks_.awake - in_flight_.front().consumed_at;
+}
+
+Duration Batcher::lagging_batch_took() const {
+  return backup_lag() > Duration{} ? in_flight_.front().took : Duration{};
 }
 
 }  // namespace abreast::replica

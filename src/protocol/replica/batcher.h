@@ -69,6 +69,10 @@ class Batcher {
   Duration guest_lag() const;
   // How long ago the primary finished the first batch that the backup hasn't.
   Duration backup_lag() const;
+  // How long the primary's guest took over that batch.
+  Duration lagging_batch_took() const;
+  // The output of all batches that both guests have finished.
+  uint64_t retired_output_bytes() const { return retired_output_bytes_; }
 
  private:
   struct InFlight {
@@ -78,6 +82,7 @@ class Batcher {
     Time issued_at;
     Time consumed_at;  // by the primary
     size_t output_bytes = 0;
+    Duration took{};
   };
 
   void retire();
@@ -104,6 +109,7 @@ class Batcher {
   size_t packets_in_flight_ = 0;
   size_t bytes_in_flight_ = 0;
   size_t output_in_flight_ = 0;
+  uint64_t retired_output_bytes_ = 0;
   size_t latest_output_bytes_ = 0;  // of those, since the primary's guest last finished a batch
   Time progress_at_;
   Time backup_passed_at_{};

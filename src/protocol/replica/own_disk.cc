@@ -135,19 +135,34 @@ StorageStatus OwnDisk::status(const std::optional<Record>& record) const {
   return told;
 }
 
+// A disk that is late because it writes far more than usual is loaded, and not slow.
+Duration OwnDisk::time_for_writes(Duration step, uint64_t written_bytes) {
+  const auto added = static_cast<double>(written_bytes - written_bytes_);
+  if (lateness_ == Duration{} && saved_.state == DiskHealth::kPrompt && step > Duration{})
+    usual_bytes_per_second_.add(step, added * (1.0 * 1s / step));
+  const double least =
+      std::clamp(tuning::kLoadedDiskOverUsual * usual_bytes_per_second_.value(),
+                 tuning::kLeastLoadedDiskBytesPerSecond, tuning::kSoundDiskBytesPerSecond);
+  return is_slow_ || settings_.alone_when_overloaded
+             ? Duration{}
+             : duration_cast<Duration>(1s * (added / least));
+}
+
 // A first checkpoint may bring the whole image. It takes its time, unless it is awaited and stands
 // still.
 DiskHealth OwnDisk::judge(const store::Status& status) {
   const Duration step = clocks_.awake - std::exchange(judged_at_, clocks_.awake);
   const bool has_saved = saved_.position.batch != 0;
+  const Duration excused = time_for_writes(step, status.written_bytes);
   const bool has_moved =
       std::exchange(written_bytes_, status.written_bytes) != status.written_bytes;
   if (has_moved && !has_saved && !unsaved_.empty()) unsaved_.front().second = clocks_.awake;
   if (has_moved || status.saved_ticket == last_ticket_) moved_at_ = clocks_.awake;
   const bool is_late = (has_saved || is_awaited_) && !unsaved_.empty() &&
                        clocks_.awake > unsaved_.front().second + tuning::kDiskIsLateAfter;
-  lateness_ = std::clamp(lateness_ + (is_late ? step : -step / tuning::kDiskIsForgivenAtOneIn),
-                         Duration{}, tuning::kDiskIsSlowAfter);
+  lateness_ =
+      std::clamp(lateness_ + (is_late ? step - excused : -step / tuning::kDiskIsForgivenAtOneIn),
+                 Duration{}, tuning::kDiskIsSlowAfter);
   is_slow_ = lateness_ == tuning::kDiskIsSlowAfter || (is_slow_ && lateness_ > Duration{});
   if (!status.trouble.empty()) return DiskHealth::kFailing;
   if (is_slow_) return DiskHealth::kSlow;

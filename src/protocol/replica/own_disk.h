@@ -6,6 +6,7 @@
 
 #include "protocol/egress/recent_resets.h"
 #include "protocol/environment/storage_status.h"
+#include "protocol/flow/average.h"
 #include "protocol/membership/disk_roll.h"
 #include "protocol/replica/guest.h"
 
@@ -57,6 +58,7 @@ class OwnDisk {
  private:
   void describe(const Record& record, const Cut& cut, const std::vector<lockstep::Offset>& offsets);
   DiskHealth judge(const store::Status& status);
+  Duration time_for_writes(Duration step, uint64_t written_bytes);
 
   Environment& environment_;
   const Settings& settings_;
@@ -73,6 +75,7 @@ class OwnDisk {
   bool is_awaited_ = false;
   Saved saved_{.state = settings_.stores ? DiskHealth::kCatchingUp : DiskHealth::kNone};
   uint64_t written_bytes_ = 0;
+  Mean usual_bytes_per_second_{tuning::kUsualLoadAveragingTime};
   Time moved_at_{};  // by the awake clock: when that last rose, or there was nothing to write
   bool insists_ = false;
   Duration lateness_{};

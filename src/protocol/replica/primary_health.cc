@@ -187,6 +187,11 @@ Readings Primary::readings() const {
   readings.held_bytes = held_bytes();
   readings.flood_is_lossy = replica_.health.shared_mac.is_lossy();
   readings.backup_lag = batcher_.backup_lag();
+  if (batcher_.lagging_batch_took() > controller_.hold_limit())
+    readings.long_batch = batcher_.lagging_batch_took();
+  readings.compared_bytes = batcher_.retired_output_bytes();
+  readings.image_effort = replica_.environment.image_effort();
+  readings.outruns_joiner = checkpointer_->outruns_joiner();
   readings.checkpoint_wait = checkpointer_->output_wait();
   readings.checkpoint_head_start = checkpointer_->head_start();
   readings.image_bytes = replica_.environment.delivered_image_bytes();

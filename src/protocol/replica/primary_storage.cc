@@ -106,7 +106,9 @@ Time Primary::next_save() const {
   // A disk that was behind, or failing, has left checkpoints out.
   const bool is_behind =
       !disks_.have_saved(needed) || disks_.own_absence() || disks_.partners_absence();
-  return last_cut_at_ + (is_behind ? tuning::kSaveAgainAfter : tuning::kIdleSaveEvery);
+  // Only a save shows that the guest outruns a joiner, and each must fit the link's queue.
+  const bool resyncs = checkpointer_ && !has_cut() && !controller_.pushes_back();
+  return last_cut_at_ + (is_behind || resyncs ? tuning::kSaveAgainAfter : tuning::kIdleSaveEvery);
 }
 
 // Until a joiner's first cut, checkpoints go to this machine's disk alone. A server that is still
