@@ -17,56 +17,68 @@ namespace {
 constexpr size_t kBlockBytes = 64;
 constexpr int64_t kKeyLastsNs = 10 * kSecond;
 
-Secret key;
-int64_t renew_at_ns = 0;
-std::array<std::array<uint8_t, crypto_shorthash_KEYBYTES>, 4> hash_keys;
-EntropyStream common_stream;  // named 0, which is no connection's incarnation
-EntropyStream* chosen = &common_stream;
-
-// The threads' choices, by stream, so that retiring one need not visit every thread.
 using Choices = List<EntropyChoice, &EntropyChoice::link>;
-Immortal<std::array<Choices, 251>> choices;
-EntropyChoice* thread_choice = nullptr;  // null on one core
+
+struct ProcessEntropy {
+  Secret key{};
+  int64_t renew_at_ns = 0;
+  std::array<std::array<uint8_t, crypto_shorthash_KEYBYTES>, 4> hash_keys{};
+  EntropyStream common_stream;  // named 0, which is no connection's incarnation
+  EntropyChoice shared_choice;  // of threads that take turns on one core
+  // The threads' own choices, by stream, so that retiring one need not visit every thread.
+  std::array<Choices, 251> choices;
+};
+Immortal<ProcessEntropy> process;
+
+// Core 0's: that of the thread which it runs. It is null if there is no other core.
+EntropyChoice* thread_choice = nullptr;
+
+EntropyChoice& drawers_choice() {
+  return thread_choice != nullptr ? *thread_choice : process->shared_choice;
+}
 
 Choices& choices_like(const EntropyStream& stream) {
-  return (*choices)[reinterpret_cast<uintptr_t>(&stream) % choices->size()];
+  return process->choices[reinterpret_cast<uintptr_t>(&stream) % process->choices.size()];
 }
 
 }  // namespace
 
 void seed_entropy(const Secret& secret) {
-  key = secret;
-  for (auto& hash_key : hash_keys) draw_entropy(hash_key);
+  process->key = secret;
+  for (auto& hash_key : process->hash_keys) draw_entropy(hash_key);
 }
 
 void reseed_entropy(const Secret& secret) {
-  crypto_generichash(key.data(), key.size(), secret.data(), secret.size(), key.data(), key.size());
+  crypto_generichash(process->key.data(), process->key.size(), secret.data(), secret.size(),
+                     process->key.data(), process->key.size());
 }
 
 void renew_entropy(int64_t stamp_ns, bool taking_over) {
-  if (stamp_ns < renew_at_ns && !taking_over) return;
-  renew_at_ns = stamp_ns + kKeyLastsNs;
-  crypto_generichash(key.data(), key.size(), bytes_of(stamp_ns).data(), sizeof stamp_ns, key.data(),
-                     key.size());
+  if (stamp_ns < process->renew_at_ns && !taking_over) return;
+  process->renew_at_ns = stamp_ns + kKeyLastsNs;
+  crypto_generichash(process->key.data(), process->key.size(), bytes_of(stamp_ns).data(),
+                     sizeof stamp_ns, process->key.data(), process->key.size());
 }
 
-state::Entropy describe_entropy() { return {key, common_stream.blocks_drawn, hash_keys}; }
+state::Entropy describe_entropy() {
+  return {process->key, process->common_stream.blocks_drawn, process->hash_keys};
+}
 
 void restore_entropy(const state::Entropy& form) {
-  key = form.key;
-  common_stream.blocks_drawn = form.common_blocks_drawn;
-  hash_keys = form.hash_keys;
+  process->key = form.key;
+  process->common_stream.blocks_drawn = form.common_blocks_drawn;
+  process->hash_keys = form.hash_keys;
 }
 
 void choose_stream(EntropyStream& stream) {
-  if (std::exchange(chosen, &stream) == &stream || thread_choice == nullptr) return;
-  thread_choice->stream = &stream;
-  thread_choice->link.unlink();
-  choices_like(stream).push_back(*thread_choice);
+  EntropyChoice& choice = drawers_choice();
+  if (std::exchange(choice.stream, &stream) == &stream || thread_choice == nullptr) return;
+  choice.link.unlink();
+  choices_like(stream).push_back(choice);
 }
 
 void retire_stream(const EntropyStream& stream) {
-  if (chosen == &stream) chosen = &common_stream;
+  if (process->shared_choice.stream == &stream) process->shared_choice.stream = nullptr;
   if (thread_choice == nullptr) return;
   choices_like(stream).visit_while([&](EntropyChoice& choice) {
     if (choice.stream != &stream) return true;
@@ -76,22 +88,22 @@ void retire_stream(const EntropyStream& stream) {
   });
 }
 
-void draw_for(EntropyChoice& thread) {
-  thread_choice = &thread;
-  chosen = thread.stream != nullptr ? thread.stream : &common_stream;
-}
+void draw_for(EntropyChoice& thread) { thread_choice = &thread; }
 
 void draw_entropy(MutableBytes bytes) {
+  EntropyStream* chosen = drawers_choice().stream;
+  if (chosen == nullptr) chosen = &process->common_stream;
   std::ranges::fill(bytes, 0);
   crypto_stream_chacha20_xor_ic(bytes.data(), bytes.data(), bytes.size(),
-                                bytes_of(chosen->name).data(), chosen->blocks_drawn, key.data());
+                                bytes_of(chosen->name).data(), chosen->blocks_drawn,
+                                process->key.data());
   noted(*chosen).blocks_drawn += (bytes.size() + kBlockBytes - 1) / kBlockBytes;
 }
 
 uint64_t keyed_hash(HashUse use, uint64_t value) {
   uint64_t hash = 0;
   crypto_shorthash(reinterpret_cast<uint8_t*>(&hash), bytes_of(value).data(), sizeof value,
-                   hash_keys[static_cast<size_t>(use)].data());
+                   process->hash_keys[static_cast<size_t>(use)].data());
   return hash;
 }
 
