@@ -1,7 +1,7 @@
 # Programs that run as guests, where no sanitizer can.
 set(programs coherence_checks small_differences lock_checks process_checks sqlite_checks memory_checks memory_server
     clock_server cloned_program older_linux signal_checks thread_checks threaded_server
-    file_checks file_server library_checks page_writer racing_server register_checks
+    file_checks file_server library_checks page_writer racing_server register_checks sharing_server
     sample_dialler sample_server posix_checks storing_server static_program patching_server waiting_checks)
 foreach(program ${programs})
   add_executable(${program} ${program}.cc)
@@ -29,7 +29,7 @@ target_compile_definitions(guest_driver PUBLIC BUILD_FOLDER="${PROJECT_BINARY_DI
 add_dependencies(guest_driver authorizer ${programs} ${modules})
 
 abreast_test(guest_test SHARDS 6
-  SOURCES clock_test.cc cores_test.cc libraries_test.cc memory_test.cc
+  SOURCES clock_test.cc cores_test.cc sharing_test.cc libraries_test.cc memory_test.cc
           buffers_test.cc dial_test.cc entropy_test.cc files_test.cc hostile_test.cc launch_test.cc
           processor_test.cc servers_test.cc tcp_test.cc threads_test.cc twins_test.cc
           patching_test.cc real_clients_test.cc succession_test.cc volumes_test.cc
