@@ -51,14 +51,15 @@ void Canvass::meet(const Record& record, bool is_in_use) {
   }
   stands_by_for_ =
       stands_by ? std::optional(Era(record.lineage, record.restoration)) : std::nullopt;
-  auto remember = [&](const Member& member) {
-    if (member.address.empty() || member.address == settings_.link_address) return;
-    std::erase(acquaintances_, member.address);
-    acquaintances_.push_back(member.address);
-    if (acquaintances_.size() > kMaxAcquaintances) acquaintances_.erase(acquaintances_.begin());
-  };
   remember(record.primary);
   if (record.backup) remember(*record.backup);
+}
+
+void Canvass::remember(const Member& member) {
+  if (member.address.empty() || member.address == settings_.link_address) return;
+  std::erase(acquaintances_, member.address);
+  acquaintances_.push_back(member.address);
+  if (acquaintances_.size() > kMaxAcquaintances) acquaintances_.erase(acquaintances_.begin());
 }
 
 void Canvass::advance() {
@@ -131,6 +132,8 @@ void Canvass::ask_member(ArbiterRequest::Kind kind, size_t member) {
 
 void Canvass::ask_everybody() {
   meet(session_->record());
+  // No record names it yet, if the outcome of its enrolment is unknown.
+  if (const Member* partner = session_->partner()) remember(*partner);
   Round round{.asked_at = clocks_.now, .first_id = last_request_id_ + 1};
   const bool needs_lives = session_->is_held_back() && !members_vouch();
   for (size_t member = 0; member < addresses_; ++member) {

@@ -87,6 +87,7 @@ class Canvass {
     Duration retry_after{};  // doubles with each failure in a row
   };
 
+  void remember(const Member& member);
   void note_in_touch(Time at) { in_touch_at_ = std::max(in_touch_at_, std::min(at, clocks_.now)); }
   void note_term_of_write(const std::string& term);
   bool has_reason_to_ask() const;
