@@ -55,6 +55,13 @@ TEST(Scripted, APrimaryThatIsLeftOutOnTrialGetsItsTurn) {
   expect_to_pass("faulty_winner_of_a_try");
 }
 
+TEST(Scripted, APrimaryAsksAJoinerWhoseEnrolmentIsInDoubt) { expect_to_pass("unsure_enrolment"); }
+
+TEST(Scripted, APrimaryPairsWithItsStandbyIfTheSpareDies) {
+  const std::string failure = failure_of("spare_dies_in_pairing", "rule 20");
+  support::known_bug(222, [&] { EXPECT_EQ(failure, ""); });
+}
+
 TEST(Scripted, AStandbyThatDistrustsTheRecordKeepsItsState) {
   expect_to_pass("standby_after_a_wipe");
 }
