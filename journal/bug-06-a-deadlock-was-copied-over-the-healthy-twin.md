@@ -21,6 +21,12 @@ It covers an event loop that has missed a wake-up, with any number of idle worke
 So the backup keeps a checkpoint aside if only the disks want it ([bug 214](bug-214-checkpoints-for-the-disks-copy-a-hang.md)), or only a command does: `abreast checkpoint`, or a change of a limit. No timer makes any other in lockstep mode.
 A thread that opens a large file in both guests no longer makes the backup install one, nor excuses a missing answer. `abreast checkpoint --overwrite` does what the command did before, and the tests of restoring use it.
 
+**Fifth fix: no bound forces a copy.** Two bounds still overwrote a twin that had not differed, and a reviewer showed that neither had to.
+The offsets kept aside were a log, cut short at 16,384 changes. They are now summed up by connection, so one that has come and gone leaves nothing.
+And 48 MiB of drift forced an install, to keep the next one short. That now holds only for a server with one thread, which is running or waiting for clients, and so has no thread that can have hung unseen.
+Any other server drifts without bound, and its next miscompare holds output until all of the drift is put back.
+Installing where both guests' threads wait alike was rejected: a worker that has missed a wake-up waits just where its twin does after the job.
+
 ## What no rule can close
 
 **Assumptions.**
@@ -51,7 +57,6 @@ The claim says that the bug can't be closed for every server. It doesn't say tha
 | The twin is lost | What closing that would take |
 |---|---|
 | By a miscompare that has nothing to do with the hang. | Guessing from the threads' waits which guest is well. A thread that waits in only one guest may have hung there, or be a worker that the other has lost. |
-| When the guests have drifted by 48 MiB, or 16,384 changes of offsets are kept aside. | No bound on drift. The next miscompare would then hold output while up to the whole image is put back. |
 | When the primary's guest asks for a checkpoint, or it alone is in a paused `open`, as for a file that the backup lacks. | Leaving the backup without that file, so that the pair is not protected. |
 | While the guard stands aside for twins that seem to race, or after two takeovers, or after 800 ms. | A failover for each such race, or a pause for as long as the arbiter is away. |
 | By a switchover, or `--overwrite`. | A switchover that exchanges the roles without a copy. |

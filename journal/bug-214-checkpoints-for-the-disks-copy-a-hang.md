@@ -8,7 +8,7 @@ Found by: outside testing.
 [The gate](output-waits-behind-the-comparator.md) was chosen so that the guards would keep a running twin. That overlooked how often the twin would be overwritten.
 
 **Fix.** A checkpoint that only the disks want goes to the backup's shadow and store, and its guest goes on as it is. The backup decides, once both guests are at the cut, since only it knows whether they have differed.
-It installs as before after a miscompare, a setback or a call that only one guest has paused, and once the twins have drifted far. The primary's offsets are kept aside until then. So the twin is overwritten about as often as without storage.
+It installs as before after a miscompare, a setback or a call that only one guest has paused, and once the twins of a server with one thread have drifted far. The primary's offsets are kept aside until then. So the twin is overwritten about as often as without storage.
 
 The disks do get the hang. The twin's first checkpoint after its takeover replaces it, but a power cut before then brings it back.
 

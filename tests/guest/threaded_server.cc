@@ -90,6 +90,16 @@ void park_helpers() {
   }
 }
 
+// Fills 64 MiB by what the fuse says, and then puts that out. It holds no answer up.
+void drift() {
+  static std::array<std::string, 1024> scribbles;
+  for (std::string& scribble : scribbles) {
+    usleep(500);
+    scribble.assign(64 << 10, fuse ? 'y' : 'n');
+  }
+  fuse = false;
+}
+
 // A worker opens the file, and holds the mutex meanwhile.
 bool can_open(const std::string& path) {
   int fd = -1;
@@ -146,6 +156,7 @@ std::string answer(const std::string& command) {
   if ((command == "oversleep" && fuse) || command == "await") sem_wait(&item);
   if (command == "post") sem_post(&item);
   if (command == "sow") std::thread([] { fuse ? sem_wait(&item) : sem_post(&harvest); }).detach();
+  if (command == "drift") std::thread(drift).detach();
   if (command == "reap") sem_wait(&harvest);
   if (command == "forget") {
     std::thread([] {

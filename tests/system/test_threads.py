@@ -1,5 +1,6 @@
 """Threads that never wait: a pair lives with them, unless only its primary has one."""
 
+import os
 import select
 import time
 
@@ -140,6 +141,26 @@ class Threads(ServerTest):
         ask("sow")
         reaper.sendall(b"reap\n")
         self.assertTrue(select.select([reaper], [], [], 2)[0], "The client had no answer.")
+
+    def test_nor_is_it_copied_because_the_twins_have_drifted_apart(self):
+        self.hang_and_drift(storage="none")
+
+    def test_nor_with_storage_because_the_twins_have_drifted_apart(self):
+        self.hang_and_drift(storage=None)
+
+    def hang_and_drift(self, storage):
+        lab = self.start_server(["tests/threaded_server"], storage=storage)
+        ask, reaper = self.asker(lab), self.connect(lab, port=PORT)
+        status, address = lab.status(), int(ask("fuse"))
+        self.light_fuse(status, address)
+        ask("sow")
+        ask("drift")
+        with open(f"/proc/{status['guest_pid']}/mem", "rb", buffering=0) as memory:
+            while os.pread(memory.fileno(), 1, address) != b"\0":
+                time.sleep(0.05)
+        lab.checkpoint(overwrite=False)  # By its end the backup has seen all of the drift.
+        reaper.sendall(b"reap\n")
+        self.assertTrue(select.select([reaper], [], [], 10)[0], "The client had no answer.")
 
     def light_fuse(self, status, address):
         """In the primary's guest alone."""

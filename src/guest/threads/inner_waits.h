@@ -23,6 +23,7 @@ struct PausedCall {
 };
 
 inline bool any() { return wait_count > 0 || now_ns() < handover_counts_until_ns; }
+inline bool may_hang_unseen() { return thread_count > 1 || deaf_thread_count > 0; }
 
 // Nothing can ever wake the server: each thread waits for another, and no timer is set. Signals
 // from outside don't reach it. That is a deadlock whatever they wait for, and it takes no twin to

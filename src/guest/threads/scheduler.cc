@@ -68,7 +68,8 @@ void report_oldest(int64_t next_ns, size_t runaway_threads) {
                                        .batch = batch.number - --open_count,
                                        .next_timer_ns = next_ns,
                                        .handles_fault = is_crashing(),
-                                       .phase = server_phase})});
+                                       .phase = server_phase,
+                                       .may_hang_unseen = inner_waits::may_hang_unseen()})});
   publish_records();
   publish_notes();
   publish_gauges();

@@ -311,6 +311,7 @@ inline constexpr size_t kMaxBytesInFlight = 4 << 20;
 inline constexpr size_t kMaxOutputInFlight = 4 << 20;
 inline constexpr size_t kMaxHeldBytes = 64 << 20;
 // Guests drift apart without any miscompare, and it all has to be put back in one pause some day.
+// This bounds that pause, but not for a server that has wire::Consumed::may_hang_unseen.
 inline constexpr uint64_t kMaxStaleBytes = 48 << 20;
 // Even an idle guest gets batches, or nobody would notice that it had hung.
 inline constexpr Duration kIdleTick = 50ms;
@@ -405,8 +406,6 @@ inline constexpr int kDiskIsForgivenAtOneIn = 4;
 inline constexpr double kLoadedDiskOverUsual = 3;
 inline constexpr double kLeastLoadedDiskBytesPerSecond = 16 << 20;
 inline constexpr double kSoundDiskBytesPerSecond = 100 << 20;
-// A checkpoint is installed once so many changes of offsets have been kept aside.
-inline constexpr size_t kMaxOffsetsAside = 16384;
 inline constexpr Duration kDiskHasHungAfter = 3s;
 // After it has closed its last listener, if it is going to.
 inline constexpr Duration kServerEndsWithin = 300ms;

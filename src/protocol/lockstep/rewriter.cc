@@ -72,7 +72,7 @@ std::vector<Offset> Rewriter::take_changes() {
   std::vector<Offset> changes;
   changes.reserve(at_last_cut_.size());
   for (const auto& [tuple, old] : at_last_cut_) changes.push_back(find(tuple));
-  at_last_cut_ = Table(0, at_last_cut_.hash_function());  // clear() would keep a storm's size
+  at_last_cut_ = empty_table();  // clear() would keep a storm's size
   return changes;
 }
 
@@ -82,8 +82,7 @@ std::vector<Offset> Rewriter::take_everything() {
 }
 
 std::vector<Offset> Rewriter::take_unsaved(bool everything) {
-  const std::optional<Table> unsaved =
-      std::exchange(unsaved_, Table(0, at_last_cut_.hash_function()));
+  const std::optional<Table> unsaved = std::exchange(unsaved_, empty_table());
   if (everything || !unsaved) return all();
   std::vector<Offset> changes;
   changes.reserve(unsaved->size());
@@ -104,9 +103,20 @@ std::vector<Offset> Rewriter::all() const {
 }
 
 void Rewriter::restore(const std::vector<Offset>& changes) {
-  Table own = std::exchange(at_last_cut_, Table(0, at_last_cut_.hash_function()));
+  Table own = std::exchange(at_last_cut_, empty_table());
   for (const auto& [tuple, old] : own) store(old);
   for (const Offset& offset : changes) store(offset);
+}
+
+void Rewriter::add_up(const std::vector<Offset>& changes, Table& sum) const {
+  for (const Offset& offset : changes) {
+    const auto old = at_last_cut_.find(offset.tuple);
+    if (offset == (old == at_last_cut_.end() ? find(offset.tuple) : old->second)) {
+      sum.erase(offset.tuple);
+    } else {
+      sum[offset.tuple] = offset;
+    }
+  }
 }
 
 Offset Rewriter::find(const wire::Tuple& tuple) const {

@@ -27,6 +27,7 @@ struct Offset {
 
 class Rewriter {
  public:
+  using Table = boost::unordered_flat_map<wire::Tuple, Offset, KeyedHasher>;
   // A keyed hash, the same on both replicas.
   using InitialSequence = std::function<Sequence(uint64_t)>;
 
@@ -59,13 +60,15 @@ class Rewriter {
 
   // On the backup: forgets what its own guest did since the last cut, and takes the primary's.
   void restore(const std::vector<Offset>& changes);
+  // Sums up several cuts' `changes` for one restore(). A connection that has come and gone leaves
+  // nothing in `sum`, so that never has more entries than two whole tables.
+  void add_up(const std::vector<Offset>& changes, Table& sum) const;
+  Table empty_table() const { return Table(0, at_last_cut_.hash_function()); }
 
   Sequence initial_sequence(Incarnation name, const wire::Tuple& tuple) const;
   size_t size() const { return offsets_.size(); }
 
  private:
-  using Table = boost::unordered_flat_map<wire::Tuple, Offset, KeyedHasher>;
-
   Offset find(const wire::Tuple& tuple) const;
   std::vector<Offset> all() const;
   void store(const Offset& offset);

@@ -36,6 +36,23 @@ TEST(Rewriter, OnlyAResetMayBeSentForNoConnection) {
   EXPECT_TRUE(twins.rewriter(kPrimary).outbound({}, segment));
 }
 
+TEST(Rewriter, SumOfCutsHoldsOnlyWhatDiffersFromTheLastRestore) {
+  Twins twins;
+  const Flow old = twins.open();
+  Rewriter& rewriter = twins.rewriter(kBackup);
+  rewriter.restore(twins.rewriter(kPrimary).take_changes());
+  twins.close(kBackup, old);
+  Rewriter::Table sum = rewriter.empty_table();
+  rewriter.add_up({{.tuple = old.tuple}}, sum);
+  for (uint32_t n = 1; n < 20'000; ++n) {
+    rewriter.add_up({{nth_flow(n).tuple, n, 7}}, sum);
+    ASSERT_EQ(sum.size(), 2U);
+    rewriter.add_up({{.tuple = nth_flow(n).tuple}}, sum);
+  }
+  ASSERT_EQ(sum.size(), 1U);
+  EXPECT_EQ(sum.at(old.tuple), Offset{.tuple = old.tuple});
+}
+
 RC_GTEST_PROP(Rewriter, CheckpointMakesTheTablesEqualWhateverEachGuestDid,
               (const std::vector<std::vector<uint8_t>>& rounds)) {
   constexpr uint32_t kTuples = 4;

@@ -306,8 +306,8 @@ bool Backup::may_keep_aside(const Cut& cut) const {
          installer_.confirmed() > 0 && !comparator_.needs_checkpoint() && cut.setbacks == 0 &&
          releaser_.twins_made_same_resets() && consumed_.setbacks == 0 &&
          cut.has_paused_call == consumed_.has_paused_call &&
-         installer_.offsets_aside() < tuning::kMaxOffsetsAside &&
-         replica_.environment.stale_image_bytes() <= tuning::kMaxStaleBytes;
+         (cut.may_hang_unseen != 0 ||
+          replica_.environment.stale_image_bytes() <= tuning::kMaxStaleBytes);
 }
 
 void Backup::keep_aside(const Cut& cut) {

@@ -46,7 +46,7 @@ Time Checkpointer::advance() {
     if (std::exchange(resync_progress_, progress) != progress) resync_moved_at_ = clocks_.awake;
   }
   // An ack from before the last install tells of drift that is gone.
-  bool drifted = peer_.last_ack().stale_bytes > tuning::kMaxStaleBytes &&
+  bool drifted = !may_hang_unseen_ && peer_.last_ack().stale_bytes > tuning::kMaxStaleBytes &&
                  Time(Duration(peer_.last_ack().heartbeat_sent_ns)) > confirmed_at_ + last_pause_;
   if (step_ != Step::kIdle || capturing_ || !(needed_ || drifted || requested_ || for_disks_))
     return Time::max();
@@ -71,7 +71,8 @@ void Checkpointer::cut(const wire::Batch& batch, bool last) {
   ABREAST_CHECK(step_ == Step::kReady && !capturing_);
   step_ = Step::kParking;
   cut_ = {batch.number, batch.stamp_ns, last};
-  cut_.may_stay_aside = (for_disks_ || requested_) && !overwrites_ && !last && last_cut_ > 0;
+  cut_.may_stay_aside =
+      (for_disks_ || requested_ || !needed_) && !overwrites_ && !last && last_cut_ > 0;
   requested_ = overwrites_ = for_disks_ = false;
   cut_at_ = clocks_.now;
   cut_awake_ = clocks_.awake;
@@ -81,7 +82,9 @@ void Checkpointer::cut(const wire::Batch& batch, bool last) {
 
 void Checkpointer::on_guest_consumed(const wire::Consumed& consumed) {
   consumed_at_ = clocks_.awake;
+  may_hang_unseen_ = consumed.may_hang_unseen != 0;
   if (consumed.batch != cut_.batch) return;
+  cut_.may_hang_unseen = consumed.may_hang_unseen;
   cut_.runaway_threads = consumed.runaway_threads;
   cut_.deadlocks = consumed.deadlocks;
   cut_.has_inner_waits = consumed.has_inner_waits;

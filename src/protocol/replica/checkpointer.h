@@ -106,6 +106,7 @@ class Checkpointer {
   bool requested_ = false;
   bool for_disks_ = false;
   bool outrun_ = false;
+  bool may_hang_unseen_ = false;  // as of the guest's latest batch
   uint64_t last_cut_ = 0;
   uint64_t last_confirmed_ = 0;
   Cut cut_;

@@ -27,8 +27,12 @@ std::optional<Cut> Installer::whole() const {
 
 void Installer::install(const std::function<void()>& with_offsets) {
   const uint64_t batch = whole().value().batch;
+  std::vector<lockstep::Offset> changes;
+  for (const auto& [tuple, offset] : std::exchange(offsets_aside_, guest_.rewriter().empty_table()))
+    changes.push_back(offset);
+  changes.insert(changes.end(), offsets_.begin(), offsets_.end());
   confirm();
-  guest_.restore(batch, std::exchange(offsets_aside_, {}));
+  guest_.restore(batch, changes);
   with_offsets();
   image_.install_image();
 }
@@ -36,13 +40,13 @@ void Installer::install(const std::function<void()>& with_offsets) {
 void Installer::keep_aside(
     const std::function<void(const std::vector<lockstep::Offset>&)>& with_changes) {
   with_changes(offsets_);
+  guest_.rewriter().add_up(offsets_, offsets_aside_);
   confirm();
   store_.keep_image_aside();
 }
 
 void Installer::confirm() {
   ABREAST_CHECK(whole() && !installing());
-  offsets_aside_.insert(offsets_aside_.end(), offsets_.begin(), offsets_.end());
   offsets_ = {};
   guest_state_ = GuestState::kBeingOverwritten;
   ++confirmed_;

@@ -31,7 +31,6 @@ class Installer {
   // Likewise, but the guest goes on as it is. `with_changes` is given the primary's offsets that
   // have changed since the last checkpoint.
   void keep_aside(const std::function<void(const std::vector<lockstep::Offset>&)>& with_changes);
-  size_t offsets_aside() const { return offsets_aside_.size(); }
   void on_installed() { guest_state_ = GuestState::kSound; }
   bool installing() const { return guest_state_ == GuestState::kBeingOverwritten; }
 
@@ -42,7 +41,6 @@ class Installer {
  private:
   enum class GuestState { kSound, kBeingOverwritten };
 
-  // Adds the checkpoint's offsets to those that are kept aside.
   void confirm();
 
   ImagePort& image_;
@@ -51,7 +49,8 @@ class Installer {
   uint64_t confirmed_;
   uint64_t arrived_ = confirmed_;
   std::vector<lockstep::Offset> offsets_;
-  std::vector<lockstep::Offset> offsets_aside_;  // of those since the last install, in order
+  // How the primary's differ from those of the last install.
+  lockstep::Rewriter::Table offsets_aside_ = guest_.rewriter().empty_table();
   std::optional<Cut> cut_;
   GuestState guest_state_ = GuestState::kSound;
 };

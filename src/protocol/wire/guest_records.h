@@ -220,7 +220,10 @@ struct Consumed {
   int64_t next_timer_ns = 0;  // the stamp at which it next wants a batch; INT64_MAX for never
   uint8_t handles_fault = 0;  // a handler for a fault has begun within the last second, and runs
   ServerPhase phase = ServerPhase::kServing;
-  uint8_t spare[6] = {};
+  // The server has several threads, or its one waits for something other than clients. So one may
+  // have missed a wake-up and look idle, and a twin that has not differed is worth keeping.
+  uint8_t may_hang_unseen = 0;
+  uint8_t spare[5] = {};
 };
 
 // The guest's whole state is in its image, which it won't touch until it is resumed. The image may
