@@ -35,7 +35,7 @@ A primary that is put out becomes the standby, and a spare may summon a standby 
 At first periodic mode was left out, since its twin doesn't run, and so can't show that a file has gone from both machines. The simulator then reset a client there within five seeds. Now that twin counts as having had no setback.
 
 **Cost.** A hash for each component of a path that is looked up on the disk, and 64 KiB of image at most. A file that is removed from the primary first costs a failover, if the server asks for it before it has gone from the backup too. In periodic mode any removed file that it asks for does.
-Each machine takes over for that at most twice, until five minutes have passed without it. That limit doesn't apply to a server that has stopped listening: to copy that can only end the service.
+In periodic mode each machine takes over for that at most twice, until five minutes have passed without it. That limit doesn't apply to a server that has stopped listening: to copy that can only end the service.
 
 **It came back.** `test_nor_without_storage` once failed on a busy machine: the client had the sick primary's close. No log was kept, so which of these it was is not known. Crowding alone did not repeat it. Reading found five ways:
 
@@ -57,12 +57,22 @@ Failures of test_failing_disks.py, with the same workload and assertions:
 | etcd stopped for 1.2 s just before the request | 8 of 14 | 0 of 16 |
 | A folder whose hash has its file's low bits | 8 of 14 | 0 of 16 |
 
-The price is a pause. If only the primary has lost a file while the backup can't reach etcd, output waits until it can, as it would had the primary died. In periodic mode that holds for a file that both have lost, too.
-A primary with a setback is still kept if its backup is silent for 0.7 s before it has seen the cut, since that is what a dead backup does, and at a machine's third takeover for setbacks.
+The price is a pause. If only the primary has lost a file while the backup can't reach etcd, output waits until it can, as it would had the primary died.
+A primary with a setback is still kept if its backup is silent for 0.7 s before it has seen the cut, since that is what a dead backup does.
+
+**A review found three more faults.**
+
+| Fault | Fix | Price |
+|---|---|---|
+| A machine's third takeover for setbacks was taken for futile, and the dying primary was copied. | A running twin that had no setback is proof, so in lockstep there is no limit. | A failover for each file that goes from the primary first. Two machines that each lack a file which the other has keep changing places. |
+| The lost mount held a file that the server had never asked for, so nothing counted. | Each machine remembers the device on which the server first met each folder there, for up to 2,048 folders. The first refusal inside one that is now on another device counts. | A deliberate mount on the primary first may cost one failover. |
+| In periodic mode a file that both machines had lost paused a healthy pair while etcd was away. | That twin doesn't run, so the sign is doubtful, and its hold has the deadline of 0.8 s again. | In that mode, a takeover that is slower comes too late. |
+
+Matching every lookup by its path would also show a file that only the twin has. It was not built, because that shows only that the disks differ, and not which is right. Each file that is delivered to the backup first would cost a failover, and one that was left there by mistake would be served.
 
 **What no rule here tells.** In each of these the two guests have only given different answers, as sound twins do.
 
-- A file has the wrong contents, or is one that the server has never had, and the server goes on listening until it exits. If both guests then end, what is on disk is all that is left.
+- A file has the wrong contents, or is one that the server has never had, in a folder that keeps its mount or that it has not met on this machine, and the server goes on listening until it exits. If both guests then end, what is on disk is all that is left.
 - A backup has lost a file that the server hasn't asked for lately, or its guest exits in the very batch in which it fails. The status says `protected` until the next such request.
 
 **Tests.** [test_failing_disks.py](../tests/system/test_failing_disks.py); `Setback` in [answer_guard_test.cc](../src/protocol/replica/answer_guard_test.cc); the simulator's ailment "a failed disk", with `sim_catches_dying_primary_copied` and `sim_catches_failing_twin_protects`.

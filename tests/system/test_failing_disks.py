@@ -20,9 +20,9 @@ while exits_at is None or time.monotonic() < exits_at:
             ready.register(listener.accept()[0], selectors.EVENT_READ)
             continue
         try:
-            key.fileobj.recv(100)
+            name = path + key.fileobj.recv(100).decode().strip()
             os.path.exists(path + ".override")
-            with open(path) as file:
+            with open(name) as file:
                 counter += int(file.read())
             key.fileobj.sendall(b"%d" % counter)
         except (OSError, ValueError):
@@ -84,6 +84,15 @@ class FailingDisks(FaultTest):
 
     def test_nor_in_periodic_mode(self):
         self.assert_twin_answers(*self.start("goes on listening", mode="periodic"))
+
+    def test_nor_one_that_has_lost_the_mount_of_a_file_that_it_never_had(self):
+        lab, client = self.start("goes on listening")
+        self.tariff.with_suffix(".new").write_text("10")
+        sick = self.spoil(lab, "primary")
+        client.sendall(b".new\n")
+        self.assertEqual(client.recv(100), b"11")
+        self.assertEqual(count(client), "12")
+        self.assertNotEqual(lab.status()["primary"], sick)
 
     def test_nor_one_that_may_no_longer_open_it(self):
         self.assert_twin_answers(*self.start("carries on"), f"install -m 600 /dev/null {self.tariff}")

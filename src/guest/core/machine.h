@@ -74,6 +74,13 @@ struct Machine {
     std::array<uint32_t, kNotedPages> pages;
   };
 
+  // See core/setbacks.h.
+  struct Folder {
+    uint64_t key;
+    uint64_t first_device;
+    uint64_t excused_device;  // a refusal there has been counted
+  };
+
   // See threads/watchdog.h. What is volatile is shared with a real signal's handler.
   struct Watchdog {
     volatile bool wants_turn;
@@ -121,6 +128,10 @@ struct Machine {
   Digest published_remarks_hash;
   uint64_t lost_file;  // see core/setbacks.h
   int64_t warns_of_loss_at_ns;
+  std::array<std::array<Folder, 8>, 256> folders;  // the first that the server has passed here
+  Folder* moved_folder;                            // the last that was on neither of its devices
+  size_t moved_path_bytes;
+  uint64_t moved_to_device;
   // The folder that a paused listing is reading, and what it will ask for next. 0 is none.
   int listed_fd;
   uint64_t listing_step;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdio>
 #include <functional>
+#include <utility>
 
 #include "guest/core/clock.h"
 #include "guest/core/kernel.h"
@@ -48,10 +49,48 @@ void warn_of_loss(std::string_view path, long result) {
   warn(sentence.data());
 }
 
+void warn_of_lost_mount(std::string_view folder) {
+  Sentence sentence{};
+  std::snprintf(sentence.data(), sentence.size(),
+                "The server is refused a file in %.*s, which is no longer the same file system.",
+                static_cast<int>(folder.size()), folder.data());
+  warn(sentence.data());
+}
+
+uint64_t hash_of(std::string_view path) { return std::hash<std::string_view>{}(path); }
+
+uint64_t key_of_mount(const Machine::Folder& folder) { return ~folder.key; }
+
+bool is_in_moved_folder(std::string_view path) {
+  const size_t bytes = machine().moved_path_bytes;
+  return machine().moved_folder != nullptr && path.size() > bytes && path[bytes] == '/' &&
+         hash_of(path.substr(0, bytes)) == machine().moved_folder->key;
+}
+
 }  // namespace
 
+void note_folder(std::string_view path, uint64_t device) {
+  const uint64_t key = hash_of(path);
+  auto& bucket = machine().folders[key % machine().folders.size()];
+  auto* folder = std::ranges::find_if(
+      bucket, [&](const Machine::Folder& each) { return each.key == key || each.key == 0; });
+  if (folder == bucket.end()) return;
+  if (folder->key == 0) *folder = {key, device, device};
+  if (device == folder->first_device) {
+    folder->excused_device = device;
+    if (machine().lost_file == key_of_mount(*folder)) machine().lost_file = 0;
+  }
+  if (device != folder->excused_device) {
+    machine().moved_folder = folder;
+    machine().moved_path_bytes = path.size();
+    machine().moved_to_device = device;
+  } else if (machine().moved_folder == folder) {
+    machine().moved_folder = nullptr;
+  }
+}
+
 void note(Use use, std::string_view path, long result) {
-  const uint64_t key = std::hash<std::string_view>{}(path) + static_cast<uint64_t>(use);
+  const uint64_t key = hash_of(path) + static_cast<uint64_t>(use);
   Bucket& bucket = had[key % had.size()];
   auto* entry = std::ranges::find(bucket, key);
   if (result >= 0) {
@@ -61,6 +100,11 @@ void note(Use use, std::string_view path, long result) {
     *entry = 0;
     machine().lost_file = key;
     warn_of_loss(path, result);
+    note_failure();
+  } else if (is_in_moved_folder(path)) {
+    machine().lost_file = key_of_mount(*machine().moved_folder);
+    std::exchange(machine().moved_folder, nullptr)->excused_device = machine().moved_to_device;
+    warn_of_lost_mount(path.substr(0, machine().moved_path_bytes));
     note_failure();
   } else if (is_machines_fault(result)) {
     note_failure();

@@ -3,7 +3,7 @@
 //
 // Servers ask for missing files all the time, and twins that race ask for different ones. So a
 // refusal counts only if the server has had that very thing before, from any machine. The image
-// remembers what it has had.
+// remembers what it has had. Or else it is the first refusal in a folder that has lost its mount.
 #pragma once
 
 #include <cstdint>
@@ -15,6 +15,8 @@ enum class Use : uint8_t { kLook, kOpen };
 
 // `result` is the kernel's answer to the server's use of a path of the machine's.
 void note(Use use, std::string_view path, long result);
+// The kernel has shown that folder on that device. A lookup passes each folder on its way.
+void note_folder(std::string_view path, uint64_t device);
 // For a failure that no sound machine has, such as EIO in a read.
 void note_failure();
 // Call at the end of each batch.

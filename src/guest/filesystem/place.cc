@@ -52,8 +52,11 @@ long look_on_disk(Place& place, bool keep_link) {
   bool follow = is_inside(path, "/proc") && !keep_link;
   long result = claims::hides(path) ? -ENOENT : disk::look(place.path, follow, place.status);
   // Processes and logs are each machine's own.
-  if (!is_inside(path, "/proc") && !is_named_log(control().logs.data(), path))
+  if (!is_inside(path, "/proc") && !is_named_log(control().logs.data(), path)) {
     setbacks::note(setbacks::Use::kLook, path, result);
+    if (result == 0 && S_ISDIR(place.status.st_mode))
+      setbacks::note_folder(path, place.status.st_dev);
+  }
   if (result < 0 && result != -ENOENT) return result;
   if (result == 0) place.holder = Place::kDisk;
   if ((result < 0 || S_ISREG(place.status.st_mode)) && is_named_log(control().logs.data(), path)) {

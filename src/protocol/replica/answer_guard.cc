@@ -13,7 +13,7 @@ constexpr Duration kLostFileCountsFor = 60s;
 
 AnswerGuard::Sign AnswerGuard::sign_against_primary(const Signs& signs) {
   const Time now = clocks_.awake;
-  const auto& [primarys, twins, differences] = signs;
+  const auto& [primarys, twins, twin_runs, differences] = signs;
   if (differences.backup_owes_answers) backup_owed_at_ = now;
   if (primarys > twins)
     return primarys == wire::Consumed::kGivenUp ? Sign::kGivenUp : Sign::kSetback;
@@ -35,9 +35,9 @@ bool AnswerGuard::holds_checkpoint(const Signs& signs) {
   const bool is_futile = sign_ != Sign::kNone && takeovers >= tuning::kMostFutileTakeovers;
   if (is_futile) recurred_at = now;
   const Time since = holding_since_.value_or(now);
-  const bool is_overdue = sign_ == Sign::kMissingAnswer &&
-                          now >= since + kAnswerMayLagBy + tuning::kTakeoverComesWithin;
-  const bool holds = sign_ == Sign::kGivenUp || (sign_ != Sign::kNone && !is_futile && !is_overdue);
+  const bool is_overdue = now >= since + kAnswerMayLagBy + tuning::kTakeoverComesWithin;
+  const bool is_sure = sign_ == Sign::kGivenUp || (sign_ == Sign::kSetback && signs.twin_runs);
+  const bool holds = is_sure || (sign_ != Sign::kNone && !is_futile && !is_overdue);
   holding_since_ = holds ? std::optional(since) : std::nullopt;
   return holds;
 }

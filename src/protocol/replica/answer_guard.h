@@ -12,8 +12,8 @@
 // Twins that race can differ like that for no fault, as when each gives a queue's last item to
 // another client. So that sign is only for a server that has wire::Consumed::has_inner_waits, and
 // not if the backup has left a client waiting too, or has lately done so and the twins differ in
-// more now. And the guard stands aside once taking over has not made an end of a sign, unless the
-// primary's server has given up.
+// more now. A setback is as doubtful if the twin doesn't run, since both machines may have lost the
+// file. The guard stands aside once taking over has not made an end of a doubtful sign.
 #pragma once
 
 #include <optional>
@@ -30,14 +30,15 @@ class AnswerGuard {
   struct Signs {
     uint8_t primarys_setbacks = 0;
     uint8_t twins_setbacks = 0;
+    bool twin_runs = true;
     lockstep::Comparator::Differences differences;  // none unless the server may hang
   };
 
   // `clocks` must outlive it.
   explicit AnswerGuard(const Clocks& clocks) : clocks_(clocks) {}
 
-  // Ask in each round in which a checkpoint could be installed. A missing answer may be no fault,
-  // so that wait has a deadline, for a backup that can't take over. A setback's has none.
+  // Ask in each round in which a checkpoint could be installed. A doubtful sign may be no fault,
+  // so that wait has a deadline, for a backup that can't take over. Any other has none.
   bool holds_checkpoint(const Signs& signs);
   bool suspects_primary() const { return holding_since_.has_value(); }
   // The reason to take over, if there is one by now.

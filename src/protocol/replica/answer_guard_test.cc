@@ -248,13 +248,37 @@ TEST_F(Setback, NorHoweverOftenThatHappens) {
   }
 }
 
+TEST_F(Setback, OfThePrimaryAloneIsNotCopiedHoweverOftenItHappens) {
+  for (int round = 0; round < 6; ++round) {
+    const std::string before = primary();
+    strike(before == "A" ? a() : b());
+    pair.run(1s);
+    ASSERT_TRUE(pair.run_until_protected());
+    EXPECT_NE(primary(), before);
+  }
+}
+
 struct PeriodicSetback : Setback {
   PeriodicSetback() : Setback({.mode = Mode::kPeriodic}) {}
 };
 
-TEST_F(PeriodicSetback, KeepsThePrimaryFromDroppingABackupThatCannotYetTakeOver) {
+TEST_F(PeriodicSetback, MayBeBothMachinesSoItDoesNotPauseAPairWithoutItsArbiter) {
+  a().arbiter_cut = b().arbiter_cut = true;
+  strike(a());
+  EXPECT_TRUE(receives_within("A", 1s));
+}
+
+TEST_F(PeriodicSetback, IsHeldForABackupThatTakesOverInTime) {
   b().arbiter_cut = true;
   strike(a());
+  EXPECT_FALSE(receives_within("A", 100ms));
+  b().arbiter_cut = false;
+  EXPECT_TRUE(pair.run_until([&] { return primary() == "B"; }, 3s));
+}
+
+TEST_F(PeriodicSetback, KeepsThePrimaryFromDroppingABackupThatCannotYetTakeOver) {
+  b().arbiter_cut = true;
+  strike(a(), wire::Consumed::kGivenUp);
   EXPECT_FALSE(receives_within("A", 3s));
   b().arbiter_cut = false;
   EXPECT_TRUE(pair.run_until([&] { return primary() == "B"; }, 3s));
