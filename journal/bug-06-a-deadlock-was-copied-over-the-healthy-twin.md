@@ -24,7 +24,7 @@ A thread that opens a large file in both guests no longer makes the backup insta
 **Fifth fix: no bound forces a copy.** Two bounds still overwrote a twin that had not differed, and a reviewer showed that neither had to.
 The offsets kept aside were a log, cut short at 16,384 changes. They are now summed up by connection, so one that has come and gone leaves nothing.
 And 48 MiB of drift forced an install, to keep the next one short. That now holds only for a server with one thread, which is running or waiting for clients, and so has no thread that can have hung unseen.
-Any other server drifts without bound, and its next miscompare holds output until all of the drift is put back.
+Any other server drifts without bound, and its next miscompare holds output until all of the drift is put back. In one run with about 1 GiB of drift that took under 0.4 s, and the pair kept its backup.
 Installing where both guests' threads wait alike was rejected: a worker that has missed a wake-up waits just where its twin does after the job.
 
 ## What no rule can close
