@@ -178,6 +178,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 153 | [etcd gave its status only to root, and a restoration went unnoticed](bug-153-etcd-gave-its-status-only-to-root.md) | fixed |
 | 154, 155 | [A dying primary was copied over its twin, and a failing twin counted as protection](bug-154-a-dying-primary-was-copied-over-its-twin.md) | fixed |
 | 168 | [A write that took no fault event escaped tracking](bug-168-a-write-without-a-fault-escaped-tracking.md) | fixed |
+| 169 | [Debian's kernel refused the fault log to the packaged service](bug-169-debians-kernel-refused-the-fault-log.md) | fixed |
 | 156 | [A server's `fsync` succeeded and saved nothing](a-redo-log-of-the-shadow.md) | fixed |
 | 157 | [A server that only queried an SQLite file never saw a change](one-owner-for-each-path.md#the-problem) | fixed |
 | 158 | [A file that the server had once saved hid every later version](one-owner-for-each-path.md#the-problem) | fixed |

@@ -82,6 +82,16 @@ class Doctor(SystemTest):
         grades = {one["check"]: one["grade"] for one in report["machine"]["findings"]}
         self.assertEqual((grades["write tracking"], grades["fault log"]), ("warning", "warning"))
 
+    def test_the_fault_log_works_as_packaged_on_debians_kernel(self):
+        unit = (Path(__file__).parents[2] / "packaging/debian/abreast.service").read_text()
+        given = unit.split("\nAmbientCapabilities=")[1].splitlines()[0].lower().replace("cap_", "+").split()
+        for change, grade in (([], "ok"), (["-sys_admin"], "warning")):
+            bounds = ",".join(["-all", *given, *change])
+            wrapper = ["setpriv", "--inh-caps=-all", f"--bounding-set={bounds}", built("tests/debian_linux")]
+            report, _ = self.examine("--", FILE_SERVER, wrapper=wrapper)
+            grades = {one["check"]: one["grade"] for one in report["machine"]["findings"]}
+            self.assertEqual((grades["write tracking"], grades["fault log"]), ("ok", grade))
+
 
 class Refusal(SystemTest):
     cores = 3

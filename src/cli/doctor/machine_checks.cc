@@ -6,6 +6,7 @@
 
 #include "base/cores.h"
 #include "cli/doctor/checks.h"
+#include "cli/doctor/service_privileges.h"
 #include "cli/doctor/trial.h"
 #include "io/dirty/fault_log.h"
 #include "io/dirty/write_protection.h"
@@ -30,6 +31,7 @@ Finding try_out(const char* check, const char* if_it_works, Grade if_it_fails, c
 }
 
 void check_tracking(const launch::GuestProcess& guest, Findings& findings) {
+  const ServicePrivileges as_the_service;
   findings.push_back(try_out(
       "write tracking", "userfaultfd write protection and PAGEMAP_SCAN work.", Grade::kWarning,
       "Each checkpoint will compare the whole image, which suits only small guests. Use Linux 6.7 "
@@ -40,7 +42,8 @@ void check_tracking(const launch::GuestProcess& guest, Findings& findings) {
       }));
   findings.push_back(try_out(
       "fault log", "Performance events report the guest's page faults.", Grade::kWarning,
-      "Each checkpoint will scan the whole image, which is slower. Give abreast CAP_PERFMON.",
+      "Each checkpoint will scan the whole image, which is slower. Give abreast CAP_PERFMON, and "
+      "CAP_SYS_ADMIN too if kernel.perf_event_paranoid is above 2, as on Debian.",
       [&] { dirty::FaultLog log(guest.pid()); }));
 }
 

@@ -12,7 +12,8 @@ namespace {
 
 // A ring this near to full may have turned a record away.
 constexpr size_t kLeastRoomBytes = 256;
-constexpr const char* kAction = "log the guest's page faults, which needs CAP_PERFMON";
+constexpr const char* kAction =
+    "log the guest's page faults, which needs CAP_PERFMON, or on Debian CAP_SYS_ADMIN";
 constexpr const char* kLocking =
     "lock memory for the log of the guest's page faults, which needs a higher LimitMEMLOCK";
 
