@@ -171,6 +171,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 165 | [A firewall forgot the link's idle connections](bug-165-a-firewall-forgot-the-link.md) | fixed |
 | 166 | [A peek for more than 64 KiB never ended](bug-166-a-large-peek-never-ended.md) | fixed |
 | 167 | [A RST with the number of the client's FIN was ignored](bug-167-a-reset-after-a-fin-was-ignored.md) | fixed |
+| 225 | [A surge costs a backup that was always far slower](bug-225-a-surge-costs-a-far-slower-backup.md) | **open**, wholly or in part |
 | 175 | [A load that was too much for both guests cost a slower backup](bug-175-a-surge-costs-a-slower-backup.md) | fixed |
 | 150 | [A crowded primary dropped its sound backup, and kept the only copy](a-pair-outranks-a-lone-replica.md#the-problem) | fixed |
 | 151 | [`when_alone = "pause"` prevented no loss](a-pair-outranks-a-lone-replica.md#the-problem) | fixed |

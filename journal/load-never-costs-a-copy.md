@@ -39,5 +39,6 @@ These are single runs on a crowded machine, with the authorizer at `--churn 300 
 - The rule first had no floor. On the simulator's thin links one message is most of a measurement, and 11 runs in 500 held output too long, where 2 had. Below 1 MB/s and 5,000 pages/s nothing is now excused, and it is 2 again.
 - A lone primary went on issuing a tick each 50 ms to a guest that was parked for its disk. The guest then made up for the whole pause, so each save was larger than the last, and no backup could join. A parked guest now gets only 160 ms of batches.
 - An idle primary saved once a second, and each save put 300 MiB in a joiner's queue before anything knew that the link was outrun. During a resync it now saves each 25 ms.
+- Those saves were batches too, and gave the server's timers as much as the link carried. They now stop while the guest is held. And since saves go ahead of the resync, the guest is held until the resync too has had a turn.
 
-**Tests.** `ImageIsBehind` in [controller_test.cc](../src/protocol/flow/controller_test.cc), the simulator's check "rule 22", and the planted bugs `load_taken_for_failure` and `failure_taken_for_load`.
+**Tests.** [test_heavy_writing.py](../tests/system/test_heavy_writing.py), `ImageIsBehind` in [controller_test.cc](../src/protocol/flow/controller_test.cc), the simulator's check "rule 22", and the planted bugs `load_taken_for_failure` and `failure_taken_for_load`.

@@ -43,7 +43,6 @@ bool Overload::strains(Strain strain) const {
 
 bool Overload::stalls_are_limited() const {
   const Scenario& scenario = world_.scenario;
-  if (scenario.strain == Strain::kWriteFaults) return scenario.settings.alone_when_overloaded;
   return scenario.strain != Strain::kFullNetwork && scenario.strain != Strain::kBothCrawl;
 }
 

@@ -15,7 +15,8 @@ constexpr size_t kMaxUnsentBytes = 1 << 20;
 constexpr size_t kMaxUnsentBytesAtSave = 512 << 20;
 // One message of a pass or a round leaves less than this.
 constexpr size_t kUnsentBytesOfOutrunLink = 4 << 20;
-// Saves go ahead of a resync's pass. After one that fills the link, the guest waits for this too.
+// Saves go ahead of a resync's pass. After one that fills the link, the guest waits for this much
+// of that too, or for the first cut.
 constexpr size_t kPagesInTurnOfPass = 8192;
 
 constexpr size_t kMaxUnansweredHashMessages = 16;
@@ -184,8 +185,7 @@ void ImageSender::save_pages() {
   tracker_.end_resync();
   sink_->commit();
   owes_captured_ = true;
-  if (link_.unsent_bytes() > kUnsentBytesOfOutrunLink)
-    pass_has_turn_until_ = pass_.taken + kPagesInTurnOfPass;
+  if (link_.unsent_bytes() > kUnsentBytesOfOutrunLink) pages_owed_to_resync_ = kPagesInTurnOfPass;
   if (link_.unsent_bytes() > 2 * kUnsentBytesOfOutrunLink) report_outrun();
   if (link_.unsent_bytes() > kMaxUnsentBytesAtSave)
     throw Error("the guest changed its memory faster than the link carried it");
@@ -274,6 +274,7 @@ void ImageSender::start_resync(Time now, ShadowVersion joiners) {
 void ImageSender::copy_part() {
   const Image image = tracker_.image();
   const Pages part = pass_.take_part(kPagesInMessage);
+  pages_owed_to_resync_ -= std::min(pages_owed_to_resync_, kPagesInMessage);
   progress_.done_bytes += part.size() * kPageBytes;
   send_part(part, [&](Share share, Gathered& gathered) {
     for (PageNumber page : part) {
@@ -305,6 +306,7 @@ void ImageSender::compare_part(Time now) {
     return;
   }
   send_changes(pass_.take_part(kPagesInMessage));
+  pages_owed_to_resync_ -= std::min(pages_owed_to_resync_, kPagesInMessage);
   // Keeping up as we go leaves little to do at the end. It gets at most half of the time.
   if (now >= rhythm_.due() && now > rhythm_.taken_at() + 2 * last_round_) round_due_ = now;
 }
@@ -374,8 +376,7 @@ bool ImageSender::is_long(Duration round) const {
 // A resync's passes fill the link by themselves.
 bool ImageSender::is_behind(Time now) {
   if (link_.unsent_bytes() > kUnsentBytesOfOutrunLink) return true;
-  if (state_ < State::kFollowing && !pass_.empty() && pass_.taken < pass_has_turn_until_)
-    return true;
+  if (pages_owed_to_resync_ > 0 && checkpoint_ == 1 && state_ < State::kReady) return true;
   if (state_ < State::kResyncComparing) return false;
   if (effort_.is_behind && cut_wanted_ && state_ >= State::kFollowing) return true;
   return is_long(std::max(last_round_, now - round_began_.value_or(now))) ||

@@ -157,7 +157,7 @@ class ImageSender final : public ImageEndpoint {
   std::optional<PageList> leftovers_ = std::exchange(tracker_.leftovers(), std::nullopt);
   Extents resync_extents_;
   PageQueue pass_;  // of a resync or a proof
-  size_t pass_has_turn_until_ = 0;
+  size_t pages_owed_to_resync_ = 0;
   std::array<Gathered, WorkerPool::kMaxWorkers> gathered_;
 
   Duration round_trip_{};

@@ -164,9 +164,9 @@ void Controller::follow_work(const Readings& readings, Duration elapsed) {
   if (image_is_loaded || network_is_loaded || outlet_is_loaded) loaded_at_ = now_;
 
   const bool needs_level_image = paired_at_ || (readings.outruns_joiner && !throttles_resync());
-  // No client gains from a joiner yet, so none waits for it beyond P3's bound.
+  // No client gains from a joiner yet, so none waits long for it.
   brake_.update(now_, needs_level_image && image_is_loaded && effort.is_behind,
-                own_delay_ > settings_.heartbeat, paired_at_ ? Duration(1h) : 2 * hold_limit());
+                own_delay_ > settings_.heartbeat, paired_at_ ? Duration(1h) : hold_limit());
 }
 
 void Controller::follow_delays(const Readings& readings) {

@@ -503,6 +503,17 @@ TEST_F(BackupSetsThePace, UnlessItAlwaysWas) {
   EXPECT_EQ(run_behind(20s, 1ms), 20s);
 }
 
+TEST_F(BackupSetsThePace, HoweverMuchSlowerItAlwaysWas) {
+  guest_busy = 100us;
+  backups_guest_busy = 400us;
+  run(60s);
+  guest_busy = 250us;
+  backups_guest_busy = 1ms;
+  readings.backup_lag = 160ms;
+  run(20s, [this] { readings.input_wait += 300us; });
+  support::known_bug(225, [&] { EXPECT_EQ(controller.backup_must_go(), std::nullopt); });
+}
+
 TEST_F(BackupSetsThePace, ButNotIfItHasSlowedUnderTheUsualLoad) {
   guest_busy = backups_guest_busy = 700us;
   run(20s);
@@ -610,10 +621,10 @@ TEST(Pacer, DoesNotFloodANetworkThatWasFullAMomentAgo) {
   EXPECT_NEAR(pace_after(2s, 0ms), 102'000, 100);
 }
 
-class BacklogTest : public support::PairFixture {
+// The parameter says whether the operator would rather go alone.
+class BacklogTest : public support::PairFixture, public ::testing::WithParamInterface<bool> {
  protected:
-  // Only then does it matter to the pair whether tracking is to blame.
-  BacklogTest() : PairFixture({.alone_when_overloaded = true}) {}
+  BacklogTest() : PairFixture({.alone_when_overloaded = GetParam()}) {}
 
   // Each millisecond A reads five segments twice over, all 300 ms late, and takes so many faults.
   void run_with_backlog(Duration time, uint64_t faults, const std::string& payload = "x") {
@@ -634,26 +645,28 @@ class BacklogTest : public support::PairFixture {
   uint32_t sequence_ = 0;
 };
 
-TEST_F(BacklogTest, RepeatsDoNotPassForAFlood) {
+INSTANTIATE_TEST_SUITE_P(EitherSetting, BacklogTest, ::testing::Bool());
+
+TEST_P(BacklogTest, RepeatsDoNotPassForAFlood) {
   run_with_backlog(1s, 4);
   EXPECT_TRUE(a().status().is_protected);
   EXPECT_THAT(a().status().note, ::testing::HasSubstr("the load is too much"));
   run_with_backlog(600ms, 7);
-  EXPECT_FALSE(pair.arbiter.record().backup);
+  EXPECT_EQ(pair.arbiter.record().backup.has_value(), !GetParam());
 }
 
-TEST_F(BacklogTest, AFloodOfLargePacketsCostsNoBackupThoughEachDirtiesTwoPages) {
+TEST_P(BacklogTest, AFloodOfLargePacketsCostsNoBackupThoughEachDirtiesTwoPages) {
   run_with_backlog(1s, 10, std::string(1400, 'x'));
   EXPECT_EQ(pair.arbiter.record().epoch, 1U);
 }
 
-TEST_F(BacklogTest, ItIsForgottenOncePacketsStop) {
+TEST_P(BacklogTest, ItIsForgottenOncePacketsStop) {
   run_with_backlog(5ms, 0);
   for (int step = 0; step < 1000; ++step, pair.run(1ms)) a().faults += 7;
   EXPECT_EQ(pair.arbiter.record().epoch, 1U);
 }
 
-TEST_F(BacklogTest, JoinWaitsForItToPassButNotForEver) {
+TEST_P(BacklogTest, JoinWaitsForItToPassButNotForEver) {
   pair.kill('B');
   run_with_backlog(300ms, 0);
   pair.restart('B');

@@ -1,0 +1,100 @@
+"""A server that writes more than the pair can copy is slowed, and keeps its backup and its disks."""
+
+import contextlib
+
+from lab.network import set_link_rate
+from support.servers import Repeating
+from support.volumes import VolumeTest, run
+
+OUTRUN = "the guest changes its memory faster than the link carries it"
+# In periodic mode the backup computes nothing for itself, so the link must carry every page.
+THIN_LINK = {"mode": "periodic", "link_mbit": 400}
+CHURN = """
+import random, threading, time
+table, source = bytearray(64 << 20), memoryview(random.randbytes(2 << 20))
+def churn():  # 250 MiB a second
+    for turn in range(1 << 20):
+        table[turn % 64 << 20 : turn % 64 + 1 << 20] = source[turn : turn + (1 << 20)]
+        time.sleep(0.004)
+threading.Thread(target=churn).start()
+"""
+
+
+def copies(status):
+    return status["epoch"], status["backup"], status["machines"][status["primary"]]["released_alone_bytes_total"]
+
+
+class Churn(VolumeTest):
+    cores = 8
+    storage = None
+
+    def churn(self):
+        """Gives the status from before the server began."""
+        before = self.start(**THIN_LINK).wait_protected()
+        run(self.server, CHURN)
+        self.lab.wait_for("the reason", lambda now: now["protected"] and OUTRUN in now["note"])
+        return before
+
+    @contextlib.contextmanager
+    def answers_in_time(self, more):
+        """A client asks all through the block, and then for so many more answers."""
+        with Repeating(lambda number: self.assertEqual(self.server(str(number)), number)) as client:
+            yield
+            goal = client.progress() + more
+            self.lab.wait_for("answers", lambda _: client.progress() >= goal, 60)
+
+    def test_more_than_the_link_carries_slows_the_server_and_the_status_says_so(self):
+        before = self.churn()
+        with self.answers_in_time(8):
+            pass
+        self.assertEqual(copies(self.lab.status()), copies(before))
+        # No request is under way. It would wait for its client's timer, which slow answers lengthen: bug 84.
+        self.assertEqual(self.lab.kill("primary")["primary"], before["backup"])
+        with self.answers_in_time(2):
+            self.lab.restart(60)
+
+    def test_a_link_that_fails_under_it_still_keeps_the_bound(self):
+        before = self.churn()
+        with self.answers_in_time(20):
+            set_link_rate(self.lab.layout, before["primary"], 2)
+            self.lab.wait_new_epoch(before)
+
+
+class ChurnWithoutStorage(Churn):
+    storage = "none"
+
+
+class OneLargeWrite(VolumeTest):
+    cores = 8
+    storage = None
+    usual_s = 20
+
+    def write(self, statements, **options):
+        """Gives the status before and after the server has run them."""
+        lab = self.start(**options)
+        server = self.client(timeout_s=120)
+        before = lab.wait_protected()
+        run(server, statements)
+        lab.checkpoint()
+        return before, lab.wait_protected(60), server
+
+    def test_a_request_that_writes_200_mib_keeps_the_backup(self):
+        before, after, server = self.write("kept = os.urandom(1 << 20) * 200", link_mbit=1000, mode="periodic")
+        self.assertEqual(copies(after), copies(before))
+        digest = server("hash(kept[1:])")
+        self.lab.kill("primary")
+        self.assertEqual(server("hash(kept[1:])"), digest)
+
+    def test_unless_the_operator_would_rather_go_alone(self):
+        options = {"link_mbit": 1000, "mode": "periodic", "set": ["service.when_overloaded=alone"]}
+        before, after, _ = self.write("kept = os.urandom(1 << 20) * 200", **options)
+        self.assertGreater(after["epoch"], before["epoch"])
+
+    def test_a_file_of_1_gib_keeps_the_backup_and_both_disks(self):
+        statements = "part = os.urandom(1 << 20)\nwith open('large', 'wb') as f:\n  for _ in range(1024): f.write(part)"
+        before, after, server = self.write(statements, set=["guest.files_mib=1536"])
+        self.assertEqual(copies(after), copies(before))
+        for machine in "ab":
+            self.assertNotIn("disk is slow", self.lab.log(machine))
+        self.lab.kill("primary")
+        self.assertEqual(server("os.path.getsize('large')"), 1 << 30)
