@@ -8,4 +8,6 @@ So is one that is 1.5 times as slow, and has had no calm time since it joined.
 **Cause.** A surge excuses a backup up to 1.5 times its usual slowness. That slowness is taken to be 1 until it has been measured, and 2 at most.
 Without the cap, a backup that has begun to crawl under a light load would teach the controller that its crawl is usual, and P3 would not hold for it.
 
+In periodic mode no twin runs, so one request that takes longer than `timing.guest_timeout_ms` passes for a hang, and costs a failover. That was seen for 64 MiB of fresh memory on crowded cores.
+
 **Test.** `HoweverMuchSlowerItAlwaysWas` in [controller_test.cc](../src/protocol/flow/controller_test.cc) is expected to fail.

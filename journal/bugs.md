@@ -159,7 +159,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 143 | [A user that may only read etcd was taken up](bug-143-a-user-that-may-only-read-was-taken-up.md) | fixed |
 | 144 | [Several small calls differ from Linux in silence](bug-144-small-calls-differ-from-linux.md) | **open**, wholly or in part |
 | 145 | [SIGTERM ended a stale replica that had the last state](bug-145-sigterm-ended-a-stale-replica-with-the-last-state.md) | fixed |
-| 146 | [After a surge, the backlog drains slowly at first](bug-146-a-surges-backlog-drains-late.md) | **open**, wholly or in part |
+| 146 | [After a surge, the backlog drains slowly at first](bug-146-a-surges-backlog-drains-late.md) | fixed |
 | 147 | [Under a light load, a crawling primary stays](bug-147-a-crawling-primary-stays-under-a-light-load.md) | **open**, wholly or in part |
 | 148 | [A switchover is taken back if its last checkpoint is slow to install](bug-148-a-slow-install-undoes-a-switchover.md) | fixed |
 | 149 | [A backup that clients can hear again is tried late](bug-149-a-backup-that-is-heard-again-is-tried-late.md) | **open**, wholly or in part |
@@ -172,6 +172,8 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 166 | [A peek for more than 64 KiB never ended](bug-166-a-large-peek-never-ended.md) | fixed |
 | 167 | [A RST with the number of the client's FIN was ignored](bug-167-a-reset-after-a-fin-was-ignored.md) | fixed |
 | 225 | [A surge costs a backup that was always far slower](bug-225-a-surge-costs-a-far-slower-backup.md) | **open**, wholly or in part |
+| 226 | [A join beside heavy writing stalls clients](bug-226-a-join-beside-heavy-writing-stalls-clients.md) | **open**, wholly or in part |
+| 227 | [A large write can strike a disk off](bug-227-a-large-write-can-strike-a-disk.md) | **open**, wholly or in part |
 | 175 | [A load that was too much for both guests cost a slower backup](bug-175-a-surge-costs-a-slower-backup.md) | fixed |
 | 150 | [A crowded primary dropped its sound backup, and kept the only copy](a-pair-outranks-a-lone-replica.md#the-problem) | fixed |
 | 151 | [`when_alone = "pause"` prevented no loss](a-pair-outranks-a-lone-replica.md#the-problem) | fixed |

@@ -83,12 +83,22 @@ void Replays::on_takeover(size_t host, uint64_t replayed) {
                  replayed, distinct);
 }
 
+// Older segments that have merged in a backlog can have the very span of a later repeat.
+bool Replays::is_new_since(const Span& span, Time since) const {
+  auto is_older_end = [&](const auto& sent) {
+    const auto& [each, at] = sent;
+    return at <= since && each.tuple == span.tuple && each.resets == span.resets &&
+           each.start + each.length == span.start + span.length && each.length <= span.length &&
+           (each.length != 0 || span.length == 0);
+  };
+  return first_sent_at_.contains(span) && std::ranges::none_of(first_sent_at_, is_older_end);
+}
+
 void Replays::on_given_to_guest(size_t host, Bytes packet) {
   auto span = world_.scenario.settings.shared_mac ? span_of(packet) : std::nullopt;
   if (!span) return;
   Machine& machine = machines_.at(host);
-  auto sent = first_sent_at_.find(*span);
-  if (sent != first_sent_at_.end() && sent->second > machine.took_over_at) {
+  if (!machine.owed.empty() && is_new_since(*span, machine.took_over_at)) {
     for (const Span& owed : std::exchange(machine.owed, {})) {
       world_.require(has_all(machine.given, owed),
                      "replay: port {} was heard, and its segment never reached the guest",

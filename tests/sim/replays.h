@@ -51,6 +51,7 @@ class Replays {
   };
 
   static std::optional<Span> span_of(Bytes packet);
+  bool is_new_since(const Span& span, Time since) const;
   void note_order(const Span& span);
   static bool has_all(const std::set<Span>& given, const Span& span);
 

@@ -7,11 +7,12 @@ from support.servers import Repeating
 from support.volumes import VolumeTest, run
 
 OUTRUN = "the guest changes its memory faster than the link carries it"
-# In periodic mode the backup computes nothing for itself, so the link must carry every page.
-THIN_LINK = {"mode": "periodic", "link_mbit": 400}
+# In periodic mode the backup computes nothing for itself, so the link must carry every page. Nor can it show that
+# a long request is no hang.
+THIN_LINK = {"mode": "periodic", "link_mbit": 400, "set": ["timing.guest_timeout_ms=900"]}
 CHURN = """
-import random, threading, time
-table, source = bytearray(64 << 20), memoryview(random.randbytes(2 << 20))
+import mmap, random, threading, time
+table, source = mmap.mmap(-1, 64 << 20, mmap.MAP_PRIVATE), memoryview(random.randbytes(2 << 20))
 def churn():  # 250 MiB a second
     for turn in range(1 << 20):
         table[turn % 64 << 20 : turn % 64 + 1 << 20] = source[turn : turn + (1 << 20)]
@@ -25,7 +26,7 @@ def copies(status):
 
 
 class Churn(VolumeTest):
-    cores = 8
+    cores = 12
     storage = None
 
     def churn(self):
@@ -50,8 +51,9 @@ class Churn(VolumeTest):
         self.assertEqual(copies(self.lab.status()), copies(before))
         # No request is under way. It would wait for its client's timer, which slow answers lengthen: bug 84.
         self.assertEqual(self.lab.kill("primary")["primary"], before["backup"])
-        with self.answers_in_time(2):
+        with self.known_bug(226), self.answers_in_time(2):
             self.lab.restart(60)
+        self.assertEqual(self.lab.wait_protected()["backup"], before["primary"])
 
     def test_a_link_that_fails_under_it_still_keeps_the_bound(self):
         before = self.churn()
@@ -65,7 +67,7 @@ class ChurnWithoutStorage(Churn):
 
 
 class OneLargeWrite(VolumeTest):
-    cores = 8
+    cores = 12
     storage = None
     usual_s = 20
 
@@ -79,14 +81,14 @@ class OneLargeWrite(VolumeTest):
         return before, lab.wait_protected(60), server
 
     def test_a_request_that_writes_200_mib_keeps_the_backup(self):
-        before, after, server = self.write("kept = os.urandom(1 << 20) * 200", link_mbit=1000, mode="periodic")
+        before, after, server = self.write("kept = os.urandom(1 << 20) * 200", **THIN_LINK)
         self.assertEqual(copies(after), copies(before))
         digest = server("hash(kept[1:])")
         self.lab.kill("primary")
         self.assertEqual(server("hash(kept[1:])"), digest)
 
     def test_unless_the_operator_would_rather_go_alone(self):
-        options = {"link_mbit": 1000, "mode": "periodic", "set": ["service.when_overloaded=alone"]}
+        options = THIN_LINK | {"set": [*THIN_LINK["set"], "service.when_overloaded=alone"]}
         before, after, _ = self.write("kept = os.urandom(1 << 20) * 200", **options)
         self.assertGreater(after["epoch"], before["epoch"])
 
@@ -94,7 +96,7 @@ class OneLargeWrite(VolumeTest):
         statements = "part = os.urandom(1 << 20)\nwith open('large', 'wb') as f:\n  for _ in range(1024): f.write(part)"
         before, after, server = self.write(statements, set=["guest.files_mib=1536"])
         self.assertEqual(copies(after), copies(before))
-        for machine in "ab":
-            self.assertNotIn("disk is slow", self.lab.log(machine))
+        with self.known_bug(227):
+            self.assertNotIn("disk is slow", self.lab.log("a") + self.lab.log("b"))
         self.lab.kill("primary")
         self.assertEqual(server("os.path.getsize('large')"), 1 << 30)

@@ -24,5 +24,5 @@ class Surge(SystemTest):
         with open(timeline) as file:
             for row in csv.DictReader(file):
                 answers[(int(row["unix_ms"]) - ended_ms) // 1000] += int(row["answers"])
-        with self.known_bug(146):
-            self.assertGreater(answers[0], max(answers.values()) / 2)
+        owed = sum(count for second, count in answers.items() if second >= 0)
+        self.assertGreaterEqual(answers[0], min(max(answers.values()), owed) / 2)

@@ -166,7 +166,8 @@ void Controller::follow_work(const Readings& readings, Duration elapsed) {
   const bool needs_level_image = paired_at_ || (readings.outruns_joiner && !throttles_resync());
   // No client gains from a joiner yet, so none waits long for it.
   brake_.update(now_, needs_level_image && image_is_loaded && effort.is_behind,
-                own_delay_ > settings_.heartbeat, paired_at_ ? Duration(1h) : hold_limit());
+                readings.input_wait > settings_.heartbeat,
+                paired_at_ ? Duration(1h) : hold_limit());
 }
 
 void Controller::follow_delays(const Readings& readings) {

@@ -220,6 +220,8 @@ inline constexpr Duration kResyncMayDelayBy = 80ms;
 inline constexpr double kPacketsThatMayFillANetwork = 20'000;
 // A feed keeps at most half of a round trip there, so it stops at a queue half as long.
 inline constexpr Duration kThrottleFeedAt = kThrottleResyncAt / 2;
+// Once a frame has lain unread for this long, all are read, and wait where they merge.
+inline constexpr Duration kMergeInputAt = 10ms;
 // A queue of this length is no longer jitter, and may be what clients wait for. At it, frames leave
 // only as fast as the guest makes them, and beyond it more slowly.
 inline constexpr Duration kCongestedAt = 20ms;

@@ -224,10 +224,9 @@ void Node::on_frame(Bytes bytes, bool checksum_trusted, Duration waited) {
     auto packet = ingress_.take(frame->payload, checksum_trusted, replica_.clocks.now);
     if (!packet) return replica_.egress.answer_ping(frame->source, ingress_.echo_reply());
     replica_.health.gateway_probe.on_client_packet({frame->source, packet->segment.source});
-    if (!wants_frames()) [[unlikely]] {
-      replica_.input_queue.push(frame->source, packet->bytes, replica_.clocks.now - waited);
-      return;
-    }
+    has_backlog_ = waited > tuning::kMergeInputAt || (has_backlog_ && !wants_frames());
+    if (!wants_frames()) [[unlikely]]
+      return replica_.input_queue.merge(frame->source, *packet, replica_.clocks.now - waited);
     return is_shared ? role_->on_shared_packet(frame->source, *packet, waited)
                      : role_->on_packet(frame->source, *packet, waited);
   }

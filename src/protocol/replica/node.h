@@ -28,9 +28,10 @@ class Node {
   // that the port has no room for may be given all the same, and wait in the InputQueue. A client
   // whose repeat is lost in an outage would wait as long again.
   bool wants_frames() { return role_->wants_packets() && replica_.input_queue.empty(); }
-  // Or else they should all be read, to get at the gateway's answers among them.
+  // Or else they should all be read, so that a backlog merges, or to get at the gateway's answers
+  // among them.
   bool reads_frames() {
-    return wants_frames() || (role_->awaits_probes() && has_room_for_frames());
+    return wants_frames() || ((has_backlog_ || role_->awaits_probes()) && has_room_for_frames());
   }
   bool has_room_for_frames() const { return replica_.input_queue.has_room(); }
   // `waited` is how long ago it reached this machine.
@@ -132,6 +133,7 @@ class Node {
   ArbiterTrouble arbiter_trouble_;
   Parting primarys_parting_{replica_.settings.guest_timeout};
   wire::Ingress ingress_{replica_.settings.service_address, replica_.settings.local_subnets};
+  bool has_backlog_ = false;  // of input, until the InputQueue is empty again
   uint64_t malformed_frames_ = 0;
 };
 

@@ -1,0 +1,10 @@
+# Bug 227: a large write can strike a disk off
+
+Found by: the test of [the rule for load](load-never-costs-a-copy.md), in 1 of 7 runs, beside five other labs.
+
+**How it shows.** The server writes a file of 1 GiB. The backup stays, but its disk is called slow, and doesn't count until it has caught up.
+
+**Cause.** Not traced. Written bytes excuse only the lateness that has built up before them, so one sync that takes over 0.6 s is enough, however much it has to write.
+By reading, a backup whose disk holds the image up for that long can be dropped too, since its primary then sees a link that carries nothing.
+
+**Test.** One assertion of `OneLargeWrite` in [test_heavy_writing.py](../tests/system/test_heavy_writing.py) is expected to fail.

@@ -1,0 +1,99 @@
+#include "protocol/replica/input_queue.h"
+
+#include <gmock/gmock.h>
+
+#include <functional>
+
+#include "support/pair_fixture.h"
+
+namespace abreast::replica {
+namespace {
+
+using ::testing::ElementsAre;
+
+class InputQueueTest : public ::testing::Test {
+ protected:
+  void send(
+      uint16_t port, uint32_t place, const std::string& payload,
+      const std::function<void(wire::Segment&)>& change = [](wire::Segment&) {}) {
+    wire::Segment segment = support::segment_from({support::kClientAddress, port, 9});
+    segment.sequence = wire::Sequence{UINT32_MAX - 2} + place;
+    segment.flags = wire::kAck;
+    segment.timestamps = {.value = ++sent_};
+    segment.payload = support::as_bytes(payload);
+    change(segment);
+    const Buffer packet = support::packet_of(segment);
+    queue.merge({}, wire::parse_packet(packet).value(), Time(sent_ * 1ms));
+  }
+
+  std::vector<std::string> payloads() {
+    std::vector<std::string> all;
+    while (!queue.empty()) {
+      const InputQueue::Entry entry = queue.take();
+      const Bytes payload = wire::parse_packet(entry.packet).value().segment.payload;
+      all.emplace_back(payload.begin(), payload.end());
+    }
+    return all;
+  }
+
+  InputQueue queue;
+
+ private:
+  uint32_t sent_ = 0;
+};
+
+TEST_F(InputQueueTest, EachConnectionKeepsOnePlaceAndItsRepeatsAddNothing) {
+  send(1, 0, "ab");
+  send(2, 0, "x");
+  send(1, 2, "cd");
+  for (int repeat = 0; repeat < 5; ++repeat) send(1, 0, "abc");
+  send(1, 3, "de");
+  send(2, 1, "y");
+  EXPECT_THAT(payloads(), ElementsAre("abcde", "xy"));
+  send(1, 5, "f");
+  EXPECT_THAT(payloads(), ElementsAre("f"));
+}
+
+TEST_F(InputQueueTest, ItHasTheFirstArrivalAndTheLastNews) {
+  send(1, 0, "ab");
+  send(1, 2, "", [](wire::Segment& segment) {
+    segment.ack = segment.ack + 7;
+    segment.window = 99;
+  });
+  const InputQueue::Entry entry = queue.take();
+  const wire::Segment merged = wire::parse_packet(entry.packet).value().segment;
+  EXPECT_TRUE(queue.empty());
+  EXPECT_EQ(entry.arrived_at, Time(1ms));
+  EXPECT_EQ(merged.ack.value, 7U);
+  EXPECT_EQ(merged.window, 99);
+  EXPECT_EQ(merged.timestamps.value().value, 2U);
+}
+
+TEST_F(InputQueueTest, GapsOtherBytesAndSignsOfLossStayApart) {
+  send(1, 0, "ab");
+  send(1, 3, "d");
+  send(1, 3, "X");
+  send(1, 4, "");
+  send(1, 4, "e", [](wire::Segment& segment) { segment.sack.add(5, 9); });
+  EXPECT_THAT(payloads(), ElementsAre("ab", "d", "X", "", "e"));
+}
+
+TEST_F(InputQueueTest, NothingOvertakesAResetButAnythingARepeat) {
+  send(1, 0, "ab");
+  send(1, 2, "", [](wire::Segment& segment) { segment.flags = wire::kRst; });
+  send(1, 2, "c");
+  send(1, 0, "a");
+  send(1, 3, "d");
+  EXPECT_THAT(payloads(), ElementsAre("ab", "", "cd", "a"));
+}
+
+TEST_F(InputQueueTest, AnUploadGoesToTheBackNowAndThen) {
+  for (uint32_t part = 0; part < 8; ++part) {
+    send(1, 1024 * part, std::string(1024, 'u'));
+    send(2, part, "r");
+  }
+  EXPECT_THAT(payloads(), ElementsAre(std::string(4096, 'u'), "rrrrrrrr", std::string(4096, 'u')));
+}
+
+}  // namespace
+}  // namespace abreast::replica
