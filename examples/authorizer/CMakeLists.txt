@@ -2,8 +2,15 @@
 add_library(authorizer_core STATIC cards.cc churn.cc iso8583.cc service.cc)
 target_include_directories(authorizer_core PUBLIC ${PROJECT_SOURCE_DIR}/examples)
 
-add_executable(authorizer entropy.cc handover.cc main.cc server.cc)
-target_link_libraries(authorizer PRIVATE authorizer_core CLI11::CLI11 PkgConfig::SYSTEMD)
+add_library(authorizer_main OBJECT entropy.cc handover.cc main.cc server.cc)
+target_link_libraries(authorizer_main PUBLIC authorizer_core CLI11::CLI11 PkgConfig::SYSTEMD)
+# The second has other addresses, and so stands for a new build in a deploy.
+foreach(program authorizer authorizer-moved)
+  add_executable(${program})
+  target_link_libraries(${program} PRIVATE authorizer_main)
+endforeach()
+set_target_properties(authorizer-moved PROPERTIES POSITION_INDEPENDENT_CODE OFF)
+target_link_options(authorizer-moved PRIVATE -no-pie)
 
 abreast_test(authorizer_test
   SOURCES cards_test.cc churn_test.cc iso8583_test.cc service_fuzz.cc service_test.cc

@@ -6,7 +6,7 @@ abreast_library(cli
     checkpoint_command.cc
     command.cc
     create_command.cc
-    describe_command.cc
+    deploy_command.cc describe_command.cc
     doctor_command.cc
     first_config.cc
     history_commands.cc

@@ -45,6 +45,7 @@ void name_the_silent(const daemon::Census& census);
 void add_check_command(CLI::App& app);
 void add_checkpoint_command(CLI::App& app);
 void add_create_command(CLI::App& app);
+void add_deploy_command(CLI::App& app);
 void add_describe_command(CLI::App& app);
 void add_doctor_command(CLI::App& app);
 void add_history_command(CLI::App& app);

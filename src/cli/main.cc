@@ -29,6 +29,7 @@ int run_command(int argc, char** argv) {
   add_status_command(app);
   add_wait_command(app);
   add_switchover_command(app);
+  add_deploy_command(app);
   add_stop_command(app);
   add_restart_command(app);
   add_signal_command(app);

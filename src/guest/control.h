@@ -24,6 +24,7 @@ using checkpoint::kPageBytes;
 // Every image is this large, whatever the settings: nearly all that a PageNumber can name. It is
 // sparse, so nothing may take time or memory in proportion to this.
 inline constexpr uint64_t kImageBytes = (uint64_t{16} << 40) - (uint64_t{1} << 30);
+inline constexpr const char* kImageName = "abreast-image";  // of its memfd
 inline constexpr size_t kRingBytes = size_t{8} << 20;
 inline constexpr size_t kMaxRegions = 256;
 inline constexpr size_t kMaxBinaries = 128;
@@ -33,6 +34,8 @@ inline constexpr size_t kNotedBytes = size_t{256} << 20;
 inline constexpr size_t kNotedPages = kNotedBytes / kPageBytes;
 // That memory alone has huge pages, so the last region starts at a multiple of this in the image.
 inline constexpr size_t kHugePageBytes = size_t{2} << 20;
+// And a multiple of this, so that it has the same place in the images of any two usual builds.
+inline constexpr uint64_t kWindowAlignmentBytes = uint64_t{16} << 30;
 inline constexpr int kAdviseCollapse = 25;  // MADV_COLLAPSE, which Debian 12's libc lacks
 inline constexpr size_t kStackBytes = size_t{8} << 20;
 
@@ -222,8 +225,9 @@ struct Control {
   std::array<char, kMaxLogNameBytes> logs;
   std::array<char, PATH_MAX> working_folder;  // without links, for a guest that starts empty
   uint32_t works_in_volume;
-  uint32_t is_given_files;  // see volume_stream.h
-  uint32_t drops_store;     // the server gets none of what the last build stored
+  uint32_t is_given_files;   // see volume_stream.h
+  uint32_t drops_store;      // the server gets none of what the last build stored
+  int32_t adopted_image_fd;  // if not 0: see adopt_image()
   uint64_t injection_seed;
   int64_t spin_ns;
   std::atomic<int64_t> spin_between_cores_ns;  // when a core waits for another; may change later

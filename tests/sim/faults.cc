@@ -2,6 +2,7 @@
 
 #include "sim/arbiter.h"
 #include "sim/client.h"
+#include "sim/deploys.h"
 #include "sim/host.h"
 #include "sim/oracle.h"
 #include "sim/pair_rule.h"
@@ -51,7 +52,7 @@ void Faults::plan_switchovers() {
     switchover_is_caught_ = true;
     operator_comes_at_ = std::min(operator_comes_at_, arbiter_fails_until_);
   }
-  bool awaited = aim_ && aim_->step >= Step::kSwitchoverAsked;
+  bool awaited = aim_ && aim_->step >= Step::kSwitchoverAsked && aim_->step <= Step::kRelayed;
   bool due = between_switchovers_ != 0s && world_.now() >= next_switchover_;
   // Each starts the spare's feed anew.
   due &= left_ == 0 || aim_ || !world_.scenario.awaits_spare || !healed();
@@ -69,6 +70,7 @@ bool Faults::clients_have_recovered() const {
 void Faults::advance() {
   play_operator();
   plan_switchovers();
+  world_.deploys->advance(aim_ && aim_->step >= Step::kDeployAsked);
   // Like a switchover, a step of a machine's clock is no fault.
   if (!world_.winding_down && random_.below(kLooksPerClockStep) == 0) {
     world_.count("steps of a machine's clock");
@@ -107,6 +109,8 @@ Faults::Aim Faults::draw_aim() {
   if (may_part && random_.percent(40)) {
     return {between(Step::kEvictionAsked, Step::kResending), false, latest};
   }
+  if (world_.scenario.deploys && random_.percent(70))
+    return {between(Step::kDeployAsked, Step::kReleaseAccepted), false, latest};
   if (may_join && random_.percent(25)) {
     return {between(Step::kWelcomeSent, Step::kEnrolmentWritten), true, latest};
   }

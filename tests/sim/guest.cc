@@ -73,9 +73,14 @@ void Guest::step() {
                                                               : std::nullopt) {
     dirty(memory_->day_offset) = Duration(time->unix_ns - batch.stamp_ns);
   }
+  if (record.take<wire::Order>().value_or(wire::Order{}).kind == wire::Order::kEndServer)
+    dirty(memory_->phase) = wire::ServerPhase::kEnding;
   input_.pop_front();
   published_ -= 1 + batch.packet_count;
-  run_batch(batch);
+  world_.require(memory_->release == host_.guest_release().id,
+                 "deploy: {}'s guest ran on the image of another release", name_);
+  if (is_on_trial() && !change_phase()) return host_.kill_guest();
+  fate == Fate::kSound ? run_batch(batch) : do_harm(batch);
   parking_ = (batch.flags & wire::Batch::kCut) != 0;
   plan_step();
 }
@@ -127,7 +132,8 @@ void Guest::run_batch(const wire::Batch& batch) {
   }
   tell(wire::Consumed{.setbacks = memory.setbacks,
                       .batch = batch.number,
-                      .next_timer_ns = next_timer.time_since_epoch().count()});
+                      .next_timer_ns = next_timer.time_since_epoch().count(),
+                      .phase = memory.phase});
 }
 
 // A page that is rewritten whole goes as a hash, which the backup misses unless it did the same.
@@ -309,11 +315,6 @@ void Guest::emit(const wire::OutPacket& header, const wire::Tuple& tuple, wire::
   segment.ip_id = static_cast<uint16_t>(random_.next());
   tell(header);
   wire::append_packet(output_.back(), segment);
-}
-
-template <typename Record>
-void Guest::tell(const Record& record) {
-  append(output_.emplace_back(), bytes_of(record));
 }
 
 std::vector<checkpoint::PageNumber> Guest::take_dirty() {

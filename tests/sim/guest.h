@@ -5,6 +5,7 @@
 
 #include "protocol/checkpoint/page.h"
 #include "protocol/wire/guest_records.h"
+#include "sim/deploys.h"
 #include "sim/ends.h"
 #include "sim/server.h"
 #include "sim/world.h"
@@ -30,6 +31,8 @@ struct alignas(checkpoint::kPageBytes) GuestMemory {
   uint32_t advices_sent;
   uint32_t dials;
   uint8_t setbacks;  // since the last cut
+  wire::ServerPhase phase;
+  uint64_t release;  // whose image it is
   Time exits_at;     // if it is not zero
   Books books;
   std::array<Connection, kMaxConnections> connections;
@@ -57,6 +60,12 @@ class Guest {
   bool has_started() const { return has_started_; }
   bool parked() const { return parked_; }
 
+  // A deploy, in guest_deploys.cc.
+  Fate fate = Fate::kSound;  // of the trial that is under way
+  bool is_on_trial() const { return memory_->phase != wire::ServerPhase::kServing; }
+  void become_heir();
+  void end_heir();  // it is then the old guest again, parked
+
   GuestMemory& memory() { return *memory_; }
   // The pages written since the last call.
   std::vector<checkpoint::PageNumber> take_dirty();
@@ -65,6 +74,8 @@ class Guest {
   using Connection = GuestMemory::Connection;
 
   void run_batch(const wire::Batch& batch);
+  bool change_phase();  // false if it exits instead
+  void do_harm(const wire::Batch& batch);
   void scribble(uint64_t batch);
   void take_packet(Bytes record);
   void accept(const wire::InPacket& header, const wire::Tuple& tuple, const wire::Segment& syn);
@@ -107,6 +118,11 @@ class Guest {
   bool parked_ = false;
   bool was_failing_ = false;  // as it parked
 };
+
+template <typename Record>
+void Guest::tell(const Record& record) {
+  append(output_.emplace_back(), bytes_of(record));
+}
 
 template <typename Part>
 Part& Guest::dirty(Part& part) {

@@ -38,11 +38,13 @@ bool Host::is_in(const replica::Record& record) const {
 }
 
 const GuestMemory* Host::state() const {
-  if (!running() || !process_->has_state || process_->guest_killed) return nullptr;
+  if (!running() || !process_->has_state || (process_->guest_killed && !process_->has_heir))
+    return nullptr;
   return &memory();
 }
 
 const GuestMemory& Host::memory() const {
+  if (process_->before_trial) return *process_->before_trial;
   const GuestMemory* coming = process_->copier ? process_->copier->installing() : nullptr;
   return coming != nullptr ? *coming : process_->guest->memory();
 }
@@ -109,7 +111,8 @@ void Host::kill_guest() {
   // The news takes a moment, during which the replica goes on as if it had a guest.
   auto tell = [this, post = mailbox(), incarnation = process_->incarnation] {
     post([this, incarnation] {
-      if (process_->incarnation == incarnation) process_->node->on_guest_lost("was killed");
+      if (process_->incarnation == incarnation && process_->guest_killed)
+        process_->node->on_guest_lost("was killed");
     });
   };
   world_.scheduler.after(world_.random.up_to(3ms), tell);
@@ -210,6 +213,7 @@ void Host::go_round() {
   if (!running()) return;
   if (node.may_end()) return fail("Stopped.");
   Time next = when_clock_shows(node.advance());
+  if (running()) watch_deploy();
   if (process.is_overhearing && process.changed_role) notice_takeover();
   if (!process.frames.empty() && node.reads_frames()) next = world_.now();
   next = std::min(next, next_work());

@@ -67,6 +67,9 @@ class Host final : public replica::Environment {
   void set_wall_clock();
   void restore_record(bool confirmed);
   void ask_for_switchover();
+  void ask_for_deploy(const replica::DeployOrder& order) {
+    mailbox()([this, order] { process_->node->request_deploy(order); });
+  }
   // SIGTERM. It starts again soon after it has ended.
   void stop();
   bool stopping() const { return running() && process_->stopping; }
@@ -78,7 +81,7 @@ class Host final : public replica::Environment {
   void deliver(Buffer frame);
 
   void start_guest() override;
-  replica::Fingerprint guest_fingerprint() override { return {.hashes = {{"programs", {1}}}}; }
+  replica::Fingerprint guest_fingerprint() override { return fingerprint_of(guest_release()); }
   void seed_guest() override;
   void resume_guest() override;
   // Its guest has no threads.
@@ -136,6 +139,22 @@ class Host final : public replica::Environment {
   void keep_saving_image() override;
   void save_image() override;
   void load_image() override;
+  const replica::Release& guest_release() const override { return process_->release; }
+  bool forget_release() override { return std::exchange(process_->release, {}).id != 0; }
+  void prepare_next_guest(const replica::NextGuest& next) override;
+  replica::Work preparation() override { return process_->preparation; }
+  void discard_next_guest() override { ++process_->deploy_jobs; }
+  replica::Fingerprint next_fingerprint() override {
+    return fingerprint_of(process_->other_release);
+  }
+  void take_up_next_guest() override;
+  void freeze_shadow() override;
+  replica::Legacy legacy() override;
+  void pass_to_heir() override;
+  bool heir_took_store() override { return true; }
+  void roll_back() override;
+  replica::Work trial_work() override { return process_->trial_work; }
+  void thaw_shadow() override;
   void ask_arbiter(const replica::ArbiterRequest& request) override;
   bool may_start_empty(uint64_t /*lineage*/) override { return may_start_empty_; }
   void started_empty() override { may_start_empty_ = false; }
@@ -175,6 +194,15 @@ class Host final : public replica::Environment {
     uint64_t replayed = 0;
     bool dead = false;
     bool owes_word_of_switchover = false;  // to its guest
+
+    replica::Release release;        // of its guest
+    replica::Release other_release;  // of the one that is prepared, or kept during its heir's trial
+    replica::Work preparation;
+    replica::Work trial_work;
+    uint64_t deploy_jobs = 0;  // only the last of these counts
+    uint64_t accepted_release = 0;
+    bool has_heir = false;
+    std::unique_ptr<GuestMemory> before_trial;
 
     std::shared_ptr<Link> link;
     bool link_down = false;
@@ -219,6 +247,11 @@ class Host final : public replica::Environment {
   void send_to_spare(Lane lane, Parcel parcel);
   void report(const checkpoint::ImageNews& news);
   Tracker& tracker();
+  // These are in host_deploys.cc.
+  static replica::Fingerprint fingerprint_of(const replica::Release& release);
+  void work_later(replica::Work& work, Duration takes, std::function<replica::Work()> job);
+  void note_trial();
+  void watch_deploy();
   void end_copier();
   void start_copier(Copier::Role role, uint64_t epoch);
   Time next_due(Lane lane) const;
@@ -247,6 +280,7 @@ class Host final : public replica::Environment {
   replica::WallClock wall_;
   bool may_start_empty_;
   std::string kept_record_;
+  std::set<uint64_t> kept_releases_;  // whose files it has
   replica::Secret last_secret_{};
   uint64_t last_random_ = 0;
   Time guest_paused_until_{};

@@ -19,6 +19,9 @@ void Host::start_guest() {
   process_->guest.emplace(world_, *this);
   process_->has_state = process_->is_unchecked = process_->guest_killed = false;
   process_->last_batch = 0;
+  process_->before_trial.reset();
+  process_->has_heir = false;
+  discard_next_guest();
   process_->is_overhearing = process_->owes_word_of_switchover = false;
   world_.replays->on_new_guest(index_);
   // A replica draws its incarnation just before it starts a guest.
@@ -32,6 +35,7 @@ void Host::seed_guest() {
 }
 
 void Host::resume_guest() {
+  if (process_->tracker && process_->tracker->is_frozen && !process_->before_trial) note_trial();
   process_->guest->resume();
   watch_guest();
 }

@@ -2,6 +2,7 @@
 
 #include "sim/arbiter.h"
 #include "sim/client.h"
+#include "sim/deploys.h"
 #include "sim/faults.h"
 #include "sim/host.h"
 #include "sim/issuer.h"
@@ -244,6 +245,7 @@ World::World(uint64_t seed, Script given, bool with_trace, Coverage& counts)
   arbiter = std::make_unique<Arbiter>(*this);
   network = std::make_unique<Network>(*this);
   faults = std::make_unique<Faults>(*this);
+  deploys = std::make_unique<Deploys>(*this);
   overload = std::make_unique<Overload>(*this);
   pair_rule = std::make_unique<PairRule>(*this);
   replays = std::make_unique<Replays>(*this);

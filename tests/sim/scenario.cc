@@ -105,6 +105,7 @@ void Scenario::pin_the_rest(Script& script) {
   script.pin("wrap_percent", wrap_percent);
   script.pin("uneven_flood_percent", uneven_flood_percent);
   script.pin("unflooded_machine", unflooded_machine);
+  deploys = script.choose("deploys", false) && !strain && !ailment;
   if (!strain) return;
   script.pin("asks_every", asks_every);
   script.pin("network_load", network_load);
@@ -168,7 +169,7 @@ void Scenario::overload(Random& random, Script& script) {
 // Loss and old packets meet each TCP at another phase of its timers.
 bool Scenario::must_agree() const {
   return weather == Weather::kCalm && !nondeterministic && !clients_lose_packets() &&
-         duplicate_percent == 0 && !hostile && !macs_change && drift_magnified == 1;
+         duplicate_percent == 0 && !hostile && !macs_change && drift_magnified == 1 && !deploys;
 }
 
 }  // namespace abreast::sim

@@ -59,20 +59,32 @@ enum class Step {
   kExchangeWritten,
   kImageReversed,
   kRelayed,
+  // The server is replaced.
+  kDeployAsked,
+  kReleaseFetched,
+  kShadowFrozen,
+  kOldBuildEnding,
+  kNewBuildStarting,
+  kRollingBack,
+  kNewBuildReady,
+  kReleaseTakenUp,
+  kReleaseAccepted,
 };
 
 inline constexpr std::array kStepNames = {
-    "welcome sent",     "hello sent",      "preparing",         "ready to cut",
-    "cut issued",       "capturing",       "delta applied",     "captured",
-    "arrived",          "installing",      "confirm sent",      "confirm heard",
-    "installed",        "enrolment asked", "enrolment written", "eviction asked",
-    "eviction written", "claim asked",     "claim written",     "alone asked",
-    "alone written",    "withdrawn",       "takeover asked",    "takeover written",
-    "resending",        "feed offered",    "feed applied",      "copy advanced",
-    "appended",         "synced",          "disks asked",       "disks written",
-    "loading",          "recovery asked",  "recovery written",  "switchover asked",
-    "last cut sent",    "demoted",         "exchange asked",    "exchange written",
-    "image reversed",   "relayed"};
+    "welcome sent",     "hello sent",       "preparing",          "ready to cut",
+    "cut issued",       "capturing",        "delta applied",      "captured",
+    "arrived",          "installing",       "confirm sent",       "confirm heard",
+    "installed",        "enrolment asked",  "enrolment written",  "eviction asked",
+    "eviction written", "claim asked",      "claim written",      "alone asked",
+    "alone written",    "withdrawn",        "takeover asked",     "takeover written",
+    "resending",        "feed offered",     "feed applied",       "copy advanced",
+    "appended",         "synced",           "disks asked",        "disks written",
+    "loading",          "recovery asked",   "recovery written",   "switchover asked",
+    "last cut sent",    "demoted",          "exchange asked",     "exchange written",
+    "image reversed",   "relayed",          "deploy asked",       "release fetched",
+    "shadow frozen",    "old build ending", "new build starting", "rolling back",
+    "new build ready",  "release taken up", "release accepted"};
 
 inline const auto& names_of(Step /*any*/) { return kStepNames; }
 inline const char* name_of(Step step) { return kStepNames.at(static_cast<size_t>(step)); }

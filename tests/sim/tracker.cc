@@ -69,12 +69,14 @@ void Tracker::prepare_for_resync(const Extents& extents, bool /*joining*/) {
 
 // A page may be given twice.
 void Tracker::take_all(PageList& pages) {
+  world_.require(!is_frozen || !guest_.is_on_trial(), "deploy: a trial was captured");
   pages = guest_.take_dirty();
   pages.insert(pages.end(), left_out_.begin(), left_out_.end());
   left_out_.clear();
 }
 
 void Tracker::take_some(PageList& pages) {
+  if (is_frozen) return pages.clear();
   take_all(pages);
   cut_awaits_round_ = false;
   if (std::exchange(protects_all_next_, false)) return;

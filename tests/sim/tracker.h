@@ -10,6 +10,7 @@ class Tracker final : public checkpoint::Tracker {
  public:
   Tracker(World& world, Guest& guest);
 
+  bool is_frozen = false;  // see replica::DeployPort
   const GuestMemory& shadow() const { return *shadow_; }
 
   checkpoint::Image image() const override;

@@ -22,6 +22,7 @@ inline constexpr Term kNoTerm = 0;
 
 class Arbiter;
 class Client;
+class Deploys;
 class Faults;
 class History;
 class Host;
@@ -106,6 +107,7 @@ struct World {
   std::unique_ptr<Arbiter> arbiter;
   std::unique_ptr<Network> network;
   std::unique_ptr<Faults> faults;
+  std::unique_ptr<Deploys> deploys;
   std::unique_ptr<Overload> overload;
   std::unique_ptr<PairRule> pair_rule;
   std::unique_ptr<Replays> replays;

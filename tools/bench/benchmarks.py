@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Callable
 
-from bench import faults, fleet, network, servers, spares, storage, volumes, vrrp
+from bench import deploys, faults, fleet, network, servers, spares, storage, volumes, vrrp
 from bench.scenarios import agreement, costs, overload, rising_load, rising_size, steady, storm
 from bench.scenarios import false_alarms, racing, rising_cores, what_is_told
 from lab import java, memcached
@@ -249,6 +249,12 @@ BENCHMARKS = {
         spares.two_losses,
         THIN | {"fill": True, "spares": 1},
         targets={"warm_after_s": 60, "protected_after_s": 1.5, "second_kill_s": 2.1},
+    ),
+    "deploy": Benchmark(
+        "two builds that are rolled back, two that are deployed, and a kill of the primary",
+        deploys.release_day,
+        {"fill": True, "spares": 1},
+        targets={"same_ms": 500, "changed_ms": 500, "kill_ms": 500, "hangs_ms": 2000, "alone_bytes": 0},
     ),
     "far-spare": Benchmark(
         "`far`, with a warm spare",

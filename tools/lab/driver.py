@@ -108,6 +108,11 @@ class Lab:
         self.faults.append((time.time() * 1000, "switchover"))
         return self.report(machine, "switchover")
 
+    def deploy(self, command, *options, on="primary", typed=""):
+        """Runs `abreast deploy` to its end, which may be a failure."""
+        words = [RUN, "lab", "abreast", self.layout.folder, on, "deploy", *options, "--", *map(str, command)]
+        return subprocess.run(words, capture_output=True, text=True, input=typed)
+
     def stop(self, machine):
         """Ends a machine's processes but leaves its network up, for use with `run_on`."""
         processes.exterminate([], [self.layout.namespace_path(machine)])

@@ -1,5 +1,5 @@
 abreast_library(admin
-  SOURCES admin_socket.cc call_counts.cc history_json.cc limit_change.cc limit_warning.cc
+  SOURCES admin_socket.cc call_counts.cc deploy_json.cc history_json.cc limit_change.cc limit_warning.cc
           request_server.cc risks.cc status_json.cc status_text.cc
   USES base launch nlohmann_json::nlohmann_json)
 

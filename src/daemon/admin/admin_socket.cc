@@ -13,7 +13,7 @@ namespace {
 
 using Path = std::filesystem::path;
 
-constexpr size_t kMaxCommandBytes = 1024;
+constexpr size_t kMaxCommandBytes = 64 << 10;  // a deploy's has a command and an environment
 
 // Calls bind() or connect().
 int attach(int (*call)(int, const sockaddr*, socklen_t), const Descriptor& socket,

@@ -69,7 +69,7 @@ TEST_F(AdminSocket, SilentAndDeafClientsHoldUpNobody) {
   rude.push_back(connect_and_say("long\n"));
   connect_and_say("long\n");  // and hangs up
   EXPECT_EQ(ask(path_, "status", 4s), "<status>");
-  EXPECT_NE(error_from([&] { ask(path_, std::string(5000, 'x')); }), "");
+  EXPECT_NE(error_from([&] { ask(path_, std::string(100'000, 'x')); }), "");
 }
 
 TEST_F(AdminSocket, ACommandWhoseAskerHasGivenUpIsNotCarriedOut) {

@@ -57,6 +57,7 @@ constexpr Plain kPlain[] = {
     {"capture_packets_dropped_total", "/capture_packets_dropped_total", "Left out of a capture."},
     {"images_verified_total", "/images_verified_total", "Whole images compared."},
     {"images_differed_total", "/images_differed_total", "Whole images that differed."},
+    {"outdated_files", "/outdated_files", "That the server runs, and the disk has since replaced."},
     {"scrubbed_pages_total", "/scrubbed_pages_total", "Checked for writes that were missed."},
     {"missed_pages_total", "/missed_pages_total", "Found to have one, and repaired."},
     {"takeover_gap_seconds", "/takeover/gap_ms", "From the old primary's last sign until serving."},

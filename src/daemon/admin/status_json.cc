@@ -1,5 +1,7 @@
 #include "daemon/admin/status_json.h"
 
+#include <fmt/core.h>
+
 #include <nlohmann/json.hpp>
 
 #include "daemon/admin/limit_warning.h"
@@ -45,6 +47,14 @@ void for_each_gauge(const MachineStatus& machine, Visit visit) {
   }
   constexpr guest::LimitRow kMachineMemory{.name = "machine_memory", .unit = guest::kMib};
   if (machine.machine_memory.limit != 0) visit(kMachineMemory, machine.machine_memory);
+}
+
+// Its arguments and its environment may hold a password.
+Json release_fields(const replica::Release& release) {
+  if (release.id == 0) return {};
+  return {{"id", fmt::format("{:016x}", release.id)},
+          {"program", release.command.front()},
+          {"cores", release.cores}};
 }
 
 Json limit_fields(const MachineStatus& machine) {
@@ -106,6 +116,8 @@ Json status_fields(const replica::Status& status, const MachineStatus& machine) 
               {"takeover", status.takeover ? takeover_fields(*status.takeover) : Json()},
               {"guest_pid", machine.guest_pid},
               {"kept_files", machine.kept_files},
+              {"release", release_fields(machine.release)},
+              {"outdated_files", machine.outdated_files},
               {"refused_calls", refused},
               {"limits", limit_fields(machine)},
               {"advice", advice_of(status, machine)},

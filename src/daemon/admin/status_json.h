@@ -12,6 +12,8 @@ struct MachineStatus {
   std::string service;  // empty while it is in a fleet's pool
   int guest_pid = 0;
   std::string kept_files;  // the name of the set that its guest was started from, if it is known
+  replica::Release release;
+  uint64_t outdated_files = 0;  // of those, how many the disk has in another version
   launch::Remarks remarks;
   std::vector<std::string> advice;  // of the machine's own, beside the guest's
   guest::Gauges gauges{};

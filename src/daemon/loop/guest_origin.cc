@@ -68,6 +68,19 @@ void GuestOrigin::start(std::optional<launch::GuestProcess>& guest,
   held_ = name_.empty() ? Descriptor() : store_.hold(name_);
 }
 
+void GuestOrigin::start_only_from(const std::string& name,
+                                  std::optional<launch::GuestProcess>& guest,
+                                  launch::GuestProcess::Options options) {
+  chosen_ = name;
+  needs_disks_ = true;
+  start(guest, std::move(options));
+}
+
+void GuestOrigin::secure_files() const {
+  if (not_kept_) throw Error(*not_kept_);
+  store_.sync(name_);
+}
+
 void GuestOrigin::keep(const launch::GuestFiles& files) {
   not_kept_.reset();
   try {
@@ -134,7 +147,7 @@ std::function<std::vector<std::string>()> GuestOrigin::adviser() const {
     }
     advice.push_back(fmt::format(
         "The server still runs the old {}. This machine's disk has been updated since, and the "
-        "service takes the new files only when it is started afresh.",
+        "service takes the new files with `abreast deploy`.",
         fmt::join(replaced, ", ")));
     return advice;
   };

@@ -19,6 +19,12 @@ class GuestOrigin {
 
   // Ends the guest that is there, starts another, and keeps its files. Throws as GuestProcess does.
   void start(std::optional<launch::GuestProcess>& guest, launch::GuestProcess::Options options);
+  // The same, from the set of that name if it is here, and otherwise from the disk, and no other.
+  void start_only_from(const std::string& name, std::optional<launch::GuestProcess>& guest,
+                       launch::GuestProcess::Options options);
+  // Waits until the present guest's set is on the disk. Throws Error if it is not kept.
+  void secure_files() const;
+  const launch::FileStore& store() const { return store_; }
   // See GuestPort::choose_guest_files().
   bool choose(const std::string& twins_folder);
   // See GuestPort::keeps_other_guest_files().
@@ -44,6 +50,7 @@ class GuestOrigin {
   std::string folder() const { return name_.empty() ? "" : store_.folder_of(name_).string(); }
   // Gives sentences for the status. It looks at the disk, and any thread may call it at any time.
   std::function<std::vector<std::string>()> adviser() const;
+  const std::shared_ptr<launch::UpdateWatch>& updates() const { return updates_; }
 
  private:
   void on_started();

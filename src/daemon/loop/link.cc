@@ -40,7 +40,7 @@ void Link::hang_up() {
     peer_->control.flush();
     shutdown(peer_->control.fd(), SHUT_WR);
   }
-  if (feed_) feed_->stop();
+  stop_feed();
   if (image_) retire_image_thread();
   image_failure_.reset();
   more_ = {};
@@ -189,6 +189,8 @@ void Link::deliver_events(replica::Node& node) {
       asked->stream.flush();
     } else if (auto* tunnelled = std::get_if<io::Tunnelled>(&*event)) {
       mounts_.adopt(std::move(tunnelled->stream), Clock::now());
+    } else if (auto* asker = std::get_if<io::AskedForFiles>(&*event)) {
+      file_askers_.push_back(std::move(asker->stream));
     } else if (auto* answered = std::get_if<io::Answered>(&*event)) {
       node.on_testimony(answered->question_id, answered->answer);
     } else if (auto& failed = std::get<io::DialFailed>(*event); failed.attempt_id == attempt_) {

@@ -19,6 +19,8 @@ class Link {
   void listen() { broker_.listen(); }  // a warm copy does so only once it may take a place
   void take_up(io::TlsContext context) { broker_.take_up(std::move(context)); }  // on any thread
   io::MountGateway& mounts() { return mounts_; }
+  // Other machines' connections, on which they ask for kept files.
+  std::vector<io::TlsStream> take_file_askers() { return std::exchange(file_askers_, {}); }
   void dial(const std::string& address);
   void ask(uint64_t id, const std::string& address);
   void hang_up();
@@ -63,6 +65,9 @@ class Link {
   // that to end, since a takeover must not wait.
   void start_feeding(dirty::TrackedImage& image, uint64_t epoch);
   void end_feed();
+  void stop_feed() {
+    if (feed_) feed_->stop();
+  }
   void throttle_feed(bool throttled) {
     if (feed_) feed_->throttle(throttled);
   }
@@ -94,6 +99,7 @@ class Link {
   const Doorbell& doorbell_;
   io::LinkBroker broker_;
   io::MountGateway mounts_{config_.machine.name, config_.service.address};
+  std::vector<io::TlsStream> file_askers_;
   uint64_t attempt_ = 0;  // the dial whose outcome is wanted
   std::optional<io::PeerLink> peer_;
   std::optional<io::PeerLink> hung_up_;  // kept until the node has done with its last message

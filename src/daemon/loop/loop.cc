@@ -4,6 +4,7 @@
 
 #include "base/poll.h"
 #include "config/machine_memory.h"
+#include "daemon/admin/deploy_json.h"
 #include "daemon/admin/history_json.h"
 #include "daemon/admin/status_json.h"
 #include "daemon/loop/arbiter.h"
@@ -179,10 +180,10 @@ std::optional<std::string> Loop::guest_exit_reason(Time now) {
 bool Loop::read_guest(Time now) {
   // Whatever a dead guest left in its ring is dropped with it.
   if (auto how = guest_exit_reason(now)) {
-    if (auto why = environment_.guest().unprotectable()) {
+    const std::optional<std::string> why = environment_.guest().unprotectable();
+    if (why && !environment_.guests().is_frozen())
       throw Error("The server cannot be protected: " + *why + ".");
-    }
-    node_.on_guest_lost(*how);
+    node_.on_guest_lost(why ? "cannot be protected: " + *why : *how);
   }
   if (auto why = environment_.guest().unlike_twin()) node_.on_guest_unlike_twin(*why);
   if (environment_.guest().take_wish_for_checkpoint()) node_.request_checkpoint();
@@ -207,6 +208,8 @@ bool Loop::read_guest(Time now) {
 
 void Loop::read_mailboxes() {
   environment_.link().deliver_events(node_);
+  for (io::TlsStream& asker : environment_.link().take_file_askers())
+    environment_.guests().send_files(std::move(asker));
   while (auto reply = environment_.etcd().poll()) {
     const std::string& cluster = reply->second.cluster;
     const bool is_another = !cluster.empty() && cluster != etcd_cluster_ &&
@@ -253,6 +256,9 @@ Loop::Answer Loop::answer(const std::string& command) {
     return later(admin::switchover_json, node_.switchover());
   }
   if (auto signal = admin::SignalOrder::from_command(command)) return give_signal(*signal);
+  const std::optional<replica::DeployOrder> deploy = admin::deploy_order_in(command);
+  if (auto refusal = deploy ? node_.request_deploy(*deploy) : std::nullopt) throw Error(*refusal);
+  if (deploy || command == "last-deploy") return later(admin::deploy_json, node_.deploy());
   if (command == "history") return later(admin::history_json, node_.history());
   if (command == "miscompares") return later(admin::miscompares_json, node_.miscompares());
   if (auto order = config_.in_fleet() ? decode_order(command) : std::nullopt) {
@@ -303,6 +309,7 @@ Loop::Answer Loop::describe(bool with_histograms) {
       .service = config_.service.name,
       .guest_pid = environment_.guest().pid(),
       .kept_files = environment_.origin().name(),
+      .release = environment_.guest_release(),
       .remarks = environment_.guest().remarks(),
       .advice = environment_.upkeep().advice(),
       .gauges = environment_.guest().gauges(),
@@ -324,9 +331,11 @@ Loop::Answer Loop::describe(bool with_histograms) {
   if (const std::string_view hidden = environment_.etcd().shortcoming(); !hidden.empty())
     machine.advice.emplace_back(hidden);
   return [status = std::move(status), machine = std::move(machine), with_histograms,
-          volumes = config_.guest.volumes, on_files = environment_.origin().adviser()]() mutable {
+          volumes = config_.guest.volumes, on_files = environment_.origin().adviser(),
+          updates = environment_.origin().updates()]() mutable {
     std::ranges::copy(on_files(), std::back_inserter(machine.advice));
     std::ranges::copy(advice_on_mounts(volumes), std::back_inserter(machine.advice));
+    machine.outdated_files = updates->replaced().size();
     machine.machine_memory = config::machine_memory();
     return (with_histograms ? admin::measures_json : admin::status_json)(status, machine);
   };

@@ -47,38 +47,46 @@ void RealEnvironment::keep_interface() const {
 
 void RealEnvironment::start_guest() {
   link_.end_feed();
+  guests_.end_deploy();
   image_.reset();
-  origin_.start(guest_, guest_options(config_, port_.mtu()));
+  guests_.start(guest_options(config_, port_.mtu()));
 }
 
 void RealEnvironment::start_guest_on_files() {
   image_.reset();
   discard_shadow();
-  const Descriptor files = guest_->hand_over_files();
+  const Descriptor files = guest().hand_over_files();
   launch::GuestProcess::Options options = guest_options(config_, port_.mtu());
   options.last_files_fd = files.get();
-  origin_.choose("");
-  origin_.start(guest_, std::move(options));
+  // A machine that was sent a release's files has only its copies.
+  const replica::Release& release = guests_.release();
+  std::error_code ignored;
+  if (release.id == 0 || std::filesystem::exists(release.command.front(), ignored))
+    origin().choose("");
+  guests_.start(std::move(options));
 }
 
-replica::Fingerprint RealEnvironment::guest_fingerprint() {
-  replica::Fingerprint print = guest_->fingerprint();
-  print.files = origin_.folder();
-  return print;
+void RealEnvironment::prepare_next_guest(const replica::NextGuest& next) {
+  guests_.prepare(next, guest_options(config_, port_.mtu()), upkeep_.credentials());
+}
+
+void RealEnvironment::take_up_next_guest() {
+  link_.stop_feed();
+  guests_.take_up_next(image_ ? &*image_ : nullptr, link_.carries_image());
 }
 
 dirty::TrackedImage& RealEnvironment::image() {
   if (image_) return *image_;
-  image_.emplace(*guest_, shadow_.bytes(), config_.checkpoint.tracking);
+  image_.emplace(guest(), shadow_.bytes(), config_.checkpoint.tracking);
   if (store_thread_) image_->set_sink(&journal_.emplace(store(), shadow_.bytes()));
   return *image_;
 }
 
 void RealEnvironment::start_image(Role role, uint64_t epoch) {
   // Its guest is now known to be like the service's. A fleet has other services: see FleetFiles.
-  if (role == Role::kReceiver && !config_.in_fleet()) origin_.prune();
+  if (role == Role::kReceiver && !config_.in_fleet()) origin().prune();
   if (role == Role::kSender && !store_thread_ &&
-      !memory_.has_room_for_shadow_of(guest_->resident_bytes()))
+      !memory_.has_room_for_shadow_of(guest().resident_bytes()))
     return link_.fail(kNoRoomForShadow);
   uses_shadow_ = true;
   link_.start_image(std::bind_front(&RealEnvironment::image, this), role, epoch);
@@ -98,6 +106,7 @@ const store::Status& RealEnvironment::store_status() {
 }
 
 void RealEnvironment::give_up_shadow() {
+  if (guests_.is_frozen()) return;  // it is the way back
   uses_shadow_ = false;
   link_.stop_image();
   link_.end_feed();
@@ -111,12 +120,12 @@ void RealEnvironment::refuse_joiners() {
 }
 
 bool RealEnvironment::guest_has_room(size_t records, size_t bytes) {
-  return guest_->input().has_room(records * kRingRecordOverhead + bytes);
+  return guest().input().has_room(records * kRingRecordOverhead + bytes);
 }
 
 // This fails only if the guest has lied about its place in the ring, and then only it suffers.
 void RealEnvironment::write_to_guest(std::initializer_list<Bytes> record) {
-  guest_->input().write(record);
+  guest().input().write(record);
 }
 
 bool RealEnvironment::has_room_for_frames() {
@@ -160,7 +169,7 @@ void RealEnvironment::keep_record(const std::string& text) {
 void RealEnvironment::seed_guest() {
   launch::Secret seed;
   random_bytes(seed);
-  guest_->set_secret(seed);
+  guest().set_secret(seed);
   explicit_bzero(seed.data(), seed.size());
 }
 

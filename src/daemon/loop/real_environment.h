@@ -1,7 +1,7 @@
 // replica::Environment, on real sockets and a real process. The loop that drives it is in loop.h.
 #pragma once
 
-#include "daemon/loop/guest_origin.h"
+#include "daemon/loop/guests.h"
 #include "daemon/loop/kept_record.h"
 #include "daemon/loop/link.h"
 #include "daemon/loop/memory_watch.h"
@@ -22,6 +22,7 @@ class RealEnvironment final : public replica::Environment {
   // Throws Error if anything that the configuration names can't be had. `config` must outlive it.
   explicit RealEnvironment(const config::Config& config)
       : RealEnvironment(config, io::EtcdAccess(config.arbiter)) {}
+  ~RealEnvironment() override { guests_.end_deploy(); }
 
   const Doorbell& doorbell() const { return doorbell_; }  // rung by every other thread
   io::PacketPort& port() { return port_; }
@@ -33,8 +34,9 @@ class RealEnvironment final : public replica::Environment {
   // A fleet's warm copy would share the file with a replica, until it has become that itself.
   void begin_keeping_records() { keeps_records_ = true; }
   const Upkeep& upkeep() const { return upkeep_; }
-  launch::GuestProcess& guest() { return *guest_; }
-  GuestOrigin& origin() { return origin_; }
+  launch::GuestProcess& guest() { return guests_.present(); }
+  Guests& guests() { return guests_; }
+  GuestOrigin& origin() { return guests_.origin(); }
   MemoryWatch& memory() { return memory_; }
   dirty::Scrubber::Counts scrub_counts() const {
     return image_ ? image_->scrub_counts() : dirty::Scrubber::Counts{};
@@ -46,22 +48,22 @@ class RealEnvironment final : public replica::Environment {
   void refuse_joiners();
 
   void start_guest() override;
-  bool choose_guest_files(const std::string& twins) override { return origin_.choose(twins); }
+  bool choose_guest_files(const std::string& twins) override { return origin().choose(twins); }
   bool keeps_other_guest_files(const std::string& twins) override {
-    return origin_.keeps_other(twins);
+    return origin().keeps_other(twins);
   }
-  bool fall_back_on_kept_files() override { return origin_.fall_back(); }
-  replica::Fingerprint guest_fingerprint() override;
+  bool fall_back_on_kept_files() override { return origin().fall_back(); }
+  replica::Fingerprint guest_fingerprint() override { return guests_.fingerprint(); }
   void seed_guest() override;
-  void resume_guest() override { guest_->resume(); }
+  void resume_guest() override { guest().resume(); }
   void guard_cut(uint64_t batch, uint8_t runaway_threads, uint8_t deadlocks) override {
-    guest_->guard_cut(batch, runaway_threads, deadlocks);
+    guest().guard_cut(batch, runaway_threads, deadlocks);
   }
-  void ask_guest(const wire::FileQuestion& question) override { guest_->ask(question); }
-  std::optional<Duration> guest_processor_time() override { return guest_->processor_time(); }
+  void ask_guest(const wire::FileQuestion& question) override { guest().ask(question); }
+  std::optional<Duration> guest_processor_time() override { return guest().processor_time(); }
   bool guest_has_room(size_t records, size_t bytes) override;
   void write_to_guest(std::initializer_list<Bytes> record) override;
-  void publish_to_guest() override { guest_->publish(); }
+  void publish_to_guest() override { guest().publish(); }
 
   void speak_until(Time deadline) override { port_.allow_until(deadline); }
   void pace_frames(double per_second) override { port_.set_pace(per_second); }
@@ -126,6 +128,21 @@ class RealEnvironment final : public replica::Environment {
   }
   void start_guest_on_files() override;
 
+  const replica::Release& guest_release() const override { return guests_.release(); }
+  bool forget_release() override { return guests_.forget_release(); }
+  void prepare_next_guest(const replica::NextGuest& next) override;
+  replica::Work preparation() override { return guests_.preparation(); }
+  void discard_next_guest() override { guests_.discard_next(); }
+  replica::Fingerprint next_fingerprint() override { return guests_.next_fingerprint(); }
+  void take_up_next_guest() override;
+  void freeze_shadow() override { guests_.freeze(image_.value()); }
+  replica::Legacy legacy() override { return guests_.legacy(); }
+  void pass_to_heir() override { guests_.pass_to_heir(); }
+  bool heir_took_store() override { return guests_.heir_took_store(); }
+  void roll_back() override { guests_.roll_back(); }
+  replica::Work trial_work() override { return guests_.trial_work(); }
+  void thaw_shadow() override { guests_.thaw(); }
+
   void ask_arbiter(const replica::ArbiterRequest& request) override;
   bool may_start_empty(uint64_t lineage) override { return permit() == lineage; }
   std::optional<uint64_t> permit() override;
@@ -163,9 +180,8 @@ class RealEnvironment final : public replica::Environment {
   RestartWatch restart_watch_{config_, etcd_};
   KeptRecord kept_record_{kept_record_file(config_)};
   bool keeps_records_ = config_.fleet.copy_socket.empty();
-  GuestOrigin origin_;
   MemoryWatch memory_;
-  std::optional<launch::GuestProcess> guest_;
+  Guests guests_{config_, doorbell_};
   // Outlives any one guest, so a replica that rejoins is sent only what has changed since.
   // It is mapped at once, so a machine that refuses the addresses does so before it holds a state.
   dirty::Mapping shadow_{guest::kImageBytes};

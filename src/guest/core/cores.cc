@@ -10,6 +10,7 @@
 
 #include "base/prefetch.h"
 #include "guest/core/clock.h"
+#include "guest/core/image.h"
 #include "guest/core/tracking.h"
 
 namespace abreast::guest::cores {
@@ -100,6 +101,7 @@ SuspendedStack* fetched(SuspendedStack* stack) {
   or_die(kernel(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL), "tie a core's life to the first's");
   if (kernel(SYS_getppid) != machine().core_pids[0]) kernel(SYS_exit_group, 1);
   prepare_core();
+  adopt_image();
   own_core().pid = kernel(SYS_getpid);
   run_lent_threads();
 }

@@ -100,11 +100,16 @@ void move_mapping(uintptr_t begin, uintptr_t first_used, uintptr_t end, int prot
 }
 
 // A line is such as "7ffff7fc0000-7ffff7fc2000 rw-p 00000000 00:00 0   [name]".
+// This gives what follows the addresses.
+const char* parse_addresses(std::string_view line, uintptr_t& begin, uintptr_t& end) {
+  const char* dash = std::from_chars(line.begin(), line.end(), begin, 16).ptr;
+  return std::from_chars(dash + 1, line.end(), end, 16).ptr + 1;
+}
+
 void move_if_state(std::string_view line) {
   uintptr_t begin = 0;
   uintptr_t end = 0;
-  const char* dash = std::from_chars(line.begin(), line.end(), begin, 16).ptr;
-  const char* permissions = std::from_chars(dash + 1, line.end(), end, 16).ptr + 1;
+  const char* permissions = parse_addresses(line, begin, end);
   if (begin == kMachineAddress || begin == kControlAddress) return;
   int protection = kReadWrite | (permissions[2] == 'x' ? PROT_EXEC : 0);
   if (line.ends_with("[stack]")) {
@@ -146,7 +151,7 @@ void move_everything() {
     map.remove_prefix(line_bytes + 1);
   }
   const Region& last = control().regions[control().region_count - 1];
-  uint64_t skipped_bytes = -(last.image_offset + last.bytes) % kHugePageBytes;
+  uint64_t skipped_bytes = -(last.image_offset + last.bytes) % kWindowAlignmentBytes;
   uint64_t window_bytes = kImageBytes - last.image_offset - last.bytes - skipped_bytes;
   or_die(
       kernel(SYS_mmap, kWindowAddress, window_bytes, kReadWrite, MAP_SHARED | MAP_FIXED_NOREPLACE,
@@ -189,6 +194,39 @@ long protect_loaded_memory(uintptr_t address, size_t bytes, int protection) {
       return failure;
   }
   return 0;
+}
+
+void adopt_image() {
+  if (control().adopted_image_fd == 0) return;
+  struct Piece {
+    uintptr_t begin;
+    uintptr_t end;
+    uint64_t offset;
+    int protection;
+  };
+  std::array<Piece, loaded.size() + kMaxRegions> pieces;
+  size_t count = 0;
+  for (std::string_view map = read_memory_map(); !map.empty();) {
+    const std::string_view line(map.data(), map.find('\n'));
+    map.remove_prefix(line.size() + 1);
+    if (line.find(kImageName) == line.npos) continue;
+    if (count == pieces.size()) die("The server loads too many libraries.");
+    Piece& piece = pieces[count++];
+    const char* permissions = parse_addresses(line, piece.begin, piece.end);
+    std::from_chars(permissions + sizeof "rwxs", line.end(), piece.offset, 16);
+    piece.protection = (permissions[0] == 'r' ? PROT_READ : 0) |
+                       (permissions[1] == 'w' ? PROT_WRITE : 0) |
+                       (permissions[2] == 'x' ? PROT_EXEC : 0);
+  }
+  // From here on no variable of the runtime's can be read, and no function of libc's called.
+  or_die(kernel(SYS_dup2, control().adopted_image_fd, kImageFd), "adopt the image");
+  kernel(SYS_close, control().adopted_image_fd);
+  for (const auto& [begin, end, offset, protection] : std::span(pieces).first(count)) {
+    or_die(
+        kernel(SYS_mmap, begin, end - begin, protection, MAP_SHARED | MAP_FIXED, kImageFd, offset),
+        "adopt the image");
+    if (begin - kWindowAddress >= kNotedBytes) keep_pages_small(begin, end - begin);
+  }
 }
 
 void move_into_image(AdjustMapping adjust) {

@@ -13,6 +13,11 @@ namespace abreast::guest {
 using AdjustMapping = void (*)(uintptr_t begin, uintptr_t end);
 void move_into_image(AdjustMapping adjust);
 
+// For a guest that is to take another's place: maps that one's image in the place of its own, which
+// the host keeps. Each core calls it once, on the machine's stack, when it has done with its start.
+// It must then leave the image alone until the guest is resumed, since the other may be running.
+void adopt_image();
+
 // mprotect() for what was mapped before the server began: its first stack, its program and its
 // libraries. Their code and constants are not in the image, so a change to those is refused.
 long protect_loaded_memory(uintptr_t address, size_t bytes, int protection);

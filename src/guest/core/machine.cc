@@ -11,6 +11,7 @@
 #include "base/spin.h"
 #include "guest/core/clock.h"
 #include "guest/core/frame.h"
+#include "guest/core/image.h"
 #include "guest/core/processor.h"
 #include "guest/core/tracking.h"
 
@@ -55,6 +56,7 @@ void look_for_gs_base() {
 void stay_parked() {
   machine().parked = true;
   send_record({bytes_of(wire::Parked{})});
+  if (machine().resumes_seen == 0) adopt_image();
   publish_records();
   auto is_resumed = [] { return control().resumes != machine().resumes_seen; };
   while (!is_resumed()) {

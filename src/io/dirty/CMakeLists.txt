@@ -1,6 +1,6 @@
 abreast_library(mirror
   SOURCES existing_extents.cc fault_log.cc feed_thread.cc image_thread.cc parallel_streams.cc
-          populator.cc scrubber.cc thread_pool.cc tls_image_link.cc tracked_image.cc verifier.cc
+          populator.cc scrubber.cc thread_pool.cc tls_image_link.cc tracked_image.cc trial_image.cc verifier.cc
           write_log.cc write_protection.cc
   USES config launch memory net replica spdlog::spdlog)
 

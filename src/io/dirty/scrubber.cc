@@ -22,12 +22,12 @@ constexpr size_t kMostSlicesReadAtCut = 64;
 
 }  // namespace
 
-Scrubber::Scrubber(const launch::GuestProcess& guest, Bytes shadow, std::deque<WriteLog>& logs)
-    : guest_(guest),
+Scrubber::Scrubber(int image_fd, Bytes shadow, std::deque<WriteLog>& logs)
+    : image_fd_(image_fd),
       shadow_(shadow),
       logs_(logs),
-      protection_patrol_(guest.image_fd(), kProtectionPace),
-      content_patrol_(guest.image_fd(), kContentPace),
+      protection_patrol_(image_fd, kProtectionPace),
+      content_patrol_(image_fd, kContentPace),
       copy_(kContentPace.pages_in_slice * kPageBytes) {}
 
 void Scrubber::await_cut() {
@@ -46,8 +46,8 @@ void Scrubber::advance() {
   suspects_.insert(differing.begin(), differing.end());
 }
 
-void Scrubber::hurry() {
-  if (logs_.empty() || guest_.resident_bytes() > kMostBytesReadAtCut) return;
+void Scrubber::hurry(uint64_t image_bytes) {
+  if (logs_.empty() || image_bytes > kMostBytesReadAtCut) return;
   protection_patrol_.hurry(kMostSlicesReadAtCut, [&](Extent slice) { look_for_strays(slice); });
 }
 
@@ -73,7 +73,7 @@ void Scrubber::take_missed(PageList& pages) {
 
 // By way of the file, since to read a hole through a mapping would fill it.
 void Scrubber::compare(Extent slice, PageList& differing) {
-  or_throw(pread(guest_.image_fd(), copy_.data(), (slice.end - slice.first) * kPageBytes,
+  or_throw(pread(image_fd_, copy_.data(), (slice.end - slice.first) * kPageBytes,
                  static_cast<off_t>(slice.first * kPageBytes)),
            "read the guest's image");
   for (PageNumber page = slice.first; page < slice.end; ++page) {

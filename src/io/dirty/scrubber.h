@@ -25,14 +25,14 @@ class Scrubber {
   };
 
   // All must outlive it.
-  Scrubber(const launch::GuestProcess& guest, Bytes shadow, std::deque<WriteLog>& logs);
+  Scrubber(int image_fd, Bytes shadow, std::deque<WriteLog>& logs);
 
   // A resync is about to compare everything. The shadow means nothing until its cut.
   void await_cut();
 
   // Each of these comes just before tracking is asked for pages, the second at a cut.
   void advance();
-  void hurry();
+  void hurry(uint64_t image_bytes);
   // Tracking has given these.
   void clear(checkpoint::Pages given);
   // As Tracker::take_missed().
@@ -45,7 +45,7 @@ class Scrubber {
   // Appends the pages of `slice` in which guest and shadow differ.
   void compare(Extent slice, PageList& differing);
 
-  const launch::GuestProcess& guest_;
+  const int image_fd_;
   const Bytes shadow_;
   std::deque<WriteLog>& logs_;
   Patrol protection_patrol_;

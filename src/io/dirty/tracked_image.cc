@@ -1,5 +1,6 @@
 #include "io/dirty/tracked_image.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/uio.h>
 
@@ -27,9 +28,24 @@ uint64_t sum_over(const std::deque<WriteLog>& logs, uint64_t (WriteLog::*count)(
 
 }  // namespace
 
+ProtectedGuest::ProtectedGuest(const launch::GuestProcess& process, Tracking tracking)
+    : guest(&process) {
+  if (tracking == Tracking::kCompare) return;
+  try {
+    for (size_t core = 0; core < process.core_count(); ++core)
+      protections->emplace_back(process, core).protect_all([] {});
+  } catch (const Shortage&) {
+    throw;
+  } catch (const Error&) {
+    if (tracking != Tracking::kAuto) throw;
+    protections->clear();
+  }
+}
+
 TrackedImage::TrackedImage(const launch::GuestProcess& guest, MutableBytes shadow,
                            Tracking tracking)
-    : guest_(guest),
+    : guest_(&guest),
+      file_(acquire(fcntl(guest.image_fd(), F_DUPFD_CLOEXEC, 0), "track the guest's image")),
       live_(guest::kImageBytes, guest.image_fd()),
       shadow_(shadow),
       window_(guest.layout().back()) {
@@ -59,7 +75,7 @@ void TrackedImage::start_logs() {
   for (size_t ring_bytes = FaultLog::kUsualRingBytes;; ring_bytes /= 2) {
     try {
       for (WriteProtection& protection : protections_)
-        logs_.emplace_back(guest_, logs_.size(), protection, ring_bytes);
+        logs_.emplace_back(guest(), logs_.size(), protection, ring_bytes);
       return;
     } catch (const Error&) {
       logs_.clear();
@@ -68,11 +84,51 @@ void TrackedImage::start_logs() {
   }
 }
 
+void TrackedImage::follow(ProtectedGuest next) {
+  unprotecting_ = {};
+  populator_.reset();
+  const bool had_logs = follows_writes();
+  const std::lock_guard lock(logs_mutex_);
+  earlier_faults_ += sum_over(logs_, &WriteLog::faults);
+  logs_.clear();  // first, since the next need their locked memory
+  protections_.swap(*next.protections);
+  guest_ = next.guest;
+  guest::HoleQueue& holes = guest().hole_queue();
+  holes.heeded = tracking_ ? 1 : 0;
+  holes.taken = holes_taken_ = holes.pushed;
+  try {
+    if (had_logs) start_logs();
+  } catch (const Error& error) {
+    spdlog::warn("{} Each checkpoint will scan the whole image.", error.what());
+  }
+  if (follows_writes())
+    std::ranges::for_each(protections_, &WriteProtection::leave_out_noted_pages);
+}
+
+void TrackedImage::follow_after_install(ProtectedGuest next, std::shared_ptr<const void> last) {
+  next_guest_.post({std::move(next), std::move(last)});
+}
+
+void TrackedImage::thaw(PageList written) {
+  thawed_.post(std::move(written));
+  is_frozen_ = false;
+}
+
+void TrackedImage::take_thawed(PageList& pages) {
+  while (const std::optional<PageList> written = thawed_.take())
+    pages.insert(pages.end(), written->begin(), written->end());
+}
+
+void TrackedImage::take_missed(PageList& pages) {
+  scrubber_.take_missed(pages);
+  if (auto next = next_guest_.take()) follow(std::move(next->first));
+}
+
 Extents TrackedImage::restart(const std::function<void()>& between_steps) {
   unprotecting_ = {};  // ends it, and waits for that
   tracking_ = true;
   scrubber_.await_cut();
-  guest::HoleQueue& holes = guest_.hole_queue();
+  guest::HoleQueue& holes = guest().hole_queue();
   holes.heeded = 1;
   holes.taken = holes_taken_ = holes.pushed;
   for (WriteLog& log : logs_) log.restart();
@@ -84,7 +140,7 @@ void TrackedImage::stop_tracking() {
   if (warm_copy()) return;  // its guest takes no faults, and is about to need its protection
   leftovers().reset();
   end_resync();
-  guest_.hole_queue().heeded = 0;
+  guest().hole_queue().heeded = 0;
   if (!std::exchange(tracking_, false) || protections_.empty()) return;
   try {
     unprotecting_ = std::jthread([this](const std::stop_token& stop) {
@@ -159,11 +215,11 @@ void TrackedImage::populate_guest(Extent extent) const {
   }
   Buffer bytes(theirs.size());
   iovec ours{bytes.data(), bytes.size()};
-  process_vm_readv(guest_.pid(), &ours, 1, theirs.data(), theirs.size(), 0);
+  process_vm_readv(guest().pid(), &ours, 1, theirs.data(), theirs.size(), 0);
 }
 
 void TrackedImage::take_holes(PageList& pages) {
-  guest::HoleQueue& queue = guest_.hole_queue();
+  guest::HoleQueue& queue = guest().hole_queue();
   const uint64_t end = holes_taken_ + std::min(queue.pushed - holes_taken_, queue.entries.size());
   if (holes_taken_ == end) return;
   auto free_in_shadow = [&](uint64_t from, uint64_t to) {
@@ -192,7 +248,7 @@ void TrackedImage::forget_empty_stretches(Extent extent) {
   for (PageNumber first = extent.first / kPagesInStretch * kPagesInStretch; first < extent.end;
        first += kPagesInStretch) {
     const Extent stretch{first, first + kPagesInStretch};
-    if (next_existing_page(guest_.image_fd(), first).value_or(stretch.end) < stretch.end) continue;
+    if (next_existing_page(guest().image_fd(), first).value_or(stretch.end) < stretch.end) continue;
     auto is_zeros_in_shadow = [&](PageNumber page) { return is_zeros(image().shadow_page(page)); };
     if (!std::ranges::all_of(shadow_log().pages_in_block(first), is_zeros_in_shadow)) continue;
     give_back(shadow_log().retire(first));
@@ -239,7 +295,8 @@ void TrackedImage::give_back_zeros(PageList& pages) {
 
 void TrackedImage::take_all(PageList& pages) {
   pages.clear();
-  scrubber_.hurry();
+  scrubber_.hurry(guest().resident_bytes());
+  take_thawed(pages);
   take_holes(pages);
   for (WriteLog& log : logs_) log.take_all(pages);
   if (logs_.empty()) scan(pages);
@@ -249,6 +306,8 @@ void TrackedImage::take_all(PageList& pages) {
 
 void TrackedImage::take_some(PageList& pages) {
   pages.clear();
+  if (is_frozen_) return;
+  take_thawed(pages);
   if (!protections_.empty()) scrubber_.advance();  // or else each cut compares everything
   take_holes(pages);
   for (WriteLog& log : logs_) log.take_protected(pages);
@@ -262,10 +321,15 @@ void TrackedImage::scan(PageList& pages) {
 
 size_t TrackedImage::backlog() const { return sum_over(logs_, &WriteLog::backlog); }
 
-uint64_t TrackedImage::faults() const { return sum_over(logs_, &WriteLog::faults); }
+uint64_t TrackedImage::faults() const {
+  if (const std::unique_lock lock{logs_mutex_, std::try_to_lock})
+    faults_ = earlier_faults_ + sum_over(logs_, &WriteLog::faults);
+  return faults_;
+}
 
 uint64_t TrackedImage::batched_protects() const {
-  return sum_over(logs_, &WriteLog::batched_protects);
+  const std::unique_lock lock(logs_mutex_, std::try_to_lock);
+  return lock ? sum_over(logs_, &WriteLog::batched_protects) : 0;
 }
 
 void TrackedImage::protect_in_batch() { std::ranges::for_each(logs_, &WriteLog::protect_in_batch); }

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <deque>
+#include <mutex>
 #include <optional>
 #include <thread>
 
+#include "base/mailbox.h"
 #include "config/config.h"
 #include "io/dirty/populator.h"
 #include "io/dirty/scrubber.h"
@@ -13,13 +15,23 @@
 
 namespace abreast::dirty {
 
+// Another guest on a TrackedImage's image, whose pages are protected already. That takes a while,
+// and any thread may do it. The guest must be parked.
+struct ProtectedGuest {
+  ProtectedGuest(const launch::GuestProcess& process, config::Tracking tracking);
+
+  const launch::GuestProcess* guest;
+  std::unique_ptr<std::deque<WriteProtection>> protections =
+      std::make_unique<std::deque<WriteProtection>>();
+};
+
 // For one thread at a time. The guest must have parked once. It and the shadow must outlive this.
 class TrackedImage final : public checkpoint::Tracker {
  public:
   TrackedImage(const launch::GuestProcess& guest, MutableBytes shadow, config::Tracking tracking);
 
   checkpoint::Image image() const override { return {live_.bytes(), shadow_}; }
-  Extents existing() const override { return existing_extents(guest_.image_fd()); }
+  Extents existing() const override { return existing_extents(file_.get()); }
   Extents restart(const std::function<void()>& between_steps) override;
   void prepare_for_resync(const Extents& extents, bool joining) override;
   void stop_tracking() override;
@@ -28,7 +40,7 @@ class TrackedImage final : public checkpoint::Tracker {
 
   void take_all(PageList& pages) override;
   void take_some(PageList& pages) override;
-  void take_missed(PageList& pages) override { scrubber_.take_missed(pages); }
+  void take_missed(PageList& pages) override;
   size_t backlog() const override;
   Duration period() const override;
   bool follows_writes() const override { return !logs_.empty(); }
@@ -43,8 +55,17 @@ class TrackedImage final : public checkpoint::Tracker {
   // is sent everything.
   void discard_shadow();
 
-  uint64_t finished_batch() const override { return guest_.finished_batch(); }
-  const launch::GuestProcess& guest() const { return guest_; }
+  // From now on the image is that guest's. The last one's writes must all have been taken.
+  void follow(ProtectedGuest next);
+  // The same, as part of the next install. Any thread may call it, and `last` is kept until then.
+  void follow_after_install(ProtectedGuest next, std::shared_ptr<const void> last);
+  // Between these two, take_some() gives nothing and touches nothing. So a sender that has no cut
+  // to make leaves the shadow as it is, and all else here to another thread.
+  void freeze() { is_frozen_ = true; }
+  void thaw(PageList written);
+
+  uint64_t finished_batch() const override { return guest().finished_batch(); }
+  const launch::GuestProcess& guest() const { return *guest_.load(); }
   // These three are for any thread.
   uint64_t faults() const;
   uint64_t batched_protects() const;
@@ -65,15 +86,23 @@ class TrackedImage final : public checkpoint::Tracker {
   // Of the stretches that the guest has left while nobody heeded its holes.
   void free_page_tables_outside(const Extents& extents);
   void scan(PageList& pages);
+  void take_thawed(PageList& pages);
 
-  const launch::GuestProcess& guest_;
+  std::atomic<const launch::GuestProcess*> guest_;
+  const Descriptor file_;  // the image, which may outlast that guest
   Mapping live_;
   MutableBytes shadow_;
   launch::Region window_;
   // One for each of the guest's cores, or none. A page is given whenever any of them gives it.
   std::deque<WriteProtection> protections_;
   std::deque<WriteLog> logs_;
-  Scrubber scrubber_{guest_, shadow_, logs_};
+  Scrubber scrubber_{file_.get(), shadow_, logs_};
+  mutable std::mutex logs_mutex_;             // while they are replaced, and for their counts
+  mutable std::atomic<uint64_t> faults_ = 0;  // as last counted
+  uint64_t earlier_faults_ = 0;               // of other guests
+  Mailbox<std::pair<ProtectedGuest, std::shared_ptr<const void>>> next_guest_{1};
+  std::atomic<bool> is_frozen_ = false;
+  Mailbox<PageList> thawed_{SIZE_MAX};
   bool tracking_ = false;
   uint64_t holes_taken_ = 0;
   Extents prepared_;  // for the last resync or feed

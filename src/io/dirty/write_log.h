@@ -71,7 +71,7 @@ class WriteLog {
   checkpoint::DirtyPages dirty_;
   PageSet strays_;
   size_t most_pages_ = size_t{1} << 20;  // raised once the image is seen to have more
-  uint64_t asked_ = 0;
+  uint64_t asked_ = queue_.asked;        // a guest that is rolled back has had a log before
   std::vector<uint64_t> addresses_;
   Extents to_protect_;
   uint64_t urgent_ = 0;

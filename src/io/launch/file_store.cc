@@ -69,6 +69,8 @@ void FileStore::keep(const std::string& name, const GuestFiles& files) const {
   std::thread(sync_set, folder).detach();
 }
 
+void FileStore::sync(const std::string& name) const { sync_set(folder_of(name)); }
+
 std::vector<std::string> FileStore::names(const std::string& prefix) const {
   std::vector<std::string> found;
   std::error_code ignored;

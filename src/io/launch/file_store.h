@@ -20,6 +20,8 @@ class FileStore {
   // Throws Error if they are not here already, and can't be written.
   // `name` must end with their contents_name().
   void keep(const std::string& name, const GuestFiles& files) const;
+  // Waits until the set would outlast a loss of power.
+  void sync(const std::string& name) const;
   // Of the sets that are here, whole or not, and whose names begin so. The newest comes first.
   std::vector<std::string> names(const std::string& prefix) const;
   // Nothing, unless the set is whole, and its runtime is one that this program can be the host of.

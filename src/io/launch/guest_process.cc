@@ -91,7 +91,7 @@ bool linux_keeps_page_tables() {
 }
 
 GuestProcess::GuestProcess(const Options& options)
-    : image_(make_memory("abreast-image", kImageBytes)),
+    : image_(make_memory(guest::kImageName, kImageBytes)),
       control_fd_(make_memory("abreast-control", sizeof(Control))),
       control_(map_control(control_fd_)),
       input_(&control_->input),
@@ -136,13 +136,17 @@ GuestProcess::GuestProcess(const Options& options)
   control_->features_shown = processor_.shown;
   control_->injection_seed = random_number();
   if (!logs.empty()) log_files_.emplace(control_, logs, find_user(options.user));
+  Descriptor adopted = options.image_fd < 0 ? Descriptor() : copy_for_guest(options.image_fd);
+  control_->adopted_image_fd = std::max(adopted.get(), 0);
   Spawned spawned = spawn(options, processor_,
                           {.control = control_fd_.get(),
                            .image = image_.get(),
                            .wake = wake_.fd(),
                            .volumes = is_restart ? options.last_files_fd : volumes.get(),
-                           .hand_over = files_writer.get()},
+                           .hand_over = files_writer.get(),
+                           .adopted_image = adopted.get()},
                           layout.is_folder_in_volume ? "/" : options.folder);
+  if (adopted) first_image_ = std::exchange(image_, std::move(adopted));
   pid_ = spawned.pid;
   files_ = std::move(spawned.files);
   pidfd_ = Descriptor(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
@@ -154,6 +158,45 @@ Descriptor GuestProcess::hand_over_files() {
   control_->hands_over_files = 1;
   check_files();
   return std::move(files_reader_);
+}
+
+void GuestProcess::copy_state_to(const Descriptor& file, const std::stop_token& stop) const {
+  constexpr size_t kPartBytes = 256 << 10;
+  constexpr Duration kLookEvery = 200us;
+  control_->hands_over_files = 1;
+  check_files();
+  Buffer part(kPartBytes);
+  bool is_whole = true;  // if not, the guest must still be let finish
+  for (off_t copied = 0;;) {
+    const bool has_finished = !is_checking_files();
+    const ssize_t count = recv(files_reader_.get(), part.data(), part.size(), MSG_DONTWAIT);
+    if (count == 0 || stop.stop_requested()) throw Error("The old build's guest has gone.");
+    if (count > 0) {
+      is_whole = is_whole && pwrite(file.get(), part.data(), count, copied) == count;
+      copied += count;
+      continue;
+    }
+    if (has_finished) break;
+    std::array<pollfd, 1> watched{{{files_reader_.get(), POLLIN}}};
+    poll_until(watched, Clock::now() + kLookEvery);
+  }
+  control_->hands_over_files = 0;
+  if (!is_whole) throw Error("This machine has no memory for a copy of the server's files.");
+}
+
+void GuestProcess::watch_cores() {
+  for (size_t core = 0; core < core_count(); ++core) {
+    cores_.emplace_back(or_throw(static_cast<int>(syscall(SYS_pidfd_open, pid_of(core), 0)),
+                                 "watch the guest's process"));
+  }
+}
+
+void GuestProcess::end() const {
+  kill(-pid_, SIGKILL);
+  for (const Descriptor& core : cores_) {
+    pollfd ended{core.get(), POLLIN};
+    TEMP_FAILURE_RETRY(poll(&ended, 1, -1));
+  }
 }
 
 GuestProcess::~GuestProcess() {

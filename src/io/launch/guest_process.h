@@ -10,6 +10,7 @@
 #include <filesystem>
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -67,6 +68,7 @@ class GuestProcess {
     std::vector<Volume> volumes;
     int last_files_fd = -1;  // from another's hand_over_files(), in the place of the disk's volumes
     bool drops_store = false;  // the server gets no descriptor that the last build has stored
+    int image_fd = -1;         // another guest's, which is this one's too from its first park on
     Inject inject = Inject::kNone;
     std::string runtime;  // the path of libabreast-guest.so
     GuestFiles copies;    // to start from, if not from the disk's program, runtime and libraries
@@ -151,6 +153,9 @@ class GuestProcess {
 
   // The image: a sealed, sparse memfd. Fixed regions come first, the mmap window last.
   int image_fd() const { return image_.get(); }
+  // With Options::image_fd: what it had made of an image of its own, by its first park.
+  int first_image_fd() const { return first_image_.get(); }
+  void forget_first_image() { first_image_ = Descriptor(); }
   // How much of it is not holes. Any thread may ask.
   uint64_t resident_bytes() const;
   // The guest stands still while that is more than this.
@@ -165,6 +170,9 @@ class GuestProcess {
   std::vector<Region> layout() const;
   // Throws Error if the guest names a process that is not its own.
   pid_t pid_of(size_t core) const;
+  // After the first, end() kills the guest and waits until none of its cores can write the image.
+  void watch_cores();
+  void end() const;
   // A userfaultfd for a core's address space, fresh from the system call: no UFFDIO_API yet.
   // Invalid if the kernel offers none.
   Descriptor userfault_fd(size_t core) const;
@@ -202,6 +210,9 @@ class GuestProcess {
     return std::count(control_->signal_ids.begin(), control_->signal_ids.end(), id) != 0;
   }
   uint64_t unhandled_signal_id() const { return control_->unhandled_signal_id; }
+  // The same for a guest whose server has ended, which stays parked. It blocks until `file` has
+  // all. Throws Error if the guest dies, or if it is stopped.
+  void copy_state_to(const Descriptor& file, const std::stop_token& stop) const;
   void note_loading_from_store() const { control_->is_from_store = 1; }
   bool is_checking_files() const { return control_->file_check != guest::FileCheck::kOver; }
   // Unless the guest has begun.
@@ -229,6 +240,7 @@ class GuestProcess {
   static std::optional<std::string> reason_of(const guest::Verdict& verdict);
 
   Descriptor image_;
+  Descriptor first_image_;
   Descriptor control_fd_;
   std::shared_ptr<guest::Control> control_;
   Doorbell wake_;
@@ -244,7 +256,8 @@ class GuestProcess {
   ProcessorMask processor_;
   pid_t pid_ = -1;
   Descriptor pidfd_;
-  Descriptor files_reader_;  // until it has been given away
+  std::vector<Descriptor> cores_;  // pidfds
+  Descriptor files_reader_;        // until it has been given away
   GuestFiles files_;
   std::optional<LogFiles> log_files_;  // if there are any
 };

@@ -169,6 +169,11 @@ GuestFiles follow_child(Loading& loading, const Descriptor& socket, bool must_fo
 
 }  // namespace
 
+Descriptor copy_for_guest(int fd) {
+  return Descriptor(
+      or_throw(fcntl(fd, F_DUPFD_CLOEXEC, kFirstSpareFd), "copy a descriptor for the guest"));
+}
+
 Spawned spawn(const GuestProcess::Options& options, const ProcessorMask& processor,
               const SharedDescriptors& shared, const std::string& folder) {
   if (options.command.empty()) throw Error("The guest's command is empty.");
@@ -200,7 +205,8 @@ Spawned spawn(const GuestProcess::Options& options, const ProcessorMask& process
   const Descriptor to_child(ends[0]);
   std::future<GuestFiles> files;  // it waits for its thread, which `to_tracer` must end first
   Descriptor to_tracer(ends[1]);
-  const std::vector<int> inherited = loading.inherited_fds();
+  std::vector<int> inherited = loading.inherited_fds();
+  if (shared.adopted_image >= 0) inherited.push_back(shared.adopted_image);
   const int program_fd = loading.program_fd();
   files =
       std::async(std::launch::async, [&] { return follow_child(loading, to_child, is_of_copies); });

@@ -12,12 +12,16 @@ struct SharedDescriptors {
   int wake;
   int volumes;  // or -1
   int hand_over;
+  int adopted_image;  // or -1. It is from copy_for_guest()
 };
 
 struct Spawned {
   pid_t pid;
   GuestFiles files;  // none if its loader could not be followed, or has failed
 };
+
+// A copy with a number that it can keep in the guest. Throws Error.
+Descriptor copy_for_guest(int fd);
 
 // `folder` is the process's real one, or empty for the current one.
 // Returns once the program and its libraries are loaded. Throws Error if it could not be executed.

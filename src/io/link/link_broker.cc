@@ -98,6 +98,8 @@ void LinkBroker::run() {
         events_.post(Asked{std::move(*asker)});
       while (auto mount = reception->take_lone(kMountChannel))
         events_.post(Tunnelled{std::move(*mount)});
+      while (auto asker = reception->take_lone(kFilesChannel))
+        events_.post(AskedForFiles{std::move(*asker)});
       reception->add_waits(waits);
     }
     for (const LinkDial& dial : dials) dial.add_waits(waits);

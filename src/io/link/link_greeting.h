@@ -5,7 +5,8 @@
 // is also how the dialler learns that its own certificate was accepted.
 //
 // A connection that greets as kQuestionChannel is no part of a link. It gets one message, and ends.
-// Nor is one that greets as kMountChannel: see io/mount/tunnel.h.
+// Nor is one that greets as kMountChannel: see io/mount/tunnel.h. Nor one that greets as
+// kFilesChannel: see daemon/loop/file_courier.h.
 #pragma once
 
 #include <array>
@@ -19,6 +20,7 @@ namespace abreast::io {
 inline constexpr size_t kChannels = 3 + kParallelStreams;  // in the order of PeerLink's members
 inline constexpr uint8_t kQuestionChannel = 0xff;
 inline constexpr uint8_t kMountChannel = 0xfe;
+inline constexpr uint8_t kFilesChannel = 0xfd;
 inline constexpr Duration kSetUpTimeout = 3s;
 
 struct Greeting {

@@ -108,7 +108,7 @@ bool LinkReception::hear(Caller& caller) {
   caller.greeting = reader.take<Greeting>();
   return caller.greeting && reader.done() && caller.greeting->protocol == Greeting::kProtocol &&
          (caller.greeting->channel < kChannels || caller.greeting->channel == kQuestionChannel ||
-          caller.greeting->channel == kMountChannel);
+          caller.greeting->channel == kMountChannel || caller.greeting->channel == kFilesChannel);
 }
 
 std::optional<TlsStream> LinkReception::take_lone(uint8_t channel) {

@@ -50,6 +50,11 @@ struct Tunnelled {
   TlsStream stream;
 };
 
-using LinkEvent = std::variant<Accepted, Dialled, DialFailed, Asked, Answered, Tunnelled>;
+struct AskedForFiles {
+  TlsStream stream;
+};
+
+using LinkEvent =
+    std::variant<Accepted, Dialled, DialFailed, Asked, Answered, Tunnelled, AskedForFiles>;
 
 }  // namespace abreast::io

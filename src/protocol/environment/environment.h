@@ -17,7 +17,7 @@
 #include "protocol/checkpoint/image_endpoint.h"
 #include "protocol/checkpoint/throttle.h"
 #include "protocol/environment/clocks.h"
-#include "protocol/environment/fingerprint.h"
+#include "protocol/environment/deploy_port.h"
 #include "protocol/environment/store_port.h"
 #include "protocol/wire/file_question.h"
 #include "protocol/wire/tcp.h"
@@ -251,6 +251,7 @@ class Environment : public GuestPort,
                     public ImagePort,
                     public FeedPort,
                     public StorePort,
+                    public DeployPort,
                     public ArbiterPort,
                     public Platform {};
 

@@ -5,12 +5,25 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/digest.h"
 
 namespace abreast::replica {
 
 inline constexpr const char* kCommandsPhrase = "commands or environments";
+
+// What a deploy has put in the place of the configuration's settings. It belongs to the service's
+// state, and goes wherever that does.
+struct Release {
+  uint64_t id = 0;  // 0 until the first deploy, and then the rest means nothing
+  std::vector<std::string> command;
+  std::vector<std::string> environment;
+  uint64_t cores = 1;
+  std::string runtime;  // a path, or empty for each machine's usual one
+
+  bool operator==(const Release&) const = default;
+};
 
 struct Fingerprint {
   // All that must be equal, each by a plural phrase that completes "the two guests' ... differ".
@@ -20,6 +33,7 @@ struct Fingerprint {
   // The folder in which its machine keeps its program and libraries. The last part is their name,
   // which is the same on every machine.
   std::string files;
+  Release release;
 
   bool operator==(const Fingerprint&) const = default;
 };

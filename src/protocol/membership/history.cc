@@ -4,6 +4,17 @@
 
 namespace abreast::replica {
 
+static void add(History& history, Event event) {
+  history.push_back(std::move(event));
+  while (history.size() > kMaxEvents) history.pop_front();
+}
+
+void note_event(History& history, const char* kind, const std::string& reason, int64_t unix_ms) {
+  if (history.empty()) return;
+  const Event& last = history.back();
+  add(history, {unix_ms, kind, last.epoch, last.primary, last.backup, reason});
+}
+
 void note_record(History& history, const Record& record, int64_t unix_ms) {
   if (record.epoch == 0) return;
   Event event{.unix_ms = unix_ms,
@@ -32,8 +43,7 @@ void note_record(History& history, const Record& record, int64_t unix_ms) {
   } else {
     event.kind = event.reason == kSwitchoverReason ? "switchover" : "failover";
   }
-  history.push_back(std::move(event));
-  while (history.size() > kMaxEvents) history.pop_front();
+  add(history, std::move(event));
 }
 
 }  // namespace abreast::replica

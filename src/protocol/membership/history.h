@@ -12,7 +12,7 @@ inline constexpr const char* kRecoveredReason = "the service came back from a di
 inline constexpr const char* kRestartedReason = "the server was started anew on its files";
 inline constexpr const char* kRevivedReason = "an operator revived a state that may be stale";
 
-// One change of the record.
+// One change of the record, or of the server.
 struct Event {
   int64_t unix_ms = 0;  // by the wall clock of the machine that noted it
   std::string kind;     // docs/configuration.md lists them
@@ -30,5 +30,7 @@ inline constexpr size_t kMaxEvents = 128;
 
 // Adds the event that has led to `record`, unless the last one already stands for it.
 void note_record(History& history, const Record& record, int64_t unix_ms);
+// Adds one that has left the record as it was.
+void note_event(History& history, const char* kind, const std::string& reason, int64_t unix_ms);
 
 }  // namespace abreast::replica

@@ -70,6 +70,10 @@ bool Backup::on_message(const Message& message) {
     file_question_ = *question;
     return true;
   }
+  if (const auto* offer = std::get_if<ReleaseOffer>(&message.body)) {
+    on_release_offer(*offer);
+    return true;
+  }
   if (const auto* clearance = std::get_if<Clearance>(&message.body)) {
     clearance_ = *clearance;
     keep_disk();
@@ -285,8 +289,13 @@ void Backup::on_image(ImageEvent event, uint64_t checkpoint) {
 
 void Backup::install_if_whole() {
   std::optional<Cut> cut = agreeing() && !link_lost_ ? installer_.whole() : std::nullopt;
-  if (!cut || forgoes_checkpoints_ || holds_checkpoint(*cut)) return;
-  if (may_keep_aside(*cut)) return keep_aside(*cut);
+  if (!cut || forgoes_checkpoints_) return;
+  if (cut->release == replica_.environment.guest_release().id) {
+    if (holds_checkpoint(*cut)) return;
+    if (may_keep_aside(*cut)) return keep_aside(*cut);
+  } else if (!take_up_release(cut->release)) {
+    return;
+  }
   // The table that a joiner has been given may show what has never left.
   if (installer_.confirmed() == 0) replica_.outflow.gate().cover(cut->batch);
   installer_.install([&] {
@@ -369,6 +378,7 @@ Time Backup::advance() {
   }
   if (replica_.answer_guard.suspects_primary()) install_if_whole();
   if (paused()) releaser_.drain();
+  answer_release_offer();
   keep_disk();
   Time next = release_output();
   next = std::min(next, report_progress());

@@ -121,6 +121,11 @@ class Backup : public Role, private lockstep::Outlet {
   bool wants_to_leave() const { return replica_.leaving || guest_was_stopped_ || unlike_twin_; }
   Leaving reason_to_leave() const;
 
+  // A deploy, in backup_deploy.cc.
+  void on_release_offer(const ReleaseOffer& offer);
+  void answer_release_offer();
+  bool take_up_release(uint64_t release);
+
   Guest& guest_;
   const uint64_t epoch_;
   const Member primary_;
@@ -155,6 +160,7 @@ class Backup : public Role, private lockstep::Outlet {
   std::optional<std::string> unlike_twin_;
   std::optional<wire::FileQuestion> file_question_;  // it waits until the image is whole
   bool guest_was_stopped_ = false;
+  uint64_t offered_release_ = 0;  // until that has been answered
   bool forgoes_checkpoints_ = false;
   Stance stance_ = Stance::kAgreeing;
 

@@ -11,6 +11,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Welcome, record, version, secret, fingerprint
                                    terms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Hello, member, terms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FeedOffer, record, fingerprint, mode)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReleaseOffer, fingerprint)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReleaseAnswer, release, failure)
 
 namespace {
 
@@ -44,6 +46,8 @@ template <> constexpr uint16_t kKind<wire::FileAnswer> = 23;
 template <> constexpr uint16_t kKind<Summons> = 24;
 template <> constexpr uint16_t kKind<Clearance> = 26;
 template <> constexpr uint16_t kKind<Saved> = 27;
+template <> constexpr uint16_t kKind<ReleaseOffer> = 40;
+template <> constexpr uint16_t kKind<ReleaseAnswer> = 41;
 // clang-format on
 
 struct Envelope {
@@ -57,7 +61,7 @@ struct Envelope {
 template <typename T, typename... Others>
 constexpr bool kIsOneOf = (std::is_same_v<T, Others> || ...);
 template <typename T>
-constexpr bool kIsJson = kIsOneOf<T, Welcome, Hello, FeedOffer>;
+constexpr bool kIsJson = kIsOneOf<T, Welcome, Hello, FeedOffer, ReleaseOffer, ReleaseAnswer>;
 template <typename T>
 constexpr bool kEndsInBytes = kIsOneOf<T, Input, Reports, Relay, Detour>;
 template <typename T>

@@ -105,6 +105,7 @@ struct Cut {
   uint8_t unused[1] = {};
   uint64_t may_be_dying = 0;    // so no disk is to have it in place of an earlier one
   uint64_t may_stay_aside = 0;  // the primary knows of no reason to install it
+  uint64_t release = 0;         // the id of the one whose image it is
 };
 
 // Some of its table of connections, ahead of the first cut. It has released all that is in there.
@@ -131,7 +132,18 @@ struct Relay {
   Bytes packet;
 };
 
+// A deploy: the backup is to have a twin of this guest ready. With a release of 0, it is called
+// off.
+struct ReleaseOffer {
+  Fingerprint fingerprint;
+};
+
 // From the backup.
+
+struct ReleaseAnswer {
+  uint64_t release = 0;
+  std::string failure;  // a sentence, or empty if the twin is ready
+};
 
 struct Hello {
   Member member;
@@ -224,7 +236,7 @@ struct GuestLost {};
 using Body = std::variant<Welcome, Heartbeat, Input, Offsets, Cut, Hello, HeartbeatAck, Progress,
                           Divergences, Confirm, Withdraw, Summaries, Demoted, Promoted, Relay,
                           Reports, Detour, GuestLost, FeedOffer, Ping, Knock, wire::FileQuestion,
-                          wire::FileAnswer, Clearance, Saved, Summons>;
+                          wire::FileAnswer, Clearance, Saved, Summons, ReleaseOffer, ReleaseAnswer>;
 
 struct Message {
   uint64_t epoch = 0;

@@ -250,6 +250,16 @@ void Node::on_guest_record(Bytes record) {
                            replica_.settings.max_connections);
     return;
   }
+  if (replica_.deploy.trial) [[unlikely]]
+    return replica_.deploy.trial->on_record(record);
+  if (!replica_.deploy.output.empty()) [[unlikely]] {
+    for (const Buffer& earlier : std::exchange(replica_.deploy.output, {})) take_record(earlier);
+  }
+  take_record(record);
+}
+
+void Node::take_record(Bytes record) {
+  if (!replica_.guest) return;
   Guest::Event event = replica_.guest->on_record(record);
   if (const auto* output = std::get_if<Output>(&event)) {
     role_->on_guest_output(*output);
@@ -264,6 +274,7 @@ void Node::on_guest_record(Bytes record) {
 }
 
 void Node::on_guest_lost(const std::string& how) {
+  if (replica_.deploy.trial) return replica_.deploy.trial->on_guest_lost(how);
   if (replica_.settings.stores && replica_.session) replica_.crash_trial.on_guest_lost();
   role_->on_guest_lost(how);
   change_role();

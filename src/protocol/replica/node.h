@@ -92,6 +92,11 @@ class Node {
   // To go over to a backup whose settings differ must be `confirmed`.
   std::optional<std::string> request_switchover(bool confirmed = false);
   const Switchover& switchover() const { return replica_.switchover; }
+  // An operator wants the server replaced. Says why not, if that can't begin now.
+  std::optional<std::string> request_deploy(const DeployOrder& order) {
+    return role_->request_deploy(order);
+  }
+  const DeployReport& deploy() const { return replica_.deploy; }
   // An operator wants this process to end. A primary switches over, once it has a backup to switch
   // to. A backup has itself dropped. Until may_end(), the replica does all that it would have done.
   void leave();
@@ -112,6 +117,7 @@ class Node {
 
  private:
   Time advance_role();
+  void take_record(Bytes record);
   bool is_dispensable() const;
   Testimony testify() const;
   std::string note_on_gap() const;

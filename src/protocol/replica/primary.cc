@@ -58,6 +58,14 @@ Time Primary::advance() {
   examine();
   replica_.pacer.set_queueing(controller_.paced_queueing());
   if (checkpointer_) replica_.environment.throttle_resync(resync_throttle());
+  const Time next_deploy_step = keep_deploy();
+  if (successor()) return clocks.now;
+  // No change of the pair is acted on until the old build is back, if that is still needed.
+  if (deploy_.trial && session_.record().epoch != deploy_.epoch &&
+      (session_.record().names(replica_.self) || session_.record().stands_by(replica_.self))) {
+    clients.silence();
+    return std::min(next_deploy_step, clocks.now + replica_.settings.heartbeat);
+  }
   keep_authority();
   if (successor()) return clocks.now;
   keep_disks();
@@ -67,13 +75,13 @@ Time Primary::advance() {
   const Time next_ping = probe_paths();
 
   Time next = peer_ ? send_heartbeat() : clocks.now + replica_.settings.heartbeat;
-  next = std::min(next, next_ping);
+  next = std::min({next, next_ping, next_deploy_step});
   next = std::min(next, probe_gateway());
   const bool may_checkpoint =
       checkpointer_ && !triage_.primary_stands_aside() && !session_.swapping() && !paused();
   next = std::min(next, keep_saving());
   if (may_checkpoint) next = std::min(next, keep_checkpoints());
-  issue_input(may_checkpoint);
+  if (!deploy_.holds_guest()) issue_input(may_checkpoint);
   if (replica_.crash_trial.is_under_way()) try_next_suspect();
   if (checkpointer_ && !replica_.outflow.discards()) copy_table_ahead();
   if (takes_input()) {
@@ -242,7 +250,8 @@ bool Primary::takes_input() const {
   // A guest that is suspected needs its time to pass, to show that it has not hung.
   const bool pushes_back = controller_.pushes_back() && !suspicion_.is_voiced();
   return replica_.egress.may_release() && !owed_batch_ && batcher_.has_room() &&
-         held_bytes() < tuning::kMaxHeldBytes && !pushes_back && !paused();
+         held_bytes() < tuning::kMaxHeldBytes && !pushes_back && !paused() &&
+         !deploy_.holds_input();
 }
 
 Time Primary::next_tick() const {
@@ -287,6 +296,7 @@ void Primary::issue_batch(uint8_t flags) {
   last_cut_at_ = replica_.clocks.now;
   save_is_requested_ = false;
   if (is_backups_cut) checkpointer_->cut(header, paused());
+  note_cut_for_deploy();
 }
 
 void Primary::start_checkpointer(Checkpointer::Start start) {
@@ -307,7 +317,8 @@ void Primary::cut() {
     switchover_phase_ = SwitchoverPhase::kPaused;
     replica_.switchover.pause(replica_.clocks.now);
   }
-  runaway_guard_.guard(guest_.last_fed() + 1);
+  // A new build has no twin yet to be judged by.
+  if (deploy_.stage != Deploy::Stage::kCopying) runaway_guard_.guard(guest_.last_fed() + 1);
   issue_batch(wire::Batch::kCut);
 }
 
@@ -356,6 +367,7 @@ void Primary::on_guest_parked() {
   std::optional<Cut> cut = checkpointer_ ? checkpointer_->capture(describe) : std::nullopt;
   if (!cut) return guest_.resume();
   cut->may_be_dying = last_cut_.may_be_dying;
+  cut->release = replica_.environment.guest_release().id;
   bool first = checkpointer_->last_cut() == 1;
   if (first) {
     stop_releasing();
@@ -405,6 +417,10 @@ bool Primary::on_message(const Message& message) {
   if (const auto* answer = std::get_if<wire::FileAnswer>(&message.body)) {
     file_answer_ = *answer;
     has_new_answer_ = true;
+    return true;
+  }
+  if (const auto* answer = std::get_if<ReleaseAnswer>(&message.body)) {
+    on_release_answer(*answer);
     return true;
   }
   if (const auto* saved = std::get_if<Saved>(&message.body)) {
@@ -480,6 +496,8 @@ bool Primary::on_detour(const Detour& detour) {
 void Primary::on_image(ImageEvent event, uint64_t /*checkpoint*/) {
   if (event == ImageEvent::kCaptured) {
     replica_.disk.on_given();
+    deploy_.is_captured = deploy_.holds_guest();
+    if (deploy_.is_captured) return;
     if (save_step_ == SaveStep::kCapturing) return end_save();
   }
   if (!checkpointer_) return;

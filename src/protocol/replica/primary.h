@@ -21,6 +21,7 @@ class Primary : public Role {
   // The session's record names this replica, or is at epoch 0 and the guest is about to start
   // empty.
   explicit Primary(Replica& replica);
+  ~Primary() override;
 
   Time advance() override;
   bool wants_packets() override;
@@ -43,6 +44,7 @@ class Primary : public Role {
   // In a switchover's pause there may never be another batch.
   bool give(const wire::Order& order) override { return !paused() && batcher_.add(order); }
   bool forgo_checkpoints() override { return backups_tenure_ == Tenure::kEnding && !paused(); }
+  std::optional<std::string> request_deploy(const DeployOrder& order) override;
   bool may_end() const override;
   Obstacle obstacle() const override;
   std::optional<Cause> cause_of_trial() const override { return controller_.backup_is_on_trial(); }
@@ -107,6 +109,19 @@ class Primary : public Role {
   Obstacle disks_obstacle() const;
   void describe_disks(Status& status) const;
 
+  // A deploy, in primary_deploy.cc.
+  Time keep_deploy();
+  std::optional<std::string> hindrance_to_deploy() const;
+  void offer_release();
+  void on_release_answer(const ReleaseAnswer& answer);
+  void cut_for_deploy();
+  void note_cut_for_deploy();
+  void begin_trial();
+  Time keep_trial();
+  void accept_release();
+  void give_up_deploy(const std::string& sentence);
+  void let_guest_go();
+
   // Authority, in primary_authority.cc: the record, and leases.
   void keep_authority();
   void keep_session();
@@ -165,6 +180,7 @@ class Primary : public Role {
 
   Guest& guest_;
   ArbiterSession& session_;
+  Deploy& deploy_ = replica_.deploy;
   Triage& triage_ = replica_.health.triage;
   Batcher batcher_;
   Controller controller_{replica_.settings};

@@ -222,6 +222,7 @@ std::optional<std::string> Primary::peer_fault() const {
 }
 
 bool Primary::accepts_link() const {
+  if (deploy_.holds_guest()) return false;
   // A new service's resync would stand still until its first checkpoint was on the disk.
   if (session_.record().disks.empty() && replica_.disk.saved().state == DiskHealth::kCatchingUp)
     return false;
@@ -242,7 +243,9 @@ void Primary::on_link_down(const std::string& reason) {
   if (peer_) return peer_->lose(reason);
   if (!replica_.settings.stores) return;
   replica_.environment.log(fmt::format("Cannot save the image: {}.", reason));
-  restart_saving();
+  if (deploy_.holds_guest()) give_up_deploy("This machine could not save its checkpoint.");
+  deploy_.saver_failed = deploy_.holds_guest();
+  if (!deploy_.saver_failed) restart_saving();
 }
 
 void Primary::on_guest_lost(const std::string& how) {
@@ -288,6 +291,7 @@ bool Primary::wants_switchover() const {
 bool Primary::may_switch_over() const {
   if (!wants_switchover() || !is_in_step()) return false;
   if (owed_batch_) return false;  // no batch may follow the last cut
+  if (deploy_.is_under_way()) return false;
   // A primary that distrusts the arbiter would ignore the new record, and grant no lease under it.
   if (session_.trust() != ArbiterSession::Trust::kSound) return false;
   const HeartbeatAck& ack = peer_->last_ack();

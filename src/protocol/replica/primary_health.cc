@@ -233,9 +233,11 @@ bool Primary::awaits_probes() const {
 std::optional<Triage::Symptoms> Primary::symptoms() const {
   if (!session_.record().backup || !checkpointer_) return std::nullopt;
   return Triage::Symptoms{
-      .guest_stuck_for = batcher_.guest_stuck_for(),
-      .twin_ahead_for =
-          batcher_.mirroring() ? std::optional(batcher_.backup_ahead_for()) : std::nullopt,
+      .guest_stuck_for =
+          deploy_.trial ? deploy_.trial->old_guest_stuck_for() : batcher_.guest_stuck_for(),
+      .twin_ahead_for = batcher_.mirroring() && !deploy_.trial
+                            ? std::optional(batcher_.backup_ahead_for())
+                            : std::nullopt,
       .parking_for = checkpointer_->parking_for(),
       .guest_crawls = controller_.primary_must_step_down(),
       .copier_is_starved = controller_.copier_is_starved(),

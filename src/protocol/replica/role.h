@@ -11,6 +11,7 @@
 #include "protocol/membership/canvass.h"
 #include "protocol/replica/answer_guard.h"
 #include "protocol/replica/crash_trial.h"
+#include "protocol/replica/deploy.h"
 #include "protocol/replica/guest.h"
 #include "protocol/replica/input_queue.h"
 #include "protocol/replica/messages.h"
@@ -80,6 +81,8 @@ struct Replica {
   History history;
   Miscompares miscompares;
   Switchover switchover;
+  Deploy deploy;
+  ReleaseFollower follower{environment};
   std::optional<InheritedLink> inherited_link;  // only while one role is replaced by the next
   bool hands_on_table = false;                  // likewise: `comparator` is of use to the next
   bool took_over_from_stuck_guest = false;      // likewise
@@ -161,6 +164,10 @@ class Role {
   // Its state is about to be revived. False if it has none.
   virtual bool prepare_to_revive() { return false; }
   virtual bool request_checkpoint(Overwrite /*overwrite*/) { return false; }
+  // Says why not, if it can't begin.
+  virtual std::optional<std::string> request_deploy(const DeployOrder& /*order*/) {
+    return "Only the primary can deploy. `abreast status` names it.";
+  }
   virtual bool forgo_checkpoints() { return false; }
   virtual bool give(const wire::Order& /*order*/) { return false; }
   // Whether the process could end now, and take nothing that the service needs.

@@ -45,6 +45,8 @@ Spare::Spare(Replica& replica) : Role(replica), first_request_id_(replica.last_r
   replica.self = {replica.settings.name, replica.settings.link_address,
                   random_number(replica.environment), replica.settings.host};
   replica.disk.start_over();
+  replica.deploy.output.clear();
+  replica.follower.forget();
   replica.environment.start_guest();
 }
 
@@ -70,6 +72,8 @@ void Spare::recover() {
   const ServiceDescription& service = recovery_.service();
   if (guest_is_overwritten_)
     return become(RoleName::kSpare, "Throwing away the copy, to load the service from the disk.");
+  // The next spare's guest is of that release from its start.
+  if (!takes_up_release(service.fingerprint, "") || guest_is_overwritten_) return;
   if (starts_guest_like(service.fingerprint, replica_.settings.mode)) return;
   if (auto obstacle = obstacle_to_twin(service.fingerprint, replica_.settings.mode))
     return recovery_.refuse(
@@ -146,6 +150,7 @@ void Spare::on_arbiter_reply(const ArbiterReply& reply) {
     place_open_since_ = replica_.clocks.now;
   }
   if (recovery_.service_is_down() || recovery_.is_under_way()) return;
+  if (awaits_release()) return;
   if (replica_.guest && (!call_ || is_being_fed())) look_for_place(*record_, reply.version);
 }
 
@@ -253,7 +258,8 @@ void Spare::start_empty(const Record& record, int64_t version) {
   if (guest_is_overwritten_) {
     return become(RoleName::kSpare, "Throwing away the copy of a service that has ended.");
   }
-  if (environment.choose_guest_files("")) {
+  const bool was_deployed = environment.forget_release();
+  if (environment.choose_guest_files("") || was_deployed) {
     return become(RoleName::kSpare, "Starting a guest from the files that are on the disk now.");
   }
   environment.random_bytes(replica_.secret);
@@ -310,6 +316,38 @@ std::optional<std::string> Spare::obstacle_to_twin(const Fingerprint& theirs, Mo
   return obstacle_to_joining(replica_.environment.guest_fingerprint(), theirs);
 }
 
+// The service has been deployed since this machine's guest was started. A warm copy stays warm.
+bool Spare::takes_up_release(const Fingerprint& theirs, const std::string& source) {
+  if (theirs.release.id == replica_.environment.guest_release().id) return true;
+  if (!replica_.follower.is_ready_for(theirs.release.id)) {
+    if (!awaits_release()) {
+      replica_.follower.want(theirs, source);
+      release_failed_at_ = Time::min();
+    }
+    release_wanted_in_ = record_ ? record_->epoch : 0;
+    if (call_) hang_up();
+    return false;
+  }
+  replica_.follower.take_up();
+  guest_is_overwritten_ = true;
+  replica_.environment.log("This machine has taken up the service's release.");
+  return true;
+}
+
+// In a new epoch it asks again at once, since its source may have died.
+bool Spare::awaits_release() {
+  if (record_ && release_wanted_in_ != record_->epoch) return false;
+  const Work work =
+      replica_.follower.wants_any() ? replica_.follower.progress() : Work{Work::kDone};
+  if (work.state == Work::kFailed) {
+    set_note("This machine cannot run the service's release. " + work.failure);
+    replica_.follower.forget();
+    release_failed_at_ = replica_.clocks.now;
+  }
+  return work.state == Work::kUnderWay ||
+         replica_.clocks.now < release_failed_at_ + kAskForFeedEvery;
+}
+
 // The service may be older than an update of this machine's files. The next spare dials again.
 // Files that would make a twin may still differ in what the server can read of them.
 bool Spare::starts_guest_like(const Fingerprint& theirs, Mode mode) {
@@ -325,6 +363,7 @@ bool Spare::starts_guest_like(const Fingerprint& theirs, Mode mode) {
 bool Spare::on_welcome(const Welcome& welcome, uint64_t epoch) {
   Environment& environment = replica_.environment;
   const std::string& primary = welcome.record.primary.name;
+  if (!takes_up_release(welcome.fingerprint, welcome.record.primary.address)) return true;
   if (starts_guest_like(welcome.fingerprint, welcome.mode)) return true;
   if (auto obstacle = obstacle_to_twin(welcome.fingerprint, welcome.mode)) {
     environment.fail(fmt::format("This machine cannot be the twin of {}: {}.", primary, *obstacle));
@@ -346,6 +385,7 @@ bool Spare::on_welcome(const Welcome& welcome, uint64_t epoch) {
 
 // A spare that is unlike the pair may be the first machine of an upgrade, so it only says so.
 bool Spare::on_feed_offer(const FeedOffer& offer, uint64_t epoch) {
+  if (!takes_up_release(offer.fingerprint, call_->source->address)) return true;
   const std::string& source = call_->source->name;
   if (starts_guest_like(offer.fingerprint, offer.mode)) return true;
   if (auto obstacle = obstacle_to_twin(offer.fingerprint, offer.mode)) {

@@ -52,6 +52,8 @@ class Spare : public Role {
   bool on_welcome(const Welcome& welcome, uint64_t epoch);
   bool on_feed_offer(const FeedOffer& offer, uint64_t epoch);
   std::optional<std::string> obstacle_to_twin(const Fingerprint& theirs, Mode mode) const;
+  bool takes_up_release(const Fingerprint& theirs, const std::string& source);
+  bool awaits_release();
   bool starts_guest_like(const Fingerprint& theirs, Mode mode);
   Warmth warmth() const;
   void start_empty(const Record& record, int64_t version);
@@ -73,6 +75,8 @@ class Spare : public Role {
   uint64_t turned_away_in_epoch_ = 0;
   Time next_feed_dial_{};
   std::optional<Time> place_open_since_;
+  uint64_t release_wanted_in_ = 0;  // an epoch
+  Time release_failed_at_ = Time::min();
   bool guest_is_overwritten_ = false;  // by a feed, so it can never start empty
   bool shadow_is_discarded_ = false;
   Time copy_advanced_at_ = Time::min();

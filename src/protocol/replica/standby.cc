@@ -164,6 +164,13 @@ bool Standby::on_message(const Message& message) {
 bool Standby::on_welcome(const Welcome& welcome) {
   if (welcome.record != session_.record() || session_.swapping()) return false;
   Environment& environment = replica_.environment;
+  // It takes the new build up with its first install, and can serve with the old one until then.
+  const uint64_t release = welcome.fingerprint.release.id;
+  if (release != environment.guest_release().id && !replica_.follower.is_ready_for(release)) {
+    replica_.follower.want(welcome.fingerprint, welcome.record.primary.address);
+    hang_up();
+    return true;
+  }
   replica_.meet_partner(welcome.terms);
   environment.guard_cut(0, 0, 0);  // the primary will use its batches' numbers again
   replica_.kept_guest.emplace(std::move(guest_));

@@ -1,0 +1,51 @@
+# A deploy changes the process, and not the image
+
+## The problem
+
+A new build, library or number of cores took a fresh start, which reset every connection. A deploy has to replace the server within 500 ms at the main load, and be able to go back until the new build is accepted.
+The authorizer's cards are 4 GiB, and exist eight times: in three images, three shadows and on the replicas' disks, besides the spare's. One copy at 10 GB/s takes 400 ms, so none of them may be copied, hashed or compared.
+
+## Options
+
+Only the last was built. The others were ruled out on paper.
+
+| option | why not |
+|---|---|
+| Start a new guest on a new image, as `abreast restart` does, and let the backup join it | It copies 4 GiB, resyncs them and writes a new base. The primary is alone meanwhile. |
+| Try the new build on a private mapping of the old image | A guest's cores are processes, and would not share private pages. |
+| Deploy on both twins in lockstep | The backup's guest is the copy to fall back on if the primary dies. It would have ended too, and each machine would need its own rollback. |
+| **Keep the memfd, and exchange the process that maps it** | |
+
+## The design
+
+A parked guest keeps nothing outside its image, and already survives having that overwritten. So a process is only a vessel for images of one release.
+
+- Each replica starts the new build ahead of time, on a memfd of its own. At its first park that process maps the live image instead, and touches none of it. Its pages are write-protected then, too. All of this is outside the stall.
+- The primary takes a checkpoint, and freezes its shadow. That shadow is the rollback, for free: only the pages written since have to be copied back.
+- The primary alone ends the old build and starts the new one, with batches that bring only the time. To the rest of the protocol the guest is merely parked for long, so no rule about lag or held output needed an exception.
+- If that passes, the new build is an ordinary change of the image. The next checkpoint carries it to the backup, the disks and the spare, by the usual code. The gate that holds output for the disks is what makes acceptance final.
+- The checkpoint's `Cut` names its release, and the backup exchanges its process as part of the install.
+- The release is in the fingerprint, which joiners and disks already have. So the record in etcd doesn't change, and no state can be paired with the wrong command.
+
+The window now starts at a multiple of 16 GiB in the image, so that stored memory has the same place whatever the size of a build's static data.
+
+## Wrong guesses
+
+- The first version mapped the live image before it sent `Parked`. That calls `memcpy` through a table which is in the image. Deploys of the same program passed, and any other program crashed.
+- The simulator's first 300 runs passed with 1,205 rollbacks and no accepted deploy, since its guest never reported its phase. The counts showed it. The planted bug `old_build_runs_new_image` is caught only if some deploy passes.
+- A primary whose old guest did not park within 400 ms gave that guest up. The simulator showed that it may be the only state. The primary now waits, and tells its backup that the guest is stuck.
+- A spare whose source died while it fetched the release waited a second before it asked again, and the primary went alone meanwhile. It now asks again in each new epoch.
+
+## Figures
+
+`./run bench deploy`, three runs, with 0.33 to 0.38 s stolen in each. No run had a reset, a wrong answer or a byte released alone. Times are in ms.
+
+| deploy | until accepted or rolled back | longest wait of a client |
+|---|---|---|
+| The same authorizer | 782, 458, 401 | 3,841, 1,176, 950 |
+| Other addresses, libc, runtime and cores | 417, 299, 316 | 953, 860, 714 |
+| A build that exits | 450, 370, 377 | 1,127, 912, 1,052 |
+| A build that hangs | 1,824, 1,748, 1,730 | 4,651, 3,500, 3,225 |
+| For comparison, the kill that followed | | 1,319, 879, 893 |
+
+**So the bound of 500 ms is missed.** With 200 connections a deploy takes 24 ms.

@@ -1,0 +1,133 @@
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "cli/command.h"
+#include "cli/progress.h"
+#include "daemon/admin/deploy_json.h"
+#include "guest/control.h"
+
+namespace abreast::cli {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr Duration kLookEvery = 10ms;
+
+struct Options {
+  Target target;
+  std::vector<std::string> command;
+  std::optional<size_t> cores;
+  double timeout_s = 1.5;
+  bool confirmed = false;
+  bool drops_store = false;
+  bool as_json = false;
+};
+
+const std::map<std::string, std::string> kProgress = {
+    {"preparing", "Loading the new build on this machine."},
+    {"preparing the backup", "Loading it on the backup."},
+    {"cutting", "Taking a checkpoint to go back to."},
+    {"settling", "Taking a checkpoint to go back to."},
+    {"trying", "Ending the old build and starting the new one. Clients wait."},
+    {"copying", "Checkpointing the new build. Clients wait."},
+    {"accepting", "Checkpointing the new build. Clients wait."}};
+
+replica::DeployOrder order_for(const config::Config& config, const Options& options) {
+  std::vector<std::string> command =
+      options.command.empty() ? config.guest.command : options.command;
+  if (command.front().find('/') != std::string::npos)
+    command.front() = std::filesystem::absolute(command.front());
+  return {.release = {.command = std::move(command),
+                      .environment = config.guest.environment,
+                      .cores = options.cores.value_or(config.guest.cores),
+                      .runtime = config.guest.runtime},
+          .allowed_ms = static_cast<uint32_t>(options.timeout_s * 1000),
+          .may_lose = options.confirmed || options.drops_store,
+          .drops_store = options.drops_store};
+}
+
+Json attempt(const config::Config& config, const replica::DeployOrder& order) {
+  Progress progress;
+  Json report = ask(config, admin::deploy_command(order));
+  for (const Json id = report.at("id"); report.at("under_way");) {
+    progress.show(kProgress.at(report.at("stage")));
+    std::this_thread::sleep_for(kLookEvery);
+    report = ask(config, "last-deploy");
+    if (report.at("id") != id) throw Error("Another deploy has followed. See `abreast history`.");
+  }
+  return report;
+}
+
+void confirm(const config::Config& config, const Options& options, const char* loss) {
+  if (options.confirmed) return;
+  fmt::print(stderr, "If the deploy goes on, the server of {} keeps its files, and loses {}.\n",
+             config.service.name, loss);
+  demand_service_name(config);
+}
+
+void deploy(const config::Config& config, const Options& options) {
+  constexpr const char* kLosesAll = "its memory and every connection";
+  if (config.in_fleet()) throw Error("A fleet's services cannot be deployed yet.");
+  replica::DeployOrder order = order_for(config, options);
+  if (options.drops_store) confirm(config, options, kLosesAll);
+  Json report = attempt(config, order);
+  // Clients never wait for an operator: each of these attempts has been rolled back.
+  while (report.at("loss") != "none") {
+    order.may_lose = true;
+    order.drops_store = report.at("loss") == "store not taken";
+    fmt::print(stderr, "{} It has been rolled back, and carries on.\n",
+               report.at("reason").get<std::string>());
+    confirm(
+        config, options,
+        order.drops_store ? kLosesAll : "all of its memory and connections that it does not store");
+    report = attempt(config, order);
+  }
+  const std::string reason = report.at("reason");
+  const double stall_ms = report.at("stall_ms");
+  if (report.at("stage") == "interrupted") {
+    throw Error(reason +
+                " Nothing is lost, and `abreast status` on the primary says which build runs.");
+  }
+  if (report.at("stage") != "done") {
+    throw Error(
+        fmt::format("{} The old build carries on, with nothing lost. Clients waited {:.0f} ms.",
+                    reason, stall_ms));
+  }
+  if (options.as_json) {
+    const Json done{{"release", ask(config, "status").at("release")}, {"stall_ms", stall_ms}};
+    return fmt::print("{}\n", done.dump());
+  }
+  fmt::print("{} now runs {}. Clients waited {:.0f} ms.\n", config.service.name,
+             order.release.command.front(), stall_ms);
+}
+
+}  // namespace
+
+void add_deploy_command(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  CLI::App* command = app.add_subcommand(
+      "deploy", "On the primary: replaces the server while clients stay connected");
+  command->callback([=] { deploy(options->target.load(), *options); });
+  command->add_option("COMMAND", options->command,
+                      "After --. By default, the file's guest.command");
+  command->add_option("--config", options->target.file, "This machine's configuration")
+      ->envname("ABREAST_CONFIG")
+      ->capture_default_str();
+  command->add_option("--cores", options->cores, "In the place of the file's guest.cores")
+      ->check(CLI::Range(size_t{1}, guest::kMaxCores));
+  command
+      ->add_option("--timeout", options->timeout_s,
+                   "Seconds for the old build to end and the new one to be ready. Clients wait")
+      ->capture_default_str()
+      ->check(CLI::Range(0.01, 600.0));
+  command->add_flag("--yes", options->confirmed,
+                    "Goes on even if the server loses its memory and its connections");
+  // This gets past a state that the new build can't read. It is off because it loses that state and
+  // every connection. journal/a-deploy-changes-the-process-and-not-the-image.md
+  command->add_flag("--drop-store", options->drops_store,
+                    "Gives the new build none of the descriptors that the old one stores");
+  command->add_flag("--json", options->as_json, "Prints one JSON object");
+}
+
+}  // namespace abreast::cli

@@ -1,0 +1,221 @@
+"""`abreast deploy` replaces the server while clients stay connected, or else changes nothing."""
+
+import json
+import os
+import shutil
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from lab import redis_server
+from lab.layout import built
+from lab.single_faults import wait_steady
+from support import CARDS, obliging
+from support.faults import FaultTest
+from support.obliging import ask
+from test_redis import Connection
+
+# No test depends on how long a build takes to start on a crowded machine.
+PATIENT = ["--timeout", "20"]
+
+
+class DeployTest(FaultTest):
+    storage = None
+    usual_s = 15
+
+    def setUp(self):
+        super().setUp()
+        self.root = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.root.chmod(0o777)
+
+    def authorizer(self, name, *arguments):
+        program = shutil.copy(built("authorizer-moved"), self.root / name)
+        return [program, "--port", "8583", "--cards", CARDS, *arguments]
+
+    def deploy(self, lab, command, *options):
+        result = lab.deploy(command, "--json", *PATIENT, *options)
+        self.assert_succeeds(result)
+        return json.loads(result.stdout)["release"]
+
+    def assert_rolled_back(self, result, why):
+        self.assertEqual(result.returncode, 1)
+        self.assertIn(why, result.stderr)
+
+    def wait_until_all_run(self, lab, release):
+        def all_do(status):
+            return all(each and each["release"] == release for each in status["machines"].values())
+
+        lab.wait_for("the release on every machine", all_do)
+
+    def cut_power(self, lab):
+        before = lab.status()
+        lab.fault("kill all")
+        lab.fault("restart")
+        lab.wait_new_epoch(before, 30)
+        lab.wait_protected(30)
+
+
+class Authorizer(DeployTest):
+    def test_two_deploys_and_a_kill_lose_nothing_and_release_nothing_alone(self):
+        lab = self.start_lab(spares=1)
+        before = lab.wait_warm()
+        with self.load(lab):
+            self.deploy(lab, self.authorizer("second", "--threads", "2"), "--cores", "2")
+            lab.wait_warm()
+            release = self.deploy(lab, self.authorizer("third"))
+            self.wait_until_all_run(lab, release)
+            self.assertEqual(lab.wait_warm()["epoch"], before["epoch"])
+            lab.kill("primary")
+            after = lab.wait_protected()
+        for name in after["primary"], after["backup"]:
+            self.assertEqual(after["machines"][name]["released_alone_bytes_total"], 0)
+            kinds = [event["kind"] for event in lab.report(name, "history")["events"]]
+            self.assertEqual(kinds.count("deployed"), 2)
+
+    def test_the_images_stay_equal_however_writes_are_tracked_and_in_either_mode(self):
+        for options in (
+            {},
+            {"mode": "periodic", "storage": "none"},
+            {"set": ["checkpoint.tracking=scan"]},
+            {"set": ["checkpoint.tracking=compare"], "storage": "none"},
+        ):
+            with self.subTest(**options):
+                lab = self.start_lab(verify=True, cards=4096, **options)
+                new = [*self.authorizer("new")[:-1], 4096]
+                with self.load_through_an_outage(lab, connections=50, rate=300, cards=4096):
+                    self.assert_rolled_back(lab.deploy(["/bin/false"], *PATIENT), "exited with status 1")
+                    lab.wait_protected()
+                    self.deploy(lab, new)
+                    lab.checkpoint()
+                    status = lab.wait_protected()
+                    backup = status["machines"][status["backup"]]
+                    self.assertGreater(backup["images_verified_total"], 0)
+                    self.assertEqual(backup["images_differed_total"], 0)
+                    lab.kill("primary")
+                lab.command("down")
+
+    def test_a_build_that_cannot_serve_is_rolled_back(self):
+        lab = self.start_lab()
+        before = lab.status()
+        # It overwrites the cards, and resets every connection, before it fails.
+        vandal = (
+            "import mmap, os, stat\n"
+            "for fd in range(3, 3 + int(os.environ['LISTEN_FDS'])):\n"
+            "    if stat.S_ISREG(os.fstat(fd).st_mode):\n"
+            "        with mmap.mmap(fd, 0) as cards: cards[:] = bytes(len(cards))\n"
+            "    else:\n"
+            "        try: os.write(fd, b'nonsense')\n"
+            "        except OSError: pass\n"
+            "os._exit(7)"
+        )
+        with self.load_through_an_outage(lab):
+            for command, options, why in (
+                (["/no/such/server"], [], "/no/such/server"),
+                (["/usr/bin/python3", "-I", "-S", "-c", vandal], PATIENT, "exited with status 7"),
+                (["/bin/sleep", "100"], [], "within 1500 ms"),
+                (["/bin/sh", "-c", "while :; do :; done"], ["--timeout", "0.3", "--cores", "2"], "within 300 ms"),
+            ):
+                lab.wait_protected()
+                self.assert_rolled_back(lab.deploy(command, *options), why)
+            after = lab.wait_protected()
+            self.assertEqual(after["epoch"], before["epoch"])
+            for name, machine in after["machines"].items():
+                self.assertEqual(machine["guest_pid"], before["machines"][name]["guest_pid"])
+            self.fail_over(lab)
+
+    def test_the_new_build_outlasts_its_file_a_failover_and_a_power_cut(self):
+        lab = self.start_lab(spares=1)
+        status = lab.wait_warm()
+        (spare,) = set(status["machines"]) - {status["primary"], status["backup"]}
+        lab.fault(f"kill {spare}")
+        with self.load_through_an_outage(lab, trickle=0):
+            release = self.deploy(lab, command := self.authorizer("new"))
+            os.remove(command[0])
+            self.assertEqual(lab.status()["machines"]["a"]["outdated_files"], 1)
+            lab.restart()
+            self.wait_until_all_run(lab, release)
+            lab.wait_warm()
+            lab.kill("primary")
+            self.assertEqual(lab.wait_protected()["backup"], spare)
+            self.cut_power(lab)
+            self.wait_until_all_run(lab, release)
+
+    def test_a_lone_primary_deploys_and_its_next_backup_follows(self):
+        lab = self.start_lab()
+        with self.load(lab):
+            self.assertIn("Only the primary", lab.deploy(["/bin/true"], on="backup").stderr)
+            lab.kill("backup")
+            self.assert_rolled_back(lab.deploy(["/bin/false"], *PATIENT), "exited with status 1")
+            release = self.deploy(lab, self.authorizer("new"))
+            lab.restart(20)
+            self.wait_until_all_run(lab, release)
+            self.fail_over(lab)
+
+
+class Faults(DeployTest):
+    usual_s = 50
+    # What the primary logs as it comes to each step.
+    STEPS = ["A deploy begins", "The backup loads", "Clients wait while", "The new build is ready", "is accepted"]
+
+    def strike_at_each_step(self, victim):
+        lab = self.start_lab(spares=1)
+        with self.load_through_an_outage(lab, trickle=0), ThreadPoolExecutor() as pool:
+            for number, step in enumerate(self.STEPS):
+                wait_steady(lab)
+                before = lab.wait_warm(30)
+                with open(lab.layout.file(f"{before['primary']}.log")) as log:
+                    log.seek(0, os.SEEK_END)
+                    deploy = pool.submit(lab.deploy, self.authorizer(f"build{number}"), *PATIENT)
+                    said = ""
+                    while step not in said:
+                        is_over = deploy.done()
+                        said += log.read()
+                        self.assertFalse(is_over and deploy.result().returncode, said)
+                lab.fault(f"kill {victim}")
+                deploy.result()
+                if victim == "all":
+                    lab.fault("restart")
+                lab.wait_new_epoch(before, 30)
+                status = lab.restart(30)
+                release = status["machines"][status["primary"]]["release"]
+                self.wait_until_all_run(lab, release)
+            self.assertEqual(release["program"], str(self.root / f"build{number}"))
+
+    def test_the_primary_is_killed_at_each_step(self):
+        self.strike_at_each_step("primary")
+
+    def test_the_backup_is_killed_at_each_step(self):
+        self.strike_at_each_step("backup")
+
+    def test_all_lose_power_at_each_step(self):
+        self.strike_at_each_step("all")
+
+
+class OtherServers(DeployTest):
+    def start(self, command):
+        return self.start_lab(guest=command, set=[f'guest.volumes=["{self.root}"]', f"guest.folder={self.root}"])
+
+    def test_redis_keeps_its_data_and_loses_its_connections_only_once_that_is_confirmed(self):
+        command = redis_server.command("--dir", str(self.root), "--appendonly", "yes")
+        lab = self.start(command)
+        old = Connection(self.connect(lab, port=redis_server.PORT))
+        self.assertEqual(old("INCRBY", "balance", 900), 900)
+        self.assert_rolled_back(lab.deploy(command, *PATIENT), "keeps its files, and loses")
+        self.assertEqual(old("INCR", "balance"), 901)
+        name = lab.status()["machines"]["a"]["service"]
+        lab.wait_protected()
+        self.assert_succeeds(lab.deploy([*command, "--hz", "11"], *PATIENT, typed=name + "\n"))
+        with self.assertRaises((ConnectionError, AssertionError)):
+            old("INCR", "balance")
+        new = Connection(self.connect(lab, port=redis_server.PORT))
+        self.assertEqual(new("INCR", "balance"), 902)
+        self.fail_over(lab)
+        self.assertEqual(new("INCR", "balance"), 903)
+        self.assertEqual(new("CONFIG", "GET", "hz"), ["hz", "11"])
+
+    def test_a_restart_runs_the_deployed_command(self):
+        lab = self.start(obliging.COMMAND)
+        self.assertEqual(ask(self.connect(lab), "open('kept', 'w').write('yes')"), 3)
+        self.deploy(lab, [*obliging.COMMAND, "second"], "--yes")
+        lab.output_of("b", "restart", "--yes")
+        self.assertEqual(ask(self.connect(lab, 20), "sys.argv[1], open('kept').read()"), ("second", "yes"))
