@@ -27,7 +27,7 @@ The disks have just such a state for the second case, so the service [comes back
 | **Keep that input, and give it again ahead of any other, one connection for each checkpoint** | Chosen: [CrashTrial](../src/protocol/replica/crash_trial.h). It takes two recoveries, and a kill that doesn't recur resets nobody. |
 
 A checkpoint may fall while the server is dying, as while Redis writes its crash report. The disks leave out one at which a fault's handler is running, or the last listener has just been closed.
-The tests' own server died of the RST, and so crashed for ever. Such a server is now given a FIN instead.
+The tests' own server died of the RST, and so crashed for ever. Such a server was then given a FIN instead, but its client saw an orderly close, as if its request had been read. Now the RST follows that FIN in the same batch, and the FIN alone is the last resort.
 In periodic mode the first build went back and forth for ever: the backup took over, the crashed machine joined it again and forgot its suspects, and the client's repeat crashed the other. There a joiner now keeps them.
 A client that dials again and repeats the request costs two more recoveries each time. After its third crash its address can open no connection for a minute, and each further one doubles that.
 

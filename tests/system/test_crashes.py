@@ -11,22 +11,16 @@ from support.obliging import ask
 from test_redis import Connection
 
 CRASH = b"os.abort()"
-# The obliging server dies of a connection that is reset.
-RECEIVE = """
-def receive(connection):
-    try:
-        return connection.recv(4096)
-    except ConnectionResetError:
-        return b""
-"""
-STURDY = [*obliging.COMMAND[:-1], RECEIVE + obliging.SERVER.replace("key.fileobj.recv(4096)", "receive(key.fileobj)")]
+# This one dies of a connection that is reset.
+FRAGILE = [*obliging.COMMAND[:-1], obliging.SERVER.replace("receive(key.fileobj)", "key.fileobj.recv(4096)")]
+assert FRAGILE != obliging.COMMAND
 
 
 class Crashes(FaultTest):
     storage = "checkpoint"
     usual_s = 20
 
-    def start_counter(self, guest=STURDY, **options):
+    def start_counter(self, guest=obliging.COMMAND, **options):
         """A lab, and a function that gives the next number, always on the same connection."""
         lab = self.start_lab(guest=guest, **options)
         client = self.connect(lab, timeout_s=30)
@@ -63,8 +57,14 @@ class Crashes(FaultTest):
         self.assert_is_reset(lab, CRASH)
         self.assertEqual(count(), 2)
 
+    def test_and_there_with_a_server_that_dies_of_the_reset_too(self):
+        lab, count = self.start_counter(FRAGILE, mode="periodic")
+        self.assertEqual(count(), 1)
+        self.assert_is_reset(lab, CRASH)
+        self.assertEqual(count(), 2)
+
     def test_a_server_that_dies_of_the_reset_too_is_given_a_fin(self):
-        lab, count = self.start_counter(obliging.COMMAND)
+        lab, count = self.start_counter(FRAGILE)
         culprit = self.connect(lab, timeout_s=30)
         self.assertEqual(ask(culprit, "next(numbers)"), 1)
         culprit.sendall(CRASH)

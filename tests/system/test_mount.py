@@ -336,6 +336,21 @@ class Outages(VolumeTest):
 
     def test_a_fresh_start_fills_from_beneath_the_mount_and_old_handles_lead_nowhere(self):
         self.put_on_disk("rates", "from the disk")
+        lab = self.start()
+        self.shell("a", "echo changed >rates; mkdir old")
+        program = self.program("b")
+        run(program, "file = os.open('rates', os.O_RDONLY); os.chdir('old')")
+        guests = [machine["guest_pid"] for machine in lab.status()["machines"].values()]
+        hosts = [lab.state().nodes[machine].process[0] for machine in "ab"]
+        # A backup that took over between the two deaths would exit at the second.
+        for pids, number in ((hosts, signal.SIGSTOP), (guests, signal.SIGKILL), (hosts, signal.SIGCONT)):
+            for pid in pids:
+                os.kill(pid, number)
+        lab.wait_for("the loss", lambda now: all(each["role"] == "spare" for each in now["machines"].values()))
+        self.assert_starts_afresh(program)
+
+    def test_so_it_is_on_a_spare_that_has_outlived_both_replicas_machines(self):
+        self.put_on_disk("rates", "from the disk")
         lab = self.start(spares=1)
         backup = lab.status()["backup"]
         spare = "c" if backup == "b" else "b"
@@ -344,9 +359,12 @@ class Outages(VolumeTest):
         run(program, "file = os.open('rates', os.O_RDONLY); os.chdir('old')")
         for fault in (f"pause {spare}", "kill a", f"kill {backup}", "resume", "restart"):
             lab.fault(fault)
+        self.assert_starts_afresh(program)
+
+    def assert_starts_afresh(self, program):
         self.shell_on_disk("a", "echo ', and amended' >>rates; mkdir one two three")
-        lab.output_of("a", "create", "--discard-state", "--yes")
-        lab.wait_for("the fresh start", lambda status: status["serving"])
+        self.lab.output_of("a", "create", "--discard-state", "--yes")
+        self.lab.wait_protected()
         self.assertEqual(self.shell("a", "cat rates"), "from the disk, and amended\n")
         self.assertEqual([program(each) for each in ("os.listdir()", "os.read(file, 9)")], ["ESTALE", "EIO"])
 

@@ -171,15 +171,15 @@ class Settlement(VolumeTest):
         self.shell(machine, f"cp settlement {copy}")
         return copy.read_text()
 
-    def test_the_file_has_exactly_what_clients_were_told_through_failovers_and_a_power_cut(self):  # bug 159
-        lab = self.start(spares=1)
+    def approve_through_failovers(self, lab, phase_s):
+        """Gives the lines that clients were told, and the copies that were taken meanwhile."""
         run(self.server, SETTLING)
         told, copies = [], []
         with Repeating(lambda number: told.append(self.server(f"approve({number})")), pause_s=0):
             for _ in range(2):
                 wait_steady(lab)
-                least = len(told) + 400
-                status = lab.wait_for("approvals", lambda _: len(told) > least, 60)
+                least = len(told) + 1000
+                status = lab.wait_for("approvals", lambda _: len(told) > least, phase_s)
                 self.assertGreater(status["miscompares_total"], 0)
                 for machine in "abc":
                     known = "".join(told)
@@ -187,6 +187,20 @@ class Settlement(VolumeTest):
                     self.assertTrue(copies[-1].startswith(known), "It lacks what a client had been told.")
                 lab.kill("primary")
                 lab.restart()
+        return told, copies
+
+    def assert_file_has(self, told, copies):
+        whole = "".join(told)
+        self.assertTrue(all(map(whole.startswith, copies)), "Something that was read has been taken back.")
+        for machine in "abc":
+            self.assertEqual(self.copy_from(machine), whole)
+
+    def test_the_file_has_exactly_what_clients_were_told(self):  # bug 159
+        self.assert_file_has(*self.approve_through_failovers(self.start(spares=1, storage="none"), phase_s=10))
+
+    def test_so_it_has_through_failovers_and_a_power_cut(self):
+        lab = self.start(spares=1)
+        told, copies = self.approve_through_failovers(lab, phase_s=60)  # Each approval waits for two disks.
         wait_steady(lab)
         self.shell("c", "echo counted >receipt")
         patient, first, last = self.client(timeout_s=60), len(told), len(told) + 400
@@ -198,7 +212,4 @@ class Settlement(VolumeTest):
             lab.restart(30)
             approving.result()
         self.assertEqual(self.shell("a", "cat receipt"), "counted\n")
-        whole = "".join(told)
-        self.assertTrue(all(map(whole.startswith, copies)), "Something that was read has been taken back.")
-        for machine in "abc":
-            self.assertEqual(self.copy_from(machine), whole)
+        self.assert_file_has(told, copies)

@@ -67,9 +67,7 @@ void CrashTrial::on_guest_lost() {
   const std::optional<Turn> turn = std::exchange(on_trial_, std::nullopt);
   const bool has_culprit = turn && !turn->is_sentence;
   if (has_culprit) convict(*turn);
-  // Some servers die of a RST too.
-  if (turn && turn->is_sentence && segment_in(turn->packets.front()).has(wire::kRst))
-    waiting_.push_front({turn->tuple, with_only(wire::kFin | wire::kAck, turn->packets), true});
+  if (turn && turn->is_sentence) soften(*turn);
   if (!turn && waiting_.empty()) list_suspects();
   unsaved_.clear();
   unsaved_bytes_ = 0;
@@ -123,6 +121,16 @@ void CrashTrial::convict(const Turn& turn) {
   offender.barred_until = clocks_.now + bar;
   platform_.log(fmt::format("{} keeps crashing the server, so it can open no connection for {} s.",
                             turn.tuple.client.text(), bar / 1s));
+}
+
+// Some servers die of a RST too. If a FIN comes just before it, they read an ordinary end, and the
+// client is still reset. One that dies even of that, as by a write, gets the FIN alone.
+void CrashTrial::soften(const Turn& sentence) {
+  if (!segment_in(sentence.packets.back()).has(wire::kRst)) return;
+  Packets softer = with_only(wire::kFin | wire::kAck, sentence.packets);
+  if (segment_in(sentence.packets.front()).has(wire::kRst))
+    softer.insert(softer.end(), sentence.packets.begin(), sentence.packets.end());
+  waiting_.push_front({sentence.tuple, std::move(softer), true});
 }
 
 void CrashTrial::dismiss() {

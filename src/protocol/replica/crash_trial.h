@@ -63,6 +63,7 @@ class CrashTrial {
 
   void list_suspects();
   void convict(const Turn& turn);
+  void soften(const Turn& sentence);
 
   Platform& platform_;
   const Clocks& clocks_;
