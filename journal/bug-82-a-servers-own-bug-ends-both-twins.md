@@ -31,6 +31,11 @@ The tests' own server died of the RST, and so crashed for ever. Such a server wa
 In periodic mode the first build went back and forth for ever: the backup took over, the crashed machine joined it again and forgot its suspects, and the client's repeat crashed the other. There a joiner now keeps them.
 A client that dials again and repeats the request costs two more recoveries each time. After its third crash its address can open no connection for a minute, and each further one doubles that.
 
+**A deadlock of the whole server** is treated as a crash if it begins while there is input that the replica's disk doesn't have yet. The backup then ends its guest, and so does a primary whose disk counts, before that batch's output can leave. A later deadlock is kept, since going back would only repeat it.
+The first build took any wait that no client can end for a deadlock, and reset a client whose request waited for a lock that a program held through the mount. So waits for a file's lock or for a signal don't count.
+It also asked the backup whether its own disk counted. A backup's copy of the record can be too old to say so, and in 9 runs of 24 it took over with the deadlock.
+A server whose threads all wait for something that only a signal's handler would do still looks deadlocked, and the client that brought it there is reset.
+
 ## What no design can close
 
 **Assumptions.**
@@ -57,7 +62,7 @@ A single server on Linux has no more than those files after the same bug. `stora
 
 | case | what could be done | what happens today |
 |---|---|---|
-| A request deadlocks the whole server at once, so that the runtime sees that nothing can wake it before the request's ACK leaves | Leave that checkpoint out, end both guests, and try the input as after a crash. But a server that waits for an operator's signal looks the same, and its client would be reset. | The state is kept, and hangs until a restart. |
+| A request deadlocks some threads, while another has a timer or waits for clients, a file's lock or a signal | If they form a circle of mutexes, treat that as a crash too. But the other threads may serve on, as they would on Linux. | The state is kept, and those threads hang until a restart. |
 | A crash follows its request by less than the bound of 4, but after the next checkpoint | Hold all output for that long. Every answer would pay for it, and a slightly later crash would still get through. | The state is kept, and tried less and less often. |
 | Only ACKs have left since the fatal request | Keep older checkpoints, and let an operator go back to one, with a reset of those connections. Assumption 2 forbids that only unasked. | The same. A backup from `abreast save` is the only older state. |
 | Without storage, in lockstep, a request crashes both twins before its ACK leaves | Keep a third copy in memory, and make output wait for its checkpoints. That is storage with `storage.folder` in memory, at storage's cost in latency. | **The state is lost,** with the volumes' files. |

@@ -11,6 +11,7 @@ from support.obliging import ask
 from test_redis import Connection
 
 CRASH = b"os.abort()"
+DEADLOCK = b"next(numbers), threading.Event().wait()"
 # This one dies of a connection that is reset.
 FRAGILE = [*obliging.COMMAND[:-1], obliging.SERVER.replace("receive(key.fileobj)", "key.fileobj.recv(4096)")]
 assert FRAGILE != obliging.COMMAND
@@ -71,6 +72,19 @@ class Crashes(FaultTest):
         with contextlib.suppress(ConnectionResetError):
             self.assertEqual(culprit.recv(4096), b"")
         self.assertEqual(count(), 2)
+
+    def assert_outlasts_a_deadlock(self, **options):
+        lab, count = self.start_counter(**options)
+        self.assertEqual(count(), 1)
+        self.assert_is_reset(lab, DEADLOCK)
+        self.assertEqual(count(), 2)
+        lab.wait_protected(20)
+
+    def test_a_request_that_deadlocks_the_whole_server_is_undone_like_a_crash(self):
+        self.assert_outlasts_a_deadlock()
+
+    def test_a_deadlock_is_undone_in_periodic_mode_too(self):
+        self.assert_outlasts_a_deadlock(mode="periodic")
 
     def test_a_lone_server_that_is_killed_under_load_comes_back_and_resets_nobody(self):
         lab = self.start_lab()

@@ -79,6 +79,7 @@ class Restart(RestartTest):
         client = self.open_ledger(lab)
         self.debit(client, range(20))
         self.assertIsNone(ask(client, "globals().update(lock=threading.Lock())"))
+        self.assertIsNone(ask(client, "threading.Timer(3600, int).start()"))  # Or the hang would be undone unasked.
         client.sendall(b"lock.acquire(), lock.acquire()")
         self.restart(lab, "c")
         self.assert_reset(client)

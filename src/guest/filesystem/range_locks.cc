@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "guest/threads/inner_waits.h"
 #include "guest/threads/interest.h"
 
 namespace abreast::guest {
@@ -29,6 +30,7 @@ long RangeLocks::set(const Range& wanted, bool wait) {
     }
     Interest interest;
     interest.start(this, UINT32_MAX);
+    const inner_waits::OutsideWait outside;
     if (suspend_until(kNever) == Woken::kBySignal) return -ERESTART;
   }
   replace(wanted);

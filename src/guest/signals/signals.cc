@@ -3,6 +3,7 @@
 #include "guest/core/identity.h"
 #include "guest/core/protection.h"
 #include "guest/core/refusals.h"
+#include "guest/threads/inner_waits.h"
 #include "guest/threads/interest.h"
 
 namespace abreast::guest {
@@ -151,6 +152,7 @@ long sys_rt_sigtimedwait(const uint64_t* wanted, siginfo_t* details, const times
     if (now_ns() >= deadline_ns) return -EAGAIN;
     Interest interest;
     interest.start(&process_pending, UINT32_MAX);
+    const inner_waits::OutsideWait outside;
     woken = suspend_until(deadline_ns);
   }
 }
@@ -173,6 +175,7 @@ long sys_sigaltstack(uintptr_t stack_pointer, const stack_t* stack, stack_t* pre
 }
 
 long sys_pause() {
+  const inner_waits::OutsideWait outside;
   suspend_until(kNever);
   return -EINTR;
 }

@@ -22,6 +22,14 @@ struct PausedCall {
   ~PausedCall() { --paused_call_count; }
 };
 
+// For as long as a thread waits for a file's lock or for a signal. Another program or an operator
+// may end that: see wire::Consumed::cannot_wake.
+struct OutsideWait {
+  OutsideWait() { ++count; }
+  ~OutsideWait() { --count; }
+  static inline size_t count = 0;
+};
+
 inline bool any() { return wait_count > 0 || now_ns() < handover_counts_until_ns; }
 inline bool may_hang_unseen() { return thread_count > 1 || deaf_thread_count > 0; }
 

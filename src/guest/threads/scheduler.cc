@@ -55,6 +55,10 @@ void publish_progress() {
 
 uint8_t as_reported(size_t count) { return std::min<size_t>(count, UINT8_MAX); }
 
+bool cannot_wake() {
+  return !server_has_ended() && inner_waits::are_endless() && inner_waits::OutsideWait::count == 0;
+}
+
 void report_oldest(int64_t next_ns, size_t runaway_threads) {
   const bool is_listening = hooks.is_listening();
   setbacks::note_listening(is_listening);
@@ -69,7 +73,8 @@ void report_oldest(int64_t next_ns, size_t runaway_threads) {
                                        .next_timer_ns = next_ns,
                                        .handles_fault = is_crashing(),
                                        .phase = server_phase,
-                                       .may_hang_unseen = inner_waits::may_hang_unseen()})});
+                                       .may_hang_unseen = inner_waits::may_hang_unseen(),
+                                       .cannot_wake = cannot_wake()})});
   publish_records();
   publish_notes();
   publish_gauges();

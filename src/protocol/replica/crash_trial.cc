@@ -61,14 +61,21 @@ void CrashTrial::on_saved(uint64_t batch) {
   if (batch != 0 && clocks_.now > crashed_at_ + kSuspectsAreKeptFor) waiting_.clear();
 }
 
+bool CrashTrial::has_just_deadlocked(const wire::Consumed& consumed) {
+  const bool could_wake = std::exchange(could_wake_, consumed.cannot_wake == 0);
+  return could_wake && !could_wake_ && consumed.not_listening == 0 &&
+         consumed.phase == wire::ServerPhase::kServing && !suspects().empty();
+}
+
 void CrashTrial::on_guest_lost() {
+  could_wake_ = false;
   has_crashed_ = true;
   crashed_at_ = clocks_.now;
   const std::optional<Turn> turn = std::exchange(on_trial_, std::nullopt);
   const bool has_culprit = turn && !turn->is_sentence;
   if (has_culprit) convict(*turn);
   if (turn && turn->is_sentence) soften(*turn);
-  if (!turn && waiting_.empty()) list_suspects();
+  if (!turn && waiting_.empty()) waiting_ = suspects();
   unsaved_.clear();
   unsaved_bytes_ = 0;
   if (clocks_.now > recovered_at_ + kSoundAfter) {
@@ -82,7 +89,7 @@ void CrashTrial::on_guest_lost() {
 }
 
 // A bare ACK tells the server nothing, and a SYN nothing yet. The latest senders go first.
-void CrashTrial::list_suspects() {
+std::deque<CrashTrial::Turn> CrashTrial::suspects() const {
   std::map<wire::Tuple, Packets> packets_of;
   std::vector<wire::Tuple> senders;
   for (const auto& [number, batch] : unsaved_) {
@@ -95,10 +102,12 @@ void CrashTrial::list_suspects() {
               {in.next_hop, {packet.bytes.begin(), packet.bytes.end()}});
         });
   }
-  for (; !senders.empty() && waiting_.size() < kMaxTurns; senders.pop_back()) {
+  std::deque<Turn> turns;
+  for (; !senders.empty() && turns.size() < kMaxTurns; senders.pop_back()) {
     if (auto found = packets_of.extract(senders.back()))
-      waiting_.push_back({found.key(), std::move(found.mapped())});
+      turns.push_back({found.key(), std::move(found.mapped())});
   }
+  return turns;
 }
 
 // The guest takes a RST only at the very byte that it expects, where one of those segments began.
@@ -134,6 +143,7 @@ void CrashTrial::soften(const Turn& sentence) {
 }
 
 void CrashTrial::dismiss() {
+  could_wake_ = false;
   has_crashed_ = false;
   waiting_.clear();
   on_trial_.reset();
@@ -142,6 +152,7 @@ void CrashTrial::dismiss() {
 }
 
 void CrashTrial::on_recovered() {
+  could_wake_ = false;
   recovered_at_ = clocks_.now;
   recoveries_ += std::exchange(has_crashed_, false) ? 1 : 0;
 }

@@ -13,6 +13,7 @@
 #include "protocol/environment/clocks.h"
 #include "protocol/environment/environment.h"
 #include "protocol/replica/input_queue.h"
+#include "protocol/wire/guest_records.h"
 
 namespace abreast::replica {
 
@@ -28,6 +29,10 @@ class CrashTrial {
   void on_input(uint64_t number, Bytes batch);
   // This machine's disk has the state that follows that batch.
   void on_saved(uint64_t batch);
+  // Tell it of each batch that the guest finishes. Input that no disk has yet may just have left
+  // the server so that nothing can wake it. That is as good as a crash, and the state before it is
+  // still the one that clients know. Any other hang is kept.
+  bool has_just_deadlocked(const wire::Consumed& consumed);
   // A guest that held the service's state has ended.
   void on_guest_lost();
   // The service has gone on elsewhere, so it needs nothing from here.
@@ -61,7 +66,7 @@ class CrashTrial {
     Time barred_until = Time::min();
   };
 
-  void list_suspects();
+  std::deque<Turn> suspects() const;
   void convict(const Turn& turn);
   void soften(const Turn& sentence);
 
@@ -74,6 +79,7 @@ class CrashTrial {
   uint64_t trials_batch_ = 0;
   std::map<uint32_t, Offender> offenders_;  // by their addresses; one at most for each crash
 
+  bool could_wake_ = false;  // this guest, after its last batch
   bool has_crashed_ = false;
   Time crashed_at_{};
   Time recovered_at_ = Time::min();

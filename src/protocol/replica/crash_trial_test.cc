@@ -75,6 +75,19 @@ TEST_F(CrashTrialTest, ResetsNobodyForACrashThatDoesNotRecur) {
   EXPECT_EQ(trial_.connections_reset(), 0);
 }
 
+TEST_F(CrashTrialTest, TakesADeadlockForACrashOnlyIfItBeginsWithUnsavedInput) {
+  const wire::Consumed hung{.cannot_wake = 1};
+  feed(1);
+  EXPECT_FALSE(trial_.has_just_deadlocked(hung));
+  EXPECT_FALSE(trial_.has_just_deadlocked({}));
+  trial_.on_saved(batch_);
+  EXPECT_FALSE(trial_.has_just_deadlocked(hung));
+  feed(2);
+  EXPECT_FALSE(trial_.has_just_deadlocked(hung));
+  EXPECT_FALSE(trial_.has_just_deadlocked({}));
+  EXPECT_TRUE(trial_.has_just_deadlocked(hung));
+}
+
 TEST_F(CrashTrialTest, BarsAClientForAWhileAfterItsThirdCrash) {
   for (uint16_t port : {1, 2, 3}) {
     EXPECT_FALSE(trial_.bars(kClient));

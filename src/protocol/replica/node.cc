@@ -22,6 +22,13 @@ static bool is_lone_primarys_announcement(const wire::Arp& arp, const Settings& 
          arp.sender_mac != settings.shared_mac;
 }
 
+// A backup may not know yet that its disk counts. If it doesn't, the primary decides.
+static bool may_go_back_to_disks(const Replica& replica) {
+  if (!replica.session) return false;
+  const Record& record = replica.session->record();
+  return record.primary != replica.self || record.disk_of(replica.settings.name) != nullptr;
+}
+
 Node::Node(Environment& environment, Settings settings, Time now)
     : replica_(environment, std::move(settings)) {
   replica_.clocks = {now, now};
@@ -264,6 +271,8 @@ void Node::take_record(Bytes record) {
   if (const auto* output = std::get_if<Output>(&event)) {
     role_->on_guest_output(*output);
   } else if (const auto* consumed = std::get_if<wire::Consumed>(&event)) {
+    if (replica_.crash_trial.has_just_deadlocked(*consumed) && may_go_back_to_disks(replica_))
+      return on_guest_lost("has deadlocked");
     replica_.health.triage.on_guest_progress();
     role_->on_guest_consumed(*consumed);
   } else if (std::holds_alternative<wire::Parked>(event)) {
