@@ -19,6 +19,7 @@
 #include <deque>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "base/sharded_map.h"
 #include "base/varint.h"
 
@@ -56,6 +57,12 @@ class HeaderCompressor {
 
   // Clients choose their connections' names, so `hash_key` must be one that they can't guess.
   explicit HeaderCompressor(uint64_t hash_key) : index_(hash_key) {}
+
+  // Called for several headers before their put(), it lets their cache misses overlap.
+  void prefetch(uint64_t connection) {
+    if (const uint32_t* known = index_.find(connection))
+      prefetch_to_write(&contexts_.at(*known), sizeof(Header));
+  }
 
   void put(Buffer& out, uint64_t connection, const Header& header, Bytes payload) {
     const uint32_t context = context_of(connection);

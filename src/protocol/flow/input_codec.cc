@@ -61,6 +61,7 @@ Front front_of(const Header& header) {
 
 Bytes InputEncoder::encode(Bytes batch) {
   wire::BatchReader reader(batch);
+  entries_.clear();
   encoded_.clear();
   append(encoded_, reader.record());
   bool sound = reader.for_each_packet([&](const wire::InPacket& in, const wire::Packet& packet) {
@@ -72,10 +73,14 @@ Bytes InputEncoder::encode(Bytes batch) {
     const wire::Segment& segment = packet.segment;
     const wire::Tuple tuple{segment.source, segment.source_port, segment.destination_port};
     const bool opens_or_ends = (segment.flags & (wire::kSyn | wire::kRst)) != 0;
-    packets_.put(encoded_, opens_or_ends ? kNoConnection : tuple.packed(),
-                 fields_of(front, kIpAt + headers.size()), packet.bytes.subspan(headers.size()));
+    entries_.push_back({opens_or_ends ? kNoConnection : tuple.packed(),
+                        fields_of(front, kIpAt + headers.size()),
+                        packet.bytes.subspan(headers.size())});
   });
   ABREAST_CHECK(sound);
+  for (const Entry& entry : entries_) packets_.prefetch(entry.connection);
+  for (const Entry& entry : entries_)
+    packets_.put(encoded_, entry.connection, entry.header, entry.payload);
   return encoded_;
 }
 

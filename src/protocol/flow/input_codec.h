@@ -16,7 +16,14 @@ class InputEncoder {
   Bytes encode(Bytes batch);
 
  private:
+  struct Entry {
+    uint64_t connection;
+    HeaderContexts<kPacketFields>::Header header;
+    Bytes payload;
+  };
+
   HeaderCompressor<kPacketFields> packets_;
+  std::vector<Entry> entries_;
   Buffer encoded_;
 };
 

@@ -1,7 +1,6 @@
 #include "protocol/replica/guest.h"
 
 #include "base/check.h"
-#include "protocol/wire/batch_reader.h"
 
 namespace abreast::replica {
 
@@ -15,41 +14,57 @@ Guest::Guest(GuestPort& port, Platform& platform, const Secret& secret, size_t m
           random_number(platform)) {}
 
 std::optional<wire::Batch> Guest::feed(Bytes batch) {
-  wire::BatchReader reader(batch);
+  const wire::BatchReader reader(batch);
   const wire::Batch& header = reader.header();
-  if (!reader.for_each_packet([](auto&, auto&) {}) || header.number <= last_fed_)
-    return std::nullopt;
+  if (!parse(reader) || header.number <= last_fed_) return std::nullopt;
   last_fed_ = header.number;
-  if (!waiting_.empty() || !try_write(batch)) waiting_.emplace_back(batch.begin(), batch.end());
+  if (waiting_.empty() && may_write(batch)) {
+    write_parsed(reader);
+  } else {
+    waiting_.emplace_back(batch.begin(), batch.end());
+  }
   return header;
 }
 
 void Guest::pump() {
-  while (!waiting_.empty() && try_write(waiting_.front())) waiting_.pop_front();
+  for (; !waiting_.empty() && may_write(waiting_.front()); waiting_.pop_front()) {
+    const wire::BatchReader reader(waiting_.front());
+    ABREAST_CHECK(parse(reader));
+    write_parsed(reader);
+  }
 }
 
-bool Guest::try_write(Bytes batch) {
-  if (follows_ && at_cut_) return false;
-  const wire::BatchReader reader(batch);
-  const wire::Batch& header = reader.header();
-  const size_t records = 1 + header.packet_count;
-  if (!port_.guest_has_room(records, batch.size())) return false;
+bool Guest::parse(const wire::BatchReader& reader) {
+  parsed_.clear();
+  return reader.for_each_packet([&](const wire::InPacket& in, const wire::Packet& packet) {
+    parsed_.push_back({in, packet});
+  });
+}
 
+bool Guest::may_write(Bytes batch) const {
+  if (follows_ && at_cut_) return false;
+  return port_.guest_has_room(1 + wire::BatchReader(batch).header().packet_count, batch.size());
+}
+
+void Guest::write_parsed(const wire::BatchReader& reader) {
+  const wire::Batch& header = reader.header();
+  // In a loop of their own, the lookups wait for their cache misses together.
+  for (Parsed& each : parsed_) each.inbound = rewriter_.inbound(each.packet.segment);
   ++batches_ahead_;
   port_.write_to_guest({reader.record()});
-  reader.for_each_packet([&](wire::InPacket in, const wire::Packet& packet) {
-    if (packet.segment.dials()) return port_.write_to_guest({bytes_of(in), packet.bytes});
-    auto [incarnation, ack] = rewriter_.inbound(packet.segment);
-    in.incarnation = incarnation;
+  for (auto& [in, packet, inbound] : parsed_) {
     Bytes headers = packet.headers();
-    scratch_.assign(headers.begin(), headers.end());
-    wire::overwrite_ack(scratch_, packet, ack);
-    port_.write_to_guest({bytes_of(in), scratch_, packet.segment.payload});
-  });
+    if (!packet.segment.dials()) {
+      in.incarnation = inbound.incarnation;
+      scratch_.assign(headers.begin(), headers.end());
+      wire::overwrite_ack(scratch_, packet, inbound.ack);
+      headers = scratch_;
+    }
+    port_.write_to_guest({bytes_of(in), headers, packet.segment.payload});
+  }
   port_.publish_to_guest();
   at_cut_ = (header.flags & wire::Batch::kCut) != 0;
   if (at_cut_) cuts_.push_back(header.number);
-  return true;
 }
 
 Guest::Event Guest::on_record(Bytes record) {

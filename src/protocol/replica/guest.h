@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "protocol/replica/messages.h"
+#include "protocol/wire/batch_reader.h"
 
 namespace abreast::replica {
 
@@ -42,7 +43,15 @@ class Guest {
   int64_t next_timer_ns() const { return next_timer_ns_; }
 
  private:
-  bool try_write(Bytes batch);
+  struct Parsed {
+    wire::InPacket in;
+    wire::Packet packet;
+    lockstep::Rewriter::Inbound inbound;
+  };
+
+  bool parse(const wire::BatchReader& reader);  // into `parsed_`; false if it is unsound
+  bool may_write(Bytes batch) const;
+  void write_parsed(const wire::BatchReader& reader);
   bool must_park() const { return !cuts_.empty() && cuts_.front() == consumed_; }
   // The batch that is so many beyond the next to be consumed.
   bool was_fed(uint32_t beyond_next) const {
@@ -55,6 +64,7 @@ class Guest {
   std::deque<Buffer> waiting_;  // bounded by the primary's limit on batches in flight
   std::deque<uint64_t> cuts_;   // written, and not yet parked at; bounded likewise
   uint64_t batches_ahead_ = 0;  // written, and not yet consumed
+  std::vector<Parsed> parsed_;
   Buffer scratch_;
   uint64_t last_fed_ = 0;
   uint64_t consumed_ = 0;

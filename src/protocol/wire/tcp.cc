@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kTcpHeaderBytes = 20;
 constexpr size_t kMostOptionBytes = 40;
 constexpr uint16_t kFragmentBits = kMoreFragments | kFragmentOffsetBits;
+constexpr uint32_t kTimestampsLead = uint32_t{kOptionNothing} << 24 | kOptionNothing << 16 |
+                                     kOptionTimestamps << 8 | Timestamps::kOptionBytes;
 
 uint16_t tcp_checksum(Bytes packet, size_t tcp_offset) {
   Bytes tcp = packet.subspan(tcp_offset);
@@ -54,8 +56,7 @@ size_t store_sack(uint8_t* at, const SackBlocks& sack, Sequence ack) {
 }
 
 void store_timestamps(uint8_t* at, Timestamps timestamps) {
-  store32(at, uint32_t{kOptionNothing} << 24 | kOptionNothing << 16 | kOptionTimestamps << 8 |
-                  Timestamps::kOptionBytes);
+  store32(at, kTimestampsLead);
   store32(at + 4, timestamps.value);
   store32(at + 8, timestamps.echo);
 }
@@ -65,41 +66,62 @@ bool flags_make_sense(const Segment& segment) {
   return segment.has(kAck | kRst);
 }
 
-}  // namespace
+bool has_sound_lengths(Bytes bytes) {
+  if (bytes.size() < kIpHeaderBytes || bytes[0] >> 4 != 4) return false;
+  const size_t tcp_offset = size_t{bytes[0] & 0x0fU} * 4;
+  const size_t total = load16(&bytes[2]);
+  if (tcp_offset < kIpHeaderBytes || total < tcp_offset + kTcpHeaderBytes || total > bytes.size())
+    return false;
+  const size_t header_bytes = static_cast<size_t>(bytes[tcp_offset + 12] >> 4) * 4;
+  return header_bytes >= kTcpHeaderBytes && header_bytes <= total - tcp_offset;
+}
 
-std::optional<Packet> parse_packet(Bytes bytes) {
-  if (bytes.size() < kIpHeaderBytes || bytes[0] >> 4 != 4) return std::nullopt;
-  size_t tcp_offset = size_t{bytes[0] & 0x0fU} * 4;
-  size_t total = load16(&bytes[2]);
-  if (tcp_offset < kIpHeaderBytes || total < tcp_offset + kTcpHeaderBytes || total > bytes.size() ||
-      (load16(&bytes[6]) & kFragmentBits) != 0 || bytes[9] != kProtocolTcp) {
-    return std::nullopt;
+void read_options(Bytes bytes, Segment& segment) {
+  if (bytes.empty()) return;
+  // The layout of RFC 7323's appendix A, which nearly every segment has.
+  if (bytes.size() == Timestamps::kPaddedBytes && load32(bytes.data()) == kTimestampsLead) {
+    segment.timestamps = {load32(&bytes[4]), load32(&bytes[8])};
+    return;
   }
-  bytes = bytes.first(total);
-  Bytes tcp = bytes.subspan(tcp_offset);
-  size_t payload_offset = static_cast<size_t>(tcp[12] >> 4) * 4;
-  if (payload_offset < kTcpHeaderBytes || payload_offset > tcp.size()) return std::nullopt;
-
-  Segment segment{.source = {load32(&bytes[12])},
-                  .destination = {load32(&bytes[16])},
-                  .source_port = load16(&tcp[0]),
-                  .destination_port = load16(&tcp[2]),
-                  .ip_id = load16(&bytes[4]),
-                  .sequence = {load32(&tcp[4])},
-                  .ack = {load32(&tcp[8])},
-                  .flags = tcp[13],
-                  .window = load16(&tcp[14]),
-                  .payload = tcp.subspan(payload_offset)};
-  const Options options =
-      parse_options(tcp.subspan(kTcpHeaderBytes, payload_offset - kTcpHeaderBytes));
-  if (!flags_make_sense(segment)) return std::nullopt;
+  const Options options = parse_options(bytes);
   if (segment.has(kSyn)) segment.options = options.syn;
   segment.timestamps = options.timestamps;
   for (Bytes edges = options.sack_edges; edges.size() >= 8; edges = edges.first(edges.size() - 8)) {
     const uint8_t* block = edges.last(8).data();
     segment.sack.add(load32(block) - segment.ack.value, load32(block + 4) - segment.ack.value);
   }
-  return Packet{segment, bytes, tcp_offset};
+}
+
+}  // namespace
+
+// The result is filled where it lies. To copy fields that were just stored would stall on each.
+std::optional<Packet> parse_packet(Bytes bytes) {
+  static constexpr std::optional<Packet> kBlank = Packet{};
+  std::optional<Packet> packet = kBlank;
+  if (!has_sound_lengths(bytes) || (load16(&bytes[6]) & kFragmentBits) != 0 ||
+      bytes[9] != kProtocolTcp) [[unlikely]] {
+    packet.reset();
+    return packet;
+  }
+  packet->bytes = bytes.first(load16(&bytes[2]));
+  packet->tcp_offset = size_t{bytes[0] & 0x0fU} * 4;
+  const Bytes tcp = packet->bytes.subspan(packet->tcp_offset);
+  const size_t payload_offset = static_cast<size_t>(tcp[12] >> 4) * 4;
+
+  Segment& segment = packet->segment;
+  segment.source = {load32(&bytes[12])};
+  segment.destination = {load32(&bytes[16])};
+  segment.source_port = load16(&tcp[0]);
+  segment.destination_port = load16(&tcp[2]);
+  segment.ip_id = load16(&bytes[4]);
+  segment.sequence = {load32(&tcp[4])};
+  segment.ack = {load32(&tcp[8])};
+  segment.flags = tcp[13];
+  segment.window = load16(&tcp[14]);
+  segment.payload = tcp.subspan(payload_offset);
+  read_options(tcp.first(payload_offset).subspan(kTcpHeaderBytes), segment);
+  if (!flags_make_sense(segment)) packet.reset();
+  return packet;
 }
 
 bool ip_checksum_is_right(const Packet& packet) {
