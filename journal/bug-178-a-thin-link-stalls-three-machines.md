@@ -5,6 +5,6 @@ Found by: the simulator, in 1 of 1,200 overloads.
 **How it shows.** The link carries a few kB/s between every two machines. The primary puts its backup out after 0.9 s, and can't pair with the spare. The standby claims the service, can't either, and goes alone 1.44 s after the link became thin.
 Other clients are then answered, but one has still had nothing 2 s after it began to wait. Nothing is lost. The script fails with 8 of 30 seeds.
 
-**Cause.** The first guess was that the next joiner's cut held output again, but the trace shows output flowing. It was not traced further. The client's repeats may have gone to the primary that lost the claim, which leaves the request to a timer that has backed off.
+**Cause.** The first guess was that the next joiner's cut held output again, but the trace shows output flowing. In three more traces the client's request and its first two repeats had all gone to the primary that was then put out. Its successor never had them, and the third repeat came after 2 s. So this is [bug 84](bug-84-a-lost-request-waits-for-its-clients-timer.md), brought about by the change of primary. In periodic mode 7 of 200 such runs show it.
 
 **Test.** `AThinLinkBetweenThreeMachinesStallsNobodyForTwoSeconds` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
