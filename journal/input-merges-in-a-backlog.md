@@ -23,5 +23,7 @@ Only plain segments merge, and only if their overlap is equal. Duplicate ACKs, S
 | p99, s | 11.4, 11.1, 10.4 | 6.6, 6.4, 5.5 |
 | longest wait, s | 18.7, 14.7, 15.8 | 10.4, 6.9, 6.1 |
 
+**What went wrong.** A client's first ACK after an outage could join its repeats from before. It then seemed old, so the client's timer stayed backed off for 0.5 s more, and `test_after_the_only_guest_was_stuck` failed in 2 of 9 runs. Nothing merges across the end of an outage now.
+
 **What is left.** A single queue at 270,000 answers a second would keep nobody waiting over 2.3 s, so the longest waits are still three or four times that. Probably they are the busiest connections', which get no larger turn than any other.
 The first second is slow too, at 26,000 to 115,000 answers, and that was not looked into.

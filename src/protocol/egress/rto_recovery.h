@@ -47,6 +47,7 @@ class RtoRecovery {
   // A question names the end of what has been released, so all of that must really have left.
   void ask_no_sooner_than(Time time) { ask_at_ = std::max(ask_at_, time); }
 
+  Time began_at() const { return began_at_; }
   bool under_way() const { return ask_at_ != Time::max(); }
   void end() {
     comparator_.trust_timestamps();

@@ -74,6 +74,7 @@ void InputQueue::merge(const wire::MacAddress& next_hop, const wire::Packet& pac
   const auto last = entry != nullptr ? wire::parse_packet(entry->packet) : std::nullopt;
   bool is_behind_it = false;
   if (last && is_plain(*last) && is_plain(packet) && entry->next_hop == next_hop &&
+      (entry->arrived_at < parted_at_) == (arrived_at < parted_at_) &&
       connection_of(last->segment) == connection_of(next)) {
     if (extend(*entry, last->segment, next)) return;
     is_behind_it = beyond(next.sequence + next.payload.size(), last->segment.sequence) <= 0 &&

@@ -32,6 +32,8 @@ class InputQueue {
   // The same, unless it can become part of its connection's last entry.
   void merge(const wire::MacAddress& next_hop, const wire::Packet& packet, Time arrived_at);
   Entry take();
+  // What arrives from then on joins nothing older, and so is known to be newer: see RtoRecovery.
+  void part_at(Time time) { parted_at_ = time; }
 
  private:
   bool append_entry(const wire::MacAddress& next_hop, Bytes packet, Time arrived_at);
@@ -47,6 +49,7 @@ class InputQueue {
   uint64_t taken_ = 0;
   uint64_t sealed_ = 0;           // nothing may overtake this one, whose connection isn't known
   std::vector<uint64_t> latest_;  // by a hash of the connection. A collision only loses a merge
+  Time parted_at_{};
   Buffer payload_;
 };
 

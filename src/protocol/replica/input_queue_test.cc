@@ -87,6 +87,12 @@ TEST_F(InputQueueTest, NothingOvertakesAResetButAnythingARepeat) {
   EXPECT_THAT(payloads(), ElementsAre("ab", "", "cd", "a"));
 }
 
+TEST_F(InputQueueTest, WhatComesAfterAnOutageJoinsNothingFromBefore) {
+  queue.part_at(Time(3ms));
+  for (uint32_t place = 0; place < 4; ++place) send(1, place, std::to_string(place));
+  EXPECT_THAT(payloads(), ElementsAre("01", "23"));
+}
+
 TEST_F(InputQueueTest, AnUploadGoesToTheBackNowAndThen) {
   for (uint32_t part = 0; part < 8; ++part) {
     send(1, 1024 * part, std::string(1024, 'u'));

@@ -72,6 +72,7 @@ Time Primary::advance() {
   announce();
   if (is_resending()) rto_recovery_.ask_no_sooner_than(clocks.now + replica_.settings.heartbeat);
   rto_recovery_.advance(clocks.now, output_flows());
+  replica_.input_queue.part_at(rto_recovery_.began_at());
   const Time next_ping = probe_paths();
 
   Time next = peer_ ? send_heartbeat() : clocks.now + replica_.settings.heartbeat;
