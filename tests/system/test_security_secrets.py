@@ -22,7 +22,8 @@ from support.capture import Capture
 from support.crash import crash
 from support.faults import FaultTest
 
-CARD_NUMBER = re.compile(rb"4000000000\d{6}")  # any of the load's
+# Any of the load's. With only zeros the Luhn digit is wrong, and that is a constant in libgcrypt.
+CARD_NUMBER = re.compile(rb"4000000000(?!000000)\d{6}")
 LINK_CONNECTIONS = 7
 
 

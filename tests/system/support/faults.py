@@ -25,12 +25,17 @@ class FaultTest(SystemTest):
 
     def load_through_an_outage(self, lab, **options):
         """The same with no limit on stalls. Every request must still be answered, and rightly."""
+        self._keep_clients_asking(lab)
         return self.load(lab, max_stall_ms=None, **options)
+
+    def _keep_clients_asking(self, lab):
+        # After three tries of ARP Linux would fail their dials, and nothing bounds an outage to that.
+        for tries in ("mcast_solicit", "mcast_resolicit"):
+            tune(lab.layout, "clients", {f"ipv4/neigh/{FRONT}/{tries}": 15})
 
     def make_clients_ask(self, lab):
         """They forget the service's MAC, and so ask for it."""
-        # After three tries Linux would fail their dials, and nothing bounds an outage to that.
-        tune(lab.layout, "clients", {f"ipv4/neigh/{FRONT}/mcast_solicit": 15})
+        self._keep_clients_asking(lab)
         self.assert_succeeds(lab.run_on("clients", ["ip", "neighbor", "flush", "dev", FRONT]))
 
     def heard_by_clients(self, lab, seconds):
