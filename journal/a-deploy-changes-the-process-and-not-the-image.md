@@ -48,4 +48,4 @@ The window now starts at a multiple of 16 GiB in the image, so that stored memor
 | A build that hangs | 1,824, 1,748, 1,730 | 4,651, 3,500, 3,225 |
 | For comparison, the kill that followed | | 1,319, 879, 893 |
 
-**So the bound of 500 ms is missed.** With 200 connections a deploy takes 24 ms.
+**So the bound of 500 ms is missed.** These runs allowed a build 1.5 s, which left a rollback too close to 2 s, so the default is now 1 s. With 200 connections a deploy takes 24 ms.

@@ -18,7 +18,7 @@ struct Options {
   Target target;
   std::vector<std::string> command;
   std::optional<size_t> cores;
-  double timeout_s = 1.5;
+  double timeout_s = 1;
   bool confirmed = false;
   bool drops_store = false;
   bool as_json = false;

@@ -54,6 +54,9 @@ add_library(abreast-guest SHARED
   calls/dispatch.cc calls/filesystem.cc calls/fork.cc calls/interposed.cc calls/memory.cc calls/process.cc
   calls/residence.cc calls/scheduling.cc calls/time.cc)
 target_include_directories(abreast-guest PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+include(interface.cmake)
+target_sources(abreast-guest PRIVATE interface.cc)
+set_source_files_properties(interface.cc PROPERTIES COMPILE_DEFINITIONS GUEST_INTERFACE="${interface}")
 target_link_libraries(abreast-guest PRIVATE base ${SODIUM_ARCHIVE})
 set_target_properties(abreast-guest PROPERTIES LINK_DEPENDS "${embedded_layout};${exports}")
 # The runtime starts before libc does and moves the process's memory, which no sanitizer survives.

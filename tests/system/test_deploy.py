@@ -112,7 +112,7 @@ class Authorizer(DeployTest):
             for command, options, why in (
                 (["/no/such/server"], [], "/no/such/server"),
                 (["/usr/bin/python3", "-I", "-S", "-c", vandal], PATIENT, "exited with status 7"),
-                (["/bin/sleep", "100"], [], "within 1500 ms"),
+                (["/bin/sleep", "100"], [], "within 1000 ms"),
                 (["/bin/sh", "-c", "while :; do :; done"], ["--timeout", "0.3", "--cores", "2"], "within 300 ms"),
             ):
                 lab.wait_protected()
@@ -150,6 +150,18 @@ class Authorizer(DeployTest):
             lab.restart(20)
             self.wait_until_all_run(lab, release)
             self.fail_over(lab)
+
+    def test_a_runtime_of_another_interface_is_refused_and_old_sets_are_removed(self):
+        runtime = Path(shutil.copy(built("libabreast-guest.so"), self.root))
+        lab = self.start_lab(set=[f"guest.runtime={runtime}"])
+        for number in range(10):
+            lab.wait_protected()
+            self.deploy(lab, self.authorizer(f"build{number}"))
+        for machine in "ab":  # The newest eight, and the configuration's.
+            self.assertEqual(len(os.listdir(lab.state_folder(machine) / "files")), 9)
+        runtime.write_bytes(runtime.read_bytes().replace(b"guest interface ", b"guest interface?"))
+        lab.wait_protected()
+        self.assert_rolled_back(lab.deploy(self.authorizer("last")), "of another release")
 
 
 class Faults(DeployTest):

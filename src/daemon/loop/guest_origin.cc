@@ -78,6 +78,7 @@ void GuestOrigin::start_only_from(const std::string& name,
 
 void GuestOrigin::secure_files() const {
   if (not_kept_) throw Error(*not_kept_);
+  store_.note_deployed(name_);
   store_.sync(name_);
 }
 

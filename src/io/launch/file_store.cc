@@ -17,6 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kList = "list";
+constexpr const char* kDeployed = "deployed";
 constexpr ptrdiff_t kNewestSetsKept = 8;
 // Stands for all that a host and its runtime must agree on. It is the list's first line.
 constexpr std::string_view kInterface = GUEST_INTERFACE;
@@ -113,6 +114,16 @@ void FileStore::remove_unless_held(const std::string& name) const {
   std::error_code ignored;
   if (const Descriptor unheld = lock(folder_of(name), LOCK_EX))
     fs::remove_all(folder_of(name), ignored);
+}
+
+void FileStore::note_deployed(const std::string& name) const {
+  write_whole(folder_of(name) / kDeployed, {});
+  ptrdiff_t count = 0;
+  std::error_code ignored;
+  for (const std::string& each : names("")) {
+    if (fs::exists(folder_of(each) / kDeployed, ignored) && ++count > kNewestSetsKept)
+      remove_unless_held(each);
+  }
 }
 
 }  // namespace abreast::launch

@@ -32,6 +32,9 @@ class FileStore {
   // Those of names() that are not among the newest few.
   std::vector<std::string> old_names(const std::string& prefix) const;
   void remove_unless_held(const std::string& name) const;
+  // Notes that the set came by a deploy, and removes the others that did, but for the newest few.
+  // Their commands may differ, and so their names' beginnings.
+  void note_deployed(const std::string& name) const;
 
  private:
   std::filesystem::path folder_;

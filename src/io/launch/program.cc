@@ -88,6 +88,8 @@ Descriptor open_runtime(const std::string& path) {
   if (contents.view().find("abreast_guest_start") == std::string::npos) {
     throw Error("The file " + path + " is not Abreast's guest runtime.");
   }
+  if (contents.view().find("guest interface " GUEST_INTERFACE) == std::string::npos)
+    throw Error("The " + description + " is of another release than the running abreast.");
   return file;
 }
 
