@@ -231,3 +231,16 @@ class OtherServers(DeployTest):
         self.deploy(lab, [*obliging.COMMAND, "second"], "--yes")
         lab.output_of("b", "restart", "--yes")
         self.assertEqual(ask(self.connect(lab, 20), "sys.argv[1], open('kept').read()"), ("second", "yes"))
+
+    def test_a_mount_goes_on_showing_the_volume(self):
+        lab = self.start(())
+        with self.load(lab):
+            self.assert_succeeds(lab.run_on("b", ["sh", "-c", f"echo before > {self.root}/note"]))
+            lab.wait_protected()
+            held = os.open(f"/proc/{lab.state().nodes['b'].process[0]}/root{self.root}/note", os.O_WRONLY)
+            self.addCleanup(os.closerange, held, held + 1)
+            self.deploy(lab, [built("authorizer-moved"), "--port", "8583", "--cards", CARDS])
+            with self.assertRaisesRegex(OSError, "Input/output error"):
+                os.write(held, b"lost")
+            self.assert_succeeds(lab.run_on("b", ["sh", "-c", f"echo after >> {self.root}/note"]))
+            self.assertEqual(lab.run_on("a", ["cat", f"{self.root}/note"]).stdout, "before\nafter\n")
