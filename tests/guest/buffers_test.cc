@@ -41,7 +41,7 @@ struct Uploader : Client {
     for (const Sent& sent : Client::run().packets) {
       if (sent.record.incarnation != record.incarnation) continue;
       acknowledged = sent.segment.ack;
-      window_end = acknowledged + sent.segment.window;
+      window_end = acknowledged + sent.window_bytes();
     }
   }
   void open() {
@@ -118,6 +118,31 @@ TEST(Buffers, ClientsThatNeverReadSlowNobodyElse) {
   EXPECT_LE(up_alone, 6);
   EXPECT_EQ(up, up_alone);
   EXPECT_LE(down, down_alone + 2);
+}
+
+TEST(Buffers, ALongUploadGetsAScaledWindow) {
+  Session session;
+  Uploader uploader(session.guest, 2);
+  uploader.open();
+  EXPECT_LE(upload(uploader, 8 << 20), 26);
+}
+
+TEST(Buffers, TinySegmentsShutAScaledWindowInTheEnd) {
+  auto options = sample_options();
+  options.limits[Limit::kReceiveBuffers] = 1;
+  Session session(options);
+  Uploader client(session.guest, 2);
+  client.open();
+  client.send("deaf\n");
+  client.run();
+  for (int rounds = 0; client.acknowledged == client.next; ++rounds) {
+    ASSERT_LT(rounds, 100);
+    for (int count = 0; count < 1000; ++count) client.send("seven b");
+    client.run();
+    session.guest.skip(50ms);
+    client.run();
+  }
+  EXPECT_EQ(client.window_end, client.acknowledged);
 }
 
 TEST(Buffers, AWindowThatWasOfferedIsHonouredWhateverOthersHaveTakenSince) {

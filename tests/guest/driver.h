@@ -21,6 +21,11 @@ struct Sent {
   std::string payload;
 
   bool quiet() const { return (record.flags & wire::OutPacket::kQuiet) != 0; }
+  // As a client would understand it.
+  uint32_t window_bytes() const {
+    const uint32_t shift = record.window_shift;
+    return shift != 0 ? record.window_bytes >> shift << shift : segment.window;
+  }
 };
 
 struct Output {

@@ -539,7 +539,7 @@ TEST_F(Tcp, ResendRepeatsAWindowThatReopened) {
   EXPECT_GT(packets[1].segment.window, 60000);
 }
 
-// A releaser takes its table from a guest's reports, so they must not round the window.
+// A releaser takes its table from a guest's reports, so they must not round the window down.
 TEST(TcpWindow, ItsEdgeNeverGoesBack) {
   Driver guest(sample_options());
   guest.run();
@@ -553,7 +553,8 @@ TEST(TcpWindow, ItsEdgeNeverGoesBack) {
     client.send("x");
     client.run();
     for (const Sent& sent : client.run(wire::Batch::kResend).packets) {
-      wire::Sequence offered = sent.segment.ack + (sent.segment.window << syn.options.window_shift);
+      EXPECT_EQ(+sent.record.window_shift, syn.options.window_shift);
+      wire::Sequence offered = sent.segment.ack + sent.window_bytes();
       EXPECT_GE(static_cast<int32_t>(offered.distance_from(std::exchange(edge, offered))), 0);
     }
   }

@@ -207,9 +207,12 @@ Guest::Connection* Guest::vacate_slot() {
 
 Tcp::Opening Guest::opening() {
   const Scenario& scenario = world_.scenario;
+  // Rounding up needs room in the buffer.
+  const bool scales = 2 * scenario.guest_window_bytes < Tcp::kBufferBytes;
   return {initial_sequence(random_, scenario.wrap_percent),
           scenario.guest_window_bytes,
-          {.mss = 300, .window_shift = 0}};
+          {.mss = 300, .window_shift = scales},
+          true};
 }
 
 void Guest::accept(const wire::InPacket& header, const wire::Tuple& tuple,
@@ -277,6 +280,8 @@ void Guest::turn_to(Connection& connection) { current_ = &dirty(connection); }
 
 void Guest::emit(const Connection& connection, const wire::Segment& segment, uint8_t flags) {
   const Tcp& tcp = connection.tcp;
+  if (tcp.received != 0)
+    world_.oracle->note_window_shift(connection.incarnation, tcp.window_shift());
   if (tcp.state == Tcp::State::kSynSent && segment.has(wire::kRst)) {
     world_.count("resets of a dialled tuple's earlier life");
     flags = wire::OutPacket::kStray;
@@ -303,7 +308,10 @@ void Guest::emit(const Connection& connection, const wire::Segment& segment, uin
         .has_timestamps = static_cast<uint8_t>(tcp.has_timestamps),
         .permits_sack = tcp.peer_options.permits_sack,
         .echo = tcp.echo,
-        .sack = tcp.held_beyond_gap()},
+        .sack = tcp.held_beyond_gap(),
+        .window_bytes = uint32_t{segment.window}
+                        << (segment.has(wire::kSyn) ? 0 : tcp.window_shift()),
+        .window_shift = tcp.window_shift()},
        connection.tuple, segment);
 }
 

@@ -428,7 +428,8 @@ void Oracle::check_segment(const Host& sender, const wire::Segment& segment) {
     check_question(incarnation, stream, segment);
   check_same_as_before(stream, segment);
   const bool is_current = sender.is(record_.primary) || sender.follows_in(record_.epoch);
-  if (is_current && !sender.sends_late()) check_window_is_kept(stream, segment);
+  if (is_current && !sender.sends_late())
+    check_window_is_kept(stream, segment, window_shifts_[incarnation]);
   holds_.on_released(incarnation,
                      segment.sequence.distance_from(stream.initial) + segment.payload.size());
   stream.was_aborted |= segment.has(wire::kRst) && segment.has(wire::kAck);
@@ -490,13 +491,17 @@ void Oracle::check_same_as_before(Stream& stream, const wire::Segment& segment) 
   }
 }
 
+static uint32_t window_bytes(const wire::Segment& segment, uint8_t shift) {
+  return uint32_t{segment.window} << (segment.has(wire::kSyn) ? 0 : shift);
+}
+
 // A segment with an older ACK was made earlier, and has only been overtaken.
-void Oracle::check_window_is_kept(Stream& stream, const wire::Segment& segment) {
+void Oracle::check_window_is_kept(Stream& stream, const wire::Segment& segment, uint8_t shift) {
   if (!stream.first_ack || !segment.has(wire::kAck) || segment.has(wire::kRst)) return;
   const uint32_t ack = segment.ack.distance_from(*stream.first_ack);
   if (ack < stream.acknowledged || ack >= kLongestStreamBytes) return;
   stream.acknowledged = ack;
-  const uint32_t offered = std::exchange(stream.offered, ack + segment.window);
+  const uint32_t offered = std::exchange(stream.offered, ack + window_bytes(segment, shift));
   world_.require(stream.offered >= offered, "P1: port {} had an offer of window taken back",
                  stream.tuple.client_port);
 }
@@ -548,7 +553,9 @@ const char* Oracle::part_missing_from(const GuestMemory& memory, wire::Incarnati
             "a SACK block");
   }
   // A FIN takes a number, and no room.
-  require(ack + segment.window <= std::max(tcp.window_end(), tcp.received), "a window");
+  require(
+      ack + window_bytes(segment, tcp.window_shift()) <= std::max(tcp.window_end(), tcp.received),
+      "a window");
   require(!segment.has(wire::kFin) || (tcp.fin_written && end == tcp.written + 1), "a FIN");
   require(end <= tcp.highest, "bytes");
   // Those that the client has acknowledged were checked when they first left.

@@ -86,6 +86,7 @@ class Oracle {
 
   // Both say that they are.
   bool is_protected() const;
+  void note_window_shift(wire::Incarnation name, uint8_t shift) { window_shifts_[name] = shift; }
   // Some replica has the state, and a way to learn that it may serve it.
   bool can_recover() const;
   // For when no inquiry is possible: the ledger of the last replica to speak.
@@ -122,7 +123,7 @@ class Oracle {
   void check_timeout(Duration timeout);
   Duration timeout_of(const Host& leader);
   void check_lease(const Host& sender, bool for_segment);
-  void check_window_is_kept(Stream& stream, const wire::Segment& segment);
+  void check_window_is_kept(Stream& stream, const wire::Segment& segment, uint8_t shift);
   void check_timestamp_never_falls(const wire::Segment& segment);
   void check_segment(const Host& sender, const wire::Segment& segment);
   void check_same_as_before(Stream& stream, const wire::Segment& segment);
@@ -156,6 +157,7 @@ class Oracle {
   std::optional<Term> resent_in_;
   Time disturbed_at_{};
   std::map<wire::Incarnation, Stream> streams_;
+  std::map<wire::Incarnation, uint8_t> window_shifts_;  // as the guests have them
   OlderEnds older_ends_;
   std::map<uint64_t, wire::Sequence> tuple_hashes_;  // of those that were dialled
   std::multimap<wire::Tuple, wire::Incarnation> incarnations_;

@@ -32,6 +32,7 @@ void Tcp::open(State first, const Opening& opening) {
   initial = opening.initial;
   window_bytes = opening.window_bytes;
   options = opening.options;
+  if (opening.keeps_edge) promised_end = 1 + window_bytes;
   resend_at = ack_at = idle_at = kNever;
 }
 
@@ -52,6 +53,15 @@ void Tcp::connect(const Opening& opening) { open(State::kSynSent, opening); }
 void Tcp::accept(const Opening& opening, const wire::Segment& syn) {
   open(State::kSynReceived, opening);
   meet(syn);
+}
+
+uint8_t Tcp::window_shift() const { return received == 0 ? 0 : shift_of(options); }
+
+uint32_t Tcp::window_end() const {
+  const uint32_t room_end = 1 + taken + window_bytes;
+  if (promised_end == 0) return room_end;
+  const uint32_t growth = room_end - std::min(room_end, promised_end);
+  return promised_end + (growth >> window_shift() << window_shift());
 }
 
 uint8_t Tcp::read() {
@@ -151,6 +161,8 @@ void Tcp::take_data(uint32_t start, const wire::Segment& segment, TcpHabits& hab
       closed_first = fin_written;
       ++received;
     }
+    if (promised_end != 0)
+      promised_end = window_end() + (received - window_end()) % (1U << window_shift());
   }
   if (!expected) send(plain_ack(), habits);
 }

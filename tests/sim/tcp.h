@@ -36,6 +36,7 @@ struct Tcp {
     wire::Sequence initial;
     uint32_t window_bytes;  // at most kBufferBytes
     wire::SynOptions options;
+    bool keeps_edge = false;  // as the real guest does, by rounding a scaled window up
   };
 
   void connect(const Opening& opening);
@@ -59,7 +60,8 @@ struct Tcp {
   bool at_end() const { return fin_received && readable() == 0; }
   uint32_t written_end() const { return 1 + written + fin_written; }
   wire::SackBlocks held_beyond_gap() const;
-  uint32_t window_end() const { return 1 + taken + window_bytes; }
+  uint32_t window_end() const;
+  uint8_t window_shift() const;
 
   State state;
   bool fin_written;
@@ -89,6 +91,7 @@ struct Tcp {
   uint32_t received;
   uint32_t early_start;  // one run of bytes that came out of order
   uint32_t early_end;
+  uint32_t promised_end;  // the window's edge as data last came, or 0 unless it keeps_edge
   uint32_t told_received;
   uint32_t told_window_end;
 

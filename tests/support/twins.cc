@@ -54,7 +54,9 @@ void Twins::send(Side side, const Flow& flow, const Sent& sent) {
                .has_timestamps = static_cast<uint8_t>(sent.echo.has_value()),
                .echo = sent.echo.value_or(0),
                .batches_ahead = sent.batches_ahead,
-               .sack = sent.sack},
+               .sack = sent.sack,
+               .window_bytes = sent.window,
+               .window_shift = sent.window_shift},
               packet_of(segment));
 }
 

@@ -46,6 +46,7 @@ struct Sent {
   uint32_t batches_ahead = 0;
   wire::SackBlocks sack;
   bool drawn = false;
+  uint8_t window_shift = 0;  // `window` is in bytes all the same
 };
 inline const Sent kDial{.at = -1, .flags = wire::kSyn, .dials = true};
 inline const Sent kSynAck{.at = -1, .flags = wire::kSyn};

@@ -175,8 +175,12 @@ void Connection::release() {
 }
 
 size_t Connection::window_growth(bool reading) const {
-  const size_t capacity = window.capacity(unread.size(), tuning().receive_buffer_bytes, reading);
-  return beyond(unread.size() + block.receive_window(), capacity);
+  const int buffer_bytes = tuning().receive_buffer_bytes;
+  const uint8_t shift = window_shift();
+  const bool may_be_wide = shift != 0 && buffer_bytes >= Tuning{}.receive_buffer_bytes;
+  const size_t capacity = window.capacity(unread.size(), buffer_bytes, reading) +
+                          (may_be_wide ? window.capacity_for_upload() : 0);
+  return beyond(unread.size() + block.receive_window(), capacity) >> shift << shift;
 }
 
 void Connection::expect_data(size_t bytes) {
@@ -192,12 +196,15 @@ void Connection::take_urgent_pointer(uint32_t sequence) {
 
 void Connection::take_data(Bytes data) {
   unread.append(data);
+  if (ReceiveWindow::may_round_up(data.size(), unread.size()))
+    block.round_windows_up(window_shift());
   peer_awaits_ack = block.receive_window() < unread.size();
   notify(unread.has_urgent() ? EPOLLIN | EPOLLPRI : EPOLLIN);
 }
 
 void Connection::take_fin() {
   client_finished = true;
+  block.round_windows_up(window_shift());
   notify(EPOLLIN | EPOLLRDHUP | (server_finished ? uint32_t{EPOLLHUP} : 0));
 }
 

@@ -14,6 +14,7 @@
 #include "guest/tcp/receive_window.h"
 #include "guest/tcp/socket.h"
 #include "protocol/wire/guest_records.h"
+#include "protocol/wire/mount_address.h"
 
 namespace abreast::guest::tcp {
 
@@ -58,6 +59,11 @@ class Connection final : public TcpSocket {
     uint32_t window_end = block.acknowledged_end() + block.peer_window();
     return precedes(window_end, block.sent_end()) ? window_end : block.sent_end();
   }
+  // Of our window: the one that our SYN offers, and the one in force. A mount has no use for any.
+  uint8_t offered_window_shift() const {
+    return wire::is_mount(tuple.client) ? 0 : ReceiveWindow::kShift;
+  }
+  uint8_t window_shift() const { return block.scales_window() ? offered_window_shift() : 0; }
   // Whether one more segment, of at most an MSS, may be kept out of order.
   bool has_room_out_of_order() const;
   // The server has called connect(), and the peer has not answered yet.

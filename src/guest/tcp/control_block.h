@@ -50,9 +50,12 @@ class ControlBlock {
 
   uint32_t received_end() const;  // RCV.NXT
   uint32_t receive_window() const;
-  uint16_t offered_window() const;  // which may lag behind that
+  bool scales_window() const;
+  uint32_t offered_window() const;  // which may lag behind that
   // The peer learns of it from the next segment.
   void widen_receive_window(size_t bytes);
+  // Both of those, to multiples of 1 << `shift`.
+  void round_windows_up(uint8_t shift);
   bool delays_ack() const;
 
   // Of what is kept beyond a gap.

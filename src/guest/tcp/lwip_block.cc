@@ -6,7 +6,6 @@ namespace {
 
 static_assert(sizeof(Lwip) == sizeof(ControlBlock) && alignof(Lwip) <= alignof(ControlBlock));
 static_assert(kMostMss == TCP_MSS);
-static_assert(ReceiveWindow::kMostBytes <= TCP_WND, "lwIP offers no more");
 
 // From the size that precedes a buffer to the end of the TCP header in it.
 constexpr size_t kBufferHeadBytes = 128;
@@ -33,9 +32,17 @@ int ControlBlock::unacknowledged_segments() const { return pcb(this).snd_queuele
 
 uint32_t ControlBlock::received_end() const { return pcb(this).rcv_nxt; }
 uint32_t ControlBlock::receive_window() const { return pcb(this).rcv_wnd; }
-uint16_t ControlBlock::offered_window() const { return pcb(this).rcv_ann_wnd; }
+bool ControlBlock::scales_window() const { return (pcb(this).flags & TF_WND_SCALE) != 0; }
+uint32_t ControlBlock::offered_window() const { return pcb(this).rcv_ann_wnd; }
 void ControlBlock::widen_receive_window(size_t bytes) { pcb(this).rcv_wnd += bytes; }
 bool ControlBlock::delays_ack() const { return (pcb(this).flags & TF_ACK_DELAY) != 0; }
+
+void ControlBlock::round_windows_up(uint8_t shift) {
+  pcb(this).rcv_wnd += -pcb(this).rcv_wnd % (1U << shift);
+  const uint32_t more_offered = -pcb(this).rcv_ann_wnd % (1U << shift);
+  pcb(this).rcv_ann_wnd += more_offered;
+  pcb(this).rcv_ann_right_edge += more_offered;
+}
 
 // lwIP keeps these sorted, and with their headers in the host's byte order.
 size_t ControlBlock::out_of_order_segments() const {

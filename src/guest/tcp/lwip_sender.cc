@@ -92,13 +92,11 @@ void queue_fin(Connection& connection) {
   if (crossed) pcb.state = CLOSING;
 }
 
-// Every window of ours fits the header as it is. lwIP would scale it all the same, and a window
-// that is rounded has an edge that moves back and forth. The peer's may still be scaled.
-void offer_no_scale(MutableBytes options) {
+void offer_scale(MutableBytes options, uint8_t shift) {
   constexpr std::array<uint8_t, 4> kLwips = {wire::kOptionNothing, wire::kOptionWindowShift, 3,
                                              TCP_RCV_SCALE};
   auto found = std::search(options.begin(), options.end(), kLwips.begin(), kLwips.end());
-  if (found != options.end()) found[kLwips.size() - 1] = 0;
+  if (found != options.end()) found[kLwips.size() - 1] = shift;
 }
 
 }  // namespace
@@ -167,8 +165,13 @@ void transmit_regardless(Connection& connection) {
   transmit(connection);
 }
 
+// tcp_recved() would allow only 64 KiB.
 void offer_window(Connection& connection, size_t more_bytes) {
-  tcp_recved(&pcb_of(connection), more_bytes);
+  tcp_pcb& pcb = pcb_of(connection);
+  pcb.rcv_wnd += more_bytes;
+  if (tcp_update_rcv_ann_wnd(&pcb) < TCP_WND_UPDATE_THRESHOLD) return;
+  tcp_ack_now(&pcb);
+  tcp_output(&pcb);
 }
 
 void send_delayed_ack(Connection& connection) { tcp_send_empty_ack(&pcb_of(connection)); }
@@ -188,8 +191,12 @@ void pass_on(Connection& connection, MutableBytes segment) {
   }
   auto* header = reinterpret_cast<tcp_hdr*>(segment.data());
   const bool is_syn = (TCPH_FLAGS(header) & TCP_SYN) != 0;
-  header->wnd = htons(is_syn ? ReceiveWindow::kLeastBytes : pcb.rcv_ann_wnd);
-  if (is_syn) offer_no_scale(segment.first(TCPH_HDRLEN_BYTES(header)).subspan(TCP_HLEN));
+  header->wnd =
+      htons(is_syn ? ReceiveWindow::kLeastBytes : std::min<size_t>(pcb.rcv_ann_wnd, UINT16_MAX));
+  if (is_syn) {
+    offer_scale(segment.first(TCPH_HDRLEN_BYTES(header)).subspan(TCP_HLEN),
+                connection.offered_window_shift());
+  }
   if (segment.size() == TCP_HLEN && (TCPH_FLAGS(header) & TCP_FIN) == 0) {
     header->seqno = htonl(connection.acceptable_sequence());
   }

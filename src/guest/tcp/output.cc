@@ -14,6 +14,7 @@ namespace {
 constexpr uint8_t kTimeToLive = 64;
 constexpr size_t kSequenceAt = 4;
 constexpr size_t kFlagsAt = 13;
+constexpr size_t kWindowAt = 14;
 
 std::array<uint8_t, kTcpHeaderBytes> make_header(const wire::Tuple& tuple, uint32_t sequence,
                                                  uint32_t acknowledgement, uint8_t flags,
@@ -25,7 +26,7 @@ std::array<uint8_t, kTcpHeaderBytes> make_header(const wire::Tuple& tuple, uint3
   wire::store32(&header[8], acknowledgement);
   header[12] = kTcpHeaderBytes / 4 << 4;
   header[kFlagsAt] = flags;
-  wire::store16(&header[14], window);
+  wire::store16(&header[kWindowAt], window);
   return header;
 }
 
@@ -48,6 +49,7 @@ void Output::send_on(Connection& connection, Bytes segment, uint8_t flags) {
   if (connection.reported_end != connection.written_end) {
     noted(connection).reported_end = connection.written_end;
   }
+  const bool is_syn = (segment[kFlagsAt] & wire::kSyn) != 0;
   send_packet({.flags = flags,
                .next_hop = connection.next_hop,
                .incarnation = connection.incarnation(),
@@ -57,7 +59,10 @@ void Output::send_on(Connection& connection, Bytes segment, uint8_t flags) {
                .permits_sack = static_cast<uint8_t>(connection.permits_sack),
                .echo = connection.echo,
                .sack = connection.permits_sack ? connection.block.out_of_order_blocks()
-                                               : wire::SackBlocks{}},
+                                               : wire::SackBlocks{},
+               .window_bytes =
+                   is_syn ? wire::load16(&segment[kWindowAt]) : connection.block.offered_window(),
+               .window_shift = connection.window_shift()},
               connection.tuple.client, segment);
 }
 
@@ -113,7 +118,7 @@ void Output::send_empty_segment(Connection& connection, EmptySegment kind) {
                       : kind == EmptySegment::kQuietAck ? block.sent_end()
                                                         : connection.acceptable_sequence();
   const auto header = make_header(connection.tuple, sequence, block.received_end(), wire::kAck,
-                                  block.offered_window());
+                                  std::min<uint32_t>(block.offered_window(), UINT16_MAX));
   send_on(connection, header, kind == EmptySegment::kQuietAck ? wire::OutPacket::kQuiet : 0);
 }
 

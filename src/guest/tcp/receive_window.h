@@ -17,14 +17,19 @@ class ReceiveWindow {
  public:
   // More than the ten segments with which a client starts.
   static constexpr size_t kLeastBytes = 16 << 10;
-  static constexpr size_t kMostBytes = UINT16_MAX;  // of the window alone
+  // Of the window alone, until the client has proved to upload.
+  static constexpr size_t kMostBytes = UINT16_MAX;
+  // An ACK waits for the disks, so an upload moves one window for each sync.
+  static constexpr uint8_t kShift = 3;
+  static constexpr size_t kMostScaledBytes = kMostBytes << kShift;
 
   void count_arrival(size_t bytes) {
     constexpr int64_t kPeriodNs = 1 << 28;  // about a quarter of a second
     auto period = static_cast<uint8_t>(now_ns() / kPeriodNs);
-    if (period != period_) arrived_bytes_ = 0;
+    const bool goes_on = period == static_cast<uint8_t>(period_ + 1) && upload_bytes() > 0;
+    if (period != period_) arrived_bytes_ = goes_on ? upload_bytes() : 0;
     period_ = period;
-    arrived_bytes_ = std::min(arrived_bytes_ + bytes, kMostBytes);
+    arrived_bytes_ = std::min(arrived_bytes_ + bytes, 2 * kMostScaledBytes);
   }
 
   // A server that is not `reading` gets more than the floor only while memory is plentiful.
@@ -38,9 +43,24 @@ class ReceiveWindow {
     return kLeastBytes + share;
   }
 
+  // What a scaled window adds to that. Only plentiful memory is lent for it.
+  size_t capacity_for_upload() const {
+    if (upload_bytes() == 0) return 0;
+    return ReceivePool::share(std::min(upload_bytes(), kMostScaledBytes - kMostBytes), 0);
+  }
+
+  // A scaled window is rounded up whenever `bytes` have arrived, or its edge would go back. Tiny
+  // segments would then never shut it, so they get that only up to a limit.
+  static bool may_round_up(size_t bytes, size_t unread_bytes) {
+    return bytes >= 8U << kShift ||
+           unread_bytes < kLeastBytes + ReceivePool::share(2 * kMostScaledBytes, 0);
+  }
+
  private:
-  uint16_t arrived_bytes_ = 0;  // in this period
-  uint8_t period_ = 0;
+  size_t upload_bytes() const { return beyond(4 * kMostBytes, arrived_bytes_); }
+
+  uint32_t arrived_bytes_ : 24 = 0;  // in this period, and part of the last if that had an upload
+  uint32_t period_ : 8 = 0;
 };
 
 }  // namespace abreast::guest::tcp

@@ -211,6 +211,19 @@ TEST_F(ComparatorTest, ResetAfterAProbeOfAShutWindowIsNumberedInsideThatWindow) 
   EXPECT_EQ(twins.release(), Lines{"4:RST"});
 }
 
+TEST_F(ComparatorTest, ScaledWindowKeepsItsEdgeWhileTheTwinWithMoreRoomLags) {
+  auto edge = [&] { return twins.last().acked + (twins.last().window << 3); };
+  twins.send(kPrimary, flow, {.acked = 16, .window = 10000, .window_shift = 3});
+  twins.send(kBackup, flow, {.acked = 8, .window = 20000, .window_shift = 3});
+  EXPECT_EQ(twins.release(), Lines{"ACK 8"});
+  EXPECT_EQ(edge(), 10016U);
+  twins.send(kBackup, flow, {.acked = 11, .window = 20000, .window_shift = 3});
+  EXPECT_EQ(twins.release(), Lines{});
+  twins.send(kBackup, flow, {.acked = 16, .window = 20000, .window_shift = 3});
+  EXPECT_EQ(twins.release(), Lines{"ACK 16"});
+  EXPECT_EQ(edge(), 10016U);
+}
+
 TEST_F(ComparatorTest, ResetOfAConnectionThatIsOverIsRepeatedButAcknowledgesNothing) {
   twins.both_send(flow, {.flags = wire::kRst});
   for (Side side : {kPrimary, kBackup}) twins.close(side, flow);

@@ -10,6 +10,7 @@ constexpr uint16_t kLeastMss = 48;
 constexpr uint16_t kMostMss = 1460;
 constexpr uint8_t kMostRepeatedAcks = 8;
 constexpr uint8_t kDuplicatesThatTellOfLoss = 3;  // RFC 5681
+constexpr uint8_t kMostWindowShift = 14;          // RFC 7323
 constexpr uint32_t kBeyondAnyWindowBytes = 1 << 20;
 
 }  // namespace
@@ -20,6 +21,7 @@ Connection::Connection(const Report& first)
       next_hop_(first.next_hop),
       mss_(std::clamp(first.client_mss, kLeastMss, kMostMss)),
       options_(first.options),
+      window_shift_(std::min(first.window_shift, kMostWindowShift)),
       dialled_(wire::is_dialled(first.incarnation)) {
   bool under_way = !first.has(wire::kSyn);
   released_.opened = under_way;
@@ -43,6 +45,7 @@ Connection::Connection(const Summary& summary)
       next_hop_(summary.next_hop),
       mss_(std::clamp(summary.mss, kLeastMss, kMostMss)),
       options_(summary.options),
+      window_shift_(std::min(summary.window_shift, kMostWindowShift)),
       dialled_(wire::is_dialled(summary.incarnation)) {
   sides_ = {released_, released_};
 }
@@ -64,6 +67,7 @@ Summary Connection::summary(Incarnation name) const {
           .options = options_,
           .flags = static_cast<uint8_t>(flags),
           .has_timestamps = static_cast<uint8_t>(echo_.negotiated()),
+          .window_shift = window_shift_,
           .echo = echo_.value()};
 }
 
@@ -101,6 +105,7 @@ void Connection::take(Side side, const Report& report, Bytes payload, Outlet& ou
 
   if (side == kBackup) return;
   next_hop_ = report.next_hop;
+  window_shift_ = std::min(report.window_shift, kMostWindowShift);
   echo_.take_guests(report.echo);
   if (report.kind == Report::Kind::kSegment) bare_ack_start_ = bare ? start : UINT64_MAX;
   if (!released_.opened) return;
@@ -302,7 +307,16 @@ Position Connection::releasable_end() const {
   return final ? end : std::max(small_writes_.round_down(end), released_.data_end);
 }
 
-Position Connection::agreed_ack() const { return lesser(&Stream::ack); }
+Position Connection::agreed_ack() const { return keep_edge(lesser(&Stream::ack)); }
+
+// A scaled window can end only a multiple of its scale beyond the ACK. Each guest's does, but the
+// lesser edge may be one guest's and the lesser ACK the other's. The last few bytes then wait to be
+// acknowledged until the twins are level, so that the edge is not rounded back.
+Position Connection::keep_edge(Position ack) const {
+  if (sides_[kPrimary].ack == sides_[kBackup].ack || released_.ack == 0) return ack;
+  const Position excess = (ack - lesser(&Stream::window_end)) % (1U << window_shift_);
+  return std::max(ack - excess, std::min(ack, released_.ack));
+}
 
 // Until the backup has caught up, a duplicate would name the wrong byte as the lost one.
 bool Connection::repeats_due() const {
@@ -470,6 +484,7 @@ wire::Segment Connection::keepalive() const {
 
 wire::Segment Connection::segment(uint8_t flags, Position start, Bytes payload) const {
   uint64_t window = released_.window_end - std::min(released_.ack, released_.window_end);
+  if ((flags & wire::kSyn) == 0) window >>= window_shift_;
   wire::Segment segment = segment_to(tuple_);
   segment.sequence = wire::sequence_at(start);
   segment.ack = wire::sequence_at(released_.ack);

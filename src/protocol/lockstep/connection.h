@@ -175,6 +175,7 @@ class Connection {
   Position agreed_end() const { return lesser(&Stream::data_end); }
   Position releasable_end() const;
   Position agreed_ack() const;
+  Position keep_edge(Position ack) const;
   bool agreed(bool Stream::*event) const { return !diverged_ && both(event); }
   bool repeats_due() const;
   bool ack_due() const;
@@ -195,6 +196,7 @@ class Connection {
   wire::MacAddress next_hop_{};
   uint16_t mss_ = 0;
   wire::SynOptions options_;
+  uint8_t window_shift_ = 0;
   uint8_t repeated_acks_ = 0;      // the primary's duplicate ACKs, which tell the client of a loss
   bool may_end_in_probe_ = false;  // the last byte left by itself, and a shut window may refuse it
   bool owes_syn_ack_ = false;      // a repeat waits in the caller's queue

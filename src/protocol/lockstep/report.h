@@ -35,7 +35,8 @@ struct Report {
   uint32_t echo = 0;
   uint32_t batches_ahead = 0;  // see wire::OutPacket
   wire::SackBlocks sack;
-  uint32_t unused = 0;
+  uint8_t window_shift = 0;
+  uint8_t unused[3] = {};
 
   bool has(uint8_t flag) const { return (flags & flag) != 0; }
 };

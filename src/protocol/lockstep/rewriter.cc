@@ -36,22 +36,24 @@ std::optional<Report> Rewriter::outbound(const wire::OutPacket& header,
   wire::SynOptions options = segment.options;
   options.permits_sack = segment.has(wire::kSyn) && header.permits_sack != 0;
   bool quiet = (header.flags & wire::OutPacket::kQuiet) != 0;
-  return Report{.incarnation = stray ? 0 : header.incarnation,
-                .tuple = tuple,
-                .next_hop = header.next_hop,
-                .kind = quiet ? Report::Kind::kQuiet : Report::Kind::kSegment,
-                .flags = segment.flags,
-                .sequence = segment.sequence - offset.guest_minus_wire,
-                .ack = segment.ack,
-                .written_end = Sequence{header.written_end} - offset.guest_minus_wire,
-                .window_bytes = segment.window,
-                .options = options,
-                .client_mss = header.client_mss,
-                .has_timestamps = header.has_timestamps,
-                .is_drawn = (header.flags & wire::OutPacket::kDrawn) != 0,
-                .echo = header.echo,
-                .batches_ahead = header.batches_ahead,
-                .sack = header.sack};
+  return Report{
+      .incarnation = stray ? 0 : header.incarnation,
+      .tuple = tuple,
+      .next_hop = header.next_hop,
+      .kind = quiet ? Report::Kind::kQuiet : Report::Kind::kSegment,
+      .flags = segment.flags,
+      .sequence = segment.sequence - offset.guest_minus_wire,
+      .ack = segment.ack,
+      .written_end = Sequence{header.written_end} - offset.guest_minus_wire,
+      .window_bytes = header.window_shift != 0 ? uint32_t{header.window_bytes} : segment.window,
+      .options = options,
+      .client_mss = header.client_mss,
+      .has_timestamps = header.has_timestamps,
+      .is_drawn = (header.flags & wire::OutPacket::kDrawn) != 0,
+      .echo = header.echo,
+      .batches_ahead = header.batches_ahead,
+      .sack = header.sack,
+      .window_shift = static_cast<uint8_t>(header.window_shift)};
 }
 
 Report Rewriter::closed(const wire::Closed& record) {

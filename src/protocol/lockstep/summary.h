@@ -23,7 +23,7 @@ struct Summary {
   uint8_t flags = 0;  // which of SYN, FIN and RST have been sent
   uint8_t has_timestamps = 0;
   News news = News::kFirst;
-  uint8_t spare = 0;
+  uint8_t window_shift = 0;
   uint32_t echo = 0;
   uint32_t unused = 0;
 

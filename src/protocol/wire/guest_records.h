@@ -152,7 +152,6 @@ struct InPacket {
 };
 
 // Followed by an IPv4 packet as lwIP made it. Its checksums are not looked at.
-// Its window is in bytes: a SYN that lets the peer scale its window gives 0 for our own scale.
 // A RST that names an incarnation ends that connection, and Closed follows it.
 struct OutPacket {
   // An empty ACK that only tells the proxy where the connection stands: its sequence number follows
@@ -182,7 +181,10 @@ struct OutPacket {
   // this may have been caused by a batch that is so many beyond the next to be consumed.
   uint32_t batches_ahead = 0;
   SackBlocks sack;  // what it holds beyond this packet's ACK, if that is permitted
-  uint32_t unused = 0;
+  // With a shift, this stands for the packet's window, and the host scales it. The guest keeps it a
+  // multiple of the scale, so that no rounding takes the edge back.
+  uint32_t window_bytes : 24 = 0;
+  uint32_t window_shift : 8 = 0;
 };
 
 // The guest has forgotten the connection, for whatever reason. Sent exactly once for each.
