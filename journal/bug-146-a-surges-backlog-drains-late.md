@@ -9,6 +9,8 @@ The bare server on kernel TCP began at once. The last few hundred came 11 to 35 
 In the run that was read, the guest made over 100,000 segments a second meanwhile, so it was not idle. With the test's load, the pair gave about 110,000 answers a second until a second after the surge, and then up to 340,000.
 Perhaps a client's requests come packed together only once its earlier ones have been acknowledged. That was not checked, and no fix was tried.
 
-**Fix.** It went once [a backlog of input merged](input-merges-in-a-backlog.md).
+**Fix.** On quiet cores it went once [a backlog of input merged](input-merges-in-a-backlog.md).
 
-**Test.** `Surge` in [test_surge.py](../tests/system/test_surge.py).
+**Open.** Beside three other labs, on overfilled cores, 1 run of 3 still gave 12,000 answers in that second, against a best of 335,000. That was not traced.
+
+**Test.** `Surge` in [test_surge.py](../tests/system/test_surge.py) is expected to fail.

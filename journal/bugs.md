@@ -159,7 +159,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 143 | [A user that may only read etcd was taken up](bug-143-a-user-that-may-only-read-was-taken-up.md) | fixed |
 | 144 | [Several small calls differ from Linux in silence](bug-144-small-calls-differ-from-linux.md) | **open**, wholly or in part |
 | 145 | [SIGTERM ended a stale replica that had the last state](bug-145-sigterm-ended-a-stale-replica-with-the-last-state.md) | fixed |
-| 146 | [After a surge, the backlog drains slowly at first](bug-146-a-surges-backlog-drains-late.md) | fixed |
+| 146 | [After a surge, the backlog drains slowly at first](bug-146-a-surges-backlog-drains-late.md) | **open**, wholly or in part |
 | 147 | [Under a light load, a crawling primary stays](bug-147-a-crawling-primary-stays-under-a-light-load.md) | **open**, wholly or in part |
 | 148 | [A switchover is taken back if its last checkpoint is slow to install](bug-148-a-slow-install-undoes-a-switchover.md) | fixed |
 | 149 | [A backup that clients can hear again is tried late](bug-149-a-backup-that-is-heard-again-is-tried-late.md) | **open**, wholly or in part |

@@ -25,4 +25,5 @@ class Surge(SystemTest):
             for row in csv.DictReader(file):
                 answers[(int(row["unix_ms"]) - ended_ms) // 1000] += int(row["answers"])
         owed = sum(count for second, count in answers.items() if second >= 0)
-        self.assertGreaterEqual(answers[0], min(max(answers.values()), owed) / 2)
+        with self.known_bug(146):
+            self.assertGreaterEqual(answers[0], min(max(answers.values()), owed) / 2)
