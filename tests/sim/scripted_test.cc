@@ -76,6 +76,11 @@ TEST(Scripted, TheEndOfAnOverloadPassesForNoStuckGuest) {
   support::known_bug(251, [&] { EXPECT_EQ(failure, ""); });
 }
 
+TEST(Scripted, NoDiskServesWhileTheSpareKnowsOfALaterRecord) {
+  const std::string failure = failure_of("spare_unheard_in_recovery", "P5");
+  support::known_bug(255, [&] { EXPECT_EQ(failure, ""); });
+}
+
 TEST(Scripted, TheServiceOutlastsThreeLongBlackouts) { expect_to_pass("three_blackouts"); }
 
 TEST(Scripted, APrimarysBrokenPathRaisesNoAlarmAboutItsBackup) { expect_to_pass("false_alarm"); }
