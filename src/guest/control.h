@@ -13,6 +13,7 @@
 #include "base/ring.h"
 #include "guest/features.h"
 #include "guest/limits.h"
+#include "guest/note_ring.h"
 #include "protocol/checkpoint/page.h"
 #include "protocol/wire/destination.h"
 #include "protocol/wire/file_question.h"
@@ -290,8 +291,7 @@ struct Control {
   // The host sets it before it sleeps, and the guest clears it when it rings.
   alignas(128) std::atomic<uint32_t> host_asleep;
 
-  // The guest sets a page's entry after writing to it, and the host clears it before reading.
-  alignas(128) std::array<std::atomic<uint8_t>, kNotedPages> noted;
+  NoteRing noted;
   std::array<Core, kMaxCores + 1> cores;
   HoleQueue holes;
   Ring<kRingBytes> input;

@@ -138,7 +138,7 @@ void seed_delta() {
   for (size_t compress_from_bytes : {size_t{0}, checkpoint::DeltaWriter::kNeverCompress}) {
     std::ranges::fill(shadow, 0);
     checkpoint::DeltaWriter writer;
-    checkpoint::append_delta({live, shadow}, checkpoint::PageList{0, 1}, writer);
+    checkpoint::append_delta({live, shadow}, {checkpoint::PageList{0, 1}}, writer);
     Buffer delta;
     writer.finish(delta, compress_from_bytes);
     seed("delta", delta);

@@ -24,7 +24,7 @@ foreach(module ${modules})
   set_target_properties(${module} PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 endforeach()
 
-abreast_library(guest_driver SOURCES client.cc driver.cc USES launch)
+abreast_library(guest_driver SOURCES client.cc driver.cc note_checker.cc USES launch mirror)
 target_compile_definitions(guest_driver PUBLIC BUILD_FOLDER="${PROJECT_BINARY_DIR}")
 add_dependencies(guest_driver authorizer ${programs} ${modules})
 

@@ -20,7 +20,10 @@ GuestProcess::Options dialler(std::vector<std::string> command = {"sample_dialle
 }
 
 struct Dial : testing::Test, Session {
-  Dial() : Session(dialler()) { call("socket"); }
+  Dial() : Session(dialler()) {
+    guest.check_notes();
+    call("socket");
+  }
 
   // Gives what the server has answered since the last look, and keeps what it sent the issuer.
   std::string look(const Output& output) {

@@ -87,11 +87,14 @@ void Driver::feed(uint8_t flags) {
 }
 
 Output Driver::run(uint8_t flags) {
+  if (notes_ && parked_) notes_->start_over();
   feed(flags);
   Output output;
   read_until(wire::RecordKind::kConsumed, output);
   parked_ = (flags & wire::Batch::kCut) != 0;
   if (parked_) read_until(wire::RecordKind::kParked, output);
+  // A thread that runs on between batches has writes that only the next will tell of.
+  if (notes_ && (parked_ || runaway_threads_ == 0)) notes_->check(batch_);
   return output;
 }
 

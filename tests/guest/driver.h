@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "io/launch/guest_process.h"
+#include "note_checker.h"
 #include "protocol/wire/guest_records.h"
 #include "protocol/wire/tcp.h"
 
@@ -38,6 +39,8 @@ class Driver {
   // Leaves the guest in its first park. Its output goes to log(), unless `options` says otherwise.
   explicit Driver(GuestProcess::Options options);
 
+  // From now on run() throws if a write was not noted. The guest must have one core.
+  void check_notes() { notes_.emplace(process_, image_.get()).start_over(); }
   // Adds a packet to the next batch.
   void queue(const wire::InPacket& record, const wire::Segment& segment);
   // Has the next batch set the time of day.
@@ -86,6 +89,7 @@ class Driver {
   Descriptor log_;
   GuestProcess process_;
   std::shared_ptr<uint8_t[]> image_;
+  std::optional<NoteChecker> notes_;
   Buffer scratch_ = Buffer(wire::kMaxRecordBytes);
   std::vector<Buffer> queued_;
   std::optional<wire::TimeOfDay> time_;

@@ -12,7 +12,9 @@ namespace {
 constexpr uint32_t kClients = 8;
 
 struct Twin {
-  explicit Twin(Inject inject) : guest(options_for({"sample_server", "edge"}, inject)) {}
+  explicit Twin(Inject inject) : guest(options_for({"sample_server", "edge"}, inject)) {
+    guest.check_notes();
+  }
 
   void start() {
     guest.run();

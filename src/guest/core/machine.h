@@ -67,11 +67,10 @@ struct SignedFile {
 };
 
 struct Machine {
-  // The pages noted in this batch.
-  struct Notes {
-    size_t count;
-    std::bitset<kNotedPages> listed;
-    std::array<uint32_t, kNotedPages> pages;
+  // A cache of the latest notes, since most objects are noted several times in a batch.
+  struct RecentNote {
+    NoteRing::Note note;
+    uint64_t count;  // in the ring, with this one
   };
 
   // See core/setbacks.h.
@@ -135,7 +134,9 @@ struct Machine {
   // The folder that a paused listing is reading, and what it will ask for next. 0 is none.
   int listed_fd;
   uint64_t listing_step;
-  Notes notes;
+  std::array<RecentNote, 256> recent_notes;
+  uint64_t notes_published;  // these two as in the NoteRing, which the host keeps reading
+  uint16_t last_noted_page;
   SuspendedStack* idle_stack;  // of a core that is running a lent thread
   CallSites call_sites;        // only core 0's are used
   CallSites::Site left_from;   // of the thread that runs here; 0 in the runtime

@@ -76,7 +76,7 @@ void start_descriptors() { table = static_cast<Table*>(window::take_for_runtime(
 
 File* find_file(int fd) {
   File* file = fd >= 0 && fd < ceiling ? table->files[fd] : nullptr;
-  note(file, sizeof(File));  // a connection never straddles a page
+  note(file, sizeof(File));  // which covers all of a connection's slot
   return file;
 }
 

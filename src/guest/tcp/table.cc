@@ -26,6 +26,7 @@ void Table::keep_free(Connection& connection) {
 Connection& Table::allocate() {
   if (free_ == nullptr) {
     auto* page = static_cast<Connection*>(heap::allocate_noted(kPageBytes));
+    divide_into_slots(page, sizeof(Connection));
     for (size_t index = 0; index < kConnectionsPerPage; ++index) {
       keep_free(*::new (page + index) Connection);
     }

@@ -38,12 +38,10 @@ void Scrubber::await_cut() {
 void Scrubber::advance() {
   if (!logs_.empty()) protection_patrol_.advance([&](Extent slice) { look_for_strays(slice); });
   if (!shadow_is_whole_) return;
-  PageList differing;
   content_patrol_.advance([&](Extent slice) {
-    compare(slice, differing);
+    compare(slice, suspects_);
     scrubbed_pages_ += slice.end - slice.first;
   });
-  suspects_.insert(differing.begin(), differing.end());
 }
 
 void Scrubber::hurry(uint64_t image_bytes) {
@@ -55,13 +53,24 @@ void Scrubber::look_for_strays(Extent slice) {
   for (WriteLog& log : logs_) log.look_for_strays(slice);
 }
 
-void Scrubber::clear(checkpoint::Pages given) { erase_pages(suspects_, given); }
+void Scrubber::clear(checkpoint::Writes given) {
+  for (size_t index = 0; index < given.pages.size() && !suspects_.empty(); ++index) {
+    const auto suspect = suspects_.find(given.pages[index]);
+    if (suspect == suspects_.end()) continue;
+    suspect->second &= ~given.lines_at(index);
+    if (suspect->second == 0) suspects_.erase(suspect);
+  }
+}
 
 void Scrubber::take_missed(PageList& pages) {
   shadow_is_whole_ = true;
-  for (WriteLog& log : logs_) log.take_strays(suspects_);
+  PageSet suspects;
+  for (const auto& [page, lines] : std::exchange(suspects_, {})) suspects.insert(page);
+  for (WriteLog& log : logs_) log.take_strays(suspects);
+  Differences missed;
+  for (PageNumber page : suspects) compare({page, page + 1}, missed);
   pages.clear();
-  for (PageNumber page : std::exchange(suspects_, {})) compare({page, page + 1}, pages);
+  for (const auto& [page, lines] : missed) pages.push_back(page);
   if (pages.empty()) return;
   std::ranges::sort(pages);
   missed_pages_ += pages.size();
@@ -72,13 +81,14 @@ void Scrubber::take_missed(PageList& pages) {
 }
 
 // By way of the file, since to read a hole through a mapping would fill it.
-void Scrubber::compare(Extent slice, PageList& differing) {
+void Scrubber::compare(Extent slice, Differences& differing) {
   or_throw(pread(image_fd_, copy_.data(), (slice.end - slice.first) * kPageBytes,
                  static_cast<off_t>(slice.first * kPageBytes)),
            "read the guest's image");
   for (PageNumber page = slice.first; page < slice.end; ++page) {
     const uint8_t* live = &copy_[(page - slice.first) * kPageBytes];
-    if (std::memcmp(live, &shadow_[page * kPageBytes], kPageBytes) != 0) differing.push_back(page);
+    const auto lines = checkpoint::differing_lines(live, &shadow_[page * kPageBytes]);
+    if (lines != 0) differing[page] = lines;
   }
 }
 

@@ -9,6 +9,7 @@
 // journal/bug-168-a-write-without-a-fault-escaped-tracking.md has the costs, and what is left open.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
 #include "io/dirty/patrol.h"
@@ -34,16 +35,18 @@ class Scrubber {
   void advance();
   void hurry(uint64_t image_bytes);
   // Tracking has given these.
-  void clear(checkpoint::Pages given);
+  void clear(checkpoint::Writes given);
   // As Tracker::take_missed().
   void take_missed(PageList& pages);
 
   Counts counts() const { return {scrubbed_pages_.load(), missed_pages_.load()}; }
 
  private:
+  using Differences = boost::unordered_flat_map<checkpoint::PageNumber, checkpoint::LineMask>;
+
   void look_for_strays(Extent slice);
-  // Appends the pages of `slice` in which guest and shadow differ.
-  void compare(Extent slice, PageList& differing);
+  // Adds the lines of `slice` in which guest and shadow differ.
+  void compare(Extent slice, Differences& differing);
 
   const int image_fd_;
   const Bytes shadow_;
@@ -51,7 +54,7 @@ class Scrubber {
   Patrol protection_patrol_;
   Patrol content_patrol_;
   bool shadow_is_whole_ = false;
-  PageSet suspects_;
+  Differences suspects_;
   Buffer copy_;
   std::atomic<uint64_t> scrubbed_pages_ = 0;
   std::atomic<uint64_t> missed_pages_ = 0;

@@ -88,10 +88,10 @@ TEST_F(PoolTest, TwinsComeOutEqualWhateverEitherWrote) {
     std::array<DeltaWriter, WorkerPool::kMaxWorkers> deltas;
     std::array<PageList, WorkerPool::kMaxWorkers> rewritten;
     pool.run(primary_wrote.size(), [&](Share share) {
-      append_delta(primary.image(), primary_wrote, deltas[share.worker], &rewritten[share.worker],
+      append_delta(primary.image(), {primary_wrote}, deltas[share.worker], &rewritten[share.worker],
                    share);
     });
-    if (round % 2 == 0) restorer.review(backup_wrote);
+    if (round % 2 == 0) restorer.review({backup_wrote});
     Buffer delta;
     PageList whole;
     for (DeltaWriter& part : deltas) part.finish(delta, 0);
@@ -99,7 +99,7 @@ TEST_F(PoolTest, TwinsComeOutEqualWhateverEitherWrote) {
     ASSERT_TRUE(restorer.apply({delta}));
     offered += whole.size();
     misses += offer(whole);
-    if (round % 2 != 0) restorer.review(backup_wrote);
+    if (round % 2 != 0) restorer.review({backup_wrote});
     ASSERT_EQ(backup.live, live_before);
     restorer.install();
     ASSERT_EQ(backup.live, primary.live);

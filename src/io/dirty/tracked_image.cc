@@ -294,6 +294,7 @@ void TrackedImage::give_back_zeros(PageList& pages) {
 }
 
 void TrackedImage::take_all(PageList& pages) {
+  lines_taken_.clear();
   pages.clear();
   scrubber_.hurry(guest().resident_bytes());
   take_thawed(pages);
@@ -301,18 +302,21 @@ void TrackedImage::take_all(PageList& pages) {
   for (WriteLog& log : logs_) log.take_all(pages);
   if (logs_.empty()) scan(pages);
   if (protections_.empty()) append_pages(existing(), pages);
-  scrubber_.clear(pages);
+  for (WriteLog& log : logs_) log.take_noted(pages, lines_taken_);
+  scrubber_.clear({pages, lines_taken_});
 }
 
 void TrackedImage::take_some(PageList& pages) {
   pages.clear();
   if (is_frozen_) return;
+  lines_taken_.clear();
   take_thawed(pages);
   if (!protections_.empty()) scrubber_.advance();  // or else each cut compares everything
   take_holes(pages);
   for (WriteLog& log : logs_) log.take_protected(pages);
   if (logs_.empty()) scan(pages);
-  scrubber_.clear(pages);
+  for (WriteLog& log : logs_) log.take_noted(pages, lines_taken_);
+  scrubber_.clear({pages, lines_taken_});
 }
 
 void TrackedImage::scan(PageList& pages) {

@@ -38,6 +38,7 @@ class TrackedImage final : public checkpoint::Tracker {
   void end_resync() override;
   void give_back_zeros(PageList& pages) override;
 
+  std::span<const checkpoint::LineMask> lines_taken() const override { return lines_taken_; }
   void take_all(PageList& pages) override;
   void take_some(PageList& pages) override;
   void take_missed(PageList& pages) override;
@@ -105,6 +106,7 @@ class TrackedImage final : public checkpoint::Tracker {
   Mailbox<PageList> thawed_{SIZE_MAX};
   bool tracking_ = false;
   uint64_t holes_taken_ = 0;
+  checkpoint::LineMasks lines_taken_;
   Extents prepared_;  // for the last resync or feed
   std::jthread unprotecting_;
   std::optional<Populator> populator_;

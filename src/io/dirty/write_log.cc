@@ -28,7 +28,7 @@ WriteLog::WriteLog(const launch::GuestProcess& guest, size_t core, WriteProtecti
       core_(core),
       protection_(protection),
       queue_(guest.protection_queue(core)),
-      noted_(guest.noted_pages()),
+      notes_(guest.note_ring(), guest.layout().back().image_offset / kPageBytes),
       regions_(guest.layout()),
       faults_(guest.pid_of(core), ring_bytes),
       dirty_(first_batched_page(guest, core)) {
@@ -39,6 +39,7 @@ void WriteLog::restart() {
   std::ignore = faults_.take(addresses_);
   addresses_ = {};
   strays_.clear();
+  notes_.forget_the_past();
 }
 
 void WriteLog::take_protected(checkpoint::PageList& pages) {
@@ -49,7 +50,6 @@ void WriteLog::take_protected(checkpoint::PageList& pages) {
   read_faults(pages);
   if (!is_protecting_in_batch()) batched_.clear();
   ask_for_protection();
-  if (core_ == 0) read_notes(pages);  // the runtime runs on no other
   erase_pages(strays_, checkpoint::Pages(pages).subspan(before));
 }
 
@@ -105,17 +105,8 @@ void WriteLog::make_up_for_lost_faults(checkpoint::PageList& pages) {
   }
 }
 
-void WriteLog::read_notes(checkpoint::PageList& pages) {
-  const size_t first_page = regions_.front().image_offset / kPageBytes;
-  // Most entries are clear, so they are looked at and taken eight at a time.
-  auto* words = reinterpret_cast<std::atomic<uint64_t>*>(noted_.data());
-  for (size_t word = 0; word < noted_.size() / sizeof(uint64_t); ++word) {
-    if (words[word].load(std::memory_order_relaxed) == 0) continue;
-    uint64_t entries = words[word].exchange(0);
-    for (size_t page = word * sizeof(uint64_t); entries != 0; ++page, entries >>= 8) {
-      if ((entries & 0xff) != 0) pages.push_back(first_page + page);
-    }
-  }
+void WriteLog::take_noted(checkpoint::PageList& pages, checkpoint::LineMasks& lines) {
+  if (core_ == 0) notes_.take(pages, lines);  // the runtime runs on no other
 }
 
 bool WriteLog::is_behind() const { return dirty_.backlog() > kBacklogWorthABatch; }

@@ -7,6 +7,7 @@
 
 #include "io/dirty/existing_extents.h"
 #include "io/dirty/fault_log.h"
+#include "io/dirty/note_reader.h"
 #include "io/dirty/page_set.h"
 #include "io/dirty/write_protection.h"
 #include "protocol/checkpoint/dirty_pages.h"
@@ -27,6 +28,8 @@ class WriteLog {
   void take_protected(checkpoint::PageList& pages);
   // The same, and also those that are still dirty.
   void take_all(checkpoint::PageList& pages);
+  // Appends what the runtime has reported, as NoteReader does.
+  void take_noted(checkpoint::PageList& pages, checkpoint::LineMasks& lines);
 
   // A write by way of get_user_pages() lifts a page's protection with no fault event. So this notes
   // the pages of `slice` that are unprotected, as strays until they are given.
@@ -57,7 +60,6 @@ class WriteLog {
   void read_faults(checkpoint::PageList& pages);
   void make_up_for_lost_faults(checkpoint::PageList& pages);
   bool is_protecting_in_batch() const { return asked_ - dirty_.stretches_pending() < urgent_; }
-  void read_notes(checkpoint::PageList& pages);
   void ask_for_protection();
   void post_stretches();
 
@@ -65,7 +67,7 @@ class WriteLog {
   size_t core_;
   WriteProtection& protection_;
   guest::ProtectionQueue& queue_;
-  std::span<std::atomic<uint8_t>> noted_;
+  NoteReader notes_;
   std::vector<launch::Region> regions_;
   FaultLog faults_;
   checkpoint::DirtyPages dirty_;

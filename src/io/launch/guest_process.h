@@ -232,9 +232,7 @@ class GuestProcess {
   }
   std::optional<wire::FileAnswer> take_answer() const { return control_->answer_for_twin.take(); }
   void wake_core(size_t core) const;
-  std::span<std::atomic<uint8_t>, guest::kNotedPages> noted_pages() const {
-    return control_->noted;
-  }
+  const guest::NoteRing& note_ring() const { return control_->noted; }
 
  private:
   static std::optional<std::string> reason_of(const guest::Verdict& verdict);

@@ -22,18 +22,26 @@ class DeferredPages {
   }
 
   // Takes in `pages`, and replaces them by those that must be sent now, which were written longest
-  // ago. They come in lots, to fill whole packets.
-  void exchange(PageList& pages, Time now);
+  // ago. They come in lots, to fill whole packets. `lines` go with them, as in Writes.
+  void exchange(PageList& pages, LineMasks& lines, Time now);
   // Adds all that are held to `pages`.
-  void release_into(PageList& pages);
+  void release_into(PageList& pages, LineMasks& lines);
 
-  size_t size() const { return written_at_.size(); }
+  size_t size() const { return held_.size(); }
 
  private:
+  struct Held {
+    Time written_at;
+    LineMask lines = 0;
+  };
+
+  // Lets go of the pages that `lines` has nothing for yet.
+  void let_go(PageList& pages, LineMasks& lines);
+
   size_t limit_ = 0;
   Duration age_{};
   Time aged_at_{};
-  boost::unordered_flat_map<PageNumber, Time> written_at_;
+  boost::unordered_flat_map<PageNumber, Held> held_;
   std::vector<std::pair<Time, PageNumber>> by_age_;
 };
 

@@ -10,7 +10,8 @@ namespace {
 
 PageList exchanged(DeferredPages& deferred, PageList pages) {
   static Time now{1h};
-  deferred.exchange(pages, now += 1ms);
+  LineMasks lines;
+  deferred.exchange(pages, lines, now += 1ms);
   return pages;
 }
 
@@ -34,6 +35,19 @@ TEST(DeferredPages, HoldsNothingWithoutALimit) {
   EXPECT_EQ(exchanged(deferred, {2, 1}), (PageList{2, 1}));
 }
 
+TEST(DeferredPages, GivesAllLinesThatWereWrittenMeanwhile) {
+  DeferredPages deferred;
+  deferred.set_limits(100, 1s);
+  PageList pages{1, 2, 1, 3};
+  LineMasks lines{0b1, 0b10, 0b100};
+  deferred.exchange(pages, lines, Time{1h});
+  pages = {2, 4};
+  lines = {0b1000};
+  deferred.release_into(pages, lines);
+  EXPECT_EQ(pages, (PageList{2, 4, 1, 3}));
+  EXPECT_EQ(lines, (LineMasks{0b1010, kAllLines, 0b101, kAllLines}));
+}
+
 RC_GTEST_PROP(DeferredPages, GivesEveryPageAfterItsLastWriteAndKeepsToItsLimit, ()) {
   const auto limit = *rc::gen::inRange<size_t>(0, 40);
   DeferredPages deferred;
@@ -45,7 +59,8 @@ RC_GTEST_PROP(DeferredPages, GivesEveryPageAfterItsLastWriteAndKeepsToItsLimit, 
     RC_ASSERT(deferred.size() == unsent.size() && unsent.size() <= limit);
   }
   PageList rest;
-  deferred.release_into(rest);
+  LineMasks lines;
+  deferred.release_into(rest, lines);
   RC_ASSERT(rest == PageList(unsent.begin(), unsent.end()));
 }
 

@@ -4,11 +4,11 @@ namespace abreast::checkpoint {
 
 constexpr int kLinesOfRewrittenPage = 60;
 
-void append_delta(const Image& image, Pages pages, DeltaWriter& delta, PageList* rewritten,
+void append_delta(const Image& image, Writes writes, DeltaWriter& delta, PageList* rewritten,
                   Share share, ChangedLines* changed) {
-  compare_pages(image, pages, share, [&](size_t index, LineMask lines) {
+  compare_pages(image, writes, share, [&](size_t index, LineMask lines) {
     if (lines == 0) return;
-    PageNumber page = pages[index];
+    PageNumber page = writes.pages[index];
     if (changed != nullptr) changed->emplace_back(page, lines);
     uint8_t* shadow = image.shadow_page(page);
     const uint8_t* live = image.live_page(page);

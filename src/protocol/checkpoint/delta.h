@@ -11,7 +11,7 @@ namespace abreast::checkpoint {
 
 using ChangedLines = std::vector<std::pair<PageNumber, LineMask>>;
 
-// Brings the shadow up to date on `pages`, and adds what changed to `delta`.
+// Brings the shadow up to date on `writes`, and adds what changed to `delta`.
 //
 // The guest may be running, provided that writes from now on are tracked: a line caught half
 // written is put right by a later delta, and the one made while the guest is parked is exact.
@@ -19,7 +19,7 @@ using ChangedLines = std::vector<std::pair<PageNumber, LineMask>>;
 // If there is a list of `rewritten` pages, those that changed nearly all over go there instead. The
 // caller must then get them across some other way. All that changes is listed in `changed`, if
 // given.
-void append_delta(const Image& image, Pages pages, DeltaWriter& delta,
+void append_delta(const Image& image, Writes writes, DeltaWriter& delta,
                   PageList* rewritten = nullptr, Share share = {}, ChangedLines* changed = nullptr);
 
 // Adds the shadow's pages whole, for a backup whose shadow may hold anything.

@@ -74,14 +74,14 @@ Time ImageReceiver::review_due() const {
 void ImageReceiver::review_some() {
   tracker_.take_some(pages_);
   rhythm_.took(pages_.size());
-  restorer_.review(pages_);
+  restorer_.review({pages_, tracker_.lines_taken()});
 }
 
 void ImageReceiver::review_all() {
   tracker_.take_all(pages_);
   tracker_.protect_in_batch();  // the guest is parked, and has nothing better to do
   rhythm_.took(pages_.size());
-  restorer_.review(pages_);
+  restorer_.review({pages_, tracker_.lines_taken()});
   guest_ = Guest::kParkedAndReviewed;
 }
 
@@ -90,7 +90,7 @@ void ImageReceiver::finish_install() {
   install_changes();
   tracker_.take_missed(pages_);
   if (!pages_.empty()) {
-    restorer_.review(pages_);
+    restorer_.review({pages_});
     restorer_.install();
   }
   if (!guest_runs_) restorer_.list_changes_in(changed_);
@@ -232,7 +232,7 @@ void ImageReceiver::begin_resync(const Extents& extents) {
   log_.begin(is_fed_ ? 0 : history_, extents);
   pages_.clear();
   append_pages(std::exchange(own_extents_, {}), pages_);
-  restorer_.review(pages_);
+  restorer_.review({pages_});
   state_ = State::kListening;
   if (!is_fed_) return;
   // A feed from the same history changes only pages that are later than the copy's version.

@@ -73,9 +73,9 @@ PageList pages_in(const Extents& extents) {
 
 }  // namespace
 
-Pages ImageSender::PageQueue::take_part(size_t most) {
-  Pages part = Pages(pages).subspan(taken, std::min(pages.size() - taken, most));
-  taken += part.size();
+Writes ImageSender::PageQueue::take_part(size_t most) {
+  const Writes part = Writes{pages, lines}.part(taken, std::min(pages.size() - taken, most));
+  taken += part.pages.size();
   return part;
 }
 
@@ -180,7 +180,7 @@ void ImageSender::start_following() {
 }
 
 void ImageSender::save_pages() {
-  deferred_.release_into(round_.pages);
+  deferred_.release_into(round_.pages, round_.lines);
   send_all_changes();
   tracker_.end_resync();
   sink_->commit();
@@ -273,7 +273,7 @@ void ImageSender::start_resync(Time now, ShadowVersion joiners) {
 // every page that it wrote.
 void ImageSender::copy_part() {
   const Image image = tracker_.image();
-  const Pages part = pass_.take_part(kPagesInMessage);
+  const Pages part = pass_.take_part(kPagesInMessage).pages;
   pages_owed_to_resync_ -= std::min(pages_owed_to_resync_, kPagesInMessage);
   progress_.done_bytes += part.size() * kPageBytes;
   send_part(part, [&](Share share, Gathered& gathered) {
@@ -396,7 +396,7 @@ void ImageSender::start_shrinking(Time now) {
   } else {
     give_up_at_ = now;
     round_ = {};
-    deferred_.release_into(round_.pages);
+    deferred_.release_into(round_.pages, round_.lines);
   }
 }
 
@@ -448,6 +448,7 @@ void ImageSender::send_all_changes() {
   take_pages(Take::kAll);
   send_round();
   tracker_.take_missed(round_.pages);
+  round_.lines.clear();
   round_.taken = 0;
   send_round();
 }
@@ -462,7 +463,7 @@ void ImageSender::capture_pages() {
 
 // Owes nothing to tracking or to the shadow, which are what it is there to check.
 void ImageSender::prove_part() {
-  const Pages part = pass_.take_part(kPagesInMessage);
+  const Pages part = pass_.take_part(kPagesInMessage).pages;
   for (size_t first = 0, end = 1; first < part.size(); first = end++) {
     while (end < part.size() && part[end] == part[end - 1] + 1) ++end;
     const Extent run{part[first], part[end - 1] + 1};
@@ -492,13 +493,16 @@ void ImageSender::take_pages(Take take) {
   const bool knew_all_writes = std::exchange(knows_all_writes_, false);
   take == Take::kAll ? tracker_.take_all(round_.pages) : tracker_.take_some(round_.pages);
   knows_all_writes_ = knew_all_writes;
+  round_.lines.clear();
+  if (!round_.pages.empty())
+    std::ranges::copy(tracker_.lines_taken(), std::back_inserter(round_.lines));
   round_.taken = 0;
   rhythm_.took(round_.pages.size());
 }
 
 void ImageSender::hand_over() {
   if (!knows_all_writes_) return;
-  deferred_.release_into(round_.pages);
+  deferred_.release_into(round_.pages, round_.lines);
   tracker_.leftovers() = std::move(round_.pages);
 }
 
@@ -507,7 +511,8 @@ void ImageSender::begin_round(Time now) {
   round_began_ = now;
   has_long_round_ = false;
   take_pages(Take::kSome);
-  cut_is_near() ? deferred_.release_into(round_.pages) : deferred_.exchange(round_.pages, now);
+  cut_is_near() ? deferred_.release_into(round_.pages, round_.lines)
+                : deferred_.exchange(round_.pages, round_.lines, now);
 }
 
 void ImageSender::end_round(Time now) {
@@ -529,16 +534,16 @@ size_t ImageSender::compress_from_bytes() const {
 }
 
 void ImageSender::send_from_round(size_t most_pages) {
-  const Pages part = round_.take_part(most_pages);
-  effort_.pages += part.size();
+  const Writes part = round_.take_part(most_pages);
+  effort_.pages += part.pages.size();
   send_changes(part);
 }
 
-void ImageSender::send_changes(Pages part) {
+void ImageSender::send_changes(Writes part) {
   ABREAST_CHECK(state_ != State::kProving && state_ != State::kEnding);
   if (state_ == State::kStarting) return copy_changes(part);
   const Image image = tracker_.image();
-  send_part(part, [&](Share share, Gathered& gathered) {
+  send_part(part.pages, [&](Share share, Gathered& gathered) {
     append_delta(image, part, gathered.writer, &gathered.whole, share,
                  sink_ != nullptr ? &gathered.changed : nullptr);
   });
@@ -546,10 +551,11 @@ void ImageSender::send_changes(Pages part) {
 }
 
 // Nobody is sent these. A warm joiner will be found to lack them.
-void ImageSender::copy_changes(Pages part) {
+void ImageSender::copy_changes(Writes writes) {
+  const Pages part = writes.pages;
   const Image image = tracker_.image();
   setup_.pool.run(part.size(), [&](Share share) {
-    compare_pages(image, part, share, [&](size_t index, LineMask lines) {
+    compare_pages(image, writes, share, [&](size_t index, LineMask lines) {
       copy_lines(image.shadow_page(part[index]), image.live_page(part[index]), lines);
       gathered_[share.worker].changed.emplace_back(part[index], lines);
     });

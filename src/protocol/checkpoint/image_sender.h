@@ -62,9 +62,10 @@ class ImageSender final : public ImageEndpoint {
   // Pages to be sent, a message at a time.
   struct PageQueue {
     bool empty() const { return taken == pages.size(); }
-    Pages take_part(size_t most);
+    Writes take_part(size_t most);
 
     PageList pages;
+    LineMasks lines{};  // as in Writes
     size_t taken = 0;
   };
 
@@ -117,8 +118,8 @@ class ImageSender final : public ImageEndpoint {
   bool sends_deferred() const { return cut_is_near() && !is_neighbour(); }
   size_t compress_from_bytes() const;
   void send_from_round(size_t most_pages);
-  void send_changes(Pages part);
-  void copy_changes(Pages part);
+  void send_changes(Writes part);
+  void copy_changes(Writes writes);
   void tell_sink();
   void send_part(Pages part, const std::function<void(Share, Gathered&)>& gather);
   void send_gathered(Kind kind, Buffer Gathered::*bytes, uint64_t number);

@@ -32,6 +32,29 @@ LineMask differing_lines(const uint8_t* page, const uint8_t* other_page) {
   return lines;
 }
 
+LineMask differing_lines(const uint8_t* page, const uint8_t* other_page, LineMask among) {
+  if (among == kAllLines) return differing_lines(page, other_page);
+  LineMask lines = 0;
+  for_each_line(among, [&](size_t offset) {
+    auto equal = [&](int quarter) {
+      return _mm_cmpeq_epi8(
+          _mm_loadu_si128(reinterpret_cast<const __m128i*>(page + offset) + quarter),
+          _mm_loadu_si128(reinterpret_cast<const __m128i*>(other_page + offset) + quarter));
+    };
+    const bool differs = _mm_movemask_epi8(equal(0) & equal(1) & equal(2) & equal(3)) != 0xffff;
+    lines |= LineMask{differs} << offset / kLineBytes;
+  });
+  return lines;
+}
+
+void Image::prefetch(PageNumber page, LineMask lines) const {
+  // The processor follows a whole page by itself, once it has been started.
+  for_each_line(lines == kAllLines ? 0b111 : lines, [&](size_t offset) {
+    __builtin_prefetch(live_page(page) + offset, 0, 2);
+    __builtin_prefetch(shadow_page(page) + offset, 0, 2);
+  });
+}
+
 bool is_zeros(const uint8_t* page) {
   static constexpr std::array<uint8_t, kPageBytes> kZeros{};
   return std::memcmp(page, kZeros.data(), kPageBytes) == 0;

@@ -17,6 +17,18 @@ using Pages = std::span<const PageNumber>;
 using PageList = std::vector<PageNumber>;
 using LineMask = uint64_t;  // a bit for each line of a page
 inline constexpr LineMask kAllLines = ~LineMask{0};
+using LineMasks = std::vector<LineMask>;
+
+// Pages that may have been written. For the first of them, `lines` may say where.
+struct Writes {
+  LineMask lines_at(size_t index) const { return index < lines.size() ? lines[index] : kAllLines; }
+  Writes part(size_t first, size_t count) const {
+    return {pages.subspan(first, count), lines.subspan(std::min(first, lines.size()))};
+  }
+
+  Pages pages;
+  std::span<const LineMask> lines{};
+};
 
 // A guest's memory, and a copy of the same size that only `abreast` writes.
 struct Image {
@@ -26,9 +38,13 @@ struct Image {
   size_t pages() const { return live.size() / kPageBytes; }
   uint8_t* live_page(PageNumber page) const { return &live[page * kPageBytes]; }
   uint8_t* shadow_page(PageNumber page) const { return &shadow[page * kPageBytes]; }
+  // Of both. Pages are scattered, so the processor can't guess the next.
+  void prefetch(PageNumber page, LineMask lines) const;
 };
 
 LineMask differing_lines(const uint8_t* page, const uint8_t* other_page);
+// Reads only the lines `among`.
+LineMask differing_lines(const uint8_t* page, const uint8_t* other_page, LineMask among);
 bool is_zeros(const uint8_t* page);
 
 // Calls `visit` with the offset in the page of each line in `lines`.

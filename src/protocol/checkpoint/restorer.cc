@@ -24,7 +24,7 @@ bool Restorer::apply(const std::vector<Bytes>& parts) {
     const size_t ahead = kPagesAhead * share.workers;
     for (size_t index = 0; index < changes_.size() + ahead; ++index) {
       if (index < changes_.size() && share.has(changes_[index].page)) {
-        prefetch(changes_[index].page, changes_[index].lines);
+        image_.prefetch(changes_[index].page, changes_[index].lines);
       }
       if (index >= ahead && share.has(changes_[index - ahead].page)) {
         differing_[index - ahead] = apply_change(changes_[index - ahead]);
@@ -116,14 +116,15 @@ std::optional<PageList> Restorer::judge_hashes(Bytes hashes, const PageHashKey& 
   return misses;
 }
 
-void Restorer::review(Pages pages) {
+void Restorer::review(Writes writes) {
+  const Pages pages = writes.pages;
   differing_.resize(pages.size());
   pool_.run(pages.size(), [&](Share share) {
-    compare_pages(image_, pages, share,
+    compare_pages(image_, writes, share,
                   [&](size_t index, LineMask lines) { differing_[index] = lines; });
   });
   for (size_t index = 0; index < pages.size(); ++index) {
-    set_stale(pages[index], differing_[index]);
+    set_stale(pages[index], differing_[index], ~writes.lines_at(index));
   }
 }
 
@@ -134,7 +135,8 @@ void Restorer::install() {
     const size_t end = installing_.size() * (share.worker + 1) / share.workers;
     for (size_t index = installing_.size() * share.worker / share.workers; index < end; ++index) {
       if (index + kPagesAhead < end) {
-        prefetch(installing_[index + kPagesAhead].first, installing_[index + kPagesAhead].second);
+        image_.prefetch(installing_[index + kPagesAhead].first,
+                        installing_[index + kPagesAhead].second);
       }
       auto [page, lines] = installing_[index];
       copy_lines(image_.live_page(page), image_.shadow_page(page), lines);
@@ -158,15 +160,6 @@ void Restorer::note_change(PageNumber page, LineMask lines, bool was_written) {
   if (sink_ != nullptr && was_written) sink_->note(page, lines);
   if (log_ != nullptr) log_->note(page, lines);
   if (changed_ != nullptr) changed_->push_back(page);
-}
-
-void Restorer::prefetch(PageNumber page, LineMask lines) const {
-  // The processor follows a long run by itself, once it has been started.
-  lines &= ~(lines << 1 & lines << 2 & lines << 3);
-  for_each_line(lines, [&](size_t offset) {
-    __builtin_prefetch(image_.live_page(page) + offset);
-    __builtin_prefetch(image_.shadow_page(page) + offset);
-  });
 }
 
 void Restorer::set_stale(PageNumber page, LineMask lines, LineMask kept) {

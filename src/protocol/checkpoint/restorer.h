@@ -30,9 +30,9 @@ class Restorer {
   // neither has, which must be replaced before the next install(); or nothing if it is malformed.
   std::optional<PageList> judge_hashes(Bytes hashes, const PageHashKey& key);
 
-  // The backup's own guest has written `pages`. It may be running, provided that writes from now
+  // The backup's own guest has made `writes`. It may be running, provided that writes from now
   // on are tracked and will be reviewed.
-  void review(Pages pages);
+  void review(Writes writes);
 
   // Makes the guest equal to the shadow. It must be parked, with all its writes reviewed.
   void install();
@@ -53,7 +53,6 @@ class Restorer {
   LineMask apply_change(const PageChange& change) const;
   // A page whose hash has come is logged whole, though it may have stayed as it was.
   void note_change(PageNumber page, LineMask lines, bool was_written = true);
-  void prefetch(PageNumber page, LineMask lines) const;
   // Those of `kept` that were stale stay so too.
   void set_stale(PageNumber page, LineMask lines, LineMask kept = 0);
 

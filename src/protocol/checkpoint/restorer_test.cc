@@ -27,7 +27,7 @@ class Memory {
   }
   Buffer take_delta(size_t compress_from_bytes = DeltaWriter::kNeverCompress) {
     DeltaWriter writer;
-    append_delta(image(), take_written(), writer);
+    append_delta(image(), {take_written()}, writer);
     Buffer delta;
     writer.finish(delta, compress_from_bytes);
     return delta;
@@ -44,7 +44,7 @@ struct Pair {
   explicit Pair(size_t pages = 8) : primary(pages), backup(pages), restorer(backup.image()) {}
 
   bool copy() { return restorer.apply({primary.take_delta()}); }
-  void review() { restorer.review(backup.take_written()); }
+  void review() { restorer.review({backup.take_written()}); }
   bool checkpoint_makes_twins() {
     if (!copy()) return false;
     review();

@@ -1,6 +1,7 @@
 // A real sender and receiver, with plain buffers for their guests and queues for their link.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "protocol/checkpoint/image_receiver.h"
@@ -14,9 +15,9 @@ class TestImage final : public Tracker {
 
   void write(size_t at, Bytes bytes) {
     copy_bytes(bytes, &live.at(at));
-    for (size_t page = at / kPageBytes; page * kPageBytes < at + bytes.size(); ++page) {
-      written_.insert(page);
-      existing_.insert(page);
+    for (size_t line = at & -kLineBytes; line < at + bytes.size(); line += kLineBytes) {
+      written_[line / kPageBytes] |= LineMask{1} << line % kPageBytes / kLineBytes;
+      existing_.insert(line / kPageBytes);
     }
   }
 
@@ -33,9 +34,14 @@ class TestImage final : public Tracker {
   }
   void end_resync() override { is_preparing = false; }
   void take_all(PageList& pages) override {
-    pages.assign(written_.begin(), written_.end());
-    written_.clear();
+    pages.clear();
+    lines_.clear();
+    for (const auto& [page, lines] : std::exchange(written_, {})) {
+      pages.push_back(page);
+      lines_.push_back(lines);
+    }
   }
+  std::span<const LineMask> lines_taken() const override { return lines_; }
   void take_some(PageList& pages) override { take_all(pages); }
   size_t backlog() const override { return 0; }
   Duration period() const override { return 400us; }
@@ -53,7 +59,8 @@ class TestImage final : public Tracker {
  private:
   Buffer shadow_;
   Image image_{live, shadow_};
-  std::set<PageNumber> written_;
+  std::map<PageNumber, LineMask> written_;
+  LineMasks lines_;
   std::set<PageNumber> existing_;
 };
 

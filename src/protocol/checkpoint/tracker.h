@@ -40,6 +40,8 @@ class Tracker {
   virtual void take_all(PageList& pages) = 0;
   // The same, but leaves out those that are cheaper to take a little later.
   virtual void take_some(PageList& pages) = 0;
+  // Only if either has just given pages: their Writes::lines. A caller is free to ignore it.
+  virtual std::span<const LineMask> lines_taken() const { return {}; }
   // At a cut, once the pages of take_all() have been made equal in guest and shadow: gives any that
   // are found to differ all the same, because a write has escaped tracking.
   virtual void take_missed(PageList& pages) { pages.clear(); }

@@ -29,23 +29,19 @@ class WorkerPool {
   }
 };
 
-// Calls `visit(index, lines)` for each of `pages` in `share`, with the lines in which guest and
-// shadow differ.
+// Calls `visit(index, lines)` for each page of `writes` in `share`, with those of its written lines
+// in which guest and shadow differ.
 template <typename Visit>
-void compare_pages(const Image& image, Pages pages, Share share, Visit visit) {
-  // Pages are scattered, so the processor can't guess the next. Once started on one, it keeps
-  // going.
-  const size_t ahead = 2 * share.workers;
+void compare_pages(const Image& image, Writes writes, Share share, Visit visit) {
+  const Pages pages = writes.pages;
+  const size_t ahead = 3 * share.workers;
   for (size_t index = 0; index < pages.size(); ++index) {
-    if (index + ahead < pages.size() && share.has(pages[index + ahead])) {
-      for (size_t offset = 0; offset < 3 * kLineBytes; offset += kLineBytes) {
-        __builtin_prefetch(image.live_page(pages[index + ahead]) + offset, 0, 2);
-        __builtin_prefetch(image.shadow_page(pages[index + ahead]) + offset, 0, 2);
-      }
-    }
-    PageNumber page = pages[index];
-    if (share.has(page))
-      visit(index, differing_lines(image.live_page(page), image.shadow_page(page)));
+    if (index + ahead < pages.size() && share.has(pages[index + ahead]))
+      image.prefetch(pages[index + ahead], writes.lines_at(index + ahead));
+    const PageNumber page = pages[index];
+    if (!share.has(page)) continue;
+    visit(index,
+          differing_lines(image.live_page(page), image.shadow_page(page), writes.lines_at(index)));
   }
 }
 
