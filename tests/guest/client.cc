@@ -16,16 +16,19 @@ Client::Client(Driver& driver, uint32_t number)
       tuple{{0xc613'0000 + number / 50'000}, static_cast<uint16_t>(1024 + number % 50'000), 7000} {}
 
 wire::Segment Client::segment(uint8_t flags, std::string_view text) const {
-  return {.source = tuple.client,
-          .destination = kService,
-          .source_port = tuple.client_port,
-          .destination_port = tuple.service_port,
-          .sequence = next,
-          .ack = server_start + 1 + received.size() + (finished ? 1 : 0),
-          .flags = flags,
-          .window = window,
-          .options = {.mss = 1460, .window_shift = window_shift},
-          .payload = {reinterpret_cast<const uint8_t*>(text.data()), text.size()}};
+  wire::Segment made{.source = tuple.client,
+                     .destination = kService,
+                     .source_port = tuple.client_port,
+                     .destination_port = tuple.service_port,
+                     .sequence = next,
+                     .ack = server_start + 1 + received.size() + (finished ? 1 : 0),
+                     .flags = flags,
+                     .window = window,
+                     .options = {.mss = 1460, .window_shift = window_shift},
+                     .payload = {reinterpret_cast<const uint8_t*>(text.data()), text.size()}};
+  if (sends_timestamps)
+    made.timestamps = {.value = static_cast<uint32_t>(guest->now_ns() / 1'000'000)};
+  return made;
 }
 
 void Client::queue(const wire::Segment& made) const { guest->queue(record, made); }
@@ -83,10 +86,12 @@ std::string Client::ask(const std::string& command) {
   return received.substr(before);
 }
 
-std::vector<Client> connect_clients(Driver& guest, uint32_t count) {
+std::vector<Client> connect_clients(Driver& guest, uint32_t count, bool send_timestamps) {
   std::vector<Client> clients;
-  for (uint32_t number = 1; number <= count; ++number)
-    clients.emplace_back(guest, number).connect();
+  for (uint32_t number = 1; number <= count; ++number) {
+    clients.emplace_back(guest, number).sends_timestamps = send_timestamps;
+    clients.back().connect();
+  }
   return clients;
 }
 

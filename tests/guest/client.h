@@ -43,6 +43,7 @@ struct Client {
   wire::Sequence next = {0xffff'ff00};  // so that it wraps
   uint16_t window = 65535;
   uint8_t window_shift = 0;
+  bool sends_timestamps = false;
 
   bool opened = false;
   bool finished = false;
@@ -54,7 +55,7 @@ struct Client {
 };
 
 // Clients 1 to `count`, connected.
-std::vector<Client> connect_clients(Driver& guest, uint32_t count);
+std::vector<Client> connect_clients(Driver& guest, uint32_t count, bool send_timestamps = false);
 // The same clients, for a guest that has been overwritten with theirs.
 std::vector<Client> moved_to(Driver& guest, std::vector<Client> clients);
 

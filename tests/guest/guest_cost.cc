@@ -1,5 +1,8 @@
-// Measures what a request costs a guest that holds 40,000 connections: processor time, and pages
+// Measures what a request costs a guest that holds many connections: processor time, and pages
 // changed between checkpoints. The server is the authorizer, asked for echoes, which touch no card.
+//
+// Usage: guest_cost [CONNECTIONS [REQUESTS_PER_BATCH [BATCHES]]]
+#include <deque>
 #include <fstream>
 #include <iostream>
 #include <random>
@@ -11,10 +14,8 @@ using namespace abreast::launch;
 
 namespace {
 
-constexpr uint32_t kConnections = 40'000;
-constexpr int kRequestsPerBatch = 60;  // a millisecond's worth
+constexpr Duration kAckDelay = 40ms;  // Linux's
 constexpr int kBatchesPerCheckpoint = 15;
-constexpr int kTimedBatches = 10'000;
 constexpr int kCheckpoints = 20;
 
 using namespace std::string_view_literals;
@@ -25,24 +26,34 @@ constexpr auto kEcho =
 
 class Crowd {
  public:
-  explicit Crowd(Driver& guest) : guest_(guest), clients_(connect_clients(guest, kConnections)) {}
+  // A batch is a millisecond's worth.
+  Crowd(Driver& guest, uint32_t connections, int requests_per_batch)
+      : guest_(guest),
+        clients_(connect_clients(guest, connections, true)),
+        requests_per_batch_(requests_per_batch) {}
 
-  // Each answer is acknowledged in the next batch.
-  void run_batch(uint8_t flags = 0) {
-    for (int count = 0; count < kRequestsPerBatch; ++count) {
-      clients_[random_() % kConnections].send(kEcho);
+  void run_batch() {
+    for (int count = 0; count < requests_per_batch_; ++count) {
+      clients_[random_() % clients_.size()].send(kEcho);
+      if (unacknowledged_.size() < static_cast<size_t>(kAckDelay / 1ms * requests_per_batch_))
+        continue;
+      unacknowledged_.front()->acknowledge();
+      unacknowledged_.pop_front();
     }
     guest_.skip(1ms);
-    for (const Sent& sent : guest_.run(flags).packets) {
+    for (const Sent& sent : guest_.run().packets) {
       Client& client = clients_[sent.record.incarnation - 1];
       client.take(sent);
-      if (!sent.payload.empty()) client.acknowledge();
+      if (!sent.payload.empty() && client.received.size() == client.written())
+        unacknowledged_.push_back(&client);
     }
   }
 
  private:
   Driver& guest_;
   std::vector<Client> clients_;
+  int requests_per_batch_;
+  std::deque<Client*> unacknowledged_;
   std::mt19937 random_;
 };
 
@@ -67,14 +78,19 @@ size_t count_changed_pages(const Driver& guest, std::map<uint64_t, Buffer>& shad
 
 }  // namespace
 
-int main() {
+int main(int count, char** arguments) {
+  auto argument = [&](int place, int usual) {
+    return place < count ? std::stoi(arguments[place]) : usual;
+  };
+  const int requests_per_batch = argument(2, 60);
+  const int timed_batches = argument(3, 10'000);
   Driver guest(options_for({"../authorizer", "--port", "7000", "--cards", "1000"}));
   guest.run();
-  Crowd crowd(guest);
+  Crowd crowd(guest, argument(1, 40'000), requests_per_batch);
   guest.wait(10s);
 
   double before_us = processor_us(guest);
-  for (int batch = 0; batch < kTimedBatches; ++batch) crowd.run_batch();
+  for (int batch = 0; batch < timed_batches; ++batch) crowd.run_batch();
   double spent_us = processor_us(guest) - before_us;
 
   std::map<uint64_t, Buffer> shadow;
@@ -89,9 +105,9 @@ int main() {
   guest.wait(1s);
   count_changed_pages(guest, shadow);
   for (int tick = 0; tick < 100; ++tick) guest.skip(10ms), guest.run();
-  std::cout << "us_per_request=" << spent_us / kTimedBatches / kRequestsPerBatch
+  std::cout << "us_per_request=" << spent_us / timed_batches / requests_per_batch
             << " pages_per_request="
-            << pages / kCheckpoints / kBatchesPerCheckpoint / kRequestsPerBatch
+            << pages / kCheckpoints / kBatchesPerCheckpoint / requests_per_batch
             << " pages_per_idle_second=" << count_changed_pages(guest, shadow)
             << " resident_mib=" << shadow.size() / 256 << "\n";
 }
