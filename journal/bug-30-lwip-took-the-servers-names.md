@@ -6,8 +6,8 @@ other way round, a server that exported a `tcp_write` got the runtime's calls, a
 **The cause.** The runtime needed `liblwip.so` and `libsodium.so`, so the loader put their names, some 490 of lwIP's alone, in the one scope that the
 server's are in. The runtime replaced parts of lwIP by exporting names too.
 
-**The fix.** Both libraries are linked into the runtime, hidden. Debian has no archive of lwIP, so the build [turns the shared library into
-assembly](../cmake/embed_library.py). Loading it apart, by `dlmopen`, would have called the server's `malloc` before libc had started. Symbol versions
+**The fix.** Both libraries are linked into the runtime, hidden. Debian has no archive of lwIP, so the build turns the shared library into
+assembly (lwIP has since given way to [a TCP of our own](a-tcp-of-our-own.md)). Loading it apart, by `dlmopen`, would have called the server's `malloc` before libc had started. Symbol versions
 would not do either, since a name without a version satisfies any reference.
 
 **The cost.** A fix in Debian's lwIP or libsodium reaches a guest only when Abreast is built again. The build needs Python.

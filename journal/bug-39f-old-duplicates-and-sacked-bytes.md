@@ -12,7 +12,7 @@ Our own timestamp is now the service's clock, in seconds. A backup uses the read
 
 **Cost.** Eight bytes of each connection, which were padding. Clients' echoes now change each second, so their headers compress a little less on the link.
 
-**Test.** `Tcp.AnOldDuplicateIsKnownByItsTimestampUnlessTheClientsClockMayHaveWrapped` and `Tcp.LwipFaultAShortRepeatTakesBackWhatWasHeldBeyondAGap`.
+**Test.** `Tcp.AnOldDuplicateIsKnownByItsTimestampUnlessTheClientsClockMayHaveWrapped` and `Tcp.AShortRepeatLeavesWhatWasHeldBeyondAGap`.
 `NodeTest.TheServicesTimestampCountsSecondsWhicheverMachineSends`, and the simulator's `backups_timestamp_stands_still`.
 
 Found by: outside testing.

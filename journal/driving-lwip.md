@@ -1,5 +1,7 @@
 # Driving lwIP so that twins agree and few pages change
 
+*lwIP has since given way to [a TCP of our own](a-tcp-of-our-own.md), which keeps these choices.*
+
 **The problem.** Twins cut different segments and fire timers at different moments, yet their servers must see the same
 results in the same batch. And each page that a request writes is a page to fault, scan and diff at the next checkpoint.
 

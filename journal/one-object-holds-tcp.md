@@ -1,10 +1,12 @@
 # One object holds TCP, and four files know lwIP
 
+*lwIP has since given way to [a TCP of our own](a-tcp-of-our-own.md).*
+
 **Problem.** Two things that are to come need to know just what TCP's state is: a stack for each core, and sockets that pass to a new runtime at a deploy.
 That state was some twenty static variables in eight files, and nearly every file of the folder read and wrote lwIP's control block.
 
 **Decision.** [`Stack`](../src/guest/tcp/stack.h) holds the table, the ports, the timers, the budgets and the dials' counts. Code reaches it by the socket's `stack()`, which today gives the only one.
-[`ControlBlock`](../src/guest/tcp/control_block.h) gives a connection's numbers and windows in TCP's own terms, and [lwip.h](../src/guest/tcp/lwip.h) lists all that is asked of lwIP. The build shows lwIP's headers to four files and no others.
+[`ControlBlock`](../src/guest/tcp/control_block.h) gives a connection's numbers and windows in TCP's own terms, and `lwip.h` lists all that is asked of lwIP. The build shows lwIP's headers to four files and no others.
 
 | not chosen | why |
 |---|---|

@@ -1,14 +1,7 @@
 # The runtime shares a process with the server, and the loader has one scope of names for both. So
 # its libraries are linked into it, hidden, and it needs none but libc.
-pkg_check_modules(LWIP REQUIRED lwip)
-find_program(PYTHON python3 REQUIRED)
 find_library(SODIUM_ARCHIVE libsodium.a REQUIRED)
-set(embed ${PROJECT_SOURCE_DIR}/cmake/embed_library.py)
-set(embedded_layout ${PROJECT_SOURCE_DIR}/cmake/embedded_library.ld)
 set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
-add_custom_command(OUTPUT liblwip.s
-  COMMAND ${PYTHON} ${embed} ${pkgcfg_lib_LWIP_lwip} liblwip.s
-  DEPENDS ${embed} ${pkgcfg_lib_LWIP_lwip})
 
 # The name of every system call, from the kernel's headers, for the message that refuses one.
 find_file(SYSTEM_CALL_NUMBERS asm/unistd_64.h REQUIRED)
@@ -17,13 +10,8 @@ list(TRANSFORM names REPLACE "#define __NR_([a-z0-9_]+) ([0-9]+)" "case \\2: ret
 list(JOIN names ";\n" names)
 file(CONFIGURE OUTPUT system_call_names.inc CONTENT "${names};\n")
 
-# Only these can see lwIP's headers.
-set(lwip_drivers tcp/lwip.cc tcp/lwip_block.cc tcp/lwip_hand_over.cc tcp/lwip_input.cc tcp/lwip_sender.cc)
-list(TRANSFORM LWIP_INCLUDE_DIRS PREPEND -isystem OUTPUT_VARIABLE lwip_headers)
-set_source_files_properties(${lwip_drivers} PROPERTIES COMPILE_OPTIONS "${lwip_headers}")
-
 add_library(abreast-guest SHARED
-  start.cc liblwip.s core/allowance.cc
+  start.cc core/allowance.cc
   core/chunk_queue.cc core/clock.cc core/code_copies.cc core/cores.cc core/entropy.cc core/entry.S
   core/fingerprint.cc core/heap.cc core/identity.cc
   core/image.cc core/kernel.cc core/machine.cc core/processor.cc core/protection.cc core/refusals.cc
@@ -44,9 +32,10 @@ add_library(abreast-guest SHARED
   filesystem/disk/backups_disk.cc filesystem/disk/disk.cc filesystem/disk/disk_number.cc
   filesystem/disk/disk_origin.cc filesystem/disk/read_blocks.cc filesystem/disk/rescue.cc
   tcp/connect.cc tcp/connection.cc tcp/dial.cc tcp/hand_over.cc tcp/input.cc tcp/listener.cc
-  tcp/lookahead.cc ${lwip_drivers} tcp/output.cc tcp/receive_buffer.cc tcp/roll_call.cc tcp/round_trip.cc
+  tcp/lookahead.cc tcp/output.cc tcp/receive_buffer.cc tcp/roll_call.cc tcp/round_trip.cc
   tcp/sender.cc tcp/socket.cc tcp/stack.cc tcp/table.cc
-  tcp/timers.cc
+  tcp/timers.cc tcp/arrival.cc tcp/handshake.cc tcp/reassembly_queue.cc tcp/retransmission_queue.cc
+  tcp/transmit.cc
   tcp/mounts.cc file_server/file_server.cc file_server/known_nodes.cc file_server/names.cc
   file_server/open_files.cc file_server/session.cc
   succession/descriptor_store.cc succession/memory_files.cc succession/notify_socket.cc
@@ -58,7 +47,7 @@ include(interface.cmake)
 target_sources(abreast-guest PRIVATE interface.cc)
 set_source_files_properties(interface.cc PROPERTIES COMPILE_DEFINITIONS GUEST_INTERFACE="${interface}")
 target_link_libraries(abreast-guest PRIVATE base ${SODIUM_ARCHIVE})
-set_target_properties(abreast-guest PROPERTIES LINK_DEPENDS "${embedded_layout};${exports}")
+set_target_properties(abreast-guest PROPERTIES LINK_DEPENDS ${exports})
 # The runtime starts before libc does and moves the process's memory, which no sanitizer survives.
 # A stack canary would change under a parked guest when its image is replaced.
 target_compile_options(abreast-guest PRIVATE
@@ -67,7 +56,7 @@ target_compile_options(abreast-guest PRIVATE
 target_link_options(abreast-guest PRIVATE
   -fno-sanitize=all -static-libstdc++ -static-libgcc
   LINKER:--as-needed,-z,initfirst,-z,now,-z,defs,--exclude-libs,ALL
-  LINKER:--script=${embedded_layout},--version-script=${exports})
+  LINKER:--version-script=${exports})
 # A packet passes through many small functions in many small files.
 if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   target_compile_options(abreast-guest PRIVATE "$<$<COMPILE_LANGUAGE:CXX>:-flto=auto;-fno-plt>")

@@ -260,7 +260,7 @@ TEST(Buffers, NorByWaitingForAProbeEachTime) {
   EXPECT_EQ(client.received, letters(1460));
 }
 
-// The pools are small, so windows and shares keep changing under lwIP, which aborts on any doubt.
+// The pools are small, so windows and shares keep changing.
 TEST(Buffers, NonsenseUnderPressureEndsNothingAndLeaksNothing) {
   constexpr uint8_t kUrgent = 0x20;
   auto options = sample_options_with_keepalive();

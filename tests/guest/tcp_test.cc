@@ -22,7 +22,7 @@ void send_line_with_window(Client& client, std::string_view line, uint16_t windo
   client.send("\n");
 }
 
-TEST_F(Tcp, LwipFaultPoolBlocksAreTooSmall) {
+TEST_F(Tcp, EchoesLinesOfOneSegmentAndOfMany) {
   for (size_t bytes : {1459, 1460, 9000, 65000}) {
     std::string line = letters(bytes);
     size_t before = client.received.size();
@@ -32,7 +32,7 @@ TEST_F(Tcp, LwipFaultPoolBlocksAreTooSmall) {
   }
 }
 
-TEST_F(Tcp, LwipFaultUnsentIsOutOfOrderAfterLossAndAShutWindow) {
+TEST_F(Tcp, ADownloadGoesOnAfterLossAndAShutWindow) {
   client.send("send 10000\n");
   guest.run();  // all lost
   client.window = 0;
@@ -159,7 +159,7 @@ TEST_F(Tcp, ReportsWhatItHoldsBeyondAGapIfTheClientPermitsSack) {
   EXPECT_TRUE(held_after(client, 4).empty());
 }
 
-TEST_F(Tcp, LwipFaultAShortRepeatTakesBackWhatWasHeldBeyondAGap) {
+TEST_F(Tcp, AShortRepeatLeavesWhatWasHeldBeyondAGap) {
   auto send_at = [&](uint32_t at, std::string_view text) {
     wire::Segment segment = client.segment(wire::kAck, text);
     segment.sequence = segment.sequence + at;
@@ -193,7 +193,7 @@ TEST_F(Tcp, AnOldDuplicateIsKnownByItsTimestampUnlessTheClientsClockMayHaveWrapp
   EXPECT_EQ(stamping.received, "new\nlate\n");
 }
 
-TEST_F(Tcp, LwipFaultOutOfOrderDataExpires) {
+TEST_F(Tcp, OutOfOrderDataNeverExpires) {
   wire::Segment first = client.segment(wire::kAck, "hel");
   client.next = client.next + 3;
   client.send("lo\n");
@@ -216,7 +216,7 @@ TEST_F(Tcp, RepeatsOfOutOfOrderDataDoNotUseUpItsRoom) {
   EXPECT_EQ(client.received, "hello\n");
 }
 
-TEST_F(Tcp, LwipFaultSynInTimeWaitHangs) {
+TEST_F(Tcp, ASynInTimeWaitOpensANewConnection) {
   client.ask("close");
   client.send({}, wire::kAck | wire::kFin);
   EXPECT_THAT(client.run().closed, IsEmpty());
@@ -577,6 +577,25 @@ TEST(TcpWithInjection, ADownloadIsExactThroughLossAndAWindowThatShrinks) {
   }
   EXPECT_TRUE(client.finished);
   EXPECT_TRUE(client.received == letters(3'000'000) + "close\n");
+}
+
+TEST(TcpWithInjection, AnUploadIsExactThoughItsSegmentsOverlapAndComeInAnyOrder) {
+  Session session;
+  Client& client = session.client;
+  std::mt19937 random(1);
+  std::string text;
+  while (text.size() < 300'000) text += std::to_string(random()) + "\n";
+  const wire::Sequence start = client.next;
+  for (int round = 0; round < 100'000 && client.received.size() < text.size(); ++round) {
+    const size_t arrived = client.next.distance_from(start);
+    const size_t at = std::min(std::max<size_t>(arrived + random() % 8000, 500) - 500, text.size());
+    const size_t bytes = 1 + random() % std::array{10, 300, 4000}[random() % 3];
+    wire::Segment piece = client.segment(wire::kAck, std::string_view(text).substr(at, bytes));
+    piece.sequence = start + at;
+    client.queue(piece);
+    for (const Sent& sent : client.run().packets) client.next = sent.segment.ack;
+  }
+  EXPECT_TRUE(client.received == text);
 }
 
 TEST(SocketTimeout, BoundsAWholeCallThoughThePeerKeepsItGoing) {

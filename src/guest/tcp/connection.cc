@@ -3,7 +3,9 @@
 #include <utility>
 
 #include "guest/files/waiting.h"
+#include "guest/tcp/arrival.h"
 #include "guest/tcp/stack.h"
+#include "guest/tcp/transmit.h"
 #include "protocol/wire/mount_address.h"
 
 namespace abreast::guest::tcp {
@@ -11,7 +13,7 @@ namespace {
 
 // What a segment that is kept out of order counts for, whatever its payload.
 constexpr size_t kKeptSegmentBytes = 2 << 10;
-// Also keeps lwIP's list short.
+// Also keeps the list short.
 constexpr size_t kMaxOutOfOrderBytes = 256 * kKeptSegmentBytes;
 
 }  // namespace
@@ -43,7 +45,7 @@ void Connection::reopen_window() {
   // The silence begins with the ACK that tells of it.
   if (growth > 0 && peer_awaits_ack && outstanding() == 0 && unanswered_checks == 0)
     note_sign_of_life(*this);
-  lwip::offer_window(*this, growth);
+  offer_window(*this, growth);
 }
 
 long Connection::read_urgent(Buffers& buffers, int flags) {
@@ -84,10 +86,10 @@ size_t Connection::send_limit() const {
   size_t wanted = tuning().send_buffer_bytes;
   if (size_t unsent_bytes = tuning().most_unsent_bytes) {
     // Twins differ in what is unsent, but not in what is beyond the window.
-    wanted = std::min(wanted, block.peer_window() + unsent_bytes);
+    wanted = std::min(wanted, block.peer_window + unsent_bytes);
   }
   return kLeastSendBufferBytes +
-         SendPool::share(beyond(kLeastSendBufferBytes, wanted), block.peer_window());
+         SendPool::share(beyond(kLeastSendBufferBytes, wanted), block.peer_window);
 }
 
 bool Connection::writable() const { return outstanding() <= send_limit() / 3 * 2; }
@@ -170,7 +172,7 @@ void Connection::release() {
   if (dialling()) return abort(0, false);
   note_sign_of_life(*this);
   if (!reset) return finish_writing();
-  lwip::transmit(*this);
+  transmit(*this);
   abort(ECONNABORTED, true);
 }
 
@@ -180,25 +182,25 @@ size_t Connection::window_growth(bool reading) const {
   const bool may_be_wide = shift != 0 && buffer_bytes >= Tuning{}.receive_buffer_bytes;
   const size_t capacity = window.capacity(unread.size(), buffer_bytes, reading) +
                           (may_be_wide ? window.capacity_for_upload() : 0);
-  return beyond(unread.size() + block.receive_window(), capacity) >> shift << shift;
+  return beyond(unread.size() + block.receive_window, capacity) >> shift << shift;
 }
 
 void Connection::expect_data(size_t bytes) {
   if (bytes == 0 || client_finished) return;
   window.count_arrival(bytes);
-  block.widen_receive_window(window_growth(false));
+  block.receive_window += window_growth(false);
 }
 
 void Connection::take_urgent_pointer(uint32_t sequence) {
-  if (client_finished || precedes(sequence, block.received_end())) return;
-  unread.mark_urgent(sequence - block.received_end(), urgent_inline());
+  if (client_finished || precedes(sequence, block.received_end)) return;
+  unread.mark_urgent(sequence - block.received_end, urgent_inline());
 }
 
 void Connection::take_data(Bytes data) {
   unread.append(data);
   if (ReceiveWindow::may_round_up(data.size(), unread.size()))
     block.round_windows_up(window_shift());
-  peer_awaits_ack = block.receive_window() < unread.size();
+  peer_awaits_ack = block.receive_window < unread.size();
   notify(unread.has_urgent() ? EPOLLIN | EPOLLPRI : EPOLLIN);
 }
 
@@ -216,11 +218,13 @@ void Connection::take_acknowledgement() {
 
 void Connection::abort(int reason, bool tell_client) {
   error = reason;
-  lwip::abandon(*this, tell_client);
+  if (tell_client && !block.in_time_wait())
+    stack().output.send_empty_segment(*this, EmptySegment::kReset);
+  close_block(*this);
 }
 
 size_t Connection::out_of_order_bytes() const {
-  return block.out_of_order_segments() * kKeptSegmentBytes;
+  return block.out_of_order.size() * kKeptSegmentBytes;
 }
 
 bool Connection::has_room_out_of_order() const {
@@ -229,7 +233,7 @@ bool Connection::has_room_out_of_order() const {
 }
 
 void Connection::update_loans() {
-  size_t promised = has_pcb && !client_finished && !orphaned() ? block.receive_window() : 0;
+  size_t promised = has_pcb && !client_finished && !orphaned() ? block.receive_window : 0;
   receive_loan.set(beyond(ReceiveWindow::kLeastBytes, unread.size() + promised) +
                    (has_pcb ? out_of_order_bytes() : 0));
   send_loan.set(has_pcb ? beyond(kLeastSendBufferBytes, outstanding()) : 0);

@@ -1,5 +1,5 @@
-// One connection: lwIP's pcb, the server's socket and its epoll registration in a single object, so
-// that a request dirties one page of them.
+// One connection: the control block, the server's socket and its epoll registration in a single
+// object, so that a request dirties one page of them.
 //
 // Twins differ in their sequence numbers, segments, congestion windows and retransmissions. Nothing
 // that the server can see may depend on those: only on the bytes that it has written and read, and
@@ -8,7 +8,6 @@
 
 #include "guest/core/entropy.h"
 #include "guest/tcp/control_block.h"
-#include "guest/tcp/lwip.h"
 #include "guest/tcp/paws.h"
 #include "guest/tcp/receive_buffer.h"
 #include "guest/tcp/receive_window.h"
@@ -52,18 +51,12 @@ class Connection final : public TcpSocket {
 
   wire::Incarnation incarnation() const { return entropy.name; }
   // Written by the server and not yet acknowledged, counting the SYN and the FIN.
-  uint32_t outstanding() const { return written_end - block.acknowledged_end(); }
-  // For an empty segment. After a probe the next number is beyond a shut window, and the client
-  // would ignore a segment there.
-  uint32_t acceptable_sequence() const {
-    uint32_t window_end = block.acknowledged_end() + block.peer_window();
-    return precedes(window_end, block.sent_end()) ? window_end : block.sent_end();
-  }
+  uint32_t outstanding() const { return written_end - block.acknowledged_end; }
   // Of our window: the one that our SYN offers, and the one in force. A mount has no use for any.
   uint8_t offered_window_shift() const {
     return wire::is_mount(tuple.client) ? 0 : ReceiveWindow::kShift;
   }
-  uint8_t window_shift() const { return block.scales_window() ? offered_window_shift() : 0; }
+  uint8_t window_shift() const { return block.scales_window ? offered_window_shift() : 0; }
   // Whether one more segment, of at most an MSS, may be kept out of order.
   bool has_room_out_of_order() const;
   // The server has called connect(), and the peer has not answered yet.
@@ -80,7 +73,7 @@ class Connection final : public TcpSocket {
 
   // All that a walk of the table looks at, if the connection turns out to be idle.
   void prefetch_progress() const {
-    block.prefetch_acknowledged_end();
+    __builtin_prefetch(&block.acknowledged_end);
     __builtin_prefetch(&written_end);
     __builtin_prefetch(&next);
   }
@@ -89,7 +82,7 @@ class Connection final : public TcpSocket {
   void flush_later();
 
   // These are called while the connection is in focus.
-  // Before lwIP sees a segment with that much payload. May widen the window, and never narrows it.
+  // Before a segment with that much payload is taken. May widen the window, and never narrows it.
   void expect_data(size_t bytes);
   void take_urgent_pointer(uint32_t sequence);
   void take_data(Bytes data);
@@ -102,7 +95,7 @@ class Connection final : public TcpSocket {
   ControlBlock block;  // in use only while `has_pcb`
   [[no_unique_address]] ReceiveBuffer unread;
   ReceivePool::Loan receive_loan;
-  [[no_unique_address]] ChunkQueue unsent;  // what lwIP has not been given yet
+  [[no_unique_address]] ChunkQueue unsent;  // what has not been cut into segments yet
   SendPool::Loan send_loan;
   EntropyStream entropy;
   wire::Tuple tuple;
@@ -124,14 +117,12 @@ class Connection final : public TcpSocket {
   bool peer_awaits_ack : 1 = false;
   bool has_timestamps : 1 = false;
   bool permits_sack : 1 = false;
-  bool mss_counts_timestamps : 1 = false;
 
   ReceiveWindow window;
 
   uint32_t written_end = 0;   // see wire::OutPacket
   uint32_t reported_end = 0;  // the written_end that the host last heard of
   uint32_t echo = 0;          // the client's latest timestamp
-  uint32_t recovery_end = 0;  // how far had been sent when a loss was noticed
   Paws paws;
 
   uint8_t retransmissions : 7 = 0;
@@ -153,7 +144,7 @@ class Connection final : public TcpSocket {
   ListLink flush_link;
 
  private:
-  int segment_bytes() const override { return block.mss(); }
+  int segment_bytes() const override { return block.mss; }
   size_t send_limit() const;
   bool writable() const;
   void finish_writing();
@@ -163,6 +154,19 @@ class Connection final : public TcpSocket {
   size_t window_growth(bool reading) const;
   size_t out_of_order_bytes() const;
   void update_loans();
+};
+
+// TCP changes a connection only while one of these exists for it. It notes the connection (see
+// noted.h), and afterwards lets it settle, which may be its end. They don't nest.
+class Focus {
+ public:
+  explicit Focus(Connection& connection) : connection_(noted(connection)) {}
+  ~Focus() { connection_.settle(); }
+  Focus(const Focus&) = delete;
+  Focus& operator=(const Focus&) = delete;
+
+ private:
+  Connection& connection_;
 };
 
 using ConnectionQueue = List<Connection, &Connection::queue_link>;

@@ -3,6 +3,7 @@
 #include "guest/core/gauges.h"
 #include "guest/core/machine.h"
 #include "guest/core/refusals.h"
+#include "guest/tcp/handshake.h"
 #include "guest/tcp/round_trip.h"
 #include "guest/tcp/stack.h"
 #include "guest/threads/scheduler.h"
@@ -39,14 +40,14 @@ bool choose_port(Stack& stack, wire::Tuple& tuple, uint64_t start, uint64_t& cou
 }
 
 void send_syn(Connection& connection) {
-  lwip::send_syn(connection);
+  handshake::send_syn(connection);
   connection.stack().timers.arm_for_transmission(connection);
 }
 
 // Starts again under a name whose first number on the wire is beyond `peers_next`.
 void leap_past(Connection& connection, uint32_t peers_next) {
   wire::Incarnation name = connection.incarnation();
-  uint32_t leaps = (peers_next - connection.block.acknowledged_end()) / wire::kDialLeapBytes + 1;
+  uint32_t leaps = (peers_next - connection.block.acknowledged_end) / wire::kDialLeapBytes + 1;
   if (wire::leaps_of(name) + leaps > wire::kMaxDialLeaps) return;
   connection.abort(0, false);
   send_record({bytes_of(wire::Closed{
@@ -56,9 +57,9 @@ void leap_past(Connection& connection, uint32_t peers_next) {
 }
 
 void establish(Connection& connection, const Segment& syn_ack) {
-  round_trip::take_ack(connection, connection.block.sent_end(), false);
-  lwip::take_syn_ack(connection, syn_ack);
+  round_trip::take_ack(connection, connection.block.sent_end, false);
   connection.answered = connection.peer_awaits_ack = true;
+  handshake::take_syn_ack(connection, syn_ack);
   begin_serving();
   note_sign_of_life(connection);
   restart_retransmission_timer(connection);
@@ -102,7 +103,7 @@ void Dialler::count_port(wire::Incarnation name, int change) {
 
 void receive_answer(Connection& connection, const Segment& answer) {
   const uint32_t acknowledgement = answer.acknowledgement;
-  bool ours = acknowledgement == connection.block.sent_end();
+  bool ours = acknowledgement == connection.block.sent_end;
   Focus focus(connection);
   if (answer.has(wire::kRst)) {
     if (ours) connection.abort(ECONNREFUSED, false);
@@ -116,7 +117,7 @@ void receive_answer(Connection& connection, const Segment& answer) {
     // open, but in TIME_WAIT it may ignore that (RFC 1337), and wait for a higher number.
     if (!ours)
       connection.stack().output.send_reset_beside(connection, answer.next_hop, acknowledgement);
-    if (!precedes(acknowledgement, connection.block.acknowledged_end()))
+    if (!precedes(acknowledgement, connection.block.acknowledged_end))
       leap_past(connection, acknowledgement);
     connection.retransmit_at_ns = std::min(connection.retransmit_at_ns, after(kRedialAfterResetNs));
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "guest/tcp/connection.h"
+#include "guest/tcp/segment.h"
 
 namespace abreast::guest::tcp {
 

@@ -1,6 +1,8 @@
 #include "guest/tcp/hand_over.h"
 
+#include "base/check.h"
 #include "guest/core/machine.h"
+#include "guest/tcp/transmit.h"
 #include "protocol/wire/mount_address.h"
 
 namespace abreast::guest::tcp {
@@ -27,12 +29,82 @@ void write_bytes(const ChunkQueue& queue, state::Writer& writer) {
   }
 }
 
+constexpr uint32_t kUsPerMean = kTickNs / 1000 / 8;
+constexpr uint32_t kUsPerDeviation = kTickNs / 1000 / 4;
+
+void describe_block(const ControlBlock& block, Form& form) {
+  form.state = block.state;
+  form.set(Form::kScalesWindow, block.scales_window);
+  form.set(Form::kHasQueuedFin, block.has_queued_fin());
+  form.set(Form::kDelaysAck, block.delays_ack());
+  form.acknowledged_end = block.acknowledged_end;
+  form.sent_end = block.sent_end;
+  form.segments_end = block.segments_end;
+  form.peer_window = block.peer_window;
+  form.widest_peer_window = block.widest_peer_window;
+  form.window_sequence = block.window_sequence;
+  form.window_acknowledgement = block.window_acknowledgement;
+  block.congestion.describe(form);
+  form.received_end = block.received_end;
+  form.receive_window = block.receive_window;
+  form.offered_window = block.offered_window;
+  form.offered_end = block.offered_end;
+  form.round_trip_us = block.round_trip.eight_means * kUsPerMean;
+  form.round_trip_deviation_us = block.round_trip.four_deviations * kUsPerDeviation;
+  form.mss = block.mss;
+  form.peer_window_shift = block.peer_window_shift;
+}
+
+ControlBlock restored_block(const Form& form) {
+  ABREAST_CHECK(form.state <= Form::kTimeWait);
+  ControlBlock block{
+      .state = static_cast<State>(form.state),
+      .acknowledged_end = form.acknowledged_end,
+      .sent_end = form.sent_end,
+      .segments_end = form.segments_end,
+      .peer_window = form.peer_window,
+      .widest_peer_window = form.widest_peer_window,
+      .window_sequence = form.window_sequence,
+      .window_acknowledgement = form.window_acknowledgement,
+      .recovery_end = form.acknowledged_end,
+      .mss = form.mss,
+      .round_trip = {static_cast<uint16_t>(form.round_trip_us / kUsPerMean),
+                     static_cast<uint16_t>(form.round_trip_deviation_us / kUsPerDeviation)},
+      .received_end = form.received_end,
+      .offered_end = form.offered_end,
+      .receive_window = form.receive_window,
+      .offered_window = form.offered_window,
+      .peer_window_shift = form.peer_window_shift,
+      .scales_window = form.has(Form::kScalesWindow)};
+  if (form.has(Form::kDelaysAck)) block.owed_ack = ControlBlock::OwedAck::kDelayed;
+  block.congestion.restore(form);
+  return block;
+}
+
+void write_segments(const ControlBlock& block, state::Writer& writer) {
+  state::Segment::Queue queue = state::Segment::kInFlight;
+  for (KeptSegment* kept = block.unacknowledged.oldest(); kept != nullptr; kept = kept->next) {
+    if (kept == block.unacknowledged.due_tail()) queue = state::Segment::kToRepeat;
+    writer.add(state::Segment{kept->sequence, queue, kept->flags}, kept->payload());
+  }
+  for (KeptSegment* kept = block.out_of_order.first(); kept != nullptr; kept = kept->next)
+    writer.add(state::Segment{kept->sequence, state::Segment::kOutOfOrder}, kept->payload());
+}
+
+void restore_segment(Connection& connection, const state::Segment& form, Bytes payload) {
+  ControlBlock& block = connection.block;
+  if (form.queue == state::Segment::kOutOfOrder)
+    return block.out_of_order.keep(form.sequence, payload);
+  block.segments_end = form.sequence;
+  copy_bytes(payload, add_segment(connection, payload.size(), form.tcp_flags).payload().data());
+  if (form.queue == state::Segment::kInFlight) block.unacknowledged.mark_sent();
+}
+
 Connection& restore(Stack& stack, const Form& form) {
   Connection& connection = stack.table.add_regardless(
       {{form.peer_address}, form.peer_port, form.own_port}, form.incarnation);
   connection.entropy.blocks_drawn = form.entropy_blocks_drawn;
   connection.reported_end = form.written_end;
-  connection.recovery_end = form.acknowledged_end;
   connection.retransmit_at_ns = form.retransmit_at_ns;
   connection.acknowledge_at_ns = form.acknowledge_at_ns;
   connection.quiet_since_ns = form.quiet_since_ns;
@@ -55,7 +127,6 @@ Connection& restore(Stack& stack, const Form& form) {
   connection.peer_awaits_ack = form.has(Form::kPeerAwaitsAck);
   connection.has_timestamps = form.has(Form::kHasTimestamps);
   connection.permits_sack = form.has(Form::kPermitsSack);
-  connection.mss_counts_timestamps = form.has(Form::kMssCountsTimestamps);
   connection.has_reopened = form.has(Form::kHasReopened);
   connection.has_met_false_syn = form.has(Form::kHasMetFalseSyn);
   connection.has_round_trip = form.has(Form::kHasRoundTrip);
@@ -68,7 +139,8 @@ Connection& restore(Stack& stack, const Form& form) {
   }
   if (wire::is_dialled(form.incarnation)) stack.dialler.take_port(connection);
   Focus focus(connection);
-  lwip::restore(connection, form);
+  connection.has_pcb = true;
+  connection.block = restored_block(form);
   return connection;
 }
 
@@ -139,18 +211,18 @@ void Connection::hand_over(state::Writer& writer, const Holder& holder, std::str
   form.set(Form::kPeerAwaitsAck, peer_awaits_ack);
   form.set(Form::kHasTimestamps, has_timestamps);
   form.set(Form::kPermitsSack, permits_sack);
-  form.set(Form::kMssCountsTimestamps, mss_counts_timestamps);
+  form.set(Form::kMssCountsTimestamps, has_timestamps);
   form.set(Form::kHasReopened, has_reopened);
   form.set(Form::kHasMetFalseSyn, has_met_false_syn);
   form.set(Form::kHasRoundTrip, has_round_trip);
   unread.describe(form);
   paws.describe(form);
-  if (has_pcb) lwip::describe(*this, form);
+  if (has_pcb) describe_block(block, form);
   writer.add(form);
   write_options(writer);
   write_bytes<state::Unread>(unread.bytes(), writer);
   write_bytes<state::Unsent>(unsent, writer);
-  if (has_pcb) lwip::write_segments(*this, writer);
+  if (has_pcb) write_segments(block, writer);
   writer.add_named(holder, name);
 }
 
@@ -226,7 +298,7 @@ bool Heir::take(const state::Record& record) {
       return true;
     case Tag::kSegment: {
       Focus focus(*connection_);
-      lwip::restore_segment(*connection_, record.as<state::Segment>(), record.tail);
+      restore_segment(*connection_, record.as<state::Segment>(), record.tail);
       return true;
     }
     default:

@@ -1,9 +1,12 @@
 #include "guest/tcp/input.h"
 
 #include "guest/core/machine.h"
+#include "guest/tcp/arrival.h"
+#include "guest/tcp/handshake.h"
 #include "guest/tcp/mounts.h"
 #include "guest/tcp/round_trip.h"
 #include "guest/tcp/stack.h"
+#include "guest/tcp/transmit.h"
 
 namespace abreast::guest::tcp {
 namespace {
@@ -50,8 +53,8 @@ void open_connection(Stack& stack, const Segment& syn, wire::Incarnation incarna
   if (auto timestamps = syn.options().timestamps) connection->paws.take(timestamps->value);
   note_sign_of_life(*connection);
   Focus focus(*connection);
-  lwip::answer_syn(*connection, syn);
-  if (connection->has_pcb) stack.timers.arm_for_transmission(*connection);
+  handshake::answer_syn(*connection, syn);
+  stack.timers.arm_for_transmission(*connection);
 }
 
 // Whether the SYN shows that the client has given the connection up, with a RST that died with the
@@ -62,7 +65,7 @@ void open_connection(Stack& stack, const Segment& syn, wire::Incarnation incarna
 bool supersedes(const Segment& syn, Connection& existing) {
   const auto timestamps = syn.options().timestamps;
   if (!timestamps || existing.has_met_false_syn ||
-      syn.sequence + 1 == existing.block.received_end() ||
+      syn.sequence + 1 == existing.block.received_end ||
       now_ns() > existing.stack().sender.last_resend_ns() + kRedialsFollowFailureForNs) {
     return false;
   }
@@ -81,25 +84,24 @@ void receive_syn(Stack& stack, const Segment& syn, wire::Incarnation incarnation
     if (!is_over && !existing->block.is_syn_received()) return challenge(*existing);
     Focus focus(*existing);
     if (!is_over) {
-      if (syn.sequence + 1 == existing->block.received_end()) take_timestamp(*existing, syn);
+      if (syn.sequence + 1 == existing->block.received_end) take_timestamp(*existing, syn);
       return retransmit(*existing);
     }
-    // In TIME_WAIT, lwIP would keep the new client waiting.
     existing->abort(was_in_time_wait ? 0 : reset_error(*existing), false);
   }
   if (incarnation != 0) open_connection(stack, syn, incarnation);
 }
 
 bool is_in_window(const ControlBlock& block, const Segment& segment) {
-  return block.received_end() - segment.sequence <= segment.end() - segment.sequence ||
-         segment.sequence - block.received_end() <= block.receive_window();
+  return block.received_end - segment.sequence <= segment.end() - segment.sequence ||
+         segment.sequence - block.received_end <= block.receive_window;
 }
 
 bool has_plausible_ack(const ControlBlock& block, const Segment& segment) {
-  if (block.is_syn_received()) return segment.acknowledgement == block.sent_end();
+  if (block.is_syn_received()) return segment.acknowledgement == block.sent_end;
   uint32_t oldest =
-      block.acknowledged_end() - std::min<uint32_t>(block.widest_peer_window(), kSendBufferBytes);
-  return segment.acknowledgement - oldest <= block.sent_end() - oldest;
+      block.acknowledged_end - std::min<uint32_t>(block.widest_peer_window, kSendBufferBytes);
+  return segment.acknowledgement - oldest <= block.sent_end - oldest;
 }
 
 void finish_handshake(Connection& connection) {
@@ -114,26 +116,25 @@ void accept_segment(Connection& connection, Segment& segment) {
   const bool deaf =
       connection.orphaned() || (connection.reading_shut && connection.server_finished);
   if (deaf && !connection.client_finished && !segment.payload.empty() &&
-      precedes(block.received_end(), segment.sequence + segment.payload.size())) {
+      precedes(block.received_end, segment.sequence + segment.payload.size())) {
     return connection.abort(ECONNRESET, true);  // nobody will ever read it
   }
   connection.next_hop = segment.next_hop;
   bool was_half_open = block.is_syn_received();
-  bool was_shut = block.peer_window() == 0;
+  bool was_shut = block.peer_window == 0;
   bool was_probed = connection.retransmissions != 0;
-  bool was_recovering = lwip::is_recovering(connection);
-  uint32_t acknowledged = block.acknowledged_end();
-  const int segments_queued = block.unacknowledged_segments();
+  uint32_t acknowledged = block.acknowledged_end;
+  const int segments_queued = block.unacknowledged.size();
   if (auto sent_ns = round_trip::take_ack(connection, segment.acknowledgement, segment.stale))
     stack.timers.note_delivery(connection, *sent_ns);
   connection.expect_data(segment.payload.size());
   // A FIN takes no room, so a shut window doesn't keep it out.
-  if (block.receive_window() == 0 && segment.has(wire::kFin) &&
-      segment.end() == block.received_end() + 1)
-    block.widen_receive_window(1);
+  if (block.receive_window == 0 && segment.has(wire::kFin) &&
+      segment.end() == block.received_end + 1)
+    block.receive_window += 1;
   if (segment.has(kUrgent)) connection.take_urgent_pointer(segment.urgent_sequence());
 
-  lwip::take_segment(connection, segment);
+  take_segment(connection, segment);
   if (connection.has_pcb && was_half_open) finish_handshake(connection);
   if (connection.deferred && connection.has_pcb &&
       (!connection.unread.empty() || connection.client_finished)) {
@@ -141,13 +142,13 @@ void accept_segment(Connection& connection, Segment& segment) {
   }
   if (!connection.has_pcb) return;
 
-  bool progressed = block.acknowledged_end() != acknowledged;
-  bool reopened = was_shut && block.peer_window() > 0;
+  bool progressed = block.acknowledged_end != acknowledged;
+  bool reopened = was_shut && block.peer_window > 0;
   if (progressed || !awaits_progress(connection)) note_sign_of_life(connection);
   if (progressed) {
     stack.client_budgets.on_acknowledged(connection.tuple.client,
-                                         block.acknowledged_end() - acknowledged, block.mss());
-    stack.timers.credit_acknowledged(connection, segments_queued - block.unacknowledged_segments());
+                                         block.acknowledged_end - acknowledged, block.mss);
+    stack.timers.credit_acknowledged(connection, segments_queued - block.unacknowledged.size());
   }
   // Or a client that acknowledges nothing could flap its window, and never count as silent.
   if (reopened && (progressed || !connection.has_reopened)) {
@@ -156,9 +157,8 @@ void accept_segment(Connection& connection, Segment& segment) {
     stack.timers.note_progress(connection);
   }
   if (progressed || reopened) connection.has_reopened = !progressed;
-  connection.take_acknowledgement();  // a wider window may have made room too
-  lwip::continue_recovery(connection, was_recovering, progressed);
-  if (reopened && was_probed) lwip::rewind(connection);  // the client threw our probe away
+  connection.take_acknowledgement();               // a wider window may have made room too
+  if (reopened && was_probed) rewind(connection);  // the client threw our probe away
   connection.flush_later();
 }
 
@@ -166,9 +166,9 @@ void accept_segment(Connection& connection, Segment& segment) {
 // and the end of what they have sent beyond a gap.
 bool is_true_reset(const Connection& connection, uint32_t sequence) {
   const ControlBlock& block = connection.block;
-  if (sequence == block.received_end()) return true;
-  if (connection.client_finished) return sequence == block.received_end() - 1;
-  return connection.permits_sack && sequence == block.out_of_order_end();
+  if (sequence == block.received_end) return true;
+  if (connection.client_finished) return sequence == block.received_end - 1;
+  return connection.permits_sack && sequence == block.out_of_order.end();
 }
 
 void receive_on(Connection& connection, Segment& segment) {
@@ -183,7 +183,7 @@ void receive_on(Connection& connection, Segment& segment) {
     if (is_true_reset(connection, segment.sequence)) {
       Focus focus(connection);
       connection.abort(reset_error(connection), false);
-    } else if (segment.sequence - block.received_end() <= block.receive_window()) {
+    } else if (segment.sequence - block.received_end <= block.receive_window) {
       challenge(connection);
     }
   } else if (segment.has(wire::kAck)) {
@@ -194,7 +194,7 @@ void receive_on(Connection& connection, Segment& segment) {
       return challenge(connection);
     take_timestamp(connection, segment);  // even a repeat's, in case our ACK was lost
     if (!is_in_window(block, segment)) return challenge(connection);
-    if (is_timed && !precedes(block.received_end(), segment.sequence))
+    if (is_timed && !precedes(block.received_end, segment.sequence))
       noted(connection).paws.take(timestamps->value);
     accept_segment(connection, segment);
   }
@@ -204,23 +204,22 @@ void receive_on(Connection& connection, Segment& segment) {
 void receive_too_big(Connection& connection, const Segment& notice) {
   ControlBlock& block = connection.block;
   uint16_t mss = wire::mss_for_path(notice.window(), connection.has_timestamps);
-  bool in_flight = notice.acknowledgement - block.acknowledged_end() <
-                   block.sent_end() - block.acknowledged_end();
-  if (!block.is_synchronized() || !in_flight || mss >= block.mss()) return;
+  bool in_flight =
+      notice.acknowledgement - block.acknowledged_end < block.sent_end - block.acknowledged_end;
+  if (!block.is_synchronized() || !in_flight || mss >= block.mss) return;
   Focus focus(connection);
-  block.set_mss(mss);
+  block.mss = mss;
   if (!connection.stack().client_budgets.can_afford(connection.tuple.client,
-                                                    block.unacknowledged_segments()))
+                                                    block.unacknowledged.size()))
     return;
-  lwip::rewind(connection);  // at once, and it is no sign of congestion
+  rewind(connection);  // at once, and it is no sign of congestion
   restart_retransmission_timer(connection);
   connection.flush_later();
 }
 
 // As in Linux, it ends a dial whose SYN it quotes, and nothing else.
 void receive_rejection(Connection& connection, const Segment& notice) {
-  if (!connection.dialling() || notice.acknowledgement != connection.block.acknowledged_end())
-    return;
+  if (!connection.dialling() || notice.acknowledgement != connection.block.acknowledged_end) return;
   Focus focus(connection);
   connection.abort(static_cast<int>(notice.sequence), false);
 }

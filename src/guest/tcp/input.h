@@ -1,5 +1,5 @@
-// Checks each segment from a client (RFC 5961), trims it to what we can hold, and only then lets
-// lwIP see it. A segment that fails the checks changes nothing.
+// Finds each segment's connection, and checks the segment (RFC 5961) before that takes it. One that
+// fails the checks changes nothing.
 #pragma once
 
 #include "base/bytes.h"

@@ -8,15 +8,13 @@
 namespace abreast::guest::tcp {
 namespace {
 
-constexpr size_t kSteps = 5;
+constexpr size_t kSteps = 4;
 constexpr size_t kPacketsBetweenSteps = 2;
 
 const Connection* fetched(const Connection* connection) {
   if (connection != nullptr) prefetch_to_write(connection, sizeof(Connection));
   return connection;
 }
-
-bool has_pcb(const Connection* connection) { return connection != nullptr && connection->has_pcb; }
 
 }  // namespace
 
@@ -44,11 +42,10 @@ void Lookahead::advance() {
     }
   });
   take_step(3, [](Trail& trail) {
-    if (trail.connection != nullptr) prefetch_file(trail.connection->watches.fd);
-    if (has_pcb(trail.connection)) trail.connection->block.prefetch_oldest_segment();
-  });
-  take_step(4, [](Trail& trail) {
-    if (has_pcb(trail.connection)) trail.connection->block.prefetch_oldest_segments_bytes();
+    if (trail.connection == nullptr) return;
+    prefetch_file(trail.connection->watches.fd);
+    if (const KeptSegment* oldest = trail.connection->block.unacknowledged.oldest())
+      prefetch_to_write(oldest, sizeof *oldest);
   });
   ++time_;
 }

@@ -5,7 +5,7 @@
 
 namespace abreast::guest::tcp {
 
-enum class EmptySegment { kAck, kQuietAck, kKeepalive };
+enum class EmptySegment { kAck, kQuietAck, kKeepalive, kReset };
 
 class Output {
  public:
@@ -24,13 +24,10 @@ class Output {
     Output& output_;
   };
 
-  // A whole segment, from its TCP header on.
-  void send_segment(Connection& connection, Bytes segment);
-  // The next segment leaves as two, the first with `bytes` of its payload.
-  void cut_next_segment(size_t bytes) { next_cut_ = bytes; }
-
-  // One that lwIP doesn't hear of, and that changes nothing in the connection. One that is dialling
-  // has nothing to acknowledge, and sends none.
+  // One that takes up sequence numbers. Call it before SND.NXT moves.
+  void send_segment(Connection& connection, uint32_t sequence, uint8_t flags, Bytes payload);
+  // It changes nothing in the connection. One that is dialling has nothing to acknowledge, and
+  // sends none.
   void send_empty_segment(Connection& connection, EmptySegment kind);
 
   // Answers a segment for no connection. Without `acknowledgement`, the RST has no ACK flag.
@@ -41,13 +38,21 @@ class Output {
                          uint32_t sequence);
 
  private:
-  void send_packet(wire::OutPacket record, wire::Ipv4Address client, Bytes segment);
-  void send_on(Connection& connection, Bytes segment, uint8_t flags);
-  void send_in_two(Connection& connection, Bytes segment, size_t first_bytes);
-  void send_drawn_repeat(Connection& connection, Bytes segment, size_t payload_bytes);
+  // What the TCP header says, and what follows it: a SYN's options, or any other's payload.
+  struct Contents {
+    uint32_t sequence = 0;
+    uint32_t acknowledgement = 0;
+    uint8_t flags = 0;
+    uint16_t window = 0;
+    Bytes tail;
+  };
+
+  void send_packet(const wire::OutPacket& record, const wire::Tuple& tuple,
+                   const Contents& contents);
+  void send_on(Connection& connection, uint8_t record_flags, uint32_t sequence, uint8_t flags,
+               Bytes tail);
 
   uint16_t next_packet_id_ = 0;
-  size_t next_cut_ = 0;
   bool repeats_are_unasked_ = false;
 };
 

@@ -17,28 +17,29 @@ constexpr int kMostBackoff = 15;
 uint32_t now_ticks() { return now_ns() / kTickNs; }
 
 void take_sample(Connection& connection, int ticks, bool is_upper_bound) {
-  ControlBlock& block = connection.block;
+  auto& [means, deviations] = connection.block.round_trip;
   connection.backoff = 0;
   if (connection.has_round_trip) {
-    const auto [means, deviations] = block.round_trip();
     const int error = ticks - means / 8;
-    block.set_round_trip({means + error, deviations + std::abs(error) - deviations / 4});
+    means += error;
+    deviations += std::abs(error) - deviations / 4;
   } else {
     // A bound serves only until there is a measure, which then takes its place.
-    block.set_round_trip({8 * ticks, is_upper_bound ? ticks / 2 : 2 * ticks});
+    means = 8 * ticks;
+    deviations = is_upper_bound ? ticks / 2 : 2 * ticks;
     connection.has_round_trip = !is_upper_bound;
   }
 }
 
 }  // namespace
 
-void note_sent(Connection& connection, uint32_t sequence, bool is_repeat) {
-  const auto timed = connection.block.timed_segment();
-  const bool is_timed = timed && timed->sequence == sequence && timed->sent_tick == now_ticks();
-  if (is_repeat) {
+void note_sent(Connection& connection, uint32_t sequence) {
+  ControlBlock& block = connection.block;
+  if (precedes(sequence, block.sent_end)) {
     connection.timed_segment_was_repeated = true;
-    if (is_timed) connection.block.stop_timing();
-  } else if (is_timed) {
+  } else if (!block.is_timing) {
+    block.is_timing = true;
+    block.timed = {sequence, now_ticks()};
     connection.timed_segment_was_repeated = connection.timed_segment_met_failure = false;
   }
 }
@@ -48,7 +49,7 @@ void note_failure(Connection& connection) { connection.timed_segment_met_failure
 std::optional<int64_t> take_ack(Connection& connection, uint32_t acknowledgement, bool has_waited) {
   const auto timed = connection.block.timed_segment();
   if (!timed || !precedes(timed->sequence, acknowledgement)) return std::nullopt;
-  connection.block.stop_timing();
+  connection.block.is_timing = false;
   const uint32_t ticks = now_ticks() - timed->sent_tick;
   // A timer that is overdue was held back, or the whole guest was.
   const bool is_upper_bound =
@@ -67,7 +68,7 @@ void back_off(Connection& connection) {
 }
 
 int64_t timeout_ns(const Connection& connection) {
-  const auto [means, deviations] = connection.block.round_trip();
+  const auto [means, deviations] = connection.block.round_trip;
   return means / 8 * kTickNs + std::max(kMinTimeoutNs, deviations * kTickNs);
 }
 

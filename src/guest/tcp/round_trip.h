@@ -1,5 +1,5 @@
 // Measures a connection's round trip, one segment at a time, and says how long to wait for an ACK
-// (RFC 6298). lwIP only chooses the segment: its own estimate believes the ACK of a repeat.
+// (RFC 6298).
 //
 // The connection must be in focus for all but the last.
 #pragma once
@@ -10,12 +10,12 @@ namespace abreast::guest::tcp::round_trip {
 
 inline constexpr int64_t kMinTimeoutNs = 200 * kMillisecond;
 
-// A segment that takes up sequence numbers is leaving.
-void note_sent(Connection& connection, uint32_t sequence, bool is_repeat);
+// A segment that takes up sequence numbers is leaving. Call it before SND.NXT moves.
+void note_sent(Connection& connection, uint32_t sequence);
 // What is in flight has waited for the pair, and says nothing of the path.
 void note_failure(Connection& connection);
-// Call it before lwIP sees the ACK. Gives when the timed segment was sent, if this acknowledges it.
-// An ACK that `has_waited` here gives no measure.
+// Call it before the connection takes the ACK. Gives when the timed segment was sent, if this
+// acknowledges it. An ACK that `has_waited` here gives no measure.
 std::optional<int64_t> take_ack(Connection& connection, uint32_t acknowledgement, bool has_waited);
 // Doubles the timeout, until a round trip has next been measured.
 void back_off(Connection& connection);

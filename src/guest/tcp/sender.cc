@@ -6,6 +6,7 @@
 #include "guest/core/machine.h"
 #include "guest/tcp/round_trip.h"
 #include "guest/tcp/stack.h"
+#include "guest/tcp/transmit.h"
 
 namespace abreast::guest::tcp {
 namespace {
@@ -23,7 +24,7 @@ constexpr int64_t kWaitClassNs = 100 * kMillisecond;
 void forget_echo(Connection& connection) { noted(connection).echo = wire::Timestamps::kNoEcho; }
 
 bool only_probes(const Connection& connection) {
-  return connection.block.peer_window() == 0 || connection.block.in_handshake();
+  return connection.block.peer_window == 0 || connection.block.in_handshake();
 }
 
 void resend(Connection& connection) {
@@ -32,16 +33,16 @@ void resend(Connection& connection) {
   round_trip::note_failure(connection);
   // All clients wait for the resend, and this one has probably gone. If not, its ACK draws the
   // rest.
-  if (block.peer_window() != 0 && is_silent_download(connection)) {
+  if (block.peer_window != 0 && is_silent_download(connection)) {
     retransmit(connection);
     restart_silent_timer(connection);
     return connection.flush_later();
   }
-  lwip::rewind(connection);
-  only_probes(connection) ? lwip::probe(connection) : lwip::transmit_regardless(connection);
+  rewind(connection);
+  only_probes(connection) ? probe(connection) : transmit_regardless(connection);
   restart_retransmission_timer(connection);
   connection.unearned_repeats = 0;  // the fault was ours
-  if (block.peer_window() == 0 && !block.in_handshake())
+  if (block.peer_window == 0 && !block.in_handshake())
     connection.retransmissions = connection.backoff = 1;  // that probe
   connection.flush_later();
 }
@@ -65,10 +66,10 @@ size_t wait_class(const Connection& connection) {
 }  // namespace
 
 void retransmit(Connection& connection) {
-  lwip::rewind(connection);
-  if (only_probes(connection)) return lwip::probe(connection);
+  rewind(connection);
+  if (only_probes(connection)) return probe(connection);
   forget_echo(connection);
-  lwip::transmit_after_timeout(connection);
+  transmit_after_timeout(connection);
 }
 
 void Sender::flush() {
@@ -76,7 +77,7 @@ void Sender::flush() {
     Connection& connection = changed_.front();
     changed_.pop_front();
     Focus focus(connection);
-    lwip::transmit(connection);
+    transmit(connection);
     if (connection.reported_end != connection.written_end) {
       connection.stack().output.send_empty_segment(connection, EmptySegment::kQuietAck);
     }

@@ -36,10 +36,7 @@ size_t Stack::take_some_packets(size_t most) {
   return count;
 }
 
-void Stack::start() {
-  lwip::start();
-  table.start();
-}
+void Stack::start() { table.start(); }
 
 // See wire::Batch::kRevived.
 void Stack::reset_everything() const {

@@ -1,8 +1,5 @@
 // One instance of TCP, and all of its state but for the sockets themselves. Each of those knows its
-// stack. Stacks share only the limits' gauges, the heap, and lwIP's own variables: see lwip.h.
-//
-// The protocol is lwIP's. The table of connections, the buffers and the timers are ours, since
-// lwIP's own cost time for every connection on every packet and tick.
+// stack. Stacks share only the limits' gauges and the heap.
 #pragma once
 
 #include "guest/tcp/client_budgets.h"
@@ -29,7 +26,7 @@ class Stack {
   int64_t next_timer_ns() const { return timers.next_ns(); }
 
   // Its parts, for this folder alone. Those that every request writes to come first, on one page.
-  size_t segment_count = 0;  // that lwIP holds, of all connections. Twins differ in this
+  size_t segment_count = 0;  // unacknowledged, of all connections. Twins differ in this
   Output output;
   Sender sender;
   Table table;

@@ -3,6 +3,7 @@
 #include "guest/core/machine.h"
 #include "guest/tcp/round_trip.h"
 #include "guest/tcp/stack.h"
+#include "guest/tcp/transmit.h"
 
 namespace abreast::guest::tcp {
 namespace {
@@ -135,10 +136,9 @@ int64_t Timers::retransmission_timeout_ns(const Connection& connection) const {
   const int64_t timeout_ns = round_trip::timeout_ns(connection);
   // A SYN-ACK has only a few repeats, which must not be used up so soon.
   bool thin = !block.is_syn_received() &&
-              connection.outstanding() <= kMaxThinSegments * block.mss() &&
-              repeat_budget_.has_room();
+              connection.outstanding() <= kMaxThinSegments * block.mss && repeat_budget_.has_room();
   const int doublings = connection.backoff - (thin ? kThinRepeatsWithoutBackoff - 1 : 0);
-  const bool only_asks = block.in_handshake() || block.peer_window() == 0;
+  const bool only_asks = block.in_handshake() || block.peer_window == 0;
   const int64_t longest_ns = !only_asks ? kLongestTimeoutNs
                              : connection.retransmissions < kEagerRetransmissions
                                  ? kEagerTimeoutNs
@@ -217,7 +217,7 @@ void Timers::check_transmission(Connection& connection, bool backlog) {
     connection.retransmit_at_ns = kNever;
   }
   if (connection.acknowledge_at_ns <= now_ns() && connection.block.delays_ack()) {
-    lwip::send_delayed_ack(connection);
+    send_ack(connection);
   }
   arm_for_transmission(connection);
 }
@@ -245,8 +245,8 @@ void Timers::credit_acknowledged(Connection& connection, int segments) {
   if (segments <= 0 || connection.unearned_repeats == 0) return;
   // However short its answer was, so that a client that is back soon gets all of them.
   if (connection.retransmissions >= kRetransmissionsBeforeSilent) {
-    silent_client_budgets_.on_acknowledged(connection.tuple.client, connection.block.mss(),
-                                           connection.block.mss());
+    silent_client_budgets_.on_acknowledged(connection.tuple.client, connection.block.mss,
+                                           connection.block.mss);
     --segments;
   }
   connection.unearned_repeats -=
@@ -268,7 +268,7 @@ bool is_silent_download(const Connection& connection) {
   const bool is_silent = connection.retransmissions >= kRetransmissionsBeforeSilent ||
                          (connection.backoff >= kBackoffOfSilent &&
                           now_ns() >= connection.quiet_since_ns + kDownloadIsSilentAfterNs);
-  return is_silent && connection.outstanding() > kMaxThinSegments * connection.block.mss();
+  return is_silent && connection.outstanding() > kMaxThinSegments * connection.block.mss;
 }
 
 void restart_silent_timer(Connection& connection) {

@@ -151,7 +151,8 @@ struct InPacket {
   Incarnation incarnation = 0;
 };
 
-// Followed by an IPv4 packet as lwIP made it. Its checksums are not looked at.
+// Followed by an IPv4 packet as the guest made it. Its checksums are not looked at.
+// Its window is in bytes: a SYN that lets the peer scale its window gives 0 for our own scale.
 // A RST that names an incarnation ends that connection, and Closed follows it.
 struct OutPacket {
   // An empty ACK that only tells the proxy where the connection stands: its sequence number follows
