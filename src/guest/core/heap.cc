@@ -38,7 +38,7 @@ size_t noted_bytes_taken = 0;
 size_t touched = 0;
 
 SizeClass& class_of(SizeClasses& classes, size_t block) {
-  return classes[2 * std::bit_width(block) + (std::has_single_bit(block) ? 0 : 1)];
+  return classes[2 * std::bit_width(block) + ((block & (block - 1)) == 0 ? 0 : 1)];
 }
 
 std::byte* take_run() { return static_cast<std::byte*>(window::take_for_runtime(kRunBytes)); }

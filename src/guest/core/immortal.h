@@ -11,12 +11,15 @@ template <typename T>
 class Immortal {
  public:
   T& operator*() {
-    if (value_ == nullptr) value_ = ::new (storage_) T;
+    if (value_ == nullptr) construct();
     return *value_;
   }
   T* operator->() { return &**this; }
 
  private:
+  // Apart, so that each use is inlined.
+  [[gnu::noinline, gnu::cold]] void construct() { value_ = ::new (storage_) T; }
+
   T* value_ = nullptr;
   alignas(T) std::byte storage_[sizeof(T)] = {};
 };

@@ -35,9 +35,9 @@ void challenge(Connection& connection) {
 
 // The latest, not RFC 7323's earliest that is unacknowledged: how long we took is no round trip.
 void take_timestamp(Connection& connection, const Segment& segment) {
-  auto timestamps = segment.options().timestamps;
-  if (!timestamps) return;
-  noted(connection).echo = segment.stale ? wire::Timestamps::kNoEcho : timestamps->value;
+  auto timestamp = segment.timestamp();
+  if (!timestamp) return;
+  noted(connection).echo = segment.stale ? wire::Timestamps::kNoEcho : *timestamp;
 }
 
 void open_connection(Stack& stack, const Segment& syn, wire::Incarnation incarnation) {
@@ -47,10 +47,10 @@ void open_connection(Stack& stack, const Segment& syn, wire::Incarnation incarna
       listener->turns_away() ? nullptr : stack.table.add(syn.tuple, incarnation);
   if (connection == nullptr) return;
   connection->next_hop = syn.next_hop;
-  connection->has_timestamps = syn.options().timestamps.has_value();
+  connection->has_timestamps = syn.timestamp().has_value();
   connection->permits_sack = syn.options().syn.permits_sack != 0;
   take_timestamp(*connection, syn);
-  if (auto timestamps = syn.options().timestamps) connection->paws.take(timestamps->value);
+  if (auto timestamp = syn.timestamp()) connection->paws.take(*timestamp);
   note_sign_of_life(*connection);
   Focus focus(*connection);
   handshake::answer_syn(*connection, syn);
@@ -63,13 +63,12 @@ void open_connection(Stack& stack, const Segment& syn, wire::Incarnation incarna
 // The proof is the client's own clock (RFC 6191), which a forger off the path would have to guess.
 // A connection allows one guess.
 bool supersedes(const Segment& syn, Connection& existing) {
-  const auto timestamps = syn.options().timestamps;
-  if (!timestamps || existing.has_met_false_syn ||
-      syn.sequence + 1 == existing.block.received_end ||
+  const auto timestamp = syn.timestamp();
+  if (!timestamp || existing.has_met_false_syn || syn.sequence + 1 == existing.block.received_end ||
       now_ns() > existing.stack().sender.last_resend_ns() + kRedialsFollowFailureForNs) {
     return false;
   }
-  if (existing.paws.is_clocks_present_reading(timestamps->value)) return true;
+  if (existing.paws.is_clocks_present_reading(*timestamp)) return true;
   noted(existing).has_met_false_syn = true;
   return false;
 }
@@ -188,14 +187,13 @@ void receive_on(Connection& connection, Segment& segment) {
     }
   } else if (segment.has(wire::kAck)) {
     if (!has_plausible_ack(block, segment)) return challenge(connection);
-    const auto timestamps = segment.options().timestamps;
-    const bool is_timed = timestamps && connection.has_timestamps;
-    if (is_timed && connection.paws.is_old_duplicate(timestamps->value))
-      return challenge(connection);
+    const auto timestamp = segment.timestamp();
+    const bool is_timed = timestamp && connection.has_timestamps;
+    if (is_timed && connection.paws.is_old_duplicate(*timestamp)) return challenge(connection);
     take_timestamp(connection, segment);  // even a repeat's, in case our ACK was lost
     if (!is_in_window(block, segment)) return challenge(connection);
     if (is_timed && !precedes(block.received_end, segment.sequence))
-      noted(connection).paws.take(timestamps->value);
+      noted(connection).paws.take(*timestamp);
     accept_segment(connection, segment);
   }
 }
@@ -226,11 +224,11 @@ void receive_rejection(Connection& connection, const Segment& notice) {
 
 }  // namespace
 
-void receive(Stack& stack, const wire::InPacket& record, Bytes packet) {
+void receive(Stack& stack, const wire::InPacket& record, Bytes packet, uint64_t hash) {
   Segment segment = parse(record, packet);
   if (wire::is_mount(segment.tuple.client) && !mounts::note_segment(stack.ports, segment.tuple))
     return;
-  Connection* connection = stack.table.find(segment.tuple);
+  Connection* connection = stack.table.find(segment.tuple, hash);
   if (segment.is_icmp()) [[unlikely]] {
     bool known = connection != nullptr && record.incarnation == connection->incarnation();
     if (!known) return;

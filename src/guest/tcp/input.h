@@ -9,6 +9,7 @@ namespace abreast::guest::tcp {
 
 class Stack;
 
-void receive(Stack& stack, const wire::InPacket& record, Bytes packet);
+// `hash` is the table's, of the packet's tuple.
+void receive(Stack& stack, const wire::InPacket& record, Bytes packet, uint64_t hash);
 
 }  // namespace abreast::guest::tcp

@@ -21,7 +21,7 @@ const Connection* fetched(const Connection* connection) {
 Lookahead::Lookahead(const Table& table, std::span<const Bytes> packets)
     : table_(table), packets_(packets) {
   static_assert(kSteps * kPacketsBetweenSteps <= kTrails);
-  while (time_ + 1 < kSteps * kPacketsBetweenSteps) advance();
+  while (time_ + 1 < kSteps * kPacketsBetweenSteps) take_steps();
 }
 
 template <typename Step>
@@ -30,12 +30,18 @@ void Lookahead::take_step(size_t step, Step on_trail) {
   if (index < packets_.size()) on_trail(trails_[index % kTrails]);
 }
 
-void Lookahead::advance() {
+uint64_t Lookahead::advance() {
+  take_steps();
+  return trails_[(time_ - kSteps * kPacketsBetweenSteps) % kTrails].hash;
+}
+
+void Lookahead::take_steps() {
   take_step(0, [&](Trail& trail) {
     trail.tuple = parse({}, packets_[time_]).tuple;
-    __builtin_prefetch(trail.bucket = &table_.bucket_of(trail.tuple));
+    trail.hash = Table::hash_of(trail.tuple);
+    __builtin_prefetch(&table_.bucket_at(trail.hash));
   });
-  take_step(1, [](Trail& trail) { trail.connection = fetched(*trail.bucket); });
+  take_step(1, [&](Trail& trail) { trail.connection = fetched(table_.bucket_at(trail.hash)); });
   take_step(2, [](Trail& trail) {
     if (trail.connection != nullptr && trail.connection->tuple != trail.tuple) {
       trail.connection = fetched(trail.connection->next);

@@ -21,18 +21,19 @@ class Lookahead {
   // The table and the packets must outlive it.
   Lookahead(const Table& table, std::span<const Bytes> packets);
 
-  // Call before receiving each packet.
-  void advance();
+  // Call before receiving each packet. Gives the table's hash of that one's tuple.
+  uint64_t advance();
 
  private:
   // Only ever a hint. The connection may have ended by the next step, but stays readable.
   struct Trail {
     wire::Tuple tuple;
-    Connection** bucket;
+    uint64_t hash;
     const Connection* connection;
   };
   static constexpr size_t kTrails = 16;
 
+  void take_steps();
   template <typename Step>
   void take_step(size_t step, Step on_trail);
 

@@ -31,6 +31,16 @@ struct Segment {
   wire::Options options() const {
     return wire::parse_options(header_and_options.subspan(kTcpHeaderBytes));
   }
+  // The client's clock.
+  std::optional<uint32_t> timestamp() const {
+    constexpr uint32_t kUsualStart = 0x0101'080a;  // RFC 7323, appendix A
+    const Bytes bytes = header_and_options.subspan(kTcpHeaderBytes);
+    if (bytes.empty()) return std::nullopt;
+    if (bytes.size() == wire::Timestamps::kPaddedBytes && wire::load32(bytes.data()) == kUsualStart)
+      return wire::load32(&bytes[4]);
+    const auto timestamps = options().timestamps;
+    return timestamps ? std::optional(timestamps->value) : std::nullopt;
+  }
   // As BSD and Linux have it, the pointer is to the byte after the urgent one.
   uint32_t urgent_sequence() const {
     return sequence + std::max<int>(wire::load16(&header_and_options[18]), 1) - 1;

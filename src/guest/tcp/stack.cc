@@ -30,8 +30,7 @@ size_t Stack::take_some_packets(size_t most) {
   }
   Lookahead lookahead(table, {packets.data(), count});
   for (size_t index = 0; index < count; ++index) {
-    lookahead.advance();
-    receive(*this, records[index], packets[index]);
+    receive(*this, records[index], packets[index], lookahead.advance());
   }
   return count;
 }

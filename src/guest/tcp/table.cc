@@ -63,12 +63,8 @@ bool Table::make_room() {
   return true;
 }
 
-Connection*& Table::bucket_of(const wire::Tuple& tuple) const {
-  return heads_[keyed_hash(HashUse::kConnectionTable, tuple.packed()) & (heads_.size() - 1)];
-}
-
-Connection* Table::find(const wire::Tuple& tuple) const {
-  Connection* connection = bucket_of(tuple);
+Connection* Table::find(const wire::Tuple& tuple, uint64_t hash) const {
+  Connection* connection = bucket_at(hash);
   while (connection != nullptr && connection->tuple != tuple) connection = connection->next;
   return connection;
 }

@@ -8,8 +8,12 @@ namespace abreast::guest::tcp {
 class Table {
  public:
   void start() { grow_buckets(); }
-  Connection*& bucket_of(const wire::Tuple& tuple) const;
-  Connection* find(const wire::Tuple& tuple) const;
+  static uint64_t hash_of(const wire::Tuple& tuple) {
+    return keyed_hash(HashUse::kConnectionTable, tuple.packed());
+  }
+  Connection*& bucket_at(uint64_t hash) const { return heads_[hash & (heads_.size() - 1)]; }
+  Connection* find(const wire::Tuple& tuple, uint64_t hash) const;
+  Connection* find(const wire::Tuple& tuple) const { return find(tuple, hash_of(tuple)); }
   // The first connection of each bucket, or null. The others follow by `next`.
   std::span<Connection* const> buckets() const { return heads_; }
   template <typename Visit>
@@ -28,6 +32,7 @@ class Table {
   void recycle(Connection& connection);
 
  private:
+  Connection*& bucket_of(const wire::Tuple& tuple) const { return bucket_at(hash_of(tuple)); }
   void keep_free(Connection& connection);
   Connection& allocate();
   void grow_buckets();

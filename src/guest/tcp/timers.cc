@@ -80,7 +80,8 @@ Patience probing(int idle_s, int interval_s, int probes) {
 
 // Nothing for one that may stay silent for ever. As in Linux, only the server's keepalive breaks a
 // silence: a NAT that has forgotten the connection would answer any probe with a RST.
-std::optional<Patience> patience_with(const Connection& connection) {
+// Inlined, since a result that is returned in memory waits for every store before it.
+[[gnu::always_inline]] inline std::optional<Patience> patience_with(const Connection& connection) {
   if (connection.block.is_syn_received()) return kHalfOpen;
   if (connection.block.in_time_wait()) return kTimeWait;
   const Tuning& tuning = connection.tuning();
