@@ -179,7 +179,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 151 | [`when_alone = "pause"` prevented no loss](a-pair-outranks-a-lone-replica.md#the-problem) | fixed |
 | 152 | [A backup whose link port failed after a pause took over from a sound primary](a-pair-outranks-a-lone-replica.md#the-problem) | fixed, with a warm spare |
 | 153 | [etcd gave its status only to root, and a restoration went unnoticed](bug-153-etcd-gave-its-status-only-to-root.md) | fixed |
-| 154, 155 | [A dying primary was copied over its twin, and a failing twin counted as protection](bug-154-a-dying-primary-was-copied-over-its-twin.md) | fixed |
+| 154, 155 | [A dying primary was copied over its twin, and a failing twin counted as protection](bug-154-a-dying-primary-was-copied-over-its-twin.md) | **open**, wholly or in part |
 | 168 | [A write that took no fault event escaped tracking](bug-168-a-write-without-a-fault-escaped-tracking.md) | fixed |
 | 169 | [Debian's kernel refused the fault log to the packaged service](bug-169-debians-kernel-refused-the-fault-log.md) | fixed |
 | 156 | [A server's `fsync` succeeded and saved nothing](a-redo-log-of-the-shadow.md) | fixed |
@@ -193,13 +193,11 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 219 | [A backup whose enrolment etcd has forgotten asks to be restarted](bug-219-a-forgotten-backup-asks-to-be-restarted.md) | fixed |
 | 217 | [A new backup took back two bytes of window](bug-217-a-new-backup-took-back-some-window.md) | **open**, wholly or in part |
 | 179 | [A joiner that dies before its Hello keeps the warm spare out](bug-179-a-silent-joiner-keeps-the-spare-out.md) | fixed |
-| 217 | [A new backup took back two bytes of window](bug-217-a-new-backup-took-back-some-window.md) | **open**, wholly or in part |
 | 218 | [A standby whose guest was stopped gives that guest up](bug-218-a-stopped-standby-gives-up-its-guest.md) | fixed |
 | 213 | [With storage, a server stands still at half of a machine](bug-213-a-storing-server-stands-still-at-half-a-machine.md) | **open**, wholly or in part |
 | 210 | [No disk could serve once etcd had lost the record](bug-210-no-disk-could-serve-once-etcd-had-lost-the-record.md) | fixed |
 | 211 | [A disk that has lost its last writes can serve](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md) | fixed |
 | 215 | [A forged SYN can end a connection after a failure](bug-215-a-forged-syn-can-end-a-connection-after-a-failure.md) | **open**, wholly or in part |
-| 214 | [Checkpoints for the disks copy a hang](bug-214-checkpoints-for-the-disks-copy-a-hang.md) | **open**, wholly or in part |
 | 216 | [One client that loses packets costs a sound backup](bug-216-a-lossy-client-costs-the-backup.md) | fixed |
 | 214 | [Checkpoints for the disks copy a hang](bug-214-checkpoints-for-the-disks-copy-a-hang.md) | fixed |
 | 220 | [A stored RST acknowledges a byte that the state lacks](bug-220-a-stored-reset-acknowledges-too-much.md) | fixed |

@@ -100,6 +100,13 @@ class FailingDisks(FaultTest):
     def test_nor_one_that_stops_listening_for_a_reason_that_no_call_shows(self):
         self.assert_twin_answers(*self.start("stops listening"), f"install -m 644 /dev/null {self.tariff}")
 
+    def test_nor_one_that_goes_on_listening_after_reading_wrong_contents(self):
+        lab, client = self.start("goes on listening")
+        self.spoil(lab, "primary", f"install -m 644 /dev/null {self.tariff}")
+        answer = count(client)
+        with self.known_bug(154):
+            self.assertEqual(answer, "2")
+
     def test_a_backup_that_has_lost_a_file_is_no_protection_until_that_is_back(self):
         lab, client = self.start("goes on listening")
         sick = self.spoil(lab, "backup")

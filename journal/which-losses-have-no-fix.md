@@ -1,0 +1,18 @@
+# Which losses have no fix, as a reviewer judged
+
+**The problem.** A bug that loses data or answers wrongly comes before speed, until it is fixed or shown to have no fix. A reviewer who had written none of the proofs read them, with their code and tests. The verdicts are model-labelled, and the sizes are the reviewer's estimates.
+
+| bug | confirmed | could be narrowed, and then was | could be narrowed, and is not |
+|---|---|---|---|
+| 6 | No complete fix exists. | Drift, and many changes of offsets | A switchover without a copy (200 lines). A file that the backup lacks, and a power cut, which each take a redesign. |
+| 82 | Both of its claims. | A deadlock of the whole server before the ACK | A deadlock of only some threads has no proof. |
+| 83 | Way 1 within 2 s, and ways 3 and 4. | | Way 1 after a longer gap (15 lines), and way 2 (80 lines). |
+| 154 | No fix for wrong contents, or for a silent backup. | A third takeover, and a lost mount | A file that the server has never had (150 lines). |
+| 211 | It is fixed, but for the stated limit of a sole disk. | | |
+| 7 | No fix without a spare. | A request that writes much memory | |
+| 9, 107 | What they lose is the limit of any lone replica. | | They have no proof. A further probe might close them, so they stay open as outages. |
+
+Speed work began once the third column was done. The last column was still open then.
+
+**Why bug 83's longer gap was left.** The fix is to wait for the partner's machine after every gap of over 2 s, whatever etcd's members say of themselves. Then any outage or partition of etcd, with one dead machine, would need an operator's revival, which resets every connection.
+That would guard only against members whose virtual machines are reverted with their memory, to within the 10 s between two readings of their `/metrics`. This is a choice, and not a proof.
