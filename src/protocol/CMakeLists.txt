@@ -9,4 +9,4 @@ list(FILTER replica_tests INCLUDE REGEX "_test.cc$")
 
 abreast_library(replica SOURCES ${replica_sources}
   USES lockstep memory store fmt::fmt nlohmann_json::nlohmann_json)
-abreast_test(replica_test SOURCES ${replica_tests} USES scripted rapidcheck)
+abreast_test(replica_test SOURCES ${replica_tests} USES scripted rapidcheck SHARDS 2)
