@@ -36,7 +36,10 @@ class FaultTest(SystemTest):
     def make_clients_ask(self, lab):
         """They forget the service's MAC, and so ask for it."""
         self._keep_clients_asking(lab)
-        self.assert_succeeds(lab.run_on("clients", ["ip", "neighbor", "flush", "dev", FRONT]))
+        flush = lab.run_on("clients", ["ip", "neighbor", "flush", "dev", FRONT])
+        # It gives up after ten rounds if the clients have asked, and been answered, in each.
+        if "Flush not complete" not in flush.stdout:
+            self.assert_succeeds(flush)
 
     def heard_by_clients(self, lab, seconds):
         """Every frame that reaches them, although they ask for the service halfway."""
