@@ -36,10 +36,14 @@ class Churn(VolumeTest):
         self.lab.wait_for("the reason", lambda now: now["protected"] and OUTRUN in now["note"])
         return before
 
+    def ask(self, number):
+        if (answer := self.server(str(number))) != number:  # No assertion, which a known bug would excuse.
+            raise RuntimeError(f"The answer to {number} was {answer}.")
+
     @contextlib.contextmanager
     def answers_in_time(self, more):
         """A client asks all through the block, and then for so many more answers."""
-        with Repeating(lambda number: self.assertEqual(self.server(str(number)), number)) as client:
+        with Repeating(self.ask) as client:
             yield
             goal = client.progress() + more
             self.lab.wait_for("answers", lambda _: client.progress() >= goal, 60)
@@ -49,11 +53,13 @@ class Churn(VolumeTest):
         with self.answers_in_time(8):
             pass
         self.assertEqual(copies(self.lab.status()), copies(before))
-        # No request is under way. It would wait for its client's timer, which slow answers lengthen: bug 84.
-        self.assertEqual(self.lab.kill("primary")["primary"], before["backup"])
+        # A request that dies with the primary waits for its client's timer, which slow answers have lengthened.
+        with self.known_bug(84), self.answers_in_time(2):
+            self.lab.fault("kill primary")
+        self.assertEqual(self.lab.wait_new_epoch(before)["primary"], before["backup"])
         with self.known_bug(226), self.answers_in_time(2):
             self.lab.restart(60)
-        self.assertEqual(self.lab.wait_protected()["backup"], before["primary"])
+        self.assertEqual(self.lab.status()["backup"], before["primary"])
 
     def test_a_link_that_fails_under_it_still_keeps_the_bound(self):
         before = self.churn()
@@ -91,6 +97,11 @@ class OneLargeWrite(VolumeTest):
         options = THIN_LINK | {"set": [*THIN_LINK["set"], "service.when_overloaded=alone"]}
         before, after, _ = self.write("kept = os.urandom(1 << 20) * 200", **options)
         self.assertGreater(after["epoch"], before["epoch"])
+
+    def test_a_long_request_costs_no_copy_in_periodic_mode(self):
+        before, after, _ = self.write("kept = bytearray(512 << 20)", mode="periodic")
+        with self.known_bug(225):
+            self.assertEqual(copies(after), copies(before))
 
     def test_a_file_of_1_gib_keeps_the_backup_and_both_disks(self):
         statements = "part = os.urandom(1 << 20)\nwith open('large', 'wb') as f:\n  for _ in range(1024): f.write(part)"

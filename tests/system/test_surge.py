@@ -26,4 +26,4 @@ class Surge(SystemTest):
                 answers[(int(row["unix_ms"]) - ended_ms) // 1000] += int(row["answers"])
         owed = sum(count for second, count in answers.items() if second >= 0)
         with self.known_bug(146):
-            self.assertGreaterEqual(answers[0], min(max(answers.values()), owed) / 2)
+            self.assertGreaterEqual(answers[0], min(max(answers.values()) / 2, owed))
