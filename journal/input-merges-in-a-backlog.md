@@ -25,5 +25,7 @@ Only plain segments merge, and only if their overlap is equal. Duplicate ACKs, S
 
 **What went wrong.** A client's first ACK after an outage could join its repeats from before. It then seemed old, so the client's timer stayed backed off for 0.5 s more, and `test_after_the_only_guest_was_stuck` failed in 2 of 9 runs. Nothing merges across the end of an outage now.
 
+The bounds on input first counted a merged packet as one, so a hung backup let 56,000 answers be held where 25,000 is the limit. They now count each segment that added bytes. The runs above were made before that, and the gain may now be smaller.
+
 **What is left.** A single queue at 270,000 answers a second would keep nobody waiting over 2.3 s, so the longest waits are still three or four times that. Probably they are the busiest connections', which get no larger turn than any other.
 The first second is slow too, at 26,000 to 115,000 answers, and that was not looked into.

@@ -33,6 +33,8 @@ void Batcher::add(const wire::MacAddress& next_hop, const wire::Packet& packet, 
   append(filling_, packet.bytes);
   wire::clear_id_and_checksums(MutableBytes(filling_).last(packet.bytes.size()), packet);
   ++packet_count_;
+  merged_ += packet.merged;
+  packets_in_flight_ += packet.merged;
   longest_wait_ = std::max(longest_wait_, waited);
 }
 
@@ -72,6 +74,7 @@ Batcher::Issued Batcher::issue(uint8_t flags, wire::FileAnswer file_answer) {
   if (guest_.consumed() == guest_.last_fed()) progress_at_ = clocks_.awake;
   ABREAST_CHECK(guest_.feed(issued_));
   in_flight_.push_back({header.number, header.packet_count, issued_.size(), clocks_.awake});
+  in_flight_.back().merged = std::exchange(merged_, 0);
   packets_in_flight_ += header.packet_count;
   packets_before_guest_ += header.packet_count;
   bytes_in_flight_ += issued_.size();
@@ -154,7 +157,7 @@ void Batcher::backup_restored(uint64_t batch) {
 void Batcher::retire() {
   uint64_t done = std::min(guest_.consumed(), backup_consumed_.value_or(UINT64_MAX));
   for (; !in_flight_.empty() && in_flight_.front().number <= done; in_flight_.pop_front()) {
-    packets_in_flight_ -= in_flight_.front().packets;
+    packets_in_flight_ -= in_flight_.front().packets + in_flight_.front().merged;
     bytes_in_flight_ -= in_flight_.front().bytes;
     output_in_flight_ -= in_flight_.front().output_bytes;
     retired_output_bytes_ += in_flight_.front().output_bytes;

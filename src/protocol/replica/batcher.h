@@ -83,6 +83,7 @@ class Batcher {
     Time consumed_at;  // by the primary
     size_t output_bytes = 0;
     Duration took{};
+    size_t merged = 0;
   };
 
   void retire();
@@ -95,6 +96,7 @@ class Batcher {
   Buffer issued_;
   std::vector<wire::Order> orders_;
   uint32_t packet_count_ = 0;
+  size_t merged_ = 0;  // into those. Each may draw an answer, and so counts as in flight
   Duration longest_wait_{};
   lockstep::RepeatFilter repeats_;
   Duration last_wait_{};

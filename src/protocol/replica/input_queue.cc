@@ -97,6 +97,10 @@ bool InputQueue::extend(Entry& entry, const wire::Segment& last, const wire::Seg
   entry.packet.clear();
   wire::append_packet(entry.packet, merged);
   bytes_ += added->size();
+  if (!added->empty()) {
+    ++entry.merged;
+    ++merged_;
+  }
   return true;
 }
 
@@ -104,6 +108,7 @@ InputQueue::Entry InputQueue::take() {
   Entry entry = std::move(entries_.front());
   entries_.pop_front();
   ++taken_;
+  merged_ -= entry.merged;
   bytes_ -= entry.packet.size();
   return entry;
 }

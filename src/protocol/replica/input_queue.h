@@ -21,10 +21,11 @@ class InputQueue {
     wire::MacAddress next_hop;
     Buffer packet;
     Time arrived_at;
+    uint32_t merged = 0;  // see wire::Packet
   };
 
   bool empty() const { return entries_.empty(); }
-  bool has_room() const { return entries_.size() < kMaxPackets && bytes_ < kMaxBytes; }
+  bool has_room() const { return entries_.size() + merged_ < kMaxPackets && bytes_ < kMaxBytes; }
   const std::deque<Entry>& entries() const { return entries_; }
 
   // Drops it if too much is waiting, as a port would, and then returns false.
@@ -50,6 +51,7 @@ class InputQueue {
 
   std::deque<Entry> entries_;
   size_t bytes_ = 0;
+  size_t merged_ = 0;
   // Entries are numbered from 1.
   uint64_t taken_ = 0;
   uint64_t sealed_ = 0;           // nothing may overtake this one, whose connection isn't known

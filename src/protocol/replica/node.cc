@@ -146,9 +146,10 @@ void Node::log_obstacle() {
 
 void Node::take_queued_input() {
   while (!replica_.input_queue.empty() && role_->wants_packets()) {
-    auto [next_hop, bytes, arrived_at] = replica_.input_queue.take();
+    auto [next_hop, bytes, arrived_at, merged] = replica_.input_queue.take();
     auto packet = wire::parse_packet(bytes);
     if (packet && packet->segment.destination == replica_.settings.service_address) {
+      packet->merged = merged;
       role_->on_packet(next_hop, *packet, replica_.clocks.now - arrived_at);
     }
   }

@@ -41,6 +41,7 @@ struct Packet {
   Segment segment;
   Bytes bytes;  // the whole packet, without any padding that followed it
   size_t tcp_offset = 0;
+  uint32_t merged = 0;  // how many more segments have added their bytes to it, in a backlog
 
   Bytes headers() const { return bytes.first(bytes.size() - segment.payload.size()); }
 };
