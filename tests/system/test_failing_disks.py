@@ -102,7 +102,9 @@ class FailingDisks(FaultTest):
 
     def test_nor_one_that_goes_on_listening_after_reading_wrong_contents(self):
         lab, client = self.start("goes on listening")
-        self.spoil(lab, "primary", f"install -m 644 /dev/null {self.tariff}")
+        wrong = Path(self.disk, "wrong")
+        wrong.write_text("?")
+        self.assert_succeeds(lab.run_on(lab.status()["primary"], ["mount", "--bind", str(wrong), str(self.tariff)]))
         answer = count(client)
         with self.known_bug(154):
             self.assertEqual(answer, "2")
