@@ -213,4 +213,4 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 295 | [A deploy lost a descriptor that the store had refused](a-deploy-changes-the-process-and-not-the-image.md#what-a-second-reader-found) | fixed |
 | 296 | [A port of the new build cost it the stored state](a-deploy-changes-the-process-and-not-the-image.md#what-a-second-reader-found) | fixed |
 | 297 | [A power cut undid a signal](a-deploy-changes-the-process-and-not-the-image.md#what-a-second-reader-found) | fixed |
-| 298 | [ARP went unanswered during a deploy](a-deploy-changes-the-process-and-not-the-image.md#what-a-second-reader-found) | fixed |
+| 298 | [ARP went unanswered during a deploy](a-deploy-changes-the-process-and-not-the-image.md#what-a-second-reader-found) | fixed; found by reading, and not reproduced |
