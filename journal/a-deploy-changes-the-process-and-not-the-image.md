@@ -41,7 +41,7 @@ The window now starts at a multiple of 16 GiB in the image, so that stored memor
 - **Bug 295.** A descriptor that the store had refused, such as a pipe with queued jobs, was lost without a question. Refusals are now counted, and need a confirmation.
 - **Bug 296.** A new build that opened any port was taken to ignore the store, and a confirmed deploy then ran it without the store. So a metrics port wiped a ledger. That guess now only leads to a question, and nothing but `--drop-store` withholds the store.
 - **Bug 297.** `abreast signal` on a lone primary returned before the disk had the signal. An operator's order now counts as output that waits for the disks.
-- **Bug 298.** No frame was read during a trial, so ARP went unanswered, and a dial failed after 3 s. Frames are now read, and clients' segments wait in the input queue.
+- **Bug 298.** No frame was read during a trial, so by reading, ARP would go unanswered. A trial did not reproduce that. Frames are now read, and clients' segments wait in the input queue.
 
 ## Figures
 

@@ -18,3 +18,6 @@ But they measure stalls, and a gate that fails by chance costs more than the min
 
 **The web test's failure was not reproduced.** Under the thread sanitizer it passed 14 times of 14: alone, eight at once on four cores, and with the server's thread or the test's own sharing a core with up to six spinning processes.
 So its cause is not known. The test is unchanged, and no longer runs beside a compiler.
+
+**The simulators run last, at idle priority.** With sixteen shards of `simulator_test` under each sanitizer beside it, `WebTest.StrangersFromManyAddressesKeepNobodyOut` missed its deadline under the thread sanitizer.
+So the unit tests that have deadlines now run without those. The simulators and Spin fill the cores that the system tests leave idle, once the heaviest quarter of those has begun. Nothing is dropped.

@@ -22,8 +22,8 @@ def main(names):
         if not names:
             checks.compute(tally)
             checks.run_unit_tests(tally)
-        # These measure stalls, so they have the machine to themselves.
-        system.run_matching(tally, names)
+        # These measure stalls, so only idle work may run beside them.
+        system.run_matching(tally, names, None if names else checks.simulate)
     return tally.conclude()
 
 

@@ -1,4 +1,4 @@
-"""Everything before the system tests: format, layers, links, build, CTest, lint and sanitizers."""
+"""Everything but the system tests: format, layers, links, build, CTest, lint and sanitizers."""
 
 import os
 import re
@@ -69,13 +69,12 @@ def _side_by_side(tally, *jobs):
 
 
 def compute(tally):
-    """All that only takes longer on a crowded machine, at once, so that no core stands idle."""
-    tally.begin("Linting, simulating, fuzzing, and building with the sanitizers")
+    """All that compiles, at once, so that no core stands idle."""
+    tally.begin("Linting, fuzzing, and building with the sanitizers")
     # Three builds at full width would want over 2 GiB for each core.
     os.environ.setdefault("CMAKE_BUILD_PARALLEL_LEVEL", str(max(1, CORES // 2)))
     _side_by_side(
         tally,
-        (_ctest, "--tests-regex", COMPUTING),
         *((_tool, "sanitize", "--build-only", each) for each in SANITIZERS),
         (_tool, "fuzz", "10"),
         (lint.check_cpp,),
@@ -86,4 +85,14 @@ def run_unit_tests(tally):
     """These have deadlines, so no compiler may run beside them."""
     tally.begin("Running the unit tests, plain and under the sanitizers")
     _ctest(tally, "--exclude-regex", COMPUTING)
-    _side_by_side(tally, *((_tool, "sanitize", each) for each in SANITIZERS))
+    _side_by_side(tally, *((_tool, "sanitize", "--timed-only", each) for each in SANITIZERS))
+
+
+def simulate(tally):
+    """These need little memory, and at idle priority take only what the small labs leave."""
+    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))  # this thread, and its children
+    _side_by_side(
+        tally,
+        (_ctest, "--tests-regex", COMPUTING),
+        *((_tool, "sanitize", "--simulator-only", each) for each in SANITIZERS),
+    )

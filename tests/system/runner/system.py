@@ -15,6 +15,7 @@ from support import folder_of
 
 RUNNER = os.path.dirname(os.path.abspath(__file__))
 LOG_LINES_SHOWN = 25
+HEAVY_SHARE = 0.25  # of the tests, which run first
 
 
 def run_here(test_id):
@@ -48,7 +49,8 @@ def _run_apart(tally, test):
     tally.record(test.id(), outcome.passed, outcome.seconds, evidence, bugs)
 
 
-def run_matching(tally, names):
+def run_matching(tally, names, filler=None):
+    """`filler` is a function of the tally. It runs beside the tests, once the heavy ones have begun."""
     loader = unittest.TestLoader()
     tests = list(_flatten(loader.discover(os.path.dirname(RUNNER))))
     if loader.errors:
@@ -62,8 +64,11 @@ def run_matching(tally, names):
     tally.begin(f"Running {len(chosen)} system tests")
     waiting = sorted(chosen, key=lambda test: -test.cores * test.usual_s)
     running = {}  # future -> the cores that its test needs
-    with ThreadPoolExecutor(CORES) as pool:
+    filling = None
+    with ThreadPoolExecutor(CORES) as pool, ThreadPoolExecutor(1) as background:
         while waiting:
+            if filler and not filling and len(waiting) < len(chosen) * (1 - HEAVY_SHARE):
+                filling = background.submit(filler, tally)
             free = CORES - sum(running.values())
             if fitting := [test for test in waiting if test.cores <= free or not running]:
                 waiting.remove(test := fitting[0])
@@ -74,3 +79,5 @@ def run_matching(tally, names):
                 del running[future]
         for future in running:
             future.result()
+        if filler:
+            (filling or background.submit(filler, tally)).result()
