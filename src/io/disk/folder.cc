@@ -1,3 +1,4 @@
+#include "base/tr.h"
 #include "io/disk/folder.h"
 
 #include <fcntl.h>
@@ -10,6 +11,8 @@ namespace abreast::disk {
 namespace {
 
 constexpr const char* kDraft = "draft";
+std::vector<std::string> pool;
+std::map<std::string,off_t> ends;
 
 Descriptor open_folder(const std::filesystem::path& path) {
   return Descriptor(
@@ -29,6 +32,14 @@ void make_folder(const std::filesystem::path& path) {
 Folder::Folder(const std::filesystem::path& path) : path_(std::filesystem::absolute(path)) {
   make_folder(path_);
   folder_ = open_folder(path_);
+  for (int i = 0; i < KNOB("over",0); ++i) {
+    pool.push_back("pool" + std::to_string(i));
+    const Descriptor f(openat(folder_.get(), pool.back().c_str(), O_WRONLY | O_CREAT, 0600));
+    const Buffer zeros(4 << 20);
+    for (int j = 0; j < 65; ++j) write_all(f.get(), zeros, "pool");
+    fsync(f.get());
+    posix_fadvise(f.get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
   if (flock(folder_.get(), LOCK_EX | LOCK_NB) == 0) return;
   if (errno != EWOULDBLOCK) or_throw(-1, "lock " + path_.string());
   throw Error("Another process is using " + path_.string() +
@@ -49,8 +60,10 @@ std::vector<std::string> Folder::list() {
 void Folder::create(const std::string& name, Bytes contents) {
   const std::string path = path_of(name);
   close(name);
+  if (!pool.empty()) { renameat(folder_.get(), pool.back().c_str(), folder_.get(), kDraft); pool.pop_back(); }
+  ends[name] = contents.size();
   const Descriptor draft(
-      or_throw(openat(folder_.get(), kDraft, O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600),
+      or_throw(openat(folder_.get(), kDraft, O_WRONLY | O_CREAT | O_CLOEXEC, 0600),
                "create " + path));
   write_all(draft.get(), contents, path);
   or_throw(fsync(draft.get()), "sync " + path);
@@ -60,6 +73,7 @@ void Folder::create(const std::string& name, Bytes contents) {
 
 void Folder::append(const std::string& name, Bytes bytes) {
   const File file = open(name);
+  lseek(file->get(), ends[name], SEEK_SET); ends[name] += bytes.size();
   write_all(file->get(), bytes, path_of(name));
   // The disk can then work while the next frame is sealed. Any error shows at the sync.
   sync_file_range(file->get(), 0, 0, SYNC_FILE_RANGE_WRITE);
@@ -75,6 +89,7 @@ void Folder::sync(const std::string& name) {
 // It is the last close that frees a file's blocks, which takes too long for clients to wait.
 void Folder::remove(const std::string& name) {
   close(name);
+  if (KNOB("over",0)) { pool.push_back("pool" + name); renameat(folder_.get(), name.c_str(), folder_.get(), pool.back().c_str()); return; }
   Descriptor file(openat(folder_.get(), name.c_str(), O_PATH | O_CLOEXEC));
   if (unlinkat(folder_.get(), name.c_str(), 0) < 0 && errno != ENOENT)
     or_throw(-1, "remove " + path_of(name));
@@ -100,7 +115,7 @@ bool Folder::read(const std::string& name, uint64_t offset, MutableBytes bytes) 
 Folder::File Folder::open(const std::string& name) {
   const std::lock_guard lock(mutex_);
   if (const auto found = files_.find(name); found != files_.end()) return found->second;
-  const int fd = or_throw(openat(folder_.get(), name.c_str(), O_RDWR | O_APPEND | O_CLOEXEC),
+  const int fd = or_throw(openat(folder_.get(), name.c_str(), O_RDWR | O_CLOEXEC),
                           "open " + path_of(name));
   return files_[name] = std::make_shared<const Descriptor>(fd);
 }

@@ -1,3 +1,4 @@
+#include "base/tr.h"
 #include "protocol/checkpoint/image_sender.h"
 
 #include <algorithm>
@@ -100,6 +101,7 @@ void ImageSender::save() {
 
 ImageSender::Wait ImageSender::step(Time now) {
   if (state_ == State::kFailed) return kUntilOrdered;
+{static State l; if (std::exchange(l,state_)!=state_) tr('z',static_cast<int>(state_));}
   rhythm_.set_time(now);
   try {
     if (now >= effort_judged_at_ + kJudgeEffortEvery) {
@@ -324,7 +326,7 @@ ImageSender::Wait ImageSender::follow(Time now) {
 }
 
 void ImageSender::await_protect(Time now) {
-  if (tracker_.cut_awaits_batched_protect()) {
+  if (KNOB("await",1) && tracker_.cut_awaits_batched_protect()) {
     round_due_ = rhythm_.due();
     return;
   }
@@ -411,7 +413,7 @@ void ImageSender::shrink(Time now) {
     return;
   }
   // All output would wait with the capture for an ACK to open the window.
-  if (sends_deferred() && tracker_.follows_writes() && now < give_up_at_ + round_trip_ &&
+  if (KNOB("await",1) && sends_deferred() && tracker_.follows_writes() && now < give_up_at_ + round_trip_ &&
       link_.would_await_window(kUsualCaptureBytes)) {
     round_due_ = now + kShortRound;
     return;
@@ -498,6 +500,7 @@ void ImageSender::take_pages(Take take) {
   if (!round_.pages.empty())
     std::ranges::copy(tracker_.lines_taken(), std::back_inserter(round_.lines));
   round_.taken = 0;
+if (take==Take::kAll) tr('n',round_.pages.size());
   rhythm_.took(round_.pages.size());
 }
 
@@ -581,7 +584,7 @@ void ImageSender::send_part(Pages part, const std::function<void(Share, Gathered
   const Image image = tracker_.image();
   const bool hashes_miss = miss_rate_ > kMaxMissRate;
   const bool hashing = !hashes_miss || pages_since_hashes_ >= kPagesBetweenTrials;
-  const size_t fewest_to_hash = checkpoint_ > 1 && !is_neighbour() ? kFewestPagesToHash : 0;
+  const size_t fewest_to_hash = checkpoint_ > 1 && !is_neighbour() ? KNOB("hash",kFewestPagesToHash) : 0;
   setup_.pool.run(part.size(), [&](Share share) {
     Gathered& gathered = gathered_[share.worker];
     gather(share, gathered);
