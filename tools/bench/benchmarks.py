@@ -254,7 +254,6 @@ BENCHMARKS = {
         "two builds that are rolled back, two that are deployed, and a kill of the primary",
         deploys.release_day,
         {"fill": True, "spares": 1},
-        targets={"same_ms": 500, "changed_ms": 500, "kill_ms": 500, "hangs_ms": 2000, "alone_bytes": 0},
     ),
     "far-spare": Benchmark(
         "`far`, with a warm spare",

@@ -75,3 +75,31 @@ def release_day(run: Any) -> dict[str, Any]:
         f"{step}_ms": run.timeline.between(began - IN_FLIGHT_MS, end - IN_FLIGHT_MS).longest_stall_ms()
         for (step, began), end in zip(began_ms.items(), ends_ms)
     }
+
+
+def release_day(run):
+    import datetime
+    lab = run.start_lab()
+    arguments = ["--port", SERVICE_PORT, "--cards", lab.options["cards"], "--fill"]
+    lab.wait_warm(WARMING_LIMIT_S)
+    began = {}
+    with tempfile.TemporaryDirectory() as name, run.load(duration=0):
+        (folder := Path(name)).chmod(0o755)
+        for step in "1filled", "2plain", "3filled", "4plain":
+            time.sleep(4)
+            began[step] = time.time() * 1000
+            lab.deploy([shutil.copy(built("authorizer"), folder / step), *arguments])
+        time.sleep(4)
+        last, row = None, []
+        for line in lab.log("a").splitlines():
+            word = line.split(" T ")[1] if " T " in line else "trial" if "Clients wait while" in line else "ready" if "is ready" in line else "done" + line.split()[-2] if "accepted" in line else None
+            if word:
+                now = datetime.datetime.fromisoformat(line.split()[0]).timestamp() * 1000
+                if word != "trial":
+                    row.append(f"{word}={now - last:.0f}")
+                last = now
+                if word.startswith("done"):
+                    run.details.append("TT " + " ".join(row))
+                    row = []
+    ends = [*list(began.values())[1:], time.time() * 1000]
+    return {f"{s}_ms": run.timeline.between(b, e).longest_stall_ms() for (s, b), e in zip(began.items(), ends)}
