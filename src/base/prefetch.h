@@ -5,6 +5,9 @@
 
 namespace abreast {
 
+// Not GCC's builtin: it drops a loop that does nothing else.
+inline void prefetch_to_read(const void* line) { asm volatile("prefetcht1 (%0)" : : "r"(line)); }
+
 // Also takes the lines from other cores' caches, which a write would otherwise have to wait for.
 // GCC's builtin gives this instruction only with -march, but every x86-64 processor accepts it.
 inline void prefetch_to_write(const void* object, uintptr_t bytes = 1) {
