@@ -462,7 +462,16 @@ void ImageSender::send_all_changes() {
 }
 
 void ImageSender::capture_pages() {
+  const Time t0 = Clock::now();
+  const auto p0 = effort_.pages;
   send_all_changes();
+  if (checkpoint_ > 1) {
+    static FILE* f = fopen("/var/tmp/caps", "a");
+    if (f) {
+      fprintf(f, "%ld %ld\n", long(effort_.pages - p0), long((Clock::now() - t0) / 1us));
+      fflush(f);
+    }
+  }
   if (sink_ != nullptr) sink_->commit();
   if (!proves_) return end_capture();
   pass_ = {pages_in(tracker_.existing())};

@@ -2,6 +2,7 @@
 
 #include <immintrin.h>
 
+#include "base/knob.h"
 #include "base/prefetch.h"
 
 namespace abreast::checkpoint {
@@ -51,7 +52,8 @@ LineMask differing_lines(const uint8_t* page, const uint8_t* other_page, LineMas
 
 void Image::prefetch(PageNumber page, LineMask lines) const {
   // The processor follows a whole page by itself, once it has been started.
-  for_each_line(lines == kAllLines ? 0b111 : lines, [&](size_t offset) {
+  if (OFF("f")) return;
+  for_each_line(lines == kAllLines && OFF("w") ? 0b111 : lines, [&](size_t offset) {
     prefetch_to_read(live_page(page) + offset);
     prefetch_to_read(shadow_page(page) + offset);
   });
