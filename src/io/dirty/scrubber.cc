@@ -19,6 +19,8 @@ constexpr Patrol::Pace kContentPace{
 // write.
 constexpr uint64_t kMostBytesReadAtCut = 64 << 20;
 constexpr size_t kMostSlicesReadAtCut = 64;
+// Cuts may follow each other without a break.
+constexpr Duration kLongestGivingWay = 3ms;
 
 }  // namespace
 
@@ -35,7 +37,12 @@ void Scrubber::await_cut() {
   suspects_.clear();
 }
 
+void Scrubber::give_way() { gives_way_until_ = advanced_at_ + kLongestGivingWay; }
+
 void Scrubber::advance() {
+  const Time now = Clock::now();
+  if (now < gives_way_until_) return;
+  advanced_at_ = now;
   if (!logs_.empty()) protection_patrol_.advance([&](Extent slice) { look_for_strays(slice); });
   if (!shadow_is_whole_) return;
   content_patrol_.advance([&](Extent slice) {

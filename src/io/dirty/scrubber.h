@@ -34,6 +34,8 @@ class Scrubber {
   // Each of these comes just before tracking is asked for pages, the second at a cut.
   void advance();
   void hurry(uint64_t image_bytes);
+  // A cut is near, which clients may be waiting for. So advance() does nothing for a moment.
+  void give_way();
   // Tracking has given these.
   void clear(checkpoint::Writes given);
   // As Tracker::take_missed().
@@ -53,6 +55,8 @@ class Scrubber {
   std::deque<WriteLog>& logs_;
   Patrol protection_patrol_;
   Patrol content_patrol_;
+  Time advanced_at_{};
+  Time gives_way_until_{};
   bool shadow_is_whole_ = false;
   Differences suspects_;
   Buffer copy_;

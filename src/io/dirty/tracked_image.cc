@@ -345,6 +345,7 @@ bool TrackedImage::cut_awaits_batched_protect() const {
 }
 
 void TrackedImage::prepare_for_cut() {
+  scrubber_.give_way();
   std::ranges::for_each(logs_, &WriteLog::protect_hot_pages_too);
 }
 
