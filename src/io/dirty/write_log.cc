@@ -48,7 +48,7 @@ void WriteLog::take_protected(checkpoint::PageList& pages) {
   uint64_t waiting = std::min<uint64_t>(asked_ - queue_.done.load(), dirty_.stretches_pending());
   dirty_.confirm_protected(dirty_.stretches_pending() - waiting, pages);
   read_faults(pages);
-  if (!is_protecting_in_batch()) batched_.clear();
+  if (done() >= batched_until_) batched_.clear();
   ask_for_protection();
   erase_pages(strays_, checkpoint::Pages(pages).subspan(before));
 }
@@ -114,24 +114,39 @@ bool WriteLog::is_behind() const { return dirty_.backlog() > kBacklogWorthABatch
 void WriteLog::ask_for_protection() {
   Time now = Clock::now();
   if (!is_behind()) kept_up_at_ = now;
-  if (now > kept_up_at_ + kBatchAfter) protect_in_batch();
-  size_t asked = std::min(dirty_.stretches_pending(), kMaxSinglePagesAsked);
-  dirty_.start_protecting(now, kMaxSinglePagesAsked - asked, to_protect_);
-  post_stretches();
+  if (now > kept_up_at_ + kBatchAfter) {
+    lacks_idle_time_ = true;
+    protect_in_batch();
+  }
+  // The less idle time a guest has, the longer a sweep takes, and the cheaper each page of the next
+  // is. So the backlog settles at the least that the guest can afford.
+  if (dirty_.backlog() <= kMaxSinglePagesAsked || done() <= urgent_) {
+    size_t asked = std::min(dirty_.stretches_pending(), kMaxSinglePagesAsked);
+    dirty_.start_protecting(now, kMaxSinglePagesAsked - asked, to_protect_);
+    post_stretches();
+  } else if (dirty_.stretches_pending() == 0) {
+    lacks_idle_time_ = false;
+    post_sweep(now);
+  }
   // A few pages can wait until the guest has input. More would hold up a cut.
   if (is_behind()) guest_.wake_core(core_);
 }
 
 void WriteLog::protect_in_batch() {
   if (!is_behind() || is_protecting_in_batch()) return;
-  kept_up_at_ = Clock::now();
-  ++batched_protects_;
   batched_for_cut_ = true;
-  dirty_.start_batch(kept_up_at_, queue_.entries.size() - dirty_.stretches_pending(), to_protect_);
-  batched_ = to_protect_;
-  post_stretches();
+  post_sweep(Clock::now());
   queue_.urgent.store(urgent_ = asked_);
   guest_.wake_core(core_);
+}
+
+void WriteLog::post_sweep(Time now) {
+  kept_up_at_ = now;
+  ++batched_protects_;
+  dirty_.start_batch(now, queue_.entries.size() - dirty_.stretches_pending(), to_protect_);
+  batched_.insert(batched_.end(), to_protect_.begin(), to_protect_.end());
+  post_stretches();
+  batched_until_ = asked_;
 }
 
 void WriteLog::post_stretches() {

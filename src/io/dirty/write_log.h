@@ -47,7 +47,9 @@ class WriteLog {
   // A guest that is behind can't afford a batched protect for each mismatch, so a cut waits for the
   // first that begins after expect_cut().
   void expect_cut() { batched_for_cut_ = false; }
-  bool cut_awaits_batched_protect() const { return is_behind() && !batched_for_cut_; }
+  bool cut_awaits_batched_protect() const {
+    return lacks_idle_time_ && is_behind() && !batched_for_cut_;
+  }
   bool batched_for_cut() const { return batched_for_cut_; }
 
   void protect_hot_pages_too() { dirty_.protect_hot_pages_too(); }
@@ -59,8 +61,11 @@ class WriteLog {
   bool is_behind() const;
   void read_faults(checkpoint::PageList& pages);
   void make_up_for_lost_faults(checkpoint::PageList& pages);
-  bool is_protecting_in_batch() const { return asked_ - dirty_.stretches_pending() < urgent_; }
+  uint64_t done() const { return asked_ - dirty_.stretches_pending(); }
+  bool is_protecting_in_batch() const { return done() < urgent_; }
   void ask_for_protection();
+  // Asks for the whole backlog to be protected, in the cheapest way.
+  void post_sweep(Time now);
   void post_stretches();
 
   const launch::GuestProcess& guest_;
@@ -77,7 +82,9 @@ class WriteLog {
   std::vector<uint64_t> addresses_;
   Extents to_protect_;
   uint64_t urgent_ = 0;
-  Extents batched_;  // by the last batched protect, until all faults from before its end are read
+  Extents batched_;  // by sweeps, until all faults from before their end are read
+  uint64_t batched_until_ = 0;
+  bool lacks_idle_time_ = false;  // its latest sweep had to come before input
   std::atomic<uint64_t> batched_protects_ = 0;
   bool batched_for_cut_ = false;
   Time kept_up_at_{};

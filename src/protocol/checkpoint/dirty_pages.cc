@@ -17,6 +17,8 @@ constexpr Duration kSweepEvery = 500ms;
 constexpr Duration kHotPageStaysDirty = 25ms;
 // A call across this many protected pages takes as long as another call does.
 constexpr PageNumber kMaxGapInStretch = 768;
+// Input that comes during a call waits for it: about 15 µs for this many.
+constexpr PageNumber kMaxPagesInStretch = 8192;
 constexpr size_t kMinPagesInStretch = 3;
 
 uint32_t ticks_at(Time time) { return time.time_since_epoch() / kTick & kTickMask; }
@@ -65,7 +67,8 @@ void DirtyPages::start_batch(Time now, size_t most, Extents& stretches) {
   for (; most > 0 && !fresh_.empty(); --most) {
     size_t near = 1;
     while (fresh_.front() >= first_batched_ && near < fresh_.size() &&
-           fresh_[near] - fresh_[near - 1] <= kMaxGapInStretch) {
+           fresh_[near] - fresh_[near - 1] <= kMaxGapInStretch &&
+           fresh_[near] - fresh_.front() < kMaxPagesInStretch) {
       ++near;
     }
     protect_first(near < kMinPagesInStretch ? 1 : near, now, stretches);
