@@ -27,7 +27,6 @@ class Tracker final : public checkpoint::Tracker {
   void expect_cut() override;
   bool cut_awaits_batched_protect() const override { return cut_awaits_round_; }
   void prepare_for_cut() override {}
-  bool can_hurry_for_cut() const override { return follows_writes_; }
   uint64_t finished_batch() const override { return guest_.memory().finished_batch; }
 
  private:

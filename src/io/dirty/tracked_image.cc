@@ -346,11 +346,7 @@ bool TrackedImage::cut_awaits_batched_protect() const {
 
 void TrackedImage::prepare_for_cut() {
   scrubber_.give_way();
-  std::ranges::for_each(logs_, &WriteLog::protect_hot_pages_too);
-}
-
-bool TrackedImage::can_hurry_for_cut() const {
-  return follows_writes() && std::ranges::none_of(logs_, &WriteLog::batched_for_cut);
+  std::ranges::for_each(logs_, &WriteLog::prepare_for_cut);
 }
 
 Duration TrackedImage::period() const {

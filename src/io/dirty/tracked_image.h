@@ -50,7 +50,6 @@ class TrackedImage final : public checkpoint::Tracker {
   void expect_cut() override;
   bool cut_awaits_batched_protect() const override;
   void prepare_for_cut() override;
-  bool can_hurry_for_cut() const override;
 
   // Gives the shadow's memory back, while no sender, receiver or feed is at work. The next joiner
   // is sent everything.

@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kMaxSinglePagesAsked = 128;
 constexpr size_t kBacklogWorthABatch = 320;
 constexpr Duration kBatchAfter = 25ms;
+constexpr Duration kLongestHurry = 10ms;
 
 // Only the last region is all in one piece, and its noted pages must stay unprotected.
 checkpoint::PageNumber first_batched_page(const launch::GuestProcess& guest, size_t core) {
@@ -54,6 +55,7 @@ void WriteLog::take_protected(checkpoint::PageList& pages) {
 }
 
 void WriteLog::take_all(checkpoint::PageList& pages) {
+  hurries_until_ = {};
   take_protected(pages);
   const size_t before = pages.size();
   dirty_.append_dirty(pages);
@@ -113,6 +115,10 @@ bool WriteLog::is_behind() const { return dirty_.backlog() > kBacklogWorthABatch
 
 void WriteLog::ask_for_protection() {
   Time now = Clock::now();
+  if (now < hurries_until_) {
+    if (dirty_.stretches_pending() == 0 && dirty_.backlog() > 0) post_sweep(now);
+    return put_before_input();
+  }
   if (!is_behind()) kept_up_at_ = now;
   if (now > kept_up_at_ + kBatchAfter) {
     lacks_idle_time_ = true;
@@ -136,6 +142,16 @@ void WriteLog::protect_in_batch() {
   if (!is_behind() || is_protecting_in_batch()) return;
   batched_for_cut_ = true;
   post_sweep(Clock::now());
+  put_before_input();
+}
+
+void WriteLog::prepare_for_cut() {
+  if (dirty_.backlog() > kMaxSinglePagesAsked || !batched_.empty())
+    hurries_until_ = Clock::now() + kLongestHurry;
+  dirty_.protect_hot_pages_too();
+}
+
+void WriteLog::put_before_input() {
   queue_.urgent.store(urgent_ = asked_);
   guest_.wake_core(core_);
 }

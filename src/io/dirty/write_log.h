@@ -50,9 +50,10 @@ class WriteLog {
   bool cut_awaits_batched_protect() const {
     return lacks_idle_time_ && is_behind() && !batched_for_cut_;
   }
-  bool batched_for_cut() const { return batched_for_cut_; }
 
-  void protect_hot_pages_too() { dirty_.protect_hot_pages_too(); }
+  // Has the hot pages protected too. A guest that is behind then protects each page before it takes
+  // more input, until the cut, since whatever it leaves would lengthen the pause.
+  void prepare_for_cut();
   uint64_t faults() const { return faults_.count(); }
   size_t backlog() const { return dirty_.backlog(); }
 
@@ -67,6 +68,7 @@ class WriteLog {
   // Asks for the whole backlog to be protected, in the cheapest way.
   void post_sweep(Time now);
   void post_stretches();
+  void put_before_input();
 
   const launch::GuestProcess& guest_;
   size_t core_;
@@ -88,6 +90,7 @@ class WriteLog {
   std::atomic<uint64_t> batched_protects_ = 0;
   bool batched_for_cut_ = false;
   Time kept_up_at_{};
+  Time hurries_until_{};
 };
 
 }  // namespace abreast::dirty

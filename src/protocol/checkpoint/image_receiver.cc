@@ -183,6 +183,8 @@ void ImageReceiver::take(const Message& message, Time now) {
       break;
     case Kind::kCaughtUp:
       owes_caught_up_ = true;
+      // The primary may have taken a while since kPrepare.
+      if (hurry_until_ != Time{}) hurry_until_ = alert_until_ = now + kCutComesWithin;
       break;
     case Kind::kProof:
       require_of_peer(checker_ == nullptr || checker_->take(header.number, body));

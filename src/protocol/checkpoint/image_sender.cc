@@ -36,6 +36,9 @@ constexpr Duration kJudgeEffortEvery = 2ms;
 constexpr Duration kRoundOfOutrunLink = 500ms;
 // Then it gives the guests a moment to protect their pages, each of which would lengthen the pause.
 constexpr Duration kMaxWaitForGuests = 800us;
+// A large backlog takes several rounds, each shorter than the last.
+constexpr Duration kWaitForEachPage = 12us;
+constexpr Duration kMaxWaitForBacklog = 8ms;
 constexpr Duration kCutComesWithin = 2ms;
 
 // Between machines this close, the only queue is the sender's own, which its kernel keeps short. A
@@ -388,10 +391,13 @@ void ImageSender::start_shrinking(Time now) {
   window_.reset();
   alert_until_ = now + kCutComesWithin;
   state_ = State::kShrinking;
-  if (tracker_.can_hurry_for_cut()) {
+  if (tracker_.follows_writes()) {
     send(Kind::kPrepare);
     tracker_.prepare_for_cut();
-    give_up_at_ = now + std::max(kMaxWaitForGuests, round_trip_ / 2);
+    const Duration for_backlog =
+        std::min<Duration>(kWaitForEachPage * tracker_.backlog(), kMaxWaitForBacklog);
+    give_up_at_ = now + std::max({kMaxWaitForGuests, round_trip_ / 2, for_backlog});
+    alert_until_ += for_backlog;
     round_due_ = now;
   } else {
     give_up_at_ = now;
@@ -401,7 +407,7 @@ void ImageSender::start_shrinking(Time now) {
 }
 
 void ImageSender::shrink(Time now) {
-  if (now < give_up_at_ && sends_deferred() && last_round_ > kShortRound) {
+  if (now < give_up_at_ && last_round_ > kShortRound) {
     round_due_ = now;
     return;
   }

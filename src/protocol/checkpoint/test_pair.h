@@ -50,7 +50,6 @@ class TestImage final : public Tracker {
   void expect_cut() override {}
   bool cut_awaits_batched_protect() const override { return false; }
   void prepare_for_cut() override {}
-  bool can_hurry_for_cut() const override { return true; }
   uint64_t finished_batch() const override { return 0; }
 
   Buffer live;

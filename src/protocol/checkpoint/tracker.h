@@ -60,8 +60,6 @@ class Tracker {
   virtual bool cut_awaits_batched_protect() const = 0;
   // A cut is near, so as few pages as possible should be left for its take_all().
   virtual void prepare_for_cut() = 0;
-  // Whether that is of use. A guest that needed a batched protect has no idle moments for it.
-  virtual bool can_hurry_for_cut() const = 0;
 
   // The last batch of input that the guest has finished.
   virtual uint64_t finished_batch() const = 0;
