@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include "base/knob.h"
+
 namespace abreast::dirty {
 namespace {
 
@@ -41,7 +43,7 @@ void Scrubber::give_way() { gives_way_until_ = advanced_at_ + kLongestGivingWay;
 
 void Scrubber::advance() {
   const Time now = Clock::now();
-  if (now < gives_way_until_) return;
+  if (!OFF("g") && now < gives_way_until_) return;
   advanced_at_ = now;
   if (!logs_.empty()) protection_patrol_.advance([&](Extent slice) { look_for_strays(slice); });
   if (!shadow_is_whole_) return;

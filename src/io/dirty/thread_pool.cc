@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/knob.h"
 #include "base/spin.h"
 
 namespace abreast::dirty {
@@ -45,7 +46,8 @@ ThreadPool::~ThreadPool() {
 void ThreadPool::run(size_t pages, const std::function<void(checkpoint::Share)>& job) {
   if (helpers_.empty()) return job({});
   judge_load();
-  if (pages < (is_loaded_ ? kPagesWorthSharingUnderLoad : kPagesWorthSharing)) return work(job, {});
+  if (pages < (!OFF("p") && is_loaded_ ? kPagesWorthSharingUnderLoad : kPagesWorthSharing))
+    return work(job, {});
   job_ = &job;
   unfinished_ = kMaxWorkers;
   for (std::atomic<bool>& share : unclaimed_) share = true;

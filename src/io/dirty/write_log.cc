@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "base/knob.h"
+
 namespace abreast::dirty {
 
 using checkpoint::kPageBytes;
@@ -115,7 +117,7 @@ bool WriteLog::is_behind() const { return dirty_.backlog() > kBacklogWorthABatch
 
 void WriteLog::ask_for_protection() {
   Time now = Clock::now();
-  if (now < hurries_until_) {
+  if (!OFF("h") && now < hurries_until_) {
     if (dirty_.stretches_pending() == 0 && dirty_.backlog() > 0) post_sweep(now);
     return put_before_input();
   }
@@ -126,7 +128,8 @@ void WriteLog::ask_for_protection() {
   }
   // The less idle time a guest has, the longer a sweep takes, and the cheaper each page of the next
   // is. So the backlog settles at the least that the guest can afford.
-  if (dirty_.backlog() <= kMaxSinglePagesAsked || done() <= urgent_) {
+  if (OFF("s")) lacks_idle_time_ = true;
+  if (OFF("s") || dirty_.backlog() <= kMaxSinglePagesAsked || done() <= urgent_) {
     size_t asked = std::min(dirty_.stretches_pending(), kMaxSinglePagesAsked);
     dirty_.start_protecting(now, kMaxSinglePagesAsked - asked, to_protect_);
     post_stretches();

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "base/knob.h"
 
 namespace abreast::checkpoint {
 namespace {
@@ -395,7 +396,8 @@ void ImageSender::start_shrinking(Time now) {
     send(Kind::kPrepare);
     tracker_.prepare_for_cut();
     const Duration for_backlog =
-        std::min<Duration>(kWaitForEachPage * tracker_.backlog(), kMaxWaitForBacklog);
+        OFF("h") ? Duration{}
+                 : std::min<Duration>(kWaitForEachPage * tracker_.backlog(), kMaxWaitForBacklog);
     give_up_at_ = now + std::max({kMaxWaitForGuests, round_trip_ / 2, for_backlog});
     alert_until_ += for_backlog;
     round_due_ = now;
@@ -407,7 +409,7 @@ void ImageSender::start_shrinking(Time now) {
 }
 
 void ImageSender::shrink(Time now) {
-  if (now < give_up_at_ && last_round_ > kShortRound) {
+  if (now < give_up_at_ && (!OFF("h") || sends_deferred()) && last_round_ > kShortRound) {
     round_due_ = now;
     return;
   }
