@@ -57,3 +57,11 @@ The next 8,000 seeds had one failure, now in `joiner_after_forgetting`. Beside a
 
 The next 6,000 seeds had one failure, of P5. A replica kept the version from an answer of etcd's only if it held or adopted that answer's record. So it learned nothing from an answer that it no longer awaited, if that showed a later record which still named it.
 When etcd was then put back to a snapshot, it wrote its old record again. It now keeps the version of any answer from the same restoration. The two scripts in `late_answer` failed with 12 of 600 seeds, and now with none.
+
+## Three more seeds
+
+| seed | check | cause |
+|---|---|---|
+| 93045936424271 | rule 20 | [Bug 222](bug-222-a-standby-is-not-taken-back-when-the-spare-dies.md). A backup was put out for its full disk, and the spare was destroyed 5 ms later. Its script is in `spare_dies_in_pairing`. |
+| 220623431794978, overloaded | clock | The oracle's. A new primary's clock is behind by as long as its last stamp waited in the queues, and the check allows that. But it measured the queues at the takeover, when they had drained from 120 ms to 11. It now takes the wait of what arrived last. The script is in `takeover_as_queues_drain`. |
+| 4400795 | P6 | Not traced. Neither its script nor its commit was kept, and the seed now passes. |

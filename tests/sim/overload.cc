@@ -82,8 +82,18 @@ Duration Overload::longest_backlog() {
   return longest;
 }
 
+// Queues that are draining may be empty by the time that their last parcel arrives.
+void Overload::time_passages() {
+  const Duration queues =
+      network_of(0).backlog() + network_of(1).backlog() + network_of(2).backlog();
+  passages_.emplace_back(world_.now() + queues, queues);
+  for (; !passages_.empty() && passages_.front().first <= world_.now(); passages_.pop_front())
+    last_passage_ = passages_.front().second;
+}
+
 void Overload::advance() {
   if (!world_.scenario.strain) return;
+  time_passages();
   judge_status();
   carry_bulk();
   const Duration spent = world_.now() - phase_began_;
@@ -219,10 +229,8 @@ void Overload::on_parting(const replica::Record& before, const replica::Record& 
                  "rule 22: the guest's writes parted the pair, because {}", record.reason);
   const bool takes_over = record.primary != before.primary;
   const replica::Member& gone = takes_over ? before.primary : before.backup.value();
-  if (record.standby || record.reason == describe(replica::Health::kLeftOutOnTrial)) {
-    world_.oracle->on_takeover_behind(network_of(0).backlog() + network_of(1).backlog() +
-                                      network_of(2).backlog());
-  }
+  if (record.standby || record.reason == describe(replica::Health::kLeftOutOnTrial))
+    world_.oracle->on_takeover_behind(last_passage_);
   // With a spare, the other two machines are tried, but only once.
   if (record.reason == describe(replica::Health::kLeftOutOnTrial)) {
     return world_.require(world_.hosts.size() > 2 &&

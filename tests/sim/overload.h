@@ -2,6 +2,8 @@
 // does about that. It does nothing in other weather.
 #pragma once
 
+#include <deque>
+
 #include "protocol/membership/record.h"
 #include "sim/bottleneck.h"
 
@@ -44,10 +46,14 @@ class Overload {
   void end();
   void judge_status();
   void carry_bulk();
+  void time_passages();
   Duration longest_backlog();
 
   World& world_;
   std::vector<Bottleneck> networks_;
+  // When what entered the queues at each advance() comes out, and how long it has waited by then.
+  std::deque<std::pair<Time, Duration>> passages_;
+  Duration last_passage_{};
   Phase phase_;
   Time phase_began_{};
   Duration length_{};

@@ -39,6 +39,10 @@ TEST(Scripted, DeepQueueDrainsOnceTheLoadFitsAgain) { expect_to_pass("deep_queue
 
 TEST(Scripted, OutputIsNotHeldForASecondBehindAVeryThinLink) { expect_to_pass("thin_link"); }
 
+TEST(Scripted, ATakeoverAsTheQueuesDrainLosesOnlyTheTimeThatItsLastStampWaited) {
+  expect_to_pass("takeover_as_queues_drain");
+}
+
 TEST(Scripted, AJoinerWithABadCardStallsNobody) { expect_to_pass("joiner_with_bad_card"); }
 
 TEST(Scripted, ASpareThatLosesThePlaceToARestartedMachineStillCounts) {
