@@ -214,3 +214,4 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 296 | [A port of the new build cost it the stored state](a-deploy-changes-the-process-and-not-the-image.md#what-a-second-reader-found) | fixed |
 | 297 | [A power cut undid a signal](a-deploy-changes-the-process-and-not-the-image.md#what-a-second-reader-found) | fixed |
 | 298 | [ARP went unanswered during a deploy](a-deploy-changes-the-process-and-not-the-image.md#what-a-second-reader-found) | fixed; found by reading, and not reproduced |
+| 320 | [A witness at an old copy of etcd kept a sound disk from serving](tracing-the-last-fresh-seeds.md#a-witness-at-an-old-copy-of-etcd) | fixed |

@@ -65,3 +65,9 @@ When etcd was then put back to a snapshot, it wrote its old record again. It now
 | 93045936424271 | rule 20 | [Bug 222](bug-222-a-standby-is-not-taken-back-when-the-spare-dies.md). A backup was put out for its full disk, and the spare was destroyed 5 ms later. Its script is in `spare_dies_in_pairing`. |
 | 220623431794978, overloaded | clock | The oracle's. A new primary's clock is behind by as long as its last stamp waited in the queues, and the check allows that. But it measured the queues at the takeover, when they had drained from 120 ms to 11. It now takes the wait of what arrived last. The script is in `takeover_as_queues_drain`. |
 | 4400795 | P6 | Not traced. Neither its script nor its commit was kept, and the seed now passes. |
+
+## A witness at an old copy of etcd
+
+One of the next 20,000 seeds never recovered from a power cut (bug 320). One machine briefly read an old record from a stray copy of etcd, and testified that its disk was ahead. Beside that it showed the latest record that it had ever seen.
+The other machine took that to mean that etcd had forgotten an epoch, and waited for an operator for ever. Nothing was lost. A disk is now called ahead only of the record that the testimony shows.
+The script in `witness_at_an_old_copy` failed with 11 of 100 seeds, and now with none.

@@ -51,6 +51,10 @@ TEST(Scripted, ASpareThatLosesThePlaceToARestartedMachineStillCounts) {
 
 TEST(Scripted, ARecoveryTakesNoReadForTheAnswerToItsClaim) { expect_to_pass("claim_misread"); }
 
+TEST(Scripted, AWitnessThatReadsAnOldRecordKeepsNoOtherDiskFromServing) {
+  expect_to_pass("witness_at_an_old_copy");
+}
+
 TEST(Scripted, AStandbyThatIsAskedToStopOutlivesAPrimaryThatDiedAsItPutItOut) {
   expect_to_pass("stopped_beside_dead_primary");
 }

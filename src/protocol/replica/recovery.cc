@@ -131,8 +131,10 @@ std::string Recovery::note_on(const std::string& flaw) const {
       fmt::join(names, " or "), flaw);
 }
 
+// Of the latest record that this machine knows, which is the one that it testifies to.
 bool Recovery::disk_is_ahead() const {
-  const Record& record = record_.value();
+  const std::optional<Record>& seen = replica_.canvass.latest_seen();
+  const Record& record = seen && seen->is_later_than(record_.value()) ? *seen : record_.value();
   const store::Position last_of_record{record.restoration, record.epoch, UINT64_MAX};
   return found_ && found_->condition == Condition::kWhole && found_->mark.position > last_of_record;
 }
