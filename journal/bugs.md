@@ -174,7 +174,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 225 | [A surge costs a backup that was always far slower](bug-225-a-surge-costs-a-far-slower-backup.md) | **open**, wholly or in part |
 | 226 | [A join beside heavy writing stalls clients](bug-226-a-join-beside-heavy-writing-stalls-clients.md) | **open**, wholly or in part |
 | 227 | [A large write can strike a disk off](bug-227-a-large-write-can-strike-a-disk.md) | **open**, wholly or in part |
-| 175 | [A load that was too much for both guests cost a slower backup](bug-175-a-surge-costs-a-slower-backup.md) | fixed in part; the rest is bug 225 |
+| 175 | [A load that was too much for both guests cost a slower backup](bug-175-a-surge-costs-a-slower-backup.md) | fixed |
 | 150 | [A crowded primary dropped its sound backup, and kept the only copy](a-pair-outranks-a-lone-replica.md#the-problem) | fixed |
 | 151 | [`when_alone = "pause"` prevented no loss](a-pair-outranks-a-lone-replica.md#the-problem) | fixed |
 | 152 | [A backup whose link port failed after a pause took over from a sound primary](a-pair-outranks-a-lone-replica.md#the-problem) | fixed, with a warm spare |

@@ -33,6 +33,8 @@ Overload::Overload(World& world)
       networks_(kMaxMachines, Bottleneck(world)),
       phase_(world.scenario.strain ? Phase::kBefore : Phase::kOver) {
   slowness_.fill(1);
+  if (world.scenario.strain == Strain::kBothCrawl && !world.scenario.settings.alone_when_overloaded)
+    primarys_speed_ = choose("primarys_speed", world.random.one_of({1, 1, 2, 4}));
   if (world.scenario.strain != Strain::kFullNetwork) return;
   for (Bottleneck& network : networks_) network.set_load(world.scenario.network_load);
 }
@@ -49,7 +51,8 @@ bool Overload::stalls_are_limited() const {
 Duration Overload::time_for(const Host& host, size_t packets) const {
   if (!world_.scenario.strain) return {};
   const bool is_spared = world_.scenario.strain == Strain::kWriteFaults && !host.tracks_writes();
-  return duration_cast<Duration>(kTimePerPacket * packets *
+  return duration_cast<Duration>(kTimePerPacket * packets /
+                                 (&host == world_.oracle->primary() ? primarys_speed_ : 1) *
                                  (is_spared ? 1 : slowness_.at(host.index())));
 }
 
@@ -99,6 +102,8 @@ void Overload::advance() {
   const Duration spent = world_.now() - phase_began_;
   switch (phase_) {
     case Phase::kBefore:
+      // Only a backup that has kept up for a while is known to have always been slow.
+      if (primarys_speed_ > 1 && !world_.oracle->is_protected()) phase_began_ = world_.now();
       if (spent > kLoadedAfter && world_.oracle->is_protected()) begin();
       break;
     case Phase::kStrained:

@@ -58,6 +58,7 @@ class Overload {
   Time phase_began_{};
   Duration length_{};
   std::array<double, kMaxMachines> slowness_;
+  double primarys_speed_ = 1;  // beside any other machine's, all along
   double link_rate_ = 0;
   uint64_t bulk_bytes_ = 0;
   Duration bulk_backlog_{};  // as long as the link would take over it

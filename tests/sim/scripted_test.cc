@@ -116,10 +116,7 @@ TEST(Scripted, LoadThatIsTooMuchForBothGuestsKeepsTheSlowerBackup) {
   expect_to_pass("load_on_both_guests");
 }
 
-TEST(Scripted, ALongMildSurgeKeepsTheSlowerBackupToo) {
-  const std::string failure = failure_of("long_mild_surge", "needless");
-  support::known_bug(225, [&] { EXPECT_EQ(failure, ""); });
-}
+TEST(Scripted, ALongMildSurgeKeepsTheSlowerBackupToo) { expect_to_pass("long_mild_surge"); }
 
 TEST(Scripted, AStaleReplicaHeedsWhatItsSpareHasSeen) { expect_to_pass("spare_knew_better"); }
 

@@ -114,7 +114,6 @@ void Controller::follow_rates(const Readings& readings, Duration elapsed) {
   copier_ran_.update(now_, seconds(readings.copier_ran));
   guest_busy_.update(now_, seconds(readings.guest_busy));
   load_.update(now_, seconds(readings.guest_busy));
-  if (!has_backlog()) usual_load_.add(elapsed, load_.per_second());
   if (readings.guest_ran) guest_ran_.update(now_, seconds(*readings.guest_ran));
   // A joiner's count begins with all that its machine's guests have ever done. It is as busy as its
   // twin until it shows otherwise, or any busy primary would seem to crawl beside it.
@@ -125,12 +124,11 @@ void Controller::follow_rates(const Readings& readings, Duration elapsed) {
   backups_guest_busy_.update(now_, seconds(readings.backups_guest_busy.value_or(Duration{})));
   // These take in the shares above, so that they too pass over a joiner's first count.
   const double weight = std::min(seconds(elapsed) / seconds(tuning::kTwinsComparedOver), 1.0);
-  primarys_share_ += weight * (guest_busy_.per_second() - primarys_share_);
-  backups_share_ += weight * (backups_guest_busy_.per_second() - backups_share_);
-  if (!has_backlog() && knows_backups_guest_) {
-    primarys_usual_share_.add(elapsed, guest_busy_.per_second());
-    backups_usual_share_.add(elapsed, backups_guest_busy_.per_second());
-  }
+  shares_.primarys += weight * (guest_busy_.per_second() - shares_.primarys);
+  shares_.backups += weight * (backups_guest_busy_.per_second() - shares_.backups);
+  const bool is_level = readings.backup_lag - readings.round_trip < tuning::kCongestedAt;
+  if (is_level && !has_backlog() && knows_backups_guest_)
+    backups_speed_.keeps_up(elapsed, {guest_busy_.per_second(), backups_guest_busy_.per_second()});
   if (readings.write_faults)
     write_faults_.update(now_, static_cast<double>(*readings.write_faults));
   if (std::exchange(image_bytes_, readings.image_bytes) != readings.image_bytes)
@@ -178,7 +176,10 @@ void Controller::follow_delays(const Readings& readings) {
   replication_delay_ =
       std::max(std::min(held_beyond_distance(readings), now_ - silent_at_), Duration{});
   // A request that took the primary's guest long takes its twin long too.
-  if (readings.long_batch > readings.backup_lag && !settings_.alone_when_overloaded)
+  const Duration twin_takes =
+      duration_cast<Duration>(readings.lagging_batch_took * backups_slowness());
+  if (twin_takes > std::max(readings.backup_lag, guest_timeout()) &&
+      !settings_.alone_when_overloaded)
     loaded_at_ = now_;
   unexplained_delay_ = std::min(replication_delay_, now_ - loaded_at_);
   if (own_delay_ + replication_delay_ > settings_.lag_limit) lagged_at_ = now_;
@@ -209,32 +210,39 @@ void Controller::ease_backlog(const Readings& readings, Causes causes) {
     congested_until_ = now_ + settings_.longest_timeout();
   }
   flood_valve_.update(now_, !congested() && !readings.flood_is_lossy);
-  pushes_back_ =
-      causes.replications != Cause::kNetwork &&
-      replication_delay_ - readings.queueing > tuning::kPushBackAtLagLimits * settings_.lag_limit;
+  // A slower guest will be so many times further behind by the end of the input that it has.
+  const bool backup_is_busy = backups_guest_busy_.per_second() > tuning::kMostlyBusy;
+  const Duration lag = std::min(readings.backup_lag - readings.round_trip, replication_delay_);
+  const Duration coming_lag =
+      duration_cast<Duration>(lag * (backup_is_busy ? backups_slowness() : 0));
+  pushes_back_ = causes.replications != Cause::kNetwork &&
+                 std::max(replication_delay_ - readings.queueing, coming_lag) >
+                     tuning::kPushBackAtLagLimits * settings_.lag_limit;
 }
 
-// How many times as long as its twin the backup's guest took while the pair kept up.
-double Controller::backups_usual_slowness() const {
-  const double primarys = primarys_usual_share_.value();
-  if (settings_.alone_when_overloaded || primarys <= 0) return 1;
-  return std::clamp(backups_usual_share_.value() / primarys, 1.0, tuning::kCrawlsAt);
+// As far as the pair waits for it.
+double Controller::backups_slowness() const {
+  return knows_backups_guest_ && !settings_.alone_when_overloaded ? backups_speed_.slowness() : 1;
+}
+
+Duration Controller::longest_guest_lag() const {
+  return duration_cast<Duration>(settings_.guest_timeout / 2 / backups_slowness());
 }
 
 // Of two guests that have all they can do, the backup's is usually the slower, and stays as far
 // behind as input is let run. That is the load's doing if the pair gets more done than it did while
 // it kept up.
 bool Controller::load_has_grown() const {
-  const double usual =
-      std::clamp(tuning::kSurgeOverUsual * usual_load_.value(),
-                 tuning::kMostlyBusy / backups_usual_slowness(), tuning::kLittleToSpare);
-  return load_.per_second() > usual && backups_guest_busy_.per_second() > tuning::kMostlyBusy;
+  return backups_speed_.is_surge(load_.per_second()) &&
+         backups_guest_busy_.per_second() > tuning::kMostlyBusy;
 }
 
-// A backup that has become much slower can't hide in a surge.
+// A backup that has become much slower can't hide in a surge. Nor can one that always was, if the
+// operator would rather have the primary's speed.
 bool Controller::is_in_surge() const {
-  return own_delay_ > settings_.lag_limit && load_has_grown() &&
-         backups_share_ < tuning::kBackupHasSlowedAt * backups_usual_slowness() * primarys_share_;
+  const bool holds_primary_back = backups_speed_.slowness() >= tuning::kBackupHasSlowedAt;
+  return load_has_grown() && !backups_speed_.has_slowed(shares_) &&
+         !(settings_.alone_when_overloaded && holds_primary_back);
 }
 
 void Controller::judge_backup(const Readings& readings, Causes causes, Duration elapsed) {
@@ -379,6 +387,12 @@ bool Controller::lets_joiner_cut() const {
   return now_ > silent_at_ + 2 * kDefaultPeerTimeout && network_delay_ <= kDefaultPeerTimeout;
 }
 
+void Controller::on_paired(const std::string& machine) {
+  paired_at_ = now_;
+  backups_machine_ = machine;
+  backups_speed_ = former_backups_[machine];
+}
+
 void Controller::on_backup_gone() {
   const bool short_lived = !has_lasted();
   // What goes with the guest will meet any backup. Anything else must first be seen to recur.
@@ -390,12 +404,12 @@ void Controller::on_backup_gone() {
                  ? std::clamp(2 * backoff_, tuning::kFirstBackoff, tuning::kLongestBackoff)
                  : Duration{};
   admit_at_ = now_ + backoff_;
+  if (paired_at_) former_backups_[backups_machine_] = backups_speed_;
   paired_at_.reset();
   verdict_.reset();
   blame_ = {};
   primarys_strain_ = backups_strain_ = {};
   replication_delay_ = unexplained_delay_ = oldest_output_ = round_trip_ = earned_ = {};
-  primarys_usual_share_ = backups_usual_share_ = Mean(tuning::kUsualLoadAveragingTime);
   brake_ = {};
   pushes_back_ = false;
 }

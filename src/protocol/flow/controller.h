@@ -16,10 +16,12 @@
 
 #include <map>
 #include <optional>
+#include <string>
 
 #include "protocol/checkpoint/effort.h"
 #include "protocol/checkpoint/throttle.h"
 #include "protocol/environment/settings.h"
+#include "protocol/flow/backup_speed.h"
 #include "protocol/flow/brake.h"
 #include "protocol/flow/throughput.h"
 
@@ -33,9 +35,9 @@ struct Readings {
   Duration input_wait{};  // how long packets are lying unread
   Duration guest_lag{};   // the age of the oldest batch that its guest hasn't finished
   // The delay after that. A lone primary has none.
-  Duration backup_lag{};       // since its guest finished the oldest batch that the backup hasn't
-  Duration long_batch{};       // what its own guest took over that batch, if that was long
-  Duration checkpoint_wait{};  // for how long output has been waiting for a checkpoint
+  Duration backup_lag{};  // since its guest finished the oldest batch that the backup hasn't
+  Duration lagging_batch_took{};     // what its own guest took over that batch
+  Duration checkpoint_wait{};        // for how long output has been waiting for a checkpoint
   Duration checkpoint_head_start{};  // and how old it was before the primary knew that
   bool image_is_behind = false;      // and that can't even be cut yet
   bool captures = false;     // or the guest stands still, while the last of its writes are found
@@ -123,6 +125,9 @@ class Controller {
   // When clients last waited beyond the lag limit, before or after the primary's guest.
   Time lagged_at() const { return lagged_at_; }
   bool pushes_back() const { return pushes_back_ || brake_.holds(); }
+  // The primary's guest is to be given only this much work at a time. Then no batch passes for a
+  // hang on either twin.
+  Duration longest_guest_lag() const;
   // For how long a backup may keep output waiting, and so input pushed back.
   Duration hold_limit() const {
     return std::max({settings_.hold_limit, 2 * settings_.lag_limit,
@@ -145,7 +150,7 @@ class Controller {
   }
 
   // A joiner has its first cut, and from now on holds output up.
-  void on_paired() { paired_at_ = now_; }
+  void on_paired(const std::string& machine);
   void on_backup_gone();
 
  private:
@@ -203,7 +208,7 @@ class Controller {
   void follow_work(const Readings& readings, Duration elapsed);
   void follow_network(const Readings& readings, Duration elapsed);
   void ease_backlog(const Readings& readings, Causes causes);
-  double backups_usual_slowness() const;
+  double backups_slowness() const;
   bool load_has_grown() const;
   bool is_in_surge() const;
   void judge_backup(const Readings& readings, Causes causes, Duration elapsed);
@@ -213,18 +218,18 @@ class Controller {
   const Settings& settings_;
   Time now_{};
   AverageRate guest_busy_;
-  AverageRate load_{tuning::kLoadAveragingTime};      // the same share, over longer
-  Mean usual_load_{tuning::kUsualLoadAveragingTime};  // while clients were not kept waiting
+  AverageRate load_{tuning::kLoadAveragingTime};  // the same share, over longer
   AverageRate guest_ran_;
   Duration copier_busy_for_{};
   AverageRate copier_busy_;
   AverageRate copier_ran_;
   AverageRate backups_guest_busy_;
   bool knows_backups_guest_ = false;
-  double primarys_share_ = 0;  // of time in which each guest is busy, over long enough to compare
-  double backups_share_ = 0;
-  Mean primarys_usual_share_{tuning::kUsualLoadAveragingTime};
-  Mean backups_usual_share_{tuning::kUsualLoadAveragingTime};
+  BusyShares shares_;  // over long enough to compare
+  std::string backups_machine_;
+  BackupSpeed backups_speed_;
+  // So one that was dropped for having slowed doesn't come back as one that was always slow.
+  std::map<std::string, BackupSpeed> former_backups_;
   AverageRate write_faults_;
   Throughput packets_{tuning::kUsualLoadAveragingTime};
   Throughput compared_{tuning::kUsualLoadAveragingTime};

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
 #include <functional>
 
 #include "protocol/flow/pacer.h"
@@ -15,8 +16,9 @@ namespace {
 class ControllerTest : public ::testing::Test {
  protected:
   ControllerTest() {
-    run(1s);
-    controller.on_paired();
+    run(1ms);
+    controller.on_paired("b");
+    run(999ms);
   }
 
   // Stops early at a verdict, and says how long that took.
@@ -136,7 +138,7 @@ TEST_F(ControllerTest, BackupIsOnTrialOnlyOnceTwoInARowCouldNotBeKept) {
     controller.on_backup_gone();
     readings.backup_lag = 2ms;
     run(5s);
-    controller.on_paired();
+    controller.on_paired("b");
   }
   run(3s);
   EXPECT_EQ(controller.backup_is_on_trial(), Cause::kLink);
@@ -219,7 +221,9 @@ TEST_F(ControllerTest, BackupThatStaysALittleTooFarBehindIsDropped) {
 }
 
 TEST_F(ControllerTest, AndOneThatStaysFurtherBehindWithinASecond) {
-  guest_busy = 700us;  // so it does not crawl
+  guest_busy = backups_guest_busy = 700us;  // so it will not crawl, and the load is no surge
+  run(20s);
+  guest_busy = 650us;
   backups_guest_busy = 1ms;
   readings.backup_lag = 350ms;
   EXPECT_LT(run(10s), 1s);
@@ -365,7 +369,7 @@ TEST_F(ControllerTest, NetworkThatClientsHaveFilledCostsNoBackup) {
 
 TEST_F(ControllerTest, TwinMayTakeTwiceAsLongOverALongRequest) {
   backups_guest_busy = 1ms;
-  readings.long_batch = 2s;
+  readings.lagging_batch_took = 2s;
   EXPECT_NEAR(run(10s, [&] { readings.backup_lag += 1ms; }) / 1ms, 2300, 10);
 }
 
@@ -511,7 +515,7 @@ TEST_F(BackupSetsThePace, HoweverMuchSlowerItAlwaysWas) {
   backups_guest_busy = 1ms;
   readings.backup_lag = 160ms;
   run(20s, [this] { readings.input_wait += 300us; });
-  support::known_bug(225, [&] { EXPECT_EQ(controller.backup_must_go(), std::nullopt); });
+  EXPECT_EQ(controller.backup_must_go(), std::nullopt);
 }
 
 TEST_F(BackupSetsThePace, ButNotIfItHasSlowedUnderTheUsualLoad) {
@@ -528,6 +532,76 @@ TEST_F(BackupSetsThePace, EvenIfItHasSlowedOnlyALittle) {
   EXPECT_EQ(controller.backup_must_go(), Cause::kBackup);
 }
 
+// Two guests that work off their input, of which the primary's takes only what it is let.
+struct SlowerBackup : ControllerTest {
+  SlowerBackup() { pair_with("c"); }
+
+  void pair_with(const std::string& machine) {
+    controller.on_backup_gone();
+    finished.clear();
+    controller.on_paired(machine);
+  }
+  // `load` is a share of what the primary's guest can do.
+  Duration serve(Duration time, double load, double slowness) {
+    return run(time, [=, this] {
+      guest_busy = duration_cast<Duration>(1ms * (controller.pushes_back() ? 0 : load));
+      if (guest_busy > 0s)
+        finished.emplace_back(readings.now, duration_cast<Duration>(guest_busy * slowness));
+      for (backups_guest_busy = {}; backups_guest_busy < 1ms && !finished.empty();) {
+        Duration& left = finished.front().second;
+        const Duration step = std::min<Duration>(left, 1ms - backups_guest_busy);
+        backups_guest_busy += step;
+        if ((left -= step) == 0s) finished.pop_front();
+      }
+      readings.backup_lag = 2ms + (finished.empty() ? 0s : readings.now - finished.front().first);
+      longest_lag = std::max(longest_lag, readings.backup_lag);
+    });
+  }
+
+  std::deque<std::pair<Time, Duration>>
+      finished;  // by the primary's, and what is left for its twin
+  Duration longest_lag{};
+};
+
+TEST_F(SlowerBackup, IsGivenSoLittleInputThatItsLagStaysShort) {
+  for (double slowness : {1.1, 1.3, 2.0, 4.0, 10.0, 30.0}) {
+    pair_with(std::to_string(slowness));
+    serve(3s, 0.75 / slowness, slowness);
+    EXPECT_EQ(serve(60s, 1, slowness), 60s) << slowness;
+    EXPECT_LT(longest_lag, settings.guest_timeout) << slowness;
+  }
+}
+
+TEST_F(SlowerBackup, StaysIfTheLoadCreepsPastWhatItCanDo) {
+  for (int thousandths = 200; thousandths < 300; ++thousandths)
+    ASSERT_EQ(serve(2s, thousandths / 1000.0, 4), 2s) << thousandths;
+}
+
+TEST_F(SlowerBackup, StaysIfItJoinedDuringTheSurge) { EXPECT_EQ(serve(60s, 1, 1.7), 60s); }
+
+TEST_F(SlowerBackup, UnlessItCrawls) { EXPECT_LT(serve(60s, 1, 20), 1s); }
+
+TEST_F(SlowerBackup, GoesIfItBecomesSlowerStillInASurge) {
+  serve(3s, 0.1, 4);
+  ASSERT_EQ(serve(10s, 1, 4), 10s);
+  EXPECT_LT(serve(10s, 1, 20), 1500ms);
+}
+
+TEST_F(SlowerBackup, GoesIfItBeganToCrawlUnderALightLoad) {
+  serve(20s, 0.05, 1);
+  ASSERT_EQ(serve(60s, 0.05, 10), 60s);
+  EXPECT_LT(serve(10s, 1, 10), 1500ms);
+}
+
+TEST_F(SlowerBackup, IsNoSounderForHavingJoinedAgain) {
+  serve(20s, 0.3, 1);
+  readings.input_wait = 500ms;
+  for (int joins = 0; joins < 2; ++joins) {
+    EXPECT_LT(serve(10s, 1, 1.8), 4s);
+    pair_with("c");
+  }
+}
+
 // The load is eight ninths of what the primary's guest can do.
 TEST_F(ControllerTest, BackupThatIsAFifthSlowerGoesIfThePrimaryAloneWouldKeepUp) {
   guest_busy = 800us;
@@ -539,7 +613,7 @@ TEST_F(ControllerTest, BackupThatIsAFifthSlowerGoesIfThePrimaryAloneWouldKeepUp)
 
 TEST_F(ControllerTest, BackupsThatAreTooSlowAreAdmittedLessAndLessOften) {
   auto wait_after_a_backup = [&](Duration lasted, Duration lag) {
-    controller.on_paired();
+    controller.on_paired("b");
     run(lasted);
     readings.backup_lag = lag;
     run(10ms);

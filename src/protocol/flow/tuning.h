@@ -74,12 +74,13 @@ inline constexpr Duration kLoadAveragingTime = 3 * kAveragingTime;
 // A load that is this many times the usual one is a surge.
 inline constexpr double kSurgeOverUsual = 1.1;
 inline constexpr Duration kUsualLoadAveragingTime = 10s;
-// So is any beyond this, where the primary could do little more if it never waited for its backup.
+// So is any beyond this share of what a sound backup can do.
 inline constexpr double kLittleToSpare = 0.75;
 // A surge excuses no backup whose guest has become this much slower than it was, each beside its
 // twin. Twins take turns when input is pushed back, so they are compared over several turns.
 inline constexpr double kBackupHasSlowedAt = 1.5;
 inline constexpr Duration kTwinsComparedOver = 500ms;
+inline constexpr double kLeastComparableLoad = 0.02;
 // A primary is not taken to crawl sooner than this, whatever `guest_timeout` allows one that hangs.
 // Over less, one long batch or one cut makes the two shares differ by as much.
 inline constexpr Duration kShortestCrawl = 3 * kAveragingTime;
@@ -96,7 +97,7 @@ inline constexpr Duration kUsualWorkAveragingTime = 1s;
 // Or less than this share of the most that it has done. Some work is several times as hard as
 // other.
 inline constexpr double kSoundShareOfBest = 0.125;
-// That fades, so a link that stays slower comes to count as sound.
+// That fades, so a link or a guest that stays slower comes to count as sound.
 inline constexpr Duration kCapacityIsRememberedFor = 60s;
 // Below these, one message is a large part of what is measured. No sound link or copier is so slow.
 inline constexpr double kLeastSoundBytesPerSecond = 1e6;

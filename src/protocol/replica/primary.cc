@@ -356,7 +356,7 @@ void Primary::on_guest_consumed(const wire::Consumed& consumed) {
   watch_for_death(consumed);
   suspicion_.on_guest_consumed(consumed);
   runaway_guard_.primary_consumed(consumed);
-  batcher_.primary_consumed(consumed.batch, replica_.settings.guest_timeout / 2);
+  batcher_.primary_consumed(consumed.batch, controller_.longest_guest_lag());
   comparator_.consumed(lockstep::kPrimary, consumed.batch);
   if (checkpointer_) checkpointer_->on_guest_consumed(consumed);
   if (replica_.outflow.discards()) stream_->end_batch(consumed.batch);
@@ -372,7 +372,7 @@ void Primary::on_guest_parked() {
   bool first = checkpointer_->last_cut() == 1;
   if (first) {
     stop_releasing();
-    controller_.on_paired();
+    controller_.on_paired(peer_->member().value().name);
     replica_.outflow.gate().cover(cut->batch);
     meet_partners_disk();
   }

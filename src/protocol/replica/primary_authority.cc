@@ -271,6 +271,7 @@ void Primary::inherit(const InheritedLink& link) {
   peer_->on_demoted(link.demoted, link.demoted_at);
   if (link.lost) on_link_down(kLostInSwitchover);
   start_checkpointer(Checkpointer::Start::kEqual);
+  controller_.on_paired(peer_->member().value().name);
   runaway_guard_.backup_consumed(
       {.runaway_threads = link.cut.runaway_threads, .deadlocks = link.cut.deadlocks});
   replica_.outflow.discard();

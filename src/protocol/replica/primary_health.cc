@@ -187,8 +187,7 @@ Readings Primary::readings() const {
   readings.held_bytes = held_bytes();
   readings.flood_is_lossy = replica_.health.shared_mac.is_lossy();
   readings.backup_lag = batcher_.backup_lag();
-  if (batcher_.lagging_batch_took() > controller_.hold_limit())
-    readings.long_batch = batcher_.lagging_batch_took();
+  readings.lagging_batch_took = batcher_.lagging_batch_took();
   readings.compared_bytes = batcher_.retired_output_bytes();
   readings.image_effort = replica_.environment.image_effort();
   readings.outruns_joiner = checkpointer_->outruns_joiner();
