@@ -215,3 +215,4 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 297 | [A power cut undid a signal](a-deploy-changes-the-process-and-not-the-image.md#what-a-second-reader-found) | fixed |
 | 298 | [ARP went unanswered during a deploy](a-deploy-changes-the-process-and-not-the-image.md#what-a-second-reader-found) | fixed; found by reading, and not reproduced |
 | 320 | [A witness at an old copy of etcd kept a sound disk from serving](tracing-the-last-fresh-seeds.md#a-witness-at-an-old-copy-of-etcd) | fixed |
+| 321 | [A merge lent a sound ACK to forged bytes](tracing-the-last-fresh-seeds.md#a-merge-lent-a-sound-ack-to-forged-bytes) | fixed |

@@ -71,3 +71,9 @@ When etcd was then put back to a snapshot, it wrote its old record again. It now
 One of the next 20,000 seeds never recovered from a power cut (bug 320). One machine briefly read an old record from a stray copy of etcd, and testified that its disk was ahead. Beside that it showed the latest record that it had ever seen.
 The other machine took that to mean that etcd had forgotten an epoch, and waited for an operator for ever. Nothing was lost. A disk is now called ahead only of the record that the testimony shows.
 The script in `witness_at_an_old_copy` failed with 11 of 100 seeds, and now with none.
+
+## A merge lent a sound ACK to forged bytes
+
+In two of the next 25,000 seeds the server read bytes that no client had sent (bug 321). One ran a request that nobody had made, and the other stalled its client for good.
+A forged segment had the right sequence number and a wild ACK, for which the guest would have dropped it. But it waited in `InputQueue`, where the client's next ACK was merged into it.
+Two segments are now merged only if their ACKs are within 64 KiB. The scripts are in `forged_bytes_merged`, and each fails with only about one seed in 100, so the queue has a unit test too.

@@ -55,6 +55,10 @@ TEST(Scripted, AWitnessThatReadsAnOldRecordKeepsNoOtherDiskFromServing) {
   expect_to_pass("witness_at_an_old_copy");
 }
 
+TEST(Scripted, ForgedBytesThatWaitInABacklogNeverReachTheServer) {
+  expect_to_pass("forged_bytes_merged");
+}
+
 TEST(Scripted, AStandbyThatIsAskedToStopOutlivesAPrimaryThatDiedAsItPutItOut) {
   expect_to_pass("stopped_beside_dead_primary");
 }

@@ -10,6 +10,9 @@ namespace {
 constexpr int kSlotBits = 18;
 // Each merge copies the whole packet.
 constexpr size_t kMaxMergedBytes = 4096;
+// The merged segment has the later ACK. TCP drops a segment whose own ACK is far out (RFC 5961), so
+// no merge may lend a sound one to forged bytes, nor a forged one to sound bytes.
+constexpr uint32_t kMaxAckStepBytes = UINT16_MAX;
 
 int32_t beyond(wire::Sequence place, wire::Sequence other) {
   return static_cast<int32_t>(place.distance_from(other));
@@ -39,8 +42,8 @@ std::optional<Bytes> continuation(const wire::Segment& last, const wire::Segment
   // The guest counts these, to find a loss.
   const bool is_duplicate_ack =
       next.payload.empty() && next.ack == last.ack && next.window == last.window;
-  if (start > last.payload.size() || beyond(next.ack, last.ack) < 0 || is_duplicate_ack ||
-      !is_no_older(next, last)) {
+  if (start > last.payload.size() || next.ack.distance_from(last.ack) > kMaxAckStepBytes ||
+      is_duplicate_ack || !is_no_older(next, last)) {
     return std::nullopt;
   }
   const size_t overlap = std::min(last.payload.size() - start, next.payload.size());

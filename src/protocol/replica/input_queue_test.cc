@@ -78,6 +78,15 @@ TEST_F(InputQueueTest, GapsOtherBytesAndSignsOfLossStayApart) {
   EXPECT_THAT(payloads(), ElementsAre("ab", "d", "X", "", "e"));
 }
 
+TEST_F(InputQueueTest, BytesWithAWildAckNeitherBorrowASoundOneNorLendTheirs) {
+  for (const uint32_t wild : {1U << 20, -(1U << 20)}) {
+    send(1, 0, "ab");
+    send(1, 2, "X", [&](wire::Segment& segment) { segment.ack = segment.ack + wild; });
+    send(1, 2, "");
+    EXPECT_THAT(payloads(), ElementsAre("ab", "X", ""));
+  }
+}
+
 TEST_F(InputQueueTest, NothingOvertakesAResetButAnythingARepeat) {
   send(1, 0, "ab");
   send(1, 2, "", [](wire::Segment& segment) { segment.flags = wire::kRst; });
