@@ -77,3 +77,5 @@ The script in `witness_at_an_old_copy` failed with 11 of 100 seeds, and now with
 In two of the next 25,000 seeds the server read bytes that no client had sent (bug 321). One ran a request that nobody had made, and the other stalled its client for good.
 A forged segment had the right sequence number and a wild ACK, for which the guest would have dropped it. But it waited in `InputQueue`, where the client's next ACK was merged into it.
 Two segments are now merged only if their ACKs are within 64 KiB. The scripts are in `forged_bytes_merged`, and each fails with only about one seed in 100, so the queue has a unit test too.
+
+Another of those seeds failed P5 by the oracle's mistake. It looked every 10 ms whether a partner was silent, and that one had testified in between that it had got no further than putting the other out. The oracle now also looks when such a testimony comes.

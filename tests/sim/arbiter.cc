@@ -119,6 +119,8 @@ void Arbiter::note_told(const Host& host, const replica::Testimony& testimony) {
   if (testimony.has_lost_record && testimony.witness == theirs.primary && theirs.backup &&
       host.is(*theirs.backup))
     told(host).lost_restoration = theirs.restoration;
+  // It may have come within reach since the last look.
+  if (host.is_in(theirs) && theirs.names(testimony.witness)) watch_partners_machine(host);
 }
 
 void Arbiter::note_heard(const Host& host, Bytes frame, Time arrived_at) {

@@ -59,6 +59,10 @@ TEST(Scripted, ForgedBytesThatWaitInABacklogNeverReachTheServer) {
   expect_to_pass("forged_bytes_merged");
 }
 
+TEST(Scripted, APartnerThatHasJustTestifiedIsNotTakenForSilent) {
+  expect_to_pass("partner_heard_between_looks");
+}
+
 TEST(Scripted, AStandbyThatIsAskedToStopOutlivesAPrimaryThatDiedAsItPutItOut) {
   expect_to_pass("stopped_beside_dead_primary");
 }
