@@ -13,3 +13,5 @@ In periodic mode no twin runs, so one request that takes longer than `timing.gue
 The script `long_mild_surge`, with storage, dropped a backup that is 30% slower in 7 of 60 seeds. That was a remnant of [bug 175](bug-175-a-surge-costs-a-slower-backup.md).
 
 **Fix for surges.** [A slower backup sets the pace](a-slower-backup-sets-the-pace.md), which names the tests.
+
+**Fix for long requests.** [One that goes on touching pages is no hang](one-large-write-cost-a-copy.md). That entry also shows why a pure computation has no fix.

@@ -314,7 +314,10 @@ uint64_t Host::delivered_image_bytes() {
   return process_->link->image_bytes_taken.at(peer().index()) + world_.overload->bulk_bytes();
 }
 
-checkpoint::Effort Host::image_effort() { return process_->copier->sender()->effort(); }
+checkpoint::Effort Host::image_effort() {
+  const auto* sender = process_->copier ? process_->copier->sender() : nullptr;
+  return sender != nullptr ? sender->effort() : checkpoint::Effort{};
+}
 
 // A guest spins when it is idle. One that crawls alone is starved, and twins that both do have
 // work.

@@ -7,9 +7,8 @@ from support.servers import Repeating
 from support.volumes import VolumeTest, run
 
 OUTRUN = "the guest changes its memory faster than the link carries it"
-# In periodic mode the backup computes nothing for itself, so the link must carry every page. Nor can it show that
-# a long request is no hang.
-THIN_LINK = {"mode": "periodic", "link_mbit": 400, "set": ["timing.guest_timeout_ms=900"]}
+# In periodic mode the backup computes nothing for itself, so the link must carry every page.
+THIN_LINK = {"mode": "periodic", "link_mbit": 400}
 CHURN = """
 import mmap, random, threading, time
 table, source = mmap.mmap(-1, 64 << 20, mmap.MAP_PRIVATE), memoryview(random.randbytes(2 << 20))
@@ -83,6 +82,7 @@ class OneLargeWrite(VolumeTest):
         server = self.client(timeout_s=120)
         before = lab.wait_protected()
         run(server, statements)
+        lab.wait_protected(60)  # After bug 227 a disk must write the whole image again.
         lab.checkpoint()
         return before, lab.wait_protected(60), server
 
@@ -94,12 +94,16 @@ class OneLargeWrite(VolumeTest):
         self.assertEqual(server("hash(kept[1:])"), digest)
 
     def test_unless_the_operator_would_rather_go_alone(self):
-        options = THIN_LINK | {"set": [*THIN_LINK["set"], "service.when_overloaded=alone"]}
+        options = THIN_LINK | {"set": ["service.when_overloaded=alone"]}
         before, after, _ = self.write("kept = os.urandom(1 << 20) * 200", **options)
         self.assertGreater(after["epoch"], before["epoch"])
 
     def test_a_long_request_costs_no_copy_in_periodic_mode(self):
         before, after, _ = self.write("kept = bytearray(512 << 20)", mode="periodic")
+        self.assertEqual(copies(after), copies(before))
+
+    def test_nor_does_one_that_only_computes(self):
+        before, after, _ = self.write("sum(range(10**8))", mode="periodic")
         with self.known_bug(225):
             self.assertEqual(copies(after), copies(before))
 

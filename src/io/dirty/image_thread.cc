@@ -13,6 +13,7 @@ using checkpoint::ImageEndpoint;
 constexpr Duration kCheckGuestEvery = 100ms;
 constexpr Duration kCheckDeliveryEvery = 20ms;  // it takes a system call for each stream
 constexpr Duration kAskAfterFilesEvery = 50us;
+constexpr Duration kHasHungAfter = 200ms;  // without a step, though it polls for its disk
 constexpr int kMaxStoppedChecks = 5;
 
 ImageThread::ImageThread(Setup setup, Role role, uint64_t epoch, bool switched_over)
@@ -39,6 +40,15 @@ void ImageThread::switch_over(uint64_t epoch) {
 checkpoint::ResyncProgress ImageThread::resync_progress() const {
   uint64_t total_bytes = resync_bytes_;
   return {std::min<uint64_t>(resynced_bytes_, total_bytes), total_bytes};
+}
+
+checkpoint::Effort ImageThread::effort() const {
+  const Time awaited_disk_at = awaited_disk_at_.load(std::memory_order_relaxed);
+  return {
+      .pages = sent_pages_.load(std::memory_order_relaxed),
+      .is_behind = is_behind_.load(std::memory_order_relaxed),
+      .rests = rests_.load(std::memory_order_relaxed),
+      .awaits_disk = awaited_disk_at != Time{} && Clock::now() < awaited_disk_at + kHasHungAfter};
 }
 
 Duration ImageThread::processor_time() {
@@ -104,6 +114,7 @@ void ImageThread::run() {
     const Time now = Clock::now();
     ImageEndpoint::Wait next = endpoint.step(now);
     publish(endpoint);
+    awaited_disk_at_.store(endpoint.sink_holds_shadow() ? now : Time{}, std::memory_order_relaxed);
     if (sender_) check_delivery(now);
     // A sender that is woken and then not run would otherwise seem to be waiting for the link.
     next.until =
@@ -196,6 +207,7 @@ void ImageThread::wait(const ImageEndpoint::Wait& what, Time alert_until) {
   watched_ = {{wakeup_.fd(), POLLIN}};
   if (link_) link_->add_waits(watched_, what.for_message, what.for_room);
   const Time spin_until = spin_ > Duration{} ? alert_until : Time{};
+  rests_.fetch_add(1, std::memory_order_relaxed);
   rests_until_.store(what.until, std::memory_order_relaxed);
   while (!poll_until(watched_, Clock::now() < spin_until ? Time{} : what.until)) {
     if (Clock::now() >= what.until) break;

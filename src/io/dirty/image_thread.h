@@ -57,10 +57,7 @@ class ImageThread {
   checkpoint::ResyncProgress resync_progress() const;
   size_t stale_bytes() const { return stale_bytes_.load(std::memory_order_relaxed); }
   uint64_t delivered_bytes() const { return delivered_bytes_.load(std::memory_order_relaxed); }
-  checkpoint::Effort effort() const {
-    return {sent_pages_.load(std::memory_order_relaxed),
-            is_behind_.load(std::memory_order_relaxed)};
-  }
+  checkpoint::Effort effort() const;
   // It is working, or would be if it had a processor.
   bool has_work() const { return Clock::now() > rests_until_.load(std::memory_order_relaxed); }
   Duration processor_time();
@@ -116,6 +113,8 @@ class ImageThread {
   std::atomic<uint64_t> sent_pages_ = 0;
   std::atomic<bool> is_behind_ = false;
   std::atomic<Time> rests_until_ = Time{};
+  std::atomic<uint64_t> rests_ = 0;
+  std::atomic<Time> awaited_disk_at_ = Time{};  // at its last step, if it did
   std::thread thread_;
 };
 

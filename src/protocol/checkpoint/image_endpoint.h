@@ -73,6 +73,7 @@ class ImageEndpoint {
   Time alert_until() const { return alert_until_; }
   uint64_t checkpoint() const { return checkpoint_; }
   ResyncProgress resync_progress() const { return progress_; }
+  bool sink_holds_shadow() const { return sink_ != nullptr && sink_->holds_shadow(); }
 
  protected:
   using Kind = ImageHeader::Kind;
@@ -97,7 +98,6 @@ class ImageEndpoint {
   static void require_of_peer(bool sound);
   // Gives the sink its turn, if there is one, and `wait` as far as that allows.
   Wait step_sink(Time now, Wait wait);
-  bool sink_holds_shadow() const { return sink_ != nullptr && sink_->holds_shadow(); }
   // As Tracker::prepare_for_resync().
   void prepare_shadow(const Extents& extents, bool joining);
   void tell(ImageEvent event) { news_.push_back({event, checkpoint_}); }

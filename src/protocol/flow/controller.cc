@@ -109,9 +109,7 @@ void Controller::update(const Readings& readings) {
 }
 
 void Controller::follow_rates(const Readings& readings, Duration elapsed) {
-  if (readings.copier_has_work) copier_busy_for_ += elapsed;
-  copier_busy_.update(now_, seconds(copier_busy_for_));
-  copier_ran_.update(now_, seconds(readings.copier_ran));
+  copier_.update(now_, readings.copier_has_work, readings.copier_ran, readings.image_effort);
   guest_busy_.update(now_, seconds(readings.guest_busy));
   load_.update(now_, seconds(readings.guest_busy));
   if (readings.guest_ran) guest_ran_.update(now_, seconds(*readings.guest_ran));
@@ -147,10 +145,9 @@ void Controller::follow_work(const Readings& readings, Duration elapsed) {
                copied_.update(now_, elapsed, effort.pages, image_keeps_up));
   if (settings_.alone_when_overloaded) return;
 
-  // A capture waits for no other machine, and counts its pages only when it is over.
-  const bool captures = readings.captures && readings.copier_has_work &&
-                        readings.checkpoint_wait > settings_.lag_limit && !copier_is_starved();
-  const Duration earns = captures ? 2 * elapsed : effort.is_behind ? worth : Duration{};
+  const bool a_copier_is_loaded = copier_.is_loaded() || readings.backups_copier_is_loaded;
+  const Duration earns = std::max(a_copier_is_loaded ? 2 * elapsed : Duration{},
+                                  effort.is_behind ? worth : Duration{});
   // What took long to send may take as long again to install.
   const Duration most = std::max({earned_, 2 * settings_.lag_limit, held(readings)});
   earned_ = std::clamp(earned_ + earns - elapsed, Duration{}, most);
@@ -248,7 +245,11 @@ bool Controller::is_in_surge() const {
 void Controller::judge_backup(const Readings& readings, Causes causes, Duration elapsed) {
   const auto [own, replications] = causes;
   const bool is_tracking = own == Cause::kTracking && settings_.alone_when_overloaded;
-  const bool lags = unexplained_delay_ > settings_.lag_limit || is_overdue();
+  const bool awaits_only_primary = readings.cut_awaits_guest &&
+                                   readings.guest_lag > settings_.lag_limit &&
+                                   readings.backup_lag == Duration{};
+  const bool lags =
+      (unexplained_delay_ > settings_.lag_limit && !awaits_only_primary) || is_overdue();
   // A sudden queue shows in the round trip only once several heartbeats have passed it.
   const bool heartbeats_wait_too = replications == Cause::kLink && readings.lease_has_lapsed;
   const Cause of_lag = heartbeats_wait_too ? Cause::kNetwork : replications;
@@ -281,8 +282,8 @@ void Controller::judge_backup(const Readings& readings, Causes causes, Duration 
   const bool must_go = is_sick || backups_strain_.built() + settings_.lag_limit > hold_limit() ||
                        unexplained_delay_ > hold_limit() || is_overdue();
   // Its pauses hold up every answer, yet each is over before it adds up to any strain.
-  const bool stutters = readings.backup_stutters && pauses_may_matter() && !is_in_surge() &&
-                        now_ > loaded_at_ + hold_limit() / 2;
+  const bool stutters =
+      readings.backup_stutters && pauses_may_matter() && !is_in_surge() && !was_loaded();
   if (stutters && !verdict_) verdict_ = Cause::kBackup;
   const bool detour_crowds = readings.backup_detours && congested();
   if (detour_crowds && !verdict_) verdict_ = Cause::kDetour;
@@ -363,9 +364,7 @@ bool Controller::primary_must_step_down() const {
 }
 
 bool Controller::copier_is_starved() const {
-  return checkpoint_wait_ > settings_.lag_limit &&
-         copier_busy_.per_second() > std::max(tuning::kMostlyBusy, tuning::kCopierStarvedAtOneIn *
-                                                                       copier_ran_.per_second());
+  return checkpoint_wait_ > settings_.lag_limit && copier_.is_starved();
 }
 
 Duration Controller::longest_lease() const {

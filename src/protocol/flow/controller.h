@@ -23,6 +23,7 @@
 #include "protocol/environment/settings.h"
 #include "protocol/flow/backup_speed.h"
 #include "protocol/flow/brake.h"
+#include "protocol/flow/copier_watch.h"
 #include "protocol/flow/throughput.h"
 
 namespace abreast::replica {
@@ -40,12 +41,14 @@ struct Readings {
   Duration checkpoint_wait{};        // for how long output has been waiting for a checkpoint
   Duration checkpoint_head_start{};  // and how old it was before the primary knew that
   bool image_is_behind = false;      // and that can't even be cut yet
+  bool cut_awaits_guest = false;     // or the primary's guest has yet to get there
   bool captures = false;     // or the guest stands still, while the last of its writes are found
   uint64_t image_bytes = 0;  // that have reached the backup
   checkpoint::Effort image_effort;
   bool outruns_joiner = false;   // see Checkpointer
   bool copier_has_work = false;  // see ImagePort
   Duration copier_ran{};
+  bool backups_copier_is_loaded = false;  // see CopierWatch
   // The delay after that: how long agreed output is waiting for the pace.
   Duration release_wait{};
   uint64_t held_bytes = 0;
@@ -128,6 +131,8 @@ class Controller {
   // The primary's guest is to be given only this much work at a time. Then no batch passes for a
   // hang on either twin.
   Duration longest_guest_lag() const;
+  // Load has lately explained a wait, which may then have lasted beyond the hold limit.
+  bool was_loaded() const { return now_ < loaded_at_ + hold_limit() / 2; }
   // For how long a backup may keep output waiting, and so input pushed back.
   Duration hold_limit() const {
     return std::max({settings_.hold_limit, 2 * settings_.lag_limit,
@@ -220,9 +225,7 @@ class Controller {
   AverageRate guest_busy_;
   AverageRate load_{tuning::kLoadAveragingTime};  // the same share, over longer
   AverageRate guest_ran_;
-  Duration copier_busy_for_{};
-  AverageRate copier_busy_;
-  AverageRate copier_ran_;
+  CopierWatch copier_;
   AverageRate backups_guest_busy_;
   bool knows_backups_guest_ = false;
   BusyShares shares_;  // over long enough to compare

@@ -360,6 +360,47 @@ TEST_F(ImageIsBehind, OrIfTheOperatorWouldRatherGoAlone) {
   EXPECT_NEAR(carry(10s, 100'000) / 1ms, 600, 5);
 }
 
+TEST_F(ControllerTest, BackupIsNotChargedWhileACutAwaitsThePrimarysGuest) {
+  readings.checkpoint_wait = 150ms;
+  readings.cut_awaits_guest = true;
+  EXPECT_EQ(run(3s, [this] { readings.guest_lag += 1ms; }), 3s);
+}
+
+struct LinkIsIdle : ImageIsBehind {
+  Duration wait(Duration time, Duration copier_runs_each_ms, bool rests = false) {
+    readings.copier_has_work = copier_runs_each_ms > 0ms;
+    return run(time, [=, this] {
+      readings.checkpoint_wait += 1ms;
+      readings.copier_ran += copier_runs_each_ms;
+      readings.image_effort.rests += rests ? 1 : 0;
+    });
+  }
+};
+
+TEST_F(LinkIsIdle, ThroughLoadWhileTheCopierWorksWithoutRest) {
+  EXPECT_EQ(wait(10s, 300us), 10s);
+  EXPECT_TRUE(controller.pushes_back());
+}
+
+TEST_F(LinkIsIdle, OrWaitsForItsDisk) {
+  readings.image_effort.awaits_disk = true;
+  EXPECT_EQ(wait(2s, 0ms, true), 2s);
+}
+
+TEST_F(LinkIsIdle, OrTheBackupsCopierIsLoaded) {
+  readings.backups_copier_is_loaded = true;
+  EXPECT_EQ(wait(10s, 0ms), 10s);
+}
+
+TEST_F(LinkIsIdle, ButNotIfTheCopierKeepsWaitingForTheLink) {
+  EXPECT_LT(wait(10s, 1ms, true), 700ms);
+}
+
+TEST_F(LinkIsIdle, NorIfItIsStarved) {
+  EXPECT_LT(wait(10s, 50us), 700ms);
+  EXPECT_TRUE(controller.copier_is_starved());
+}
+
 TEST_F(ControllerTest, NetworkThatClientsHaveFilledCostsNoBackup) {
   packets *= 2;
   readings.queueing = 250ms;

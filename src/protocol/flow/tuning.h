@@ -102,6 +102,8 @@ inline constexpr Duration kCapacityIsRememberedFor = 60s;
 // Below these, one message is a large part of what is measured. No sound link or copier is so slow.
 inline constexpr double kLeastSoundBytesPerSecond = 1e6;
 inline constexpr double kLeastSoundPagesPerSecond = 5e3;
+// A copier that has had no rest for this long is loaded. No round of one that keeps up is so long.
+inline constexpr Duration kCopierIsLoadedAfter = 40ms;
 
 // Telling who is sick: see triage.h.
 

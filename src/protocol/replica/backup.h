@@ -3,6 +3,7 @@
 // promoted.
 #pragma once
 
+#include "protocol/flow/copier_watch.h"
 #include "protocol/flow/input_codec.h"
 #include "protocol/replica/installer.h"
 #include "protocol/replica/releaser.h"
@@ -89,6 +90,7 @@ class Backup : public Role, private lockstep::Outlet {
   void hear_primarys_health(const Heartbeat& heartbeat, Duration deaf_for);
   void probe_paths();
   Time probe_gateway();
+  bool watch_copier();
   void choose_way();
   void ask_clients();
   void listen_for_primarys_machine();
@@ -148,6 +150,7 @@ class Backup : public Role, private lockstep::Outlet {
   uint32_t detoured_frames_ = 0;
   Time detour_ended_at_ = Time::min();
   Time asked_at_ = Time::min();
+  CopierWatch copier_;
 
   Time heard_at_;
   Time bears_silence_until_ =

@@ -35,6 +35,14 @@ Hearing Backup::hearing() const {
   return hearing_check_.misses_some() ? Hearing::kPart : Hearing::kAll;
 }
 
+// Says whether it is loaded.
+bool Backup::watch_copier() {
+  ImagePort& image = replica_.environment;
+  copier_.update(replica_.clocks.awake, image.copier_has_work(), image.copier_processor_time(),
+                 image.image_effort());
+  return copier_.is_loaded();
+}
+
 void Backup::choose_way() {
   const bool detours = forces_detour(own_obstacle()) || heartbeat_.delivery.detours != 0;
   if (std::exchange(detours_, detours)) detour_ended_at_ = replica_.clocks.now;

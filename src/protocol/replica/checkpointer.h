@@ -76,6 +76,7 @@ class Checkpointer {
   // How long the oldest of that output had been waiting before, as for the checkpoint before this.
   Duration head_start() const { return head_start_; }
   bool is_preparing() const { return step_ == Step::kPreparing; }
+  bool is_parking() const { return step_ == Step::kParking; }
   bool is_capturing() const { return capturing_; }
   // The link is not keeping up with the guest, and the backup has yet to get its first checkpoint.
   bool outruns_joiner() const { return outrun_ && last_confirmed_ == 0; }

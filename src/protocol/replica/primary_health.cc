@@ -41,7 +41,7 @@ Time Primary::probe_paths() {
       replica_.health.cross_check.ping_partner(triage_.in_touch_at());
   }
   if (controller_.congested()) replica_.health.echo_probe.excuse_backup();
-  runaway_guard_.advance();
+  runaway_guard_.advance(replica_.environment.guest_faults());
   if (dial_back_) dial_back_->advance(replica_.environment, clocks.now, replica_.last_request_id);
   return checkpointer_ ? probe_delivery() : Time::max();
 }
@@ -146,6 +146,10 @@ Time Primary::probe_delivery() {
 DeliveryProbe::Situation Primary::delivery_situation() const {
   const Clocks& clocks = replica_.clocks;
   const Duration unread_for = takes_input() ? batcher_.last_wait() : clocks.now - took_input_at_;
+  const Duration transit = unread_for + batcher_.guest_lag() +
+                           replica_.health.gateway_probe.queueing() +
+                           std::max({peer_->round_trip().recent(), batcher_.backup_lag(),
+                                     checkpointer_->output_wait(), disk_wait()});
   return {.now = clocks.awake,
           .backup_may_send = checkpointer_->last_confirmed() > 0 && replica_.egress.has_lease() &&
                              peer_->has_taken_lease() && !paused(),
@@ -154,10 +158,9 @@ DeliveryProbe::Situation Primary::delivery_situation() const {
           .congested = controller_.congested(),
           .has_connections = comparator_.connections() > 0,
           .repeats = replica_.outflow.repeats_discarded(),
-          .transit = unread_for + batcher_.guest_lag() + replica_.health.gateway_probe.queueing() +
-                     std::max({peer_->round_trip().recent(), batcher_.backup_lag(),
-                               checkpointer_->output_wait(), disk_wait()}),
-          .hold_limit = controller_.hold_limit()};
+          .transit = transit,
+          .hold_limit =
+              std::max(controller_.hold_limit(), controller_.was_loaded() ? transit : Duration{})};
 }
 
 void Primary::read_processor_time() {
@@ -196,7 +199,9 @@ Readings Primary::readings() const {
   readings.image_bytes = replica_.environment.delivered_image_bytes();
   readings.copier_has_work = replica_.environment.copier_has_work();
   readings.copier_ran = copier_ran_;
+  readings.backups_copier_is_loaded = ack.copier_is_loaded != 0 && !peer_->is_silent();
   readings.image_is_behind = checkpointer_->is_preparing();
+  readings.cut_awaits_guest = checkpointer_->is_parking();
   readings.captures = checkpointer_->is_capturing();
   readings.round_trip = peer_->round_trip().recent();
   readings.queueing = peer_->round_trip().queueing();
@@ -234,8 +239,9 @@ bool Primary::awaits_probes() const {
 std::optional<Triage::Symptoms> Primary::symptoms() const {
   if (!session_.record().backup || !checkpointer_) return std::nullopt;
   return Triage::Symptoms{
-      .guest_stuck_for =
-          deploy_.trial ? deploy_.trial->old_guest_stuck_for() : batcher_.guest_stuck_for(),
+      .guest_stuck_for = deploy_.trial
+                             ? deploy_.trial->old_guest_stuck_for()
+                             : std::min(batcher_.guest_stuck_for(), runaway_guard_.idle_for()),
       .twin_ahead_for = batcher_.mirroring() && !deploy_.trial
                             ? std::optional(batcher_.backup_ahead_for())
                             : std::nullopt,

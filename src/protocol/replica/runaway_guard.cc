@@ -9,6 +9,8 @@ constexpr Duration kLongestWaitForBackup = 200ms;
 constexpr Duration kTwinsPeakCountsFor = 1s;
 // Clients' timers have backed off by then, but not so far.
 constexpr Duration kLongRequestComesWithin = 60s;
+// More than the runtime takes by itself while it gives turns.
+constexpr uint64_t kFaultsThatShowWork = 64;
 
 void RunawayGuard::expect_long_request() {
   if (settings_.mode == Mode::kPeriodic)
@@ -78,12 +80,22 @@ void RunawayGuard::guard(uint64_t cut) {
   unheard_since_ = clocks_.awake;
 }
 
-void RunawayGuard::advance() {
-  if (cut_ == 0) return;
+void RunawayGuard::advance(uint64_t guest_faults) {
+  if (cut_ == 0) {
+    faults_ = guest_faults;
+    return;
+  }
+  if (settings_.mode == Mode::kPeriodic && guest_faults >= faults_ + kFaultsThatShowWork) {
+    faults_ = guest_faults;
+    worked_at_ = clocks_.awake;
+  }
+  // Other clients wait meanwhile.
+  const bool is_long_request = worked_at_ > moved_at_ + settings_.hold_limit;
   const bool too_slow = unheard_since_ && clocks_.awake > *unheard_since_ + kLongestWaitForBackup;
-  const bool was_not_replaced =
-      clocks_.awake > moved_at_ + settings_.guest_timeout + tuning::kTakeoverComesWithin;
-  if (too_slow || was_not_replaced || !has_backup()) allow(UINT8_MAX);
+  const bool was_not_replaced = clocks_.awake > std::max(moved_at_, worked_at_) +
+                                                    settings_.guest_timeout +
+                                                    tuning::kTakeoverComesWithin;
+  if (too_slow || is_long_request || was_not_replaced || !has_backup()) allow(UINT8_MAX);
 }
 
 void RunawayGuard::allow(uint8_t runaway_threads, uint8_t deadlocks) {

@@ -9,6 +9,9 @@
 // The guest's time stands still meanwhile, so a thread that is merely busy may never be done. So
 // the hold has a deadline, for a backup that is dead or can't take over, and a guest may have as
 // many such threads as its twin has lately had.
+//
+// Without a twin that runs, the only sign of a long request is that it goes on touching pages. A
+// held guest faults once for each, so no loop does that for ever.
 #pragma once
 
 #include "protocol/environment/clocks.h"
@@ -41,8 +44,10 @@ class RunawayGuard {
   // Call before the guest is fed a cut.
   void guard(uint64_t cut);
   // Lets the guest finish the cut as it is, if there is no backup to take over, or that is too slow
-  // to say how it fared, or has had its chance.
-  void advance();
+  // to say how it fared, or has had its chance. Or if it is plainly at work.
+  void advance(uint64_t guest_faults);
+  // How long ago a held guest last showed that it is getting on, without a twin to measure it by.
+  Duration idle_for() const { return clocks_.awake - worked_at_; }
 
  private:
   bool has_backup() const { return record_.backup.has_value(); }
@@ -62,7 +67,9 @@ class RunawayGuard {
   Time twins_peak_at_{};
   bool was_worse_for_long_ = false;  // when the cut was made
   Time expects_long_request_until_ = Time::min();
-  Time moved_at_{};                    // when the guest last finished a batch, or was fed the cut
+  Time moved_at_{};  // when the guest last finished a batch, or was fed the cut
+  Time worked_at_{};
+  uint64_t faults_ = 0;                // by then, or by the cut
   std::optional<Time> worse_since_;    // by the awake clock
   uint64_t cut_ = 0;                   // 0 once the guest has finished it
   std::optional<Time> unheard_since_;  // until the backup has finished it

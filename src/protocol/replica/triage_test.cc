@@ -861,6 +861,30 @@ TEST_F(Periodic, ButADeadlockIsNoSuchRequest) {
   EXPECT_EQ(winner_within(1s), "A");
 }
 
+struct PeriodicRequestThatTouchesPages : Periodic {
+  void work_for(Duration time) {
+    a().guest().runaway_threads = 1;
+    send("x");
+    for (; time > 0ms; time -= 10ms) {
+      a().faults += 100;
+      pair.run(10ms);
+    }
+  }
+};
+
+TEST_F(PeriodicRequestThatTouchesPages, CostsNoFailover) {
+  work_for(3s);
+  a().guest().runaway_threads = 0;
+  EXPECT_TRUE(receives_within("x", 100ms));
+  EXPECT_EQ(pair.arbiter.record().epoch, 1U);
+}
+
+TEST_F(PeriodicRequestThatTouchesPages, IsNotCopiedIfItThenHangs) {
+  work_for(550ms);
+  EXPECT_EQ(pair.arbiter.record().epoch, 1U);
+  EXPECT_EQ(winner_within(500ms), "B");
+}
+
 TEST_F(Periodic, FirstCheckpointAfterASwitchoverIsGuardedToo) {
   ASSERT_FALSE(a().node().request_switchover());
   ASSERT_EQ(winner_within(1s), "B");
