@@ -56,6 +56,9 @@ void Host::write_to_guest(std::initializer_list<Bytes> record) {
   uint64_t last = std::exchange(process_->last_batch, batch->number);
   if (last != 0 && batch->number > last + 1)
     world_.count("skips of input that a checkpoint covered");
+  // A standby only parks its guest. A fault at the cut may end the process, and its role with it.
+  const bool owes_word =
+      std::exchange(process_->owes_word_of_switchover, false) && status().role != "standby";
   if ((batch->flags & wire::Batch::kCut) != 0) {
     process_->cut_at = world_.now();
     process_->cut_told_of_backup = batch->file_answer.has_backup;
@@ -65,9 +68,7 @@ void Host::write_to_guest(std::initializer_list<Bytes> record) {
                  "contract: a guest was not told of its backup");
   constexpr uint8_t kNewPrimary =
       wire::Batch::kSwitchedOver | wire::Batch::kResend | wire::Batch::kRevived;
-  // A standby only parks its guest.
-  world_.require(!std::exchange(process_->owes_word_of_switchover, false) ||
-                     (batch->flags & kNewPrimary) != 0 || status().role == "standby",
+  world_.require(!owes_word || (batch->flags & kNewPrimary) != 0,
                  "contract: a guest was not told of a switchover");
   if ((batch->flags & wire::Batch::kRevived) != 0) world_.oracle->on_revival();
   if ((batch->flags & wire::Batch::kResend) == 0) return;
