@@ -29,7 +29,7 @@ One other run failed over when the primary's main loop waited 154 ms for a core,
 ## A long request in periodic mode (6)
 
 A guest that is held at a cut has no page protected again, so it faults once for each page that it touches. Faults therefore measure progress, and no loop can keep them up for ever.
-A held guest now counts as stuck only from its last 64 faults. If it has gone on for the hold limit, it is copied as it is, since other clients are waiting. If it stops before that, it has the usual deadline from then.
+A guest now counts as stuck only from its last 64 faults. At first that held only at a cut, and a run on crowded cores still failed over, probably in the request's first turn. If a held guest has gone on for the hold limit, it is copied as it is, since other clients are waiting. If it stops before that, it has the usual deadline from then.
 The price is that a primary which alone allocates without end is copied after 0.6 s, and then meets its limit on memory.
 
 Calls were considered as a sign too. But a loop can make calls for ever, so they show nothing.

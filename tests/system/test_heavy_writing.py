@@ -7,8 +7,9 @@ from support.servers import Repeating
 from support.volumes import VolumeTest, run
 
 OUTRUN = "the guest changes its memory faster than the link carries it"
-# In periodic mode the backup computes nothing for itself, so the link must carry every page.
-THIN_LINK = {"mode": "periodic", "link_mbit": 400}
+# In periodic mode the backup computes nothing for itself, so the link must carry every page. Nor can it show that
+# a long request is no hang.
+THIN_LINK = {"mode": "periodic", "link_mbit": 400, "set": ["timing.guest_timeout_ms=900"]}
 CHURN = """
 import mmap, random, threading, time
 table, source = mmap.mmap(-1, 64 << 20, mmap.MAP_PRIVATE), memoryview(random.randbytes(2 << 20))
@@ -94,7 +95,7 @@ class OneLargeWrite(VolumeTest):
         self.assertEqual(server("hash(kept[1:])"), digest)
 
     def test_unless_the_operator_would_rather_go_alone(self):
-        options = THIN_LINK | {"set": ["service.when_overloaded=alone"]}
+        options = THIN_LINK | {"set": [*THIN_LINK["set"], "service.when_overloaded=alone"]}
         before, after, _ = self.write("kept = os.urandom(1 << 20) * 200", **options)
         self.assertGreater(after["epoch"], before["epoch"])
 

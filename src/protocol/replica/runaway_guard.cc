@@ -81,14 +81,11 @@ void RunawayGuard::guard(uint64_t cut) {
 }
 
 void RunawayGuard::advance(uint64_t guest_faults) {
-  if (cut_ == 0) {
-    faults_ = guest_faults;
-    return;
-  }
   if (settings_.mode == Mode::kPeriodic && guest_faults >= faults_ + kFaultsThatShowWork) {
     faults_ = guest_faults;
     worked_at_ = clocks_.awake;
   }
+  if (cut_ == 0) return;
   // Other clients wait meanwhile.
   const bool is_long_request = worked_at_ > moved_at_ + settings_.hold_limit;
   const bool too_slow = unheard_since_ && clocks_.awake > *unheard_since_ + kLongestWaitForBackup;

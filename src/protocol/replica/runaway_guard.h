@@ -46,7 +46,7 @@ class RunawayGuard {
   // Lets the guest finish the cut as it is, if there is no backup to take over, or that is too slow
   // to say how it fared, or has had its chance. Or if it is plainly at work.
   void advance(uint64_t guest_faults);
-  // How long ago a held guest last showed that it is getting on, without a twin to measure it by.
+  // How long ago the guest last showed that it is getting on, without a twin to measure it by.
   Duration idle_for() const { return clocks_.awake - worked_at_; }
 
  private:
@@ -69,7 +69,7 @@ class RunawayGuard {
   Time expects_long_request_until_ = Time::min();
   Time moved_at_{};  // when the guest last finished a batch, or was fed the cut
   Time worked_at_{};
-  uint64_t faults_ = 0;                // by then, or by the cut
+  uint64_t faults_ = 0;                // by then
   std::optional<Time> worse_since_;    // by the awake clock
   uint64_t cut_ = 0;                   // 0 once the guest has finished it
   std::optional<Time> unheard_since_;  // until the backup has finished it
