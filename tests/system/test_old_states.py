@@ -197,10 +197,17 @@ class Members(CounterTest):
         lab.wait_for("the spare", lambda now: now["pairs"]["pair1"]["backup"] == spare, 30)
         before = lab.wait_protected()
         stale = before["primary"]
-        for words in ("kill arbiter", f"pause {stale}", "snapshot arbiter"):
+
+        def block(verb):
+            """So that no request of the stale primary's shows it a revision after the snapshot."""
+            for member in MEMBERS:
+                route = ["ip", "route", verb, "blackhole", str(address(member, ARBITER))]
+                self.assert_succeeds(lab.run_on(stale, route))
+
+        for words in ("cut arbiter", f"pause {stale}", "snapshot arbiter"):
             lab.fault(words)
-        with State.edit(lab.layout) as state:
-            power.restart(state, MEMBERS)
+        block("add")
+        lab.fault("heal")
         lab.wait_new_epoch(before, 20)
         kept = lab.state_folder(spare) / "records/pair1"
         epoch = f'"epoch":{before["epoch"] + 1},'
@@ -210,6 +217,7 @@ class Members(CounterTest):
         with State.edit(lab.layout) as state:
             power.restart(state, [spare])
         lab.wait_for("the notice", lambda _: "has been told so" in lab.log(spare), 20)
+        block("del")
         lab.fault("resume")
         self.wait_record_lost(lab, stale)
         self.assertFalse(lab.status()["serving"])
