@@ -216,3 +216,6 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 298 | [ARP went unanswered during a deploy](a-deploy-changes-the-process-and-not-the-image.md#what-a-second-reader-found) | fixed; found by reading, and not reproduced |
 | 320 | [A witness at an old copy of etcd kept a sound disk from serving](tracing-the-last-fresh-seeds.md#a-witness-at-an-old-copy-of-etcd) | fixed |
 | 321 | [A merge lent a sound ACK to forged bytes](tracing-the-last-fresh-seeds.md#a-merge-lent-a-sound-ack-to-forged-bytes) | fixed |
+| 322 | [A rollback in a switchover strands the old primary](bug-322-a-rollback-in-a-switchover-strands-the-old-primary.md) | **open**, wholly or in part |
+| 323 | [A backup yields to a disk that is yet to be loaded](bug-323-a-backup-yields-to-a-disk-that-is-yet-to-be-loaded.md) | **open**, wholly or in part |
+| 324 | [A spare that warms after the primary died is not awaited](bug-324-a-spare-that-warms-after-the-primary-died-is-not-awaited.md) | **open**, wholly or in part |

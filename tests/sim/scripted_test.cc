@@ -78,6 +78,21 @@ TEST(Scripted, APrimaryPairsWithItsStandbyIfTheSpareDies) {
   support::known_bug(222, [&] { EXPECT_EQ(failure, ""); });
 }
 
+TEST(Scripted, AnOldPrimaryRejoinsAfterARollbackInItsSwitchover) {
+  const std::string failure = failure_of("rollback_in_switchover", "recovery");
+  support::known_bug(322, [&] { EXPECT_EQ(failure, ""); });
+}
+
+TEST(Scripted, ABackupKeepsItsGuestUntilThePartnersDiskHasBeenLoaded) {
+  const std::string failure = failure_of("yields_to_disk", "P6");
+  support::known_bug(323, [&] { EXPECT_EQ(failure, ""); });
+}
+
+TEST(Scripted, ATakeoverPairsWithASpareThatBecameWarmAfterThePrimaryDied) {
+  const std::string failure = failure_of("spare_warms_after_death", "rule 20");
+  support::known_bug(324, [&] { EXPECT_EQ(failure, ""); });
+}
+
 TEST(Scripted, AStandbyThatDistrustsTheRecordKeepsItsState) {
   expect_to_pass("standby_after_a_wipe");
 }

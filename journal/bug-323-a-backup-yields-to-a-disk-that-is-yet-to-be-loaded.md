@@ -1,0 +1,9 @@
+# Bug 323: a backup yields to a disk that is yet to be loaded
+
+Found by: the simulator, in 1 of about 60,000 fresh seeds.
+
+**How it shows.** A backup whose disk has been struck is cut off from etcd for 2 s, and meanwhile its primary loses power and restarts. The backup can't prove that its state is the latest, and the partner's disk has a later checkpoint than its own disk. So it gives up its guest, for the service to return from that disk, which has all that clients were told. The simulator ends the run there.
+
+**Cause,** by the trace and by reading. No disk is loaded while a replica of the record lives, so the backup must yield first. Until the load is over, that disk is the only copy.
+
+**Test.** `ABackupKeepsItsGuestUntilThePartnersDiskHasBeenLoaded` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
