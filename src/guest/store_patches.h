@@ -46,6 +46,7 @@ struct Workspace {
   uint64_t most_noted;
   StoreNote* notes;  // a ring of kNotes
   uint64_t distance_to_alias;
+  uint32_t* runs;  // StorePatches::runs
 };
 
 // Code that does the work of one store instruction, and jumps to the next.
@@ -91,8 +92,11 @@ struct StorePatches {
 
   alignas(128) std::atomic<uint64_t> ordered;  // by the host
   std::atomic<uint32_t> slots_used;            // likewise
+  std::array<uintptr_t, kMaxPatches> sites;    // likewise: the address of each slot's store
   alignas(128) std::atomic<uint64_t> obeyed;   // by the guest
   std::array<Order, 32> orders;
+  // How often each slot's trampoline has run, whether or not it could make a note. They wrap.
+  alignas(128) std::array<uint32_t, kMaxPatches> runs;
 
   // The stores that these notes tell of are over. None is overwritten until it has been taken.
   alignas(128) std::atomic<uint64_t> published;

@@ -147,6 +147,7 @@ void seed_delta() {
   Buffer hashes;
   checkpoint::append_hashes({live, shadow}, std::vector<checkpoint::PageNumber>{0, 1}, {}, hashes);
   seed("page_hashes", hashes);
+  seed("stores", Buffer{0x90, 0x48, 0x01, 0x76, 0x08});  // nop; add [rsi+8], rsi
 }
 
 void seed_link_and_arbiter() {

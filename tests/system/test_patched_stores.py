@@ -3,6 +3,8 @@
 import shutil
 import subprocess
 import tempfile
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from lab import java, memcached, redis_server
@@ -14,6 +16,29 @@ from support import CARDS
 from test_images import ImageTest
 
 FEW_CARDS = 20_000
+
+# For each byte that they get, both replace 200 scattered accounts with richer ones, and give the sum of all.
+PYTHON_LEDGER = """
+import random, socket
+accounts = [{"sum": 0} for _ in range(20_000)]
+listener = socket.create_server(("", 8583))
+while True:
+    client = listener.accept()[0]
+    while client.recv(1):
+        for index in random.choices(range(len(accounts)), k=200):
+            accounts[index] = {"sum": accounts[index]["sum"] + 1, "note": "x" * random.randrange(300)}
+        client.sendall(b"%d\\n" % sum(account["sum"] for account in accounts))
+"""
+NODE_LEDGER = """
+const accounts = Array.from({length: 20000}, () => ({sum: 0}));
+require("net").createServer(client => client.on("error", () => {}).on("data", () => {
+  for (let left = 200; left > 0; --left) {
+    const index = Math.floor(Math.random() * accounts.length);
+    accounts[index] = JSON.parse(`{"sum": ${accounts[index].sum + 1}, "note": "${"x".repeat(left)}"}`);
+  }
+  client.write(accounts.reduce((sum, account) => sum + account.sum, 0) + "\\n");
+})).listen(8583, "0.0.0.0");
+"""
 
 
 class PatchedTest(ImageTest):
@@ -51,6 +76,13 @@ class PatchedTest(ImageTest):
             endure(lab, Step(words, LASTING_S), timeout_s=60)
             self.verify_patched_writes(lab)
 
+    def verify_through_a_power_cut(self, lab):
+        before = lab.status()
+        lab.fault("kill all")
+        lab.fault("restart")
+        lab.wait_new_epoch(before, 60)
+        self.verify_patched_writes(lab)
+
 
 class Authorizer(PatchedTest):
     def buy(self, lab):
@@ -77,11 +109,7 @@ class Authorizer(PatchedTest):
             self.verify_patched_writes(lab)
             self.assert_succeeds(lab.deploy(new, "--timeout", "20"))
             self.verify_patched_writes(lab)
-            before = lab.status()
-            lab.fault("kill all")
-            lab.fault("restart")
-            lab.wait_new_epoch(before, 60)
-            self.verify_patched_writes(lab)
+            self.verify_through_a_power_cut(lab)
 
 
 class Servers(PatchedTest):
@@ -114,3 +142,31 @@ class Servers(PatchedTest):
         lab, _ = self.start_example(Example("haproxy", "gateway"))
         with issuer(lab, CARDS), self.load(lab, trickle=20):
             self.verify_through_faults(lab)
+
+    def verify_ledger(self, command):
+        lab = self.start_patched(guest=command, storage=None)
+        client, is_over = self.connect(lab), threading.Event()
+        client.settimeout(120)
+
+        def pay():
+            total = 0
+            with client.makefile("rb") as answers:
+                while not is_over.wait(0.02):
+                    client.sendall(b"+")
+                    total += 200
+                    self.assertEqual(int(answers.readline()), total)
+
+        with ThreadPoolExecutor() as pool:
+            paying = pool.submit(pay)
+            try:
+                self.verify_through_faults(lab)
+                self.verify_through_a_power_cut(lab)
+            finally:
+                is_over.set()
+                paying.result()
+
+    def test_python(self):
+        self.verify_ledger(["/usr/bin/python3", "-I", "-c", PYTHON_LEDGER])
+
+    def test_node(self):
+        self.verify_ledger([shutil.which("node"), "-e", NODE_LEDGER])

@@ -17,14 +17,15 @@ uintptr_t trampoline_of(size_t slot) {
   return kTrampolinesAddress + slot * sizeof(Trampoline::Code);
 }
 
-// Byte by byte, since it may be memcpy() that is being changed.
-void write_code(uintptr_t address, Bytes code) {
-  constexpr const char* kAction = "patch a store";
+// Byte by byte, since it may be memcpy() that is being changed. Says whether Linux allowed it: a
+// security module may forbid writable code.
+[[nodiscard]] bool write_code(uintptr_t address, Bytes code) {
   const uintptr_t page = address & -kPageBytes;
   const size_t bytes = address + code.size() - page;
-  or_die(kernel(SYS_mprotect, page, bytes, kRunnable | PROT_WRITE), kAction);
+  if (kernel(SYS_mprotect, page, bytes, kRunnable | PROT_WRITE) != 0) return false;
   for (const uint8_t byte : code) *reinterpret_cast<volatile uint8_t*>(address++) = byte;
-  or_die(kernel(SYS_mprotect, page, bytes, kRunnable), kAction);
+  kernel(SYS_mprotect, page, bytes, kRunnable);
+  return true;
 }
 
 }  // namespace
@@ -42,10 +43,10 @@ void CodePatches::add(size_t slot, const Trampoline& trampoline) {
       return;
     }
   }
+  if (!write_code(trampoline_of(slot), trampoline.code)) return;
   slots_used_ = std::max(slots_used_, slot + 1);
   trampolines_[slot] = trampoline;
   is_wanted_[slot] = true;
-  write_code(trampoline_of(slot), trampoline.code);
   lay_jumps_from(slot);
 }
 
@@ -84,8 +85,10 @@ void CodePatches::lay_jumps_from(size_t slot) {
   }
   for (size_t index = count; index-- > 0;) {
     const Trampoline& lifted = trampolines_[chain[index]];
-    if (std::exchange(landings_[chain[index]], 0) != 0)
-      write_code(lifted.site, Bytes(lifted.original).first(lifted.length));
+    if (std::exchange(landings_[chain[index]], 0) != 0 &&
+        !write_code(lifted.site, Bytes(lifted.original).first(lifted.length))) {
+      die("Linux has let a store be patched, but not be restored.");
+    }
   }
   for (const size_t each : std::span(chain).first(count)) {
     if (is_wanted_[each]) lay_jump(each);
@@ -99,11 +102,13 @@ void CodePatches::lay_jump(size_t slot) {
     const PunnedJump jump(own.site, reinterpret_cast<uint8_t*>(own.site), own.length, prefixes);
     const uintptr_t landing = make_room_for_landing(jump);
     if (landing == 0) continue;
-    landings_[slot] = landing;
-    write_code(landing, far_jump_to(trampoline_of(slot)));
     auto instruction = own.original;
     jump.write(instruction.data(), landing);
-    return write_code(own.site, Bytes(instruction).first(own.length));
+    if (write_code(landing, far_jump_to(trampoline_of(slot))) &&
+        write_code(own.site, Bytes(instruction).first(own.length))) {
+      landings_[slot] = landing;
+    }
+    return;
   }
 }
 

@@ -23,23 +23,23 @@ struct State {
 
 State& state() { return *reinterpret_cast<State*>(kWorkspaceAddress); }
 
-// A guest that is never sent a patch maps none of this.
+// A guest that is never sent a patch maps none of this. One that Linux refuses it goes without.
 void start() {
-  constexpr const char* kAction = "map memory for patched stores";
   constexpr int kOwn = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE;
-  or_die(kernel(SYS_mmap, kAliasAddress, kAliasBytes, kReadWrite, MAP_SHARED | MAP_FIXED_NOREPLACE,
-                kImageFd, window::offset_of(kServerAddress)),
-         kAction);
+  if (kernel(SYS_mmap, kTrampolinesAddress, kMaxPatches * sizeof(Trampoline::Code),
+             PROT_READ | PROT_EXEC, kOwn, -1, 0) < 0 ||
+      kernel(SYS_mmap, kWorkspaceAddress, sizeof(State), kReadWrite, kOwn, -1, 0) < 0 ||
+      kernel(SYS_mmap, kAliasAddress, kAliasBytes, kReadWrite, MAP_SHARED | MAP_FIXED_NOREPLACE,
+             kImageFd, window::offset_of(kServerAddress)) < 0) {
+    return;
+  }
   kernel(SYS_madvise, kAliasAddress, kAliasBytes, MADV_NOHUGEPAGE);
-  or_die(kernel(SYS_mmap, kTrampolinesAddress, kMaxPatches * sizeof(Trampoline::Code),
-                PROT_READ | PROT_EXEC, kOwn, -1, 0),
-         kAction);
-  or_die(kernel(SYS_mmap, kWorkspaceAddress, sizeof(State), kReadWrite, kOwn, -1, 0), kAction);
   state().workspace = {.base = kServerAddress,
                        .bytes = kAliasBytes - kMaxStoreBytes,
                        .closed_granules = state().closed_granules.data(),
                        .notes = own_core().patches.notes.data(),
-                       .distance_to_alias = kAliasAddress - kServerAddress};
+                       .distance_to_alias = kAliasAddress - kServerAddress,
+                       .runs = own_core().patches.runs.data()};
   machine().has_patches = true;
   const std::span ranges = machine().protected_ranges.used();
   for (const auto& range : ranges) follow_protections(range.begin, range.end, ranges);
@@ -52,6 +52,7 @@ void obey(StorePatches& shared) {
   kernel(SYS_rt_sigprocmask, SIG_SETMASK, &all, &before, sizeof all);
   if (!machine().has_patches) start();
   for (; shared.obeyed != shared.ordered; ++shared.obeyed) {
+    if (!machine().has_patches) continue;
     const StorePatches::Order& order = shared.orders[shared.obeyed % shared.orders.size()];
     order.removes ? state().patches.remove(order.slot)
                   : state().patches.add(order.slot, order.trampoline);

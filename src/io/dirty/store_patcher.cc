@@ -13,11 +13,7 @@ using checkpoint::PageNumber;
 
 constexpr Duration kCountingPeriod = 1s;
 constexpr uint32_t kFaultsWorthAPatch = 128;  // in that time
-// A fault costs as much as about a hundred notes. So a loop that fills a page is better off with
-// the fault, though the same instruction may have other work later.
-constexpr uint32_t kMostNotesForAPage = 64;
-constexpr uint32_t kNotesInTrial = 1 << 15;
-constexpr Duration kRestAfterRemoval = 30s;
+constexpr Duration kLongestRest = 600s;
 constexpr size_t kMostSites = 16 * guest::kMaxPatches;
 
 launch::Region servers_memory(const launch::Region& window) {
@@ -30,7 +26,12 @@ launch::Region servers_memory(const launch::Region& window) {
 StorePatcher::StorePatcher(const launch::GuestProcess& guest, size_t core)
     : pid_(guest.pid_of(core)),
       shared_(guest.store_patches(core)),
-      memory_(servers_memory(guest.layout().back())) {}
+      memory_(servers_memory(guest.layout().back())),
+      slots_used_(std::min<size_t>(shared_.slots_used, guest::kMaxPatches)) {
+  // A guest that is rolled back has had a patcher before.
+  for (size_t slot = 0; slot < slots_used_; ++slot)
+    sites_[shared_.sites[slot]] = {.slot = slot, .left_alone_until = {}};
+}
 
 // A guest that lies here spoils only its own checkpoints.
 size_t StorePatcher::take(checkpoint::PageList& pages, checkpoint::LineMasks& lines) {
@@ -39,6 +40,7 @@ size_t StorePatcher::take(checkpoint::PageList& pages, checkpoint::LineMasks& li
   if (count == 0) return 0;
   lines.resize(pages.size(), checkpoint::kAllLines);
   indices_.clear();
+  ledger_.set_time(Clock::now());
   size_t index = SIZE_MAX;
   auto add_line = [&](uint64_t offset) {
     const PageNumber page = offset / kPageBytes;
@@ -57,26 +59,28 @@ size_t StorePatcher::take(checkpoint::PageList& pages, checkpoint::LineMasks& li
     if (offset + note.last_byte >= guest::kImageBytes) continue;
     add_line(offset);
     if (offset % kLineBytes + note.last_byte >= kLineBytes) add_line(offset + note.last_byte);
-    count_use(note.slot, offset / kPageBytes);
+    ledger_.count_note(note.slot, offset / kPageBytes);
   }
   shared_.taken = start + count;
   return count;
 }
 
-void StorePatcher::count_use(uint16_t slot, PageNumber page) {
-  Use& use = uses_[slot];
-  use.pages += std::exchange(use.last_page, page) != page ? 1 : 0;
-  if (++use.notes < kNotesInTrial) return;
-  if (use.notes > use.pages * kMostNotesForAPage && can_order()) {
+// The same instruction may have other work later, so it is then tried again.
+void StorePatcher::remove_wasteful(Time now) {
+  for (const uint16_t slot :
+       ledger_.take_wasteful(std::span(shared_.runs).first(slots_used_), now)) {
+    Site& site = sites_[shared_.sites[slot]];
+    if (site.left_alone_until != Time::max() || !can_order()) continue;
     order({.slot = slot, .removes = true});
-    sites_[use.site].left_alone_until = Clock::now() + kRestAfterRemoval;
-    spdlog::debug("The store at {:#x} stays on one page, and is to fault again.", use.site);
+    site.left_alone_until = now + site.next_rest;
+    site.next_rest = std::min(2 * site.next_rest, kLongestRest);
+    spdlog::debug("The patch at {:#x} saves too few faults, and is removed.", shared_.sites[slot]);
   }
-  use.notes = use.pages = 0;
 }
 
 void StorePatcher::learn_from(std::span<const Fault> faults, Patching patching, Time now) {
   if (patching == Patching::kNone) return;
+  remove_wasteful(now);
   const uint32_t enough = patching == Patching::kAllStores ? 1 : kFaultsWorthAPatch;
   if (now > counting_since_ + kCountingPeriod) {
     counting_since_ = now;
@@ -100,7 +104,7 @@ void StorePatcher::patch(uintptr_t address, Time now) {
   Site& site = found->second;
   if (!is_new && now < site.left_alone_until) return;
   site.left_alone_until = Time::max();
-  const uint32_t slot = site.slot ? *site.slot : shared_.slots_used.load();
+  const uint32_t slot = site.slot ? *site.slot : slots_used_;
   if (slot >= guest::kMaxPatches) return;
 
   std::array<uint8_t, 1 + guest::kMaxInstructionBytes> code{};
@@ -115,9 +119,9 @@ void StorePatcher::patch(uintptr_t address, Time now) {
   spdlog::debug("The instruction at {:#x} faults often, and is {}.", address,
                 trampoline ? "to be patched" : "no store that can be patched");
   if (!trampoline) return;
-  if (!site.slot) shared_.slots_used = slot + 1;
+  if (!site.slot) shared_.sites[slots_used_++] = address;
+  shared_.slots_used = slots_used_;
   site.slot = slot;
-  uses_[slot] = {.site = address};
   order({.slot = *site.slot, .trampoline = *trampoline});
 }
 

@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "io/dirty/fault_log.h"
+#include "io/dirty/patch_ledger.h"
 #include "io/launch/guest_process.h"
 
 namespace abreast::dirty {
@@ -27,16 +28,11 @@ class StorePatcher {
   struct Site {
     std::optional<uint16_t> slot;
     Time left_alone_until = Time::max();
-  };
-  struct Use {
-    uintptr_t site = 0;
-    uint32_t notes = 0;
-    uint32_t pages = 0;  // how often it has moved to another
-    checkpoint::PageNumber last_page = 0;
+    Duration next_rest = 10s;  // doubled by each removal
   };
 
   void patch(uintptr_t address, Time now);
-  void count_use(uint16_t slot, checkpoint::PageNumber page);
+  void remove_wasteful(Time now);
   bool can_order() const { return shared_.ordered - shared_.obeyed < shared_.orders.size(); }
   void order(const guest::StorePatches::Order& order);
 
@@ -46,7 +42,8 @@ class StorePatcher {
   Time counting_since_{};
   boost::unordered_flat_map<uintptr_t, uint32_t> fault_counts_;
   boost::unordered_flat_map<uintptr_t, Site> sites_;
-  std::vector<Use> uses_{guest::kMaxPatches};
+  size_t slots_used_;
+  PatchLedger ledger_;
   boost::unordered_flat_map<checkpoint::PageNumber, uint32_t> indices_;  // during take()
 };
 

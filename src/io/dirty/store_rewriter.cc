@@ -212,6 +212,9 @@ void add_noting(Assembler& code, const TrampolinePlace& place, const Operand& sc
   const guest::StoreNote note{.offset = 0, .slot = place.slot, .last_byte = store_bytes - 1};
   const Operand rax = named(ZYDIS_REGISTER_RAX);
 
+  code.add(ZYDIS_MNEMONIC_MOV, {rax, field(place, offsetof(Workspace, runs))});
+  code.add(ZYDIS_MNEMONIC_INC, {memory(ZYDIS_REGISTER_RAX, int64_t{4} * place.slot, 4)});
+
   code.add(ZYDIS_MNEMONIC_SUB, {scratch, field(place, offsetof(Workspace, base))});
   code.add(ZYDIS_MNEMONIC_CMP, {scratch, field(place, offsetof(Workspace, bytes))});
   code.skip_if(ZYDIS_MNEMONIC_JNB);

@@ -27,6 +27,7 @@ struct Arena {
   std::array<uint8_t, 32> site;
   alignas(4096) Workspace workspace;
   uint8_t is_closed;
+  std::array<uint32_t, guest::kMaxPatches> runs;
   alignas(4096) Memory memory;
   Memory alias;
   std::array<guest::StoreNote, Workspace::kNotes> notes;
@@ -191,10 +192,12 @@ class StoreRewriter : public testing::Test {
         .noted = noted,
         .most_noted = way == Way::kFull ? noted : noted + 1,
         .notes = arena_.notes.data(),
-        .distance_to_alias = sizeof(Memory)};
+        .distance_to_alias = sizeof(Memory),
+        .runs = arena_.runs.data()};
     arena_.is_closed = way == Way::kClosed ? 1 : 0;
     run(before, address_of(arena_.trampoline), trampoline);
     ASSERT_EQ(stepper.fault, fault);
+    ASSERT_EQ(std::exchange(arena_.runs[kSlot], 0), 1);
     ASSERT_TRUE((way == Way::kNoted ? arena_.alias : arena_.memory) == written);
     ASSERT_TRUE((way == Way::kNoted ? arena_.memory : arena_.alias) == contents_);
     ASSERT_EQ(arena_.workspace.noted - noted, way == Way::kNoted ? 1 : 0);
