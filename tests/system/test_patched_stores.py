@@ -69,6 +69,8 @@ class PatchedTest(ImageTest):
             )
             self.verify_more(lab, 0)
             self.assertEqual(lab.status()["epoch"], before["epoch"])
+        for name in twins:  # A machine's counts end with a fault, but its log stays.
+            self.assertNotRegex(lab.log(name), "the images differ|Tracking missed writes")
 
     def verify_through_faults(self, lab, faults=("kill primary", "kill-guest primary", "pause backup")):
         self.verify_patched_writes(lab)
@@ -107,7 +109,8 @@ class Authorizer(PatchedTest):
             self.verify_patched_writes(lab)
             self.assertIn("exited with status 1", lab.deploy(["/bin/false"], "--timeout", "20").stderr)
             self.verify_patched_writes(lab)
-            self.assert_succeeds(lab.deploy(new, "--timeout", "20"))
+            deployed = lab.deploy(new, "--timeout", "20")
+            self.assertEqual(deployed.returncode, 0, deployed.stderr)
             self.verify_patched_writes(lab)
             self.verify_through_a_power_cut(lab)
 
