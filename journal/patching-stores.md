@@ -65,22 +65,42 @@ The same at 250,000 requests/s, with 4 GiB of cards, for 4 s, on a less calm hos
 | mean pause, ms | 18.2, 24.5, 27.1 | 0.65, 1.03, 6.1 |
 | stolen, s | 0.1, 3.6, 1.6 | 0.5, 0.0, 15.2 |
 
-`tracking_cost 4194304 50` times the guest alone. A purchase took 2.8 to 4.2 µs untracked, which is the floor, and 6.4 to 8.8 with faults, besides 1.1 to 1.7 to level the shadow.
-Its patched part comes last, and gave no figure: a limit of 22 s on the whole program ended all six runs. That was probably too short, but a hang has not been ruled out.
-So the saving for each request is not known, nor what the trampoline's read of the alias gains by itself.
+`tracking_cost 1048576 50` times the guest alone. On a crowded machine, a purchase took these µs of processor time, cold and then warm.
+
+| | guest | levelling the shadow | faults |
+|---|---|---|---|
+| untracked, which is the floor | 2.3, 2.8 | | |
+| faulting | 7.7, 7.7 | 1.5, 1.4 | 0.93 |
+| patched | 3.6, 4.1 | 0.6, 0.7 | 0.03 |
+
+The program takes 29 s. Its first runs had been ended after 22, which looked like a hang.
+
+## What was changed before it became the default
+
+- **A refused `mprotect` ended the guest,** and a security module that forbids writable code would have refused both twins. A core now goes without that patch. No such module was tried.
+- **The rule for removing a patch saw only a store that stays on one page.** It missed an interpreter's reference counts, which hop among a few hot pages. It also missed a `memcpy` to memory outside the alias, which pays for the trampoline and makes no note.
+  Each trampoline now counts its runs, and `PatchLedger` sets them against the faults that were saved.
+- The host decodes the guest's bytes with its privileges, so `rewrite_store` has a fuzzer.
 
 ## What has been checked
 
 - `store_rewriter_test` makes 20,000 random instructions. It steps through each that is accepted, on the processor, as it is and rewritten. It compares general registers, flags, memory and the note, and tries the way out from after every instruction of the trampoline.
 - `patched_stores_test.cc` follows a real guest line by line, and compares its whole image at each cut: with `mprotect`, aliased mappings, freed memory, preempted threads, two cores, a full ring, and images exchanged with an unpatched twin.
+- `test_patched_stores.py` patches each store at its first fault, and compares whole images through two failovers, a dropped backup and their rejoins. It does so for the authorizer on one core and on two, memcached, Redis, nginx, HAProxy, Java, Node and Python.
+  Node and Python have storage, and a power cut. So has a third authorizer, after a rollback and a deploy. No image differed.
+- Once, all 373 tests of `tests/guest` ran beside a thread that protected every guest over and over, and patched whatever faulted: 5,999 orders and 8 million notes. All passed but one, which ran out of its time. That one takes 11 s unpatched, and passed alone in 15.
+- Once, 184 system tests ran with patching on, and one failed. After five power cuts in 25 s, two clients had got nothing for 30 s. Their timers' doubling fits each repeat into the next outage, though no capture proves that.
 
-Each passed in its only run. That was before the trampoline read the alias, before `Patching::kAllStores`, and while the guest still had lwIP. No bug has been planted to show that they can fail.
+Three bugs were planted, to see whether these tests can fail.
+
+| the host ignores | caught by |
+|---|---|
+| the second line of a store that straddles two | 15 of the 16 tests in `patched_stores_test.cc` |
+| the notes of one page in 64 | seven of eight labs. memcached's 1,000 keys took too few pages, so it now has 20,000. |
+| the notes of the fourth patch | neither those 16 nor two labs. Probably other stores note the same lines. |
 
 ## What is left
 
-1. `tests/system/test_patched_stores.py` is written, and has never run. So **no lab has compared whole images with patches on,** and no failover, deploy or power cut has been tried with them. The setting stays off until it passes.
-2. The fault log now records the instruction even while patching is off, so it holds a third fewer faults. That cost was not measured.
-3. The rule that removes a patch from a loop (over 64 notes for each page) has no test, and its numbers are guesses. Churn, storage, several cores, Redis and memcached were not timed.
-4. The status doesn't say which stores the guest refused, or found no landing for. Only code that runs after a core's `begin_noting()` and before its `end_noting()` may note, so any new way to run a thread must call both.
-5. The host decodes the guest's bytes with its privileges, so `rewrite_store` should have a fuzzer.
-6. `/proc/self/maps` shows the second mapping and the landings, and a server that reads its own code sees the jumps. Either could make twins differ, which costs a checkpoint. Code that overlaps its instructions on purpose would break.
+1. The fault log records each instruction too, so it holds a third fewer faults. That cost was not measured.
+2. The status doesn't say which stores the guest refused, or found no landing for. Only code that runs after a core's `begin_noting()` and before its `end_noting()` may note, so any new way to run a thread must call both.
+3. `/proc/self/maps` shows the second mapping and the landings, and a server that reads its own code sees the jumps. Either could make twins differ, which costs a checkpoint. Code that overlaps its instructions on purpose would break.

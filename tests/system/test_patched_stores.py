@@ -118,7 +118,7 @@ class Authorizer(PatchedTest):
 class Servers(PatchedTest):
     def verify_counters(self, example, **options):
         lab, _ = self.start_example(example, **options)
-        with memcached.Chains(lab, connections=50, keys=1000, max_stall_ms=60_000):
+        with memcached.Chains(lab, connections=50, keys=20_000, max_stall_ms=60_000):
             self.verify_through_faults(lab)
 
     def test_memcached(self):
