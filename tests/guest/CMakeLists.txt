@@ -49,3 +49,6 @@ foreach(program guest_cost tracking_cost)
 endforeach()
 
 target_link_options(stack_plugin PRIVATE LINKER:-z,execstack)
+
+add_executable(race_cost race_cost.cc)
+set_target_properties(race_cost PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
