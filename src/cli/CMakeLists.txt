@@ -1,3 +1,6 @@
+abreast_library(joining SOURCES joining.cc USES replica)
+abreast_test(joining_test SOURCES joining_test.cc USES joining)
+
 abreast_library(cli
   SOURCES
     archives.cc
@@ -25,7 +28,7 @@ abreast_library(cli
     stop_command.cc
     switchover_command.cc
     wait_command.cc
-  USES doctor host mount CLI11::CLI11)
+  USES doctor host joining mount CLI11::CLI11)
 set_property(SOURCE main.cc PROPERTY COMPILE_DEFINITIONS ABREAST_VERSION="${PROJECT_VERSION}")
 
 add_executable(abreast main.cc)

@@ -6,11 +6,15 @@
 
 #include "base/json_text.h"
 #include "cli/command.h"
+#include "cli/joining.h"
 #include "config/storage_key.h"
+#include "daemon/loop/arbiter.h"
 #include "daemon/loop/settings.h"
 #include "io/launch/program.h"
+#include "io/launch/runtime_interface.h"
 #include "io/link/tls_context.h"
 #include "io/packet/interface.h"
+#include "protocol/replica/own_versions.h"
 
 namespace abreast::cli {
 namespace {
@@ -75,15 +79,68 @@ void check_against_machine(const config::Config& config, Warnings& warnings) {
   });
 }
 
-void check_all(const Target& target, Warnings& warnings) {
+bool runs_here(const config::Config& config) {
+  try {
+    return ask(config, "status").at("machine") == config.machine.name;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+// Each service's replicas, and this machine if it answers. Throws Error if one of those is silent.
+std::vector<replica::Testimony> ask_running(const std::vector<config::Config>& services) {
+  std::vector<replica::Testimony> heard;
+  for (const config::Config& config : services) {
+    const auto record = daemon::read_record(config, daemon::kTryEachMember).record;
+    if (!record) throw Error(fmt::format("etcd has no record of {}.", config.service.name));
+    for (const auto& member : {std::optional(record->primary), record->backup}) {
+      if (!member) continue;
+      const auto said = daemon::ask_machine(config, member->address);
+      if (!said)
+        throw Error(fmt::format("{} does not answer at {}.", member->name, member->address));
+      heard.push_back(*said);
+    }
+    if (auto own = daemon::ask_machine(config, config.link.address.text())) heard.push_back(*own);
+  }
+  return heard;
+}
+
+// Returns whether this release is known to be able to join.
+bool check_joining(const config::Config& config, const std::vector<config::Config>& services,
+                   bool must_know, Warnings& warnings) {
+  if (!must_know && !runs_here(config)) return false;
+  std::vector<replica::Testimony> heard;
+  try {
+    heard = ask_running(services);
+  } catch (const Error& error) {
+    const std::string doubt =
+        fmt::format("Cannot tell whether this release can join the service. {}", error.what());
+    if (must_know) throw Error(doubt);
+    warnings.push_back(doubt);
+  }
+  const Installed installed{config.machine.name, replica::own_versions(),
+                            launch::hosted_interfaces()};
+  for (const replica::Testimony& running : heard) {
+    if (const auto obstacle = obstacle_to_upgrade(installed, running)) throw Error(*obstacle);
+  }
+  return !heard.empty();
+}
+
+// Returns as check_joining() does.
+bool check_all(const Target& target, bool must_join, Warnings& warnings) {
   config::Config config = target.load();
   check_link(config.link, warnings);
   check_storage(config.storage, warnings);
-  if (!config.in_fleet()) return check_against_machine(config, warnings);
-  config::check_services(target.file);
-  for (const std::string& service : config::list_services(config.fleet)) {
-    check_against_machine(config::load_config(target.file, service), warnings);
+  std::vector<config::Config> services;
+  if (config.in_fleet()) {
+    config::check_services(target.file);
+    for (const std::string& service : config::list_services(config.fleet))
+      services.push_back(config::load_config(target.file, service));
+  } else {
+    services.push_back(config);
   }
+  for (const config::Config& service : services) check_against_machine(service, warnings);
+  return check_joining(config, services, must_join, warnings);
 }
 
 nlohmann::json error_as_json(const std::string& sentence) {
@@ -94,11 +151,18 @@ nlohmann::json error_as_json(const std::string& sentence) {
   return {{"file", parts.str(1)}, {"line", std::stoi(parts[2])}, {"message", parts.str(3)}};
 }
 
-void check(const Target& target, bool as_json) {
+struct Options {
+  bool as_json = false;
+  bool must_join = false;
+};
+
+void check(const Target& target, const Options& options) {
+  const auto [as_json, must_join] = options;
+  bool can_join = false;
   Warnings warnings;
   nlohmann::json error;
   try {
-    check_all(target, warnings);
+    can_join = check_all(target, must_join, warnings);
   } catch (const Error& mistake) {
     if (!as_json) throw;
     error = error_as_json(mistake.what());
@@ -110,16 +174,23 @@ void check(const Target& target, bool as_json) {
     return;
   }
   for (const std::string& warning : warnings) fmt::print("warning: {}\n", warning);
+  if (can_join)
+    fmt::print("Abreast {} can join the running service, and ", replica::own_versions().abreast);
   fmt::print("{} is valid.\n", target.file);
 }
 
 }  // namespace
 
 void add_check_command(CLI::App& app) {
-  auto as_json = std::make_shared<bool>();
-  add_command(app, "check", "Checks a configuration and its certificates, and starts nothing",
-              [=](const Target& target) { check(target, *as_json); })
-      ->add_flag("--json", *as_json, "Prints one JSON object");
+  auto options = std::make_shared<Options>();
+  CLI::App* command = add_command(
+      app, "check",
+      "Checks a configuration and its certificates, and whether this release can join the service",
+      [=](const Target& target) { check(target, *options); });
+  command->add_flag("--json", options->as_json, "Prints one JSON object");
+  command->add_flag(
+      "--join", options->must_join,
+      "Asks the replicas even if abreast isn't running here, and fails if one is silent");
 }
 
 }  // namespace abreast::cli

@@ -9,4 +9,6 @@ list(FILTER replica_tests INCLUDE REGEX "_test.cc$")
 
 abreast_library(replica SOURCES ${replica_sources}
   USES lockstep memory store fmt::fmt nlohmann_json::nlohmann_json)
+set_source_files_properties(replica/own_versions.cc PROPERTIES
+  COMPILE_DEFINITIONS ABREAST_VERSION="${PROJECT_VERSION}")
 abreast_test(replica_test SOURCES ${replica_tests} USES scripted rapidcheck SHARDS 2)

@@ -256,6 +256,12 @@ BENCHMARKS = {
         {"fill": True, "spares": 1},
         targets={"same_ms": 500, "changed_ms": 500, "kill_ms": 500, "hangs_ms": 2000, "alone_bytes": 0},
     ),
+    "upgrade": Benchmark(
+        "three machines upgraded in turn to a stand-in for the next release",
+        deploys.upgrade,
+        {"spares": 1},
+        targets={"spare_ms": 100, "backup_ms": 100, "primary_ms": 100, "alone_bytes": 0},
+    ),
     "far-spare": Benchmark(
         "`far`, with a warm spare",
         spares.steady_with_spare,

@@ -1,4 +1,4 @@
-"""The scenario of a release day."""
+"""The scenarios of a release day, and of an upgrade."""
 
 import json
 import shutil
@@ -10,6 +10,7 @@ from typing import Any
 
 from bench.faults import IN_FLIGHT_MS, REJOIN_LIMIT_S
 from bench.spares import WARMING_LIMIT_S
+from lab import upgrades
 from lab.layout import SERVICE_PORT, built
 from lab.machines import write_toml
 
@@ -38,6 +39,16 @@ def _patched_settings(lab: Any, folder: Path) -> Path:
     path = Path(lab.layout.file("patched.toml"))
     write_toml(path, settings)
     return path
+
+
+def _figures(run: Any, began_ms: dict[str, float], statuses: list[Any]) -> dict[str, Any]:
+    """The longest stall of each step."""
+    ends_ms = [*list(began_ms.values())[1:], time.time() * 1000]
+    machines = [each for status in statuses for each in status["machines"].values() if each]
+    return {"alone_bytes": max(each["released_alone_bytes_total"] for each in machines)} | {
+        f"{step}_ms": run.timeline.between(began - IN_FLIGHT_MS, end - IN_FLIGHT_MS).longest_stall_ms()
+        for (step, began), end in zip(began_ms.items(), ends_ms)
+    }
 
 
 def release_day(run: Any) -> dict[str, Any]:
@@ -69,9 +80,23 @@ def release_day(run: Any) -> dict[str, Any]:
         lab.kill("primary")
         after = lab.wait_protected(REJOIN_LIMIT_S)
         time.sleep(PAUSE_S)
-    ends_ms = [*list(began_ms.values())[1:], time.time() * 1000]
-    machines = [each for status in (before, after) for each in status["machines"].values() if each]
-    return {"alone_bytes": max(each["released_alone_bytes_total"] for each in machines)} | {
-        f"{step}_ms": run.timeline.between(began - IN_FLIGHT_MS, end - IN_FLIGHT_MS).longest_stall_ms()
-        for (step, began), end in zip(began_ms.items(), ends_ms)
-    }
+    return _figures(run, began_ms, [before, after])
+
+
+def upgrade(run: Any) -> dict[str, Any]:
+    """The spare, the backup and the primary are restarted in turn, each as the next release."""
+    with upgrades.next_release() as release:
+        lab = run.start_lab()
+        upgrades.install(lab, release)
+    status = lab.wait_warm(WARMING_LIMIT_S)
+    began_ms = {}
+    statuses = []
+    with run.load(duration=0):
+        for role, machine in zip(("spare", "backup", "primary"), upgrades.in_turn(status)):
+            time.sleep(PAUSE_S)
+            began_ms[role] = time.time() * 1000
+            run.mark(f"upgrade {role}")
+            upgrades.stop(lab, machine, REJOIN_LIMIT_S)
+            statuses.append(upgrades.start(lab, machine, WARMING_LIMIT_S))
+        time.sleep(PAUSE_S)
+    return _figures(run, began_ms, statuses)

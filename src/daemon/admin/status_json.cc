@@ -6,6 +6,7 @@
 
 #include "daemon/admin/limit_warning.h"
 #include "daemon/admin/risks.h"
+#include "protocol/replica/own_versions.h"
 
 namespace abreast::admin {
 namespace {
@@ -114,6 +115,7 @@ Json status_fields(const replica::Status& status, const MachineStatus& machine) 
               {"longest_silence_ms",
                status.longest_silence ? Json(to_milliseconds(*status.longest_silence)) : Json()},
               {"takeover", status.takeover ? takeover_fields(*status.takeover) : Json()},
+              {"version", replica::own_versions().abreast},
               {"guest_pid", machine.guest_pid},
               {"kept_files", machine.kept_files},
               {"release", release_fields(machine.release)},

@@ -1,9 +1,9 @@
 abreast_library(launch
   SOURCES file_store.cc guest_files.cc guest_process.cc loading.cc log_files.cc polling_governor.cc
-          processor.cc program.cc spawn.cc tracee.cc update_watch.cc volumes.cc
+          processor.cc program.cc runtime_interface.cc spawn.cc tracee.cc update_watch.cc volumes.cc
   USES log digest replica)
 add_dependencies(launch abreast-guest)
 
 include(${PROJECT_SOURCE_DIR}/src/guest/interface.cmake)
-set_source_files_properties(file_store.cc program.cc PROPERTIES
+set_source_files_properties(runtime_interface.cc PROPERTIES
   COMPILE_DEFINITIONS GUEST_INTERFACE="${interface}")

@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/random.h"
 #include "base/sync.h"
+#include "io/launch/runtime_interface.h"
 
 namespace abreast::launch {
 namespace {
@@ -19,8 +20,6 @@ namespace fs = std::filesystem;
 constexpr const char* kList = "list";
 constexpr const char* kDeployed = "deployed";
 constexpr ptrdiff_t kNewestSetsKept = 8;
-// Stands for all that a host and its runtime must agree on. It is the list's first line.
-constexpr std::string_view kInterface = GUEST_INTERFACE;
 
 void write_whole(const fs::path& path, Bytes bytes) {
   const fs::path draft = fs::path(path).concat(".new" + std::to_string(random_number()));
@@ -56,12 +55,18 @@ Descriptor lock(const fs::path& folder, int kind) {
 // cut that comes first, the next start finds the set damaged, and writes it again.
 void FileStore::keep(const std::string& name, const GuestFiles& files) const {
   if (find(name)) return;
+  const std::string interface = interface_of(files);
+  if (!hosted_interfaces().contains(interface)) {
+    throw Error(
+        "The runtime is of another release than this machine's abreast can host. Upgrade every "
+        "machine before a deploy.");
+  }
   const fs::path folder = folder_of(name);
   std::error_code error;
   fs::create_directories(folder, error);
   errno = error.value();
   or_throw(error ? -1 : 0, "create " + folder.string());
-  std::string list = std::string(kInterface) + "\n";
+  std::string list = interface + "\n";
   for (const GuestFile& file : files) {
     write_whole(folder / hex_of(file.digest()), file.bytes());
     list += hex_of(file.digest()) + " " + file.path() + "\n";
@@ -87,7 +92,7 @@ std::vector<std::string> FileStore::names(const std::string& prefix) const {
 std::optional<GuestFiles> FileStore::find(const std::string& name) const {
   std::ifstream list(folder_of(name) / kList);
   std::string line;
-  if (!std::getline(list, line) || line != kInterface) return std::nullopt;
+  if (!std::getline(list, line) || !hosted_interfaces().contains(line)) return std::nullopt;
   GuestFiles files;
   for (std::string hex, path; std::getline(list, hex, ' ') && std::getline(list, path);) {
     const Descriptor file(open((folder_of(name) / hex).c_str(), O_RDONLY | O_CLOEXEC));

@@ -17,7 +17,7 @@ class FileStore {
 
   // Of a set, whether or not it is here.
   std::filesystem::path folder_of(const std::string& name) const { return folder_ / name; }
-  // Throws Error if they are not here already, and can't be written.
+  // Throws Error if they are not here already, and can't be written or hosted.
   // `name` must end with their contents_name().
   void keep(const std::string& name, const GuestFiles& files) const;
   // Waits until the set would outlast a loss of power.

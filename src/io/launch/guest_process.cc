@@ -20,6 +20,7 @@
 #include "base/poll.h"
 #include "base/random.h"
 #include "base/shortage.h"
+#include "io/launch/runtime_interface.h"
 #include "io/launch/spawn.h"
 
 namespace abreast::launch {
@@ -149,6 +150,7 @@ GuestProcess::GuestProcess(const Options& options)
   if (adopted) first_image_ = std::exchange(*image_, std::move(adopted));
   pid_ = spawned.pid;
   files_ = std::move(spawned.files);
+  interface_ = interface_of(files_);
   pidfd_ = Descriptor(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
   if (!pidfd_) kill(pid_, SIGKILL);
   or_throw(pidfd_.get(), "watch the guest's process");
@@ -374,7 +376,9 @@ Fingerprint GuestProcess::fingerprint() const {
                                {"service.mss", digest_of(bytes_of(most_mss_))},
                                {"address layouts", control_->addresses_hash}},
                     .features_used = names_of(control_->features_used),
-                    .features_offered = names_of(processor_.offered)};
+                    .features_offered = names_of(processor_.offered),
+                    .interface_used = interface_,
+                    .interfaces_offered = hosted_interfaces()};
   if (!volume_paths_.empty()) print.hashes["guest.volumes"] = hash_of(volume_paths_);
   if (server_cores_ > 1) print.hashes["guest.cores"] = digest_of(bytes_of(server_cores_));
   for (guest::Binary binary : control_->binaries) {

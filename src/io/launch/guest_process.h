@@ -259,6 +259,7 @@ class GuestProcess {
   std::vector<Descriptor> cores_;  // pidfds
   Descriptor files_reader_;        // until it has been given away
   GuestFiles files_;
+  std::string interface_;              // empty if its files are not known
   std::optional<LogFiles> log_files_;  // if there are any
 };
 

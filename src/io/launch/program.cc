@@ -11,6 +11,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "io/launch/runtime_interface.h"
 
 namespace abreast::launch {
 namespace {
@@ -88,8 +89,11 @@ Descriptor open_runtime(const std::string& path) {
   if (contents.view().find("abreast_guest_start") == std::string::npos) {
     throw Error("The file " + path + " is not Abreast's guest runtime.");
   }
-  if (contents.view().find("guest interface " GUEST_INTERFACE) == std::string::npos)
-    throw Error("The " + description + " is of another release than the running abreast.");
+  if (!hosted_interfaces().contains(interface_of(GuestFile(path, file)))) {
+    throw Error("The " + description +
+                " is of another release than the running abreast. Restart abreast on each machine "
+                "in turn.");
+  }
   return file;
 }
 

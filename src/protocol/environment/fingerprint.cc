@@ -17,8 +17,18 @@ static std::string what_to_copy(std::string_view ours, std::string_view theirs) 
                      ours.substr(0, slash));
 }
 
+bool runtimes_differ(const Fingerprint& one, const Fingerprint& other) {
+  return one.hashes.contains(kRuntimesPhrase) && other.hashes.contains(kRuntimesPhrase) &&
+         one.hashes.at(kRuntimesPhrase) != other.hashes.at(kRuntimesPhrase);
+}
+
 std::optional<std::string> obstacle_to_joining(const Fingerprint& joiner,
                                                const Fingerprint& primary) {
+  if (!primary.interface_used.empty() &&
+      !joiner.interfaces_offered.contains(primary.interface_used)) {
+    return "the server has the runtime of a release that this abreast can't host; install the "
+           "release that the service was last started or deployed with, or the next";
+  }
   std::vector<std::pair<std::string, Digest>> unmatched;
   std::ranges::set_symmetric_difference(joiner.hashes, primary.hashes,
                                         std::back_inserter(unmatched));

@@ -12,6 +12,7 @@
 namespace abreast::replica {
 
 inline constexpr const char* kCommandsPhrase = "commands or environments";
+inline constexpr const char* kRuntimesPhrase = "copies of Abreast's runtime";
 
 // What a deploy has put in the place of the configuration's settings. It belongs to the service's
 // state, and goes wherever that does.
@@ -34,9 +35,13 @@ struct Fingerprint {
   // which is the same on every machine.
   std::string files;
   Release release;
+  std::string interface_used;  // by the guest's runtime: see io/launch/runtime_interface.h
+  std::set<std::string> interfaces_offered;  // by its host
 
   bool operator==(const Fingerprint&) const = default;
 };
+
+bool runtimes_differ(const Fingerprint& one, const Fingerprint& other);
 
 // Why the joiner's guest can't be overwritten with the primary's, if it can't. The joiner's
 // processor may have more features: its guest will know only of the primary's.

@@ -5,6 +5,9 @@
 
 namespace abreast::replica {
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkVersions, oldest, newest)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Versions, abreast, link, store, interface)
+
 void from_json(const nlohmann::json& json, Testimony& testimony) {
   json.at("witness").get_to(testimony.witness);
   json.at("service_address").get_to(testimony.service_address);
@@ -12,6 +15,7 @@ void from_json(const nlohmann::json& json, Testimony& testimony) {
   if (json.contains("latest_seen")) testimony.latest_seen = json.at("latest_seen").get<Record>();
   if (json.contains("found")) testimony.found = json.at("found").get<Record>();
   if (json.contains("stored")) testimony.stored = json.at("stored").get<store::Position>();
+  if (json.contains("versions")) testimony.versions = json.at("versions").get<Versions>();
   testimony.is_undecided = json.value("undecided", false);
   testimony.disk_is_ahead = json.value("disk_ahead", false);
   json.at("serves").get_to(testimony.serves);
@@ -39,6 +43,7 @@ std::string encode_testimony(const Testimony& testimony) {
   if (testimony.disk_is_ahead) json["disk_ahead"] = true;
   if (testimony.latest_seen) json["latest_seen"] = *testimony.latest_seen;
   if (testimony.found) json["found"] = *testimony.found;
+  if (testimony.versions) json["versions"] = *testimony.versions;
   return json_text(json);
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/membership/record.h"
+#include "protocol/membership/versions.h"
 
 namespace abreast::replica {
 
@@ -23,6 +24,7 @@ struct Testimony {
   std::optional<store::Position> stored;
   bool is_undecided = false;
   bool disk_is_ahead = false;  // it has a checkpoint of an epoch that the arbiter has forgotten
+  std::optional<Versions> versions;
 };
 
 std::string encode_testimony(const Testimony& testimony);

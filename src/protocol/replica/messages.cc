@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/json_text.h"
+#include "protocol/replica/own_versions.h"
 #include "protocol/replica/service_json.h"
 
 namespace abreast::replica {
@@ -50,8 +51,23 @@ template <> constexpr uint16_t kKind<ReleaseOffer> = 40;
 template <> constexpr uint16_t kKind<ReleaseAnswer> = 41;
 // clang-format on
 
+constexpr uint16_t kFirstOptionalKind = 0x8000;
+
+// The sender's LinkVersions.
+struct Spoken {
+  static Spoken own() {
+    const auto [oldest, newest] = own_link_versions();
+    return {static_cast<uint16_t>(oldest), static_cast<uint16_t>(newest - oldest)};
+  }
+  LinkVersions versions() const { return {oldest, uint32_t{oldest} + later_count}; }
+  bool is_understood() const { return versions().overlaps(own_link_versions()); }
+
+  uint16_t oldest = 0;
+  uint16_t later_count = 0;
+};
+
 struct Envelope {
-  uint32_t version = kLinkVersion;
+  Spoken spoken;
   uint16_t kind = 0;
   uint16_t head_bytes = 0;  // of the structure that comes first, or of each item of a list
   uint64_t epoch = 0;
@@ -78,7 +94,8 @@ constexpr size_t kHeadBytes<HeartbeatAck> = offsetof(HeartbeatAck, vitals);
 template <typename T>
 void send_body(LinkPort& link, const Message& message, const T& body) {
   const auto send = [&](Channel channel, size_t head_bytes, auto... parts) {
-    const Envelope envelope{.kind = kKind<T>,
+    const Envelope envelope{.spoken = Spoken::own(),
+                            .kind = kKind<T>,
                             .head_bytes = static_cast<uint16_t>(head_bytes),
                             .epoch = message.epoch,
                             .checkpoint = message.checkpoint};
@@ -167,16 +184,22 @@ void send_message(LinkPort& link, const Message& message) {
 std::optional<Message> decode_message(Bytes bytes) {
   Reader reader(bytes);
   auto envelope = reader.take<Envelope>();
-  if (!envelope || envelope->version != kLinkVersion) return std::nullopt;
+  if (!envelope || !envelope->spoken.is_understood()) return std::nullopt;
   return decode_kind(*envelope, reader);
 }
 
+bool is_optional(Bytes bytes) {
+  const auto envelope = Reader(bytes).take<Envelope>();
+  return envelope && envelope->spoken.is_understood() && envelope->kind >= kFirstOptionalKind;
+}
+
 std::optional<std::string> version_mismatch(Bytes bytes) {
-  uint32_t version = Reader(bytes).take<uint32_t>().value_or(kLinkVersion);
-  if (version == kLinkVersion) return std::nullopt;
+  const auto spoken = Reader(bytes).take<Spoken>();
+  if (!spoken || spoken->is_understood()) return std::nullopt;
   return fmt::format(
-      "its abreast speaks version {} of the link's messages, and this one version {}", version,
-      kLinkVersion);
+      "its abreast speaks {} of the link's messages, and this one {}; only a release and the next "
+      "can pair",
+      spoken->versions().text(), own_link_versions().text());
 }
 
 }  // namespace abreast::replica

@@ -245,14 +245,17 @@ struct Message {
   Body body;
 };
 
-// Rises whenever a message changes other than by growing, those of the image included.
+// Rises when a replica has to know whether its partner has a change: see docs/compatibility.md.
 inline constexpr uint32_t kLinkVersion = 27;
 
 void send_message(LinkPort& link, const Message& message);
 
-// Gives nothing if it is malformed or of another version. Views in it point into `bytes`.
+// Gives nothing if it is malformed, of an unknown kind, or from a release that this one can't pair
+// with. Views in it point into `bytes`.
 std::optional<Message> decode_message(Bytes bytes);
-// Says so, if the message is of another version. That always comes first, and always will.
+// Whether a reader that can't decode the message may pass over it.
+bool is_optional(Bytes bytes);
+// Says so, if the sender has none of this release's versions. Those come first, and always will.
 std::optional<std::string> version_mismatch(Bytes bytes);
 
 }  // namespace abreast::replica

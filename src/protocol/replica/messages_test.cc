@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/replica/own_versions.h"
 #include "support/scripted_environment.h"
 
 namespace abreast::replica {
@@ -80,6 +81,31 @@ TEST(Messages, AnotherVersionOrAnUnknownKindIsRefused) {
     bytes[at] += std::variant_size_v<Body>;
     EXPECT_FALSE(decode_message(bytes));
   }
+}
+
+TEST(Messages, AReleaseIsUnderstoodIfItSharesAnyVersion) {
+  const auto from = [](uint32_t oldest, uint32_t newest) {
+    Buffer bytes = encode({4, 9, Withdraw{}});
+    bytes[0] = oldest;
+    bytes[2] = newest - oldest;
+    EXPECT_NE(decode_message(bytes).has_value(), version_mismatch(bytes).has_value());
+    return decode_message(bytes);
+  };
+  const auto [oldest, newest] = own_link_versions();
+  EXPECT_TRUE(from(oldest - 1, oldest));
+  EXPECT_TRUE(from(newest, newest + 1));
+  EXPECT_FALSE(from(oldest - 2, oldest - 1));
+  EXPECT_FALSE(from(newest + 1, newest + 2));
+}
+
+TEST(Messages, OnlyTheUpperHalfOfTheKindsMayBePassedOver) {
+  Buffer bytes = encode({4, 9, Withdraw{}});
+  bytes[5] = 0x7f;
+  EXPECT_FALSE(is_optional(bytes));
+  bytes[5] = 0x80;
+  EXPECT_TRUE(is_optional(bytes));
+  bytes[1] = 1;  // of another version
+  EXPECT_FALSE(is_optional(bytes));
 }
 
 TEST(Messages, TextThatIsNotUtf8EndsNoPrimary) {

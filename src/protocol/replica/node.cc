@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "protocol/replica/backup.h"
+#include "protocol/replica/own_versions.h"
 #include "protocol/replica/primary.h"
 #include "protocol/replica/spare.h"
 #include "protocol/replica/standby.h"
@@ -297,6 +298,7 @@ void Node::on_link_down(const std::string& reason) { role_->on_link_down(reason)
 
 void Node::on_message(Bytes bytes) {
   auto message = decode_message(bytes);
+  if (!message && is_optional(bytes)) return;
   if (const auto* relay = message ? std::get_if<Relay>(&message->body) : nullptr) {
     replica_.input_queue.push(relay->next_hop, relay->packet, replica_.clocks.now);
     return;
@@ -335,7 +337,8 @@ void Node::on_arbiter_reply(const ArbiterReply& reply) {
 Testimony Node::testify() const {
   Testimony own{.witness = replica_.self,
                 .service_address = replica_.settings.service_address.value,
-                .acquaintances = replica_.canvass.acquaintances()};
+                .acquaintances = replica_.canvass.acquaintances(),
+                .versions = own_versions()};
   if (!replica_.session || !replica_.session->record().names(replica_.self)) {
     own.latest_seen = replica_.canvass.latest_seen();
     own.is_undecided = replica_.settings.stores;  // only a spare looks at its disk
@@ -343,6 +346,7 @@ Testimony Node::testify() const {
     return own;
   }
   own.record = replica_.session->record();
+  own.versions = own_versions(replica_.environment.guest_fingerprint().interface_used);
   own.serves = replica_.egress.may_release();
   role_->testify(own);
   const Status now = status();

@@ -9,7 +9,8 @@ namespace abreast::replica {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Release, id, command, environment, cores, runtime)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Fingerprint, hashes, features_used,
-                                                features_offered, files, release)
+                                                features_offered, files, release, interface_used,
+                                                interfaces_offered)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Event, unix_ms, kind, epoch, primary, backup, reason)
 
 }  // namespace abreast::replica

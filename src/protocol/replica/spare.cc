@@ -316,9 +316,19 @@ std::optional<std::string> Spare::obstacle_to_twin(const Fingerprint& theirs, Mo
   return obstacle_to_joining(replica_.environment.guest_fingerprint(), theirs);
 }
 
-// The service has been deployed since this machine's guest was started. A warm copy stays warm.
+// This machine has had only another release of Abreast than the one that started the service.
+static bool lacks_runtime(Environment& environment, const Fingerprint& theirs) {
+  const Fingerprint ours = environment.guest_fingerprint();
+  return runtimes_differ(ours, theirs) && ours.interfaces_offered.contains(theirs.interface_used) &&
+         !environment.keeps_other_guest_files(theirs.files);
+}
+
+// The service has been deployed since this machine's guest was started, or has a runtime that this
+// machine must be sent. A warm copy stays warm.
 bool Spare::takes_up_release(const Fingerprint& theirs, const std::string& source) {
-  if (theirs.release.id == replica_.environment.guest_release().id) return true;
+  if (theirs.release.id == replica_.environment.guest_release().id &&
+      (source.empty() || !lacks_runtime(replica_.environment, theirs)))
+    return true;
   if (!replica_.follower.is_ready_for(theirs.release.id)) {
     if (!awaits_release()) {
       replica_.follower.want(theirs, source);

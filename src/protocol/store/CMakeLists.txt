@@ -6,4 +6,6 @@ abreast_test(store_test SOURCES archive_test.cc store_test.cc USES store)
 if(ABREAST_TESTS)
   target_compile_definitions(store_test PRIVATE
     SAMPLES="${CMAKE_CURRENT_SOURCE_DIR}/samples")
+  add_custom_target(store-sample VERBATIM
+    COMMAND store_test --gtest_also_run_disabled_tests --gtest_filter=*WritesTheSampleOfThisVersion)
 endif()

@@ -376,20 +376,46 @@ TEST_F(StoreTest, NothingThatItWasGivenCanBeReadFromTheDisk) {
   }
 }
 
+std::filesystem::path sample_of(uint32_t version) {
+  return std::filesystem::path(SAMPLES) / std::to_string(version);
+}
+
 // The files in samples/ were written by the release that brought in their version, and never
 // change.
-TEST_F(StoreTest, OpensVersion1) {
-  for (const auto& path : std::filesystem::directory_iterator(SAMPLES "/1")) {
-    std::ifstream file(path.path(), std::ios::binary);
-    disk_.create(path.path().filename(), Buffer(std::istreambuf_iterator<char>(file), {}));
-  }
-  Machine machine(disk_);
-  EXPECT_EQ(machine.found().mark, (Mark{{0, 1, 2}, 20, 5}));
-  EXPECT_EQ(machine.found().description, "as of 2");
+TEST_F(StoreTest, OpensASampleOfEachVersion) {
   State expected{Buffer(kImageBytes), {{5, {5, 6, 7}}}};
   std::fill_n(&expected.image[kPageBytes], 100, 1);
   expected.image[3 * kPageBytes + 70] = 2;
-  EXPECT_TRUE(machine.load() == expected);
+  for (uint32_t version = 1; version <= kFormatVersion; ++version) {
+    SCOPED_TRACE("Version " + std::to_string(version) + ": see docs/compatibility.md.");
+    MemoryDisk disk;
+    for (const auto& path : std::filesystem::directory_iterator(sample_of(version))) {
+      std::ifstream file(path.path(), std::ios::binary);
+      disk.create(path.path().filename(), Buffer(std::istreambuf_iterator<char>(file), {}));
+    }
+    Machine machine(disk);
+    ASSERT_EQ(machine.found().mark, (Mark{{0, 1, 2}, 20, 5}));
+    EXPECT_EQ(machine.found().description, "as of 2");
+    EXPECT_TRUE(machine.load() == expected);
+  }
+}
+
+// Run by hand, and only for a version that has not been released.
+TEST_F(StoreTest, DISABLED_WritesTheSampleOfThisVersion) {
+  Machine machine(disk_);
+  machine.serve_alone();
+  machine.guest.write(kPageBytes, Buffer(100, 1));
+  machine.rows.push_back({5, 6, 7});
+  machine.save(1);
+  machine.guest.write(3 * kPageBytes + 70, Buffer{2});
+  machine.save(2);
+  const std::filesystem::path folder = sample_of(kFormatVersion);
+  remove_all(folder);
+  create_directory(folder);
+  for (const auto& [name, file] : disk_.files) {
+    EXPECT_TRUE(std::ofstream(folder / name, std::ios::binary)
+                << std::string(file.bytes.begin(), file.bytes.end()));
+  }
 }
 
 }  // namespace

@@ -1,0 +1,46 @@
+#include "cli/joining.h"
+
+#include <fmt/core.h>
+
+namespace abreast::cli {
+namespace {
+
+std::optional<std::string> reason_against(const Installed& installed,
+                                          const replica::Testimony& running) {
+  const std::string& name = running.witness.name;
+  if (!running.versions) {
+    return fmt::format(
+        "{} runs a release from before 0.2.0. Install that one again, or start the service afresh",
+        name);
+  }
+  const replica::Versions& ours = installed.versions;
+  const replica::Versions& theirs = *running.versions;
+  if (!ours.link.overlaps(theirs.link)) {
+    return fmt::format(
+        "{} runs {}, which speaks {} of the link's messages, and this one {}. Install {}", name,
+        theirs.abreast, theirs.link.text(), ours.link.text(),
+        ours.link.oldest > theirs.link.newest ? "each release in between, in turn" : "that one");
+  }
+  if (!theirs.interface.empty() && !installed.hosted_interfaces.contains(theirs.interface)) {
+    return fmt::format(
+        "the server has the runtime of a release that this one can't host. Install {} again, as on "
+        "{}. If the runtime is older than that, run `abreast deploy` before you upgrade",
+        theirs.abreast, name);
+  }
+  if (name == installed.machine && theirs.store > ours.store) {
+    return fmt::format("this machine's store has a later format. Install {} again", theirs.abreast);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<std::string> obstacle_to_upgrade(const Installed& installed,
+                                               const replica::Testimony& running) {
+  const auto reason = reason_against(installed, running);
+  if (!reason) return std::nullopt;
+  return fmt::format("Abreast {} cannot join the running service, so don't restart it here: {}.",
+                     installed.versions.abreast, *reason);
+}
+
+}  // namespace abreast::cli

@@ -1,0 +1,20 @@
+// Whether the installed release could join a running service, found out without disturbing that.
+#pragma once
+
+#include <set>
+
+#include "protocol/membership/testimony.h"
+
+namespace abreast::cli {
+
+struct Installed {
+  std::string machine;
+  replica::Versions versions;
+  std::set<std::string> hosted_interfaces;
+};
+
+// Says what stands in the way, and what to do. `running` may be this machine's own process.
+std::optional<std::string> obstacle_to_upgrade(const Installed& installed,
+                                               const replica::Testimony& running);
+
+}  // namespace abreast::cli

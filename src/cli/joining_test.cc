@@ -1,0 +1,39 @@
+#include "cli/joining.h"
+
+#include <gmock/gmock.h>
+
+namespace abreast::cli {
+namespace {
+
+using testing::HasSubstr;
+
+// What 0.4.0 on the machine a makes of a replica's testimony, as that crosses the link.
+std::string verdict_on(const std::optional<replica::Versions>& versions, const char* name = "b") {
+  const Installed installed{"a", {"0.4.0", {30, 31}, 2}, {"of 0.3", "of 0.4"}};
+  const replica::Member member{name, "192.0.2.1:7400", 1};
+  const std::string text = encode_testimony(replica::Testimony{
+      .witness = member, .record = replica::Record{.primary = member}, .versions = versions});
+  return obstacle_to_upgrade(installed, replica::decode_testimony(text).value()).value_or("");
+}
+
+TEST(Joining, ThePreviousReleaseAndTheNextAreJoined) {
+  EXPECT_EQ(verdict_on({{"0.3.0", {29, 30}, 1, "of 0.3"}}, "a"), "");
+  EXPECT_EQ(verdict_on({{"0.5.0", {31, 32}, 3, "of 0.4"}}), "");
+}
+
+TEST(Joining, NoReleaseMayBeSkipped) {
+  EXPECT_THAT(verdict_on({{"0.2.0", {29, 29}, 1, "of 0.2"}}), HasSubstr("in between"));
+  EXPECT_THAT(verdict_on({{"0.6.0", {32, 33}, 2, "of 0.4"}}), HasSubstr("Install that one"));
+  EXPECT_THAT(verdict_on(std::nullopt), HasSubstr("before 0.2.0"));
+}
+
+TEST(Joining, ARuntimeThatIsTwoReleasesOldNeedsADeployFirst) {
+  EXPECT_THAT(verdict_on({{"0.3.0", {29, 30}, 1, "of 0.2"}}), HasSubstr("`abreast deploy`"));
+}
+
+TEST(Joining, ThereIsNoWayBackFromALaterFormatOfThisMachinesStore) {
+  EXPECT_THAT(verdict_on({{"0.5.0", {31, 32}, 3, "of 0.4"}}, "a"), HasSubstr("later format"));
+}
+
+}  // namespace
+}  // namespace abreast::cli
