@@ -7,6 +7,7 @@
 
 #include "client.h"
 #include "guest/state_records.h"
+#include "support/known_bug.h"
 
 namespace abreast::launch {
 namespace {
@@ -60,6 +61,16 @@ class Succession : public testing::Test {
   void deploy(GuestProcess::Options options = storing_options()) {
     end_server();
     start_next(std::move(options));
+  }
+
+  // For many clients, whose number is a multiple of 500.
+  void let_each(auto act) {
+    for (size_t index = 0; index < clients_.size();) {
+      for (const size_t end = index + 500; index < end; ++index) act(clients_[index]);
+      for (const Output& output : {guest_->run(), guest_->wait(1ms)}) {
+        for (const Sent& sent : output.packets) clients_.at(sent.record.incarnation - 1).take(sent);
+      }
+    }
   }
 
   static void receive(Client& client, size_t bytes) {
@@ -244,14 +255,6 @@ TEST_F(Succession, TheAuthorizerKeepsFortyThousandConnections) {
   auto options = options_for({"../authorizer", "--port", "7000", "--cards", "1000"});
   start(options);
   while (clients_.size() < 40'000) new_client();
-  auto let_each = [&](auto act) {
-    for (size_t index = 0; index < clients_.size();) {
-      for (const size_t end = index + 500; index < end; ++index) act(clients_[index]);
-      for (const Output& output : {guest_->run(), guest_->wait(1ms)}) {
-        for (const Sent& sent : output.packets) clients_.at(sent.record.incarnation - 1).take(sent);
-      }
-    }
-  };
   let_each([](Client& client) { client.send_syn(); });
   let_each([&](Client& client) {
     client.send(kEcho.substr(0, client.record.incarnation % 100 == 0 ? 5 : 0));
@@ -276,6 +279,23 @@ TEST_F(Succession, TheAuthorizerKeepsFortyThousandConnections) {
   for (const Sent& sent : guest_->wait(100ms).packets)
     clients_.at(sent.record.incarnation - 1).take(sent);
   for (const Client& client : clients_) ASSERT_NE(client.received.find("0810"), std::string::npos);
+}
+
+// The stall grows with the connections. With five times the main load's, that shows without any
+// backlog, disk or backup.
+TEST_F(Succession, ManyConnectionsPassWithinHalfASecond) {
+  const auto options = options_for({"../authorizer", "--port", "7000", "--cards", "1000"});
+  start(options);
+  while (clients_.size() < 200'000) new_client();
+  let_each([](Client& client) { client.send_syn(); });
+  let_each([](Client& client) { client.send(""); });
+  const Time began = Clock::now();
+  end_server();
+  EXPECT_GT(guest_->process().bequest().stored_sockets, clients_.size());
+  clients_.clear();
+  start_next(options);
+  const int64_t took_ms = (Clock::now() - began) / 1ms;
+  support::known_bug(335, [&] { EXPECT_LT(took_ms, 500); });
 }
 
 TEST(StateRecords, ABodyMayBeShorterOrLongerThanTheReaders) {
