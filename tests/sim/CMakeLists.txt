@@ -1,7 +1,7 @@
 add_library(simulator STATIC
   arbiter.cc bottleneck.cc client.cc copier.cc deploys.cc disk.cc faults.cc feeder.cc guest.cc guest_dials.cc
   guest_deploys.cc history.cc host.cc host_calls.cc host_deploys.cc image_link.cc issuer.cc link.cc network.cc oracle.cc
-  overload.cc pair_rule.cc replays.cc run.cc scenario.cc script.cc server.cc sickness.cc tcp.cc tracker.cc)
+  overload.cc pair_rule.cc replays.cc run.cc scenario.cc script.cc server.cc sickness.cc signals.cc tcp.cc tracker.cc)
 target_include_directories(simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(simulator PUBLIC replica memory store)
 add_executable(abreast-sim main.cc)
@@ -102,6 +102,8 @@ sim_catches(restarted_arbiter_believed "P5: . went on from an old record, though
 sim_catches(late_disk_not_awaited "P7: . serves from a disk that is too old"
   --runs 3000 --script ${aims}/old_disk_boots_first.script)
 sim_catches(rollback_skipped "P[1-4]" --runs 500 --set deploys=true)
+sim_catches(signal_confirmed_while_pairing "signal" --runs 3000 --set deploys=true --set machines=3
+  --set stores=false)
 sim_catches(old_build_runs_new_image "deploy: ..s guest ran on the image" --runs 500 --set deploys=true)
 sim_catches(sync_skipped "P7" --runs 500 --set stores=true)
 sim_catches(stale_next_hop "(P3|recovery)" --runs 1500)

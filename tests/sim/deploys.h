@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/replica/deploy.h"
+#include "sim/signals.h"
 #include "sim/world.h"
 
 namespace abreast::sim {
@@ -12,7 +13,7 @@ inline Fate fate_of(const replica::Release& release) { return static_cast<Fate>(
 
 class Deploys {
  public:
-  explicit Deploys(World& world) : world_(world) {}
+  explicit Deploys(World& world) : world_(world), signals_(world) {}
 
   // Call it every few milliseconds. A fault may be waiting for a step of a deploy.
   void advance(bool is_awaited);
@@ -23,6 +24,7 @@ class Deploys {
 
  private:
   World& world_;
+  Signals signals_;
   Time next_at_{};
   int asked_ = 0;  // each release's command is its number
   int accepted_ = 0;

@@ -73,8 +73,10 @@ void Guest::step() {
                                                               : std::nullopt) {
     dirty(memory_->day_offset) = Duration(time->unix_ns - batch.stamp_ns);
   }
-  if (record.take<wire::Order>().value_or(wire::Order{}).kind == wire::Order::kEndServer)
-    dirty(memory_->phase) = wire::ServerPhase::kEnding;
+  while (const auto order = record.take<wire::Order>()) {
+    if (order->kind == wire::Order::kEndServer) dirty(memory_->phase) = wire::ServerPhase::kEnding;
+    if (order->kind == wire::Order::kSignal) dirty(memory_->last_signal) = order->value;
+  }
   input_.pop_front();
   published_ -= 1 + batch.packet_count;
   world_.require(memory_->release == host_.guest_release().id,

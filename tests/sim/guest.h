@@ -32,8 +32,9 @@ struct alignas(checkpoint::kPageBytes) GuestMemory {
   uint32_t dials;
   uint8_t setbacks;  // since the last cut
   wire::ServerPhase phase;
-  uint64_t release;  // whose image it is
-  Time exits_at;     // if it is not zero
+  uint64_t release;      // whose image it is
+  uint64_t last_signal;  // its id
+  Time exits_at;         // if it is not zero
   Books books;
   std::array<Connection, kMaxConnections> connections;
   // Written now and then for no reason, by one twin or by both.

@@ -67,8 +67,12 @@ class Host final : public replica::Environment {
   void set_wall_clock();
   void restore_record(bool confirmed);
   void ask_for_switchover();
+  // As a request at the admin socket is handled.
+  void operate(const std::function<void(replica::Node&)>& request) {
+    mailbox()([this, request] { request(*process_->node); });
+  }
   void ask_for_deploy(const replica::DeployOrder& order) {
-    mailbox()([this, order] { process_->node->request_deploy(order); });
+    operate([order](replica::Node& node) { node.request_deploy(order); });
   }
   // SIGTERM. It starts again soon after it has ended.
   void stop();

@@ -204,7 +204,8 @@ Obstacle Primary::disks_obstacle() const {
 }
 
 void Primary::describe_disks(Status& status) const {
-  status.has_unsaved_order = disks_.cleared_batch() < last_orders_batch_;
+  // The standby may yet take over, with the state that it had.
+  status.has_unsaved_order = (is_pairing() ? 0 : disks_.cleared_batch()) < last_orders_batch_;
   const bool has_none = replica_.settings.stores && session_.record().disks.empty();
   if (!status.serving || (!has_none && disk_wait() < tuning::kNotServingOnceDisksTake)) return;
   status.serving = status.is_protected = false;

@@ -57,6 +57,17 @@ TEST_F(StandbyTest, WithOneNothingIsReleasedAloneBeforeTheDeadline) {
   EXPECT_EQ(record().epoch, 2U);
 }
 
+TEST_F(StandbyTest, NorIsAnOperatorToldThatASignalIsSafe) {
+  start(Warmth::kWarm);
+  pair.kill('B');
+  ASSERT_TRUE(pair.run_until([&] { return a().status().record->standby.has_value(); }));
+  ASSERT_TRUE(a().node().give({.kind = wire::Order::kSignal, .value = 1}));
+  pair.run(tuning::kPairingDeadline / 2);
+  EXPECT_TRUE(a().status().has_unsaved_order);
+  wait_for_answer();
+  EXPECT_FALSE(a().status().has_unsaved_order);
+}
+
 TEST_F(StandbyTest, ASpareWhoseFeedIsStarvedStillCounts) {
   start(Warmth::kWarm);
   b().spare = Warmth::kWarming;
