@@ -23,4 +23,4 @@ repeated at their own commits, and the designs that lost then survive only as de
 | **The last copy** | [every way to end a state](every-way-to-end-a-state.md), [saving and restoring](an-archive-is-restored-as-a-new-history.md) |
 | **Failover** | [a pair outranks a lone replica](a-pair-outranks-a-lone-replica.md), [what two machines cannot decide](what-two-machines-cannot-decide.md), [which losses have no fix](which-losses-have-no-fix.md), [the fast profile](the-fast-profile-waits-18-ms.md), [a cheap takeover](the-backups-table-outlasts-a-takeover.md), [a joiner's table](the-table-is-copied-before-the-first-cut.md) |
 | **Separate machines** | [an overlay](an-overlay-for-routed-networks.md), [the next hop](next-hops-follow-arp.md), [path MTU](icmp-is-numbered-input.md), [what protected means](protected-means-a-takeover-would-work.md), [unlike processors](unlike-processors.md), [gathering input](gathering-input.md), [sending words](sending-words-not-lines.md), [deferred and compressed deltas](deltas-are-deferred-and-compressed.md), [a primary that can't hear](a-primary-that-cannot-hear.md), [pacing a release](pacing-a-release.md), [throttling a resync](a-copy-that-gives-way.md), [a lock](a-lock-that-silenced-the-primary.md), [a full network](when-the-network-is-full.md), [Reno](the-link-uses-reno.md), [one slow path](one-slow-path.md), [input through an outage](input-outlasts-an-outage.md), [runs on tried machines](runs-on-machines-that-were-tried-first.md), [and on machines as they came](runs-on-machines-as-they-came.md), [and on machines whose paths dipped](runs-on-machines-whose-paths-dipped.md) |
-| **Operating** | [the storage key](the-storage-key.md), [deploys](a-deploy-changes-the-process-and-not-the-image.md), [handing sockets over](sockets-pass-in-tcps-own-terms.md), [stopping](stopping-is-a-planned-power-cut.md), [logs drop lines](logs-drop-lines-and-never-wait.md), [limits in the image](limits-live-in-the-image.md), [running under systemd](running-under-systemd.md), [is the state really lost?](is-the-state-really-lost.md), [a long period](a-long-period.md), [revival](revival-of-a-stale-state.md) |
+| **Operating** | [the storage key](the-storage-key.md), [deploys](a-deploy-changes-the-process-and-not-the-image.md), [handing sockets over](sockets-pass-in-tcps-own-terms.md), [upgrades](the-newer-release-adapts.md), [stopping](stopping-is-a-planned-power-cut.md), [logs drop lines](logs-drop-lines-and-never-wait.md), [limits in the image](limits-live-in-the-image.md), [running under systemd](running-under-systemd.md), [is the state really lost?](is-the-state-really-lost.md), [a long period](a-long-period.md), [revival](revival-of-a-stale-state.md) |

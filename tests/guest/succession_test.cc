@@ -64,8 +64,8 @@ class Succession : public testing::Test {
   }
 
   // For many clients, whose number is a multiple of 500.
-  void let_each(auto act) {
-    for (size_t index = 0; index < clients_.size();) {
+  void let_each(auto act, size_t first = 0) {
+    for (size_t index = first; index < clients_.size();) {
       for (const size_t end = index + 500; index < end; ++index) act(clients_[index]);
       for (const Output& output : {guest_->run(), guest_->wait(1ms)}) {
         for (const Sent& sent : output.packets) clients_.at(sent.record.incarnation - 1).take(sent);
@@ -281,14 +281,16 @@ TEST_F(Succession, TheAuthorizerKeepsFortyThousandConnections) {
   for (const Client& client : clients_) ASSERT_NE(client.received.find("0810"), std::string::npos);
 }
 
-// The stall grows with the connections. With five times the main load's, that shows without any
+// The stall grows with the connections. With six times the main load's, that shows without any
 // backlog, disk or backup.
 TEST_F(Succession, ManyConnectionsPassWithinHalfASecond) {
   const auto options = options_for({"../authorizer", "--port", "7000", "--cards", "1000"});
   start(options);
-  while (clients_.size() < 200'000) new_client();
-  let_each([](Client& client) { client.send_syn(); });
-  let_each([](Client& client) { client.send(""); });
+  for (size_t first = 0; first < 240'000; first = clients_.size()) {
+    while (clients_.size() < first + 40'000) new_client();
+    let_each([](Client& client) { client.send_syn(); }, first);
+    let_each([](Client& client) { client.send(""); }, first);
+  }
   const Time began = Clock::now();
   end_server();
   EXPECT_GT(guest_->process().bequest().stored_sockets, clients_.size());

@@ -102,7 +102,7 @@ sim_catches(restarted_arbiter_believed "P5: . went on from an old record, though
 sim_catches(late_disk_not_awaited "P7: . serves from a disk that is too old"
   --runs 3000 --script ${aims}/old_disk_boots_first.script)
 sim_catches(rollback_skipped "P[1-4]" --runs 500 --set deploys=true)
-sim_catches(signal_confirmed_while_pairing "signal" --runs 3000 --set deploys=true --set machines=3
+sim_catches(signal_confirmed_while_pairing "signal" --runs 10000 --set deploys=true --set machines=3
   --set stores=false)
 sim_catches(old_build_runs_new_image "deploy: ..s guest ran on the image" --runs 500 --set deploys=true)
 sim_catches(sync_skipped "P7" --runs 500 --set stores=true)
