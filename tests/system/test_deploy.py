@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
@@ -71,7 +72,17 @@ class DeployTest(FaultTest):
 
         lab.wait_for("the release on every machine", all_do)
 
+    def wait_out_backoffs(self, lab):
+        """Or each repeat of a request that one outage has lost may fall into a later one."""
+
+        def none_repeats(_):
+            sockets = lab.run_on("clients", ["ss", "--tcp", "--numeric", "--options"]).stdout
+            return not re.search(r"timer:\(on,[^,]*,[1-9]", sockets)
+
+        lab.wait_for("each client's repeat to be acknowledged", none_repeats, 30)
+
     def cut_power(self, lab):
+        self.wait_out_backoffs(lab)
         before = lab.status()
         lab.fault("kill all")
         lab.fault("restart")
@@ -197,6 +208,7 @@ class Faults(DeployTest):
         lab = self.start_lab(spares=1)
         with self.load_through_an_outage(lab, trickle=0), ThreadPoolExecutor() as pool:
             for number, step in enumerate(self.STEPS):
+                self.wait_out_backoffs(lab)
                 wait_steady(lab)
                 before = lab.wait_warm(30)
                 with open(lab.layout.file(f"{before['primary']}.log")) as log:
