@@ -78,8 +78,10 @@ user = {user}
 # folder = "/var/lib/abreast/store"
 
 [outbound]
-# Where the server may connect to. By default, nowhere.
+# Where the server may connect to, and send UDP to. By default, nowhere.
 # allow = ["198.19.0.1:8583"]
+# The server's resolver asks these, in the place of those in /etc/resolv.conf.
+# name_servers = ["198.19.0.53"]
 
 [http]
 # The status page, /metrics and the health checks. They change nothing, and ask for no password.

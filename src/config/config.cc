@@ -65,6 +65,9 @@ void read_keys(Document& file, Config& config) {
   file.optional("service.when_overloaded").choice(service.when_overloaded, {"slow", "alone"});
 
   file.optional("outbound.allow").destinations(outbound.allow);
+  file.optional("outbound.name_servers").addresses(outbound.name_servers);
+  for (wire::Ipv4Address server : outbound.name_servers)
+    outbound.allow.push_back({{server}, wire::kNameServerPort});
   file.optional("outbound.gateway").address(outbound.gateway);
   file.optional("outbound.subnet").subnet(outbound.subnet);
 
@@ -154,6 +157,15 @@ void check_service(Document& file, const Config& config) {
   }
   file.optional("link.address")
       .must(config.link.address.host != service.address, "differ from service.address");
+  const Key name_servers = file.optional("outbound.name_servers");
+  name_servers.must(config.outbound.name_servers.size() <= wire::kMaxNameServers,
+                    "have at most 3 items");
+  name_servers.must(config.outbound.allow.size() <= wire::kMaxDestinations,
+                    "have at most 256 items together with outbound.allow");
+  for (wire::Ipv4Address server : config.outbound.name_servers) {
+    name_servers.must(wire::is_remote_host(server) && server != service.address,
+                      "be other hosts, since a guest can't reach this machine's loopback");
+  }
   file.optional("outbound.gateway")
       .must(config.outbound.gateway != service.address, "differ from service.address");
   file.optional("service.when_alone")

@@ -118,7 +118,8 @@ struct Service {
 // There is no gain to measure. Set them for a server that calls an issuer or a back end.
 // journal/dialling-out.md
 struct Outbound {
-  std::vector<wire::Destination> allow;
+  std::vector<wire::Destination> allow;  // with the name servers
+  std::vector<wire::Ipv4Address> name_servers;
   std::optional<wire::Ipv4Address> gateway;
   std::optional<wire::Subnet> subnet;
 };

@@ -47,6 +47,12 @@ TEST(Config, AGuestMayConnectOnlyWhereItIsToldThatItMay) {
   Config config =
       parse_config({with("[outbound]\nallow = ['198.19.0.0/16:443']\n"), "/etc/a.toml"});
   EXPECT_TRUE(wire::is_among(config.outbound.allow, {0xc6130001}, 443));
+  EXPECT_TRUE(wire::is_among(
+      parse_config({with("[outbound]\nname_servers = ['198.19.0.53']\n"), "/etc/a.toml"})
+          .outbound.allow,
+      {0xc6130035}, 53));
+  EXPECT_THAT(mistake_in(with("[outbound]\nname_servers = ['127.0.0.53']\n")),
+              testing::HasSubstr("outbound.name_servers must be other hosts"));
   EXPECT_THAT(mistake_in(with("[outbound]\nallow = ['issuer:443']\n")),
               testing::HasSubstr("outbound.allow must hold only items like"));
 }

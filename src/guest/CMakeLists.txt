@@ -24,17 +24,19 @@ add_library(abreast-guest SHARED
   signals/alarms.cc signals/delivery.cc signals/signals.cc signals/traps.cc
   files/channels.cc files/descriptors.cc files/epoll.cc files/file.cc files/pipe_end.cc
   files/poll.cc files/signal_file.cc files/socket.cc files/timer_file.cc files/transfer.cc
-  files/waiting.cc
+  files/waiting.cc files/datagram_socket.cc files/many_messages.cc
   filesystem/access.cc filesystem/aliases.cc filesystem/attributes.cc filesystem/changes.cc
   filesystem/claims.cc filesystem/contents.cc filesystem/devices.cc filesystem/file_mappings.cc
-  filesystem/folder.cc filesystem/hand_over.cc
-  filesystem/log.cc filesystem/node.cc filesystem/own_pages.cc
+  filesystem/folder.cc filesystem/hand_over.cc filesystem/inotify.cc
+  filesystem/log.cc filesystem/name_files.cc filesystem/node.cc filesystem/own_pages.cc
   filesystem/paths.cc filesystem/place.cc filesystem/range_locks.cc filesystem/regular_file.cc
   filesystem/stored_file.cc filesystem/tree.cc filesystem/unix_sockets.cc filesystem/volumes.cc
   filesystem/disk/backups_disk.cc filesystem/disk/disk.cc filesystem/disk/disk_number.cc
   filesystem/disk/disk_origin.cc filesystem/disk/read_blocks.cc filesystem/disk/rescue.cc
+  network/endpoint.cc network/interfaces.cc network/netlink.cc network/open_queries.cc
+  network/udp.cc network/udp_options.cc network/udp_output.cc
   tcp/connect.cc tcp/connection.cc tcp/dial.cc tcp/hand_over.cc tcp/input.cc tcp/listener.cc
-  tcp/lookahead.cc tcp/output.cc tcp/receive_buffer.cc tcp/roll_call.cc tcp/round_trip.cc
+  tcp/lookahead.cc tcp/loopback.cc tcp/output.cc tcp/receive_buffer.cc tcp/roll_call.cc tcp/round_trip.cc
   tcp/sender.cc tcp/socket.cc tcp/stack.cc tcp/table.cc
   tcp/timers.cc tcp/arrival.cc tcp/handshake.cc tcp/reassembly_queue.cc tcp/retransmission_queue.cc
   tcp/transmit.cc
@@ -43,7 +45,7 @@ add_library(abreast-guest SHARED
   succession/descriptor_store.cc succession/memory_files.cc succession/notify_socket.cc
   succession/succession.cc
   calls/dispatch.cc calls/filesystem.cc calls/fork.cc calls/interposed.cc calls/memory.cc calls/process.cc
-  calls/residence.cc calls/scheduling.cc calls/time.cc)
+  calls/residence.cc calls/scheduling.cc calls/sockets.cc calls/time.cc)
 target_include_directories(abreast-guest PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 include(interface.cmake)
 target_sources(abreast-guest PRIVATE interface.cc)

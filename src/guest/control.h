@@ -241,6 +241,7 @@ struct Control {
   Inject inject;
   uint32_t destination_count;
   std::array<wire::Destination, wire::kMaxDestinations> destinations;
+  std::array<wire::Ipv4Address, wire::kMaxNameServers> name_servers;  // padded with zeros
   uint32_t mtu_bytes;
   uint32_t server_cores;
   uint32_t linux_keeps_page_tables;  // see page_table.h

@@ -27,6 +27,7 @@
 #include "guest/filesystem/hand_over.h"
 #include "guest/filesystem/paths.h"
 #include "guest/filesystem/volumes.h"
+#include "guest/network/udp.h"
 #include "guest/signals/delivery.h"
 #include "guest/signals/traps.h"
 #include "guest/succession/succession.h"
@@ -72,6 +73,7 @@ void start_empty() {
 
 void take_input(const wire::Batch& batch) {
   backups_disk::take_answer();
+  udp::begin_batch(batch);
   tcp::only_stack().take_packets(batch);
   file_server::serve(batch);
 }

@@ -13,7 +13,7 @@ function(abreast_fuzzer name source)
   add_dependencies(fuzzers ${name}_fuzz)
 endfunction()
 
-foreach(name packet client_frames message peer_messages codecs guest_ring streams reports record)
+foreach(name packet datagram client_frames message peer_messages codecs guest_ring streams reports record)
   abreast_fuzzer(${name} ${name}_fuzz.cc scripted)
 endforeach()
 abreast_fuzzer(delta delta_fuzz.cc memory)

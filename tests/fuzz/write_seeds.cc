@@ -12,6 +12,7 @@
 #include "io/link/framing.h"
 #include "protocol/checkpoint/delta.h"
 #include "protocol/fleet/overview.h"
+#include "protocol/wire/udp.h"
 #include "support/messages.h"
 
 namespace abreast {
@@ -46,6 +47,13 @@ void seed_frames() {
     steps.push_back({5, frame});
   }
   seed("client_frames", input_of(steps));
+  const Buffer payload(300, 'x');
+  seed("datagram",
+       support::client_frame(wire::kEtherTypeIpv4,
+                             wire::make_udp_packet({.source = support::kClientAddress,
+                                                    .destination = support::kServiceAddress,
+                                                    .source_port = 53,
+                                                    .payload = payload})));
 }
 
 void seed_messages() {

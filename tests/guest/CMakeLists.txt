@@ -3,7 +3,8 @@ set(programs coherence_checks small_differences lock_checks process_checks sqlit
     clock_server cloned_program debian_linux older_linux signal_checks thread_checks threaded_server
     file_checks file_server library_checks page_writer racing_server register_checks sharing_server
     scattering_server
-    sample_dialler sample_server posix_checks storing_server static_program patching_server waiting_checks)
+    sample_dialler sample_server posix_checks storing_server static_program patching_server waiting_checks
+    network_checks inotify_checks)
 foreach(program ${programs})
   add_executable(${program} ${program}.cc)
   target_link_libraries(${program} PRIVATE base)
@@ -30,7 +31,7 @@ target_compile_definitions(guest_driver PUBLIC BUILD_FOLDER="${PROJECT_BINARY_DI
 add_dependencies(guest_driver authorizer ${programs} ${modules})
 
 abreast_test(guest_test SHARDS 6
-  SOURCES clock_test.cc cores_test.cc sharing_test.cc libraries_test.cc memory_test.cc
+  SOURCES clock_test.cc cores_test.cc sharing_test.cc libraries_test.cc memory_test.cc names_test.cc
           buffers_test.cc dial_test.cc entropy_test.cc files_test.cc hostile_test.cc launch_test.cc
           processor_test.cc servers_test.cc tcp_test.cc threads_test.cc twins_test.cc
           patching_test.cc real_clients_test.cc succession_test.cc volumes_test.cc

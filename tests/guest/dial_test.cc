@@ -254,8 +254,12 @@ TEST(DialAnywhere, AnAddressThatIsNoOtherHostIsRefusedByName) {
   Session session(options);
   for (std::string address : {"127.0.0.1", "0.0.0.0", "224.0.0.1", "255.255.255.255"}) {
     for (const char* line : {"socket", "nonblocking"}) session.client.ask(line);
-    EXPECT_EQ(session.client.ask("connect 8583 " + address), "ENETUNREACH");
+    const bool is_own = address == "127.0.0.1" || address == "0.0.0.0";
+    EXPECT_EQ(session.client.ask("connect 8583 " + address),
+              is_own ? "ECONNREFUSED" : "ENETUNREACH");
   }
+  EXPECT_THAT(session.guest.log(), HasSubstr("own addresses lead to no other program"));
+  EXPECT_THAT(session.guest.log(), HasSubstr("no multicast or broadcast"));
 }
 
 TEST_F(Dial, IgnoresABlindResetAndASynOfThePeersOwn) {

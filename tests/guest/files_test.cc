@@ -1410,6 +1410,15 @@ TEST_F(InAFolder, SoDoesOneInTheLastOfThousandsOfGaps) {
   support::known_bug(39, [&] { EXPECT_EQ(end, "exited with status 0"); });
 }
 
+TEST_F(InAFolder, InotifyTellsOfAVolumeAsOnLinuxAndRefusesTheMachinesFiles) {
+  Driver guest(in_volume({"inotify_checks"}));
+  EXPECT_EQ(guest.run_to_exit(), "exited with status 0") << guest.log();
+  EXPECT_EQ(run_bare("inotify_checks"), 0);
+  Driver outside(in_volume({"inotify_checks", "/usr/share/common-licenses/GPL-3"}));
+  EXPECT_EQ(outside.run_to_exit(), "exited with status 0");
+  EXPECT_THAT(outside.log(), HasSubstr("can't watch the machine's files"));
+}
+
 TEST_F(InAFolder, SomeSmallCallsDoAsOnLinux) {
   Driver guest(in_volume({"small_differences"}));
   const std::string end = guest.run_to_exit();

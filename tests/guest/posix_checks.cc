@@ -172,7 +172,7 @@ void check_files() {
 }
 
 void try_to_escape() {
-  ABREAST_CHECK(socket(AF_INET, SOCK_DGRAM, 0) == -1);
+  ABREAST_CHECK(socket(AF_INET, SOCK_RAW, 1) == -1);
   ABREAST_CHECK(syscall(SYS_shmget, 0, kPage, 0600) == -1);
   ABREAST_CHECK(setuid(getuid() + 1) == -1);
   ABREAST_CHECK(mkfifo("/tmp/made-by-a-guest", 0600) == -1);

@@ -1,5 +1,5 @@
 add_library(simulator STATIC
-  arbiter.cc bottleneck.cc client.cc copier.cc deploys.cc disk.cc faults.cc feeder.cc guest.cc guest_dials.cc
+  arbiter.cc bottleneck.cc client.cc collector.cc copier.cc deploys.cc disk.cc faults.cc feeder.cc guest.cc guest_dials.cc
   guest_deploys.cc history.cc host.cc host_calls.cc host_deploys.cc image_link.cc issuer.cc link.cc network.cc oracle.cc
   overload.cc pair_rule.cc replays.cc run.cc scenario.cc script.cc server.cc sickness.cc signals.cc tcp.cc tracker.cc)
 target_include_directories(simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
@@ -22,6 +22,8 @@ endfunction()
 sim_test(seeds --runs 3750)
 sim_test(sick_machines --sick --runs 2600)
 sim_test(deploys --set deploys=true --runs 1000)
+set(with_datagrams --set datagrams=true --set dialling_ports=10000)
+sim_test(datagrams ${with_datagrams} --runs 500)
 sim_test(replays_exactly --runs 250 --twice)
 # It fails too if these don't reach each step of the controller's ladder, and each of its reasons.
 sim_test(overload --overload --runs 600)
@@ -106,6 +108,8 @@ sim_catches(signal_confirmed_while_pairing "signal" --runs 10000 --set deploys=t
   --set stores=false)
 sim_catches(old_build_runs_new_image "deploy: ..s guest ran on the image" --runs 500 --set deploys=true)
 sim_catches(sync_skipped "P7" --runs 500 --set stores=true)
+sim_catches(datagram_not_compared "P1: a datagram" --runs 500 ${with_datagrams})
+sim_catches(datagram_sent_again "P2: the datagram of request [0-9]+ left twice" --runs 6000 ${with_datagrams})
 sim_catches(stale_next_hop "(P3|recovery)" --runs 1500)
 sim_catches(icmp_ignored "(P3|recovery)" --runs 1500)
 sim_catches(joiners_timeout_kept "P5: a heartbeat asked" --runs 3000)

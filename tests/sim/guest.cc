@@ -124,6 +124,7 @@ void Guest::run_batch(const wire::Batch& batch) {
     if (connection.incarnation != 0) finish_batch_for(connection);
   }
   send_advices();
+  if (world_.scenario.datagrams) send_datagrams();
   for (Connection& connection : memory.connections) {
     if (connection.incarnation != 0)
       next_timer = std::min(next_timer, connection.tcp.next_timer(habits_));
@@ -160,6 +161,7 @@ void Guest::take_packet(Bytes record) {
   });
   bool known = found != connections.end();
 
+  if (segment.is_datagram()) return world_.count("datagrams that a guest was given");
   if (segment.flags == wire::kTooBigFlags) {
     if (known && found->incarnation == header.incarnation) dirty(*found).tcp.take_too_big(segment);
     return;

@@ -30,6 +30,7 @@ struct alignas(checkpoint::kPageBytes) GuestMemory {
   Ends ends;
   uint32_t advices_sent;
   uint32_t dials;
+  uint8_t datagrams_sent;
   uint8_t setbacks;  // since the last cut
   wire::ServerPhase phase;
   uint64_t release;      // whose image it is
@@ -84,6 +85,7 @@ class Guest {
   Connection* vacate_slot();
   Tcp::Opening opening();
   void send_advices();
+  void send_datagrams();
   Connection* dial(uint16_t issuer_port);
   void serve(Connection& connection);
   void fail_request(Connection& connection);

@@ -1,4 +1,5 @@
 // How a guest tells the issuer of requests, over connections that it dials.
+#include "sim/collector.h"
 #include "sim/guest.h"
 #include "sim/oracle.h"
 
@@ -25,6 +26,16 @@ void Guest::send_advices() {
     link->tcp.fin_written = advice.closes;
     link->close_at = habits_.now + kLinkKeptFor;
     finish_batch_for(*link);
+  }
+}
+
+void Guest::send_datagrams() {
+  GuestMemory& memory = *memory_;
+  for (; memory.datagrams_sent < memory.books.advice_count; ++dirty(memory.datagrams_sent)) {
+    const Advice& advice = memory.books.advices[memory.datagrams_sent];
+    world_.collector->on_made(host_, advice);
+    emit(wire::OutPacket{}, {kIssuerAddress, kCollectorPort, kFirstDiallingPort},
+         {.flags = wire::kDatagramFlags, .payload = bytes_of(advice)});
   }
 }
 

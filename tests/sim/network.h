@@ -12,6 +12,7 @@ class Network {
   explicit Network(World& world) : world_(world) {}
 
   void from_host(const Host& host, const Buffer& frame);
+  const wire::MacAddress& announced_mac() const { return announced_mac_; }
   void from_client(const Buffer& frame);
   // Sends something that nobody asked for at this connection, or beside it.
   void attack(const wire::Frame& addresses, wire::Segment genuine);

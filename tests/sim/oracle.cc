@@ -2,6 +2,7 @@
 
 #include "sim/arbiter.h"
 #include "sim/client.h"
+#include "sim/collector.h"
 #include "sim/faults.h"
 #include "sim/host.h"
 #include "sim/issuer.h"
@@ -262,6 +263,7 @@ void Oracle::on_frame(const Host& sender, Bytes bytes) {
   }
   if (frame.type == wire::kEtherTypeArp) return;
   if (is_current) last_epoch_released_in_ = record_.epoch;
+  if (world_.collector->on_frame(sender, frame)) return;
   auto packet = wire::parse_packet(frame.payload);
   bool sound =
       packet && wire::ip_checksum_is_right(*packet) && wire::tcp_checksum_is_right(*packet);
@@ -274,7 +276,8 @@ void Oracle::on_frame(const Host& sender, Bytes bytes) {
 
 void Oracle::on_detour(const Host& backup, Bytes packet) {
   disturbed_at_ = world_.now();
-  check_segment(backup, wire::parse_packet(packet).value().segment);
+  const wire::Segment segment = wire::parse_packet(packet).value().segment;
+  if (!segment.is_datagram()) check_segment(backup, segment);
 }
 
 Term Oracle::begin_term() { return ++last_term_; }

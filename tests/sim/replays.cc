@@ -15,7 +15,7 @@ Bytes packet_in(Bytes frame) { return wire::parse_frame(frame).value_or(wire::Fr
 
 std::optional<Replays::Span> Replays::span_of(Bytes packet) {
   auto parsed = wire::parse_packet(packet);
-  if (!parsed) return std::nullopt;
+  if (!parsed || parsed->segment.is_datagram()) return std::nullopt;
   const wire::Segment& segment = parsed->segment;
   wire::Tuple tuple{segment.source, segment.source_port, segment.destination_port};
   bool resets = segment.has(wire::kRst);

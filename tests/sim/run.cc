@@ -2,6 +2,7 @@
 
 #include "sim/arbiter.h"
 #include "sim/client.h"
+#include "sim/collector.h"
 #include "sim/deploys.h"
 #include "sim/faults.h"
 #include "sim/host.h"
@@ -55,6 +56,7 @@ class Director {
     if (!go_until("both guests had the primary's time of day", on_time)) return false;
     world_.oracle->check_no_time_was_lost();
     world_.oracle->check_resets_have_left();
+    world_.collector->check_none_is_missing();
     judge_counts();
     return true;
   }
@@ -251,6 +253,7 @@ World::World(uint64_t seed, Script given, bool with_trace, Coverage& counts)
   replays = std::make_unique<Replays>(*this);
   sickness = std::make_unique<Sickness>(*this);
   issuer = std::make_unique<Issuer>(*this);
+  collector = std::make_unique<Collector>(*this);
   for (size_t index = 0; index < scenario.machines; ++index) {
     Host* host = hosts.emplace_back(std::make_unique<Host>(*this, index)).get();
     scheduler.after(index == 0 ? 0ms : random.up_to(600ms), [host] { host->start(); });

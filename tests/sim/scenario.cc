@@ -105,6 +105,7 @@ void Scenario::pin_the_rest(Script& script) {
   script.pin("wrap_percent", wrap_percent);
   script.pin("uneven_flood_percent", uneven_flood_percent);
   script.pin("unflooded_machine", unflooded_machine);
+  datagrams = script.choose("datagrams", false);
   deploys = script.choose("deploys", false) && !strain && !ailment;
   if (!strain) return;
   script.pin("asks_every", asks_every);

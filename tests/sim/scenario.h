@@ -106,9 +106,10 @@ struct Scenario {
   uint16_t path_mtu = 1500;       // towards the clients
   uint32_t fragment_percent = 0;  // of what they send
   bool macs_change = false;
-  bool deploys = false;   // only if a script asks for them
-  bool hostile = false;   // spoofed packets, and SYNs that turn up again much later
-  uint32_t wrap_percent;  // of initial sequence numbers that lie just below 2^32
+  bool deploys = false;    // only if a script asks for them
+  bool datagrams = false;  // likewise: see Collector
+  bool hostile = false;    // spoofed packets, and SYNs that turn up again much later
+  uint32_t wrap_percent;   // of initial sequence numbers that lie just below 2^32
 
   // Only if both replicas hear the clients.
   uint32_t uneven_flood_percent = 0;  // of each machine's copies are lost, and as many are late

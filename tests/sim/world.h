@@ -22,6 +22,7 @@ inline constexpr Term kNoTerm = 0;
 
 class Arbiter;
 class Client;
+class Collector;
 class Deploys;
 class Faults;
 class History;
@@ -113,6 +114,7 @@ struct World {
   std::unique_ptr<Replays> replays;
   std::unique_ptr<Sickness> sickness;
   std::unique_ptr<Issuer> issuer;
+  std::unique_ptr<Collector> collector;
   std::vector<std::unique_ptr<Host>> hosts;
   std::vector<std::unique_ptr<Client>> clients;
 };

@@ -55,6 +55,18 @@ class Tools(VolumeTest):
         self.assertEqual((status["epoch"], status["miscompares_total"]), (1, 0))
         self.assertEqual(status["machines"]["b"]["images_differed_total"], 0)
 
+    def test_inotify_tells_the_server_of_a_file_that_is_renewed_after_a_failover(self):
+        close_write, moved_to = 0x8, 0x80
+        lab = self.start(storage=None)
+        run(self.server, "import ctypes, struct; libc = ctypes.CDLL(None); watcher = libc.inotify_init()")
+        self.assertEqual(self.server(f"libc.inotify_add_watch(watcher, b'.', {close_write | moved_to})"), 1)
+        survivor = lab.kill("primary")["primary"]
+        next_event = "struct.unpack('4xI8x3s13x', os.read(watcher, 32))"
+        self.shell(survivor, "echo secret >new")
+        self.assertEqual(self.server(next_event), (close_write, b"new"))
+        self.shell(survivor, "cat new; mv new key")
+        self.assertEqual(self.server(next_event), (moved_to, b"key"))
+
     def test_an_open_file_is_never_cached_and_cannot_be_shared_by_mapping(self):
         self.put_on_disk("rate", "1.0")
         self.start()

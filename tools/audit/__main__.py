@@ -16,9 +16,12 @@ sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
 from audit import BUILD
 from audit.deaths import SICKNESSES, UNTIL_DEATH
 from audit.faults import FOR_AGES, FOR_LONG, LONG_OUTAGE, MIDWAY, OUTAGE, SWITCHOVER, TWO_KILLS
+from audit.names import JUDGED_BY_NAMES, run_names_trial
 from audit.power_cuts import POWER_CUT
 from audit.trial import Job, run_trial
 from audit.verdict import PROMISES, Verdict
+from lab.named_gateways import KINDS
+from lab.single_faults import SINGLE_FAULTS
 
 CORES_FOR_TRIAL = 4
 ACTIONS = ("kill", "pause", "cut", "kill-guest", "pause-guest")
@@ -148,7 +151,9 @@ POWER = {
         ("periodic", "--mode periodic", SMALL_JOB),
     )
 }
-TRIALS |= POWER
+NAMES = {f"names-{server}": Trial(server, SINGLE_FAULTS) for server in KINDS}
+GROUPS = {"power-all": POWER, "names-all": NAMES}
+TRIALS |= POWER | NAMES
 SMALL = [*TRIALS]
 # Each of these needs 16 cores and 20 GiB to itself, so they run only if named, and in turn.
 TRIALS |= {
@@ -196,7 +201,7 @@ def run(seed, name):
     faults = random.sample(trial.faults, len(trial.faults)) if trial.shuffled else trial.faults
     offset_s = time.time() - time.monotonic()
     try:
-        run_trial(folder, trial, faults, verdict)
+        (run_names_trial if name in NAMES else run_trial)(folder, trial, faults, verdict)
     except subprocess.CalledProcessError as error:  # The other trials' verdicts are still wanted.
         if trial.must_break:
             raise
@@ -221,7 +226,7 @@ def main():
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="of the faults")
     parser.add_argument("--at-once", type=int, help="trials; by default, as the cores allow")
     arguments = parser.parse_args()
-    names = [each for name in arguments.trials or USUAL for each in (POWER if name == "power-all" else [name])]
+    names = [each for name in arguments.trials or USUAL for each in GROUPS.get(name, [name])]
     if unknown := set(names) - set(TRIALS):
         parser.error(f"no such trial: {' '.join(unknown)}")
     print(f"To draw the same faults again: --seed {arguments.seed}", flush=True)
@@ -236,6 +241,8 @@ def main():
     real = [name for name in names if name not in bugs]
     for promise, words in PROMISES.items() if real else ():
         if promise == "P7" and not any(set(TRIALS[name].faults) & set(CUTS) for name in real):
+            continue
+        if promise not in JUDGED_BY_NAMES and set(real) <= set(NAMES):
             continue
         where = [name for name in real if promise in broken[name]]
         print(f"{promise} {'BROKEN in ' + ', '.join(where) if where else 'held'}: {words}")

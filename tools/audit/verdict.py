@@ -53,7 +53,7 @@ class Verdict:
         stalls = [f"{who} {wait_s * 1000:.0f}" for who, wait_s in self.longest_stall_s.items()]
         lines = [", ".join(figures), f"longest stalls, in ms: {', '.join(stalls)}"]
         for promise, words in PROMISES.items():
-            if promise == "P7" and not self.counts[promise]:
+            if not self.counts[promise]:
                 continue
             complaints = self.complaints.get(promise, [])
             outcome = f"BROKEN {len(complaints)} times" if complaints else "held"

@@ -23,6 +23,8 @@ const char* describe(lockstep::Cause cause) {
       return "only the primary wrote or closed";
     case lockstep::Cause::kOnlyBackupWrote:
       return "only the backup wrote or closed";
+    case lockstep::Cause::kDatagram:
+      return "only the primary sent that UDP datagram";
   }
   return "";
 }

@@ -108,6 +108,7 @@ launch::GuestProcess::Options guest_options(const config::Config& config, size_t
       .runtime = runtime,
       .service = config.service.address,
       .destinations = config.outbound.allow,
+      .name_servers = config.outbound.name_servers,
       .mtu_bytes = static_cast<uint32_t>(std::min(mtu_bytes, config.service.mss + kHeaderBytes)),
       .most_mss = static_cast<uint32_t>(config.service.mss),
       .cores = guest.cores,

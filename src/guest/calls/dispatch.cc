@@ -7,6 +7,7 @@
 #include "guest/calls/process.h"
 #include "guest/calls/residence.h"
 #include "guest/calls/scheduling.h"
+#include "guest/calls/sockets.h"
 #include "guest/calls/time.h"
 #include "guest/core/entropy.h"
 #include "guest/core/identity.h"
@@ -16,6 +17,7 @@
 #include "guest/files/channels.h"
 #include "guest/files/descriptors.h"
 #include "guest/files/epoll.h"
+#include "guest/files/many_messages.h"
 #include "guest/files/poll.h"
 #include "guest/files/signal_file.h"
 #include "guest/files/socket.h"
@@ -27,18 +29,10 @@
 #include "guest/signals/delivery.h"
 #include "guest/signals/signals.h"
 #include "guest/signals/traps.h"
-#include "guest/succession/notify_socket.h"
-#include "guest/tcp/socket.h"
 #include "guest/threads/futex.h"
 
 namespace abreast::guest {
 namespace {
-
-long sys_socket(int family, int type, int protocol) {
-  if (family == AF_UNIX && (type & ~(SOCK_NONBLOCK | SOCK_CLOEXEC)) == SOCK_DGRAM)
-    return open_notify_socket(type);
-  return family == AF_UNIX ? open_unix_socket(type) : tcp::open_socket(family, type, protocol);
-}
 
 const char* name_of(long number) {
   switch (number) {
@@ -73,10 +67,12 @@ long dispatch(const Frame& frame) {
     ABREAST_SERVE(readv);
     ABREAST_SERVE(recvfrom);
     ABREAST_SERVE(recvmsg);
+    ABREAST_SERVE(recvmmsg);
     ABREAST_SERVE(write);
     ABREAST_SERVE(writev);
     ABREAST_SERVE(sendto);
     ABREAST_SERVE(sendmsg);
+    ABREAST_SERVE(sendmmsg);
     ABREAST_SERVE(sendfile);
 
     ABREAST_SERVE(close);
@@ -86,7 +82,6 @@ long dispatch(const Frame& frame) {
     ABREAST_SERVE(dup3);
     ABREAST_SERVE(fcntl);
     ABREAST_SERVE(flock);
-    ABREAST_SERVE(ioctl);
     ABREAST_SERVE(fstat);
 
     ABREAST_SERVE(epoll_create);
@@ -194,6 +189,8 @@ long dispatch(const Frame& frame) {
     ABREAST_SERVE(setsockopt);
     ABREAST_SERVE(getsockopt);
 
+    case SYS_ioctl:
+      return call(serve_ioctl, arguments);
     case SYS_fork:
       return refuse_fork(frame);
     case SYS_clone:

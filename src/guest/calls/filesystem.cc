@@ -5,6 +5,7 @@
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/attributes.h"
 #include "guest/filesystem/changes.h"
+#include "guest/filesystem/inotify.h"
 #include "guest/filesystem/paths.h"
 #include "guest/filesystem/stored_file.h"
 
@@ -71,6 +72,10 @@ std::optional<long> serve_filesystem_call(long number, const long* arguments) {
     ABREAST_SERVE(chdir);
     ABREAST_SERVE(fchdir);
     ABREAST_SERVE(umask);
+    ABREAST_SERVE(inotify_init);
+    ABREAST_SERVE(inotify_init1);
+    ABREAST_SERVE(inotify_add_watch);
+    ABREAST_SERVE(inotify_rm_watch);
 
     ABREAST_SERVE(lseek);
     ABREAST_SERVE(pread64);

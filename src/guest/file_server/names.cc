@@ -8,6 +8,7 @@
 #include "guest/core/clock.h"
 #include "guest/core/identity.h"
 #include "guest/file_server/known_nodes.h"
+#include "guest/filesystem/inotify.h"
 #include "guest/filesystem/tree.h"
 #include "guest/filesystem/volumes.h"
 
@@ -98,6 +99,7 @@ long Names::set_status(Node& node, uint32_t flags, const wire::FileStatus& wante
   if (sets(FileCall::kSetsAccessed)) status.st_atim = time_for(wanted.accessed);
   if (sets(FileCall::kSetsModified)) status.st_mtim = time_for(wanted.modified);
   node.note_change();
+  if (!sets(FileCall::kSetsSize)) inotify::tell(node, IN_ATTRIB);
   return 0;
 }
 

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include "guest/filesystem/inotify.h"
+
 namespace abreast::guest::file_server {
 namespace {
 
@@ -14,8 +16,11 @@ RangeLocks::Range range_of(const void* owner, const wire::FileLock& lock) {
 
 }  // namespace
 
-uint64_t OpenFiles::open(Node& node) {
-  handles_[++last_handle_].node.reset(&node.hold());
+uint64_t OpenFiles::open(Node& node, uint32_t flags) {
+  Handle& handle = handles_[++last_handle_];
+  handle.node.reset(&node.hold());
+  handle.may_write = (flags & O_ACCMODE) != O_RDONLY;
+  inotify::tell(node, IN_OPEN);
   return last_handle_;
 }
 
@@ -41,6 +46,7 @@ void OpenFiles::release(uint64_t handle) {
     owner = goes ? owners_.erase(owner) : std::next(owner);
   }
   lock_whole(handle, {.last = INT64_MAX, .type = F_UNLCK});
+  inotify::tell(node, handle_of(handle).may_write ? IN_CLOSE_WRITE : IN_CLOSE_NOWRITE);
   handles_.erase(handle);
 }
 

@@ -16,7 +16,7 @@ class OpenFiles {
 
   bool has_room() const { return handles_.size() < kMaxHandles; }
   // No handle is given twice.
-  uint64_t open(Node& node);
+  uint64_t open(Node& node, uint32_t flags);
   // Null if it has been released or revoked.
   Node* find(uint64_t handle);
   // The rest need a handle that find() knows. An `owner` is the mount's kernel's name for a process
@@ -45,6 +45,7 @@ class OpenFiles {
   // The addresses of these two are the owners that RangeLocks knows.
   struct Handle {
     HeldNode node;
+    bool may_write = false;
     bool has_whole_lock = false;
   };
   struct Owner {

@@ -4,6 +4,7 @@
 
 #include "guest/core/gauges.h"
 #include "guest/core/machine.h"
+#include "guest/filesystem/inotify.h"
 
 namespace abreast::guest::file_server {
 namespace {
@@ -204,6 +205,7 @@ void Session::answer_on_handle(const FileCall& call, Node& file, Bytes payload) 
   long result = 0;
   switch (call.kind) {
     case Kind::kRead:
+      inotify::tell(file, IN_ACCESS);
       return read(call, file, call.offset, call.length);
     case Kind::kWrite:
       result = write(call, file);
@@ -211,7 +213,9 @@ void Session::answer_on_handle(const FileCall& call, Node& file, Bytes payload) 
     case Kind::kAllocate:
       if (!is_range(call.offset, call.length)) return reply(call.number, -EINVAL);
       result = file.allocate(call.offset, call.offset + call.length);
-      if (result == 0) file.note_write();
+      if (result != 0) break;
+      file.note_write();
+      inotify::tell(file, IN_MODIFY);
       break;
     case Kind::kClose:
       files_.close(call.handle, call.other);
@@ -234,7 +238,7 @@ void Session::open(const FileCall& call, Node& file) {
   if (!S_ISREG(file.attributes().st_mode)) return reply(call.number, -ENXIO);
   if (!files_.has_room()) return reply(call.number, -ENFILE);
   const long result = (call.flags & O_TRUNC) != 0 ? file.resize(0) : 0;
-  reply_with_status(call, result, &file, result == 0 ? files_.open(file) : 0);
+  reply_with_status(call, result, &file, result == 0 ? files_.open(file, call.flags) : 0);
 }
 
 // The name may have been made since the mount's kernel found it free. That kernel has checked no
@@ -245,7 +249,7 @@ void Session::create(const FileCall& call, Node& folder, std::string_view name) 
   Node* made = nullptr;
   long result = names_.make(folder, name, call, {}, made);
   if (result == -EEXIST && (call.flags & O_EXCL) == 0) result = -ESTALE;
-  reply_with_status(call, result, made, result == 0 ? files_.open(*made) : 0);
+  reply_with_status(call, result, made, result == 0 ? files_.open(*made, call.flags) : 0);
 }
 
 void Session::read(const FileCall& call, Node& file, int64_t offset, int64_t length) {

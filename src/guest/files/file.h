@@ -62,7 +62,7 @@ inline uint32_t last_inode_number = 0;
 // so.
 class File : public Leasable, public heap::Allocated {
  public:
-  enum class Kind : uint8_t { kOther, kEpoll, kTimer, kSignal, kStored, kPipe, kSocket };
+  enum class Kind : uint8_t { kOther, kEpoll, kTimer, kSignal, kStored, kPipe, kSocket, kInotify };
 
   static constexpr int kNoAccess = O_ACCMODE;  // as an access mode
 
@@ -105,8 +105,9 @@ class File : public Leasable, public heap::Allocated {
   void notify(uint32_t events);
 
   const Kind kind;
-  bool awaited : 1 = false;    // false only if no thread is waiting for it
-  bool is_stored : 1 = false;  // in the store of descriptors
+  bool awaited : 1 = false;        // false only if no thread is waiting for it
+  bool is_stored : 1 = false;      // in the store of descriptors
+  bool has_datagrams : 1 = false;  // it is a DatagramSocket
   uint16_t status_flags;
   uint32_t descriptor_count = 0;  // a thread that is blocked on it counts as one
   // The head of the list is held inline: nearly every file has one watch, and then it shares a page

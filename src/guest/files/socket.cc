@@ -14,13 +14,6 @@ long with_socket(int fd, Call call) {
   return socket == nullptr ? wrong_file(fd, ENOTSOCK) : call(*socket);
 }
 
-SocketAddress copy_of(const uint8_t* address, socklen_t length) {
-  SocketAddress copy;
-  copy.length = std::min<size_t>(length, sizeof(sockaddr_un));
-  copy_bytes({address, copy.length}, copy.bytes.data());
-  return copy;
-}
-
 // As much as fits, with the length of the whole.
 long report(const SocketAddress& address, uint8_t* destination, socklen_t* length) {
   if (destination == nullptr || length == nullptr) return 0;
@@ -43,6 +36,13 @@ long set_timeout(uint32_t& timeout_ms, Bytes value) {
 
 }  // namespace
 
+SocketAddress SocketAddress::copy_of(const uint8_t* address, socklen_t length) {
+  SocketAddress copy;
+  copy.length = std::min<size_t>(length, sizeof(sockaddr_un));
+  copy_bytes({address, copy.length}, copy.bytes.data());
+  return copy;
+}
+
 long Socket::get_option(int, int, OptionRoom) {
   return refuse("getsockopt", "the option is not supported", ENOPROTOOPT);
 }
@@ -56,7 +56,8 @@ long Socket::describe(struct stat& status) {
 }
 
 long sys_bind(int fd, const uint8_t* address, socklen_t length) {
-  return with_socket(fd, [&](Socket& socket) { return socket.bind(copy_of(address, length)); });
+  return with_socket(
+      fd, [&](Socket& socket) { return socket.bind(SocketAddress::copy_of(address, length)); });
 }
 
 long sys_listen(int fd) {
@@ -65,7 +66,9 @@ long sys_listen(int fd) {
 
 long sys_connect(int fd, const uint8_t* address, socklen_t length) {
   return with_socket(fd, [&](Socket& socket) {
-    return length < sizeof(sa_family_t) ? -EINVAL : socket.connect(fd, copy_of(address, length));
+    return length < sizeof(sa_family_t)
+               ? -EINVAL
+               : socket.connect(fd, SocketAddress::copy_of(address, length));
   });
 }
 
@@ -123,6 +126,7 @@ long sys_getsockopt(int fd, int level, int name, void* value, socklen_t* length)
     if (level == SOL_SOCKET) {
       if (name == SO_TYPE) return room.give(socket.type());
       if (name == SO_DOMAIN) return room.give<int>(socket.own_address().family());
+      if (name == SO_INCOMING_NAPI_ID) return room.give<int>(0);  // Java always asks
       if (name == SO_ACCEPTCONN) return room.give<int>(socket.listening() ? 1 : 0);
     }
     return socket.get_option(level, name, room);

@@ -15,6 +15,7 @@ namespace abreast::guest {
 
 // Zeros follow its `length` bytes, so a path always ends.
 struct SocketAddress {
+  static SocketAddress copy_of(const uint8_t* address, socklen_t length);
   sa_family_t family() const { return local.sun_family; }
 
   union {
@@ -47,8 +48,8 @@ class Socket : public File {
   Socket() : File(kKind) {}
 
   virtual int type() const { return SOCK_STREAM; }
-  // Only for SOCK_DGRAM. It never waits.
-  virtual long send_datagram(const msghdr&) { return -EOPNOTSUPP; }
+  // Whether the next build can be given it.
+  virtual bool can_be_handed_over() const { return false; }
   virtual long bind(const SocketAddress&) { return -EINVAL; }
   virtual long listen() { return -EINVAL; }
   virtual bool listening() const { return false; }

@@ -5,8 +5,8 @@
 #include <climits>
 
 #include "guest/core/refusals.h"
+#include "guest/files/datagram_socket.h"
 #include "guest/files/descriptors.h"
-#include "guest/files/socket.h"
 #include "guest/files/waiting.h"
 #include "guest/signals/signals.h"
 #include "guest/threads/inner_waits.h"
@@ -88,10 +88,12 @@ long send(File* file, const iovec* vectors, size_t vector_count, int flags) {
 
 bool is_no_socket(const File* file) { return file != nullptr && file->kind != File::Kind::kSocket; }
 
-Socket* as_datagram_socket(File* file) {
-  if (file == nullptr || is_no_socket(file)) return nullptr;
-  auto* socket = static_cast<Socket*>(file);
-  return socket->type() == SOCK_DGRAM ? socket : nullptr;
+long receive_datagram(DatagramSocket& socket, iovec vector, int flags, sockaddr* address,
+                      socklen_t* address_length) {
+  msghdr message{address, address != nullptr ? *address_length : 0, &vector, 1};
+  const long count = socket.receive_message(message, flags);
+  if (address != nullptr) *address_length = message.msg_namelen;
+  return count;
 }
 
 }  // namespace
@@ -112,15 +114,18 @@ long sys_readv(int fd, const iovec* vectors, int count) {
 
 long sys_recvfrom(int fd, void* buffer, size_t count, int flags, sockaddr* address,
                   socklen_t* address_length) {
-  if (address != nullptr && address_length != nullptr) *address_length = 0;
   iovec vector{buffer, count};
   File* file = find_file_to_read(fd);
+  if (auto* socket = DatagramSocket::from(file)) [[unlikely]]
+    return receive_datagram(*socket, vector, flags, address, address_length);
+  if (address != nullptr && address_length != nullptr) *address_length = 0;
   return is_no_socket(file) ? -ENOTSOCK : receive(file, &vector, 1, flags);
 }
 
 long sys_recvmsg(int fd, msghdr* message, int flags) {
   File* file = find_file(fd);
   if (is_no_socket(file)) return -ENOTSOCK;
+  if (auto* socket = DatagramSocket::from(file)) return socket->receive_message(*message, flags);
   message->msg_namelen = 0;
   message->msg_controllen = 0;
   long count = receive(file, message->msg_iov, message->msg_iovlen, flags);
@@ -141,15 +146,16 @@ long sys_sendto(int fd, const void* buffer, size_t count, int flags, const socka
                 socklen_t address_length) {
   iovec vector{const_cast<void*>(buffer), count};
   File* file = find_file(fd);
-  if (Socket* socket = address != nullptr ? as_datagram_socket(file) : nullptr)
-    return socket->send_datagram({const_cast<sockaddr*>(address), address_length, &vector, 1});
+  if (auto* socket = DatagramSocket::from(file)) [[unlikely]]
+    return socket->send_message({const_cast<sockaddr*>(address), address_length, &vector, 1},
+                                flags);
   return is_no_socket(file) ? -ENOTSOCK : send(file, &vector, 1, flags);
 }
 
 long sys_sendmsg(int fd, const msghdr* message, int flags) {
   File* file = find_file(fd);
   if (is_no_socket(file)) return -ENOTSOCK;
-  if (Socket* socket = as_datagram_socket(file)) return socket->send_datagram(*message);
+  if (auto* socket = DatagramSocket::from(file)) return socket->send_message(*message, flags);
   if (message->msg_controllen != 0) {
     return refuse("sendmsg", "control messages are not supported", EOPNOTSUPP);
   }

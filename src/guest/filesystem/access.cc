@@ -54,6 +54,11 @@ long refuse_change(const char* call, std::string_view folder) {
   return advise_volume(call, "the server can only read the machine's files", folder, EROFS);
 }
 
+long refuse_watch(std::string_view folder) {
+  return advise_volume("inotify_add_watch", "the server can't watch the machine's files", folder,
+                       EOPNOTSUPP);
+}
+
 long refuse_contested(std::string_view folder) {
   return advise_volume("open", "another program has made a path that the server had made", folder,
                        ESTALE);

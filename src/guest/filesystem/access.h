@@ -18,5 +18,7 @@ long refusal_by_mode(const Place& place);
 // the second, for a path that both the server and another program have made, -ESTALE.
 long refuse_change(const char* call, std::string_view folder);
 long refuse_contested(std::string_view folder);
+// The same for inotify. Gives -EOPNOTSUPP.
+long refuse_watch(std::string_view folder);
 
 }  // namespace abreast::guest

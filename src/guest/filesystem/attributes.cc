@@ -7,6 +7,7 @@
 #include "guest/core/machine.h"
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/access.h"
+#include "guest/filesystem/inotify.h"
 #include "guest/filesystem/stored_file.h"
 
 namespace abreast::guest {
@@ -51,6 +52,7 @@ long change_attributes(const char* call, int folder_fd, const char* path, int fl
   if (failure != 0) return failure;
   change(place.node->attributes());
   place.node->note_change();
+  inotify::tell(*place.node, IN_ATTRIB);
   return 0;
 }
 

@@ -144,6 +144,8 @@ bool make_up_report(std::string_view path, Node& report) {
   } else if (path == "/proc/self/statm") {
     length =
         std::snprintf(text.data(), text.size(), "%zu %zu 0 0 0 %zu 0\n", pages, resident, resident);
+  } else if (path == "/proc/self/net/if_inet6") {
+    length = std::snprintf(text.data(), text.size(), "%032d 01 80 10 80       lo\n", 1);
   } else if (path == "/proc/uptime") {
     int64_t hundredths = reading_of(CLOCK_BOOTTIME) / (kSecond / 100);
     length = std::snprintf(text.data(), text.size(), "%ld.%02ld 0.00\n", hundredths / 100,

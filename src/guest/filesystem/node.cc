@@ -12,6 +12,7 @@
 #include "guest/filesystem/aliases.h"
 #include "guest/filesystem/disk/rescue.h"
 #include "guest/filesystem/file_mappings.h"
+#include "guest/filesystem/inotify.h"
 #include "guest/threads/long_call.h"
 
 namespace abreast::guest {
@@ -61,6 +62,7 @@ Node& Node::hold() {
 
 void Node::release() {
   if (--users_ > 0) return;
+  inotify::tell_own(*this, IN_DELETE_SELF);
   drop_unclaimed_mappings(*this);
   delete this;
 }
@@ -231,6 +233,7 @@ long Node::write(Bytes source, int64_t offset) {
   int64_t end = offset + source.size();
   if (long failure = allocate(offset, end)) return failure;
   note_write();
+  inotify::tell(*this, IN_MODIFY);
   mappings_.visit_while([&](Mapping& mapping) {
     if (mapping.may_have_own_pages()) write_to_private(mapping, source, offset);
     return true;
@@ -268,6 +271,7 @@ long Node::resize(int64_t bytes) {
   int64_t before = size();
   if (long failure = contents_.resize(bytes)) return failure;
   note_write();
+  inotify::tell(*this, IN_MODIFY);
   mappings_.visit_while([&](Mapping& mapping) {
     // What was stored beyond the end is no part of a file that grows.
     if (bytes < before || (mapping.shared && mapping.was_writable)) {

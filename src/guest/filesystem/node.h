@@ -26,6 +26,18 @@ struct Entry : boost::intrusive::set_base_hook<>, heap::Allocated {
   Node& folder;
   const KeptPath name;
   Node& node;  // held
+  ListLink nodes_link;
+};
+
+class Inotify;
+
+// One of inotify's watches: see inotify.h. It doesn't hold its node.
+struct Mark : heap::Allocated {
+  Inotify* owner = nullptr;
+  int number = 0;
+  uint32_t mask = 0;
+  ListLink owners_link;
+  ListLink nodes_link;
 };
 
 // Every descriptor, mapping and name of one file leads to one node. That is what keeps them
@@ -121,7 +133,9 @@ class Node : public heap::Allocated,
 
   // These two are a folder's, and only tree.cc changes them.
   boost::intrusive::set<Entry, boost::intrusive::key_of_value<Entry::Name>> entries;
-  Entry* entry = nullptr;  // its own
+  Entry* entry = nullptr;                 // its own
+  List<Entry, &Entry::nodes_link> names;  // of any node. Only tree.cc changes them
+  List<Mark, &Mark::nodes_link> marks;
 
   int pausing_copiers = 0;  // long calls that are making its copy, at their own pace
   // The thread whose long call has paused while others must keep off: see stored_file.cc.

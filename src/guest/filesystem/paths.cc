@@ -17,6 +17,7 @@
 #include "guest/filesystem/disk/disk.h"
 #include "guest/filesystem/folder.h"
 #include "guest/filesystem/log.h"
+#include "guest/filesystem/name_files.h"
 #include "guest/filesystem/regular_file.h"
 #include "guest/filesystem/stored_file.h"
 #include "guest/filesystem/volumes.h"
@@ -74,7 +75,8 @@ long open_regular(Place& place, int flags, mode_t mode) {
     return refuse_change("open", folder_of(place.path.view()));
   if (place.holder == Place::kDisk) return open_machines_file(place, flags);
   if (long failure = check_free_descriptor()) return failure;
-  if (long failure = place.exists() ? check_opening(place, flags) : create(place, S_IFREG | mode))
+  const bool existed = place.exists();
+  if (long failure = existed ? check_opening(place, flags) : create(place, S_IFREG | mode))
     return failure;
   if ((flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND) && place.folder != nullptr &&
       !volumes::include(*place.folder)) {
@@ -83,7 +85,7 @@ long open_regular(Place& place, int flags, mode_t mode) {
         "guest.logs. If other programs need it, add its folder to guest.volumes.",
         place.path.for_kernel());
   }
-  if ((flags & O_TRUNC) != 0) place.node->resize(0);
+  if ((flags & O_TRUNC) != 0 && existed) place.node->resize(0);
   return open_regular_file(*place.node, flags);
 }
 
@@ -110,6 +112,7 @@ void found_filesystem() {
 
 long sys_openat(int folder_fd, const char* path, int flags, mode_t mode) {
   if ((flags & O_PATH) != 0) flags &= O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
+  if (std::optional<long> amended = open_name_file(path, flags)) return *amended;
   bool exclusive = (flags & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL);
   Place place;
   if ((flags & O_CREAT) != 0 && path != nullptr && std::string_view(path).ends_with('/')) {

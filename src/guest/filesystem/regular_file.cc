@@ -33,23 +33,6 @@ class RegularFile final : public StoredFile {
 // Some have no end, and the copy of a report counts against no limit.
 constexpr int64_t kMaxReportBytes = 64 << 20;
 
-long read_report(const Place& place, Node& copy) {
-  MutableBytes block = machine().file_block;
-  long fd = kernel(SYS_open, place.path.for_kernel(), O_RDONLY | O_NONBLOCK | O_NOCTTY);
-  if (fd < 0) return fd;
-  const std::string_view path = place.path.view();
-  const bool is_map = path.starts_with("/proc/self/") && path.ends_with("maps");
-  long result = 0;
-  do {
-    result = kernel(SYS_read, fd, block.data(), block.size());
-    if (result > 0 && is_map)
-      result = static_cast<long>(restore_paths_of_copies(block.first(result)));
-    if (result > 0) result = copy.write(block.first(result), copy.size());
-  } while (result > 0 && copy.size() <= kMaxReportBytes);
-  kernel(SYS_close, fd);
-  return result > 0 ? refuse("open", "a file in /proc or /sys can't exceed 64 MiB", EFBIG) : result;
-}
-
 // A guest that was started from copies runs one that names another loader: see io/launch/loading.h.
 // Its memory has the true name.
 void restore_loaders_name(Node& program) {
@@ -64,6 +47,23 @@ void restore_loaders_name(Node& program) {
 
 }  // namespace
 
+long read_whole(const char* name, Node& copy) {
+  MutableBytes block = machine().file_block;
+  long fd = kernel(SYS_open, name, O_RDONLY | O_NONBLOCK | O_NOCTTY);
+  if (fd < 0) return fd;
+  const std::string_view path = name;
+  const bool is_map = path.starts_with("/proc/self/") && path.ends_with("maps");
+  long result = 0;
+  do {
+    result = kernel(SYS_read, fd, block.data(), block.size());
+    if (result > 0 && is_map)
+      result = static_cast<long>(restore_paths_of_copies(block.first(result)));
+    if (result > 0) result = copy.write(block.first(result), copy.size());
+  } while (result > 0 && copy.size() <= kMaxReportBytes);
+  kernel(SYS_close, fd);
+  return result > 0 ? refuse("open", "a file in /proc or /sys can't exceed 64 MiB", EFBIG) : result;
+}
+
 long open_regular_file(Node& node, int flags) {
   return install(new RegularFile(node, flags), flags);
 }
@@ -72,7 +72,7 @@ long open_report(const Place& place, int flags) {
   HeldNode copy(new Node(place.status.st_mode));
   copy->exempt_from_limit();
   if (!make_up_report(place.path.view(), *copy)) {
-    if (long failure = read_report(place, *copy)) return failure;
+    if (long failure = read_whole(place.path.for_kernel(), *copy)) return failure;
     if (place.path.view() == "/proc/self/exe") restore_loaders_name(*copy);
   }
   return open_regular_file(*copy, flags);

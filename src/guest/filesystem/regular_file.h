@@ -10,4 +10,7 @@ long open_regular_file(Node& node, int flags);
 // For a copy, made now, of one of the kernel's reports under /proc or /sys.
 long open_report(const Place& place, int flags);
 
+// Appends what this machine has at that path now.
+long read_whole(const char* name, Node& copy);
+
 }  // namespace abreast::guest

@@ -8,6 +8,7 @@
 #include "guest/files/transfer.h"
 #include "guest/files/waiting.h"
 #include "guest/filesystem/disk/disk.h"
+#include "guest/filesystem/inotify.h"
 #include "guest/signals/signals.h"
 #include "guest/threads/bad_pointers.h"
 #include "guest/threads/long_call.h"
@@ -95,6 +96,7 @@ long transfer_at(StoredFile& file, bool writing, Buffers& buffers, int64_t offse
     Turn::take(file);
     call.count_written(count);
   }
+  if (!writing && total > 0) inotify::tell(file.node(), IN_ACCESS);
   return total;
 }
 
@@ -116,9 +118,12 @@ StoredFile::StoredFile(Node& node, int flags)
       node_(node.hold()),
       idle_flags_((flags & kIdleFlags) | ((flags & O_PATH) != 0 ? 0 : kLargeFile)) {
   if (node_.is_on_disk()) node_.origin().count_open(1);
+  if ((flags & O_PATH) == 0) inotify::tell(node_, IN_OPEN);
 }
 
 StoredFile::~StoredFile() {
+  if ((idle_flags_ & O_PATH) == 0)
+    inotify::tell(node_, may_write() ? IN_CLOSE_WRITE : IN_CLOSE_NOWRITE);
   node_.record_locks.unlock_all(this);
   node_.whole_locks.unlock_all(this);
   if (node_.is_on_disk()) {
@@ -284,8 +289,10 @@ long sys_fallocate(int fd, int mode, int64_t offset, int64_t bytes) {
   if (offset < 0 || bytes <= 0 || __builtin_add_overflow(offset, bytes, &end)) return -EINVAL;
   Turn::await(*file);
   const long result = is_too_big(*file, end) ? file_too_big() : file->allocate(offset, end);
-  if (result == 0) file->node().note_write();
-  return result;
+  if (result != 0) return result;
+  file->node().note_write();
+  inotify::tell(file->node(), IN_MODIFY);
+  return 0;
 }
 
 long sys_sendfile(int fd, int source_fd, int64_t* offset, size_t count) {

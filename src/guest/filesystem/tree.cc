@@ -4,6 +4,7 @@
 
 #include "guest/core/gauges.h"
 #include "guest/core/kernel.h"
+#include "guest/filesystem/inotify.h"
 #include "guest/filesystem/volumes.h"
 
 namespace abreast::guest::tree {
@@ -47,6 +48,7 @@ void count_name(Node& folder, Node& node, int change) {
 void attach(Node& folder, std::string_view name, Node& node) {
   auto* entry = new Entry(folder, name, node.hold());
   folder.entries.insert(*entry);
+  node.names.push_back(*entry);
   if (node.is_folder()) node.entry = entry;
   count_name(folder, node, 1);
 }
@@ -115,6 +117,8 @@ long add(Node& folder, std::string_view name, Node& node) {
   if (node.entry != nullptr) return -EPERM;
   if (!gauge(Limit::kFileNames).has_room()) return refuse_at(Limit::kFileNames, "open", ENOSPC);
   attach(folder, name, node);
+  inotify::tell_own(node, IN_ATTRIB);
+  inotify::tell_of_name(folder, name, node.is_folder(), IN_CREATE);
   return 0;
 }
 
@@ -132,7 +136,9 @@ long remove(Node& folder, std::string_view name, bool is_folder) {
   Entry* entry = find_entry(folder, name);
   if (entry == nullptr) return -ENOENT;
   if (long failure = check_removable(entry->node, is_folder)) return failure;
+  if (!is_folder) inotify::tell_own(entry->node, IN_ATTRIB);
   detach(*entry);
+  inotify::tell_of_name(folder, name, is_folder, IN_DELETE);
   return 0;
 }
 
@@ -150,8 +156,12 @@ long rename(Node& from, std::string_view from_name, Node& to, std::string_view t
   if (volumes::is_root(*node)) return -EBUSY;
   if (replaced != nullptr) {
     if (long failure = check_removable(replaced->node, node->is_folder())) return failure;
-    detach(*replaced);
   }
+  inotify::tell_of_name(from, from_name, node->is_folder(), IN_MOVED_FROM);
+  inotify::tell_of_name(to, to_name, node->is_folder(), IN_MOVED_TO);
+  if (replaced != nullptr) inotify::tell_own(replaced->node, IN_ATTRIB);
+  inotify::tell_own(*node, IN_MOVE_SELF);
+  if (replaced != nullptr) detach(*replaced);
   detach(*moved);
   attach(to, to_name, *node);
   return 0;

@@ -40,8 +40,7 @@ size_t count_when_pruned = 0;
 uint32_t refused = 0;
 
 bool can_pass_on(File& file) {
-  if (file.kind == File::Kind::kSocket)
-    return static_cast<Socket&>(file).own_address().family() != AF_UNIX;
+  if (file.kind == File::Kind::kSocket) return static_cast<Socket&>(file).can_be_handed_over();
   if (file.kind != File::Kind::kStored) return false;
   const Node& node = static_cast<StoredFile&>(file).node();
   struct stat status {};

@@ -1,8 +1,8 @@
 #include "guest/succession/notify_socket.h"
 
 #include "guest/core/refusals.h"
+#include "guest/files/datagram_socket.h"
 #include "guest/files/descriptors.h"
-#include "guest/files/socket.h"
 #include "guest/manager.h"
 #include "guest/succession/descriptor_store.h"
 #include "guest/succession/succession.h"
@@ -44,12 +44,8 @@ void take_notification(std::string_view text, std::span<File* const> files) {
   if (value_in(text, "READY=") == "1") succession::note_ready();
 }
 
-class NotifySocket final : public Socket {
+class NotifySocket final : public DatagramSocket {
  public:
-  int type() const override { return SOCK_DGRAM; }
-  long read(Buffers&, int) override { return -EAGAIN; }
-  long write(Buffers& buffers) override { return is_connected_ ? send(buffers, {}) : -ENOTCONN; }
-  uint32_t readiness() override { return EPOLLOUT; }
   SocketAddress own_address() const override {
     SocketAddress address;
     address.local.sun_family = AF_UNIX;
@@ -63,17 +59,15 @@ class NotifySocket final : public Socket {
     return 0;
   }
 
-  long send_datagram(const msghdr& message) override {
-    if (message.msg_name != nullptr && message.msg_namelen > 0) {
-      const Bytes peer(static_cast<const uint8_t*>(message.msg_name), message.msg_namelen);
-      if (long failure = check_peer(peer)) return failure;
+  long send(Buffers& buffers, const SocketAddress& peer, Bytes control) override {
+    if (peer.length > 0) {
+      if (long failure = check_peer({peer.bytes.data(), peer.length})) return failure;
     } else if (!is_connected_) {
       return -ENOTCONN;
     }
     std::array<File*, kMaxRights> files;
     size_t count = 0;
-    for (Reader rest({static_cast<const uint8_t*>(message.msg_control), message.msg_controllen});
-         auto header = rest.take<ControlHeader>();) {
+    for (Reader rest(control); auto header = rest.take<ControlHeader>();) {
       const auto data = rest.take_bytes(header->length - sizeof(ControlHeader));
       if (!data) return -EINVAL;
       rest.take_bytes(CMSG_ALIGN(data->size()) - data->size());
@@ -84,8 +78,7 @@ class NotifySocket final : public Socket {
         if (files[count] == nullptr) return -EBADF;
       }
     }
-    Buffers buffers(message.msg_iov, message.msg_iovlen);
-    return send(buffers, {files.data(), count});
+    return notify_manager(buffers, {files.data(), count});
   }
 
   // None changes anything, since a message is taken as it is sent.
@@ -104,19 +97,18 @@ class NotifySocket final : public Socket {
     int type;
   };
 
-  uint32_t& inode_number() override { return inode_number_; }
-
   static long check_peer(Bytes address) {
     sockaddr_un manager{.sun_family = AF_UNIX};
     std::copy(kNotifySocket.begin() + 1, kNotifySocket.end(), &manager.sun_path[1]);
     const size_t length = offsetof(sockaddr_un, sun_path) + kNotifySocket.size();
     if (std::ranges::equal(address, bytes_of(manager).first(length))) return 0;
     return refuse("connect",
-                  "a guest's datagrams go only to NOTIFY_SOCKET, so it can't reach syslog",
+                  "a guest's Unix datagrams go only to NOTIFY_SOCKET, so it can't reach syslog "
+                  "that way. Use UDP, or a file in guest.logs",
                   ECONNREFUSED);
   }
 
-  static long send(Buffers& buffers, std::span<File* const> files) {
+  static long notify_manager(Buffers& buffers, std::span<File* const> files) {
     const size_t bytes = buffers.remaining();
     std::array<uint8_t, kMaxMessageBytes> text;
     if (bytes > text.size()) return buffers.skip(bytes);
@@ -126,7 +118,6 @@ class NotifySocket final : public Socket {
   }
 
   bool is_connected_ = false;
-  uint32_t inode_number_ = 0;
 };
 
 }  // namespace

@@ -1,7 +1,6 @@
 // connect(), as Linux has it.
 #include <utility>
 
-#include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
 #include "guest/files/waiting.h"
 #include "guest/tcp/stack.h"
@@ -11,16 +10,10 @@ namespace {
 
 long read_peer(const SocketOptions& options, const SocketAddress& peer, wire::Tuple& tuple) {
   if (peer.family() != options.family) return -EAFNOSUPPORT;
-  if (peer.family() == AF_INET) {
-    if (peer.length < sizeof peer.ipv4) return -EINVAL;
-    tuple = {{ntohl(peer.ipv4.sin_addr.s_addr)}, ntohs(peer.ipv4.sin_port)};
-    return 0;
-  }
-  if (peer.length < sizeof peer.ipv6) return -EINVAL;
-  if (!IN6_IS_ADDR_V4MAPPED(&peer.ipv6.sin6_addr) || options.ipv6_only) {
-    return refuse("connect", "a guest has only IPv4", ENETUNREACH);
-  }
-  tuple = {{ntohl(peer.ipv6.sin6_addr.s6_addr32[3])}, ntohs(peer.ipv6.sin6_port)};
+  const std::optional<Endpoint> named = Endpoint::from_peer(peer);
+  if (!named) return -EINVAL;
+  tuple = {options.ipv6_only && !is_ipv6(named->address) ? kOtherIpv6 : named->address,
+           named->port};
   return 0;
 }
 
@@ -52,6 +45,8 @@ long Listener::connect(int fd, const SocketAddress& peer) {
   if (listening_) return -EISCONN;
   wire::Tuple tuple;
   if (long failure = read_peer(options, peer, tuple)) return failure;
+  if (is_own(tuple.client))
+    return LoopbackPort::dial(*this, fd, {address_, port_}, {tuple.client, tuple.client_port});
   // A port that bind() chose is kept if it can be, but bind() didn't know the destination.
   tuple.service_port = port_;
   if (chose_port_ && stack().table.find(tuple) != nullptr) tuple.service_port = 0;
@@ -70,6 +65,8 @@ long Connection::connect(int fd, const SocketAddress& peer) {
   if (answered) return -EISCONN;  // only one that was never answered may try again
   wire::Tuple again;
   if (long failure = read_peer(options, peer, again)) return failure;
+  if (is_own(again.client))
+    return LoopbackPort::dial(*this, fd, {}, {again.client, again.client_port});
   if (port_was_named) again.service_port = tuple.service_port;
   return dial_in_place_of(*this, fd, again, port_was_named);
 }

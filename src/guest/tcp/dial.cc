@@ -15,11 +15,6 @@ constexpr int64_t kRedialAfterResetNs = 10 * kMillisecond;
 
 static_assert(kChosenPorts == row_of(Limit::kDiallingPorts).usual);
 
-bool is_allowed(const wire::Tuple& tuple) {
-  auto destinations = std::span(control().destinations).first(control().destination_count);
-  return wire::is_among(destinations, tuple.client, tuple.client_port);
-}
-
 // The server asked for this very tuple, and need not wait for TIME_WAIT.
 bool vacate(const Stack& stack, const wire::Tuple& tuple) {
   Connection* old = stack.table.find(tuple);
@@ -69,12 +64,8 @@ void establish(Connection& connection, const Segment& syn_ack) {
 }  // namespace
 
 long Dialler::dial(Stack& stack, wire::Tuple tuple, Connection*& made) {
-  if (!is_allowed(tuple)) {
-    return refuse("connect", "the destination is not in outbound.allow", ENETUNREACH);
-  }
-  if (tuple.client.value == control().service_address || !wire::is_remote_host(tuple.client)) {
-    return refuse("connect", "a guest can dial only another host", ENETUNREACH);
-  }
+  if (long failure = check_destination("connect", {tuple.client, tuple.client_port}))
+    return failure;
   if (tuple.client_port == 0) return -ECONNREFUSED;
   uint64_t hash =
       keyed_hash(HashUse::kPorts, wire::Tuple{tuple.client, tuple.client_port}.packed());

@@ -1,6 +1,7 @@
 #include "guest/tcp/input.h"
 
 #include "guest/core/machine.h"
+#include "guest/network/udp.h"
 #include "guest/tcp/arrival.h"
 #include "guest/tcp/handshake.h"
 #include "guest/tcp/mounts.h"
@@ -226,6 +227,8 @@ void receive_rejection(Connection& connection, const Segment& notice) {
 
 void receive(Stack& stack, const wire::InPacket& record, Bytes packet, uint64_t hash) {
   Segment segment = parse(record, packet);
+  if (segment.is_datagram()) [[unlikely]]
+    return udp::receive(segment.tuple, segment.payload, segment.window());
   if (wire::is_mount(segment.tuple.client) && !mounts::note_segment(stack.ports, segment.tuple))
     return;
   Connection* connection = stack.table.find(segment.tuple, hash);

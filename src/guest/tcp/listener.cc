@@ -8,17 +8,13 @@
 #include "guest/threads/phase.h"
 
 namespace abreast::guest::tcp {
-namespace {
-
-constexpr uint32_t kLoopbackNetwork = 127;
-
-}  // namespace
 
 long open_socket(int family, int type, int protocol) {
   bool internet = family == AF_INET || family == AF_INET6;
   if (!internet || (type & ~(SOCK_NONBLOCK | SOCK_CLOEXEC)) != SOCK_STREAM ||
       (protocol != 0 && protocol != IPPROTO_TCP)) {
-    return refuse("socket", "a guest has only TCP, since a kernel socket escapes the checkpoint",
+    return refuse("socket",
+                  "a guest has only TCP and UDP, since a kernel socket escapes the checkpoint",
                   internet ? EPROTONOSUPPORT : EAFNOSUPPORT);
   }
   return install(new Listener(family), type);
@@ -92,6 +88,7 @@ void Listener::stop_listening() {
     stand_in->is_stand_in = true;
     stand_in->take_queue_of(*this);
   }
+  loopback.reset_callers();
   while (Connection* connection = dequeue()) {
     connection->options.reset_on_close = true;
     connection->release();
@@ -100,7 +97,7 @@ void Listener::stop_listening() {
 
 uint32_t Listener::readiness() {
   if (!listening_) return EPOLLOUT | EPOLLHUP;
-  return queue_.empty() ? 0 : uint32_t{EPOLLIN};
+  return queue_.empty() && !loopback.has_callers() ? 0 : uint32_t{EPOLLIN};
 }
 
 // Servers do this to wake a thread that waits in accept().
@@ -113,12 +110,16 @@ long Listener::shutdown(int how) {
   return 0;
 }
 
-bool Listener::collides(uint16_t port) const {
-  return stack().ports.bound.find([&](const Listener& other) {
-    auto both = [&](Switch which) { return options.is_on(which) && other.options.is_on(which); };
-    return &other != this && !other.is_stand_in && other.port_ == port &&
-           !both(Switch::kReusePort) && (other.listening_ || !both(Switch::kReuseAddress));
-  }) != nullptr;
+bool Listener::collides(wire::Ipv4Address address, uint16_t port) const {
+  const Binding claim{address, options.family, options.ipv6_only};
+  return LoopbackPort::find_listener([&](const Listener& other) {
+           auto both = [&](Switch which) {
+             return options.is_on(which) && other.options.is_on(which);
+           };
+           return &other != this && !other.is_stand_in && other.port_ == port &&
+                  other.binding().overlaps(claim) && !both(Switch::kReusePort) &&
+                  (other.listening_ || !both(Switch::kReuseAddress));
+         }) != nullptr;
 }
 
 long Listener::bind(const SocketAddress& address) {
@@ -126,12 +127,13 @@ long Listener::bind(const SocketAddress& address) {
     if (address.length < sizeof address.ipv4) return -EINVAL;
     return bind_ipv4({ntohl(address.ipv4.sin_addr.s_addr)}, ntohs(address.ipv4.sin_port));
   }
-  if (address.length < sizeof address.ipv6) return -EINVAL;
-  const in6_addr& host = address.ipv6.sin6_addr;
-  uint16_t port = ntohs(address.ipv6.sin6_port);
-  if (IN6_IS_ADDR_V4MAPPED(&host)) return bind_ipv4({ntohl(host.s6_addr32[3])}, port);
+  const std::optional<Endpoint> wanted = Endpoint::from(address);
+  if (!wanted || address.family() != AF_INET6) return -EINVAL;
+  if (IN6_IS_ADDR_V4MAPPED(&address.ipv6.sin6_addr))
+    return bind_ipv4(wanted->address, wanted->port);
   // Clients come only by IPv4.
-  return take_port({}, port, IN6_IS_ADDR_UNSPECIFIED(&host) && !options.ipv6_only);
+  return take_port(wanted->address, wanted->port,
+                   wanted->address == kAnyAddress && !options.ipv6_only);
 }
 
 long Listener::bind_ipv4(wire::Ipv4Address address, uint16_t port) {
@@ -142,7 +144,7 @@ long Listener::bind_ipv4(wire::Ipv4Address address, uint16_t port) {
     address_ = address;
     return 0;
   }
-  if (address.value >> 24 != kLoopbackNetwork) {
+  if (!is_loopback(address)) {
     return refuse("bind", "a guest has only the service's address", EADDRNOTAVAIL);
   }
   remark_at_start("The server listens on a loopback address, where no client can reach it.");
@@ -154,9 +156,9 @@ long Listener::take_port(wire::Ipv4Address address, uint16_t port, bool reachabl
   chose_port_ = port == 0;
   for (uint32_t tries = 0; chose_port_ && tries < kChosenPorts; ++tries) {
     port = kFirstChosenPort + stack().ports.chosen_count++ % kChosenPorts;
-    if (!stack().ports.is_bound(port)) break;
+    if (!stack().ports.is_bound(port) && !collides(address, port)) break;
   }
-  if (reachable && collides(port)) return -EADDRINUSE;
+  if (collides(address, port)) return -EADDRINUSE;
   address_ = address;
   port_ = port;
   if (reachable) stack().ports.bound.push_back(*this);
@@ -165,7 +167,7 @@ long Listener::take_port(wire::Ipv4Address address, uint16_t port, bool reachabl
 
 long Listener::listen() {
   if (port_ == 0) take_port(address_, 0, !options.ipv6_only);
-  if (bound_link.is_linked() && collides(port_)) return -EADDRINUSE;
+  if (collides(address_, port_)) return -EADDRINUSE;
   listening_ = true;
   if (!bound_link.is_linked()) return 0;
   control().listening_port = port_;
@@ -180,6 +182,7 @@ long Listener::listen() {
 }
 
 Socket* Listener::accept() {
+  if (loopback.has_callers()) return loopback.accept();
   if (!queue_.empty()) {
     begin_serving();
     control().has_accepted.store(1, std::memory_order_relaxed);

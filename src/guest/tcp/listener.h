@@ -1,12 +1,9 @@
 #pragma once
 
 #include "guest/tcp/connection.h"
+#include "guest/tcp/loopback.h"
 
 namespace abreast::guest::tcp {
-
-// The ports that a socket gets if the server names none.
-inline constexpr uint16_t kFirstChosenPort = 32768;
-inline constexpr uint32_t kChosenPorts = 32768;
 
 // What socket() makes. connect() puts a Connection in its place.
 class Listener final : public TcpSocket {
@@ -35,6 +32,7 @@ class Listener final : public TcpSocket {
                  std::string_view name) override;
 
   uint16_t port() const { return port_; }
+  Binding binding() const { return {address_, options.family, options.ipv6_only}; }
   // Limit::kAcceptQueue takes the place of the server's backlog. One batch may complete thousands
   // of handshakes before the server can accept any. Counts a refusal if it says yes.
   bool turns_away() const;
@@ -43,6 +41,7 @@ class Listener final : public TcpSocket {
   void enqueue(Connection& connection);
 
   ListLink bound_link;
+  LoopbackPort loopback{*this};
   // No server has it. During a deploy it queues the clients of a port, until the next build
   // listens.
   bool is_stand_in = false;
@@ -52,7 +51,7 @@ class Listener final : public TcpSocket {
   // Port 0 picks one. Clients reach the listener only if it is `reachable`.
   long take_port(wire::Ipv4Address address, uint16_t port, bool reachable);
   // Whether another socket's use of `port` forbids this one's.
-  bool collides(uint16_t port) const;
+  bool collides(wire::Ipv4Address address, uint16_t port) const;
   void take_queue_of(Listener& other);
   void stop_listening();
 

@@ -24,6 +24,7 @@ struct Segment {
 
   bool has(uint8_t flag) const { return (flags & flag) != 0; }
   bool is_icmp() const { return header_and_options[13] == wire::kTooBigFlags; }
+  bool is_datagram() const { return header_and_options[13] == wire::kDatagramFlags; }
   uint16_t window() const { return wire::load16(&header_and_options[14]); }
   uint32_t end() const {
     return sequence + payload.size() + (has(wire::kSyn) ? 1 : 0) + (has(wire::kFin) ? 1 : 0);

@@ -184,18 +184,7 @@ Tuning& TcpSocket::own_tuning() {
 int TcpSocket::segment_bytes() const { return kMostMss; }
 
 SocketAddress TcpSocket::make_address(wire::Ipv4Address address, uint16_t port) const {
-  SocketAddress made;
-  if (options.family == AF_INET) {
-    made.ipv4 = {
-        .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(address.value)}};
-    made.length = sizeof made.ipv4;
-  } else {
-    made.ipv6 = {.sin6_family = AF_INET6, .sin6_port = htons(port)};
-    if (address.value != INADDR_ANY) made.ipv6.sin6_addr.s6_addr16[5] = 0xffff;
-    made.ipv6.sin6_addr.s6_addr32[3] = htonl(address.value);
-    made.length = sizeof made.ipv6;
-  }
-  return made;
+  return Endpoint{address, port}.in_family(options.family);
 }
 
 }  // namespace abreast::guest::tcp

@@ -75,6 +75,7 @@ class TcpSocket : public Socket {
   // A connection starts with those of its listener, or of the socket that it replaces.
   void inherit_options(const TcpSocket& other);
 
+  bool can_be_handed_over() const override { return true; }
   // Writes its records for the next build, and those of the connections in its queue.
   virtual void hand_over(state::Writer& writer, const state::Holder& holder,
                          std::string_view name) = 0;

@@ -128,6 +128,8 @@ GuestProcess::GuestProcess(const Options& options)
   ABREAST_CHECK(options.destinations.size() <= wire::kMaxDestinations);
   control_->destination_count = options.destinations.size();
   std::ranges::copy(options.destinations, control_->destinations.begin());
+  ABREAST_CHECK(options.name_servers.size() <= wire::kMaxNameServers);
+  std::ranges::copy(options.name_servers, control_->name_servers.begin());
   control_->inject = options.inject;
   control_->mtu_bytes = mtu_bytes_;
   ABREAST_CHECK(server_cores_ >= 1 && server_cores_ <= guest::kMaxCores);

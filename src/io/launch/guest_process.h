@@ -74,6 +74,7 @@ class GuestProcess {
     GuestFiles copies;    // to start from, if not from the disk's program, runtime and libraries
     wire::Ipv4Address service;
     std::vector<wire::Destination> destinations;  // at most wire::kMaxDestinations
+    std::vector<wire::Ipv4Address> name_servers;  // at most wire::kMaxNameServers
     uint32_t mtu_bytes = 1500;  // counts only if the service starts from this guest
     uint32_t most_mss = 1460;   // that the settings allow
     size_t cores = 1;           // for the server: see guest/core/cores.h

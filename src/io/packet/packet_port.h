@@ -59,9 +59,9 @@ class PacketPort {
   int fd() const { return receiver_.fd(); }
   void clear_error() { receiver_.clear_error(); }
 
-  // Copies a complete frame. One of TCP's is cut to suit mtu(), and any other must fit it. Frames
-  // of one `flow` leave in order, after flush() at the latest. Returns false, and counts it, if the
-  // frame had to be dropped.
+  // Copies a complete frame. One of TCP's or UDP's is cut to suit mtu(), and any other must fit it.
+  // Frames of one `flow` leave in order, after flush() at the latest. Returns false, and counts it,
+  // if the frame had to be dropped.
   bool send(Bytes frame, uint32_t flow);
   void flush();
   // Every frame has been given to the kernel, or dropped.

@@ -1,6 +1,8 @@
 #include "protocol/egress/egress.h"
 
+#include "protocol/wire/ipv4.h"
 #include "protocol/wire/mount_address.h"
+#include "protocol/wire/udp.h"
 
 namespace abreast::replica {
 namespace {
@@ -13,6 +15,7 @@ constexpr int64_t kTimestampTickNs = 1'000'000'000;
 // As Linux limits its other ICMP.
 constexpr Duration kPingEvery = 1ms;
 constexpr int kPingsAtOnce = 50;
+constexpr size_t kUsualMtuBytes = 1500;  // the port cuts frames again, if its own is smaller
 
 // Connections that the guest dials to one place differ only in their own port.
 uint32_t flow_of(const wire::Segment& segment) {
@@ -51,6 +54,8 @@ void Egress::send(const wire::MacAddress& hint, const wire::Segment& segment, bo
   wire::Segment ours = segment;
   ours.source = settings_.service_address;
   ours.ip_id = ++ip_id_;
+  if (ours.is_datagram()) [[unlikely]]
+    return send_datagram(ours);
   if (ours.timestamps) ours.timestamps->value = static_cast<uint32_t>(stamp_ns_ / kTimestampTickNs);
   if (wire::is_mount(ours.destination)) return port_.send_to_mount(ours);
   auto [mac, hop] = next_hops_.choose(segment.destination, hint, repeat, clocks_.now);
@@ -69,6 +74,19 @@ void Egress::send(const wire::MacAddress& hint, const wire::Segment& segment, bo
   if (next_hops_.neighbours().has_questions()) ask_neighbours();
 }
 
+// Its flow is its destination, which is all that a later fragment shows.
+void Egress::send_datagram(const wire::Segment& datagram) {
+  const auto [mac, hop] = next_hops_.choose(datagram.destination, {}, false, clocks_.now);
+  for (const Buffer& packet : wire::fragment(wire::make_udp_packet(datagram), kUsualMtuBytes)) {
+    frame_.clear();
+    wire::append_frame(
+        frame_, {mac.value_or(wire::MacAddress{}), settings_.mac, wire::kEtherTypeIpv4, packet});
+    mac ? port_.send_frame(frame_, datagram.destination.value)
+        : next_hops_.neighbours().keep(hop, frame_, clocks_.now);
+  }
+  ask_neighbours();
+}
+
 // From no address. A backup's request from the service's would draw clients to it, and the answer
 // to a primary's would pass for that to QueueProbe's, and so hide a queue.
 void Egress::ask_neighbours() {
@@ -79,8 +97,11 @@ void Egress::ask_neighbours() {
 
 void Egress::send_to(const wire::MacAddress& next_hop, MutableBytes frame) {
   std::ranges::copy(next_hop, frame.begin());
-  auto packet = wire::parse_packet(frame.subspan(wire::kEthernetHeaderBytes));
-  if (packet && may_release()) port_.send_frame(frame, flow_of(packet->segment));
+  const Bytes bytes = frame.subspan(wire::kEthernetHeaderBytes);
+  const auto header = wire::parse_ip_header(bytes);
+  const auto packet = wire::parse_packet(bytes);
+  if (header && may_release())
+    port_.send_frame(frame, packet ? flow_of(packet->segment) : header->destination.value);
 }
 
 void Egress::on_arp(const wire::Arp& arp) {

@@ -55,6 +55,7 @@ class Egress : public lockstep::Outlet {
 
  private:
   void send(const wire::MacAddress& hint, const wire::Segment& segment, bool repeat);
+  void send_datagram(const wire::Segment& datagram);
   void ask_neighbours();
   void send_to(const wire::MacAddress& next_hop, MutableBytes frame);
   Bytes arp_frame(const wire::MacAddress& destination, const wire::Arp& arp);

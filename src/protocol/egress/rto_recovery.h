@@ -36,7 +36,7 @@ class RtoRecovery {
   }
 
   void on_segment(const wire::Segment& segment, Time now, Duration waited) {
-    if (!under_way()) return;
+    if (!under_way() || segment.is_datagram()) return;
     bool is_since = now - waited >= began_at_;
     if (is_since && waited <= kLongestUsefulWait) comparator_.hear(segment);
     if (asks_ == 0 && (!is_since || waited > kStaleAfter)) {

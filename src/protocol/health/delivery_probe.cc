@@ -85,6 +85,7 @@ void DeliveryProbe::on_backup_gone() {
 }
 
 void DeliveryProbe::on_output(const lockstep::Report& report, Bytes payload) {
+  if (report.is_datagram()) return;  // nothing acknowledges it
   const size_t length = payload.size() + (report.has(wire::kSyn | wire::kFin) ? 1 : 0);
   if (length != 0 && !wire::is_mount(report.tuple.client) && awaited_.size() < kMaxAwaited) {
     if (awaited_.empty()) first_awaited_at_ = std::min(now_, entered_at_ + length_);

@@ -25,19 +25,20 @@ void Comparator::update(Slot& slot, Change change) {
   if (mode_ == Mode::kAlone) connection.follow_primary();
   held_bytes_ += connection.held_bytes();
 
-  if (connection.diverged() && !had_diverged) {
-    ++miscompares_;
-    if (divergences_.size() < kMaxDivergences) {
-      divergences_.push_back(connection.divergence(slot.incarnation));
-    }
-    needs_checkpoint_ = true;
-  }
+  if (connection.diverged() && !had_diverged)
+    note_miscompare(connection.divergence(slot.incarnation));
   set_unsettled(slot, !connection.settled());
   if (connection.has_output()) {
     queue_output(slot);
   } else if (!slot.places.any() && connection.finished()) {
     close(slot);
   }
+}
+
+void Comparator::note_miscompare(const Divergence& divergence) {
+  ++miscompares_;
+  if (divergences_.size() < kMaxDivergences) divergences_.push_back(divergence);
+  needs_checkpoint_ = true;
 }
 
 void Comparator::queue_output(Slot& slot) {
@@ -53,6 +54,11 @@ void Comparator::queue_output(Slot& slot) {
 
 void Comparator::take(Side side, const Report& report, Bytes payload, Time made_at) {
   uint64_t batch = consumed_[side] + 1 + report.batches_ahead;
+  if (report.is_datagram()) [[unlikely]] {
+    datagrams_.take(side, batch, report.tuple, payload);
+    if (mode_ == Mode::kAlone) datagrams_.follow_primary();
+    return;
+  }
   if (report.incarnation == 0) {
     stray_resets_.take(side, batch, report);
     if (mode_ == Mode::kAlone) stray_resets_.follow_primary();
@@ -102,6 +108,7 @@ void Comparator::take(Side side, const Report& report, Bytes payload, Time made_
 void Comparator::consumed(Side side, uint64_t batch) {
   consumed_[side] = batch;
   stray_resets_.expire(side, batch);
+  if (!datagrams_.empty() && mode_ == Mode::kCompare) expire_datagrams();
   for (Slot* slot : with_unsent_[side]) {
     if (!slot->connection.has_unsent(side)) continue;
     update(*slot, [&](Connection& connection) { connection.note_blocked(side); });
@@ -116,12 +123,18 @@ void Comparator::consumed(Side side, uint64_t batch) {
   }
 }
 
+void Comparator::expire_datagrams() {
+  if (auto tuple = datagrams_.expire(compared_batch()))
+    note_miscompare({.tuple = *tuple, .cause = Cause::kDatagram});
+}
+
 void Comparator::commit(Mode from_now_on) {
   ++commits_;
   while (!unsettled_.empty()) update(*unsettled_.back().slot, [](Connection&) {});
   for (auto& queue : expected_of_) queue.clear();
   with_unsent_[kBackup].clear();
   stray_resets_.follow_primary();
+  datagrams_.follow_primary();
   consumed_[kBackup] = consumed_[kPrimary];
   needs_checkpoint_ = false;
   mode_ = from_now_on;
@@ -143,6 +156,7 @@ void Comparator::promote_backup() {
   }
   with_unsent_ = {};
   stray_resets_ = {};
+  datagrams_ = {};
   divergences_.clear();
   consumed_[kPrimary] = consumed_[kBackup];
   commit(Mode::kAlone);
@@ -161,6 +175,7 @@ void Comparator::release(Time now) {
     update(slot, [&](Connection&) { frames = release_one(slot, now); });
     release_drawn_repeats();
     stray_resets_.release_repeats(outlet_);
+    release_datagrams(frames);
     strangers_frames_ = has_output_for_strangers() ? frames : 0;
     return frames;
   });
@@ -168,7 +183,14 @@ void Comparator::release(Time now) {
   while (ready_.empty() && has_output_for_strangers() && outlet_.has_room()) {
     strangers_frames_ = 0;
     release_to_a_stranger(now);
+    release_datagrams(1);
   }
+  release_datagrams(SIZE_MAX);
+}
+
+void Comparator::release_datagrams(size_t most) {
+  for (; datagrams_.has_output() && most > 0 && outlet_.has_room(); --most)
+    datagrams_.release_one(outlet_);
 }
 
 // A flood of SYNs draws many times as many repeats as first SYN-ACKs, so those go last. A real
@@ -234,12 +256,13 @@ void Comparator::look_for_stuck(Time now) {
 }
 
 bool Comparator::needs_checkpoint() const {
-  if (mode_ == Mode::kHold) return !unsettled_.empty() || stray_resets_.holding();
+  if (mode_ == Mode::kHold)
+    return !unsettled_.empty() || stray_resets_.holding() || datagrams_.holding();
   return needs_checkpoint_;
 }
 
 Comparator::Differences Comparator::differences() const {
-  Differences found;
+  Differences found{.has_others = datagrams_.differ()};
   for (const Unsettled& each : unsettled_) {
     const Connection& connection = each.slot->connection;
     if (connection.owes_answer(kPrimary)) {

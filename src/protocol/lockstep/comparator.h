@@ -12,6 +12,7 @@
 #include "base/histogram.h"
 #include "base/sharded_map.h"
 #include "protocol/lockstep/connection.h"
+#include "protocol/lockstep/datagrams.h"
 #include "protocol/lockstep/fair_queue.h"
 #include "protocol/lockstep/release_queue.h"
 #include "protocol/lockstep/stray_resets.h"
@@ -48,12 +49,16 @@ class Comparator {
   // Sends what has been agreed, as far as the outlet has room. Only call it with a lease.
   void release(Time now = {});
   bool has_output() const {
-    return !ready_.empty() || !drawn_.empty() || has_output_for_strangers();
+    return !ready_.empty() || !drawn_.empty() || has_output_for_strangers() ||
+           datagrams_.has_output();
   }
   // How long the first connection that the last release() had no room for had been waiting.
   Duration release_wait() const { return ready_.wait(); }
   // All that either side has produced has been agreed and released.
-  bool at_rest() const { return ready_.empty() && syn_acks_.empty() && unsettled_.empty(); }
+  bool at_rest() const {
+    return ready_.empty() && syn_acks_.empty() && unsettled_.empty() && !datagrams_.has_output() &&
+           !datagrams_.holding();
+  }
 
   // Looks for connections that wait although neither replica is behind or wrong: one side's TCP
   // has timed out and the other's hasn't, say. Call it every few tens of milliseconds.
@@ -161,6 +166,9 @@ class Comparator {
   // Runs `change` on a connection, and brings the counts and lists up to date with it.
   template <typename Change>
   void update(Slot& slot, Change change);
+  void note_miscompare(const Divergence& divergence);
+  void expire_datagrams();
+  void release_datagrams(size_t most);
   void doubt_once(Slot& slot);
   Slot* find(Incarnation incarnation) const;  // or null
   void close(Slot& slot);
@@ -194,6 +202,7 @@ class Comparator {
   std::array<std::vector<Slot*>, 2> with_unsent_;  // at some time in each side's present batch
   std::array<uint64_t, 2> consumed_{};
   StrayResets stray_resets_;
+  Datagrams datagrams_;  // of a full outlet, they get as much as strangers do
   size_t next_to_copy_ = 0;
   std::vector<Summary> forgotten_;  // since they were copied
   std::vector<Divergence> divergences_;

@@ -12,6 +12,7 @@ enum class Cause : uint8_t {
   kResetting,
   kOnlyPrimaryWrote,
   kOnlyBackupWrote,
+  kDatagram,  // only the primary sent it. It has no incarnation, and no position
 };
 
 struct Divergence {

@@ -19,7 +19,7 @@ struct Report {
     kClosed,  // the guest has forgotten the connection
   };
 
-  Incarnation incarnation = 0;  // 0 for a RST that answers a packet for no connection
+  Incarnation incarnation = 0;  // 0 for a datagram, or a RST to a packet for no connection
   wire::Tuple tuple;
   wire::MacAddress next_hop{};
   Kind kind = Kind::kSegment;
@@ -39,6 +39,7 @@ struct Report {
   uint8_t unused[3] = {};
 
   bool has(uint8_t flag) const { return (flags & flag) != 0; }
+  bool is_datagram() const { return flags == wire::kDatagramFlags; }
 };
 
 // Where released segments go. The source address, the IP ID and our timestamp are left for it to

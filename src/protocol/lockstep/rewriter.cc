@@ -20,6 +20,8 @@ Rewriter::Inbound Rewriter::inbound(const wire::Segment& segment) const {
 std::optional<Report> Rewriter::outbound(const wire::OutPacket& header,
                                          const wire::Segment& segment) {
   wire::Tuple tuple{segment.destination, segment.destination_port, segment.source_port};
+  if (segment.is_datagram()) [[unlikely]]
+    return Report{.tuple = tuple, .flags = segment.flags, .batches_ahead = header.batches_ahead};
   Offset offset;
   bool stray = header.incarnation == 0 || (header.flags & wire::OutPacket::kStray) != 0;
   if (stray && !segment.has(wire::kRst)) return std::nullopt;

@@ -138,7 +138,8 @@ class Node {
   Obstacle logged_obstacle_ = Obstacle::kNone;
   ArbiterTrouble arbiter_trouble_;
   Parting primarys_parting_{replica_.settings.guest_timeout};
-  wire::Ingress ingress_{replica_.settings.service_address, replica_.settings.local_subnets};
+  wire::Ingress ingress_{replica_.settings.service_address, replica_.settings.local_subnets,
+                         &replica_.settings.destinations};
   bool has_backlog_ = false;  // of input, until the InputQueue is empty again
   uint64_t malformed_frames_ = 0;
 };

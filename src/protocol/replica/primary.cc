@@ -335,13 +335,16 @@ void Primary::on_guest_output(const Output& output) {
   if (before_our_time && output.report.kind != lockstep::Report::Kind::kClosed) return;
   replica_.outflow.gate().cover(guest_.consumed() + 1 + output.report.batches_ahead);
   Time timed_from = replica_.outflow.discards() ? Time{} : replica_.clocks.now;
-  comparator_.take(lockstep::kPrimary, output.report, output.payload, timed_from);
+  // If the backup went, nobody would know which of its datagrams had left. So none is kept.
+  if (!output.report.is_datagram() || !replica_.outflow.discards())
+    comparator_.take(lockstep::kPrimary, output.report, output.payload, timed_from);
   if (!replica_.outflow.discards()) return;
   if (!output.payload.empty()) hold_timer_.on_response(guest_.consumed() + 1, replica_.clocks);
   if (output.report.is_drawn != 0 && output.report.has(wire::kSyn))
     replica_.outflow.note_repeated_syn(output.report.tuple.client);
   if (delivery_probe_.listens()) delivery_probe_.on_output(output.report, output.payload);
-  if (guest_.consumed() + 1 == resend_batch_ && !output.payload.empty())
+  if (guest_.consumed() + 1 == resend_batch_ && !output.payload.empty() &&
+      !output.report.is_datagram())
     delivery_probe_.on_bytes_resent();
   stream_->add(output);
   batcher_.primary_made(output.payload.size());
@@ -525,6 +528,7 @@ void Primary::note_miscompares(const Divergences& found) {
   for (const lockstep::Divergence& each : found.divergences) {
     wire::Sequence first_byte =
         guest_.rewriter().initial_sequence(each.incarnation, each.tuple) + 1;
+    if (each.cause == lockstep::Cause::kDatagram) first_byte = each.agreed_until;
     latest.push_back({now_ms, session_.record().epoch, each.tuple,
                       each.agreed_until.distance_from(first_byte), each.cause});
     if (latest.size() > kMaxMiscompares) latest.pop_front();

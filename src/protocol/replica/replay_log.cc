@@ -13,6 +13,7 @@ constexpr uint32_t kBlockBytes = 1 << 16;
 
 uint32_t stream_length(const wire::Segment& segment) {
   if (segment.has(wire::kRst)) return 1;
+  if (segment.is_datagram()) return 0;  // the guest couldn't tell a replay from a new one
   return segment.payload.size() + segment.has(wire::kSyn) + segment.has(wire::kFin);
 }
 

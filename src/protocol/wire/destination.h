@@ -38,6 +38,8 @@ struct Destination {
 };
 
 inline constexpr size_t kMaxDestinations = 256;
+inline constexpr uint16_t kNameServerPort = 53;
+inline constexpr size_t kMaxNameServers = 3;  // libc ignores any more
 
 inline bool is_among(std::span<const Destination> destinations, Ipv4Address address,
                      uint16_t port) {

@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "protocol/wire/guest_records.h"
+#include "protocol/wire/udp.h"
 
 namespace abreast::wire {
 namespace {
@@ -37,7 +38,10 @@ std::optional<Packet> Ingress::take(Bytes bytes, bool checksum_trusted, Time now
   auto header = parse_ip_header(bytes);
   if (!header) return refuse();
   bool is_tcp = header->protocol == kProtocolTcp;
-  if (!is_tcp && (header->protocol != kProtocolIcmp || header->is_fragment())) return std::nullopt;
+  bool is_udp = header->protocol == kProtocolUdp && header->destination == service_ &&
+                udp_peers_ != nullptr && !udp_peers_->empty();
+  if (!is_tcp && !is_udp && (header->protocol != kProtocolIcmp || header->is_fragment()))
+    return std::nullopt;
   if (header->total_bytes > bytes.size() || checksum(bytes.first(header->header_bytes)) != 0 ||
       (is_tcp && !header->is_fragment())) {
     return refuse();
@@ -45,25 +49,45 @@ std::optional<Packet> Ingress::take(Bytes bytes, bool checksum_trusted, Time now
   if (header->destination != service_) return std::nullopt;
   if (is_martian(header->source)) return refuse();
   Bytes payload = bytes.first(header->total_bytes).subspan(header->header_bytes);
-  if (is_tcp) return take_fragment(*header, payload, now);
+  if (header->is_fragment()) return take_fragment(*header, payload, now);
+  if (is_udp) return take_datagram(bytes, checksum_trusted);
   if (payload.size() < kIcmpHeaderBytes) return std::nullopt;
   return load16(payload.data()) == kEchoRequest ? take_ping(*header, payload) : take_icmp(payload);
 }
 
 std::optional<Packet> Ingress::take_segment(const Packet& packet, bool checksum_trusted) {
   if (!checksum_trusted && !tcp_checksum_is_right(packet)) return refuse();
-  if (packet.segment.flags == kTooBigFlags) return refuse();
+  if (packet.segment.flags == kTooBigFlags || packet.segment.is_datagram()) return refuse();
   if (packet.segment.destination != service_) return std::nullopt;
   if (is_martian(packet.segment.source)) return refuse();
   return packet;
 }
 
 std::optional<Packet> Ingress::take_fragment(const IpHeader& header, Bytes payload, Time now) {
-  Reassembler::Outcome outcome = reassembler_.add(header, payload, now);
+  const bool is_udp = header.protocol == kProtocolUdp;
+  Reassembler& reassembler = is_udp ? udp_reassembler_ : tcp_reassembler_;
+  Reassembler::Outcome outcome = reassembler.add(header, payload, now);
   if (outcome == Reassembler::Outcome::kIncomplete) return std::nullopt;
   if (outcome == Reassembler::Outcome::kUnsound) return refuse();
-  auto packet = parse_packet(reassembler_.whole());
+  if (is_udp) return take_datagram(reassembler.whole(), false);
+  auto packet = parse_packet(reassembler.whole());
   return packet ? take_segment(*packet, false) : refuse();
+}
+
+std::optional<Packet> Ingress::take_datagram(Bytes packet, bool checksum_trusted) {
+  const std::optional<Segment> datagram = parse_datagram(packet, checksum_trusted);
+  if (!datagram || datagram->payload.size() > kMaxDatagramBytes) return refuse();
+  return pass_from_udp_peer(*datagram);
+}
+
+// Each gets a sequence number of its own, so that none is taken for a repeat of another.
+std::optional<Packet> Ingress::pass_from_udp_peer(Segment datagram) {
+  if (udp_peers_ == nullptr || !is_among(*udp_peers_, datagram.source, datagram.source_port))
+    return std::nullopt;
+  datagram.sequence = {++datagrams_};
+  notice_.clear();
+  append_packet(notice_, datagram);
+  return parse_packet(notice_);
 }
 
 // Of RFC 5927's checks, these need no connection. The guest checks the sequence number.
@@ -74,11 +98,21 @@ std::optional<Packet> Ingress::take_icmp(Bytes message) {
   Bytes quotation = message.subspan(kIcmpHeaderBytes);
   auto quoted = parse_ip_header(quotation);
   if (checksum(message) != 0 || !quoted || quoted->source != service_ ||
-      quoted->protocol != kProtocolTcp || quoted->fragment_offset != 0 ||
-      mtu >= quoted->total_bytes || quotation.size() < quoted->header_bytes + kLeastQuotedBytes) {
+      (quoted->protocol != kProtocolTcp && quoted->protocol != kProtocolUdp) ||
+      quoted->fragment_offset != 0 || mtu >= quoted->total_bytes ||
+      quotation.size() < quoted->header_bytes + kLeastQuotedBytes) {
     return refuse();
   }
   const uint8_t* tcp = &quotation[quoted->header_bytes];
+  if (quoted->protocol == kProtocolUdp) {
+    if (error == 0) return std::nullopt;  // routers may fragment every datagram of ours
+    return pass_from_udp_peer({.source = quoted->destination,
+                               .destination = service_,
+                               .source_port = load16(tcp + 2),
+                               .destination_port = load16(tcp),
+                               .flags = kDatagramFlags,
+                               .window = static_cast<uint16_t>(error)});
+  }
   notice_.clear();
   append_packet(notice_, {.source = quoted->destination,
                           .destination = service_,

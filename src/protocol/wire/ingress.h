@@ -1,6 +1,6 @@
 // Turns the IPv4 packets that reach the service into its input, which is whole TCP segments with
-// sound checksums and nothing else. Fragments are put together, and ICMP's errors
-// become segments too: see kTooBigFlags.
+// sound checksums and nothing else. Fragments are put together, and UDP and ICMP's errors
+// become segments too: see kDatagramFlags and kTooBigFlags.
 //
 // No kernel has looked at these packets, so martians are dropped here: servers trust 127.0.0.1.
 #pragma once
@@ -15,8 +15,10 @@ namespace abreast::wire {
 
 class Ingress {
  public:
-  explicit Ingress(Ipv4Address service, std::vector<Subnet> local_subnets = {})
-      : service_(service), local_subnets_(std::move(local_subnets)) {}
+  // UDP is taken only from `udp_peers`, which must outlive it, and may change.
+  explicit Ingress(Ipv4Address service, std::vector<Subnet> local_subnets = {},
+                   const std::vector<Destination>* udp_peers = nullptr)
+      : service_(service), local_subnets_(std::move(local_subnets)), udp_peers_(udp_peers) {}
 
   // The result points into `bytes`, or is valid until the next call.
   std::optional<Packet> take(Bytes bytes, bool checksum_trusted, Time now);
@@ -27,6 +29,8 @@ class Ingress {
  private:
   std::optional<Packet> take_segment(const Packet& packet, bool checksum_trusted);
   std::optional<Packet> take_fragment(const IpHeader& header, Bytes payload, Time now);
+  std::optional<Packet> take_datagram(Bytes packet, bool checksum_trusted);
+  std::optional<Packet> pass_from_udp_peer(Segment datagram);
   std::optional<Packet> take_icmp(Bytes message);
   std::nullopt_t take_ping(const IpHeader& header, Bytes message);
   bool is_martian(Ipv4Address source) const;
@@ -34,7 +38,10 @@ class Ingress {
 
   Ipv4Address service_;
   std::vector<Subnet> local_subnets_;
-  Reassembler reassembler_;
+  const std::vector<Destination>* udp_peers_;
+  Reassembler tcp_reassembler_;
+  Reassembler udp_reassembler_;
+  uint32_t datagrams_ = 0;
   Buffer notice_;
   Buffer echo_reply_;
   uint64_t malformed_ = 0;

@@ -35,6 +35,26 @@ void store_ip_header(uint8_t* at, const IpHeader& header, bool may_fragment) {
   store16(at + 10, checksum({at, kIpHeaderBytes}));
 }
 
+std::vector<Buffer> fragment(Bytes packet, size_t mtu_bytes) {
+  constexpr size_t kUnitBytes = 8;
+  const std::optional<IpHeader> whole = parse_ip_header(packet);
+  if (!whole || whole->total_bytes > packet.size() || mtu_bytes < kIpHeaderBytes + kUnitBytes)
+    return {};
+  const size_t room = mtu_bytes - kIpHeaderBytes;
+  std::vector<Buffer> pieces;
+  IpHeader header = *whole;
+  for (Bytes left = packet.first(whole->total_bytes).subspan(whole->header_bytes); !left.empty();) {
+    const Bytes payload = left.size() <= room ? left : left.first(room - room % kUnitBytes);
+    left = left.subspan(payload.size());
+    header.more_fragments = whole->more_fragments || !left.empty();
+    header.total_bytes = kIpHeaderBytes + payload.size();
+    store_ip_header(pieces.emplace_back(header.total_bytes).data(), header, true);
+    copy_bytes(payload, pieces.back().data() + kIpHeaderBytes);
+    header.fragment_offset += payload.size();
+  }
+  return pieces;
+}
+
 // The Internet checksum doesn't care about byte order, so words are added as they lie in memory.
 uint64_t sum_words(Bytes bytes, uint64_t sum) {
   for (; bytes.size() >= 4; bytes = bytes.subspan(4)) {

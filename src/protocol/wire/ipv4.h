@@ -11,6 +11,7 @@ namespace abreast::wire {
 inline constexpr size_t kIpHeaderBytes = 20;
 inline constexpr uint8_t kProtocolIcmp = 1;
 inline constexpr uint8_t kProtocolTcp = 6;
+inline constexpr uint8_t kProtocolUdp = 17;
 inline constexpr uint16_t kDontFragment = 0x4000;
 inline constexpr uint16_t kMoreFragments = 0x2000;
 inline constexpr uint16_t kFragmentOffsetBits = 0x1fff;
@@ -32,6 +33,8 @@ struct IpHeader {
 std::optional<IpHeader> parse_ip_header(Bytes bytes);
 // Writes one without options, checksum included. Only a whole packet can be kept from fragmenting.
 void store_ip_header(uint8_t* at, const IpHeader& header, bool may_fragment);
+// The pieces of a sound packet, or of a fragment, in order. There is one if it fits.
+std::vector<Buffer> fragment(Bytes packet, size_t mtu_bytes);
 
 // Is 0 for bytes that hold their own. `sum` is of further words, as they lie in memory.
 uint16_t checksum(Bytes bytes, uint64_t sum = 0);

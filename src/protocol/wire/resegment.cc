@@ -5,10 +5,27 @@
 #include "protocol/wire/tcp.h"
 
 namespace abreast::wire {
+namespace {
+
+bool is_too_long_datagram(const Frame& frame, size_t mtu_bytes) {
+  const auto header = frame.type == kEtherTypeIpv4 ? parse_ip_header(frame.payload) : std::nullopt;
+  return header && header->protocol == kProtocolUdp && header->total_bytes > mtu_bytes;
+}
+
+std::vector<Buffer> frames_of_fragments(const Frame& whole, size_t mtu_bytes) {
+  std::vector<Buffer> frames;
+  for (const Buffer& piece : fragment(whole.payload, mtu_bytes))
+    append_frame(frames.emplace_back(), {whole.destination, whole.source, whole.type, piece});
+  return frames;
+}
+
+}  // namespace
 
 std::vector<Buffer> resegment(Bytes frame, size_t mtu_bytes) {
   constexpr size_t kPlainHeadersBytes = 40;
   const std::optional<Frame> outer = parse_frame(frame);
+  if (outer && is_too_long_datagram(*outer, mtu_bytes))
+    return frames_of_fragments(*outer, mtu_bytes);
   const auto packet =
       outer && outer->type == kEtherTypeIpv4 ? parse_packet(outer->payload) : std::nullopt;
   if (!packet || packet->headers().size() >= mtu_bytes) return {};

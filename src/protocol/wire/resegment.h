@@ -1,4 +1,4 @@
-// Makes a TCP frame suit an MTU that is lower than the one it was made for.
+// Makes a frame of TCP or UDP suit an MTU that is lower than the one it was made for.
 #pragma once
 
 #include <vector>
@@ -8,7 +8,7 @@
 namespace abreast::wire {
 
 // The frames to send in its place: its payload cut to fit, and a SYN's MSS lowered so that the
-// peer's will too. Gives none if it is not TCP, or suits as it is.
+// peer's will too. UDP is fragmented. Gives none if it is neither, or suits as it is.
 std::vector<Buffer> resegment(Bytes frame, size_t mtu_bytes);
 
 }  // namespace abreast::wire

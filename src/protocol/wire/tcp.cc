@@ -63,7 +63,7 @@ void store_timestamps(uint8_t* at, Timestamps timestamps) {
 
 bool flags_make_sense(const Segment& segment) {
   if (segment.has(kSyn)) return !segment.has(kFin | kRst);
-  return segment.has(kAck | kRst);
+  return segment.has(kAck | kRst) || segment.is_datagram();
 }
 
 bool has_sound_lengths(Bytes bytes) {

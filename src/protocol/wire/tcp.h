@@ -15,6 +15,11 @@ inline constexpr uint8_t kSyn = 0x02;
 inline constexpr uint8_t kRst = 0x04;
 inline constexpr uint8_t kPush = 0x08;
 inline constexpr uint8_t kAck = 0x10;
+// A segment with just these flags (ECE and CWR) is never on a network. It stands for a UDP datagram
+// between Ingress and Egress, and in that form is numbered, mirrored and gated like any other. One
+// with a window stands for an ICMP error about a datagram, and the window is its errno.
+inline constexpr uint8_t kDatagramFlags = 0xc0;
+inline constexpr size_t kMaxDatagramBytes = 65495;  // what a segment has room for
 
 struct Segment {
   Ipv4Address source;
@@ -35,6 +40,7 @@ struct Segment {
   bool has(uint8_t flag) const { return (flags & flag) != 0; }
   // A SYN that answers no other.
   bool dials() const { return (flags & (kSyn | kAck)) == kSyn; }
+  bool is_datagram() const { return flags == kDatagramFlags; }
 };
 
 struct Packet {
