@@ -110,6 +110,8 @@ sim_catches(old_build_runs_new_image "deploy: ..s guest ran on the image" --runs
 sim_catches(sync_skipped "P7" --runs 500 --set stores=true)
 sim_catches(datagram_not_compared "P1: a datagram" --runs 500 ${with_datagrams})
 sim_catches(datagram_sent_again "P2: the datagram of request [0-9]+ left twice" --runs 6000 ${with_datagrams})
+sim_catches(newest_manifest_given "P7" --runs 1500 --set stores=true --set periodic=false)
+sim_catches(compared_past_a_later_cut "P1" --runs 3000 --set stores=true --set periodic=false)
 sim_catches(stale_next_hop "(P3|recovery)" --runs 1500)
 sim_catches(icmp_ignored "(P3|recovery)" --runs 1500)
 sim_catches(joiners_timeout_kept "P5: a heartbeat asked" --runs 3000)
