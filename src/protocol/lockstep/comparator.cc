@@ -105,6 +105,13 @@ void Comparator::take(Side side, const Report& report, Bytes payload, Time made_
   });
 }
 
+void Comparator::prefetch(std::span<const Incarnation> connections) const {
+  for (Incarnation each : connections) index_.prefetch(each);
+  for (Incarnation each : connections) {
+    if (const Slot* slot = find(each)) prefetch_to_write(slot, sizeof(Slot));
+  }
+}
+
 void Comparator::consumed(Side side, uint64_t batch) {
   consumed_[side] = batch;
   stray_resets_.expire(side, batch);

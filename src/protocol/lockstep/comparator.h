@@ -33,6 +33,8 @@ class Comparator {
   // A primary's payload that comes with the time when it was made is timed until its release.
   void take(Side side, const Report& report, Bytes payload, Time made_at = {});
   void consumed(Side side, uint64_t batch);
+  // Brings these into the cache, while the guests work on their answers.
+  void prefetch(std::span<const Incarnation> connections) const;
   // For a lone primary: the RST of a connection that it has forgotten may have been lost.
   void repeat_reset(const Report& reset) { stray_resets_.repeat(reset); }
   // The last of which it has both sides' output.

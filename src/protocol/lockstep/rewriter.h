@@ -40,6 +40,9 @@ class Rewriter {
   };
   // The connection that a client's segment is for, and its ACK number as the guest counts.
   Inbound inbound(const wire::Segment& segment) const;
+  void prefetch_inbound(const wire::Segment& segment) const {
+    offsets_.prefetch({segment.source, segment.source_port, segment.destination_port});
+  }
   bool has(const wire::Tuple& tuple) const { return find(tuple).incarnation != 0; }
   bool has(wire::Ipv4Address client) const;  // walks the whole table
 

@@ -94,6 +94,7 @@ bool Backup::on_stream(const Message& message) {
     auto decoded = input_decoder_.decode(input->bytes);
     auto batch = decoded ? guest_.feed(*decoded) : std::nullopt;
     if (!batch) return false;
+    comparator_.prefetch(guest_.asked());
     replica_.service_clock.follow(batch->stamp_ns, replica_.clocks.now);
     if (replica_.settings.stores) replica_.crash_trial.on_input(batch->number, *decoded);
     if (replay_log_) note_streamed(*decoded);

@@ -21,6 +21,7 @@ std::optional<wire::Batch> Guest::feed(Bytes batch) {
   if (waiting_.empty() && may_write(batch)) {
     write_parsed(reader);
   } else {
+    asked_.clear();
     waiting_.emplace_back(batch.begin(), batch.end());
   }
   return header;
@@ -37,6 +38,7 @@ void Guest::pump() {
 bool Guest::parse(const wire::BatchReader& reader) {
   parsed_.clear();
   return reader.for_each_packet([&](const wire::InPacket& in, const wire::Packet& packet) {
+    rewriter_.prefetch_inbound(packet.segment);
     parsed_.push_back({in, packet});
   });
 }
@@ -48,14 +50,15 @@ bool Guest::may_write(Bytes batch) const {
 
 void Guest::write_parsed(const wire::BatchReader& reader) {
   const wire::Batch& header = reader.header();
-  // In a loop of their own, the lookups wait for their cache misses together.
-  for (Parsed& each : parsed_) each.inbound = rewriter_.inbound(each.packet.segment);
+  asked_.clear();
   ++batches_ahead_;
   port_.write_to_guest({reader.record()});
-  for (auto& [in, packet, inbound] : parsed_) {
+  for (auto& [in, packet] : parsed_) {
     Bytes headers = packet.headers();
     if (!packet.segment.dials()) {
+      const auto inbound = rewriter_.inbound(packet.segment);
       in.incarnation = inbound.incarnation;
+      if (!packet.segment.payload.empty()) asked_.push_back(in.incarnation);
       scratch_.assign(headers.begin(), headers.end());
       wire::overwrite_ack(scratch_, packet, inbound.ack);
       headers = scratch_;

@@ -20,6 +20,8 @@ class Guest {
 
   // Takes a batch as in an Input message, and gives its header, or nothing if it is malformed.
   std::optional<wire::Batch> feed(Bytes batch);
+  // The connections on which that will likely draw output.
+  std::span<const wire::Incarnation> asked() const { return asked_; }
   // Passes on batches that had to wait.
   void pump();
 
@@ -46,7 +48,6 @@ class Guest {
   struct Parsed {
     wire::InPacket in;
     wire::Packet packet;
-    lockstep::Rewriter::Inbound inbound;
   };
 
   bool parse(const wire::BatchReader& reader);  // into `parsed_`; false if it is unsound
@@ -65,6 +66,7 @@ class Guest {
   std::deque<uint64_t> cuts_;   // written, and not yet parked at; bounded likewise
   uint64_t batches_ahead_ = 0;  // written, and not yet consumed
   std::vector<Parsed> parsed_;
+  std::vector<wire::Incarnation> asked_;
   Buffer scratch_;
   uint64_t last_fed_ = 0;
   uint64_t consumed_ = 0;
