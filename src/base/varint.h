@@ -5,9 +5,13 @@
 
 namespace abreast {
 
-inline void append_varint(Buffer& out, uint32_t value) {
-  for (; value >= 0x80; value >>= 7) out.push_back(static_cast<uint8_t>(value | 0x80));
-  out.push_back(static_cast<uint8_t>(value));
+inline constexpr size_t kMostVarintBytes = 5;
+
+// Returns its end.
+inline uint8_t* store_varint(uint8_t* at, uint32_t value) {
+  for (; value >= 0x80; value >>= 7) *at++ = static_cast<uint8_t>(value | 0x80);
+  *at = static_cast<uint8_t>(value);
+  return at + 1;
 }
 
 inline std::optional<uint32_t> take_varint(Reader& reader) {

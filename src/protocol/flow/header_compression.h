@@ -16,6 +16,7 @@
 
 #include <array>
 #include <bit>
+#include <boost/container/deque.hpp>
 #include <deque>
 #include <utility>
 
@@ -32,73 +33,63 @@ inline constexpr uint32_t kMaxContexts = 1 << 18;
 inline constexpr uint64_t kNoConnection = 0;
 
 template <size_t kFields>
-class HeaderContexts {
- public:
-  using Header = std::array<uint32_t, kFields>;
-  static_assert(kFields <= 32);
+requires(kFields <= 32) using HeaderFields = std::array<uint32_t, kFields>;
 
-  uint32_t size() const { return static_cast<uint32_t>(headers_.size()); }
-
-  // `context` may be the next new one, which starts out like the last: most fields are the same.
-  Header& at(uint32_t context) {
-    if (context == size())
-      headers_.push_back(headers_.empty() ? Header{} : Header(headers_.back()));
-    return headers_[context];
-  }
-
- private:
-  std::deque<Header> headers_;  // which, unlike a vector, never stops to copy them all
-};
-
+// At both ends a new context starts out like the last one: most fields are the same.
 template <size_t kFields>
 class HeaderCompressor {
  public:
-  using Header = typename HeaderContexts<kFields>::Header;
+  using Header = HeaderFields<kFields>;
 
   // Clients choose their connections' names, so `hash_key` must be one that they can't guess.
-  explicit HeaderCompressor(uint64_t hash_key) : index_(hash_key) {}
+  explicit HeaderCompressor(uint64_t hash_key) : contexts_(hash_key) {}
 
-  // Called for several headers before their put(), it lets their cache misses overlap.
-  void prefetch(uint64_t connection) {
-    if (const uint32_t* known = index_.find(connection))
-      prefetch_to_write(&contexts_.at(*known), sizeof(Header));
-  }
+  // Called well before put(), it spares that a cache miss.
+  void prefetch(uint64_t connection) const { contexts_.prefetch(connection); }
 
   void put(Buffer& out, uint64_t connection, const Header& header, Bytes payload) {
-    const uint32_t context = context_of(connection);
-    Header& last = contexts_.at(context);
+    auto& [context, last] = context_of(connection);
     uint32_t mask = 0;
+#pragma GCC unroll 32
     for (size_t field = 0; field < kFields; ++field) {
       mask |= uint32_t{header[field] != last[field]} << field;
     }
-    append_varint(out, context);
-    append_varint(out, static_cast<uint32_t>(payload.size()));
-    append_varint(out, mask);
+    std::array<uint8_t, (3 + kFields) * kMostVarintBytes> entry;
+    uint8_t* end = store_varint(entry.data(), context);
+    end = store_varint(end, static_cast<uint32_t>(payload.size()));
+    end = store_varint(end, mask);
     for (; mask != 0; mask &= mask - 1) {
       int field = std::countr_zero(mask);
-      append_varint(out, zigzag(header[field] - last[field]));
+      end = store_varint(end, zigzag(header[field] - last[field]));
     }
+    append(out, {entry.data(), end});
     append(out, payload);
     last = header;
     last[0] += payload.size();
   }
 
  private:
-  uint32_t context_of(uint64_t connection) {
-    if (const uint32_t* known = index_.find(connection)) return *known;
-    const uint32_t context = next_context_;
-    index_.set(connection, context);
-    if (context < owners_.size()) {
-      index_.erase(std::exchange(owners_[context], connection));
+  struct Context {
+    uint32_t number;
+    Header last;
+  };
+
+  Context& context_of(uint64_t connection) {
+    if (Context* known = contexts_.find(connection)) [[likely]]
+      return *known;
+    Context context{std::exchange(next_context_, (next_context_ + 1) % kMaxContexts)};
+    if (context.number < owners_.size()) {
+      const uint64_t owner = std::exchange(owners_[context.number], connection);
+      context.last = contexts_.find(owner)->last;
+      contexts_.erase(owner);
     } else {
+      if (!owners_.empty()) context.last = contexts_.find(owners_.back())->last;
       owners_.push_back(connection);
     }
-    next_context_ = (context + 1) % kMaxContexts;
-    return context;
+    return contexts_.set(connection, context);
   }
 
-  HeaderContexts<kFields> contexts_;
-  ShardedMap<uint64_t, uint32_t> index_;
+  ShardedMap<uint64_t, Context> contexts_;
   std::deque<uint64_t> owners_;  // by context
   uint32_t next_context_ = 0;
 };
@@ -106,11 +97,22 @@ class HeaderCompressor {
 template <size_t kFields>
 class HeaderExpander {
  public:
-  using Header = typename HeaderContexts<kFields>::Header;
+  using Header = HeaderFields<kFields>;
   struct Entry {
     Header header;
     Bytes payload;
   };
+
+  // Spares take() its cache misses for these entries, which need not be sound.
+  void prefetch(Bytes entries) const {
+    for (Reader reader(entries); auto context = take_varint(reader);) {
+      if (*context < contexts_.size()) prefetch_to_write(&contexts_[*context], sizeof(Header));
+      const uint32_t length = take_varint(reader).value_or(0);
+      for (uint32_t left = take_varint(reader).value_or(0); left != 0; left &= left - 1)
+        take_varint(reader);
+      if (!reader.take_bytes(length)) return;
+    }
+  }
 
   // Gives nothing if the entry is malformed, and is of no more use after that.
   std::optional<Entry> take(Reader& reader) {
@@ -121,7 +123,9 @@ class HeaderExpander {
         static_cast<size_t>(std::bit_width(*mask)) > kFields) {
       return std::nullopt;
     }
-    Header& last = contexts_.at(*context);
+    if (*context == contexts_.size())
+      contexts_.push_back(contexts_.empty() ? Header{} : Header(contexts_.back()));
+    Header& last = contexts_[*context];
     for (uint32_t left = *mask; left != 0; left &= left - 1) {
       auto delta = take_varint(reader);
       if (!delta) return std::nullopt;
@@ -135,7 +139,9 @@ class HeaderExpander {
   }
 
  private:
-  HeaderContexts<kFields> contexts_;
+  // Unlike a vector it never stops to copy them all. With large blocks, their list stays cached.
+  using LargeBlocks = boost::container::deque_options_t<boost::container::block_size<256>>;
+  boost::container::deque<Header, void, LargeBlocks> contexts_;
 };
 
 }  // namespace abreast::replica

@@ -6,7 +6,7 @@
 namespace abreast::replica {
 namespace {
 
-using Header = HeaderContexts<kPacketFields>::Header;
+using Header = HeaderFields<kPacketFields>;
 
 // The front of a packet's record is what gets compressed: a wire::InPacket, and IP and TCP headers
 // with timestamps. Shorter headers are padded, and the rest of longer ones travels as payload.
@@ -76,9 +76,9 @@ Bytes InputEncoder::encode(Bytes batch) {
     entries_.push_back({opens_or_ends ? kNoConnection : tuple.packed(),
                         fields_of(front, kIpAt + headers.size()),
                         packet.bytes.subspan(headers.size())});
+    packets_.prefetch(entries_.back().connection);
   });
   ABREAST_CHECK(sound);
-  for (const Entry& entry : entries_) packets_.prefetch(entry.connection);
   for (const Entry& entry : entries_)
     packets_.put(encoded_, entry.connection, entry.header, entry.payload);
   return encoded_;
@@ -89,6 +89,7 @@ std::optional<Bytes> InputDecoder::decode(Bytes encoded) {
   if (start.record().empty()) return std::nullopt;
   batch_.assign(start.record().begin(), start.record().end());
   Reader reader(encoded.subspan(batch_.size()));
+  packets_.prefetch(reader.rest());
   for (uint32_t count = start.header().packet_count; count > 0; --count) {
     auto entry = packets_.take(reader);
     if (!entry) return std::nullopt;

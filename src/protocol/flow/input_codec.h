@@ -18,7 +18,7 @@ class InputEncoder {
  private:
   struct Entry {
     uint64_t connection;
-    HeaderContexts<kPacketFields>::Header header;
+    HeaderFields<kPacketFields> header;
     Bytes payload;
   };
 

@@ -6,7 +6,7 @@ namespace abreast::replica {
 namespace {
 
 using lockstep::Report;
-using Header = HeaderContexts<kReportFields>::Header;
+using Header = HeaderFields<kReportFields>;
 
 // Which of a report's words each field is: first those that change often, and then the rest.
 constexpr auto kWordOfField = [] {

@@ -13,6 +13,7 @@ class ReportEncoder {
  public:
   explicit ReportEncoder(uint64_t hash_key) : reports_(hash_key) {}
 
+  void prefetch(wire::Incarnation connection) const { reports_.prefetch(connection); }
   void add(const lockstep::Report& report, Bytes payload);
   // All that has been added since clear().
   Bytes encoded() const { return encoded_; }
@@ -30,6 +31,7 @@ class ReportDecoder {
     Bytes payload;
   };
 
+  void prefetch(Bytes entries) const { reports_.prefetch(entries); }
   // Gives nothing if the next one is malformed.
   std::optional<Entry> take(Reader& reader);
 

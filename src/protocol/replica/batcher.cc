@@ -19,7 +19,11 @@ void Batcher::add(const wire::MacAddress& next_hop, const wire::Packet& packet, 
                   bool drops_repeats) {
   last_packet_at_ = clocks_.now;
   last_wait_ = waited;
-  if (repeats_.is_repeat(packet.segment) && drops_repeats) return;
+  if (!drops_repeats) {
+    repeats_.note(packet.segment);
+  } else if (repeats_.is_repeat(packet.segment)) {
+    return;
+  }
   packets_ += 1 + packet.bytes.size() / tuning::kBytesLikeAnotherPacket;
   bool stale = waited > lockstep::TimestampEcho::kStaleAfter;
   wire::InPacket header{.stale = static_cast<uint8_t>(stale), .next_hop = next_hop};

@@ -291,6 +291,7 @@ void Primary::issue_batch(uint8_t flags) {
   has_new_answer_ = false;
   auto [header, bytes, waited] = batcher_.issue(flags, file_answer_);
   if (batcher_.mirroring()) stream_->send_input(bytes, waited);
+  if (stream_) stream_->prefetch(guest_.asked());
   comparator_.prefetch(guest_.asked());
   if (replica_.settings.stores) replica_.crash_trial.on_input(header.number, bytes);
   if (!is_cut) return;

@@ -36,6 +36,7 @@ void Releaser::on_input(Bytes batch, Duration waited) {
 bool Releaser::on_primarys(const Reports& reports) {
   active_at_[kPrimary] = clocks_.now;
   const bool keeps = phase_ == Phase::kPastCut;
+  decoder_.prefetch(reports.bytes);
   for (Reader reader(reports.bytes); !reader.done();) {
     auto entry = decoder_.take(reader);
     if (!entry) return false;

@@ -16,6 +16,9 @@ class ReplicationStream {
   void send_input(Bytes batch, Duration waited);
 
   // A batch's reports cross together, so that they fill their packets.
+  void prefetch(std::span<const wire::Incarnation> connections) const {
+    for (wire::Incarnation each : connections) reports_.prefetch(each);
+  }
   void add(const Output& output);
   void end_batch(uint64_t batch);
   // Sends those of a batch that is taking long. Says when to call again at the latest.
