@@ -15,6 +15,7 @@ class ByteQueue {
   Bytes bytes() const { return {storage_.get() + begin_, size()}; }
   size_t size() const { return end_ - begin_; }
   bool empty() const { return begin_ == end_; }
+  size_t capacity() const { return capacity_; }
   void consume(size_t count) { begin_ += count; }
   void keep_first(size_t count) {
     ABREAST_CHECK(count <= size());

@@ -13,6 +13,24 @@ constexpr uint8_t kDuplicatesThatTellOfLoss = 3;  // RFC 5681
 constexpr uint8_t kMostWindowShift = 14;          // RFC 7323
 constexpr uint32_t kBeyondAnyWindowBytes = 1 << 20;
 
+// A connection's own queue would be cold by its next response, and the allocator keeps only a few
+// blocks at hand. So emptied queues wait here.
+constexpr size_t kMostSpareQueues = 4096;
+constexpr size_t kMostSpareQueueBytes = 1024;
+thread_local std::vector<ByteQueue> spare_queues;
+
+void take_spare(ByteQueue& queue) {
+  if (queue.capacity() != 0 || spare_queues.empty()) return;
+  queue = std::move(spare_queues.back());
+  spare_queues.pop_back();
+}
+
+void give_up(ByteQueue emptied) {
+  if (emptied.capacity() != 0 && emptied.capacity() <= kMostSpareQueueBytes &&
+      spare_queues.size() < kMostSpareQueues)
+    spare_queues.push_back(std::move(emptied));
+}
+
 }  // namespace
 
 Connection::Connection(const Report& first)
@@ -177,6 +195,7 @@ void Connection::take_data(Side side, Position start, Bytes payload, bool fin) {
   }
   if (!diverged_ && twin.fin && !fresh.empty()) diverge(Cause::kClosing);
   if (diverged_ && side == kBackup) return;
+  if (!fresh.empty()) take_spare(held_);
   held_.append(fresh);
   stream.data_end += fresh.size();
   stream.fin = fin;
@@ -379,8 +398,7 @@ void Connection::release_repeats(Outlet& outlet) {
 
 void Connection::count_as_released(size_t bytes) {
   held_.consume(bytes);
-  // Kept, it would be cold by the next response. The allocator hands out one that is still warm.
-  if (held_.empty()) held_ = {};
+  if (held_.empty()) give_up(std::exchange(held_, {}));
   released_.data_end += bytes;
   may_end_in_probe_ = bytes == 1;
 }

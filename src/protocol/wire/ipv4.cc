@@ -57,14 +57,13 @@ std::vector<Buffer> fragment(Bytes packet, size_t mtu_bytes) {
 
 // The Internet checksum doesn't care about byte order, so words are added as they lie in memory.
 uint64_t sum_words(Bytes bytes, uint64_t sum) {
-  for (; bytes.size() >= 4; bytes = bytes.subspan(4)) {
-    uint32_t word;
-    std::memcpy(&word, bytes.data(), 4);
-    sum += word;
+  Reader reader(bytes);
+  while (auto words = reader.take<std::array<uint32_t, 4>>()) {
+    sum += uint64_t{(*words)[0]} + (*words)[1] + (*words)[2] + (*words)[3];
   }
-  uint32_t tail = 0;
-  if (!bytes.empty()) std::memcpy(&tail, bytes.data(), bytes.size());
-  return sum + tail;
+  while (auto word = reader.take<uint32_t>()) sum += *word;
+  sum += reader.take<uint16_t>().value_or(0);
+  return sum + reader.take<uint8_t>().value_or(0);
 }
 
 uint16_t checksum(Bytes bytes, uint64_t sum) {
