@@ -247,7 +247,7 @@ void Controller::judge_backup(const Readings& readings, Causes causes, Duration 
   const bool is_tracking = own == Cause::kTracking && settings_.alone_when_overloaded;
   const bool awaits_only_primary = readings.cut_awaits_guest &&
                                    readings.guest_lag > settings_.lag_limit &&
-                                   readings.backup_lag == Duration{};
+                                   readings.backup_lag < settings_.lag_limit;
   const bool lags =
       (unexplained_delay_ > settings_.lag_limit && !awaits_only_primary) || is_overdue();
   // A sudden queue shows in the round trip only once several heartbeats have passed it.
