@@ -42,7 +42,7 @@ def _command(arguments):
 
 def _exec(layout, arguments):
     command = _command(arguments)
-    State.read(layout)
+    command = State.read(layout).pinned("clients", command)
     processes.become(layout.inside("clients", command), os.environ)
 
 

@@ -42,7 +42,8 @@ class Client:
     def __enter__(self):
         self._log_path = self._lab.layout.file(f"{self.name}-{next(_serial_numbers)}.log")
         self._output = tempfile.TemporaryFile("w+")
-        command = self._lab.layout.inside("clients", [*self.program, *flags(self._options)])
+        words = self._lab.state().pinned("clients", [*self.program, *flags(self._options)])
+        command = self._lab.layout.inside("clients", words)
         self._process = subprocess.Popen(
             command, stdout=self._output, stderr=subprocess.PIPE, text=True, errors="replace"
         )

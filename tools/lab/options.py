@@ -49,6 +49,7 @@ def parse_options(arguments):
     add("--timing", choices=("default", "fast"), default="default")
     add("--client-rtt", type=_number(float, 10_000), default=0, metavar="MS")
     add("--client-loss", type=_number(float, 100), default=0, metavar="PERCENT")
+    add("--machine-cores", type=_number(int, 1024), default=0, metavar="N", help="that nothing else uses")
     add("--client-rps", type=int, default=0, metavar="CORES", help="receive packet steering")
     add("--routed", action="store_true", help="clients behind a router, over a VXLAN")
     add("--both-hear", action="store_true", help="the backup hears the clients too")

@@ -25,7 +25,7 @@ def start(state, name, place=None, prepare=lambda: None, finish=lambda: None):
 
     def body():
         prepare()
-        command = node.command
+        command = state.pinned(name, node.command)
         if name in state.machines:
             from lab import mounts, volumes
 

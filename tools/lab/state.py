@@ -44,6 +44,12 @@ class State:
         self.crowds = saved.get("crowds", {})  # those of `crowd`
         self.stopping = saved.get("stopping", [])  # the processes that `stop all` is to end
         self.disk_sync_ms = saved.get("disk_sync_ms", 0)
+        self.cores = saved.get("cores", {})  # of each machine and of "clients", with --machine-cores
+
+    def pinned(self, node, command):
+        """Whatever is no machine runs on the clients' cores."""
+        cores = self.cores.get(node, self.cores.get("clients"))
+        return ["taskset", "--cpu-list", ",".join(map(str, cores)), *command] if cores else command
 
     @property
     def members(self):

@@ -23,7 +23,9 @@ def up(layout, options):
     down(layout)
     os.makedirs(layout.folder, exist_ok=True)
     services = service_addresses(options.pairs)
-    State(layout, options.mode, _machine_names(options), os.getcwd(), services=services).save()
+    machines = _machine_names(options)
+    cores = _share_out_cores(machines, options.machine_cores) if options.machine_cores else {}
+    State(layout, options.mode, machines, os.getcwd(), services=services, cores=cores).save()
     try:
         with State.edit(layout) as state:
             _prepare(state, options)
@@ -41,6 +43,14 @@ def up(layout, options):
     except BaseException:
         down(layout)
         raise
+
+
+def _share_out_cores(machines, each):
+    cores = sorted(os.sched_getaffinity(0))
+    if each * len(machines) >= len(cores):
+        raise LabError(f"--machine-cores {each} leaves the clients none of the {len(cores)} cores.")
+    shares = {name: cores[index * each :][:each] for index, name in enumerate(machines)}
+    return shares | {"clients": cores[each * len(machines) :]}
 
 
 def _machine_names(options):
