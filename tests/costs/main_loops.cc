@@ -83,7 +83,8 @@ class Machine : public ScriptedEnvironment {
       answer(in, wire::parse_packet(reader.rest()).value().segment);
     }
     if (batch_.packet_count == 0)
-      from_guest_.write({bytes_of(wire::Consumed{.batch = batch_.number, .next_timer_ns = INT64_MAX})});
+      from_guest_.write(
+          {bytes_of(wire::Consumed{.batch = batch_.number, .next_timer_ns = INT64_MAX})});
   }
 
   // Its place in its stream follows from the client's, so it needs no state.
@@ -157,7 +158,8 @@ class Pair {
 
   void send(uint32_t client, uint8_t flags, size_t bytes) {
     const auto port = static_cast<uint16_t>(1024 + client / 64);
-    wire::Segment segment = segment_from({{kClientAddress.value + 256 + client % 64}, port, kServicePort});
+    wire::Segment segment =
+        segment_from({{kClientAddress.value + 256 + client % 64}, port, kServicePort});
     segment.flags = flags;
     segment.sequence = {flags == wire::kSyn ? 0 : 1 + requests_[client] * kRequestBytes};
     segment.ack = {requests_[client] * kAnswerBytes};
@@ -182,7 +184,8 @@ void measure(size_t connections, size_t requests, size_t in_round) {
   std::mt19937 random(std::random_device{}());
   std::uniform_real_distribution<double> uniform;
   auto any_client = [&] {
-    return static_cast<uint32_t>(std::pow(uniform(random), 1 / (1 - kConnectionSkew)) * static_cast<double>(connections));
+    return static_cast<uint32_t>(std::pow(uniform(random), 1 / (1 - kConnectionSkew)) *
+                                 static_cast<double>(connections));
   };
   pair.primary.spent = pair.backup.spent = {};
   for (size_t sent = 1; sent <= requests; ++sent) {
