@@ -223,3 +223,5 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 336 | [A standby undid a signal that had been confirmed](bug-336-a-standby-undid-a-confirmed-signal.md) | fixed |
 | 315 | [A lone primary's saves shrank its resync's window](bug-315-saves-shrank-a-resyncs-window.md) | fixed |
 | 316 | [A crash's suspect was tried before a disk counted](bug-316-a-suspect-was-tried-before-a-disk-counted.md) | fixed |
+| 337 | [A replica leaves before the spare has joined](bug-337-a-replica-leaves-before-the-spare-has-joined.md) | open |
+| 338 | [A primary that can't send its image goes alone](bug-338-a-primary-that-cannot-send-its-image-goes-alone.md) | open |

@@ -157,6 +157,11 @@ TEST(Scripted, AThinLinkBetweenThreeMachinesStallsNobodyForTwoSeconds) {
   support::known_bug(178, [&] { EXPECT_EQ(failure, ""); });
 }
 
+TEST(Scripted, APrimaryThatCannotSendADeploysImageDoesNotGoAlone) {
+  const std::string failure = failure_of("lane_cut_in_deploy", "rule 20");
+  support::known_bug(338, [&] { EXPECT_EQ(failure, ""); });
+}
+
 TEST(Scripted, AJoinerThatDiesBeforeItsHelloKeepsNoSpareOut) {
   const std::string failure = failure_of("silent_joiner", "rule 20");
   EXPECT_EQ(failure, "");

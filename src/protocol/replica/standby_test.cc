@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/flow/tuning.h"
+#include "support/known_bug.h"
 #include "support/scripted_pair.h"
 
 namespace abreast::replica {
@@ -57,7 +58,15 @@ TEST_F(StandbyTest, WithOneNothingIsReleasedAloneBeforeTheDeadline) {
   EXPECT_EQ(record().epoch, 2U);
 }
 
-TEST_F(StandbyTest, NorIsAnOperatorToldThatASignalIsSafe) {
+TEST_F(StandbyTest, APlannedStopKeepsNobodyWaitingForASpareThatIsSlowToJoin) {
+  start(Warmth::kWarm);
+  b().node().leave();
+  pair.run_until([&] { return !record().backup; }, 1s);
+  const Duration waited = wait_for_answer();
+  support::known_bug(337, [&] { EXPECT_LT(waited / 1ms, 100); });
+}
+
+TEST_F(StandbyTest, NoSignalIsCalledSafeWhileTheStandbyMayTakeOver) {
   start(Warmth::kWarm);
   pair.kill('B');
   ASSERT_TRUE(pair.run_until([&] { return a().status().record->standby.has_value(); }));
