@@ -24,7 +24,8 @@ inline constexpr uintptr_t kWorkspaceAddress = kTrampolinesAddress + (1 << 20);
 
 // A store that has been made, or was about to be.
 struct StoreNote {
-  uint64_t offset : 48;  // from Workspace::base
+  uint64_t offset : 47;     // from Workspace::base
+  uint64_t opens_page : 1;  // later stores to the page where it begins have no notes
   uint64_t slot : 10;
   uint64_t last_byte : 6;  // its size, less one
 };
@@ -32,6 +33,7 @@ struct StoreNote {
 // All that a trampoline reads and writes, other than its note and the server's own store.
 struct Workspace {
   static constexpr size_t kNotes = 1 << 16;
+  static constexpr uint64_t kNoPage = uint64_t{1} << 63;
 
   uint64_t saved_rax;
   uint64_t saved_scratch;
@@ -46,6 +48,8 @@ struct Workspace {
   uint64_t most_noted;
   StoreNote* notes;  // a ring of kNotes
   uint64_t distance_to_alias;
+  // From `base`, the page that the last unpublished note of that kind has opened.
+  uint64_t open_page = kNoPage;
   uint32_t* runs;  // StorePatches::runs
 };
 

@@ -9,7 +9,8 @@ void abreast::fuzz(Bytes input) {
   const Bytes code = input.subspan(1);
   const auto made = dirty::rewrite_store(
       {.address = 0x5555'5555'5555, .byte_before = input[0], .code = code},
-      {.slot = 0, .address = guest::kTrampolinesAddress, .workspace = guest::kWorkspaceAddress});
+      {.slot = 0, .address = guest::kTrampolinesAddress, .workspace = guest::kWorkspaceAddress},
+      input.size() % 2 == 0 ? dirty::Grain::kStore : dirty::Grain::kPage);
   if (!made) return;
   ABREAST_CHECK(made->length <= code.size());
   ABREAST_CHECK(

@@ -66,6 +66,15 @@ class Followed {
     return count;
   }
 
+  int pages_lately_opened() {
+    int count = 0;
+    for (size_t core = 0; core < driver.process().core_count(); ++core) {
+      for (const guest::StoreNote note : driver.process().store_patches(core).notes)
+        count += note.opens_page;
+    }
+    return count;
+  }
+
   void check_while_noting(uint64_t more_notes) {
     const uint64_t enough = notes() + more_notes;
     for (int cuts = 0; cuts < 8 || notes() < enough; ++cuts) {
@@ -133,6 +142,18 @@ TEST(PatchedStores, TakeNoMoreFaults) {
     guest.run_and_follow();
     return guest.image.faults() - faults < 25 && guest.notes() - notes > 2000;
   });
+}
+
+TEST(PatchedStores, NoteEachPageOnceIfTheyFillIt) {
+  for (const size_t cores : {1, 2}) {
+    Followed guest({"filling", cores});
+    for (int pages = 0, cuts = 0; pages < 10'000; ++cuts) {
+      ASSERT_LT(cuts, 1000) << "too few pages were noted whole";
+      for (int batch = 0; batch < 20; ++batch) guest.run_and_follow();
+      ASSERT_EQ(guest.pages_missed(), 0);
+      pages += guest.pages_lately_opened();
+    }
+  }
 }
 
 TEST(PatchedStores, FaultAgainWhileTheHostTakesNoNotes) {

@@ -122,12 +122,23 @@ void store_to_fresh_memory() {
   munmap(fresh, kTableBytes);
 }
 
+// One store, over and over, from an odd address. A page is taken up again after a batch has ended.
+void fill_pages() {
+  static thread_local auto* const table = reinterpret_cast<char*>(map_table());
+  static thread_local uint64_t count = 0;
+  for (int left = 50'000; left > 0; --left, ++count) {
+    char* next = table + 3 + count * 8 % (kTableBytes - kPageBytes);
+    asm volatile("mov %1, (%0); nopl 0x4030(%%rax)" : : "D"(next), "S"(count) : "memory");
+  }
+}
+
 [[noreturn]] void scatter(std::string_view mode) {
   for (Scatterer scatterer;;) {
     scatterer.run_round();
     if (mode == "protecting") store_to_protected(scatterer.any_page());
     if (mode == "aliasing") store_across_seam();
     if (mode == "freeing") store_to_fresh_memory();
+    if (mode == "filling") fill_pages();
     if (mode != "spinning") usleep(1000);
   }
 }

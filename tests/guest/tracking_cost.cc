@@ -1,7 +1,7 @@
 // Measures what it costs to track a purchase's writes, by faults and by patched stores: the
 // guest's processor time, and the time to take the writes and bring a shadow level.
 //
-// usage: tracking_cost CARDS REQUESTS_PER_BATCH
+// usage: tracking_cost CARDS REQUESTS_PER_BATCH CHURN_MIB_S
 #include <cmath>
 #include <iostream>
 #include <random>
@@ -17,7 +17,7 @@ using namespace abreast::launch;
 namespace {
 
 constexpr uint32_t kConnections = 1000;
-constexpr int kRequestsInSpell = 500'000;
+constexpr int kRequestsInSpell = 200'000;
 constexpr double kSkew = 0.9;
 
 std::string purchase(uint64_t card) {
@@ -32,17 +32,18 @@ std::string purchase(uint64_t card) {
          "0000000000000001000108175635000005TERMINALMERCHANT0000042840";
 }
 
-GuestProcess::Options authorizer_with(uint64_t cards) {
-  auto options = options_for({"../authorizer", "--port", "7000", "--cards", std::to_string(cards)},
-                             Inject::kNone);
+GuestProcess::Options authorizer_with(uint64_t cards, const std::string& churn) {
+  auto options = options_for(
+      {"../authorizer", "--port", "7000", "--cards", std::to_string(cards), "--churn", churn},
+      Inject::kNone);
   options.limits = guest::kUsualLimits;
   return options;
 }
 
 class Trial {
  public:
-  Trial(const std::string& way, uint64_t cards, int batch_size)
-      : cards_(cards), batch_size_(batch_size), guest_(authorizer_with(cards)) {
+  Trial(const std::string& way, uint64_t cards, int batch_size, const std::string& churn)
+      : cards_(cards), batch_size_(batch_size), guest_(authorizer_with(cards, churn)) {
     guest_.run();
     clients_ = connect_clients(guest_, kConnections);
     if (way == "untracked") return;
@@ -132,9 +133,10 @@ class Trial {
 }  // namespace
 
 int main(int count, char** arguments) {
-  if (count != 3) return std::cerr << "usage: tracking_cost CARDS REQUESTS_PER_BATCH\n", 2;
+  if (count != 4)
+    return std::cerr << "usage: tracking_cost CARDS REQUESTS_PER_BATCH CHURN_MIB_S\n", 2;
   for (const char* way : {"untracked", "faulting", "patched"}) {
-    Trial trial(way, std::stoull(arguments[1]), std::stoi(arguments[2]));
+    Trial trial(way, std::stoull(arguments[1]), std::stoi(arguments[2]), arguments[3]);
     std::cout << way;
     for (int spell = 0; spell < 2; ++spell) trial.run_spell();  // the first is cold
     trial.check_shadow();

@@ -70,6 +70,7 @@ void begin_noting() {
 
 void publish() {
   if (!machine().has_patches || state().published == state().workspace.noted) return;
+  state().workspace.open_page = Workspace::kNoPage;
   state().published = state().workspace.noted;
   own_core().patches.published.store(state().published, std::memory_order_release);
 }
@@ -81,6 +82,7 @@ void end_noting() {
 
 void follow_protections(uintptr_t begin, uintptr_t end, std::span<ProtectedRanges::Range> ranges) {
   if (!machine().has_patches) return;
+  state().workspace.open_page = Workspace::kNoPage;
   // A store that begins in one granule may end in the next.
   begin = std::max(begin, kServerAddress + kMaxStoreBytes) - kMaxStoreBytes;
   end = std::min(end, kServerAddress + kAliasBytes);

@@ -8,13 +8,18 @@ namespace {
 // However often a page is written, it faults about once in this time.
 constexpr Duration kSpell = 2ms;
 constexpr Duration kSettleEvery = 10ms;
-// A fault costs as much as some hundreds of runs, but several stores share the one that they save.
-constexpr uint64_t kRunsWorthAFault = 32;
-// The latest runs are counted before their notes come.
-constexpr uint64_t kFewestRunsJudged = 1024;
-// While all patches together run less often, they take a hundredth of the core. Even one that saves
-// few faults is then kept, since its pages need not be compared whole in each pause.
-constexpr Duration kTimeForEachFreeRun = 500ns;
+constexpr Duration kRunTakes = 2ns;
+constexpr Duration kNoteTakes = 40ns;
+// It takes about twice that, but several stores may each be credited with the same fault.
+constexpr Duration kFaultTakes = 1500ns;
+// Runs are counted before their notes come, so every busy patch is in debt at times.
+constexpr Duration kMostDebt = 2ms;
+constexpr Duration kMostCredit = 50ms;
+// For what is still to come in from a patch that was found wasteful.
+constexpr Duration kCreditOfSuccessor = 10ms;
+// While all patches together take less of the time than one part in this, none runs into debt. One
+// that saves few faults still spares each pause from comparing its pages whole.
+constexpr int kPartsOfTime = 20;
 
 }  // namespace
 
@@ -24,21 +29,32 @@ void PatchLedger::count_note(uint16_t slot, checkpoint::PageNumber page) {
   constexpr uint64_t kGoldenRatio = 0x9e37'79b9'7f4a'7c15;
   const uint64_t hash = (uint64_t{page} * guest::kMaxPatches + slot + 1) * kGoldenRatio;
   const uint32_t tag = (hash >> 20) + spell_;
-  accounts_[slot].saved_faults += std::exchange(seen_[hash >> 52], tag) != tag ? 1 : 0;
+  const bool saves_fault = std::exchange(seen_[hash >> 52], tag) != tag;
+  accounts_[slot].debt += saves_fault ? kNoteTakes - kFaultTakes : kNoteTakes;
+  cost_ += kNoteTakes;
 }
 
 std::vector<uint16_t> PatchLedger::take_wasteful(std::span<const uint32_t> runs, Time now) {
   std::vector<uint16_t> wasteful;
   if (now < opened_at_ + kSettleEvery) return wasteful;
-  int64_t all_runs = 0;
+  const Duration run_takes = std::exchange(forgives_runs_, false) ? Duration{} : kRunTakes;
   for (size_t slot = 0; slot < runs.size(); ++slot) {
-    const Account closed = std::exchange(accounts_[slot], {.runs_before = runs[slot]});
-    const uint32_t own_runs = accounts_[slot].runs_before - closed.runs_before;
-    all_runs += own_runs;
-    if (own_runs > kFewestRunsJudged + kRunsWorthAFault * closed.saved_faults)
-      wasteful.push_back(slot);
+    Account& account = accounts_[slot];
+    const uint32_t before = std::exchange(account.runs_before, runs[slot]);
+    const Duration cost = (account.runs_before - before) * run_takes;
+    account.debt += cost;
+    cost_ += cost;
   }
-  if (all_runs * kTimeForEachFreeRun < now - std::exchange(opened_at_, now)) wasteful.clear();
+  const bool are_cheap =
+      std::exchange(cost_, {}) * kPartsOfTime < now - std::exchange(opened_at_, now);
+  for (size_t slot = 0; slot < runs.size(); ++slot) {
+    Account& account = accounts_[slot];
+    if (are_cheap) account.debt = std::min(account.debt, Duration{});
+    account.debt = std::max(account.debt, -kMostCredit);
+    if (account.debt <= kMostDebt) continue;
+    account.debt = -kCreditOfSuccessor;
+    wasteful.push_back(slot);
+  }
   return wasteful;
 }
 

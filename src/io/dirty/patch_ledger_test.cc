@@ -25,22 +25,38 @@ class Patches : public testing::Test {
 };
 
 TEST_F(Patches, AreWastefulIfTheyKeepReturningToAFewPages) {
-  store(0, 50'000, 50'000);
-  store(1, 50'000, 1);
-  store(2, 50'000, 100);
+  store(0, 100'000, 100'000);
+  store(1, 100'000, 1);
+  store(2, 100'000, 100);
   EXPECT_EQ(wasteful_after(10ms), (Slots{1, 2}));
-  store(1, 50'000, 50'000);
+  store(1, 100'000, 100'000);
   EXPECT_EQ(wasteful_after(10ms), Slots{});
 }
 
 TEST_F(Patches, AreWastefulIfTheyRunWithoutNoting) {
-  runs_[2] = 50'000;
+  runs_[2] = 2'000'000;
   EXPECT_EQ(wasteful_after(10ms), Slots{2});
 }
 
-TEST_F(Patches, AreKeptWhileTogetherTheyCostLittle) {
-  store(1, 5'000, 1);
+TEST_F(Patches, AreNotBlamedForAFullRing) {
+  runs_[2] = 2'000'000;
+  ledger_.forgive_runs();
   EXPECT_EQ(wasteful_after(10ms), Slots{});
+}
+
+TEST_F(Patches, AreKeptWhileTogetherTheyCostLittle) {
+  for (int round = 0; round < 100; ++round) {
+    store(1, 5'000, 1);
+    ASSERT_EQ(wasteful_after(10ms), Slots{});
+  }
+}
+
+TEST_F(Patches, AreKeptIfTheyFillPagesWithOneNoteForEach) {
+  for (int round = 0; round < 100; ++round) {
+    store(0, 2'000, 2'000);
+    runs_[0] += 2'000 * 511;
+    ASSERT_EQ(wasteful_after(10ms), Slots{});
+  }
 }
 
 }  // namespace

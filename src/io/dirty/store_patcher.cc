@@ -3,8 +3,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/uio.h>
 
-#include "io/dirty/store_rewriter.h"
-
 namespace abreast::dirty {
 namespace {
 
@@ -33,6 +31,11 @@ StorePatcher::StorePatcher(const launch::GuestProcess& guest, size_t core)
     sites_[shared_.sites[slot]] = {.slot = slot, .left_alone_until = {}};
 }
 
+void StorePatcher::forget_the_past() {
+  shared_.taken = shared_.published.load();
+  ledger_.forgive_runs();
+}
+
 // A guest that lies here spoils only its own checkpoints.
 size_t StorePatcher::take(checkpoint::PageList& pages, checkpoint::LineMasks& lines) {
   const uint64_t start = shared_.taken;
@@ -40,6 +43,7 @@ size_t StorePatcher::take(checkpoint::PageList& pages, checkpoint::LineMasks& li
   if (count == 0) return 0;
   lines.resize(pages.size(), checkpoint::kAllLines);
   indices_.clear();
+  if (count == shared_.notes.size()) ledger_.forgive_runs();
   ledger_.set_time(Clock::now());
   size_t index = SIZE_MAX;
   auto add_line = [&](uint64_t offset) {
@@ -58,6 +62,7 @@ size_t StorePatcher::take(checkpoint::PageList& pages, checkpoint::LineMasks& li
     const uint64_t offset = memory_.image_offset + note.offset;
     if (offset + note.last_byte >= guest::kImageBytes) continue;
     add_line(offset);
+    if (note.opens_page) lines[index] = checkpoint::kAllLines;
     if (offset % kLineBytes + note.last_byte >= kLineBytes) add_line(offset + note.last_byte);
     ledger_.count_note(note.slot, offset / kPageBytes);
   }
@@ -65,15 +70,20 @@ size_t StorePatcher::take(checkpoint::PageList& pages, checkpoint::LineMasks& li
   return count;
 }
 
-// The same instruction may have other work later, so it is then tried again.
+// The store then faults, and is patched again with the other grain. If neither has paid, that is
+// after a rest, since the same instruction may have other work by then.
 void StorePatcher::remove_wasteful(Time now) {
   for (const uint16_t slot :
        ledger_.take_wasteful(std::span(shared_.runs).first(slots_used_), now)) {
     Site& site = sites_[shared_.sites[slot]];
     if (site.left_alone_until != Time::max() || !can_order()) continue;
     order({.slot = slot, .removes = true});
-    site.left_alone_until = now + site.next_rest;
-    site.next_rest = std::min(2 * site.next_rest, kLongestRest);
+    site.left_alone_until = now;
+    if (std::exchange(site.grain, Grain::kPage) == Grain::kPage) {
+      site.grain = Grain::kStore;
+      site.left_alone_until += site.next_rest;
+      site.next_rest = std::min(2 * site.next_rest, kLongestRest);
+    }
     spdlog::debug("The patch at {:#x} saves too few faults, and is removed.", shared_.sites[slot]);
   }
 }
@@ -103,6 +113,8 @@ void StorePatcher::patch(uintptr_t address, Time now) {
   const auto [found, is_new] = sites_.try_emplace(address);
   Site& site = found->second;
   if (!is_new && now < site.left_alone_until) return;
+  // Until a removal has been obeyed, the jump is what would be read.
+  if (site.slot && shared_.obeyed != shared_.ordered) return;
   site.left_alone_until = Time::max();
   const uint32_t slot = site.slot ? *site.slot : slots_used_;
   if (slot >= guest::kMaxPatches) return;
@@ -115,7 +127,8 @@ void StorePatcher::patch(uintptr_t address, Time now) {
       rewrite_store({.address = address, .byte_before = code[0], .code = Bytes(code).subspan(1)},
                     {.slot = static_cast<uint16_t>(slot),
                      .address = guest::kTrampolinesAddress + slot * sizeof(guest::Trampoline::Code),
-                     .workspace = guest::kWorkspaceAddress});
+                     .workspace = guest::kWorkspaceAddress},
+                    site.grain);
   spdlog::debug("The instruction at {:#x} faults often, and is {}.", address,
                 trampoline ? "to be patched" : "no store that can be patched");
   if (!trampoline) return;

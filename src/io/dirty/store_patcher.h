@@ -6,6 +6,7 @@
 
 #include "io/dirty/fault_log.h"
 #include "io/dirty/patch_ledger.h"
+#include "io/dirty/store_rewriter.h"
 #include "io/launch/guest_process.h"
 
 namespace abreast::dirty {
@@ -17,7 +18,7 @@ class StorePatcher {
   // The guest must outlive it.
   StorePatcher(const launch::GuestProcess& guest, size_t core);
 
-  void forget_the_past() { shared_.taken = shared_.published.load(); }
+  void forget_the_past();
   // Appends each page that was noted, once, and puts its lines at the same index of `lines`.
   // Returns how many notes there were.
   size_t take(checkpoint::PageList& pages, checkpoint::LineMasks& lines);
@@ -27,6 +28,7 @@ class StorePatcher {
  private:
   struct Site {
     std::optional<uint16_t> slot;
+    Grain grain = Grain::kStore;
     Time left_alone_until = Time::max();
     Duration next_rest = 10s;  // doubled by each removal
   };

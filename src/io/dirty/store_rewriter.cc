@@ -17,6 +17,8 @@ using guest::Trampoline;
 using guest::Workspace;
 using Operand = ZydisEncoderOperand;
 
+constexpr int64_t kPageBytes = 4096;
+
 // Left out on purpose: BTS and its kin, which reach beyond their operand; strings and scatters;
 // exchanges; and non-temporal stores, which the publishing of a note could overtake.
 constexpr ZydisMnemonic kUnderstood[] = {
@@ -171,13 +173,14 @@ class Assembler {
     for (const uint8_t byte : bytes) code_.push_back(byte);
   }
 
-  // A short jump to the next land_skips().
-  void skip_if(ZydisMnemonic condition) {
+  // The ends of the short jumps that lead to a place further on.
+  using Label = std::vector<size_t>;
+  void jump_if(ZydisMnemonic condition, Label& label) {
     add(condition, {number(0)});
-    skips_.push_back(code_.size());
+    label.push_back(code_.size());
   }
-  void land_skips() {
-    for (const size_t from : std::exchange(skips_, {})) {
+  void place(const Label& label) {
+    for (const size_t from : label) {
       failed_ |= code_.size() - from > INT8_MAX;
       code_[from - 1] = code_.size() - from;
     }
@@ -197,7 +200,6 @@ class Assembler {
 
   uintptr_t address_;
   Buffer code_;
-  std::vector<size_t> skips_;
   bool failed_ = false;
 };
 
@@ -207,27 +209,36 @@ Operand field(const TrampolinePlace& place, size_t offset) {
 
 // Notes the address in `scratch` and moves it to the alias, or does neither. Spoils RAX and flags.
 void add_noting(Assembler& code, const TrampolinePlace& place, const Operand& scratch,
-                size_t store_bytes) {
+                size_t store_bytes, Grain grain) {
   static_assert(Workspace::kNotes == 1 << 16 && sizeof(guest::StoreNote) == 1 << 3);
   const guest::StoreNote note{.offset = 0, .slot = place.slot, .last_byte = store_bytes - 1};
   const Operand rax = named(ZYDIS_REGISTER_RAX);
+  const Operand open_page = field(place, offsetof(Workspace, open_page));
+  Assembler::Label noted;
+  Assembler::Label unnoted;
 
   code.add(ZYDIS_MNEMONIC_MOV, {rax, field(place, offsetof(Workspace, runs))});
   code.add(ZYDIS_MNEMONIC_INC, {memory(ZYDIS_REGISTER_RAX, int64_t{4} * place.slot, 4)});
 
   code.add(ZYDIS_MNEMONIC_SUB, {scratch, field(place, offsetof(Workspace, base))});
+  if (grain == Grain::kPage) {
+    code.add(ZYDIS_MNEMONIC_MOV, {rax, scratch});
+    code.add(ZYDIS_MNEMONIC_SUB, {rax, open_page});
+    code.add(ZYDIS_MNEMONIC_CMP, {rax, number(kPageBytes - static_cast<int64_t>(store_bytes))});
+    code.jump_if(ZYDIS_MNEMONIC_JBE, noted);
+  }
   code.add(ZYDIS_MNEMONIC_CMP, {scratch, field(place, offsetof(Workspace, bytes))});
-  code.skip_if(ZYDIS_MNEMONIC_JNB);
+  code.jump_if(ZYDIS_MNEMONIC_JNB, unnoted);
 
   code.add(ZYDIS_MNEMONIC_MOV, {rax, scratch});
   code.add(ZYDIS_MNEMONIC_SHR, {rax, number(guest::kGranuleBits)});
   code.add(ZYDIS_MNEMONIC_ADD, {rax, field(place, offsetof(Workspace, closed_granules))});
   code.add(ZYDIS_MNEMONIC_CMP, {memory(ZYDIS_REGISTER_RAX, 0, 1), number(0)});
-  code.skip_if(ZYDIS_MNEMONIC_JNZ);
+  code.jump_if(ZYDIS_MNEMONIC_JNZ, unnoted);
 
   code.add(ZYDIS_MNEMONIC_MOV, {rax, field(place, offsetof(Workspace, noted))});
   code.add(ZYDIS_MNEMONIC_CMP, {rax, field(place, offsetof(Workspace, most_noted))});
-  code.skip_if(ZYDIS_MNEMONIC_JNB);
+  code.jump_if(ZYDIS_MNEMONIC_JNB, unnoted);
 
   code.add(ZYDIS_MNEMONIC_MOVZX, {named(ZYDIS_REGISTER_EAX), named(ZYDIS_REGISTER_AX)});
   code.add(ZYDIS_MNEMONIC_SHL, {rax, number(3)});
@@ -235,14 +246,25 @@ void add_noting(Assembler& code, const TrampolinePlace& place, const Operand& sc
   code.add(ZYDIS_MNEMONIC_MOV, {memory(ZYDIS_REGISTER_RAX, 0, 8), scratch});
   code.add(ZYDIS_MNEMONIC_MOV,
            {memory(ZYDIS_REGISTER_RAX, 6, 2), number(std::bit_cast<int64_t>(note) >> 48)});
+  if (grain == Grain::kPage)
+    code.add(ZYDIS_MNEMONIC_OR,
+             {memory(ZYDIS_REGISTER_RAX, 5, 1), number(INT8_MIN)});  // opens_page
   code.add(ZYDIS_MNEMONIC_INC, {field(place, offsetof(Workspace, noted))});
-  code.add(ZYDIS_MNEMONIC_ADD, {scratch, field(place, offsetof(Workspace, distance_to_alias))});
+  if (grain == Grain::kPage) {
+    code.add(ZYDIS_MNEMONIC_MOV, {rax, scratch});
+    code.add(ZYDIS_MNEMONIC_AND, {rax, number(-kPageBytes)});
+    code.add(ZYDIS_MNEMONIC_MOV, {open_page, rax});
+  }
   // The alias has page tables of its own to fill. A read fills sixteen entries, and a write one.
+  const Operand distance = field(place, offsetof(Workspace, distance_to_alias));
   code.add(ZYDIS_MNEMONIC_MOV, {rax, field(place, offsetof(Workspace, base))});
+  code.add(ZYDIS_MNEMONIC_ADD, {rax, distance});
   code.add(ZYDIS_MNEMONIC_ADD, {rax, scratch});
   code.add(ZYDIS_MNEMONIC_CMP, {memory(ZYDIS_REGISTER_RAX, 0, 1), number(0)});
 
-  code.land_skips();
+  code.place(noted);
+  code.add(ZYDIS_MNEMONIC_ADD, {scratch, distance});
+  code.place(unnoted);
   code.add(ZYDIS_MNEMONIC_ADD, {scratch, field(place, offsetof(Workspace, base))});
 }
 
@@ -265,7 +287,8 @@ bool add_store(Assembler& code, const Decoded& store, ZydisRegister scratch) {
 
 }  // namespace
 
-std::optional<Trampoline> rewrite_store(const StoreSite& site, const TrampolinePlace& place) {
+std::optional<Trampoline> rewrite_store(const StoreSite& site, const TrampolinePlace& place,
+                                        Grain grain) {
   const std::optional<Decoded> store = decode(site.code);
   if (!store || !is_understood(*store) || may_overlap_another(*store, site.byte_before))
     return std::nullopt;
@@ -294,7 +317,7 @@ std::optional<Trampoline> rewrite_store(const StoreSite& site, const TrampolineP
   code.add(ZYDIS_MNEMONIC_SETO, {al});
   code.add(ZYDIS_MNEMONIC_MOV, {saved_flags, rax});
   made.saved_flags_at = code.offset();
-  add_noting(code, place, scratch, store->target().size / 8);
+  add_noting(code, place, scratch, store->target().size / 8, grain);
   code.add(ZYDIS_MNEMONIC_MOV, {rax, saved_flags});
   code.add(ZYDIS_MNEMONIC_ADD, {al, number(INT8_MAX)});  // which overflows if SETO gave 1
   code.add(ZYDIS_MNEMONIC_SAHF);

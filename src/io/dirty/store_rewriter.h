@@ -14,6 +14,9 @@ struct StoreSite {
   Bytes code;  // from that address on
 };
 
+// What a note stands for. A loop that fills a page needs only one.
+enum class Grain { kStore, kPage };
+
 struct TrampolinePlace {
   uint16_t slot = 0;
   uintptr_t address = 0;
@@ -22,6 +25,7 @@ struct TrampolinePlace {
 
 // Gives nothing unless the instruction is on a short list of those that write only their one
 // operand in memory, and do the same wherever they and that operand are.
-std::optional<guest::Trampoline> rewrite_store(const StoreSite& site, const TrampolinePlace& place);
+std::optional<guest::Trampoline> rewrite_store(const StoreSite& site, const TrampolinePlace& place,
+                                               Grain grain);
 
 }  // namespace abreast::dirty

@@ -20,6 +20,7 @@ using Memory = std::array<uint8_t, 8192>;
 
 constexpr greg_t kArithmeticFlags = 0x8d5;
 constexpr greg_t kTrapFlag = 0x100;
+constexpr size_t kPageBytes = 4096;
 constexpr uint16_t kSlot = 777;
 
 struct Arena {
@@ -89,7 +90,7 @@ void on_signal(int signal, siginfo_t*, void* context) {
 class StoreRewriter : public testing::Test {
  protected:
   static constexpr std::array kSignals = {SIGTRAP, SIGSEGV, SIGBUS, SIGILL};
-  enum class Way { kNoted, kClosed, kFull, kBelow, kAbove };
+  enum class Way { kNoted, kInOpenPage, kClosed, kFull, kBelow, kAbove };
 
   StoreRewriter() {
     const stack_t stack{.ss_sp = &arena_.signal_stack, .ss_size = arena_.signal_stack.size()};
@@ -108,7 +109,8 @@ class StoreRewriter : public testing::Test {
 
   std::optional<Trampoline> rewrite(const Buffer& code, uint8_t byte_before = 0) const {
     return rewrite_store({address_of(arena_.site), byte_before, code},
-                         {kSlot, address_of(arena_.trampoline), address_of(arena_.workspace)});
+                         {kSlot, address_of(arena_.trampoline), address_of(arena_.workspace)},
+                         grain_);
   }
 
   uint8_t one_of(const Buffer& bytes) { return bytes[random_() % bytes.size()]; }
@@ -182,6 +184,8 @@ class StoreRewriter : public testing::Test {
     const Memory written = arena_.memory;
 
     const uint64_t noted = random_() / 2;
+    const uint64_t open_page =
+        way == Way::kInOpenPage ? random_() & kPageBytes : Workspace::kNoPage;
     arena_.workspace = {
         .saved_rax = random_(),
         .saved_scratch = random_(),
@@ -193,21 +197,29 @@ class StoreRewriter : public testing::Test {
         .most_noted = way == Way::kFull ? noted : noted + 1,
         .notes = arena_.notes.data(),
         .distance_to_alias = sizeof(Memory),
+        .open_page = open_page,
         .runs = arena_.runs.data()};
     arena_.is_closed = way == Way::kClosed ? 1 : 0;
     run(before, address_of(arena_.trampoline), trampoline);
     ASSERT_EQ(stepper.fault, fault);
     ASSERT_EQ(std::exchange(arena_.runs[kSlot], 0), 1);
-    ASSERT_TRUE((way == Way::kNoted ? arena_.alias : arena_.memory) == written);
-    ASSERT_TRUE((way == Way::kNoted ? arena_.memory : arena_.alias) == contents_);
-    ASSERT_EQ(arena_.workspace.noted - noted, way == Way::kNoted ? 1 : 0);
-    if (way == Way::kNoted) {
+    const bool by_alias = way == Way::kNoted || way == Way::kInOpenPage;
+    ASSERT_TRUE((by_alias ? arena_.alias : arena_.memory) == written);
+    ASSERT_TRUE((by_alias ? arena_.memory : arena_.alias) == contents_);
+    ASSERT_LE(arena_.workspace.noted - noted, by_alias ? 1 : 0);
+    Memory copy = contents_;
+    if (arena_.workspace.noted != noted) {
       const guest::StoreNote note = arena_.notes[noted % arena_.notes.size()];
       ASSERT_EQ(note.slot, kSlot);
-      Memory copy = contents_;
+      ASSERT_EQ(note.opens_page, grain_ == Grain::kPage);
+      ASSERT_EQ(arena_.workspace.open_page,
+                note.opens_page ? note.offset & -kPageBytes : open_page);
       std::copy_n(&written.at(note.offset), note.last_byte + 1, &copy[note.offset]);
-      ASSERT_TRUE(copy == written);
+    } else {
+      ASSERT_EQ(arena_.workspace.open_page, open_page);
+      if (way == Way::kInOpenPage) std::copy_n(&written[open_page], kPageBytes, &copy[open_page]);
     }
+    ASSERT_TRUE(copy == arena_.alias);
     if (fault == 0) {
       ASSERT_EQ(stepper.steps[--stepper.count], after);
       ++completed_;
@@ -226,6 +238,7 @@ class StoreRewriter : public testing::Test {
                                 MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
   std::mt19937_64 random_{static_cast<uint64_t>(GTEST_FLAG_GET(random_seed))};
   stack_t old_stack_{};
+  Grain grain_ = Grain::kPage;
   Memory contents_{};
   int completed_ = 0;
 };
@@ -237,9 +250,10 @@ TEST_F(StoreRewriter, ATrampolineDoesWhatItsStoreDidWhereverItIsInterrupted) {
   for (int round = 0; round < 20'000; ++round) {
     Registers registers;
     const Buffer code = make_instruction(registers);
+    grain_ = round % 2 == 0 ? Grain::kStore : Grain::kPage;
     const std::optional<Trampoline> trampoline = rewrite(code);
     if (!trampoline) continue;
-    const Way way = random_() % 2 == 0 ? Way::kNoted : static_cast<Way>(1 + random_() % 4);
+    const Way way = static_cast<Way>(random_() % 2 == 0 ? random_() % 2 : random_() % 5);
     ASSERT_NO_FATAL_FAILURE(compare(*trampoline, registers, way)) << testing::PrintToString(code);
   }
   EXPECT_GT(completed_, 4000);
