@@ -185,6 +185,13 @@ groups:
           summary: "{{ $labels.service }} has reached its limit on {{ $labels.limit }}."
           runbook: runbook.md#abreastlimitreached
 
+      - alert: AbreastNotAccepting
+        expr: max by (service) (abreast_not_accepting) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The server of {{ $labels.service }} takes no new client.
+          runbook: runbook.md#abreastnotaccepting
+
       - alert: AbreastCallsRefused
         # By call, so that one which is known to be harmless can be silenced. A call's series
         # begins with its first refusal, and those from the server's start are left out.

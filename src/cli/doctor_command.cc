@@ -12,6 +12,7 @@ struct Arguments {
   config::Guest guest;
   std::string file;
   std::string service;
+  std::string client;
   std::vector<std::string> endpoints;
   int seconds = 10;
   int watch_seconds = 1;
@@ -25,6 +26,7 @@ void examine(const Arguments& arguments) {
   if (!arguments.file.empty()) config = config::load_config(arguments.file, arguments.service);
   if (config.guest.command.empty()) throw Error("Give the server's command after --, or --config.");
   doctor::Plan plan{.guest = daemon::guest_options(config),
+                    .client = arguments.client,
                     .patience = std::chrono::seconds(arguments.seconds),
                     .guest_timeout = config.timing.guest_timeout,
                     .peer_timeout = config.timing.peer_timeout,
@@ -48,6 +50,8 @@ void add_doctor_command(CLI::App& app) {
       "doctor", "Runs a server briefly, and says whether this machine can protect it");
   doctor->footer(
       "For example: abreast doctor -- redis-server --save ''\n"
+      "Or, with a real client: abreast doctor --client 'redis-cli -h $HOST set a 1' -- "
+      "redis-server\n"
       "The server runs as a guest without a network, and is given one silent connection.\n"
       "It writes to nothing but its logs. The exit status is 1 if there is an obstacle.");
   CLI::Option* file = doctor->add_option("--config", arguments->file,
@@ -67,7 +71,11 @@ void add_doctor_command(CLI::App& app) {
             ->allow_extra_args(false)}) {
     setting->excludes(file);
   }
-  doctor->add_option("--seconds", arguments->seconds, "How long the server may take to listen")
+  doctor->add_option("--client", arguments->client,
+                     "A shell's command that uses the server at $HOST and $PORT, and must succeed");
+  doctor
+      ->add_option("--seconds", arguments->seconds,
+                   "How long the server may take to listen, and the client to end")
       ->capture_default_str()
       ->check(CLI::Range(1, 3600));
   doctor->add_option("--watch", arguments->watch_seconds, "Seconds to watch for scheduling gaps")

@@ -36,7 +36,7 @@ add_library(abreast-guest SHARED
   network/endpoint.cc network/interfaces.cc network/netlink.cc network/open_queries.cc
   network/udp.cc network/udp_options.cc network/udp_output.cc
   tcp/connect.cc tcp/connection.cc tcp/dial.cc tcp/hand_over.cc tcp/input.cc tcp/listener.cc
-  tcp/lookahead.cc tcp/loopback.cc tcp/output.cc tcp/receive_buffer.cc tcp/roll_call.cc tcp/round_trip.cc
+  tcp/lookahead.cc tcp/loopback.cc tcp/neglect.cc tcp/output.cc tcp/receive_buffer.cc tcp/roll_call.cc tcp/round_trip.cc
   tcp/sender.cc tcp/socket.cc tcp/stack.cc tcp/table.cc
   tcp/timers.cc tcp/arrival.cc tcp/handshake.cc tcp/reassembly_queue.cc tcp/retransmission_queue.cc
   tcp/transmit.cc

@@ -223,6 +223,9 @@ struct Bequest {
   std::array<Region, 64> kept{};
 };
 
+// See tcp/neglect.h.
+enum class Neglect : uint32_t { kNone, kNotAccepting, kNotListening };
+
 // All zeros is the state at launch.
 struct Control {
   // From the host, before launch.
@@ -269,6 +272,10 @@ struct Control {
   std::atomic<uint64_t> log_lines_dropped;
   std::atomic<uint16_t> listening_port;  // the last that clients could reach
   std::atomic<uint16_t> has_accepted;
+  std::atomic<Neglect> neglect;
+  // The first that outbound.allow lacked, as packed tuples. A client may have chosen them, so only
+  // the doctor shows them.
+  std::array<std::atomic<uint64_t>, 8> refused_destinations;
   // The backup should have a change that no output will ask for. The host clears it.
   std::atomic<uint32_t> wants_checkpoint;
   Slot<wire::FileQuestion> question_for_twin;

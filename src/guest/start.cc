@@ -31,6 +31,7 @@
 #include "guest/signals/delivery.h"
 #include "guest/signals/traps.h"
 #include "guest/succession/succession.h"
+#include "guest/tcp/neglect.h"
 #include "guest/tcp/stack.h"
 #include "guest/threads/leases.h"
 #include "guest/threads/phase.h"
@@ -73,6 +74,7 @@ void start_empty() {
 
 void take_input(const wire::Batch& batch) {
   backups_disk::take_answer();
+  tcp::look_for_neglect(tcp::only_stack().ports);
   udp::begin_batch(batch);
   tcp::only_stack().take_packets(batch);
   file_server::serve(batch);

@@ -212,3 +212,15 @@ tests:
         exp_samples:
           - {labels: '{alertname="AbreastCallsRefused",service="late"}', value: 1}
       - {expr: *firing, eval_time: 23m}
+
+  - name: the server stops accepting clients for a while
+    interval: 1m
+    input_series:
+      - {series: 'abreast_not_accepting{service="s"}', values: 0 1 1 0x3}
+      - {series: 'abreast_not_accepting{service="calm"}', values: 0x6}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="AbreastNotAccepting",service="s"}', value: 1}
+      - {expr: *firing, eval_time: 4m}

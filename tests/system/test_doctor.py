@@ -13,6 +13,14 @@ from lab.layout import built
 from support import Lab, LabError, SystemTest
 
 FILE_SERVER = built("tests/file_server")
+NEEDS_PEERS = """
+import socket
+listener = socket.create_server(("", 8583))
+while True:
+    with listener.accept()[0] as client:
+        peers = [("198.19.0.53", 53), ("198.19.0.1", 8583)] if client.recv(1) else []
+        client.send(b"declined" if [peer for peer in peers if socket.socket().connect_ex(peer)] else b"approved")
+"""
 
 
 class Doctor(SystemTest):
@@ -65,6 +73,23 @@ class Doctor(SystemTest):
             self.assertIn(words, obstacles["processes"])
             self.assertEqual(self.calls_in_the_way(report), ["fork"])
 
+    def test_a_real_client_shows_that_redis_would_fork_an_hour_later(self):
+        client = ["--seconds", "40", "--client", "head -c 3000000 /dev/zero | redis-cli -h $HOST -p $PORT -x set a "
+                  "&& test $(redis-cli -h $HOST get a | wc -c) = 3000001"]
+        report, obstacles = self.examine(*client, "--folder", "/tmp", "--", "redis-server", "--protected-mode", "no")
+        self.assertEqual((list(obstacles), self.calls_in_the_way(report)), (["processes"], ["fork"]))
+        self.assertEqual(self.examine(*client, "--", "redis-server", "--protected-mode", "no", "--save", "")[1], {})
+
+    def test_a_client_that_fails_is_an_obstacle_and_the_missing_settings_are_named(self):
+        server = ["--", "/usr/bin/python3", "-c", NEEDS_PEERS]
+        self.assertEqual(self.examine(*server)[1], {})
+        client = "bash -c 'exec 3<>/dev/tcp/$HOST/$PORT; echo >&3; grep -q approved <&3'"
+        report, obstacles = self.examine("--seconds", "40", "--client", client, *server)
+        self.assertEqual(list(obstacles), ["client", "names", "outbound"])
+        advice = {one["check"]: one["advice"] for one in report["server"]["findings"]}
+        self.assertEqual(advice["names"], 'Set outbound.name_servers = ["198.19.0.53"].')
+        self.assertEqual(advice["outbound"], 'Add "198.19.0.1:8583" to outbound.allow.')
+
     def test_programs_that_are_no_guests(self):
         report, obstacles = self.examine("--", built("tests/static_program"))
         self.assertIn("statically linked", obstacles["program"])
@@ -112,6 +137,15 @@ class Refusal(SystemTest):
         for status in (lab.status(), lab.kill("primary")):
             self.assertEqual([refused["call"] for refused in status["refused_calls"]], ["fork"])
         self.assertEqual(self.ask(connection, "crc 123456789"), "3421780262")
+
+    def test_the_status_says_when_the_server_accepts_nobody(self):
+        lab = self.start_lab(guest=[FILE_SERVER], storage=None)
+        first, second = (self.connect(lab, 30, port=7000) for _ in range(2))  # It serves one at a time.
+        primary = lab.wait_for("a word of it", lambda now: "accepts none" in str(now["advice"]), 30)["primary"]
+        self.assertIn("THE SERVER ACCEPTS NOBODY", lab.abreast(primary, "status").stdout)
+        first.close()
+        self.assertEqual(self.ask(second, "crc 123456789"), "3421780262")
+        lab.wait_for("its end", lambda now: "accepts none" not in str(now["advice"]), 30)
 
     def test_a_machine_with_another_copy_of_an_open_file_is_no_twin(self):
         folder = tempfile.mkdtemp()

@@ -1,5 +1,5 @@
 abreast_library(doctor
-  SOURCES machine_checks.cc report.cc server_checks.cc timing_checks.cc trial.cc
+  SOURCES client.cc machine_checks.cc report.cc server_checks.cc timing_checks.cc trial.cc
   USES launch mirror net fmt::fmt nlohmann_json::nlohmann_json)
 
 # The doctor tries with the capabilities that the unit gives.

@@ -10,7 +10,9 @@ namespace abreast::doctor {
 
 struct Plan {
   launch::GuestProcess::Options guest;
-  Duration patience = 10s;  // for the server to listen, and for any one batch
+  std::string client;  // a shell's command, or empty
+  Duration patience =
+      10s;  // for the server to listen, for the client to end, and for any one batch
   Duration guest_timeout{};
   Duration peer_timeout{};
   Duration watch{};         // for scheduling gaps
@@ -22,6 +24,7 @@ void check_machine(const Plan& plan, Report& report);
 // Measures scheduling gaps and the arbiter's swaps, and says which timing profile fits.
 void check_timing(const Plan& plan, Report& report);
 // Runs the server as a guest until it listens, and for about a second more with one silent client.
+// Then come the operator's client, and two hours of the guest's clock.
 void check_server(const Plan& plan, Report& report);
 
 }  // namespace abreast::doctor

@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "cli/doctor/checks.h"
 #include "cli/doctor/trial.h"
@@ -9,6 +9,8 @@ namespace {
 // Long enough for most servers' housekeeping to come round.
 constexpr Duration kConnectedFor = 1s;
 constexpr Duration kSettleWithin = 200ms;
+// Redis, for one, saves a single change after an hour.
+constexpr Duration kSkipped = 2h;
 constexpr const char* kOneProcess =
     "A guest is one process. See whether the server can use threads or an event loop instead.";
 
@@ -38,7 +40,7 @@ std::optional<Finding> failure_of(const Trial& trial, const Plan& plan) {
                  "start, give it longer with --seconds."};
 }
 
-Finding judge_connection(const launch::GuestProcess& guest) {
+Finding judge_connection(const launch::GuestProcess& guest, const Plan& plan) {
   if (count_new_processes(guest) > 0) {
     return {"processes", Grade::kObstacle,
             "The server tried to start a process when a client connected.", kOneProcess};
@@ -49,7 +51,72 @@ Finding judge_connection(const launch::GuestProcess& guest) {
                         guest.listening_port())};
   }
   return {"listening", Grade::kGood,
-          fmt::format("It accepted a connection on port {}.", guest.listening_port())};
+          fmt::format("It accepted a connection on port {}.", guest.listening_port()),
+          plan.client.empty()
+              ? "It was sent no request. To see what requests make it do, give --client."
+              : ""};
+}
+
+std::string quoted(const wire::Tuple& peer) {
+  return fmt::format("\"{}:{}\"", peer.client.text(), peer.client_port);
+}
+
+Finding try_client(Trial& trial, const Plan& plan) {
+  std::optional<int> status;
+  try {
+    Client client(plan.client, plan.guest.service, trial.process().listening_port());
+    trial.serve(client);
+    status = client.exit_status();
+  } catch (const Error& error) {
+    return {"client", Grade::kObstacle, error.what()};
+  }
+  if (status == 0) return {"client", Grade::kGood, "The client succeeded."};
+  std::vector<std::string> peers;
+  std::ranges::transform(trial.peers(), std::back_inserter(peers), quoted);
+  return {"client", Grade::kObstacle,
+          status ? fmt::format("The client exited with status {}.", *status)
+                 : "The client did not end. If it is only slow, give it longer with --seconds.",
+          peers.empty()
+              ? ""
+              : fmt::format("The server has sent to {}. It can reach only a stand-in that the "
+                            "client's command starts, after `ip address add ADDRESS dev lo`.",
+                            fmt::join(peers, ", "))};
+}
+
+// Names the setting for each destination that the server was kept from.
+void judge_destinations(const launch::GuestProcess& guest, Grade grade, Findings& findings) {
+  std::vector<std::string> peers;
+  std::vector<std::string> name_servers;
+  for (const uint64_t packed : guest.refused_destinations()) {
+    const wire::Tuple peer = wire::Tuple::unpack(packed);
+    if (peer.client_port == wire::kNameServerPort) {
+      name_servers.push_back(fmt::format("\"{}\"", peer.client.text()));
+    } else if (packed != 0) {
+      peers.push_back(quoted(peer));
+    }
+  }
+  if (!name_servers.empty()) {
+    findings.push_back(
+        {"names", grade, "The server looked a name up, and may ask no name server.",
+         fmt::format("Set outbound.name_servers = [{}].", fmt::join(name_servers, ", "))});
+  }
+  if (peers.empty()) return;
+  findings.push_back({"outbound", grade, "The server tried to reach a peer that is not allowed.",
+                      fmt::format("Add {} to outbound.allow.", fmt::join(peers, ", "))});
+}
+
+Finding try_housekeeping(Trial& trial) {
+  trial.skip(kSkipped);
+  if (count_new_processes(trial.process()) > 0) {
+    return {"processes", Grade::kObstacle,
+            "The server tried to start a process within two hours of its clock.",
+            "A guest is one process. Turn off what it does in the background, such as Redis's "
+            "snapshots (--save '')."};
+  }
+  if (trial.alive())
+    return {"housekeeping", Grade::kGood, "It went through two hours of its clock."};
+  return {"housekeeping", Grade::kWarning, "The server ended or hung when its clock jumped ahead.",
+          "The clock does so after an outage. See whether the server has a watchdog of its own."};
 }
 
 Finding judge_batches(Duration longest, const Plan& plan) {
@@ -78,12 +145,14 @@ void run_server(Trial& trial, const Plan& plan, Findings& findings) {
     trial.run_for(kConnectedFor);
     trial.cut();
     trial.hang_up();
+    if (!plan.client.empty() && trial.alive()) findings.push_back(try_client(trial, plan));
     trial.run_for(kSettleWithin);
   }
   if (auto failure = failure_of(trial, plan)) return findings.push_back(*failure);
-  findings.push_back(judge_connection(trial.process()));
+  findings.push_back(judge_connection(trial.process(), plan));
   findings.push_back(judge_batches(trial.longest_batch(), plan));
   findings.push_back(judge_twin(trial.process(), plan));
+  if (count_new_processes(trial.process()) == 0) findings.push_back(try_housekeeping(trial));
 }
 
 }  // namespace
@@ -100,6 +169,11 @@ void check_server(const Plan& plan, Report& report) {
     }
     // Which of its refusals a server gave up over can't be known, so all are suspects.
     bool gave_up = !trial.process().has_accepted() && !trial.process().unprotectable();
+    gave_up |= std::ranges::any_of(report.server, [](const Finding& each) {
+      return each.check == "client" && each.grade == Grade::kObstacle;
+    });
+    judge_destinations(trial.process(), gave_up ? Grade::kObstacle : Grade::kWarning,
+                       report.server);
     for (const auto& refusal : remarks.refusals) {
       report.refused_calls.push_back(
           {refusal.call, refusal.reason, gave_up || refusal.makes_process()});

@@ -5,15 +5,16 @@
 
 #include <thread>
 
+#include "base/poll.h"
+#include "protocol/wire/ingress.h"
+#include "protocol/wire/udp.h"
+
 namespace abreast::doctor {
 namespace {
 
-constexpr wire::Ipv4Address kClient = {0xc0000201};  // 192.0.2.1, which is kept for examples
-constexpr uint16_t kClientPort = 40000;
-constexpr wire::Incarnation kConnection = 1;
+constexpr uint16_t kClientPort = 30000;  // below those that Linux gives a real client
+constexpr size_t kMostPeersShown = 8;
 constexpr off_t kOutputBytesShown = 2000;
-
-int64_t stamp_ns() { return Duration(std::chrono::system_clock::now().time_since_epoch()).count(); }
 
 const launch::GuestProcess::Options& writing_to(const Descriptor& output,
                                                 launch::GuestProcess::Options& options) {
@@ -33,6 +34,8 @@ Trial::Trial(launch::GuestProcess::Options options, Duration patience)
   or_throw(getrandom(secret.data(), secret.size(), 0), "draw a secret");
   process_.set_secret(secret);
 }
+
+int64_t Trial::stamp_ns() const { return (wall_clock() + skipped_).count(); }
 
 template <typename Done>
 void Trial::run_until(Time end, Done done) {
@@ -57,9 +60,37 @@ void Trial::connect() {
 
 void Trial::hang_up() { send(wire::kFin | wire::kAck); }
 
+void Trial::serve(Client& client) {
+  const std::vector<wire::Destination> everybody{{{{0}, 0}}};
+  wire::Ingress ingress(service_, {}, &everybody);
+  client_ = &client;
+  for (Time end = Clock::now() + patience_; alive() && Clock::now() < end;) {
+    const bool has_ended = client.exit_status().has_value();
+    const Bytes bytes = client.read();
+    if (bytes.empty() && has_ended) break;
+    if (const auto packet = ingress.take(bytes, true, Clock::now())) {
+      run_batch(0, packet->bytes);
+      continue;
+    }
+    if (stamp_ns() >= next_timer_ns_) run_batch();
+    pollfd tunnel{client.fd(), POLLIN};
+    poll_until({&tunnel, 1}, Clock::now() + 1ms);
+  }
+  client_ = nullptr;
+}
+
+void Trial::skip(Duration duration) {
+  const Duration end = skipped_ + duration;
+  for (Duration step = 1s; skipped_ < end; step = std::min(2 * step, end - skipped_)) {
+    skipped_ += step;
+    run_batch();
+    run_for(10ms);
+  }
+}
+
 void Trial::send(uint8_t flags) {
   Buffer packet;
-  wire::append_packet(packet, {.source = kClient,
+  wire::append_packet(packet, {.source = kClientAddress,
                                .destination = service_,
                                .source_port = kClientPort,
                                .destination_port = process_.listening_port(),
@@ -71,14 +102,14 @@ void Trial::send(uint8_t flags) {
   run_batch(0, packet);
 }
 
-void Trial::run_batch(uint8_t flags, const Buffer& packet) {
+void Trial::run_batch(uint8_t flags, Bytes packet) {
   if (!alive()) return;
   if (std::exchange(parked_, false)) process_.resume();
   wire::Batch batch{.flags = flags,
                     .packet_count = packet.empty() ? 0U : 1U,
                     .number = ++batch_,
                     .stamp_ns = stamp_ns()};
-  wire::InPacket header{.next_hop = {2}, .incarnation = kConnection};
+  wire::InPacket header{.next_hop = {2}, .incarnation = incarnation_for(packet)};
   process_.input().write({bytes_of(batch)});
   if (!packet.empty()) process_.input().write({bytes_of(header), packet});
   process_.publish();
@@ -110,10 +141,41 @@ void Trial::take(Bytes record) {
   } else if (kind == wire::RecordKind::kOutPacket) {
     auto header = reader.take<wire::OutPacket>();
     auto packet = wire::parse_packet(reader.rest());
-    if (header && header->incarnation == kConnection && packet && packet->segment.has(wire::kSyn)) {
-      server_next_ = packet->segment.sequence + 1;
-    }
+    if (header && packet) take_packet(*header, packet->segment);
+  } else if (kind == wire::RecordKind::kClosed) {
+    const wire::Closed closed = reader.take<wire::Closed>().value_or(wire::Closed{});
+    const auto found = connections_.find(closed.tuple);
+    if (found != connections_.end() && found->second == closed.incarnation)
+      connections_.erase(found);
   }
+}
+
+// With no twin, the guest's own sequence numbers will do. A batch has one packet, so its number
+// can name a new connection.
+wire::Incarnation Trial::incarnation_for(Bytes packet) {
+  const wire::Segment segment = wire::parse_packet(packet).value_or(wire::Packet{}).segment;
+  if (segment.dials()) return batch_;
+  const auto found =
+      connections_.find({segment.source, segment.source_port, segment.destination_port});
+  return found == connections_.end() ? 0 : found->second;
+}
+
+void Trial::take_packet(const wire::OutPacket& header, wire::Segment segment) {
+  const wire::Tuple tuple{segment.destination, segment.destination_port, segment.source_port};
+  const bool is_made_up = tuple.client == kClientAddress && tuple.client_port == kClientPort;
+  if (segment.has(wire::kSyn)) {
+    connections_[tuple] = header.incarnation;
+    if (is_made_up) server_next_ = segment.sequence + 1;
+  }
+  if ((segment.dials() || segment.is_datagram()) && peers_.size() < kMostPeersShown)
+    peers_.insert({tuple.client, tuple.client_port});
+  if (client_ == nullptr || is_made_up || (header.flags & wire::OutPacket::kQuiet) != 0) return;
+  if (header.window_shift != 0 && !segment.has(wire::kSyn))
+    segment.window = std::min<uint32_t>(header.window_bytes >> header.window_shift, UINT16_MAX);
+  Buffer packet;
+  segment.is_datagram() ? void(packet = wire::make_udp_packet(segment))
+                        : wire::append_packet(packet, segment);
+  client_->write(packet);
 }
 
 std::string Trial::end_of_output() const {

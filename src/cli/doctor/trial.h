@@ -1,6 +1,10 @@
-// One guest, run in real time without a network. Its only client is made up, and says nothing.
+// One guest, run in real time without a network. One client is made up, and says nothing.
 #pragma once
 
+#include <map>
+#include <set>
+
+#include "cli/doctor/client.h"
 #include "io/launch/guest_process.h"
 #include "protocol/wire/guest_records.h"
 #include "protocol/wire/tcp.h"
@@ -26,8 +30,14 @@ class Trial {
   // These run a batch or two.
   void connect();
   void hang_up();
+  // Passes packets both ways, until the client ends.
+  void serve(Client& client);
+  // Lets that much of the guest's time pass in a moment, by ever longer steps.
+  void skip(Duration duration);
 
   bool listening() const { return listening_; }
+  // Those that it has dialled or sent a datagram to, without its own ports.
+  const std::set<wire::Tuple>& peers() const { return peers_; }
   // Since the server began to listen.
   Duration longest_batch() const { return longest_batch_; }
   const launch::GuestProcess& process() const { return process_; }
@@ -36,10 +46,13 @@ class Trial {
  private:
   template <typename Done>
   void run_until(Time end, Done done);
-  void run_batch(uint8_t flags = 0, const Buffer& packet = {});
+  void run_batch(uint8_t flags = 0, Bytes packet = {});
+  int64_t stamp_ns() const;
   void send(uint8_t flags);
   void read_until(wire::RecordKind last);
   void take(Bytes record);
+  void take_packet(const wire::OutPacket& header, wire::Segment segment);
+  wire::Incarnation incarnation_for(Bytes packet);
 
   const Duration patience_;
   const wire::Ipv4Address service_;
@@ -52,6 +65,10 @@ class Trial {
   uint64_t batch_ = 0;
   int64_t next_timer_ns_ = 0;
   Duration longest_batch_{};
+  Duration skipped_{};
+  Client* client_ = nullptr;  // while it is being served
+  std::map<wire::Tuple, wire::Incarnation> connections_;
+  std::set<wire::Tuple> peers_;
   wire::Sequence client_next_;
   wire::Sequence server_next_;
 };

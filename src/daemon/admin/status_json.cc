@@ -72,9 +72,19 @@ Json limit_fields(const MachineStatus& machine) {
   return limits;
 }
 
+// Null if there is none. Only a primary's guest is sure to be running.
+const char* describe_neglect(const replica::Status& status, const MachineStatus& machine) {
+  if (status.role != "primary" || machine.neglect == guest::Neglect::kNone) return nullptr;
+  return machine.neglect == guest::Neglect::kNotListening
+             ? "The server has closed its last port, so it takes no new client. See its log."
+             : "Clients have waited for seconds on a port from which the server accepts none. See "
+               "its log, and the refused calls.";
+}
+
 std::vector<std::string> advice_of(const replica::Status& status, const MachineStatus& machine) {
   std::vector<std::string> advice = machine.remarks.advice;
   std::ranges::copy(machine.advice, std::back_inserter(advice));
+  if (const char* neglect = describe_neglect(status, machine)) advice.emplace_back(neglect);
   if (const char* on_hearing = advice_on(status.hearing)) advice.emplace_back(on_hearing);
   for_each_gauge(machine, [&](const guest::LimitRow& row, const guest::Gauge& gauge) {
     if (nearness_of(gauge) != Nearness::kFar) advice.push_back(limit_warning(row, gauge));
@@ -96,6 +106,7 @@ Json status_fields(const replica::Status& status, const MachineStatus& machine) 
               {"obstacle", status.obstacle == replica::Obstacle::kNone
                                ? Json()
                                : Json(words_for(status.obstacle).name)},
+              {"not_accepting", describe_neglect(status, machine) != nullptr},
               {"congested", status.congested},
               {"backup_hears", status.hearing == replica::Hearing::kNotAsked
                                    ? Json()

@@ -15,6 +15,7 @@ struct MachineStatus {
   replica::Release release;
   uint64_t outdated_files = 0;  // of those, how many the disk has in another version
   launch::Remarks remarks;
+  guest::Neglect neglect = guest::Neglect::kNone;
   std::vector<std::string> advice;  // of the machine's own, beside the guest's
   guest::Gauges gauges{};
   guest::Gauge machine_memory;

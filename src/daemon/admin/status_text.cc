@@ -42,9 +42,10 @@ std::string protection(const Json& status) {
   return holds_state(status) || status.at("role") == "joining" ? "NOT PROTECTED" : "";
 }
 
-// The same, and whether clients are waiting for the network.
+// The same, and whether clients are waiting for the network or the server.
 std::string verdict(const Json& status) {
-  return protection(status) + (status.value("congested", false) ? ", CONGESTED" : "");
+  return protection(status) + (status.value("congested", false) ? ", CONGESTED" : "") +
+         (status.value("not_accepting", false) ? ", THE SERVER ACCEPTS NOBODY" : "");
 }
 
 std::string warmth_of_spare(const Json& status) {

@@ -311,6 +311,7 @@ Loop::Answer Loop::describe(bool with_histograms) {
       .kept_files = environment_.origin().name(),
       .release = environment_.guest_release(),
       .remarks = environment_.guest().remarks(),
+      .neglect = environment_.guest().neglect(),
       .advice = environment_.upkeep().advice(),
       .gauges = environment_.guest().gauges(),
       .batched_protects = environment_.link().guest_batched_protects(),

@@ -78,6 +78,11 @@ long check_destination(const char* call, const Endpoint& destination) {
   if (is_ipv6(destination.address)) return refuse(call, "a guest has only IPv4", ENETUNREACH);
   auto allowed = std::span(control().destinations).first(control().destination_count);
   if (!wire::is_among(allowed, destination.address, destination.port)) {
+    const uint64_t packed = wire::Tuple{destination.address, destination.port}.packed();
+    auto& slots = control().refused_destinations;
+    auto* slot =
+        std::ranges::find_if(slots, [&](uint64_t each) { return each == 0 || each == packed; });
+    if (slot != slots.end()) *slot = packed;
     return refuse(
         call,
         destination.port == wire::kNameServerPort

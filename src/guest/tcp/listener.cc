@@ -210,6 +210,7 @@ Connection* Listener::dequeue() {
   Connection* connection = &queue_.front();
   queue_.pop_front();
   --queued_;
+  looks_since_accept = 0;
   --gauge(Limit::kAcceptQueue).used;
   return connection;
 }

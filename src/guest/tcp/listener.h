@@ -39,8 +39,10 @@ class Listener final : public TcpSocket {
   // As accept(), for the runtime's own listener: it is no sign that the server has begun serving.
   Connection* dequeue();
   void enqueue(Connection& connection);
+  bool has_clients() const { return queued_ > 0; }
 
   ListLink bound_link;
+  int looks_since_accept = 0;  // see neglect.h
   LoopbackPort loopback{*this};
   // No server has it. During a deploy it queues the clients of a port, until the next build
   // listens.

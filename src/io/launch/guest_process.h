@@ -127,6 +127,8 @@ class GuestProcess {
   std::optional<std::string> unlike_twin() const { return reason_of(control_->unlike_twin); }
   // The last port on which the server began to listen for clients, or 0.
   uint16_t listening_port() const { return control_->listening_port; }
+  guest::Neglect neglect() const { return control_->neglect; }
+  const auto& refused_destinations() const { return control_->refused_destinations; }
   bool has_accepted() const { return control_->has_accepted != 0; }
 
   // To sleep: set_host_asleep(true), check that output() is empty, poll wake_fd(), and then

@@ -36,7 +36,8 @@ function showVerdict([tone, headline, explanation], note = "") {
   document.title = `${headline} · Abreast`;
 }
 
-function verdictOn({ role, serving, protected: safe, record_lost, obstacle, congested, primary, spare }) {
+function verdictOn({ role, serving, protected: safe, record_lost, obstacle, congested, not_accepting, primary, spare }) {
+  if (not_accepting) return ["bad", "The server accepts nobody", "New clients get no answer. See the server's log."];
   if (record_lost) return ["bad", "No failover is possible", "etcd has lost this pair's record."];
   if (obstacle) return ["warn", "In step, but unprotected", "The loss of one machine could stop the service."];
   if (safe && congested) return ["warn", "Protected, but congested", "Clients are waiting for a network that is full. Nothing is being lost."];
