@@ -156,6 +156,18 @@ TEST(PatchedStores, NoteEachPageOnceIfTheyFillIt) {
   }
 }
 
+TEST(PatchedStores, AreMadeAndCheckedThoughCutsLeaveNoTimeForARound) {
+  Followed guest({"plain"});
+  PageList missed;
+  eventually([&] {
+    guest.image.expect_cut();
+    EXPECT_EQ(guest.pages_missed(), 0);
+    guest.image.take_missed(missed);
+    return guest.notes() > 0 && guest.image.scrub_counts().scrubbed_pages > 0;
+  });
+  EXPECT_EQ(guest.image.scrub_counts().missed_pages, 0);
+}
+
 TEST(PatchedStores, FaultAgainWhileTheHostTakesNoNotes) {
   Followed guest({"plain"});
   guest.check_while_noting(kRing);

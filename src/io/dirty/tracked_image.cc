@@ -15,6 +15,7 @@ using config::Tracking;
 
 constexpr Duration kLogPeriod = 400us;
 constexpr Duration kScanPeriod = 50ms;
+constexpr Duration kLongestWithoutUpkeep = 20ms;
 constexpr PageNumber kPagesInStretch = checkpoint::ShadowLog::Block::kPages;
 
 void give_back(MutableBytes bytes) { madvise(bytes.data(), bytes.size(), MADV_DONTNEED); }
@@ -324,9 +325,14 @@ void TrackedImage::take_some(PageList& pages) {
   if (logs_.empty()) scan(pages);
   take_noted(pages);
   scrubber_.clear({pages, lines_taken_});
-  // Only here, so never in a deploy's trial, which may kill a guest with its notes unpublished.
+  learn_from_faults();
+}
+
+// Never in a deploy's trial, which may kill a guest with its notes unpublished.
+void TrackedImage::learn_from_faults() {
+  learnt_at_ = Clock::now();
   for (size_t core = 0; core < logs_.size(); ++core)
-    patchers_[core].learn_from(logs_[core].last_faults(), patching_, Clock::now());
+    patchers_[core].learn_from(logs_[core].last_faults(), patching_, learnt_at_);
 }
 
 void TrackedImage::take_noted(PageList& pages) {
@@ -353,7 +359,13 @@ uint64_t TrackedImage::batched_protects() const {
 
 void TrackedImage::protect_in_batch() { std::ranges::for_each(logs_, &WriteLog::protect_in_batch); }
 
-void TrackedImage::expect_cut() { std::ranges::for_each(logs_, &WriteLog::expect_cut); }
+void TrackedImage::expect_cut() {
+  std::ranges::for_each(logs_, &WriteLog::expect_cut);
+  // Cuts may follow each other so closely that take_some() is never called.
+  if (is_frozen_ || !follows_writes() || Clock::now() < learnt_at_ + kLongestWithoutUpkeep) return;
+  scrubber_.advance();
+  learn_from_faults();
+}
 
 bool TrackedImage::cut_awaits_batched_protect() const {
   return std::ranges::any_of(logs_, &WriteLog::cut_awaits_batched_protect);

@@ -80,6 +80,7 @@ class TrackedImage final : public checkpoint::Tracker {
  private:
   void start_logs();
   void start_patchers();
+  void learn_from_faults();
   void take_noted(PageList& pages);
   void keep_shadow_only_in(const Extents& extents);
   // It only saves page faults later, and any thread may call it.
@@ -107,6 +108,7 @@ class TrackedImage final : public checkpoint::Tracker {
   // One for each core, however faults are tracked, since the guest may have patches already.
   std::deque<StorePatcher> patchers_;
   Patching patching_ = Patching::kNone;
+  Time learnt_at_{};
   std::atomic<uint64_t> patched_writes_ = 0;
   Scrubber scrubber_{file_->get(), shadow_, logs_};
   mutable std::mutex logs_mutex_;             // while they are replaced, and for their counts
