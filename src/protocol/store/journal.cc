@@ -17,6 +17,7 @@ constexpr Duration kLookForLogEvery = 50ms;
 constexpr size_t kBackgroundFrames = 4;
 constexpr size_t kMaxPagesInStep = 256;
 constexpr size_t kPacedPartsInFrame = 8;
+constexpr size_t kNotesInLongBurst = 1024;
 constexpr size_t kWordsFillOneInFrame = 2;
 // So the log grows by at most half an image while a base is written.
 constexpr uint64_t kBaseBytesForEachOther = 2;
@@ -70,15 +71,23 @@ void Journal::note(PageNumber page, LineMask lines, std::span<const checkpoint::
   if (lines == 0) return;
   add_page(page);
   if (log_ == 0) return;
-  if (!words.empty() && lines != checkpoint::kAllLines && has_base_ &&
-      entries_.size() < tuning_.frame_bytes / kWordsFillOneInFrame) {
+  ++notes_in_step_;
+  if (!words.empty() && lines != checkpoint::kAllLines && has_base_ && make_room_for_words())
     return append_words(entries_, page, lines, words, &shadow_[page * kPageBytes]);
-  }
   const auto [entry, is_new] = unwritten_.try_emplace(page);
   if (is_new) unwritten_order_.push_back(page);
   LineMask& unwritten = entry->second;
   unwritten_bytes_ += std::popcount(lines & ~unwritten) * kLineBytes;
   unwritten |= lines;
+}
+
+// A long burst names few pages twice, so a list of its lines would save nothing.
+bool Journal::make_room_for_words() {
+  if (entries_.size() < tuning_.frame_bytes / kWordsFillOneInFrame) return true;
+  if (notes_in_step_ < kNotesInLongBurst || store_.queued_bytes() > tuning_.max_queued_bytes / 2)
+    return false;
+  post(Kind::kAppend);
+  return true;
 }
 
 void Journal::commit() {
@@ -88,6 +97,7 @@ void Journal::commit() {
 }
 
 Time Journal::step(Time now) {
+  notes_in_step_ = 0;
   const bool has_log = follow_store();
   if (is_committing_) try_to_commit();
   if (!has_log) return now + kLookForLogEvery;

@@ -42,6 +42,7 @@ class Journal final : public checkpoint::Sink {
   void set_pages(const checkpoint::Extents& extents);
   void add_page(PageNumber page);
   std::optional<PageNumber> next_page(PageNumber from) const;
+  bool make_room_for_words();
   bool follow_store();
   void try_to_commit();
   bool has_room() const { return store_.queued_bytes() < tuning_.max_queued_bytes; }
@@ -65,6 +66,7 @@ class Journal final : public checkpoint::Sink {
   boost::unordered_flat_map<PageNumber, checkpoint::LineMask> unwritten_;
   std::deque<PageNumber> unwritten_order_;
   uint64_t unwritten_bytes_ = 0;
+  size_t notes_in_step_ = 0;
   Time written_at_{};
   Buffer entries_;  // of the next frame
   bool is_committing_ = false;
