@@ -139,7 +139,6 @@ ImageSender::Wait ImageSender::work(Time now) {
   // The guest is parked, so a capture waits for nothing.
   if (state_ == State::kCapturing) return advance(now);
   if (std::exchange(save_wanted_, false)) {
-    flush(now);  // so that the link has work meanwhile
     save_began_ = now;
     save_pages();
     return kNoWait;
@@ -446,6 +445,8 @@ void ImageSender::be_ready() {
 void ImageSender::send_all_changes() {
   auto send_round = [&] {
     for (; !round_.empty(); setup_.interruption_point()) {
+      // So the link and the joiner have work during a save.
+      if (save_began_) flush(*save_began_);
       send_from_round(kPagesInMessage);
     }
   };
