@@ -132,7 +132,7 @@ class Trial {
 
 }  // namespace
 
-int main(int count, char** arguments) {
+int main(int count, char** arguments) try {
   if (count != 4)
     return std::cerr << "usage: tracking_cost CARDS REQUESTS_PER_BATCH CHURN_MIB_S\n", 2;
   for (const char* way : {"untracked", "faulting", "patched"}) {
@@ -142,4 +142,7 @@ int main(int count, char** arguments) {
     trial.check_shadow();
     std::cout << std::endl;
   }
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  return 1;
 }
