@@ -42,6 +42,20 @@ The planted bug `datagram_sent_again` is that mistake.
 
 Looping packets back through the guest's TCP would have been exact. But twins cut segments differently on purpose, and the host would have had to ignore those connections in every report. So the two ends are joined as a pipe's are.
 
+## Through every single fault
+
+`./run audit names-all` has 23 faults for each gateway, and moves the issuer after each. These runs shared 32 cores with builds, at a load of 60 to 120. In all of them no connection was reset, the issuer saw each payment once, and every move was followed.
+
+| gateway | payments | faults with a wait of over 2 s |
+|---|---|---|
+| HAProxy | 5,396 | none |
+| Node | 7,806 | none |
+| PgBouncer | 9,669 | none |
+| Java | 3,782, of which StatsD counted 3,735 | the first three: 2.5, 2.4 and 3.2 s |
+| Java, with overlapped checkpoints | 4,805, of which StatsD counted 4,765 | the first two: 2.5 and 3.7 s |
+
+So Java's trial failed twice. Its payments may take two TLS handshakes, in a JVM that has yet to compile them, and each round trip waits for the disks. On that crowded machine such waits reached 2.5 s between the faults too.
+
 ## A wrong guess
 
 We thought that PgBouncer follows a name after `dns_max_ttl`. It asks only when it opens a link, so the example sets `server_lifetime`.
