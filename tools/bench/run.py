@@ -113,7 +113,7 @@ class Run:
         tables_mib = int(options["cards"]) // CARDS_IN_MIB + JOURNAL_MIB
         tables_mib += CHURN_TABLE_MIB if int(options.get("churn", 0)) else 0
         copies = 2 if options.get("mode", "lockstep") in PAIRED_MODES else 1
-        return costs | {"extra_mib": max(memory.values()) - copies * tables_mib}
+        return costs | {"extra_mib": max(memory.values()) - copies * tables_mib, "busy": self.watcher.busy_shares()}
 
     def _pair(self):
         watcher, statuses = self.watcher, [status for _, status in self.watcher.samples]

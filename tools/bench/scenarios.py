@@ -1,5 +1,6 @@
 """Scenarios without faults. Each drives a Run, and returns the benchmark's own figures."""
 
+import itertools
 import math
 import time
 
@@ -140,6 +141,9 @@ def rising_load(run):
     points = [(rate / 1000, *map(span.percentile_ms, (0.5, 0.99))) for rate, span in steps]
     p99s = _draw(run, "thousand requests/s", points)
     held = [rate for (rate, _), p99 in zip(steps, p99s) if p99 <= P99_LIMIT_MS]
+    starts = [run.at(number * float(run.settings.load["step_every"])) for number in range(len(steps) + 1)]
+    for (rate, _), times in zip(steps, itertools.pairwise(starts)):
+        run.details.append(f"{rate / 1000:g} thousand requests/s: busy={run.watcher.busy_shares(*times)}")
     return {"max_rate": max(held, default=None), "p99s": p99s}
 
 

@@ -79,6 +79,19 @@ class Watcher:
         steps = itertools.pairwise(count for count in counts if count is not None)
         return sum(max(after - before, 0) for before, after in steps) / self.seconds()
 
+    def busy_shares(self, start_ms=0, end_ms=math.inf):
+        """Of each machine in turn: its main loop's, its guest's and its senders'. An old build has none."""
+        within = [sample for sample in self.samples if start_ms <= sample[0] <= end_ms]
+        if len(within) < 2:
+            return []
+        (began_ms, first), (ended_ms, last) = within[0], within[-1]
+        shares = []
+        for machine, stage in itertools.product(self._machines, ("loop", "guest", "sending")):
+            counts = [(each["machines"].get(machine) or {}).get(f"{stage}_busy_ms") for each in (first, last)]
+            if None not in counts:
+                shares.append(round((counts[1] - counts[0]) / (ended_ms - began_ms), 2))
+        return shares
+
     def first_seen_ms(self, after_ms, protected):
         """When, after that Unix time, the pair was first seen protected or not. None if never."""
         later = ((unix_ms, status) for unix_ms, status in self.samples if unix_ms > after_ms)

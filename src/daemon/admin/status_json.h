@@ -32,6 +32,10 @@ struct MachineStatus {
   uint64_t write_faults = 0;
   uint64_t frames_not_received = 0;
   uint64_t frames_not_sent = 0;
+  // Processor time can't show these, since idle threads spin.
+  Duration loop_busy{};
+  Duration guest_busy{};
+  Duration sending_busy{};
   uint64_t log_lines_dropped = 0;
   uint64_t guest_log_lines_dropped = 0;
   uint64_t capture_packets_dropped = 0;

@@ -92,7 +92,9 @@ void Loop::run() {
     guest_signals.look(environment_.guest(), now);
     guest_limits.look(environment_.guest(), now);
     guest_polling.look(environment_.guest(), now);
-    if (traffic) spin_until = now + config_.machine.spin;
+    if (!traffic) continue;
+    spin_until = now + config_.machine.spin;
+    busy_ += Clock::now() - now;
   }
 }
 
@@ -327,6 +329,9 @@ Loop::Answer Loop::describe(bool with_histograms) {
       .write_faults = environment_.guest_faults(),
       .frames_not_received = frames.receive_drops,
       .frames_not_sent = frames.overflowed + frames.failed,
+      .loop_busy = busy_,
+      .guest_busy = node_.guest_busy_time(),
+      .sending_busy = frames.sending,
       .log_lines_dropped = io::log_lines_dropped(),
       .guest_log_lines_dropped = environment_.guest().log_lines_dropped(),
       .capture_packets_dropped = capture_ ? capture_->packets_dropped() : 0};

@@ -76,6 +76,7 @@ class Loop {
   Time guest_seen_at_{};
   std::string etcd_cluster_;  // that last answered
   bool leaving_ = false;
+  Duration busy_{};  // in rounds that had traffic
   Time memory_look_at_{};
   bool leaves_for_memory_ = false;
   bool guest_awaits_memory_ = false;

@@ -123,6 +123,7 @@ size_t FrameSender::fill_batch() {
 bool FrameSender::send_batch(bool may_wait) {
   size_t count = fill_batch();
   for (size_t done = 0; done < count;) {
+    const Time began = Clock::now();
     if (!may_send()) {
       counters_.fenced += count - done;
       break;
@@ -131,7 +132,9 @@ bool FrameSender::send_batch(bool may_wait) {
     if (sent > 0) {
       counters_.sent += sent;
       done += sent;
-      if (may_wait) std::this_thread::sleep_until(pace_->charge(sent, Clock::now()));
+      const Time now = Clock::now();
+      counters_.sending_ns += (now - began).count();
+      if (may_wait) std::this_thread::sleep_until(pace_->charge(sent, now));
     } else if (errno == EAGAIN && may_wait && !stopping_) {
       // The device is slower than we are. Waiting fills our queue, which holds the caller back.
       pollfd room{.fd = socket_.get(), .events = POLLOUT};

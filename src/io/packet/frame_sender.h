@@ -22,7 +22,7 @@ class FrameSender {
   static constexpr size_t kQueueBytes = 4 << 20;
 
   struct Counters {
-    std::atomic<uint64_t> sent, overflowed, fenced, failed;
+    std::atomic<uint64_t> sent, overflowed, fenced, failed, sending_ns;
   };
 
   // Without `thread_spin` there is no thread, and flush() sends. `fence` must outlive the sender.

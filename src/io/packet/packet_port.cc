@@ -109,6 +109,7 @@ PacketPort::Counters PacketPort::counters() {
     total.overflowed += sender->counters().overflowed;
     total.fenced += sender->counters().fenced;
     total.failed += sender->counters().failed;
+    total.sending += Duration(sender->counters().sending_ns.load());
   }
   return total;
 }

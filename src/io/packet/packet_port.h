@@ -34,6 +34,7 @@ class PacketPort {
     uint64_t overflowed = 0;  // given to send() when there was no room
     uint64_t fenced = 0;      // see allow_until()
     uint64_t failed = 0;      // refused by the kernel: too long, or the interface is down
+    Duration sending{};       // in the kernel, by all threads
   };
 
   // Throws Error if the interface or the privilege is missing, or a kernel interface has the

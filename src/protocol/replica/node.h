@@ -106,6 +106,7 @@ class Node {
   // and its shadow discarded: the pair is parting, and this replica's state needs neither.
   bool forgo_checkpoints() { return role_->forgo_checkpoints(); }
   bool guest_is_busy() const { return replica_.guest && replica_.guest->is_busy(); }
+  Duration guest_busy_time() const { return replica_.clocks.guest_busy; }
   // The record as this replica knows it, unless it is a spare.
   const Record* record() const { return replica_.session ? &replica_.session->record() : nullptr; }
   bool may_end() const { return replica_.leaving && is_dispensable(); }
