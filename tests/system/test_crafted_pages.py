@@ -7,6 +7,7 @@ from support import obliging
 from support.faults import FaultTest
 
 PAGES = 32768
+GUESSES_IN_A_SEGMENT = 100
 PAGES_IN_A_REQUEST = 256
 # XXH3 adds its seed to these two before it mixes in a page's words at offsets 512 and 640.
 XXH3_SECRETS = (0xCB00C391BB52283C, 0x4EF90DA297486471)
@@ -51,8 +52,13 @@ class CraftedPages(FaultTest):
         connection.sendall(b"10**8 + real_pid()")
         with connection.makefile() as answers:
             primary = int(answers.read(9)) - 10**8
+        # The server takes each read for a request, so none may be longer than a segment.
+        self.assertIsNone(obliging.ask(connection, "exec('guesses = []')"))
+        for first in range(0, PAGES, GUESSES_IN_A_SEGMENT):
+            some = guesses[first : first + GUESSES_IN_A_SEGMENT]
+            self.assertIsNone(obliging.ask(connection, f"guesses.extend({some})"))
         for first in range(0, PAGES, PAGES_IN_A_REQUEST):
-            some = guesses[first : first + PAGES_IN_A_REQUEST]
+            some = f"guesses[{first}:{first + PAGES_IN_A_REQUEST}]"
             self.assertEqual(obliging.ask(connection, f"write({first}, {some}, {primary})"), 1)
         self.assertGreaterEqual(lab.status()["checkpoints_total"], PAGES // PAGES_IN_A_REQUEST)
         self.fail_over(lab)
