@@ -108,6 +108,7 @@ Json status_fields(const replica::Status& status, const MachineStatus& machine) 
                                : Json(words_for(status.obstacle).name)},
               {"not_accepting", describe_neglect(status, machine) != nullptr},
               {"congested", status.congested},
+              {"twin_rests", status.twin_rests},
               {"backup_hears", status.hearing == replica::Hearing::kNotAsked
                                    ? Json()
                                    : Json(status.hearing == replica::Hearing::kAll)},
