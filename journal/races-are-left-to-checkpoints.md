@@ -1,5 +1,7 @@
 # Races are left to checkpoints, so far
 
+[A later entry](the-twin-rests-in-a-storm.md) says what a pair does when they are many.
+
 **Problem.** The busiest card takes 5% of requests, and twins' threads reach it in different orders. Each such answer waits for a checkpoint.
 
 **Options.** [race_cost](../tests/guest/race_cost.cc) is a model on real cores, outside Abreast. Two twins of eight threads take 150,000 requests/s of 45 µs each, with the authorizer's 64 locks and skewed cards. It has no checkpoints and no faults.

@@ -4,7 +4,7 @@ import contextlib
 
 from lab import memcached
 from lab.single_faults import CORE_FAULTS, LASTING_S, REPLICA_FAULTS, Step, endure, wait_steady
-from support import Load
+from support import ALONE, Load
 from support.faults import FaultTest
 from support.servers import Repeating, ServerTest
 
@@ -100,6 +100,11 @@ class Authorizer(FaultTest):
                 lambda now: (now["machines"]["b"] or {}).get("images_differed_total"),
                 timeout_s=30,
             )
+
+
+class Storms(FaultTest):
+    cores = ALONE
+    usual_s = 10
 
     def rest_through_a_takeover(self, storage):
         def rests(status):
