@@ -12,6 +12,7 @@
 #include "daemon/loop/settings.h"
 #include "io/packet/overlay.h"
 #include "protocol/flow/tuning.h"
+#include "protocol/store/log_reader.h"
 
 namespace abreast::daemon {
 
@@ -77,6 +78,7 @@ void RealEnvironment::take_up_next_guest() {
 
 dirty::TrackedImage& RealEnvironment::image() {
   if (image_) return *image_;
+  preloading_ = {};
   image_.emplace(guest(), shadow_.bytes(), config_.checkpoint.tracking);
   if (config_.checkpoint.patch_stores) {
     // A trial is too slow for any store to be frequent, and should try as many as it can.
@@ -102,6 +104,21 @@ void RealEnvironment::start_image_alone(Role role) {
   uses_shadow_ = true;
   link_.start_image_alone(std::bind_front(&RealEnvironment::image, this), role, store(),
                           [this]() -> store::Journal& { return journal_.value(); });
+}
+
+// A shadow that has been used is at least as good already.
+void RealEnvironment::preload_shadow() try {
+  if (image_ || std::exchange(uses_shadow_, true)) return;
+  preloading_ = std::jthread([this](const std::stop_token& stop) {
+    try {
+      dirty::ThreadPool pool(config_.machine.spin);
+      store::LogReader log(store(), shadow_.bytes(), pool);
+      while (!log.is_done() && !stop.stop_requested()) log.read_frames();
+    } catch (const std::exception& error) {
+      spdlog::warn("This machine's disk is no help to its join: {}", error.what());
+    }
+  });
+} catch (const std::system_error&) {  // It has no thread to spare, and the join only takes longer.
 }
 
 const store::Status& RealEnvironment::store_status() {
@@ -144,6 +161,7 @@ void RealEnvironment::hang_up() {
 
 void RealEnvironment::discard_shadow() {
   if (image_) return;
+  preloading_ = {};
   or_throw(madvise(shadow_.bytes().data(), shadow_.bytes().size(), MADV_DONTNEED),
            "clear the shadow");
 }

@@ -131,6 +131,7 @@ class RealEnvironment final : public replica::Environment {
     guest().note_loading_from_store();
   }
   void start_guest_on_files() override;
+  void preload_shadow() override;
 
   const replica::Release& guest_release() const override { return guests_.release(); }
   bool forget_release() override { return guests_.forget_release(); }
@@ -196,8 +197,9 @@ class RealEnvironment final : public replica::Environment {
   std::optional<dirty::TrackedImage> image_;  // made when first needed
   bool expects_warm_joiner_ = false;
   bool uses_shadow_ = false;
-  Link link_;      // after the image, which its thread uses
-  Upkeep upkeep_;  // and after the link
+  std::jthread preloading_;  // only while there is no image
+  Link link_;                // after the image, which its thread uses
+  Upkeep upkeep_;            // and after the link
 };
 
 }  // namespace abreast::daemon

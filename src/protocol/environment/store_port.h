@@ -35,8 +35,11 @@ class StorePort {
   virtual void keep_image_aside() {}
   // Fills a guest that has never run from the store. Leads to kInstalled or Node::on_link_down().
   virtual void load_image() {}
-  // After that and hang_up(): as start_guest(), but when the new guest starts empty, it has the
-  // files that the loaded one had. It runs the program that is on the disk now.
+  // A hint that this machine is about to join one that has nearly its store's checkpoint. The
+  // shadow may be filled with that meanwhile, so that most pages cross as hashes.
+  virtual void preload_shadow() {}
+  // After load_image() and hang_up(): as start_guest(), but when the new guest starts empty, it has
+  // the files that the loaded one had. It runs the program that is on the disk now.
   virtual void start_guest_on_files() {}
 };
 

@@ -219,8 +219,10 @@ std::optional<std::string> Recovery::reason_to_wait() const {
       return fmt::format("{} has the service's state, but is not writing to etcd.", name);
     if (theirs.record && record_.value().disk_of(name) != nullptr)
       return fmt::format("The service is down. Waiting for {} to look at its disk.", name);
-    if (theirs.stored > own || (theirs.stored == own && name < replica_.settings.name))
+    if (theirs.stored > own || (theirs.stored == own && name < replica_.settings.name)) {
+      replica_.environment.preload_shadow();
       return fmt::format("The service is down. {} is bringing it back from its disk.", name);
+    }
   }
   if (std::ranges::any_of(spares_, [&](const auto& spare) { return clocks_.now < spare.second; }))
     return "The service is down. Asking the spares whether they know of a later record.";
