@@ -113,6 +113,7 @@ void Recovery::watch() {
     note_ = "Another machine knows of a later record. Looking for it in etcd.";
   } else if (const std::optional<std::string> flaw = own_flaw()) {
     note_ = note_on(*flaw);
+    if (found_ && found_->condition == Condition::kWhole) replica_.environment.preload_shadow();
   } else {
     ask_witnesses();
     note_ = reason_to_wait().value_or("");
