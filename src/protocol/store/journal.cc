@@ -21,6 +21,8 @@ constexpr size_t kNotesInLongBurst = 1024;
 constexpr size_t kWordsFillOneInFrame = 2;
 // So the log grows by at most half an image while a base is written.
 constexpr uint64_t kBaseBytesForEachOther = 2;
+// A disk that is catching up then gains on the changes, in a compaction too.
+constexpr uint64_t kWrittenForEachListed = kBaseBytesForEachOther + 2;
 constexpr std::array<uint8_t, kPageBytes> kZeros{};
 
 }  // namespace
@@ -77,7 +79,9 @@ void Journal::note(PageNumber page, LineMask lines, std::span<const checkpoint::
   const auto [entry, is_new] = unwritten_.try_emplace(page);
   if (is_new) unwritten_order_.push_back(page);
   LineMask& unwritten = entry->second;
-  unwritten_bytes_ += std::popcount(lines & ~unwritten) * kLineBytes;
+  const size_t listed_bytes = std::popcount(lines & ~unwritten) * kLineBytes;
+  unwritten_bytes_ += listed_bytes;
+  if (has_base_ && !store_.insists()) listed_in_step_bytes_ += listed_bytes;
   unwritten |= lines;
 }
 
@@ -96,8 +100,20 @@ void Journal::commit() {
   if (is_committing_) try_to_commit();
 }
 
+// A thread that is always busy may note far more than a frame between two steps.
 Time Journal::step(Time now) {
   notes_in_step_ = 0;
+  const uint64_t owed_frames =
+      std::exchange(listed_in_step_bytes_, 0) * kWrittenForEachListed / tuning_.frame_bytes;
+  const size_t queue_bytes = (kBackgroundFrames + owed_frames) * tuning_.frame_bytes;
+  Time next = write_frame(now, queue_bytes);
+  for (uint64_t frame = 0; frame < owed_frames && next <= now; ++frame)
+    next = write_frame(now, queue_bytes);
+  return next;
+}
+
+// What no client waits for is written only while less than `queue_bytes` is queued.
+Time Journal::write_frame(Time now, size_t queue_bytes) {
   const bool has_log = follow_store();
   if (is_committing_) try_to_commit();
   if (!has_log) return now + kLookForLogEvery;
@@ -108,8 +124,7 @@ Time Journal::step(Time now) {
     write_base(base_owed_bytes());
     return now;
   }
-  if (store_.queued_bytes() >= kBackgroundFrames * tuning_.frame_bytes || !has_room())
-    return now + kLookForRoomEvery;
+  if (store_.queued_bytes() >= queue_bytes || !has_room()) return now + kLookForRoomEvery;
   if (!has_changes()) written_at_ = now;
   // A first base would only write those pages again.
   if (has_base_ &&

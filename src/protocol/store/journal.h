@@ -43,6 +43,7 @@ class Journal final : public checkpoint::Sink {
   void add_page(PageNumber page);
   std::optional<PageNumber> next_page(PageNumber from) const;
   bool make_room_for_words();
+  Time write_frame(Time now, size_t queue_bytes);
   bool follow_store();
   void try_to_commit();
   bool has_room() const { return store_.queued_bytes() < tuning_.max_queued_bytes; }
@@ -67,6 +68,7 @@ class Journal final : public checkpoint::Sink {
   std::deque<PageNumber> unwritten_order_;
   uint64_t unwritten_bytes_ = 0;
   size_t notes_in_step_ = 0;
+  uint64_t listed_in_step_bytes_ = 0;  // while checkpoints may be left out
   Time written_at_{};
   Buffer entries_;  // of the next frame
   bool is_committing_ = false;

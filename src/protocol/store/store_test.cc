@@ -354,6 +354,24 @@ TEST_F(StoreTest, ADiskThatFailedAsItWasOpenedLaterGetsTheWholeTable) {
   EXPECT_TRUE(recover(disk_) == std::pair(uint64_t{3}, state));
 }
 
+TEST_F(StoreTest, ADiskThatIsNotAwaitedCatchesUpThoughEachStepChangesMoreThanAFrame) {
+  Machine machine(disk_);
+  machine.serve_alone();
+  machine.save(1);
+  machine.store.insist(false);
+  std::ranges::fill(machine.guest.image().shadow, 1);
+  checkpoint::PageNumber page = 0;
+  for (uint64_t batch = 2; batch < 30; ++batch) {
+    for (size_t left = batch == 2 ? kPages : 4; left > 0; --left)
+      machine.journal.note(page++ % kPages, checkpoint::kAllLines, {});
+    machine.store.describe(machine.manifest(batch));
+    machine.journal.commit();
+    machine.journal.step(machine.now);
+    machine.drain();
+  }
+  EXPECT_GT(machine.store.status().saved_ticket, 1);
+}
+
 TEST_F(StoreTest, WritesAFirstImageOnce) {
   Machine machine(disk_);
   machine.guest.write(0, Buffer(kImageBytes, 1));
