@@ -130,6 +130,7 @@ Time Journal::write_frame(Time now, size_t queue_bytes) {
   if (has_base_ &&
       (unwritten_bytes_ >= tuning_.frame_bytes || now >= written_at_ + kWriteChangesEvery)) {
     write_changes();
+    excuse_arrears();
     if (!entries_.empty()) post(Kind::kAppend);
     return now;
   }
@@ -201,11 +202,19 @@ void Journal::begin_base(Kind kind) {
   if (!entries_.empty()) post(Kind::kAppend);
   post(kind);
   base_at_ = 0;
-  log_bytes_ = base_bytes_ = base_read_bytes_ = 0;
+  log_bytes_ = base_bytes_ = arrears_bytes_ = base_read_bytes_ = 0;
+}
+
+// The guest may write as much as the disk that counts can take. A disk like it catches up only by
+// putting its base off, which costs it at most half an image of room in each.
+void Journal::excuse_arrears() {
+  const bool is_behind = unwritten_bytes_ > tuning_.max_queued_bytes / 4 && !store_.insists();
+  if (is_behind && arrears_bytes_ < page_count_ * kPageBytes / 2) arrears_bytes_ += entries_.size();
 }
 
 uint64_t Journal::base_owed_bytes() const {
-  const uint64_t due_bytes = base_at_ ? kBaseBytesForEachOther * (log_bytes_ - base_bytes_) : 0;
+  const uint64_t due_bytes =
+      base_at_ ? kBaseBytesForEachOther * (log_bytes_ - base_bytes_ - arrears_bytes_) : 0;
   return due_bytes - std::min(due_bytes, base_read_bytes_);
 }
 

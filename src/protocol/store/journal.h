@@ -50,6 +50,7 @@ class Journal final : public checkpoint::Sink {
   bool has_changes() const { return !unwritten_.empty() || !entries_.empty(); }
   void write_changes();
   void begin_base(Kind kind);
+  void excuse_arrears();
   uint64_t base_owed_bytes() const;
   uint64_t add_to_base(uint64_t bytes);
   uint64_t write_base(uint64_t bytes);
@@ -77,6 +78,7 @@ class Journal final : public checkpoint::Sink {
   std::optional<PageNumber> base_at_;  // while one is being written
   uint64_t log_bytes_ = 0;             // since the last one began
   uint64_t base_bytes_ = 0;            // of those
+  uint64_t arrears_bytes_ = 0;         // likewise: see excuse_arrears()
   uint64_t base_read_bytes_ = 0;
   Time base_due_at_{};
 };

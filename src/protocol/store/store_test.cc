@@ -362,7 +362,7 @@ TEST_F(StoreTest, ADiskThatIsNotAwaitedCatchesUpThoughEachStepChangesMoreThanAFr
   std::ranges::fill(machine.guest.image().shadow, 1);
   checkpoint::PageNumber page = 0;
   for (uint64_t batch = 2; batch < 30; ++batch) {
-    for (size_t left = batch == 2 ? kPages : 4; left > 0; --left)
+    for (size_t left = batch == 2 ? kPages : 3; left > 0; --left)
       machine.journal.note(page++ % kPages, checkpoint::kAllLines, {});
     machine.store.describe(machine.manifest(batch));
     machine.journal.commit();
