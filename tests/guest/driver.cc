@@ -143,7 +143,11 @@ Output Driver::wait(Duration duration) {
 
 std::string Driver::run_to_exit() {
   try {
-    wait(10s);
+    // How many batches a busy guest needs depends on the machine's speed.
+    Time deadline = Clock::now() + kPatience;
+    do {
+      wait(10s);
+    } while (next_timer_ns_ <= now_ns_ && Clock::now() < deadline);
   } catch (const Error&) {
     return process_.exit_reason().value_or("");
   }
