@@ -27,3 +27,18 @@ So a guest that has lately computed for long keeps its twin. One that first does
 - The first build never rested, since it asked the release for its cores, and a release means nothing until the first deploy.
 - I had also kept the twin of any server with inner waits. But a pool of threads always has those, and the guard that needs them stands aside for twins that race.
 - The two system tests stalled for 2.6 and 3.5 s, once in five runs, on a machine with four runnable threads for each core. No answer was wrong. They need 10,000 requests/s to make a storm, so they now ask for quiet cores.
+- I had core 0 stand in for an absent core for only 16 calls at a time, so that it would not neglect the others. But where cores sleep between calls, core 0 sleeps for 0.5 ms before each stand-in. I took that back by reasoning, after a crowded lab served very slowly.
+
+## What is left
+
+Single runs of 4 s on the same machine, with 2,000,000 cards. `--work 32` took 40 µs there. The store still logged whole lines. No answer was wrong.
+
+| Load | p50, ms | p99, ms | |
+|---|---|---|---|
+| `sale`, `solo` | 0.27 | 1.3 | So the runtime is no longer what stops it. |
+| `sale`, the bare server, on 19,900 connections | 16 | 2,718 | Its busiest thread is full. |
+| `sale` with `--work 24`, a pair without storage | 19 | 173 | A checkpoint takes 1.9 ms to prepare, 0.6 to 1.1 to capture, and 6 to 8 from the park to its confirmation. |
+| `sale` with `--work 24`, with storage | 7,281 | 12,885 | The pair had no backup. |
+| `cores-rate` with storage | 2,634 | 6,543 | It lost its backup. |
+| `half-million`, `solo` | 405 | 3,876 | |
+| `half-million`, a pair without storage | 1,518 | 5,704 | |
