@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Callable
 
-from bench import deploys, faults, fleet, network, servers, spares, storage, volumes, vrrp
+from bench import deploys, faults, fleet, network, servers, spares, storage, surges, volumes, vrrp
 from bench.scenarios import agreement, costs, overload, rising_load, rising_size, steady, storm
 from bench.scenarios import false_alarms, racing, rising_cores, what_is_told
 from lab import java, memcached
@@ -36,6 +36,7 @@ SALE_LOAD = MANY | {"rate": 150_000}
 HALF_MILLION = {"rate": 500_000, "workers": 8}
 # These end beyond what the pair can carry, where a long wait is the clients' own queueing.
 OVERLOADING = {"max_stall_ms": None, "patience": 60}
+ORDERLY = {"shortfall": 0.1, "wait": 2, "drain": 1.2}
 CLIMBING = OVERLOADING | {"step_every": 3, "workers": 8}
 
 
@@ -173,6 +174,15 @@ BENCHMARKS = {
         load=CLIMBING | {"rate": 100_000, "rate_step": 50_000, "step_every": 1},
         seconds=30,
     ),
+    "orderly": Benchmark(
+        "1.2 and 2 times the pair's limit, for 10 s each",
+        surges.orderly,
+        load=CLIMBING | {"rate": 80_000, "rate_step": 20_000, "step_every": 1},
+        seconds=30,
+        targets={"partings": 0}
+        | {f"{surge}_{name}": most for surge in surges.SURGES for name, most in ORDERLY.items()},
+    ),
+    "crowded": Benchmark("both machines under the fault `crowd`", surges.crowded, seconds=300, targets=PROTECTED),
     "curve-size": Benchmark("p99 against the guest's size", rising_size, seconds=10),
     "periodic": Benchmark("no comparison, as a baseline", lab={"mode": "periodic"}),
     "far": Benchmark(

@@ -103,7 +103,7 @@ def normal_after_s(run, start_s, end_s):
     return None
 
 
-def _climb(run, is_beyond, lab_changes=None):
+def climb(run, is_beyond, lab_changes=None):
     """Raises the rate until `is_beyond(rate, span)` of a step. Returns that pair for each step."""
     load, steps = run.settings.load, []
     step_s = float(load["step_every"])
@@ -137,7 +137,7 @@ def _draw(run, axis, points):
 
 
 def rising_load(run):
-    steps = _climb(run, lambda _, span: span.percentile_ms(0.99) > P99_LIMIT_MS)
+    steps = climb(run, lambda _, span: span.percentile_ms(0.99) > P99_LIMIT_MS)
     points = [(rate / 1000, *map(span.percentile_ms, (0.5, 0.99))) for rate, span in steps]
     p99s = _draw(run, "thousand requests/s", points)
     held = [rate for (rate, _), p99 in zip(steps, p99s) if p99 <= P99_LIMIT_MS]
@@ -157,7 +157,7 @@ def rising_cores(run):
 
     has_backup, rates = run.settings.lab.get("mode", "lockstep") in PAIRED_MODES, []
     for cores in CORE_COUNTS:
-        steps = _climb(run, is_beyond, {"cores": cores, "threads": cores})
+        steps = climb(run, is_beyond, {"cores": cores, "threads": cores})
         rates.append(max((step[0] for step in steps if not is_beyond(*step)), default=0))
         p99s = " ".join(f"{rate // 1000}k={span.percentile_ms(0.99)}" for rate, span in steps)
         run.details.append(f"{cores} cores, p99_ms: {p99s}")
@@ -179,7 +179,7 @@ def overload(offer_s):
     """Climbs until a tenth of the load is left waiting, and then offers twice the most served."""
 
     def scenario(run):
-        steps = _climb(run, lambda rate, span: span.served_rate() < 0.9 * rate)
+        steps = climb(run, lambda rate, span: span.served_rate() < 0.9 * rate)
         offered, most_mib = 2 * max(span.served_rate() for _, span in steps), 0
         memory_before = max(memory_mib(run.lab).values())
         with run.load(rate=offered, rate_step=0, warm_up=0, duration=offer_s):
