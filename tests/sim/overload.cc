@@ -51,9 +51,14 @@ bool Overload::stalls_are_limited() const {
 Duration Overload::time_for(const Host& host, size_t packets) const {
   if (!world_.scenario.strain) return {};
   const bool is_spared = world_.scenario.strain == Strain::kWriteFaults && !host.tracks_writes();
-  return duration_cast<Duration>(kTimePerPacket * packets /
-                                 (&host == world_.oracle->primary() ? primarys_speed_ : 1) *
-                                 (is_spared ? 1 : slowness_.at(host.index())));
+  const Duration usual = duration_cast<Duration>(
+      kTimePerPacket * packets / (&host == world_.oracle->primary() ? primarys_speed_ : 1));
+  if (phase_ != Phase::kStrained || is_spared) return usual;
+  // What is left of the batch when the overload ends goes at the usual speed.
+  const double slowness = slowness_.at(host.index());
+  const Duration left = std::max(phase_began_ + length_ - world_.now(), Duration{});
+  const Duration slowed = std::min(usual, duration_cast<Duration>(left / slowness));
+  return usual + duration_cast<Duration>(slowed * (slowness - 1));
 }
 
 std::optional<double> Overload::link_rate() const {
@@ -243,12 +248,8 @@ void Overload::on_parting(const replica::Record& before, const replica::Record& 
                               !std::exchange(has_tried_others_, true),
                           "swap: {} took over, and can do no better", record.primary.name);
   }
-  // Its twin may have begun the same batch only after the overload, and so been much the faster.
-  const bool began_slow = world_.scenario.strain == Strain::kBothCrawl &&
-                          phase_ > Phase::kStrained &&
-                          world_.now() < phase_began_ + 2 * world_.scenario.settings.guest_timeout;
   // Neither replica ever falls silent here, so only the controller has a reason to give.
-  const bool is_stuck = (may_be_stuck_ == gone.name || began_slow) && takes_over &&
+  const bool is_stuck = may_be_stuck_ == gone.name && takes_over &&
                         record.reason == describe(replica::Health::kGuestStuck);
   world_.require(is_stuck || cause_given_as(record.reason), "blame: \"{}\" is not what happened",
                  record.reason);

@@ -103,8 +103,7 @@ TEST(Scripted, AStandbyThatDistrustsTheRecordRejoinsWithoutARestart) {
 }
 
 TEST(Scripted, TheEndOfAnOverloadPassesForNoStuckGuest) {
-  const std::string failure = failure_of("slow_batch_after_tracking", "blame");
-  support::known_bug(251, [&] { EXPECT_EQ(failure, ""); });
+  expect_to_pass("slow_batch_after_tracking");
 }
 
 TEST(Scripted, NoDiskServesWhileTheSpareKnowsOfALaterRecord) {
