@@ -36,7 +36,7 @@ def orderly(run: Any) -> dict[str, Any]:
 def crowded(run: Any) -> dict[str, float]:
     """Both machines' cores stand still for a fifth of the time."""
     with run.load():
-        for machine in run.lab.state().nodes:
+        for machine in run.lab.state().machines:
             run.lab.fault(f"crowd {machine}")
     run.lab.fault("resume")
     return {}
