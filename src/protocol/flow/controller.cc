@@ -223,7 +223,8 @@ double Controller::backups_slowness() const {
 }
 
 Duration Controller::longest_guest_lag() const {
-  return duration_cast<Duration>(settings_.guest_timeout / 2 / backups_slowness());
+  const Duration most = has_backlog() ? tuning::kGuestLagInBacklog : Duration::max();
+  return duration_cast<Duration>(std::min(settings_.guest_timeout / 2, most) / backups_slowness());
 }
 
 // Of two guests that have all they can do, the backup's is usually the slower, and stays as far

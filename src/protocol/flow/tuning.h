@@ -232,6 +232,9 @@ inline constexpr Duration kCongestedAt = 20ms;
 // of which a client's delayed ACK takes 40. Below it every repeat is for a real loss. That lasts
 // as much longer, since clients' ACKs follow the last of the backlog.
 inline constexpr Duration kHoldRepeatsAt = 120ms;
+// The guest is then given only this much work at a time, so that the backlog waits where it merges
+// and takes turns, and no cut waits behind it.
+inline constexpr Duration kGuestLagInBacklog = 20ms;
 // Answers that have waited that long are far fewer bytes than this: 1 MiB at the main load.
 inline constexpr size_t kBytesHeldByDownloads = 4 << 20;
 // Input is pushed back at this many lag limits. At one, that would hide a backup that is too slow.

@@ -61,9 +61,10 @@ bool InputQueue::push(const wire::MacAddress& next_hop, Bytes packet, Time arriv
 }
 
 bool InputQueue::append_entry(const wire::MacAddress& next_hop, Bytes packet, Time arrived_at) {
-  if (!has_room()) return false;
+  if (!has_room() || packet.empty()) return false;
   bytes_ += packet.size();
   entries_.push_back({next_hop, Buffer(packet.begin(), packet.end()), arrived_at});
+  places_.emplace_back();
   return true;
 }
 
@@ -73,7 +74,7 @@ void InputQueue::merge(const wire::MacAddress& next_hop, const wire::Packet& pac
   const wire::Segment& next = packet.segment;
   if (latest_.empty()) latest_.resize(size_t{1} << kSlotBits);
   uint64_t& latest = latest_[connection_of(next) * kOdd >> (64 - kSlotBits)];
-  Entry* entry = latest > std::max(taken_, sealed_) ? &entries_[latest - taken_ - 1] : nullptr;
+  Entry* entry = latest > sealed_ && is_waiting(latest) ? &entries_[latest - taken_ - 1] : nullptr;
   const auto last = entry != nullptr ? wire::parse_packet(entry->packet) : std::nullopt;
   bool is_behind_it = false;
   if (last && is_plain(*last) && is_plain(packet) && entry->next_hop == next_hop &&
@@ -84,8 +85,12 @@ void InputQueue::merge(const wire::MacAddress& next_hop, const wire::Packet& pac
                    !next.payload.empty();
   }
   // What follows may overtake a repeat of older bytes, and nothing else.
-  if (append_entry(next_hop, packet.bytes, arrived_at) && !is_behind_it)
-    latest = taken_ + entries_.size();
+  if (!append_entry(next_hop, packet.bytes, arrived_at) || is_behind_it) return;
+  const uint64_t previous = std::exchange(latest, taken_ + entries_.size());
+  if (!last) return;
+  const bool was_full = last->segment.payload.size() + next.payload.size() > kMaxMergedBytes;
+  places_.back() = {previous, places_[previous - taken_ - 1].full_before + (was_full ? 1 : 0)};
+  if (was_full) busy_.emplace(places_.back().full_before, latest);
 }
 
 bool InputQueue::extend(Entry& entry, const wire::Segment& last, const wire::Segment& next) {
@@ -100,19 +105,44 @@ bool InputQueue::extend(Entry& entry, const wire::Segment& last, const wire::Seg
   entry.packet.clear();
   wire::append_packet(entry.packet, merged);
   bytes_ += added->size();
-  if (!added->empty()) {
-    ++entry.merged;
-    ++merged_;
-  }
+  if (!added->empty()) ++entry.merged;
   return true;
 }
 
+bool InputQueue::is_waiting(uint64_t number) const {
+  return number > taken_ && !entries_[number - taken_ - 1].packet.empty();
+}
+
+void InputQueue::hasten_busiest() {
+  if (busy_.empty() || taken_ < sealed_) return;
+  for (uint64_t number = busy_.rbegin()->second; is_waiting(number);
+       number = places_[number - taken_ - 1].previous) {
+    hastened_.push_back(number);
+  }
+}
+
 InputQueue::Entry InputQueue::take() {
-  Entry entry = std::move(entries_.front());
-  entries_.pop_front();
-  ++taken_;
-  merged_ -= entry.merged;
+  if (hastened_.empty() && owed_bytes_ == 0) hasten_busiest();
+  if (hastened_.empty()) {
+    owed_bytes_ -= std::min(owed_bytes_, entries_.front().packet.size());
+    return take(taken_ + 1);
+  }
+  const uint64_t number = hastened_.back();
+  hastened_.pop_back();
+  owed_bytes_ += entries_[number - taken_ - 1].packet.size();
+  return take(number);
+}
+
+InputQueue::Entry InputQueue::take(uint64_t number) {
+  const size_t index = number - taken_ - 1;
+  Entry entry = std::exchange(entries_[index], {});
+  if (places_[index].full_before > 0) busy_.erase({places_[index].full_before, number});
   bytes_ -= entry.packet.size();
+  for (; !entries_.empty() && entries_.front().packet.empty(); ++taken_) {
+    entries_.pop_front();
+    places_.pop_front();
+  }
+  if (entries_.empty()) owed_bytes_ = kFirstBytesInTurn;
   return entry;
 }
 

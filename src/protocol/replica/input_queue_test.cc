@@ -110,5 +110,32 @@ TEST_F(InputQueueTest, AnUploadGoesToTheBackNowAndThen) {
   EXPECT_THAT(payloads(), ElementsAre(std::string(4096, 'u'), "rrrrrrrr", std::string(4096, 'u')));
 }
 
+TEST_F(InputQueueTest, InALongBacklogTheBusiestGoAheadButGetOnlyHalf) {
+  for (uint16_t port = 100; port < 1100; ++port) send(port, 0, std::string(1000, 'r'));
+  for (uint32_t part = 0; part < 100; ++part) {
+    if (part < 10) send(1, 4000 * part, std::string(4000, 'a'));
+    send(2, 4000 * part, std::string(3999, 'b') + static_cast<char>(part));
+  }
+  std::string order;
+  char next_part = 0;
+  for (const std::string& payload : payloads()) {
+    order += payload.front();
+    if (payload.front() != 'b') continue;
+    EXPECT_EQ(payload.back(), next_part++);
+  }
+  EXPECT_EQ(order.size(), 1110U);
+  EXPECT_LT(order.rfind('b'), 200U);
+  EXPECT_NEAR(order.find('a') - order.rfind('b'), 400, 20);
+  EXPECT_EQ(order.rfind('a') - order.find('a'), 9U);
+}
+
+TEST_F(InputQueueTest, ButNotAheadOfWhatWaitedThroughAnOutage) {
+  for (uint16_t port = 100; port < 1100; ++port) send(port, 0, std::string(1000, 'r'));
+  queue.part_at(Time(1000ms));
+  for (uint32_t part = 0; part < 10; ++part) send(1, 4000 * part, std::string(4000, 'a'));
+  const std::vector<std::string> all = payloads();
+  EXPECT_EQ(std::count(all.begin(), all.begin() + 1000, all.front()), 1000);
+}
+
 }  // namespace
 }  // namespace abreast::replica

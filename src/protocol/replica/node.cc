@@ -146,6 +146,7 @@ void Node::log_obstacle() {
 }
 
 void Node::take_queued_input() {
+  if (replica_.comparator) replica_.input_queue.make_room_for(replica_.comparator->connections());
   while (!replica_.input_queue.empty() && role_->wants_packets()) {
     auto [next_hop, bytes, arrived_at, merged] = replica_.input_queue.take();
     auto packet = wire::parse_packet(bytes);
