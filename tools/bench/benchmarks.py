@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Callable
 
-from bench import deploys, faults, fleet, network, servers, spares, storage, surges, volumes, vrrp
+from bench import deploys, faults, fleet, handshakes, network, servers, spares, storage, surges, volumes, vrrp
 from bench.scenarios import agreement, costs, overload, rising_load, rising_size, steady, storm
 from bench.scenarios import false_alarms, racing, rising_cores, what_is_told
 from lab import java, memcached
@@ -346,6 +346,9 @@ BENCHMARKS |= {
         "the same, with a full collection after each",
         servers.every_fault(java.example, servers.collect_and_audit),
         RACING,
+    ),
+    "jvm-handshakes": Benchmark(
+        "2,400 TLS handshakes, 64 at a time, beside a steady load, on four cores", handshakes.burst, {"cores": 4}
     ),
     "jvm-collections": Benchmark(
         "ten full collections under load, on four cores", servers.full_collections, {"cores": 4}

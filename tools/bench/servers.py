@@ -119,7 +119,7 @@ SERVERS = {
 }
 
 
-def _labs(run, server, modes):
+def labs_for(run, server, modes):
     """Gives each mode, or the one that was asked for, and a lab for `with`."""
     run.close_lab()
     options = {name: value for name, value in run.settings.lab.items() if name != "cards"}
@@ -138,7 +138,7 @@ def compare(prepare):
     def scenario(run):
         own = {}
         with prepare() as server:
-            for mode, lab in _labs(run, server, MODES):
+            for mode, lab in labs_for(run, server, MODES):
                 with lab, Watcher(lab) as watcher:
                     rate, p99_ms = server.measure(lab, run.seconds)
                 own[MODES.get(mode, mode)] = [round(rate), float(p99_ms)]
@@ -157,7 +157,7 @@ def every_fault(make_example, check=lambda lab: None):
 
     def scenario(run):
         with make_example() as example:
-            [(_, lab)] = _labs(run, example, ["lockstep"])
+            [(_, lab)] = labs_for(run, example, ["lockstep"])
             with lab, Watcher(lab) as watcher, _chains(lab, keys=100) as client:
                 wait_steady(lab, REJOIN_LIMIT_S)
                 lab.switch_over()
@@ -190,7 +190,7 @@ def full_collections(run):
     """Each mode's figures are the median collection and the clients' longest stall, in ms."""
     own = {}
     with java.example() as example:
-        for mode, lab in _labs(run, example, MODES):
+        for mode, lab in labs_for(run, example, MODES):
             with lab:
                 with _chains(lab, duration=5):  # for the compiler
                     pass
