@@ -183,8 +183,11 @@ void Controller::follow_delays(const Readings& readings) {
   if (!readings.lease_has_lapsed) leased_at_ = now_;
   const Duration counts_for = now_ - std::max(silent_at_, loaded_at_);
   round_trip_ = std::min(readings.round_trip, counts_for);
+  // Output that needs the disks has also waited for the checkpoint before its own to be confirmed.
+  const Duration head_start =
+      std::max(readings.checkpoint_head_start, readings.disks_hold_output ? round_trip_ : Duration{});
   const Duration oldest =
-      std::max({readings.backup_lag, readings.checkpoint_wait + readings.checkpoint_head_start,
+      std::max({readings.backup_lag, readings.checkpoint_wait + head_start,
                 now_ - leased_at_ + round_trip_ / 2});
   oldest_output_ = std::clamp(oldest, round_trip_, counts_for);
 }

@@ -196,6 +196,7 @@ Readings Primary::readings() const {
   readings.outruns_joiner = checkpointer_->outruns_joiner();
   readings.checkpoint_wait = checkpointer_->output_wait();
   readings.checkpoint_head_start = checkpointer_->head_start();
+  readings.disks_hold_output = disks_.holds_output();
   readings.image_bytes = replica_.environment.delivered_image_bytes();
   readings.copier_has_work = replica_.environment.copier_has_work();
   readings.copier_ran = copier_ran_;
