@@ -28,4 +28,4 @@ A load that stays above what the pair can carry keeps them waiting for as long, 
 **Test.** `NorDoesItCostABackupThatIsSlowerByAHair` and the tests of `BackupSetsThePace` in [controller_test.cc](../src/protocol/flow/controller_test.cc), `MainLoopThatASurgeKeepsBusyDoesNotStutter` in [triage_test.cc](../src/protocol/replica/triage_test.cc), and `sim_catches_surge_blamed_on_backup`.
 
 **Open.** A backup that is slower by less than that ratio still stays, under a load that is too much for it and that the primary alone could serve. Clients then wait for as long as the load lasts. Before the fix it was dropped, but so was a sound one in any surge, which is worse.
-A tester found this by reading. The ratio can't be much lower, since equal twins come close to it. `BackupThatIsAFifthSlowerGoesIfThePrimaryAloneWouldKeepUp` is expected to fail.
+A tester found this by reading. The ratio can't be much lower, since equal twins come close to it. With storage, in a surge, they were busy for 76% and 90% of the time, which reads just as that backup does. `BackupThatIsAFifthSlowerGoesIfThePrimaryAloneWouldKeepUp` is expected to fail.

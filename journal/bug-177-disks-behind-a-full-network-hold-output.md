@@ -6,6 +6,11 @@ Found by: the simulator, in 1 of 1,200 overloads.
 
 One fresh seed in 15,000 shows the same behind a card with bit errors, which makes the link thin.
 
-**Cause.** Not traced. With storage, output waits for a checkpoint and for the word that both disks have it, each of which passes those queues. The controller's deadline was sized without them.
+**Cause.** Output that is made just after one cut waits for that checkpoint's confirmation, and then for its own. In lockstep the primary forgot the first wait at that confirmation: 390 ms in one trace.
 
-**Test.** `OutputIsNotHeldForASecondByDisksBehindAFullNetwork` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
+**Fix.** The deadline now takes such output to be a round trip older. Three scripts with a full network failed 12 of 900 seeds before, and none after.
+Counting the whole of the first wait would also cover a thin link, but would drop a backup for two slow checkpoints in a row on crowded cores. That was not built.
+
+**Open.** In periodic mode behind a thin link, 2 of 300 seeds still fail. In one trace a checkpoint released five of seven connections' output, and the rest waited for the next, unknown to the primary.
+
+**Tests.** `OutputIsNotHeldForASecondByDisksBehindAFullNetwork` passes, and `NorInPeriodicModeBehindAThinLink` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.

@@ -7,4 +7,7 @@ Other clients are then answered, but one has still had nothing 2 s after it bega
 
 **Cause.** The first guess was that the next joiner's cut held output again, but the trace shows output flowing. In three more traces the client's request and its first two repeats had all gone to the primary that was then put out. Its successor never had them, and the third repeat came after 2 s. So this is [bug 84](bug-84-a-lost-request-waits-for-its-clients-timer.md), brought about by the change of primary. In periodic mode 7 of 200 such runs show it.
 
+**Why it is open.** In five more traces the clients had learnt timers of up to 0.8 s from the thin link, and in most a repeat still lay in the old primary's queue. Three cures were weighed, and none was built.
+To send that queue over the link needs the very link that is thin. To send it over the clients' network has a replica without a lease speak there. And to refuse the standby a late claim lets a primary with a bad card go alone beside two sound machines.
+
 **Test.** `AThinLinkBetweenThreeMachinesStallsNobodyForTwoSeconds` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.

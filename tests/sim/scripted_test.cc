@@ -147,6 +147,10 @@ TEST(Scripted, AResetThatAPowerCutHeldUpLeavesAfterwards) {
 }
 
 TEST(Scripted, OutputIsNotHeldForASecondByDisksBehindAFullNetwork) {
+  expect_to_pass("disks_behind_full_network");
+}
+
+TEST(Scripted, NorInPeriodicModeBehindAThinLink) {
   const std::string failure = failure_of("held_for_disks", "held");
   support::known_bug(177, [&] { EXPECT_EQ(failure, ""); });
 }

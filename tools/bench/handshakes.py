@@ -70,6 +70,7 @@ def _measure(lab: Any, trust: ssl.SSLContext) -> list[float]:
         with _connect(lab, trust) as connection:
             _ask(connection)
 
+    lab.wait_for("the server to listen", lambda status: status["serving"], 60)
     steady = [_connect(lab, trust) for _ in range(STEADY_CONNECTIONS)]
     with ThreadPoolExecutor(AT_ONCE) as dialling, ThreadPoolExecutor(STEADY_CONNECTIONS) as asking:
         began = time.monotonic()
