@@ -17,9 +17,8 @@ Duration held_beyond_distance(const Readings& readings) {
 }
 
 // Twins get the same input, so the shares of time in which they are busy compare their speeds.
-bool crawls(const AverageRate& busy, const AverageRate& twins_busy) {
-  return busy.per_second() >
-         std::max(tuning::kMostlyBusy, tuning::kCrawlsAt * twins_busy.per_second());
+bool crawls(const AverageRate& busy, const AverageRate& twins_busy, double at = tuning::kCrawlsAt) {
+  return busy.per_second() > std::max(tuning::kMostlyBusy, at * twins_busy.per_second());
 }
 
 }  // namespace
@@ -184,11 +183,10 @@ void Controller::follow_delays(const Readings& readings) {
   const Duration counts_for = now_ - std::max(silent_at_, loaded_at_);
   round_trip_ = std::min(readings.round_trip, counts_for);
   // Output that needs the disks has also waited for the checkpoint before its own to be confirmed.
-  const Duration head_start =
-      std::max(readings.checkpoint_head_start, readings.disks_hold_output ? round_trip_ : Duration{});
-  const Duration oldest =
-      std::max({readings.backup_lag, readings.checkpoint_wait + head_start,
-                now_ - leased_at_ + round_trip_ / 2});
+  const Duration head_start = std::max(readings.checkpoint_head_start,
+                                       readings.disks_hold_output ? round_trip_ : Duration{});
+  const Duration oldest = std::max({readings.backup_lag, readings.checkpoint_wait + head_start,
+                                    now_ - leased_at_ + round_trip_ / 2});
   oldest_output_ = std::clamp(oldest, round_trip_, counts_for);
 }
 
@@ -316,8 +314,12 @@ void Controller::follow_network(const Readings& readings, Duration elapsed) {
 }
 
 Cause Controller::own_cause(const Readings& readings) const {
+  // One that has the processor may only be doing what goes with its role.
+  const bool runs =
+      readings.guest_ran && tuning::kCrawlsAt * guest_ran_.per_second() > guest_busy_.per_second();
+  const double crawls_at = tuning::kCrawlsAt * (runs ? tuning::kPrimarysWorkOverTwins : 1);
   if (readings.backups_guest_busy && !readings.backup_installs && readings.guest_lag > Duration{} &&
-      crawls(guest_busy_, backups_guest_busy_)) {
+      crawls(guest_busy_, backups_guest_busy_, crawls_at)) {
     return Cause::kPrimary;
   }
   // A guest that gets no processor takes no faults either. Where its twin doesn't run, this is all

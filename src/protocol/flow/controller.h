@@ -42,7 +42,7 @@ struct Readings {
   Duration checkpoint_head_start{};  // and how old it was before the primary knew that
   bool image_is_behind = false;      // and that can't even be cut yet
   bool cut_awaits_guest = false;     // or the primary's guest has yet to get there
-  bool captures = false;     // or the guest stands still, while the last of its writes are found
+  bool captures = false;  // or the guest stands still, while the last of its writes are found
   bool disks_hold_output = false;
   uint64_t image_bytes = 0;  // that have reached the backup
   checkpoint::Effort image_effort;

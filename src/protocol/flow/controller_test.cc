@@ -465,6 +465,20 @@ TEST_F(ControllerTest, PrimaryThatCrawlsStepsDownBeforeClientsRepeatThemselvesTw
   EXPECT_FALSE(controller.backup_must_go());
 }
 
+TEST_F(ControllerTest, ButNotOneThatASurgeKeepsRunningForLongerThanItsTwin) {
+  const auto surge = falling_behind(500us);
+  backups_guest_busy = 400us;
+  readings.guest_ran = 0s;
+  auto running_for = [&](Duration each_ms) {
+    return run(10s, [&] {
+      surge();
+      *readings.guest_ran += each_ms;
+    });
+  };
+  EXPECT_EQ(running_for(1ms), 10s);
+  EXPECT_LT(running_for(400us), 1s);
+}
+
 // It runs for a twentieth of each 50 ms, which is enough for what has come meanwhile.
 TEST_F(ControllerTest, AlsoUnderALightLoad) {
   guest_busy = 950us;

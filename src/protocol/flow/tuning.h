@@ -68,6 +68,8 @@ inline constexpr double kMostlyBusy = kSaturated / 2;
 // Twins do the same work, so a guest that takes this many times as long as its twin is sick. Less
 // could be an older processor, and a swap would gain little.
 inline constexpr double kCrawlsAt = 2;
+// In a surge the primary's guest has been busy for up to this many times as long on equal machines.
+inline constexpr double kPrimarysWorkOverTwins = 2;
 // The load is the share of time in which the primary's guest is busy. It is averaged over a few
 // checkpoints of a full pair, at each of which input may be pushed back.
 inline constexpr Duration kLoadAveragingTime = 3 * kAveragingTime;
