@@ -1,6 +1,5 @@
 """Scenarios in which the pair has less capacity than it could use."""
 
-import time
 from typing import Any
 
 from bench.scenarios import P99_LIMIT_MS, climb
