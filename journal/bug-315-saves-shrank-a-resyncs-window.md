@@ -15,4 +15,10 @@ So it sent about one window in each cycle of 7 ms, and the next window was four 
 | Leave the saves' time out of the measure | The link is busy during a save, so its rate would be overstated, threefold when saves take two thirds of the time. |
 | Refill the window from another thread | The TLS streams would need a lock, which a descheduled thread could hold at a cut. |
 
+**That was not enough at full size.** In one calm run the pass went at 441 MB/s until the clients came back with their backlog. Then each save took 80 ms, the pass fell to between 33 and 108 MB/s, and it was half done after 14 s. Three changes followed:
+
+- A save's changes leave while it goes on. We think that the joiner had been applying them in the very rest that was meant for the pass.
+- A long save's words go straight into the log.
+- While one machine loads the service, the others read their own disks into their shadows. Most pages then cross as hashes. The joiner's disk still writes a whole base.
+
 **Test.** `ResyncWindow.FillsTheLinkThoughItsSenderIsMostlyAway` in [resync_window_test.cc](../src/protocol/checkpoint/resync_window_test.cc).
