@@ -189,7 +189,7 @@ void add_init_command(CLI::App& app) {
       add("--storage", blanks.storage, "MODE",
           "checkpoint, so that answers outlast a power cut, or none for memory only")
           ->capture_default_str()
-          ->check(CLI::IsMember({"none", "checkpoint"}).description(""));
+          ->check(CLI::IsMember({"none", "checkpoint", "log"}).description(""));
   add("--days", arguments->days, "DAYS", "How long the certificates last")
       ->capture_default_str()
       ->check(CLI::Range(1, 36500).description(""));

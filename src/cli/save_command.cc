@@ -8,6 +8,7 @@
 #include "config/storage_key.h"
 #include "daemon/loop/arbiter.h"
 #include "io/disk/open_files.h"
+#include "io/disk/ring_thread.h"
 #include "io/disk/whole_transfers.h"
 #include "io/launch/file_store.h"
 #include "protocol/store/store.h"
@@ -46,6 +47,28 @@ Checkpoint latest_of(store::Disk& disk, const store::Key& key, const replica::Re
   Checkpoint found{record.lineage, survey_whole(disk, key, record.lineage)};
   if (found.survey.found.mark.position >= listed.since) return found;
   throw Error("This machine's disk has lost checkpoints. --even-if-stale saves it all the same.");
+}
+
+// An archive has only a checkpoint, and clients may have been told of what follows that.
+void await_checkpoint_of_log(const fs::path& folder, const store::Key& key, uint64_t lineage) {
+  constexpr Duration kComesWithin = 5s, kLookEvery = 100ms;
+  const auto stored = [&] {
+    disk::OpenFiles segments = disk::OpenFiles::segments_in(folder);
+    return survey_whole(segments, key, lineage).found.mark.position;
+  };
+  store::Position needed = stored();
+  disk::RingFile ring(folder);
+  const store::LoggedInput logged = read_logged_input(ring, key, lineage, needed);
+  if (logged.last_batch == 0 && logged.damage.empty()) return;
+  needed.batch = std::max(logged.last_batch, needed.batch + 1);
+  for (const Time deadline = Clock::now() + kComesWithin; stored() < needed;) {
+    if (Clock::now() > deadline) {
+      throw Error(
+          "The last answers are only in this machine's input log. Start the service, or give it "
+          "`abreast checkpoint`. --even-if-stale saves the state without them.");
+    }
+    std::this_thread::sleep_for(kLookEvery);
+  }
 }
 
 // Of any service that the disk has had. If none is whole, the error is of one that is not.
@@ -123,6 +146,7 @@ void save(const config::Config& config, const fs::path& archive, bool even_if_st
   const config::StorageKey key = config::load_storage_key(config.storage);
   // What clients were told before this, the disk has from now on.
   const auto record = even_if_stale ? std::nullopt : std::optional(record_that_lists_us(config));
+  if (record) await_checkpoint_of_log(config.storage.folder, key.bytes, record->lineage);
   disk::OpenFiles segments = disk::OpenFiles::segments_in(config.storage.folder);
   const Checkpoint checkpoint =
       record ? latest_of(segments, key.bytes, *record, *record->disk_of(config.machine.name))

@@ -115,11 +115,12 @@ void read_keys(Document& file, Config& config) {
   file.optional("checkpoint.patch_stores").flag(checkpoint.patch_stores);
   file.optional("checkpoint.verify").flag(checkpoint.verify);
 
-  file.optional("storage.mode").choice(storage.mode, {"none", "checkpoint"});
+  file.optional("storage.mode").choice(storage.mode, {"none", "checkpoint", "log"});
   file.optional("storage.folder").path(storage.folder);
   file.optional("storage.key_file").path(storage.key_file);
   file.optional("storage.key_credential").name(storage.key_credential, kMaxNameBytes);
   file.optional("storage.key_command").command(storage.key_command);
+  file.optional("storage.checkpoint_every_ms").duration(storage.checkpoint_every, 1ms, 60'000ms);
   file.optional("storage.wait_for_other_disk_ms")
       .duration(storage.wait_for_other_disk, 4000ms, 86'400'000ms);
 

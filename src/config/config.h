@@ -34,7 +34,7 @@ using replica::Mode;
 enum class Reaction { kServe, kPause };
 enum class OverloadReaction { kSlow, kAlone };
 enum class Processor { kPortable, kNative };
-enum class StorageMode { kNone, kCheckpoint };
+enum class StorageMode { kNone, kCheckpoint, kLog };
 enum class TimingProfile { kDefault, kFast };
 enum class Tracking { kAuto, kLog, kScan, kCompare };
 
@@ -221,8 +221,12 @@ struct Storage {
   // `checkpoint` makes every answer outlast a power cut. It is off in a file that names no key,
   // since card data may reach a disk only encrypted. `abreast init` makes a key, and turns it on.
   // Leave it off only where card data may not be stored at all. journal/the-storage-key.md
+  // With `log`, most answers wait for one small sync and not for a checkpoint. It is not the
+  // default, since a replay that never matches leaves the service down, and it has yet to pass a
+  // reviewer's thousand cuts. Turn it on where latency matters more. journal/the-input-log.md
   StorageMode mode = StorageMode::kNone;
   Path folder;  // by default `store`, in state_folder()
+  Duration checkpoint_every = replica::kDefaultSaveBesideLogEvery;  // while the log is used
   Path key_file;
   std::string key_credential;  // the name of one that systemd passes
   std::vector<std::string> key_command;

@@ -11,7 +11,7 @@ list(JOIN names ";\n" names)
 file(CONFIGURE OUTPUT system_call_names.inc CONTENT "${names};\n")
 
 add_library(abreast-guest SHARED
-  start.cc core/allowance.cc
+  start.cc core/allowance.cc core/chance.cc
   core/chunk_queue.cc core/clock.cc core/code_copies.cc core/cores.cc core/entropy.cc core/entry.S
   core/code_patches.cc core/patching.cc
   core/fingerprint.cc core/heap.cc core/identity.cc

@@ -11,6 +11,7 @@
 
 #include "base/digest.h"
 #include "base/ring.h"
+#include "guest/chance_sites.h"
 #include "guest/features.h"
 #include "guest/limits.h"
 #include "guest/note_ring.h"
@@ -312,6 +313,7 @@ struct Control {
   // From the guest: a log's path, a zero, and at most kMaxLogWriteBytes to append to it.
   Ring<kRingBytes> log_writes;
   std::atomic<uint32_t> log_writer_asleep;  // a futex, like Core::asleep
+  ChanceSites chance_sites;
 };
 
 }  // namespace abreast::guest

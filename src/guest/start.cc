@@ -118,6 +118,7 @@ ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start(int, char**
   start_gauges();
   start_identity();
   take_fingerprint();
+  chance::find_sites();
   window::start();
   reserve_break();
   start_descriptors();

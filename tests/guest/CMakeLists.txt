@@ -2,7 +2,7 @@
 set(programs coherence_checks small_differences lock_checks process_checks sqlite_checks memory_checks memory_server
     clock_server cloned_program debian_linux older_linux signal_checks thread_checks threaded_server
     file_checks file_server library_checks page_writer racing_server register_checks sharing_server
-    scattering_server
+    drawing_server scattering_server
     sample_dialler sample_server posix_checks storing_server static_program patching_server waiting_checks
     network_checks inotify_checks)
 foreach(program ${programs})
@@ -36,6 +36,8 @@ abreast_test(guest_test SHARDS 6
           processor_test.cc servers_test.cc tcp_test.cc threads_test.cc twins_test.cc
           patching_test.cc real_clients_test.cc succession_test.cc volumes_test.cc
   USES digest guest_driver)
+
+abreast_test(chance_test SOURCES chance_test.cc USES guest_driver)
 
 abreast_test(tracking_test SOURCES page_hashes_test.cc patched_stores_test.cc tracking_test.cc
   USES guest_driver mirror)

@@ -72,15 +72,15 @@ void Driver::feed(uint8_t flags) {
   flags |= flags_;
   if (time_) flags |= wire::Batch::kSetsTime;
   wire::Batch batch{.flags = flags,
-                    .order_count = order_.has_value(),
+                    .order_count = static_cast<uint8_t>(orders_.size()),
                     .file_answer = file_answer_,
                     .packet_count = static_cast<uint32_t>(queued_.size()),
                     .number = ++batch_,
                     .stamp_ns = now_ns_};
   ABREAST_CHECK(process_.input().write(
-      {bytes_of(batch), time_ ? bytes_of(*time_) : Bytes{}, order_ ? bytes_of(*order_) : Bytes{}}));
+      {bytes_of(batch), time_ ? bytes_of(*time_) : Bytes{}, bytes_of_all(orders_)}));
   time_.reset();
-  order_.reset();
+  orders_.clear();
   for (const Buffer& record : queued_) ABREAST_CHECK(process_.input().write({record}));
   queued_.clear();
   process_.publish();
@@ -120,6 +120,8 @@ void Driver::read_until(wire::RecordKind last, Output& output) {
       ABREAST_CHECK(consumed.batch == batch_);
       next_timer_ns_ = consumed.next_timer_ns;
       phase_ = consumed.phase;
+      repeats_ = consumed.repeats;
+      for (draws_.clear(); const auto draw = reader.take<uint64_t>();) draws_.push_back(*draw);
       runaway_threads_ = consumed.runaway_threads;
       has_paused_call_ = consumed.has_paused_call != 0;
       has_inner_waits_ = consumed.has_inner_waits != 0;

@@ -52,7 +52,7 @@ class Driver {
   void set_limit(Limit limit, uint64_t value) {
     give({.limit = static_cast<uint8_t>(limit), .value = value});
   }
-  void give(const wire::Order& order) { order_ = order; }
+  void give(const wire::Order& order) { orders_.push_back(order); }
   // Runs one batch, resuming the guest first if it is parked. Throws Error if it has ended.
   Output run(uint8_t flags = 0);
   // Only hands it over. Call nothing but this afterwards, since its output stays unread.
@@ -81,6 +81,8 @@ class Driver {
   bool has_inner_waits() const { return has_inner_waits_; }
   bool has_paused_call() const { return has_paused_call_; }
   wire::ServerPhase phase() const { return phase_; }
+  wire::Repeats repeats() const { return repeats_; }
+  const std::vector<uint64_t>& draws() const { return draws_; }
   std::string log() const;
 
  private:
@@ -93,7 +95,9 @@ class Driver {
   Buffer scratch_ = Buffer(wire::kMaxRecordBytes);
   std::vector<Buffer> queued_;
   std::optional<wire::TimeOfDay> time_;
-  std::optional<wire::Order> order_;
+  std::vector<wire::Order> orders_;
+  wire::Repeats repeats_{};
+  std::vector<uint64_t> draws_;
   wire::ServerPhase phase_{};
   wire::FileAnswer file_answer_;
   bool parked_ = true;

@@ -1,6 +1,6 @@
 add_library(simulator STATIC
   arbiter.cc bottleneck.cc client.cc collector.cc copier.cc deploys.cc disk.cc faults.cc feeder.cc guest.cc guest_dials.cc
-  guest_deploys.cc history.cc host.cc host_calls.cc host_deploys.cc image_link.cc issuer.cc link.cc network.cc oracle.cc
+  guest_deploys.cc history.cc host.cc host_calls.cc host_deploys.cc image_link.cc issuer.cc link.cc log_disk.cc network.cc oracle.cc
   overload.cc pair_rule.cc replays.cc run.cc scenario.cc script.cc server.cc sickness.cc signals.cc tcp.cc tracker.cc)
 target_include_directories(simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(simulator PUBLIC replica memory store)
@@ -26,6 +26,8 @@ set(with_datagrams --set datagrams=true --set dialling_ports=10000)
 sim_test(datagrams ${with_datagrams} --runs 500)
 set(storms --set storms=true --set periodic=false --set fast_timing=false --set nondeterministic=true)
 sim_test(storms ${storms} --runs 200)
+set(logging --set stores=true --set logs_input=true --set periodic=false)
+sim_test(input_log ${logging} --runs 500)
 sim_test(replays_exactly --runs 250 --twice)
 # It fails too if these don't reach each step of the controller's ladder, and each of its reasons.
 sim_test(overload --overload --runs 600)
@@ -111,6 +113,12 @@ sim_catches(signal_confirmed_while_pairing "signal" --runs 10000 --set deploys=t
   --set stores=false)
 sim_catches(old_build_runs_new_image "deploy: ..s guest ran on the image" --runs 500 --set deploys=true)
 sim_catches(sync_skipped "P7" --runs 500 --set stores=true)
+sim_catches(log_sync_skipped "P7: port" --runs 500 ${logging})
+sim_catches(primarys_log_not_awaited "P7: port" --runs 500 ${logging})
+sim_catches(replay_not_compared "P[12]" --runs 5000 --script ${aims}/blackouts_with_the_log.script
+  --set reports_draws=false)
+sim_catches(draws_not_logged "recovery" --runs 5000 --script ${aims}/blackouts_with_the_log.script
+  --set reports_draws=true)
 sim_catches(datagram_not_compared "P1: a datagram" --runs 500 ${with_datagrams})
 sim_catches(datagram_sent_again "P2: the datagram of request [0-9]+ left twice" --runs 6000 ${with_datagrams})
 sim_catches(newest_manifest_given "P7" --runs 1500 --set stores=true --set periodic=false)

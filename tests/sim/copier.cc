@@ -133,6 +133,14 @@ void Copier::keep_aside() {
   on_order();
 }
 
+void Copier::rewind() {
+  world_.require(guest_.parked(), "contract: a running guest was rewound");
+  world_.count("replays that were tried again");
+  guest_.change_habits();
+  loader_.value().rewind();
+  on_order();
+}
+
 const GuestMemory* Copier::installing() const {
   bool ordered = receiver_ && receiver_->state() == ImageReceiver::State::kInstalling;
   return ordered ? &tracker_.shadow() : nullptr;

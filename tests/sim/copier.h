@@ -40,6 +40,7 @@ class Copier final : checkpoint::WorkerPool, checkpoint::ProofChecker {
   void set_guest_rests(bool rests) { receiver_.value().set_guest_runs(!rests); }
   void install();
   void keep_aside();
+  void rewind();
   void hand_over() { endpoint().hand_over(); }
   // It becomes the other side's.
   void switch_over(uint64_t epoch);

@@ -20,10 +20,14 @@ constexpr Duration kCopyEvery = 700ms;
 constexpr uint32_t kAuditedPercent = 2;
 
 Disk::Disk(World& world, Host& host)
-    : world_(world), host_(host), alarm_(world.scheduler.add_alarm([this] { step(); })) {}
+    : world_(world),
+      host_(host),
+      alarm_(world.scheduler.add_alarm([this] { step(); })),
+      log_(world, host, kKey, contents_.ring) {}
 
 void Disk::start() {
   is_running_ = true;
+  log_.start();
   store_.emplace(static_cast<store::Disk&>(*this), kKey, kTuning,
                  [this] { alarm_.ring_by(std::max(world_.now(), busy_until_)); });
   status_ = {};
@@ -35,6 +39,7 @@ void Disk::start() {
 void Disk::open(uint64_t lineage, const std::vector<uint64_t>& ended) {
   lineage_ = lineage;
   store_->open(lineage, ended);
+  log_.open(lineage, ended);
   status_.found.reset();
 }
 
@@ -73,14 +78,18 @@ void Disk::step() {
   const Time next = store_->step(now);
   if (const store::Status status = store_->status(); status.saved_ticket != saved && has_synced_)
     note_synced(status.saved);
-  const Duration sync_time = world_.scenario.sync_time;
   busy_until_ = now;
   if (has_appended_) busy_until_ += world_.random.up_to(kLongestAppend);
-  if (has_synced_) busy_until_ += world_.random.between(sync_time / 2, sync_time);
-  if (has_synced_ && world_.slow_disks.at(host_.index()) > 0) busy_until_ += kSlowSync;
+  if (has_synced_) busy_until_ += time_for_sync();
   alarm_.ring_by(store_->changes() != changes_ ? busy_until_ : std::max(next, busy_until_));
   if (has_appended_) world_.reached(Step::kAppended, host_);
   if (has_synced_) world_.reached(Step::kSynced, host_);
+}
+
+Duration Disk::time_for_sync() {
+  const Duration usual = world_.scenario.sync_time;
+  return world_.random.between(usual / 2, usual) +
+         (world_.slow_disks.at(host_.index()) > 0 ? kSlowSync : Duration{});
 }
 
 void Disk::take_status() {
@@ -118,6 +127,7 @@ void Disk::audit() {
 }
 
 void Disk::lose_power() {
+  contents_.ring.lose_power([&](uint64_t limit) { return world_.random.below(limit); });
   contents_.files.lose_power([&](uint64_t limit) { return world_.random.below(limit); });
 }
 
@@ -142,6 +152,7 @@ void Disk::roll_back(const store::Position& posted) {
 void Disk::set_trouble(int change, bool is_full) {
   troubles_.at(is_full ? 1 : 0) += change;
   contents_.files.fails = troubles_[0] > 0;
+  contents_.ring.fails = troubles_[0] > 0;
   contents_.files.capacity_bytes = troubles_[1] > 0 ? contents_.files.used_bytes() : UINT64_MAX;
 }
 

@@ -8,7 +8,7 @@
 
 #include "protocol/store/memory_disk.h"
 #include "protocol/store/store.h"
-#include "sim/guest.h"
+#include "sim/log_disk.h"
 
 namespace abreast::sim {
 
@@ -20,6 +20,8 @@ class Disk final : store::Disk {
   void start();
   void stop() { is_running_ = false; }
   store::Store& store() { return *store_; }
+  LogDisk& log() { return log_; }
+  Duration time_for_sync();
   // As of the last step that has taken its time.
   const store::Status& status() const { return status_; }
   void open(uint64_t lineage, const std::vector<uint64_t>& ended);
@@ -50,6 +52,7 @@ class Disk final : store::Disk {
   };
   struct Contents {
     store::MemoryDisk files;
+    store::MemoryRingDisk ring;
     std::shared_ptr<const GuestMemory> synced;
     store::Position synced_at;
     std::deque<Checkpoint> later;  // that may have been written
@@ -74,6 +77,7 @@ class Disk final : store::Disk {
   Host& host_;
   Scheduler::Alarm& alarm_;
   Contents contents_;
+  LogDisk log_;
   std::vector<Contents> copies_;  // that an operator might put back
   Time next_copy_at_{};
   bool is_intact_ = true;

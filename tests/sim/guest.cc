@@ -73,10 +73,15 @@ void Guest::step() {
                                                               : std::nullopt) {
     dirty(memory_->day_offset) = Duration(time->unix_ns - batch.stamp_ns);
   }
+  draws_.clear();
+  drawn_ = 0;
   while (const auto order = record.take<wire::Order>()) {
     if (order->kind == wire::Order::kEndServer) dirty(memory_->phase) = wire::ServerPhase::kEnding;
     if (order->kind == wire::Order::kSignal) dirty(memory_->last_signal) = order->value;
+    if (order->kind == wire::Order::kDraw) draws_.push_back(order->value);
   }
+  // As when it reads one of the machine's files.
+  is_unrepeatable_ = world_.scenario.settings.logs_input && random_.percent(2);
   input_.pop_front();
   published_ -= 1 + batch.packet_count;
   world_.require(memory_->release == host_.guest_release().id,
@@ -136,7 +141,26 @@ void Guest::run_batch(const wire::Batch& batch) {
   tell(wire::Consumed{.setbacks = memory.setbacks,
                       .batch = batch.number,
                       .next_timer_ns = next_timer.time_since_epoch().count(),
-                      .phase = memory.phase});
+                      .phase = memory.phase,
+                      .repeats = is_unrepeatable_                ? wire::Repeats::kNever
+                                 : world_.scenario.reports_draws ? wire::Repeats::kExactly
+                                                                 : wire::Repeats::kAsFarAsSeen});
+  draws_.resize(drawn_);
+  append(output_.back(), bytes_of_all(draws_));
+}
+
+uint64_t Guest::draw(uint64_t fresh) {
+  is_unrepeatable_ |= drawn_ == wire::kMaxDraws;
+  if (drawn_ < draws_.size()) return draws_[drawn_++];
+  if (!world_.scenario.reports_draws || is_unrepeatable_) return fresh;
+  ++drawn_;
+  return draws_.emplace_back(fresh);
+}
+
+// A real guest draws these anew for each timer.
+void Guest::change_habits() {
+  habits_.ack_delay = random_.up_to(40ms);
+  habits_.timer_phase = random_.up_to(70ms);
 }
 
 // A page that is rewritten whole goes as a hash, which the backup misses unless it did the same.
@@ -170,6 +194,7 @@ void Guest::take_packet(Bytes record) {
     if (known && found->tcp.state == Tcp::State::kTimeWait) forget(*found);
     if (!known || found->incarnation == 0) return accept(header, tuple, segment);
   } else if (!known || found->incarnation != header.incarnation) {
+    is_unrepeatable_ |= known;
     auto reset = reset_for(segment);
     if (reset && !known && header.incarnation == 0) {
       emit({.next_hop = header.next_hop}, tuple, *reset);
@@ -183,13 +208,13 @@ void Guest::take_packet(Bytes record) {
   if (std::pair(found->tcp.received, found->tcp.acked) != before) found->next_hop = header.next_hop;
   if (dialling && found->tcp.state == Tcp::State::kEstablished) found->tcp.advance(habits_);
   // Those that are put off race with the others for the accounts.
-  if (!world_.scenario.nondeterministic || !random_.percent(20)) serve(*found);
+  if (!world_.scenario.nondeterministic || draw(random_.percent(20)) == 0) serve(*found);
   if (found->tcp.state == Tcp::State::kClosed) forget(*found);
 }
 
 Guest::Connection* Guest::vacate_slot() {
   // Twins that may differ do so here too, so that each forgets connections that the other has.
-  bool newest = world_.scenario.nondeterministic && random_.percent(50);
+  bool newest = world_.scenario.nondeterministic && draw(random_.percent(50)) != 0;
   // By name, since timers differ even between twins that must agree.
   auto worth = [&](const Connection& connection) -> uint64_t {
     if (connection.incarnation == 0) return 0;
@@ -240,7 +265,8 @@ void Guest::serve(Connection& connection) {
     return fail_request(connection);
   Books& books = memory_->books;
   uint32_t entries = books.entries;
-  connection.conversation.serve(connection.tcp, books, habits_);
+  connection.conversation.serve(connection.tcp, books, habits_,
+                                [this] { return draw(random_.next()); });
   if (books.entries != entries) dirty(books);
 }
 

@@ -53,6 +53,7 @@ class Guest {
   void write(std::initializer_list<Bytes> record);
   void publish();
   void resume();
+  void change_habits();
   std::deque<Buffer>& output() { return output_; }
 
   Time next_step() const;
@@ -100,6 +101,8 @@ class Guest {
   template <typename Part>
   Part& dirty(Part& part);
   void plan_step();
+  // Gives `fresh`, unless a replay has given another value for it.
+  uint64_t draw(uint64_t fresh);
 
   World& world_;
   Host& host_;
@@ -110,6 +113,9 @@ class Guest {
   Random random_;
   TcpHabits habits_;
   Connection* current_ = nullptr;
+  std::vector<uint64_t> draws_;  // these three are of the present batch
+  size_t drawn_ = 0;
+  bool is_unrepeatable_ = false;
 
   std::deque<Buffer> input_;
   size_t published_ = 0;

@@ -183,6 +183,8 @@ void Host::step_guest() {
   Time due = std::max(process_->guest->next_step(), guest_paused_until_);
   if (due > world_.now()) return guest_alarm_.ring_by(due);
   process_->guest->step();
+  if (settings_.logs_input && running() && !follows() && process_->link)
+    disk_.log().note_image(process_->guest->memory());
   if (world_.slow_guests.at(index_) > 0) {
     guest_paused_until_ = world_.now() + world_.random.up_to(kSlowestBatch);
   }

@@ -144,6 +144,15 @@ class Host final : public replica::Environment {
   void keep_saving_image() override;
   void save_image() override;
   void load_image() override;
+  void rewind_image() override { process_->copier->rewind(); }
+  bool log_input(const store::Stretch& stretch, Bytes entries,
+                 const store::Position& checkpoint) override {
+    return disk_.log().ring().append(stretch, entries, checkpoint);
+  }
+  store::RingStatus ring_status() override { return disk_.log().status(); }
+  std::optional<store::LoggedInput> take_logged_input(const store::Position& checkpoint) override {
+    return disk_.log().take_found(checkpoint);
+  }
   const replica::Release& guest_release() const override { return process_->release; }
   bool forget_release() override { return std::exchange(process_->release, {}).id != 0; }
   void prepare_next_guest(const replica::NextGuest& next) override;

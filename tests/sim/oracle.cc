@@ -457,6 +457,11 @@ void Oracle::check_is_on_disks(wire::Incarnation incarnation, const Stream& stre
     const GuestMemory* image = host->disk().synced_image();
     const char* part =
         image == nullptr ? "a segment" : part_missing_from(*image, incarnation, stream, segment);
+    if (part == nullptr) continue;
+    if (const GuestMemory* later = host->disk().log().image_after(host->disk().synced_at())) {
+      world_.count("segments that a disk had only in its input log");
+      part = part_missing_from(*later, incarnation, stream, segment);
+    }
     if (part != nullptr)
       world_.require(false, "P7: port {} was sent {} that {}'s disk does not have", port, part,
                      host->name());

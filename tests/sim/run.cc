@@ -88,6 +88,7 @@ class Director {
       check_hearing();
       check_alarm();
       if (world_.result.failure || world_.no_evidence_was_left || state_is_lost()) return false;
+      if (only_uncompared_log_is_left()) return false;
     }
     world_.trace("PHASE {}", what);
     return true;
@@ -179,6 +180,25 @@ class Director {
     if (world_.now() < lost_at_ + 3s) return false;
     world_.history->judge(oracle.last_ledger());
     world_.count("runs in which overlapping faults took both replicas");
+    return true;
+  }
+
+  // With unseen draws, the primary's log may end in output that never left and that no replay
+  // matches. Only the backup's disk knows that.
+  bool only_uncompared_log_is_left() {
+    if (!world_.scenario.settings.logs_input || world_.scenario.reports_draws) return false;
+    const replica::Record& record = world_.oracle->record();
+    const auto is_of_no_use = [&](const auto& host) {
+      if (record.disk_of(host->name()) == nullptr) return true;
+      return host->name() == record.primary.name
+                 ? host->status().note.find("replay does not match") != std::string::npos
+                 : !host->disk().is_intact();
+    };
+    if (record.disks.size() < 2 || record.disk_of(record.primary.name) == nullptr ||
+        !std::ranges::all_of(world_.hosts, is_of_no_use))
+      return false;
+    world_.history->judge(world_.oracle->last_ledger());
+    world_.count("runs in which only a primary's log was left, and a draw was unseen");
     return true;
   }
 

@@ -91,8 +91,9 @@ struct Scenario {
   size_t ring_records;
   Duration batch_time;
   Duration copy_time;
-  Duration sync_time{};    // of a disk, at most
-  size_t drift_magnified;  // these images are too small to drift far enough for a checkpoint
+  Duration sync_time{};        // of a disk, at most
+  bool reports_draws = false;  // or else the server draws its random numbers unseen
+  size_t drift_magnified;      // these images are too small to drift far enough for a checkpoint
 
   // Delays are one way.
   Duration link_delay;

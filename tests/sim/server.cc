@@ -44,7 +44,8 @@ uint8_t Books::answer_byte(const Outcome& outcome, size_t index) const {
   return static_cast<uint8_t>(outcome.head.request_id + index * 7 + index / 251);
 }
 
-void Conversation::serve(Tcp& tcp, Books& books, TcpHabits& habits) {
+void Conversation::serve(Tcp& tcp, Books& books, TcpHabits& habits,
+                         const std::function<uint64_t()>& draw) {
   while (tcp.state == Tcp::State::kEstablished) {
     for (; answered_bytes < outcome.head.answer_bytes; ++answered_bytes) {
       if (tcp.writable() == 0) return;
@@ -69,7 +70,7 @@ void Conversation::serve(Tcp& tcp, Books& books, TcpHabits& habits) {
     }
     has_request = false;
     answered_bytes = 0;
-    outcome = books.execute(request, static_cast<uint16_t>(habits.random.next()));
+    outcome = books.execute(request, static_cast<uint16_t>(draw()));
     if (outcome.resets) tcp.abort(habits);
   }
 }

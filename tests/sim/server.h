@@ -81,7 +81,7 @@ struct Books {
 // The server's side of one connection. All zeros is a new one.
 struct Conversation {
   // Goes on until it has to wait for the connection.
-  void serve(Tcp& tcp, Books& books, TcpHabits& habits);
+  void serve(Tcp& tcp, Books& books, TcpHabits& habits, const std::function<uint64_t()>& draw);
 
   bool has_request;
   Request request;

@@ -66,7 +66,8 @@ std::vector<Body> sample_bodies() {
       Saved{{0, 1, 17}, DiskHealth::kPrompt},
       Summons{},
       ReleaseOffer{{.release = {7, {"server"}}}},
-      ReleaseAnswer{7, "No."}};
+      ReleaseAnswer{7, "No."},
+      BatchFacts{{18, wire::Repeats::kExactly}}};
 }
 
 }  // namespace abreast::support

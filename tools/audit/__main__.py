@@ -59,6 +59,7 @@ THIN_LINK = "--link-rtt 1.4 --link-mbit 2000"
 TIGHT = "--link-rtt 2 --machine-pps 200000"
 # The store is then being compacted for most of the time.
 COMPACTING = "--fill --churn 100 --churn-from local"
+LOGGING = "--storage log --inject stack"  # with `all`, nothing would be logged
 PACED = "--set service.max_frames_per_s="
 
 SMALL_JOB = Job(cards=100_000, connections=500, rate=3000, hw_share=0.002)
@@ -124,6 +125,7 @@ TRIALS = {
     "mute": Trial("authorizer", MUTED + ["kill primary"], "--link-rtt 2"),
     "combined": Trial("authorizer", OF_ALL_KINDS + [OUTAGE], COMBINED, job=DIALLING_JOB),
     "power": Trial("authorizer", CUTS),
+    "log": Trial("authorizer", CUTS + CUTS[:1] * 4, LOGGING),
     "deaths": Trial("authorizer", SICKNESSES, WARM, kill_stall_ms=400),
     **{style: Trial(style, FEW) for style in ("blocking", "poll", "select", "edge")},
     **{
@@ -152,8 +154,19 @@ POWER = {
     )
 }
 NAMES = {f"names-{server}": Trial(server, SINGLE_FAULTS) for server in KINDS}
-GROUPS = {"power-all": POWER, "names-all": NAMES}
-TRIALS |= POWER | NAMES
+# And these are 1,000 with the input log. In the last two, so many answers differ that it is only just used.
+LOG = {
+    f"log-{name}": Trial("authorizer", CUTS * 5 + CUTS[:1] * 160, f"{LOGGING} {options}", job=job)
+    for name, options, job in (
+        ("plain", "", SMALL_JOB),
+        ("far", "--link-rtt 2 --disk-sync 1", SMALL_JOB),
+        ("spare", WARM, SMALL_JOB._replace(hw_share=0)),
+        ("differing", "", SMALL_JOB._replace(hw_share=0.005)),
+        ("differing-far", "--link-rtt 2 --disk-sync 1", SMALL_JOB._replace(hw_share=0.01)),
+    )
+}
+GROUPS = {"power-all": POWER, "names-all": NAMES, "log-all": LOG}
+TRIALS |= POWER | NAMES | LOG
 SMALL = [*TRIALS]
 # Each of these needs 16 cores and 20 GiB to itself, so they run only if named, and in turn.
 TRIALS |= {

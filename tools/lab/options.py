@@ -38,7 +38,7 @@ def parse_options(arguments):
     add = parser.add_argument
     add("--mode", choices=(*PAIRED_MODES, "solo", *BARE_MODES), default="lockstep")
     add("--inject", choices=("none", "stack", "all"), default="stack")
-    add("--storage", choices=("none", "checkpoint"))
+    add("--storage", choices=("none", "checkpoint", "log"))
     add("--disk-sync", type=_number(float, 10_000), default=0, metavar="MS", help="added to each")
     add("--cores", type=int, default=1, metavar="N", help="for each guest's threads")
     add("--pairs", type=_number(int, MOST_PAIRS), default=0, metavar="N", help="makes it a fleet")

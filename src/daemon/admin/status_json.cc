@@ -139,6 +139,7 @@ Json status_fields(const replica::Status& status, const MachineStatus& machine) 
               {"risks", risks_of(status)},
               {"storage", storage_fields(status.storage)},
               {"has_unsaved_order", status.has_unsaved_order},
+              {"uses_input_log", status.uses_input_log},
               {"checkpoints_total", status.checkpoints},
               {"forced_checkpoints_total", status.forced_checkpoints},
               {"checkpoint_pause_ms_total", to_milliseconds(status.checkpoints_paused.sum())},

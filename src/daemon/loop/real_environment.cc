@@ -29,9 +29,10 @@ RealEnvironment::RealEnvironment(const config::Config& config, const io::EtcdAcc
               {.link = [this](io::TlsContext context) { link_.take_up(std::move(context)); },
                .etcd = [this](io::EtcdAccess renewed) { etcd_.take_up(std::move(renewed)); },
                .is_locked_out = [this] { return etcd_.is_locked_out(); }}) {
-  if (config.storage.is_on())
-    store_thread_.emplace(config.storage.folder, config::load_storage_key(config.storage).bytes,
-                          doorbell_);
+  if (!config.storage.is_on()) return;
+  const config::StorageKey key = config::load_storage_key(config.storage);
+  store_thread_.emplace(config.storage.folder, key.bytes, doorbell_);
+  ring_thread_.emplace(config.storage.folder, key.bytes, doorbell_);
 }
 
 // Restarting a machine's network makes a VLAN or a bond anew, and may delete an overlay.

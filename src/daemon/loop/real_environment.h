@@ -9,6 +9,7 @@
 #include "daemon/loop/stop_order.h"
 #include "daemon/loop/upkeep.h"
 #include "daemon/loop/wall_clock_reader.h"
+#include "io/disk/ring_thread.h"
 #include "io/disk/store_thread.h"
 #include "io/etcd/etcd_worker.h"
 #include "io/launch/guest_process.h"
@@ -116,6 +117,7 @@ class RealEnvironment final : public replica::Environment {
 
   void open_store(uint64_t lineage, const std::vector<uint64_t>& ended) override {
     store().open(lineage, ended);
+    ring().open(lineage, ended);
   }
   const store::Status& store_status() override;
   void describe_checkpoint(const store::Manifest& manifest) override { store().describe(manifest); }
@@ -132,6 +134,15 @@ class RealEnvironment final : public replica::Environment {
   }
   void start_guest_on_files() override;
   void preload_shadow() override;
+  void rewind_image() override { link_.command_image({Order::kRewind}); }
+  bool log_input(const store::Stretch& stretch, Bytes entries,
+                 const store::Position& checkpoint) override {
+    return ring().append(stretch, entries, checkpoint);
+  }
+  store::RingStatus ring_status() override { return ring().status(); }
+  std::optional<store::LoggedInput> take_logged_input(const store::Position& checkpoint) override {
+    return ring().take_found(checkpoint);
+  }
 
   const replica::Release& guest_release() const override { return guests_.release(); }
   bool forget_release() override { return guests_.forget_release(); }
@@ -173,6 +184,7 @@ class RealEnvironment final : public replica::Environment {
   void start_image(Role role, uint64_t epoch);
   void start_image_alone(Role role);
   store::Store& store() { return store_thread_.value().store(); }
+  store::InputRing& ring() { return ring_thread_.value().ring(); }
   bool needs_tracking() const { return expects_warm_joiner_ || store_thread_; }
 
   const config::Config& config_;
@@ -191,6 +203,7 @@ class RealEnvironment final : public replica::Environment {
   // It is mapped at once, so a machine that refuses the addresses does so before it holds a state.
   dirty::Mapping shadow_{guest::kImageBytes};
   std::optional<disk::StoreThread> store_thread_;  // if storage is on
+  std::optional<disk::RingThread> ring_thread_;    // likewise, since the mode may have been changed
   store::Status store_status_;
   uint64_t store_changes_ = 0;
   std::optional<store::Journal> journal_;     // likewise; it comes and goes with the next

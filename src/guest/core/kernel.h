@@ -17,9 +17,22 @@ extern "C" long abreast_system_call(long, long, long, long, long, long, long num
 
 namespace abreast::guest {
 
+// Tells core/chance.h of a call whose answer depends on this machine's files.
+void note_look_at_files(long first_argument);
+
+constexpr bool looks_at_files(long number) {
+  for (const long each :
+       {SYS_open, SYS_openat, SYS_stat, SYS_lstat, SYS_fstat, SYS_newfstatat, SYS_statx, SYS_statfs,
+        SYS_access, SYS_readlink, SYS_getdents64, SYS_read, SYS_pread64, SYS_lseek}) {
+    if (number == each) return true;
+  }
+  return false;
+}
+
 template <typename... Arguments>
-long kernel(long number, Arguments... arguments) {
+[[gnu::always_inline]] inline long kernel(long number, Arguments... arguments) {
   std::array<long, 6> words = {(long)arguments...};
+  if (looks_at_files(number)) note_look_at_files(words[0]);
   return abreast_system_call(words[0], words[1], words[2], words[3], words[4], words[5], number);
 }
 

@@ -9,6 +9,7 @@
 
 #include "guest/control.h"
 #include "guest/core/call_sites.h"
+#include "guest/core/chance.h"
 #include "guest/core/frame.h"
 #include "guest/core/kernel.h"
 #include "guest/core/protection.h"
@@ -118,6 +119,7 @@ struct Machine {
   void (*check_files)();  // see park()
   void (*answer_twin)();
   uint64_t injection_state;
+  chance::State chance;
   int64_t started_at_ns;  // by the real clock
   uint32_t user;          // the real ones: see identity.h
   uint32_t group;

@@ -1,5 +1,6 @@
 #include "guest/core/memory_use.h"
 
+#include "guest/core/chance.h"
 #include "guest/core/gauges.h"
 #include "guest/core/scavenger.h"
 #include "guest/core/window.h"
@@ -12,6 +13,7 @@ namespace {
 uint64_t excess_with(size_t bytes) {
   const Gauge& mapped = gauge(Limit::kMemory);
   if (mapped.used + bytes <= mapped.limit) return 0;
+  chance::note_unrepeatable();
   uint64_t wanted = bytes + memory_in_use(gauges, window::resident_bytes(), other_bytes());
   return wanted - std::min(wanted, mapped.limit);
 }

@@ -122,6 +122,7 @@ void note_protection(uintptr_t address, size_t bytes, int protection) {
 }
 
 long set_protection(uintptr_t address, size_t bytes, int protection) {
+  if ((protection & PROT_EXEC) != 0) chance::note_new_code();
   const bool fits = change({address, address + bytes, protection & (kReadWrite | PROT_EXEC)});
   return fits ? 0 : refuse_at(Limit::kProtectedRanges, "mprotect", ENOMEM);
 }

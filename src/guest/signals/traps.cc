@@ -138,7 +138,8 @@ void on_fault(int signal, siginfo_t* details, void* context) {
     return;
   }
   if (details->si_code == SI_KERNEL &&
-      emulate_cpuid(static_cast<ucontext_t*>(context)->uc_mcontext)) {
+      (emulate_cpuid(static_cast<ucontext_t*>(context)->uc_mcontext) ||
+       chance::emulate(static_cast<ucontext_t*>(context)->uc_mcontext))) {
     return;
   }
   greg_t* registers = registers_of(context);

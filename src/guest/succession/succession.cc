@@ -110,6 +110,8 @@ void obey(const wire::Order& order) {
       if (is_unhandled(order.signal)) return control().unhandled_signal_id.store(order.value);
       remember_signal(order.value);
       return send_from_manager(order.signal);
+    case wire::Order::kDraw:
+      return chance::give(order.value);
     case wire::Order::kEndServer:
       if (server_phase == ServerPhase::kEnding || server_has_ended()) return;
       server_phase = ServerPhase::kEnding;

@@ -1,5 +1,6 @@
 #include "guest/tcp/input.h"
 
+#include "guest/core/chance.h"
 #include "guest/core/machine.h"
 #include "guest/network/udp.h"
 #include "guest/tcp/arrival.h"
@@ -244,6 +245,8 @@ void receive(Stack& stack, const wire::InPacket& record, Bytes packet, uint64_t 
     if (record.incarnation == 0) reset_stray(stack, segment);
   } else if (record.incarnation == connection->incarnation()) {
     receive_on(*connection, segment);
+  } else {
+    chance::note_unrepeatable();  // a host that was less far ahead would have known its name
   }
 }
 

@@ -77,7 +77,9 @@ void report_oldest(int64_t next_ns, size_t runaway_threads) {
                                        .phase = server_phase,
                                        .may_hang_unseen = inner_waits::may_hang_unseen(),
                                        .cannot_wake = cannot_wake(),
-                                       .has_several_cores = cores::are_several()})});
+                                       .has_several_cores = cores::are_several(),
+                                       .repeats = chance::repeats()}),
+               chance::draws()});
   publish_records();
   publish_notes();
   patching::publish();
@@ -89,6 +91,7 @@ void report_oldest(int64_t next_ns, size_t runaway_threads) {
 
 void take_batch() {
   wait_for_input();
+  chance::begin_batch();
   patching::begin_noting();
   Reader header(receive_record(machine().record));
   batch = take_record<wire::Batch>(header);

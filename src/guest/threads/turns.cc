@@ -136,6 +136,7 @@ void begin_batch() {
 }
 
 void next_batch() {
+  if (overdue || busy_threads() > 0) chance::note_unrepeatable();
   if (std::exchange(overdue, false)) watchdog::end_short_turns();
   finish_batch(deferred->empty() && busy_threads() == 0 ? kNever : now_ns(), runaway_threads());
   begin_batch();

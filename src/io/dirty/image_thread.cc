@@ -139,6 +139,8 @@ void ImageThread::obey(const Command& command) {
     case Order::kWake:
       backup_runs_ = command.order == Order::kWake;
       return receiver_.value().set_guest_runs(backup_runs_);
+    case Order::kRewind:
+      return loader_.value().rewind();
     case Order::kInstall:
       image_.guest().call_off_file_check();
       await_file_check();

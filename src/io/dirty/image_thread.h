@@ -16,7 +16,17 @@ namespace abreast::dirty {
 class ImageThread {
  public:
   enum class Role { kSender, kReceiver, kLoader };
-  enum class Order { kPrepare, kCapture, kSave, kReview, kInstall, kKeepAside, kRest, kWake };
+  enum class Order {
+    kPrepare,
+    kCapture,
+    kSave,
+    kReview,
+    kInstall,
+    kKeepAside,
+    kRest,
+    kWake,
+    kRewind
+  };
 
   // All that it refers to must outlive the thread.
   struct Setup {

@@ -1,7 +1,9 @@
+find_library(ZYDIS Zydis REQUIRED)
 abreast_library(launch
   SOURCES file_store.cc guest_files.cc guest_process.cc loading.cc log_files.cc polling_governor.cc
-          processor.cc program.cc runtime_interface.cc spawn.cc tracee.cc update_watch.cc volumes.cc
-  USES log digest replica)
+          processor.cc program.cc runtime_interface.cc site_judge.cc spawn.cc tracee.cc update_watch.cc volumes.cc
+  USES log digest replica ${ZYDIS})
+abreast_test(site_judge_test SOURCES site_judge_test.cc USES launch)
 add_dependencies(launch abreast-guest)
 
 include(${PROJECT_SOURCE_DIR}/src/guest/interface.cmake)

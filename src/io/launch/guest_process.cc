@@ -21,6 +21,7 @@
 #include "base/random.h"
 #include "base/shortage.h"
 #include "io/launch/runtime_interface.h"
+#include "io/launch/site_judge.h"
 #include "io/launch/spawn.h"
 
 namespace abreast::launch {
@@ -131,6 +132,7 @@ GuestProcess::GuestProcess(const Options& options)
   ABREAST_CHECK(options.name_servers.size() <= wire::kMaxNameServers);
   std::ranges::copy(options.name_servers, control_->name_servers.begin());
   control_->inject = options.inject;
+  control_->chance_sites.is_wanted = options.reports_draws ? 1 : 0;
   control_->mtu_bytes = mtu_bytes_;
   ABREAST_CHECK(server_cores_ >= 1 && server_cores_ <= guest::kMaxCores);
   control_->server_cores = server_cores_;
@@ -332,6 +334,7 @@ void GuestProcess::publish() {
 void GuestProcess::set_secret(const Secret& secret) { control_->secret = secret; }
 
 void GuestProcess::resume() {
+  if (control_->resumes == 0) judge_sites(control_->chance_sites);
   ++control_->resumes;
   wake_core(0);
 }

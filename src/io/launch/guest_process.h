@@ -70,8 +70,9 @@ class GuestProcess {
     bool drops_store = false;  // the server gets no descriptor that the last build has stored
     int image_fd = -1;         // another guest's, which is this one's too from its first park on
     Inject inject = Inject::kNone;
-    std::string runtime;  // the path of libabreast-guest.so
-    GuestFiles copies;    // to start from, if not from the disk's program, runtime and libraries
+    bool reports_draws = false;  // see guest/core/chance.h
+    std::string runtime;         // the path of libabreast-guest.so
+    GuestFiles copies;  // to start from, if not from the disk's program, runtime and libraries
     wire::Ipv4Address service;
     std::vector<wire::Destination> destinations;  // at most wire::kMaxDestinations
     std::vector<wire::Ipv4Address> name_servers;  // at most wire::kMaxNameServers

@@ -22,6 +22,7 @@ inline constexpr Duration kDefaultGuestTimeout = 300ms;
 inline constexpr Duration kDefaultLagLimit = 80ms;
 inline constexpr Duration kDefaultTouchInterval = 250ms;
 inline constexpr Duration kDefaultWaitForOtherDisk = Duration::max();
+inline constexpr Duration kDefaultSaveBesideLogEvery = 50ms;
 inline constexpr Duration kDefaultHoldLimit = 600ms;
 // The profile for quiet machines, on which no thread waits more than a few milliseconds for a core.
 inline constexpr Duration kFastHeartbeat = 1ms;
@@ -65,7 +66,9 @@ struct Settings {
   bool alone_when_overloaded = false;
   bool restarts_server = false;  // see config::Guest::restart
   bool pause_without_arbiter = false;
-  bool stores = false;                                      // see StorePort
+  bool stores = false;      // see StorePort
+  bool logs_input = false;  // see InputLog
+  Duration save_beside_log_every = kDefaultSaveBesideLogEvery;
   Duration wait_for_other_disk = kDefaultWaitForOtherDisk;  // see Recovery
 
   Duration checkpoint_spacing = kDefaultCheckpointSpacing;  // in periodic mode, the period

@@ -6,6 +6,7 @@
 
 #include <vector>
 
+#include "protocol/store/logged_input.h"
 #include "protocol/store/state.h"
 
 namespace abreast::replica {
@@ -41,6 +42,19 @@ class StorePort {
   // After load_image() and hang_up(): as start_guest(), but when the new guest starts empty, it has
   // the files that the loaded one had. It runs the program that is on the disk now.
   virtual void start_guest_on_files() {}
+  // After load_image(), with the guest parked: it becomes the checkpoint again. Leads to the same.
+  virtual void rewind_image() {}
+
+  // As append(), status() and take_found() of store::InputRing, which open_store() opens too.
+  virtual bool log_input(const store::Stretch& /*stretch*/, Bytes /*entries*/,
+                         const store::Position& /*checkpoint*/) {
+    return false;
+  }
+  virtual store::RingStatus ring_status() { return {}; }
+  virtual std::optional<store::LoggedInput> take_logged_input(
+      const store::Position& /*checkpoint*/) {
+    return store::LoggedInput{};
+  }
 };
 
 }  // namespace abreast::replica

@@ -420,6 +420,10 @@ inline constexpr int kSavesInSlowSync = 8;
 inline constexpr Duration kConfirmationIsLateAfter = 8ms;
 inline constexpr size_t kMostCheckpointsInFlight = 32;
 inline constexpr Duration kSaveAgainAfter = 25ms;
+// The log is not used once the twins have differed in more than one of so many answers, by a burst.
+inline constexpr uint64_t kAnswersForEachMiscompare = 100;
+inline constexpr uint64_t kMiscomparesInBurst = 50;
+inline constexpr Duration kMiscomparesAreForgottenAfter = 10s;
 // So a disk's failure shows in an idle service too, and the stored clock is never far behind.
 inline constexpr Duration kIdleSaveEvery = 1s;
 // A disk is slow once it has been late for so long. The time is forgiven at that rate, and until

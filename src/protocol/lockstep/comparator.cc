@@ -91,6 +91,7 @@ void Comparator::take(Side side, const Report& report, Bytes payload, Time made_
     Position reach = connection.reach(side);
     bool is_new = reach > before || (payload.empty() && report.kind == Report::Kind::kSegment);
     new_segments_ += side == kPrimary && is_new ? 1 : 0;
+    fresh_segments_ += side == kPrimary && reach > before ? 1 : 0;
     if (connection.has_unsent(side)) with_unsent_[side].push_back(slot);
     if (made_at != Time{} && slot->timed_end == 0 && !payload.empty() && reach > before) {
       slot->timed_end = reach - (report.has(wire::kFin) ? 1 : 0);

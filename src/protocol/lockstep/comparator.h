@@ -113,6 +113,8 @@ class Comparator {
 
   // The primary's so far, without those that it only sent again or reported quietly.
   uint64_t new_segments() const { return new_segments_; }
+  // Those of them that took their streams further.
+  uint64_t fresh_segments() const { return fresh_segments_; }
   size_t connections() const { return index_.size(); }
   size_t held_bytes() const { return held_bytes_; }
   uint64_t miscompares() const { return miscompares_; }
@@ -213,6 +215,7 @@ class Comparator {
   bool doubting_ = false;
   size_t last_asked_ = 0;  // in slots_
   uint64_t new_segments_ = 0;
+  uint64_t fresh_segments_ = 0;
   uint64_t commits_ = 0;
   uint64_t miscompares_ = 0;
   Measures measures_;

@@ -47,6 +47,7 @@ void DiskRoll::update(const Record& record, bool is_settled, uint64_t last_cut) 
   }
 
   const size_t present = (own_.is_listed ? 1 : 0) + (partners_.is_listed ? 1 : 0);
+  are_all_present_ = present == record.disks.size() && is_settled;
   const bool stores_nothing =
       record.disks.empty() && own_.saved.state == DiskHealth::kNone && !partners_.is_awaited;
   const uint64_t own_batch = own_.is_awaited ? own_.saved.position.batch : last_cut;
@@ -56,6 +57,14 @@ void DiskRoll::update(const Record& record, bool is_settled, uint64_t last_cut) 
   clearance_ = {allowed, partners_.is_awaited ? 0 : allowed, partners_.is_awaited};
   if (!own_.is_awaited) own_.cleared_without = std::max(own_.cleared_without, allowed);
   partners_.cleared_without = std::max(partners_.cleared_without, clearance_.without_backups_disk);
+}
+
+// A disk that is struck gives up its log, and comes back only with a checkpoint of all that.
+void DiskRoll::clear_by_log(uint64_t batch) {
+  if (!both_count()) return;
+  clearance_.with_backups_log = batch;
+  for (Seat* seat : {&own_, &partners_})
+    seat->cleared_without = std::max(seat->cleared_without, batch);
 }
 
 bool DiskRoll::have_saved(uint64_t batch) const {

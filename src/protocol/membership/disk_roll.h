@@ -2,8 +2,8 @@
 // list of them should be.
 //
 // Invariant: each disk that the record lists, or that a swap on its way may list, has synced a
-// checkpoint with all that has been cleared to leave. So output waits for a disk from before it
-// enters the list until after it has been struck.
+// checkpoint with all that has been cleared to leave, or one that its input log leads on from. So
+// output waits for a disk from before it enters the list until after it has been struck.
 #pragma once
 
 #include <array>
@@ -27,6 +27,7 @@ enum class DiskHealth : uint64_t {
 struct Saved {
   store::Position position;
   DiskHealth state = DiskHealth::kCatchingUp;
+  uint64_t log_needs = UINT64_MAX;  // see InputLog::needs_checkpoint_of()
 
   bool operator==(const Saved&) const = default;
 };
@@ -37,6 +38,7 @@ struct Clearance {
   uint64_t with_backups_disk = 0;  // as far as that has synced it too
   uint64_t without_backups_disk = 0;
   uint64_t awaits_backups_disk = 0;
+  uint64_t with_backups_log = 0;  // as far as that disk could replay it too
 
   uint64_t through(uint64_t backups_batch) const {
     return std::max(without_backups_disk, std::min(with_backups_disk, backups_batch));
@@ -57,6 +59,11 @@ class DiskRoll {
 
   // `is_settled` unless a swap's outcome is unknown. `last_cut` is a batch.
   void update(const Record& record, bool is_settled, uint64_t last_cut);
+  // Only then may output leave by the input log.
+  bool both_count() const { return own_.counts() && partners_.counts() && are_all_present_; }
+  // After update(): this disk could replay as far as that. cleared_batch() takes no account of it.
+  void clear_by_log(uint64_t batch);
+  uint64_t partners_log_needs() const { return partners_.saved.log_needs; }
   const Clearance& clearance() const { return clearance_; }
   uint64_t cleared_batch() const { return clearance_.through(partners_.saved.position.batch); }
   bool holds_output() const { return clearance_.without_backups_disk != UINT64_MAX; }
@@ -92,6 +99,7 @@ class DiskRoll {
   Seat own_;
   Seat partners_;
   Clearance clearance_;
+  bool are_all_present_ = false;
 };
 
 }  // namespace abreast::replica

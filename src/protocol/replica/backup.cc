@@ -100,6 +100,7 @@ bool Backup::on_input(const Input& input) {
   comparator_.prefetch(guest_.asked());
   replica_.service_clock.follow(batch->stamp_ns, replica_.clocks.now);
   if (replica_.settings.stores) replica_.crash_trial.on_input(batch->number, *decoded);
+  input_log_.on_input(*decoded);
   if (replay_log_) note_streamed(*decoded);
   releaser_.on_input(*decoded, std::clamp<Duration>(Duration(input.waited_ns), 0s, 1h));
   return true;
@@ -107,6 +108,8 @@ bool Backup::on_input(const Input& input) {
 
 bool Backup::on_stream(const Message& message) {
   if (const auto* input = std::get_if<Input>(&message.body)) return on_input(*input);
+  if (const auto* facts = std::get_if<BatchFacts>(&message.body))
+    return input_log_.on_facts(*facts);
   if (const auto* reports = std::get_if<Reports>(&message.body)) {
     // Output counts only against the guest that the checkpoint before it makes.
     return message.checkpoint == installer_.last_cut() && releaser_.on_primarys(*reports);
@@ -360,7 +363,10 @@ bool Backup::forgo_checkpoints() {
 
 // The guest is, or is about to be, the primary's as it was after `batch`.
 void Backup::start_from(uint64_t batch) {
+  seal_log();
+  input_log_.on_twin_overwritten();
   releaser_.commit(batch);
+  if (input_log_.is_on()) keep_disk();  // before what the twins never agreed on is released
   go_on_comparing();
   if (consumed_.batch != batch) consumed_ = {.batch = batch, .next_timer_ns = INT64_MAX};
   consumed_.setbacks = 0;
@@ -383,11 +389,22 @@ Time Backup::release_output() {
   return may_send && gate.has_due() ? replica_.clocks.now + tuning::kRetrySendingAfter : next;
 }
 
+void Backup::seal_log() {
+  input_log_.seal_through(comparator_.compared_batch(), replica_.session->record(), epoch_,
+                          comparator_.needs_checkpoint());
+}
+
 void Backup::keep_disk() {
+  if (stance_ != Stance::kPromoted) seal_log();
   if (!clearance_) return;
-  const Saved& saved = replica_.disk.saved();
+  Saved saved = replica_.disk.saved();
+  saved.log_needs = input_log_.needs_checkpoint_of();
   replica_.disk.set_awaited(clearance_->awaits_backups_disk != 0);
-  replica_.outflow.gate().open_through(clearance_->through(saved.position.batch));
+  // The primary's log knows nothing of the gaps that comparing has made in this one.
+  const uint64_t by_checkpoint = clearance_->through(saved.position.batch);
+  const uint64_t by_log =
+      std::min(clearance_->with_backups_log, input_log_.synced_through(by_checkpoint));
+  replica_.outflow.gate().open_through(std::max(by_checkpoint, by_log));
   if (std::exchange(reported_saved_, saved) != saved) send(saved);
 }
 

@@ -76,6 +76,7 @@ class Backup : public Role, private lockstep::Outlet {
   Time report_progress();
   Time release_output();
   void keep_disk();
+  void seal_log();
 
   // The way to the clients: a detour by way of the primary, for as long as this machine can't reach
   // them.
@@ -140,7 +141,9 @@ class Backup : public Role, private lockstep::Outlet {
   lockstep::Comparator& comparator_;
   InputDecoder input_decoder_;
   Installer installer_;
-  Releaser releaser_{comparator_, replica_.recent_resets, replica_.clocks, replica_.settings.mode};
+  InputLog input_log_{replica_.environment, replica_.disk, replica_.settings.logs_input};
+  Releaser releaser_{comparator_, replica_.recent_resets, replica_.clocks, replica_.settings.mode,
+                     input_log_.is_on() ? &input_log_ : nullptr};
   // What follows the cut that will wake the guest, with how long it had waited. The guest must not
   // have that without the checkpoint, in case it takes over.
   std::vector<std::pair<int64_t, Buffer>> early_input_;  // bounded like all input in flight

@@ -91,21 +91,21 @@ void CrashTrial::on_guest_lost() {
 // A bare ACK tells the server nothing, and a SYN nothing yet. The latest senders go first.
 std::deque<CrashTrial::Turn> CrashTrial::suspects() const {
   std::map<wire::Tuple, Packets> packets_of;
-  std::vector<wire::Tuple> senders;
-  for (const auto& [number, batch] : unsaved_) {
-    wire::BatchReader(batch).for_each_packet(
-        [&](const wire::InPacket& in, const wire::Packet& packet) {
+  std::vector<std::pair<wire::Tuple, uint64_t>> senders;  // and their batches
+  for (const auto& batch : unsaved_) {
+    wire::BatchReader(batch.second)
+        .for_each_packet([&](const wire::InPacket& in, const wire::Packet& packet) {
           const wire::Segment& segment = packet.segment;
           if (segment.payload.empty() && !segment.has(wire::kFin | wire::kRst)) return;
-          senders.push_back({segment.source, segment.source_port, segment.destination_port});
-          packets_of[senders.back()].push_back(
-              {in.next_hop, {packet.bytes.begin(), packet.bytes.end()}});
+          const wire::Tuple sender{segment.source, segment.source_port, segment.destination_port};
+          senders.emplace_back(sender, batch.first);
+          packets_of[sender].push_back({in.next_hop, {packet.bytes.begin(), packet.bytes.end()}});
         });
   }
   std::deque<Turn> turns;
   for (; !senders.empty() && turns.size() < kMaxTurns; senders.pop_back()) {
-    if (auto found = packets_of.extract(senders.back()))
-      turns.push_back({found.key(), std::move(found.mapped())});
+    if (auto found = packets_of.extract(senders.back().first))
+      turns.push_back({found.key(), std::move(found.mapped()), false, senders.back().second});
   }
   return turns;
 }

@@ -43,6 +43,11 @@ class CrashTrial {
   // It has just crashed by itself yet again, each time soon after a recovery.
   bool state_cannot_go_on() const { return has_crashed_ && clocks_.now < is_hopeless_until_; }
   void on_recovered();
+  // The state that has come back has had that batch, and lived.
+  void acquit_through(uint64_t batch) {
+    std::erase_if(waiting_, [&](const Turn& turn) { return turn.last_batch <= batch; });
+    for (Turn& turn : waiting_) turn.last_batch = UINT64_MAX;
+  }
 
   // For a primary, which takes no other input meanwhile.
   bool is_under_way() const { return !waiting_.empty() || on_trial_; }
@@ -58,7 +63,8 @@ class CrashTrial {
   struct Turn {
     wire::Tuple tuple;
     Packets packets;
-    bool is_sentence = false;  // they are ours, and reset the connection
+    bool is_sentence = false;          // they are ours, and reset the connection
+    uint64_t last_batch = UINT64_MAX;  // in which any of them came, until the next recovery
   };
   struct Offender {
     int crashes = 0;

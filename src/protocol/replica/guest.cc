@@ -95,6 +95,8 @@ Guest::Event Guest::on_record(Bytes record) {
       if (!consumed || consumed->batch != consumed_ + 1 || batches_ahead_ == 0 || must_park()) {
         return Broken{};
       }
+      draws_ = reader.rest();
+      if (draws_.size() > wire::kMaxDraws * sizeof(uint64_t)) return Broken{};
       --batches_ahead_;
       consumed_ = consumed->batch;
       next_timer_ns_ = consumed->next_timer_ns;

@@ -34,6 +34,13 @@ class Guest {
   void resume();
   // The image is about to become the primary's as it was after `batch`.
   void restore(uint64_t batch, const std::vector<lockstep::Offset>& changes);
+  // The image has become what it was at the last restore(), and the same batches may follow.
+  void rewind(uint64_t batch) {
+    restore(batch, {});
+    last_fed_ = batch;
+  }
+  // Those that followed the last wire::Consumed. They point into its record.
+  Bytes draws() const { return draws_; }
 
   lockstep::Rewriter& rewriter() { return rewriter_; }
   size_t max_connections() const { return max_connections_; }
@@ -68,6 +75,7 @@ class Guest {
   std::vector<Parsed> parsed_;
   std::vector<wire::Incarnation> asked_;
   Buffer scratch_;
+  Bytes draws_;
   uint64_t last_fed_ = 0;
   uint64_t consumed_ = 0;
   int64_t next_timer_ns_ = INT64_MAX;

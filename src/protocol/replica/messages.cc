@@ -47,6 +47,7 @@ template <> constexpr uint16_t kKind<wire::FileAnswer> = 23;
 template <> constexpr uint16_t kKind<Summons> = 24;
 template <> constexpr uint16_t kKind<Clearance> = 26;
 template <> constexpr uint16_t kKind<Saved> = 27;
+template <> constexpr uint16_t kKind<BatchFacts> = 32;
 template <> constexpr uint16_t kKind<ReleaseOffer> = 40;
 template <> constexpr uint16_t kKind<ReleaseAnswer> = 41;
 // clang-format on
@@ -79,7 +80,7 @@ constexpr bool kIsOneOf = (std::is_same_v<T, Others> || ...);
 template <typename T>
 constexpr bool kIsJson = kIsOneOf<T, Welcome, Hello, FeedOffer, ReleaseOffer, ReleaseAnswer>;
 template <typename T>
-constexpr bool kEndsInBytes = kIsOneOf<T, Input, Reports, Relay, Detour>;
+constexpr bool kEndsInBytes = kIsOneOf<T, Input, Reports, Relay, Detour, BatchFacts>;
 template <typename T>
 constexpr bool kIsList = kIsOneOf<T, Offsets, Summaries, Divergences>;
 

@@ -83,6 +83,17 @@ struct Reports {
   Bytes bytes;            // from ReportEncoder
 };
 
+// For the InputLog, ahead of the batch's last Reports: what its wire::Consumed said, and the draws
+// that followed that. It is left out if it would say nothing new.
+struct BatchFacts {
+  struct Head {
+    uint64_t batch = 0;
+    wire::Repeats repeats = wire::Repeats::kNever;
+    uint8_t unused[7] = {};
+  } head;
+  Bytes draws;
+};
+
 struct Offsets {
   std::vector<lockstep::Offset> offsets;
 };
@@ -234,10 +245,11 @@ struct Summons {};
 // Its last words, so that the other doesn't blame the link when that closes.
 struct GuestLost {};
 
-using Body = std::variant<Welcome, Heartbeat, Input, Offsets, Cut, Hello, HeartbeatAck, Progress,
-                          Divergences, Confirm, Withdraw, Summaries, Demoted, Promoted, Relay,
-                          Reports, Detour, GuestLost, FeedOffer, Ping, Knock, wire::FileQuestion,
-                          wire::FileAnswer, Clearance, Saved, Summons, ReleaseOffer, ReleaseAnswer>;
+using Body =
+    std::variant<Welcome, Heartbeat, Input, Offsets, Cut, Hello, HeartbeatAck, Progress,
+                 Divergences, Confirm, Withdraw, Summaries, Demoted, Promoted, Relay, Reports,
+                 Detour, GuestLost, FeedOffer, Ping, Knock, wire::FileQuestion, wire::FileAnswer,
+                 Clearance, Saved, Summons, ReleaseOffer, ReleaseAnswer, BatchFacts>;
 
 struct Message {
   uint64_t epoch = 0;

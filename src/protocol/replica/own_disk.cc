@@ -145,7 +145,7 @@ StorageStatus OwnDisk::status(const std::optional<Record>& record) const {
                                                     : DiskState::kCatchingUp;
   told.note = status.trouble;
   told.saved_batch = status.saved.batch;
-  told.written_bytes = status.written_bytes;
+  told.written_bytes = status.written_bytes + environment_.ring_status().written_bytes;
   told.stored_bytes = status.stored_bytes;
   told.compactions = status.bases;
   told.is_compacting = status.writes_base;

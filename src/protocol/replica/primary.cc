@@ -294,6 +294,7 @@ void Primary::issue_batch(uint8_t flags) {
   if (stream_) stream_->prefetch(guest_.asked());
   comparator_.prefetch(guest_.asked());
   if (replica_.settings.stores) replica_.crash_trial.on_input(header.number, bytes);
+  if (batcher_.mirroring()) input_log_.on_input(bytes);
   if (!is_cut) return;
   last_cut_ = {header.number, header.stamp_ns};
   last_cut_at_ = replica_.clocks.now;
@@ -327,12 +328,12 @@ void Primary::cut() {
 }
 
 // A backup that hears the clients must be told what was streamed. And a short timeout for the guest
-// needs a twin to compare with.
+// needs a twin to compare with, as does the input log.
 bool Primary::twin_may_rest() const {
   const Settings& settings = replica_.settings;
   return !settings.shared_mac && settings.guest_timeout >= kDefaultGuestTimeout &&
          session_.record().backup && !deploy_.is_under_way() && !wants_switchover() &&
-         !runaway_guard_.needs_twin();
+         !runaway_guard_.needs_twin() && !input_log_.is_on();
 }
 
 void Primary::on_guest_output(const Output& output) {
@@ -347,9 +348,15 @@ void Primary::on_guest_output(const Output& output) {
   if (before_our_time && output.report.kind != lockstep::Report::Kind::kClosed) return;
   replica_.outflow.gate().cover(guest_.consumed() + 1 + output.report.batches_ahead);
   Time timed_from = replica_.outflow.discards() ? Time{} : replica_.clocks.now;
+  const uint64_t fresh = comparator_.fresh_segments();
   // If the backup went, nobody would know which of its datagrams had left. So none is kept.
   if (!output.report.is_datagram() || !replica_.outflow.discards())
     comparator_.take(lockstep::kPrimary, output.report, output.payload, timed_from);
+  if (input_log_.is_on()) {
+    if (!output.payload.empty()) miscompare_rate_.on_answer();
+    input_log_.on_output(guest_.consumed() + 1, output.report, output.payload,
+                         comparator_.fresh_segments() != fresh);
+  }
   if (!replica_.outflow.discards()) return;
   if (!output.payload.empty()) hold_timer_.on_response(guest_.consumed() + 1, replica_.clocks);
   if (output.report.is_drawn != 0 && output.report.has(wire::kSyn))
@@ -369,6 +376,7 @@ void Primary::on_guest_consumed(const wire::Consumed& consumed) {
   if (consumed.batch == first_batch_) replica_.switchover.finish(replica_.clocks.now);
   if (consumed.batch >= resend_batch_ && !owed_batch_) repeat_resets();
   watch_for_death(consumed);
+  if (input_log_.is_on()) log_batch(consumed);
   suspicion_.on_guest_consumed(consumed);
   runaway_guard_.primary_consumed(consumed);
   if (consumed.batch >= last_cut_.batch) runaway_guard_.set_twin_rests(twin_rests());
@@ -496,6 +504,7 @@ bool Primary::on_progress(const Progress& progress) {
   backups_held_bytes_ = progress.held_bytes;
   miscompares_ += progress.new_miscompares;
   checkpointer_->on_miscompares(progress.new_miscompares);
+  miscompare_rate_.on_miscompares(progress.new_miscompares, replica_.clocks.now);
   if (progress.needs_checkpoint != 0) checkpointer_->need(waited);
   if (batcher_.backup_lag() < lag || batcher_.backup_lag() == Duration{}) note_released();
   return true;

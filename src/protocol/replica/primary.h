@@ -9,6 +9,7 @@
 #include "protocol/health/way_changes.h"
 #include "protocol/replica/checkpointer.h"
 #include "protocol/replica/hold_timer.h"
+#include "protocol/replica/input_log.h"
 #include "protocol/replica/replication_stream.h"
 #include "protocol/replica/role.h"
 #include "protocol/replica/runaway_guard.h"
@@ -104,6 +105,8 @@ class Primary : public Role {
   void end_save();
   void restart_saving();
   void watch_for_death(const wire::Consumed& consumed);
+  void log_batch(const wire::Consumed& consumed);
+  bool output_leaves_by_log() const;
   void try_next_suspect();
   // For how long output has waited for the disks, since they last got any further.
   Duration disk_wait() const { return replica_.clocks.awake - cleared_at_; }
@@ -204,6 +207,9 @@ class Primary : public Role {
 
   DiskRoll disks_{replica_.self, guest_.last_fed(), replica_.clocks.now};
   std::optional<Clearance> sent_clearance_;
+  InputLog input_log_{replica_.environment, replica_.disk, replica_.settings.logs_input};
+  MiscompareRate miscompare_rate_;
+  wire::Repeats sent_repeats_ = wire::Repeats::kNever;
   std::optional<Time> disks_wanted_since_;
   uint64_t cleared_batch_ = 0;
   uint64_t last_orders_batch_ = 0;

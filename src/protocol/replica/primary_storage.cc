@@ -12,6 +12,7 @@ void Primary::update_clearance() {
   OutputGate& gate = replica_.outflow.gate();
   disks_.on_own(replica_.disk.saved());
   disks_.update(record, !session_.swapping(), last_cut_.batch);
+  disks_.clear_by_log(input_log_.synced_through());
   replica_.disk.set_awaited(disks_.awaits_own());
   gate.open_through(disks_.cleared_batch());
   if (disks_.cleared_batch() > cleared_batch_ || gate.covered() <= cleared_batch_)
@@ -25,6 +26,7 @@ void Primary::update_clearance() {
 void Primary::meet_partners_disk() {
   disks_.on_partner(peer_->member().value_or(Member{}), replica_.clocks.now);
   sent_clearance_.reset();
+  sent_repeats_ = wire::Repeats::kNever;
   update_clearance();
 }
 
@@ -100,11 +102,37 @@ bool Primary::give(const wire::Order& order) {
   return true;
 }
 
+// Only a twin's agreement shows what the runtime can't see, so a lone replica logs nothing.
+void Primary::log_batch(const wire::Consumed& consumed) {
+  const Record& record = session_.record();
+  const bool has_twin = replica_.outflow.discards() && batcher_.mirroring();
+  const bool may_be_failing = consumed.handles_fault != 0 || consumed.setbacks != 0 ||
+                              consumed.deadlocks != 0 || last_cut_.may_be_dying != 0;
+  const bool is_logged = has_twin && record.backup && disks_.both_count() && !may_be_failing &&
+                         !deploy_.is_under_way() && !miscompare_rate_.is_high(replica_.clocks.now);
+  const BatchFacts facts{{consumed.batch, is_logged ? consumed.repeats : wire::Repeats::kNever},
+                         guest_.draws()};
+  input_log_.on_facts(facts);
+  input_log_.seal_through(consumed.batch, record, peer_ ? peer_->epoch() : 0, false);
+  if (!has_twin) return;
+  if (std::exchange(sent_repeats_, facts.head.repeats) != facts.head.repeats ||
+      !facts.draws.empty())
+    peer_->send(0, facts);
+}
+
+// Or it will, once the checkpoints that have been cut are on the disks.
+bool Primary::output_leaves_by_log() const {
+  return disks_.both_count() &&
+         std::max(input_log_.needs_checkpoint_of(), disks_.partners_log_needs()) <= last_cut_.batch;
+}
+
 // When the disks next need a checkpoint.
 Time Primary::next_save() const {
   if (!disks_.holds_output()) return Time::max();
   const uint64_t needed = replica_.outflow.gate().covered();
   const Duration spacing = replica_.settings.checkpoint_spacing;
+  if (needed > last_cut_.batch && output_leaves_by_log() && !save_is_requested_)
+    return last_cut_at_ + replica_.settings.save_beside_log_every;
   if (needed > last_cut_.batch || save_is_requested_) {
     // The checkpoints that queue behind a sync share the next, so a slow disk needs fewer.
     const Duration gap =
@@ -132,8 +160,10 @@ bool Primary::saves_alone() const {
 Time Primary::keep_saving() {
   const Time due = next_save();
   const bool is_due = replica_.clocks.now >= due;
-  if (has_cut() && is_due)
-    checkpointer_->request_for_disks(replica_.outflow.gate().covered() > last_cut_.batch);
+  if (has_cut() && is_due) {
+    checkpointer_->request_for_disks(replica_.outflow.gate().covered() > last_cut_.batch &&
+                                     !output_leaves_by_log());
+  }
   if (saves_alone()) replica_.environment.keep_saving_image();
   return is_due ? Time::max() : due;
 }
@@ -208,6 +238,7 @@ Obstacle Primary::disks_obstacle() const {
 }
 
 void Primary::describe_disks(Status& status) const {
+  status.uses_input_log = output_leaves_by_log();
   // The standby may yet take over, with the state that it had.
   status.has_unsaved_order = (is_pairing() ? 0 : disks_.cleared_batch()) < last_orders_batch_;
   const bool has_none = replica_.settings.stores && session_.record().disks.empty();

@@ -82,22 +82,37 @@ void Recovery::testify(Testimony& testimony) const {
   testimony.is_undecided = !found_ || !has_notices_;
   if (testimony.is_undecided) return;
   testimony.disk_is_ahead = disk_is_ahead();
-  if (!own_flaw()) testimony.stored = found_.value().mark.position;
+  if (!own_flaw() && (!replay_.value().is_in_doubt() || is_revival()))
+    testimony.stored = replay_.value().position();
 }
 
 void Recovery::advance() {
   if (step_ <= Step::kReady) watch();
-  if (step_ == Step::kRestarting && replica_.guest) on_loaded();
+  if (RollForward* under_way = replay()) {
+    under_way->advance();
+    note_ = under_way->is_done() ? "" : under_way->note();
+    if (under_way->is_done()) claim_or_restart();
+  }
+  if (step_ == Step::kRestarting && replica_.guest) claim_or_restart();
   if (step_ == Step::kClaiming && clocks_.now >= asked_at_ + kClaimAgainAfter) claim();
+}
+
+void Recovery::look_at_disk() {
+  const std::optional<store::Found>& found = replica_.environment.store_status().found;
+  if (!found) return;
+  if (found->condition == Condition::kWhole) {
+    auto input = replica_.environment.take_logged_input(found->mark.position);
+    if (!input) return;
+    replay_.emplace(replica_, found->mark, std::move(*input));
+  }
+  found_ = found;
+  service_ = decode_description(found->description);
 }
 
 void Recovery::watch() {
   step_ = Step::kWatching;
   note_.clear();
-  if (record_ && !found_ && replica_.settings.stores) {
-    found_ = replica_.environment.store_status().found;
-    service_ = found_ ? decode_description(found_->description) : std::nullopt;
-  }
+  if (record_ && !found_ && replica_.settings.stores) look_at_disk();
   if (found_ && found_->condition >= Condition::kWrongKey) {
     return replica_.environment.fail(fmt::format(
         "The store in storage.folder cannot be opened, and has been left as it is: {} {}",
@@ -199,11 +214,13 @@ std::optional<std::string> Recovery::own_flaw() const {
   const bool touch_is_given_up = is_revival() && last_touch_.restoration < record.restoration;
   if (position < listed->since || (position < last_touch_ && !touch_is_given_up))
     return "This machine's has lost checkpoints, as if it had been put back to an older copy.";
+  if (const std::string& damage = replay_.value().damage(); !damage.empty() && !is_revival())
+    return "This machine's is damaged: " + damage;
   return refusal_;
 }
 
 std::optional<std::string> Recovery::reason_to_wait() const {
-  const store::Position& own = found_.value().mark.position;
+  const store::Position& own = replay_.value().position();
   for (const auto& [name, address] : others()) {
     const auto found = witnesses_.find(name);
     const bool is_heard =
@@ -250,13 +267,23 @@ bool Recovery::is_restart_ordered() const {
   return replica_.restart_order && replica_.restart_order->applies_to(record_.value());
 }
 
-// The disk keeps the old state until it has a whole one of the new server's.
 void Recovery::on_loaded() {
-  if (step_ == Step::kLoading && (is_restart_ || is_restart_ordered())) {
+  if (replay_.value().is_empty()) return claim_or_restart();
+  step_ = Step::kReplaying;
+  take_up_checkpoint();
+  replica_.disk.restore_connections(found_.value().mark, replica_.primary_heard_at,
+                                    replica_.guest.value());
+  replay_->begin(/*must_match=*/!is_revival());
+}
+
+// The disk keeps the old state until it has a whole one of the new server's.
+void Recovery::claim_or_restart() {
+  if (step_ != Step::kRestarting && (is_restart_ || is_restart_ordered())) {
     is_restart_ = true;
     step_ = Step::kRestarting;
     note_ = "Starting the server anew on its files.";
     replica_.guest.reset();
+    replica_.recent_resets = {};
     replica_.environment.hang_up();
     return replica_.environment.start_guest_on_files();
   }
@@ -309,23 +336,32 @@ bool Recovery::on_reply(const ArbiterReply& reply) {
   return true;
 }
 
-void Recovery::win(int64_t version) {
+void Recovery::take_up_checkpoint() {
   Environment& environment = replica_.environment;
   const store::Mark& mark = found_.value().mark;
   replica_.secret = service().secret;
   replica_.history = service().history;
   const Duration outage = std::clamp(Duration(environment.wall_clock_ns() - mark.unix_ns),
                                      kShortestOutage, kLongestOutage);
-  replica_.service_clock.follow(mark.stamp_ns + outage.count(), clocks_.now);
+  const int64_t least_ns = replay_.value().stamp_ns() + kShortestOutage.count();
+  replica_.service_clock = {};
+  replica_.service_clock.follow(std::max(mark.stamp_ns + outage.count(), least_ns), clocks_.now);
   replica_.primary_heard_at = clocks_.now - outage;
+}
+
+void Recovery::win(int64_t version) {
+  Environment& environment = replica_.environment;
+  const store::Mark& mark = found_.value().mark;
+  take_up_checkpoint();
   if (is_restart_) {
     environment.seed_guest();
     replica_.crash_trial.dismiss();
-  } else {
+  } else if (replay_.value().is_empty()) {
     replica_.disk.restore_connections(mark, replica_.primary_heard_at, replica_.guest.value());
   }
   replica_.session.emplace(environment, environment, clocks_, replica_.last_request_id,
                            replica_.self, claimed(), version);
+  replica_.crash_trial.acquit_through(replay_.value().position().batch);
   replica_.crash_trial.on_recovered();
   step_ = Step::kWon;
 }

@@ -10,7 +10,7 @@
 #include <deque>
 #include <map>
 
-#include "protocol/replica/role.h"
+#include "protocol/replica/roll_forward.h"
 
 namespace abreast::replica {
 
@@ -20,9 +20,10 @@ class Recovery {
     kWatching,
     kReady,  // the disk has the state, and nobody has a better claim
     kLoading,
+    kReplaying,
     kRestarting,  // another guest is starting, to be given the loaded one's files
     kClaiming,
-    kWon,     // the replica has a session, and its guest is parked at the checkpoint
+    kWon,     // the replica has a session, and its guest is parked
     kFailed,  // and the guest is of no use
   };
 
@@ -47,6 +48,8 @@ class Recovery {
   void load();
   void refuse(const std::string& sentence);
   void on_loaded();
+  // Null unless it is replaying.
+  RollForward* replay() { return step_ == Step::kReplaying ? &*replay_ : nullptr; }
   void fail(const std::string& sentence);
   // Says whether the reply was to the claim.
   bool on_reply(const ArbiterReply& reply);
@@ -59,6 +62,7 @@ class Recovery {
 
   void open_store(const Record& record);
   void watch();
+  void look_at_disk();
   void ask_witnesses();
   std::map<std::string, std::string> others() const;  // their addresses, by their names
   std::string note_on(const std::string& flaw) const;
@@ -70,6 +74,8 @@ class Recovery {
   Record claimed() const;
   bool is_restart_ordered() const;
   void claim();
+  void claim_or_restart();
+  void take_up_checkpoint();
   void win(int64_t version);
 
   Replica& replica_;
@@ -92,6 +98,7 @@ class Recovery {
 
   std::optional<store::Found> found_;
   std::optional<ServiceDescription> service_;
+  std::optional<RollForward> replay_;  // with a whole checkpoint
   std::optional<std::string> refusal_;
   std::deque<uint64_t> claims_;  // the IDs of those requests
   bool is_restart_ = false;

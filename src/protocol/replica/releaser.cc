@@ -23,8 +23,13 @@ struct Kept {
 
 }  // namespace
 
-Releaser::Releaser(Comparator& comparator, RecentResets& resets, const Clocks& clocks, Mode mode)
-    : comparator_(comparator), resets_(resets), clocks_(clocks), mode_(mode) {}
+Releaser::Releaser(Comparator& comparator, RecentResets& resets, const Clocks& clocks, Mode mode,
+                   InputLog* input_log)
+    : comparator_(comparator),
+      resets_(resets),
+      clocks_(clocks),
+      input_log_(input_log),
+      mode_(mode) {}
 
 void Releaser::on_input(Bytes batch, Duration waited) {
   if (!rto_recovery_ || !rto_recovery_->under_way()) return;
@@ -65,7 +70,11 @@ void Releaser::take_primarys(lockstep::Report report, Bytes payload) {
   match_reset(report, 1);
   // Before the first cut come only the RSTs of connections that the table no longer has.
   if (phase_ == Phase::kJoining) report.incarnation = 0;
+  const uint64_t fresh = comparator_.fresh_segments();
   comparator_.take(kPrimary, report, payload);
+  if (input_log_ != nullptr)
+    input_log_->on_output(primarys_batch_ + 1, report, payload,
+                          comparator_.fresh_segments() != fresh);
 }
 
 void Releaser::match_reset(const lockstep::Report& report, int count) {

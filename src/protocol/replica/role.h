@@ -111,6 +111,11 @@ struct Replica {
 
   OwnDisk disk{environment, settings, clocks, secret, history, recent_resets};
   CrashTrial crash_trial{environment, clocks};
+  struct ReplayTries {  // see RollForward
+    store::Position towards;
+    uint64_t count = 0;
+    bool was_revived = false;
+  } replay_tries;
   Time replaced_for_disk_at = Time::min();
   Canvass canvass{environment, settings, clocks, last_request_id, session};
 };

@@ -418,6 +418,7 @@ void Spare::on_image(ImageEvent event, uint64_t /*checkpoint*/) {
   if (event == ImageEvent::kGuestStopped) return on_guest_lost("was stopped");
   if (event == ImageEvent::kInstalled && recovery_.step() == Recovery::Step::kLoading)
     return recovery_.on_loaded();
+  if (RollForward* replay = recovery_.replay()) return replay->on_rewound();
   if (call_) call_->heard_at = replica_.clocks.now;
   if (event != ImageEvent::kCopyAdvanced) return;
   if (std::exchange(copy_advanced_at_, replica_.clocks.now) == Time::min())

@@ -15,6 +15,12 @@ class Spare : public Role {
   explicit Spare(Replica& replica);
 
   Time advance() override;
+  void on_guest_output(const Output& output) override {
+    if (RollForward* replay = recovery_.replay()) replay->on_guest_output(output);
+  }
+  void on_guest_parked() override {
+    if (RollForward* replay = recovery_.replay()) replay->on_guest_parked();
+  }
   void on_guest_lost(const std::string& how) override;
   void on_link_up() override;
   void on_link_down(const std::string& reason) override;

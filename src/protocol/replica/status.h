@@ -26,6 +26,7 @@ struct Status {
   std::optional<Record> record;
   std::string note;
   bool has_unsaved_order = false;  // of an operator's
+  bool uses_input_log = false;     // on the primary: answers wait for that, and for no checkpoint
   bool record_lost = false;
   Duration arbiter_silent_for{};
   std::optional<Duration> longest_silence;

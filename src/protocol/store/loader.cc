@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/checkpoint/restorer.h"
+
 namespace abreast::store {
 
 using checkpoint::kPageBytes;
@@ -14,6 +16,8 @@ Loader::Loader(Setup setup, Store& store, Journal& journal)
     : ImageEndpoint(std::move(setup)), store_(store), journal_(journal) {}
 
 Loader::Wait Loader::step(Time /*now*/) {
+  // A failure of this says nothing of the disk.
+  if (state_ == State::kRewinding) undo_writes();
   try {
     switch (state_) {
       case State::kStarting:
@@ -77,6 +81,19 @@ void Loader::install_part() {
   store_.keep_loaded_connections(log_.connections());
   journal_.resume(extents_, log_.total_bytes(), log_.connections());
   progress_ = {};
+  state_ = State::kInstalled;
+  tell(checkpoint::ImageEvent::kInstalled);
+}
+
+void Loader::undo_writes() {
+  checkpoint::Restorer restorer(image_, setup_.pool);
+  PageList pages;
+  tracker_.take_all(pages);
+  restorer.review({pages});
+  restorer.install();
+  tracker_.take_missed(pages);
+  restorer.review({pages});
+  restorer.install();
   state_ = State::kInstalled;
   tell(checkpoint::ImageEvent::kInstalled);
 }

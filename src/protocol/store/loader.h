@@ -17,13 +17,17 @@ class Loader final : public checkpoint::ImageEndpoint {
 
   Wait step(Time now) override;
   void hand_over() override;
+  // After kInstalled, with the guest parked: undoes all that it has done since, and tells of
+  // kInstalled again.
+  void rewind() { state_ = State::kRewinding; }
 
  private:
-  enum class State { kStarting, kReading, kInstalling, kInstalled, kFailed };
+  enum class State { kStarting, kReading, kInstalling, kInstalled, kRewinding, kFailed };
 
   void start();
   void begin_install();
   void install_part();
+  void undo_writes();
 
   Store& store_;
   Journal& journal_;

@@ -66,6 +66,7 @@ struct Order {
     // the phase is not kServing.
     kSignal,
     kEndServer,  // by SIGTERM, for a deploy: see ServerPhase
+    kDraw,       // in a replay: the next of the values that followed this batch's Consumed
   };
 
   uint8_t limit = 0;
@@ -197,7 +198,16 @@ struct Closed {
   Tuple tuple;
 };
 
+// Whether a guest in the same state would do the same with a batch: see guest/core/chance.h.
+enum class Repeats : uint8_t {
+  kNever,        // it depended on this machine, or on a race
+  kAsFarAsSeen,  // but the server has code that could draw from the processor unseen
+  kExactly,      // if it is given the same draws
+};
+inline constexpr size_t kMaxDraws = UINT8_MAX;
+
 // All that the batch caused is in the ring before this. Each batch gets one, in order.
+// Followed by what the server drew from the processor in it, as words of 64 bits.
 struct Consumed {
   // As `setbacks`, the worst: the server has closed its last listener.
   static constexpr uint8_t kGivenUp = UINT8_MAX;
@@ -228,7 +238,8 @@ struct Consumed {
   uint8_t may_hang_unseen = 0;
   uint8_t cannot_wake = 0;  // each thread waits for another, and no timer is set
   uint8_t has_several_cores = 0;
-  uint8_t spare[3] = {};
+  Repeats repeats = Repeats::kNever;
+  uint8_t spare[2] = {};
 };
 
 // The guest's whole state is in its image, which it won't touch until it is resumed. The image may

@@ -1,0 +1,46 @@
+# The input log
+
+**The problem.** With storage, each answer waited for a checkpoint on two disks. That gives up what comparing won: [even with overlapping checkpoints](checkpoints-for-the-disks-overlap.md), p99 was several times its target of 5 ms.
+
+The other design syncs the input, and replays it after a power cut. But two twins that agree don't prove that a third will. A replay that can't repeat what clients were told has lost that.
+
+## What a miscompare does
+
+The main load draws from RDRAND in 60 requests a second, so this decides both the speed and the risk. None of the first three was built.
+
+| | |
+|---|---|
+| Only the connection that differed waits for a checkpoint on disk | Unsound. The checkpoint copies the primary's random value into the twin. From then on the twins agree on answers that depend on it, and no replay from the older checkpoint can. |
+| Install the checkpoint only once it is on disk | The twin would have to stand still for that long, or go back in time. |
+| Use the log only if the server's code has no RDRAND or RDTSC | The C library's loader has RDTSC, libstdc++ and OpenSSL have RDRAND, and so does the authorizer. |
+| All output waits for a checkpoint on disk | Sound, and **chosen where draws can't be seen.** At the main load it would hold a large share of all answers, so p99 would be that of checkpoints. |
+| **See the draws, and log them** | **Chosen wherever that can be done.** The replay is then the primary's own run, and a miscompare needs nothing of the disks. |
+
+To agree on the draws, as on `getrandom`, would have been simpler than to log them. But the server has asked for the processor's generator, and the job says that those answers truly differ.
+
+## Seeing the draws
+
+No setting makes RDRAND trap outside a hypervisor. So the runtime looks for the opcodes' bytes in the code that the server starts with, and finds each one's function by the tables for unwinding.
+The host decodes that function, since most such bytes lie inside other instructions. Each true one then has one byte changed, which makes it a privileged instruction of the same length. Its fault does the draw.
+If any place can't be judged, or the server later makes memory executable, the guest says that it may draw unseen.
+
+Looks at the machine's files are noted in `kernel()`, by the call's number, so that new code can't forget to. A preemption, several cores and memory near its limit each leave the batch out of the log too.
+
+## Other choices
+
+- **A gap is the only special case.** Whatever can't be logged, a full ring and a failed write included, is just left out. Output then waits for checkpoints, which never stop. So the record, the disks' health and the striking of a disk know nothing of the log.
+- **The log has the output's bytes, and no digest.** An answer is about as short as a digest, twins cut their segments differently, and bytes need no bound against chosen input.
+- **The primary logs its own output before it has been compared,** or each answer would cost another round trip. So with unseen draws its log may end in an answer that never left, and that no replay matches. The backup logs only what it has compared, and its disk takes its turn after eight tries.
+- **The ring is written whole beforehand,** since [a sync after an append costs twice as much](checkpoints-for-the-disks-overlap.md).
+- **A try is undone from the shadow,** so it costs only the pages that the replay wrote, and no load. There is no last try.
+
+## The risk that is left
+
+Say that a server draws unseen, independently each time, and that a replay gives the logged output with the chance *q*. The log was used only if the twins agreed on all of it.
+So the chance that a cut finds such a log, and that *K* tries then fail, is the sum over all outputs of *q*²(1 − *q*)^*K*. That is at most the greatest *q*(1 − *q*)^*K*, which is under 1 / (e *K*), whatever the server does.
+That is one cut in 2,700 for a thousand tries. It includes a server that flags 1% of payments by an unseen RDRAND, whose twins also differ so often that the log is not used at all.
+
+The bound fails in two cases. What is unseen may have changed for good, as the high bits of RDTSC do. Or code may hide a draw inside another instruction, while it also draws openly, which then excuses its miscompares.
+Either leaves the service down, with a note. Neither gives a wrong answer unasked.
+
+To refuse the log to every server that may draw unseen would close the first case. That takes it from any that has called `dlopen`, so it should come together with reading such libraries too.

@@ -1,0 +1,45 @@
+// All that makes a batch more than a function of its input, as far as the runtime can see it. The
+// input log needs that: journal/the-input-log.md.
+//
+// RDRAND, RDSEED, RDPID, RDTSC and RDTSCP can't all be made to trap. So with the log, each in the
+// server's code is replaced by a privileged instruction of the same length, and its fault draws in
+// its place. Each twin still draws for itself. The values are reported, and given back in a replay.
+#pragma once
+
+#include <sys/ucontext.h>
+
+#include "base/bytes.h"
+#include "protocol/wire/guest_records.h"
+
+namespace abreast::guest::chance {
+
+// This machine's.
+struct State {
+  bool has_read_all_code;  // that the server started with
+  bool has_replaced;
+  // The rest is of the present batch.
+  bool is_unrepeatable;
+  size_t given;
+  size_t drawn;
+  std::array<uint64_t, wire::kMaxDraws> draws;
+};
+
+// Call once, before the first park.
+void find_sites();
+// The server has made memory executable, so it may draw unseen from now on.
+void note_new_code();
+// The batch depends on this machine: on its files, its memory or its speed.
+void note_unrepeatable();
+
+// Before the batch's orders. The first call replaces the instructions, and must precede any other
+// change to the server's code.
+void begin_batch();
+void give(uint64_t draw);
+// As in wire::Consumed.
+wire::Repeats repeats();
+Bytes draws();
+
+// For a general protection fault. Says whether that was one of the replaced instructions.
+bool emulate(mcontext_t& context);
+
+}  // namespace abreast::guest::chance

@@ -1,0 +1,136 @@
+"""With the input log, answers leave ahead of their checkpoint, and still outlast a power cut."""
+
+import time
+from pathlib import Path
+
+from lab.layout import built
+from support import obliging
+from support.obliging import ask
+from test_power_cuts import PowerCutTest
+from test_security_secrets import CARD_NUMBER
+
+# Only a miscompare, or a batch that can't be logged, then brings a checkpoint.
+SELDOM = ["storage.checkpoint_every_ms=60000"]
+# The runtime has never read this code. `slow()` gives the high half of the time stamp counter.
+UNSEEN = """exec('''
+import ctypes, mmap
+code = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE, mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC)
+code.write(bytes.fromhex("480fc7f073fac3" "0f3189d0c3"))
+start = ctypes.addressof(ctypes.c_char.from_buffer(code))
+rdrand, slow = (ctypes.CFUNCTYPE(ctypes.c_uint64)(start + at) for at in (0, 7))
+''', globals())"""
+SLOW_MOVES_WITHIN_S = 5  # at 1 GHz or more
+FRAME = b"ABREASTI"
+COUNTER = "exec('import itertools; numbers = itertools.count(1)', globals())"
+
+
+def keep(client, expression):
+    return ask(client, f"globals().update(kept={expression}) or kept")
+
+
+def say(client, line):
+    client.sendall(f"{line}\n".encode())
+    return client.recv(4096).decode().strip()
+
+
+class InputLogTest(PowerCutTest):
+    storage = "log"
+
+    def start_lab(self, **options):
+        """With `inject = "all"` nothing would be logged."""
+        return super().start_lab(**{"inject": "stack"} | options)
+
+    def start(self, guest=obliging.COMMAND, **options):
+        lab = self.start_lab(guest=guest, set=SELDOM, **options)
+        return lab, self.connect(lab, timeout_s=60)
+
+    def answer_by_log(self, lab, request):
+        """Repeats a request until no checkpoint follows its answer, and gives that answer."""
+        for _ in range(200):
+            lab.wait_for("the log", lambda now: lab.report(now["primary"], "status")["uses_input_log"], 30)
+            before = lab.status()["checkpoints_total"]
+            answer = request()
+            if lab.status()["checkpoints_total"] == before:
+                return answer
+        self.fail("Each answer waited for a checkpoint.")
+
+
+class UnderLoad(InputLogTest):
+    def test_either_disk_is_enough_though_answers_differ_and_neither_shows_a_card(self):
+        for role in ("primary", "backup"):
+            with self.subTest(role):
+                lab = self.start_lab()
+                wiped = lab.status()[role]
+                disk = Path(lab.layout.disk(wiped))
+
+                def search_and_wipe():
+                    self.assertIsNone(CARD_NUMBER.search(disk.read_bytes()))
+                    lab.fault(f"wipe {wiped}")
+
+                with self.load_through_an_outage(lab, trickle=0, patience=60, hw_share=0.002):
+                    lab.wait_for("logged input", lambda _: disk.read_bytes().count(FRAME) > 500, 60)
+                    self.assertNotEqual(self.cut_power(lab, search_and_wipe)["primary"], wiped)
+                lab.command("down")
+
+
+class Replays(InputLogTest):
+    def count_through(self, strike, **options):
+        """Gives the last number before the strike, and the first after it."""
+        lab, client = self.start(**options)
+        ask(client, COUNTER)
+        lab.checkpoint()
+        told = self.answer_by_log(lab, lambda: ask(client, "next(numbers)"))
+        strike(lab)
+        return told, ask(self.connect(lab, timeout_s=60), "next(numbers)")
+
+    def test_an_answer_that_no_checkpoint_has_outlasts_a_power_cut(self):
+        told, following = self.count_through(self.cut_power)
+        self.assertEqual(following, told + 1)
+
+    def test_and_a_crash_of_both_servers(self):
+        def crash(lab):
+            culprit = self.connect(lab, timeout_s=60)
+            culprit.sendall(b"os.abort()")
+            self.assertRaises(ConnectionResetError, culprit.recv, 4096)
+
+        told, following = self.count_through(crash)
+        self.assertEqual(following, told + 1)
+
+    def test_what_the_server_drew_or_read_from_a_file_comes_back_though_both_have_changed(self):
+        lab = self.start_lab(guest=[built("tests/drawing_server")], set=SELDOM)
+        client, file = self.connect(lab, timeout_s=60, port=7000), Path(lab.layout.file("rate"))
+        told = self.answer_by_log(lab, lambda: say(client, "draw"))
+        self.cut_power(lab, lambda: time.sleep(SLOW_MOVES_WITHIN_S))
+        self.assertEqual(self.answer_by_log(lab, lambda: say(client, "last")), told)
+        file.write_text("old")
+        self.assertEqual(say(client, f"read {file}"), "old")
+        self.cut_power(lab, lambda: file.write_text("new"))
+        self.assertEqual(say(client, "last"), "old")
+
+
+class UnseenDraws(InputLogTest):
+    def test_a_replay_is_tried_until_it_draws_what_both_twins_did(self):
+        lab, client = self.start()
+        ask(client, UNSEEN)
+        told = self.answer_by_log(lab, lambda: keep(client, "rdrand() % 8"))
+        self.cut_power(lab)
+        self.assertEqual(ask(client, "kept"), told)
+
+    def test_one_that_never_matches_serves_only_on_an_operators_word(self):
+        lab, client = self.start()
+        ask(client, UNSEEN)
+        told = self.answer_by_log(lab, lambda: keep(client, "slow()"))
+        lab.fault("kill all")
+        time.sleep(SLOW_MOVES_WITHIN_S)
+        lab.fault("restart")
+
+        def has_a_verdict(status):
+            return status["serving"] or all("does not match" in lab.log(machine) for machine in "ab")
+
+        self.assertFalse(lab.wait_for("both replays", has_a_verdict, 60)["serving"])
+        saving = lab.run_on("a", [built("abreast"), "save", lab.layout.file("archive")])
+        self.assertIn("only in this machine's input log", saving.stderr)
+        self.assertNotEqual(lab.abreast("a", "restore-record").returncode, 0)
+        self.assert_succeeds(lab.abreast("a", "restore-record", "--revive", "--yes"))
+        lab.wait_protected(60)
+        self.assertGreater(ask(self.connect(lab, timeout_s=60), "kept"), told)
