@@ -226,3 +226,4 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 337 | [A replica leaves before the spare has joined](bug-337-a-replica-leaves-before-the-spare-has-joined.md) | open |
 | 338 | [A primary that can't send its image goes alone](bug-338-a-primary-that-cannot-send-its-image-goes-alone.md) | open |
 | 317 | [A joiner's disk never caught up with a guest that wrote much](bug-317-a-joiners-disk-never-caught-up.md) | fixed |
+| 325 | [A recovery asks no single member of etcd](bug-325-a-recovery-asks-no-single-member-of-etcd.md) | **open**, wholly or in part |

@@ -93,6 +93,11 @@ TEST(Scripted, ATakeoverPairsWithASpareThatBecameWarmAfterThePrimaryDied) {
   support::known_bug(324, [&] { EXPECT_EQ(failure, ""); });
 }
 
+TEST(Scripted, ARecoveryHeedsTheOneMemberThatRemembers) {
+  const std::string failure = failure_of("recovery_asks_no_member", "P5");
+  support::known_bug(325, [&] { EXPECT_EQ(failure, ""); });
+}
+
 TEST(Scripted, AStandbyThatDistrustsTheRecordKeepsItsState) {
   expect_to_pass("standby_after_a_wipe");
 }
