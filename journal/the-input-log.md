@@ -13,16 +13,16 @@ The main load draws from RDRAND in 60 requests a second, so this decides both th
 | Only the connection that differed waits for a checkpoint on disk | Unsound. The checkpoint copies the primary's random value into the twin. From then on the twins agree on answers that depend on it, and no replay from the older checkpoint can. |
 | Install the checkpoint only once it is on disk | The twin would have to stand still for that long, or go back in time. |
 | Use the log only if the server's code has no RDRAND or RDTSC | The C library's loader has RDTSC, libstdc++ and OpenSSL have RDRAND, and so does the authorizer. |
-| All output waits for a checkpoint on disk | Sound, and **chosen where draws can't be seen.** At the main load it would hold a large share of all answers, so p99 would be that of checkpoints. |
-| **See the draws, and log them** | **Chosen wherever that can be done.** The replay is then the primary's own run, and a miscompare needs nothing of the disks. |
+| All output waits for a checkpoint on disk | Sound, and kept for `storage.log_unread_code`. At the main load it would hold a large share of all answers, so p99 would be that of checkpoints. |
+| **See the draws, and log them** | **Chosen.** The replay is then the primary's own run, and a miscompare needs nothing of the disks. |
 
 To agree on the draws, as on `getrandom`, would have been simpler than to log them. But the server has asked for the processor's generator, and the job says that those answers truly differ.
 
 ## Seeing the draws
 
-No setting makes RDRAND trap outside a hypervisor. So the runtime looks for the opcodes' bytes in the code that the server starts with, and finds each one's function by the tables for unwinding.
+Linux can make RDTSC fault, in any code. No setting makes RDRAND trap outside a hypervisor. So the runtime looks for the opcodes' bytes in the code that the server starts with, and finds each one's function by the tables for unwinding.
 The host decodes that function, since most such bytes lie inside other instructions. Each true one then has one byte changed, which makes it a privileged instruction of the same length. Its fault does the draw.
-If any place can't be judged, or the server later makes memory executable, the guest says that it may draw unseen.
+If any place can't be judged, or the server later makes memory executable, the guest says that it may draw unseen, and by default the log is then not used.
 
 Looks at the machine's files are noted in `kernel()`, by the call's number, so that new code can't forget to. A preemption, several cores and memory near its limit each leave the batch out of the log too.
 
@@ -40,7 +40,15 @@ Say that a server draws unseen, independently each time, and that a replay gives
 So the chance that a cut finds such a log, and that *K* tries then fail, is the sum over all outputs of *q*²(1 − *q*)^*K*. That is at most the greatest *q*(1 − *q*)^*K*, which is under 1 / (e *K*), whatever the server does.
 That is one cut in 2,700 for a thousand tries. It includes a server that flags 1% of payments by an unseen RDRAND, whose twins also differ so often that the log is not used at all.
 
-The bound fails in two cases. What is unseen may have changed for good, as the high bits of RDTSC do. Or code may hide a draw inside another instruction, while it also draws openly, which then excuses its miscompares.
-Either leaves the service down, with a note. Neither gives a wrong answer unasked.
+The bound needs chance that is the same in each try. The first version replaced RDTSC as it does RDRAND, and used the log beside unread code too. A reviewer ran these against it:
 
-To refuse the log to every server that may draw unseen would close the first case. That takes it from any that has called `dlopen`, so it should come together with reading such libraries too.
+| the server | cuts | lost |
+|---|---|---|
+| flags 1% of payments by RDRAND, and uses RDTSC | 351 | 0 |
+| the same at 0.25%, 2 ms apart | 339 | 0 |
+| flags 1% from generated code | 334 | 0 |
+| flags 0.2% from generated code, and shows whole draws later. The worst replay matched in try 139 | 346 | 0 |
+| shows the high bits of RDTSC, from generated code | 1 | 1 |
+
+Twins agree on those bits, and no later replay does. So RDTSC now faults wherever it is, and unread code needs a setting. What is left under the default is code that hides RDRAND inside another instruction, or that asks which processor it is on by `LSL` or an untrapped `CPUID`.
+That can leave the service down, with a note. It gives no wrong answer unasked.

@@ -121,6 +121,7 @@ void read_keys(Document& file, Config& config) {
   file.optional("storage.key_credential").name(storage.key_credential, kMaxNameBytes);
   file.optional("storage.key_command").command(storage.key_command);
   file.optional("storage.checkpoint_every_ms").duration(storage.checkpoint_every, 1ms, 60'000ms);
+  file.optional("storage.log_unread_code").flag(storage.log_unread_code);
   file.optional("storage.wait_for_other_disk_ms")
       .duration(storage.wait_for_other_disk, 4000ms, 86'400'000ms);
 

@@ -227,6 +227,11 @@ struct Storage {
   StorageMode mode = StorageMode::kNone;
   Path folder;  // by default `store`, in state_folder()
   Duration checkpoint_every = replica::kDefaultSaveBesideLogEvery;  // while the log is used
+  // This gains the log's latency for a server that loads or makes code, as by dlopen or a JIT. It
+  // is off, since that code may use RDRAND unseen: a replay may then need very many tries, and the
+  // backup's disk. Turn it on if that code draws nothing that changes an answer.
+  // journal/the-input-log.md
+  bool log_unread_code = false;
   Path key_file;
   std::string key_credential;  // the name of one that systemd passes
   std::vector<std::string> key_command;

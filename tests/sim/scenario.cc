@@ -63,6 +63,7 @@ void Scenario::choose_storage(Random random, Script& script) {
     sync_time = script.choose("sync_time", random.one_of<Duration>({200us, 1ms, 6ms}));
   settings.logs_input = script.choose("logs_input", false) && settings.stores;
   if (settings.logs_input) reports_draws = script.choose("reports_draws", random.percent(50));
+  settings.logs_unread_code = !reports_draws;
 }
 
 // It draws from a copy, like share_mac().

@@ -11,8 +11,9 @@ from test_security_secrets import CARD_NUMBER
 
 # Only a miscompare, or a batch that can't be logged, then brings a checkpoint.
 SELDOM = ["storage.checkpoint_every_ms=60000"]
+UNREAD_CODE = ["storage.log_unread_code=true"]
 # The runtime has never read this code. `slow()` gives the high half of the time stamp counter.
-UNSEEN = """exec('''
+UNREAD = """exec('''
 import ctypes, mmap
 code = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE, mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC)
 code.write(bytes.fromhex("480fc7f073fac3" "0f3189d0c3"))
@@ -41,7 +42,7 @@ class InputLogTest(PowerCutTest):
         return super().start_lab(**{"inject": "stack"} | options)
 
     def start(self, guest=obliging.COMMAND, **options):
-        lab = self.start_lab(guest=guest, set=SELDOM, **options)
+        lab = self.start_lab(guest=guest, set=SELDOM + UNREAD_CODE, **options)
         return lab, self.connect(lab, timeout_s=60)
 
     def answer_by_log(self, lab, request):
@@ -108,19 +109,38 @@ class Replays(InputLogTest):
         self.assertEqual(say(client, "last"), "old")
 
 
-class UnseenDraws(InputLogTest):
+class UnreadCode(InputLogTest):
     def test_a_replay_is_tried_until_it_draws_what_both_twins_did(self):
         lab, client = self.start()
-        ask(client, UNSEEN)
+        ask(client, UNREAD)
         told = self.answer_by_log(lab, lambda: keep(client, "rdrand() % 8"))
         self.cut_power(lab)
         self.assertEqual(ask(client, "kept"), told)
 
+    def test_the_time_stamp_counter_is_seen_even_there(self):
+        lab, client = self.start()
+        ask(client, UNREAD)
+        told = self.answer_by_log(lab, lambda: keep(client, "slow()"))
+        self.cut_power(lab, lambda: time.sleep(SLOW_MOVES_WITHIN_S))
+        self.assertEqual(ask(client, "kept"), told)
+
+    def test_by_default_such_code_ends_the_use_of_the_log(self):
+        lab = self.start_lab(guest=obliging.COMMAND, set=SELDOM)
+        client = self.connect(lab, timeout_s=60)
+        ask(client, UNREAD)
+        for _ in range(5):
+            before = lab.status()["storage"]["saved_batch"]
+            ask(client, "rdrand() % 1")
+            self.assertGreater(lab.status()["storage"]["saved_batch"], before)
+
     def test_one_that_never_matches_serves_only_on_an_operators_word(self):
         lab, client = self.start()
-        ask(client, UNSEEN)
+        ask(client, UNREAD)
         told = self.answer_by_log(lab, lambda: keep(client, "slow()"))
         lab.fault("kill all")
+        # In this mode nothing gives the server its draws back.
+        for path in (Path(lab.layout.configuration(machine)) for machine in "ab"):
+            path.write_text(path.read_text().replace('mode = "log"', 'mode = "checkpoint"'))
         time.sleep(SLOW_MOVES_WITHIN_S)
         lab.fault("restart")
 

@@ -61,6 +61,7 @@ replica::Settings replica_settings(const config::Config& config) {
       .pause_without_arbiter = service.when_arbiter_lost == config::Reaction::kPause,
       .stores = config.storage.is_on(),
       .logs_input = config.storage.mode == config::StorageMode::kLog,
+      .logs_unread_code = config.storage.log_unread_code,
       .save_beside_log_every = config.storage.checkpoint_every,
       .wait_for_other_disk = config.storage.wait_for_other_disk,
       .checkpoint_spacing = periodic ? config.checkpoint.period : config.checkpoint.spacing,

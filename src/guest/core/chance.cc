@@ -1,6 +1,7 @@
 #include "guest/core/chance.h"
 
 #include <sys/mman.h>
+#include <sys/prctl.h>
 
 #include <algorithm>
 #include <utility>
@@ -22,12 +23,11 @@ namespace {
 
 using Verdict = ChanceSites::Verdict;
 
-// Each opcode begins with kEscape. Beside each is what replaces it: MOV from a debug register, CLTS
-// and SWAPGS.
+// Each opcode begins with kEscape. kTrappedRandom is a MOV from a debug register.
 constexpr uint8_t kEscape = 0x0f;
 constexpr uint8_t kRandom = 0xc7, kTrappedRandom = 0x21;
-constexpr uint8_t kRdtsc = 0x31, kTrappedRdtsc = 0x06;
-constexpr uint8_t kSystem = 0x01, kRdtscp = 0xf9, kTrappedRdtscp = 0xf8;
+constexpr uint8_t kRdtsc = 0x31;
+constexpr uint8_t kSystem = 0x01, kRdtscp = 0xf9;
 // The byte after kRandom names a register, and from these on the instruction is RDRAND, or RDSEED.
 constexpr uint8_t kFirstRdrand = 0xf0, kFirstRdseed = 0xf8;
 // Prefixes: for 16 bits, for RDPID in the place of RDSEED, and REX.
@@ -41,11 +41,6 @@ constexpr std::array kRegisters = {REG_RAX, REG_RCX, REG_RDX, REG_RBX, REG_RSP, 
 bool has_new_code = false;
 
 State& own() { return machine().chance; }
-
-bool may_draw(const uint8_t* opcode) {
-  return opcode[1] == kRdtsc || (opcode[1] == kRandom && opcode[2] >= kFirstRdrand) ||
-         (opcode[1] == kSystem && opcode[2] == kRdtscp);
-}
 
 // Says whether the host will be able to judge it.
 bool add_site(const uint8_t* opcode, Bytes segment) {
@@ -69,7 +64,7 @@ bool add_site(const uint8_t* opcode, Bytes segment) {
 bool add_sites_in(Bytes segment) {
   bool has_all = true;
   for (size_t at = 0; at + 2 < segment.size(); ++at) {
-    if (segment[at] == kEscape && may_draw(&segment[at]))
+    if (segment[at] == kEscape && segment[at + 1] == kRandom && segment[at + 2] >= kFirstRdrand)
       has_all &= add_site(&segment[at], segment);
   }
   return has_all;
@@ -83,8 +78,13 @@ void replace(uint8_t& byte, uint8_t value) {
   or_die(kernel(SYS_mprotect, page, kPageBytes, PROT_READ | PROT_EXEC), kAction);
 }
 
-// A fault is slower than the instruction, and gains nothing unless every draw is seen.
-void replace_all() {
+void set_counter(int mode) { or_die(kernel(SYS_prctl, PR_SET_TSC, mode), "trap RDTSC"); }
+
+// A fault is slower than its instruction, so nothing is trapped where that can't be of use.
+void set_traps() {
+  if (control().chance_sites.is_wanted == 0 || repeats() == wire::Repeats::kNever) return;
+  own().traps_counter = true;
+  set_counter(PR_TSC_SIGSEGV);
   const auto sites = std::span(control().chance_sites.sites).first(control().chance_sites.count);
   own().has_read_all_code &=
       std::ranges::count(sites, Verdict::kUnknown, &ChanceSites::Site::verdict) == 0;
@@ -93,10 +93,8 @@ void replace_all() {
     return;
   }
   for (const ChanceSites::Site& site : sites) {
-    auto* opcode = reinterpret_cast<uint8_t*>(site.address);
-    if (site.verdict != Verdict::kDraws) continue;
-    opcode[1] == kSystem ? replace(opcode[2], kTrappedRdtscp)
-                         : replace(opcode[1], opcode[1] == kRdtsc ? kTrappedRdtsc : kTrappedRandom);
+    if (site.verdict == Verdict::kDraws)
+      replace(reinterpret_cast<uint8_t*>(site.address)[1], kTrappedRandom);
   }
 }
 
@@ -120,13 +118,18 @@ uint64_t rdseed() {
   return value;
 }
 
-uint64_t rdtsc() { return __builtin_ia32_rdtsc(); }
-
-uint64_t rdpid() {
+// It is called with every signal blocked.
+std::pair<uint64_t, unsigned> read_counter() {
   unsigned processor = 0;
-  __builtin_ia32_rdtscp(&processor);
-  return processor;
+  set_counter(PR_TSC_ENABLE);
+  const uint64_t ticks = __builtin_ia32_rdtscp(&processor);
+  set_counter(PR_TSC_SIGSEGV);
+  return {ticks, processor};
 }
+
+uint64_t rdtsc() { return read_counter().first; }
+
+uint64_t rdpid() { return read_counter().second; }
 
 }  // namespace
 
@@ -153,7 +156,7 @@ void begin_batch() {
   State& state = own();
   state.is_unrepeatable = false;
   state.given = state.drawn = 0;
-  if (!std::exchange(state.has_replaced, true)) replace_all();
+  if (!std::exchange(state.has_set_traps, true)) set_traps();
 }
 
 void give(uint64_t draw) {
@@ -173,7 +176,7 @@ Bytes draws() { return bytes_of(own().draws).first(own().drawn * sizeof(uint64_t
 bool emulate(mcontext_t& context) {
   constexpr greg_t kGeneralProtectionFault = 13;
   greg_t* registers = context.gregs;
-  if (!own().has_read_all_code || registers[REG_TRAPNO] != kGeneralProtectionFault) return false;
+  if (!own().traps_counter || registers[REG_TRAPNO] != kGeneralProtectionFault) return false;
   const auto* at = reinterpret_cast<const uint8_t*>(registers[REG_RIP]);
   const uint8_t prefix = *at == kNarrow || *at == kRepeat ? *at++ : 0;
   const uint8_t rex = (*at & 0xf0) == kRex ? *at++ : 0;
@@ -186,7 +189,7 @@ bool emulate(mcontext_t& context) {
                                    : value & UINT32_MAX;
     if (prefix != kRepeat)
       registers[REG_EFL] = (registers[REG_EFL] & ~kArithmeticFlags) | kCarryFlag;
-  } else if (at[1] == kTrappedRdtsc || (at[1] == kSystem && at[2] == kTrappedRdtscp)) {
+  } else if (at[1] == kRdtsc || (at[1] == kSystem && at[2] == kRdtscp)) {
     const uint64_t ticks = draw(rdtsc);
     registers[REG_RAX] = ticks & UINT32_MAX;
     registers[REG_RDX] = ticks >> 32;
@@ -194,7 +197,7 @@ bool emulate(mcontext_t& context) {
   } else {
     return false;
   }
-  registers[REG_RIP] = reinterpret_cast<greg_t>(at + (at[1] == kTrappedRdtsc ? 2 : 3));
+  registers[REG_RIP] = reinterpret_cast<greg_t>(at + (at[1] == kRdtsc ? 2 : 3));
   return true;
 }
 

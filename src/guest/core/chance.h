@@ -1,8 +1,8 @@
 // All that makes a batch more than a function of its input, as far as the runtime can see it. The
 // input log needs that: journal/the-input-log.md.
 //
-// RDRAND, RDSEED, RDPID, RDTSC and RDTSCP can't all be made to trap. So with the log, each in the
-// server's code is replaced by a privileged instruction of the same length, and its fault draws in
+// With the log, RDTSC and RDTSCP fault. Nothing makes RDRAND, RDSEED or RDPID do so, so each in the
+// server's code is replaced by a privileged instruction of the same length. The fault then draws in
 // its place. Each twin still draws for itself. The values are reported, and given back in a replay.
 #pragma once
 
@@ -16,7 +16,8 @@ namespace abreast::guest::chance {
 // This machine's.
 struct State {
   bool has_read_all_code;  // that the server started with
-  bool has_replaced;
+  bool has_set_traps;
+  bool traps_counter;
   // The rest is of the present batch.
   bool is_unrepeatable;
   size_t given;
@@ -39,7 +40,7 @@ void give(uint64_t draw);
 wire::Repeats repeats();
 Bytes draws();
 
-// For a general protection fault. Says whether that was one of the replaced instructions.
+// For a general protection fault. Says whether that was one of those instructions.
 bool emulate(mcontext_t& context);
 
 }  // namespace abreast::guest::chance

@@ -18,8 +18,7 @@ static bool has_usual_prefixes(Bytes prefixes) {
 
 ChanceSites::Verdict judge_site(Bytes code, size_t opcode_at) {
   constexpr std::array kDrawing = {ZYDIS_MNEMONIC_RDRAND, ZYDIS_MNEMONIC_RDSEED,
-                                   ZYDIS_MNEMONIC_RDPID, ZYDIS_MNEMONIC_RDTSC,
-                                   ZYDIS_MNEMONIC_RDTSCP};
+                                   ZYDIS_MNEMONIC_RDPID};
   ZydisDecoder decoder;
   ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
   ZydisDecodedInstruction instruction{};

@@ -16,15 +16,15 @@ ChanceSites::Verdict judge(Buffer code, size_t opcode_at) {
 }
 
 TEST(SiteJudge, OnlyTheStartOfAnInstructionDraws) {
-  EXPECT_EQ(judge({0x0f, 0x31}, 0), kDraws);                       // rdtsc
+  EXPECT_EQ(judge({0x0f, 0xc7, 0xf8}, 0), kDraws);                 // rdseed
   EXPECT_EQ(judge({0x55, 0x48, 0x0f, 0xc7, 0xf0}, 2), kDraws);     // push; rdrand
   EXPECT_EQ(judge({0xe8, 0x0f, 0xc7, 0xf0, 0xff}, 1), kHarmless);  // call
-  EXPECT_EQ(judge({0x83, 0xe0, 0x0f, 0x31, 0xc0}, 2), kHarmless);  // and; xor
+  EXPECT_EQ(judge({0xb8, 0x0f, 0xc7, 0xf0, 0x00}, 1), kHarmless);  // mov
 }
 
 TEST(SiteJudge, WhatCannotBeDecodedOrEmulatedIsUnknown) {
-  EXPECT_EQ(judge({0x06, 0x0f, 0x31}, 1), kUnknown);
-  EXPECT_EQ(judge({0x2e, 0x0f, 0x31}, 1), kUnknown);
+  EXPECT_EQ(judge({0x06, 0x0f, 0xc7, 0xf0}, 1), kUnknown);
+  EXPECT_EQ(judge({0x2e, 0x0f, 0xc7, 0xf0}, 1), kUnknown);
 }
 
 TEST(SiteJudge, AGuestCannotLeadItOutsideTheSharedCode) {

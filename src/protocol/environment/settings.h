@@ -66,8 +66,9 @@ struct Settings {
   bool alone_when_overloaded = false;
   bool restarts_server = false;  // see config::Guest::restart
   bool pause_without_arbiter = false;
-  bool stores = false;      // see StorePort
-  bool logs_input = false;  // see InputLog
+  bool stores = false;            // see StorePort
+  bool logs_input = false;        // see InputLog
+  bool logs_unread_code = false;  // see config::Storage
   Duration save_beside_log_every = kDefaultSaveBesideLogEvery;
   Duration wait_for_other_disk = kDefaultWaitForOtherDisk;  // see Recovery
 

@@ -108,8 +108,11 @@ void Primary::log_batch(const wire::Consumed& consumed) {
   const bool has_twin = replica_.outflow.discards() && batcher_.mirroring();
   const bool may_be_failing = consumed.handles_fault != 0 || consumed.setbacks != 0 ||
                               consumed.deadlocks != 0 || last_cut_.may_be_dying != 0;
-  const bool is_logged = has_twin && record.backup && disks_.both_count() && !may_be_failing &&
-                         !deploy_.is_under_way() && !miscompare_rate_.is_high(replica_.clocks.now);
+  const bool is_known =
+      consumed.repeats == wire::Repeats::kExactly || replica_.settings.logs_unread_code;
+  const bool is_logged = is_known && has_twin && record.backup && disks_.both_count() &&
+                         !may_be_failing && !deploy_.is_under_way() &&
+                         !miscompare_rate_.is_high(replica_.clocks.now);
   const BatchFacts facts{{consumed.batch, is_logged ? consumed.repeats : wire::Repeats::kNever},
                          guest_.draws()};
   input_log_.on_facts(facts);
