@@ -227,3 +227,4 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 338 | [A primary that can't send its image goes alone](bug-338-a-primary-that-cannot-send-its-image-goes-alone.md) | open |
 | 317 | [A joiner's disk never caught up with a guest that wrote much](bug-317-a-joiners-disk-never-caught-up.md) | fixed |
 | 325 | [A recovery asks no single member of etcd](bug-325-a-recovery-asks-no-single-member-of-etcd.md) | **open**, wholly or in part |
+| 318 | [A joiner took its own primary's record for a rival's](bug-318-a-joiner-took-its-own-primarys-record-for-a-rivals.md) | **open**, wholly or in part |

@@ -83,6 +83,11 @@ TEST(Scripted, AnOldPrimaryRejoinsAfterARollbackInItsSwitchover) {
   support::known_bug(322, [&] { EXPECT_EQ(failure, ""); });
 }
 
+TEST(Scripted, AJoinerThatMissedARestorationKnowsItsOwnPair) {
+  const std::string failure = failure_of("joiner_misses_restoration", "note");
+  support::known_bug(318, [&] { EXPECT_EQ(failure, ""); });
+}
+
 TEST(Scripted, ABackupKeepsItsGuestUntilThePartnersDiskHasBeenLoaded) {
   const std::string failure = failure_of("yields_to_disk", "P6");
   support::known_bug(323, [&] { EXPECT_EQ(failure, ""); });
