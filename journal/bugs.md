@@ -228,3 +228,4 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 317 | [A joiner's disk never caught up with a guest that wrote much](bug-317-a-joiners-disk-never-caught-up.md) | fixed |
 | 325 | [A recovery asks no single member of etcd](bug-325-a-recovery-asks-no-single-member-of-etcd.md) | **open**, wholly or in part |
 | 318 | [A joiner took its own primary's record for a rival's](bug-318-a-joiner-took-its-own-primarys-record-for-a-rivals.md) | **open**, wholly or in part |
+| 326 | [A replay took back some window](bug-326-a-replay-took-back-some-window.md) | **open**, wholly or in part |
