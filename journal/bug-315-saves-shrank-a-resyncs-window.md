@@ -21,4 +21,7 @@ So it sent about one window in each cycle of 7 ms, and the next window was four 
 - A long save's words go straight into the log.
 - While one machine loads the service, the others read their own disks into their shadows. Most pages then cross as hashes. The joiner's disk still writes a whole base.
 
+With those, one run at full size loaded in 11.8 s, and its resync took 20 s. Its processors waited 122 s for the host, and a calm one had loaded in 6.1 s. The link now carried 10 MB/s, and the sender mostly waited for the joiner's answers to its hashes.
+**That misses the 30 s for protection.** The run was ended before the joiner's disk counted.
+
 **Test.** `ResyncWindow.FillsTheLinkThoughItsSenderIsMostlyAway` in [resync_window_test.cc](../src/protocol/checkpoint/resync_window_test.cc).
