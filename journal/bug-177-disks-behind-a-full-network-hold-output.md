@@ -11,7 +11,7 @@ One fresh seed in 15,000 shows the same behind a card with bit errors, which mak
 **Fix.** The deadline now takes such output to be a round trip older. Three scripts with a full network failed 12 of 900 seeds before, and none after.
 Counting the whole of the first wait would also cover a thin link, but would drop a backup for two slow checkpoints in a row on crowded cores. That was not built.
 
-**Open.** In periodic mode behind a thin link, 2 of 300 seeds still fail. In one trace a checkpoint released five of seven connections' output, and the rest waited for the next, unknown to the primary.
+**Open.** In periodic mode behind a thin link, 2 of 300 seeds still fail. In one trace a checkpoint released five of seven connections' output, and the rest waited for the next, unknown to the primary. A later seed showed it in lockstep too, behind a thin link, whose heartbeats show no long round trip.
 Lockstep shows it too, in 1 of 100 seeds of its script: output waited 670 ms behind three overlapping checkpoints, and then for its own.
 
 **Tests.** `OutputIsNotHeldForASecondByDisksBehindAFullNetwork` passes, and `NorInPeriodicModeBehindAThinLink` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
