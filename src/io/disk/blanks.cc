@@ -1,3 +1,4 @@
+#include "base/tr.h"
 #include "io/disk/blanks.h"
 
 #include <fcntl.h>
@@ -35,7 +36,7 @@ Blanks::Blanks(int folder, const std::vector<std::string>& files) : folder_(fold
 
 void Blanks::keep(uint64_t new_blank_bytes, uint64_t most_bytes) {
   const std::lock_guard lock(mutex_);
-  new_blank_bytes_ = new_blank_bytes;
+  new_blank_bytes_ = KNOB("noblank", 0) ? 0 : new_blank_bytes;
   most_bytes_ = most_bytes;
   if (has_too_few() || has_too_many()) changed_.notify_one();
 }

@@ -1,3 +1,4 @@
+#include "base/tr.h"
 #include "io/disk/folder.h"
 
 #include <fcntl.h>
@@ -79,6 +80,17 @@ void Folder::create(const std::string& name, Bytes contents) {
 
 void Folder::append(const std::string& name, Bytes bytes) {
   const File file = open(name);
+  if (KNOB("nostore", 0) && ring_is_busy()) return;
+  if (const size_t piece = KNOB("trickle", 0) << 10; piece != 0 && ring_is_busy()) {
+    cached_bytes_ += bytes.size();
+    for (size_t n = 0; !bytes.empty(); bytes = bytes.subspan(n)) {
+      n = std::min(piece, bytes.size());
+      write_all(file->get(), bytes.first(n), path_of(name));
+      sync_file_range(file->get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+      usleep(800 * n / piece);
+    }
+    return;
+  }
   write_all(file->get(), bytes, path_of(name));
   cached_bytes_ += bytes.size();
   // The disk can then work while the next frame is sealed. Any error shows at the sync.
@@ -89,7 +101,11 @@ void Folder::append(const std::string& name, Bytes bytes) {
 // The log is read only after a restart, so it has no claim on the machine's memory.
 void Folder::sync(const std::string& name) {
   const File file = open(name);
+  if (KNOB("nostore", 0) && ring_is_busy()) return;
+  if (KNOB("trickle", 0) && ring_is_busy()) usleep(100'000);
+  tr('y');
   or_throw(fdatasync(file->get()), "sync " + path_of(name));
+  tr('Y');
   if (cached_bytes_ < kMostCachedBytes) return;
   cached_bytes_ = 0;
   posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);

@@ -1,3 +1,4 @@
+#include "base/tr.h"
 #include "io/disk/ring_thread.h"
 
 #include <fcntl.h>
@@ -42,12 +43,16 @@ void RingFile::open(const std::string& name, uint64_t bytes) {
 }
 
 void RingFile::write(uint64_t offset, Bytes bytes) {
+  tr('r', bytes.size());
   const ssize_t count = pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
   if (count != std::ssize(bytes)) throw Error("Cannot write " + path_ + ".");
 }
 
 void RingFile::sync() {
   if (fdatasync(file_.get()) < 0) or_throw(-1, "sync " + path_);
+  tr('R');
+  static int syncs;
+  if (++syncs > 200) ring_busy_at = tr_now();
 }
 
 RingThread::RingThread(const std::filesystem::path& folder, const store::Key& key,

@@ -1,3 +1,4 @@
+#include "base/tr.h"
 // How fast frames may leave for clients: one congestion control for all connections, by delay.
 //
 // After a stall thousands of answers are ready at once, and each draws an ACK. In the network's
@@ -31,6 +32,7 @@ class Pacer {
     const double most = now < congested_at_ + tuning::kPaceIsCautiousFor
                             ? std::max(load, tuning::kLeastCautiousFramesPerSecond)
                             : std::max(most_over_load_ * load, tuning::kLeastFramesPerSecond);
+    if (KNOB("nopace", 0)) return 2e6;
     if (queueing_ <= Duration{}) return most;
     // This is a window: what the guest makes in `kCongestedAt` leaves in each round trip.
     const double share = std::max(std::chrono::duration<double>(tuning::kCongestedAt) / queueing_,
