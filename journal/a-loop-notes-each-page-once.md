@@ -23,3 +23,25 @@ We had guessed that the indirect jumps were the cost. None of the variants was w
 The ledger now reads the notes first, forgives a full ring, and lets a patch keep up to 50 ms of credit.
 
 **Dropped.** After the first checkpoint the backup could skip hashing its shadow's page, which a true sender never hashes unchanged. The tests of the receiver rely on that case, and the saving was not timed.
+
+## Figures
+
+`tracking_cost 1048576 60 500` ran once, on a crowded machine, before the ledger was mended. A purchase with its share of the churn took 3.4 µs untracked, 12.3 with faults, and 10.0 patched.
+
+A small `churn-local`, with 1,048,576 cards, 2,000 connections and no storage, had a p99 of 3.6 ms and a mean pause of 0.48, in one run. Each image thread took 0.9 of a core. Shared churn had 11.5 and 0.27, with more time stolen.
+
+**At full size the target of 5 ms is missed.** These runs took 6 s each, without storage, on 32 EPYC cores, with under 0.1 s stolen. No answer was wrong, and the pair kept its backup.
+They took turns with a build whose helpers share any job of 64 pages, once the image's work takes 0.45 of a core, and spin for only 40 µs.
+
+| p99; mean pause, ms | as it is | with eager helpers |
+|---|---|---|
+| `churn-local`, first runs | 4,110; 36 | 4,798; 35 |
+| second | 6,107; 26 | 182; 2.0 |
+| third | 25; 0.77 | 8.0; 0.58 |
+| no churn, 250,000 requests/s on four cores, `periodic`, first runs | 142; 0.96 | 56; 0.70 |
+| second | 49; 0.95 | 34; 0.62 |
+| third | 8.9; 0.35 | 9.9; 0.41 |
+
+The host grew faster as the runs went on, and the eager helpers always came second. They also cost two more cores under churn. So their gain is not proven, and they were left out.
+
+With storage, the small lab was protected after 15 s, and then had a median of 2.9 s. Both machines' stores shared one disk, and 177 MB/s got through.
