@@ -5,6 +5,7 @@
 #include "daemon/loop/kept_record.h"
 #include "daemon/loop/link.h"
 #include "daemon/loop/memory_watch.h"
+#include "daemon/loop/preloader.h"
 #include "daemon/loop/restart_order.h"
 #include "daemon/loop/stop_order.h"
 #include "daemon/loop/upkeep.h"
@@ -181,6 +182,7 @@ class RealEnvironment final : public replica::Environment {
 
   void keep_interface() const;
   dirty::TrackedImage& image();
+  dirty::TrackedImage& joiners_image();
   void start_image(Role role, uint64_t epoch);
   void start_image_alone(Role role);
   store::Store& store() { return store_thread_.value().store(); }
@@ -210,9 +212,9 @@ class RealEnvironment final : public replica::Environment {
   std::optional<dirty::TrackedImage> image_;  // made when first needed
   bool expects_warm_joiner_ = false;
   bool uses_shadow_ = false;
-  std::jthread preloading_;  // only while there is no image
-  Link link_;                // after the image, which its thread uses
-  Upkeep upkeep_;            // and after the link
+  std::unique_ptr<Preloader> preloader_;  // only while there is no image
+  Link link_;                             // after the image, which its thread uses
+  Upkeep upkeep_;                         // and after the link
 };
 
 }  // namespace abreast::daemon
