@@ -229,3 +229,4 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 325 | [A recovery asks no single member of etcd](bug-325-a-recovery-asks-no-single-member-of-etcd.md) | **open**, wholly or in part |
 | 318 | [A joiner took its own primary's record for a rival's](bug-318-a-joiner-took-its-own-primarys-record-for-a-rivals.md) | **open**, wholly or in part |
 | 326 | [A replay took back some window](bug-326-a-replay-took-back-some-window.md) | **open**, wholly or in part |
+| 319 | [A crowded disk misses the promised times](bug-319-a-crowded-disk-misses-the-promised-times.md) | **open**, wholly or in part |

@@ -1,0 +1,14 @@
+# Bug 319: a crowded disk misses the promised times
+
+Found by: `./run audit power-compacting`, whose server changes 100 MB a second. It has never passed, nor run on a quiet host.
+
+**How it shows.** A run of nine cuts with the seed 422790 began on a host with a load of about 100, whose own disk was full for a moment. No answer was wrong, and none was lost.
+But in the first four cuts the service returned only after 16 to 19 s, protection took 28 s to over 60, and connections gave up after waiting for 60 s. Each lab disk took only 20 to 100 MB/s then, and the guest finished about ten batches a second.
+Once the host had calmed, the service returned within 7 to 11 s, and was protected within 14 to 20.
+
+At the main load, with both replicas and all clients on 16 cores, two cuts took 20 and 21 s until service, and 51 and 36 until protection. That was before [a joiner's disk went on from its checkpoint](bug-315-saves-shrank-a-resyncs-window.md).
+
+**Cause,** in part. A compaction begins at one and a half images, and the log grows by half an image during one. So the next begins at once, and the disk takes three bytes for each that changes.
+A later start would save bandwidth, but costs room, and lengthens the load after a power cut.
+
+**Test.** `ABusyStoreRestsBetweenCompactions` in [store_test.cc](../src/protocol/store/store_test.cc) is expected to fail. It shows that cause, and not the times.
