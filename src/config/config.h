@@ -221,9 +221,10 @@ struct Storage {
   // `checkpoint` makes every answer outlast a power cut. It is off in a file that names no key,
   // since card data may reach a disk only encrypted. `abreast init` makes a key, and turns it on.
   // Leave it off only where card data may not be stored at all. journal/the-storage-key.md
-  // With `log`, most answers wait for one small sync and not for a checkpoint. It is not the
-  // default, since a replay that never matches leaves the service down, and it has yet to pass a
-  // reviewer's thousand cuts. Turn it on where latency matters more. journal/the-input-log.md
+  // With `log`, most answers wait for a sync of their input and not for a checkpoint. At the main
+  // load that gains 0.5 ms of p50, and nothing of p99. It is not the default, since a replay that
+  // never matches leaves the service down. Turn it on only where you have measured a gain.
+  // journal/the-input-log.md
   StorageMode mode = StorageMode::kNone;
   Path folder;  // by default `store`, in state_folder()
   Duration checkpoint_every = replica::kDefaultSaveBesideLogEvery;  // while the log is used
