@@ -230,3 +230,4 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 318 | [A joiner took its own primary's record for a rival's](bug-318-a-joiner-took-its-own-primarys-record-for-a-rivals.md) | **open**, wholly or in part |
 | 326 | [A replay took back some window](bug-326-a-replay-took-back-some-window.md) | **open**, wholly or in part |
 | 319 | [A crowded disk misses the promised times](bug-319-a-crowded-disk-misses-the-promised-times.md) | **open**, wholly or in part |
+| 346 | [A replay reads another time in the kernel's page](bug-346-a-replay-reads-another-time-in-the-kernels-page.md) | fixed |

@@ -68,5 +68,6 @@ The bound needs chance that is the same in each try. The first version replaced 
 | flags 0.2% from generated code, and shows whole draws later. The worst replay matched in try 139 | 346 | 0 |
 | shows the high bits of RDTSC, from generated code | 1 | 1 |
 
-Twins agree on those bits, and no later replay does. So RDTSC now faults wherever it is, and unread code needs a setting. Those cuts have not been repeated since. What is left under the default is code that hides RDRAND inside another instruction, or that asks which processor it is on by `LSL` or an untrapped `CPUID`.
+Twins agree on those bits, and no later replay does. So RDTSC now faults wherever it is, and unread code needs a setting. That server then came back from 12 of 12 cuts with the setting, and as many without it. The thousand have not been repeated.
+What is left under the default is code that hides RDRAND inside another instruction, that [reads the kernel's page of times](bug-346-a-replay-reads-another-time-in-the-kernels-page.md) where that is sealed, or that asks which processor it is on by `LSL` or an untrapped `CPUID`.
 That can leave the service down, with a note. It gives no wrong answer unasked.
