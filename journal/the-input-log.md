@@ -19,8 +19,17 @@ The other design syncs the input, and replays it after a power cut. But two twin
 
 The log's p50 was to be at most 0.5 ms and one sync over that of `none`. It is 2.4 ms over, and [a sync takes about 1 ms](checkpoints-for-the-disks-overlap.md), so that is missed too. `--disk-sync 1` added 4.4 ms, as if an answer then waited for four syncs.
 
-Where they go is not traced. By reading, an answer waits for the sync that is under way and then for its own, on the slower of two disks, which explains under two. The store's checkpoints go on meanwhile, and its syncs may stand in the ring's way.
-So the next things to try are to time the ring's syncs, to let them overlap, and to save fewer checkpoints beside the log.
+**The store's own syncs stand in the ring's way.** Checkpoints go on beside the log, and a lab's drive serves one request at a time. The branch `log-trials` times both, and has switches.
+These are single runs on a crowded machine, at 20,000 requests a second. `--disk-sync 10` makes them a count of flushes, and no measure of speed.
+
+| the store | its syncs a second | a sync of the ring, p50 / p99, ms | clients, p50 / p99, ms |
+|---|---|---|---|
+| as it is | 27 | 15–16 / 29–35 | 36 / 87 |
+| writes nothing, which is only a bound | 0 | 11 / 17 | 22 / 36 |
+| writes in small pieces, and rests 100 ms before each sync | 6 | 11 / 32–36 | 25 / 285 |
+
+Alone, the ring costs an answer under two flushes: the one under way, and its own. The last row's tail is probably output that needed a checkpoint.
+So the next thing to build is a store that, beside the log, writes as it goes, lets the ring's flushes carry that, and syncs at once only when output waits for it.
 
 ## What a miscompare does
 
