@@ -124,6 +124,8 @@ void WriteLog::ask_for_protection() {
 }
 
 void WriteLog::protect_in_batch() {
+  // Several cores' few pages together hold up a cut, and then no input may come to wake them.
+  if (!is_behind() && dirty_.backlog() > 0) guest_.wake_core(core_);
   if (!is_behind() || is_protecting_in_batch()) return;
   kept_up_at_ = Clock::now();
   ++batched_protects_;
