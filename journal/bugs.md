@@ -204,6 +204,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 221 | [A recovery whose claim etcd forgot gives up the state that it loaded](bug-221-a-forgotten-claim-costs-a-second-load.md) | **open**, wholly or in part |
 | 222 | [A standby is not taken back when the spare dies](bug-222-a-standby-is-not-taken-back-when-the-spare-dies.md) | **open**, wholly or in part |
 | 250 | [A standby that has seen etcd lose the record never rejoins](bug-250-a-standby-that-distrusts-etcd-never-rejoins.md) | **open**, wholly or in part |
+| 305 | [An overload of several cores parts the pair](bug-305-an-overload-of-several-cores-parts-the-pair.md) | **open**, wholly or in part |
 | 251 | [The last slow batch of an overload passes for a stuck guest](bug-251-a-slow-batch-passes-for-a-stuck-guest.md) | fixed in the simulator |
 | 252 | [A standby that was asked to stop ended beside a dead primary](tracing-the-last-fresh-seeds.md#two-checks-made-strict) | fixed |
 | 253 | [The faulty winner of a try went alone](tracing-the-last-fresh-seeds.md#a-try-passed-for-a-diagnosis) | fixed |

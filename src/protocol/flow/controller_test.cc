@@ -479,6 +479,17 @@ TEST_F(ControllerTest, ButNotOneThatASurgeKeepsRunningForLongerThanItsTwin) {
   EXPECT_LT(running_for(400us), 1s);
 }
 
+TEST_F(ControllerTest, NorOneWhoseRacingTwinHasLessToDoForAMoment) {
+  const auto surge = falling_behind(500us);
+  backups_guest_busy = 130us;
+  readings.guest_ran = 0s;
+  run(500ms, [&] {
+    surge();
+    *readings.guest_ran += 1ms;
+  });
+  support::known_bug(305, [&] { EXPECT_FALSE(controller.primary_must_step_down()); });
+}
+
 // It runs for a twentieth of each 50 ms, which is enough for what has come meanwhile.
 TEST_F(ControllerTest, AlsoUnderALightLoad) {
   guest_busy = 950us;
