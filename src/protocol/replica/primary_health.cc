@@ -213,11 +213,13 @@ Readings Primary::readings() const {
                              replica_.health.path_probe.has_found_a_break());
   readings.backup_installs = ack.installs != 0;
   readings.backup_stutters = replica_.outflow.discards() && triage_.partner_stutters();
-  readings.backup_only_waits = replica_.settings.mode == Mode::kPeriodic || twin_rests();
+  readings.backup_only_waits =
+      replica_.settings.mode == Mode::kPeriodic || (twin_rests() && !batcher_.backup_has_input());
   readings.backup_is_silent = peer_->is_silent();
   // A joiner's guest is idle until it has the first checkpoint, which says nothing of its speed.
   // After a switchover, nothing is known of the backup's until its first ack.
-  if (batcher_.mirroring() && checkpointer_->last_confirmed() > 0 && ack.guest_busy_ns != 0) {
+  if (batcher_.backup_has_input() && checkpointer_->last_confirmed() > 0 &&
+      ack.guest_busy_ns != 0) {
     readings.backups_guest_busy = Duration(ack.guest_busy_ns);
   }
   readings.write_faults = replica_.environment.guest_faults();
@@ -243,7 +245,7 @@ std::optional<Triage::Symptoms> Primary::symptoms() const {
       .guest_stuck_for = deploy_.trial
                              ? deploy_.trial->old_guest_stuck_for()
                              : std::min(batcher_.guest_stuck_for(), runaway_guard_.idle_for()),
-      .twin_ahead_for = batcher_.mirroring() && !deploy_.trial
+      .twin_ahead_for = batcher_.backup_has_input() && !deploy_.trial
                             ? std::optional(batcher_.backup_ahead_for())
                             : std::nullopt,
       .parking_for = checkpointer_->parking_for(),
