@@ -59,6 +59,10 @@ TEST(Scripted, ForgedBytesThatWaitInABacklogNeverReachTheServer) {
   expect_to_pass("forged_bytes_merged");
 }
 
+TEST(Scripted, ATwinThatHangsOnItsWayToARestIsBlamed) {
+  expect_to_pass("twin_hangs_before_its_rest");
+}
+
 TEST(Scripted, APartnerThatHasJustTestifiedIsNotTakenForSilent) {
   expect_to_pass("partner_heard_between_looks");
 }
