@@ -220,6 +220,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 322 | [A rollback in a switchover strands the old primary](bug-322-a-rollback-in-a-switchover-strands-the-old-primary.md) | **open**, wholly or in part |
 | 323 | [A backup yields to a disk that is yet to be loaded](bug-323-a-backup-yields-to-a-disk-that-is-yet-to-be-loaded.md) | **open**, wholly or in part |
 | 324 | [A spare that warms after the primary died is not awaited](bug-324-a-spare-that-warms-after-the-primary-died-is-not-awaited.md) | **open**, wholly or in part |
+| 330 | [The scavenger punched out its own stack](bug-330-the-scavenger-punched-out-its-own-stack.md) | fixed |
 | 335 | [A deploy stalls clients for too long](bug-335-a-deploy-stalls-clients-for-too-long.md) | open |
 | 336 | [A standby undid a signal that had been confirmed](bug-336-a-standby-undid-a-confirmed-signal.md) | fixed |
 | 315 | [A lone primary's saves shrank its resync's window](bug-315-saves-shrank-a-resyncs-window.md) | fixed |
