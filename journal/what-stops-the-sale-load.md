@@ -30,3 +30,5 @@ Cuts that leave the threads' queues in the image were built too, for a twin that
 6. The image's thread compares 16 to 28 noted lines for each request, where a purchase changes about four of the server's own.
 
 **Wrong guesses.** I first took the busiest thread to be full even in `solo`, since the bare server's is. And I expected overlapping to halve the wait, but the pair is short of throughput and not of round trips.
+
+**Built since, and not yet timed.** For the first, the faults of frequent instructions that only load no longer count as writes. For the second, a thread that keeps answering clients stays in the foreground for about 0.1 s more.
