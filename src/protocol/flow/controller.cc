@@ -247,11 +247,13 @@ bool Controller::is_in_surge() const {
 void Controller::judge_backup(const Readings& readings, Causes causes, Duration elapsed) {
   const auto [own, replications] = causes;
   const bool is_tracking = own == Cause::kTracking && settings_.alone_when_overloaded;
-  const bool awaits_only_primary = readings.cut_awaits_guest &&
-                                   readings.guest_lag > settings_.lag_limit &&
-                                   readings.backup_lag < settings_.lag_limit;
-  const bool lags =
-      (unexplained_delay_ > settings_.lag_limit && !awaits_only_primary) || is_overdue();
+  // Until a checkpoint has left, it waits for the primary's own rest, guest and copier.
+  if (readings.cut_awaits_primary || readings.checkpoint_wait < primarys_part_)
+    primarys_part_ = std::max(readings.checkpoint_wait, Duration{});
+  const bool awaits_backup =
+      std::max(readings.backup_lag, readings.checkpoint_wait - primarys_part_) >
+      settings_.lag_limit;
+  const bool lags = unexplained_delay_ > settings_.lag_limit || is_overdue();
   // A sudden queue shows in the round trip only once several heartbeats have passed it.
   const bool heartbeats_wait_too = replications == Cause::kLink && readings.lease_has_lapsed;
   const Cause of_lag = heartbeats_wait_too ? Cause::kNetwork : replications;
@@ -266,10 +268,11 @@ void Controller::judge_backup(const Readings& readings, Causes causes, Duration 
   // clients for longer than it did. So such delays count only by their share of the hold limit.
   const Duration delay = own_delay_ + replication_delay_;
   const bool is_behind = lags && replications != Cause::kNetwork && !is_in_surge();
+  const bool strains = is_behind && awaits_backup;
   const double weight =
-      is_behind && !is_tracking ? std::min(seconds(delay) / seconds(hold_limit()), 1.0) : 1;
+      strains && !is_tracking ? std::min(seconds(delay) / seconds(hold_limit()), 1.0) : 1;
   backups_strain_.update(now_, duration_cast<Duration>(elapsed * weight), delay,
-                         is_behind || is_tracking);
+                         strains || is_tracking);
 
   // A guest that crawls or hangs beside a healthy twin gets as long as the primary's would. One
   // that is only just starting on a backlog looks the same, but has not caused most of it.

@@ -41,7 +41,7 @@ struct Readings {
   Duration checkpoint_wait{};        // for how long output has been waiting for a checkpoint
   Duration checkpoint_head_start{};  // and how old it was before the primary knew that
   bool image_is_behind = false;      // and that can't even be cut yet
-  bool cut_awaits_guest = false;     // or the primary's guest has yet to get there
+  bool cut_awaits_primary = false;   // and neither the link nor the backup
   bool captures = false;  // or the guest stands still, while the last of its writes are found
   bool disks_hold_output = false;
   uint64_t image_bytes = 0;  // that have reached the backup
@@ -252,6 +252,7 @@ class Controller {
   Duration paced_queueing_{};
   Duration release_wait_{};
   Duration checkpoint_wait_{};
+  Duration primarys_part_{};              // of that wait
   Duration checkpoints_network_delay_{};  // the longest during that wait
   Duration own_delay_{};
   Duration replication_delay_{};

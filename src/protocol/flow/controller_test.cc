@@ -362,8 +362,25 @@ TEST_F(ImageIsBehind, OrIfTheOperatorWouldRatherGoAlone) {
 
 TEST_F(ControllerTest, BackupIsNotChargedWhileACutAwaitsThePrimarysGuest) {
   readings.checkpoint_wait = 150ms;
-  readings.cut_awaits_guest = true;
+  readings.cut_awaits_primary = true;
   EXPECT_EQ(run(3s, [this] { readings.guest_lag += 1ms; }), 3s);
+}
+
+// No twin runs, so nothing shows that this is a surge.
+TEST_F(ControllerTest, NorForThePrimarysPartOfEachSlowCheckpoint) {
+  readings.backups_guest_busy.reset();
+  readings.input_wait = 1s;
+  auto checkpoints = [this](Duration primarys_part) {
+    for (int ms = 0; ms < 20'000 && !controller.backup_must_go(); ++ms) {
+      readings.now += 1ms;
+      readings.checkpoint_wait = ms % 200 * 1ms;
+      readings.cut_awaits_primary = readings.checkpoint_wait < primarys_part;
+      controller.update(readings);
+    }
+    return controller.backup_must_go();
+  };
+  EXPECT_EQ(checkpoints(150ms), std::nullopt);
+  EXPECT_EQ(checkpoints(10ms), Cause::kLink);
 }
 
 struct LinkIsIdle : ImageIsBehind {

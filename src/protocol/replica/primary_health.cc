@@ -202,7 +202,10 @@ Readings Primary::readings() const {
   readings.copier_ran = copier_ran_;
   readings.backups_copier_is_loaded = ack.copier_is_loaded != 0 && !peer_->is_silent();
   readings.image_is_behind = checkpointer_->is_preparing();
-  readings.cut_awaits_guest = checkpointer_->is_parking();
+  readings.cut_awaits_primary =
+      checkpointer_->last_confirmed() + (checkpointer_->is_parking() ? 1 : 0) ==
+          checkpointer_->last_cut() &&
+      !readings.image_effort.is_behind;
   readings.captures = checkpointer_->is_capturing();
   readings.round_trip = peer_->round_trip().recent();
   readings.queueing = peer_->round_trip().queueing();
