@@ -1,6 +1,7 @@
 #include "protocol/flow/controller.h"
 
 #include <algorithm>
+#include <cstdio> //DBG
 
 namespace abreast::replica {
 namespace {
@@ -105,6 +106,8 @@ void Controller::update(const Readings& readings) {
   ease_backlog(readings, causes);
   primarys_strain_.update(now_, elapsed, own_delay_, causes.own == Cause::kPrimary);
   judge_backup(readings, causes, elapsed);
+  static bool was; if ((verdict_ && !was) || ((replication_delay_ > 60ms) && now_.time_since_epoch() / 60ms != (now_ - elapsed).time_since_epoch() / 60ms)) fprintf(stderr, "DBG %ld i%ld g%ld b%ld c%ld+%ld u%ld o%ld %s%s%s%s%s%s%s%s%s %.0f/%.0f e%ld s%ld k%d MB%lu%s\n", now_.time_since_epoch() / 1ms % 10000, readings.input_wait/1ms, readings.guest_lag/1ms, readings.backup_lag/1ms, readings.checkpoint_wait/1ms, readings.checkpoint_head_start/1ms, unexplained_delay_/1ms, oldest_output_/1ms, readings.image_is_behind?"P":"", readings.cut_awaits_guest?"G":"", readings.captures?"C":"", readings.backup_installs?"I":"", readings.image_effort.is_behind?"B":"", copier_.is_loaded()?"l":"", readings.backups_copier_is_loaded?"L":"", knows_backups_guest_?"m":"", is_in_surge()?"S":"", 100*shares_.primarys, 100*shares_.backups, earned_/1ms, backups_strain_.built()/1ms, (int)causes.replications, readings.image_bytes>>20, verdict_ ? (readings.backup_stutters ? " VSTUT" : " V") : "");  //DBG
+  was = !!verdict_; //DBG
 }
 
 void Controller::follow_rates(const Readings& readings, Duration elapsed) {
