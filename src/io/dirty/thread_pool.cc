@@ -10,6 +10,12 @@ namespace {
 // A round of the main load has fewer pages than this, and is done before helpers that slept would
 // pay for the cores that they spin on. A full message of a resync or a bulk rewrite has more.
 constexpr size_t kPagesWorthSharing = 448;
+// A thread that is busy for half of the time hardly catches up before a cut. So from that load, in
+// cores, the helpers stay at hand for small jobs too, until it has fallen well below.
+constexpr double kLoadForHelpers = 0.45;
+constexpr double kLoadForOneThread = 0.35;
+constexpr size_t kPagesWorthSharingUnderLoad = 32;
+constexpr Duration kJudgeLoadEvery = 100ms;
 
 // Returns the new value.
 uint32_t await_change(const std::atomic<uint32_t>& word, uint32_t old, Duration spin) {
@@ -37,7 +43,9 @@ ThreadPool::~ThreadPool() {
 }
 
 void ThreadPool::run(size_t pages, const std::function<void(checkpoint::Share)>& job) {
-  if (helpers_.empty() || pages < kPagesWorthSharing) return job({});
+  if (helpers_.empty()) return job({});
+  judge_load();
+  if (pages < (is_loaded_ ? kPagesWorthSharingUnderLoad : kPagesWorthSharing)) return work(job, {});
   job_ = &job;
   unfinished_ = kMaxWorkers;
   for (std::atomic<bool>& share : unclaimed_) share = true;
@@ -50,10 +58,24 @@ void ThreadPool::run(size_t pages, const std::function<void(checkpoint::Share)>&
   }
 }
 
+void ThreadPool::judge_load() {
+  const Duration passed = Clock::now() - judged_at_;
+  if (passed < kJudgeLoadEvery) return;
+  judged_at_ += passed;
+  is_loaded_ =
+      Duration(worked_.exchange(0)) > passed * (is_loaded_ ? kLoadForOneThread : kLoadForHelpers);
+}
+
+void ThreadPool::work(const std::function<void(checkpoint::Share)>& job, checkpoint::Share share) {
+  const Time began = Clock::now();
+  job(share);
+  worked_ += Duration(Clock::now() - began).count();
+}
+
 void ThreadPool::work_if_unclaimed(size_t worker) {
   if (!unclaimed_[worker].exchange(false)) return;
   try {
-    (*job_)({worker, kMaxWorkers});
+    work(*job_, {worker, kMaxWorkers});
   } catch (...) {
     failures_[worker] = std::current_exception();
   }
