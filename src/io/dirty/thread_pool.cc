@@ -1,11 +1,17 @@
 #include "io/dirty/thread_pool.h"
 
+#include <fstream>
 #include <utility>
 
 #include "base/spin.h"
 
 namespace abreast::dirty {
 namespace {
+
+size_t trial(const char* path, size_t value) {
+  if (std::ifstream file{path}) file >> value;
+  return value;
+}
 
 // A round of the main load has fewer pages than this, and is done before helpers that slept would
 // pay for the cores that they spin on. A full message of a resync or a bulk rewrite has more.
@@ -14,7 +20,8 @@ constexpr size_t kPagesWorthSharing = 448;
 // cores, the helpers stay at hand for small jobs too, until it has fallen well below.
 constexpr double kLoadForHelpers = 0.45;
 constexpr double kLoadForOneThread = 0.35;
-constexpr size_t kPagesWorthSharingUnderLoad = 32;
+const size_t kPagesWorthSharingUnderLoad = trial("/tmp/abreast-share", 448);
+const Duration kSpin = std::chrono::microseconds(trial("/tmp/abreast-spin", 200));
 constexpr Duration kJudgeLoadEvery = 100ms;
 
 // Returns the new value.
@@ -86,7 +93,7 @@ void ThreadPool::work_if_unclaimed(size_t worker) {
 void ThreadPool::help(size_t worker) {
   pthread_setname_np(pthread_self(), "image-helper");
   for (uint32_t seen = 0;;) {
-    seen = await_change(jobs_, seen, spin_);
+    seen = await_change(jobs_, seen, kSpin);
     if (ending_) return;
     work_if_unclaimed(worker);
   }
