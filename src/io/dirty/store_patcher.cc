@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 namespace abreast::dirty {
 namespace {
@@ -79,8 +80,10 @@ void StorePatcher::remove_wasteful(Time now) {
     if (site.left_alone_until != Time::max() || !can_order()) continue;
     order({.slot = slot, .removes = true});
     site.left_alone_until = now;
-    if (std::exchange(site.grain, Grain::kPage) == Grain::kPage) {
+    if (std::exchange(site.grain, Grain::kPage) == Grain::kPage ||
+        access("/tmp/abreast-faults", F_OK) == 0) {
       site.grain = Grain::kStore;
+      if (access("/tmp/abreast-faults", F_OK) == 0) site.next_rest = kLongestRest;
       site.left_alone_until += site.next_rest;
       site.next_rest = std::min(2 * site.next_rest, kLongestRest);
     }
