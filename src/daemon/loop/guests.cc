@@ -128,6 +128,7 @@ void Guests::launch(One& one, const replica::NextGuest& next, Options options,
   one.origin.secure_files();
   one.process->watch_cores();
   one.protection.emplace(*one.process, config_.checkpoint.tracking);
+  if (one.release.command.front().ends_with("filled")) one.protection->populate();
 }
 
 Work Guests::preparation() const {
@@ -160,7 +161,9 @@ replica::Legacy Guests::legacy() const {
 void Guests::pass_to_heir() {
   is_passing_ = true;
   trial_work_ = jobs_.add(JobThread::Job([this, old = present_, heir = next_](const auto&) {
+    spdlog::info("T ended");
     old->process->copy_state_to(heir->inheritance, heir->unwanted.get_token());
+    spdlog::info("T exported");
     trial_->pass_to(std::exchange(heir->protection, std::nullopt).value(), kept_by(*old->process));
   }));
 }

@@ -20,6 +20,8 @@ namespace abreast::dirty {
 // and any thread may do it. The guest must be parked.
 struct ProtectedGuest {
   ProtectedGuest(const launch::GuestProcess& process, config::Tracking tracking);
+  // Saves it page faults later.
+  void populate() const;
 
   const launch::GuestProcess* guest;
   std::unique_ptr<std::deque<WriteProtection>> protections =

@@ -1,4 +1,5 @@
 #include "io/dirty/trial_image.h"
+#include <spdlog/spdlog.h>
 
 namespace abreast::dirty {
 
@@ -24,13 +25,17 @@ void TrialImage::pass_to(ProtectedGuest heir, const Extents& kept) {
   const Extents existing = image_.existing();
   const Extents old = without(existing, kept);
   kept_ = without(existing, old);
+  spdlog::info("T listed");
   append_pages(old, touched_);
   clear(old);
+  spdlog::info("T cleared{}", touched_.size());
   const Extents fresh = existing_extents(first_image);
   append_pages(without(fresh, old), touched_);
   for (const Extent& extent : fresh)
     copy_bytes(extent.in(first.bytes()), extent.in(image_.image().live).data());
+  spdlog::info("T copied");
   image_.follow(std::move(heir));
+  spdlog::info("T followed");
 }
 
 void TrialImage::roll_back(config::Tracking tracking) {

@@ -101,6 +101,7 @@ void Primary::cut_for_deploy() {
 void Primary::note_cut_for_deploy() {
   if (deploy_.stage == Stage::kCopying) {
     deploy_.stage = Stage::kAccepting;
+    replica_.environment.log("T cut");
     deploy_.checkpoint = has_cut() ? checkpointer_->last_cut() : 0;
   }
   if (deploy_.stage != Stage::kCutting) return;
