@@ -260,6 +260,7 @@ BENCHMARKS = {
         THIN | {"fill": True, "spares": 1},
         targets={"warm_after_s": 60, "protected_after_s": 1.5, "second_kill_s": 2.1},
     ),
+    "timed": Benchmark("x", deploys._timed, {"fill": True, "spares": 1}),
     "deploy": Benchmark(
         "two builds that are rolled back, two that are deployed, and a kill of the primary",
         deploys.release_day,

@@ -100,3 +100,29 @@ def upgrade(run: Any) -> dict[str, Any]:
             statuses.append(upgrades.start(lab, machine, WARMING_LIMIT_S))
         time.sleep(PAUSE_S)
     return _figures(run, began_ms, statuses)
+
+
+def _timed(run):
+    import os
+    lab = run.start_lab()
+    arguments = ["--port", SERVICE_PORT, "--cards", lab.options["cards"], "--fill"]
+    lab.wait_warm(WARMING_LIMIT_S)
+    began = {}
+    with tempfile.TemporaryDirectory() as name, run.load(duration=0):
+        (folder := Path(name)).chmod(0o755)
+        for step in os.environ["STEPS"].split():
+            time.sleep(4)
+            began[step] = time.time() * 1000
+            command = [shutil.copy(built("authorizer"), folder / step), *arguments]
+            for each in Path("/tmp").glob("stalls-on-*"):
+                each.unlink()
+            for letter in step.partition("-")[2]:
+                Path(f"/tmp/stalls-on-{letter}").touch()
+            lab.deploy({"exits": ["/bin/false"], "hangs": ["/bin/sleep", 100]}.get(step[:5], command))
+        time.sleep(4)
+        for machine in "abc":
+            Path(f"/tmp/stalls-{machine}.log").write_text(lab.log(machine))
+    Path("/tmp/stalls-rows").write_text("".join(
+        f"{r['unix_ms'] / 1000 % 60:.1f}:{r['answers']:.0f}/{r['max_ms']:.0f} " for r in run.timeline.rows))
+    ends = [*list(began.values())[1:], time.time() * 1000]
+    return {f"{s}_ms": run.timeline.between(b, e).longest_stall_ms() for (s, b), e in zip(began.items(), ends)}

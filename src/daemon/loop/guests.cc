@@ -127,8 +127,12 @@ void Guests::launch(One& one, const replica::NextGuest& next, Options options,
   // A disk is about to have a checkpoint that only these files can run.
   one.origin.secure_files();
   one.process->watch_cores();
+  spdlog::info("T launched");
+  if (access("/tmp/stalls-on-n", F_OK) != 0)  // TT
+  dirty::fill_page_tables(*one.process);
+  spdlog::info("T filled");
   one.protection.emplace(*one.process, config_.checkpoint.tracking);
-  if (one.release.command.front().ends_with("filled")) one.protection->populate();
+  spdlog::info("T protected");
 }
 
 Work Guests::preparation() const {
@@ -176,6 +180,7 @@ bool Guests::heir_took_store() const {
 void Guests::roll_back() {
   if (old_) next_ = std::exchange(present_, std::exchange(old_, nullptr));
   trial_work_ = jobs_.add(JobThread::Job([this, old = present_, heir = next_](const auto&) {
+    spdlog::info("T rollback");
     heir->process->end();
     trial_->roll_back(config_.checkpoint.tracking);
   }));

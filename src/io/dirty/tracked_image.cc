@@ -26,36 +26,7 @@ uint64_t sum_over(const std::deque<WriteLog>& logs, uint64_t (WriteLog::*count)(
   return sum;
 }
 
-// Reading a byte of each page through a guest fills its own page tables, protection and all.
-// Otherwise a new guest takes twice the faults, until it has touched every page.
-void fill_page_tables(pid_t core, const launch::Region& window, Extent extent) {
-  std::vector<iovec> theirs;
-  for (size_t page = extent.first; page < extent.end; ++page) {
-    if (page * kPageBytes < window.image_offset) continue;
-    uint64_t address = page * kPageBytes - window.image_offset + window.guest_address;
-    theirs.push_back({reinterpret_cast<void*>(address), 1});
-  }
-  Buffer bytes(theirs.size());
-  iovec ours{bytes.data(), bytes.size()};
-  process_vm_readv(core, &ours, 1, theirs.data(), theirs.size(), 0);
-}
-
 }  // namespace
-
-void ProtectedGuest::populate() const {
-  const launch::Region window = guest->layout().back();
-  const size_t cores = guest->core_count();
-  const Extents existing = existing_extents(guest->image_fd());
-  std::vector<std::jthread> threads;
-  for (size_t core = cores > 1 ? 1 : 0; core < cores; ++core) {
-    threads.emplace_back([&, pid = guest->pid_of(core)] {
-      for (const auto [first, end] : existing) {
-        for (PageNumber page = first; page < end; page += kPagesInStretch)
-          fill_page_tables(pid, window, {page, std::min(page + kPagesInStretch, end)});
-      }
-    });
-  }
-}
 
 ProtectedGuest::ProtectedGuest(const launch::GuestProcess& process, Tracking tracking)
     : guest(&process) {
@@ -242,7 +213,17 @@ void TrackedImage::populate_guest(Extent extent) const {
   if (stretch > window_.image_offset && stretch < window_.image_offset + guest::kNotedBytes) {
     madvise(&live_.bytes()[stretch], guest::kHugePageBytes, guest::kAdviseCollapse);
   }
-  fill_page_tables(guest().pid(), window_, extent);
+  // Reading a byte of each page through the guest fills its own page tables, protection and all.
+  // Otherwise a new backup takes twice the primary's faults, until it has touched every page.
+  std::vector<iovec> theirs;
+  for (size_t page = extent.first; page < extent.end; ++page) {
+    if (page * kPageBytes < window_.image_offset) continue;
+    uint64_t address = page * kPageBytes - window_.image_offset + window_.guest_address;
+    theirs.push_back({reinterpret_cast<void*>(address), 1});
+  }
+  Buffer bytes(theirs.size());
+  iovec ours{bytes.data(), bytes.size()};
+  process_vm_readv(guest().pid(), &ours, 1, theirs.data(), theirs.size(), 0);
 }
 
 void TrackedImage::take_holes(PageList& pages) {

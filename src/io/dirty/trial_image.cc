@@ -1,9 +1,56 @@
 #include "io/dirty/trial_image.h"
 #include <spdlog/spdlog.h>
 
+#include <sys/uio.h>
+
+#include <climits>
+
 namespace abreast::dirty {
+namespace {
 
 using checkpoint::kPageBytes;
+using checkpoint::PageNumber;
+
+// Linux finds the end of an extent by visiting each of its pages, so it is never asked for one that
+// may run on into `kept`.
+Extents existing_outside(int image_fd, const Extents& kept) {
+  Extents extents;
+  for (const auto [first, end] : without({{0, guest::kImageBytes / kPageBytes}}, kept)) {
+    PageNumber tail = end;
+    while (tail > first && next_existing_page(image_fd, tail - 1) == tail - 1) --tail;
+    for (PageNumber at = first; (at = next_existing_page(image_fd, at).value_or(tail)) < tail;
+         at = extents.back().end) {
+      extents.push_back({at, next_hole(image_fd, at)});
+    }
+    if (tail < end) extents.push_back({tail, end});
+  }
+  return extents;
+}
+
+}  // namespace
+
+void fill_page_tables(const launch::GuestProcess& guest) {
+  // Linux maps so many at each fault, but only until userfaultfd watches them.
+  constexpr PageNumber kPagesInFault = 16;
+  const launch::Region window = guest.layout().back();
+  const Extent not_servers{
+      0, static_cast<PageNumber>((window.image_offset + guest::kRuntimesBytes) / kPageBytes)};
+  std::vector<iovec> theirs;
+  for (const auto [first, end] : without(existing_extents(guest.image_fd()), {not_servers})) {
+    for (PageNumber page = first; page < end; page += kPagesInFault - page % kPagesInFault) {
+      const uint64_t address = page * kPageBytes - window.image_offset + window.guest_address;
+      theirs.push_back({reinterpret_cast<void*>(address), 1});
+    }
+  }
+  std::array<uint8_t, IOV_MAX> bytes;
+  const iovec ours{bytes.data(), bytes.size()};
+  for (size_t core = 0; core < guest.core_count(); ++core) {
+    for (size_t done = 0; done < theirs.size(); done += bytes.size()) {
+      process_vm_readv(guest.pid_of(core), &ours, 1, &theirs[done],
+                       std::min(bytes.size(), theirs.size() - done), 0);
+    }
+  }
+}
 
 void TrialImage::take_written() {
   PageList pages;
@@ -22,9 +69,10 @@ void TrialImage::pass_to(ProtectedGuest heir, const Extents& kept) {
   const int first_image = heir.guest->first_image_fd();
   const Mapping first(guest::kImageBytes, first_image);
   take_written();
-  const Extents existing = image_.existing();
-  const Extents old = without(existing, kept);
-  kept_ = without(existing, old);
+  spdlog::info("T taken");
+  if (access("/tmp/stalls-on-w", F_OK) == 0) image_.existing();  // TT
+  const Extents old = existing_outside(old_.image_fd(), kept);
+  kept_ = kept;
   spdlog::info("T listed");
   append_pages(old, touched_);
   clear(old);
@@ -39,6 +87,7 @@ void TrialImage::pass_to(ProtectedGuest heir, const Extents& kept) {
 }
 
 void TrialImage::roll_back(config::Tracking tracking) {
+  spdlog::info("T killed");
   try {
     take_written();
   } catch (const GuestGone&) {  // Its page tables were the only record of what it wrote.
@@ -46,9 +95,13 @@ void TrialImage::roll_back(config::Tracking tracking) {
   }
   if (kept_) {
     // The heir may have been killed before it could report a write or a hole.
+    spdlog::info("T taken{}", touched_.size());
     const Extents existing = image_.existing();
-    append_pages(without(*kept_, existing), touched_);
+    const Extents holes = without(image_.shadow_log().extents(), existing);
+    append_pages(without(holes, without(holes, *kept_)), touched_);
+    spdlog::info("T listed");
     clear(without(existing, *kept_));
+    spdlog::info("T cleared{}", touched_.size());
   }
   const checkpoint::Image both = image_.image();
   for (const checkpoint::PageNumber page : std::exchange(touched_, {})) {
@@ -56,7 +109,9 @@ void TrialImage::roll_back(config::Tracking tracking) {
                                    next_existing_page(old_.image_fd(), page) != page;
     if (!is_hole_for_zeros) std::memcpy(both.live_page(page), both.shadow_page(page), kPageBytes);
   }
+  spdlog::info("T restored");
   if (&image_.guest() != &old_) image_.follow(ProtectedGuest(old_, tracking));
+  spdlog::info("T followed");
 }
 
 }  // namespace abreast::dirty
