@@ -158,6 +158,22 @@ class Authorizer(DeployTest):
                 self.assertEqual(machine["guest_pid"], before["machines"][name]["guest_pid"])
             self.fail_over(lab)
 
+    def test_stored_memory_that_a_failed_build_freed_is_put_back(self):
+        lab = self.start_lab(verify=True, cards=4096, fill=True)
+        # The runtime gives freed memory back after a second.
+        freeing = (
+            "import os, stat, time\n"
+            "for fd in range(3, 3 + int(os.environ['LISTEN_FDS'])):\n"
+            "    if stat.S_ISREG(os.fstat(fd).st_mode): os.ftruncate(fd, 0)\n"
+            "time.sleep(1.3)\n"
+            "os._exit(7)"
+        )
+        with self.load_through_an_outage(lab, connections=50, rate=300, cards=4096):
+            self.assert_rolled_back(lab.deploy(["/usr/bin/python3", "-I", "-S", "-c", freeing], *PATIENT), "status 7")
+            lab.checkpoint()
+            status = lab.wait_protected()
+        self.assertEqual(status["machines"][status["backup"]]["images_differed_total"], 0)
+
     def test_the_new_build_outlasts_its_file_a_failover_and_a_power_cut(self):
         lab = self.start_lab(spares=1)
         status = lab.wait_warm()
