@@ -111,7 +111,7 @@ def _timed(run):
     with tempfile.TemporaryDirectory() as name, run.load(duration=0):
         (folder := Path(name)).chmod(0o755)
         for step in os.environ["STEPS"].split():
-            time.sleep(4)
+            time.sleep(3)
             began[step] = time.time() * 1000
             command = [shutil.copy(built("authorizer"), folder / step), *arguments]
             for each in Path("/tmp").glob("stalls-on-*"):

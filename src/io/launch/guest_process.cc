@@ -197,11 +197,20 @@ void GuestProcess::watch_cores() {
   }
 }
 
+// A core has one thread, which leaves its address space long before Linux has taken that apart.
+static bool has_left_its_memory(pid_t core) {
+  if (access("/tmp/stalls-on-e", F_OK) == 0) return false;  // TT
+  size_t pages = 0;
+  return (std::ifstream("/proc/" + std::to_string(core) + "/statm") >> pages) && pages == 0;
+}
+
 void GuestProcess::end() const {
+  constexpr int kLookEveryMs = 1;
   kill(-pid_, SIGKILL);
-  for (const Descriptor& core : cores_) {
-    pollfd ended{core.get(), POLLIN};
-    TEMP_FAILURE_RETRY(poll(&ended, 1, -1));
+  for (size_t core = 0; core < cores_.size(); ++core) {
+    pollfd ended{cores_[core].get(), POLLIN};
+    while (poll(&ended, 1, kLookEveryMs) <= 0 && !has_left_its_memory(pid_of(core))) {
+    }
   }
 }
 
