@@ -5,6 +5,8 @@
 
 #include <climits>
 
+#include "io/dirty/thread_pool.h"
+
 namespace abreast::dirty {
 namespace {
 
@@ -27,29 +29,35 @@ Extents existing_outside(int image_fd, const Extents& kept) {
   return extents;
 }
 
+// One byte of each stretch that Linux maps at a single fault, as long as no userfaultfd watches it.
+// existing_extents() would lock the image for so long that checkpoints had to wait.
+std::vector<iovec> bytes_to_touch(const launch::GuestProcess& guest) {
+  constexpr PageNumber kPagesInFault = 16;
+  const launch::Region window = guest.layout().back();
+  std::vector<iovec> bytes;
+  for (PageNumber from = (window.image_offset + guest::kRuntimesBytes) / kPageBytes;
+       const auto page = next_existing_page(guest.image_fd(), from);) {
+    const uint64_t address = *page * kPageBytes - window.image_offset + window.guest_address;
+    bytes.push_back({reinterpret_cast<void*>(address), 1});
+    from = (*page / kPagesInFault + 1) * kPagesInFault;
+  }
+  return bytes;
+}
+
 }  // namespace
 
 void fill_page_tables(const launch::GuestProcess& guest) {
-  // Linux maps so many at each fault, but only until userfaultfd watches them.
-  constexpr PageNumber kPagesInFault = 16;
-  const launch::Region window = guest.layout().back();
-  const Extent not_servers{
-      0, static_cast<PageNumber>((window.image_offset + guest::kRuntimesBytes) / kPageBytes)};
-  std::vector<iovec> theirs;
-  for (const auto [first, end] : without(existing_extents(guest.image_fd()), {not_servers})) {
-    for (PageNumber page = first; page < end; page += kPagesInFault - page % kPagesInFault) {
-      const uint64_t address = page * kPageBytes - window.image_offset + window.guest_address;
-      theirs.push_back({reinterpret_cast<void*>(address), 1});
+  const std::vector<iovec> theirs = bytes_to_touch(guest);
+  ThreadPool(/*spin=*/1us).run(theirs.size(), [&](checkpoint::Share share) {
+    std::array<uint8_t, IOV_MAX> bytes;
+    const iovec ours{bytes.data(), bytes.size()};
+    for (size_t first = share.worker * bytes.size(); first < theirs.size();
+         first += share.workers * bytes.size()) {
+      const size_t count = std::min(bytes.size(), theirs.size() - first);
+      for (size_t core = 0; core < guest.core_count(); ++core)
+        process_vm_readv(guest.pid_of(core), &ours, 1, &theirs[first], count, 0);
     }
-  }
-  std::array<uint8_t, IOV_MAX> bytes;
-  const iovec ours{bytes.data(), bytes.size()};
-  for (size_t core = 0; core < guest.core_count(); ++core) {
-    for (size_t done = 0; done < theirs.size(); done += bytes.size()) {
-      process_vm_readv(guest.pid_of(core), &ours, 1, &theirs[done],
-                       std::min(bytes.size(), theirs.size() - done), 0);
-    }
-  }
+  });
 }
 
 void TrialImage::take_written() {
@@ -75,13 +83,7 @@ void TrialImage::pass_to(ProtectedGuest heir, const Extents& kept) {
   kept_ = kept;
   spdlog::info("T listed");
   append_pages(old, touched_);
-  // The heir is about to need as many of the runtime's huge pages, which are slow to make.
-  const PageNumber window = old_.layout().back().image_offset / kPageBytes;
-  Extents freed = without(old, {{window, static_cast<PageNumber>(window + guest::kNotedPages)}});
-  if (access("/tmp/stalls-on-z", F_OK) == 0) freed = old;  // TT
-  clear(freed);
-  for (const Extent& extent : without(old, freed))
-    std::ranges::fill(extent.in(image_.image().live), 0);
+  clear(old);
   spdlog::info("T cleared{}", touched_.size());
   const Extents fresh = existing_extents(first_image);
   append_pages(without(fresh, old), touched_);
