@@ -1,3 +1,4 @@
+#include "base/tr.h"
 #include "protocol/replica/backup.h"
 
 #include <fmt/core.h>
@@ -293,6 +294,7 @@ void Backup::on_image(ImageEvent event, uint64_t checkpoint) {
   }
   guest_was_stopped_ |= event == ImageEvent::kGuestStopped;
   if (event != ImageEvent::kInstalled) return;
+tr('I');
   installer_.on_installed();
   if (paused() && installer_.last_cut() == installer_.confirmed()) return;
   // In periodic mode the guest only ever runs as the primary.
@@ -320,6 +322,7 @@ void Backup::meet_cut(const Cut& cut) {
   });
   replica_.disk.on_given();
   send(Confirm{});
+tr('i',cut.batch);
   start_from(cut.batch);
   for (const auto& [waited_ns, bytes] : std::exchange(early_input_, {})) {
     if (!on_input({waited_ns, bytes})) return on_link_down("it sent input that makes no sense");
@@ -341,6 +344,7 @@ bool Backup::may_keep_aside(const Cut& cut) const {
 void Backup::pass(const Cut& cut) {
   replica_.disk.describe_aside(replica_.session->record(), cut, guest_, installer_.pass());
   guest_.resume();
+tr('p',cut.batch);
   releaser_.pass_cut();
   go_on_comparing();
 }
@@ -405,6 +409,7 @@ void Backup::keep_disk() {
   const uint64_t by_log =
       std::min(clearance_->with_backups_log, input_log_.synced_through(by_checkpoint));
   replica_.outflow.gate().open_through(std::max(by_checkpoint, by_log));
+{static uint64_t l; uint64_t b=clearance_->through(saved.position.batch); if (std::exchange(l,b)!=b) tr('G',b);}
   if (std::exchange(reported_saved_, saved) != saved) send(saved);
 }
 

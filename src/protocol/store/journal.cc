@@ -1,3 +1,4 @@
+#include "base/tr.h"
 #include "protocol/store/journal.h"
 
 #include "protocol/store/entries.h"
@@ -74,7 +75,7 @@ void Journal::note(PageNumber page, LineMask lines, std::span<const checkpoint::
   add_page(page);
   if (log_ == 0) return;
   ++notes_in_step_;
-  if (!words.empty() && lines != checkpoint::kAllLines && has_base_ && make_room_for_words())
+  if (KNOB("words",1) && !words.empty() && lines != checkpoint::kAllLines && has_base_ && make_room_for_words())
     return append_words(entries_, page, lines, words, &shadow_[page * kPageBytes]);
   const auto [entry, is_new] = unwritten_.try_emplace(page);
   if (is_new) unwritten_order_.push_back(page);

@@ -1,3 +1,4 @@
+#include "base/tr.h"
 #include "protocol/store/loader.h"
 
 #include <algorithm>
@@ -50,7 +51,7 @@ void Loader::start() {
   if (log_.is_done()) throw Error("The disk has no checkpoint.");
   tracker_.prepare_for_resync({}, false);
   progress_.total_bytes = log_.total_bytes();
-  state_ = State::kReading;
+tr('L'); state_ = State::kReading;
 }
 
 // The pages that the guest has as it starts must become the checkpoint's too, if only as zeros.
@@ -62,7 +63,7 @@ void Loader::begin_install() {
   for (PageNumber page : to_install_) append_page(page, extents_);
   tracker_.prepare_for_resync(extents_, true);
   tracker_.shadow_log().begin(0, extents_);
-  state_ = State::kInstalling;
+tr('L'); state_ = State::kInstalling;
 }
 
 void Loader::install_part() {
@@ -81,7 +82,7 @@ void Loader::install_part() {
   store_.keep_loaded_connections(log_.connections());
   journal_.resume(extents_, log_.total_bytes(), log_.connections());
   progress_ = {};
-  state_ = State::kInstalled;
+tr('L'); state_ = State::kInstalled;
   tell(checkpoint::ImageEvent::kInstalled);
 }
 
