@@ -8,6 +8,7 @@
 #include <random>
 
 #include "client.h"
+#include "echo_request.h"
 
 using namespace abreast;
 using namespace abreast::launch;
@@ -17,12 +18,6 @@ namespace {
 constexpr Duration kAckDelay = 40ms;  // Linux's
 constexpr int kBatchesPerCheckpoint = 15;
 constexpr int kCheckpoints = 20;
-
-using namespace std::string_view_literals;
-constexpr auto kEcho =
-    "\x00\x2f"
-    "0800\x82\x20\0\0\0\x80\0\0\x04\0\0\0\0\0\0\0"
-    "0101000000000001TERMINAL301"sv;
 
 class Crowd {
  public:
