@@ -245,7 +245,7 @@ void Connection::settle() {
   if (has_pcb) return stack().timers.schedule_lifetime_check(*this);
   if (in_table) {
     unsent.clear();
-    flush_link.unlink();
+    awaits_flush = false;
     if (wire::is_dialled(incarnation())) stack().dialler.free_port(*this);
     stack().table.remove(*this);
     notify(EPOLLHUP);

@@ -119,6 +119,7 @@ class Connection final : public TcpSocket {
   bool peer_awaits_ack : 1 = false;
   bool has_timestamps : 1 = false;
   bool permits_sack : 1 = false;
+  bool awaits_flush : 1 = false;
 
   ReceiveWindow window;
 
@@ -143,7 +144,6 @@ class Connection final : public TcpSocket {
 
   Connection* next = nullptr;  // in its bucket of the table, or among the free
   ListLink queue_link;         // among the half-open, and then in its listener's queue
-  ListLink flush_link;
 
  private:
   int segment_bytes() const override { return block.mss; }

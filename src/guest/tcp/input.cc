@@ -160,7 +160,9 @@ void accept_segment(Connection& connection, Segment& segment) {
   if (progressed || reopened) connection.has_reopened = !progressed;
   connection.take_acknowledgement();               // a wider window may have made room too
   if (reopened && was_probed) rewind(connection);  // the client threw our probe away
-  connection.flush_later();
+  const bool is_at_rest = connection.outstanding() == 0 && !block.delays_ack() &&
+                          connection.acknowledge_at_ns == kNever;
+  if (!is_at_rest) connection.flush_later();
 }
 
 // Beside the next number (RFC 5961), Linux believes two that real clients use: that of their FIN,

@@ -63,6 +63,15 @@ size_t wait_class(const Connection& connection) {
   return std::min<size_t>(ticks * kTickNs / kWaitClassNs, kWaitClasses - 1);
 }
 
+void flush_one(Connection& connection) {
+  Focus focus(connection);
+  connection.awaits_flush = false;
+  transmit(connection);
+  if (connection.reported_end != connection.written_end)
+    connection.stack().output.send_empty_segment(connection, EmptySegment::kQuietAck);
+  connection.stack().timers.arm_for_transmission(connection);
+}
+
 }  // namespace
 
 void retransmit(Connection& connection) {
@@ -72,17 +81,22 @@ void retransmit(Connection& connection) {
   transmit_after_timeout(connection);
 }
 
+void Sender::flush_later(Connection& connection) {
+  if (connection.awaits_flush) return;
+  connection.awaits_flush = true;
+  if (last_changed_ == nullptr) first_changed_ = last_changed_ = new ConnectionBlock;
+  if (last_changed_->is_full()) last_changed_ = last_changed_->next = new ConnectionBlock;
+  last_changed_->add(connection);
+}
+
 void Sender::flush() {
-  while (!changed_.empty()) {
-    Connection& connection = changed_.front();
-    changed_.pop_front();
-    Focus focus(connection);
-    transmit(connection);
-    if (connection.reported_end != connection.written_end) {
-      connection.stack().output.send_empty_segment(connection, EmptySegment::kQuietAck);
+  if (first_changed_ == nullptr) return;
+  for (; first_changed_ != nullptr; delete std::exchange(first_changed_, first_changed_->next)) {
+    for (Connection* connection : first_changed_->entries()) {
+      if (connection->awaits_flush) flush_one(*connection);
     }
-    connection.stack().timers.arm_for_transmission(connection);
   }
+  last_changed_ = nullptr;
 }
 
 void Sender::resend_everything(Stack& stack, bool reports_idle) {

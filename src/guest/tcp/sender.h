@@ -2,15 +2,14 @@
 #pragma once
 
 #include "guest/tcp/connection.h"
+#include "guest/tcp/connection_block.h"
 
 namespace abreast::guest::tcp {
 
 class Sender {
  public:
-  // Has flush() visit the connection.
-  void flush_later(Connection& connection) {
-    if (!connection.flush_link.is_linked()) changed_.push_back(connection);
-  }
+  // Has flush() visit the connection, which must have been noted.
+  void flush_later(Connection& connection);
   void flush();
 
   // See wire::Batch::kResend.
@@ -19,7 +18,8 @@ class Sender {
   int64_t last_resend_ns() const { return resent_at_ns_; }
 
  private:
-  List<Connection, &Connection::flush_link> changed_;
+  ConnectionBlock* first_changed_ = nullptr;
+  ConnectionBlock* last_changed_ = nullptr;
   int64_t resent_at_ns_ = 0;
 };
 

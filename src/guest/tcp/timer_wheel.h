@@ -8,6 +8,7 @@
 #include "guest/core/clock.h"
 #include "guest/core/heap.h"
 #include "guest/tcp/connection.h"
+#include "guest/tcp/connection_block.h"
 
 namespace abreast::guest::tcp {
 
@@ -28,11 +29,11 @@ class TimerWheel {
     noted(pending) = tick;
     earliest_ = std::min(earliest_, tick);
     Block*& block = slots_[tick % kSlots];
-    if (block == nullptr || block->count == block->connections.size()) {
+    if (block == nullptr || block->is_full()) {
       auto* added = new Block;
       added->next = std::exchange(block, added);
     }
-    block->connections[block->count++] = &connection;
+    block->add(connection);
   }
 
   int64_t next_ns() const { return earliest_ == kNever ? kNever : earliest_ * kSlotNs; }
@@ -41,7 +42,7 @@ class TimerWheel {
   template <typename Look>
   void advance(Look look) {
     for (Block* block = take_due(); block != nullptr; delete std::exchange(block, block->next)) {
-      std::span due = std::span(block->connections).first(block->count);
+      std::span due = block->entries();
       for (const Connection* connection : due) connection->prefetch_timers();
       for (Connection* connection : due) {
         bool superseded = connection->wheel_ticks.*kPendingTick > tick_;
@@ -53,11 +54,7 @@ class TimerWheel {
  private:
   static constexpr int64_t kSlots = 1024;
 
-  struct Block : heap::Allocated {
-    Block* next = nullptr;
-    size_t count = 0;
-    std::array<Connection*, 62> connections;
-  };
+  using Block = ConnectionBlock;
 
   Block* take_due() {
     int64_t horizon = tick_ + kSlots;
