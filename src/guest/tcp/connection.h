@@ -1,5 +1,5 @@
 // One connection: the control block, the server's socket and its epoll registration in a single
-// object, so that a request dirties one page of them.
+// object, so that a request touches only six cache lines of them.
 //
 // Twins differ in their sequence numbers, segments, congestion windows and retransmissions. Nothing
 // that the server can see may depend on those: only on the bytes that it has written and read, and
@@ -29,7 +29,7 @@ struct WheelTicks {
   int64_t lifetime = 0;
 };
 
-class Connection final : public TcpSocket {
+class alignas(kLineBytes) Connection final : public TcpSocket {
  public:
   long read(Buffers& buffers, int flags) override;
   long write(Buffers& buffers) override;
@@ -66,17 +66,11 @@ class Connection final : public TcpSocket {
   // The server has closed it, but TCP has not finished.
   bool orphaned() const { return !held && !deferred && !block.is_syn_received(); }
 
-  // All that a reminder looks at if it turns out to be needless.
-  void prefetch_timers() const {
-    __builtin_prefetch(&written_end);  // the flags are beside it
-    __builtin_prefetch(&retransmit_at_ns);
-    __builtin_prefetch(&wheel_ticks.lifetime);
-  }
+  void prefetch_timers() const { __builtin_prefetch(&wheel_ticks); }
 
   // All that a walk of the table looks at, if the connection turns out to be idle.
   void prefetch_progress() const {
     __builtin_prefetch(&block.acknowledged_end);
-    __builtin_prefetch(&written_end);
     __builtin_prefetch(&next);
   }
 
@@ -94,15 +88,36 @@ class Connection final : public TcpSocket {
   // Brings the table, the timers and the totals up to date with whatever has happened.
   void settle();
 
-  ControlBlock block;  // in use only while `has_pcb`
+  [[no_unique_address]] ControlBlock block;  // in use only while `has_pcb`
+  uint8_t unanswered_checks = 0;
+  ReceiveWindow window;
   [[no_unique_address]] ReceiveBuffer unread;
   ReceivePool::Loan receive_loan;
   [[no_unique_address]] ChunkQueue unsent;  // what has not been cut into segments yet
   SendPool::Loan send_loan;
   EntropyStream entropy;
-  wire::Tuple tuple;
+  uint32_t reported_end = 0;  // the written_end that the host last heard of
+  uint32_t echo = 0;          // the client's latest timestamp
+  Paws paws;
+  ListLink queue_link;  // among the half-open, and then in its listener's queue
   wire::MacAddress next_hop{};
+  uint16_t has_met_false_syn : 1 = false;  // see supersedes()
+  uint16_t backoff : 4 = 0;                // these four are round_trip.h's
+  uint16_t has_round_trip : 1 = false;
+  uint16_t timed_segment_was_repeated : 1 = false;
+  uint16_t timed_segment_met_failure : 1 = false;
+  uint16_t unearned_repeats : 3 = 0;  // by its timer: see credit_acknowledged()
 
+  // The last cache line has all that a search of the table or a needless reminder looks at.
+  wire::Tuple tuple;
+  Connection* next = nullptr;  // in its bucket of the table, or among the free
+  int64_t retransmit_at_ns = kNever;
+  int64_t acknowledge_at_ns = kNever;
+  int64_t quiet_since_ns = 0;
+  WheelTicks wheel_ticks;
+  uint32_t written_end = 0;  // see wire::OutPacket
+  uint8_t retransmissions : 7 = 0;
+  bool has_reopened : 1 = false;  // the client's window, since it last acknowledged anything
   bool in_table : 1 = false;
   bool has_pcb : 1 = false;
   bool held : 1 = false;            // by the server or by a listener's queue
@@ -120,30 +135,6 @@ class Connection final : public TcpSocket {
   bool has_timestamps : 1 = false;
   bool permits_sack : 1 = false;
   bool awaits_flush : 1 = false;
-
-  ReceiveWindow window;
-
-  uint32_t written_end = 0;   // see wire::OutPacket
-  uint32_t reported_end = 0;  // the written_end that the host last heard of
-  uint32_t echo = 0;          // the client's latest timestamp
-  Paws paws;
-
-  uint8_t retransmissions : 7 = 0;
-  bool has_reopened : 1 = false;  // the client's window, since it last acknowledged anything
-  uint8_t unanswered_checks = 0;
-  uint16_t has_met_false_syn : 1 = false;  // see supersedes()
-  uint16_t backoff : 4 = 0;                // these four are round_trip.h's
-  uint16_t has_round_trip : 1 = false;
-  uint16_t timed_segment_was_repeated : 1 = false;
-  uint16_t timed_segment_met_failure : 1 = false;
-  uint16_t unearned_repeats : 3 = 0;  // by its timer: see credit_acknowledged()
-  int64_t retransmit_at_ns = kNever;
-  int64_t acknowledge_at_ns = kNever;
-  int64_t quiet_since_ns = 0;
-  WheelTicks wheel_ticks;
-
-  Connection* next = nullptr;  // in its bucket of the table, or among the free
-  ListLink queue_link;         // among the half-open, and then in its listener's queue
 
  private:
   int segment_bytes() const override { return block.mss; }
