@@ -20,21 +20,18 @@ class ListLink {
   ListLink* next() const { return next_; }
 
   void link_before(ListLink& place) {
-    join(*place.previous_, *this);
-    join(*this, place);
+    noted(*this).next_ = &place;
+    previous_ = std::exchange(noted(place).previous_, this);
+    noted(*previous_).next_ = this;
   }
   void unlink() {
     if (!is_linked()) return;
-    join(*previous_, *next_);
-    join(*this, *this);
+    noted(*previous_).next_ = next_;
+    noted(*next_).previous_ = previous_;
+    noted(*this).next_ = previous_ = this;
   }
 
  private:
-  static void join(ListLink& first, ListLink& second) {
-    noted(first).next_ = &second;
-    noted(second).previous_ = &first;
-  }
-
   ListLink* next_ = this;
   ListLink* previous_ = this;
 };
@@ -50,6 +47,11 @@ class List {
   T& front() { return noted(owner(head_.next())); }
   void pop_front() { head_.next()->unlink(); }
   void push_back(T& item) { (item.*kLink).link_before(head_); }
+  // Moves all that come before `item` to the back, in their order.
+  void rotate_to(T& item) {
+    head_.unlink();
+    head_.link_before(item.*kLink);
+  }
   void push_front(T& item) { (item.*kLink).link_before(*head_.next()); }
 
   // Until `visit` returns false. It may unlink the item that it is given.

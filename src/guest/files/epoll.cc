@@ -88,24 +88,21 @@ class Epoll final : public File {
   }
 
   long collect(std::span<epoll_event> events) {
-    const Watch* first_kept = nullptr;
     size_t count = 0;
     if (cores::are_several()) leases::expect_nothing();
-    while (count < events.size() && !candidates_.empty() && &candidates_.front() != first_kept) {
-      Watch& watch = candidates_.front();
+    candidates_.visit_while([&](Watch& watch) {
+      if (count == events.size()) {
+        candidates_.rotate_to(watch);
+        return false;
+      }
       uint32_t pending = pending_events(watch);
       if (pending != 0) events[count++] = {.events = pending, .data = {.u64 = watch.data}};
       std::atomic_signal_fence(std::memory_order_seq_cst);  // that store may fault
-      candidates_.pop_front();
-      if (pending == 0) continue;
+      if (pending == 0 || (watch.events & (EPOLLONESHOT | EPOLLET)) != 0) watch.ready_link.unlink();
       if (cores::are_several() && (pending & EPOLLIN) != 0) leases::expect_read(watch.fd);
-      if ((watch.events & EPOLLONESHOT) != 0) {
-        watch.events = 0;
-      } else if ((watch.events & EPOLLET) == 0) {
-        candidates_.push_back(watch);
-        if (first_kept == nullptr) first_kept = &watch;
-      }
-    }
+      if (pending != 0 && (watch.events & EPOLLONESHOT) != 0) watch.events = 0;
+      return true;
+    });
     if (cores::are_several()) note_poll(count < events.size());
     for (size_t left = injecting(Inject::kAll) ? count : 0; left > 1; --left) {
       std::swap(events[left - 1], events[injected_below(left)]);
