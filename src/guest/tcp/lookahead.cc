@@ -9,7 +9,7 @@ namespace abreast::guest::tcp {
 namespace {
 
 constexpr size_t kSteps = 4;
-constexpr size_t kPacketsBetweenSteps = 2;
+constexpr size_t kPacketsBetweenSteps = 4;
 
 const Connection* fetched(const Connection* connection) {
   if (connection != nullptr) prefetch_to_write(connection, sizeof(Connection));

@@ -1,7 +1,7 @@
 // Fetches what packets will need into the cache, while earlier ones are being received.
 //
 // A packet leads through four objects, each found in the last and each likely to be far from the
-// processor. So it passes four steps, a couple of packets apart, and none of them has to wait.
+// processor. So it passes four steps, a few packets apart, and none of them has to wait.
 #pragma once
 
 #include <array>
