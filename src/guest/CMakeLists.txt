@@ -63,6 +63,6 @@ target_link_options(abreast-guest PRIVATE
   LINKER:--version-script=${exports})
 # A packet passes through many small functions in many small files.
 if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
-  target_compile_options(abreast-guest PRIVATE "$<$<COMPILE_LANGUAGE:CXX>:-flto=auto;-fno-plt>")
-  target_link_options(abreast-guest PRIVATE -flto=auto)
+  target_compile_options(abreast-guest PRIVATE "$<$<COMPILE_LANGUAGE:CXX>:-O3;-flto=auto;-fno-plt>")
+  target_link_options(abreast-guest PRIVATE -O3 -flto=auto)
 endif()
