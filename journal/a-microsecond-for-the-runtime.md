@@ -16,3 +16,7 @@
 
 **Two meters.** `guest_cost` lets the guest sleep between batches, and over a third of its samples were in Linux's scheduler. With it, in turn on a crowded machine, lwIP took 2.61, 2.50 and 2.57 µs, and our own TCP 1.91, 2.06 and 2.29, the server's echo included.
 `guest_rate` makes all packets beforehand, and keeps the guest fed.
+
+**Not yet measured.** No step in the table has been timed by itself, and nothing here on a quiet machine. `guest_rate`, the six lines, the list to flush, the watches, the longer prefetch and `-O3` have never been compiled.
+
+**Not yet built.** TCP divided by connection. `guest_rate` can bound both designs first: `--cores 2` puts the stack beside the server's thread, and four guests at once, each with a quarter of the connections, show the most that stacks which follow their threads could give.
