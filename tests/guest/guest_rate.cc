@@ -28,8 +28,8 @@ struct Turn {
 };
 
 uint8_t write_record(const Client& client, std::string_view text, MutableBytes room) {
-  Buffer record;
-  append(record, bytes_of(client.record));
+  Buffer record(sizeof client.record);
+  copy_bytes(bytes_of(client.record), record.data());
   wire::append_packet(record, client.segment(wire::kAck, text));
   ABREAST_CHECK(record.size() <= room.size());
   copy_bytes(record, room.data());
