@@ -18,6 +18,7 @@ add_library(abreast-guest SHARED
   core/gauges.cc core/log_output.cc core/resource_limits.cc core/timer.cc core/tracking.cc
   core/memory_use.cc core/scavenger.cc core/setbacks.cc core/window.cc
   threads/dispatcher.cc threads/futex.cc threads/long_call.cc threads/mutex_waits.cc threads/interest.cc threads/scheduler.cc
+  threads/leases.cc calls/local.cc tcp/lease.cc
   threads/phase.cc threads/signal_queue.cc threads/thread.cc threads/turns.cc threads/watchdog.cc
   signals/alarms.cc signals/delivery.cc signals/signals.cc signals/traps.cc
   files/channels.cc files/descriptors.cc files/epoll.cc files/file.cc files/pipe_end.cc

@@ -31,6 +31,7 @@
 #include "guest/signals/traps.h"
 #include "guest/succession/succession.h"
 #include "guest/tcp/stack.h"
+#include "guest/threads/leases.h"
 #include "guest/threads/phase.h"
 #include "guest/threads/turns.h"
 #include "guest/threads/watchdog.h"
@@ -122,6 +123,7 @@ ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start(int, char**
   watchdog::create();
   set_traps(
       {.any = aliases::resolve_fault, .store = let_store, .has_use_for_stores = watches_stores});
+  leases::start();
   cores::start(prepare_core);
   prepare_core();
   take_first_turn(

@@ -4,6 +4,7 @@
 #include <pthread.h>
 #include <sys/auxv.h>
 
+#include "guest/calls/local.h"
 #include "guest/calls/time.h"
 #include "guest/core/entropy.h"
 #include "guest/core/kernel.h"
@@ -25,6 +26,8 @@ long with_errno(long result) {
   return -1;
 }
 
+long as_result(long with_errno) { return with_errno >= 0 ? with_errno : -errno; }
+
 // For calls at which a thread can be cancelled. libc's own allow it in the same way.
 template <typename Call>
 long serve_or_cancel(Call call) {
@@ -35,11 +38,17 @@ long serve_or_cancel(Call call) {
   return result;
 }
 
+// The same, for one that the calling core may be able to serve. That never waits.
+template <typename LocalCall, typename Call>
+long serve_here_or_cancel(LocalCall local_call, Call call) {
+  if (machine().core != 0) pthread_testcancel();
+  return local::serve_or(local_call, [&] { return serve_or_cancel(call); });
+}
+
 // For _FORTIFY_SOURCE.
-template <typename Call>
-long serve_within(size_t count, size_t capacity, Call call) {
+size_t within(size_t count, size_t capacity) {
   if (count > capacity) __chk_fail();
-  return serve_or_cancel(call);
+  return count;
 }
 
 using Function = long(long, long, long, long, long, long);
@@ -92,30 +101,39 @@ void give_way_to_wrappers() {
   ABREAST_DEFINE(name, parameters, serve([&] { return result; }))
 #define ABREAST_INTERPOSE_WAIT(name, parameters, result) \
   ABREAST_DEFINE(name, parameters, serve_or_cancel([&] { return result; }))
+#define ABREAST_INTERPOSE_HOT(name, parameters, local_result, result) \
+  ABREAST_DEFINE(name, parameters,                                    \
+                 local::serve_or([&] { return local::local_result; }, \
+                                 [&] { return serve([&] { return result; }); }))
+#define ABREAST_INTERPOSE_HOT_WAIT(name, parameters, local_result, result) \
+  ABREAST_DEFINE(                                                          \
+      name, parameters,                                                    \
+      serve_here_or_cancel([&] { return local::local_result; }, [&] { return result; }))
 
 // clang-format off
-ABREAST_INTERPOSE_WAIT(read, (int fd, void* buffer, size_t count), sys_read(fd, buffer, count))
+ABREAST_INTERPOSE_HOT_WAIT(read, (int fd, void* buffer, size_t count),
+                           receive(fd, buffer, count, 0), sys_read(fd, buffer, count))
 ABREAST_DEFINE(__read_chk, (int fd, void* buffer, size_t count, size_t capacity),
-               serve_within(count, capacity, [&] { return sys_read(fd, buffer, count); }))
-ABREAST_INTERPOSE_WAIT(readv, (int fd, const iovec* vectors, int count),
-                       sys_readv(fd, vectors, count))
-ABREAST_INTERPOSE_WAIT(recv, (int fd, void* buffer, size_t count, int flags),
-                       sys_recvfrom(fd, buffer, count, flags, nullptr, nullptr))
+               as_result(own_read(fd, buffer, within(count, capacity))))
+ABREAST_INTERPOSE_HOT_WAIT(readv, (int fd, const iovec* vectors, int count),
+                           receive_pieces(fd, vectors, count, 0), sys_readv(fd, vectors, count))
+ABREAST_INTERPOSE_HOT_WAIT(recv, (int fd, void* buffer, size_t count, int flags),
+                           receive(fd, buffer, count, flags),
+                           sys_recvfrom(fd, buffer, count, flags, nullptr, nullptr))
 ABREAST_DEFINE(__recv_chk, (int fd, void* buffer, size_t count, size_t capacity, int flags),
-               serve_within(count, capacity, [&] {
-                 return sys_recvfrom(fd, buffer, count, flags, nullptr, nullptr);
-               }))
+               as_result(own_recv(fd, buffer, within(count, capacity), flags)))
 ABREAST_INTERPOSE_WAIT(recvmsg, (int fd, msghdr* message, int flags),
                        sys_recvmsg(fd, message, flags))
 
-ABREAST_INTERPOSE_WAIT(write, (int fd, const void* buffer, size_t count),
-                       sys_write(fd, buffer, count))
-ABREAST_INTERPOSE_WAIT(writev, (int fd, const iovec* vectors, int count),
-                       sys_writev(fd, vectors, count))
-ABREAST_INTERPOSE_WAIT(send, (int fd, const void* buffer, size_t count, int flags),
-                       sys_sendto(fd, buffer, count, flags, nullptr, 0))
-ABREAST_INTERPOSE_WAIT(sendmsg, (int fd, const msghdr* message, int flags),
-                       sys_sendmsg(fd, message, flags))
+ABREAST_INTERPOSE_HOT_WAIT(write, (int fd, const void* buffer, size_t count),
+                           send(fd, buffer, count, 0), sys_write(fd, buffer, count))
+ABREAST_INTERPOSE_HOT_WAIT(writev, (int fd, const iovec* vectors, int count),
+                           send_pieces(fd, vectors, count, 0), sys_writev(fd, vectors, count))
+ABREAST_INTERPOSE_HOT_WAIT(send, (int fd, const void* buffer, size_t count, int flags),
+                           send(fd, buffer, count, flags),
+                           sys_sendto(fd, buffer, count, flags, nullptr, 0))
+ABREAST_INTERPOSE_HOT_WAIT(sendmsg, (int fd, const msghdr* message, int flags),
+                           send_message(fd, message, flags), sys_sendmsg(fd, message, flags))
 
 ABREAST_INTERPOSE_WAIT(accept, (int fd, uint8_t* address, socklen_t* length),
                        sys_accept(fd, address, length))
@@ -137,12 +155,12 @@ ABREAST_INTERPOSE_WAIT(poll, (pollfd* entries, nfds_t count, int timeout_ms),
 
 // sd_listen_fds() makes two of these for each connection, while clients wait for a deploy.
 ABREAST_DEFINE(fcntl64, (int fd, int command, long argument), serve_fcntl(fd, command, argument))
-ABREAST_INTERPOSE(getrandom, (uint8_t* buffer, size_t count, unsigned flags),
-                  sys_getrandom(buffer, count, flags))
+ABREAST_INTERPOSE_HOT(getrandom, (uint8_t* buffer, size_t count, unsigned flags),
+                      draw(buffer, count, flags), sys_getrandom(buffer, count, flags))
 // libc would hand out the vDSO's own versions of these two.
-ABREAST_INTERPOSE(gettimeofday, (timeval* reading, struct timezone* zone),
-                  sys_gettimeofday(reading, zone))
-ABREAST_INTERPOSE(time, (time_t* reading), sys_time(reading))
+ABREAST_INTERPOSE_HOT(gettimeofday, (timeval* reading, struct timezone* zone),
+                      read_time_of_day(reading, zone), sys_gettimeofday(reading, zone))
+ABREAST_INTERPOSE_HOT(time, (time_t* reading), read_seconds(reading), sys_time(reading))
 // clang-format on
 
 }  // namespace abreast::guest

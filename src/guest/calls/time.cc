@@ -7,6 +7,7 @@
 #include <string_view>
 #include <utility>
 
+#include "guest/calls/local.h"
 #include "guest/calls/scheduling.h"
 #include "guest/core/image.h"
 #include "guest/signals/delivery.h"
@@ -30,13 +31,27 @@ uintptr_t entry_for() {
   return entry_for<kCall>(kCall);
 }
 
+template <auto kCall, auto kLocalCall, typename... Parameters>
+uintptr_t hot_entry_for(long (*)(Parameters...)) {
+  return reinterpret_cast<uintptr_t>(+[](Parameters... arguments) {
+    return local::serve_or([&] { return kLocalCall(arguments...); },
+                           [&] { return serve([&] { return kCall(arguments...); }); });
+  });
+}
+template <auto kCall, auto kLocalCall>
+uintptr_t hot_entry_for() {
+  return hot_entry_for<kCall, kLocalCall>(kCall);
+}
+
 uintptr_t replacement_for(std::string_view vdso_function) {
   constexpr std::string_view kPrefix = "__vdso_";
   if (vdso_function.starts_with(kPrefix)) vdso_function.remove_prefix(kPrefix.size());
-  if (vdso_function == "clock_gettime") return entry_for<sys_clock_gettime>();
+  if (vdso_function == "clock_gettime")
+    return hot_entry_for<sys_clock_gettime, local::read_clock>();
   if (vdso_function == "clock_getres") return entry_for<sys_clock_getres>();
-  if (vdso_function == "gettimeofday") return entry_for<sys_gettimeofday>();
-  if (vdso_function == "time") return entry_for<sys_time>();
+  if (vdso_function == "gettimeofday")
+    return hot_entry_for<sys_gettimeofday, local::read_time_of_day>();
+  if (vdso_function == "time") return hot_entry_for<sys_time, local::read_seconds>();
   if (vdso_function == "getcpu") return entry_for<sys_getcpu>();
   // Such as getrandom, whose callers then make the system call.
   return reinterpret_cast<uintptr_t>(+[]() -> long { return -ENOSYS; });

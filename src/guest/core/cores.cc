@@ -60,11 +60,6 @@ bool change_state(size_t core, State from, State to) {
   return mailbox_of(core).state.compare_exchange_strong(from, to);
 }
 
-void wake(size_t core) {
-  std::atomic<uint32_t>& asleep = control().cores[core].asleep;
-  if (asleep != 0 && asleep.exchange(0) != 0) kernel(SYS_futex, &asleep, FUTEX_WAKE, 1);
-}
-
 // The frames that a thread returns through are in the other core's cache. Met one by one, each
 // would wait for the last.
 SuspendedStack* fetched(SuspendedStack* stack) {
@@ -89,6 +84,7 @@ SuspendedStack* fetched(SuspendedStack* stack) {
         mailbox.protection_changes) {
       apply_protections();
     }
+    machine().was_interrupted = false;
     load_local_storage(mailbox.loan.local_storage);
     abreast_switch_stack(&machine().idle_stack, fetched(mailbox.loan.stack));
     mailbox.state = State::kGivenBack;
@@ -126,6 +122,11 @@ void start(void (*prepare)()) {
   for (size_t core = 1; core <= count(); ++core) {
     while (control().cores[core].pid == 0) pause_briefly();
   }
+}
+
+void wake(size_t core) {
+  std::atomic<uint32_t>& asleep = control().cores[core].asleep;
+  if (asleep != 0 && asleep.exchange(0) != 0) kernel(SYS_futex, &asleep, FUTEX_WAKE, 1);
 }
 
 void load_local_storage(uintptr_t base) {
@@ -204,7 +205,7 @@ void note_released_page_table(uintptr_t address) {
   for (size_t core = 1; core <= count(); ++core) wake(core);
 }
 
-bool Patience::wait() {
+bool Patience::wait(bool (*has_other_work)()) {
   constexpr uint32_t kPollsPerLookAtClock = 64;
   __builtin_ia32_pause();
   if (++polls_ % kPollsPerLookAtClock != 0) return false;
@@ -218,7 +219,8 @@ bool Patience::wait() {
   for (size_t core = 1; core <= count(); ++core) {
     if (mailbox_of(core).state == State::kGivenBack) given_back |= uint64_t{1} << core;
   }
-  if (std::exchange(given_back_, given_back) == given_back) {
+  if (std::exchange(given_back_, given_back) == given_back &&
+      (has_other_work == nullptr || !has_other_work())) {
     kernel(SYS_futex, &own_core().asleep, FUTEX_WAIT, 1, &kLongestSleep);
   }
   own_core().asleep = 0;

@@ -2,8 +2,8 @@
 //
 // Each is a process of its own that maps the one image, so that tracking one core's writes
 // interrupts no other. Core 0 is the process that the host launched. It alone runs the runtime,
-// which therefore needs no locks. Cores 1 and up run only the server's own code: core 0 lends them
-// a suspended thread, and they give it back as soon as it enters the runtime.
+// which therefore needs no locks. Cores 1 and up run the server's own code, and the calls of
+// calls/local.h: core 0 lends them a suspended thread, and they give it back at any other call.
 //
 // A core that holds no thread writes nothing to the image, and keeps nothing of it.
 #pragma once
@@ -26,6 +26,9 @@ void start(void (*prepare)());
 
 // Points the FS segment of the calling core at a thread's storage.
 void load_local_storage(uintptr_t base);
+
+// Ends its sleep, if it is asleep.
+void wake(size_t core);
 
 // For core 0.
 
@@ -60,9 +63,9 @@ class Patience {
   void restart() { *this = {}; }
   // About how long it is since restart().
   int64_t waited_ns() const { return waited_ns_; }
-  // Returns at once for a while. After that it sleeps until a thread is given back, but not for
-  // long, and returns true.
-  bool wait();
+  // Returns at once for a while. After that it sleeps until a thread is given back or there is
+  // other work, but not for long, and returns true.
+  bool wait(bool (*has_other_work)() = nullptr);
 
  private:
   uint32_t polls_ = 0;

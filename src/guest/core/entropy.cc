@@ -10,6 +10,7 @@
 #include "guest/core/clock.h"
 #include "guest/core/immortal.h"
 #include "guest/core/noted.h"
+#include "guest/threads/leases.h"
 
 namespace abreast::guest {
 namespace {
@@ -70,8 +71,9 @@ void restore_entropy(const state::Entropy& form) {
   process->hash_keys = form.hash_keys;
 }
 
-void choose_stream(EntropyStream& stream) {
-  EntropyChoice& choice = drawers_choice();
+void choose_stream(EntropyStream& stream) { choose_stream(drawers_choice(), stream); }
+
+void choose_stream(EntropyChoice& choice, EntropyStream& stream) {
   if (std::exchange(choice.stream, &stream) == &stream || thread_choice == nullptr) return;
   choice.link.unlink();
   choices_like(stream).push_back(choice);
@@ -93,11 +95,16 @@ void draw_for(EntropyChoice& thread) { thread_choice = &thread; }
 void draw_entropy(MutableBytes bytes) {
   EntropyStream* chosen = drawers_choice().stream;
   if (chosen == nullptr) chosen = &process->common_stream;
+  leases::recall_stream(*chosen);
+  draw_from(noted(*chosen), bytes);
+}
+
+void draw_from(EntropyStream& stream, MutableBytes bytes) {
   std::ranges::fill(bytes, 0);
   crypto_stream_chacha20_xor_ic(bytes.data(), bytes.data(), bytes.size(),
-                                bytes_of(chosen->name).data(), chosen->blocks_drawn,
+                                bytes_of(stream.name).data(), stream.blocks_drawn,
                                 process->key.data());
-  noted(*chosen).blocks_drawn += (bytes.size() + kBlockBytes - 1) / kBlockBytes;
+  stream.blocks_drawn += (bytes.size() + kBlockBytes - 1) / kBlockBytes;
 }
 
 uint64_t keyed_hash(HashUse use, uint64_t value) {

@@ -38,8 +38,13 @@ struct EntropyChoice {
 };
 // From now on the choice is that of this thread.
 void draw_for(EntropyChoice& thread);
+// For a thread that core 0 is not running.
+void choose_stream(EntropyChoice& choice, EntropyStream& stream);
 
 void draw_entropy(MutableBytes bytes);
+// Any core may call this, with its copy of a leased stream. A key that is being renewed meanwhile
+// is as secret as any, and no position is drawn twice.
+void draw_from(EntropyStream& stream, MutableBytes bytes);
 
 // Hashes that a client can't predict.
 enum class HashUse : uint8_t { kConnectionTable, kInitialSequence, kPorts, kFiles };

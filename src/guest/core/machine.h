@@ -21,6 +21,8 @@ inline constexpr uintptr_t kWindowAddress = 0x1000'0000'0000;
 inline constexpr uintptr_t kMachineAddress = 0x6000'0000'0000;
 inline constexpr uintptr_t kControlAddress = 0x6001'0000'0000;
 inline constexpr uintptr_t kMailboxesAddress = 0x6002'0000'0000;
+inline constexpr uintptr_t kParcelsAddress = 0x6002'4000'0000;
+inline constexpr uintptr_t kLedgerAddress = 0x6002'8000'0000;
 
 using BlockTag = std::array<uint64_t, 2>;
 
@@ -137,6 +139,10 @@ struct Machine {
   std::array<RecentNote, 256> recent_notes;
   uint64_t notes_published;  // these two as in the NoteRing, which the host keeps reading
   uint16_t last_noted_page;
+  bool has_leases;                // see threads/leases.h
+  volatile bool was_interrupted;  // so the lent thread's next call goes to core 0
+  uintptr_t local_retreat;        // these two are for calls/local.h
+  alignas(64) std::array<uint8_t, 16 << 10> local_call_stack;
   SuspendedStack* idle_stack;  // of a core that is running a lent thread
   CallSites call_sites;        // only core 0's are used
   CallSites::Site left_from;   // of the thread that runs here; 0 in the runtime

@@ -16,6 +16,7 @@
 #include "guest/core/window.h"
 #include "guest/files/epoll.h"
 #include "guest/threads/bad_pointers.h"
+#include "guest/threads/leases.h"
 
 namespace abreast::guest {
 namespace {
@@ -76,6 +77,7 @@ void start_descriptors() { table = static_cast<Table*>(window::take_for_runtime(
 
 File* find_file(int fd) {
   File* file = fd >= 0 && fd < ceiling ? table->files[fd] : nullptr;
+  if (file != nullptr) leases::recall(fd);
   note(file, sizeof(File));  // which covers all of a connection's slot
   return file;
 }

@@ -10,6 +10,7 @@
 #include "guest/files/waiting.h"
 #include "guest/signals/signals.h"
 #include "guest/threads/bad_pointers.h"
+#include "guest/threads/leases.h"
 
 namespace abreast::guest {
 namespace {
@@ -18,6 +19,7 @@ namespace {
 constexpr int kLongestChain = 5;
 
 uint32_t pending_events(const Watch& watch) {
+  leases::recall(watch.fd);
   return with_synonyms(watch.file->readiness()) & watch.events;
 }
 
@@ -88,6 +90,7 @@ class Epoll final : public File {
   long collect(std::span<epoll_event> events) {
     const Watch* first_kept = nullptr;
     size_t count = 0;
+    if (cores::are_several()) leases::expect_nothing();
     while (count < events.size() && !candidates_.empty() && &candidates_.front() != first_kept) {
       Watch& watch = candidates_.front();
       uint32_t pending = pending_events(watch);
@@ -95,6 +98,7 @@ class Epoll final : public File {
       std::atomic_signal_fence(std::memory_order_seq_cst);  // that store may fault
       candidates_.pop_front();
       if (pending == 0) continue;
+      if (cores::are_several() && (pending & EPOLLIN) != 0) leases::expect_read(watch.fd);
       if ((watch.events & EPOLLONESHOT) != 0) {
         watch.events = 0;
       } else if ((watch.events & EPOLLET) == 0) {

@@ -10,6 +10,7 @@
 #include "guest/files/waiting.h"
 #include "guest/signals/signals.h"
 #include "guest/threads/inner_waits.h"
+#include "guest/threads/leases.h"
 
 namespace abreast::guest {
 namespace {
@@ -18,11 +19,12 @@ namespace {
 bool has_failed(File& file) { return (file.readiness() & EPOLLERR) != 0; }
 
 void note_transfer(const File& file, Errand errand) {
-  if (file.kind != File::Kind::kSocket) return;
-  Thread& thread = *running_thread;
-  thread.uses_sockets = true;
-  errand == Errand::kDone ? inner_waits::note_answer(thread) : inner_waits::note_request(thread);
-  if (thread.errand != Errand::kNone) thread.errand = errand;
+  if (file.kind == File::Kind::kSocket) inner_waits::note_transfer(*running_thread, errand);
+}
+
+File* find_file_to_read(int fd) {
+  if (cores::are_several()) leases::note_read(fd);
+  return find_file(fd);
 }
 
 // However the wait ends, the bytes that have come so far are the result.
@@ -105,14 +107,14 @@ long sys_read(int fd, void* buffer, size_t count) {
 }
 
 long sys_readv(int fd, const iovec* vectors, int count) {
-  return receive(find_file(fd), vectors, count, 0);
+  return receive(find_file_to_read(fd), vectors, count, 0);
 }
 
 long sys_recvfrom(int fd, void* buffer, size_t count, int flags, sockaddr* address,
                   socklen_t* address_length) {
   if (address != nullptr && address_length != nullptr) *address_length = 0;
   iovec vector{buffer, count};
-  File* file = find_file(fd);
+  File* file = find_file_to_read(fd);
   return is_no_socket(file) ? -ENOTSOCK : receive(file, &vector, 1, flags);
 }
 

@@ -88,6 +88,7 @@ void enter_runtime_if_possible(void* context) {
 
 void on_tick(int signal, siginfo_t* details, void* context) {
   if (details->si_code == SI_USER && cores::is_interrupt(details->si_pid)) {
+    machine().was_interrupted = true;
     return enter_runtime_if_possible(context);
   }
   Machine::Watchdog& state = machine().watchdog;
@@ -130,6 +131,7 @@ bool is_fatal(int fault) {
 void on_fault(int signal, siginfo_t* details, void* context) {
   // Only the kernel can give a positive code.
   if (details->si_code <= 0) return drop_stray_signal(signal, details, context);
+  if (abandon_local_call(registers_of(context))) return;
   if (machine().core == 0 &&
       resolve.any(*details, static_cast<ucontext_t*>(context)->uc_mcontext)) {
     return;

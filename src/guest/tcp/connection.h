@@ -39,6 +39,8 @@ class Connection final : public TcpSocket {
   size_t unread_bytes() const override;
   bool keeps_peek_waiting(size_t bytes) override;
   void release() override;
+  std::optional<LeaseOffer> offer_lease(MutableBytes copy) override;  // both in lease.cc
+  void settle_lease(size_t read_bytes, Bytes written) override;
 
   long connect(int fd, const SocketAddress& peer) override;  // in connect.cc
   bool connected() const override { return has_pcb && answered; }

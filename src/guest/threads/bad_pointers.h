@@ -48,6 +48,14 @@ inline bool abandon_call(greg_t* registers) {
   return true;
 }
 
+// The same for a call of calls/local.h. Core 0 then makes it afresh, and judges the fault.
+inline bool abandon_local_call(greg_t* registers) {
+  if (machine().local_retreat == 0) return false;
+  registers[REG_RSP] = static_cast<greg_t>(machine().local_retreat);
+  registers[REG_RIP] = reinterpret_cast<greg_t>(abreast_retreat);
+  return true;
+}
+
 // Each faults now if a later use would.
 inline void touch_for_reading(Bytes bytes) {
   const auto begin = reinterpret_cast<uintptr_t>(bytes.data());

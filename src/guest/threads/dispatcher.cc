@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "guest/threads/leases.h"
+
 namespace abreast::guest {
 
 void Dispatcher::start(void (*policy)(), uintptr_t stack_top) {
@@ -18,6 +20,7 @@ void Dispatcher::start(void (*policy)(), uintptr_t stack_top) {
 void Dispatcher::move_to_core() { switch_to_policy(); }
 
 void Dispatcher::end_turn() {
+  leases::expect_nothing();
   free_core(current_);
   switch_to_policy();
 }
@@ -46,6 +49,7 @@ Thread* Dispatcher::end_another_turn(bool& was_background) {
     Thread* thread = turns_[core].thread;
     if (thread == nullptr || core == current_) continue;
     thread->stack = cores::take_back(core);
+    leases::take_stock(core);
     was_background = turns_[core].background;
     free_core(core);
     return thread;
@@ -71,12 +75,14 @@ void Dispatcher::free_core(size_t core) {
 }
 
 void Dispatcher::lend(size_t core) {
-  const Thread& thread = *turns_[core].thread;
+  Thread& thread = *turns_[core].thread;
+  leases::grant(core, thread);
   cores::lend(core, {thread.stack, thread.local_storage, &thread});
 }
 
 Dispatcher::Served Dispatcher::run_here(size_t core) {
   Thread& thread = *turns_[core].thread;
+  leases::take_stock(core);
   current_ = core;
   short_stays_ = 0;
   running_thread = &thread;
@@ -90,6 +96,7 @@ Dispatcher::Served Dispatcher::finish_run() {
   Turn& turn = turns_[current_];
   Served served{.any = true, .preempted = turn.preempted ? turn.thread : nullptr};
   if (turn.preempted) {
+    leases::expect_nothing();
     free_core(current_);
   } else if (turn.thread != nullptr) {
     lend(current_);

@@ -69,11 +69,18 @@ inline void note_turn(Thread& thread, bool is_from_thread) {
                                : is_from_thread;
 }
 
-// What it answers now it has from a client, whoever gave it the connection.
-inline void note_request(Thread& thread) { thread.was_handed_work = false; }
-
-inline void note_answer(const Thread& thread) {
-  if (thread.was_handed_work) handover_counts_until_ns = now_ns() + kHandoverCountsForNs;
+// The thread has read from a socket, or with kDone written to one. What it answers after a read it
+// has from a client, whoever gave it the connection. Another core may be reading the thread, so
+// nothing is stored needlessly.
+inline void note_transfer(Thread& thread, Errand errand) {
+  if (!thread.uses_sockets) thread.uses_sockets = true;
+  if (thread.errand != Errand::kNone) thread.errand = errand;
+  if (!thread.was_handed_work) return;
+  if (errand == Errand::kDone) {
+    handover_counts_until_ns = now_ns() + kHandoverCountsForNs;
+  } else {
+    thread.was_handed_work = false;
+  }
 }
 
 }  // namespace abreast::guest::inner_waits

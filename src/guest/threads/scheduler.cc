@@ -9,6 +9,7 @@
 #include "guest/core/setbacks.h"
 #include "guest/core/timer.h"
 #include "guest/threads/inner_waits.h"
+#include "guest/threads/leases.h"
 #include "guest/threads/mutex_waits.h"
 #include "guest/threads/phase.h"
 #include "guest/threads/process_id.h"
@@ -92,6 +93,7 @@ void take_batch() {
   auto time =
       (batch.flags & wire::Batch::kSetsTime) != 0 ? header.take<wire::TimeOfDay>() : std::nullopt;
   if (time && set_time_of_day(*time)) hooks.after_clock_step();
+  leases::publish_clocks();
   while (auto order = header.take<wire::Order>()) hooks.obey(*order);
   renew_entropy(batch.stamp_ns, (batch.flags & wire::Batch::kResend) != 0);
   if ((batch.flags & (wire::Batch::kResend | wire::Batch::kSwitchedOver)) != 0)
@@ -142,6 +144,9 @@ void finish_oldest_batch(size_t runaway_threads) {
 }
 
 void finish_batch(int64_t deadline_ns, size_t runaway_threads) {
+  if (at_cut() && cores::are_several()) {
+    for (size_t core = 1; core <= cores::count(); ++core) leases::recall_all_of(core);
+  }
   hooks.flush();
   if (at_cut()) hooks.before_cut();
   int64_t next_ns = std::min({deadline_ns, hooks.next_timer_ns(), next_timer_ns()});
@@ -168,6 +173,7 @@ void start_scheduler(const BatchHooks& given) {
 }
 
 void flush_output() {
+  if (cores::are_several()) leases::settle();
   hooks.flush();
   publish_records();
 }

@@ -81,6 +81,7 @@ struct Thread final : Timer, heap::Allocated {
   bool was_handed_work = false;
   bool was_held_in_background = false;  // see turns.cc
   uint8_t last_core = 0;                // 0 if it has had no turn on one of several
+  int read_fd = -1;                     // that it has read on core 0, since it was last lent
   ThreadSignals signals;
   EntropyChoice entropy;
 

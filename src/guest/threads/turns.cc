@@ -6,6 +6,7 @@
 #include "guest/core/kernel.h"
 #include "guest/threads/dispatcher.h"
 #include "guest/threads/inner_waits.h"
+#include "guest/threads/leases.h"
 #include "guest/threads/mutex_waits.h"
 #include "guest/threads/phase.h"
 #include "guest/threads/watchdog.h"
@@ -232,15 +233,21 @@ bool try_to_begin_turn() {
     if (!progress && patience.waited_ns() >= kStandInAfterNs) {
       progress = dispatcher->stand_in_for_a_core();
     }
+    const bool serves_calls = progress;
+    if (leases::are_unsettled()) {
+      flush_output();
+      progress = true;
+    }
     // Even if the background never runs out of calls.
     if (ready->empty() && dispatcher->foreground() == 0) {
       progress |= try_to_finish_batch(open_until_ns);
     } else {
-      progress |= try_to_overlap_batches(progress);
+      progress |= try_to_overlap_batches(serves_calls);
     }
     if (progress) {
       patience.restart();
-    } else if (patience.wait() && dispatcher->has_overrun(kPatienceTicks * watchdog::kTickNs)) {
+    } else if (patience.wait(leases::are_unsettled) &&
+               dispatcher->has_overrun(kPatienceTicks * watchdog::kTickNs)) {
       machine().watchdog.wants_turn = true;  // the watchdog doesn't tick while core 0 sleeps
     }
   }
@@ -253,8 +260,9 @@ bool stays_on_core_zero(CallSites::Site site) {
   // A thread that is alone holds nobody up by staying, and saves two moves for each call.
   const bool alone = dispatcher->turns() == 1 && ready->empty() && busy->empty() &&
                      (thread_count == 1 || machine().input.empty());
-  return alone || (machine().call_sites.calls_again_soon(site) && dispatcher->take_short_stay()) ||
-         dispatcher->core_is_absent();
+  const bool calls_soon =
+      machine().call_sites.calls_again_soon(site) && !leases::expects_several_reads();
+  return alone || (calls_soon && dispatcher->take_short_stay()) || dispatcher->core_is_absent();
 }
 
 void move_all(Queue& from, Queue& to) {

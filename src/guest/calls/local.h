@@ -1,0 +1,52 @@
+// The calls that a core other than core 0 can serve by itself, from its leases: see
+// threads/lease.h. Each gives kNotHere, and has had no effect, if core 0 must serve it after all.
+#pragma once
+
+#include <sys/socket.h>
+#include <sys/time.h>
+
+#include <climits>
+#include <ctime>
+
+#include "guest/signals/delivery.h"
+
+namespace abreast::guest::local {
+
+inline constexpr long kNotHere = LONG_MIN;
+
+long receive(int fd, void* buffer, size_t count, int flags);
+long receive_pieces(int fd, const iovec* vectors, size_t count, int flags);
+long send(int fd, const void* buffer, size_t count, int flags);
+long send_pieces(int fd, const iovec* vectors, size_t count, int flags);
+long send_message(int fd, const msghdr* message, int flags);
+long draw(uint8_t* buffer, size_t count, unsigned flags);
+long read_clock(clockid_t clock, timespec* reading);
+long read_time_of_day(timeval* reading, struct timezone* zone);
+long read_seconds(time_t* reading);
+
+// Makes one of those calls if this core may, and otherwise or after that `on_core_zero`.
+template <typename Call, typename OnCoreZero>
+long serve_or(Call call, OnCoreZero on_core_zero) {
+  long result = kNotHere;
+  if (machine().core != 0) {
+    set_in_runtime(true);  // until now the thread could still be moved
+    if (machine().core != 0 && !machine().was_interrupted &&
+        !interrupted_thread().signals.need_attention) {
+      // The server's stack may be tiny. A fault abandons the call: see abandon_local_call().
+      auto work = [&] {
+        const long made = call();
+        std::atomic_signal_fence(std::memory_order_seq_cst);
+        result = made;
+      };
+      run_on_stack(reinterpret_cast<uintptr_t>(machine().local_call_stack.end()), [&] {
+        abreast_try(
+            &work, [](void* erased) { (*static_cast<decltype(work)*>(erased))(); },
+            &machine().local_retreat);
+      });
+    }
+    set_in_runtime(false);
+  }
+  return result != kNotHere ? result : on_core_zero();
+}
+
+}  // namespace abreast::guest::local

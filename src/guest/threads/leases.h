@@ -1,0 +1,45 @@
+// Core 0's side of the leases that lease.h describes.
+//
+// THE RULE: whatever looks at a socket for the server recalls its lease first. So a lease changes
+// nothing that threads can see, except that packets may seem to come a moment later.
+#pragma once
+
+#include "guest/core/entropy.h"
+#include "guest/core/machine.h"
+
+namespace abreast::guest {
+struct Thread;
+}
+
+namespace abreast::guest::leases {
+
+// Before the cores are forked.
+void start();
+void publish_clocks();
+
+// What the running thread is likely to use next. For several cores only.
+void expect_nothing();
+void expect_read(int fd);
+void note_read(int fd);
+bool expects_several_reads();
+
+// Leases those to the core, which is about to run the thread.
+void grant(size_t core, Thread& thread);
+// The core has stopped running it.
+void take_stock(size_t core);
+// The core runs no thread.
+void recall_all_of(size_t core);
+
+// Does to the sockets what the cores have done to their leases. Says whether there was anything.
+bool settle();
+bool are_unsettled();
+
+void recall_now(int fd);
+inline void recall(int fd) {
+  if (machine().has_leases) [[unlikely]] {
+    recall_now(fd);
+  }
+}
+void recall_stream(const EntropyStream& stream);
+
+}  // namespace abreast::guest::leases
