@@ -2,6 +2,7 @@
 #include "guest/calls/call.h"
 #include "guest/calls/filesystem.h"
 #include "guest/calls/fork.h"
+#include "guest/calls/local.h"
 #include "guest/calls/memory.h"
 #include "guest/calls/process.h"
 #include "guest/calls/residence.h"
@@ -241,9 +242,21 @@ long dispatch(const Frame& frame) {
   }
 }
 
+bool serve_futex_here(Frame& frame) {
+  auto& at = frame.registers;
+  if (frame.cause != Frame::Cause::kCall || at[REG_RAX] != SYS_futex) return false;
+  const long arguments[] = {at[REG_RDI], at[REG_RSI], at[REG_RDX], at[REG_R10]};
+  const long result = local::attempt([&] { return call(local::futex, arguments); });
+  if (result == local::kNotHere) return false;
+  at[REG_RAX] = result;
+  set_in_runtime(false);
+  return true;
+}
+
 }  // namespace
 
 extern "C" Frame* abreast_serve_frame(Frame& frame) {
+  if (serve_futex_here(frame)) return &frame;
   enter_runtime();
   if (frame.cause == Frame::Cause::kStore) return serve_store(frame);
   bool is_call = frame.cause == Frame::Cause::kCall;

@@ -1,14 +1,19 @@
 #include "guest/calls/local.h"
 
+#include <linux/futex.h>
 #include <sys/random.h>
 
 #include "guest/files/file.h"
+#include "guest/threads/interest.h"
 #include "guest/threads/lease.h"
 
 namespace abreast::guest::local {
 namespace {
 
 constexpr size_t kMostDrawnBytes = 256;
+constexpr uint32_t kContendedMutex = 2;  // as glibc marks it
+// Some 10 µs, which is about what it costs to wait on core 0 and be woken.
+constexpr uint64_t kTicksToAwaitMutex = 30'000;
 
 Parcel& own_parcel() { return parcels().of_cores[machine().core]; }
 
@@ -136,6 +141,17 @@ long read_seconds(time_t* reading) {
   const time_t seconds = parcels().time_of_day_ns / kSecond;
   if (reading != nullptr) *reading = seconds;
   return seconds;
+}
+
+long futex(const volatile uint32_t* word, int operation, uint32_t value, const timespec* timeout) {
+  const int command = operation & ~FUTEX_PRIVATE_FLAG;
+  if (command == FUTEX_WAKE)
+    return anyone_may_be_interested(const_cast<const uint32_t*>(word)) ? kNotHere : 0;
+  if (command != FUTEX_WAIT || value != kContendedMutex || timeout != nullptr) return kNotHere;
+  for (const uint64_t began = __builtin_ia32_rdtsc(); *word == value; __builtin_ia32_pause()) {
+    if (__builtin_ia32_rdtsc() - began > kTicksToAwaitMutex) return kNotHere;
+  }
+  return -EAGAIN;
 }
 
 }  // namespace abreast::guest::local

@@ -23,30 +23,40 @@ long draw(uint8_t* buffer, size_t count, unsigned flags);
 long read_clock(clockid_t clock, timespec* reading);
 long read_time_of_day(timeval* reading, struct timezone* zone);
 long read_seconds(time_t* reading);
+long futex(const volatile uint32_t* word, int operation, uint32_t value, const timespec* timeout);
 
-// Makes one of those calls if this core may, and otherwise or after that `on_core_zero`.
+// Makes one of those calls, if this core may. The caller has marked itself as in the runtime.
+template <typename Call>
+long attempt(Call call) {
+  long result = kNotHere;
+  if (machine().core == 0 || machine().was_interrupted ||
+      interrupted_thread().signals.need_attention) {
+    return result;
+  }
+  auto work = [&] {
+    const long made = call();
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    result = made;
+  };
+  // The server's stack may be tiny. A fault abandons the call: see abandon_local_call().
+  run_on_stack(reinterpret_cast<uintptr_t>(machine().local_call_stack.end()), [&] {
+    abreast_try(
+        &work, [](void* erased) { (*static_cast<decltype(work)*>(erased))(); },
+        &machine().local_retreat);
+  });
+  return result;
+}
+
+// For a function that the server calls.
 template <typename Call, typename OnCoreZero>
 long serve_or(Call call, OnCoreZero on_core_zero) {
-  long result = kNotHere;
   if (machine().core != 0) {
     set_in_runtime(true);  // until now the thread could still be moved
-    if (machine().core != 0 && !machine().was_interrupted &&
-        !interrupted_thread().signals.need_attention) {
-      // The server's stack may be tiny. A fault abandons the call: see abandon_local_call().
-      auto work = [&] {
-        const long made = call();
-        std::atomic_signal_fence(std::memory_order_seq_cst);
-        result = made;
-      };
-      run_on_stack(reinterpret_cast<uintptr_t>(machine().local_call_stack.end()), [&] {
-        abreast_try(
-            &work, [](void* erased) { (*static_cast<decltype(work)*>(erased))(); },
-            &machine().local_retreat);
-      });
-    }
+    const long result = attempt(call);
     set_in_runtime(false);
+    if (result != kNotHere) return result;
   }
-  return result != kNotHere ? result : on_core_zero();
+  return on_core_zero();
 }
 
 }  // namespace abreast::guest::local

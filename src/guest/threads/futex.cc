@@ -29,6 +29,9 @@ long wait(const uint32_t* word, int operation, uint32_t expected, const timespec
   if (timeout == nullptr) mutex_wait.emplace(word, expected);
   Interest interest;
   interest.start(word, bits);
+  // Another core may have changed it, and found nobody to wake.
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (*word != expected) return -EAGAIN;
   Woken woken = suspend_until(
       deadline, mutex_wait && mutex_wait->counts() ? Awaited::kMutex : Awaited::kOther);
   // Whatever came first: its waker has counted it, and won't wake another in its place.

@@ -10,6 +10,8 @@ using Bucket = List<Interest, &Interest::link>;
 constexpr int kBucketBits = 10;
 
 Immortal<std::array<Bucket, 1 << kBucketBits>> buckets;
+// A waiter that is being moved is in no bucket for a moment.
+std::atomic<bool> has_moved_any = false;
 
 Bucket& bucket_of(const void* key) {
   constexpr uint64_t kGoldenRatio = 0x9e37'79b9'7f4a'7c15;
@@ -56,6 +58,7 @@ size_t wake_interested(const void* key, uint32_t events, size_t most) {
 
 size_t move_interests(const void* key, const void* new_key, size_t most) {
   if (key == new_key) return 0;
+  if (!has_moved_any) has_moved_any = true;
   return take_interests(key, UINT32_MAX, most, [&](Interest& interest) {
     interest.key = new_key;
     bucket_of(new_key).push_back(interest);
@@ -64,6 +67,13 @@ size_t move_interests(const void* key, const void* new_key, size_t most) {
 
 bool anyone_is_interested(const void* key) {
   return bucket_of(key).find([&](Interest& interest) { return interest.key == key; }) != nullptr;
+}
+
+bool anyone_may_be_interested(const void* key) {
+  std::atomic_thread_fence(std::memory_order_seq_cst);  // after whatever the waiter tests
+  const bool is_empty = bucket_of(key).empty();
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  return !is_empty || has_moved_any;
 }
 
 }  // namespace abreast::guest

@@ -37,5 +37,7 @@ class Interests {
 size_t wake_interested(const void* key, uint32_t events, size_t most = SIZE_MAX);
 size_t move_interests(const void* key, const void* new_key, size_t most);
 bool anyone_is_interested(const void* key);
+// For the other cores, once core 0 has used the table. It may be true although nobody is.
+bool anyone_may_be_interested(const void* key);
 
 }  // namespace abreast::guest

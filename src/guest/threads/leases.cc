@@ -6,6 +6,7 @@
 
 #include "guest/files/descriptors.h"
 #include "guest/threads/inner_waits.h"
+#include "guest/threads/interest.h"
 #include "guest/threads/lease.h"
 
 namespace abreast::guest::leases {
@@ -110,6 +111,7 @@ void start() {
          "map the cores' leases");
   or_die(kernel(SYS_mmap, kLedgerAddress, sizeof(Ledger), kReadWrite, MAP_PRIVATE | kFlags, -1, 0),
          "map the ledger of leases");
+  anyone_is_interested(nullptr);  // makes the table, which other cores only read
   machine().has_leases = true;
 }
 
