@@ -123,7 +123,7 @@ ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start(int, char**
   watchdog::create();
   set_traps(
       {.any = aliases::resolve_fault, .store = let_store, .has_use_for_stores = watches_stores});
-  leases::start();
+  leases::start(find_leasable);
   cores::start(prepare_core);
   prepare_core();
   take_first_turn(

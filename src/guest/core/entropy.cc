@@ -10,7 +10,6 @@
 #include "guest/core/clock.h"
 #include "guest/core/immortal.h"
 #include "guest/core/noted.h"
-#include "guest/threads/leases.h"
 
 namespace abreast::guest {
 namespace {
@@ -95,7 +94,7 @@ void draw_for(EntropyChoice& thread) { thread_choice = &thread; }
 void draw_entropy(MutableBytes bytes) {
   EntropyStream* chosen = drawers_choice().stream;
   if (chosen == nullptr) chosen = &process->common_stream;
-  leases::recall_stream(*chosen);
+  if (recall_copy_of_stream != nullptr) recall_copy_of_stream(*chosen);
   draw_from(noted(*chosen), bytes);
 }
 

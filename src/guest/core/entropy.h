@@ -42,6 +42,8 @@ void draw_for(EntropyChoice& thread);
 void choose_stream(EntropyChoice& choice, EntropyStream& stream);
 
 void draw_entropy(MutableBytes bytes);
+// That calls this first, if other cores may have copies.
+inline void (*recall_copy_of_stream)(const EntropyStream&) = nullptr;
 // Any core may call this, with its copy of a leased stream. A key that is being renewed meanwhile
 // is as secret as any, and no position is drawn twice.
 void draw_from(EntropyStream& stream, MutableBytes bytes);

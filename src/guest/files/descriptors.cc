@@ -82,6 +82,15 @@ File* find_file(int fd) {
   return file;
 }
 
+Leasable* find_leasable(int fd) {
+  File* file = find_file(fd);
+  if (file == nullptr || file->descriptor_count != 1 || file->is_stored) return nullptr;
+  for (const Watch* watch = &file->watches; watch != nullptr; watch = watch->next) {
+    if (watch->epoll != nullptr && watch->fd != fd) return nullptr;
+  }
+  return file;
+}
+
 void prefetch_file(int fd) { __builtin_prefetch(&table->files[fd]); }
 
 int descriptor_ceiling() { return ceiling; }

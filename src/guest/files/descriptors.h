@@ -12,6 +12,8 @@ void start_descriptors();
 
 // Null if `fd` is not open.
 File* find_file(int fd);
+// See leases::start().
+Leasable* find_leasable(int fd);
 void prefetch_file(int fd);
 // Null unless `fd` is open and a T.
 template <typename T>

@@ -13,6 +13,7 @@
 #include "guest/core/chunk_queue.h"
 #include "guest/core/heap.h"
 #include "guest/core/list.h"
+#include "guest/threads/leases.h"
 
 namespace abreast::guest {
 
@@ -40,7 +41,6 @@ class Buffers {
 
 class Epoll;
 class File;
-struct EntropyStream;
 
 // One registration of a file with an epoll.
 struct Watch : heap::Allocated {
@@ -60,7 +60,7 @@ inline uint32_t last_inode_number = 0;
 
 // No method blocks, but for a lock. They give -EAGAIN, and the caller waits if the file's flags say
 // so.
-class File : public heap::Allocated {
+class File : public Leasable, public heap::Allocated {
  public:
   enum class Kind : uint8_t { kOther, kEpoll, kTimer, kSignal, kStored, kPipe, kSocket };
 
@@ -93,15 +93,6 @@ class File : public heap::Allocated {
   virtual long serve_fcntl(int command, long argument);
   // flock(), with a valid operation.
   virtual long lock_whole(int /*operation*/) { return 0; }
-  // For threads/lease.h. A file that makes an offer has copied all that it has unread to `copy`.
-  // It will accept `room_bytes` more whatever happens, or else lose them as a reset would.
-  struct LeaseOffer {
-    size_t unread_bytes;
-    size_t room_bytes;
-    EntropyStream* entropy;
-  };
-  virtual std::optional<LeaseOffer> offer_lease(MutableBytes /*copy*/) { return std::nullopt; }
-  virtual void settle_lease(size_t /*read_bytes*/, Bytes /*written*/) {}
   // Called when any descriptor for the file is closed.
   virtual void on_close() {}
   // Called when the last descriptor for the file has been closed.

@@ -11,7 +11,8 @@ std::optional<File::LeaseOffer> Connection::offer_lease(MutableBytes copy) {
   Buffers buffers(&vector, 1);
   return LeaseOffer{.unread_bytes = unread.empty() ? 0 : unread.read(buffers, MSG_PEEK, false),
                     .room_bytes = beyond(outstanding(), kLeastSendBufferBytes),
-                    .entropy = &entropy};
+                    .entropy = &entropy,
+                    .blocks = blocking()};
 }
 
 void Connection::settle_lease(size_t read_bytes, Bytes written) {

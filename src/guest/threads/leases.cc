@@ -4,7 +4,6 @@
 
 #include <bit>
 
-#include "guest/files/descriptors.h"
 #include "guest/threads/inner_waits.h"
 #include "guest/threads/interest.h"
 #include "guest/threads/lease.h"
@@ -17,7 +16,7 @@ constexpr size_t kUsualLeaseBytes = 384;
 // Core 0's own memory, outside the image.
 struct Ledger {
   struct Entry {
-    File* file;  // null once it is recalled
+    Leasable* file;  // null once it is recalled
     EntropyStream* stream;
     int fd;
     Lease::Use settled;
@@ -32,11 +31,12 @@ struct Ledger {
     uint8_t index;
   };
 
+  Leasable* (*find)(int fd);
   size_t next_expected;
   size_t expected_count;
   std::array<int, Parcel::kMostLeases> expected_fds;
   std::array<Account, kMaxCores + 1> accounts;
-  std::array<Place, kMaxDescriptors> places;
+  std::array<Place, row_of(Limit::kDescriptors).most> places;
 };
 
 Ledger& ledger() { return *reinterpret_cast<Ledger*>(kLedgerAddress); }
@@ -74,19 +74,11 @@ void close_entry(Ledger::Entry& entry) {
   entry = {};
 }
 
-// A lease is recalled by its descriptor, so there may be no other way to the file.
-bool is_known_only_as(const File& file, int fd) {
-  for (const Watch* watch = &file.watches; watch != nullptr; watch = watch->next) {
-    if (watch->epoll != nullptr && watch->fd != fd) return false;
-  }
-  return file.descriptor_count == 1 && !file.is_stored;
-}
-
 void grant_one(size_t core, int fd) {
   Ledger::Account& account = ledger().accounts[core];
   if (ledger().places[fd].core != 0 || account.count == Parcel::kMostLeases) return;
-  File* file = find_file(fd);
-  if (file == nullptr || !is_known_only_as(*file, fd)) return;
+  Leasable* file = ledger().find(fd);
+  if (file == nullptr) return;
   Parcel& parcel = parcels().of_cores[core];
   Lease& lease = parcel.leases[account.count];
   const auto offer = file->offer_lease(MutableBytes(lease.bytes).first(Lease::kMostBytes));
@@ -96,7 +88,7 @@ void grant_one(size_t core, int fd) {
   lease.ends_at_ns = reading_of(CLOCK_MONOTONIC) + Lease::kLastsNs;
   lease.unread_bytes = offer->unread_bytes;
   lease.room_bytes = std::min(offer->room_bytes, Lease::kMostBytes);
-  lease.blocks = file->blocking();
+  lease.blocks = offer->blocks;
   parcel.fds[account.count] = fd;
   ledger().places[fd] = {static_cast<uint8_t>(core), static_cast<uint8_t>(account.count)};
   account.entries[account.count++] = {file, offer->entropy, fd};
@@ -104,7 +96,7 @@ void grant_one(size_t core, int fd) {
 
 }  // namespace
 
-void start() {
+void start(Leasable* (*find)(int fd)) {
   if (!cores::are_several()) return;
   constexpr int kFlags = MAP_ANONYMOUS | MAP_FIXED_NOREPLACE | MAP_NORESERVE;
   or_die(kernel(SYS_mmap, kParcelsAddress, sizeof(Parcels), kReadWrite, MAP_SHARED | kFlags, -1, 0),
@@ -112,6 +104,8 @@ void start() {
   or_die(kernel(SYS_mmap, kLedgerAddress, sizeof(Ledger), kReadWrite, MAP_PRIVATE | kFlags, -1, 0),
          "map the ledger of leases");
   anyone_is_interested(nullptr);  // makes the table, which other cores only read
+  ledger().find = find;
+  recall_copy_of_stream = recall_stream;
   machine().has_leases = true;
 }
 
@@ -130,7 +124,7 @@ void expect_read(int fd) {
 
 void note_read(int fd) {
   Ledger& own = ledger();
-  running_thread->read_fd = fd >= 0 && fd < descriptor_ceiling() ? fd : -1;
+  running_thread->read_fd = fd >= 0 && fd < std::ssize(own.places) ? fd : -1;
   if (own.next_expected < own.expected_count && own.expected_fds[own.next_expected] == fd)
     ++own.next_expected;
 }
@@ -146,7 +140,6 @@ void grant(size_t core, Thread& thread) {
   if (own.expected_count > 0 || account.count == Parcel::kMostLeases) recall_all_of(core);
   const size_t first = account.count;
   for (size_t index = 0; index < fds.size(); ++index) {
-    prefetch_file(fds[index]);
     prefetch_to_write(&parcel.leases[index], kUsualLeaseBytes / 2);
   }
   if (thread.read_fd >= 0) grant_one(core, std::exchange(thread.read_fd, -1));
@@ -217,7 +210,6 @@ void recall_now(int fd) {
 }
 
 void recall_stream(const EntropyStream& stream) {
-  if (!machine().has_leases) return;
   for (const Ledger::Account& account : std::span(ledger().accounts).subspan(1, cores::count())) {
     for (const Ledger::Entry& entry : std::span(account.entries).first(account.count)) {
       if (entry.stream == &stream) return recall_now(entry.fd);

@@ -8,13 +8,33 @@
 #include "guest/core/machine.h"
 
 namespace abreast::guest {
+
 struct Thread;
-}
+
+class Leasable {
+ public:
+  // Whoever makes an offer has copied all that it has unread to `copy`. It will accept `room_bytes`
+  // more whatever happens, or else lose them as a reset would.
+  struct LeaseOffer {
+    size_t unread_bytes;
+    size_t room_bytes;
+    EntropyStream* entropy;
+    bool blocks;
+  };
+  virtual std::optional<LeaseOffer> offer_lease(MutableBytes /*copy*/) { return std::nullopt; }
+  virtual void settle_lease(size_t /*read_bytes*/, Bytes /*written*/) {}
+
+ protected:
+  ~Leasable() = default;
+};
+
+}  // namespace abreast::guest
 
 namespace abreast::guest::leases {
 
-// Before the cores are forked.
-void start();
+// Before the cores are forked. A lease is recalled by its descriptor, so `find` must give null if
+// there is any other way to the file.
+void start(Leasable* (*find)(int fd));
 void publish_clocks();
 
 // What the running thread is likely to use next. For several cores only.
