@@ -47,3 +47,6 @@ add_dependencies(guest_cost authorizer)
 set_target_properties(guest_cost PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 target_link_options(stack_plugin PRIVATE LINKER:-z,execstack)
+
+add_executable(race_cost race_cost.cc)
+set_target_properties(race_cost PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
