@@ -109,6 +109,7 @@ void read_keys(Document& file, Config& config) {
   file.optional("checkpoint.period_ms").duration(checkpoint.period, 1ms, kLongestSpacing);
   file.optional("checkpoint.tracking")
       .choice(checkpoint.tracking, {"auto", "log", "scan", "compare"});
+  file.optional("checkpoint.patch_stores").flag(checkpoint.patch_stores);
   file.optional("checkpoint.verify").flag(checkpoint.verify);
 
   file.optional("storage.mode").choice(storage.mode, {"none", "checkpoint"});

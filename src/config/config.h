@@ -205,6 +205,11 @@ struct Checkpoint {
   // the main load's p99 was 40 to 48 ms, where the log now gives 0.3 to 0.4, and `compare` was not
   // measured. `auto` falls back to them, so name one only to try it. journal/finding-dirty-pages.md
   Tracking tracking = Tracking::kAuto;
+  // Has the server's stores that fault most note their own writes, which saves its core a fault for
+  // each page. It is off until whole images have compared equal for every example server, through
+  // faults. Turn it on if that core is the limit, after a trial with `verify`.
+  // journal/patching-stores.md
+  bool patch_stores = false;
   // Proves at each checkpoint that the two images are equal. It is off because 1 GiB holds all
   // output for 1.5 s or more, and a backup is then borne for 60 s. Turn it on only in tests.
   // journal/the-wait-for-a-reply-follows-the-hold-limit.md

@@ -13,6 +13,7 @@ file(CONFIGURE OUTPUT system_call_names.inc CONTENT "${names};\n")
 add_library(abreast-guest SHARED
   start.cc core/allowance.cc
   core/chunk_queue.cc core/clock.cc core/code_copies.cc core/cores.cc core/entropy.cc core/entry.S
+  core/code_patches.cc core/patching.cc
   core/fingerprint.cc core/heap.cc core/identity.cc
   core/image.cc core/kernel.cc core/machine.cc core/processor.cc core/protection.cc core/refusals.cc
   core/gauges.cc core/log_output.cc core/resource_limits.cc core/timer.cc core/tracking.cc

@@ -14,6 +14,7 @@
 #include "guest/features.h"
 #include "guest/limits.h"
 #include "guest/note_ring.h"
+#include "guest/store_patches.h"
 #include "protocol/checkpoint/page.h"
 #include "protocol/wire/destination.h"
 #include "protocol/wire/file_question.h"
@@ -37,6 +38,8 @@ inline constexpr size_t kNotedPages = kNotedBytes / kPageBytes;
 inline constexpr size_t kHugePageBytes = size_t{2} << 20;
 // And a multiple of this, so that it has the same place in the images of any two usual builds.
 inline constexpr uint64_t kWindowAlignmentBytes = uint64_t{16} << 30;
+// With the noted memory. The rest of the last region is the server's.
+inline constexpr size_t kRuntimesBytes = kNotedBytes + (size_t{256} << 30);
 inline constexpr int kAdviseCollapse = 25;  // MADV_COLLAPSE, which Debian 12's libc lacks
 inline constexpr size_t kStackBytes = size_t{8} << 20;
 
@@ -95,6 +98,7 @@ struct Core {
   // A futex. The core sets it before it sleeps, and whoever wakes the core clears it.
   alignas(128) std::atomic<uint32_t> asleep;
   ProtectionQueue protection;
+  StorePatches patches;
 };
 
 // The holes that the guest has punched in the image. No fault tells the host of those.

@@ -78,6 +78,7 @@ void RealEnvironment::take_up_next_guest() {
 dirty::TrackedImage& RealEnvironment::image() {
   if (image_) return *image_;
   image_.emplace(guest(), shadow_.bytes(), config_.checkpoint.tracking);
+  if (config_.checkpoint.patch_stores) image_->patch_stores();
   if (store_thread_) image_->set_sink(&journal_.emplace(store(), shadow_.bytes()));
   return *image_;
 }

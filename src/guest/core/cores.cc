@@ -11,6 +11,7 @@
 #include "base/prefetch.h"
 #include "guest/core/clock.h"
 #include "guest/core/image.h"
+#include "guest/core/patching.h"
 #include "guest/core/tracking.h"
 
 namespace abreast::guest::cores {
@@ -86,7 +87,9 @@ SuspendedStack* fetched(SuspendedStack* stack) {
     }
     machine().was_interrupted = false;
     load_local_storage(mailbox.loan.local_storage);
+    patching::begin_noting();
     abreast_switch_stack(&machine().idle_stack, fetched(mailbox.loan.stack));
+    patching::end_noting();
     mailbox.state = State::kGivenBack;
     wake(0);
   }

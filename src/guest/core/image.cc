@@ -196,6 +196,15 @@ long protect_loaded_memory(uintptr_t address, size_t bytes, int protection) {
   return 0;
 }
 
+bool is_fixed_code(uintptr_t address, size_t bytes) {
+  const std::span all(loaded.data(), loaded_count);
+  const auto found = std::ranges::upper_bound(all, address, {}, &Loaded::end);
+  auto has = [&](uintptr_t byte) { return byte >= found->begin && byte < found->end; };
+  return found != all.end() && has(address) && has(address + bytes - 1) && !found->is_in_image &&
+         found->protection == (PROT_READ | PROT_EXEC) &&
+         !has(reinterpret_cast<uintptr_t>(is_fixed_code)) && !has(getauxval(AT_SYSINFO_EHDR));
+}
+
 void adopt_image() {
   if (control().adopted_image_fd == 0) return;
   struct Piece {

@@ -22,6 +22,10 @@ void adopt_image();
 // libraries. Their code and constants are not in the image, so a change to those is refused.
 long protect_loaded_memory(uintptr_t address, size_t bytes, int protection);
 
+// Whether the stretch is code that the server started with, which is not in the image and can never
+// change. The runtime's own doesn't count.
+bool is_fixed_code(uintptr_t address, size_t bytes);
+
 // Reports in Control what twins must have in common.
 void take_fingerprint();
 

@@ -12,6 +12,7 @@
 #include "guest/core/clock.h"
 #include "guest/core/frame.h"
 #include "guest/core/image.h"
+#include "guest/core/patching.h"
 #include "guest/core/processor.h"
 #include "guest/core/tracking.h"
 
@@ -148,6 +149,7 @@ void wake_host() {
 }
 
 void park(void (*check_files)()) {
+  patching::end_noting();
   machine().check_files = check_files;
   call_on_machine_stack(stay_parked);
   report_features();

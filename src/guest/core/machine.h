@@ -103,6 +103,7 @@ struct Machine {
   RingWriter<kRingBytes> log_writes;
   bool unpublished;
   bool traps_cpuid;
+  bool has_patches;  // see patching.h
   volatile bool in_runtime;
   volatile bool parked;  // so the host may be replacing the image
   uint8_t core;          // whose copy this is

@@ -6,6 +6,7 @@
 #include "guest/core/gauges.h"
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
+#include "guest/core/patching.h"
 #include "guest/core/window.h"
 
 namespace abreast::guest {
@@ -22,6 +23,12 @@ size_t unmapped_ranges = 0;  // among those
 void protect(const Range& range, int protection) {
   or_die(kernel(SYS_mprotect, range.begin, range.end - range.begin, protection & ~kUnmapped),
          "protect memory");
+}
+
+// For a change that is in `wanted`.
+void apply(const Range& changed) {
+  protect(changed, changed.protection);
+  patching::follow_protections(changed.begin, changed.end, wanted.used());
 }
 
 std::span<Range> overlapping(uintptr_t begin, uintptr_t end) {
@@ -101,7 +108,7 @@ bool change(const Range& changed) {
   }
   unmapped_ranges = unmapped;
   gauge(Limit::kProtectedRanges).used = mapped;
-  protect(changed, changed.protection);
+  apply(changed);
   return true;
 }
 
@@ -184,7 +191,7 @@ void apply_protections() {
   // needs no range comes first, or there could be too many for a moment.
   for (const bool lifts : {true, false}) {
     for_each_difference(applied.used(), wanted.used(), [&](const Range& range) {
-      if ((range.protection == kReadWrite) == lifts) protect(range, range.protection);
+      if ((range.protection == kReadWrite) == lifts) apply(range);
     });
   }
   splice(applied, 0, applied.count, wanted.used());

@@ -57,7 +57,8 @@ size_t inaccessible_bytes();
 // Like window::zero(), whatever the protection.
 size_t zero_protected(uintptr_t address, size_t bytes);
 
-// For one page, and not in the list. The caller must undo it before a park.
+// For one page, and not in the list. The caller must undo it before a park. The list must have some
+// protection for the page, since patched stores obey only that.
 void protect_on_this_machine(uintptr_t page, int protection);
 
 // While this lasts, the runtime can read and write the stretch, whatever its protection.

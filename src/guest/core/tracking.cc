@@ -5,6 +5,7 @@
 
 #include "guest/core/kernel.h"
 #include "guest/core/noted.h"
+#include "guest/core/patching.h"
 #include "guest/core/window.h"
 #include "guest/page_table.h"
 #include "guest/pagemap_scan.h"
@@ -45,6 +46,7 @@ bool protect_next() {
 bool release_page_table(uintptr_t address) {
   const uintptr_t end = address + kHugePageBytes;
   if (window::next_existing(address, end) != end) return false;
+  patching::release_page_table(address);
   const int userfault_fd = own_core().userfault_fd;
   uffdio_writeprotect unprotect{.range = {address, kHugePageBytes}};
   const bool is_tracked = kernel(SYS_ioctl, userfault_fd, UFFDIO_WRITEPROTECT, &unprotect) == 0;

@@ -14,7 +14,7 @@ namespace abreast::guest::window {
 // The window holds the noted memory, then the rest of the runtime's, and from here the server's. At
 // its far end is what the runtime has borrowed. The parts never mix, so no call of the server's on
 // its own addresses, mapped or not, can reach what the runtime keeps.
-inline constexpr uintptr_t kServerAddress = kWindowAddress + kNotedBytes + (size_t{256} << 30);
+inline constexpr uintptr_t kServerAddress = kWindowAddress + kRuntimesBytes;
 
 // Every address and size below is in whole pages.
 constexpr size_t whole_pages(size_t bytes) { return (bytes + kPageBytes - 1) & ~(kPageBytes - 1); }

@@ -7,6 +7,7 @@
 
 #include "guest/core/allowance.h"
 #include "guest/core/kernel.h"
+#include "guest/core/patching.h"
 #include "guest/core/processor.h"
 #include "guest/signals/delivery.h"
 #include "guest/signals/signals.h"
@@ -161,10 +162,18 @@ void on_fault(int signal, siginfo_t* details, void* context) {
                    .address = details->si_addr});
 }
 
-void catch_signal(int signal, void (*handler)(int, siginfo_t*, void*)) {
+using Handler = void(int, siginfo_t*, void*);
+
+template <Handler handler>
+void outside_patches(int signal, siginfo_t* details, void* context) {
+  if (patching::hide_from(*details, registers_of(context))) handler(signal, details, context);
+}
+
+template <Handler handler>
+void catch_signal(int signal) {
   // A fault in one of these handlers means that the stack has no room for a frame, and is fatal.
   // No handler interrupts another, so a burst of stray signals can't overflow the signal stack.
-  SignalAction action{.handler = handler,
+  SignalAction action{.handler = outside_patches<handler>,
                       .flags = SA_SIGINFO | SA_ONSTACK | SA_RESTART | kHasRestorer,
                       .restorer = abreast_return_from_signal,
                       .mask = UINT64_MAX};
@@ -189,13 +198,13 @@ void set_traps(const FaultResolvers& resolvers) {
   or_die(kernel(SYS_sigaltstack, &stack, nullptr), "set a signal stack");
   for (int signal = 1; signal <= kLastSignal; ++signal) {
     bool for_the_kernel = signal == SIGKILL || signal == SIGSTOP || signal == SIGCONT;
-    if (!for_the_kernel) catch_signal(signal, drop_stray_signal);
+    if (!for_the_kernel) catch_signal<drop_stray_signal>(signal);
   }
-  catch_signal(SIGSYS, on_trapped_call);
-  catch_signal(watchdog::kSignal, on_tick);
-  catch_signal(allowance::kSignal, on_allowance_timer);
-  catch_signal(SIGCHLD, on_child);
-  for (int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP}) catch_signal(signal, on_fault);
+  catch_signal<on_trapped_call>(SIGSYS);
+  catch_signal<on_tick>(watchdog::kSignal);
+  catch_signal<on_allowance_timer>(allowance::kSignal);
+  catch_signal<on_child>(SIGCHLD);
+  for (int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP}) catch_signal<on_fault>(signal);
   uint64_t none = 0;  // the guest was launched with all of them blocked
   or_die(kernel(SYS_rt_sigprocmask, SIG_SETMASK, &none, nullptr, sizeof none), "unblock signals");
   mask_processor();

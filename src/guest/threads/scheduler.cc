@@ -4,6 +4,7 @@
 #include "guest/core/entropy.h"
 #include "guest/core/gauges.h"
 #include "guest/core/noted.h"
+#include "guest/core/patching.h"
 #include "guest/core/protection.h"
 #include "guest/core/refusals.h"
 #include "guest/core/setbacks.h"
@@ -78,6 +79,7 @@ void report_oldest(int64_t next_ns, size_t runaway_threads) {
                                        .cannot_wake = cannot_wake()})});
   publish_records();
   publish_notes();
+  patching::publish();
   publish_gauges();
   publish_progress();
 }
@@ -86,6 +88,7 @@ void report_oldest(int64_t next_ns, size_t runaway_threads) {
 
 void take_batch() {
   wait_for_input();
+  patching::begin_noting();
   Reader header(receive_record(machine().record));
   batch = take_record<wire::Batch>(header);
   ++open_count;

@@ -25,7 +25,7 @@ Descriptor open_event(pid_t pid, uint64_t which) {
   event.type = PERF_TYPE_SOFTWARE;
   event.config = which;
   event.sample_period = 1;
-  event.sample_type = PERF_SAMPLE_ADDR;
+  event.sample_type = PERF_SAMPLE_IP | PERF_SAMPLE_ADDR;
   event.watermark = 1;
   event.wakeup_watermark = FaultLog::kUsualRingBytes;  // nobody sleeps on it
   long fd = syscall(SYS_perf_event_open, &event, pid, -1, -1, PERF_FLAG_FD_CLOEXEC);
@@ -44,14 +44,14 @@ FaultLog::FaultLog(pid_t pid, size_t ring_bytes)
 
 uint64_t FaultLog::count() const {
   return std::atomic_ref(control().data_head).load() /
-         (sizeof(perf_event_header) + sizeof(uint64_t));
+         (sizeof(perf_event_header) + sizeof(Fault));
 }
 
 perf_event_mmap_page& FaultLog::control() const {
   return *reinterpret_cast<perf_event_mmap_page*>(ring_.bytes().data());
 }
 
-bool FaultLog::take(std::vector<uint64_t>& addresses) {
+bool FaultLog::take(std::vector<Fault>& faults) {
   const uint8_t* data = &ring_.bytes()[checkpoint::kPageBytes];
   std::atomic_ref head(control().data_head);
   std::atomic_ref tail(control().data_tail);
@@ -62,8 +62,12 @@ bool FaultLog::take(std::vector<uint64_t>& addresses) {
     perf_event_header header;
     std::memcpy(&header, data + at % ring_bytes_, sizeof header);
     if (header.type == PERF_RECORD_SAMPLE) {
-      std::memcpy(&addresses.emplace_back(), data + (at + sizeof header) % ring_bytes_,
-                  sizeof(uint64_t));
+      auto word = [&](size_t offset) {
+        uint64_t value = 0;
+        std::memcpy(&value, data + (at + sizeof header + offset) % ring_bytes_, sizeof value);
+        return value;
+      };
+      faults.push_back({word(offsetof(Fault, instruction)), word(offsetof(Fault, address))});
     }
     at += header.size;
   }

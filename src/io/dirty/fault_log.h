@@ -14,6 +14,12 @@
 
 namespace abreast::dirty {
 
+// As the kernel records it.
+struct Fault {
+  uint64_t instruction;
+  uint64_t address;
+};
+
 class FaultLog {
  public:
   // The ring is locked memory, and a power of two. A small one is sooner overrun.
@@ -25,7 +31,7 @@ class FaultLog {
 
   // Appends the faults since the last call. Each was recorded after the kernel had dealt with it,
   // and before the access that caused it. Returns false if some may have been lost.
-  [[nodiscard]] bool take(std::vector<uint64_t>& addresses);
+  [[nodiscard]] bool take(std::vector<Fault>& faults);
   // About how many have been logged so far, taken or not. For any thread.
   uint64_t count() const;
 

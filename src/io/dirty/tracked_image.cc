@@ -50,6 +50,7 @@ TrackedImage::TrackedImage(const launch::GuestProcess& guest, MutableBytes shado
       window_(guest.layout().back()) {
   // Where Linux gives huge pages unasked, each stray page of a sparse guest would cost one.
   madvise(shadow_.data(), shadow_.size(), MADV_NOHUGEPAGE);
+  start_patchers();
   if (tracking == Tracking::kCompare) return;
   const size_t cores = guest.core_count();
   try {
@@ -83,6 +84,11 @@ void TrackedImage::start_logs() {
   }
 }
 
+void TrackedImage::start_patchers() {
+  patchers_.clear();
+  for (size_t core = 0; core < guest().core_count(); ++core) patchers_.emplace_back(guest(), core);
+}
+
 void TrackedImage::follow(ProtectedGuest next) {
   unprotecting_ = {};
   populator_.reset();
@@ -92,6 +98,7 @@ void TrackedImage::follow(ProtectedGuest next) {
   logs_.clear();  // first, since the next need their locked memory
   protections_.swap(*next.protections);
   guest_ = next.guest;
+  start_patchers();
   guest::HoleQueue& holes = guest().hole_queue();
   holes.heeded = tracking_ ? 1 : 0;
   holes.taken = holes_taken_ = holes.pushed;
@@ -131,6 +138,7 @@ Extents TrackedImage::restart(const std::function<void()>& between_steps) {
   holes.heeded = 1;
   holes.taken = holes_taken_ = holes.pushed;
   for (WriteLog& log : logs_) log.restart();
+  std::ranges::for_each(patchers_, &StorePatcher::forget_the_past);
   for (WriteProtection& protection : protections_) protection.protect_all(between_steps);
   return existing();
 }
@@ -301,7 +309,7 @@ void TrackedImage::take_all(PageList& pages) {
   for (WriteLog& log : logs_) log.take_all(pages);
   if (logs_.empty()) scan(pages);
   if (protections_.empty()) append_pages(existing(), pages);
-  for (WriteLog& log : logs_) log.take_noted(pages, lines_taken_);
+  take_noted(pages);
   scrubber_.clear({pages, lines_taken_});
 }
 
@@ -313,9 +321,17 @@ void TrackedImage::take_some(PageList& pages) {
   if (!protections_.empty()) scrubber_.advance();  // or else each cut compares everything
   take_holes(pages);
   for (WriteLog& log : logs_) log.take_protected(pages);
+  // Only here, so never in a deploy's trial, which may kill a guest with its notes unpublished.
+  for (size_t core = 0; patches_stores_ && core < logs_.size(); ++core)
+    patchers_[core].learn_from(logs_[core].last_faults(), Clock::now());
   if (logs_.empty()) scan(pages);
-  for (WriteLog& log : logs_) log.take_noted(pages, lines_taken_);
+  take_noted(pages);
   scrubber_.clear({pages, lines_taken_});
+}
+
+void TrackedImage::take_noted(PageList& pages) {
+  for (WriteLog& log : logs_) log.take_noted(pages, lines_taken_);
+  for (StorePatcher& patcher : patchers_) patcher.take(pages, lines_taken_);
 }
 
 void TrackedImage::scan(PageList& pages) {

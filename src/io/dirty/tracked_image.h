@@ -10,6 +10,7 @@
 #include "config/config.h"
 #include "io/dirty/populator.h"
 #include "io/dirty/scrubber.h"
+#include "io/dirty/store_patcher.h"
 #include "io/dirty/write_log.h"
 #include "protocol/checkpoint/tracker.h"
 
@@ -29,6 +30,9 @@ struct ProtectedGuest {
 class TrackedImage final : public checkpoint::Tracker {
  public:
   TrackedImage(const launch::GuestProcess& guest, MutableBytes shadow, config::Tracking tracking);
+
+  // From now on, stores that fault often are patched to note their own writes. It needs the log.
+  void patch_stores() { patches_stores_ = true; }
 
   checkpoint::Image image() const override { return {live_.bytes(), shadow_}; }
   Extents existing() const override { return existing_extents(file_->get()); }
@@ -74,6 +78,8 @@ class TrackedImage final : public checkpoint::Tracker {
 
  private:
   void start_logs();
+  void start_patchers();
+  void take_noted(PageList& pages);
   void keep_shadow_only_in(const Extents& extents);
   // It only saves page faults later, and any thread may call it.
   void populate_guest(Extent extent) const;
@@ -97,6 +103,9 @@ class TrackedImage final : public checkpoint::Tracker {
   // One for each of the guest's cores, or none. A page is given whenever any of them gives it.
   std::deque<WriteProtection> protections_;
   std::deque<WriteLog> logs_;
+  // One for each core, however faults are tracked, since the guest may have patches already.
+  std::deque<StorePatcher> patchers_;
+  bool patches_stores_ = false;
   Scrubber scrubber_{file_->get(), shadow_, logs_};
   mutable std::mutex logs_mutex_;             // while they are replaced, and for their counts
   mutable std::atomic<uint64_t> faults_ = 0;  // as last counted

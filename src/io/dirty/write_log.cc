@@ -36,8 +36,8 @@ WriteLog::WriteLog(const launch::GuestProcess& guest, size_t core, WriteProtecti
 }
 
 void WriteLog::restart() {
-  std::ignore = faults_.take(addresses_);
-  addresses_ = {};
+  std::ignore = faults_.take(last_faults_);
+  last_faults_ = {};
   strays_.clear();
   notes_.forget_the_past();
 }
@@ -74,10 +74,11 @@ void WriteLog::take_strays(PageSet& pages) {
 }
 
 void WriteLog::read_faults(checkpoint::PageList& pages) {
-  addresses_.clear();
-  if (!faults_.take(addresses_)) return make_up_for_lost_faults(pages);
+  last_faults_.clear();
+  if (!faults_.take(last_faults_)) return make_up_for_lost_faults(pages);
   Time now = Clock::now();
-  for (uint64_t address : addresses_) {
+  for (const Fault& fault : last_faults_) {
+    const uint64_t address = fault.address;
     auto region = std::ranges::find_if(
         regions_, [&](const auto& each) { return address - each.guest_address < each.bytes; });
     if (region == regions_.end()) continue;

@@ -52,6 +52,8 @@ class WriteLog {
 
   void protect_hot_pages_too() { dirty_.protect_hot_pages_too(); }
   uint64_t faults() const { return faults_.count(); }
+  // Those that the last call for pages has read.
+  std::span<const Fault> last_faults() const { return last_faults_; }
   size_t backlog() const { return dirty_.backlog(); }
 
  private:
@@ -74,7 +76,7 @@ class WriteLog {
   PageSet strays_;
   size_t most_pages_ = size_t{1} << 20;  // raised once the image is seen to have more
   uint64_t asked_ = queue_.asked;        // a guest that is rolled back has had a log before
-  std::vector<uint64_t> addresses_;
+  std::vector<Fault> last_faults_;
   Extents to_protect_;
   uint64_t urgent_ = 0;
   Extents batched_;  // by the last batched protect, until all faults from before its end are read

@@ -184,6 +184,7 @@ class GuestProcess {
   guest::ProtectionQueue& protection_queue(size_t core) const {
     return control_->cores[core].protection;
   }
+  guest::StorePatches& store_patches(size_t core) const { return control_->cores[core].patches; }
   guest::HoleQueue& hole_queue() const { return control_->holes; }
   uint64_t finished_batch() const { return control_->finished_batch; }
   bool take_wish_for_checkpoint() const {

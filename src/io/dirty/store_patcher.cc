@@ -1,0 +1,125 @@
+#include "io/dirty/store_patcher.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/uio.h>
+
+#include "io/dirty/store_rewriter.h"
+
+namespace abreast::dirty {
+namespace {
+
+using checkpoint::kPageBytes;
+using checkpoint::PageNumber;
+
+constexpr Duration kCountingPeriod = 1s;
+constexpr uint32_t kFaultsWorthAPatch = 128;  // in that time
+// A fault costs as much as about a hundred notes. So a loop that fills a page is better off with
+// the fault, though the same instruction may have other work later.
+constexpr uint32_t kMostNotesForAPage = 64;
+constexpr uint32_t kNotesInTrial = 1 << 15;
+constexpr Duration kRestAfterRemoval = 30s;
+constexpr size_t kMostSites = 16 * guest::kMaxPatches;
+
+launch::Region servers_memory(const launch::Region& window) {
+  return {window.guest_address + guest::kRuntimesBytes, window.image_offset + guest::kRuntimesBytes,
+          window.bytes - guest::kRuntimesBytes};
+}
+
+}  // namespace
+
+StorePatcher::StorePatcher(const launch::GuestProcess& guest, size_t core)
+    : pid_(guest.pid_of(core)),
+      shared_(guest.store_patches(core)),
+      memory_(servers_memory(guest.layout().back())) {}
+
+// A guest that lies here spoils only its own checkpoints.
+void StorePatcher::take(checkpoint::PageList& pages, checkpoint::LineMasks& lines) {
+  const uint64_t start = shared_.taken;
+  const uint64_t count = std::min<uint64_t>(shared_.published - start, shared_.notes.size());
+  if (count == 0) return;
+  lines.resize(pages.size(), checkpoint::kAllLines);
+  indices_.clear();
+  size_t index = SIZE_MAX;
+  auto add_line = [&](uint64_t offset) {
+    const PageNumber page = offset / kPageBytes;
+    if (index == SIZE_MAX || pages[index] != page)
+      index = indices_.try_emplace(page, pages.size()).first->second;
+    if (index == pages.size()) {
+      pages.push_back(page);
+      lines.push_back(0);
+    }
+    lines[index] |= checkpoint::LineMask{1} << offset % kPageBytes / kLineBytes;
+  };
+  static_assert(guest::kMaxStoreBytes <= kLineBytes);
+  for (uint64_t at = start; at != start + count; ++at) {
+    const guest::StoreNote note = shared_.notes[at % shared_.notes.size()];
+    const uint64_t offset = memory_.image_offset + note.offset;
+    if (offset + note.last_byte >= guest::kImageBytes) continue;
+    add_line(offset);
+    if (offset % kLineBytes + note.last_byte >= kLineBytes) add_line(offset + note.last_byte);
+    count_use(note.slot, offset / kPageBytes);
+  }
+  shared_.taken = start + count;
+}
+
+void StorePatcher::count_use(uint16_t slot, PageNumber page) {
+  Use& use = uses_[slot];
+  use.pages += std::exchange(use.last_page, page) != page ? 1 : 0;
+  if (++use.notes < kNotesInTrial) return;
+  if (use.notes > use.pages * kMostNotesForAPage && can_order()) {
+    order({.slot = slot, .removes = true});
+    sites_[use.site].left_alone_until = Clock::now() + kRestAfterRemoval;
+    spdlog::debug("The store at {:#x} stays on one page, and is to fault again.", use.site);
+  }
+  use.notes = use.pages = 0;
+}
+
+void StorePatcher::learn_from(std::span<const Fault> faults, Time now) {
+  if (now > counting_since_ + kCountingPeriod) {
+    counting_since_ = now;
+    fault_counts_.clear();
+  }
+  for (const auto [instruction, address] : faults) {
+    if (address - memory_.guest_address < memory_.bytes &&
+        ++fault_counts_[instruction] % kFaultsWorthAPatch == 0) {
+      patch(instruction, now);
+    }
+  }
+}
+
+void StorePatcher::patch(uintptr_t address, Time now) {
+  // The guest would refuse these too, but they would use up the slots.
+  const bool is_fixed = address - memory_.guest_address >= memory_.bytes &&
+                        (address < guest::kTrampolinesAddress || address >= guest::kWorkspaceAddress);
+  if (!is_fixed || !can_order() || sites_.size() >= kMostSites) return;
+  const auto [found, is_new] = sites_.try_emplace(address);
+  Site& site = found->second;
+  if (!is_new && now < site.left_alone_until) return;
+  site.left_alone_until = Time::max();
+  const uint32_t slot = site.slot ? *site.slot : shared_.slots_used.load();
+  if (slot >= guest::kMaxPatches) return;
+
+  std::array<uint8_t, 1 + guest::kMaxInstructionBytes> code{};
+  const iovec ours{code.data(), code.size()};
+  const iovec theirs{reinterpret_cast<void*>(address - 1), code.size()};
+  if (process_vm_readv(pid_, &ours, 1, &theirs, 1, 0) != std::ssize(code)) return;
+  const std::optional<guest::Trampoline> trampoline = rewrite_store(
+      {.address = address, .byte_before = code[0], .code = Bytes(code).subspan(1)},
+      {.slot = static_cast<uint16_t>(slot),
+       .address = guest::kTrampolinesAddress + slot * sizeof(guest::Trampoline::Code),
+       .workspace = guest::kWorkspaceAddress});
+  spdlog::debug("The instruction at {:#x} faults often, and is {}.", address,
+                trampoline ? "to be patched" : "no store that can be patched");
+  if (!trampoline) return;
+  if (!site.slot) shared_.slots_used = slot + 1;
+  site.slot = slot;
+  uses_[slot] = {.site = address};
+  order({.slot = *site.slot, .trampoline = *trampoline});
+}
+
+void StorePatcher::order(const guest::StorePatches::Order& order) {
+  shared_.orders[shared_.ordered % shared_.orders.size()] = order;
+  ++shared_.ordered;
+}
+
+}  // namespace abreast::dirty
