@@ -2,6 +2,7 @@
 set(programs coherence_checks small_differences lock_checks process_checks sqlite_checks memory_checks memory_server
     clock_server cloned_program debian_linux older_linux signal_checks thread_checks threaded_server
     file_checks file_server library_checks page_writer racing_server register_checks sharing_server
+    scattering_server
     sample_dialler sample_server posix_checks storing_server static_program patching_server waiting_checks)
 foreach(program ${programs})
   add_executable(${program} ${program}.cc)
@@ -35,7 +36,7 @@ abreast_test(guest_test SHARDS 6
           patching_test.cc real_clients_test.cc succession_test.cc volumes_test.cc
   USES digest guest_driver)
 
-abreast_test(tracking_test SOURCES page_hashes_test.cc tracking_test.cc
+abreast_test(tracking_test SOURCES page_hashes_test.cc patched_stores_test.cc tracking_test.cc
   USES guest_driver mirror)
 if(TARGET tracking_test)
   target_link_options(tracking_test PRIVATE LINKER:--wrap=ioctl)

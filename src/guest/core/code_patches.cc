@@ -71,7 +71,8 @@ void CodePatches::lay_jumps_from(size_t slot) {
   std::array<uint16_t, kMaxPatches> chain;
   size_t count = 0;
   chain[count++] = slot;
-  for (uintptr_t lowest = own.site, end = lowest; lowest - end < PunnedJump::kDistanceBytes; --end) {
+  for (uintptr_t lowest = own.site, end = lowest; lowest - end < PunnedJump::kDistanceBytes;
+       --end) {
     for (size_t other = 0; other < slots_used_; ++other) {
       const Trampoline& earlier = trampolines_[other];
       if (!is_wanted_[other] || earlier.site + earlier.length != end) continue;

@@ -116,7 +116,8 @@ bool hide_from(siginfo_t& details, greg_t* registers) {
   trampoline->leave(offset, state().workspace, registers);
   if (is_from_kernel && (details.si_signo == SIGSEGV || details.si_signo == SIGBUS)) {
     const uintptr_t in_alias = reinterpret_cast<uintptr_t>(details.si_addr) - kAliasAddress;
-    if (in_alias < kAliasBytes) details.si_addr = reinterpret_cast<void*>(kServerAddress + in_alias);
+    if (in_alias < kAliasBytes)
+      details.si_addr = reinterpret_cast<void*>(kServerAddress + in_alias);
   }
   return true;
 }

@@ -43,8 +43,7 @@ FaultLog::FaultLog(pid_t pid, size_t ring_bytes)
 }
 
 uint64_t FaultLog::count() const {
-  return std::atomic_ref(control().data_head).load() /
-         (sizeof(perf_event_header) + sizeof(Fault));
+  return std::atomic_ref(control().data_head).load() / (sizeof(perf_event_header) + sizeof(Fault));
 }
 
 perf_event_mmap_page& FaultLog::control() const {

@@ -89,8 +89,9 @@ void StorePatcher::learn_from(std::span<const Fault> faults, Time now) {
 
 void StorePatcher::patch(uintptr_t address, Time now) {
   // The guest would refuse these too, but they would use up the slots.
-  const bool is_fixed = address - memory_.guest_address >= memory_.bytes &&
-                        (address < guest::kTrampolinesAddress || address >= guest::kWorkspaceAddress);
+  const bool is_fixed =
+      address - memory_.guest_address >= memory_.bytes &&
+      (address < guest::kTrampolinesAddress || address >= guest::kWorkspaceAddress);
   if (!is_fixed || !can_order() || sites_.size() >= kMostSites) return;
   const auto [found, is_new] = sites_.try_emplace(address);
   Site& site = found->second;
@@ -103,11 +104,11 @@ void StorePatcher::patch(uintptr_t address, Time now) {
   const iovec ours{code.data(), code.size()};
   const iovec theirs{reinterpret_cast<void*>(address - 1), code.size()};
   if (process_vm_readv(pid_, &ours, 1, &theirs, 1, 0) != std::ssize(code)) return;
-  const std::optional<guest::Trampoline> trampoline = rewrite_store(
-      {.address = address, .byte_before = code[0], .code = Bytes(code).subspan(1)},
-      {.slot = static_cast<uint16_t>(slot),
-       .address = guest::kTrampolinesAddress + slot * sizeof(guest::Trampoline::Code),
-       .workspace = guest::kWorkspaceAddress});
+  const std::optional<guest::Trampoline> trampoline =
+      rewrite_store({.address = address, .byte_before = code[0], .code = Bytes(code).subspan(1)},
+                    {.slot = static_cast<uint16_t>(slot),
+                     .address = guest::kTrampolinesAddress + slot * sizeof(guest::Trampoline::Code),
+                     .workspace = guest::kWorkspaceAddress});
   spdlog::debug("The instruction at {:#x} faults often, and is {}.", address,
                 trampoline ? "to be patched" : "no store that can be patched");
   if (!trampoline) return;

@@ -72,12 +72,16 @@ void on_signal(int signal, siginfo_t*, void* context) {
         ".irp n,0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19,20,21,22,23,24,25,26,27,28,29,"
         "30,31\n vmovdqu64 64*\\n(%0), %%zmm\\n\n .endr\n"
         ".irp n,1,2,3,4,5,6,7\n kmovq 8*\\n(%0), %%k\\n\n .endr\n int3\n vzeroupper"
-        : : "r"(bytes) : "memory");
+        :
+        : "r"(bytes)
+        : "memory");
   } else {
     asm volatile(
         ".irp n,0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15\n vmovdqu 32*\\n(%0), %%ymm\\n\n .endr\n"
         "int3\n vzeroupper"
-        : : "r"(bytes) : "memory");
+        :
+        : "r"(bytes)
+        : "memory");
   }
 }
 
@@ -112,7 +116,8 @@ class StoreRewriter : public testing::Test {
   // hand, so it owes nothing to the decoder.
   Buffer make_instruction(Registers& registers) {
     static constexpr std::array kInContext = {REG_RAX, REG_RCX, REG_RDX, REG_RBX, REG_RSP, REG_RBP,
-        REG_RSI, REG_RDI, REG_R8, REG_R9, REG_R10, REG_R11, REG_R12, REG_R13, REG_R14, REG_R15};
+                                              REG_RSI, REG_RDI, REG_R8,  REG_R9,  REG_R10, REG_R11,
+                                              REG_R12, REG_R13, REG_R14, REG_R15};
     const uint8_t base = random_() % 16;
     const uint8_t index = random_() % 2 == 0 ? 4 : (base + 1 + random_() % 15) % 16;  // 4 is none
     const uint8_t extension = (index >> 3) << 1 | base >> 3;
@@ -213,8 +218,9 @@ class StoreRewriter : public testing::Test {
     }
   }
 
-  Arena& arena_ = *static_cast<Arena*>(mmap(nullptr, sizeof(Arena),
-      PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  Arena& arena_ =
+      *static_cast<Arena*>(mmap(nullptr, sizeof(Arena), PROT_READ | PROT_WRITE | PROT_EXEC,
+                                MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
   std::mt19937_64 random_{static_cast<uint64_t>(GTEST_FLAG_GET(random_seed))};
   stack_t old_stack_{};
   Memory contents_{};
@@ -284,7 +290,8 @@ TEST_F(StoreRewriter, AJumpReachesItsTargetAndChangesNoOtherInstruction) {
     const size_t length = 2 + random_() % 14;
     const size_t prefixes = random_() % std::min<size_t>(length, 4);
     const guest::PunnedJump jump(kSite, before.data(), length, prefixes);
-    for (const int64_t target : {jump.first(), std::midpoint(jump.first(), jump.last()), jump.last()}) {
+    for (const int64_t target :
+         {jump.first(), std::midpoint(jump.first(), jump.last()), jump.last()}) {
       auto after = before;
       jump.write(after.data(), target);
       int32_t distance = 0;
