@@ -106,6 +106,9 @@ class Run:
         options, memory, costs = self.lab.options, memory_mib(self.lab), {}
         for machine, mib in memory.items():
             costs[f"{machine}_cores"] = round(self.watcher.cores(machine), 2)
+            costs[f"{machine}_guest_cores"] = round(self.watcher.guest_cores(machine), 3)
+            for name in ("write_faults", "patched_writes"):
+                costs[f"{machine}_{name}_s"] = round(self.watcher.rate_on(machine, f"{name}_total"))
             costs[f"{machine}_memory_mib"] = mib
         tables_mib = int(options["cards"]) // CARDS_IN_MIB + JOURNAL_MIB
         tables_mib += CHURN_TABLE_MIB if int(options.get("churn", 0)) else 0

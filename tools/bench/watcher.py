@@ -25,6 +25,7 @@ class Watcher:
         self._large_packets = {machine: LargePackets(lab, machine) for machine in self._machines}
         self._surcharges = {}
         self._ticks = {}  # (machine, pid, start time) -> [first reading, last reading]
+        self._guests = set()  # those of its keys that are not a replica
         self.stolen_s = None  # of processor time, which a hypervisor gave to others meanwhile
         self._stop = threading.Event()
         self._sampler = ThreadPoolExecutor(1)
@@ -49,6 +50,7 @@ class Watcher:
 
     def _sample(self):
         for machine, family in _families(self._lab).items():
+            self._guests |= {(machine, *process) for process in family[1:]}
             for process in family:
                 if fields := processes.stat_fields(process[0]):
                     ticks = int(fields[11]) + int(fields[12])
@@ -70,6 +72,12 @@ class Watcher:
 
     def total(self, counter):
         return sum(growth for _, growth in self.increases(counter))
+
+    def rate_on(self, machine, counter):
+        """How fast one of a machine's own counters rose, in a second."""
+        counts = [(status["machines"].get(machine) or {}).get(counter) for _, status in self.samples]
+        steps = itertools.pairwise(count for count in counts if count is not None)
+        return sum(max(after - before, 0) for before, after in steps) / self.seconds()
 
     def first_seen_ms(self, after_ms, protected):
         """When, after that Unix time, the pair was first seen protected or not. None if never."""
@@ -108,7 +116,13 @@ class Watcher:
 
     def cores(self, machine):
         """The mean number of cores that the machine's replica and guest kept busy."""
-        ticks = sum(last - first for key, (first, last) in self._ticks.items() if key[0] == machine)
+        return self._cores(self._ticks, machine)
+
+    def guest_cores(self, machine):
+        return self._cores(self._guests, machine)
+
+    def _cores(self, keys, machine):
+        ticks = sum(self._ticks[key][1] - self._ticks[key][0] for key in keys if key[0] == machine)
         return ticks / os.sysconf("SC_CLK_TCK") / self.seconds()
 
 

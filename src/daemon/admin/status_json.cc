@@ -147,6 +147,8 @@ Json status_fields(const replica::Status& status, const MachineStatus& machine) 
               {"capture_packets_dropped_total", machine.capture_packets_dropped},
               {"scrubbed_pages_total", machine.scrubbed_pages},
               {"missed_pages_total", machine.missed_pages},
+              {"patched_writes_total", machine.patched_writes},
+              {"write_faults_total", machine.write_faults},
               {"images_verified_total", machine.images_equal + machine.images_different},
               {"images_differed_total", machine.images_different}};
 }

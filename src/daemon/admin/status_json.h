@@ -27,6 +27,8 @@ struct MachineStatus {
   uint64_t images_different = 0;
   uint64_t scrubbed_pages = 0;
   uint64_t missed_pages = 0;
+  uint64_t patched_writes = 0;
+  uint64_t write_faults = 0;
   uint64_t frames_not_received = 0;
   uint64_t frames_not_sent = 0;
   uint64_t log_lines_dropped = 0;

@@ -322,6 +322,8 @@ Loop::Answer Loop::describe(bool with_histograms) {
       .images_different = verdicts.different,
       .scrubbed_pages = environment_.scrub_counts().scrubbed_pages,
       .missed_pages = environment_.scrub_counts().missed_pages,
+      .patched_writes = environment_.patched_writes(),
+      .write_faults = environment_.guest_faults(),
       .frames_not_received = frames.receive_drops,
       .frames_not_sent = frames.overflowed + frames.failed,
       .log_lines_dropped = io::log_lines_dropped(),

@@ -38,6 +38,7 @@ class RealEnvironment final : public replica::Environment {
   Guests& guests() { return guests_; }
   GuestOrigin& origin() { return guests_.origin(); }
   MemoryWatch& memory() { return memory_; }
+  uint64_t patched_writes() const { return image_ ? image_->patched_writes() : 0; }
   dirty::Scrubber::Counts scrub_counts() const {
     return image_ ? image_->scrub_counts() : dirty::Scrubber::Counts{};
   }

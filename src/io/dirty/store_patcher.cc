@@ -33,10 +33,10 @@ StorePatcher::StorePatcher(const launch::GuestProcess& guest, size_t core)
       memory_(servers_memory(guest.layout().back())) {}
 
 // A guest that lies here spoils only its own checkpoints.
-void StorePatcher::take(checkpoint::PageList& pages, checkpoint::LineMasks& lines) {
+size_t StorePatcher::take(checkpoint::PageList& pages, checkpoint::LineMasks& lines) {
   const uint64_t start = shared_.taken;
   const uint64_t count = std::min<uint64_t>(shared_.published - start, shared_.notes.size());
-  if (count == 0) return;
+  if (count == 0) return 0;
   lines.resize(pages.size(), checkpoint::kAllLines);
   indices_.clear();
   size_t index = SIZE_MAX;
@@ -60,6 +60,7 @@ void StorePatcher::take(checkpoint::PageList& pages, checkpoint::LineMasks& line
     count_use(note.slot, offset / kPageBytes);
   }
   shared_.taken = start + count;
+  return count;
 }
 
 void StorePatcher::count_use(uint16_t slot, PageNumber page) {

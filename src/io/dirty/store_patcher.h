@@ -16,7 +16,8 @@ class StorePatcher {
 
   void forget_the_past() { shared_.taken = shared_.published.load(); }
   // Appends each page that was noted, once, and puts its lines at the same index of `lines`.
-  void take(checkpoint::PageList& pages, checkpoint::LineMasks& lines);
+  // Returns how many notes there were.
+  size_t take(checkpoint::PageList& pages, checkpoint::LineMasks& lines);
   // Nothing is patched unless this is called.
   void learn_from(std::span<const Fault> faults, Time now);
 

@@ -331,7 +331,7 @@ void TrackedImage::take_some(PageList& pages) {
 
 void TrackedImage::take_noted(PageList& pages) {
   for (WriteLog& log : logs_) log.take_noted(pages, lines_taken_);
-  for (StorePatcher& patcher : patchers_) patcher.take(pages, lines_taken_);
+  for (StorePatcher& patcher : patchers_) patched_writes_ += patcher.take(pages, lines_taken_);
 }
 
 void TrackedImage::scan(PageList& pages) {

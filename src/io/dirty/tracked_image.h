@@ -71,9 +71,10 @@ class TrackedImage final : public checkpoint::Tracker {
 
   uint64_t finished_batch() const override { return guest().finished_batch(); }
   const launch::GuestProcess& guest() const { return *guest_.load(); }
-  // These three are for any thread.
+  // These four are for any thread.
   uint64_t faults() const;
   uint64_t batched_protects() const;
+  uint64_t patched_writes() const { return patched_writes_; }
   Scrubber::Counts scrub_counts() const { return scrubber_.counts(); }
 
  private:
@@ -106,6 +107,7 @@ class TrackedImage final : public checkpoint::Tracker {
   // One for each core, however faults are tracked, since the guest may have patches already.
   std::deque<StorePatcher> patchers_;
   bool patches_stores_ = false;
+  std::atomic<uint64_t> patched_writes_ = 0;
   Scrubber scrubber_{file_->get(), shadow_, logs_};
   mutable std::mutex logs_mutex_;             // while they are replaced, and for their counts
   mutable std::atomic<uint64_t> faults_ = 0;  // as last counted
