@@ -234,6 +234,10 @@ void add_noting(Assembler& code, const TrampolinePlace& place, const Operand& sc
            {memory(ZYDIS_REGISTER_RAX, 6, 2), number(std::bit_cast<int64_t>(note) >> 48)});
   code.add(ZYDIS_MNEMONIC_INC, {field(place, offsetof(Workspace, noted))});
   code.add(ZYDIS_MNEMONIC_ADD, {scratch, field(place, offsetof(Workspace, distance_to_alias))});
+  // The alias has page tables of its own to fill. A read fills sixteen entries, and a write one.
+  code.add(ZYDIS_MNEMONIC_MOV, {rax, field(place, offsetof(Workspace, base))});
+  code.add(ZYDIS_MNEMONIC_ADD, {rax, scratch});
+  code.add(ZYDIS_MNEMONIC_CMP, {memory(ZYDIS_REGISTER_RAX, 0, 1), number(0)});
 
   code.land_skips();
   code.add(ZYDIS_MNEMONIC_ADD, {scratch, field(place, offsetof(Workspace, base))});
