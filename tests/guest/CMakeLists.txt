@@ -42,10 +42,11 @@ if(TARGET tracking_test)
   target_link_options(tracking_test PRIVATE LINKER:--wrap=ioctl)
 endif()
 
-add_executable(guest_cost guest_cost.cc)
-target_link_libraries(guest_cost PRIVATE guest_driver)
-add_dependencies(guest_cost authorizer)
-set_target_properties(guest_cost PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+foreach(program guest_cost tracking_cost)
+  add_executable(${program} ${program}.cc)
+  target_link_libraries(${program} PRIVATE guest_driver)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+endforeach()
 
 target_link_options(stack_plugin PRIVATE LINKER:-z,execstack)
 
