@@ -78,7 +78,11 @@ void RealEnvironment::take_up_next_guest() {
 dirty::TrackedImage& RealEnvironment::image() {
   if (image_) return *image_;
   image_.emplace(guest(), shadow_.bytes(), config_.checkpoint.tracking);
-  if (config_.checkpoint.patch_stores) image_->patch_stores();
+  if (config_.checkpoint.patch_stores) {
+    // A trial is too slow for any store to be frequent, and should try as many as it can.
+    image_->patch_stores(config_.checkpoint.verify ? dirty::Patching::kAllStores
+                                                   : dirty::Patching::kFrequentStores);
+  }
   if (store_thread_) image_->set_sink(&journal_.emplace(store(), shadow_.bytes()));
   return *image_;
 }

@@ -75,14 +75,16 @@ void StorePatcher::count_use(uint16_t slot, PageNumber page) {
   use.notes = use.pages = 0;
 }
 
-void StorePatcher::learn_from(std::span<const Fault> faults, Time now) {
+void StorePatcher::learn_from(std::span<const Fault> faults, Patching patching, Time now) {
+  if (patching == Patching::kNone) return;
+  const uint32_t enough = patching == Patching::kAllStores ? 1 : kFaultsWorthAPatch;
   if (now > counting_since_ + kCountingPeriod) {
     counting_since_ = now;
     fault_counts_.clear();
   }
   for (const auto [instruction, address] : faults) {
     if (address - memory_.guest_address < memory_.bytes &&
-        ++fault_counts_[instruction] % kFaultsWorthAPatch == 0) {
+        ++fault_counts_[instruction] % enough == 0) {
       patch(instruction, now);
     }
   }

@@ -9,6 +9,8 @@
 
 namespace abreast::dirty {
 
+enum class Patching { kNone, kFrequentStores, kAllStores };
+
 class StorePatcher {
  public:
   // The guest must outlive it.
@@ -19,7 +21,7 @@ class StorePatcher {
   // Returns how many notes there were.
   size_t take(checkpoint::PageList& pages, checkpoint::LineMasks& lines);
   // Nothing is patched unless this is called.
-  void learn_from(std::span<const Fault> faults, Time now);
+  void learn_from(std::span<const Fault> faults, Patching patching, Time now);
 
  private:
   struct Site {

@@ -322,8 +322,8 @@ void TrackedImage::take_some(PageList& pages) {
   take_holes(pages);
   for (WriteLog& log : logs_) log.take_protected(pages);
   // Only here, so never in a deploy's trial, which may kill a guest with its notes unpublished.
-  for (size_t core = 0; patches_stores_ && core < logs_.size(); ++core)
-    patchers_[core].learn_from(logs_[core].last_faults(), Clock::now());
+  for (size_t core = 0; core < logs_.size(); ++core)
+    patchers_[core].learn_from(logs_[core].last_faults(), patching_, Clock::now());
   if (logs_.empty()) scan(pages);
   take_noted(pages);
   scrubber_.clear({pages, lines_taken_});

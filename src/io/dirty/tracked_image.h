@@ -31,8 +31,8 @@ class TrackedImage final : public checkpoint::Tracker {
  public:
   TrackedImage(const launch::GuestProcess& guest, MutableBytes shadow, config::Tracking tracking);
 
-  // From now on, stores that fault often are patched to note their own writes. It needs the log.
-  void patch_stores() { patches_stores_ = true; }
+  // From now on, stores that fault are patched to note their own writes. It needs the log.
+  void patch_stores(Patching patching = Patching::kFrequentStores) { patching_ = patching; }
 
   checkpoint::Image image() const override { return {live_.bytes(), shadow_}; }
   Extents existing() const override { return existing_extents(file_->get()); }
@@ -106,7 +106,7 @@ class TrackedImage final : public checkpoint::Tracker {
   std::deque<WriteLog> logs_;
   // One for each core, however faults are tracked, since the guest may have patches already.
   std::deque<StorePatcher> patchers_;
-  bool patches_stores_ = false;
+  Patching patching_ = Patching::kNone;
   std::atomic<uint64_t> patched_writes_ = 0;
   Scrubber scrubber_{file_->get(), shadow_, logs_};
   mutable std::mutex logs_mutex_;             // while they are replaced, and for their counts
