@@ -32,13 +32,17 @@ std::string purchase(uint64_t card) {
          "0000000000000001000108175635000005TERMINALMERCHANT0000042840";
 }
 
+GuestProcess::Options authorizer_with(uint64_t cards) {
+  auto options = options_for({"../authorizer", "--port", "7000", "--cards", std::to_string(cards)},
+                             Inject::kNone);
+  options.limits = guest::kUsualLimits;
+  return options;
+}
+
 class Trial {
  public:
   Trial(const std::string& way, uint64_t cards, int batch_size)
-      : cards_(cards),
-        batch_size_(batch_size),
-        guest_(options_for({"../authorizer", "--port", "7000", "--cards", std::to_string(cards)},
-                           Inject::kNone)) {
+      : cards_(cards), batch_size_(batch_size), guest_(authorizer_with(cards)) {
     guest_.run();
     clients_ = connect_clients(guest_, kConnections);
     if (way == "untracked") return;
