@@ -39,3 +39,35 @@ These were judged by reasoning, and none was built.
 - The runtime steps singly over a store that needs two mappings of one page. Moving that thread back to the store would loop for ever, so such steps run on to the trampoline's end.
 - The runtime and its signal handlers call libc's `memcpy`, which may be patched. So code is written byte by byte, with signals blocked.
 - A jump's distance may lie in the next store, which may be patched later. So the jumps before a store are lifted and laid again with it.
+
+## Figures
+
+`./run bench main --storage none --seconds 5 --cards 4194304 --connections 10000 --rate 150000`, with `checkpoint.patch_stores` off and on in turn, on 32 cores of an AMD EPYC that ran nothing else.
+The host stole 0.14 s at most. No answer was wrong, and the pair stayed protected. All three runs of each are shown.
+
+| | off | on |
+|---|---|---|
+| the primary's faults a second | 108,054, 114,081, 114,123 | 10,066, 10,072, 10,202 |
+| p50, ms | 0.72, 0.33, 0.35 | 0.27, 0.21, 0.19 |
+| p99, ms | 5.8, 10.2, 11.4 | 1.19, 0.88, 0.88 |
+| p99.9, ms | 20.1, 18.1, 18.2 | 2.8, 2.6, 4.2 |
+| mean pause, ms | 0.81, 0.47, 0.53 | 0.24, 0.20, 0.20 |
+| checkpoints | 301, 405, 430 | 552, 537, 558 |
+
+A request makes 7.2 notes. The remaining faults were not traced. They come to about 90 for each checkpoint, so they may be the hot pages that each cut protects again.
+
+## What has been checked
+
+- `store_rewriter_test` makes 20,000 random instructions. It steps through each that is accepted, on the processor, as it is and rewritten. It compares general registers, flags, memory and the note, and tries the way out from after every instruction of the trampoline.
+- `patched_stores_test.cc` follows a real guest line by line, and compares its whole image at each cut: with `mprotect`, aliased mappings, freed memory, preempted threads, two cores, a full ring, and images exchanged with an unpatched twin.
+
+Each passed in its only run. That was before the trampoline read the alias, before `Patching::kAllStores`, and while the guest still had lwIP. No bug has been planted to show that they can fail.
+
+## What is left
+
+1. `tests/system/test_patched_stores.py` is written, and has never run. So **no lab has compared whole images with patches on,** and no failover, deploy or power cut has been tried with them. The setting stays off until it passes.
+2. The fault log now records the instruction even while patching is off, so it holds a third fewer faults. That cost was not measured.
+3. The rule that removes a patch from a loop (over 64 notes for each page) has no test, and its numbers are guesses. Churn, storage, several cores, Redis and memcached were not timed.
+4. The status doesn't say which stores the guest refused, or found no landing for. Only code that runs after a core's `begin_noting()` and before its `end_noting()` may note, so any new way to run a thread must call both.
+5. The host decodes the guest's bytes with its privileges, so `rewrite_store` should have a fuzzer.
+6. `/proc/self/maps` shows the second mapping and the landings, and a server that reads its own code sees the jumps. Either could make twins differ, which costs a checkpoint. Code that overlaps its instructions on purpose would break.
