@@ -56,6 +56,19 @@ The host stole 0.14 s at most. No answer was wrong, and the pair stayed protecte
 
 A request makes 7.2 notes. The remaining faults were not traced. They come to about 90 for each checkpoint, so they may be the hot pages that each cut protects again.
 
+The same at 250,000 requests/s, with 4 GiB of cards, for 4 s, on a less calm host. No answer was wrong. With patching off, every run failed the limit of 2 s on stalls.
+
+| | off | on |
+|---|---|---|
+| p50, ms | 137, 459, 432 | 1.7, 1.9, 52 |
+| p99, ms | 3,758, 4,463, 4,295 | 19.9, 8.2, 751 |
+| mean pause, ms | 18.2, 24.5, 27.1 | 0.65, 1.03, 6.1 |
+| stolen, s | 0.1, 3.6, 1.6 | 0.5, 0.0, 15.2 |
+
+`tracking_cost 4194304 50` times the guest alone. A purchase took 2.8 to 4.2 µs untracked, which is the floor, and 6.4 to 8.8 with faults, besides 1.1 to 1.7 to level the shadow.
+Its patched part comes last, and gave no figure: a limit of 22 s on the whole program ended all six runs. That was probably too short, but a hang has not been ruled out.
+So the saving for each request is not known, nor what the trampoline's read of the alias gains by itself.
+
 ## What has been checked
 
 - `store_rewriter_test` makes 20,000 random instructions. It steps through each that is accepted, on the processor, as it is and rewritten. It compares general registers, flags, memory and the note, and tries the way out from after every instruction of the trampoline.
