@@ -133,7 +133,7 @@ size_t runaway_threads() {
 void begin_batch() {
   ++batch_count;
   take_batch();
-  if (cores::are_several()) parcels().cut_is_waiting = at_cut();
+  if (cores::are_several()) parcels().cut_is_waiting = at_cut() && (control().trial & 2) != 0;
   ready_the_deferred();
 }
 
@@ -264,6 +264,7 @@ bool stays_on_core_zero(CallSites::Site site) {
                      (thread_count == 1 || machine().input.empty());
   const bool calls_soon =
       machine().call_sites.calls_again_soon(site) && !leases::expects_several_reads();
+  if ((control().trial & 4) == 0 && dispatcher->core_is_absent()) return true;
   return alone || ((calls_soon || dispatcher->core_is_absent()) && dispatcher->take_short_stay());
 }
 
@@ -404,7 +405,7 @@ void move_to_core_zero() {
 
 void note_poll(bool was_told_all) {
   Thread& thread = *running_thread;
-  if (thread.polled_in_batch > thread.woken_in_batch) {
+  if ((control().trial & 1) != 0 && thread.polled_in_batch > thread.woken_in_batch) {
     thread.woken_in_batch = thread.polled_in_batch;
     dispatcher->renew_turn();
   }

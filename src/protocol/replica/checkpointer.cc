@@ -3,7 +3,25 @@
 #include "base/check.h"
 #include "protocol/flow/tuning.h"
 
+#include <cstdio>
 namespace abreast::replica {
+namespace {
+std::array<std::vector<int64_t>, 4> spans;
+Time parked_at;
+void span(int kind, Duration took) {
+  spans[kind].push_back(took / 1us);
+  static Time shown = Clock::now();
+  if (kind != 3 || Clock::now() < shown + 2s) return;
+  shown = Clock::now();
+  std::string line = "SPANS";
+  for (auto& each : spans) {
+    std::ranges::sort(each);
+    if (!each.empty()) line += " " + std::to_string(each[each.size() / 2]) + "/" + std::to_string(each[each.size() * 95 / 100]);
+    each.clear();
+  }
+  fprintf(stderr, "%s\n", line.c_str());
+}
+}  // namespace
 
 Checkpointer::Checkpointer(ImagePort& image, Guest& guest, const Clocks& clocks,
                            const Settings& settings, Batcher& batcher, const Peer& peer,
@@ -75,6 +93,7 @@ void Checkpointer::cut(const wire::Batch& batch, bool last) {
       (for_disks_ || requested_ || !needed_) && !overwrites_ && !last && last_cut_ > 0;
   requested_ = overwrites_ = for_disks_ = false;
   cut_at_ = clocks_.now;
+  span(0, cut_at_ - began_at_);
   cut_awake_ = clocks_.awake;
   if (!holding_since_) holding_since_ = clocks_.awake;
   if (++last_cut_ == 1 && settings_.mode == Mode::kLockstep) batcher_.start_mirroring();
@@ -100,6 +119,7 @@ std::optional<Cut> Checkpointer::capture(const std::function<void()>& before) {
   // The backup isn't charged for the time that our own guest took to get here.
   holding_since_ = *holding_since_ + (clocks_.awake - cut_awake_);
   before();
+  span(1, (parked_at = clocks_.now) - cut_at_);
   image_.capture_image(last_cut_);
   return cut_;
 }
@@ -115,6 +135,7 @@ bool Checkpointer::on_confirm(uint64_t checkpoint) {
   last_confirmed_ = checkpoint;
   batcher_.backup_restored(cut_.batch);
   ++counts_.committed;
+  span(3, clocks_.now - parked_at);
   counts_.waited.add(clocks_.now - cut_at_);
   counts_.forced += forced_ ? 1 : 0;
   confirmed_at_ = clocks_.now;
@@ -142,6 +163,7 @@ void Checkpointer::on_captured() {
 void Checkpointer::resume_guest() {
   counts_.paused.add(clocks_.now - cut_at_);
   batcher_.guest_resumed();
+  span(2, clocks_.now - parked_at);
   guest_.resume();
 }
 
