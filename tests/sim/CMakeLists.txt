@@ -24,6 +24,8 @@ sim_test(sick_machines --sick --runs 2600)
 sim_test(deploys --set deploys=true --runs 1000)
 set(with_datagrams --set datagrams=true --set dialling_ports=10000)
 sim_test(datagrams ${with_datagrams} --runs 500)
+set(storms --set storms=true --set periodic=false --set fast_timing=false --set nondeterministic=true)
+sim_test(storms ${storms} --runs 600)
 sim_test(replays_exactly --runs 250 --twice)
 # It fails too if these don't reach each step of the controller's ladder, and each of its reasons.
 sim_test(overload --overload --runs 600)

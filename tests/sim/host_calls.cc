@@ -366,6 +366,11 @@ void Host::start_receiving_beside_guest(uint64_t epoch) {
   start_receiving_image(epoch);
 }
 
+void Host::set_guest_rests(bool rests) {
+  process_->copier->set_guest_rests(rests);
+  world_.count(rests ? "twins that rested" : "twins that woke");
+}
+
 void Host::install_image() {
   process_->copier->install();
   disk_.note_image(process_->tracker->shadow());

@@ -106,6 +106,13 @@ void Scenario::pin_the_rest(Script& script) {
   script.pin("uneven_flood_percent", uneven_flood_percent);
   script.pin("unflooded_machine", unflooded_machine);
   datagrams = script.choose("datagrams", false);
+  if (script.choose("storms", false)) {
+    settings.storm = {.least_cores = 0,
+                      .miscompares_per_second = 1,
+                      .excess_miscompares = 1.5,
+                      .first_rest = 20ms,
+                      .longest_rest = 300ms};
+  }
   deploys = script.choose("deploys", false) && !strain && !ailment;
   if (!strain) return;
   script.pin("asks_every", asks_every);

@@ -26,6 +26,7 @@ struct Plain {
 constexpr Plain kPlain[] = {
     {"serving", "/serving", "Whether this is the primary, and may answer clients."},
     {"protected", "/protected", "Whether this is one of a pair that would survive a failure."},
+    {"twin_rests", "/twin_rests", "Whether races have made every answer wait for a checkpoint."},
     {"congested", "/congested", "Whether clients are waiting for a network that is full."},
     {"epoch", "/epoch", "Rises with each failover, switchover and dropped backup."},
     {"record_lost", "/record_lost", "Whether the arbiter has lost the pair's record."},

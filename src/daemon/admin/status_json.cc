@@ -97,6 +97,7 @@ Json status_fields(const replica::Status& status, const MachineStatus& machine) 
                                ? Json()
                                : Json(words_for(status.obstacle).name)},
               {"congested", status.congested},
+              {"twin_rests", status.twin_rests},
               {"backup_hears", status.hearing == replica::Hearing::kNotAsked
                                    ? Json()
                                    : Json(status.hearing == replica::Hearing::kAll)},

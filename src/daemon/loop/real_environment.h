@@ -101,6 +101,9 @@ class RealEnvironment final : public replica::Environment {
     start_receiving_image(epoch);
   }
   void review_image() override { link_.command_image({Order::kReview}); }
+  void set_guest_rests(bool rests) override {
+    link_.command_image({rests ? Order::kRest : Order::kWake});
+  }
   void install_image() override { link_.command_image({Order::kInstall}); }
   size_t stale_image_bytes() override { return link_.stale_bytes(); }
   void discard_shadow() override;

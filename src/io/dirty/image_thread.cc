@@ -135,6 +135,10 @@ void ImageThread::obey(const Command& command) {
       return receiver_.value().review();
     case Order::kKeepAside:
       return receiver_.value().keep_aside();
+    case Order::kRest:
+    case Order::kWake:
+      backup_runs_ = command.order == Order::kWake;
+      return receiver_.value().set_guest_runs(backup_runs_);
     case Order::kInstall:
       image_.guest().call_off_file_check();
       await_file_check();

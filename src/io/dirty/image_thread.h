@@ -16,7 +16,7 @@ namespace abreast::dirty {
 class ImageThread {
  public:
   enum class Role { kSender, kReceiver, kLoader };
-  enum class Order { kPrepare, kCapture, kSave, kReview, kInstall, kKeepAside };
+  enum class Order { kPrepare, kCapture, kSave, kReview, kInstall, kKeepAside, kRest, kWake };
 
   // All that it refers to must outlive the thread.
   struct Setup {
@@ -84,7 +84,7 @@ class ImageThread {
 
   TrackedImage& image_;
   Verdicts* const verdicts_;
-  const bool backup_runs_;
+  bool backup_runs_;
   const Duration spin_;
   ThreadPool pool_{spin_};
   store::Store* const store_;

@@ -91,7 +91,7 @@ void ImageReceiver::finish_install() {
     restorer_.review({pages_});
     restorer_.install();
   }
-  if (!guest_runs_) restorer_.list_changes_in(changed_);
+  guest_runs_ ? restorer_.stop_listing_changes() : restorer_.list_changes_in(changed_);
   end_checkpoint();
 }
 

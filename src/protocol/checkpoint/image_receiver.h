@@ -40,6 +40,8 @@ class ImageReceiver final : public ImageEndpoint {
 
   // `guest_runs` says whether it does between checkpoints. `checker` may be null.
   ImageReceiver(Setup setup, bool guest_runs, ProofChecker* checker);
+  // From the next install on.
+  void set_guest_runs(bool runs) { guest_runs_ = runs; }
 
   // A hint: the guest has parked at a cut, and stays so unless that is kept aside.
   void review();
@@ -77,7 +79,7 @@ class ImageReceiver final : public ImageEndpoint {
   bool finish_delta();
   bool judge_hashes();
 
-  const bool guest_runs_;
+  bool guest_runs_;
   const bool guest_has_state_ = std::exchange(tracker_.guest_has_state(), false);
   ProofChecker* const checker_;
   ShadowLog& log_ = tracker_.shadow_log();

@@ -39,6 +39,7 @@ class Restorer {
 
   // From now on, each page of the shadow that is changed is appended to `pages`.
   void list_changes_in(PageList& pages) { changed_ = &pages; }
+  void stop_listing_changes() { changed_ = nullptr; }
 
   // What install() would copy now.
   size_t stale_bytes() const { return stale_lines_ * kLineBytes; }

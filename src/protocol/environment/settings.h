@@ -31,6 +31,16 @@ inline constexpr Duration fast_guest_timeout(Mode mode) {
   return mode == Mode::kLockstep ? 60ms : kDefaultGuestTimeout;
 }
 
+// See TwinsRest. Only the simulator, whose loads are small, has other values.
+struct StormSettings {
+  uint64_t least_cores = 2;
+  // A storm begins once there have been so many miscompares beyond this rate.
+  double miscompares_per_second = 4000;
+  double excess_miscompares = 1500;
+  Duration first_rest = 2s;
+  Duration longest_rest = 64s;
+};
+
 // docs/configuration.md says what each means.
 struct Settings {
   std::string name;
@@ -68,6 +78,7 @@ struct Settings {
   Duration touch_interval = kDefaultTouchInterval;
   // How long output may wait for a backup that still answers heartbeats, before it is dropped.
   Duration hold_limit = kDefaultHoldLimit;
+  StormSettings storm;
 
   // The least silence that is borne until a joiner is in the record.
   Duration joiner_timeout() const { return std::max(peer_timeout, kDefaultPeerTimeout); }

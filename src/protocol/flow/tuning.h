@@ -251,6 +251,17 @@ inline constexpr int kLeastHeartbeatsInHold = 3;
 inline constexpr Duration kFirstBackoff = 1s;
 inline constexpr Duration kLongestBackoff = 4s;
 
+// A storm of races.
+
+// Each time that the twin is woken in vain costs clients some tens of milliseconds.
+inline constexpr int kRestGrowsBy = 8;
+inline constexpr Duration kLoadIsSampledInRestEvery = 250ms;
+inline constexpr int kSamplesInUsualLoad = 4;
+// Races go with the square of the load.
+inline constexpr double kRestEndsAtShareOfLoad = 0.5;
+// Every answer waits for a checkpoint while the twin rests, so they are no further apart than this.
+inline constexpr Duration kSpacingInRest = 2ms;
+
 // Finding a backup that clients don't hear.
 
 // After a repeat, which takes 200 ms to come, some client must reply within this time and the

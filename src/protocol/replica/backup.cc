@@ -89,17 +89,23 @@ bool Backup::on_message(const Message& message) {
   return true;
 }
 
-bool Backup::on_stream(const Message& message) {
-  if (const auto* input = std::get_if<Input>(&message.body)) {
-    auto decoded = input_decoder_.decode(input->bytes);
-    auto batch = decoded ? guest_.feed(*decoded) : std::nullopt;
-    if (!batch) return false;
-    replica_.service_clock.follow(batch->stamp_ns, replica_.clocks.now);
-    if (replica_.settings.stores) replica_.crash_trial.on_input(batch->number, *decoded);
-    if (replay_log_) note_streamed(*decoded);
-    releaser_.on_input(*decoded, std::clamp<Duration>(Duration(input->waited_ns), 0s, 1h));
-    return true;
+bool Backup::on_input(const Input& input) {
+  if (!guest_runs()) {
+    early_input_.emplace_back(input.waited_ns, Buffer(input.bytes.begin(), input.bytes.end()));
+    return replica_.settings.mode == Mode::kLockstep;
   }
+  auto decoded = input_decoder_.decode(input.bytes);
+  auto batch = decoded ? guest_.feed(*decoded) : std::nullopt;
+  if (!batch) return false;
+  replica_.service_clock.follow(batch->stamp_ns, replica_.clocks.now);
+  if (replica_.settings.stores) replica_.crash_trial.on_input(batch->number, *decoded);
+  if (replay_log_) note_streamed(*decoded);
+  releaser_.on_input(*decoded, std::clamp<Duration>(Duration(input.waited_ns), 0s, 1h));
+  return true;
+}
+
+bool Backup::on_stream(const Message& message) {
+  if (const auto* input = std::get_if<Input>(&message.body)) return on_input(*input);
   if (const auto* reports = std::get_if<Reports>(&message.body)) {
     // Output counts only against the guest that the checkpoint before it makes.
     return message.checkpoint == installer_.last_cut() && releaser_.on_primarys(*reports);
@@ -238,7 +244,7 @@ void Backup::on_guest_consumed(const wire::Consumed& consumed) {
 
 // Says when to call again at the latest.
 Time Backup::report_progress() {
-  if (installer_.confirmed() == 0 || replica_.settings.mode != Mode::kLockstep) return Time::max();
+  if (installer_.confirmed() == 0 || !guest_runs()) return Time::max();
   Progress progress{
       .consumed = consumed_,
       .compared_batch = comparator_.compared_batch(),
@@ -286,7 +292,7 @@ void Backup::on_image(ImageEvent event, uint64_t checkpoint) {
   installer_.on_installed();
   if (paused() && installer_.last_cut() == installer_.confirmed()) return;
   // In periodic mode the guest only ever runs as the primary.
-  if (replica_.settings.mode == Mode::kLockstep) guest_.resume();
+  if (guest_runs()) guest_.resume();
 }
 
 void Backup::advance_checkpoints() {
@@ -303,6 +309,7 @@ void Backup::meet_cut(const Cut& cut) {
   if (may_pass) return pass(cut);
   // The table that a joiner has been given may show what has never left.
   if (installer_.confirmed() == 0) replica_.outflow.gate().cover(cut.batch);
+  releaser_.set_mode(cut.twin_rests != 0 ? Mode::kPeriodic : replica_.settings.mode);
   installer_.install([&] {
     releaser_.adopt_resets();
     replica_.disk.describe(replica_.session->record(), cut, guest_);
@@ -310,14 +317,17 @@ void Backup::meet_cut(const Cut& cut) {
   replica_.disk.on_given();
   send(Confirm{});
   start_from(cut.batch);
+  for (const auto& [waited_ns, bytes] : std::exchange(early_input_, {})) {
+    if (!on_input({waited_ns, bytes})) return on_link_down("it sent input that makes no sense");
+  }
 }
 
 // A twin that has not differed is worth more than a copy, since the primary may have a hang that
 // has yet to show. Setbacks are counted from cut to cut, and a call that only one guest has paused
 // is a difference.
 bool Backup::may_keep_aside(const Cut& cut) const {
-  return cut.may_stay_aside != 0 && replica_.settings.mode == Mode::kLockstep &&
-         installer_.confirmed() > 0 && !comparator_.needs_checkpoint() && cut.setbacks == 0 &&
+  return cut.may_stay_aside != 0 && guest_runs() && installer_.confirmed() > 0 &&
+         !comparator_.needs_checkpoint() && cut.setbacks == 0 &&
          releaser_.twins_made_same_resets() && consumed_.setbacks == 0 &&
          cut.has_paused_call == consumed_.has_paused_call &&
          (cut.may_hang_unseen != 0 ||

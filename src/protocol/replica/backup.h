@@ -67,6 +67,9 @@ class Backup : public Role, private lockstep::Outlet {
   void pass(const Cut& cut);
   void keep_aside();
   void start_from(uint64_t batch);
+  // From the last checkpoint that was installed.
+  bool guest_runs() const { return releaser_.mode() == Mode::kLockstep; }
+  bool on_input(const Input& input);
   void go_on_comparing();
   bool on_stream(const Message& message);
   bool on_checkpoint_part(const Message& message);
@@ -138,7 +141,10 @@ class Backup : public Role, private lockstep::Outlet {
   InputDecoder input_decoder_;
   Installer installer_;
   Releaser releaser_{comparator_, replica_.recent_resets, replica_.clocks, replica_.settings.mode};
-  std::optional<ReplayLog> replay_log_;  // if both replicas are to hear
+  // What follows the cut that will wake the guest, with how long it had waited. The guest must not
+  // have that without the checkpoint, in case it takes over.
+  std::vector<std::pair<int64_t, Buffer>> early_input_;  // bounded like all input in flight
+  std::optional<ReplayLog> replay_log_;                  // if both replicas are to hear
   HearingCheck hearing_check_;
   struct WaitingRepeat {
     Time made_at;

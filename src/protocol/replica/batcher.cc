@@ -133,6 +133,7 @@ void Batcher::start_mirroring() { backup_consumed_ = guest_.last_fed(); }
 
 void Batcher::stop_mirroring() {
   backup_consumed_.reset();
+  last_mirrored_.reset();
   backup_timer_ns_ = INT64_MAX;
   retire();
 }
@@ -150,6 +151,7 @@ bool Batcher::backup_consumed(const wire::Consumed& consumed) {
 }
 
 void Batcher::backup_restored(uint64_t batch) {
+  if (last_mirrored_ == batch) return stop_mirroring();
   if (backup_consumed_) backup_consumed_ = std::max(*backup_consumed_, batch);
   retire();
 }

@@ -53,7 +53,9 @@ class Batcher {
   // The backup runs every batch from the next one on, or none.
   void start_mirroring();
   void stop_mirroring();
-  bool mirroring() const { return backup_consumed_.has_value(); }
+  // Likewise none, but it has yet to finish those that have been issued.
+  void wind_up_mirroring() { last_mirrored_ = guest_.last_fed(); }
+  bool mirroring() const { return backup_consumed_ && !last_mirrored_; }
   // Returns false if the backup can't have consumed that.
   bool backup_consumed(const wire::Consumed& consumed);
   // It has the state that follows `batch`, whether or not its guest got that far.
@@ -116,6 +118,7 @@ class Batcher {
   Time progress_at_;
   Time backup_passed_at_{};
   std::optional<uint64_t> backup_consumed_;
+  std::optional<uint64_t> last_mirrored_;
   int64_t backup_timer_ns_ = INT64_MAX;
 };
 

@@ -45,6 +45,7 @@ Time Checkpointer::advance() {
     const uint64_t progress = image_.resynced_bytes() + image_.delivered_image_bytes();
     if (std::exchange(resync_progress_, progress) != progress) resync_moved_at_ = clocks_.awake;
   }
+  requested_ |= clocks_.now >= twins_rest_.ends_at().value_or(Time::max());
   // An ack from before the last install tells of drift that is gone.
   bool drifted = !may_hang_unseen_ && peer_.last_ack().stale_bytes > tuning::kMaxStaleBytes &&
                  Time(Duration(peer_.last_ack().heartbeat_sent_ns)) > confirmed_at_ + last_pause_;
@@ -70,7 +71,8 @@ bool Checkpointer::may_overlap() const {
 Time Checkpointer::earliest_start() const {
   // In periodic mode all output waits for the checkpoint, so putting it off for a backlog would
   // help nobody.
-  const Time spaced = began_at_ + settings_.checkpoint_spacing;
+  const Time spaced = began_at_ + std::min(settings_.checkpoint_spacing,
+                                           twin_rests() ? tuning::kSpacingInRest : Duration::max());
   if (!batcher_.mirroring())
     return std::max(spaced, confirmed_at_ + std::min(last_pause_, tuning::kLongestRest));
   // The disks have a spacing of their own, and their checkpoints hold up only this guest.
@@ -83,6 +85,8 @@ Time Checkpointer::earliest_start() const {
 void Checkpointer::cut(const wire::Batch& batch, bool last) {
   ABREAST_CHECK(step_ == Step::kReady && !capturing_);
   step_ = Step::kParking;
+  // Only a twin that runs can show that these are no hang.
+  const bool needs_twin = cut_.runaway_threads != 0 || cut_.has_inner_waits != 0;
   cut_ = {batch.number, batch.stamp_ns, last};
   cut_.may_stay_aside =
       (for_disks_ || requested_ || !needed_) && !overwrites_ && !last && last_cut_ > 0;
@@ -90,7 +94,17 @@ void Checkpointer::cut(const wire::Batch& batch, bool last) {
   cut_at_ = clocks_.now;
   cut_awake_ = clocks_.awake;
   if (!holding_since_) holding_since_ = clocks_.awake;
-  if (++last_cut_ == 1 && settings_.mode == Mode::kLockstep) batcher_.start_mirroring();
+  ++last_cut_;
+  if (settings_.mode == Mode::kLockstep) rest_or_wake_twin(allows_rest_ && !last && !needs_twin);
+}
+
+// A joiner's guest is woken like one that has rested.
+void Checkpointer::rest_or_wake_twin(bool may_rest) {
+  const bool has_run = batcher_.mirroring();
+  cut_.twin_rests = twins_rest_.decide(clocks_.now, batcher_.packets(), may_rest);
+  if (twin_rests() || !has_run) cut_.may_stay_aside = 0;
+  if (twin_rests() && has_run) batcher_.wind_up_mirroring();
+  if (!twin_rests() && !has_run) batcher_.start_mirroring();
 }
 
 void Checkpointer::on_guest_consumed(const wire::Consumed& consumed) {

@@ -13,6 +13,7 @@
 
 #include "base/histogram.h"
 #include "protocol/flow/controller.h"
+#include "protocol/flow/twins_rest.h"
 #include "protocol/replica/batcher.h"
 #include "protocol/replica/peer.h"
 
@@ -52,6 +53,10 @@ class Checkpointer {
   bool wants_cut() const { return step_ == Step::kReady; }
   // After the `last` one the guest stays parked, until abandon().
   void cut(const wire::Batch& batch, bool last);
+  void on_miscompares(uint64_t count) { twins_rest_.on_miscompares(count, clocks_.now); }
+  // For the next cut.
+  void allow_rest(bool is_allowed) { allows_rest_ = is_allowed; }
+  bool twin_rests() const { return cut_.twin_rests != 0; }
   // The last one is confirmed, and neither guest will change again.
   bool stands_still() const {
     return cut_.last != 0 && last_confirmed_ == last_cut_ && !capturing_;
@@ -100,6 +105,7 @@ class Checkpointer {
   };
 
   void count_wait();
+  void rest_or_wake_twin(bool may_rest);
   bool may_overlap() const;
   Time earliest_start() const;
   void on_captured();
@@ -114,7 +120,9 @@ class Checkpointer {
   Counts& counts_;
   const Controller& controller_;
 
+  TwinsRest twins_rest_{settings_.storm};
   Step step_ = Step::kPreparing;
+  bool allows_rest_ = false;
   bool capturing_ = false;  // the confirmation can overtake the news that capturing is over
   bool forced_ = false;
   bool needed_ = false;

@@ -102,7 +102,7 @@ struct Cut {
   uint8_t has_paused_call = 0;
   uint8_t setbacks = 0;
   uint8_t may_hang_unseen = 0;
-  uint8_t unused[1] = {};
+  uint8_t twin_rests = 0;       // from here to the next cut: see TwinsRest
   uint64_t may_be_dying = 0;    // so no disk is to have it in place of an earlier one
   uint64_t may_stay_aside = 0;  // the primary knows of no reason to install it
   uint64_t release = 0;         // the id of the one whose image it is

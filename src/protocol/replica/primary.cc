@@ -320,7 +320,17 @@ void Primary::cut() {
   }
   // A new build has no twin yet to be judged by.
   if (deploy_.stage != Deploy::Stage::kCopying) runaway_guard_.guard(guest_.last_fed() + 1);
+  checkpointer_->allow_rest(twin_may_rest());
   issue_batch(wire::Batch::kCut);
+}
+
+// A backup that hears the clients must be told what was streamed. And a short timeout for the guest
+// needs a twin to compare with.
+bool Primary::twin_may_rest() const {
+  const Settings& settings = replica_.settings;
+  return !settings.shared_mac && settings.guest_timeout >= kDefaultGuestTimeout &&
+         session_.record().backup && !deploy_.is_under_way() && !wants_switchover() &&
+         replica_.environment.guest_release().cores >= settings.storm.least_cores;
 }
 
 void Primary::on_guest_output(const Output& output) {
@@ -359,6 +369,7 @@ void Primary::on_guest_consumed(const wire::Consumed& consumed) {
   watch_for_death(consumed);
   suspicion_.on_guest_consumed(consumed);
   runaway_guard_.primary_consumed(consumed);
+  if (consumed.batch >= last_cut_.batch) runaway_guard_.set_twin_rests(twin_rests());
   batcher_.primary_consumed(consumed.batch, controller_.longest_guest_lag());
   comparator_.consumed(lockstep::kPrimary, consumed.batch);
   if (checkpointer_) checkpointer_->on_guest_consumed(consumed);
@@ -482,6 +493,7 @@ bool Primary::on_progress(const Progress& progress) {
   runaway_guard_.backup_consumed(progress.consumed);
   backups_held_bytes_ = progress.held_bytes;
   miscompares_ += progress.new_miscompares;
+  checkpointer_->on_miscompares(progress.new_miscompares);
   if (progress.needs_checkpoint != 0) checkpointer_->need(waited);
   if (batcher_.backup_lag() < lag || batcher_.backup_lag() == Duration{}) note_released();
   return true;

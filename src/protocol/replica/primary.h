@@ -69,6 +69,8 @@ class Primary : public Role {
   Time keep_checkpoints();
   bool wants_cut() const;
   void cut();
+  bool twin_may_rest() const;
+  bool twin_rests() const { return checkpointer_ && checkpointer_->twin_rests(); }
 
   // Output: releasing it, or following the backup as that does.
   bool has_cut() const { return checkpointer_ && checkpointer_->last_cut() > 0; }

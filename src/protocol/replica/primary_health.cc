@@ -212,7 +212,7 @@ Readings Primary::readings() const {
                              replica_.health.path_probe.has_found_a_break());
   readings.backup_installs = ack.installs != 0;
   readings.backup_stutters = replica_.outflow.discards() && triage_.partner_stutters();
-  readings.backup_only_waits = replica_.settings.mode == Mode::kPeriodic;
+  readings.backup_only_waits = replica_.settings.mode == Mode::kPeriodic || twin_rests();
   readings.backup_is_silent = peer_->is_silent();
   // A joiner's guest is idle until it has the first checkpoint, which says nothing of its speed.
   // After a switchover, nothing is known of the backup's until its first ack.
@@ -332,6 +332,7 @@ void Primary::describe(Status& status) const {
   }
   status.checkpoints = counts_.committed;
   status.forced_checkpoints = counts_.forced;
+  status.twin_rests = twin_rests();
   status.checkpoints_paused = counts_.paused;
   status.checkpoints_waited = counts_.waited;
   status.miscompares = miscompares_;

@@ -108,6 +108,13 @@ void Releaser::adopt_resets() {
   unmatched_resets_.clear();
 }
 
+void Releaser::set_mode(Mode mode) {
+  if (std::exchange(mode_, mode) == mode || !rto_recovery_) return;
+  rto_recovery_->end();
+  rto_recovery_.reset();
+  active_at_[kBackup] = clocks_.now;
+}
+
 void Releaser::commit(uint64_t batch) {
   phase_ = Phase::kComparing;
   if (!rto_recovery_) rto_recovery_.emplace(comparator_, clocks_.now);

@@ -42,6 +42,9 @@ class Releaser {
   void pass_cut() { phase_ = Phase::kComparing; }
   // As far as the next cut, if that has come.
   void compare_kept();
+  // Just before a commit(), from which the guest rests or runs.
+  void set_mode(Mode mode);
+  Mode mode() const { return mode_; }
   // No output of the primary's that has been compared is from a later one.
   uint64_t latest_batch() const { return latest_batch_; }
 
@@ -62,7 +65,7 @@ class Releaser {
   lockstep::Comparator& comparator_;
   RecentResets& resets_;
   const Clocks& clocks_;
-  const Mode mode_;
+  Mode mode_;
   Phase phase_ = Phase::kJoining;
   ReportDecoder decoder_;
   uint64_t primarys_batch_ = 0;  // the last whose end has been compared

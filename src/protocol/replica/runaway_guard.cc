@@ -65,8 +65,7 @@ bool RunawayGuard::delays_cut() const {
 }
 
 bool RunawayGuard::suspects_primary() const {
-  return settings_.mode == Mode::kLockstep &&
-         primary_runaways_ > std::max(backup_runaways_, twins_most());
+  return twin_runs() && primary_runaways_ > std::max(backup_runaways_, twins_most());
 }
 
 void RunawayGuard::guard(uint64_t cut) {
@@ -74,7 +73,7 @@ void RunawayGuard::guard(uint64_t cut) {
   moved_at_ = clocks_.awake;
   was_worse_for_long_ = worse_since_.has_value();
   if (!has_backup()) return allow(UINT8_MAX);
-  if (settings_.mode == Mode::kPeriodic)
+  if (!twin_runs())
     return allow(expects_long_request() ? UINT8_MAX : backup_runaways_, backup_deadlocks_);
   allow(0);
   unheard_since_ = clocks_.awake;

@@ -36,6 +36,8 @@ class RunawayGuard {
 
   void primary_consumed(const wire::Consumed& consumed);
   void backup_consumed(const wire::Consumed& consumed);
+  // For the batches that the guest has yet to finish. It is then as in periodic mode.
+  void set_twin_rests(bool rests) { twin_rests_ = rests; }
 
   // Time stands still in a batch, so a thread that spins until some moment needs a few more first.
   bool delays_cut() const;
@@ -51,6 +53,7 @@ class RunawayGuard {
 
  private:
   bool has_backup() const { return record_.backup.has_value(); }
+  bool twin_runs() const { return settings_.mode == Mode::kLockstep && !twin_rests_; }
   void compare();
   uint8_t twins_most() const;
   bool expects_long_request() const { return clocks_.awake < expects_long_request_until_; }
@@ -60,6 +63,7 @@ class RunawayGuard {
   const Clocks& clocks_;
   const Record& record_;
   const Settings& settings_;
+  bool twin_rests_ = false;
   uint8_t primary_runaways_ = 0;
   uint8_t backup_runaways_ = 0;
   uint8_t backup_deadlocks_ = 0;

@@ -19,6 +19,7 @@ struct Status {
   bool is_protected = false;
   Obstacle obstacle = Obstacle::kNone;
   bool congested = false;
+  bool twin_rests = false;
   Hearing hearing = Hearing::kNotAsked;
   bool wants_backup = false;
   Warmth spare = Warmth::kNone;  // the pair's, or on a spare its own
