@@ -106,6 +106,7 @@ class Epoll final : public File {
         if (first_kept == nullptr) first_kept = &watch;
       }
     }
+    if (cores::are_several()) note_poll(count < events.size());
     for (size_t left = injecting(Inject::kAll) ? count : 0; left > 1; --left) {
       std::swap(events[left - 1], events[injected_below(left)]);
     }

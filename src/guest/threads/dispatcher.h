@@ -29,6 +29,8 @@ class Dispatcher {
   // False once it has stayed so often in a row that the others' calls should be served. It may be
   // spinning until they are.
   bool take_short_stay() { return short_stays_++ < kMostShortStays; }
+  // It is getting on, so has_overrun() times it afresh.
+  void renew_turn() { turns_[current_].used_before_ns = 0; }
   // Returns on the thread's own core.
   void move_to_core();
   // Returns on core 0, at the thread's next turn.

@@ -29,9 +29,9 @@ constexpr int64_t kSharedBackgroundTurnNs = 10 * kMillisecond;
 // Calls are served only in a batch. So one that no client waits for stays open for the busy
 // threads, until there is input or for this long.
 constexpr int64_t kLongestOpenBatchNs = kMillisecond;
-// A thread that always finds more to do keeps its batch from being finished. With this many open,
-// no more are taken until it has caught up. That is about 3 ms of the main load.
-constexpr uint32_t kMaxOpenBatches = 128;
+// A thread that has fallen behind keeps its batch from being finished. With this many open, no more
+// are taken until it has caught up. That is about 12 ms of the main load.
+constexpr uint32_t kMaxOpenBatches = 512;
 // A core that is polling begins a thread within a microsecond. One that takes this long is asleep,
 // or is waiting for a processor, and core 0 has nothing better to do than its work.
 constexpr int64_t kStandInAfterNs = 20'000;
@@ -398,6 +398,15 @@ void move_to_core_zero() {
   const int64_t ran_ticks = ticks() - machine().left_at_ticks;
   if (machine().core != 0) cores::give_back_thread();
   if (site != 0) machine().call_sites.count(site, ran_ticks);
+}
+
+void note_poll(bool was_told_all) {
+  Thread& thread = *running_thread;
+  if (thread.polled_in_batch > thread.woken_in_batch) {
+    thread.woken_in_batch = thread.polled_in_batch;
+    dispatcher->renew_turn();
+  }
+  if (was_told_all) thread.polled_in_batch = batch_count;
 }
 
 size_t running_processor() { return cores::are_several() ? dispatcher->processor() : 0; }

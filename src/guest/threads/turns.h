@@ -63,6 +63,9 @@ inline void spend(Effort effort) {
 void move_to_own_core(const Frame* frame);
 // And this is for a thread that enters the runtime.
 void move_to_core_zero();
+// The running thread has asked an epoll for more work. So it has dealt with all that it was last
+// told of, and earlier batches need not wait for it, though it may never run out of work.
+void note_poll(bool was_told_all);
 // The number of its processor, as the server knows it.
 size_t running_processor();
 
