@@ -262,7 +262,7 @@ bool stays_on_core_zero(CallSites::Site site) {
                      (thread_count == 1 || machine().input.empty());
   const bool calls_soon =
       machine().call_sites.calls_again_soon(site) && !leases::expects_several_reads();
-  return alone || (calls_soon && dispatcher->take_short_stay()) || dispatcher->core_is_absent();
+  return alone || ((calls_soon || dispatcher->core_is_absent()) && dispatcher->take_short_stay());
 }
 
 void move_all(Queue& from, Queue& to) {
