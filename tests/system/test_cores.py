@@ -100,3 +100,21 @@ class Authorizer(FaultTest):
                 lambda now: (now["machines"]["b"] or {}).get("images_differed_total"),
                 timeout_s=30,
             )
+
+    def rest_through_a_takeover(self, storage):
+        def rests(status):
+            return (status["machines"].get(status["primary"]) or {}).get("twin_rests")
+
+        lab = self.start_lab(cores=2, threads=2, storage=storage)
+        with self.load(lab, rate=10_000, connections=4000, connection_skew=0, hw_share=1):
+            lab.wait_for("the twin to rest", lambda now: now["protected"] and rests(now), timeout_s=60)
+            outcome = endure(lab, Step("kill primary", LASTING_S))
+            self.assertEqual(outcome.during["primary"], outcome.before["backup"])
+            lab.wait_for("the new twin to rest", lambda now: now["protected"] and rests(now), timeout_s=60)
+        lab.wait_for("it to wake", lambda now: now["protected"] and rests(now) is False, timeout_s=90)
+
+    def test_a_twin_that_rests_in_a_storm_can_take_over_and_wakes_afterwards(self):
+        self.rest_through_a_takeover("none")
+
+    def test_so_can_one_with_storage(self):
+        self.rest_through_a_takeover(None)
