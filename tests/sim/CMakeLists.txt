@@ -44,6 +44,7 @@ set(aims ${CMAKE_CURRENT_SOURCE_DIR}/aims)
 # Neither a spare nor a disk then makes up for a wrong verdict.
 set(bare_pair --set machines=2 --set stores=false --set pause_when_alone=false)
 
+sim_catches(early_input_fed "[a-zP]" --runs 3000 ${storms})
 sim_catches(early_release "P1: port [0-9]+ was sent (bytes|part of a connection)" --runs 1500)
 set(trio --set machines=3 --set "weather=single faults" --set pause_when_alone=false)
 sim_catches(alone_beside_a_spare "rule 20" --runs 1500 ${trio})

@@ -107,7 +107,7 @@ void Scenario::pin_the_rest(Script& script) {
   script.pin("unflooded_machine", unflooded_machine);
   datagrams = script.choose("datagrams", false);
   if (script.choose("storms", false)) {
-    settings.storm = {.least_cores = 0,
+    settings.storm = {.even_on_one_core = true,
                       .miscompares_per_second = 1,
                       .excess_miscompares = 1.5,
                       .first_rest = 20ms,

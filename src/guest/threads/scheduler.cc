@@ -76,7 +76,8 @@ void report_oldest(int64_t next_ns, size_t runaway_threads) {
                                        .handles_fault = is_crashing(),
                                        .phase = server_phase,
                                        .may_hang_unseen = inner_waits::may_hang_unseen(),
-                                       .cannot_wake = cannot_wake()})});
+                                       .cannot_wake = cannot_wake(),
+                                       .has_several_cores = cores::are_several()})});
   publish_records();
   publish_notes();
   patching::publish();

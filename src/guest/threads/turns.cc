@@ -402,10 +402,11 @@ void move_to_core_zero() {
 
 void note_poll(bool was_told_all) {
   Thread& thread = *running_thread;
-  if (thread.polled_in_batch > thread.woken_in_batch) {
-    thread.woken_in_batch = thread.polled_in_batch;
-    dispatcher->renew_turn();
-  }
+  // It has a backlog at worst, and its budget of effort ends any loop of polls.
+  dispatcher->renew_turn();
+  if (open_batches() == kMaxOpenBatches && thread.woken_in_batch == dispatcher->oldest_batch())
+    watchdog::begin_batch();
+  thread.woken_in_batch = std::max(thread.woken_in_batch, thread.polled_in_batch);
   if (was_told_all) thread.polled_in_batch = batch_count;
 }
 

@@ -33,7 +33,7 @@ inline constexpr Duration fast_guest_timeout(Mode mode) {
 
 // See TwinsRest. Only the simulator, whose loads are small, has other values.
 struct StormSettings {
-  uint64_t least_cores = 2;
+  bool even_on_one_core = false;
   // A storm begins once there have been so many miscompares beyond this rate.
   double miscompares_per_second = 4000;
   double excess_miscompares = 1500;

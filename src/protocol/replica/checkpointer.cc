@@ -85,8 +85,6 @@ Time Checkpointer::earliest_start() const {
 void Checkpointer::cut(const wire::Batch& batch, bool last) {
   ABREAST_CHECK(step_ == Step::kReady && !capturing_);
   step_ = Step::kParking;
-  // Only a twin that runs can show that these are no hang.
-  const bool needs_twin = cut_.runaway_threads != 0 || cut_.has_inner_waits != 0;
   cut_ = {batch.number, batch.stamp_ns, last};
   cut_.may_stay_aside =
       (for_disks_ || requested_ || !needed_) && !overwrites_ && !last && last_cut_ > 0;
@@ -95,7 +93,7 @@ void Checkpointer::cut(const wire::Batch& batch, bool last) {
   cut_awake_ = clocks_.awake;
   if (!holding_since_) holding_since_ = clocks_.awake;
   ++last_cut_;
-  if (settings_.mode == Mode::kLockstep) rest_or_wake_twin(allows_rest_ && !last && !needs_twin);
+  if (settings_.mode == Mode::kLockstep) rest_or_wake_twin(allows_rest_ && !last && may_race_);
 }
 
 // A joiner's guest is woken like one that has rested.
@@ -110,6 +108,7 @@ void Checkpointer::rest_or_wake_twin(bool may_rest) {
 void Checkpointer::on_guest_consumed(const wire::Consumed& consumed) {
   consumed_at_ = clocks_.awake;
   may_hang_unseen_ = consumed.may_hang_unseen != 0;
+  may_race_ = consumed.has_several_cores != 0 || settings_.storm.even_on_one_core;
   if (consumed.batch != cut_.batch) return;
   cut_.may_hang_unseen = consumed.may_hang_unseen;
   cut_.runaway_threads = consumed.runaway_threads;

@@ -123,6 +123,7 @@ class Checkpointer {
   TwinsRest twins_rest_{settings_.storm};
   Step step_ = Step::kPreparing;
   bool allows_rest_ = false;
+  bool may_race_ = false;
   bool capturing_ = false;  // the confirmation can overtake the news that capturing is over
   bool forced_ = false;
   bool needed_ = false;

@@ -330,7 +330,7 @@ bool Primary::twin_may_rest() const {
   const Settings& settings = replica_.settings;
   return !settings.shared_mac && settings.guest_timeout >= kDefaultGuestTimeout &&
          session_.record().backup && !deploy_.is_under_way() && !wants_switchover() &&
-         replica_.environment.guest_release().cores >= settings.storm.least_cores;
+         !runaway_guard_.needs_twin();
 }
 
 void Primary::on_guest_output(const Output& output) {

@@ -6,6 +6,7 @@ namespace abreast::replica {
 
 constexpr Duration kLongestCutDelay = 100ms;
 constexpr Duration kLongestWaitForBackup = 200ms;
+constexpr Duration kLongComputation = 200ms;
 constexpr Duration kTwinsPeakCountsFor = 1s;
 // Clients' timers have backed off by then, but not so far.
 constexpr Duration kLongRequestComesWithin = 60s;
@@ -23,6 +24,10 @@ void RunawayGuard::primary_consumed(const wire::Consumed& consumed) {
                           ? std::min(consumed.runaway_threads, backup_runaways_)
                           : consumed.runaway_threads;
   moved_at_ = clocks_.awake;
+  has_runaways_since_ =
+      primary_runaways_ == 0 ? Time::max() : std::min(has_runaways_since_, moved_at_);
+  if (has_runaways_since_ <= moved_at_ - kLongComputation)
+    needs_twin_until_ = moved_at_ + kLongRequestComesWithin;
   if (primary_runaways_ > backup_runaways_ && expects_long_request()) expect_long_request();
   if (consumed.batch == cut_) {
     backup_runaways_ = consumed.runaway_threads;

@@ -43,6 +43,8 @@ class RunawayGuard {
   bool delays_cut() const;
   // Its twin may have the only sound state.
   bool suspects_primary() const;
+  // The server has lately computed for long, and only a twin can show that to be no hang.
+  bool needs_twin() const { return clocks_.awake < needs_twin_until_; }
   // Call before the guest is fed a cut.
   void guard(uint64_t cut);
   // Lets the guest finish the cut as it is, if there is no backup to take over, or that is too slow
@@ -69,6 +71,8 @@ class RunawayGuard {
   uint8_t backup_deadlocks_ = 0;
   uint8_t twins_peak_ = 0;
   Time twins_peak_at_{};
+  Time has_runaways_since_ = Time::max();
+  Time needs_twin_until_ = Time::min();
   bool was_worse_for_long_ = false;  // when the cut was made
   Time expects_long_request_until_ = Time::min();
   Time moved_at_{};  // when the guest last finished a batch, or was fed the cut

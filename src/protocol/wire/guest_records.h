@@ -227,7 +227,8 @@ struct Consumed {
   // have missed a wake-up and look idle, and a twin that has not differed is worth keeping.
   uint8_t may_hang_unseen = 0;
   uint8_t cannot_wake = 0;  // each thread waits for another, and no timer is set
-  uint8_t spare[4] = {};
+  uint8_t has_several_cores = 0;
+  uint8_t spare[3] = {};
 };
 
 // The guest's whole state is in its image, which it won't touch until it is resumed. The image may
