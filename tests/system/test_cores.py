@@ -103,7 +103,7 @@ class Authorizer(FaultTest):
 
     def rest_through_a_takeover(self, storage):
         def rests(status):
-            return (status["machines"].get(status["primary"]) or {}).get("twin_rests")
+            return status.get("twin_rests")
 
         lab = self.start_lab(cores=2, threads=2, storage=storage)
         with self.load(lab, rate=10_000, connections=4000, connection_skew=0, hw_share=1):
