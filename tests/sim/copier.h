@@ -37,7 +37,9 @@ class Copier final : checkpoint::WorkerPool, checkpoint::ProofChecker {
   void capture(uint64_t checkpoint);
   void save();
   void review();
-  void set_guest_rests(bool rests) { receiver_.value().set_guest_runs(!rests); }
+  void set_twin_rests(bool rests) {
+    sender_ ? sender_->set_twin_rests(rests) : receiver_.value().set_guest_runs(!rests);
+  }
   void install();
   void keep_aside();
   void hand_over() { endpoint().hand_over(); }

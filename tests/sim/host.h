@@ -122,7 +122,7 @@ class Host final : public replica::Environment {
   void start_receiving_image(uint64_t epoch) override;
   void start_receiving_beside_guest(uint64_t epoch) override;
   void review_image() override { process_->copier->review(); }
-  void set_guest_rests(bool rests) override;
+  void set_twin_rests(bool rests) override;
   void install_image() override;
   void keep_image_aside() override;
   size_t stale_image_bytes() override;

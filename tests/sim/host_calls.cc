@@ -366,8 +366,8 @@ void Host::start_receiving_beside_guest(uint64_t epoch) {
   start_receiving_image(epoch);
 }
 
-void Host::set_guest_rests(bool rests) {
-  process_->copier->set_guest_rests(rests);
+void Host::set_twin_rests(bool rests) {
+  process_->copier->set_twin_rests(rests);
   world_.count(rests ? "twins that rested" : "twins that woke");
 }
 

@@ -124,7 +124,7 @@ class ScriptedEnvironment : public replica::Environment {
   void start_receiving_image(uint64_t /*epoch*/) override {}
   void start_receiving_beside_guest(uint64_t epoch) override { start_receiving_image(epoch); }
   void review_image() override {}
-  void set_guest_rests(bool /*rests*/) override {}
+  void set_twin_rests(bool /*rests*/) override {}
   void install_image() override { installing = true; }
   size_t stale_image_bytes() override { return 0; }
   void discard_shadow() override { ++shadows_discarded; }

@@ -101,7 +101,7 @@ class RealEnvironment final : public replica::Environment {
     start_receiving_image(epoch);
   }
   void review_image() override { link_.command_image({Order::kReview}); }
-  void set_guest_rests(bool rests) override {
+  void set_twin_rests(bool rests) override {
     link_.command_image({rests ? Order::kRest : Order::kWake});
   }
   void install_image() override { link_.command_image({Order::kInstall}); }

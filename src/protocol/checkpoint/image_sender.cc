@@ -91,6 +91,7 @@ void ImageSender::capture(uint64_t checkpoint) {
   if (state_ == State::kFailed) return;
   ABREAST_CHECK(state_ == State::kReady && checkpoint == checkpoint_);
   state_ = State::kCapturing;
+  round_due_ = round_began_ = std::nullopt;  // the capture finishes that round
 }
 
 void ImageSender::save() {
@@ -195,7 +196,7 @@ void ImageSender::save_pages() {
 }
 
 ImageSender::Wait ImageSender::advance(Time now) {
-  ABREAST_CHECK(round_.empty() && !round_began_ && !round_due_);
+  ABREAST_CHECK((round_.empty() || state_ == State::kCapturing) && !round_began_ && !round_due_);
   switch (state_) {
     case State::kStarting:
       return start(now);
@@ -229,6 +230,10 @@ ImageSender::Wait ImageSender::advance(Time now) {
       end_checkpoint();
       break;
     case State::kReady:
+      if (!twin_rests_) return {Time::max(), awaits_answer()};
+      // Threads that have queues take a while to get to the cut.
+      round_due_ = now < alert_until_ ? now + kHurriedPeriod : rhythm_.due();
+      break;
     case State::kFailed:
       return {Time::max(), awaits_answer()};
   }
@@ -392,7 +397,7 @@ void ImageSender::start_shrinking(Time now) {
   window_.reset();
   alert_until_ = now + kCutComesWithin;
   state_ = State::kShrinking;
-  if (tracker_.can_hurry_for_cut() && (sink_ == nullptr || checkpoint_ == 1)) {
+  if (tracker_.can_hurry_for_cut() && !twin_rests_ && (sink_ == nullptr || checkpoint_ == 1)) {
     send(Kind::kPrepare);
     tracker_.prepare_for_cut();
     give_up_at_ = now + std::max(kMaxWaitForGuests, round_trip_ / 2);
@@ -517,8 +522,8 @@ void ImageSender::begin_round(Time now) {
   round_began_ = now;
   has_long_round_ = false;
   take_pages(Take::kSome);
-  cut_is_near() ? deferred_.release_into(round_.pages, round_.lines)
-                : deferred_.exchange(round_.pages, round_.lines, now);
+  cut_is_near() || twin_rests_ ? deferred_.release_into(round_.pages, round_.lines)
+                               : deferred_.exchange(round_.pages, round_.lines, now);
 }
 
 void ImageSender::end_round(Time now) {

@@ -44,6 +44,8 @@ class ImageSender final : public ImageEndpoint {
   // `proves`, each checkpoint is followed by the whole image.
   ImageSender(Setup setup, const PageHashKey& key, uint64_t history, bool proves);
 
+  // Cuts then come all the time, and all output waits for them. So nothing is put off for one.
+  void set_twin_rests(bool rests) { twin_rests_ = rests; }
   // Leads to kReadyToCut.
   void prepare_cut();
   // After kReadyToCut, with the guest parked. Leads to kCaptured.
@@ -137,6 +139,7 @@ class ImageSender final : public ImageEndpoint {
   const bool proves_;
   ShadowLog& log_ = tracker_.shadow_log();
   State state_ = State::kStarting;
+  bool twin_rests_ = false;
   bool cut_wanted_ = false;
   bool save_wanted_ = false;
   bool owes_captured_ = false;     // for a save, once the sink has taken all of it

@@ -259,8 +259,11 @@ inline constexpr Duration kLoadIsSampledInRestEvery = 250ms;
 inline constexpr int kSamplesInUsualLoad = 4;
 // Races go with the square of the load.
 inline constexpr double kRestEndsAtShareOfLoad = 0.5;
-// Every answer waits for a checkpoint while the twin rests, so they are no further apart than this.
-inline constexpr Duration kSpacingInRest = 2ms;
+// Every answer waits for a checkpoint while the twin rests. But the guest needs its time too, so it
+// runs for this many times its last pause, within these bounds.
+inline constexpr int kRunPerPause = 8;
+inline constexpr Duration kShortestRun = 1ms;
+inline constexpr Duration kLongestUsualRun = 3500us;
 
 // Finding a backup that clients don't hear.
 

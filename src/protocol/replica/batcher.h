@@ -55,6 +55,7 @@ class Batcher {
   void stop_mirroring();
   // Likewise none, but it has yet to finish those that have been issued.
   void wind_up_mirroring() { last_mirrored_ = guest_.last_fed(); }
+  bool winds_up() const { return last_mirrored_.has_value(); }
   bool mirroring() const { return backup_consumed_ && !last_mirrored_; }
   // Returns false if the backup can't have consumed that.
   bool backup_consumed(const wire::Consumed& consumed);

@@ -62,17 +62,23 @@ Time Checkpointer::advance() {
 
 // Behind a backup or a link that is slow, more checkpoints would only make a queue.
 bool Checkpointer::may_overlap() const {
-  return for_disks_ && batcher_.mirroring() && cut_.may_stay_aside != 0 &&
+  const bool twin_passes = for_disks_ && batcher_.mirroring() && cut_.may_stay_aside != 0;
+  return (twin_passes || (twin_rests() && !batcher_.winds_up())) &&
          unconfirmed_.size() < tuning::kMostCheckpointsInFlight &&
          clocks_.now < unconfirmed_.front().cut_at + peer_.round_trip().recent() -
                            peer_.round_trip().queueing() + tuning::kConfirmationIsLateAfter;
 }
 
 Time Checkpointer::earliest_start() const {
+  if (twin_rests()) {
+    const Duration pause = std::min(resumed_at_ - cut_at_, tuning::kLongestRest);
+    return resumed_at_ +
+           std::max(pause, std::clamp(pause * tuning::kRunPerPause, tuning::kShortestRun,
+                                      tuning::kLongestUsualRun));
+  }
   // In periodic mode all output waits for the checkpoint, so putting it off for a backlog would
   // help nobody.
-  const Time spaced = began_at_ + std::min(settings_.checkpoint_spacing,
-                                           twin_rests() ? tuning::kSpacingInRest : Duration::max());
+  const Time spaced = began_at_ + settings_.checkpoint_spacing;
   if (!batcher_.mirroring())
     return std::max(spaced, confirmed_at_ + std::min(last_pause_, tuning::kLongestRest));
   // The disks have a spacing of their own, and their checkpoints hold up only this guest.
@@ -99,9 +105,11 @@ void Checkpointer::cut(const wire::Batch& batch, bool last) {
 // A joiner's guest is woken like one that has rested.
 void Checkpointer::rest_or_wake_twin(bool may_rest) {
   const bool has_run = batcher_.mirroring();
+  const bool has_rested = twin_rests();
   cut_.twin_rests = twins_rest_.decide(clocks_.now, batcher_.packets(), may_rest);
   if (twin_rests() || !has_run) cut_.may_stay_aside = 0;
   if (twin_rests() && has_run) batcher_.wind_up_mirroring();
+  if (twin_rests() != has_rested) image_.set_twin_rests(twin_rests());
   if (!twin_rests() && !has_run) batcher_.start_mirroring();
 }
 

@@ -6,7 +6,7 @@
 namespace abreast::replica {
 
 bool Installer::expects(uint64_t checkpoint) const {
-  const size_t most_in_flight = last_may_stay_aside_ ? tuning::kMostCheckpointsInFlight : 1;
+  const size_t most_in_flight = next_may_overlap_ ? tuning::kMostCheckpointsInFlight : 1;
   return checkpoint == last_cut() + 1 && checkpoint <= confirmed_ + most_in_flight;
 }
 
@@ -23,7 +23,7 @@ bool Installer::add(const Offsets& part) {
 
 void Installer::on_cut(const Cut& cut) {
   ahead_.push_back({cut, std::exchange(offsets_, {})});
-  last_may_stay_aside_ = cut.may_stay_aside != 0 && confirmed_ > 0;
+  next_may_overlap_ = (cut.may_stay_aside != 0 || cut.twin_rests != 0) && confirmed_ > 0;
 }
 
 bool Installer::on_arrived(uint64_t checkpoint) {
@@ -46,7 +46,7 @@ void Installer::install(const std::function<void()>& with_offsets) {
   changes.insert(changes.end(), offsets.begin(), offsets.end());
   guest_.restore(cut.batch, changes);
   if (std::exchange(guest_rests_, cut.twin_rests) != cut.twin_rests)
-    image_.set_guest_rests(guest_rests_ != 0);
+    image_.set_twin_rests(guest_rests_ != 0);
   ahead_.pop_front();
   confirmed_ = ++passed_;
   guest_state_ = GuestState::kBeingOverwritten;

@@ -63,7 +63,7 @@ class Installer {
   uint64_t passed_ = confirmed_;           // or installed
   std::deque<Checkpoint> ahead_;           // whose cuts have come, and have yet to be passed
   std::vector<lockstep::Offset> offsets_;  // of the one after those
-  bool last_may_stay_aside_ = false;
+  bool next_may_overlap_ = false;
   uint8_t guest_rests_ = 0;
   // How the primary's differ from those of the last install.
   lockstep::Rewriter::Table offsets_aside_ = guest_.rewriter().empty_table();
