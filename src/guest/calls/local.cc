@@ -65,6 +65,7 @@ long receive_pieces(int fd, const iovec* vectors, size_t count, int flags) {
   Lease& lease = own_parcel().leases[index];
   Buffers buffers(vectors, count);
   if (buffers.remaining() == 0) return kNotHere;
+  if (parcels().cut_is_waiting && own_parcel().chosen != index) return kNotHere;
   own_parcel().chosen.store(index, std::memory_order_release);
   const Lease::Use before = lease.use;
   Lease::Use after = before;

@@ -23,7 +23,10 @@ void note_transfer(const File& file, Errand errand) {
 }
 
 File* find_file_to_read(int fd) {
-  if (cores::are_several()) leases::note_read(fd);
+  if (cores::are_several()) {
+    give_way_to_cut();
+    leases::note_read(fd);
+  }
   return find_file(fd);
 }
 

@@ -62,6 +62,7 @@ struct Parcels {
   // The readings of the clocks, as of the latest batch.
   alignas(128) std::atomic<int64_t> monotonic_ns;
   std::atomic<int64_t> time_of_day_ns;
+  std::atomic<bool> cut_is_waiting;  // so a thread comes to core 0 for its next request
   std::array<Parcel, kMaxCores + 1> of_cores;
 };
 

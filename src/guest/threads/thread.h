@@ -83,6 +83,7 @@ struct Thread final : Timer, heap::Allocated {
   bool was_held_in_background = false;  // see turns.cc
   uint8_t last_core = 0;                // 0 if it has had no turn on one of several
   int read_fd = -1;                     // that it has read on core 0, since it was last lent
+  uint8_t polls_to_catch_up = 0;        // see give_way_to_cut()
   ThreadSignals signals;
   EntropyChoice entropy;
 

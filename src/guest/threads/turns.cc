@@ -6,6 +6,7 @@
 #include "guest/core/kernel.h"
 #include "guest/threads/dispatcher.h"
 #include "guest/threads/inner_waits.h"
+#include "guest/threads/lease.h"
 #include "guest/threads/leases.h"
 #include "guest/threads/mutex_waits.h"
 #include "guest/threads/phase.h"
@@ -132,6 +133,7 @@ size_t runaway_threads() {
 void begin_batch() {
   ++batch_count;
   take_batch();
+  if (cores::are_several()) parcels().cut_is_waiting = at_cut() && !twin_runs_batch() && (control().trial & 2) != 0;
   ready_the_deferred();
 }
 
@@ -407,7 +409,14 @@ void note_poll(bool was_told_all) {
   if (open_batches() == kMaxOpenBatches && thread.woken_in_batch == dispatcher->oldest_batch())
     watchdog::begin_batch();
   thread.woken_in_batch = std::max(thread.woken_in_batch, thread.polled_in_batch);
+  if (thread.polls_to_catch_up > 0) --thread.polls_to_catch_up;
   if (was_told_all) thread.polled_in_batch = batch_count;
+}
+
+void give_way_to_cut() {
+  if (!parcels().cut_is_waiting || running_thread->polls_to_catch_up > 0) return;
+  running_thread->polls_to_catch_up = 1;
+  defer_running_thread();
 }
 
 size_t running_processor() { return cores::are_several() ? dispatcher->processor() : 0; }

@@ -66,6 +66,9 @@ void move_to_core_zero();
 // The running thread has asked an epoll for more work. So it has dealt with all that it was last
 // told of, and earlier batches need not wait for it, though it may never run out of work.
 void note_poll(bool was_told_all);
+// Call before a read. If a cut is waiting, the thread leaves the rest of its work until after it,
+// unless it has yet to finish what it left at the last.
+void give_way_to_cut();
 // The number of its processor, as the server knows it.
 size_t running_processor();
 
