@@ -239,6 +239,7 @@ struct Control {
   int32_t adopted_image_fd;  // if not 0: see adopt_image()
   uint64_t injection_seed;
   int64_t spin_ns;
+  uint64_t trial;
   std::atomic<int64_t> spin_between_cores_ns;  // when a core waits for another; may change later
   uint32_t service_address;
   Inject inject;

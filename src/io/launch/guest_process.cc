@@ -124,6 +124,7 @@ GuestProcess::GuestProcess(const Options& options)
   const Descriptor files_writer(ends[1]);
   control_->spin_ns = options.spin.count();
   allow_polling(true);
+  control_->trial = options.spin.count() / 1000 - 200;  // machine.spin_us carries the switches
   control_->service_address = options.service.value;
   ABREAST_CHECK(options.destinations.size() <= wire::kMaxDestinations);
   control_->destination_count = options.destinations.size();

@@ -3,7 +3,25 @@
 #include "base/check.h"
 #include "protocol/flow/tuning.h"
 
+#include <cstdio>
 namespace abreast::replica {
+namespace {
+std::array<std::vector<int64_t>, 4> spans;
+Time parked_at;
+void span(int kind, Duration took) {
+  spans[kind].push_back(took / 1us);
+  static Time shown = Clock::now();
+  if (kind != 3 || Clock::now() < shown + 2s) return;
+  shown = Clock::now();
+  std::string line = "SPANS";
+  for (auto& each : spans) {
+    std::ranges::sort(each);
+    if (!each.empty()) line += " " + std::to_string(each[each.size() / 2]) + "/" + std::to_string(each[each.size() * 95 / 100]);
+    each.clear();
+  }
+  fprintf(stderr, "%s\n", line.c_str());
+}
+}  // namespace
 
 Checkpointer::Checkpointer(ImagePort& image, Guest& guest, const Clocks& clocks,
                            const Settings& settings, Batcher& batcher, const Peer& peer,
@@ -96,6 +114,7 @@ void Checkpointer::cut(const wire::Batch& batch, bool last) {
       (for_disks_ || requested_ || !needed_) && !overwrites_ && !last && last_cut_ > 0;
   requested_ = overwrites_ = for_disks_ = false;
   cut_at_ = clocks_.now;
+  span(0, cut_at_ - began_at_);
   cut_awake_ = clocks_.awake;
   if (!holding_since_) holding_since_ = clocks_.awake;
   ++last_cut_;
@@ -137,6 +156,7 @@ std::optional<Cut> Checkpointer::capture(const std::function<void()>& before) {
       std::exchange(needed_, false) ? std::min(needed_since_, cut_awake_) : cut_awake_;
   unconfirmed_.push_back({cut_.batch, cut_at_, awaited_since + way, forced_});
   before();
+  span(1, (parked_at = clocks_.now) - cut_at_);
   image_.capture_image(last_cut_);
   return cut_;
 }
@@ -152,6 +172,7 @@ std::optional<uint64_t> Checkpointer::on_confirm(uint64_t checkpoint) {
   const Unconfirmed confirmed = unconfirmed_.front();
   unconfirmed_.pop_front();
   last_confirmed_ = checkpoint;
+  span(3, clocks_.now - parked_at);
   batcher_.backup_restored(confirmed.batch);
   ++counts_.committed;
   counts_.waited.add(clocks_.now - confirmed.cut_at);
@@ -186,6 +207,7 @@ void Checkpointer::resume_guest() {
   counts_.paused.add(clocks_.now - cut_at_);
   resumed_at_ = clocks_.now;
   batcher_.guest_resumed();
+  span(2, clocks_.now - parked_at);
   guest_.resume();
 }
 
