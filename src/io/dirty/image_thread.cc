@@ -6,6 +6,7 @@
 #include "base/poll.h"
 #include "base/random.h"
 
+#include "base/tally.h"
 namespace abreast::dirty {
 
 using checkpoint::ImageEndpoint;
@@ -119,6 +120,8 @@ void ImageThread::run() {
     // A sender that is woken and then not run would otherwise seem to be waiting for the link.
     next.until =
         std::min(next.until, receiver_ ? check_guest_can_run(now) : now + kCheckDeliveryEvery);
+    show_tallies();
+    Tally tally{endpoint.sink_holds_shadow() ? 'D' : 'w'};
     if (next.until > now) wait(next, endpoint.alert_until());
   }
 }
@@ -171,6 +174,7 @@ void ImageThread::check_files(uint64_t installed) {
 }
 
 void ImageThread::await_file_check() {
+  Tally tally{'F'};
   while (image_.guest().is_checking_files()) {
     check_stopping();
     check_guest_can_run(Clock::now());

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include "base/tally.h"
 namespace abreast::dirty {
 namespace {
 
@@ -36,6 +37,7 @@ void Scrubber::await_cut() {
 }
 
 void Scrubber::advance() {
+  Tally tally{'s'};
   if (!logs_.empty()) protection_patrol_.advance([&](Extent slice) { look_for_strays(slice); });
   if (!shadow_is_whole_) return;
   content_patrol_.advance([&](Extent slice) {
@@ -63,6 +65,7 @@ void Scrubber::clear(checkpoint::Writes given) {
 }
 
 void Scrubber::take_missed(PageList& pages) {
+  Tally tally{'m'};
   shadow_is_whole_ = true;
   PageSet suspects;
   for (const auto& [page, lines] : std::exchange(suspects_, {})) suspects.insert(page);

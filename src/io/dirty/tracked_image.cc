@@ -5,6 +5,7 @@
 
 #include "guest/page_table.h"
 
+#include "base/tally.h"
 namespace abreast::dirty {
 namespace {
 
@@ -283,6 +284,7 @@ void TrackedImage::free_page_tables_outside(const Extents& extents) {
 }
 
 void TrackedImage::give_back_zeros(PageList& pages) {
+  Tally tally{'z'};
   const PageNumber first_free = (window_.image_offset + guest::kNotedBytes) / kPageBytes;
   const checkpoint::Image both = image();
   std::erase_if(pages, [&](PageNumber page) {

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/error.h"
 
+#include "base/tally.h"
 namespace abreast::checkpoint {
 
 constexpr Duration kCutComesWithin = 3ms;
@@ -70,12 +71,14 @@ Time ImageReceiver::review_due() const {
 }
 
 void ImageReceiver::review_some() {
+  Tally tally{'v'};
   tracker_.take_some(pages_);
   rhythm_.took(pages_.size());
   restorer_.review({pages_, tracker_.lines_taken()});
 }
 
 void ImageReceiver::review_all() {
+  Tally tally{'t'};
   tracker_.take_all(pages_);
   tracker_.protect_in_batch();  // the guest is parked, and has nothing better to do
   rhythm_.took(pages_.size());

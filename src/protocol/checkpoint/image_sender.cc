@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/error.h"
 
+#include "base/tally.h"
 namespace abreast::checkpoint {
 namespace {
 
@@ -100,6 +101,7 @@ void ImageSender::save() {
 }
 
 ImageSender::Wait ImageSender::step(Time now) {
+  Tally tally{'T'};
   if (state_ == State::kFailed) return kUntilOrdered;
   rhythm_.set_time(now);
   if (const auto began = std::exchange(save_began_, std::nullopt); began && window_)
@@ -501,6 +503,7 @@ void ImageSender::end_checkpoint() {
 
 // A tracker that throws may have lost some.
 void ImageSender::take_pages(Take take) {
+  Tally tally{'t'};
   const bool knew_all_writes = std::exchange(knows_all_writes_, false);
   take == Take::kAll ? tracker_.take_all(round_.pages) : tracker_.take_some(round_.pages);
   knows_all_writes_ = knew_all_writes;
@@ -547,6 +550,9 @@ size_t ImageSender::compress_from_bytes() const {
 void ImageSender::send_from_round(size_t most_pages) {
   const Writes part = round_.take_part(most_pages);
   effort_.pages += part.pages.size();
+  int64_t whole = 0, lines = 0;
+  for (size_t at = 0; at < part.pages.size(); ++at) part.lines_at(at) == kAllLines ? ++whole : lines += std::popcount(part.lines_at(at));
+  tallies[int('P')] += part.pages.size(), tallies[int('W')] += whole, tallies[int('L')] += lines;
   send_changes(part);
 }
 
@@ -585,10 +591,12 @@ void ImageSender::copy_changes(Writes writes) {
 }
 
 void ImageSender::tell_sink() {
+  Tally tally{'k'};
   for (Gathered& gathered : gathered_) gathered.changed.hand_to(*sink_);
 }
 
 void ImageSender::send_part(Pages part, const std::function<void(Share, Gathered&)>& gather) {
+  Tally tally{'c'};
   const Image image = tracker_.image();
   const bool hashes_miss = miss_rate_ > kMaxMissRate;
   const bool hashing = !hashes_miss || pages_since_hashes_ >= kPagesBetweenTrials;
@@ -681,6 +689,7 @@ void ImageSender::measure_link() {
 bool ImageSender::is_neighbour() const { return round_trip_ <= kRoundTripOfNeighbours; }
 
 bool ImageSender::flush(Time now) {
+  Tally tally{'f'};
   const uint64_t before_bytes = link_.sent_bytes();
   if (window_) window_->follow(now, throttle_);
   if (!window_) {

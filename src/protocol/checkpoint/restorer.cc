@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/tally.h"
 namespace abreast::checkpoint {
 
 // Walking the map takes as long as it is large, so it gives back the room that a burst took.
@@ -18,6 +19,7 @@ Restorer::Restorer(const Image& image, WorkerPool& pool, ShadowLog* log, Sink* s
 // afterwards.
 
 bool Restorer::apply(const std::vector<Bytes>& parts) {
+  Tally tally{'a'};
   if (!read(parts)) return false;
   differing_.resize(changes_.size());
   pool_.run(changes_.size(), [&](Share share) {
@@ -43,6 +45,7 @@ bool Restorer::apply(const std::vector<Bytes>& parts) {
 }
 
 bool Restorer::read(const std::vector<Bytes>& parts) {
+  Tally tally{'r'};
   std::array<Bytes, kMaxDeltasAtOnce> deltas;
   size_t count = 0;
   size_t bytes = 0;
@@ -132,6 +135,7 @@ void Restorer::review(Writes writes) {
 }
 
 void Restorer::install() {
+  Tally tally{'i'};
   installing_.assign(stale_.begin(), stale_.end());
   pool_.run(stale_lines_ / kLinesAsSlowAsPage, [&](Share share) {
     // The list names no page twice, so any split of it will do.

@@ -11,9 +11,9 @@ Time parked_at;
 void span(int kind, Duration took) {
   spans[kind].push_back(took / 1us);
   static Time shown = Clock::now();
-  if (kind != 3 || Clock::now() < shown + 2s) return;
+  if (kind != 3 || Clock::now() < shown + 1s) return;
   shown = Clock::now();
-  std::string line = "SPANS";
+  std::string line = "SPANS " + std::to_string(time(nullptr));
   for (auto& each : spans) {
     std::ranges::sort(each);
     if (!each.empty()) line += " " + std::to_string(each[each.size() / 2]) + "/" + std::to_string(each[each.size() * 95 / 100]);

@@ -2,6 +2,7 @@
 
 #include "protocol/store/entries.h"
 
+#include "base/tally.h"
 namespace abreast::store {
 namespace {
 
@@ -95,6 +96,7 @@ bool Journal::make_room_for_words() {
 }
 
 void Journal::commit() {
+  Tally tally{'J'};
   is_committing_ = store_.post_manifests();
   follow_store();
   if (is_committing_) try_to_commit();
@@ -102,6 +104,7 @@ void Journal::commit() {
 
 // A thread that is always busy may note far more than a frame between two steps.
 Time Journal::step(Time now) {
+  Tally tally{'j'};
   notes_in_step_ = 0;
   const uint64_t owed_frames =
       std::exchange(listed_in_step_bytes_, 0) * kWrittenForEachListed / tuning_.frame_bytes;
