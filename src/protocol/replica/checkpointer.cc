@@ -124,7 +124,7 @@ void Checkpointer::cut(const wire::Batch& batch, bool last) {
 // A joiner's guest is woken like one that has rested.
 void Checkpointer::rest_or_wake_twin(bool may_rest) {
   const bool has_run = batcher_.mirroring();
-  const bool has_rested = twin_rests();
+  const bool has_rested = twins_rest_.ends_at().has_value();
   cut_.twin_rests = twins_rest_.decide(clocks_.now, batcher_.packets(), may_rest);
   if (twin_rests() || !has_run) cut_.may_stay_aside = 0;
   if (twin_rests() && has_run) batcher_.wind_up_mirroring();
