@@ -255,6 +255,8 @@ inline constexpr Duration kLongestBackoff = 4s;
 
 // Each time that the twin is woken in vain costs clients some tens of milliseconds.
 inline constexpr int kRestGrowsBy = 8;
+// So this share of the miscompares that make a storm is counted from the start.
+inline constexpr double kStormIsPresumedAtWaking = 0.85;
 inline constexpr Duration kLoadIsSampledInRestEvery = 250ms;
 inline constexpr int kSamplesInUsualLoad = 4;
 // Races go with the square of the load.

@@ -34,7 +34,7 @@ bool TwinsRest::decide(Time now, uint64_t packets, bool is_allowed) {
     if (is_allowed && now < *ends_at_ && !load_has_fallen({now, packets})) return true;
     ends_at_.reset();
     woken_at_ = now;
-    excess_miscompares_ = 0;
+    excess_miscompares_ = settings_.excess_miscompares * tuning::kStormIsPresumedAtWaking;
     return false;
   }
   forgive(now);

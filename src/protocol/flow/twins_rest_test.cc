@@ -35,8 +35,8 @@ TEST(TwinsRest, ALastingStormWakesItEverMoreRarely) {
   Pair pair;
   EXPECT_GT(pair.run(1s, 400'000, 60'000), 900ms);
   const Duration awake = 300s - pair.run(300s, 400'000, 60'000);
-  EXPECT_GT(awake, 100ms);
-  EXPECT_LT(awake, 400ms);
+  EXPECT_GT(awake, 30ms);
+  EXPECT_LT(awake, 150ms);
 }
 
 TEST(TwinsRest, ItWakesSoonAfterTheLoadHasFallen) {
