@@ -143,6 +143,18 @@ bool Dispatcher::has_overrun(int64_t most_ns) {
   return false;
 }
 
+bool Dispatcher::renew_if_all_answer(int64_t within_ticks) {
+  const uint64_t oldest = oldest_batch();
+  for (size_t core = 1; core <= cores::count(); ++core) {
+    const Turn& turn = turns_[core];
+    const bool holds_up =
+        turn.thread != nullptr && !turn.background && turn.thread->woken_in_batch == oldest;
+    if (holds_up && ticks() > machine().answered_at_ticks[core] + within_ticks) return false;
+  }
+  for (Turn& turn : turns_) turn.used_before_ns = 0;
+  return true;
+}
+
 void Dispatcher::move_all_to_background() {
   for (Turn& turn : turns_) {
     if (turn.thread != nullptr && !std::exchange(turn.background, true)) {

@@ -68,6 +68,9 @@ class Dispatcher {
 
   // Whether a turn in the foreground has used this much of its core since this was first asked.
   bool has_overrun(int64_t most_ns);
+  // Whether each turn that holds up the oldest batch has written to a socket within so many ticks.
+  // If so, all turns are timed afresh.
+  bool renew_if_all_answer(int64_t within_ticks);
   void move_all_to_background();
   // These take effect in serve_next(). The second frees one core at a time.
   void preempt_all();

@@ -37,6 +37,11 @@ constexpr uint32_t kMaxOpenBatches = 512;
 // or is waiting for a processor, and core 0 has nothing better to do than its work.
 constexpr int64_t kStandInAfterNs = 20'000;
 
+// A thread that keeps answering clients has a backlog, and is not computing. So it stays in the
+// foreground, but not for so long that the host would take the guest for stuck.
+constexpr int64_t kAnswersWithinTicks = 25'000'000;
+constexpr int kMostReprieves = 5;
+
 Immortal<Queue> ready;
 Immortal<Queue> deferred;  // ready in the next batch
 Immortal<Queue> busy;
@@ -48,6 +53,8 @@ uint64_t batch_count = 0;
 int64_t crashing_until_ns = 0;
 // The batch should be over. Turns are now short, and nobody new becomes ready in it.
 bool overdue = false;
+uint64_t reprieved_batch = 0;
+int reprieves = 0;  // of that one
 
 Immortal<Dispatcher> dispatcher;
 Immortal<Thread> ended;  // stands for a thread that has exited, until another runs
@@ -217,12 +224,23 @@ bool try_to_begin_turn() {
   return true;
 }
 
+bool reprieve_threads_with_backlogs() {
+  const uint64_t oldest = dispatcher->oldest_batch();
+  if (std::exchange(reprieved_batch, oldest) != oldest) reprieves = 0;
+  if (overdue || ++reprieves > kMostReprieves ||
+      !dispatcher->renew_if_all_answer(kAnswersWithinTicks))
+    return false;
+  watchdog::begin_batch();
+  return true;
+}
+
 // The dispatcher's policy. It runs on the batch stack.
 [[noreturn]] void run_on_several_cores() {
   dispatcher->finish_run();
   int64_t open_until_ns = 0;
   for (cores::Patience patience;;) {
-    if (std::exchange(machine().watchdog.wants_turn, false) && dispatcher->foreground() > 0) {
+    if (std::exchange(machine().watchdog.wants_turn, false) && dispatcher->foreground() > 0 &&
+        !reprieve_threads_with_backlogs()) {
       dispatcher->move_all_to_background();
       overdue = true;
     }
@@ -254,8 +272,6 @@ bool try_to_begin_turn() {
     }
   }
 }
-
-int64_t ticks() { return static_cast<int64_t>(__builtin_ia32_rdtsc()); }
 
 bool stays_on_core_zero(CallSites::Site site) {
   if (dispatcher->in_background() || machine().watchdog.wants_turn) return false;
