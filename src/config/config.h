@@ -141,7 +141,7 @@ struct Link {
   // Gathering for 500 us took p99 from 95 ms to 13, on a network that was short of packets. No
   // fixed time is set by default, since the round trip gives a good one, and a gain over that was
   // not measured. Set it on a short link that is still short of packets. journal/gathering-input.md
-  std::optional<Duration> gather;  // by default it follows the round trip
+  std::optional<Duration> gather;  // by default it follows the round trip and the load
   Duration dial_timeout = 300ms;
   Path certificate;
   Path key;

@@ -11,5 +11,5 @@ abreast_library(host
   USES admin disk fleet mirror tunnels web OpenSSL::Crypto PkgConfig::SYSTEMD)
 
 abreast_test(host_test
-  SOURCES frame_ages_test.cc memory_watch_test.cc settings_test.cc supervisor_test.cc watchdog_test.cc
+  SOURCES frame_ages_test.cc gathering_test.cc memory_watch_test.cc settings_test.cc supervisor_test.cc watchdog_test.cc
   USES host)

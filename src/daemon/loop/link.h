@@ -75,7 +75,9 @@ class Link {
   uint64_t fed_bytes() const { return fed_earlier_bytes_ + (feed_ ? feed_->sent_bytes() : 0); }
 
   // How long clients' packets should gather, so that they cross the link together.
-  Duration gather() const { return gather_; }
+  Duration gather(Duration for_load) const {
+    return config_.link.gather ? gather_ : std::max(gather_, for_load);
+  }
   Duration distance() const { return distance_; }  // see replica::LinkPort
 
   // What to poll, and whether there is more to deliver even if nothing is ready.
