@@ -12,6 +12,10 @@ namespace {
 // The other senders sleep until these have more than they can do, since a thread that is used at
 // all takes a core to spin on.
 constexpr size_t kUsualSenders = 2;
+// So does the second, while frames are further apart than this. One is then busy for a fifth of the
+// time.
+constexpr Duration kGapOfALightLoad = 30us;
+constexpr int kFramesBetweenLooks = 256;
 // Enough to keep a thread busy while another wakes.
 constexpr size_t kOverflowAtFrames = 32;
 // Enough to keep a thread busy until its owner looks again. More threads share what two may have.
@@ -51,6 +55,10 @@ bool PacketPort::send(Bytes frame, uint32_t flow) {
 }
 
 bool PacketPort::queue(Bytes frame, uint32_t flow) {
+  if (++frames_ % kFramesBetweenLooks == 0) {
+    const Time before = std::exchange(counted_at_, Clock::now());
+    load_is_light_ = counted_at_ - before > kFramesBetweenLooks * kGapOfALightLoad;
+  }
   // Mixed first, because flows made from port numbers are often all even.
   const size_t group = static_cast<uint32_t>(flow * 0x9e3779b1U) * routes_.size() >> 32;
   Route& route = routes_[group];
@@ -65,10 +73,11 @@ bool PacketPort::queue(Bytes frame, uint32_t flow) {
 }
 
 size_t PacketPort::best_sender(size_t group) {
-  const size_t usual = group % std::min(senders_.size(), kUsualSenders);
-  if (senders_.size() <= kUsualSenders || !senders_[usual]->has_waiting(kOverflowAtFrames))
+  const size_t usual_count = std::min(senders_.size(), load_is_light_ ? 1 : kUsualSenders);
+  const size_t usual = group % usual_count;
+  if (senders_.size() == usual_count || !senders_[usual]->has_waiting(kOverflowAtFrames))
     return usual;
-  for (size_t other = kUsualSenders; other < senders_.size(); ++other) {
+  for (size_t other = usual_count; other < senders_.size(); ++other) {
     if (!senders_[other]->has_waiting(kOverflowAtFrames)) return other;
   }
   return group % senders_.size();

@@ -106,6 +106,9 @@ class PacketPort {
   const size_t max_frames_per_s_;
   const bool has_threads_;
   Pace pace_;
+  uint64_t frames_ = 0;
+  Time counted_at_{};
+  bool load_is_light_ = true;
   std::array<Route, 512> routes_;
   std::vector<std::unique_ptr<FrameSender>> senders_;
 };
