@@ -22,8 +22,10 @@ class Gathering {
     if (now < measured_at_ + kMeasureEvery) return time_;
     measured_at_ = now;
     rate_.update(now, static_cast<double>(packets));
-    const double share = std::clamp(rate_.per_second() / from_ - 1, 0.0, 1.0);
-    return time_ = duration_cast<Duration>(share * replica::tuning::kLongestGatherForLoad);
+    const double excess = std::max(rate_.per_second() / from_ - 1, 0.0);
+    time_ = std::min(duration_cast<Duration>(excess * replica::tuning::kGatherForAsManyAgain),
+                     replica::tuning::kLongestGather);
+    return time_;
   }
 
  private:

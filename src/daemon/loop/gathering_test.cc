@@ -18,7 +18,7 @@ struct GatheringTest : testing::Test {
 TEST_F(GatheringTest, ComesAndGoesWithTheLoad) {
   Gathering gathering(/*spins=*/true);
   EXPECT_EQ(after_a_second(gathering, 105), 0us);
-  EXPECT_EQ(after_a_second(gathering, 2000), replica::tuning::kLongestGatherForLoad);
+  EXPECT_EQ(after_a_second(gathering, 2000), replica::tuning::kLongestGather);
   EXPECT_EQ(after_a_second(gathering, 105), 0us);
 }
 

@@ -383,11 +383,11 @@ inline constexpr int kGathersInRoundTrip = 4;
 // That is 15 requests of the main load, which fill their packets. More would only keep them
 // waiting.
 inline constexpr Duration kLongestGather = 250us;
-// They also gather once so many come, and for the longest at twice as many. The first is just above
+// They also gather once so many come, and longer the more there are. The first is just above
 // the main load, and the second is for a machine whose threads don't spin.
 inline constexpr double kGatherFromPacketsPerSecond = 150'000;
-inline constexpr double kGatherAsleepFromPacketsPerSecond = 30'000;
-inline constexpr Duration kLongestGatherForLoad = 100us;
+inline constexpr double kGatherAsleepFromPacketsPerSecond = 40'000;
+inline constexpr Duration kGatherForAsManyAgain = 100us;
 // The primary's output crosses the link at the end of its batch. A long batch's goes in parts, of
 // this size or age, so that the backup can compare meanwhile.
 inline constexpr size_t kFullMessageBytes = 64 << 10;
