@@ -23,6 +23,27 @@ The profile is now flat. Copying is first, with 0.25 µs for both loops and the 
 
 **A table of our own.** Boost's takes two misses in a row for a lookup, and has no call to prefetch. With linear probing at half full, the hash alone gives the lines. It costs memory: about 25 MiB more on a primary with 100,000 connections, by arithmetic.
 
+## A whole pair
+
+These are single runs on 32 calm EPYC cores, without storage: 2 million cards, 100,000 connections, and steps of 2 s. The build had the changes above, and patched stores.
+A cell has p99 in ms, and then the shares of time in which the primary's loop and the backup's guest were busy.
+
+| lab | packets gather | 150,000/s | 200,000 | 250,000 |
+|---|---|---|---|---|
+| as usual | no | 0.9; 0.94, 0.87 | 2.1; 0.95, 0.95 | 21; 0.96, 0.98 |
+| | up to 100 µs | 1.1; 0.70, 0.77 | 1.8; 0.77, 0.91 | 72; 0.90, 0.96 |
+| `--machine-cores 10` | no | 27; 0.94, 0.91 | | |
+| | up to 100 µs | 21; 0.72, 0.75 | | |
+| `--machine-cores 9 --client-rps 14` | no | 1.2; 0.95, 0.88 | 5.6; 0.95, 0.91 | 110; 0.94, 0.97 |
+| | up to 100 µs | 1.0; 0.72, 0.71 | 2.3; 0.70, 0.80 | 31; 0.81, 0.95 |
+
+- **The guest's one core is the limit,** at about 3.8 µs a request.
+- **Gathering frees a quarter of the primary's loop,** for at most 0.07 ms at the median, and doesn't raise that limit. Those rows also prefetch the receive ring, which was not measured alone.
+  By their slope, the loop takes about 1.4 µs for a request and 50 for a batch, most of that probably for the link's writes.
+- **Ten cores gave a machine only two senders,** which were full: a frame takes 11 µs here.
+- **Steering takes a frame to 7 µs,** and makes the load's own sends late: by 1.7 and 17 ms at p99, against 0.09. So it stays off by default, even with cores set apart.
+- **With four cores a machine,** the main load's p99 was 4.5, 26 and 13 ms, and with gathering 19, 6.5 and 2.2. The backup's loop did the sending, and was over 90% busy.
+
 ## Not built
 
 - **Health checks on a timer.** In a profile with one request a round, no part of them took over 0.07 µs. That round's write to the link takes several µs.
