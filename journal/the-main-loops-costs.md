@@ -44,7 +44,24 @@ A cell has p99 in ms, and then the shares of time in which the primary's loop an
 - **Steering takes a frame to 7 µs,** and makes the load's own sends late: by 1.7 and 17 ms at p99, against 0.09. So it stays off by default, even with cores set apart.
 - **With four cores a machine,** the main load's p99 was 4.5, 26 and 13 ms, and with gathering 19, 6.5 and 2.2. The backup's loop did the sending, and was over 90% busy.
 
+## Senders follow the load
+
+A machine now has a sending thread for each two cores, and at most eight. Under 33,000 frames a second only one is used, or none if threads don't spin. Packets gather for up to 250 µs.
+These runs had the main load with 2 million cards, for 4 s each, without storage.
+
+| | p50 ms | p99 ms | cores: primary, backup | stolen s |
+|---|---|---|---|---|
+| four cores a machine, three runs | 0.60, 0.58, 0.66 | 1.5, 1.3, 1.7 | 1.5, 2.2 | 0.2 at most |
+| nothing pinned, one run | 0.107 | 2.9 | 2.3, 4.2 | 1.9 |
+| `9392a07`, one run | 0.112 | 0.41 | 2.4, 4.4 | 0 |
+| `solo`, one run | 0.036 | 0.15 | 4.0 | 0 |
+
+On four cores the backup's loop is now half busy, for 0.45 of a core more. The longer gathering and the threads were not measured apart, nor was the light load.
+A rising load had p99s of 1.0, 11 and 261 ms at 150,000, 200,000 and 250,000, with 6 s stolen. The same run of `9392a07` had 35 s stolen, and shows nothing.
+So the main load's p99 has not been brought within 1.5 times `solo`'s, and twice the old highest rate has not been shown.
+
 ## Not built
 
+- **A thread for the link's writes,** and dividing the loops by connection. By the slope above, the primary's loop is full near 500,000 requests/s. The guest and the image are full long before.
 - **Health checks on a timer.** In a profile with one request a round, no part of them took over 0.07 µs. That round's write to the link takes several µs.
 - **One record for each connection,** shared by the rewriter, the codecs and the comparator. They have different lifetimes, and prefetching hides most of what it would save.
