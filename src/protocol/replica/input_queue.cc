@@ -105,7 +105,10 @@ bool InputQueue::extend(Entry& entry, const wire::Segment& last, const wire::Seg
   entry.packet.clear();
   wire::append_packet(entry.packet, merged);
   bytes_ += added->size();
-  if (!added->empty()) ++entry.merged;
+  if (!added->empty()) {
+    ++entry.merged;
+    ++merged_;
+  }
   return true;
 }
 
@@ -137,6 +140,7 @@ InputQueue::Entry InputQueue::take(uint64_t number) {
   const size_t index = number - taken_ - 1;
   Entry entry = std::exchange(entries_[index], {});
   if (places_[index].full_before > 0) busy_.erase({places_[index].full_before, number});
+  merged_ -= entry.merged;
   bytes_ -= entry.packet.size();
   for (; !entries_.empty() && entries_.front().packet.empty(); ++taken_) {
     entries_.pop_front();

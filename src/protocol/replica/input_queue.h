@@ -32,7 +32,10 @@ class InputQueue {
   };
 
   bool empty() const { return entries_.empty(); }
-  bool has_room() const { return entries_.size() < kMaxPackets && bytes_ < most_bytes_; }
+  bool has_room() const {
+    return entries_.size() < kMaxPackets &&
+           std::max(bytes_, (entries_.size() + merged_) * kLeastBytesPerSegment) < most_bytes_;
+  }
   // One that has been taken out of turn is still among them, with no packet.
   const std::deque<Entry>& entries() const { return entries_; }
   void make_room_for(size_t connections) {
@@ -68,6 +71,8 @@ class InputQueue {
   // With the port's, enough for all that the main load's clients send in a minute's outage.
   static constexpr size_t kMaxPackets = 1 << 19;
   static constexpr size_t kLeastBytes = 48 << 20;
+  // Each may draw an answer, however small it is, and though it has merged.
+  static constexpr size_t kLeastBytesPerSegment = 192;
   // A client whose packet is dropped backs off for several times its wait. So each may have about
   // as much waiting as it sends before its first ACK.
   static constexpr size_t kBytesPerConnection = 8 << 10;
@@ -78,6 +83,7 @@ class InputQueue {
   std::deque<Entry> entries_;  // the first is always waiting
   std::deque<Place> places_;
   size_t bytes_ = 0;
+  size_t merged_ = 0;
   size_t most_bytes_ = kLeastBytes;
   std::set<std::pair<uint32_t, uint64_t>> busy_;  // `full_before`, and that entry's number
   std::vector<uint64_t> hastened_;                // the next is last
