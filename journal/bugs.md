@@ -211,4 +211,4 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 253 | [The faulty winner of a try went alone](tracing-the-last-fresh-seeds.md#a-try-passed-for-a-diagnosis) | fixed |
 | 254 | [A replica ignored the version in a late answer, and missed a rollback](tracing-the-last-fresh-seeds.md#a-late-answers-version-was-ignored) | fixed |
 | 290 | [An upload moved one small window for each sync](bug-290-an-upload-moved-one-small-window-for-each-sync.md) | fixed |
-| 255 | [A disk served, though the spare knew of a later record](bug-255-a-disk-served-though-the-spare-knew-of-a-later-record.md) | **open**, wholly or in part |
+| 255 | [A disk served, though the spare knew of a later record](bug-255-a-disk-served-though-the-spare-knew-of-a-later-record.md) | fixed |

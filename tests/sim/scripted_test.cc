@@ -77,8 +77,7 @@ TEST(Scripted, TheEndOfAnOverloadPassesForNoStuckGuest) {
 }
 
 TEST(Scripted, NoDiskServesWhileTheSpareKnowsOfALaterRecord) {
-  const std::string failure = failure_of("spare_unheard_in_recovery", "P5");
-  support::known_bug(255, [&] { EXPECT_EQ(failure, ""); });
+  expect_to_pass("spare_unheard_in_recovery");
 }
 
 TEST(Scripted, TheServiceOutlastsThreeLongBlackouts) { expect_to_pass("three_blackouts"); }

@@ -10,6 +10,8 @@ using store::Condition;
 constexpr Duration kLeastSilence = 600ms;
 constexpr int kTouchesMissed = 2;
 constexpr Duration kAskEvery = 200ms;
+constexpr Duration kSpareAnswersWithin = 500ms;
+constexpr size_t kMaxSparesAsked = 8;
 constexpr Duration kTestimonyLasts = 1s;
 constexpr Duration kClaimAgainAfter = 100ms;
 constexpr size_t kMaxClaims = 32;  // whose answers are awaited
@@ -38,6 +40,7 @@ void Recovery::on_record(const Record& record, const ArbiterReply& reply, bool h
     has_notices_ = false;
     later_record_.reset();
     witnesses_.clear();
+    spares_.clear();
   }
   has_notices_ |= has_notices;
   for (const std::string& text : reply.notices) {
@@ -47,6 +50,9 @@ void Recovery::on_record(const Record& record, const ArbiterReply& reply, bool h
     const std::optional<Testimony> notice = decode_testimony(text);
     if (notice && notice->record && notice->record->is_later_than(record))
       later_record_ = notice->record;
+    if (notice && !notice->record && notice->witness.address != replica_.settings.link_address &&
+        spares_.size() < kMaxSparesAsked)
+      spares_.try_emplace(notice->witness.address, Time::max());
   }
 }
 
@@ -65,6 +71,8 @@ void Recovery::on_testimony(const Testimony& testimony) {
   for (const std::optional<Record>& theirs : {testimony.record, testimony.latest_seen}) {
     if (theirs && theirs->is_later_than(*record_)) later_record_ = theirs;
   }
+  if (const auto spare = spares_.find(testimony.witness.address); spare != spares_.end())
+    spare->second = Time::min();
   if (others().contains(testimony.witness.name))
     witnesses_[testimony.witness.name] = {clocks_.now, testimony};
 }
@@ -159,6 +167,10 @@ void Recovery::ask_witnesses() {
   std::set<std::string> addresses;
   for (const auto& [name, address] : others()) addresses.insert(address);
   for (const std::string& address : replica_.canvass.acquaintances()) addresses.insert(address);
+  for (auto& [address, awaited_until] : spares_) {
+    addresses.insert(address);
+    awaited_until = std::min(awaited_until, clocks_.now + kSpareAnswersWithin);
+  }
   for (const std::string& address : addresses)
     replica_.environment.ask_machine(++replica_.last_request_id, address);
 }
@@ -208,6 +220,8 @@ std::optional<std::string> Recovery::reason_to_wait() const {
     if (theirs.stored > own || (theirs.stored == own && name < replica_.settings.name))
       return fmt::format("The service is down. {} is bringing it back from its disk.", name);
   }
+  if (std::ranges::any_of(spares_, [&](const auto& spare) { return clocks_.now < spare.second; }))
+    return "The service is down. Asking the spares whether they know of a later record.";
   if (clocks_.now < replica_.crash_trial.may_recover_at() && !is_restart_ordered()) {
     return "The server crashed again soon after it had come back. Waiting to try once more. "
            "`abreast restart` starts it anew on its files.";

@@ -87,6 +87,8 @@ class Recovery {
   Time later_since_{};
   std::map<std::string, Witness> witnesses_;
   Time asked_at_ = Time::min();
+  // Those that have left their addresses beside the record, and until when each one is awaited.
+  std::map<std::string, Time> spares_;
 
   std::optional<store::Found> found_;
   std::optional<ServiceDescription> service_;
