@@ -36,6 +36,13 @@ The window now starts at a multiple of 16 GiB in the image, so that stored memor
 - A primary whose old guest did not park within 400 ms gave that guest up. The simulator showed that it may be the only state. The primary now waits, and tells its backup that the guest is stuck.
 - A spare whose source died while it fetched the release waited a second before it asked again, and the primary went alone meanwhile. It now asks again in each new epoch.
 
+## What a second reader found
+
+- **Bug 295.** A descriptor that the store had refused, such as a pipe with queued jobs, was lost without a question. Refusals are now counted, and need a confirmation.
+- **Bug 296.** A new build that opened any port was taken to ignore the store, and a confirmed deploy then ran it without the store. So a metrics port wiped a ledger. That guess now only leads to a question, and nothing but `--drop-store` withholds the store.
+- **Bug 297.** `abreast signal` on a lone primary returned before the disk had the signal. An operator's order now counts as output that waits for the disks.
+- **Bug 298.** No frame was read during a trial, so ARP went unanswered, and a dial failed after 3 s. Frames are now read, and clients' segments wait in the input queue.
+
 ## Figures
 
 `./run bench deploy`, three runs, with 0.33 to 0.38 s stolen in each. No run had a reset, a wrong answer or a byte released alone. Times are in ms.

@@ -212,3 +212,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 254 | [A replica ignored the version in a late answer, and missed a rollback](tracing-the-last-fresh-seeds.md#a-late-answers-version-was-ignored) | fixed |
 | 290 | [An upload moved one small window for each sync](bug-290-an-upload-moved-one-small-window-for-each-sync.md) | fixed |
 | 255 | [A disk served, though the spare knew of a later record](bug-255-a-disk-served-though-the-spare-knew-of-a-later-record.md) | fixed |
+| 295 | [A deploy lost a descriptor that the store had refused](a-deploy-changes-the-process-and-not-the-image.md#what-a-second-reader-found) | fixed |
+| 296 | [A port of the new build cost it the stored state](a-deploy-changes-the-process-and-not-the-image.md#what-a-second-reader-found) | fixed |
+| 297 | [A power cut undid a signal](a-deploy-changes-the-process-and-not-the-image.md#what-a-second-reader-found) | fixed |
+| 298 | [ARP went unanswered during a deploy](a-deploy-changes-the-process-and-not-the-image.md#what-a-second-reader-found) | fixed |

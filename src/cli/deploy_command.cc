@@ -67,20 +67,17 @@ void confirm(const config::Config& config, const Options& options, const char* l
 }
 
 void deploy(const config::Config& config, const Options& options) {
-  constexpr const char* kLosesAll = "its memory and every connection";
   if (config.in_fleet()) throw Error("A fleet's services cannot be deployed yet.");
   replica::DeployOrder order = order_for(config, options);
-  if (options.drops_store) confirm(config, options, kLosesAll);
+  if (options.drops_store) confirm(config, options, "its memory and every connection");
   Json report = attempt(config, order);
-  // Clients never wait for an operator: each of these attempts has been rolled back.
-  while (report.at("loss") != "none") {
-    order.may_lose = true;
-    order.drops_store = report.at("loss") == "store not taken";
-    fmt::print(stderr, "{} It has been rolled back, and carries on.\n",
+  // Clients never wait for an operator, so that attempt has been rolled back.
+  if (report.at("loss") != "none") {
+    fmt::print(stderr, "{} The deploy has been rolled back.\n",
                report.at("reason").get<std::string>());
-    confirm(
-        config, options,
-        order.drops_store ? kLosesAll : "all of its memory and connections that it does not store");
+    confirm(config, options,
+            "all memory and connections that it does not hand over through the store");
+    order.may_lose = true;
     report = attempt(config, order);
   }
   const std::string reason = report.at("reason");

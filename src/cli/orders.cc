@@ -23,6 +23,7 @@ void wait_for_backups_copy(const config::Config& config, const char* failure) {
   // The next checkpoint to be confirmed may have been cut before the change.
   const uint64_t enough = ask(config, "status").at("checkpoints_total").get<uint64_t>() + 2;
   wait_on_primary(config, failure, [&](const Json& status) {
+    if (status.value("has_unsaved_order", false)) return false;
     if (status.at("backup").is_null() || status.at("checkpoints_total") >= enough) return true;
     try {
       ask(config, "checkpoint");

@@ -9,7 +9,8 @@ namespace abreast::cli {
 // The first gives the status of which the condition held.
 nlohmann::json wait_on_primary(const config::Config& config, const char* failure,
                                const std::function<bool(const nlohmann::json& status)>& holds);
-// Until all that the guest has done so far would survive a failover, in whatever mode.
+// Until all that the guest has done so far would survive a failover, in whatever mode, and with
+// storage its orders would survive a power cut.
 void wait_for_backups_copy(const config::Config& config, const char* failure);
 
 }  // namespace abreast::cli

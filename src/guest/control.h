@@ -212,7 +212,8 @@ struct Bequest {
   int32_t exit_status = 0;  // as a shell shows it
   uint32_t stored_sockets = 0;
   uint32_t stored_files = 0;
-  uint32_t lost_connections = 0;  // that it had neither closed nor stored
+  uint32_t refused_descriptors = 0;  // that it has tried to store
+  uint32_t lost_connections = 0;     // that it had neither closed nor stored
   // These pages are not handed over. The next guest's image must have them at the same addresses.
   uint32_t kept_count = 0;
   std::array<Region, 64> kept{};

@@ -17,6 +17,30 @@ from test_redis import Connection
 
 # No test depends on how long a build takes to start on a crowded machine.
 PATIENT = ["--timeout", "20"]
+# Keeps its one client and a ledger in the store, and runs each line that it is sent as Python.
+STORING = """
+import os, signal, socket, struct, sys, time
+def tell(text, *fds):
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
+        manager.connect(os.environ["NOTIFY_SOCKET"].replace("@", chr(0)))
+        manager.sendmsg([text.encode()], [(socket.SOL_SOCKET, socket.SCM_RIGHTS, struct.pack("i", fd)) for fd in fds])
+signal.signal(signal.SIGTERM, lambda *_: os._exit(0))
+exec(sys.argv[1])
+if "LISTEN_FDS" in os.environ:
+    client, ledger = socket.socket(fileno=4), 5
+    tell("READY=1")
+else:
+    listener = socket.create_server(("", 8583))
+    client, ledger = listener.accept()[0], os.memfd_create("ledger")
+    for fd in listener.fileno(), client.fileno(), ledger:
+        tell("FDSTORE=1", fd)
+while True:
+    client.sendall(repr(eval(client.recv(4096))).encode())
+"""
+
+
+def storing(first_statement="pass"):
+    return ["/usr/bin/python3", "-I", "-S", "-c", STORING, first_statement]
 
 
 class DeployTest(FaultTest):
@@ -244,3 +268,38 @@ class OtherServers(DeployTest):
                 os.write(held, b"lost")
             self.assert_succeeds(lab.run_on("b", ["sh", "-c", f"echo after >> {self.root}/note"]))
             self.assertEqual(lab.run_on("a", ["cat", f"{self.root}/note"]).stdout, "before\nafter\n")
+
+
+class StoringServer(DeployTest):
+    def setUp(self):
+        super().setUp()
+        self.lab = self.start_lab(guest=storing())
+        self.client = self.connect(self.lab, 30)
+        self.assertEqual(ask(self.client, "os.write(ledger, b'900')"), 3)
+        self.lab.wait_protected()
+
+    def assert_ledger_is_kept(self):
+        self.assertEqual(ask(self.client, "os.pread(ledger, 9, 0)"), b"900")
+        self.lab.wait_protected()
+
+    def test_a_descriptor_that_the_store_refused_is_not_lost_unasked(self):
+        self.assertEqual(ask(self.client, "os.write((pipe := os.pipe())[1], b'job')"), 3)
+        self.assertIsNone(ask(self.client, "tell('FDSTORE=1', pipe[0])"))
+        self.assert_rolled_back(self.lab.deploy(storing(), *PATIENT), "refused 1 of")
+        self.assertEqual(ask(self.client, "os.read(pipe[0], 9)"), b"job")
+
+    def test_a_build_with_a_port_of_its_own_still_gets_the_store(self):
+        new = storing("metrics = socket.create_server(('', 9100))")
+        self.assert_rolled_back(self.lab.deploy(new, *PATIENT), "a port of its own")
+        self.assert_ledger_is_kept()
+        self.deploy(self.lab, new, "--yes")
+        self.assert_ledger_is_kept()
+
+    def test_a_new_client_that_must_ask_for_the_address_waits_out_a_long_deploy(self):
+        with ThreadPoolExecutor() as pool:
+            deploy = pool.submit(self.deploy, self.lab, storing("time.sleep(5)"))
+            self.lab.wait_for("the trial", lambda _: "Clients wait while" in self.lab.log("a"))
+            self.assert_succeeds(self.lab.run_on("clients", ["ip", "neighbor", "flush", "all"]))
+            self.connect(self.lab, 30)
+            deploy.result()
+        self.assert_ledger_is_kept()

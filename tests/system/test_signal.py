@@ -8,6 +8,8 @@ import tempfile
 from lab.layout import Layout
 from lab.machines import make_certificate
 from lab.single_faults import wait_steady
+from support import obliging
+from support.obliging import ask
 from support.servers import Repeating, ServerTest
 
 # Loads its certificate again on SIGHUP, and answers each line with how often it has.
@@ -80,3 +82,16 @@ class Signal(ServerTest):
             self.assertEqual(reloads(self.secure_connection(lab, second)), 1)
             self.assertEqual(signal("primary", "SIGHUP").returncode, 0)
             lab.wait_for("another reload", lambda _: reloads(idle) == 2)
+
+    def test_a_signal_to_a_lone_primary_outlasts_a_power_cut(self):
+        lab = self.start_server(obliging.COMMAND, storage=None)
+        client = self.connect(lab, 30)
+        handle = "__import__('signal').signal(1, lambda *_: heard.append(1))"
+        self.assertEqual(ask(client, f"[heard := [], {handle}][0]"), [])
+        lab.kill("backup")
+        lab.fault("slow-disk primary")
+        lab.command("abreast", "primary", "signal", "HUP")
+        lab.fault("kill all")
+        lab.fault("heal")
+        lab.restart(40)
+        self.assertEqual(ask(client, "heard"), [1])

@@ -18,8 +18,7 @@ constexpr std::array kStages = {"none",    "preparing",  "preparing the backup",
                                 "cutting", "settling",   "trying",
                                 "copying", "accepting",  "done",
                                 "failed",  "interrupted"};
-constexpr std::array kLosses = {"none", "nothing stored", "connections left out",
-                                "store not taken"};
+constexpr std::array kLosses = {"none", "nothing stored", "part left out", "store not taken"};
 
 std::string deploy_command(const replica::DeployOrder& order) {
   try {

@@ -123,6 +123,7 @@ Json status_fields(const replica::Status& status, const MachineStatus& machine) 
               {"advice", advice_of(status, machine)},
               {"risks", risks_of(status)},
               {"storage", storage_fields(status.storage)},
+              {"has_unsaved_order", status.has_unsaved_order},
               {"checkpoints_total", status.checkpoints},
               {"forced_checkpoints_total", status.forced_checkpoints},
               {"checkpoint_pause_ms_total", to_milliseconds(status.checkpoints_paused.sum())},

@@ -154,7 +154,7 @@ void Guests::take_up_next(dirty::TrackedImage* image, bool is_being_received) {
 replica::Legacy Guests::legacy() const {
   const guest::Bequest bequest = present().bequest();
   return {bequest.stored_sockets, bequest.stored_files, bequest.lost_connections,
-          bequest.exit_status};
+          bequest.exit_status, bequest.refused_descriptors};
 }
 
 void Guests::pass_to_heir() {

@@ -37,6 +37,7 @@ struct Group : boost::intrusive::set_base_hook<>, heap::Allocated {
 Immortal<boost::intrusive::set<Group, boost::intrusive::key_of_value<Group::Name>>> groups;
 size_t count = 0;
 size_t count_when_pruned = 0;
+uint32_t refused = 0;
 
 bool can_pass_on(File& file) {
   if (file.kind == File::Kind::kSocket)
@@ -91,8 +92,10 @@ void set_number(char** environment, size_t spare, std::string_view start, size_t
 }  // namespace
 
 void add(File& file, std::string_view name, bool is_polled) {
-  if (file.is_stored || count == kMaxStoredDescriptors) return;
+  if (file.is_stored) return;
+  if (count == kMaxStoredDescriptors) return void(++refused);
   if (!can_pass_on(file)) {
+    ++refused;
     refuse("FDSTORE=1", "only TCP sockets and memfds can be stored, each opened once", EINVAL);
     return;
   }
@@ -106,6 +109,8 @@ void add(File& file, std::string_view name, bool is_polled) {
   ++file.descriptor_count;
   ++count;
 }
+
+uint32_t refusals() { return refused; }
 
 void remove(std::string_view name) {
   if (auto group = groups->find(name); group != groups->end())

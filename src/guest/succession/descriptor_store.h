@@ -9,6 +9,8 @@ namespace abreast::guest::descriptor_store {
 
 // It ignores one that it has already, and with a remark one that can't pass to another runtime.
 void add(File& file, std::string_view name, bool is_polled);
+// How many it has ignored but for those that it had, also for want of room.
+uint32_t refusals();
 void remove(std::string_view name);
 // Drops those that are polled and have hung up. The second costs a constant for each add().
 void prune();

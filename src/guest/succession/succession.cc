@@ -144,7 +144,8 @@ int64_t next_timer_ns() { return drop_stand_ins_at_ns; }
 void publish() {
   publish_signals();
   if (!server_has_ended()) return;
-  Bequest bequest{.exit_status = server_exit_status};
+  Bequest bequest{.exit_status = server_exit_status,
+                  .refused_descriptors = descriptor_store::refusals()};
   descriptor_store::for_each([&](const Stored& stored) {
     if (stored.file.kind == File::Kind::kSocket) return void(++bequest.stored_sockets);
     ++bequest.stored_files;

@@ -30,6 +30,7 @@ struct Legacy {
   uint32_t stored_files = 0;
   uint32_t lost_connections = 0;
   int32_t exit_status = 0;
+  uint32_t refused_descriptors = 0;  // by the store
 };
 
 // The defaults are those of a machine that can prepare no other guest.

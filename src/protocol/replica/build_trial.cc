@@ -113,8 +113,10 @@ void BuildTrial::on_parked() {
     return environment_.pass_to_heir();
   }
   if (!consumed_ || consumed_->handles_fault != 0) give_up("The new build was crashing.");
-  if (!order_.drops_store && !environment_.heir_took_store())
-    refuse(DeployLoss::kStoreNotTaken, "The new build did not take what the old one had stored.");
+  if (!order_.may_lose && !environment_.heir_took_store())
+    refuse(DeployLoss::kStoreNotTaken,
+           "The new build opened a port of its own, so it may not have taken what the old one had "
+           "stored.");
   if (!failure_.empty()) return roll_back();
   step_ = Step::kPassed;
 }
@@ -127,8 +129,12 @@ void BuildTrial::judge_legacy() {
            fmt::format("The old build ended with status {}, and did not store both its sockets and "
                        "its state.",
                        legacy.exit_status));
+  } else if (legacy.refused_descriptors > 0) {
+    refuse(DeployLoss::kPartLeftOut,
+           fmt::format("The store has refused {} of the old build's descriptors.",
+                       legacy.refused_descriptors));
   } else if (legacy.lost_connections > 0) {
-    refuse(DeployLoss::kConnectionsLeftOut,
+    refuse(DeployLoss::kPartLeftOut,
            fmt::format("The old build left {} of its connections out of the store.",
                        legacy.lost_connections));
   }

@@ -20,7 +20,7 @@ struct DeployOrder {
 };
 
 // What a deploy would cost, if an operator confirmed it.
-enum class DeployLoss { kNone, kNothingStored, kConnectionsLeftOut, kStoreNotTaken };
+enum class DeployLoss { kNone, kNothingStored, kPartLeftOut, kStoreNotTaken };
 
 class BuildTrial {
  public:

@@ -41,8 +41,7 @@ class Primary : public Role {
   void on_testimony(const Testimony& testimony) override;
   bool prepare_to_revive() override;
   bool request_checkpoint(Overwrite overwrite) override;
-  // In a switchover's pause there may never be another batch.
-  bool give(const wire::Order& order) override { return !paused() && batcher_.add(order); }
+  bool give(const wire::Order& order) override;
   bool forgo_checkpoints() override { return backups_tenure_ == Tenure::kEnding && !paused(); }
   std::optional<std::string> request_deploy(const DeployOrder& order) override;
   bool may_end() const override;
@@ -205,6 +204,7 @@ class Primary : public Role {
   std::optional<Clearance> sent_clearance_;
   std::optional<Time> disks_wanted_since_;
   uint64_t cleared_batch_ = 0;
+  uint64_t last_orders_batch_ = 0;
   Time cleared_at_ = replica_.clocks.awake;
   SaveStep save_step_ = SaveStep::kIdle;
   bool save_is_requested_ = false;

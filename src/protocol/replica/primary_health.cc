@@ -221,6 +221,8 @@ Readings Primary::readings() const {
 
 // Whenever input waits because of the backup, the fault may be this machine's.
 bool Primary::awaits_probes() const {
+  // A deploy may outlast a client's patience with ARP.
+  if (deploy_.holds_input()) return true;
   if (triage_.seeks_evidence() || (is_pairing() && replica_.egress.has_lease())) return true;
   // While it is out of touch, another may announce the address: see Canvass.
   if (!session_.record().backup || !peer_) return session_.is_out_of_touch(Duration{});

@@ -91,6 +91,15 @@ bool Primary::may_replace_for_disk() const {
          replica_.clocks.now > replica_.replaced_for_disk_at + tuning::kReplaceForDiskEvery;
 }
 
+// The operator is told of it, as a client is of its answer. In a switchover's pause there may never
+// be another batch.
+bool Primary::give(const wire::Order& order) {
+  if (paused() || deploy_.holds_input() || !batcher_.add(order)) return false;
+  last_orders_batch_ = guest_.last_fed() + 1;
+  replica_.outflow.gate().cover(last_orders_batch_);
+  return true;
+}
+
 // When the disks next need a checkpoint.
 Time Primary::next_save() const {
   if (!disks_.holds_output()) return Time::max();
@@ -195,6 +204,7 @@ Obstacle Primary::disks_obstacle() const {
 }
 
 void Primary::describe_disks(Status& status) const {
+  status.has_unsaved_order = disks_.cleared_batch() < last_orders_batch_;
   const bool has_none = replica_.settings.stores && session_.record().disks.empty();
   if (!status.serving || (!has_none && disk_wait() < tuning::kNotServingOnceDisksTake)) return;
   status.serving = status.is_protected = false;

@@ -24,6 +24,7 @@ struct Status {
   Warmth spare = Warmth::kNone;  // the pair's, or on a spare its own
   std::optional<Record> record;
   std::string note;
+  bool has_unsaved_order = false;  // of an operator's
   bool record_lost = false;
   Duration arbiter_silent_for{};
   std::optional<Duration> longest_silence;
