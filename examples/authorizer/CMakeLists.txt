@@ -1,9 +1,14 @@
 # An ordinary server: it uses nothing from src/.
-add_library(authorizer_core STATIC cards.cc churn.cc iso8583.cc service.cc)
+set(core_sources cards.cc churn.cc iso8583.cc service.cc)
+add_library(authorizer_core STATIC ${core_sources})  # for tests and fuzzers
 target_include_directories(authorizer_core PUBLIC ${PROJECT_SOURCE_DIR}/examples)
 
-add_library(authorizer_main OBJECT entropy.cc handover.cc main.cc server.cc)
-target_link_libraries(authorizer_main PUBLIC authorizer_core CLI11::CLI11 PkgConfig::SYSTEMD)
+# The program runs as a guest, where no sanitizer can.
+add_library(authorizer_main OBJECT ${core_sources} entropy.cc handover.cc main.cc server.cc)
+target_include_directories(authorizer_main PRIVATE ${PROJECT_SOURCE_DIR}/examples)
+target_link_libraries(authorizer_main PUBLIC CLI11::CLI11 PkgConfig::SYSTEMD)
+target_compile_options(authorizer_main PRIVATE -fno-sanitize=all)
+target_link_options(authorizer_main INTERFACE -fno-sanitize=all)
 # The second has other addresses, and so stands for a new build in a deploy.
 foreach(program authorizer authorizer-moved)
   add_executable(${program})
