@@ -1,6 +1,5 @@
 #include "io/dirty/tracked_image.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/uio.h>
 
@@ -45,7 +44,7 @@ ProtectedGuest::ProtectedGuest(const launch::GuestProcess& process, Tracking tra
 TrackedImage::TrackedImage(const launch::GuestProcess& guest, MutableBytes shadow,
                            Tracking tracking)
     : guest_(&guest),
-      file_(acquire(fcntl(guest.image_fd(), F_DUPFD_CLOEXEC, 0), "track the guest's image")),
+      file_(guest.shared_image()),
       live_(guest::kImageBytes, guest.image_fd()),
       shadow_(shadow),
       window_(guest.layout().back()) {

@@ -31,7 +31,7 @@ class TrackedImage final : public checkpoint::Tracker {
   TrackedImage(const launch::GuestProcess& guest, MutableBytes shadow, config::Tracking tracking);
 
   checkpoint::Image image() const override { return {live_.bytes(), shadow_}; }
-  Extents existing() const override { return existing_extents(file_.get()); }
+  Extents existing() const override { return existing_extents(file_->get()); }
   Extents restart(const std::function<void()>& between_steps) override;
   void prepare_for_resync(const Extents& extents, bool joining) override;
   void stop_tracking() override;
@@ -90,14 +90,14 @@ class TrackedImage final : public checkpoint::Tracker {
   void take_thawed(PageList& pages);
 
   std::atomic<const launch::GuestProcess*> guest_;
-  const Descriptor file_;  // the image, which may outlast that guest
+  const std::shared_ptr<const Descriptor> file_;  // the image, which may outlast that guest
   Mapping live_;
   MutableBytes shadow_;
   launch::Region window_;
   // One for each of the guest's cores, or none. A page is given whenever any of them gives it.
   std::deque<WriteProtection> protections_;
   std::deque<WriteLog> logs_;
-  Scrubber scrubber_{file_.get(), shadow_, logs_};
+  Scrubber scrubber_{file_->get(), shadow_, logs_};
   mutable std::mutex logs_mutex_;             // while they are replaced, and for their counts
   mutable std::atomic<uint64_t> faults_ = 0;  // as last counted
   uint64_t earlier_faults_ = 0;               // of other guests

@@ -91,7 +91,7 @@ bool linux_keeps_page_tables() {
 }
 
 GuestProcess::GuestProcess(const Options& options)
-    : image_(make_memory(guest::kImageName, kImageBytes)),
+    : image_(std::make_shared<Descriptor>(make_memory(guest::kImageName, kImageBytes))),
       control_fd_(make_memory("abreast-control", sizeof(Control))),
       control_(map_control(control_fd_)),
       input_(&control_->input),
@@ -140,13 +140,13 @@ GuestProcess::GuestProcess(const Options& options)
   control_->adopted_image_fd = std::max(adopted.get(), 0);
   Spawned spawned = spawn(options, processor_,
                           {.control = control_fd_.get(),
-                           .image = image_.get(),
+                           .image = image_fd(),
                            .wake = wake_.fd(),
                            .volumes = is_restart ? options.last_files_fd : volumes.get(),
                            .hand_over = files_writer.get(),
                            .adopted_image = adopted.get()},
                           layout.is_folder_in_volume ? "/" : options.folder);
-  if (adopted) first_image_ = std::exchange(image_, std::move(adopted));
+  if (adopted) first_image_ = std::exchange(*image_, std::move(adopted));
   pid_ = spawned.pid;
   files_ = std::move(spawned.files);
   pidfd_ = Descriptor(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
@@ -286,7 +286,7 @@ uint64_t GuestProcess::log_lines_dropped() const {
 
 uint64_t GuestProcess::resident_bytes() const {
   struct stat status {};
-  or_throw(fstat(image_.get(), &status), "count the pages of the guest's image");
+  or_throw(fstat(image_fd(), &status), "count the pages of the guest's image");
   return status.st_blocks * S_BLKSIZE;
 }
 

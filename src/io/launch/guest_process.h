@@ -152,7 +152,8 @@ class GuestProcess {
   }
 
   // The image: a sealed, sparse memfd. Fixed regions come first, the mmap window last.
-  int image_fd() const { return image_.get(); }
+  int image_fd() const { return image_->get(); }
+  std::shared_ptr<const Descriptor> shared_image() const { return image_; }
   // With Options::image_fd: what it had made of an image of its own, by its first park.
   int first_image_fd() const { return first_image_.get(); }
   void forget_first_image() { first_image_ = Descriptor(); }
@@ -237,7 +238,7 @@ class GuestProcess {
  private:
   static std::optional<std::string> reason_of(const guest::Verdict& verdict);
 
-  Descriptor image_;
+  std::shared_ptr<Descriptor> image_;
   Descriptor first_image_;
   Descriptor control_fd_;
   std::shared_ptr<guest::Control> control_;
