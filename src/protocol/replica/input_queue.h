@@ -32,8 +32,13 @@ class InputQueue {
   // The same, unless it can become part of its connection's last entry.
   void merge(const wire::MacAddress& next_hop, const wire::Packet& packet, Time arrived_at);
   Entry take();
-  // What arrives from then on joins nothing older, and so is known to be newer: see RtoRecovery.
-  void part_at(Time time) { parted_at_ = time; }
+  // What arrives from then on joins nothing older. So it is known to be newer, as RtoRecovery
+  // needs, and overtakes nothing that waited for a takeover.
+  void part_at(Time time) {
+    if (time <= parted_at_) return;
+    parted_at_ = time;
+    sealed_ = taken_ + entries_.size();
+  }
 
  private:
   bool append_entry(const wire::MacAddress& next_hop, Bytes packet, Time arrived_at);

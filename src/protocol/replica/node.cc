@@ -83,6 +83,7 @@ void Node::change_role() {
   if (!successor) return;
   note_history();
   role_.reset();
+  replica_.input_queue.part_at(replica_.clocks.now);
   replica_.outflow.gate() = {};
   replica_.routing = replica_.settings;
   if (*successor == RoleName::kBackup && replica_.has_unlike_partner)
