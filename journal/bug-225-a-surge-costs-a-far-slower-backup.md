@@ -10,4 +10,6 @@ Without the cap, a backup that has begun to crawl under a light load would teach
 
 In periodic mode no twin runs, so one request that takes longer than `timing.guest_timeout_ms` passes for a hang, and costs a failover. That was seen for 64 MiB of fresh memory on crowded cores.
 
+The script `long_mild_surge`, with storage, drops a backup that is 30% slower in 7 of 60 seeds. That is a remnant of [bug 175](bug-175-a-surge-costs-a-slower-backup.md). It was not traced. By reading, a surge excuses the backup only while input waits too, and under a mild one the strain adds up between those spells.
+
 **Test.** `HoweverMuchSlowerItAlwaysWas` in [controller_test.cc](../src/protocol/flow/controller_test.cc) is expected to fail.

@@ -108,6 +108,11 @@ TEST(Scripted, LoadThatIsTooMuchForBothGuestsKeepsTheSlowerBackup) {
   expect_to_pass("load_on_both_guests");
 }
 
+TEST(Scripted, ALongMildSurgeKeepsTheSlowerBackupToo) {
+  const std::string failure = failure_of("long_mild_surge", "needless");
+  support::known_bug(225, [&] { EXPECT_EQ(failure, ""); });
+}
+
 TEST(Scripted, AStaleReplicaHeedsWhatItsSpareHasSeen) { expect_to_pass("spare_knew_better"); }
 
 TEST(Scripted, AResetThatAPowerCutHeldUpLeavesAfterwards) {
