@@ -16,6 +16,7 @@
 #include "guest/core/window.h"
 #include "guest/files/epoll.h"
 #include "guest/threads/bad_pointers.h"
+#include "guest/threads/leases.h"
 
 namespace abreast::guest {
 namespace {
@@ -76,7 +77,17 @@ void start_descriptors() { table = static_cast<Table*>(window::take_for_runtime(
 
 File* find_file(int fd) {
   File* file = fd >= 0 && fd < ceiling ? table->files[fd] : nullptr;
+  if (file != nullptr) leases::recall(fd);
   note(file, sizeof(File));  // which covers all of a connection's slot
+  return file;
+}
+
+Leasable* find_leasable(int fd) {
+  File* file = find_file(fd);
+  if (file == nullptr || file->descriptor_count != 1 || file->is_stored) return nullptr;
+  for (const Watch* watch = &file->watches; watch != nullptr; watch = watch->next) {
+    if (watch->epoll != nullptr && watch->fd != fd) return nullptr;
+  }
   return file;
 }
 

@@ -10,6 +10,7 @@
 #include "guest/files/waiting.h"
 #include "guest/signals/signals.h"
 #include "guest/threads/bad_pointers.h"
+#include "guest/threads/leases.h"
 
 namespace abreast::guest {
 namespace {
@@ -18,6 +19,7 @@ namespace {
 constexpr int kLongestChain = 5;
 
 uint32_t pending_events(const Watch& watch) {
+  leases::recall(watch.fd);
   return with_synonyms(watch.file->readiness()) & watch.events;
 }
 
@@ -87,6 +89,7 @@ class Epoll final : public File {
 
   long collect(std::span<epoll_event> events) {
     size_t count = 0;
+    if (cores::are_several()) leases::expect_nothing();
     candidates_.visit_while([&](Watch& watch) {
       if (count == events.size()) {
         candidates_.rotate_to(watch);
@@ -95,6 +98,7 @@ class Epoll final : public File {
       uint32_t pending = pending_events(watch);
       if (pending != 0) events[count++] = {.events = pending, .data = {.u64 = watch.data}};
       std::atomic_signal_fence(std::memory_order_seq_cst);  // that store may fault
+      if (cores::are_several() && (pending & EPOLLIN) != 0) leases::expect_read(watch.fd);
       if (pending == 0 || (watch.events & (EPOLLONESHOT | EPOLLET)) != 0) watch.ready_link.unlink();
       if (pending != 0 && (watch.events & EPOLLONESHOT) != 0) watch.events = 0;
       return true;

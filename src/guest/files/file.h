@@ -13,6 +13,7 @@
 #include "guest/core/chunk_queue.h"
 #include "guest/core/heap.h"
 #include "guest/core/list.h"
+#include "guest/threads/leases.h"
 
 namespace abreast::guest {
 
@@ -59,7 +60,7 @@ inline uint32_t last_inode_number = 0;
 
 // No method blocks, but for a lock. They give -EAGAIN, and the caller waits if the file's flags say
 // so.
-class File : public heap::Allocated {
+class File : public Leasable, public heap::Allocated {
  public:
   enum class Kind : uint8_t { kOther, kEpoll, kTimer, kSignal, kStored, kPipe, kSocket };
 
