@@ -265,7 +265,8 @@ struct PeriodicSetback : Setback {
 TEST_F(PeriodicSetback, MayBeBothMachinesSoItDoesNotPauseAPairWithoutItsArbiter) {
   a().arbiter_cut = b().arbiter_cut = true;
   strike(a());
-  EXPECT_TRUE(receives_within("A", 1s));
+  EXPECT_FALSE(receives_within("A", 600ms));
+  EXPECT_TRUE(receives_within("A", 400ms));
 }
 
 TEST_F(PeriodicSetback, IsHeldForABackupThatTakesOverInTime) {
