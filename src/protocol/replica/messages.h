@@ -245,7 +245,7 @@ struct Message {
 };
 
 // Rises whenever a message changes other than by growing, those of the image included.
-inline constexpr uint32_t kLinkVersion = 27;
+inline constexpr uint32_t kLinkVersion = 28;
 
 void send_message(LinkPort& link, const Message& message);
 
