@@ -5,8 +5,10 @@
 #include "base/check.h"
 #include "base/error.h"
 
+#include <cstdio>
 namespace abreast::checkpoint {
 namespace {
+double T[8]; long N[8], PG; struct Tm{int i; Time t=Clock::now(); ~Tm(){T[i]+=(Clock::now()-t)/1.0ms;++N[i];}};
 
 constexpr size_t kPagesInMessage = 512;
 constexpr size_t kMaxUnsentBytes = 1 << 20;
@@ -101,6 +103,8 @@ void ImageSender::save() {
 ImageSender::Wait ImageSender::step(Time now) {
   if (state_ == State::kFailed) return kUntilOrdered;
   rhythm_.set_time(now);
+  {static Time l; static uint64_t sb; if(now>l+1s){l=now; fprintf(stderr,"DBG st=%d pass=%zu/%zu win=%zu thr=%d unsent=%zu unans=%zu sent=%luMB pages=%ld step=%.0f/%ld save=%.0f/%ld copy=%.0f/%ld round=%.0f/%ld flush=%.0f/%ld work=%.0f/%ld ans=%.0f/%ld\n",(int)state_,pass_.taken,pass_.pages.size(),window_?window_->size_bytes(now,link_.sent_bytes()):0,(int)throttle_,link_.unsent_bytes(),unanswered_.size(),(link_.sent_bytes()-sb)>>20,effort_.pages-PG,T[0],N[0],T[1],N[1],T[2],N[2],T[3],N[3],T[4],N[4],T[5],N[5],T[6],N[6]); PG=effort_.pages; sb=link_.sent_bytes(); for(int i=0;i<8;i++)T[i]=N[i]=0;}}
+  Tm tm{0};
   if (const auto began = std::exchange(save_began_, std::nullopt); began && window_)
     window_->note_absence(now - *began);
   try {
@@ -132,7 +136,7 @@ ImageSender::Wait ImageSender::work_beside_sink(Time now) {
   return kNoWait;
 }
 
-ImageSender::Wait ImageSender::work(Time now) {
+ImageSender::Wait ImageSender::work(Time now) { Tm tm{5};
   // A guest that writes faster than its disk stays parked meanwhile, and so is slowed to that.
   if (std::exchange(owes_captured_, false)) tell(ImageEvent::kCaptured);
   if (sink_ != nullptr && !knows_all_writes_) start_following();
@@ -183,7 +187,7 @@ void ImageSender::start_following() {
   knows_all_writes_ = true;
 }
 
-void ImageSender::save_pages() {
+void ImageSender::save_pages() { Tm tm{1};
   deferred_.release_into(round_.pages, round_.lines);
   send_all_changes();
   tracker_.end_resync();
@@ -275,7 +279,7 @@ void ImageSender::start_resync(Time now, ShadowVersion joiners) {
 
 // Nothing is tracked yet, unless the joiner is warm. This pass is long, and the guest would pay for
 // every page that it wrote.
-void ImageSender::copy_part() {
+void ImageSender::copy_part() { Tm tm{2};
   const Image image = tracker_.image();
   const Pages part = pass_.take_part(kPagesInMessage).pages;
   pages_owed_to_resync_ -= std::min(pages_owed_to_resync_, kPagesInMessage);
@@ -538,7 +542,7 @@ size_t ImageSender::compress_from_bytes() const {
   return cut_is_near() ? kCompressNearCutFromBytes : kCompressFromBytes;
 }
 
-void ImageSender::send_from_round(size_t most_pages) {
+void ImageSender::send_from_round(size_t most_pages) { Tm tm{3};
   const Writes part = round_.take_part(most_pages);
   effort_.pages += part.pages.size();
   send_changes(part);
@@ -645,7 +649,7 @@ void ImageSender::read_answers() {
   }
 }
 
-void ImageSender::answer_misses(Bytes misses) {
+void ImageSender::answer_misses(Bytes misses) { Tm tm{6};
   const Image image = tracker_.image();
   const size_t hashed = unanswered_.front();
   unanswered_.pop_front();
@@ -673,7 +677,7 @@ void ImageSender::measure_link() {
 
 bool ImageSender::is_neighbour() const { return round_trip_ <= kRoundTripOfNeighbours; }
 
-bool ImageSender::flush(Time now) {
+bool ImageSender::flush(Time now) { Tm tm{4};
   const uint64_t before_bytes = link_.sent_bytes();
   if (window_) window_->follow(now, throttle_);
   if (!window_) {
