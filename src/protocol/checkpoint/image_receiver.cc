@@ -25,9 +25,9 @@ void ImageReceiver::install() {
 }
 
 void ImageReceiver::keep_aside() {
-  ABREAST_CHECK(checkpoint_ > 1 && guest_runs_);
-  install();
-  state_ = State::kKeepingAside;
+  ABREAST_CHECK(state_ == State::kArrived && checkpoint_ > 1 && guest_runs_);
+  if (sink_ != nullptr) sink_->commit();
+  end_checkpoint();
 }
 
 ImageReceiver::Wait ImageReceiver::step(Time now) { return step_sink(now, work(now)); }
@@ -41,8 +41,6 @@ ImageReceiver::Wait ImageReceiver::work(Time now) {
     review_all();
   } else if (state_ == State::kInstalling) {
     finish_install();
-  } else if (state_ == State::kKeepingAside) {
-    end_checkpoint();
   } else if (now >= review_due()) {
     review_some();
     listen(now);  // however long reviews take, they mustn't keep the deltas waiting
@@ -99,7 +97,7 @@ void ImageReceiver::finish_install() {
 
 void ImageReceiver::end_checkpoint() {
   if (checker_ != nullptr) checker_->judge(checkpoint_, state_ == State::kInstalling);
-  tell(ImageEvent::kInstalled);
+  if (state_ == State::kInstalling) tell(ImageEvent::kInstalled);
   ++checkpoint_;
   state_ = State::kListening;
   guest_ = Guest::kMayBeWriting;

@@ -35,18 +35,17 @@ class ImageReceiver final : public ImageEndpoint {
     kAwaitingPages,  // the checkpoint has ended, and pages that were missed are still owed
     kArrived,
     kInstalling,
-    kKeepingAside,
     kFailed,
   };
 
   // `guest_runs` says whether it does between checkpoints. `checker` may be null.
   ImageReceiver(Setup setup, bool guest_runs, ProofChecker* checker);
 
-  // A hint: the guest has parked at a cut, and stays so until it is installed.
+  // A hint: the guest has parked at a cut, and stays so unless that is kept aside.
   void review();
   // After kArrived, with the guest parked. Leads to kInstalled. The sink gets the checkpoint too.
   void install();
-  // The same, but only the sink gets it, and the guest stays as it is.
+  // After kArrived: only the sink gets it. The guest may be running, and no news follows.
   void keep_aside();
 
   Wait step(Time now) override;

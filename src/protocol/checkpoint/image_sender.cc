@@ -383,12 +383,13 @@ bool ImageSender::is_behind(Time now) {
          (state_ >= State::kFollowing && link_is_behind());
 }
 
-// Only the connections that differ wait for this, and everyone waits for whatever it leaves.
+// Only the connections that differ wait for this, and everyone waits for whatever it leaves. But
+// with a sink everyone waits for both.
 void ImageSender::start_shrinking(Time now) {
   window_.reset();
   alert_until_ = now + kCutComesWithin;
   state_ = State::kShrinking;
-  if (tracker_.can_hurry_for_cut()) {
+  if (tracker_.can_hurry_for_cut() && (sink_ == nullptr || checkpoint_ == 1)) {
     send(Kind::kPrepare);
     tracker_.prepare_for_cut();
     give_up_at_ = now + std::max(kMaxWaitForGuests, round_trip_ / 2);

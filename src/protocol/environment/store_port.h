@@ -31,7 +31,7 @@ class StorePort {
   // kCaptured, unless the sender is ended first.
   virtual void save_image() {}
   // In place of ImagePort::install_image(): the store takes the checkpoint, and the guest doesn't.
-  // Leads to kInstalled all the same.
+  // The guest may be running, and no event follows.
   virtual void keep_image_aside() {}
   // Fills a guest that has never run from the store. Leads to kInstalled or Node::on_link_down().
   virtual void load_image() {}

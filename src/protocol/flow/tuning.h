@@ -396,8 +396,13 @@ inline constexpr double kLeastCautiousFramesPerSecond = kLeastFramesPerSecond / 
 
 // Storage.
 
-// While output waits for the disks and they are idle, checkpoints begin this far apart.
+// While output waits for the disks, checkpoints begin this far apart, or by this part of the time
+// for which the disks have stood still.
 inline constexpr Duration kSaveSpacing = 1ms;
+inline constexpr int kSavesInSlowSync = 8;
+// They overlap, until the oldest has gone unconfirmed for this much more than a round trip.
+inline constexpr Duration kConfirmationIsLateAfter = 8ms;
+inline constexpr size_t kMostCheckpointsInFlight = 32;
 inline constexpr Duration kSaveAgainAfter = 25ms;
 // So a disk's failure shows in an idle service too, and the stored clock is never far behind.
 inline constexpr Duration kIdleSaveEvery = 1s;

@@ -127,7 +127,7 @@ bool Backup::on_checkpoint_part(const Message& message) {
   }
   // A quick join and a takeover can both come before the first heartbeat.
   replica_.service_clock.follow(cut->stamp_ns, replica_.clocks.now);
-  install_if_whole();
+  advance_checkpoints();
   return true;
 }
 
@@ -271,14 +271,15 @@ void Backup::detour(const wire::MacAddress& next_hop, const wire::Segment& segme
 }
 
 void Backup::on_guest_parked() {
-  if (agreeing() && !link_lost_) replica_.environment.review_image();
-  install_if_whole();
+  const bool expects_install = !replica_.settings.stores || comparator_.needs_checkpoint();
+  if (agreeing() && !link_lost_ && expects_install) replica_.environment.review_image();
+  advance_checkpoints();
 }
 
 void Backup::on_image(ImageEvent event, uint64_t checkpoint) {
   if (event == ImageEvent::kArrived) {
     if (!installer_.on_arrived(checkpoint)) return on_link_down("it sent a checkpoint out of turn");
-    return install_if_whole();
+    return advance_checkpoints();
   }
   guest_was_stopped_ |= event == ImageEvent::kGuestStopped;
   if (event != ImageEvent::kInstalled) return;
@@ -288,24 +289,27 @@ void Backup::on_image(ImageEvent event, uint64_t checkpoint) {
   if (replica_.settings.mode == Mode::kLockstep) guest_.resume();
 }
 
-void Backup::install_if_whole() {
-  std::optional<Cut> cut = agreeing() && !link_lost_ ? installer_.whole() : std::nullopt;
-  if (!cut || forgoes_checkpoints_) return;
-  if (cut->release == replica_.environment.guest_release().id) {
-    if (holds_checkpoint(*cut)) return;
-    if (may_keep_aside(*cut)) return keep_aside(*cut);
-  } else if (!take_up_release(cut->release)) {
-    return;
-  }
+void Backup::advance_checkpoints() {
+  if (!agreeing() || link_lost_ || forgoes_checkpoints_) return;
+  if (const std::optional<Cut> cut = installer_.reached()) meet_cut(*cut);
+  if (installer_.has_one_aside()) keep_aside();
+}
+
+void Backup::meet_cut(const Cut& cut) {
+  const bool is_same_release = cut.release == replica_.environment.guest_release().id;
+  const bool may_pass = is_same_release && may_keep_aside(cut);
+  if (!may_pass && !installer_.is_whole()) return;
+  if (is_same_release ? holds_checkpoint(cut) : !take_up_release(cut.release)) return;
+  if (may_pass) return pass(cut);
   // The table that a joiner has been given may show what has never left.
-  if (installer_.confirmed() == 0) replica_.outflow.gate().cover(cut->batch);
+  if (installer_.confirmed() == 0) replica_.outflow.gate().cover(cut.batch);
   installer_.install([&] {
     releaser_.adopt_resets();
-    replica_.disk.describe(replica_.session->record(), *cut, guest_);
+    replica_.disk.describe(replica_.session->record(), cut, guest_);
   });
   replica_.disk.on_given();
   send(Confirm{});
-  start_from(cut->batch);
+  start_from(cut.batch);
 }
 
 // A twin that has not differed is worth more than a copy, since the primary may have a hang that
@@ -320,14 +324,19 @@ bool Backup::may_keep_aside(const Cut& cut) const {
           replica_.environment.stale_image_bytes() <= tuning::kMaxStaleBytes);
 }
 
-void Backup::keep_aside(const Cut& cut) {
-  installer_.keep_aside([&](const std::vector<lockstep::Offset>& changes) {
-    replica_.disk.describe_aside(replica_.session->record(), cut, guest_, changes);
-  });
-  replica_.disk.on_given();
-  send(Confirm{});
+void Backup::pass(const Cut& cut) {
+  replica_.disk.describe_aside(replica_.session->record(), cut, guest_, installer_.pass());
+  guest_.resume();
   releaser_.pass_cut();
   go_on_comparing();
+}
+
+void Backup::keep_aside() {
+  replica_.disk.give_aside();
+  installer_.keep_aside();
+  send(Confirm{});
+  // The primary takes that for the end of any need, but the twins may have differed since the cut.
+  reported_.needs_checkpoint = 0;
 }
 
 // Its guest holds all that clients have been told, so it can still take over. But a checkpoint that
@@ -377,7 +386,7 @@ Time Backup::advance() {
     replica_.environment.ask_guest(*file_question_);
     file_question_.reset();
   }
-  if (replica_.answer_guard.suspects_primary()) install_if_whole();
+  if (replica_.answer_guard.suspects_primary()) advance_checkpoints();
   if (paused()) releaser_.drain();
   answer_release_offer();
   keep_disk();

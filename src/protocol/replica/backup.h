@@ -60,10 +60,12 @@ class Backup : public Role, private lockstep::Outlet {
   void send(Body body);
   void withdraw();
   void on_heartbeat(const Heartbeat& heartbeat);
-  void install_if_whole();
+  void advance_checkpoints();
+  void meet_cut(const Cut& cut);
   bool holds_checkpoint(const Cut& cut);
   bool may_keep_aside(const Cut& cut) const;
-  void keep_aside(const Cut& cut);
+  void pass(const Cut& cut);
+  void keep_aside();
   void start_from(uint64_t batch);
   void go_on_comparing();
   bool on_stream(const Message& message);

@@ -150,7 +150,7 @@ bool Batcher::backup_consumed(const wire::Consumed& consumed) {
 }
 
 void Batcher::backup_restored(uint64_t batch) {
-  if (backup_consumed_) backup_consumed_ = batch;
+  if (backup_consumed_) backup_consumed_ = std::max(*backup_consumed_, batch);
   retire();
 }
 

@@ -50,21 +50,34 @@ Time Checkpointer::advance() {
                  Time(Duration(peer_.last_ack().heartbeat_sent_ns)) > confirmed_at_ + last_pause_;
   if (step_ != Step::kIdle || capturing_ || !(needed_ || drifted || requested_ || for_disks_))
     return Time::max();
-  // A mismatch after a quiet spell gets its checkpoint at once. In a storm they follow each other
-  // at their spacing, and the pair behaves as if it were periodic until that passes. In periodic
-  // mode all output waits for the checkpoint, so putting it off for a backlog would help nobody.
-  Duration rest = batcher_.mirroring() ? controller_.checkpoint_rest(last_pause_)
-                                       : std::min(last_pause_, tuning::kLongestRest);
-  // The disks have a spacing of their own, but periodic mode keeps its period.
-  const Duration spacing =
-      for_disks_ && batcher_.mirroring() ? Duration{} : settings_.checkpoint_spacing;
-  Time earliest = std::max(began_at_ + spacing, confirmed_at_ + rest);
-  if (clocks_.now < earliest) return earliest;
+  if (!unconfirmed_.empty() && !may_overlap()) return Time::max();
+  if (const Time earliest = earliest_start(); clocks_.now < earliest) return earliest;
   step_ = Step::kPreparing;
   began_at_ = clocks_.now;
   forced_ = settings_.mode == Mode::kLockstep && !for_disks_;
   image_.prepare_cut();
   return Time::max();
+}
+
+// Behind a backup or a link that is slow, more checkpoints would only make a queue.
+bool Checkpointer::may_overlap() const {
+  return for_disks_ && batcher_.mirroring() && cut_.may_stay_aside != 0 &&
+         unconfirmed_.size() < tuning::kMostCheckpointsInFlight &&
+         clocks_.now < unconfirmed_.front().cut_at + peer_.round_trip().recent() -
+                           peer_.round_trip().queueing() + tuning::kConfirmationIsLateAfter;
+}
+
+Time Checkpointer::earliest_start() const {
+  // In periodic mode all output waits for the checkpoint, so putting it off for a backlog would
+  // help nobody.
+  const Time spaced = began_at_ + settings_.checkpoint_spacing;
+  if (!batcher_.mirroring())
+    return std::max(spaced, confirmed_at_ + std::min(last_pause_, tuning::kLongestRest));
+  // The disks have a spacing of their own, and their checkpoints hold up only this guest.
+  if (for_disks_) return resumed_at_ + controller_.checkpoint_rest(resumed_at_ - cut_at_);
+  // A mismatch after a quiet spell gets its checkpoint at once. In a storm they follow each other
+  // at their spacing, and the pair behaves as if it were periodic until that passes.
+  return std::max(spaced, confirmed_at_ + controller_.checkpoint_rest(last_pause_));
 }
 
 void Checkpointer::cut(const wire::Batch& batch, bool last) {
@@ -94,11 +107,14 @@ void Checkpointer::on_guest_consumed(const wire::Consumed& consumed) {
 
 std::optional<Cut> Checkpointer::capture(const std::function<void()>& before) {
   if (step_ != Step::kParking || guest_.consumed() != cut_.batch) return std::nullopt;
-  needed_ = false;
-  step_ = Step::kConfirming;
+  step_ = Step::kIdle;
   capturing_ = true;
   // The backup isn't charged for the time that our own guest took to get here.
-  holding_since_ = *holding_since_ + (clocks_.awake - cut_awake_);
+  const Duration way = clocks_.awake - cut_awake_;
+  if (unconfirmed_.empty()) holding_since_ = holding_since_.value_or(cut_awake_) + way;
+  const Time awaited_since =
+      std::exchange(needed_, false) ? std::min(needed_since_, cut_awake_) : cut_awake_;
+  unconfirmed_.push_back({cut_.batch, cut_at_, awaited_since + way, forced_});
   before();
   image_.capture_image(last_cut_);
   return cut_;
@@ -110,23 +126,29 @@ void Checkpointer::on_image(ImageEvent event) {
   if (event == ImageEvent::kCaptured) on_captured();
 }
 
-bool Checkpointer::on_confirm(uint64_t checkpoint) {
-  if (step_ != Step::kConfirming || checkpoint != last_cut_) return false;
+std::optional<uint64_t> Checkpointer::on_confirm(uint64_t checkpoint) {
+  if (unconfirmed_.empty() || checkpoint != last_confirmed_ + 1) return std::nullopt;
+  const Unconfirmed confirmed = unconfirmed_.front();
+  unconfirmed_.pop_front();
   last_confirmed_ = checkpoint;
-  batcher_.backup_restored(cut_.batch);
+  batcher_.backup_restored(confirmed.batch);
   ++counts_.committed;
-  counts_.waited.add(clocks_.now - cut_at_);
-  counts_.forced += forced_ ? 1 : 0;
+  counts_.waited.add(clocks_.now - confirmed.cut_at);
+  counts_.forced += confirmed.is_forced ? 1 : 0;
   confirmed_at_ = clocks_.now;
-  last_pause_ = std::max(confirmed_at_ - cut_at_ - peer_.round_trip().recent(), Duration{});
-  step_ = Step::kIdle;
-  holding_since_.reset();
+  last_pause_ =
+      std::max(confirmed_at_ - confirmed.cut_at - peer_.round_trip().recent(), Duration{});
+  holding_since_ = step_ == Step::kParking ? std::optional(cut_awake_) : std::nullopt;
   head_start_ = {};
+  if (!unconfirmed_.empty()) {
+    holding_since_ = clocks_.awake;
+    head_start_ = clocks_.awake - unconfirmed_.front().awaited_since;
+  }
   // What the backup asked for before it had this checkpoint, it now has.
   if (batcher_.mirroring()) needed_ = false;
   // The next heartbeat's lease must already allow for the output that missed this checkpoint.
   count_wait();
-  return true;
+  return confirmed.batch;
 }
 
 void Checkpointer::abandon() {
@@ -141,6 +163,7 @@ void Checkpointer::on_captured() {
 
 void Checkpointer::resume_guest() {
   counts_.paused.add(clocks_.now - cut_at_);
+  resumed_at_ = clocks_.now;
   batcher_.guest_resumed();
   guest_.resume();
 }
@@ -152,7 +175,7 @@ Duration Checkpointer::parking_for() const {
 
 Duration Checkpointer::output_wait() const {
   if (!holding_since_) return {};
-  Time until = step_ == Step::kParking ? cut_awake_ : clocks_.awake;
+  Time until = step_ == Step::kParking && unconfirmed_.empty() ? cut_awake_ : clocks_.awake;
   return until - *holding_since_ - settings_.checkpoint_spacing;
 }
 

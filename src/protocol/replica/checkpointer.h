@@ -4,7 +4,12 @@
 //   cut        a batch is marked; both guests park after it
 //   capture    the rest of the image is copied, and the primary's guest runs on
 //   confirm    the backup has it all, and releases what came before the cut
+//
+// Checkpoints that the disks want overlap: the next begins once the last is captured, and several
+// may await their confirmations.
 #pragma once
+
+#include <deque>
 
 #include "base/histogram.h"
 #include "protocol/flow/controller.h"
@@ -48,7 +53,9 @@ class Checkpointer {
   // After the `last` one the guest stays parked, until abandon().
   void cut(const wire::Batch& batch, bool last);
   // The last one is confirmed, and neither guest will change again.
-  bool stands_still() const { return cut_.last != 0 && step_ == Step::kIdle && !capturing_; }
+  bool stands_still() const {
+    return cut_.last != 0 && last_confirmed_ == last_cut_ && !capturing_;
+  }
   // For how long it has, counting from when the guest reached the cut.
   Duration still_for() const { return stands_still() ? clocks_.awake - consumed_at_ : Duration{}; }
 
@@ -61,13 +68,13 @@ class Checkpointer {
   // Otherwise it first calls `before`.
   std::optional<Cut> capture(const std::function<void()>& before);
   void on_image(ImageEvent event);
-  bool on_confirm(uint64_t checkpoint);
+  // Gives the batch of its cut, or nothing if it is out of turn.
+  std::optional<uint64_t> on_confirm(uint64_t checkpoint);
 
   // The backup is out of the record, or was never in it. Lets everything go.
   void abandon();
 
   uint64_t last_cut() const { return last_cut_; }
-  uint64_t last_cuts_batch() const { return cut_.batch; }
   uint64_t last_confirmed() const { return last_confirmed_; }
   // How long the guest has been at the cut without parking.
   Duration parking_for() const;
@@ -84,9 +91,17 @@ class Checkpointer {
   bool resync_is_stuck() const;
 
  private:
-  enum class Step { kIdle, kPreparing, kReady, kParking, kConfirming };
+  enum class Step { kIdle, kPreparing, kReady, kParking };
+  struct Unconfirmed {
+    uint64_t batch = 0;
+    Time cut_at{};
+    Time awaited_since{};  // by the awake clock, and but for the guest's way to the cut
+    bool is_forced = false;
+  };
 
   void count_wait();
+  bool may_overlap() const;
+  Time earliest_start() const;
   void on_captured();
   void resume_guest();
 
@@ -111,10 +126,12 @@ class Checkpointer {
   uint64_t last_cut_ = 0;
   uint64_t last_confirmed_ = 0;
   Cut cut_;
+  std::deque<Unconfirmed> unconfirmed_;  // once captured
   Time began_at_{};
   Time cut_at_{};
   Time confirmed_at_{};
   Duration last_pause_{};  // for how long the last one held all output up
+  Time resumed_at_{};
   Duration head_start_{};
   uint64_t resync_progress_ = 0;
   std::optional<Time> holding_since_;     // by the awake clock

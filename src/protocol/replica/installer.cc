@@ -1,8 +1,14 @@
 #include "protocol/replica/installer.h"
 
 #include "base/check.h"
+#include "protocol/flow/tuning.h"
 
 namespace abreast::replica {
+
+bool Installer::expects(uint64_t checkpoint) const {
+  const size_t most_in_flight = last_may_stay_aside_ ? tuning::kMostCheckpointsInFlight : 1;
+  return checkpoint == last_cut() + 1 && checkpoint <= confirmed_ + most_in_flight;
+}
 
 bool Installer::add(const Offsets& part) {
   // A joiner has no state to keep whole, and clients would wait for all of this at its first cut.
@@ -15,42 +21,50 @@ bool Installer::add(const Offsets& part) {
   return offsets_.size() <= 2 * guest_.max_connections();
 }
 
+void Installer::on_cut(const Cut& cut) {
+  ahead_.push_back({cut, std::exchange(offsets_, {})});
+  last_may_stay_aside_ = cut.may_stay_aside != 0 && confirmed_ > 0;
+}
+
 bool Installer::on_arrived(uint64_t checkpoint) {
   if (checkpoint != confirmed_ + 1) return false;
   arrived_ = checkpoint;
   return true;
 }
 
-std::optional<Cut> Installer::whole() const {
-  return arrived_ != confirmed_ && guest_.parked() ? cut_ : std::nullopt;
+std::optional<Cut> Installer::reached() const {
+  if (ahead_.empty() || !guest_.parked() || installing()) return std::nullopt;
+  return ahead_.front().cut;
 }
 
 void Installer::install(const std::function<void()>& with_offsets) {
-  const uint64_t batch = whole().value().batch;
+  ABREAST_CHECK(is_whole());
+  const auto& [cut, offsets] = ahead_.front();
   std::vector<lockstep::Offset> changes;
   for (const auto& [tuple, offset] : std::exchange(offsets_aside_, guest_.rewriter().empty_table()))
     changes.push_back(offset);
-  changes.insert(changes.end(), offsets_.begin(), offsets_.end());
-  confirm();
-  guest_.restore(batch, changes);
+  changes.insert(changes.end(), offsets.begin(), offsets.end());
+  guest_.restore(cut.batch, changes);
+  ahead_.pop_front();
+  confirmed_ = ++passed_;
+  guest_state_ = GuestState::kBeingOverwritten;
   with_offsets();
   image_.install_image();
 }
 
-void Installer::keep_aside(
-    const std::function<void(const std::vector<lockstep::Offset>&)>& with_changes) {
-  with_changes(offsets_);
-  guest_.rewriter().add_up(offsets_, offsets_aside_);
-  confirm();
-  store_.keep_image_aside();
+std::vector<lockstep::Offset> Installer::pass() {
+  ABREAST_CHECK(reached());
+  std::vector<lockstep::Offset> changes = std::move(ahead_.front().offsets);
+  ahead_.pop_front();
+  ++passed_;
+  guest_.rewriter().add_up(changes, offsets_aside_);
+  return changes;
 }
 
-void Installer::confirm() {
-  ABREAST_CHECK(whole() && !installing());
-  offsets_ = {};
-  guest_state_ = GuestState::kBeingOverwritten;
+void Installer::keep_aside() {
+  ABREAST_CHECK(has_one_aside());
   ++confirmed_;
-  cut_.reset();
+  store_.keep_image_aside();
 }
 
 }  // namespace abreast::replica

@@ -1,7 +1,12 @@
 // The backup's side of checkpoints. One is whole when its cut has come on the stream and its memory
 // on the image's connection, in either order, and the guest has parked at that cut. Only then is
 // the guest touched.
+//
+// One that is kept aside holds up neither the guest nor the next checkpoint: the guest passes its
+// cut, and the store takes it whenever its memory has come. They are confirmed in order.
 #pragma once
+
+#include <deque>
 
 #include "protocol/replica/guest.h"
 
@@ -15,43 +20,52 @@ class Installer {
       : image_(image), store_(store), guest_(guest), confirmed_(confirmed) {}
 
   // Whether a part of `checkpoint` may come on the stream now.
-  bool expects(uint64_t checkpoint) const { return checkpoint == confirmed_ + 1 && !cut_; }
+  bool expects(uint64_t checkpoint) const;
   // Returns false if there are more than any guest has.
   bool add(const Offsets& part);
-  void on_cut(const Cut& cut) { cut_ = cut; }
+  void on_cut(const Cut& cut);
   // Returns false if it is out of turn.
   bool on_arrived(uint64_t checkpoint);
 
-  // The checkpoint's cut, once it is whole.
-  std::optional<Cut> whole() const;
+  // The cut at which the guest is parked, once that has come.
+  std::optional<Cut> reached() const;
+  bool is_whole() const { return reached() && arrived_ == passed_ + 1; }
   // Begins to install the checkpoint, which must be whole. That needs nothing more from the
   // primary, and must be finished before a takeover, so the checkpoint counts as confirmed.
   // `with_offsets` is called once the guest has the checkpoint's, before its image is touched.
   void install(const std::function<void()>& with_offsets);
-  // Likewise, but the guest goes on as it is. `with_changes` is given the primary's offsets that
-  // have changed since the last checkpoint.
-  void keep_aside(const std::function<void(const std::vector<lockstep::Offset>&)>& with_changes);
+  // Or else the guest is to go on from the cut that it has reached. Gives the primary's offsets
+  // that have changed since the last checkpoint.
+  std::vector<lockstep::Offset> pass();
+  // The memory has come of a checkpoint whose cut the guest has passed.
+  bool has_one_aside() const { return confirmed_ < std::min(arrived_, passed_); }
+  // The store takes that, and it counts as confirmed.
+  void keep_aside();
   void on_installed() { guest_state_ = GuestState::kSound; }
   bool installing() const { return guest_state_ == GuestState::kBeingOverwritten; }
 
   uint64_t confirmed() const { return confirmed_; }
   // The latest whose cut has come.
-  uint64_t last_cut() const { return confirmed_ + (cut_ ? 1 : 0); }
+  uint64_t last_cut() const { return passed_ + ahead_.size(); }
 
  private:
   enum class GuestState { kSound, kBeingOverwritten };
-
-  void confirm();
+  struct Checkpoint {
+    Cut cut;
+    std::vector<lockstep::Offset> offsets;
+  };
 
   ImagePort& image_;
   StorePort& store_;
   Guest& guest_;
   uint64_t confirmed_;
   uint64_t arrived_ = confirmed_;
-  std::vector<lockstep::Offset> offsets_;
+  uint64_t passed_ = confirmed_;           // or installed
+  std::deque<Checkpoint> ahead_;           // whose cuts have come, and have yet to be passed
+  std::vector<lockstep::Offset> offsets_;  // of the one after those
+  bool last_may_stay_aside_ = false;
   // How the primary's differ from those of the last install.
   lockstep::Rewriter::Table offsets_aside_ = guest_.rewriter().empty_table();
-  std::optional<Cut> cut_;
   GuestState guest_state_ = GuestState::kSound;
 };
 

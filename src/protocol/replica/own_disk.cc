@@ -31,13 +31,18 @@ void OwnDisk::start_over() {
   if (!settings_.stores) return;
   first_ticket_ = last_ticket_ + 1;
   unsaved_.clear();
+  aside_.clear();
   saved_ = {};
   set_awaited(false);
 }
 
 void OwnDisk::describe(const Record& record, const Cut& cut, Guest& guest) {
-  if (settings_.stores)
-    describe(record, cut, guest.rewriter().take_unsaved(last_ticket_ < first_ticket_));
+  if (!settings_.stores) return;
+  // Their memory never came, but each manifest builds on the last.
+  for (const store::Manifest& manifest : aside_) tell_store(manifest);
+  aside_.clear();
+  tell_store(
+      make_manifest(record, cut, guest.rewriter().take_unsaved(last_ticket_ < first_ticket_)));
 }
 
 // The twins have not differed, so they have made the same RSTs.
@@ -45,18 +50,29 @@ void OwnDisk::describe_aside(const Record& record, const Cut& cut, Guest& guest,
                              const std::vector<lockstep::Offset>& changes) {
   if (!settings_.stores) return;
   guest.rewriter().note_unsaved(changes);
-  describe(record, cut, changes);
+  aside_.push_back(make_manifest(record, cut, changes));
 }
 
-void OwnDisk::describe(const Record& record, const Cut& cut,
-                       const std::vector<lockstep::Offset>& offsets) {
+void OwnDisk::give_aside() {
+  if (!settings_.stores) return;
+  tell_store(aside_.front());
+  aside_.pop_front();
+  on_given();
+}
+
+void OwnDisk::tell_store(const store::Manifest& manifest) {
+  told_ticket_ = manifest.is_left_out ? std::nullopt : std::optional(manifest.ticket);
+  environment_.describe_checkpoint(manifest);
+}
+
+store::Manifest OwnDisk::make_manifest(const Record& record, const Cut& cut,
+                                       const std::vector<lockstep::Offset>& offsets) {
   store::Manifest manifest{.ticket = ++last_ticket_,
                            .mark = {{record.restoration, record.epoch, cut.batch},
                                     cut.stamp_ns,
                                     environment_.wall_clock_ns()},
                            .replaces_table = last_ticket_ == first_ticket_,
                            .is_left_out = cut.may_be_dying != 0};
-  is_left_out_ = manifest.is_left_out;
   const auto event = history_.empty() ? std::nullopt : std::optional(history_.back());
   if (std::exchange(last_event_, event) != event || manifest.replaces_table) {
     manifest.description = encode_description(
@@ -68,7 +84,7 @@ void OwnDisk::describe(const Record& record, const Cut& cut,
     manifest.resets.push_back({cut.stamp_ns, each.tuple.packed(), each.incarnation,
                                each.sequence.value, each.ack.value, each.next_hop, each.flags});
   }
-  environment_.describe_checkpoint(manifest);
+  return manifest;
 }
 
 void OwnDisk::restore_connections(const store::Mark& mark, Time taken_at, Guest& guest) {
@@ -92,8 +108,8 @@ void OwnDisk::restore_connections(const store::Mark& mark, Time taken_at, Guest&
 }
 
 void OwnDisk::on_given() {
-  if (settings_.stores && !is_left_out_ && unsaved_.size() < kMaxTimedCheckpoints)
-    unsaved_.emplace_back(last_ticket_, clocks_.awake);
+  if (told_ticket_ && unsaved_.size() < kMaxTimedCheckpoints)
+    unsaved_.emplace_back(*told_ticket_, clocks_.awake);
 }
 
 // Nothing is gained by waiting for a disk that has hung, and a joiner could not replace it.

@@ -42,8 +42,10 @@ class OwnDisk {
   // Just before the image is captured or installed, with the guest's offsets as they are at `cut`.
   void describe(const Record& record, const Cut& cut, Guest& guest);
   // Likewise for a checkpoint that is kept aside, in which those offsets of the primary's changed.
+  // The store is told only by give_aside(), just before it takes the oldest such checkpoint.
   void describe_aside(const Record& record, const Cut& cut, Guest& guest,
                       const std::vector<lockstep::Offset>& changes);
+  void give_aside();
   // The guest has been loaded with the checkpoint of `mark`, which was taken at `taken_at`.
   void restore_connections(const store::Mark& mark, Time taken_at, Guest& guest);
   // The store has been given that checkpoint, so its time runs.
@@ -56,7 +58,9 @@ class OwnDisk {
   StorageStatus status(const std::optional<Record>& record) const;
 
  private:
-  void describe(const Record& record, const Cut& cut, const std::vector<lockstep::Offset>& offsets);
+  store::Manifest make_manifest(const Record& record, const Cut& cut,
+                                const std::vector<lockstep::Offset>& offsets);
+  void tell_store(const store::Manifest& manifest);
   DiskHealth judge(const store::Status& status);
   Duration time_for_writes(Duration step, uint64_t written_bytes);
 
@@ -71,7 +75,8 @@ class OwnDisk {
   uint64_t first_ticket_ = 1;                      // of the guest's present history
   std::optional<Event> last_event_;                // that has been described
   std::deque<std::pair<uint64_t, Time>> unsaved_;  // tickets, and when they were given
-  bool is_left_out_ = false;                       // the last that was described
+  std::deque<store::Manifest> aside_;              // bounded by the checkpoints in flight
+  std::optional<uint64_t> told_ticket_;            // the last, unless that is left out
   bool is_awaited_ = false;
   Saved saved_{.state = settings_.stores ? DiskHealth::kCatchingUp : DiskHealth::kNone};
   uint64_t written_bytes_ = 0;

@@ -435,9 +435,10 @@ bool Primary::on_message(const Message& message) {
     return true;
   }
   if (std::holds_alternative<Confirm>(message.body)) {
-    if (!checkpointer_->on_confirm(message.checkpoint)) return false;
-    suspicion_.on_confirmed(checkpointer_->last_cuts_batch());
-    hold_timer_.on_released_through(checkpointer_->last_cuts_batch(), replica_.clocks.now);
+    const std::optional<uint64_t> batch = checkpointer_->on_confirm(message.checkpoint);
+    if (!batch) return false;
+    suspicion_.on_confirmed(*batch);
+    hold_timer_.on_released_through(*batch, replica_.clocks.now);
     note_released();
     return true;
   }

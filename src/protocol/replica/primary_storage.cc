@@ -106,9 +106,9 @@ Time Primary::next_save() const {
   const uint64_t needed = replica_.outflow.gate().covered();
   const Duration spacing = replica_.settings.checkpoint_spacing;
   if (needed > last_cut_.batch || save_is_requested_) {
-    // While a sync is under way, another checkpoint would only queue behind it.
+    // The checkpoints that queue behind a sync share the next, so a slow disk needs fewer.
     const Duration gap =
-        disks_.have_saved(last_cut_.batch) ? std::min(spacing, tuning::kSaveSpacing) : spacing;
+        std::min(spacing, std::max(tuning::kSaveSpacing, disk_wait() / tuning::kSavesInSlowSync));
     // A guest that is behind needs most of its time. For a pair, the checkpointer sees to that.
     return last_cut_at_ + (has_cut() ? gap : std::max(gap, controller_.checkpoint_rest({})));
   }

@@ -1,6 +1,5 @@
 #include "protocol/replica/releaser.h"
 
-#include "base/check.h"
 #include "protocol/flow/tuning.h"
 #include "protocol/wire/batch_reader.h"
 
@@ -13,8 +12,11 @@ using lockstep::kPrimary;
 
 constexpr Duration kLookForStuckEvery = 50ms;
 
-// An entry of the output that follows a cut: a report and its payload, or the end of a batch.
+// An entry of the output that follows a cut: a report and its payload, the end of a batch, or
+// another cut.
 struct Kept {
+  static constexpr uint64_t kCut = UINT64_MAX;
+
   uint64_t consumed = 0;  // 0 for a report
   uint64_t payload_bytes = 0;
 };
@@ -86,8 +88,8 @@ void Releaser::on_own_consumed(uint64_t batch) {
 }
 
 void Releaser::on_cut() {
-  ABREAST_CHECK(phase_ != Phase::kPastCut);
-  phase_ = Phase::kPastCut;
+  if (std::exchange(phase_, Phase::kPastCut) == Phase::kPastCut)
+    append(after_cut_, bytes_of(Kept{.consumed = Kept::kCut}));
 }
 
 Comparator::Differences Releaser::differences() {
@@ -118,6 +120,10 @@ void Releaser::commit(uint64_t batch) {
 void Releaser::compare_kept() {
   Reader reader(after_cut_);
   while (auto kept = reader.take<Kept>()) {
+    if (kept->consumed == Kept::kCut) {
+      phase_ = Phase::kPastCut;
+      break;
+    }
     if (kept->consumed != 0) {
       note_primarys_consumed(kept->consumed);
       continue;
@@ -125,7 +131,7 @@ void Releaser::compare_kept() {
     auto report = reader.take<lockstep::Report>();
     take_primarys(*report, *reader.take_bytes(kept->payload_bytes));
   }
-  after_cut_.clear();
+  after_cut_.erase(after_cut_.begin(), after_cut_.end() - std::ssize(reader.rest()));
   previewed_bytes_ = 0;
 }
 

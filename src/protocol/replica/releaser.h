@@ -40,6 +40,7 @@ class Releaser {
   void commit(uint64_t batch);
   // Or else its guest goes on from the cut as it is. Likewise.
   void pass_cut() { phase_ = Phase::kComparing; }
+  // As far as the next cut, if that has come.
   void compare_kept();
   // No output of the primary's that has been compared is from a later one.
   uint64_t latest_batch() const { return latest_batch_; }
