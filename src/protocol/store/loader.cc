@@ -11,6 +11,12 @@ using checkpoint::PageNumber;
 
 constexpr size_t kPagesInStep = 2048;
 
+// Workers that faulted in pages of one page table would wait for its lock.
+static size_t worker_of(PageNumber page) {
+  constexpr PageNumber kPagesInTable = 512;
+  return page / kPagesInTable % checkpoint::WorkerPool::kMaxWorkers;
+}
+
 Loader::Loader(Setup setup, Store& store, Journal& journal)
     : ImageEndpoint(std::move(setup)), store_(store), journal_(journal) {}
 
@@ -21,7 +27,7 @@ Loader::Wait Loader::step(Time /*now*/) {
         start();
         return kNoWait;
       case State::kReading:
-        link_index_ < chain_.size() ? read_frame() : begin_install();
+        link_index_ < chain_.size() ? read_frames() : begin_install();
         return kNoWait;
       case State::kInstalling:
         install_part();
@@ -49,7 +55,7 @@ void Loader::start() {
   state_ = State::kReading;
 }
 
-void Loader::read_frame() {
+void Loader::read_frames() {
   const Place& end = chain_[link_index_];
   if (!segment_) {
     segment_.emplace(store_.read_segment(end.segment));
@@ -61,10 +67,11 @@ void Loader::read_frame() {
     ++link_index_;
     return;
   }
-  const std::optional<SegmentReader::Frame> frame = segment_->read(offset_);
-  if (!frame) throw segment_->damage_at(offset_);
-  for (Reader body(frame->body); !body.done();) apply(take_entry(body));
-  offset_ = frame->end;
+  for (const SegmentReader::Frame& frame : segment_->read_some(offset_, end.offset, setup_.pool)) {
+    for (Reader body(frame.body); !body.done();) apply(take_entry(body));
+    offset_ = frame.end;
+  }
+  apply_changes();
   progress_.done_bytes = log_bytes_ + offset_;
 }
 
@@ -72,8 +79,10 @@ void Loader::apply(const Entry& entry) {
   switch (entry.tag) {
     case Tag::kLines:
     case Tag::kPage:
-      return apply_lines(lines_in(entry), entry.tag == Tag::kPage);
+      changes_.emplace_back(lines_in(entry), entry.tag == Tag::kPage);
+      return;
     case Tag::kKeepOnly:
+      apply_changes();
       return keep_only(all_in<checkpoint::Extent>(entry));
     case Tag::kClearTable:
       connections_ = {};
@@ -89,11 +98,21 @@ void Loader::apply(const Entry& entry) {
   }
 }
 
+void Loader::apply_changes() {
+  setup_.pool.run(changes_.size(), [&](checkpoint::Share share) {
+    for (const auto& [change, replaces] : changes_) {
+      if (share.has(worker_of(change.page))) apply_lines(change, replaces);
+    }
+  });
+  changes_.clear();
+}
+
 void Loader::apply_lines(const PageLines& change, bool replaces) {
   if (change.page >= image_.pages()) throw Error("The stored image is larger than this guest's.");
   uint8_t* page = image_.shadow_page(change.page);
-  if (replaces && written_.contains(change.page)) std::memset(page, 0, kPageBytes);
-  if (change.lines != 0) written_.insert(change.page);
+  PageSet& written = written_[worker_of(change.page)];
+  if (replaces && written.contains(change.page)) std::memset(page, 0, kPageBytes);
+  if (change.lines != 0) written.insert(change.page);
   const uint8_t* line = change.bytes.data();
   checkpoint::for_each_line(change.lines, [&](size_t offset) {
     std::memcpy(page + offset, std::exchange(line, line + kLineBytes), kLineBytes);
@@ -101,25 +120,29 @@ void Loader::apply_lines(const PageLines& change, bool replaces) {
 }
 
 void Loader::keep_only(const Extents& extents) {
-  erase_if(written_, [&](PageNumber page) {
+  auto clear_if_outside = [&](PageNumber page) {
     const auto next = std::ranges::upper_bound(extents, page, {}, &checkpoint::Extent::end);
     const bool is_kept = next != extents.end() && next->first <= page;
     if (!is_kept) std::memset(image_.shadow_page(page), 0, kPageBytes);
     return !is_kept;
-  });
+  };
+  for (PageSet& written : written_) erase_if(written, clear_if_outside);
 }
 
 // The pages that the guest has as it starts must become the checkpoint's too, if only as zeros.
 void Loader::begin_install() {
-  PageList own;
-  append_pages(tracker_.restart(setup_.interruption_point), own);
-  written_.insert(own.begin(), own.end());
-  std::ranges::sort(own);
-  for (PageNumber page : std::exchange(written_, {})) {
-    if (std::ranges::binary_search(own, page) || !checkpoint::is_zeros(image_.shadow_page(page)))
-      to_install_.push_back(page);
-  }
+  append_pages(tracker_.restart(setup_.interruption_point), to_install_);
+  setup_.pool.run(written_.front().size(), [&](checkpoint::Share share) {
+    for (size_t worker = share.worker; worker < written_.size(); worker += share.workers) {
+      erase_if(written_[worker],
+               [&](PageNumber page) { return checkpoint::is_zeros(image_.shadow_page(page)); });
+    }
+  });
+  for (const PageSet& written : written_)
+    to_install_.insert(to_install_.end(), written.begin(), written.end());
+  written_ = {};
   std::ranges::sort(to_install_);
+  to_install_.erase(std::unique(to_install_.begin(), to_install_.end()), to_install_.end());
   for (PageNumber page : to_install_) append_page(page, extents_);
   tracker_.prepare_for_resync(extents_, true);
   tracker_.shadow_log().begin(0, extents_);

@@ -23,9 +23,12 @@ class Loader final : public checkpoint::ImageEndpoint {
  private:
   enum class State { kStarting, kReading, kInstalling, kInstalled, kFailed };
 
+  using PageSet = boost::unordered_flat_set<checkpoint::PageNumber>;
+
   void start();
-  void read_frame();
+  void read_frames();
   void apply(const Entry& entry);
+  void apply_changes();
   void apply_lines(const PageLines& change, bool replaces);
   void keep_only(const checkpoint::Extents& extents);
   void begin_install();
@@ -40,7 +43,9 @@ class Loader final : public checkpoint::ImageEndpoint {
   std::optional<SegmentReader> segment_;
   uint64_t offset_ = 0;
   uint64_t log_bytes_ = 0;
-  boost::unordered_flat_set<checkpoint::PageNumber> written_;  // in the shadow
+  // Those that have been read, and whether each replaces its page.
+  std::vector<std::pair<PageLines, bool>> changes_;
+  std::array<PageSet, checkpoint::WorkerPool::kMaxWorkers> written_;  // in the shadow, by worker
   Connections connections_;
   checkpoint::Extents extents_;
   checkpoint::PageList to_install_;

@@ -18,6 +18,7 @@ static_assert(std::endian::native == std::endian::little);
 using Hash = std::array<uint8_t, 32>;
 constexpr std::array<uint8_t, 8> kMagic{'A', 'B', 'R', 'E', 'A', 'S', 'T', 'S'};
 constexpr size_t kTagBytes = 16;
+constexpr uint64_t kBytesReadAtOnce = 8 << 20;
 constexpr size_t kDigits = 16;  // of each number in a name
 
 // Then come its MAC, zeros, and at the block's end a checksum of all that. The magic, the version
@@ -38,6 +39,9 @@ struct FrameHeader {
   uint64_t synced_bytes = 0;
   uint64_t body_bytes = 0;
 
+  bool may_begin_at(uint64_t place) const {
+    return offset == place && body_bytes <= kMaxFrameBodyBytes;
+  }
   uint64_t frame_bytes() const {
     return (sizeof(FrameHeader) + body_bytes + kTagBytes + kBlockBytes - 1) & -kBlockBytes;
   }
@@ -59,6 +63,15 @@ Hash checksum_of(Bytes block) {
   Hash hash;
   SHA256(block.data(), kChecksumAt, hash.data());
   return hash;
+}
+
+// Decrypts, in place, the frame of which `rest` is all but the header.
+std::optional<SegmentReader::Frame> open_frame(FrameCipher& cipher, const FrameHeader& header,
+                                               MutableBytes rest) {
+  const MutableBytes body = rest.first(header.body_bytes);
+  if (!cipher.open(header.offset, bytes_of(header), body, rest.subspan(body.size(), kTagBytes)))
+    return std::nullopt;
+  return SegmentReader::Frame{body, header.offset + header.frame_bytes(), header.synced_bytes};
 }
 
 Salt fresh_salt() {
@@ -148,7 +161,9 @@ void SegmentWriter::sync() {
 }
 
 SegmentReader::SegmentReader(Disk& disk, const Key& key, SegmentName name)
-    : disk_(disk), name_(name.text()), header_(read_header(key, name)), cipher_(key, salt()) {}
+    : disk_(disk), name_(name.text()), header_(read_header(key, name)) {
+  while (ciphers_.size() < checkpoint::WorkerPool::kMaxWorkers) ciphers_.emplace_back(key, salt());
+}
 
 SegmentReader::Header SegmentReader::read_header(const Key& key, SegmentName name) const {
   Buffer block(kBlockBytes);
@@ -174,18 +189,50 @@ SegmentReader::Header SegmentReader::read_header(const Key& key, SegmentName nam
 std::optional<SegmentReader::Frame> SegmentReader::read(uint64_t offset) {
   FrameHeader header;
   if (!disk_.read(name_, offset, {reinterpret_cast<uint8_t*>(&header), sizeof header}) ||
-      header.offset != offset || header.body_bytes > kMaxFrameBodyBytes) {
+      !header.may_begin_at(offset)) {
     return std::nullopt;
   }
   const size_t bytes = header.frame_bytes() - sizeof header;
   if (frame_.size() < bytes) frame_.resize(bytes);
   const MutableBytes rest = MutableBytes(frame_).first(bytes);
-  const MutableBytes body = rest.first(header.body_bytes);
-  if (!disk_.read(name_, offset + sizeof header, rest) ||
-      !cipher_.open(offset, bytes_of(header), body, rest.subspan(body.size(), kTagBytes))) {
-    return std::nullopt;
+  if (!disk_.read(name_, offset + sizeof header, rest)) return std::nullopt;
+  return open_frame(ciphers_.front(), header, rest);
+}
+
+std::vector<SegmentReader::Frame> SegmentReader::read_some(uint64_t offset, uint64_t end,
+                                                           checkpoint::WorkerPool& pool) {
+  frame_.resize(std::min(end - offset, kBytesReadAtOnce));
+  const MutableBytes all(frame_);
+  const size_t blocks = all.size() / kBlockBytes;
+  pool.run(blocks, [&](checkpoint::Share share) {
+    const size_t first = all.size() * share.worker / share.workers;
+    const size_t count = all.size() * (share.worker + 1) / share.workers - first;
+    if (!disk_.read(name_, offset + first, all.subspan(first, count)))
+      throw damage_at(offset + first);
+  });
+
+  std::vector<FrameHeader> headers;
+  for (size_t at = 0; at < all.size(); at += headers.back().frame_bytes()) {
+    const auto header = Reader(all.subspan(at)).take<FrameHeader>().value_or(FrameHeader{});
+    if (!header.may_begin_at(offset + at)) throw damage_at(offset + at);
+    if (header.frame_bytes() > all.size() - at) break;
+    headers.push_back(header);
   }
-  return Frame{body, offset + header.frame_bytes(), header.synced_bytes};
+  auto sound = [&](const std::optional<Frame>& frame, uint64_t at) {
+    if (!frame) throw damage_at(at);
+    return *frame;
+  };
+  if (headers.empty()) return {sound(read(offset), offset)};
+
+  std::vector<Frame> frames(headers.size());
+  pool.run(blocks, [&](checkpoint::Share share) {
+    for (size_t index = share.worker; index < headers.size(); index += share.workers) {
+      const FrameHeader& header = headers[index];
+      const MutableBytes rest = all.subspan(header.offset - offset + sizeof header);
+      frames[index] = sound(open_frame(ciphers_[share.worker], header, rest), header.offset);
+    }
+  });
+  return frames;
 }
 
 bool SegmentReader::was_synced_beyond(uint64_t offset) {

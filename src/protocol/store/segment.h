@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/error.h"
+#include "protocol/checkpoint/worker_pool.h"
 #include "protocol/store/disk.h"
 #include "protocol/store/state.h"
 
@@ -97,6 +98,9 @@ class SegmentReader {
   const Salt& salt() const { return header_.salt; }
   // Nothing unless a sound frame begins there. Its body lasts until the next call.
   std::optional<Frame> read(uint64_t offset);
+  // Likewise the frames of a few MiB, and at least one, of those that end by `end`. Throws Unusable
+  // unless they are sound.
+  std::vector<Frame> read_some(uint64_t offset, uint64_t end, checkpoint::WorkerPool& pool);
   // Whether a later frame shows that the file had been synced beyond `offset`.
   bool was_synced_beyond(uint64_t offset);
   Unusable damage_at(uint64_t offset) const;
@@ -111,7 +115,7 @@ class SegmentReader {
   Disk& disk_;
   const std::string name_;
   const Header header_;
-  FrameCipher cipher_;
+  std::vector<FrameCipher> ciphers_;  // one for each worker
   Buffer frame_;
 };
 
