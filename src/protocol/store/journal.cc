@@ -16,6 +16,7 @@ constexpr Duration kLookForLogEvery = 50ms;
 // What no client waits for keeps the queue this short, in frames.
 constexpr size_t kBackgroundFrames = 4;
 constexpr size_t kMaxPagesInStep = 256;
+constexpr size_t kPacedPartsInFrame = 2;
 // So the log grows by at most half an image while a base is written.
 constexpr uint64_t kBaseBytesForEachOther = 2;
 constexpr std::array<uint8_t, kPageBytes> kZeros{};
@@ -87,8 +88,9 @@ Time Journal::step(Time now) {
   if (!has_log) return now + kLookForLogEvery;
   if (!base_at_ && log_bytes_ > page_count_ * kPageBytes * 3 / 2 + tuning_.slack_bytes)
     begin_base(Kind::kBeginBase);
-  if (base_is_behind() && has_room()) {
-    write_base();
+  // A smaller debt is paid within the next commit's frame.
+  if (base_owed_bytes() >= tuning_.frame_bytes && has_room()) {
+    write_base(base_owed_bytes());
     return now;
   }
   if (store_.queued_bytes() >= kBackgroundFrames * tuning_.frame_bytes || !has_room())
@@ -103,7 +105,8 @@ Time Journal::step(Time now) {
   }
   // Until there is a first base no checkpoint can be saved, so that one is not paced.
   if (base_at_ && now >= base_due_at_) {
-    const uint64_t bytes = write_base();
+    const uint64_t bytes =
+        write_base(has_base_ ? tuning_.frame_bytes / kPacedPartsInFrame : UINT64_MAX);
     base_due_at_ = now + Duration(has_base_ ? 1s : 0s) * bytes / tuning_.base_bytes_per_second;
   }
   return std::min(base_at_ ? base_due_at_ : Time::max(),
@@ -131,10 +134,12 @@ void Journal::try_to_commit() {
     return;
   }
   while (has_base_ && has_room()) {
-    if (base_is_behind()) {
-      write_base();
+    const uint64_t owed_bytes = base_owed_bytes();
+    if (owed_bytes >= tuning_.frame_bytes) {
+      write_base(owed_bytes);
       continue;
     }
+    if (owed_bytes > 0) add_to_base(owed_bytes);
     write_changes();
     is_committing_ = !unwritten_.empty();
     post(is_committing_ ? Kind::kAppend : Kind::kCommit);
@@ -167,25 +172,34 @@ void Journal::begin_base(Kind kind) {
   log_bytes_ = base_bytes_ = base_read_bytes_ = 0;
 }
 
-bool Journal::base_is_behind() const {
-  return base_at_ && base_read_bytes_ < kBaseBytesForEachOther * (log_bytes_ - base_bytes_);
+uint64_t Journal::base_owed_bytes() const {
+  const uint64_t due_bytes = base_at_ ? kBaseBytesForEachOther * (log_bytes_ - base_bytes_) : 0;
+  return due_bytes - std::min(due_bytes, base_read_bytes_);
 }
 
-// Says how much of the shadow it has read.
-uint64_t Journal::write_base() {
+uint64_t Journal::write_base(uint64_t bytes) {
+  const uint64_t other_bytes = log_bytes_ - base_bytes_;
+  const uint64_t read_bytes = add_to_base(bytes);
+  if (!entries_.empty()) post(Kind::kAppend);
+  base_bytes_ = log_bytes_ - other_bytes;
+  return read_bytes;
+}
+
+// Reads about so much of the shadow, but for one frame at most. Says how much that was.
+uint64_t Journal::add_to_base(uint64_t bytes) {
+  const uint64_t most_bytes = std::min<uint64_t>(bytes, kMaxPagesInStep * kPageBytes);
   std::optional<PageNumber> page = next_page(base_at_.value_or(0));
   uint64_t read_bytes = 0;
-  for (; page && entries_.size() < tuning_.frame_bytes && read_bytes < kMaxPagesInStep * kPageBytes;
+  for (; page && entries_.size() < tuning_.frame_bytes && read_bytes < most_bytes;
        page = next_page(*page + 1)) {
     write_page(*page);
     read_bytes += kPageBytes;
   }
-  const uint64_t before = log_bytes_;
-  if (!entries_.empty()) post(Kind::kAppend);
-  base_bytes_ += log_bytes_ - before;
+  base_bytes_ += entries_.size();
   base_read_bytes_ += read_bytes;
   base_at_ = page;
   if (!page) {
+    if (!entries_.empty()) post(Kind::kAppend);
     post(Kind::kEndBase);
     has_base_ = true;
   }

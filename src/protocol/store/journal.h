@@ -43,8 +43,9 @@ class Journal final : public checkpoint::Sink {
   bool has_room() const { return store_.queued_bytes() < tuning_.max_queued_bytes; }
   void write_changes();
   void begin_base(Kind kind);
-  bool base_is_behind() const;
-  uint64_t write_base();
+  uint64_t base_owed_bytes() const;
+  uint64_t add_to_base(uint64_t bytes);
+  uint64_t write_base(uint64_t bytes);
   void write_page(PageNumber page);
   void post(Kind kind);
 

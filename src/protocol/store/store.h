@@ -27,7 +27,9 @@ struct Tuning {
   uint64_t max_unsynced_bytes = 32 << 20;
   // A new base is begun once the log has this much more than one and a half images.
   uint64_t slack_bytes = 32 << 20;
-  uint64_t base_bytes_per_second = 200 << 20;
+  // The least. Each sync waits for its part of the base, so that is written no faster than it must
+  // be.
+  uint64_t base_bytes_per_second = 32 << 20;
   // After a write has failed. It doubles with each failure in a row, five times at most.
   Duration retry_after = 1s;
 };
