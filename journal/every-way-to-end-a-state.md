@@ -19,7 +19,7 @@ exception, kill and change to spare, in `abreast`, a fleet's agent and the unit.
 
 | where | when | can it be the only copy? |
 |---|---|---|
-| † `Backup::install_if_whole` | A checkpoint is whole. | The primary has it too. But it may be the only one that is *well*: see [bug 6](bug-06-a-deadlock-was-copied-over-the-healthy-twin.md). |
+| † `Backup::meet_cut` | A checkpoint is whole. | The primary has it too. But it may be the only one that is *well*: see [bug 6](bug-06-a-deadlock-was-copied-over-the-healthy-twin.md). |
 | ‡ `RealEnvironment::give_up_shadow`, `discard_shadow` | Memory is short, or a cold spare's place has been taken. | No: a shadow is the only copy of a checkpoint only while that is being installed, and is kept until then. |
 | † `Primary::keep_session` | A stale state is revived, which resets its connections. | Only after an operator's confirmation. |
 

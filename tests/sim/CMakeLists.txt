@@ -106,6 +106,8 @@ sim_catches(signal_confirmed_while_pairing "signal" --runs 10000 --set deploys=t
   --set stores=false)
 sim_catches(old_build_runs_new_image "deploy: ..s guest ran on the image" --runs 500 --set deploys=true)
 sim_catches(sync_skipped "P7" --runs 500 --set stores=true)
+sim_catches(newest_manifest_given "P7" --runs 1500 --set stores=true --set periodic=false)
+sim_catches(compared_past_a_later_cut "P1" --runs 3000 --set stores=true --set periodic=false)
 sim_catches(stale_next_hop "(P3|recovery)" --runs 1500)
 sim_catches(icmp_ignored "(P3|recovery)" --runs 1500)
 sim_catches(joiners_timeout_kept "P5: a heartbeat asked" --runs 3000)
