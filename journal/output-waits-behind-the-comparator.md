@@ -23,4 +23,4 @@ As it is, [DiskRoll](../src/protocol/membership/disk_roll.h) has one rule: outpu
 - **Each machine times its own disk,** from when it is given a checkpoint. The primary could time both, but would blame the backup's disk for a slow link.
 - **A slow disk is struck only if the other is prompt.** Disks on one host stall together.
 - **Slow means over 100 ms late for 0.5 s.** The longest stall that a sound disk showed in a prototype was 164 ms, and a disk that takes 300 ms for each sync is out within a second.
-- **Checkpoints follow the syncs.** While the disks are idle they begin 1 ms apart, and otherwise at `checkpoint.spacing`. At 5 ms, a client that asks one thing after another would get 200 answers a second.
+- **Checkpoints follow the syncs.** While the disks are idle they begin 1 ms apart, and otherwise at `checkpoint.spacing`. At 5 ms, a client that asks one thing after another would get 200 answers a second. They have [since been made to overlap](checkpoints-for-the-disks-overlap.md).
