@@ -26,27 +26,32 @@ Group commit was there already, and the backup's gate already opened on its own 
 | the same, with no rest, no wait for a batched protect and fewer hashes (one run) | 16.8 | 32 | 2,729 | 7 |
 | overlapped, at 4 GiB, with no compaction (one run) | 8.4 | 28.8 | 1,031 | 1 |
 
-**So the gain is small, and the target is still missed about fivefold.** The wait for the last checkpoint was not the main cost, as we had guessed.
+**So the gain is small, and the target is still missed more than fourfold.** The wait for the last checkpoint was not the main cost, as we had guessed.
 
 ## Where the time goes
 
-The branch `store-trace` times each stage from the cut. Its window of 3 s probably fell after the measured load, since it saw no install and a quarter of the bytes. So these are floors, and not the main load's figures. They are from the run at 4 GiB.
+The branch `store-trace` times each stage from the cut, under the same load. It can also lift the `Pacer`, and overwrite its segments in place, so that a sync commits no file system's journal.
+That is only an experiment: it fills 2 GiB with zeros before it starts, and was never given a power cut. The runs alternated, with the pace lifted, and the host stole no time.
 
-| from the cut until | p50, ms | p99, ms |
-|---|---|---|
-| the primary's guest runs again | 0.12 | 0.38 |
-| the backup has the checkpoint | 1.38 | 1.93 |
-| its store takes that up, after the sync before | 2.33 | 3.94 |
-| it is synced there | 3.91 | 6.71 |
-| the gate opens | 4.25 | 7.67 |
+| ms, the range of three runs | appended: p50 | p99 | overwritten: p50 | p99 |
+|---|---|---|---|---|
+| between two cuts | 1.6–2.4 | 4.4–5.7 | 1.4–1.8 | 3.5–4.3 |
+| one sync | 2.2–2.4 | 4.8–4.9 | 0.9–1.1 | 1.9–2.3 |
+| from the cut until the primary's guest runs again | 0.6–0.9 | 1.8–2.4 | 0.4–0.7 | 1.4–1.7 |
+| until the backup has the checkpoint | 2.1–2.5 | 3.7–5.0 | 1.8–2.2 | 3.5–3.8 |
+| until its store takes that up, after the sync before | 4.4–4.6 | 8.2–10.7 | 2.4–3.0 | 5.2–6.3 |
+| until the gate opens | 8.0–8.5 | 14.3–19.8 | 3.8–4.5 | 8.3–9.1 |
+| **what clients saw** | **9.6–10.0** | **17.3–20.3** | **5.2–6.0** | **10.6–11.9** |
 
-Cuts were 1.15 ms apart. One sync of 24 KiB took 1.44 ms, and 2.28 at p99. A request also waits half a gap for its cut.
-**So on the lab's disks pipelining alone can reach a p50 of about 5 ms and a p99 of about 8.5, and not the target.**
+**The syncs are the main cost, and overwriting nearly halves the wait.** We had suspected the `Pacer`, since the gate lets a whole sync's output go at once. One run with it gave 10.3 and 20.2, so it costs little.
+A first trace misled us there: its window seems to have fallen after the load. With so little to write, an appended sync still took 1.44 ms, and the gate opened after 4.25 ms, or 7.67 at p99.
 
-## What to try next
+**So on the lab's disks pipelining alone gives a p99 of about 20 ms, and about 8 even with next to no load.** With overwriting it gives 11. A pause of 0.1 ms and a third of the bytes might bring that to 6 or 7, which is an estimate. The target probably needs the log of inputs.
 
-1. Trace under the load, and from the gate to the wire. Between 3 and 6 ms of the p50 are unexplained. The first suspect is `Pacer`: the gate lets a whole sync's output go at once, which then leaves at only 1.5 times the load. That is untested.
-2. Overwrite the log in place, so that a sync commits no file system's journal. Reuse removed segments for that: to fill new ones with zeros would put those commits back into the tail. `abreast save` holds removed segments open, and would need a lock.
+## What to do next
+
+1. Shorten the capture, which compares about 250 pages and takes a third of the guest's time.
+2. Overwrite for real, by reusing removed segments. To fill new ones with zeros under load would probably put the journal's commits back into the tail. `abreast save` holds removed segments open, and would need a lock.
 
    | 32 KiB and a sync, on a lab's disk on a busy host, one run | p50, ms | p99, ms |
    |---|---|---|
