@@ -101,6 +101,8 @@ void ImageSender::save() {
 ImageSender::Wait ImageSender::step(Time now) {
   if (state_ == State::kFailed) return kUntilOrdered;
   rhythm_.set_time(now);
+  if (const auto began = std::exchange(save_began_, std::nullopt); began && window_)
+    window_->note_absence(now - *began);
   try {
     if (now >= effort_judged_at_ + kJudgeEffortEvery) {
       effort_judged_at_ = now;
@@ -137,6 +139,8 @@ ImageSender::Wait ImageSender::work(Time now) {
   // The guest is parked, so a capture waits for nothing.
   if (state_ == State::kCapturing) return advance(now);
   if (std::exchange(save_wanted_, false)) {
+    flush(now);  // so that the link has work meanwhile
+    save_began_ = now;
     save_pages();
     return kNoWait;
   }

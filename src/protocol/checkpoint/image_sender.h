@@ -165,6 +165,7 @@ class ImageSender final : public ImageEndpoint {
   std::optional<ResyncWindow> window_;  // until the first cut: from then on, clients wait for us
   Throttle throttle_ = Throttle::kNone;
   Time window_sent_at_{};
+  std::optional<Time> save_began_;  // if the last step was one
 
   std::deque<size_t> unanswered_;  // how many pages each kHashes named
   double miss_rate_ = 0;           // of recent hashes

@@ -28,7 +28,9 @@ ResyncWindow::ResyncWindow(Duration least_round_trip, Time now, uint64_t sent_by
 size_t ResyncWindow::size_bytes(Time now, uint64_t sent_bytes) {
   Duration elapsed = now - measured_at_;
   if (elapsed >= std::max(kShortestMeasure, 2 * span_)) {
-    double spans = std::chrono::duration<double>(elapsed) / span_;
+    const Duration absence = std::exchange(longest_absence_, {});
+    const Duration span = throttle_ == Throttle::kNone ? span_ + absence : span_;
+    double spans = std::chrono::duration<double>(elapsed) / span;
     auto carried = static_cast<size_t>(static_cast<double>(sent_bytes - sent_then_bytes_) / spans);
     // A lull may be the sender's own, so it is not believed all at once.
     size_bytes_ = std::max(carried, size_bytes_ / 2);

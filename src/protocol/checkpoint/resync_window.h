@@ -3,12 +3,14 @@
 // Left to itself, TCP fills the slowest queue on its path until that drops packets, and clients'
 // answers may share that queue. So the window is only what the link has lately carried in its least
 // round trip and a little more. That keeps any link busy, and shrinks when others need it.
+// A sender that leaves to save a checkpoint can't refill the window, so that must last as long too.
 //
 // While clients wait in a queue, the copy is throttled. But that queue may stand until the copy has
 // ended, since a lone primary needs more packets than either machine of a pair. So the copy's share
 // then grows again, for as long as clients have no backlog.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
@@ -34,12 +36,15 @@ class ResyncWindow {
   // How long to leave between windows, while clients wait in a queue that the copy doesn't feel.
   Duration rest() const { return throttle_ == Throttle::kNone ? Duration{} : rest_ / share_; }
   void follow(Time now, Throttle throttle);
+  // The sender has been at other work for so long.
+  void note_absence(Duration absence) { longest_absence_ = std::max(longest_absence_, absence); }
   // The copy is not gaining on the guest's writes. Each call lets it queue twice as much, and
   // halves its rest.
   void insist();
 
  private:
-  Duration span_;  // the window holds this much of the link's time
+  Duration span_;               // the window holds this much of the link's time
+  Duration longest_absence_{};  // since the last measure
   Duration rest_;
   size_t least_bytes_;
   size_t size_bytes_;

@@ -48,6 +48,22 @@ TEST(ResyncWindow, GivesWayWhenOthersNeedTheLink) {
   EXPECT_EQ(link.bytes_per_s, 50 * kMegabytesPerS);
 }
 
+// Between two saves the sender is there only for long enough to fill the window once.
+TEST(ResyncWindow, FillsTheLinkThoughItsSenderIsMostlyAway) {
+  constexpr Duration kAway = 5ms;
+  constexpr Duration kCycle = 6ms;
+  constexpr uint64_t kRoomInCycleBytes = 3'000'000;
+  Time now{};
+  ResyncWindow window(2ms, now, 0);
+  uint64_t sent_bytes = 0;
+  for (; now < Time(1s); now += kCycle) {
+    sent_bytes += std::min(window.size_bytes(now, sent_bytes), kRoomInCycleBytes);
+    window.note_absence(kAway);
+  }
+  EXPECT_GE(window.size_bytes(now, sent_bytes), kRoomInCycleBytes);
+  EXPECT_LE(window.size_bytes(now, sent_bytes), 2 * kRoomInCycleBytes);
+}
+
 TEST(ResyncWindow, NeverShutsAndOpensWideIfItMust) {
   ResyncWindow window(1ms, Time{}, 0);
   Time now{};
