@@ -7,7 +7,9 @@ import subprocess
 import tempfile
 import time
 import tomllib
+import zlib
 from pathlib import Path
+from random import Random
 
 from lab import processes, redis_server
 from lab.layout import built
@@ -22,6 +24,9 @@ from test_security_secrets import CARD_NUMBER
 SERVES_WITHIN_S, PROTECTED_WITHIN_S = 15, 30
 # Longer than a machine waits for the others before it claims the service from its disk.
 CLAIMS_WITHIN_S = 10
+# A replacement that fails is tried again every 30 s.
+REPLACED_WITHIN_S = 100
+PARTS, PART_BYTES = 48, 1 << 20
 
 
 def is_left_out(machine, status):
@@ -126,6 +131,31 @@ class UnderLoad(PowerCutTest):
             self.cut_power(lab)
 
 
+class Compaction(PowerCutTest):
+    def test_a_cut_while_both_disks_compact_loses_nothing(self):
+        def is_compacting():
+            stores = [machine["storage"] for machine in lab.status()["machines"].values() if machine]
+            return len(stores) == 2 and all(each["compacting"] and each["compactions_total"] for each in stores)
+
+        def write(part, seed):
+            ask(client, f"parts[{part}].__setitem__(slice(None), Random({seed}).randbytes({PART_BYTES}))")
+            expected[part] = zlib.crc32(Random(seed).randbytes(PART_BYTES))
+
+        lab, expected = self.start_lab(guest=obliging.COMMAND), [zlib.crc32(bytes(PART_BYTES))] * PARTS
+        client = self.connect(lab, timeout_s=60)
+        ask(client, "exec('import zlib; from random import Random', globals())")
+        ask(client, f"globals().update(parts=[bytearray({PART_BYTES}) for _ in range({PARTS})])")
+        for seed in range(100 * PARTS):
+            # The last answer then rests on a commit that lies among the pages of the new base.
+            has_begun = seed >= PARTS and is_compacting()
+            write(seed % PARTS, seed)
+            if has_begun:
+                break
+        self.assertTrue(has_begun)
+        self.cut_power(lab)
+        self.assertEqual(ask(client, "list(map(zlib.crc32, parts))"), expected)
+
+
 class Stopping(PowerCutTest):
     def test_every_machine_ends_with_both_disks_counting_and_the_next_start_carries_on(self):
         lab = self.start_lab(spares=1)
@@ -222,6 +252,29 @@ class SlowDisks(PowerCutTest):
                 lab.wait_for("the strike", lambda now: is_left_out(slow, now))
                 lab.fault("heal")
             wait_steady(lab, PROTECTED_WITHIN_S)
+
+    def assert_spare_replaces(self, role):
+        lab = self.start_lab(spares=1)
+        with self.load_through_an_outage(lab, trickle=0, patience=60):
+            wait_steady(lab, PROTECTED_WITHIN_S)
+            slow = lab.status()[role]
+            others = set("abc") - {slow}
+
+            def is_replaced(now):
+                replicas = {now["primary"], now["backup"]}
+                return now["protected"] and others == replicas == set(now["storage"]["disks_that_count"])
+
+            lab.fault(f"slow-disk {slow}")
+            # Only the disk of the machine that came in is left to serve from.
+            wiped = lab.wait_for("the spare to replace it", is_replaced, REPLACED_WITHIN_S)["primary"]
+            after = self.cut_power(lab, lambda: [lab.fault("heal"), lab.fault(f"wipe {wiped}")])
+            self.assertEqual({after["primary"]}, others - {wiped})
+
+    def test_a_spare_replaces_a_backup_whose_disk_was_struck(self):
+        self.assert_spare_replaces("backup")
+
+    def test_and_a_primary(self):
+        self.assert_spare_replaces("primary")
 
 
 class BadDisks(PowerCutTest):

@@ -28,6 +28,7 @@ Json storage_fields(const replica::StorageStatus& storage) {
           {"saved_batch", storage.saved_batch},
           {"stored_bytes", storage.stored_bytes},
           {"written_bytes_total", storage.written_bytes},
+          {"compacting", storage.is_compacting},
           {"compactions_total", storage.compactions}};
 }
 

@@ -27,6 +27,7 @@ struct StorageStatus {
   uint64_t written_bytes = 0;
   uint64_t stored_bytes = 0;
   uint64_t compactions = 0;
+  bool is_compacting = false;
 
   bool is_on() const { return state != DiskState::kNone; }
 };

@@ -148,6 +148,7 @@ StorageStatus OwnDisk::status(const std::optional<Record>& record) const {
   told.written_bytes = status.written_bytes;
   told.stored_bytes = status.stored_bytes;
   told.compactions = status.bases;
+  told.is_compacting = status.writes_base;
   return told;
 }
 

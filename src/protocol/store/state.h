@@ -91,6 +91,7 @@ struct Status {
   uint64_t written_bytes = 0;
   uint64_t stored_bytes = 0;
   uint64_t bases = 0;  // that have been completed
+  bool writes_base = false;
 };
 
 }  // namespace abreast::store

@@ -218,6 +218,7 @@ void Store::publish(const std::function<void(Status&)>& change) {
   if (writer_) {
     status_.written_bytes += writer_->take_written_bytes();
     status_.stored_bytes = writer_->stored_bytes();
+    status_.writes_base = writer_->writes_base();
   }
   ++changes_;
 }

@@ -27,6 +27,7 @@ class Writer {
   // describing the same image, so checkpoints can be committed meanwhile.
   void begin_base(bool continues);
   void end_base();
+  bool writes_base() const { return next_base_ != 0; }
   // The log goes on from the checkpoint that was found.
   void resume();
   // Gives up on all since the last checkpoint that was synced. A new base must follow.
