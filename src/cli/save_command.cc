@@ -85,11 +85,11 @@ store::Attachments kept_files(const replica::ServiceDescription& service) {
   return files;
 }
 
-// No faster than the store writes a base, so that answers don't wait for the disk.
+// So that answers don't wait for the disk.
 store::OnProgress at_a_pace(store::OnProgress show) {
+  constexpr double kBytesPerSecond = 200 << 20;
   return [show = std::move(show), began = Clock::now()](uint64_t done_bytes, uint64_t total_bytes) {
-    const std::chrono::duration<double> due(static_cast<double>(done_bytes) /
-                                            store::Tuning{}.base_bytes_per_second);
+    const std::chrono::duration<double> due(static_cast<double>(done_bytes) / kBytesPerSecond);
     std::this_thread::sleep_until(began + std::chrono::duration_cast<Duration>(due));
     show(done_bytes, total_bytes);
   };
