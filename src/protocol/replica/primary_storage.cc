@@ -177,8 +177,12 @@ void Primary::watch_for_death(const wire::Consumed& consumed) {
   last_cut_.may_be_dying = consumed.handles_fault != 0 || has_just_closed;
 }
 
+// Until a replica's disk counts, a suspect's deadlock can't be undone, and no answer leaves anyway.
 void Primary::try_next_suspect() {
-  if (!takes_input() || !batcher_.empty()) return;
+  const Record& record = session_.record();
+  const bool a_disk_counts = record.disk_of(replica_.settings.name) != nullptr ||
+                             (record.backup && record.disk_of(record.backup->name) != nullptr);
+  if (!a_disk_counts || !takes_input() || !batcher_.empty()) return;
   const CrashTrial::Packets* packets = replica_.crash_trial.next_turn(guest_.last_fed() + 1);
   if (packets == nullptr) return;
   for (const InputQueue::Entry& each : *packets) {
