@@ -221,3 +221,5 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 324 | [A spare that warms after the primary died is not awaited](bug-324-a-spare-that-warms-after-the-primary-died-is-not-awaited.md) | **open**, wholly or in part |
 | 335 | [A deploy stalls clients for too long](bug-335-a-deploy-stalls-clients-for-too-long.md) | open |
 | 336 | [A standby undid a signal that had been confirmed](bug-336-a-standby-undid-a-confirmed-signal.md) | fixed |
+| 315 | [A lone primary's saves shrank its resync's window](bug-315-saves-shrank-a-resyncs-window.md) | fixed |
+| 316 | [A crash's suspect was tried before a disk counted](bug-316-a-suspect-was-tried-before-a-disk-counted.md) | fixed |
