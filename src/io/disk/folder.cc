@@ -10,6 +10,8 @@ namespace abreast::disk {
 namespace {
 
 constexpr const char* kDraft = "draft";
+constexpr size_t kWriteAheadFromBytes = 128 << 10;
+constexpr uint64_t kMostCachedBytes = 1 << 20;
 
 Descriptor open_folder(const std::filesystem::path& path) {
   return Descriptor(
@@ -24,67 +26,84 @@ void make_folder(const std::filesystem::path& path) {
   or_throw(fsync(open_folder(path.parent_path()).get()), "sync " + path.parent_path().string());
 }
 
-}  // namespace
-
-Folder::Folder(const std::filesystem::path& path) : path_(std::filesystem::absolute(path)) {
-  make_folder(path_);
-  folder_ = open_folder(path_);
-  if (flock(folder_.get(), LOCK_EX | LOCK_NB) == 0) return;
-  if (errno != EWOULDBLOCK) or_throw(-1, "lock " + path_.string());
-  throw Error("Another process is using " + path_.string() +
+Descriptor lock_folder(const std::filesystem::path& path) {
+  make_folder(path);
+  Descriptor folder = open_folder(path);
+  if (flock(folder.get(), LOCK_EX | LOCK_NB) == 0) return folder;
+  if (errno != EWOULDBLOCK) or_throw(-1, "lock " + path.string());
+  throw Error("Another process is using " + path.string() +
               ": give each replica a storage.folder of its own.");
 }
 
-std::vector<std::string> Folder::list() {
+std::vector<std::string> names_in(const std::filesystem::path& path) {
   std::vector<std::string> names;
   std::error_code error;
-  for (std::filesystem::directory_iterator each(path_, error), end; !error && each != end;
+  for (std::filesystem::directory_iterator each(path, error), end; !error && each != end;
        each.increment(error)) {
     names.push_back(each->path().filename());
   }
-  if (error) throw Error("Cannot list " + path_.string() + ": " + error.message() + ".");
+  if (error) throw Error("Cannot list " + path.string() + ": " + error.message() + ".");
+  return names;
+}
+
+}  // namespace
+
+Folder::Folder(const std::filesystem::path& path)
+    : path_(std::filesystem::absolute(path)),
+      folder_(lock_folder(path_)),
+      blanks_(folder_.get(), names_in(path_)) {}
+
+std::vector<std::string> Folder::list() {
+  std::vector<std::string> names = names_in(path_);
+  std::erase_if(names, Blanks::is_blank);
   return names;
 }
 
 void Folder::create(const std::string& name, Bytes contents) {
   const std::string path = path_of(name);
-  close(name);
-  const Descriptor draft(
-      or_throw(openat(folder_.get(), kDraft, O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600),
-               "create " + path));
-  write_all(draft.get(), contents, path);
-  or_throw(fsync(draft.get()), "sync " + path);
+  close_all();
+  const std::optional<std::string> blank = blanks_.take();
+  // If anything fails from here on, the next draft takes its room.
+  const bool has_blank =
+      blank && renameat(folder_.get(), blank->c_str(), folder_.get(), kDraft) == 0;
+  const int flags = O_RDWR | O_CLOEXEC | (has_blank ? 0 : O_CREAT | O_TRUNC);
+  const auto draft = std::make_shared<const Descriptor>(
+      or_throw(openat(folder_.get(), kDraft, flags, 0600), "create " + path));
+  write_all(draft->get(), contents, path);
+  or_throw(fdatasync(draft->get()), "sync " + path);
   or_throw(renameat(folder_.get(), kDraft, folder_.get(), name.c_str()), "create " + path);
   or_throw(fsync(folder_.get()), "sync " + path_.string());
+  const std::lock_guard lock(mutex_);
+  files_[name] = draft;
 }
 
 void Folder::append(const std::string& name, Bytes bytes) {
   const File file = open(name);
   write_all(file->get(), bytes, path_of(name));
+  cached_bytes_ += bytes.size();
   // The disk can then work while the next frame is sealed. Any error shows at the sync.
-  sync_file_range(file->get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+  if (bytes.size() >= kWriteAheadFromBytes)
+    sync_file_range(file->get(), 0, 0, SYNC_FILE_RANGE_WRITE);
 }
 
 // The log is read only after a restart, so it has no claim on the machine's memory.
 void Folder::sync(const std::string& name) {
   const File file = open(name);
   or_throw(fdatasync(file->get()), "sync " + path_of(name));
+  if (cached_bytes_ < kMostCachedBytes) return;
+  cached_bytes_ = 0;
   posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
 }
 
-// It is the last close that frees a file's blocks, which takes too long for clients to wait.
+// To free a file's blocks takes too long for clients to wait, so that too is left to the blanks.
 void Folder::remove(const std::string& name) {
   close(name);
-  Descriptor file(openat(folder_.get(), name.c_str(), O_PATH | O_CLOEXEC));
+  const std::string blank = Blanks::new_name();
+  if (renameat(folder_.get(), name.c_str(), folder_.get(), blank.c_str()) == 0)
+    return blanks_.adopt(blank);
+  // A full disk may have no room for the name.
   if (unlinkat(folder_.get(), name.c_str(), 0) < 0 && errno != ENOENT)
     or_throw(-1, "remove " + path_of(name));
-  try {
-    freeing_ = std::jthread([earlier = std::move(freeing_), last = std::move(file)]() mutable {
-      earlier = {};
-      last = {};
-    });
-  } catch (const std::system_error&) {  // It has been done on this thread, then.
-  }
 }
 
 uint64_t Folder::size(const std::string& name) {
@@ -100,14 +119,19 @@ bool Folder::read(const std::string& name, uint64_t offset, MutableBytes bytes) 
 Folder::File Folder::open(const std::string& name) {
   const std::lock_guard lock(mutex_);
   if (const auto found = files_.find(name); found != files_.end()) return found->second;
-  const int fd = or_throw(openat(folder_.get(), name.c_str(), O_RDWR | O_APPEND | O_CLOEXEC),
-                          "open " + path_of(name));
+  const int fd =
+      or_throw(openat(folder_.get(), name.c_str(), O_RDONLY | O_CLOEXEC), "open " + path_of(name));
   return files_[name] = std::make_shared<const Descriptor>(fd);
 }
 
 void Folder::close(const std::string& name) {
   const std::lock_guard lock(mutex_);
   files_.erase(name);
+}
+
+void Folder::close_all() {
+  const std::lock_guard lock(mutex_);
+  files_.clear();
 }
 
 }  // namespace abreast::disk

@@ -5,9 +5,9 @@
 #include <map>
 #include <memory>
 #include <mutex>
-#include <thread>
 
 #include "base/descriptor.h"
+#include "io/disk/blanks.h"
 #include "protocol/store/disk.h"
 
 namespace abreast::disk {
@@ -22,6 +22,10 @@ class Folder final : public store::Disk {
   void append(const std::string& name, Bytes bytes) override;
   void sync(const std::string& name) override;
   void remove(const std::string& name) override;
+  void keep_blanks(uint64_t new_blank_bytes, uint64_t most_bytes) override {
+    blanks_.keep(new_blank_bytes, most_bytes);
+  }
+  uint64_t blank_bytes() override { return blanks_.ready_bytes(); }
   uint64_t size(const std::string& name) override;
   bool read(const std::string& name, uint64_t offset, MutableBytes bytes) override;
 
@@ -30,13 +34,15 @@ class Folder final : public store::Disk {
 
   File open(const std::string& name);
   void close(const std::string& name);
+  void close_all();
   std::string path_of(const std::string& name) const { return path_ / name; }
 
   const std::filesystem::path path_;
-  Descriptor folder_;
+  const Descriptor folder_;
   std::mutex mutex_;
-  std::map<std::string, File> files_;
-  std::jthread freeing_;
+  std::map<std::string, File> files_;  // only the last that was created can be written
+  uint64_t cached_bytes_ = 0;
+  Blanks blanks_;
 };
 
 }  // namespace abreast::disk

@@ -1,6 +1,7 @@
 #include "io/disk/open_files.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <set>
@@ -27,15 +28,17 @@ std::set<std::string> list_segments(const fs::path& folder) {
 }  // namespace
 
 // A segment is removed only once a later one has the commit that makes it needless. So if none has
-// come or gone while they were opened, they hold a whole checkpoint.
+// come or gone while they were opened, they hold a whole checkpoint. The locks keep them from being
+// reused.
 OpenFiles OpenFiles::segments_in(const fs::path& folder) {
   for (std::set<std::string> names = list_segments(folder);;) {
     OpenFiles opened;
     for (const std::string& name : names) {
       const fs::path path = folder / name;
       const int fd = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-      if (fd >= 0 || errno != ENOENT)
-        opened.add(name, Descriptor(or_throw(fd, "open " + path.string())), path);
+      if (fd < 0 && errno == ENOENT) continue;
+      opened.add(name, Descriptor(or_throw(fd, "open " + path.string())), path);
+      or_throw(flock(fd, LOCK_SH), "lock " + path.string());
     }
     const std::set<std::string> before = std::exchange(names, list_segments(folder));
     if (names == before) return opened;

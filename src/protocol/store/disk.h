@@ -17,11 +17,17 @@ class Disk {
 
   virtual std::vector<std::string> list() = 0;
   // The file either doesn't exist or has `contents`, whenever the power fails. On return it has.
+  // If it was a blank, any bytes may follow those, and appends overwrite them.
   virtual void create(const std::string& name, Bytes contents) = 0;
+  // Only to the file that was created last.
   virtual void append(const std::string& name, Bytes bytes) = 0;
   virtual void sync(const std::string& name) = 0;
   // The room may come free only a little later.
   virtual void remove(const std::string& name) = 0;
+  // Blanks are files that wait for create(), and are quicker to sync. Removed files become blanks,
+  // up to `most_bytes` in all. A new one is made whenever there is less than its size.
+  virtual void keep_blanks(uint64_t /*new_blank_bytes*/, uint64_t /*most_bytes*/) {}
+  virtual uint64_t blank_bytes() { return 0; }
 
   virtual uint64_t size(const std::string& name) = 0;
   // Says whether the file has that many bytes there.

@@ -43,6 +43,9 @@ void MemoryDisk::create(const std::string& name, Bytes contents) {
   require_room(contents.size());
   files[name] = {{contents.begin(), contents.end()}, contents.size()};
   removed_.clear();
+  if (blanks_.empty()) return;
+  files[name].blank = std::move(blanks_.back());
+  blanks_.pop_back();
 }
 
 void MemoryDisk::append(const std::string& name, Bytes bytes) {
@@ -57,13 +60,29 @@ void MemoryDisk::sync(const std::string& name) {
 }
 
 void MemoryDisk::remove(const std::string& name) {
-  if (files.contains(name)) removed_.insert(files.extract(name));
+  if (!files.contains(name)) return;
+  if (blank_bytes() + size(name) <= most_blank_bytes_) blanks_.push_back(files[name].bytes);
+  removed_.insert(files.extract(name));
+}
+
+uint64_t MemoryDisk::blank_bytes() {
+  uint64_t bytes = 0;
+  for (const Buffer& blank : blanks_) bytes += blank.size();
+  return bytes;
+}
+
+uint64_t MemoryDisk::size(const std::string& name) {
+  const File& file = find(name);
+  return std::max(file.bytes.size(), file.blank.size());
 }
 
 bool MemoryDisk::read(const std::string& name, uint64_t offset, MutableBytes bytes) {
-  const Bytes all = find(name).bytes;
-  if (offset + bytes.size() > all.size()) return false;
-  copy_bytes(all.subspan(offset, bytes.size()), bytes.data());
+  if (offset + bytes.size() > size(name)) return false;
+  const File& file = find(name);
+  for (const Bytes layer : {Bytes(file.blank), Bytes(file.bytes)}) {
+    if (offset >= layer.size()) continue;
+    copy_bytes(layer.subspan(offset, std::min(bytes.size(), layer.size() - offset)), bytes.data());
+  }
   return true;
 }
 

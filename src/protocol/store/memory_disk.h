@@ -13,6 +13,7 @@ class MemoryDisk final : public Disk {
   struct File {
     Buffer bytes;
     size_t synced_bytes = 0;
+    Buffer blank{};  // what it was made from, which shows beyond `bytes`
   };
 
   // `below(n)` gives a random number that is less than n.
@@ -24,7 +25,11 @@ class MemoryDisk final : public Disk {
   void append(const std::string& name, Bytes bytes) override;
   void sync(const std::string& name) override;
   void remove(const std::string& name) override;
-  uint64_t size(const std::string& name) override { return find(name).bytes.size(); }
+  void keep_blanks(uint64_t /*new_blank_bytes*/, uint64_t most_bytes) override {
+    most_blank_bytes_ = most_bytes;
+  }
+  uint64_t blank_bytes() override;
+  uint64_t size(const std::string& name) override;
   bool read(const std::string& name, uint64_t offset, MutableBytes bytes) override;
 
   std::map<std::string, File> files;
@@ -36,6 +41,8 @@ class MemoryDisk final : public Disk {
   void require_room(size_t bytes) const;
 
   std::map<std::string, File> removed_;  // since the last create()
+  std::vector<Buffer> blanks_;           // only of removed files, and they use no capacity
+  uint64_t most_blank_bytes_ = 0;
 };
 
 }  // namespace abreast::store

@@ -20,7 +20,7 @@ namespace abreast::store {
 
 // Tests use smaller numbers.
 struct Tuning {
-  uint64_t segment_bytes = 256 << 20;
+  uint64_t segment_bytes = 64 << 20;  // more in a large store
   size_t frame_bytes = 256 << 10;
   size_t max_queued_bytes = 32 << 20;
   // A checkpoint's sync waits for whatever else is unsynced.

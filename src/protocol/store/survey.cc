@@ -24,8 +24,9 @@ std::optional<Commit> scan(SegmentReader& segment, uint64_t number, Survey& surv
       survey.found = {.mark = commit->mark, .description = description};
     }
   }
-  // A loss of power tears only what was never synced.
-  if (segment.was_synced_beyond(offset)) throw segment.damage_at(offset);
+  // A loss of power tears only what was never synced. A writer that is still at work may have
+  // filled the gap meanwhile.
+  if (segment.was_synced_beyond(offset) && !segment.read(offset)) throw segment.damage_at(offset);
   return commit;
 }
 

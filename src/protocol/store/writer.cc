@@ -1,11 +1,17 @@
 #include "protocol/store/writer.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
 #include "protocol/store/entries.h"
 
 namespace abreast::store {
+
+// `abreast save` has them all open at once.
+constexpr uint64_t kSegmentsInLargeStore = 64;
+// A service that has committed less gains too little for the zeros that a new blank takes.
+constexpr uint64_t kBlanksFromOneInSegment = 4;
 
 Writer::Writer(Disk& disk, const Key& key, const Described& described, uint64_t lineage,
                const Survey& found, uint64_t segment_bytes)
@@ -22,6 +28,7 @@ Writer::Writer(Disk& disk, const Key& key, const Described& described, uint64_t 
   }
   if (found.found.condition == Condition::kDamaged) kept_through_ = last_number_;
   last_number_ = std::max(last_number_, kept_through_);
+  disk.keep_blanks(0, most_blank_bytes());
   // The last process may have ended between its write and its sync.
   if (!found.chain.empty()) disk.sync(SegmentName{lineage, found.commit.segment}.text());
 }
@@ -71,7 +78,7 @@ void Writer::append(Buffer& entries) {
 
 void Writer::prepare_frame(Buffer& entries) {
   // Not between a commit and its sync, of which the caller must hear.
-  if (segment_.value().end().offset >= segment_bytes_ && !unsynced_commit_) {
+  if (!unsynced_commit_ && segment_is_full(entries.size() + unwritten_.size())) {
     sync();
     open_segment(segment_.value().end());
   }
@@ -83,6 +90,7 @@ void Writer::commit(Buffer& entries, const Mark& mark) {
   ABREAST_CHECK(whole_base_ != 0);
   prepare_frame(entries);
   append_entry(entries, Tag::kCommit, bytes_of(Commit{mark, whole_base_}));
+  committed_bytes_ += std::max(entries.size(), kBlockBytes);
   write(entries);
   unsynced_commit_ = {segment_.value().end(), whole_base_};
 }
@@ -96,17 +104,35 @@ void Writer::sync() {
   remove_needless();
 }
 
-uint64_t Writer::stored_bytes() const {
+uint64_t Writer::stored_bytes() const { return segments_bytes() + disk_.blank_bytes(); }
+
+uint64_t Writer::segments_bytes() const {
   uint64_t bytes = 0;
   for (const auto& [number, size] : sizes_) bytes += size;
   return bytes;
+}
+
+uint64_t Writer::usual_segment_bytes() const {
+  return std::max(segment_bytes_, segments_bytes() / kSegmentsInLargeStore);
+}
+
+// About what a compaction frees, and the next will need.
+uint64_t Writer::most_blank_bytes() const { return segments_bytes() + 2 * usual_segment_bytes(); }
+
+// A file grows only while there is no blank to go on in.
+bool Writer::segment_is_full(size_t next_bytes) const {
+  const uint64_t end = segment_.value().end().offset;
+  return end > kBlockBytes && end + next_bytes + kBlockBytes > sizes_.at(last_number_) &&
+         (end >= usual_segment_bytes() || disk_.blank_bytes() > 0);
 }
 
 // Each segment has the description, so that a survey need read no other.
 void Writer::open_segment(const Place& previous) {
   const SegmentLinks links{previous, committed_.place};
   sizes_[++last_number_] = kBlockBytes;
-  segment_.emplace(disk_, key_, SegmentName{lineage_, last_number_}, links);
+  const SegmentName name{lineage_, last_number_};
+  segment_.emplace(disk_, key_, name, links);
+  sizes_[last_number_] = disk_.size(name.text());
   append_description(unwritten_, described_.description);
 }
 
@@ -116,7 +142,7 @@ void Writer::write(Buffer& entries) {
   segment.append(entries);
   entries.clear();
   written_bytes_ += segment.end().offset - before;
-  sizes_[last_number_] = segment.end().offset;
+  sizes_[last_number_] = std::max(sizes_[last_number_], segment.end().offset);
 }
 
 void Writer::remove_needless() {
@@ -130,6 +156,9 @@ void Writer::remove_needless() {
     disk_.remove(SegmentName{lineage_, number}.text());
     each = sizes_.erase(each);
   }
+  const bool is_busy = committed_bytes_ >= segment_bytes_ / kBlanksFromOneInSegment;
+  disk_.keep_blanks(is_busy ? std::min(committed_bytes_ / 2, usual_segment_bytes()) : 0,
+                    most_blank_bytes());
 }
 
 }  // namespace abreast::store

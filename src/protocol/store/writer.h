@@ -52,6 +52,10 @@ class Writer {
     uint64_t first_segment = 0;
   };
 
+  uint64_t segments_bytes() const;
+  uint64_t usual_segment_bytes() const;
+  uint64_t most_blank_bytes() const;
+  bool segment_is_full(size_t next_bytes) const;
   void open_segment(const Place& previous);
   void prepare_frame(Buffer& entries);
   void write(Buffer& entries);
@@ -72,6 +76,7 @@ class Writer {
   uint64_t next_base_ = 0;   // likewise, of one that is being written
   Buffer unwritten_;         // entries, which go into the next frame
   uint64_t written_bytes_ = 0;
+  uint64_t committed_bytes_ = 0;  // of all frames that had a commit
 };
 
 }  // namespace abreast::store
