@@ -4,19 +4,30 @@ namespace abreast::checkpoint {
 
 constexpr int kLinesOfRewrittenPage = 60;
 
+void ChangedLines::hand_to(Sink& sink) {
+  size_t first = 0;
+  for (const auto& [page, lines, words_end] : pages) {
+    sink.note(page, lines, std::span(words).subspan(first, words_end - first));
+    first = words_end;
+  }
+  pages.clear();
+  words.clear();
+}
+
 void append_delta(const Image& image, Writes writes, DeltaWriter& delta, PageList* rewritten,
                   Share share, ChangedLines* changed) {
   compare_pages(image, writes, share, [&](size_t index, LineMask lines) {
     if (lines == 0) return;
     PageNumber page = writes.pages[index];
-    if (changed != nullptr) changed->emplace_back(page, lines);
     uint8_t* shadow = image.shadow_page(page);
     const uint8_t* live = image.live_page(page);
     if (rewritten != nullptr && std::popcount(lines) >= kLinesOfRewrittenPage) {
       copy_lines(shadow, live, lines);
+      if (changed != nullptr) changed->add(page, lines);
       return rewritten->push_back(page);
     }
-    delta.add_changes(page, lines, live, shadow);
+    delta.add_changes(page, lines, live, shadow, changed != nullptr ? &changed->words : nullptr);
+    if (changed != nullptr) changed->add(page, lines);
   });
 }
 

@@ -5,11 +5,26 @@
 
 #include "protocol/checkpoint/delta_format.h"
 #include "protocol/checkpoint/page_hash.h"
+#include "protocol/checkpoint/sink.h"
 #include "protocol/checkpoint/worker_pool.h"
 
 namespace abreast::checkpoint {
 
-using ChangedLines = std::vector<std::pair<PageNumber, LineMask>>;
+// What a sink has yet to be told.
+struct ChangedLines {
+  struct OfPage {
+    PageNumber page;
+    LineMask lines;
+    size_t words_end;
+  };
+
+  // After a mask for each of the lines has been added to `words`, or for none.
+  void add(PageNumber page, LineMask lines) { pages.push_back({page, lines, words.size()}); }
+  void hand_to(Sink& sink);
+
+  std::vector<OfPage> pages;
+  WordMasks words;
+};
 
 // Brings the shadow up to date on `writes`, and adds what changed to `delta`.
 //

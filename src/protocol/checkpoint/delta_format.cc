@@ -1,6 +1,5 @@
 #include "protocol/checkpoint/delta_format.h"
 
-#include <emmintrin.h>
 #include <zstd.h>
 
 #include "base/check.h"
@@ -54,15 +53,6 @@ Word fold(Word difference) { return difference << 1 ^ -(difference >> 31); }
 Word unfold(Word folded) { return folded >> 1 ^ -(folded & 1); }
 
 unsigned bytes_in(Word word) { return std::bit_width(uint64_t{word} << 7 | 0x7f) / 8; }
-
-unsigned differing_words(const uint8_t* line, const uint8_t* old) {
-  auto equal = [&](int quarter) {
-    return _mm_cmpeq_epi32(_mm_loadu_si128(reinterpret_cast<const __m128i*>(line) + quarter),
-                           _mm_loadu_si128(reinterpret_cast<const __m128i*>(old) + quarter));
-  };
-  return 0xffff ^ _mm_movemask_epi8(_mm_packs_epi16(_mm_packs_epi32(equal(0), equal(1)),
-                                                    _mm_packs_epi32(equal(2), equal(3))));
-}
 
 // Without -march, std::popcount is a call into libgcc.
 bool is_worth_sending_whole(unsigned changed_words) {
@@ -119,14 +109,15 @@ std::optional<LineMask> measure_page(Bytes tokens, size_t& token, size_t& value)
 
 DeltaWriter::DeltaWriter() : compressor_(nullptr, ZSTD_freeCCtx) {}
 
-void DeltaWriter::add_changes(PageNumber page, LineMask lines, const uint8_t* live,
-                              uint8_t* shadow) {
+void DeltaWriter::add_changes(PageNumber page, LineMask lines, const uint8_t* live, uint8_t* shadow,
+                              WordMasks* words) {
   add_page(page, false, [&](auto add_line) {
     for_each_line(lines, [&](size_t offset) {
       std::array<uint8_t, kLineBytes> old;
       std::memcpy(old.data(), shadow + offset, kLineBytes);
       std::memcpy(shadow + offset, live + offset, kLineBytes);
       add_line(offset, shadow + offset, old.data());
+      if (words != nullptr) words->push_back(differing_words(shadow + offset, old.data()));
     });
   });
 }
@@ -247,6 +238,27 @@ void PageChange::apply(uint8_t* bytes) const {
     at = copy_bytes(bytes_of(word), at);
     value += kBytesOfForm[form];
   }
+}
+
+// A peer's tokens may visit the lines in any order.
+void PageChange::list_words(WordMasks& words) const {
+  std::array<WordMask, kLinesInPage> of_lines{};
+  size_t word = 0;
+  for (const uint8_t* token = tokens; *token != kEndOfPage;) {
+    const uint8_t code = *token++;
+    if (code < kEndOfPage) {
+      word += code / kForms;
+      of_lines[word / kWordsInLine] |= 1 << word % kWordsInLine;
+      ++word;
+      continue;
+    }
+    word = *token++ * kWordsInLine;
+    if (code == kSeekLine) continue;
+    of_lines[word / kWordsInLine] = kAllWords;
+    word += kWordsInLine;
+  }
+  words.clear();
+  for_each_line(lines, [&](size_t offset) { words.push_back(of_lines[offset / kLineBytes]); });
 }
 
 DeltaReader::DeltaReader() : decompressor_(nullptr, ZSTD_freeDCtx) {}

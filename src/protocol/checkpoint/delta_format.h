@@ -12,7 +12,7 @@
 
 #include <memory>
 
-#include "protocol/checkpoint/page.h"
+#include "protocol/checkpoint/words.h"
 
 struct ZSTD_CCtx_s;
 struct ZSTD_DCtx_s;
@@ -26,8 +26,10 @@ class DeltaWriter {
   DeltaWriter();
 
   // Copies `lines` from `live` to `shadow`, and adds what changed there. That is exactly what the
-  // shadow got, whatever the guest writes meanwhile.
-  void add_changes(PageNumber page, LineMask lines, const uint8_t* live, uint8_t* shadow);
+  // shadow got, whatever the guest writes meanwhile. A mask for each line is added to `words`, if
+  // given.
+  void add_changes(PageNumber page, LineMask lines, const uint8_t* live, uint8_t* shadow,
+                   WordMasks* words = nullptr);
   // Adds a page whole, for a reader that may have anything in its place.
   void add_replacement(PageNumber page, const uint8_t* bytes);
   // Likewise, but only `lines` of it. No value of this delta is then compressed.
@@ -53,6 +55,8 @@ class DeltaWriter {
 struct PageChange {
   // `bytes` must be the page as the writer's shadow had it, unless this replaces it.
   void apply(uint8_t* bytes) const;
+  // Those that it writes, in each of its lines.
+  void list_words(WordMasks& words) const;
 
   PageNumber page = 0;
   bool replaces = false;

@@ -561,24 +561,25 @@ void ImageSender::copy_changes(Writes writes) {
   const Image image = tracker_.image();
   setup_.pool.run(part.size(), [&](Share share) {
     compare_pages(image, writes, share, [&](size_t index, LineMask lines) {
-      copy_lines(image.shadow_page(part[index]), image.live_page(part[index]), lines);
-      gathered_[share.worker].changed.emplace_back(part[index], lines);
+      if (lines == 0) return;
+      const PageNumber page = part[index];
+      ChangedLines& changed = gathered_[share.worker].changed;
+      for_each_line(lines, [&](size_t at) {
+        changed.words.push_back(
+            copy_line(image.shadow_page(page) + at, image.live_page(page) + at));
+      });
+      changed.add(page, lines);
     });
   });
   log_.advance();
   for (const Gathered& gathered : gathered_) {
-    for (const auto& [page, lines] : gathered.changed) {
-      if (lines != 0) log_.note(page);
-    }
+    for (const ChangedLines::OfPage& each : gathered.changed.pages) log_.note(each.page);
   }
   tell_sink();
 }
 
 void ImageSender::tell_sink() {
-  for (Gathered& gathered : gathered_) {
-    for (const auto& [page, lines] : gathered.changed) sink_->note(page, lines);
-    gathered.changed.clear();
-  }
+  for (Gathered& gathered : gathered_) gathered.changed.hand_to(*sink_);
 }
 
 void ImageSender::send_part(Pages part, const std::function<void(Share, Gathered&)>& gather) {

@@ -34,7 +34,10 @@ bool Restorer::apply(const std::vector<Bytes>& parts) {
   for (size_t index = 0; index < changes_.size(); ++index) {
     const PageChange& change = changes_[index];
     set_stale(change.page, differing_[index], change.replaces ? 0 : ~change.lines);
-    note_change(change.page, change.replaces ? kAllLines : change.lines);
+    note_change(change.page, change.replaces ? kAllLines : change.lines, change.replaces);
+    if (sink_ == nullptr || change.replaces) continue;
+    change.list_words(words_);
+    sink_->note(change.page, change.lines, words_);
   }
   return true;
 }
@@ -156,8 +159,8 @@ PageList Restorer::stale_pages() const {
   return pages;
 }
 
-void Restorer::note_change(PageNumber page, LineMask lines, bool was_written) {
-  if (sink_ != nullptr && was_written) sink_->note(page, lines);
+void Restorer::note_change(PageNumber page, LineMask lines, bool was_replaced) {
+  if (sink_ != nullptr && was_replaced) sink_->note(page, kAllLines, {});
   if (log_ != nullptr) log_->note(page, lines);
   if (changed_ != nullptr) changed_->push_back(page);
 }

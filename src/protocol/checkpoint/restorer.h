@@ -52,7 +52,7 @@ class Restorer {
   // Gives those of its lines that now differ, or of the whole page if it replaces it.
   LineMask apply_change(const PageChange& change) const;
   // A page whose hash has come is logged whole, though it may have stayed as it was.
-  void note_change(PageNumber page, LineMask lines, bool was_written = true);
+  void note_change(PageNumber page, LineMask lines, bool was_replaced);
   // Those of `kept` that were stale stay so too.
   void set_stale(PageNumber page, LineMask lines, LineMask kept = 0);
 
@@ -66,6 +66,7 @@ class Restorer {
   boost::unordered_flat_map<PageNumber, LineMask> stale_;
   std::vector<std::pair<PageNumber, LineMask>> installing_;
   std::array<DeltaReader, kMaxDeltasAtOnce> readers_;
+  WordMasks words_;
   std::vector<PageChange> changes_;
   std::vector<LineMask> differing_;
   size_t stale_lines_ = 0;

@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "protocol/checkpoint/extent.h"
+#include "protocol/checkpoint/words.h"
 
 namespace abreast::checkpoint {
 
@@ -15,8 +16,8 @@ class Sink {
 
   // The shadow has become zeros outside `extents`. A new sink takes it to hold anything inside.
   virtual void keep_only(const Extents& extents) = 0;
-  // Those lines of the shadow have changed.
-  virtual void note(PageNumber page, LineMask lines) = 0;
+  // Those lines of the shadow have changed. `words` is empty, or says where in each of them.
+  virtual void note(PageNumber page, LineMask lines, std::span<const WordMask> words) = 0;
   // The shadow is a checkpoint. It must stay as it is for as long as holds_shadow(), or else the
   // sink gives that checkpoint up.
   virtual void commit() = 0;

@@ -1,16 +1,21 @@
 #include "protocol/store/entries.h"
 
+#include <utility>
+
 #include "protocol/store/segment.h"
 
 namespace abreast::store {
 namespace {
 
+using checkpoint::kWordBytes;
 using checkpoint::LineMask;
 using checkpoint::PageNumber;
+using checkpoint::WordMask;
 
 static_assert(sizeof(Commit) == 48 && sizeof(Row) == 24 && sizeof(Reset) == 40 &&
               sizeof(checkpoint::Extent) == 8);
 
+constexpr size_t kLinesInPage = checkpoint::kPageBytes / kLineBytes;
 constexpr size_t kMaxResets = 262144;
 constexpr int64_t kResetsAreKeptNs = 10'000'000'000;
 
@@ -18,6 +23,18 @@ struct EntryHeader {
   Tag tag{};
   uint32_t value_bytes = 0;
 };
+
+// Its words follow it.
+struct [[gnu::packed]] LineHeader {
+  uint8_t line = 0;
+  WordMask words = 0;
+};
+
+template <typename Visit>
+void for_each_word(const LineHeader& header, Visit visit) {
+  for (unsigned left = header.words; left != 0; left &= left - 1)
+    visit(header.line * kLineBytes + std::countr_zero(left) * kWordBytes);
+}
 
 // The frame was authentic, so it is not the disk that has changed it.
 template <typename T>
@@ -40,6 +57,19 @@ void append_lines(Buffer& body, Tag tag, PageNumber page, LineMask lines, const 
   append(body, bytes_of(lines));
   if (lines == checkpoint::kAllLines) return append(body, {bytes, checkpoint::kPageBytes});
   checkpoint::for_each_line(lines, [&](size_t at) { append(body, {bytes + at, kLineBytes}); });
+}
+
+void append_words(Buffer& body, PageNumber page, LineMask lines, std::span<const WordMask> words,
+                  const uint8_t* bytes) {
+  std::array<uint8_t, sizeof page + kLinesInPage*(sizeof(LineHeader) + kLineBytes)> value;
+  uint8_t* end = copy_bytes(bytes_of(page), value.data());
+  auto mask = words.begin();
+  checkpoint::for_each_line(lines, [&](size_t offset) {
+    const LineHeader header{static_cast<uint8_t>(offset / kLineBytes), *mask++};
+    end = copy_bytes(bytes_of(header), end);
+    for_each_word(header, [&](size_t at) { end = copy_bytes({bytes + at, kWordBytes}, end); });
+  });
+  append_entry(body, Tag::kWords, {value.data(), end});
 }
 
 void append_description(Buffer& body, const std::string& description) {
@@ -73,15 +103,39 @@ void apply_row(const Row& row, Table& table) {
 
 Entry take_entry(Reader& body) {
   const auto [tag, value_bytes] = understood(body.take<EntryHeader>());
-  const bool may_go_on = (tag >= Tag::kLines && tag <= Tag::kResets) || tag >= Tag::kFirstOptional;
+  const bool may_go_on = (tag >= Tag::kLines && tag <= Tag::kWords) || tag >= Tag::kFirstOptional;
   return {tag, understood(may_go_on ? body.take_bytes(value_bytes) : std::nullopt)};
 }
 
 PageLines lines_in(const Entry& entry) {
   Reader reader(entry.value);
   const PageNumber page = understood(reader.take<PageNumber>());
-  const LineMask lines = understood(reader.take<LineMask>());
-  return {page, lines, understood(reader.take_bytes(std::popcount(lines) * kLineBytes))};
+  if (entry.tag != Tag::kWords) {
+    const LineMask lines = understood(reader.take<LineMask>());
+    return {entry.tag, page, lines,
+            understood(reader.take_bytes(std::popcount(lines) * kLineBytes))};
+  }
+  PageLines found{entry.tag, page, 0, entry.value.subspan(sizeof page)};
+  while (!reader.done()) {
+    const LineHeader header = understood(reader.take<LineHeader>());
+    const auto words = reader.take_bytes(std::popcount(unsigned{header.words}) * kWordBytes);
+    understood(header.line < kLinesInPage ? words : std::nullopt);
+    found.lines |= LineMask{1} << header.line;
+  }
+  return found;
+}
+
+void PageLines::write_to(uint8_t* page_bytes) const {
+  const uint8_t* next = bytes.data();
+  auto take = [&](void* to, size_t count) {
+    std::memcpy(to, std::exchange(next, next + count), count);
+  };
+  if (tag != Tag::kWords)
+    return checkpoint::for_each_line(lines, [&](size_t at) { take(page_bytes + at, kLineBytes); });
+  for (LineHeader header; next != bytes.data() + bytes.size();) {
+    take(&header, sizeof header);
+    for_each_word(header, [&](size_t at) { take(page_bytes + at, kWordBytes); });
+  }
 }
 
 Commit commit_in(const Entry& entry) { return understood(Reader(entry.value).take<Commit>()); }

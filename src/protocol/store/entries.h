@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/checkpoint/extent.h"
+#include "protocol/checkpoint/words.h"
 #include "protocol/store/state.h"
 
 namespace abreast::store {
@@ -16,6 +17,7 @@ enum class Tag : uint32_t {
   kRows = 6,
   kCommit = 7,  // a Commit, which ends its frame
   kResets = 8,
+  kWords = 9,  // some words of one page
   // A reader passes over those from here on that it doesn't know, and refuses any other.
   kFirstOptional = 0x8000,
   // These two are only in an archive.
@@ -35,15 +37,22 @@ struct Entry {
 };
 
 struct PageLines {
+  // Leaves the rest of `page_bytes` as it is, whatever the tag.
+  void write_to(uint8_t* page_bytes) const;
+
+  Tag tag = Tag::kLines;
   checkpoint::PageNumber page = 0;
   checkpoint::LineMask lines = 0;
-  Bytes bytes;  // of those lines, in order
+  Bytes bytes;  // of those lines, in order, as the tag has them
 };
 
 void append_entry(Buffer& body, Tag tag, Bytes value);
 // `tag` is kLines or kPage, and `bytes` is the whole page.
 void append_lines(Buffer& body, Tag tag, checkpoint::PageNumber page, checkpoint::LineMask lines,
                   const uint8_t* bytes);
+// `words` has a mask for each of the lines.
+void append_words(Buffer& body, checkpoint::PageNumber page, checkpoint::LineMask lines,
+                  std::span<const checkpoint::WordMask> words, const uint8_t* bytes);
 void append_description(Buffer& body, const std::string& description);
 void append_connections(Buffer& body, const Connections& connections);
 void apply_row(const Row& row, Table& table);

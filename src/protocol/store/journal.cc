@@ -16,7 +16,8 @@ constexpr Duration kLookForLogEvery = 50ms;
 // What no client waits for keeps the queue this short, in frames.
 constexpr size_t kBackgroundFrames = 4;
 constexpr size_t kMaxPagesInStep = 256;
-constexpr size_t kPacedPartsInFrame = 2;
+constexpr size_t kPacedPartsInFrame = 8;
+constexpr size_t kWordsFillOneInFrame = 2;
 // So the log grows by at most half an image while a base is written.
 constexpr uint64_t kBaseBytesForEachOther = 2;
 constexpr std::array<uint8_t, kPageBytes> kZeros{};
@@ -64,11 +65,15 @@ std::optional<checkpoint::PageNumber> Journal::next_page(PageNumber from) const 
   return std::nullopt;
 }
 
-void Journal::note(PageNumber page, LineMask lines) {
+void Journal::note(PageNumber page, LineMask lines, std::span<const checkpoint::WordMask> words) {
   is_committing_ = false;
   if (lines == 0) return;
   add_page(page);
   if (log_ == 0) return;
+  if (!words.empty() && lines != checkpoint::kAllLines && has_base_ &&
+      entries_.size() < tuning_.frame_bytes / kWordsFillOneInFrame) {
+    return append_words(entries_, page, lines, words, &shadow_[page * kPageBytes]);
+  }
   const auto [entry, is_new] = unwritten_.try_emplace(page);
   if (is_new) unwritten_order_.push_back(page);
   LineMask& unwritten = entry->second;
@@ -95,7 +100,7 @@ Time Journal::step(Time now) {
   }
   if (store_.queued_bytes() >= kBackgroundFrames * tuning_.frame_bytes || !has_room())
     return now + kLookForRoomEvery;
-  if (unwritten_.empty()) written_at_ = now;
+  if (!has_changes()) written_at_ = now;
   // A first base would only write those pages again.
   if (has_base_ &&
       (unwritten_bytes_ >= tuning_.frame_bytes || now >= written_at_ + kWriteChangesEvery)) {
@@ -110,13 +115,14 @@ Time Journal::step(Time now) {
     base_due_at_ = now + Duration(has_base_ ? 1s : 0s) * bytes / tuning_.base_bytes_per_second;
   }
   return std::min(base_at_ ? base_due_at_ : Time::max(),
-                  unwritten_.empty() ? Time::max() : written_at_ + kWriteChangesEvery);
+                  has_changes() ? written_at_ + kWriteChangesEvery : Time::max());
 }
 
 // Says whether there is a log to write to. After a failure there is another, which needs a base.
 bool Journal::follow_store() {
   const uint64_t log = knows_shadow_ ? store_.open_log() : 0;
   if (std::exchange(log_, log) == log) return log != 0;
+  entries_.clear();
   unwritten_ = {};
   unwritten_order_ = {};
   unwritten_bytes_ = 0;
@@ -167,6 +173,7 @@ void Journal::write_changes() {
 }
 
 void Journal::begin_base(Kind kind) {
+  if (!entries_.empty()) post(Kind::kAppend);
   post(kind);
   base_at_ = 0;
   log_bytes_ = base_bytes_ = base_read_bytes_ = 0;
@@ -178,7 +185,7 @@ uint64_t Journal::base_owed_bytes() const {
 }
 
 uint64_t Journal::write_base(uint64_t bytes) {
-  const uint64_t other_bytes = log_bytes_ - base_bytes_;
+  const uint64_t other_bytes = log_bytes_ - base_bytes_ + entries_.size();
   const uint64_t read_bytes = add_to_base(bytes);
   if (!entries_.empty()) post(Kind::kAppend);
   base_bytes_ = log_bytes_ - other_bytes;
@@ -189,13 +196,14 @@ uint64_t Journal::write_base(uint64_t bytes) {
 uint64_t Journal::add_to_base(uint64_t bytes) {
   const uint64_t most_bytes = std::min<uint64_t>(bytes, kMaxPagesInStep * kPageBytes);
   std::optional<PageNumber> page = next_page(base_at_.value_or(0));
+  const size_t other_bytes = entries_.size();
   uint64_t read_bytes = 0;
   for (; page && entries_.size() < tuning_.frame_bytes && read_bytes < most_bytes;
        page = next_page(*page + 1)) {
     write_page(*page);
     read_bytes += kPageBytes;
   }
-  base_bytes_ += entries_.size();
+  base_bytes_ += entries_.size() - other_bytes;
   base_read_bytes_ += read_bytes;
   base_at_ = page;
   if (!page) {

@@ -2,9 +2,12 @@
 // so it reads only what stands still, and it leaves all waiting to the store's own thread.
 //
 // Invariant: the log, from the start of its last whole base, gives the shadow in every line that is
-// not listed here as unwritten. A line's entry holds its bytes, and no difference. So a base can be
+// not listed here as unwritten. An entry holds bytes, and no difference. So a base can be
 // read page by page from a shadow that goes on changing, and a spare's torn copy needs only what a
 // join changes in it to become a checkpoint.
+//
+// While few words change between frames, they go into the next at once. Beyond that only their
+// lines are listed, so that one which is written again and again takes no more room.
 #pragma once
 
 #include <bitset>
@@ -25,7 +28,8 @@ class Journal final : public checkpoint::Sink {
   void resume(const checkpoint::Extents& extents, uint64_t log_bytes, Connections connections);
 
   void keep_only(const checkpoint::Extents& extents) override;
-  void note(checkpoint::PageNumber page, checkpoint::LineMask lines) override;
+  void note(checkpoint::PageNumber page, checkpoint::LineMask lines,
+            std::span<const checkpoint::WordMask> words) override;
   void commit() override;
   bool holds_shadow() const override { return is_committing_; }
   Time step(Time now) override;
@@ -41,6 +45,7 @@ class Journal final : public checkpoint::Sink {
   bool follow_store();
   void try_to_commit();
   bool has_room() const { return store_.queued_bytes() < tuning_.max_queued_bytes; }
+  bool has_changes() const { return !unwritten_.empty() || !entries_.empty(); }
   void write_changes();
   void begin_base(Kind kind);
   uint64_t base_owed_bytes() const;
@@ -61,7 +66,7 @@ class Journal final : public checkpoint::Sink {
   std::deque<PageNumber> unwritten_order_;
   uint64_t unwritten_bytes_ = 0;
   Time written_at_{};
-  Buffer entries_;
+  Buffer entries_;  // of the next frame
   bool is_committing_ = false;
 
   bool has_base_ = false;

@@ -79,7 +79,8 @@ void Loader::apply(const Entry& entry) {
   switch (entry.tag) {
     case Tag::kLines:
     case Tag::kPage:
-      changes_.emplace_back(lines_in(entry), entry.tag == Tag::kPage);
+    case Tag::kWords:
+      changes_.push_back(lines_in(entry));
       return;
     case Tag::kKeepOnly:
       apply_changes();
@@ -100,23 +101,20 @@ void Loader::apply(const Entry& entry) {
 
 void Loader::apply_changes() {
   setup_.pool.run(changes_.size(), [&](checkpoint::Share share) {
-    for (const auto& [change, replaces] : changes_) {
-      if (share.has(worker_of(change.page))) apply_lines(change, replaces);
+    for (const PageLines& change : changes_) {
+      if (share.has(worker_of(change.page))) apply_lines(change);
     }
   });
   changes_.clear();
 }
 
-void Loader::apply_lines(const PageLines& change, bool replaces) {
+void Loader::apply_lines(const PageLines& change) {
   if (change.page >= image_.pages()) throw Error("The stored image is larger than this guest's.");
   uint8_t* page = image_.shadow_page(change.page);
   PageSet& written = written_[worker_of(change.page)];
-  if (replaces && written.contains(change.page)) std::memset(page, 0, kPageBytes);
+  if (change.tag == Tag::kPage && written.contains(change.page)) std::memset(page, 0, kPageBytes);
   if (change.lines != 0) written.insert(change.page);
-  const uint8_t* line = change.bytes.data();
-  checkpoint::for_each_line(change.lines, [&](size_t offset) {
-    std::memcpy(page + offset, std::exchange(line, line + kLineBytes), kLineBytes);
-  });
+  change.write_to(page);
 }
 
 void Loader::keep_only(const Extents& extents) {

@@ -29,7 +29,7 @@ class Loader final : public checkpoint::ImageEndpoint {
   void read_frames();
   void apply(const Entry& entry);
   void apply_changes();
-  void apply_lines(const PageLines& change, bool replaces);
+  void apply_lines(const PageLines& change);
   void keep_only(const checkpoint::Extents& extents);
   void begin_install();
   void install_part();
@@ -44,7 +44,7 @@ class Loader final : public checkpoint::ImageEndpoint {
   uint64_t offset_ = 0;
   uint64_t log_bytes_ = 0;
   // Those that have been read, and whether each replaces its page.
-  std::vector<std::pair<PageLines, bool>> changes_;
+  std::vector<PageLines> changes_;
   std::array<PageSet, checkpoint::WorkerPool::kMaxWorkers> written_;  // in the shadow, by worker
   Connections connections_;
   checkpoint::Extents extents_;

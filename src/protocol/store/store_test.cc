@@ -362,6 +362,19 @@ TEST_F(StoreTest, WritesAFirstImageOnce) {
   EXPECT_LT(machine.store.status().written_bytes, 2 * kImageBytes);  // with its padding
 }
 
+TEST_F(StoreTest, AWordThatChangesTakesFarLessThanItsLine) {
+  constexpr size_t kLines = 256;
+  Machine machine(disk_);
+  machine.serve_alone();
+  machine.save(1);
+  const uint64_t before_bytes = machine.store.status().written_bytes;
+  for (size_t line = 0; line < kLines; ++line)
+    machine.guest.write(2 * line * kLineBytes + line % kLineBytes, Buffer{1});
+  const State state = machine.save(2);
+  EXPECT_EQ(machine.store.status().written_bytes - before_bytes, kBlockBytes);
+  EXPECT_TRUE(recover(disk_) == std::pair(uint64_t{2}, state));
+}
+
 TEST_F(StoreTest, NothingThatItWasGivenCanBeReadFromTheDisk) {
   const std::string card = "4000000000000010";
   Machine machine(disk_);
