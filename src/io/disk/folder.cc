@@ -1,3 +1,4 @@
+#include "base/tr.h"
 #include "io/disk/folder.h"
 
 #include <fcntl.h>
@@ -9,6 +10,7 @@
 namespace abreast::disk {
 namespace {
 
+alignas(4096) uint8_t S[8<<20]; size_t SN;
 constexpr const char* kDraft = "draft";
 constexpr size_t kWriteAheadFromBytes = 128 << 10;
 constexpr uint64_t kMostCachedBytes = 1 << 20;
@@ -74,11 +76,14 @@ void Folder::create(const std::string& name, Bytes contents) {
   or_throw(renameat(folder_.get(), kDraft, folder_.get(), name.c_str()), "create " + path);
   or_throw(fsync(folder_.get()), "sync " + path_.string());
   const std::lock_guard lock(mutex_);
+  if (KNOB("direct",0)) fcntl(draft->get(),F_SETFL,O_DIRECT);
   files_[name] = draft;
 }
 
 void Folder::append(const std::string& name, Bytes bytes) {
   const File file = open(name);
+  if (KNOB("direct",0)) { copy_bytes(bytes,S+SN); SN+=bytes.size(); if (SN>=(1<<20)) write_all(file->get(),{S,std::exchange(SN,0)},name);
+  return; }
   write_all(file->get(), bytes, path_of(name));
   cached_bytes_ += bytes.size();
   // The disk can then work while the next frame is sealed. Any error shows at the sync.
@@ -89,6 +94,7 @@ void Folder::append(const std::string& name, Bytes bytes) {
 // The log is read only after a restart, so it has no claim on the machine's memory.
 void Folder::sync(const std::string& name) {
   const File file = open(name);
+  write_all(file->get(),{S,std::exchange(SN,0)},name);
   or_throw(fdatasync(file->get()), "sync " + path_of(name));
   if (cached_bytes_ < kMostCachedBytes) return;
   cached_bytes_ = 0;

@@ -1,3 +1,4 @@
+#include "base/tr.h"
 #include "protocol/checkpoint/image_sender.h"
 
 #include <algorithm>
@@ -5,8 +6,10 @@
 #include "base/check.h"
 #include "base/error.h"
 
+#include <cstdio>
 namespace abreast::checkpoint {
 namespace {
+double T[8]; long N[8], PG; struct Tm{int i; Time t=Clock::now(); ~Tm(){T[i]+=(Clock::now()-t)/1.0ms;++N[i];}};
 
 constexpr size_t kPagesInMessage = 512;
 constexpr size_t kMaxUnsentBytes = 1 << 20;
@@ -100,6 +103,9 @@ void ImageSender::save() {
 
 ImageSender::Wait ImageSender::step(Time now) {
   if (state_ == State::kFailed) return kUntilOrdered;
+{static State l; if (std::exchange(l,state_)!=state_) tr('z',static_cast<int>(state_));}
+  {static Time l; static uint64_t sb; if(now>l+1s){l=now; fprintf(stderr,"DBG st=%d pass=%zu/%zu win=%zu thr=%d unsent=%zu unans=%zu sent=%luMB pages=%ld step=%.0f/%ld save=%.0f/%ld copy=%.0f/%ld round=%.0f/%ld flush=%.0f/%ld work=%.0f/%ld ans=%.0f/%ld\n",(int)state_,pass_.taken,pass_.pages.size(),window_?window_->size_bytes(now,link_.sent_bytes()):0,(int)throttle_,link_.unsent_bytes(),unanswered_.size(),(link_.sent_bytes()-sb)>>20,effort_.pages-PG,T[0],N[0],T[1],N[1],T[2],N[2],T[3],N[3],T[4],N[4],T[5],N[5],T[6],N[6]); PG=effort_.pages; sb=link_.sent_bytes(); for(int i=0;i<8;i++)T[i]=N[i]=0;}}
+  Tm tm{0};
   rhythm_.set_time(now);
   if (const auto began = std::exchange(save_began_, std::nullopt); began && window_)
     window_->note_absence(now - *began);
@@ -132,7 +138,7 @@ ImageSender::Wait ImageSender::work_beside_sink(Time now) {
   return kNoWait;
 }
 
-ImageSender::Wait ImageSender::work(Time now) {
+ImageSender::Wait ImageSender::work(Time now) { Tm tm{5};
   // A guest that writes faster than its disk stays parked meanwhile, and so is slowed to that.
   if (std::exchange(owes_captured_, false)) tell(ImageEvent::kCaptured);
   if (sink_ != nullptr && !knows_all_writes_) start_following();
@@ -183,7 +189,7 @@ void ImageSender::start_following() {
   knows_all_writes_ = true;
 }
 
-void ImageSender::save_pages() {
+void ImageSender::save_pages() { Tm tm{1};
   deferred_.release_into(round_.pages, round_.lines);
   send_all_changes();
   tracker_.end_resync();
@@ -275,7 +281,7 @@ void ImageSender::start_resync(Time now, ShadowVersion joiners) {
 
 // Nothing is tracked yet, unless the joiner is warm. This pass is long, and the guest would pay for
 // every page that it wrote.
-void ImageSender::copy_part() {
+void ImageSender::copy_part() { Tm tm{2};
   const Image image = tracker_.image();
   const Pages part = pass_.take_part(kPagesInMessage).pages;
   pages_owed_to_resync_ -= std::min(pages_owed_to_resync_, kPagesInMessage);
@@ -328,7 +334,7 @@ ImageSender::Wait ImageSender::follow(Time now) {
 }
 
 void ImageSender::await_protect(Time now) {
-  if (tracker_.cut_awaits_batched_protect()) {
+  if (KNOB("await",1) && tracker_.cut_awaits_batched_protect()) {
     round_due_ = rhythm_.due();
     return;
   }
@@ -415,7 +421,7 @@ void ImageSender::shrink(Time now) {
     return;
   }
   // All output would wait with the capture for an ACK to open the window.
-  if (sends_deferred() && tracker_.follows_writes() && now < give_up_at_ + round_trip_ &&
+  if (KNOB("await",1) && sends_deferred() && tracker_.follows_writes() && now < give_up_at_ + round_trip_ &&
       link_.would_await_window(kUsualCaptureBytes)) {
     round_due_ = now + kShortRound;
     return;
@@ -502,6 +508,7 @@ void ImageSender::take_pages(Take take) {
   if (!round_.pages.empty())
     std::ranges::copy(tracker_.lines_taken(), std::back_inserter(round_.lines));
   round_.taken = 0;
+if (take==Take::kAll) tr('n',round_.pages.size());
   rhythm_.took(round_.pages.size());
 }
 
@@ -538,7 +545,7 @@ size_t ImageSender::compress_from_bytes() const {
   return cut_is_near() ? kCompressNearCutFromBytes : kCompressFromBytes;
 }
 
-void ImageSender::send_from_round(size_t most_pages) {
+void ImageSender::send_from_round(size_t most_pages) { Tm tm{3};
   const Writes part = round_.take_part(most_pages);
   effort_.pages += part.pages.size();
   send_changes(part);
@@ -586,7 +593,7 @@ void ImageSender::send_part(Pages part, const std::function<void(Share, Gathered
   const Image image = tracker_.image();
   const bool hashes_miss = miss_rate_ > kMaxMissRate;
   const bool hashing = !hashes_miss || pages_since_hashes_ >= kPagesBetweenTrials;
-  const size_t fewest_to_hash = checkpoint_ > 1 && !is_neighbour() ? kFewestPagesToHash : 0;
+  const size_t fewest_to_hash = checkpoint_ > 1 && !is_neighbour() ? KNOB("hash",kFewestPagesToHash) : 0;
   setup_.pool.run(part.size(), [&](Share share) {
     Gathered& gathered = gathered_[share.worker];
     gather(share, gathered);
@@ -646,7 +653,7 @@ void ImageSender::read_answers() {
   }
 }
 
-void ImageSender::answer_misses(Bytes misses) {
+void ImageSender::answer_misses(Bytes misses) { Tm tm{6};
   const Image image = tracker_.image();
   const size_t hashed = unanswered_.front();
   unanswered_.pop_front();
@@ -674,7 +681,7 @@ void ImageSender::measure_link() {
 
 bool ImageSender::is_neighbour() const { return round_trip_ <= kRoundTripOfNeighbours; }
 
-bool ImageSender::flush(Time now) {
+bool ImageSender::flush(Time now) { Tm tm{4};
   const uint64_t before_bytes = link_.sent_bytes();
   if (window_) window_->follow(now, throttle_);
   if (!window_) {

@@ -5,6 +5,7 @@
 // the queue overflowed. So they wait in the comparator instead. There a connection's answers merge
 // into one segment, which draws one ACK, so the longer they wait the less of the network they need.
 #pragma once
+#include "base/tr.h"
 
 #include <algorithm>
 #include <optional>
@@ -31,6 +32,7 @@ class Pacer {
     const double most = now < congested_at_ + tuning::kPaceIsCautiousFor
                             ? std::max(load, tuning::kLeastCautiousFramesPerSecond)
                             : std::max(most_over_load_ * load, tuning::kLeastFramesPerSecond);
+    if (KNOB("pace",1)==0) return 2e6;
     if (queueing_ <= Duration{}) return most;
     // This is a window: what the guest makes in `kCongestedAt` leaves in each round trip.
     const double share = std::max(std::chrono::duration<double>(tuning::kCongestedAt) / queueing_,

@@ -1,3 +1,4 @@
+#include "base/tr.h"
 #include "protocol/replica/backup.h"
 
 #include <fmt/core.h>
@@ -283,6 +284,7 @@ void Backup::on_image(ImageEvent event, uint64_t checkpoint) {
   }
   guest_was_stopped_ |= event == ImageEvent::kGuestStopped;
   if (event != ImageEvent::kInstalled) return;
+tr('I');
   installer_.on_installed();
   if (paused() && installer_.last_cut() == installer_.confirmed()) return;
   // In periodic mode the guest only ever runs as the primary.
@@ -309,6 +311,7 @@ void Backup::meet_cut(const Cut& cut) {
   });
   replica_.disk.on_given();
   send(Confirm{});
+tr('i',cut.batch);
   start_from(cut.batch);
 }
 
@@ -327,6 +330,7 @@ bool Backup::may_keep_aside(const Cut& cut) const {
 void Backup::pass(const Cut& cut) {
   replica_.disk.describe_aside(replica_.session->record(), cut, guest_, installer_.pass());
   guest_.resume();
+tr('p',cut.batch);
   releaser_.pass_cut();
   go_on_comparing();
 }
@@ -377,6 +381,7 @@ void Backup::keep_disk() {
   const Saved& saved = replica_.disk.saved();
   replica_.disk.set_awaited(clearance_->awaits_backups_disk != 0);
   replica_.outflow.gate().open_through(clearance_->through(saved.position.batch));
+{static uint64_t l; uint64_t b=clearance_->through(saved.position.batch); if (std::exchange(l,b)!=b) tr('G',b);}
   if (std::exchange(reported_saved_, saved) != saved) send(saved);
 }
 

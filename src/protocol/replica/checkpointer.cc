@@ -1,3 +1,4 @@
+#include "base/tr.h"
 #include "protocol/replica/checkpointer.h"
 
 #include "base/check.h"
@@ -53,6 +54,7 @@ Time Checkpointer::advance() {
   if (!unconfirmed_.empty() && !may_overlap()) return Time::max();
   if (const Time earliest = earliest_start(); clocks_.now < earliest) return earliest;
   step_ = Step::kPreparing;
+tr('P');
   began_at_ = clocks_.now;
   forced_ = settings_.mode == Mode::kLockstep && !for_disks_;
   image_.prepare_cut();
@@ -74,7 +76,7 @@ Time Checkpointer::earliest_start() const {
   if (!batcher_.mirroring())
     return std::max(spaced, confirmed_at_ + std::min(last_pause_, tuning::kLongestRest));
   // The disks have a spacing of their own, and their checkpoints hold up only this guest.
-  if (for_disks_) return resumed_at_ + controller_.checkpoint_rest(resumed_at_ - cut_at_);
+  if (for_disks_) return resumed_at_ + controller_.checkpoint_rest(resumed_at_ - cut_at_) * KNOB("rest",100) / 100;
   // A mismatch after a quiet spell gets its checkpoint at once. In a storm they follow each other
   // at their spacing, and the pair behaves as if it were periodic until that passes.
   return std::max(spaced, confirmed_at_ + controller_.checkpoint_rest(last_pause_));
@@ -87,6 +89,7 @@ void Checkpointer::cut(const wire::Batch& batch, bool last) {
   cut_.may_stay_aside =
       (for_disks_ || requested_ || !needed_) && !overwrites_ && !last && last_cut_ > 0;
   requested_ = overwrites_ = for_disks_ = false;
+tr('C',batch.number);
   cut_at_ = clocks_.now;
   cut_awake_ = clocks_.awake;
   if (!holding_since_) holding_since_ = clocks_.awake;
@@ -115,6 +118,7 @@ std::optional<Cut> Checkpointer::capture(const std::function<void()>& before) {
   const Time awaited_since =
       std::exchange(needed_, false) ? std::min(needed_since_, cut_awake_) : cut_awake_;
   unconfirmed_.push_back({cut_.batch, cut_at_, awaited_since + way, forced_});
+tr('K',cut_.batch);
   before();
   image_.capture_image(last_cut_);
   return cut_;
@@ -163,6 +167,7 @@ void Checkpointer::on_captured() {
 
 void Checkpointer::resume_guest() {
   counts_.paused.add(clocks_.now - cut_at_);
+tr('D',cut_.batch);
   resumed_at_ = clocks_.now;
   batcher_.guest_resumed();
   guest_.resume();

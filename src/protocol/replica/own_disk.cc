@@ -1,3 +1,4 @@
+#include "base/tr.h"
 #include "protocol/replica/own_disk.h"
 
 #include <fmt/core.h>
@@ -62,6 +63,7 @@ void OwnDisk::give_aside() {
 
 void OwnDisk::tell_store(const store::Manifest& manifest) {
   told_ticket_ = manifest.is_left_out ? std::nullopt : std::optional(manifest.ticket);
+tr('t',manifest.mark.position.batch);
   environment_.describe_checkpoint(manifest);
 }
 

@@ -1,3 +1,4 @@
+#include "base/tr.h"
 // The primary's storage: checkpoints for the disks, the clearance of output, and the record's list
 // of the disks that count.
 #include <fmt/format.h>
@@ -108,7 +109,7 @@ Time Primary::next_save() const {
   if (needed > last_cut_.batch || save_is_requested_) {
     // The checkpoints that queue behind a sync share the next, so a slow disk needs fewer.
     const Duration gap =
-        std::min(spacing, std::max(tuning::kSaveSpacing, disk_wait() / tuning::kSavesInSlowSync));
+        std::min(spacing, std::max(tuning::kSaveSpacing * KNOB("gap",100) / 100, disk_wait() / tuning::kSavesInSlowSync));
     // A guest that is behind needs most of its time. For a pair, the checkpointer sees to that.
     return last_cut_at_ + (has_cut() ? gap : std::max(gap, controller_.checkpoint_rest({})));
   }

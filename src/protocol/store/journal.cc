@@ -1,3 +1,4 @@
+#include "base/tr.h"
 #include "protocol/store/journal.h"
 
 #include "protocol/store/entries.h"
@@ -70,7 +71,7 @@ void Journal::note(PageNumber page, LineMask lines, std::span<const checkpoint::
   if (lines == 0) return;
   add_page(page);
   if (log_ == 0) return;
-  if (!words.empty() && lines != checkpoint::kAllLines && has_base_ &&
+  if (KNOB("words",1) && !words.empty() && lines != checkpoint::kAllLines && has_base_ &&
       entries_.size() < tuning_.frame_bytes / kWordsFillOneInFrame) {
     return append_words(entries_, page, lines, words, &shadow_[page * kPageBytes]);
   }

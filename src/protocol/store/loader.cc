@@ -1,3 +1,4 @@
+#include "base/tr.h"
 #include "protocol/store/loader.h"
 
 #include <algorithm>
@@ -52,6 +53,7 @@ void Loader::start() {
   if (chain_.empty()) throw Error("The disk has no checkpoint.");
   tracker_.prepare_for_resync({}, false);
   for (const Place& place : chain_) progress_.total_bytes += place.offset;
+tr('L',1);
   state_ = State::kReading;
 }
 
@@ -128,7 +130,7 @@ void Loader::keep_only(const Extents& extents) {
 }
 
 // The pages that the guest has as it starts must become the checkpoint's too, if only as zeros.
-void Loader::begin_install() {
+void Loader::begin_install() { tr('L',2);
   append_pages(tracker_.restart(setup_.interruption_point), to_install_);
   setup_.pool.run(written_.front().size(), [&](checkpoint::Share share) {
     for (size_t worker = share.worker; worker < written_.size(); worker += share.workers) {
@@ -144,6 +146,7 @@ void Loader::begin_install() {
   for (PageNumber page : to_install_) append_page(page, extents_);
   tracker_.prepare_for_resync(extents_, true);
   tracker_.shadow_log().begin(0, extents_);
+tr('L',3);
   state_ = State::kInstalling;
 }
 
@@ -163,6 +166,7 @@ void Loader::install_part() {
   store_.keep_loaded_connections(connections_);
   journal_.resume(extents_, log_bytes_, std::move(connections_));
   progress_ = {};
+tr('L',4);
   state_ = State::kInstalled;
   tell(checkpoint::ImageEvent::kInstalled);
 }

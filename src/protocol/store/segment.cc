@@ -1,3 +1,4 @@
+#include "base/tr.h"
 #include "protocol/store/segment.h"
 
 #include <fmt/core.h>
@@ -202,6 +203,7 @@ std::optional<SegmentReader::Frame> SegmentReader::read(uint64_t offset) {
 std::vector<SegmentReader::Frame> SegmentReader::read_some(uint64_t offset, uint64_t end,
                                                            checkpoint::WorkerPool& pool) {
   frame_.resize(std::min(end - offset, kBytesReadAtOnce));
+tr('1');
   const MutableBytes all(frame_);
   const size_t blocks = all.size() / kBlockBytes;
   pool.run(blocks, [&](checkpoint::Share share) {
@@ -211,6 +213,7 @@ std::vector<SegmentReader::Frame> SegmentReader::read_some(uint64_t offset, uint
       throw damage_at(offset + first);
   });
 
+tr('2');
   std::vector<FrameHeader> headers;
   for (size_t at = 0; at < all.size(); at += headers.back().frame_bytes()) {
     const auto header = Reader(all.subspan(at)).take<FrameHeader>().value_or(FrameHeader{});
@@ -232,6 +235,7 @@ std::vector<SegmentReader::Frame> SegmentReader::read_some(uint64_t offset, uint
       frames[index] = sound(open_frame(ciphers_[share.worker], header, rest), header.offset);
     }
   });
+tr('3');
   return frames;
 }
 

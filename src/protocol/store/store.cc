@@ -1,3 +1,4 @@
+#include "base/tr.h"
 #include "protocol/store/store.h"
 
 #include <openssl/crypto.h>
@@ -51,7 +52,7 @@ void Store::keep_loaded_connections(Connections connections) {
   loaded_ = std::move(connections);
 }
 
-void Store::post(Job job) {
+void Store::post(Job job) { if (job.kind==Kind::kCommit) tr('j',job.entries.size());
   {
     const std::lock_guard lock(mutex_);
     queued_bytes_ += job.entries.size();
@@ -148,6 +149,7 @@ void Store::run(Job& job) {
       writer_->end_base();
       return publish([](Status& status) { ++status.bases; });
     case Kind::kCommit:
+tr('c',next_.mark.position.batch);
       committed_ = next_;
       return writer_->commit(job.entries, committed_.mark);
     default:
@@ -190,7 +192,9 @@ void Store::open_now(const Job& job) {
 
 void Store::sync() {
   const bool commits = writer_.value().has_unsynced_commit();
+tr('y',writer_->unsynced_bytes());
   writer_.value().sync();
+tr('Y'); if (commits) tr('s',committed_.mark.position.batch);
   if (commits) failures_ = 0;
   publish([&](Status& status) {
     if (!commits) return;

@@ -1,3 +1,4 @@
+#include "base/tr.h"
 #include "protocol/store/writer.h"
 
 #include <algorithm>
@@ -117,7 +118,8 @@ uint64_t Writer::usual_segment_bytes() const {
 }
 
 // About what a compaction frees, and the next will need.
-uint64_t Writer::most_blank_bytes() const { return segments_bytes() + 2 * usual_segment_bytes(); }
+uint64_t Writer::most_blank_bytes() const { if (!KNOB("blanks",1)) return 0;
+ return segments_bytes() + 2 * usual_segment_bytes(); }
 
 // A file grows only while there is no blank to go on in.
 bool Writer::segment_is_full(size_t next_bytes) const {
@@ -156,7 +158,7 @@ void Writer::remove_needless() {
     disk_.remove(SegmentName{lineage_, number}.text());
     each = sizes_.erase(each);
   }
-  const bool is_busy = committed_bytes_ >= segment_bytes_ / kBlanksFromOneInSegment;
+  const bool is_busy = KNOB("blanks",1) && committed_bytes_ >= segment_bytes_ / kBlanksFromOneInSegment;
   disk_.keep_blanks(is_busy ? std::min(committed_bytes_ / 2, usual_segment_bytes()) : 0,
                     most_blank_bytes());
 }
