@@ -26,4 +26,16 @@ A second queue for every connection that has filled a segment, as answers have, 
 **What went wrong.** Four of those six runs had a failover, which also blurs their longest waits: all but the second of the first row and the first of the last. The primary's guest was busy for 1.3 to 1.7 times as long as its twin, and in some tenths of a second for twice as long, which passed for a crawl.
 A guest that has had the processor for most of its busy time now crawls only at four times. So a primary whose processor itself has become three times slower stays.
 
+Merged segments at first no longer counted against the room, so one connection's 300,000 single bytes were not pushed back. Each now counts as 192 bytes.
+
+**Afterwards.** These are later runs, without storage and with a million cards. Other work had made the pair faster meanwhile. The pair never parted in them, and every answer was right.
+
+| | runs | |
+|---|---|---|
+| the same surge | 2 | The longest waits were 6.8 and 7.4 s. The twins were about equally busy, so these did not try the new rule for a crawl. |
+| `orderly`, at 1.2 and 2 times 291,000 requests/s | 1 | No second served less than that limit. The longest waits were 0.27 and 1.05 times a single queue's, and the drains 0.06 and 0.42 times. At first they had been 2.6 and 2.7, and 0.25 and 2.2. A backlog merges, so the pair then serves more than the limit at which it keeps up. |
+| `crowded`, for 25 s | 1 | p99 was 55 ms, against 33 for `solo`. |
+| `crowded --churn 500`, for 20 s | 1 | p99 was 15 s. The guest is 85% busy even under a fraction of that load. `solo` was not run. |
+| `jvm-handshakes` | 1 | 173 handshakes a second, and the other connections' median was 33 ms. `solo` gave 222 and 32 ms, and its guest was up to 135 ms behind its batches. So replication is not the cause. Probably a short request waits for the handshakes of earlier batches. No cure was tried. |
+
 **Tests.** [input_queue_test.cc](../src/protocol/replica/input_queue_test.cc), and `ButNotOneThatASurgeKeepsRunningForLongerThanItsTwin` in [controller_test.cc](../src/protocol/flow/controller_test.cc).

@@ -56,11 +56,88 @@ The lab found three more, on a crowded machine.
 - A crowded primary left itself out, and its sound successor needed more than half of the window to pair. The crowded one claimed the service back, went alone, and took the state with it. A primary that has asked to be left out is no longer summoned within the window.
 - An overtaken standby left the next place to the warm spare for 0.5 s, though that spare was by then the backup.
 
+## What was measured
+
+`./run audit deaths --seed 857630`, with that trial's small load on a busy host, had 29 sicknesses that each ended in a death. Every promise held, and nothing was released alone. The longest stall was 677 ms, and that of a plain kill 320.
+
+189,000 fresh seeds ran on three successive builds, and 25 failed. Most were stalls and held output behind a thin or slow link. One lost the state: two machines without storage, by [bug 9](bug-09-a-primary-whose-ip-was-filtered-stayed.md). None broke rule 20 or 21.
+
+## A second measurement
+
+All of it ran on a host with 32 cores and a load average of 60 to 160, so no time here is the product's own. The commits were `b5e030a4` to `99537c92`.
+
+| what | without storage | with it |
+|---|---|---|
+| `./run audit deaths`, four times: 116 deaths at 3,000 requests a second | Nothing lost, reset or released alone | The same |
+| its longest stall in each run, in ms | **3,444**, 832, 690, 786 | 798, 869, 696, 816 |
+| a plain kill's, of which 400 is allowed | **942**, 373, 305, 349 | **724, 472, 431, 679** |
+| the whole link network or both other machines die, nine times: the longest stall | 1,120 to 1,204 | 1,186 to 1,630 |
+| changes of primary in a minute with all three under `crowd`, under `slow`, and at 1.4 times their limit | 0, 1, 0 | 0, 0, 0 |
+| the primary's card takes in 3 Mbit/s: trials that stalled for 2 s, at most for 2.7 | **3 of 12** | **5 of 9** |
+| it loses 30% of its IP: the same, at most for 3.8 | 0 of 16 | **2 of 12** |
+
+In the stall of 3.4 s the host starved the sound primary while its backup was mute. `slow` stops guests by a signal, so each backup was soon put out as stopped, over 50 times in the minute.
+At 2.8 times the limit, some clients gave up after 120 s, and that run has no count. The outside scripts with a frozen backup or a dead link port lost nothing in three rounds each way. But with storage, four of their six runs with a frozen backup timed out in their first upload.
+
+**`main-deaths` failed, and says little.** Its clients all timed out before the first fault, and each spare took up to 50 s to warm. It was ended after 27 of its 101 deaths, which had met no load.
+Its complaints of P1 were checked against the record: each gap in a card's history is exactly the requests that a client had given up. The kills were not timed on calm cores. `./run bench spare-failover` does that.
+
+**Fresh seeds.** About 300,000 ran on nine successive builds, a third of them with three machines and single faults, and 43 failed.
+
+| seeds | |
+|---|---|
+| 1 | Rule 20: [bug 413](bug-413-a-wrong-verdict-let-a-faulty-winner-go-alone.md), fixed |
+| 13 | Rule 20, by a new wait in [a planned stop](bug-337-a-replica-leaves-before-the-spare-has-joined.md), fixed. It also made one run never end |
+| 2 | The state was lost to two faults: [bug 410](bug-410-a-standby-stops-just-after-its-primary-has-died.md) |
+| 13 | A stall of 2 s. Eleven were overloads, and the five of those that were traced are [bug 178](bug-178-a-thin-link-stalls-three-machines.md) |
+| 12 | Bugs 147, 149, 177, 322, 412, 414 and 416, by their traces |
+| 1 | Seed 180161456643055 at `99537c92`: after ten overlapping faults the guest's clock had lost 100 ms. It was not traced |
+
+The last change to the rule, [bug 417](bug-417-a-crowded-primary-took-the-service-back.md), has had only about 20,000 seeds.
+
+## A third measurement
+
+The outside scripts ran on 16 of the host's 32 cores, beside other labs and builds. Each figure is a trial's longest stall in seconds, and a failure is in bold. No state was lost.
+
+**At `6b7ce8b2`,** where all but the first run of each kind also logged the primary's readings:
+
+| | without storage | with it | load average |
+|---|---|---|---|
+| `primary-hears-slowly spare` | 1.5, 1.1, 1.2 | 1.4, 1.6, 1.2 | 18 |
+| | 1.6, 1.5, **2.2** | 1.3, 1.5, **2.2**; 1.6, **2.1, 2.4** | 33 |
+| | 1.2, **2.6**, 1.4; 1.6, 1.9, 1.6 | 1.8, 1.6, 2.0; 1.7, 2.0, 2.0 | 66 to 70 |
+| `primary-loses-ip spare` | 0.8, 0.9, 0.8, 0.9 | 1.0, 0.8, 0.7, 0.7 | 17 |
+| `crowded-primary-goes-alone` | | 1.8; **2.3**; 1.6 | 14; 27; 18 |
+
+**With [bug 480](bug-480-a-full-queue-dropped-the-request-that-timed-it.md) fixed,** three runs in a row of each. Eight small labs ran at once, at a load average of 25 to 75. The last line's ran with no other lab, at 14 to 33.
+
+| | without storage | with it |
+|---|---|---|
+| `primary-hears-slowly spare` | 1.8, 1.7, 1.0; 0.9, 1.2, 0.9; 1.0, 1.0, 0.9 | 1.4, 1.9, **2.1**; 1.1, 1.0, 1.4; 0.9, 1.1, 1.2 |
+| `primary-loses-ip spare` | 0.9, 1.8, 0.9, 0.9; 1.5, 0.4, 0.7, 0.7; 0.7, 0.9, 0.9, 0.9 | 1.1, **2.3**, 1.1, 0.9; 1.4, 0.8, 0.8, 0.7; 0.8, 0.8, 0.7, 0.8 |
+| `link-port-fails-first` | 0.8, 0.8; 1.0, 0.8; 0.7, 0.8 | 0.8, 0.4; 0.8, 0.9; 0.8, 0.8 |
+| with `pause` | 0.8, 0.8; 0.8, 0.8; 0.7, 0.8 | 0.3, 0.9; 0.9, 0.8; 0.8, 0.8 |
+| with `mtu` | 1.7, 1.7; 1.9, 1.8; 1.7, 1.8 | 1.8, 1.8; 1.8, 1.9; 1.7, 1.7 |
+| `hiccup-then-death early` | held; held; held | **timed out**; held; held |
+| `hiccup-then-death-paused` | held; **failed**; held | **timed out**; held; held |
+| `balancer-hides-a-lost-disk`, `restored-etcd-revives-old-state` | each held three times | the same |
+| `crowded-primary-goes-alone` | 1.8; 1.1; 1.9 | 1.8; 1.8; 1.7 |
+
+So these do not yet all hold three times in a row on such a host. The failures, by their logs:
+
+- **2.1 s.** The takeover came after 0.7 s, and the new pair served 0.17 s later. The last requests of that time were answered 1.5 s after that. It looks like [bug 84](bug-84-a-lost-request-waits-for-its-clients-timer.md), but the clients' timers were not read.
+- **2.3 s with a crowded primary.** The same: requests of the 0.3 s before the takeover, which was the length of the old primary's queue, were answered 1.5 s after the new pair had formed.
+  Pairing took 450 ms, for 23 MB. Its first 300 ms carried only 3 MB, and it is not known whether hashing or the resync's window held it back.
+- **2.3 s with lost IP.** The sick primary blamed the link and put its backup out after 1 s, which is [bug 9](bug-09-a-primary-whose-ip-was-filtered-stayed.md). The standby claimed 0.3 s later, and had the spare and both disks in the record after 0.35 s more.
+- **The two timeouts** were in the script's first upload, of 48 MiB within 8 s, before any fault.
+- **The script that failed** says that data was lost, but the counter went on from 1,679 to 1,680. A client had reached its limit of 8 s. The pair pauses by design until the script restarts a machine, and served again 3.3 s after the kill.
+  Why that client waited for so much longer was not traced. The other trials' longest waits were 3.3 to 7.7 s.
+
 ## What is left
 
 - A crowded primary no longer costs the state, but may still stall clients for too long. With 4,000,000 cards, 30,000 requests a second and a primary limited to 45,000 packets a second,
-  three runs stalled for 1.5, 2.5 and 3.4 s, and lost nothing. The host was itself overloaded in all three, and no run was made on quiet cores.
+  three runs on an overloaded host stalled for 1.5, 2.5 and 3.4 s, and lost nothing. On a calmer one it is mostly 1.8 s, which leaves little room.
 - A spare whose join fails starts a new guest, and its next resync compares every page. With a large image a claimant then goes alone before it has paired. The state is on the sound machine by then, but only there.
-- If a sound winner needs over half of the window, and the standby is sick but answers and has not been found so, the sick one gets the last turn and may go alone.
+- If a sound winner needs over half of the window, and the standby is sick but answers and has neither been found so nor asked to be left out, the sick one gets the last turn and may go alone.
 - An overtaken standby is warm again only once its feed has compared every page.
 - The spare dials only after the eviction, and its feed still stops while the network is full.

@@ -44,7 +44,7 @@ to be running. So core 0 now takes a thread back if its core hasn't begun it wit
 
 ## Where it stands
 
-With overlapping batches, one run of 10 s gave a p99 of 5.3 ms. [Two more changes](short-stretches-stay-on-core-0.md) followed, and [these are the figures](../docs/performance.md#several-cores-headroom-and-churn). The table above is of the earlier one, which also gave p99s of 1.1 ms for the main load
+With overlapping batches, one run of 10 s gave a p99 of 5.3 ms. [Two more changes](short-stretches-stay-on-core-0.md) followed, and [these are the figures](runs-before-storage.md#several-cores-headroom-and-churn). The table above is of the earlier one, which also gave p99s of 1.1 ms for the main load
 with `--threads 4 --cores 4` and no work, and 1.7 ms for 150,000 requests/s in `solo`.
 
 On a machine with twice as many runnable threads as processors, these pass at `--inject all`:

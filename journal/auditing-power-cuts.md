@@ -27,6 +27,43 @@ That is Linux's timer after two faults, but the judge does not model it, and was
 
 **On three cores the pair changed primary again and again between cuts.** Its log says that the guests waited for processors, and each in turn was taken for stuck. We take that for the host's load, but have not repeated it on a quiet one.
 
+## The audit stopped its own load
+
+`power-compacting` has [since made its 45 cuts](bug-319-a-crowded-disk-misses-the-promised-times.md). After 663 s its background load sent nothing more, and at the end it reported a stall of 338 s. The audit's own clients were served all the while.
+We first took that for a connection that a cut had left hanging. But the load prints a line each second, into a pipe that the audit read only at the end, so it stood still once that was full. The audit now drains the pipe.
+
+## With the faster recovery
+
+Each trial ran once, on a host with a load of 12 to 25. No answer was lost or wrong, and no connection was reset. The other four trials were not repeated.
+
+| trial | seed | cuts | longest until serving, s | until protected, s | |
+|---|---|---|---|---|---|
+| a tenth different | 99605 | 45 | 2.1 | 2.6 | every promise held |
+| three cores | 499502 | 45 | 2.2 | 3.0 | every promise held |
+| compacting | 835192 | 45 | 11.0 | 17.0 | failed, by the above and by one stall of 2.12 s |
+
+## All seven, on a crowded host
+
+`./run audit power-all --at-once 2 --seed 620087` at `b5e030a4`, on 16 of the 32 cores of a host whose load was 70 to 160. **In 315 cuts no answer was lost or wrong. Three trials failed on their times.**
+
+| trial | longest until serving, s | until protected, s | |
+|---|---|---|---|
+| plain | 3.4 | 4.2 | P3 broken in 34 checks |
+| 2 ms apart, slower disks | 2.9 | 3.6 | every promise held |
+| with a spare | 3.1 | 3.6 | every promise held |
+| three cores | 3.6 | 3.9 | every promise held |
+| a tenth different | 3.3 | 4.1 | P3 broken in 7 checks |
+| periodic | 2.3 | 2.6 | every promise held |
+| compacting | 17.5 | over 60 | P3, P6 and P7 broken, and P1 once |
+
+- **Plain, and a tenth different.** We read the logs at the first complaints of each. Within three seconds of the service's return, the backup had taken over from a primary that "kept standing still", as it waited for processors.
+  Clients were then still in their backoff from the outage. One that lost its try to that takeover would wait twice as long again, which fits the longest wait, of 21 s. We did not find that try in the capture.
+- **Compacting** took 29 minutes, in which a disk was called slow 31 times, and some clients gave up after 60 s. That is [bug 319](bug-319-a-crowded-disk-misses-the-promised-times.md).
+- **Its complaint of P1** was an offer of window that ended two bytes early. The capture shows a question to the client, two bytes behind an ACK that had never left. That is [bug 217](bug-217-a-new-backup-took-back-some-window.md).
+
+After the fix of bug 305, which cost crowded pairs needless takeovers, the plain trial and that with a tenth different ran again, with the same seed. Every promise held in their 90 cuts: the service returned within 2.3 s, and was protected within 2.7.
+The host's load was then 70 to 80, so that doesn't prove that the fix is what helped. The compacting trial was not repeated.
+
 ## Sicknesses that end in death
 
 `./run audit deaths --seed 806496` at `93bfc5c`, with storage, on a host with a load of up to 130. In 29 deaths nothing was lost or reset, and the longest stall was 1.96 s. The trial failed all the same:

@@ -200,3 +200,20 @@ No answer was wrong, nothing was reset, and no single fault stalled a client for
   Before the three fixes, at `196eede`, the same seed failed five times, with up to 21 s. One run of each can't tell whether that difference is real.
 - The stray signals were 1.6 million, sent to the guests through faults and rejoins. No guest died of one.
 - No trial floods the link's port or the HTTP port. Those fixes rest on their own tests.
+
+## 9 January 2027, at b5e030a4, on an overfull host
+
+The four trials that are still owed a pass ran once each, with storage, on 16 cores of a host whose load was 70 to 180. **All four failed.** That host could not carry the main load at all, so they say nothing of a quiet one.
+
+| trial | seed | faults | longest stall, s: audit, load | broken |
+|---|---|---|---|---|
+| `main-mute` | 751501 | 3 | 3.2, 30 | P3, P6 |
+| `main-tight` | 105571 | 14 | 14.5, 30 | P1 to P4, P6 |
+| `main-joining` | 658147 | 13 | 14.7, 30 | P1 to P4, P6 |
+| `main-combined` | 807145 | none, since no spare became warm | 14.0, 30 | P2, P3, P5, P6 |
+
+- **P1 and P4 were broken only by the audit's bookkeeping.** Its clients gave up 90 purchases and refunds, and its model knows only those that were answered. The records were replayed with the others too.
+  Each of the 40 gaps in a card's history is filled by such requests, in number and to the cent, and no sequence number came twice. The cards' digests can't be checked beyond a gap. The background load had no wrong answer.
+- P5 counts each change of primary that no fault explains. Its 7 are the 7 takeovers in the logs, which were false alarms of the fast profile.
+
+The tests of the bugs that these trials stand for ran once each, at a load of about 85. Those of 67, 69, 136 and 146 failed as expected, and so does 139's. That of 102 passed, but it has only 100 downloads, and has passed by chance before. All six stay open.

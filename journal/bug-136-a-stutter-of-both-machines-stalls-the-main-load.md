@@ -12,3 +12,9 @@ A lone server with the same stutter stalled for 0.18 s, in one run at `2eee30f`.
 With 10% loss on both machines' cards, clients waited 3.3 s in one run, and 19 s in one that followed that stutter. There a lone server stalls too, for 5.1 s, since clients' own timers back off.
 
 **Test.** `BothStutter` in [test_sick_machines.py](../tests/system/test_sick_machines.py) is expected to fail.
+
+**Later.** A quarter of the time for 60,000 requests a second is 240,000 while it runs. On a calm host a pair's p99 is already 19 ms at 225,000, so the test probably asks for more than the pair's limit.
+
+**Starved of cores.** [The last check before 0.2.0](an-independent-check-before-0.2.0.md#the-last-check) saw three stalls while ten labs or more shared 16 cores. In periodic mode the backup rightly took over from a crawling primary.
+That machine rejoined, still crawling, and took the service back, since the starved successor seemed the slower. Clients waited for 12.6 s, against 0.8 s in two runs with room.
+With a guest of four cores, single faults cost 2.1 and 3.2 s. These are filed here because both machines lacked time. No test repeats them.

@@ -39,6 +39,6 @@ Probes of a shut window and SYNs keep the old cap. They are tiny, and a lost upd
 
 Before, the download took 34.9 s and 902,822 bytes, and the pair called its backup unheard.
 
-**Left.** The guest doesn't act on a client's SACK blocks, so a timeout still repeats some bytes that had arrived. At most 256 KiB are in flight, so a download of many megabytes at such a round trip is slower than Linux's.
+**Left.** The guest doesn't act on a client's SACK blocks, so a timeout still repeats some bytes that had arrived. At most 256 KiB are in flight, so a download of many megabytes at such a round trip is slower than Linux's. [Both were mended later](bulk-transfers-on-long-paths.md).
 
 **Test.** `Lines` in [test_middleboxes.py](../tests/system/test_middleboxes.py), and `ThinLine` and the tests beside it in [real_clients_test.cc](../tests/guest/real_clients_test.cc).

@@ -10,4 +10,7 @@ Other clients are then answered, but one has still had nothing 2 s after it bega
 **Why it is open.** In five more traces the clients had learnt timers of up to 0.8 s from the thin link, and in most a repeat still lay in the old primary's queue. Three cures were weighed, and none was built.
 To send that queue over the link needs the very link that is thin. To send it over the clients' network has a replica without a lease speak there. And to refuse the standby a late claim lets a primary with a bad card go alone beside two sound machines.
 
+A fourth was weighed later: a claimant that can't pair either hands the service back, so that the machine which holds the requests goes alone. But a spare that is only slow would then leave the state on the machine that failed first, which trades a stall for a loss.
+Of 14,000 fresh overloads, 8 stalled a client for 2 s. Three seeds show a stall after a claim where one machine's link only delays its messages by up to 150 ms.
+
 **Test.** `AThinLinkBetweenThreeMachinesStallsNobodyForTwoSeconds` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.

@@ -9,4 +9,6 @@ The primary goes alone at its deadline, against rule 20. It is the sound machine
 
 **Fix.** While it pairs, it bears only 200 ms and two round trips. A joiner that dies later in its resync still gets the second, since to drop a spare that is only busy would cost its warm copy.
 
+A later seed showed that too: the new life died just after its Hello. So the machine that was put out gets only the 200 ms throughout its resync, if it has restarted and a warm spare is waiting. The script `restarted_loser` failed with 12 of 600 seeds, and now with none.
+
 **Test.** `AJoinerThatDiesBeforeItsHelloKeepsNoSpareOut` in [scripted_test.cc](../tests/sim/scripted_test.cc).

@@ -19,6 +19,13 @@ So it sent about one window in each cycle of 7 ms, and the next window was four 
 
 - A save's changes leave while it goes on. We think that the joiner had been applying them in the very rest that was meant for the pass.
 - A long save's words go straight into the log.
-- While one machine loads the service, the others read their own disks into their shadows. Most pages then cross as hashes. The joiner's disk still writes a whole base.
+- While one machine loads the service, the others read their own disks into their shadows. Most pages then cross as hashes. The joiner's disk still wrote a whole base.
+
+With those, one run at full size loaded in 11.8 s, and its resync took 20 s. Its processors waited 122 s for the host, and a calm one had loaded in 6.1 s. The link now carried 10 MB/s, and the sender mostly waited for the joiner's answers to its hashes.
+**That misses the 30 s for protection.** The run was ended before the joiner's disk counted.
+
+**So the joiner's log now goes on from the checkpoint that it has read,** and it writes no base. In three calm runs of `./run bench power-cut --seconds 3` the service answered after 12.5, 10.5 and 11.2 s, and was protected after 17.9, 12.1 and 13.2.
+There is no calm run without this change, so its own gain is not known. The load took 7.3 to 9.2 s, where it had taken 6.1: a lab's two machines now read one disk at once.
+The first join of those labs, which begins while the server fills its memory, took 22 to 30 s.
 
 **Test.** `ResyncWindow.FillsTheLinkThoughItsSenderIsMostlyAway` in [resync_window_test.cc](../src/protocol/checkpoint/resync_window_test.cc).

@@ -8,7 +8,7 @@
 
 **Fix.** What a disk writes while it is behind owes its compaction nothing, up to half an image in each. To make the guest wait for that disk would have held all output for seconds.
 
-**Afterwards** a shortened trial made one cut of each of the nine kinds, at a load of 130. Nothing was lost, the service was back within 5.8 to 14.6 s, and the pair was protected within 15.6 to 25.5.
-**It still failed P3,** in 52 checks of 8,997. The first were clients that came back 17 s after an outage of 20 s, and one stall outside any outage lasted 4.4 s. Those have not been traced, nor tried on a quiet host.
+**Afterwards** a shortened trial made nine cuts, of all eight kinds, at a load of 130. Nothing was lost, the service was back within 5.8 to 14.6 s, and the pair was protected within 15.6 to 25.5.
+**It still failed P3,** in 52 checks of 8,997. The first had begun to wait 3.5 s before a cut, and one stall outside any outage lasted 4.4 s. See [bug 319](bug-319-a-crowded-disk-misses-the-promised-times.md).
 
 **Tests.** That trial, and for the pace `ADiskThatIsNotAwaitedCatchesUpThoughEachStepChangesMoreThanAFrame` in [store_test.cc](../src/protocol/store/store_test.cc).

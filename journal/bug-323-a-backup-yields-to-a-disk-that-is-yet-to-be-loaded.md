@@ -6,4 +6,6 @@ Found by: the simulator, in 1 of about 60,000 fresh seeds.
 
 **Cause,** by the trace and by reading. No disk is loaded while a replica of the record lives, so the backup must yield first. Until the load is over, that disk is the only copy.
 
+An old primary that wakes from a pause yields in the same way, if its successor has saved a checkpoint and then lost power.
+
 **Test.** `ABackupKeepsItsGuestUntilThePartnersDiskHasBeenLoaded` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.

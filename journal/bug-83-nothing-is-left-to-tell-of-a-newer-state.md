@@ -106,3 +106,5 @@ A spare posts once for each history, and not while it may know of a later record
 The simulator had dropped all notices at a restoration. It now keeps the spares' from before the snapshot, as etcd does, and counts a warm spare as a witness.
 
 The tests are `AStaleReplicaHeedsWhatItsSpareHasSeen` in [scripted_test.cc](../tests/sim/scripted_test.cc), `sim_catches_spare_not_asked`, and one in [test_old_states.py](../tests/system/test_old_states.py).
+
+**A restoration that is repeated at another etcd.** In one fresh seed a primary restored its lost record, was then given an empty etcd of its own, and was cut off from its backup, which took over at the first etcd. The primary wrote the same restoration to the second. The simulator ends the run there, so it doesn't show whether both would have served. `ARestorationIsNotRepeatedAtAnotherArbiter` in [scripted_test.cc](../tests/sim/scripted_test.cc) has that script.

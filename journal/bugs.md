@@ -187,7 +187,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 158 | [A file that the server had once saved hid every later version](one-owner-for-each-path.md#the-problem) | fixed |
 | 159 | [The only settlement file that could be got out was not what clients were told](a-mount-is-a-tcp-client.md#the-problem) | fixed |
 | 176 | [A power cut loses a RST that had yet to leave](bug-176-a-power-cut-loses-a-reset.md) | fixed |
-| 177 | [With storage, a full network holds output for over a second](bug-177-disks-behind-a-full-network-hold-output.md) | **open**, wholly or in part |
+| 177 | [With storage, a full network holds output for over a second](bug-177-disks-behind-a-full-network-hold-output.md) | fixed |
 | 178 | [A thin link between three machines stalls a client for over 2 s](bug-178-a-thin-link-stalls-three-machines.md) | **open**, wholly or in part |
 | 212 | [A plain `create` started the service empty while disks had its state](bug-212-create-started-empty-over-the-disks.md) | fixed |
 | 219 | [A backup whose enrolment etcd has forgotten asks to be restarted](bug-219-a-forgotten-backup-asks-to-be-restarted.md) | fixed |
@@ -202,8 +202,9 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 214 | [Checkpoints for the disks copy a hang](bug-214-checkpoints-for-the-disks-copy-a-hang.md) | fixed |
 | 220 | [A stored RST acknowledges a byte that the state lacks](bug-220-a-stored-reset-acknowledges-too-much.md) | fixed |
 | 221 | [A recovery whose claim etcd forgot gives up the state that it loaded](bug-221-a-forgotten-claim-costs-a-second-load.md) | **open**, wholly or in part |
-| 222 | [A standby is not taken back when the spare dies](bug-222-a-standby-is-not-taken-back-when-the-spare-dies.md) | **open**, wholly or in part |
+| 222 | [A standby is not taken back when the spare dies](bug-222-a-standby-is-not-taken-back-when-the-spare-dies.md) | fixed |
 | 250 | [A standby that has seen etcd lose the record never rejoins](bug-250-a-standby-that-distrusts-etcd-never-rejoins.md) | **open**, wholly or in part |
+| 305 | [An overload of several cores parts the pair](bug-305-an-overload-of-several-cores-parts-the-pair.md) | fixed |
 | 251 | [The last slow batch of an overload passes for a stuck guest](bug-251-a-slow-batch-passes-for-a-stuck-guest.md) | fixed in the simulator |
 | 252 | [A standby that was asked to stop ended beside a dead primary](tracing-the-last-fresh-seeds.md#two-checks-made-strict) | fixed |
 | 253 | [The faulty winner of a try went alone](tracing-the-last-fresh-seeds.md#a-try-passed-for-a-diagnosis) | fixed |
@@ -218,14 +219,47 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 321 | [A merge lent a sound ACK to forged bytes](tracing-the-last-fresh-seeds.md#a-merge-lent-a-sound-ack-to-forged-bytes) | fixed |
 | 322 | [A rollback in a switchover strands the old primary](bug-322-a-rollback-in-a-switchover-strands-the-old-primary.md) | **open**, wholly or in part |
 | 323 | [A backup yields to a disk that is yet to be loaded](bug-323-a-backup-yields-to-a-disk-that-is-yet-to-be-loaded.md) | **open**, wholly or in part |
-| 324 | [A spare that warms after the primary died is not awaited](bug-324-a-spare-that-warms-after-the-primary-died-is-not-awaited.md) | **open**, wholly or in part |
+| 324 | [A spare that warms after the primary died is not awaited](bug-324-a-spare-that-warms-after-the-primary-died-is-not-awaited.md) | fixed |
+| 330 | [The scavenger punched out its own stack](bug-330-the-scavenger-punched-out-its-own-stack.md) | fixed |
 | 335 | [A deploy stalls clients for too long](bug-335-a-deploy-stalls-clients-for-too-long.md) | open |
 | 336 | [A standby undid a signal that had been confirmed](bug-336-a-standby-undid-a-confirmed-signal.md) | fixed |
 | 315 | [A lone primary's saves shrank its resync's window](bug-315-saves-shrank-a-resyncs-window.md) | fixed |
 | 316 | [A crash's suspect was tried before a disk counted](bug-316-a-suspect-was-tried-before-a-disk-counted.md) | fixed |
 | 337 | [A replica leaves before the spare has joined](bug-337-a-replica-leaves-before-the-spare-has-joined.md) | open |
-| 338 | [A primary that can't send its image goes alone](bug-338-a-primary-that-cannot-send-its-image-goes-alone.md) | open |
+| 338 | [A primary that can't send its image goes alone](bug-338-a-primary-that-cannot-send-its-image-goes-alone.md) | fixed |
 | 317 | [A joiner's disk never caught up with a guest that wrote much](bug-317-a-joiners-disk-never-caught-up.md) | fixed |
-| 325 | [A recovery asks no single member of etcd](bug-325-a-recovery-asks-no-single-member-of-etcd.md) | **open**, wholly or in part |
+| 375 | [A switchover lost a race with the list of disks](bug-375-a-switchover-lost-a-race-with-the-list-of-disks.md) | fixed |
+| 376 | [A lone deploy on a failing disk never ends](bug-376-a-lone-deploy-on-a-failing-disk-never-ends.md) | fixed |
+| 430 | [A join deepens a lone primary's overload](bug-430-a-join-deepens-a-lone-primarys-overload.md) | **open**, wholly or in part |
+| 377 | [A primary waits for a partner that has lost its disk](bug-377-a-primary-waits-for-a-partner-that-has-lost-its-disk.md) | **open**, wholly or in part |
+| 378 | [A record that is lost as a disk is struck holds output](bug-378-a-record-that-is-lost-as-a-disk-is-struck-holds-output.md) | **open**, wholly or in part |
+| 325 | [A recovery asks no single member of etcd](bug-325-a-recovery-asks-no-single-member-of-etcd.md) | fixed |
 | 318 | [A joiner took its own primary's record for a rival's](bug-318-a-joiner-took-its-own-primarys-record-for-a-rivals.md) | **open**, wholly or in part |
 | 326 | [A replay took back some window](bug-326-a-replay-took-back-some-window.md) | **open**, wholly or in part |
+| 319 | [A crowded disk misses the promised times](bug-319-a-crowded-disk-misses-the-promised-times.md) | **open**, wholly or in part |
+| 346 | [A replay reads another time in the kernel's page](bug-346-a-replay-reads-another-time-in-the-kernels-page.md) | fixed |
+| 410 | [A standby stops just after its primary has died](bug-410-a-standby-stops-just-after-its-primary-has-died.md) | **open**, wholly or in part |
+| 411 | [A joiner undid a signal that had been confirmed](bug-411-a-joiner-undid-a-confirmed-signal.md) | fixed |
+| 412 | [A full network is taken for something else](bug-412-a-full-network-is-taken-for-something-else.md) | **open**, wholly or in part |
+| 413 | [A wrong verdict of sickness let a faulty winner go alone](bug-413-a-wrong-verdict-let-a-faulty-winner-go-alone.md) | fixed |
+| 414 | [An old lost ping kept a backup from stopping](bug-414-an-old-lost-ping-kept-a-backup-from-stopping.md) | fixed |
+| 415 | [A slow primary is put out while the spare is cold](bug-415-a-slow-primary-is-put-out-while-the-spare-is-cold.md) | **open**, wholly or in part |
+| 451 | [A try of another pair ends alone](bug-451-a-try-of-another-pair-ends-alone.md) | **open**, wholly or in part |
+| 420 | [An empty spare won the join after a power cut](bug-420-an-empty-spare-won-the-join-after-a-power-cut.md) | fixed |
+| 480 | [A full queue dropped the request that timed it, and the primary stayed](bug-480-a-full-queue-dropped-the-request-that-timed-it.md) | fixed |
+| 481 | [A full network beside an idle link costs the backup](bug-481-a-full-network-beside-an-idle-link-costs-the-backup.md) | **open**, wholly or in part |
+| 416 | [A dead backup is put out late](bug-416-a-dead-backup-is-put-out-late.md) | **open**, wholly or in part |
+| 417 | [A crowded primary took the service back, and the state with it](bug-417-a-crowded-primary-took-the-service-back.md) | fixed |
+| 460 | [A full send buffer is taken for a hang](bug-460-a-full-send-buffer-is-taken-for-a-hang.md) | fixed |
+| 470 | [A standby's resync never ended](bug-470-a-standbys-resync-never-ended.md) | fixed |
+| 471 | [A winner that can't send its image goes alone](bug-471-a-winner-that-cannot-send-its-image-goes-alone.md) | fixed |
+| 472 | [A repeated SYN-ACK offers a window that is then rounded back](bug-472-a-repeated-syn-ack-offers-a-window-that-is-rounded-back.md) | **open**, wholly or in part |
+| 473 | [A failed replay and a silent member of etcd keep the other disk waiting](bug-473-a-failed-replay-and-a-silent-member-keep-the-other-disk-waiting.md) | **open**, wholly or in part |
+| 474 | [A faulty spare leaves a claimant alone](bug-474-a-faulty-spare-leaves-a-claimant-alone.md) | **open**, wholly or in part |
+| 475 | [A short pause on a detour costs the backup](bug-475-a-short-pause-on-a-detour-costs-the-backup.md) | **open**, wholly or in part |
+| 476 | [A faulty machine restarts, and keeps the spare out](bug-476-a-faulty-machine-restarts-and-keeps-the-spare-out.md) | **open**, wholly or in part |
+| 477 | [Two kills pass for a request that crashes the server](bug-477-two-kills-pass-for-a-request-that-crashes.md) | **open**, wholly or in part |
+| 482 | [Random losses are blamed on a machine](bug-482-random-losses-are-blamed-on-a-machine.md) | **open**, wholly or in part |
+| 483 | [Four checks ask for more than is promised](bug-483-four-checks-ask-for-more-than-is-promised.md) | **open**, wholly or in part |
+| 484 | [SACK blocks were read out of order](bug-484-sack-blocks-were-read-out-of-order.md) | fixed |
+| 485 | [A timer swallowed a stray signal](bug-485-a-timer-swallowed-a-stray-signal.md) | fixed |

@@ -1,5 +1,7 @@
 # More sending threads, but only when two fall behind
 
+> **Partly superseded.** The number of threads in use now [follows the load](the-main-loops-costs.md#senders-follow-the-load) on small machines too.
+
 **Problem.** On a veth, a send runs the client's whole receive path. Two sending threads were full at 150,000 requests/s on 100,000 connections, even in `solo`.
 
 **Options.** More threads with a fixed share of the flows would each spin, or be woken for single frames, at any load. Instead there are up to six, one for each four cores, and the extra ones sleep until a usual one has 32 frames waiting.

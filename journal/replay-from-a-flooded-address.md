@@ -49,7 +49,7 @@ and each frame that the backup missed would hold all connections for a round tri
 
 With the default timeouts, hearing shortens a rare stall from about 210 ms to about 125, and costs packets all the time: at 200,000 packets a second a machine, p99 was 5.5 to 6.3 ms against about 3.8. (The choice was made on runs at `8acbb74`, which gave 12 to 33.)
 p99 matters more, so it is off. With the fast profile it is the difference between 200 ms and under 50, so `abreast init` turns it on there, but only on an overlay. On a flat network it shows card data to every port,
-which must be the operator's own choice. [The figures](../docs/performance.md#hearing-on-both-machines) are later ones.
+which must be the operator's own choice. [The figures](runs-before-storage.md#hearing-on-both-machines) are later ones.
 
 ## Runs on a busy machine
 

@@ -1,6 +1,6 @@
 # Runs on machines as they came
 
-Every run behind [the page on separate machines](../docs/separate-machines.md), which describes the machines and the load. Times are in ms.
+Every run behind [an earlier page on separate machines](runs-on-machines-before-storage.md), which describes the machines and the load. Times are in ms.
 None was turned down, unlike in [the earlier runs](runs-on-machines-that-were-tried-first.md). "The final build" is `671ebf5` with the change of `2063d94`.
 
 ## Comparing the designs

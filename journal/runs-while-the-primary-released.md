@@ -11,7 +11,7 @@ earlier commits [stalled for seconds](joining-under-load.md).
 The main load is 40,000 connections, 60,000 requests/s in an open loop, 16,777,216 cards (4 GiB), 0.1% of answers truly
 different, `--inject stack`, and TLS on the link. Every answer is checked.
 
-![The main load](../docs/images/main.svg)
+![The main load](images/main.svg)
 
 ## How it was measured
 
@@ -113,7 +113,7 @@ connections. Its p99 was 0.25 to 2.1, and once 12. When the primary was killed:
 
 ## Storms and backlog
 
-![10% of answers differ, for the middle third](../docs/images/storm-10.svg)
+![10% of answers differ, for the middle third](images/storm-10.svg)
 
 | A | p99 in the storm | the baseline's | requests/s, least | normal after, s |
 |---|---|---|---|---|
@@ -133,7 +133,7 @@ A storm is a third of the run.
 
 ## A machine dies
 
-![Each role killed, paused and cut](../docs/images/failover.svg)
+![Each role killed, paused and cut](images/failover.svg)
 
 | `failover` | longest stall | protected after, s | p99 in the copy | MB over the link |
 |---|---|---|---|---|
@@ -151,7 +151,7 @@ A storm is a third of the run.
 by 32 to 45 MiB, and was level by the last two readings. Its longest stall was 1,038 ms: a SYN that a failover swallows is repeated
 after a second.
 
-![Twenty switchovers](../docs/images/switchover.svg)
+![Twenty switchovers](images/switchover.svg)
 
 | `switchover`, twenty in a row | the longest wait in the worst | in the median one | the longest that the command printed |
 |---|---|---|---|
@@ -165,7 +165,7 @@ The command prints how long the service stood still, of which 3 ms is etcd. Clie
 
 ## Heavy dirtying
 
-![500 MiB/s of local churn](../docs/images/churn-local.svg)
+![500 MiB/s of local churn](images/churn-local.svg)
 
 | | | p50 | p99 | protected | MB/s on the link |
 |---|---|---|---|---|---|
@@ -192,8 +192,8 @@ until the churn or the clients let up.
 
 ## Against size and load
 
-![p99 against size](../docs/images/curve-size.svg)
-![p99 against load](../docs/images/curve-load.svg)
+![p99 against size](images/curve-size.svg)
+![p99 against load](images/curve-load.svg)
 
 | MiB of cards (`curve-size`) | 64 | 256 | 1,024 | 4,096 |
 |---|---|---|---|---|
@@ -213,7 +213,7 @@ until the churn or the clients let up.
 | `headroom`, D | | | 1.3 |
 | `headroom`, E on 16 cores, `a3d5f81` | | | 28, 37 |
 
-![150,000 requests/s on the Xeon](../docs/images/headroom.svg)
+![150,000 requests/s on the Xeon](images/headroom.svg)
 
 So the highest rate that held p99 under 20 ms was 100,000 to 125,000 requests/s on EPYC, and 220,000 on the Xeon, where the run ended
 there. At 150,000 (D) the primary uses 5.8 cores and the backup 4.3, each has 8.5 GiB, and the link carries 123 MB/s. The limit is the

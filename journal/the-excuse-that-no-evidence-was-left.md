@@ -17,5 +17,8 @@ That was done for 6,000 runs with overlapping faults, and for 9,000 that were ai
 
 **How much is excused.** 30 of 10,000 runs with overlapping faults, and none of any other kind. In 13 of those, clients had been answered under the forgotten record. In 17 the arbiter forgot only a swap, and nothing was lost. The summary now counts the two apart.
 
+**Since then.** A second reviewer, also a model, read each later change to the excuse. Those for standbys and for restarted members only add demands. Storage added a second excuse, for a disk that was put back while the arbiter forgot its position.
+That is wider than its reason, since any earlier restart or split of the arbiter is enough. Of about 150,000 fresh runs it ended 5, and the first excuse ended 213, of which 8 had lost answers. It was not narrowed.
+
 **What was left.** A witness counts only after 1.1 s within reach. That figure comes from the product's own timing, and not from what is possible. Of the 65 excused runs that were counted by their facts, 3 had had a witness for 0.4 to 1.1 s, and none of those lost an answer.
 A run in which only a swap was forgotten could go on being checked. That needs an oracle that can take a record back, and was not tried.

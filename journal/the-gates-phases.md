@@ -14,10 +14,22 @@ Tests with deadlines also ran beside three compilers, and `WebTest.StrangersFrom
 These were made together, and only the last was timed by itself.
 
 **Not done.** The system tests still reserve what they did. 44 of them, with 4 to 6 cores each, kept 7.9 of 16 cores busy, so they could be packed tighter.
-But they measure stalls, and a gate that fails by chance costs more than the minutes are worth. Running the simulations at idle priority beside them was left for the same reason.
+But they measure stalls, and a gate that fails by chance costs more than the minutes are worth.
 
 **The web test's failure was not reproduced.** Under the thread sanitizer it passed 14 times of 14: alone, eight at once on four cores, and with the server's thread or the test's own sharing a core with up to six spinning processes.
 So its cause is not known. The test is unchanged, and no longer runs beside a compiler.
 
 **The simulators run last, at idle priority.** With sixteen shards of `simulator_test` under each sanitizer beside it, `WebTest.StrangersFromManyAddressesKeepNobodyOut` missed its deadline under the thread sanitizer.
 So the unit tests that have deadlines now run without those. The simulators and Spin fill the cores that the system tests leave idle, once the heaviest quarter of those has begun. Nothing is dropped.
+
+**Looking for tests that fail by chance.** Twice a tree passed the gate, and then failed it on one new test. Both were faults of the product ([bug 154](bug-154-a-dying-primary-was-copied-over-its-twin.md), and [a large write](one-large-write-cost-a-copy.md)).
+So the system tests that reserve at most six cores were run in random order on 16 cores, beside other labs, at load averages of 50 to 180. That made 1,095 runs of 646 tests, on several commits, and three failed.
+
+| test | cause | remedy |
+|---|---|---|
+| `test_a_syn_flood` | The backup waited 111 ms for a core, and was dropped. | None: that is a sick machine. It failed 2 of 4 further runs at a load of over 100. |
+| `test_one_warms_every_pair_and_joins_the_first_that_needs_it` | A stall of 2.4 s, at a load of 156. | None. It was not traced. |
+| `test_crafted_pages` | Its server read a request of two segments in two parts. | The test sends requests of one segment. |
+
+Other runs in that hour showed three more. One test needed etcd to restart within 2 s, another cut the power in step with its clients' retransmissions, and the guest's driver allowed a busy guest only 10,000 batches.
+The tests that reserve 12 cores or the whole machine were not part of this search.

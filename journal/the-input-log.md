@@ -1,8 +1,35 @@
 # The input log
 
-**The problem.** With storage, each answer waited for a checkpoint on two disks. That gives up what comparing won: [even with overlapping checkpoints](checkpoints-for-the-disks-overlap.md), p99 was several times its target of 5 ms.
+**The problem.** With storage, each answer waited for a checkpoint on two disks. That gives up what comparing won: [even with overlapping checkpoints](checkpoints-for-the-disks-overlap.md), p99 was over its target of 5 ms.
 
 The other design syncs the input, and replays it after a power cut. But two twins that agree don't prove that a third will. A replay that can't repeat what clients were told has lost that.
+
+## Both designs, measured
+
+**The log doesn't pay yet, and neither design meets the target.** This is `./run bench stored --seconds 6 --storage MODE` at d97f58a1, on an idle machine with 32 cores: the main load, 2 ms apart. Each row is one lab. No run had a compaction.
+
+| mode | runs | p50, ms | p99, ms | bytes written for each request |
+|---|---|---|---|---|
+| `none` | 3 | 1.5 | 2.1 to 2.4 | 0 |
+| `checkpoint` | 2 | 4.4 to 4.5 | 7.5 to 7.7 | 422 |
+| `log` | 1 | 4.0 | 8.4 | 885 |
+| `log`, with `storage.checkpoint_every_ms = 500` | 1 | 3.4 | 9.2 | 832 |
+| `checkpoint`, with `--disk-sync 1` | 2 | 7.3 to 7.6 | 13.9 to 14.2 | 425 |
+| `log`, with `--disk-sync 1` | 1 | 8.3 | 18.7 | 875 |
+
+The log's p50 was to be at most 0.5 ms and one sync over that of `none`. It is 2.4 ms over, and [a sync takes about 1 ms](checkpoints-for-the-disks-overlap.md), so that is missed too. `--disk-sync 1` added 4.4 ms, as if an answer then waited for four syncs.
+
+**The store's own syncs stand in the ring's way.** Checkpoints go on beside the log, and a lab's drive serves one request at a time. Commit `de6124e6` times both, and has switches.
+These are single runs on a crowded machine, at 20,000 requests a second. `--disk-sync 10` makes them a count of flushes, and no measure of speed.
+
+| the store | its syncs a second | a sync of the ring, p50 / p99, ms | clients, p50 / p99, ms |
+|---|---|---|---|
+| as it is | 27 | 15–16 / 29–35 | 36 / 87 |
+| writes nothing, which is only a bound | 0 | 11 / 17 | 22 / 36 |
+| writes in small pieces, and rests 100 ms before each sync | 6 | 11 / 32–36 | 25 / 285 |
+
+Alone, the ring costs an answer under two flushes: the one under way, and its own. The last row's tail is probably output that needed a checkpoint.
+So the next thing to build is a store that, beside the log, writes as it goes, lets the ring's flushes carry that, and syncs at once only when output waits for it.
 
 ## What a miscompare does
 
@@ -50,5 +77,6 @@ The bound needs chance that is the same in each try. The first version replaced 
 | flags 0.2% from generated code, and shows whole draws later. The worst replay matched in try 139 | 346 | 0 |
 | shows the high bits of RDTSC, from generated code | 1 | 1 |
 
-Twins agree on those bits, and no later replay does. So RDTSC now faults wherever it is, and unread code needs a setting. What is left under the default is code that hides RDRAND inside another instruction, or that asks which processor it is on by `LSL` or an untrapped `CPUID`.
+Twins agree on those bits, and no later replay does. So RDTSC now faults wherever it is, and unread code needs a setting. That server then came back from 12 of 12 cuts with the setting, and as many without it. The thousand have not been repeated.
+What is left under the default is code that hides RDRAND inside another instruction, that [reads the kernel's page of times](bug-346-a-replay-reads-another-time-in-the-kernels-page.md) where that is sealed, or that asks which processor it is on by `LSL` or an untrapped `CPUID`.
 That can leave the service down, with a note. It gives no wrong answer unasked.

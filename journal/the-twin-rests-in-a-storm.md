@@ -27,6 +27,7 @@ So a guest that has lately computed for long keeps its twin. One that first does
 - The first build never rested, since it asked the release for its cores, and a release means nothing until the first deploy.
 - I had also kept the twin of any server with inner waits. But a pool of threads always has those, and the guard that needs them stands aside for twins that race.
 - The two system tests stalled for 2.6 and 3.5 s, once in five runs, on a machine with four runnable threads for each core. No answer was wrong. They need 10,000 requests/s to make a storm, so they now ask for quiet cores.
+- At first any failure counted as catching `early_input_fed`, and the seed that did so failed without it too. A twin that hung on its way to a rest was put out in time, but the link was blamed. Both are mended.
 - I had core 0 stand in for an absent core for only 16 calls at a time, so that it would not neglect the others. But where cores sleep between calls, core 0 sleeps for 0.5 ms before each stand-in. I took that back by reasoning, after a crowded lab served very slowly.
 
 ## What is left

@@ -10,6 +10,8 @@
 | 154 | No fix for wrong contents, or for a silent backup. | A third takeover, and a lost mount | A file that the server has never had (150 lines). |
 | 211 | It is fixed, but for the stated limit of a sole disk. | | |
 | 7 | No fix without a spare. | A request that writes much memory | |
+| 410, in a later review | [No fix without a third machine.](bug-410-a-standby-stops-just-after-its-primary-has-died.md#a-review) | A stop while a spare joins | |
+| 415, likewise | [No fix for a slowness of over 2 s.](bug-415-a-slow-primary-is-put-out-while-the-spare-is-cold.md#a-review) What it loses is the limit of any lone replica. | | A shorter slowness, which a setting bears |
 | 9, 107 | What they lose is the limit of any lone replica. | | They have no proof. A further probe might close them, so they stay open as outages. |
 
 Speed work began once the third column was done. The last column was still open then.

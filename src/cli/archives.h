@@ -9,7 +9,7 @@ namespace abreast::cli {
 
 using ArchiveAction = std::function<void(const config::Config&, const config::Path& archive)>;
 
-// Adds a subcommand that takes a ARCHIVE and then the machine's FILE, which must have storage.
+// Adds a subcommand that takes an ARCHIVE and then the machine's FILE, which must have storage.
 CLI::App* add_archive_command(CLI::App& app, const char* name, const char* help,
                               const ArchiveAction& action);
 

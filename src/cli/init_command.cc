@@ -169,7 +169,7 @@ void add_init_command(CLI::App& app) {
   add("--machine", arguments->machines, "NAME=IP", "A machine, and its own address: one for each")
       ->required();
   add("--etcd", blanks.endpoints, "URL", "A member of etcd: one for each")->required();
-  add("--gateway,--witness", blanks.gateway, "IP",
+  add("--gateway", blanks.gateway, "IP",
       "The clients' router, on that interface; by default its default route's");
   add("--router", blanks.routers, "IP", "On a routed network: the other end of the overlay");
   // What this and --timing gain, and why they are off, is beside their keys in config/config.h.

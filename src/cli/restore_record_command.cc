@@ -63,9 +63,8 @@ bool restore_from_disks(const config::Config& config, const Options& options) {
   if (doubt && !options.revive) {
     throw Error(fmt::format(
         "The disks may lack the latest state, since {}. Start every machine, and try again. If "
-        "that "
-        "can't help, `abreast restore-record --revive` resets every connection, and serves the "
-        "latest disk of those that answer.",
+        "that can't help, `abreast restore-record --revive` resets every connection, and serves "
+        "the latest disk of those that answer.",
         *doubt));
   }
   if (doubt && !options.confirmed) {

@@ -72,8 +72,7 @@ void stop(const Target& target, bool confirmed) {
   if (const std::set<std::string> left = wait_until_ended(config, record); !left.empty()) {
     throw Error(
         fmt::format("{} did not confirm the stop, and may still be running. Nothing is lost: run "
-                    "this again, or "
-                    "end `abreast` there.",
+                    "this again, or end `abreast` there.",
                     fmt::join(left, " and ")));
   }
   std::vector<std::string> disks;

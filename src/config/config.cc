@@ -10,8 +10,6 @@
 namespace abreast::config {
 namespace {
 
-// The first is the second's old name, which files may still have.
-constexpr std::array kGatewayKeys = {"service.witness", "service.gateway"};
 // Output may be held for this long, which has to include a call to the arbiter that times out.
 constexpr auto kLongestHold = 1000ms;
 // Linux clients resend after about 0.2, 0.6, 1.4 and 3 s. Noticing a fault, with that same call to
@@ -54,7 +52,7 @@ void read_keys(Document& file, Config& config) {
   name.name(service.name, kMaxNameBytes);
   file.required_if(has_service, "service.address").address(service.address);
   file.required_if(has_service, "service.interface").text(service.interface, IFNAMSIZ - 1);
-  for (const char* key : kGatewayKeys) file.optional(key).address(service.gateway);
+  file.optional("service.gateway").address(service.gateway);
   file.optional("service.routes").routes(service.routes);
   file.optional("service.mode").choice(service.mode, {"lockstep", "periodic", "solo"});
   file.optional("service.both_hear").flag(service.both_hear);
@@ -152,11 +150,9 @@ void read_keys(Document& file, Config& config) {
 
 void check_service(Document& file, const Config& config) {
   const Service& service = config.service;
-  for (const char* key : kGatewayKeys) {
-    Key gateway = file.optional(key);
-    gateway.must(!gateway.present() || service.gateway != service.address,
-                 "differ from service.address");
-  }
+  Key gateway = file.optional("service.gateway");
+  gateway.must(!gateway.present() || service.gateway != service.address,
+               "differ from service.address");
   file.optional("link.address")
       .must(config.link.address.host != service.address, "differ from service.address");
   const Key name_servers = file.optional("outbound.name_servers");

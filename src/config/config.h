@@ -141,7 +141,7 @@ struct Link {
   // Gathering for 500 us took p99 from 95 ms to 13, on a network that was short of packets. No
   // fixed time is set by default, since the round trip gives a good one, and a gain over that was
   // not measured. Set it on a short link that is still short of packets. journal/gathering-input.md
-  std::optional<Duration> gather;  // by default it follows the round trip
+  std::optional<Duration> gather;  // by default it follows the round trip and the load
   Duration dial_timeout = 300ms;
   Path certificate;
   Path key;
@@ -221,9 +221,11 @@ struct Storage {
   // `checkpoint` makes every answer outlast a power cut. It is off in a file that names no key,
   // since card data may reach a disk only encrypted. `abreast init` makes a key, and turns it on.
   // Leave it off only where card data may not be stored at all. journal/the-storage-key.md
-  // With `log`, most answers wait for one small sync and not for a checkpoint. It is not the
-  // default, since a replay that never matches leaves the service down, and it has yet to pass a
-  // reviewer's thousand cuts. Turn it on where latency matters more. journal/the-input-log.md
+  // With `log`, most answers wait for a sync of their input and not for a checkpoint. At the main
+  // load that gained 0.5 ms of p50, but p99 rose from 7.6 to 8.4 ms, and on a slower disk both
+  // rose. It also writes twice the bytes, and a replay that never matches leaves the service down.
+  // So it is off, and is no cure for latency. Turn it on only to measure it against your own load.
+  // journal/the-input-log.md
   StorageMode mode = StorageMode::kNone;
   Path folder;  // by default `store`, in state_folder()
   Duration checkpoint_every = replica::kDefaultSaveBesideLogEvery;  // while the log is used

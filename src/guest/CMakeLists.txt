@@ -39,7 +39,7 @@ add_library(abreast-guest SHARED
   tcp/lookahead.cc tcp/loopback.cc tcp/neglect.cc tcp/output.cc tcp/receive_buffer.cc tcp/roll_call.cc tcp/round_trip.cc
   tcp/sender.cc tcp/socket.cc tcp/stack.cc tcp/table.cc
   tcp/timers.cc tcp/arrival.cc tcp/handshake.cc tcp/reassembly_queue.cc tcp/retransmission_queue.cc
-  tcp/transmit.cc
+  tcp/scoreboard.cc tcp/transmit.cc
   tcp/mounts.cc file_server/file_server.cc file_server/known_nodes.cc file_server/names.cc
   file_server/open_files.cc file_server/session.cc
   succession/descriptor_store.cc succession/memory_files.cc succession/notify_socket.cc

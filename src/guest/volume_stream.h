@@ -1,6 +1,6 @@
 // How a guest that starts empty is given its files. Its real standard input is a socket. It sends
 // one byte there, and is answered with these records, each followed by its path and its bytes. They
-// come from the host, which reads the volumes from the disk, or at a restart from the last guest.
+// come from the host, which reads the volumes from the disk, or else from the last guest.
 #pragma once
 
 #include <sys/stat.h>

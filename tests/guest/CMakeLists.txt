@@ -32,7 +32,7 @@ add_dependencies(guest_driver authorizer ${programs} ${modules})
 
 abreast_test(guest_test SHARDS 6
   SOURCES clock_test.cc cores_test.cc sharing_test.cc libraries_test.cc memory_test.cc names_test.cc
-          buffers_test.cc dial_test.cc entropy_test.cc files_test.cc hostile_test.cc launch_test.cc
+          buffers_test.cc bulk_test.cc dial_test.cc entropy_test.cc files_test.cc hostile_test.cc launch_test.cc
           processor_test.cc servers_test.cc tcp_test.cc threads_test.cc twins_test.cc
           patching_test.cc real_clients_test.cc succession_test.cc volumes_test.cc
   USES digest guest_driver)

@@ -127,6 +127,26 @@ TEST(Buffers, ALongUploadGetsAScaledWindow) {
   EXPECT_LE(upload(uploader, 8 << 20), 26);
 }
 
+// Other clients' requests would wait behind it.
+TEST(Buffers, ANearUploadGetsOnlyWhatCoversASync) {
+  Session session;
+  Uploader uploader(session.guest, 2);
+  uploader.open();
+  for (int round_trips = 0; round_trips < 10; ++round_trips)
+    EXPECT_LT(uploader.fill_window(), 600'000U);
+}
+
+TEST(Buffers, AnUploadWithARoundTripOfHalfASecondGetsOneToo) {
+  Session session;
+  Uploader uploader(session.guest, 2);
+  uploader.open();
+  session.guest.skip(450ms);
+  for (int round_trips = 1; uploader.fill_window() < 1 << 20; ++round_trips) {
+    ASSERT_LT(round_trips, 16);
+    session.guest.skip(450ms);
+  }
+}
+
 TEST(Buffers, TinySegmentsShutAScaledWindowInTheEnd) {
   auto options = sample_options();
   options.limits[Limit::kReceiveBuffers] = 1;

@@ -102,6 +102,8 @@ TEST(Cores, AreAllSeenAndAllUsed) {
     server.guest.run();
     return has_worked(1) && has_worked(2) && has_worked(3) && has_worked(4);
   }));
+  const Duration of_core_zero = time_used_by(server.guest.process().pid());
+  EXPECT_GT(server.guest.process().processor_time_of_all_cores(), of_core_zero + 400ms);
 }
 
 TEST(Cores, RunABusyThreadBetweenBatchesAndStopItAtACut) {
@@ -138,6 +140,46 @@ TEST(Cores, FinishTheBatchOfAThreadThatNeverWaitsThoughInputKeepsComing) {
         [&] { return time_used_by(process.pid()) > next || process.finished_batch() >= first; }));
   }
   EXPECT_LT(server.guest.last_batch() - first, 100);
+}
+
+TEST(Cores, FinishBatchesBehindAThreadWithABacklogAndCallItNoRunaway) {
+  Racing server;
+  Client& client = server.clients[0];
+  ASSERT_THAT(server.ask("hello"), testing::SizeIs(kClients));
+  client.send("chores\n");
+  do client.take(server.guest.run());
+  while (server.guest.runaway_threads() > 0);
+  const std::string chores(600, 'x');
+  client.send(chores);
+  size_t batches = 0;
+  for (; !client.received.ends_with(chores); ++batches) {
+    client.take(server.guest.run());
+    ASSERT_EQ(server.guest.runaway_threads(), 0);
+  }
+  EXPECT_GT(batches, 1);
+}
+
+TEST(Cores, LeaveABacklogInTheImageAtACutThatNoTwinRuns) {
+  Racing server;
+  Racing twin;
+  ASSERT_THAT(server.ask("hello"), testing::SizeIs(kClients));
+  server.clients[0].send("chores\n");
+  do server.clients[0].take(server.guest.run());
+  while (server.guest.runaway_threads() > 0);
+  std::string chores;
+  while (chores.size() < 600) chores += std::to_string(chores.size());
+  server.clients[0].send(chores);
+  server.clients[0].take(server.guest.run(Batch::kCut));
+  EXPECT_FALSE(server.clients[0].received.ends_with(chores));
+
+  twin.guest.run(Batch::kCut);
+  twin.guest.overwrite_with(server.guest);
+  Client client = moved_to(twin.guest, server.clients).at(0);
+  EXPECT_TRUE(comes_true([&] {
+    client.acknowledge();  // or so many short answers would fill the congestion window
+    client.take(twin.guest.run(Batch::kCut));
+    return client.received.ends_with(chores);
+  }));
 }
 
 TEST(Cores, StopPollingWhileTheyAreShortOfProcessors) {

@@ -1,5 +1,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/auxv.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/stat.h>
@@ -9,6 +11,7 @@
 #include <thread>
 
 #include "client.h"
+#include "io/launch/program.h"
 #include "io/launch/user.h"
 
 namespace abreast::launch {
@@ -25,14 +28,42 @@ TEST(Launch, SaysWhatIsWrong) {
   expect_refusal(options_for({"absent"}), "No such file");
   expect_refusal(options_for({"static_program"}), "statically linked");
   auto options = sample_options();
-  options.command = {"etcd"};
-  expect_refusal(options, "written in Go");
-  options = sample_options();
   options.user = "no-such-user";
   expect_refusal(options, "user no-such-user does not exist");
   options = sample_options();
   options.runtime = options.command.front();
   expect_refusal(options, "is not Abreast's guest runtime");
+}
+
+TEST(Launch, SaysHowToLinkAGoProgramWithLibc) {
+  const GuestFile etcd("etcd", Descriptor(open("/usr/bin/etcd", O_RDONLY | O_CLOEXEC)));
+  Buffer bytes(etcd.bytes().begin(), etcd.bytes().end());
+  auto* segments = reinterpret_cast<Elf64_Phdr*>(&bytes[etcd.header().e_phoff]);
+  for (Elf64_Phdr& segment : std::span(segments, etcd.header().e_phnum)) {
+    if (segment.p_type == PT_DYNAMIC) segment.p_type = PT_NULL;
+  }
+  const Descriptor copy(memfd_create("etcd", MFD_CLOEXEC));
+  ASSERT_EQ(write(copy.get(), bytes.data(), bytes.size()), std::ssize(bytes));
+  EXPECT_THAT([&] { open_program("/proc/self/fd/" + std::to_string(copy.get())); },
+              testing::ThrowsMessage<Error>(HasSubstr("CGO_ENABLED=1")));
+}
+
+TEST(Launch, RefusesGoWhereTheVdsoIsSealed) {
+  constexpr long kMseal = 462;
+  if (syscall(kMseal, 0, 0, 0) != 0) GTEST_SKIP() << "This kernel seals nothing.";
+  auto seal_and_open = [] {
+    // It can be sealed only as a whole, and its size depends on the kernel.
+    for (size_t pages = 1; syscall(kMseal, getauxval(AT_SYSINFO_EHDR), pages * 4096, 0) != 0;)
+      if (++pages > 16) _exit(2);
+    open_program("env");
+    try {
+      open_program("etcd");
+    } catch (const Error& error) {
+      std::fputs(error.what(), stderr);
+    }
+    _exit(0);
+  };
+  EXPECT_EXIT(seal_and_open(), testing::ExitedWithCode(0), "written in Go");
 }
 
 TEST(Launch, FindsABareNameAndGivesOnlyTheConfiguredEnvironment) {

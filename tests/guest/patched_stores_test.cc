@@ -129,7 +129,7 @@ TEST_P(PatchedGuest, ExchangesImagesWithATwinThatHasNoPatches) {
 INSTANTIATE_TEST_SUITE_P(, PatchedGuest,
                          testing::Values(Case{"plain"}, Case{"protecting"}, Case{"aliasing"},
                                          Case{"freeing"}, Case{"spinning"}, Case{"freeing", 2},
-                                         Case{"spinning", 2}),
+                                         Case{"spinning", 2}, Case{"loading"}, Case{"loading", 2}),
                          [](const auto& each) {
                            return each.param.mode + std::to_string(each.param.cores);
                          });

@@ -149,6 +149,13 @@ std::string processors() {
   return std::to_string(CPU_COUNT(&allowed)) + " " + std::to_string(sysconf(_SC_NPROCESSORS_ONLN));
 }
 
+// Each byte is a request that takes about a millisecond.
+void do_chores(int fd) {
+  for (char byte = 0; read(fd, &byte, 1) == 1 && write(fd, &byte, 1) == 1;) {
+    for (int step = 0; step < 3'000'000; ++step) asm volatile("");
+  }
+}
+
 std::string answer(const std::string& line) {
   if (line == "race\n") return std::to_string(race()) + "\n";
   if (line == "draw\n") return std::to_string(draw()) + "\n";
@@ -177,6 +184,11 @@ int main() {
   signal(SIGUSR1, [](int) { was_signalled = 1; });
   const int listener = listen_on_port_7000();
   while (true) {
-    std::thread([fd = accept(listener, nullptr, nullptr)] { answer_lines(fd, answer); }).detach();
+    std::thread([fd = accept(listener, nullptr, nullptr)] {
+      answer_lines(fd, [fd](const std::string& line) {
+        if (line == "chores\n") do_chores(fd);
+        return answer(line);
+      });
+    }).detach();
   }
 }

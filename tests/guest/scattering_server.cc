@@ -122,6 +122,19 @@ void store_to_fresh_memory() {
   munmap(fresh, kTableBytes);
 }
 
+// Each page is first mapped by a load. Later it is written by a store that is never patched.
+void load_and_then_store() {
+  static thread_local Record* last = nullptr;
+  Record* fresh = map_table();
+  for (size_t at = 0; at < kTableBytes; at += kTableBytes / 128)
+    ABREAST_CHECK(reinterpret_cast<volatile char*>(fresh)[at] == 0);
+  usleep(2000);
+  for (size_t at = 0; at < kTableBytes; at += kTableBytes / 128)
+    __atomic_add_fetch(reinterpret_cast<char*>(fresh) + at, 1, __ATOMIC_RELAXED);
+  if (last != nullptr) munmap(last, kTableBytes);
+  last = fresh;
+}
+
 // One store, over and over, from an odd address. A page is taken up again after a batch has ended.
 void fill_pages() {
   static thread_local auto* const table = reinterpret_cast<char*>(map_table());
@@ -138,6 +151,7 @@ void fill_pages() {
     if (mode == "protecting") store_to_protected(scatterer.any_page());
     if (mode == "aliasing") store_across_seam();
     if (mode == "freeing") store_to_fresh_memory();
+    if (mode == "loading") load_and_then_store();
     if (mode == "filling") fill_pages();
     if (mode != "spinning") usleep(1000);
   }

@@ -135,6 +135,22 @@ TEST_F(Succession, BytesPassWhetherUnreadUnsentInFlightOrOutOfOrder) {
   EXPECT_EQ(download.received, letters(100000));
 }
 
+TEST_F(Succession, BytesBeyondSeveralGapsPass) {
+  start();
+  Client& client = connected();
+  std::vector<wire::Segment> missing;
+  for (const char* early : {"b", "d", "f\n"}) {
+    missing.push_back(client.segment(wire::kAck, "-"));
+    client.next = client.next + 1;
+    client.send(early);
+  }
+  client.run();
+  deploy();
+  for (const wire::Segment& segment : missing) client.queue(segment);
+  client.run();
+  EXPECT_EQ(client.received, "-b-d-f\n");
+}
+
 TEST_F(Succession, HandshakesAndClosesGoOn) {
   start();
   Client& closed = connected();
@@ -221,6 +237,7 @@ TEST_F(Succession, RaisedLimitsAndGivenSignalsAreRemembered) {
   guest_->give({.kind = wire::Order::kSignal, .signal = SIGHUP, .value = 7});
   guest_->run();
   deploy();
+  guest_->run();  // a batch is reported before its gauges are published
   EXPECT_EQ(guest_->process().gauges()[Limit::kTimers].limit, 100'000);
   EXPECT_TRUE(guest_->process().has_had_signal(7));
   guest_->give({.kind = wire::Order::kSignal, .signal = SIGHUP, .value = 7});

@@ -172,9 +172,21 @@ std::string answer(const std::string& command) {
   return command;
 }
 
+// Fills the send buffer so many times, or until the fuse is lit. Once there is room again, it
+// hangs.
+void pour(int fd, int times) {
+  const std::string block(16'000, 'x');
+  for (pollfd room{fd, POLLOUT, 0}; times-- > 0 && !fuse; poll(&room, 1, -1)) {
+    while (send(fd, block.data(), block.size(), MSG_NOSIGNAL | MSG_DONTWAIT) > 0) continue;
+    if (errno != EAGAIN) return;
+  }
+  sem_wait(&item);
+}
+
 void converse(int fd) {
   FILE* input = fdopen(fd, "r");
   for (std::array<char, 256> line; std::fscanf(input, "%255[^\n]%*c", line.data()) == 1;) {
+    if (int times = 0; std::sscanf(line.data(), "pour %d", &times) == 1) pour(fd, times);
     std::string reply = answer(line.data()) + "\n";
     if (reply == "reread\n") {  // as a worker does that has just been given the connection
       std::thread([] {}).join();

@@ -3,6 +3,7 @@
 #include <sys/uio.h>
 
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "base/test_support.h"
@@ -96,6 +97,23 @@ TEST_F(Tracking, NorOneThatABatchHasCoveredUpSince) {
   eventually([&] { return queue.done == asked; });
 
   EXPECT_EQ(pages_missed(), 0);
+}
+
+// Several cores' few pages together hold up a cut, and then no input may come to wake them.
+TEST_F(Tracking, ACutWakesACoreThatSleepsOnAFewPages) {
+  driver_.run(wire::Batch::kCut);
+  eventually([&] {
+    std::string line;
+    std::getline(std::ifstream("/proc/" + std::to_string(guest_.pid()) + "/stat"), line);
+    return line.find(") S ") != std::string::npos;
+  });
+  image_.take_some(pages_);
+  ASSERT_GT(image_.backlog(), 0);
+  image_.protect_in_batch();
+  ASSERT_EQ(image_.batched_protects(), 0);
+  const guest::ProtectionQueue& queue = guest_.protection_queue(0);
+  eventually([&] { return queue.done == queue.asked; });
+  EXPECT_EQ(queue.done, queue.asked);
 }
 
 class Scrubbing : public Tracking {

@@ -28,6 +28,14 @@ set(storms --set storms=true --set periodic=false --set fast_timing=false --set 
 sim_test(storms ${storms} --runs 200)
 set(logging --set stores=true --set logs_input=true --set periodic=false)
 sim_test(input_log ${logging} --runs 500)
+# Nothing else may leave a client waiting on one twin alone, or overwrite the twin.
+set(threaded --set weather=calm --set periodic=false --set nondeterministic=false
+  --set dialling_ports=0)
+set(racing_writers ${threaded} --set writers=race)
+set(hanging_writer ${threaded} --set "writers=one hangs" --set drift_magnified=1
+  --set "between_switchovers=0 ms")
+sim_test(racing_writers ${racing_writers} --runs 300)
+sim_test(hanging_writer ${hanging_writer} --runs 300)
 sim_test(replays_exactly --runs 250 --twice)
 # It fails too if these don't reach each step of the controller's ladder, and each of its reasons.
 sim_test(overload --overload --runs 600)
@@ -46,14 +54,26 @@ set(aims ${CMAKE_CURRENT_SOURCE_DIR}/aims)
 # Neither a spare nor a disk then makes up for a wrong verdict.
 set(bare_pair --set machines=2 --set stores=false --set pause_when_alone=false)
 
-sim_catches(early_input_fed "[a-zP]" --runs 3000 ${storms})
+sim_catches(early_input_fed "P6: . threw away the only state" --runs 3000 ${storms})
 sim_catches(early_release "P1: port [0-9]+ was sent (bytes|part of a connection)" --runs 1500)
 set(trio --set machines=3 --set "weather=single faults" --set pause_when_alone=false)
 sim_catches(alone_beside_a_spare "rule 20" --runs 1500 ${trio})
 sim_catches(standby_never_summoned "rule 20" --runs 6000 ${trio})
+sim_catches(standby_never_rejoins "rule 20"
+  --runs 300 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/spare_dies_in_pairing/2.script)
 sim_catches(standby_discards_its_guest "rule 21" --runs 1500 ${trio})
+sim_catches(standby_awaits_its_backlog "recovery"
+  --runs 1000 --script ${aims}/standby_rejoins.script --set pause_when_alone=true)
+sim_catches(standby_ends_beside_a_joiner "rule 21"
+  --runs 300 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/stop_beside_cold_spare/1.script)
 sim_catches(old_primary_discards_its_guest "rule 21" --runs 1500 ${trio})
 sim_catches(deadline_not_awaited "rule 20" --runs 3000 ${trio})
+sim_catches(sick_standby_never_summoned "rule 20"
+  --runs 300 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/sound_standby_called_sick/1.script)
+sim_catches(welcome_never_lapses "rule 20"
+  --runs 100 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/winner_cannot_send_image/1.script)
+sim_catches(window_ends_before_claim "rule 20"
+  --runs 1000 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/lane_cut_in_deploy/1.script)
 sim_catches(released_while_pairing "(P1|P5)" --runs 1500 ${trio})
 sim_catches(joiner_forgets "rule 20: the state would be lost"
   --runs 3000 --script ${aims}/late_enrolment.script)
@@ -76,6 +96,8 @@ sim_catches(switchover_is_not_told "contract: a guest was not told" --runs 1500)
 sim_catches(guest_knows_of_no_backup "contract: a guest was not told of its" --runs 1500)
 sim_catches(question_can_reset "P3: a forgetful NAT" --runs 1500)
 sim_catches(small_write_split "split" --runs 1500)
+sim_catches(full_buffer_owes_answer "calm: the pair came apart" --runs 3000 ${racing_writers})
+sim_catches(room_goes_unnoticed "P3" --runs 3000 ${hanging_writer})
 sim_catches(broken_path_ignored "P3" --runs 12000)
 sim_catches(reset_lost_at_failover "reset: " --runs 6000)
 sim_catches(takeover_keeps_primarys_output "P[12]" --runs 6000)
@@ -86,6 +108,10 @@ sim_catches(backup_page_kept "image" --runs 1500)
 sim_catches(version_before_lines "image" --runs 9000)
 sim_catches(stale_spare_believed "image" --runs 9000)
 sim_catches(leftovers_forgotten "image" --runs 9000)
+sim_catches(standbys_changes_ignored "image"
+  --runs 3000 --script ${aims}/standby_rejoins.script)
+sim_catches(standbys_leftovers_ignored "image"
+  --runs 3000 --script ${aims}/standby_rejoins.script)
 sim_catches(join_recorded_early "P6: the record names" --runs 1500)
 sim_catches(joiner_enrolled_unchecked "twin: " --runs 15000)
 sim_catches(stopped_guest_discarded "P6: . threw away"
@@ -149,8 +175,14 @@ sim_catches(fixed_timeouts "(blame|needless)" --runs 300 --overload)
 sim_catches(repeats_not_held_back "collapse" --runs 1200 --overload)
 sim_catches(network_blamed_on_backup "blame" --runs 300 --overload)
 sim_catches(crawling_primary_stays "(sick|P3)" --runs 300 --overload)
+sim_catches(own_queue_awaits_median "queue"
+  --runs 50 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/primarys_own_queue/1.script)
 sim_catches(surge_blamed_on_backup "needless: a load" --runs 4500 --overload)
 sim_catches(deadline_ignores_round_trip "held" --runs 900 --overload)
+sim_catches(late_output_awaits_next_checkpoint "held"
+  --runs 5000 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/held_for_disks/bit_errors.script)
+sim_catches(wait_for_disks_forgotten "held"
+  --runs 5000 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/held_for_disks/lockstep.script)
 sim_catches(resync_not_slowed "ladder 2" --runs 600 --overload)
 sim_catches(load_taken_for_failure "rule 22" --runs 300 --overload)
 sim_catches(failure_taken_for_load "(held|P3)" --runs 300 --overload)

@@ -186,11 +186,25 @@ ArbiterReply Arbiter::apply(const Host& host, const ArbiterRequest& request, con
   return reply;
 }
 
+// The operator brings a member back only if a note asks for it, and a machine that may have gone on
+// has no disk that counts. Any other recovery must do without.
+bool Arbiter::is_member_called_for(const Host& host) const {
+  const auto says = [](const Host& each, const char* words) {
+    return each.status().note.find(words) != std::string::npos;
+  };
+  return says(host, "Bring back or replace that member") &&
+         std::ranges::any_of(world_.hosts, [&](const auto& other) {
+           return record_in(latest_).claimants().contains(other->name()) &&
+                  says(*other, "can come back only from the disk of");
+         });
+}
+
 ArbiterReply Arbiter::recall(const Host& host, const ArbiterRequest& request) {
   const Cluster& cluster = cluster_of(host);
   ArbiterReply reply{.id = request.id, .members = kMembers};
   const bool is_last = request.member == kMembers - 1;
   const bool dissents = is_last && dissent_ && world_.now() < dissent_->until;
+  if (is_last && lacks_member_ && is_member_called_for(host)) lacks_member_ = false;
   if ((is_last && lacks_member_) || (dissents && !dissent_->answers)) return reply;
   reply.member_id = std::to_string(request.member);
   if (request.kind == ArbiterRequest::Kind::kInspect) {

@@ -93,6 +93,7 @@ class Arbiter {
   void judge_recovery(const Host& host, const replica::ArbiterRequest& request);
   void excuse(const char* what);
   void judge_stale_write(const Host& host, const replica::ArbiterRequest& request);
+  bool is_member_called_for(const Host& host) const;
   bool partner_died_unaware(const Host& host, const replica::Record& held) const;
   void note_contact(const Host& host);
   void watch_partners_machine(const Host& host);

@@ -281,6 +281,8 @@ void Client::add_request() {
     request.kind = chancy && random_.percent(60)
                        ? random_.one_of({Kind::kMaybeClose, Kind::kMaybeReset})
                        : random_.one_of({Kind::kClose, Kind::kReset});
+    // A twin's reset is no answer, and so shows no hang.
+    if (world_.scenario.writers == Writers::kOneHangs) request.kind = Kind::kClose;
     may_be_reset_ = request.kind == Kind::kReset || request.kind == Kind::kMaybeReset;
   }
   request = world_.history->add(*session_, request);

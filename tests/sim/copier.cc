@@ -65,10 +65,17 @@ void Copier::step() {
   if (wait.for_room && link_.unsent_bytes() > 0) {
     step_at_ = std::min(step_at_, now + world_.random.up_to(kLongestWaitForRoom));
   }
+  if (step_at_ > now) ++rests_;
   // The guest can run, and a fault can fall, between any two steps.
   if (world_.random.percent(25)) {
     busy_until_ = now + world_.random.up_to(world_.scenario.copy_time / 4);
   }
+}
+
+checkpoint::Effort Copier::effort() const {
+  checkpoint::Effort effort = sender_ ? sender_->effort() : checkpoint::Effort{};
+  effort.rests = rests_;
+  return effort;
 }
 
 // Once for each sender or receiver that reaches it.
@@ -77,6 +84,9 @@ void Copier::count_state() {
       sender_ ? static_cast<int>(sender_->state()) : static_cast<int>(receiver_.value().state());
   if ((std::exchange(states_counted_, states_counted_ | 1U << state) >> state & 1) != 0) return;
   if (sender_ && sender_->state() == ImageSender::State::kProving) world_.count("images proved");
+  if (receiver_ && receiver_->state() == ImageReceiver::State::kAwaitingAncestor) {
+    world_.count("standbys that offered their shadow as they rejoined");
+  }
   if (receiver_ && receiver_->state() == ImageReceiver::State::kAwaitingGuest) {
     world_.count("links whose page hashes waited for the backup's guest");
   }

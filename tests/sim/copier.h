@@ -37,7 +37,9 @@ class Copier final : checkpoint::WorkerPool, checkpoint::ProofChecker {
   void capture(uint64_t checkpoint);
   void save();
   void review();
-  void set_guest_rests(bool rests) { receiver_.value().set_guest_runs(!rests); }
+  void set_twin_rests(bool rests) {
+    sender_ ? sender_->set_twin_rests(rests) : receiver_.value().set_guest_runs(!rests);
+  }
   void install();
   void keep_aside();
   void rewind();
@@ -46,6 +48,7 @@ class Copier final : checkpoint::WorkerPool, checkpoint::ProofChecker {
   void switch_over(uint64_t epoch);
 
   checkpoint::ImageSender* sender() { return sender_ ? &*sender_ : nullptr; }
+  checkpoint::Effort effort() const;
   size_t stale_bytes() const { return receiver_ ? receiver_->stale_bytes() : 0; }
   // What the guest is bound to become, while a checkpoint is being installed.
   const GuestMemory* installing() const;
@@ -72,6 +75,7 @@ class Copier final : checkpoint::WorkerPool, checkpoint::ProofChecker {
   Time step_at_;
   Time busy_until_{};
   bool waits_for_message_ = false;
+  uint64_t rests_ = 0;
   uint32_t states_counted_ = 0;
   Buffer proof_;  // of the checkpoint that is arriving, if its sender proves it
 };

@@ -16,6 +16,7 @@ Guest::Guest(World& world, Host& host)
               .emit =
                   [this](const wire::Segment& segment) {
                     current_->reported_end = current_->tcp.written_end();
+                    current_->reported_awaits_room = current_->awaits_room;
                     emit(*current_, segment, 0);
                   },
               // The real one's follows the round trip too. Only an overload depends on that.
@@ -138,7 +139,8 @@ void Guest::run_batch(const wire::Batch& batch) {
     if (habits_.now >= memory.exits_at) return host_.kill_guest();
     next_timer = std::min(next_timer, memory.exits_at);
   }
-  tell(wire::Consumed{.setbacks = memory.setbacks,
+  tell(wire::Consumed{.has_inner_waits = world_.scenario.writers.has_value(),
+                      .setbacks = memory.setbacks,
                       .batch = batch.number,
                       .next_timer_ns = next_timer.time_since_epoch().count(),
                       .phase = memory.phase,
@@ -263,11 +265,33 @@ void Guest::serve(Connection& connection) {
   if (world_.failed_disks.at(host_.index()) > 0 && connection.tcp.readable() > 0 &&
       connection.tcp.state == Tcp::State::kEstablished)
     return fail_request(connection);
+  if (connection.has_hung || (connection.awaits_room && !wake_writer(connection))) return;
   Books& books = memory_->books;
   uint32_t entries = books.entries;
   connection.conversation.serve(connection.tcp, books, habits_,
                                 [this] { return draw(random_.next()); });
   if (books.entries != entries) dirty(books);
+  connection.awaits_room = world_.scenario.writers && connection.tcp.writable() == 0;
+}
+
+bool Guest::wake_writer(Connection& connection) {
+  constexpr uint32_t kThird = Tcp::kBufferBytes / 3;
+  const Tcp& tcp = connection.tcp;
+  const bool races = world_.scenario.writers == Writers::kRace;
+  if (tcp.writable() < kThird + (races ? draw(random_.below(2 * kThird)) : 0)) return false;
+  connection.awaits_room = false;
+  // Any other hang may be copied: see docs/guests.md.
+  const Conversation& conversation = connection.conversation;
+  const bool twin_answers = conversation.answered_bytes < conversation.outcome.head.answer_bytes &&
+                            tcp.highest == tcp.written_end() && tcp.highest < tcp.peer_window_end;
+  if (races || !twin_answers || world_.oracle->primary() != &host_ ||
+      !world_.oracle->is_protected() || std::exchange(world_.some_writer_has_hung, true)) {
+    return true;
+  }
+  world_.count("writers that hung");
+  world_.trace("{} guest: the writer for port {} hangs", name_, connection.tuple.client_port);
+  connection.has_hung = true;
+  return false;
 }
 
 // As a server does that can't read a file: it drops the client, and gives the others a moment.
@@ -290,7 +314,9 @@ void Guest::finish_batch_for(Connection& connection) {
     tcp.state = Tcp::State::kClosed;
   if (tcp.state == Tcp::State::kClosed) return forget(connection);
   if (tcp.state == Tcp::State::kSynSent) return;
-  if (std::exchange(connection.reported_end, tcp.written_end()) != tcp.written_end()) {
+  if (std::exchange(connection.reported_end, tcp.written_end()) != tcp.written_end() ||
+      connection.reported_awaits_room != connection.awaits_room) {
+    connection.reported_awaits_room = connection.awaits_room;
     emit(connection, tcp.plain_ack(), wire::OutPacket::kQuiet);
   }
 }
@@ -330,6 +356,7 @@ void Guest::emit(const Connection& connection, const wire::Segment& segment, uin
                  connection.tuple.client_port, describe(segment, tcp.initial, tcp.peer_initial),
                  flags != 0 ? " quietly" : "");
   }
+  if (connection.awaits_room) flags |= wire::OutPacket::kAwaitsRoom;
   emit({.flags = flags,
         .next_hop = connection.next_hop,
         .incarnation = connection.incarnation,

@@ -18,6 +18,9 @@ struct alignas(checkpoint::kPageBytes) GuestMemory {
     wire::Incarnation incarnation;  // 0 if the slot is free
     wire::Tuple tuple;
     wire::MacAddress next_hop;
+    bool awaits_room : 1;  // these three only with Scenario::writers
+    bool reported_awaits_room : 1;
+    bool has_hung : 1;
     uint32_t reported_end;
     Conversation conversation;
     Time close_at;  // if it was dialled
@@ -89,6 +92,7 @@ class Guest {
   void send_datagrams();
   Connection* dial(uint16_t issuer_port);
   void serve(Connection& connection);
+  bool wake_writer(Connection& connection);  // says whether it runs
   void fail_request(Connection& connection);
   void finish_batch_for(Connection& connection);
   void forget(Connection& connection);

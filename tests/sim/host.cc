@@ -352,7 +352,8 @@ void Host::report(const checkpoint::ImageNews& news) {
   if (news.event == ImageEvent::kInstalled) process_->is_unchecked = false;
   if (news.event == ImageEvent::kInstalled) world_.reached(Step::kInstalled, *this);
   if (news.event == ImageEvent::kCopyAdvanced) world_.reached(Step::kCopyAdvanced, *this);
-  if (news.event == ImageEvent::kJoinerIsWarm) world_.count("resyncs of a warm spare");
+  if (news.event == ImageEvent::kJoinerIsWarm)
+    world_.count(peer().has_caught_up() ? "resyncs of a warm standby" : "resyncs of a warm spare");
   process_->node->on_image(news.event, news.checkpoint);
 }
 

@@ -122,7 +122,7 @@ class Host final : public replica::Environment {
   void start_receiving_image(uint64_t epoch) override;
   void start_receiving_beside_guest(uint64_t epoch) override;
   void review_image() override { process_->copier->review(); }
-  void set_guest_rests(bool rests) override;
+  void set_twin_rests(bool rests) override;
   void install_image() override;
   void keep_image_aside() override;
   size_t stale_image_bytes() override;
@@ -130,7 +130,7 @@ class Host final : public replica::Environment {
   void expect_warm_joiner(bool expects) override;
   void reverse_image(uint64_t epoch) override;
   void start_feeding(uint64_t epoch) override;
-  void throttle_feed(bool throttled) override;
+  void pace_feed(checkpoint::FeedPace pace) override;
   replica::Warmth fed_spare() override;
   void open_store(uint64_t lineage, const std::vector<uint64_t>& ended) override {
     disk_.open(lineage, ended);

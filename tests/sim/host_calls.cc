@@ -316,8 +316,7 @@ uint64_t Host::delivered_image_bytes() {
 }
 
 checkpoint::Effort Host::image_effort() {
-  const auto* sender = process_->copier ? process_->copier->sender() : nullptr;
-  return sender != nullptr ? sender->effort() : checkpoint::Effort{};
+  return process_->copier ? process_->copier->effort() : checkpoint::Effort{};
 }
 
 // A guest spins when it is idle. One that crawls alone is starved, and twins that both do have
@@ -366,8 +365,8 @@ void Host::start_receiving_beside_guest(uint64_t epoch) {
   start_receiving_image(epoch);
 }
 
-void Host::set_guest_rests(bool rests) {
-  process_->copier->set_guest_rests(rests);
+void Host::set_twin_rests(bool rests) {
+  process_->copier->set_twin_rests(rests);
   world_.count(rests ? "twins that rested" : "twins that woke");
 }
 
@@ -413,10 +412,10 @@ void Host::start_feeding(uint64_t epoch) {
   world_.reached(Step::kFeedOffered, *this);
 }
 
-void Host::throttle_feed(bool throttled) {
+void Host::pace_feed(checkpoint::FeedPace pace) {
   if (!process_->feeder) return;
-  process_->feeder->sender().throttle(throttled);
-  if (throttled) world_.reached(Rung::kFeedStopped);
+  process_->feeder->sender().set_pace(pace);
+  if (pace == checkpoint::FeedPace::kStopped) world_.reached(Rung::kFeedStopped);
 }
 
 replica::Warmth Host::fed_spare() {

@@ -31,7 +31,10 @@ void Link::send(size_t from, Lane lane, Parcel parcel) {
     parcel.due += world_.random.percent(loss / 4) ? kTimedRepeat : kFastRepeat;
   }
   Overload& overload = *world_.overload;
-  for (size_t end : ends_) parcel.due += overload.network_of(end).pass_parcel(parcel.bytes.size());
+  for (size_t end : ends_) {
+    if (!world_.scenario.link_has_own_network)
+      parcel.due += overload.network_of(end).pass_parcel(parcel.bytes.size());
+  }
   auto rate = overload.link_rate();
   for (size_t end : ends_) {
     if (world_.bit_errors.at(end) + world_.slow_cards.at(end) > 0) rate = kBadCardsBytesPerSecond;

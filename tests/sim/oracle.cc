@@ -162,6 +162,11 @@ void Oracle::on_new_record(const replica::Record& record, bool restores) {
                   (record_.names(record.primary) && record.epoch > record_.epoch));
   // An operator may revive a standby that never heard of its eviction, and so of that epoch.
   follows |= restores && record_.stands_by(record.primary);
+  // A founder keeps its permit until it hears that it has won, which is before it releases
+  // anything.
+  follows |= record_.epoch == 1 && record.epoch == 1 && !has_released_after(0) &&
+             primary() == nullptr && !record_.backup && record_.disks.empty() &&
+             record.primary.name == record_.primary.name;
   // An operator may restore the record of an old primary that never heard of its switchover. Then
   // it never released for its successor, so no client has had a segment from that. If it was trying
   // to go alone, the record that it restores has the switchover's epoch. If it never heard of an
@@ -241,6 +246,11 @@ void Oracle::before_discarding_state(const Host& host) {
   // One that was asked to stop may go if its disk has the state, or a primary that put it out.
   const bool is_on_disk = record_.disk_of(host.name()) != nullptr && host.disk().is_intact();
   const bool is_with_primary = standby() == &host && primary() != nullptr;
+  const bool has_sound_spare = world_.hosts.size() > 2 && !world_.faults->may_overlap();
+  world_.require(!(is_with_primary && host.stopping() && has_sound_spare) ||
+                     world_.scenario.settings.stores || host.guest_has_hung(),
+                 "rule 21: {} left the only copy to its primary, though a spare could join",
+                 host.name());
   if ((is_with_primary || is_on_disk) && host.stopping()) return;
   // A joiner may have asked in vain just before a primary's last request put it in the record.
   bool is_last = (primary() == &host && partner() == nullptr) ||

@@ -21,6 +21,9 @@ constexpr Duration kNoticeableBacklog = 40ms;
 constexpr Duration kStatusFollowsWithin = 2s;
 constexpr Duration kDrainsWithin = 5s;
 constexpr Duration kCrawlerGoesWithin = 1500ms;
+constexpr Duration kLongQueue = 150ms;  // there and back
+// Clients repeat for the third time at 0.8 s, and that must reach its successor.
+constexpr Duration kPrimaryMakesWayWithin = 600ms;
 // For a hold and the round trip that a drop takes. Rule 8 allows 1 s, but a primary learns late
 // what has left.
 constexpr Duration kNearDeadline = 600ms;
@@ -33,6 +36,7 @@ Overload::Overload(World& world)
       networks_(kMaxMachines, Bottleneck(world)),
       phase_(world.scenario.strain ? Phase::kBefore : Phase::kOver) {
   slowness_.fill(1);
+  if (world.scenario.strain) begins_after_ = choose("begins_after", kLoadedAfter);
   if (world.scenario.strain == Strain::kBothCrawl && !world.scenario.settings.alone_when_overloaded)
     primarys_speed_ = choose("primarys_speed", world.random.one_of({1, 1, 2, 4}));
   if (world.scenario.strain != Strain::kFullNetwork) return;
@@ -109,13 +113,14 @@ void Overload::advance() {
     case Phase::kBefore:
       // Only a backup that has kept up for a while is known to have always been slow.
       if (primarys_speed_ > 1 && !world_.oracle->is_protected()) phase_began_ = world_.now();
-      if (spent > kLoadedAfter && world_.oracle->is_protected()) begin();
+      if (spent > begins_after_ && world_.oracle->is_protected()) begin();
       break;
     case Phase::kStrained:
       if (strains(Strain::kWriteFaults)) write_faults_ += kFaultsPerLook;
       world_.require(
           crawler_ == nullptr || world_.oracle->primary() != crawler_ || spent < kCrawlerGoesWithin,
           "sick: a primary whose guest crawls has not gone");
+      judge_primarys_queue();
       if (spent > length_) end();
       break;
     case Phase::kDraining:
@@ -150,6 +155,9 @@ void Overload::begin() {
         world_.scheduler.after(
             choose("restart_after", random.up_to(random.one_of<Duration>({100ms, length_}))),
             [&backup] { backup.start(); });
+      } else if (victims == 1 && world_.scenario.link_has_own_network &&
+                 world_.pair_rule->spare_is_warm()) {
+        must_make_way_ = &primary;
       }
       break;
     }
@@ -229,6 +237,14 @@ void Overload::judge_status() {
     world_.require(now - kStatusFollowsWithin < noticeable_since_,
                    "congested: not said of a full network");
   }
+}
+
+void Overload::judge_primarys_queue() {
+  if (must_make_way_ == nullptr || world_.oracle->primary() != must_make_way_) return;
+  const bool is_long = 2 * network_of(must_make_way_->index()).backlog() > kLongQueue;
+  long_since_ = is_long ? std::min(long_since_, world_.now()) : kNever;
+  world_.require(world_.now() - kPrimaryMakesWayWithin < long_since_,
+                 "queue: a primary stays behind its own long queue, beside two sound machines");
 }
 
 void Overload::on_parting(const replica::Record& before, const replica::Record& record) {

@@ -45,6 +45,7 @@ class Overload {
   void begin();
   void end();
   void judge_status();
+  void judge_primarys_queue();
   void carry_bulk();
   void time_passages();
   Duration longest_backlog();
@@ -56,6 +57,7 @@ class Overload {
   Duration last_passage_{};
   Phase phase_;
   Time phase_began_{};
+  Duration begins_after_{};
   Duration length_{};
   std::array<double, kMaxMachines> slowness_;
   double primarys_speed_ = 1;  // beside any other machine's, all along
@@ -69,6 +71,8 @@ class Overload {
   std::string may_be_stuck_;
   bool has_tried_others_ = false;
   bool backup_was_killed_ = false;
+  const Host* must_make_way_ = nullptr;  // once its queue is long
+  Time long_since_ = kNever;
   Time noticeable_since_ = kNever;  // the queue of a replica in the record
   Time queued_at_ = Time::min();    // anywhere
   Time too_late_at_ = Time::min();  // output had been held, or a round trip took, for too long

@@ -220,6 +220,7 @@ class Director {
     replica::Status status = world_.oracle->primary()->status();
     world_.count("checkpoints by the last primary", status.checkpoints);
     world_.count("miscompares at the last primary", status.miscompares);
+    if (world_.some_writer_has_hung) return;  // then the pair had to part
     world_.require(!calm() || world_.oracle->record().epoch == 1 + world_.oracle->switchovers(),
                    "calm: the pair came apart for no reason");
     if (!world_.scenario.must_agree()) return;

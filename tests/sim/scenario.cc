@@ -108,6 +108,7 @@ void Scenario::pin_the_rest(Script& script) {
   script.pin("wrap_percent", wrap_percent);
   script.pin("uneven_flood_percent", uneven_flood_percent);
   script.pin("unflooded_machine", unflooded_machine);
+  script.pin("writers", writers);
   datagrams = script.choose("datagrams", false);
   if (script.choose("storms", false)) {
     settings.storm = {.even_on_one_core = true,
@@ -121,6 +122,7 @@ void Scenario::pin_the_rest(Script& script) {
   script.pin("asks_every", asks_every);
   script.pin("network_load", network_load);
   script.pin("queue_depth", queue_depth);
+  script.pin("link_has_own_network", link_has_own_network);
 }
 
 // It draws from a copy too. Only a gateway can show which machine's network is at fault.
@@ -180,7 +182,8 @@ void Scenario::overload(Random& random, Script& script) {
 // Loss and old packets meet each TCP at another phase of its timers.
 bool Scenario::must_agree() const {
   return weather == Weather::kCalm && !nondeterministic && !clients_lose_packets() &&
-         duplicate_percent == 0 && !hostile && !macs_change && drift_magnified == 1 && !deploys;
+         duplicate_percent == 0 && !hostile && !macs_change && drift_magnified == 1 && !deploys &&
+         writers != Writers::kRace;
 }
 
 }  // namespace abreast::sim

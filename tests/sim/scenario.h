@@ -57,6 +57,12 @@ enum class Ailment {
   kDisk,   // its server fails each request, and soon exits
 };
 
+// Of a server with a thread for each connection, which sleeps while its send buffer is full.
+enum class Writers {
+  kRace,      // twins wake at different ACKs
+  kOneHangs,  // as it wakes, on the primary alone
+};
+
 inline constexpr std::array kWeatherNames = {"calm", "single faults", "overlapping faults",
                                              "overload"};
 inline constexpr std::array kStrainNames = {"a full network",    "one guest crawls",
@@ -65,6 +71,8 @@ inline constexpr std::array kStrainNames = {"a full network",    "one guest craw
 inline constexpr std::array kAilmentNames = {
     "a card fails",     "loss",    "bit errors", "a slow card", "a stutter",    "a crawl",
     "a starved copier", "a pause", "deafness",   "muteness",    "a failed disk"};
+inline constexpr std::array kWritersNames = {"race", "one hangs"};
+inline const auto& names_of(Writers /*any*/) { return kWritersNames; }
 inline const auto& names_of(Weather /*any*/) { return kWeatherNames; }
 inline const auto& names_of(Strain /*any*/) { return kStrainNames; }
 inline const auto& names_of(Ailment /*any*/) { return kAilmentNames; }
@@ -94,6 +102,7 @@ struct Scenario {
   Duration sync_time{};        // of a disk, at most
   bool reports_draws = false;  // or else the server draws its random numbers unseen
   size_t drift_magnified;      // these images are too small to drift far enough for a checkpoint
+  std::optional<Writers> writers;  // only if a script asks for them
 
   // Delays are one way.
   Duration link_delay;
@@ -128,6 +137,7 @@ struct Scenario {
   Duration asks_every{};    // each client, on one connection that it keeps
   double network_load = 0;  // the share of each machine's rate that clients need, in good times
   Duration queue_depth{};
+  bool link_has_own_network = false;  // which never fills
 
  private:
   void overload(Random& random, Script& script);

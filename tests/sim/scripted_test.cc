@@ -37,6 +37,17 @@ void expect_to_pass(const std::string& folder) { failure_of(folder, ""); }
 
 TEST(Scripted, DeepQueueDrainsOnceTheLoadFitsAgain) { expect_to_pass("deep_queue"); }
 
+constexpr const char* kDetourIsBlamed = "blame: \"the backup could not reach the clients";
+
+TEST(Scripted, APrimaryMakesWayThoughItsFullQueueDropsTheRequestsThatTimeIt) {
+  failure_of("primarys_own_queue", kDetourIsBlamed);  // the new pair may meet the next test's bug
+}
+
+TEST(Scripted, AFullNetworkCostsNoBackupThoughTheLinkHasItsOwn) {
+  const std::string failure = failure_of("full_network_beside_idle_link", kDetourIsBlamed);
+  support::known_bug(481, [&] { EXPECT_EQ(failure, ""); });
+}
+
 TEST(Scripted, OutputIsNotHeldForASecondBehindAVeryThinLink) { expect_to_pass("thin_link"); }
 
 TEST(Scripted, ATakeoverAsTheQueuesDrainLosesOnlyTheTimeThatItsLastStampWaited) {
@@ -59,6 +70,10 @@ TEST(Scripted, ForgedBytesThatWaitInABacklogNeverReachTheServer) {
   expect_to_pass("forged_bytes_merged");
 }
 
+TEST(Scripted, ATwinThatHangsOnItsWayToARestIsBlamed) {
+  expect_to_pass("twin_hangs_before_its_rest");
+}
+
 TEST(Scripted, APartnerThatHasJustTestifiedIsNotTakenForSilent) {
   expect_to_pass("partner_heard_between_looks");
 }
@@ -67,15 +82,71 @@ TEST(Scripted, AStandbyThatIsAskedToStopOutlivesAPrimaryThatDiedAsItPutItOut) {
   expect_to_pass("stopped_beside_dead_primary");
 }
 
+TEST(Scripted, AndOneThatDiesJustBeforeItWouldEnd) {
+  const std::string failure = failure_of("primary_dies_as_standby_stops", "P6");
+  support::known_bug(410, [&] { EXPECT_EQ(failure, ""); });
+}
+
+TEST(Scripted, AStandbyThatIsAskedToStopStaysUntilAColdSpareHasJoined) {
+  expect_to_pass("stop_beside_cold_spare");
+}
+
 TEST(Scripted, APrimaryThatIsLeftOutOnTrialGetsItsTurn) {
   expect_to_pass("faulty_winner_of_a_try");
+}
+
+TEST(Scripted, SoDoesOneThatWasCalledSickIfTheSpareCannotReachTheWinner) {
+  expect_to_pass("sound_standby_called_sick");
+}
+
+TEST(Scripted, AndIfTheWinnerWelcomesTheSpareButCannotSendItsImage) {
+  expect_to_pass("winner_cannot_send_image");
 }
 
 TEST(Scripted, APrimaryAsksAJoinerWhoseEnrolmentIsInDoubt) { expect_to_pass("unsure_enrolment"); }
 
 TEST(Scripted, APrimaryPairsWithItsStandbyIfTheSpareDies) {
-  const std::string failure = failure_of("spare_dies_in_pairing", "rule 20");
-  support::known_bug(222, [&] { EXPECT_EQ(failure, ""); });
+  expect_to_pass("spare_dies_in_pairing");
+}
+
+TEST(Scripted, AndIfTheSpareCrawlsInItsJoin) {
+  const std::string failure = failure_of("crawling_spare_keeps_standby_out", "rule 20");
+  support::known_bug(451, [&] { EXPECT_EQ(failure, ""); });
+}
+
+TEST(Scripted, TwoSoundMachinesPairThoughAFaultySpareHasSummonedOne) {
+  const std::string failure = failure_of("faulty_spare_summons", "rule 20");
+  support::known_bug(474, [&] { EXPECT_EQ(failure, ""); });
+}
+
+TEST(Scripted, TheOtherDiskServesAfterAFailedReplayThoughAMemberIsSilent) {
+  const std::string failure = failure_of("replay_beside_silent_member", "recovery");
+  support::known_bug(473, [&] { EXPECT_EQ(failure, ""); });
+}
+
+TEST(Scripted, ASwitchoverJustAfterTheDisksHaveChangedKeepsThePair) {
+  expect_to_pass("disks_change_in_switchover");
+}
+
+TEST(Scripted, AFounderThatNeverHeardOfItsClaimMayStartAgain) {
+  expect_to_pass("founding_forgotten");
+}
+
+TEST(Scripted, ALoneDeployOnAFailingDiskEnds) { expect_to_pass("deploy_on_failing_disk"); }
+
+TEST(Scripted, APrimaryGoesOnAfterItsJoinerHasLostItsDisk) {
+  const std::string failure = failure_of("joiners_disk_wiped", "recovery");
+  support::known_bug(377, [&] { EXPECT_EQ(failure, ""); });
+}
+
+TEST(Scripted, APairOutlastsTheLossOfItsRecordWhileADiskIsStruck) {
+  const std::string failure = failure_of("record_lost_as_disk_is_struck", "held");
+  support::known_bug(378, [&] { EXPECT_EQ(failure, ""); });
+}
+
+TEST(Scripted, ARestorationIsNotRepeatedAtAnotherArbiter) {
+  const std::string failure = failure_of("restoration_repeated_at_a_copy", "P5");
+  support::known_bug(83, [&] { EXPECT_EQ(failure, ""); });
 }
 
 TEST(Scripted, AnOldPrimaryRejoinsAfterARollbackInItsSwitchover) {
@@ -94,13 +165,11 @@ TEST(Scripted, ABackupKeepsItsGuestUntilThePartnersDiskHasBeenLoaded) {
 }
 
 TEST(Scripted, ATakeoverPairsWithASpareThatBecameWarmAfterThePrimaryDied) {
-  const std::string failure = failure_of("spare_warms_after_death", "rule 20");
-  support::known_bug(324, [&] { EXPECT_EQ(failure, ""); });
+  expect_to_pass("spare_warms_after_death");
 }
 
 TEST(Scripted, ARecoveryHeedsTheOneMemberThatRemembers) {
-  const std::string failure = failure_of("recovery_asks_no_member", "P5");
-  support::known_bug(325, [&] { EXPECT_EQ(failure, ""); });
+  expect_to_pass("recovery_asks_no_member");
 }
 
 TEST(Scripted, AStandbyThatDistrustsTheRecordKeepsItsState) {
@@ -123,6 +192,20 @@ TEST(Scripted, NoDiskServesWhileTheSpareKnowsOfALaterRecord) {
 TEST(Scripted, TheServiceOutlastsThreeLongBlackouts) { expect_to_pass("three_blackouts"); }
 
 TEST(Scripted, APrimarysBrokenPathRaisesNoAlarmAboutItsBackup) { expect_to_pass("false_alarm"); }
+
+TEST(Scripted, RandomLossesAreBlamedOnNoMachine) {
+  const std::string change = failure_of("needless_try", "calm");
+  const std::string alarm = failure_of("only_client_is_lossy", "alarm");
+  support::known_bug(482, [&] { EXPECT_EQ(change + alarm, ""); });
+}
+
+TEST(Scripted, NoCheckFailsWhereNoPromiseIsBroken) {
+  const std::string failures = failure_of("stamp_from_before_deploy", "contract: the clock") +
+                               failure_of("stale_park_in_deploy", "P1") +
+                               failure_of("founded_twice", "clock") +
+                               failure_of("copy_reaches_last_touch", "P7");
+  support::known_bug(483, [&] { EXPECT_EQ(failures, ""); });
+}
 
 TEST(Scripted, ALateAnswerWithALaterRecordExposesARollback) { expect_to_pass("late_answer"); }
 
@@ -160,9 +243,11 @@ TEST(Scripted, OutputIsNotHeldForASecondByDisksBehindAFullNetwork) {
   expect_to_pass("disks_behind_full_network");
 }
 
-TEST(Scripted, NorInPeriodicModeBehindAThinLink) {
-  const std::string failure = failure_of("held_for_disks", "held");
-  support::known_bug(177, [&] { EXPECT_EQ(failure, ""); });
+TEST(Scripted, NorBehindAThinLinkOrADeadLane) { expect_to_pass("held_for_disks"); }
+
+TEST(Scripted, NorByABackupThatDiesSoonAfterOtherTrouble) {
+  const std::string failure = failure_of("late_eviction", "held");
+  support::known_bug(416, [&] { EXPECT_EQ(failure, ""); });
 }
 
 TEST(Scripted, AThinLinkBetweenThreeMachinesStallsNobodyForTwoSeconds) {
@@ -171,13 +256,26 @@ TEST(Scripted, AThinLinkBetweenThreeMachinesStallsNobodyForTwoSeconds) {
 }
 
 TEST(Scripted, APrimaryThatCannotSendADeploysImageDoesNotGoAlone) {
-  const std::string failure = failure_of("lane_cut_in_deploy", "rule 20");
-  support::known_bug(338, [&] { EXPECT_EQ(failure, ""); });
+  expect_to_pass("lane_cut_in_deploy");
+}
+
+TEST(Scripted, AJoinerUndoesNoSignalThatWasConfirmed) {
+  expect_to_pass("signal_after_joiners_cut");
 }
 
 TEST(Scripted, AJoinerThatDiesBeforeItsHelloKeepsNoSpareOut) {
   const std::string failure = failure_of("silent_joiner", "rule 20");
   EXPECT_EQ(failure, "");
+}
+
+TEST(Scripted, NorDoesAFaultyMachineThatHasRestarted) {
+  const std::string failure = failure_of("faulty_joiner_beats_spare", "rule 20");
+  support::known_bug(476, [&] { EXPECT_EQ(failure, ""); });
+}
+
+TEST(Scripted, AGuestThatIsKilledTwiceCostsNoConnection) {
+  const std::string failure = failure_of("guest_killed_twice", "P3: session");
+  support::known_bug(477, [&] { EXPECT_EQ(failure, ""); });
 }
 
 TEST(Scripted, ABackupWhoseEnrolmentWasForgottenDoesNotAskToBeRestarted) {
@@ -194,7 +292,29 @@ TEST(Scripted, ANewBackupTakesNoOfferOfWindowBack) {
   support::known_bug(217, [&] { EXPECT_EQ(failure, ""); });
 }
 
+TEST(Scripted, NorDoesTheSegmentAfterARepeatedSynAck) {
+  const std::string failure = failure_of("window_rounded_back", "P1");
+  support::known_bug(472, [&] { EXPECT_EQ(failure, ""); });
+}
+
+TEST(Scripted, ABackupMayStopThoughTheLastPingsWereLost) { expect_to_pass("stop_after_pings_end"); }
+
+TEST(Scripted, ABackupThatStaysForItsSpareLeavesWhileThatStillCounts) {
+  expect_to_pass("stop_in_switchover");
+}
+
+TEST(Scripted, AFullNetworkIsTakenForNothingElse) {
+  const std::string reason = failure_of("full_network_misnamed", "blame");
+  const std::string status = failure_of("full_network_unsaid", "congested");
+  support::known_bug(412, [&] { EXPECT_EQ(reason + status, ""); });
+}
+
 TEST(Scripted, OneClientThatLosesPacketsCostsNoBackup) { expect_to_pass("lossy_client"); }
+
+TEST(Scripted, NorIfThatBackupPausesOnItsDetour) {
+  const std::string failure = failure_of("pause_on_a_detour", "sick");
+  support::known_bug(475, [&] { EXPECT_EQ(failure, ""); });
+}
 
 TEST(Scripted, ARepeatedResetAcknowledgesOnlyWhatTheStateHas) { expect_to_pass("stored_reset"); }
 

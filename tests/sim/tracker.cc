@@ -77,11 +77,13 @@ void Tracker::take_all(PageList& pages) {
 
 void Tracker::take_some(PageList& pages) {
   if (is_frozen) return pages.clear();
+  // A guest that is parked protects no page unless it is told to.
+  const PageList unprotected = guest_.parked() ? left_out_ : PageList{};
   take_all(pages);
   cut_awaits_round_ = false;
   if (std::exchange(protects_all_next_, false)) return;
   std::erase_if(pages, [&](PageNumber page) {
-    bool leaves_out = world_.random.percent(20);
+    bool leaves_out = world_.random.percent(20) || std::ranges::count(unprotected, page) > 0;
     if (leaves_out) left_out_.push_back(page);
     return leaves_out;
   });

@@ -93,6 +93,7 @@ struct World {
   std::array<int, kMaxMachines> failed_disks{};
   std::array<Time, kMaxMachines> twin_mended_at{};  // by a checkpoint, after its disk had failed it
   bool some_backup_was_unheard = false;
+  bool some_writer_has_hung = false;
   std::set<uint64_t> evicted_by_one_guest;  // from TIME_WAIT, since its twin had room
   int arbiter_troubles = 0;
   int slow_links = 0;

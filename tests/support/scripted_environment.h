@@ -59,6 +59,7 @@ class ScriptedEnvironment : public replica::Environment {
   std::optional<ScriptedArbiter> stray_arbiter;    // it answers in place of the pair's
   std::optional<uint64_t> forged_checkpoint;       // goes on the reports that this machine sends
   replica::Warmth spare = replica::Warmth::kNone;  // as far as the node can tell: there is none
+  checkpoint::FeedPace feed_pace = checkpoint::FeedPace::kUsual;
   uint64_t faults = 0;
   replica::Fingerprint fingerprint{.hashes = {{"programs", {1}}}};
   replica::WallClock wall{.lead = 1'700'000'000s};
@@ -124,14 +125,14 @@ class ScriptedEnvironment : public replica::Environment {
   void start_receiving_image(uint64_t /*epoch*/) override {}
   void start_receiving_beside_guest(uint64_t epoch) override { start_receiving_image(epoch); }
   void review_image() override {}
-  void set_guest_rests(bool /*rests*/) override {}
+  void set_twin_rests(bool /*rests*/) override {}
   void install_image() override { installing = true; }
   size_t stale_image_bytes() override { return 0; }
   void discard_shadow() override { ++shadows_discarded; }
   void expect_warm_joiner(bool /*expects*/) override {}
   void reverse_image(uint64_t /*epoch*/) override {}
   void start_feeding(uint64_t /*epoch*/) override {}
-  void throttle_feed(bool /*throttled*/) override {}
+  void pace_feed(checkpoint::FeedPace pace) override { feed_pace = pace; }
   replica::Warmth fed_spare() override { return spare; }
   void ask_arbiter(const replica::ArbiterRequest& request) override { requests.push_back(request); }
   bool may_start_empty(uint64_t lineage) override { return !permits || permits->contains(lineage); }

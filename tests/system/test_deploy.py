@@ -158,6 +158,22 @@ class Authorizer(DeployTest):
                 self.assertEqual(machine["guest_pid"], before["machines"][name]["guest_pid"])
             self.fail_over(lab)
 
+    def test_stored_memory_that_a_failed_build_freed_is_put_back(self):
+        lab = self.start_lab(verify=True, cards=4096, fill=True)
+        # The runtime gives freed memory back after a second.
+        freeing = (
+            "import os, stat, time\n"
+            "for fd in range(3, 3 + int(os.environ['LISTEN_FDS'])):\n"
+            "    if stat.S_ISREG(os.fstat(fd).st_mode): os.ftruncate(fd, 0)\n"
+            "time.sleep(1.3)\n"
+            "os._exit(7)"
+        )
+        with self.load_through_an_outage(lab, connections=50, rate=300, cards=4096):
+            self.assert_rolled_back(lab.deploy(["/usr/bin/python3", "-I", "-S", "-c", freeing], *PATIENT), "status 7")
+            lab.checkpoint()
+            status = lab.wait_protected()
+        self.assertEqual(status["machines"][status["backup"]]["images_differed_total"], 0)
+
     def test_the_new_build_outlasts_its_file_a_failover_and_a_power_cut(self):
         lab = self.start_lab(spares=1)
         status = lab.wait_warm()
@@ -219,11 +235,13 @@ class Faults(DeployTest):
                         is_over = deploy.done()
                         said += log.read()
                         self.assertFalse(is_over and deploy.result().returncode, said)
-                lab.fault(f"kill {victim}")
+                (spare,) = before["machines"].keys() - {before["primary"], before["backup"]}
+                lab.fault(f"kill {spare if victim == 'spare' else victim}")
                 deploy.result()
                 if victim == "all":
                     lab.fault("restart")
-                lab.wait_new_epoch(before, 30)
+                if victim != "spare":
+                    lab.wait_new_epoch(before, 30)
                 status = lab.restart(30)
                 release = status["machines"][status["primary"]]["release"]
                 self.wait_until_all_run(lab, release)
@@ -234,6 +252,9 @@ class Faults(DeployTest):
 
     def test_the_backup_is_killed_at_each_step(self):
         self.strike_at_each_step("backup")
+
+    def test_the_spare_is_killed_at_each_step(self):
+        self.strike_at_each_step("spare")
 
     def test_all_lose_power_at_each_step(self):
         self.strike_at_each_step("all")
@@ -260,6 +281,14 @@ class OtherServers(DeployTest):
         self.fail_over(lab)
         self.assertEqual(new("INCR", "balance"), 903)
         self.assertEqual(new("CONFIG", "GET", "hz"), ["hz", "11"])
+
+    def test_redis_that_saves_only_as_it_ends_keeps_its_data(self):
+        lab = self.start(redis_server.command("--dir", str(self.root)))
+        old = Connection(self.connect(lab, port=redis_server.PORT))
+        self.assertEqual(old("INCRBY", "balance", 900), 900)
+        self.assertEqual(old("CONFIG", "SET", "shutdown-on-sigterm", "save"), "OK")
+        self.deploy(lab, [], "--yes")
+        self.assertEqual(Connection(self.connect(lab, port=redis_server.PORT))("INCR", "balance"), 901)
 
     def test_a_restart_runs_the_deployed_command(self):
         lab = self.start(obliging.COMMAND)

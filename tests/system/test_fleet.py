@@ -77,6 +77,18 @@ class TenPairs(FleetTest):
             row = [name, "protected", str(pair["epoch"]), pair["primary"], pair["backup"]]
             self.assertIn(row, rows)
 
+    def test_two_primaries_die_at_once_and_nothing_is_lost(self):
+        lab = self.start_lab(pairs=10, spares=2)
+        with self.loads(lab):
+            first = lab.wait_protected()
+            self.kill(lab, "pair3:primary", "pair7:primary")
+            paired = lab.wait_protected(30)["pairs"]
+            self.assertCountEqual([paired[name]["backup"] for name in ("pair3", "pair7")], first["spares"])
+            wait_steady(lab, 30)
+            self.kill(lab, "pair3:primary", "pair7:primary")  # so the load judges the spares' state
+            time.sleep(1)
+        self.assertEqual(changed_pairs(first, lab.status()), {"pair3", "pair7"})
+
 
 class FiftyPairs(FleetTest):
     cores = 1024  # so that it runs first, and alone

@@ -1,5 +1,6 @@
 """With the input log, answers leave ahead of their checkpoint, and still outlast a power cut."""
 
+import ctypes
 import time
 from pathlib import Path
 
@@ -32,6 +33,17 @@ def keep(client, expression):
 def say(client, line):
     client.sendall(f"{line}\n".encode())
     return client.recv(4096).decode().strip()
+
+
+def kernels_seconds():
+    """An expression that reads the time of day in the page that Linux keeps for the vDSO."""
+    maps = Path("/proc/self/maps").read_text().splitlines()
+    starts = {line.split()[-1]: int(line.split("-")[0], 16) for line in maps}
+    for at in range(starts["[vvar]"], starts["[vvar]"] + 4096, 8):
+        if abs(ctypes.c_uint64.from_address(at).value - time.time()) < 5:
+            vdso = "ctypes.CFUNCTYPE(ctypes.c_ulong, ctypes.c_ulong)(('getauxval', ctypes.CDLL(None)))(33)"
+            return f"ctypes.c_uint64.from_address({vdso} - {starts['[vdso]'] - at}).value"
+    raise AssertionError("This kernel keeps the time elsewhere.")
 
 
 class InputLogTest(PowerCutTest):
@@ -110,6 +122,12 @@ class Replays(InputLogTest):
 
 
 class UnreadCode(InputLogTest):
+    def serves_after_replays(self, lab):
+        def has_a_verdict(status):
+            return status["serving"] or all("does not match" in lab.log(machine) for machine in "ab")
+
+        return lab.wait_for("both replays", has_a_verdict, 60)["serving"]
+
     def test_a_replay_is_tried_until_it_draws_what_both_twins_did(self):
         lab, client = self.start()
         ask(client, UNREAD)
@@ -122,6 +140,16 @@ class UnreadCode(InputLogTest):
         ask(client, UNREAD)
         told = self.answer_by_log(lab, lambda: keep(client, "slow()"))
         self.cut_power(lab, lambda: time.sleep(SLOW_MOVES_WITHIN_S))
+        self.assertEqual(ask(client, "kept"), told)
+
+    def test_a_look_at_the_kernels_page_of_times_waits_for_a_checkpoint(self):
+        lab, client = self.start()
+        ask(client, UNREAD)
+        self.answer_by_log(lab, lambda: ask(client, "1"))
+        for _ in range(2):
+            told = keep(client, kernels_seconds())
+        self.assertAlmostEqual(told, time.time(), delta=60)
+        self.cut_power(lab, lambda: time.sleep(1))
         self.assertEqual(ask(client, "kept"), told)
 
     def test_by_default_such_code_ends_the_use_of_the_log(self):
@@ -143,11 +171,7 @@ class UnreadCode(InputLogTest):
             path.write_text(path.read_text().replace('mode = "log"', 'mode = "checkpoint"'))
         time.sleep(SLOW_MOVES_WITHIN_S)
         lab.fault("restart")
-
-        def has_a_verdict(status):
-            return status["serving"] or all("does not match" in lab.log(machine) for machine in "ab")
-
-        self.assertFalse(lab.wait_for("both replays", has_a_verdict, 60)["serving"])
+        self.assertFalse(self.serves_after_replays(lab))
         saving = lab.run_on("a", [built("abreast"), "save", lab.layout.file("archive")])
         self.assertIn("only in this machine's input log", saving.stderr)
         self.assertNotEqual(lab.abreast("a", "restore-record").returncode, 0)

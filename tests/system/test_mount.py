@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import os
+import select
 import signal
 import socket
 import sqlite3
@@ -330,7 +331,10 @@ class Outages(VolumeTest):
         mount = self.mount_process("b")
         command = Path(f"/proc/{mount}/cmdline").read_text().split("\0")[:-1]
         for _ in range(3):
+            ended = os.pidfd_open(mount)
+            self.addCleanup(os.close, ended)
             os.kill(mount, signal.SIGKILL)
+            select.select([ended], [], [], 10)  # Linux gives ECONNABORTED to a call that it had already queued.
             self.assertIn("not connected", lab.run_on("b", ["cat", f"{self.volume}/rates"]).stderr)
             process = subprocess.Popen(lab.layout.on("b", command), stderr=subprocess.PIPE, text=True)
             self.addCleanup(process.communicate)

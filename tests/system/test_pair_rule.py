@@ -77,6 +77,48 @@ class PairRule(FaultTest):
             time.sleep(1)
             self.assertEqual(lab.status()["epoch"], before["epoch"] + 1)
 
+    def test_either_replica_goes_on_if_both_other_machines_die(self):
+        for role in ("primary", "backup"):
+            lab = self.start_lab(spares=1)
+            with self.load(lab):
+                wait_steady(lab)
+                before = lab.wait_warm()
+                lab.fault("kill " + ",".join(set(before["machines"]) - {before[role]}))
+                self.assertEqual(lab.wait_new_epoch(before)["primary"], before[role])
+                time.sleep(1)
+
+    def test_a_backup_that_is_asked_to_stop_keeps_the_state_while_the_spare_joins(self):
+        lab = self.start_lab(spares=1, storage="none", set="service.when_alone=pause")
+        with self.load_through_an_outage(lab):
+            wait_steady(lab)
+            before = lab.wait_warm()
+            (spare,) = set(before["machines"]) - {before["primary"], before["backup"]}
+            lab.fault(f"kill {spare}")
+            shaper = f"tc qdisc replace dev {port(spare, LINK)} root tbf rate 1mbit burst 16k limit 64k"
+            self.assert_succeeds(lab.run_on("switch", shaper.split()))
+            lab.fault("restart")
+            time.sleep(2)
+            lab.fault(f"stop {before['backup']}")
+            time.sleep(4)
+            self.assertEqual(lab.status()["machines"][before["backup"]]["role"], "standby")
+            lab.fault(f"kill {before['primary']}")
+            self.assert_succeeds(lab.run_on("switch", f"tc qdisc del dev {port(spare, LINK)} root".split()))
+            lab.wait_for("a takeover", lambda now: now["primary"] in (before["backup"], spare))
+            lab.fault("restart")
+            lab.wait_for("a new pair", lambda now: now["protected"] and not now["machines"][before["backup"]])
+
+    def test_a_busy_standby_rejoins_over_a_link_that_takes_time(self):
+        lab = self.start_lab(link_rtt=0.4, storage=None, set="service.when_alone=pause")
+        with self.load_through_an_outage(lab):
+            wait_steady(lab)
+            for role in ("primary", "backup") * 3:
+                before = lab.status()
+                lab.fault(f"pause {before[role]}")
+                time.sleep(0.8)
+                lab.fault("resume")
+                lab.wait_for("a new pair", lambda now: now["protected"] and now["epoch"] > before["epoch"])
+                time.sleep(0.5)
+
     def test_a_backup_that_is_put_out_of_a_pair_that_pauses_keeps_the_state(self):
         lab = self.start_lab(set="service.when_alone=pause")
         with self.load_through_an_outage(lab):

@@ -292,6 +292,25 @@ class BadDisks(PowerCutTest):
         lab.fault("restart")
         self.assertEqual(count(), 3)
 
+    def test_a_joiner_goes_on_from_its_old_disk_which_is_then_enough(self):
+        lab, count = self.start_counter()
+        self.assertEqual(count(), 1)
+        survivor = lab.kill("backup")["primary"]
+        (joiner,) = set("ab") - {survivor}
+        self.assertEqual(count(), 2)
+        lab.fault("kill all")
+        put_back = self.copy_disk(lab, survivor)
+        lab.fault(f"wipe {survivor}")
+        lab.fault("restart")
+        lab.wait_for("the joiner to read its disk", lambda _: "has read its disk" in lab.log(joiner), 60)
+        lab.fault(f"kill {survivor}")
+        put_back()
+        lab.restart(60)
+        self.assertEqual(count(), 3)
+        self.assertEqual(lab.wait_protected(60)["machines"][joiner]["storage"]["compactions_total"], 0)
+        self.assertEqual(self.cut_power(lab, lambda: lab.fault(f"wipe {survivor}"))["primary"], joiner)
+        self.assertEqual(count(), 4)
+
     def test_old_copies_of_both_disks_never_serve(self):
         lab, count = self.start_counter()
         self.assertEqual(count(), 1)

@@ -101,7 +101,7 @@ class NextHop(RouterTest):
         self.answers_outlive(change, self.dial(lab, "stores"))
 
     def test_a_vrrp_pair_that_is_the_gateway_fails_over(self):
-        self.fail_over_vrrp(set=[f"service.witness={routers.GATEWAY}"])
+        self.fail_over_vrrp(set=[f"service.gateway={routers.GATEWAY}"])
 
     def test_a_vrrp_pair_that_no_setting_names_fails_over(self):
         self.fail_over_vrrp()
@@ -177,7 +177,7 @@ class Protection(RouterTest):
         lab = self.start(unstarted=True, **options)
         for machine in "ab":
             path = Path(lab.layout.configuration(machine))
-            path.write_text(re.sub(r"(gateway|witness) = .*", "", path.read_text()))
+            path.write_text(re.sub(r"gateway = .*", "", path.read_text()))
         lab.restart()
         return lab
 

@@ -53,6 +53,15 @@ class StraySignals(FaultTest):
             self.assert_nothing_changed(lab, before)
             self.fail_over(lab)
 
+    def test_also_one_that_comes_while_the_runtimes_own_timer_waits(self):
+        lab = self.start_lab(mode="solo")
+        guest = lab.status()["machines"]["a"]["guest_pid"]
+        os.kill(guest, signal.SIGSTOP)
+        time.sleep(0.2)  # that timer goes off at least every 0.1 s
+        os.kill(guest, signal.SIGVTALRM)
+        os.kill(guest, signal.SIGCONT)
+        lab.wait_for("its line", lambda _: f"Signal {signal.SIGVTALRM.value} (" in lab.log("a"))
+
     def test_stopping_both_guests_for_a_while_loses_nothing(self):
         lab = self.start_lab()
         with self.load_through_an_outage(lab):

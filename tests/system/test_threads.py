@@ -76,6 +76,17 @@ class Threads(ServerTest):
         now = lab.status()
         self.assertEqual((now["protected"], now["epoch"]), (True, before["epoch"]))
 
+    def test_nor_one_whose_writer_waits_for_room(self):
+        """Twins wake at different ACKs, and the bytes that would make room wait for the disks."""
+        lab = self.start_server(["tests/threaded_server"], storage=None, cores=3, set=["machine.spin_us=0"])
+        before, reader = lab.status(), self.connect(lab, port=PORT)
+        self.connect(lab, port=PORT).sendall(b"await\n")  # so that the server could hang unseen
+        reader.sendall(b"pour 1000000\n")
+        with reader.makefile("rb") as stream:
+            for _ in range(50):
+                self.assertEqual(stream.read(1 << 20).count(b"x"), 1 << 20)
+        self.assertEqual(lab.status()["epoch"], before["epoch"])
+
     def test_in_periodic_mode_a_second_deadlock_is_not_taken_for_a_long_request(self):
         lab = self.start_threaded(mode="periodic")
         ask = self.asker(lab)

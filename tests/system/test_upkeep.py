@@ -326,7 +326,7 @@ class Interfaces(UpkeepTest):
         service = tomllib.loads(Path(lab.layout.configuration("a")).read_text())["service"]
         with self.load(lab):
             lab.kill("b")
-            as_router = [built("abreast"), "overlay", service["interface"], service["witness"] + "/24"]
+            as_router = [built("abreast"), "overlay", service["interface"], service["gateway"] + "/24"]
             self.assertIn("is using the interface", lab.run_on("a", as_router).stderr)
             self.assert_succeeds(lab.run_on("a", ["ip", "link", "del", service["interface"]]))
             time.sleep(2)

@@ -1,6 +1,8 @@
 """A spare keeps a trailing copy of the image."""
 
+import os
 import re
+import signal
 import time
 from pathlib import Path
 
@@ -10,6 +12,7 @@ from support import Load, SystemTest
 
 LOAD = {"connections": 200, "rate": 2000, "hw_share": 0.001, "trickle": 20}
 WARM_JOIN = "The joiner is warm"
+EVICTION = "Taking over in epoch|Pairing anew in epoch"
 
 
 class WarmSpare(SystemTest):
@@ -87,6 +90,33 @@ class WarmSpare(SystemTest):
             self.assertNotIn(WARM_JOIN, lab.log(survivor))
             lab.kill("primary")
             time.sleep(0.5)
+
+    def test_if_it_has_died_the_replica_that_was_put_out_joins_as_warm(self):
+        for role, other in (("primary", "backup"), ("backup", "primary")):
+            # A proof sends the whole image, for which the deadline leaves no time.
+            lab = self.start_lab(set=["service.when_alone=pause"] if self.verifies else [])
+            with self.load(lab):
+                spare = self.warm_spare(lab)
+                before = lab.status()
+                loser = before[role]
+                lab.fault(f"kill {spare}")
+                replica = lab.state().nodes[loser].process[0]
+                os.kill(replica, signal.SIGSTOP)
+                give_up_at = time.monotonic() + 5
+                while not re.search(EVICTION, lab.log(before[other])) and time.monotonic() < give_up_at:
+                    time.sleep(0.005)
+                os.kill(replica, signal.SIGCONT)
+                lab.wait_for("the standby", lambda now: now["epoch"] > before["epoch"] and now["backup"] == loser)
+                after = self.wait_for_twin(lab)
+                self.assertIn(WARM_JOIN, lab.log(before[other]))
+                for name, key in ((loser, "guest_pid"), (before[other], "released_alone_bytes_total")):
+                    self.assertEqual(after["machines"][name][key], before["machines"][name][key])
+                self.wait_for_lost_dials()
+                lab.fault("kill primary")
+                lab.wait_for("a takeover", lambda now: now["primary"] == loser)
+                lab.fault("restart")
+                self.wait_for_twin(lab)
+                time.sleep(0.5)
 
     def test_it_never_serves_from_its_copy_and_can_start_the_service_anew(self):
         lab = self.start_lab()

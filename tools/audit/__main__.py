@@ -16,10 +16,12 @@ sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
 from audit import BUILD
 from audit.deaths import SICKNESSES, UNTIL_DEATH
 from audit.faults import FOR_AGES, FOR_LONG, LONG_OUTAGE, MIDWAY, OUTAGE, SWITCHOVER, TWO_KILLS
+from audit.go import run_go_trial
 from audit.names import JUDGED_BY_NAMES, run_names_trial
 from audit.power_cuts import POWER_CUT
 from audit.trial import Job, run_trial
 from audit.verdict import PROMISES, Verdict
+from lab.go_servers import GO_SERVERS
 from lab.named_gateways import KINDS
 from lab.single_faults import SINGLE_FAULTS
 
@@ -154,6 +156,7 @@ POWER = {
     )
 }
 NAMES = {f"names-{server}": Trial(server, SINGLE_FAULTS) for server in KINDS}
+GO = {f"go-{server}": Trial(server, SINGLE_FAULTS) for server in GO_SERVERS}
 # And these are 1,000 with the input log. In the last two, so many answers differ that it is only just used.
 LOG = {
     f"log-{name}": Trial("authorizer", CUTS * 5 + CUTS[:1] * 160, f"{LOGGING} {options}", job=job)
@@ -165,8 +168,8 @@ LOG = {
         ("differing-far", "--link-rtt 2 --disk-sync 1", SMALL_JOB._replace(hw_share=0.01)),
     )
 }
-GROUPS = {"power-all": POWER, "names-all": NAMES, "log-all": LOG}
-TRIALS |= POWER | NAMES | LOG
+GROUPS = {"power-all": POWER, "names-all": NAMES, "go-all": GO, "log-all": LOG}
+TRIALS |= POWER | NAMES | GO | LOG
 SMALL = [*TRIALS]
 # Each of these needs 16 cores and 20 GiB to itself, so they run only if named, and in turn.
 TRIALS |= {
@@ -214,7 +217,8 @@ def run(seed, name):
     faults = random.sample(trial.faults, len(trial.faults)) if trial.shuffled else trial.faults
     offset_s = time.time() - time.monotonic()
     try:
-        (run_names_trial if name in NAMES else run_trial)(folder, trial, faults, verdict)
+        runner = run_names_trial if name in NAMES else run_go_trial if name in GO else run_trial
+        runner(folder, trial, faults, verdict)
     except subprocess.CalledProcessError as error:  # The other trials' verdicts are still wanted.
         if trial.must_break:
             raise
@@ -255,7 +259,7 @@ def main():
     for promise, words in PROMISES.items() if real else ():
         if promise == "P7" and not any(set(TRIALS[name].faults) & set(CUTS) for name in real):
             continue
-        if promise not in JUDGED_BY_NAMES and set(real) <= set(NAMES):
+        if promise not in JUDGED_BY_NAMES and set(real) <= set(NAMES | GO):
             continue
         where = [name for name in real if promise in broken[name]]
         print(f"{promise} {'BROKEN in ' + ', '.join(where) if where else 'held'}: {words}")

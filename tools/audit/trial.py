@@ -9,6 +9,7 @@ import re
 import signal
 import subprocess
 import sys
+import threading
 import time
 from datetime import datetime
 from typing import NamedTuple
@@ -102,9 +103,12 @@ def background_load(folder, job, has_outage, patience, loss, spans, verdict):
     command += ["--timeline", timeline, *(["--patience", str(patience)] if patience else [])]
     with among_clients(folder, command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as load:
         next(line for line in load.stderr if line.startswith(b"measuring"))
+        # It reports each second, and would stand still once the pipe was full.
+        threading.Thread(target=load.stderr.read, daemon=True).start()
         yield
         load.send_signal(signal.SIGTERM)
-        result = load.communicate()[0].decode()
+        result = load.stdout.read().decode()
+        load.wait()
         with open(os.path.join(folder, "load.json"), "w") as file:
             file.write(result)
     figures = json.loads(result)

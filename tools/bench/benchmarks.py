@@ -3,9 +3,9 @@
 from dataclasses import dataclass, field
 from typing import Callable
 
-from bench import deploys, faults, fleet, handshakes, network, servers, spares, storage, surges, volumes, vrrp
+from bench import bulk, deploys, faults, fleet, handshakes, network, servers, spares, storage, surges, volumes, vrrp
 from bench.scenarios import agreement, costs, overload, rising_load, rising_size, steady, storm
-from bench.scenarios import false_alarms, racing, rising_cores, what_is_told
+from bench.scenarios import false_alarms, racing, rising_churn, rising_cores, what_is_told
 from lab import java, memcached
 from lab.fleet import SMALL_PAIRS
 
@@ -25,7 +25,7 @@ WORKING = {"threads": 6, "work": 32, "cores": 6}
 RACING = {"cores": 4, "inject": "all"}
 FOUR_CORES = {"threads": 4, "cores": 4}
 PROTECTED = {"unprotected_share": 0}
-CHURNING = PROTECTED | {"p99_ms": 25}
+CHURNING = PROTECTED | {"p99_ms": 5}
 CHURNING_RESYNC = {"p99_ms": 25, "copy_p99": 25, "epoch_changes": 1}
 AGREEING = {"hw_share": 0}
 MANY = {"connections": 100_000}
@@ -50,7 +50,7 @@ class Benchmark:
     load: dict = field(default_factory=dict)  # options of abreast-load, over MAIN_LOAD
     seconds: float = 60
     join_s: float = 45  # after this long without protection, the load starts anyway
-    faults: int = 200  # for soak and switchover
+    faults: int = 200  # for soak, switchover and spare-failover
     fault_seed: int | None = None
     dials: int = 1_000_000  # for redial
     targets: dict = field(default_factory=dict)  # the most that a figure should be, by name
@@ -260,6 +260,13 @@ BENCHMARKS = {
         THIN | {"fill": True, "spares": 1},
         targets={"warm_after_s": 60, "protected_after_s": 1.5, "second_kill_s": 2.1},
     ),
+    "spare-failover": Benchmark(
+        "a full guest, and each role killed twice beside a warm spare",
+        spares.kills,
+        {"fill": True, "spares": 1},
+        faults=4,
+        targets={"worst_stall": 400, "alone_bytes": 0},
+    ),
     "deploy": Benchmark(
         "two builds that are rolled back, two that are deployed, and a kill of the primary",
         deploys.release_day,
@@ -302,11 +309,14 @@ BENCHMARKS = {
         LOCAL,
         targets=CHURNING_RESYNC,
     ),
+    "curve-churn": Benchmark("p99 against local churn", rising_churn, LOCAL | {"churn": 2000}, seconds=10),
     "thin-link": Benchmark("2000 Mbit/s between the machines", what_is_told, THIN),
     "thin-link-churn-shared": Benchmark("with shared churn", what_is_told, THIN | SHARED),
     "thin-link-churn-local": Benchmark(
         "with local churn, which outruns the link", what_is_told, THIN | LOCAL, join_s=30
     ),
+    "bulk": Benchmark("one upload and one download; try --client-rtt and --client-loss", bulk.each_way),
+    "bulk-beside": Benchmark("one download beside the main load", bulk.beside_the_load),
     "volume": Benchmark(
         "1 GiB and 100,000 names through a mount, under load", volumes.through_a_mount, {"storage": "none"}
     ),

@@ -33,7 +33,7 @@ def _parse(arguments):
     parser.add_argument("names", nargs="*", default=["main"], metavar="NAME")
     parser.add_argument("--brief", action="store_true", help="print one line for each, and no more")
     parser.add_argument("--seconds", type=float, help="the length of the measured part")
-    parser.add_argument("--faults", type=int, metavar="N", help="how many, for soak and switchover")
+    parser.add_argument("--faults", type=int, metavar="N", help="how many, where a benchmark repeats them")
     parser.add_argument("--fault-seed", type=int, metavar="N", help="repeats their schedule")
     parser.add_argument("--dials", type=int, metavar="N", help="how many connections, for redial")
     parser.add_argument("--join-s", type=float, metavar="S", help="the longest wait for protection")

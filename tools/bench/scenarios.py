@@ -5,7 +5,7 @@ import math
 import time
 
 from bench.plot import write_bars, write_curve
-from bench.run import CARDS_IN_MIB
+from bench.run import CARDS_IN_MIB, Run
 from bench.timeline import ROW_MS, Span
 from bench.watcher import memory_mib
 from lab.layout import PAIRED_MODES
@@ -16,6 +16,7 @@ STRAGGLERS_MS = 1000
 CALM_SPAN_MS = 500
 BURSTS, BURST_GAP = 5, 4  # a gap lasts as long as this many bursts
 SIZES_MIB = (64, 256, 1024, 4096)
+CHURNS_MIB_PER_S = (125, 250, 500, 1000, 2000)
 
 
 def steady(run):
@@ -173,6 +174,18 @@ def rising_size(run):
                 pass
             points.append((mib, run.result["p50_ms"], run.result["p99_ms"]))
     return {"mib": [mib for mib, *_ in points], "p99s": _draw(run, "MiB of cards", points)}
+
+
+def rising_churn(run: Run) -> dict[str, list[float]]:
+    points, shares = [], []
+    for churn in CHURNS_MIB_PER_S:
+        if churn <= int(run.settings.lab["churn"]):
+            with run.load({"churn": churn}):
+                pass
+            points.append((churn, run.result["p50_ms"], run.result["p99_ms"]))
+            shares.append(round(run.figures["pair"]["protected_share"], 2))
+    p99s = _draw(run, "MiB/s of churn", points)
+    return {"churns": [churn for churn, *_ in points], "p99s": p99s, "protected": shares}
 
 
 def overload(offer_s):

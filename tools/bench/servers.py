@@ -9,7 +9,8 @@ import functools
 import os
 import statistics
 import time
-from typing import Callable, NamedTuple
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, Callable, Iterable, NamedTuple
 
 from bench.scenarios import P99_LIMIT_MS
 from bench.watcher import Watcher
@@ -23,29 +24,35 @@ MODES = {"kernel": "bare", "solo": "solo", "lockstep": "protected"}
 GATEWAY_CARDS, GATEWAY_RATE_STEP = 100_000, 10_000
 REJOIN_LIMIT_S = 30
 COLLECTIONS = 10
+KEYS = 10_000  # for each client
 
 
 class Server(NamedTuple):
     command: list
     settings: list  # as for `--set`
-    # measure(lab, seconds) returns (requests a second, p99 in ms). It raises LabError for a wrong
-    # answer, a reset or an error.
+    # measure(lab, seconds, workers) returns (requests a second, p99 in ms), with so many times its
+    # usual clients. It raises LabError for a wrong answer, a reset or an error.
     measure: Callable
     # It ends by overloading the pair, so it must itself see that its figures were protected.
     overloads: bool = False
 
 
 def _chains(lab, **options):
-    return memcached.Chains(lab, **{"connections": 50, "keys": 10_000} | options)
+    return memcached.Chains(lab, **{"connections": 50, "keys": KEYS} | options)
 
 
 @contextlib.contextmanager
 def _counters(make_example, warm_up_s=0):
-    def measure(lab, seconds):
+    def run_client(lab: Lab, duration: float, number: int) -> dict[str, float]:
+        with _chains(lab, duration=duration, first_key=number * KEYS) as client:
+            pass
+        return client.result
+
+    def measure(lab, seconds, workers):
         for duration in filter(None, (warm_up_s, seconds)):
-            with _chains(lab, duration=duration) as client:
-                pass
-        return client.result["rate"], client.result["p99_ms"]
+            with ThreadPoolExecutor(workers) as pool:
+                results = list(pool.map(functools.partial(run_client, lab, duration), range(workers)))
+        return sum(each["rate"] for each in results), max(each["p99_ms"] for each in results)
 
     with make_example() as example:
         yield Server(example.command, example.settings, measure)
@@ -58,8 +65,8 @@ def _redis():
 
 @contextlib.contextmanager
 def _nginx(*options):
-    def measure(lab, seconds):
-        with Wrk(lab, site, 64, seconds=round(seconds), threads=2, options=options) as wrk:
+    def measure(lab, seconds, workers):
+        with Wrk(lab, site, 64 * workers, seconds=round(seconds), threads=2 * workers, options=options) as wrk:
             pass
         return wrk.result["rate"], wrk.result["p99_ms"]
 
@@ -82,7 +89,7 @@ def _gateway(server):
             return None
         return load.result["rate"], load.result["p99_ms"]
 
-    def measure(lab, seconds):
+    def measure(lab, seconds, _workers):
         steps, held = [], []
         # One bad step may be chance.
         while len(steps) < 2 or any(held[-2:]):
@@ -119,12 +126,16 @@ SERVERS = {
 }
 
 
+def _asked_for(run: Any, modes: Iterable[str]) -> Iterable[str]:
+    return [run.settings.lab["mode"]] if "mode" in run.settings.lab else modes
+
+
 def labs_for(run, server, modes):
     """Gives each mode, or the one that was asked for, and a lab for `with`."""
     run.close_lab()
-    options = {name: value for name, value in run.settings.lab.items() if name != "cards"}
+    options = {name: value for name, value in run.settings.lab.items() if name not in ("cards", "mode")}
     options["set"] = server.settings + options.get("set", [])
-    for mode in [options.pop("mode")] if "mode" in options else modes:
+    for mode in _asked_for(run, modes):
         command = server.command
         if mode == "kernel" and "cores" in options:
             processors = sorted(os.sched_getaffinity(0))[-int(options["cores"]) :]
@@ -136,11 +147,13 @@ def compare(prepare):
     """The scenario. Each mode's figures are requests a second, and p99 in ms."""
 
     def scenario(run):
-        own = {}
-        with prepare() as server:
-            for mode, lab in labs_for(run, server, MODES):
+        own, workers = {}, int(run.settings.load.get("workers", 1))
+        for mode in _asked_for(run, MODES):
+            # Afresh, since a guest may not replace a file that the bare server has left.
+            with prepare() as server:
+                [(_, lab)] = labs_for(run, server, [mode])
                 with lab, Watcher(lab) as watcher:
-                    rate, p99_ms = server.measure(lab, run.seconds)
+                    rate, p99_ms = server.measure(lab, run.seconds, workers)
                 own[MODES.get(mode, mode)] = [round(rate), float(p99_ms)]
                 if mode == "lockstep":
                     own["miscompares_per_s"] = watcher.total("miscompares_total") / watcher.seconds()

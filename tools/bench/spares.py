@@ -1,6 +1,8 @@
 """Scenarios with a warm spare."""
 
+import itertools
 import time
+from typing import Any
 
 from bench.faults import IN_FLIGHT_MS, REJOIN_LIMIT_S
 
@@ -36,6 +38,30 @@ def two_losses(run):
         "warm_p99": timeline.within(warm_ms, killed_ms - IN_FLIGHT_MS).percentile_ms(0.99),
         "second_kill_s": (killed_again_ms - killed_ms) / 1000,
     }
+
+
+def _alone_bytes(before: dict[str, Any], after: dict[str, Any]) -> int:
+    count = "released_alone_bytes_total"
+    return sum(each[count] - before["machines"][name][count] for name, each in after["machines"].items() if each)
+
+
+def kills(run: Any) -> dict[str, Any]:
+    """The primary and the backup are killed in turn, each once the spare is warm."""
+    lab = run.start_lab()
+    lab.wait_warm(WARMING_LIMIT_S)
+    spans_ms, alone_bytes = [], 0
+    with run.load(duration=0):
+        for role in itertools.islice(itertools.cycle(("primary", "backup")), run.settings.faults):
+            lab.fault("restart")
+            lab.wait_warm(WARMING_LIMIT_S)
+            time.sleep(1)
+            before, killed_ms = lab.status(), time.time() * 1000
+            lab.kill(role)
+            time.sleep(ALONE_S)
+            alone_bytes += _alone_bytes(before, lab.status())
+            spans_ms.append((killed_ms - IN_FLIGHT_MS, time.time() * 1000))
+    stalls = [round(run.timeline.between(*span).longest_stall_ms()) for span in spans_ms]
+    return {"stalls": stalls, "worst_stall": max(stalls), "alone_bytes": alone_bytes}
 
 
 def steady_with_spare(run):

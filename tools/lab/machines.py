@@ -78,7 +78,7 @@ def _settings(state, options, machine, guest):
             "name": "lab",
             "address": SERVICE_ADDRESS,
             "interface": FRONT,
-            "witness": CLIENT_ADDRESSES[0],  # the gateway, by a name that every build knows
+            "gateway": CLIENT_ADDRESSES[0],
             "mode": options.mode,
         },
         "link": {"address": f"{address(machine, LINK)}:{LINK_PORT}", **identity},

@@ -29,11 +29,12 @@ def _run(lab, program, *words, timeout_s=60):
     return result.stdout
 
 
-def measure(lab, seconds):
+def measure(lab, seconds, workers):
     """Requests a second and p99 in ms. The counters must add up to the requests that were sent."""
 
     def count_up(requests):
-        words = f"--csv -c 50 -r 10000 -n {requests} INCR key:__rand_int__".split()
+        threads = f"--threads {workers}" if workers > 1 else ""  # which make its clock coarse
+        words = f"--csv {threads} -c {50 * workers} -r 10000 -n {requests} INCR key:__rand_int__".split()
         output = _run(lab, "redis-benchmark", *words, timeout_s=60 + 10 * seconds)
         (row,) = csv.DictReader(output.splitlines())
         return float(row["rps"]), float(row["p99_latency_ms"])

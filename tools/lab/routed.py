@@ -28,7 +28,7 @@ iifname "{FRONT}-*" arp saddr ip != {UNDERLAY}.0/24 drop
 
 
 def configure(settings):
-    settings["service"] |= {"interface": OVERLAY, "witness": ROUTER_ON_OVERLAY}
+    settings["service"] |= {"interface": OVERLAY, "gateway": ROUTER_ON_OVERLAY}
     settings["overlay"] = {"routers": [ROUTER_ON_UNDERLAY]}
 
 

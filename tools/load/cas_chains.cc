@@ -26,6 +26,7 @@ struct ChainOptions {
   std::string server;
   size_t connections = 16;
   size_t keys = 4;
+  size_t first_key = 0;
   double duration_s = 0;
   double max_stall_ms = 2000;
 };
@@ -69,7 +70,7 @@ class Chains {
 
   nlohmann::json run() {
     for_each_key([&](Connection& connection) {
-      ask(connection, Asked::kSet, fmt::format("set key{} 0 0 1\r\n0\r\n", connection.key));
+      ask(connection, Asked::kSet, fmt::format("set key{} 0 0 1\r\n0\r\n", key_of(connection)));
     });
     latencies_ = {};
     Time began = Clock::now();
@@ -100,6 +101,8 @@ class Chains {
 
  private:
   using Asked = Connection::Asked;
+
+  size_t key_of(const Connection& connection) const { return options_.first_key + connection.key; }
 
   // Offers each idle connection to `start`, until none has anything more to ask.
   template <typename Start>
@@ -136,7 +139,7 @@ class Chains {
 
   void ask_value(Connection& connection) {
     connection.value = counters_[connection.key].reached;
-    ask(connection, Asked::kGets, fmt::format("gets key{}\r\n", connection.key));
+    ask(connection, Asked::kGets, fmt::format("gets key{}\r\n", key_of(connection)));
   }
 
   void receive(Connection& connection) {
@@ -167,9 +170,10 @@ class Chains {
     uint64_t cas = 0;
     uint64_t value = 0;
     std::sscanf(connection.input.c_str(), "VALUE %*s 0 %*u %lu %lu", &cas, &value);
-    expect(connection.input == fmt::format("VALUE key{} 0 {} {}\r\n{}\r\nEND\r\n", connection.key,
-                                           std::to_string(value).size(), cas, value),
-           connection, "is malformed or missing");
+    expect(
+        connection.input == fmt::format("VALUE key{} 0 {} {}\r\n{}\r\nEND\r\n", key_of(connection),
+                                        std::to_string(value).size(), cas, value),
+        connection, "is malformed or missing");
     expect(value >= connection.value, connection, "went back");
     expect(value <= counter.offered, connection, "has a value that nobody wrote");
     // So no cas that succeeded was lost or made twice, and none that failed took effect.
@@ -187,7 +191,7 @@ class Chains {
     connection.value = value;
     std::string next = std::to_string(value + 1);
     ask(connection, Asked::kCas,
-        fmt::format("cas key{} 0 0 {} {}\r\n{}\r\n", connection.key, next.size(), cas, next));
+        fmt::format("cas key{} 0 0 {} {}\r\n{}\r\n", key_of(connection), next.size(), cas, next));
   }
 
   void take_verdict(const Connection& connection) {
@@ -221,6 +225,7 @@ int run_command(int argc, char** argv) {
   app.add_option("--server", options.server, "ADDRESS:PORT")->required();
   app.add_option("--connections", options.connections);
   app.add_option("--keys", options.keys, "The fewer, the more races");
+  app.add_option("--first-key", options.first_key, "Clients that run at once need different keys");
   app.add_option("--duration", options.duration_s, "In seconds; 0 runs until SIGTERM");
   app.add_option("--max-stall-ms", options.max_stall_ms);
   CLI11_PARSE(app, argc, argv);

@@ -180,10 +180,9 @@ void check_server(const Plan& plan, Report& report) {
     }
     report.server_output = trial.end_of_output();
   } catch (const Error& error) {
-    report.server.push_back(
-        {"program", Grade::kObstacle, error.what(),
-         "A guest is a dynamically linked program, not in Go, that its user may run. For a "
-         "script, name the interpreter."});
+    report.server.push_back({"program", Grade::kObstacle, error.what(),
+                             "A guest is a dynamically linked program that its user may run. For a "
+                             "script, name the interpreter."});
   }
 }
 

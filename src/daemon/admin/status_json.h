@@ -13,7 +13,7 @@ struct MachineStatus {
   int guest_pid = 0;
   std::string kept_files;  // the name of the set that its guest was started from, if it is known
   replica::Release release;
-  uint64_t outdated_files = 0;  // of those, how many the disk has in another version
+  uint64_t outdated_files = 0;  // of the kept files, how many the disk has in another version
   launch::Remarks remarks;
   guest::Neglect neglect = guest::Neglect::kNone;
   std::vector<std::string> advice;  // of the machine's own, beside the guest's

@@ -127,6 +127,7 @@ void Guests::launch(One& one, const replica::NextGuest& next, Options options,
   // A disk is about to have a checkpoint that only these files can run.
   one.origin.secure_files();
   one.process->watch_cores();
+  dirty::fill_page_tables(*one.process);
   one.protection.emplace(*one.process, config_.checkpoint.tracking);
 }
 

@@ -27,9 +27,10 @@ bool Intake::read(Time now) {
   for (size_t count = 0; count < kMaxFramesAtOnce && must_read(); ++count) {
     auto frame = port_.receive();
     if (!frame) {
-      if (traffic) resting_until_ = now + link_.gather();
+      if (traffic) resting_until_ = now + link_.gather(gathering_.after(frames_, now));
       break;
     }
+    ++frames_;
     traffic |= !is_probe(frame->bytes);  // the gateway probe is not worth spinning for
     if (frame->vlan_tagged) {
       ++tagged_;

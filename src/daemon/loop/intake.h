@@ -1,6 +1,7 @@
 // Reads the packet port for the node.
 #pragma once
 
+#include "daemon/loop/gathering.h"
 #include "daemon/loop/link.h"
 #include "io/packet/packet_port.h"
 
@@ -8,8 +9,8 @@ namespace abreast::daemon {
 
 class Intake {
  public:
-  Intake(io::PacketPort& port, Link& link, replica::Node& node)
-      : port_(port), link_(link), node_(node) {}
+  Intake(io::PacketPort& port, Link& link, replica::Node& node, bool spins)
+      : port_(port), link_(link), node_(node), gathering_(spins) {}
 
   // Says whether there was any traffic. `now` is the node's time, however long ago it was read.
   bool read(Time now);
@@ -23,6 +24,8 @@ class Intake {
   io::PacketPort& port_;
   Link& link_;
   replica::Node& node_;
+  Gathering gathering_;
+  uint64_t frames_ = 0;
   uint64_t tagged_ = 0;
   Time resting_until_{};
 };

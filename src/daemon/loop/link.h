@@ -68,14 +68,16 @@ class Link {
   void stop_feed() {
     if (feed_) feed_->stop();
   }
-  void throttle_feed(bool throttled) {
-    if (feed_) feed_->throttle(throttled);
+  void pace_feed(checkpoint::FeedPace pace) {
+    if (feed_) feed_->set_pace(pace);
   }
   replica::Warmth fed_spare() const;
   uint64_t fed_bytes() const { return fed_earlier_bytes_ + (feed_ ? feed_->sent_bytes() : 0); }
 
   // How long clients' packets should gather, so that they cross the link together.
-  Duration gather() const { return gather_; }
+  Duration gather(Duration for_load) const {
+    return config_.link.gather ? gather_ : std::max(gather_, for_load);
+  }
   Duration distance() const { return distance_; }  // see replica::LinkPort
 
   // What to poll, and whether there is more to deliver even if nothing is ready.

@@ -69,7 +69,8 @@ class Loop {
   const config::Config& config_;
   RealEnvironment environment_;
   replica::Node node_;
-  Intake intake_{environment_.port(), environment_.link(), node_};
+  Intake intake_{environment_.port(), environment_.link(), node_,
+                 config_.machine.spin > Duration{}};
   std::array<pollfd, kWatchedCount> watched_{};
   Buffer record_;
   std::optional<io::PcapWriter> capture_;

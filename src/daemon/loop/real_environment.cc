@@ -12,7 +12,6 @@
 #include "daemon/loop/settings.h"
 #include "io/packet/overlay.h"
 #include "protocol/flow/tuning.h"
-#include "protocol/store/log_reader.h"
 
 namespace abreast::daemon {
 
@@ -79,7 +78,7 @@ void RealEnvironment::take_up_next_guest() {
 
 dirty::TrackedImage& RealEnvironment::image() {
   if (image_) return *image_;
-  preloading_ = {};
+  preloader_.reset();
   image_.emplace(guest(), shadow_.bytes(), config_.checkpoint.tracking);
   if (config_.checkpoint.patch_stores) {
     // A trial is too slow for any store to be frequent, and should try as many as it can.
@@ -90,6 +89,15 @@ dirty::TrackedImage& RealEnvironment::image() {
   return *image_;
 }
 
+dirty::TrackedImage& RealEnvironment::joiners_image() {
+  const std::unique_ptr<Preloader> preloader = std::move(preloader_);
+  if (!preloader) return image();
+  preloader->stop();
+  dirty::TrackedImage& made = image();
+  preloader->hand_over(journal_.value());
+  return made;
+}
+
 void RealEnvironment::start_image(Role role, uint64_t epoch) {
   // Its guest is now known to be like the service's. A fleet has other services: see FleetFiles.
   if (role == Role::kReceiver && !config_.in_fleet()) origin().prune();
@@ -97,7 +105,10 @@ void RealEnvironment::start_image(Role role, uint64_t epoch) {
       !memory_.has_room_for_shadow_of(guest().resident_bytes()))
     return link_.fail(kNoRoomForShadow);
   uses_shadow_ = true;
-  link_.start_image(std::bind_front(&RealEnvironment::image, this), role, epoch);
+  link_.start_image(std::bind_front(role == Role::kReceiver ? &RealEnvironment::joiners_image
+                                                            : &RealEnvironment::image,
+                                    this),
+                    role, epoch);
 }
 
 void RealEnvironment::start_image_alone(Role role) {
@@ -108,18 +119,9 @@ void RealEnvironment::start_image_alone(Role role) {
 }
 
 // A shadow that has been used is at least as good already.
-void RealEnvironment::preload_shadow() try {
-  if (image_ || std::exchange(uses_shadow_, true)) return;
-  preloading_ = std::jthread([this](const std::stop_token& stop) {
-    try {
-      dirty::ThreadPool pool(config_.machine.spin);
-      store::LogReader log(store(), shadow_.bytes(), pool);
-      while (!log.is_done() && !stop.stop_requested()) log.read_frames();
-    } catch (const std::exception& error) {
-      spdlog::warn("This machine's disk is no help to its join: {}", error.what());
-    }
-  });
-} catch (const std::system_error&) {  // It has no thread to spare, and the join only takes longer.
+void RealEnvironment::preload_shadow() {
+  if (!image_ && !std::exchange(uses_shadow_, true))
+    preloader_ = std::make_unique<Preloader>(store(), shadow_.bytes(), config_.machine.spin);
 }
 
 const store::Status& RealEnvironment::store_status() {
@@ -162,7 +164,7 @@ void RealEnvironment::hang_up() {
 
 void RealEnvironment::discard_shadow() {
   if (image_) return;
-  preloading_ = {};
+  preloader_.reset();
   or_throw(madvise(shadow_.bytes().data(), shadow_.bytes().size(), MADV_DONTNEED),
            "clear the shadow");
 }

@@ -5,6 +5,7 @@
 #include "daemon/loop/kept_record.h"
 #include "daemon/loop/link.h"
 #include "daemon/loop/memory_watch.h"
+#include "daemon/loop/preloader.h"
 #include "daemon/loop/restart_order.h"
 #include "daemon/loop/stop_order.h"
 #include "daemon/loop/upkeep.h"
@@ -62,7 +63,9 @@ class RealEnvironment final : public replica::Environment {
     guest().guard_cut(batch, runaway_threads, deadlocks);
   }
   void ask_guest(const wire::FileQuestion& question) override { guest().ask(question); }
-  std::optional<Duration> guest_processor_time() override { return guest().processor_time(); }
+  std::optional<Duration> guest_processor_time() override {
+    return guest().processor_time_of_all_cores();
+  }
   bool guest_has_room(size_t records, size_t bytes) override;
   void write_to_guest(std::initializer_list<Bytes> record) override;
   void publish_to_guest() override { guest().publish(); }
@@ -102,7 +105,7 @@ class RealEnvironment final : public replica::Environment {
     start_receiving_image(epoch);
   }
   void review_image() override { link_.command_image({Order::kReview}); }
-  void set_guest_rests(bool rests) override {
+  void set_twin_rests(bool rests) override {
     link_.command_image({rests ? Order::kRest : Order::kWake});
   }
   void install_image() override { link_.command_image({Order::kInstall}); }
@@ -112,7 +115,7 @@ class RealEnvironment final : public replica::Environment {
   void reverse_image(uint64_t epoch) override { link_.turn(epoch); }
 
   void start_feeding(uint64_t epoch) override { link_.start_feeding(image(), epoch); }
-  void throttle_feed(bool throttled) override { link_.throttle_feed(throttled); }
+  void pace_feed(checkpoint::FeedPace pace) override { link_.pace_feed(pace); }
   replica::Warmth fed_spare() override { return link_.fed_spare(); }
 
   void open_store(uint64_t lineage, const std::vector<uint64_t>& ended) override {
@@ -181,6 +184,7 @@ class RealEnvironment final : public replica::Environment {
 
   void keep_interface() const;
   dirty::TrackedImage& image();
+  dirty::TrackedImage& joiners_image();
   void start_image(Role role, uint64_t epoch);
   void start_image_alone(Role role);
   store::Store& store() { return store_thread_.value().store(); }
@@ -206,13 +210,13 @@ class RealEnvironment final : public replica::Environment {
   std::optional<disk::RingThread> ring_thread_;    // likewise, since the mode may have been changed
   store::Status store_status_;
   uint64_t store_changes_ = 0;
-  std::optional<store::Journal> journal_;     // likewise; it comes and goes with the next
+  std::optional<store::Journal> journal_;     // likewise; made anew with each `image_`
   std::optional<dirty::TrackedImage> image_;  // made when first needed
   bool expects_warm_joiner_ = false;
   bool uses_shadow_ = false;
-  std::jthread preloading_;  // only while there is no image
-  Link link_;                // after the image, which its thread uses
-  Upkeep upkeep_;            // and after the link
+  std::unique_ptr<Preloader> preloader_;  // only while there is no image
+  Link link_;                             // after the image, which its thread uses
+  Upkeep upkeep_;                         // and after the link
 };
 
 }  // namespace abreast::daemon

@@ -13,9 +13,10 @@ namespace {
 // Sending a whole image at each checkpoint takes far longer than any promise allows.
 constexpr Duration kHoldLimitWhenVerifying = 60s;
 constexpr size_t kHeaderBytes = 40;  // IP's and TCP's
-constexpr size_t kLeastSenderThreads = 2;
-constexpr size_t kMostSenderThreads = 6;
-constexpr size_t kCoresForEachSender = 4;
+constexpr size_t kMostSenderThreads = 8;
+
+// A burst wakes them all, and they must not crowd the main loop out.
+size_t affordable_senders(size_t cores) { return std::min(cores / 2, 2 + cores / 8); }
 
 // Locally administered, and the same after a restart, but different for each machine and service.
 wire::MacAddress own_mac(const config::Config& config) {
@@ -122,15 +123,18 @@ launch::GuestProcess::Options guest_options(const config::Config& config, size_t
 }
 
 io::PacketPort::Options port_options(const config::Config& config) {
-  // A machine that can't afford to spin has no cores to spare for sending either. But only a
-  // thread can wait for its frames' turn.
-  bool spins = config.machine.spin > Duration{};
-  size_t limit = config.service.max_frames_per_s;
-  size_t least_threads = limit > 0 ? 1 : 0;
-  size_t threads =
-      std::clamp(usable_cores() / kCoresForEachSender, kLeastSenderThreads, kMostSenderThreads);
-  return {own_mac(config), spins ? threads : least_threads,           config.machine.spin,
-          limit,           config.limits[guest::Limit::kConnections], shared_mac(config)};
+  // Waking a thread that doesn't spin costs as much as sending one frame. But only a thread can
+  // wait for its frames' turn.
+  const size_t limit = config.service.max_frames_per_s;
+  const size_t least_threads = limit > 0 || config.machine.spin > Duration{} ? 1 : 0;
+  return {.mac = own_mac(config),
+          .sender_threads =
+              std::clamp(affordable_senders(usable_cores()), least_threads, kMostSenderThreads),
+          .sender_spin = config.machine.spin,
+          .max_frames_per_s = limit,
+          .connections = config.limits[guest::Limit::kConnections],
+          .shared_mac = shared_mac(config),
+          .sends_light_load_itself = least_threads == 0};
 }
 
 }  // namespace abreast::daemon

@@ -13,7 +13,7 @@ namespace {
 constexpr size_t kMostDrawnBytes = 256;
 constexpr uint32_t kContendedMutex = 2;  // as glibc marks it
 // Some 10 µs, which is about what it costs to wait on core 0 and be woken.
-constexpr uint64_t kTicksToAwaitMutex = 30'000;
+constexpr int64_t kTicksToAwaitMutex = 30'000;
 
 Parcel& own_parcel() { return parcels().of_cores[machine().core]; }
 
@@ -73,6 +73,7 @@ long receive_pieces(int fd, const iovec* vectors, size_t count, int flags) {
     after.has_found_nothing = true;
     return commit(index, before, after) ? -EAGAIN : kNotHere;
   }
+  if (own_parcel().is_asked_to_give_way) return kNotHere;
   after.read_bytes +=
       buffers.fill_from(Bytes(lease.bytes).first(lease.unread_bytes).subspan(before.read_bytes));
   return commit(index, before, after) ? after.read_bytes - before.read_bytes : kNotHere;
@@ -148,8 +149,8 @@ long futex(const volatile uint32_t* word, int operation, uint32_t value, const t
   if (command == FUTEX_WAKE)
     return anyone_may_be_interested(const_cast<const uint32_t*>(word)) ? kNotHere : 0;
   if (command != FUTEX_WAIT || value != kContendedMutex || timeout != nullptr) return kNotHere;
-  for (const uint64_t began = __builtin_ia32_rdtsc(); *word == value; __builtin_ia32_pause()) {
-    if (__builtin_ia32_rdtsc() - began > kTicksToAwaitMutex) return kNotHere;
+  for (const int64_t began = ticks(); *word == value; __builtin_ia32_pause()) {
+    if (ticks() - began > kTicksToAwaitMutex) return kNotHere;
   }
   return -EAGAIN;
 }

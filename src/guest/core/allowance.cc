@@ -4,6 +4,7 @@
 
 #include "guest/core/clock.h"
 #include "guest/core/machine.h"
+#include "guest/core/own_timer.h"
 #include "guest/core/window.h"
 
 namespace abreast::guest::allowance {
@@ -25,9 +26,7 @@ void look_again_before_using(uint64_t room_bytes) {
 }  // namespace
 
 void start_looking() {
-  sigevent event{.sigev_signo = kSignal, .sigev_notify = SIGEV_SIGNAL};
-  or_die(kernel(SYS_timer_create, CLOCK_MONOTONIC, &event, &machine().allowance_timer),
-         "create a timer");
+  create_own_timer(CLOCK_MONOTONIC, kSignal, machine().allowance_timer);
   look_again_before_using(UINT64_MAX);
 }
 

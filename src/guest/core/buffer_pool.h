@@ -27,6 +27,15 @@ struct BufferPool {
     return std::min({wanted, draining, gauge(kLimit).room() / kShares});
   }
 
+  // The same for a buffer that only wants to fill a long path. Its bytes change with each round
+  // trip, and checkpoints must keep up with that, so all such buffers share a small part of the
+  // pool. It should want no more than most_on_path().
+  static size_t share_for_long_path(size_t wanted) {
+    constexpr size_t kParts = 16;
+    const size_t part = gauge(kLimit).limit / kParts;
+    return std::min(wanted, part - std::min<size_t>(part, gauge(kLimit).used));
+  }
+
   // Says that a buffer had less than it wanted because of the pool.
   static void count_refusal() { ++gauge(kLimit).refusals; }
 
@@ -43,6 +52,13 @@ struct BufferPool {
     uint32_t bytes_ = 0;
   };
 };
+
+// What 140 MB/s put on a path with this round trip. Anything beyond the path's own bytes waits in
+// the pair's queues, ahead of other clients' answers.
+inline size_t most_on_path(int64_t round_trip_ns) {
+  constexpr int64_t kNsPerByte = 7;
+  return std::max<int64_t>(round_trip_ns, 0) / kNsPerByte;
+}
 
 // The part of `bytes` that a buffer with that floor has to borrow.
 inline size_t beyond(size_t floor, size_t bytes) { return bytes - std::min(bytes, floor); }

@@ -80,11 +80,17 @@ void replace(uint8_t& byte, uint8_t value) {
 
 void set_counter(int mode) { or_die(kernel(SYS_prctl, PR_SET_TSC, mode), "trap RDTSC"); }
 
+// It fails where Linux has sealed them.
+bool protect_kernels_times(int protection) {
+  return kernel(SYS_mprotect, own().kernels_times, own().kernels_times_bytes, protection) == 0;
+}
+
 // A fault is slower than its instruction, so nothing is trapped where that can't be of use.
 void set_traps() {
   if (control().chance_sites.is_wanted == 0 || repeats() == wire::Repeats::kNever) return;
   own().traps_counter = true;
   set_counter(PR_TSC_SIGSEGV);
+  protect_kernels_times(PROT_NONE);
   const auto sites = std::span(control().chance_sites.sites).first(control().chance_sites.count);
   own().has_read_all_code &=
       std::ranges::count(sites, Verdict::kUnknown, &ChanceSites::Site::verdict) == 0;
@@ -165,13 +171,23 @@ void give(uint64_t draw) {
 }
 
 wire::Repeats repeats() {
-  if (own().is_unrepeatable || cores::are_several() || injecting(Inject::kAll))
-    return wire::Repeats::kNever;
+  if (own().is_unrepeatable || own().reads_kernels_times) return wire::Repeats::kNever;
+  if (cores::are_several() || injecting(Inject::kAll)) return wire::Repeats::kNever;
   return own().has_read_all_code && !has_new_code ? wire::Repeats::kExactly
                                                   : wire::Repeats::kAsFarAsSeen;
 }
 
 Bytes draws() { return bytes_of(own().draws).first(own().drawn * sizeof(uint64_t)); }
+
+void note_kernels_times(uintptr_t begin, uintptr_t end) {
+  own().kernels_times = begin;
+  own().kernels_times_bytes = end - begin;
+}
+
+bool give_back_kernels_times(uintptr_t fault_address) {
+  return own().traps_counter && fault_address - own().kernels_times < own().kernels_times_bytes &&
+         !std::exchange(own().reads_kernels_times, true) && protect_kernels_times(PROT_READ);
+}
 
 bool emulate(mcontext_t& context) {
   constexpr greg_t kGeneralProtectionFault = 13;

@@ -18,6 +18,9 @@ struct State {
   bool has_read_all_code;  // that the server started with
   bool has_set_traps;
   bool traps_counter;
+  uintptr_t kernels_times;  // where the pages are that the vDSO would read
+  size_t kernels_times_bytes;
+  bool reads_kernels_times;
   // The rest is of the present batch.
   bool is_unrepeatable;
   size_t given;
@@ -39,6 +42,10 @@ void give(uint64_t draw);
 // As in wire::Consumed.
 wire::Repeats repeats();
 Bytes draws();
+
+// With the log those pages can't be read. The first fault there gives them back, and ends the log.
+void note_kernels_times(uintptr_t begin, uintptr_t end);
+bool give_back_kernels_times(uintptr_t fault_address);
 
 // For a general protection fault. Says whether that was one of those instructions.
 bool emulate(mcontext_t& context);

@@ -4,7 +4,9 @@
 #include <new>
 #include <utility>
 
+#include "guest/core/cores.h"
 #include "guest/core/heap.h"
+#include "guest/core/noted.h"
 
 namespace abreast::guest {
 namespace {
@@ -29,9 +31,11 @@ struct ChunkQueue::Chunk {
 void ChunkQueue::add_chunk(size_t for_bytes) {
   size_t wanted = sizeof(Chunk) + for_bytes;
   size_t block = empty() && wanted <= kMaxShortChunkBytes ? heap::block_bytes(wanted) : kChunkBytes;
-  auto* chunk = new (heap::allocate(block)) Chunk;
+  // Several cores free requests out of order, so the free ones come to lie in many pages.
+  void* memory = cores::are_several() ? heap::allocate_noted_buffer(block) : heap::allocate(block);
+  auto* chunk = &noted(*new (memory) Chunk);
   chunk->capacity = block - sizeof(Chunk);
-  chunk->next = empty() ? chunk : std::exchange(last_->next, chunk);
+  chunk->next = empty() ? chunk : std::exchange(noted(*last_).next, chunk);
   last_ = chunk;
 }
 
@@ -40,7 +44,8 @@ void ChunkQueue::append(Bytes bytes) {
     if (empty() || last_->end == last_->capacity) add_chunk(bytes.size());
     size_t count = std::min<size_t>(bytes.size(), last_->capacity - last_->end);
     std::memcpy(last_->data() + last_->end, bytes.data(), count);
-    last_->end += count;
+    note(last_->data() + last_->end, count);
+    noted(*last_).end += count;
     size_ += count;
     bytes = bytes.subspan(count);
   }
@@ -60,11 +65,11 @@ void ChunkQueue::peek(MutableBytes destination, size_t skip) const {
 void ChunkQueue::drop(size_t count) {
   size_ -= count;
   while (count > 0 && count >= last_->next->size()) {
-    Chunk* emptied = std::exchange(last_->next, last_->next->next);
+    Chunk* emptied = std::exchange(noted(*last_).next, last_->next->next);
     count -= emptied->size();
-    heap::release(emptied, sizeof(Chunk) + emptied->capacity);
+    heap::release_buffer(emptied, sizeof(Chunk) + emptied->capacity);
   }
-  if (count > 0) last_->next->begin += count;
+  if (count > 0) noted(*last_->next).begin += count;
 }
 
 }  // namespace abreast::guest

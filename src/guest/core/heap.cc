@@ -20,6 +20,8 @@ namespace {
 constexpr size_t kMinBlockBytes = 32;
 constexpr size_t kRunBytes = 192 << 10;  // a multiple of every block size
 constexpr size_t kPrefetchedBytes = 384;
+// The rest is for connections, which gain most from it.
+constexpr size_t kMostNotedBytesOfBuffers = kNotedBytes / 8;
 
 struct Link {
   Link* next;
@@ -35,6 +37,7 @@ using SizeClasses = std::array<SizeClass, 2 * std::bit_width(kMaxBlockBytes) + 2
 SizeClasses plain_classes;
 SizeClasses noted_classes;
 size_t noted_bytes_taken = 0;
+size_t buffers_noted_bytes = 0;
 size_t touched = 0;
 
 SizeClass& class_of(SizeClasses& classes, size_t block) {
@@ -75,6 +78,12 @@ void* take_block(SizeClasses& classes, size_t bytes, std::byte* (*take_fresh_run
   return std::exchange(blocks.fresh, blocks.fresh + block);
 }
 
+void put_back(void* block, size_t bytes) {
+  bool from_noted = is_noted(reinterpret_cast<uintptr_t>(block));
+  SizeClass& blocks = class_of(from_noted ? noted_classes : plain_classes, block_bytes(bytes));
+  blocks.free = new (block) Link{blocks.free};
+}
+
 }  // namespace
 
 // Blocks are a power of two in size, or three quarters of one.
@@ -92,11 +101,23 @@ void* allocate_noted(size_t bytes) {
   return block != nullptr ? block : allocate(bytes);
 }
 
+void* allocate_noted_buffer(size_t bytes) {
+  void* block = take_block(noted_classes, bytes, [] {
+    if (buffers_noted_bytes >= kMostNotedBytesOfBuffers) return static_cast<std::byte*>(nullptr);
+    buffers_noted_bytes += kRunBytes;
+    return take_noted_run();
+  });
+  return block != nullptr ? block : allocate(bytes);
+}
+
 void release(void* block, size_t bytes) {
-  bool from_noted = is_noted(reinterpret_cast<uintptr_t>(block));
-  SizeClass& blocks = class_of(from_noted ? noted_classes : plain_classes, block_bytes(bytes));
   note(block, bytes);
-  blocks.free = new (block) Link{blocks.free};
+  put_back(block, bytes);
+}
+
+void release_buffer(void* block, size_t bytes) {
+  note(block, sizeof(Link));
+  put_back(block, bytes);
 }
 
 size_t touched_bytes() { return touched; }

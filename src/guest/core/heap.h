@@ -19,6 +19,9 @@ void* allocate(size_t bytes);
 // The same, but from noted memory while that lasts. The caller must keep the rule of noted.h.
 void* allocate_noted(size_t bytes);
 void release(void* block, size_t bytes);
+// For a block of which little may be used, so these two note none of it for the caller.
+void* allocate_noted_buffer(size_t bytes);
+void release_buffer(void* block, size_t bytes);
 // About how much of the image the heap has filled, free blocks included.
 size_t touched_bytes();
 

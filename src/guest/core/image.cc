@@ -8,6 +8,7 @@
 #include <charconv>
 #include <string_view>
 
+#include "guest/core/chance.h"
 #include "guest/core/code_copies.h"
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
@@ -111,6 +112,7 @@ void move_if_state(std::string_view line) {
   uintptr_t end = 0;
   const char* permissions = parse_addresses(line, begin, end);
   if (begin == kMachineAddress || begin == kControlAddress) return;
+  if (line.ends_with("[vvar]")) chance::note_kernels_times(begin, end);
   int protection = kReadWrite | (permissions[2] == 'x' ? PROT_EXEC : 0);
   if (line.ends_with("[stack]")) {
     move_mapping(end - kStackBytes, begin, end, protection);

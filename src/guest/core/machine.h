@@ -152,6 +152,8 @@ struct Machine {
   int64_t left_at_ticks;
   std::array<int, kMaxCores + 1> core_pids;
   std::array<int64_t, kMaxCores + 1> interrupted_at_ns;
+  std::array<int64_t, kMaxCores + 1> answered_at_ticks;  // by the thread that has that core
+  int64_t progressed_at_ticks;                           // see watchdog::begin_batch()
 };
 
 inline Machine& machine() { return *reinterpret_cast<Machine*>(kMachineAddress); }
@@ -163,6 +165,8 @@ void call_on_machine_stack(void (*function)());
 
 // This machine's monotonic clock. Nothing that the server can see should depend on it.
 int64_t real_time_ns();
+// Likewise, and cheaper. There are 2 to 3 in a nanosecond.
+inline int64_t ticks() { return static_cast<int64_t>(__builtin_ia32_rdtsc()); }
 void pause_briefly();
 
 // Works through the host's ProtectionQueue: its urgent part, and the rest until there is work.

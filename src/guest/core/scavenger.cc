@@ -139,7 +139,7 @@ class Scavenger final : public Timer {
     };
     uintptr_t page = window::next_existing(begin, stretch.upper());
     while (page < stretch.upper()) {
-      bool is_garbage = window::is_unused(page) || is_zeros(page);
+      bool is_garbage = window::is_unused(page) || (!is_about_to_be_stack(page) && is_zeros(page));
       if (page != end || is_garbage != run_is_garbage || end - begin == HoleQueue::kMaxHoleBytes) {
         end_run();
         begin = page;
@@ -153,6 +153,14 @@ class Scavenger final : public Timer {
     }
     end_run();
     return page;
+  }
+
+  // A thread's call stack may be memory that was freed before. It can grow into a page of zeros
+  // between the look at that page and its punch.
+  static bool is_about_to_be_stack(uintptr_t page) {
+    constexpr uintptr_t kReachBytes = 2 * kPageBytes;
+    const auto frame = reinterpret_cast<uintptr_t>(__builtin_frame_address(0));
+    return page <= frame && frame - page < kReachBytes;
   }
 
   // Not through the mapping, which may be protected.

@@ -23,8 +23,13 @@ void note_transfer(const File& file, Errand errand) {
 }
 
 File* find_file_to_read(int fd) {
-  if (cores::are_several()) leases::note_read(fd);
-  return find_file(fd);
+  File* file = find_file(fd);
+  if (!cores::are_several()) return file;
+  const bool has_requests =
+      file != nullptr && file->kind == File::Kind::kSocket && file->unread_bytes() > 0;
+  if (has_requests && give_way()) file = find_file(fd);  // another thread may have closed it
+  leases::note_read(fd);
+  return file;
 }
 
 // However the wait ends, the bytes that have come so far are the result.

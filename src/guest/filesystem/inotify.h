@@ -17,7 +17,7 @@ namespace inotify {
 void tell(Node& node, uint32_t event);
 // Tells only those who watch `node` itself. After IN_DELETE_SELF, nobody does.
 void tell_own(Node& node, uint32_t event);
-// Tells those who watch `folder`, of `node`'s name there. IN_MOVED_TO must follow IN_MOVED_FROM.
+// Tells those who watch `folder`, of a name there. IN_MOVED_TO must follow IN_MOVED_FROM.
 void tell_of_name(Node& folder, std::string_view name, bool is_folder, uint32_t event);
 
 }  // namespace inotify

@@ -132,6 +132,7 @@ bool is_fatal(int fault) {
 void on_fault(int signal, siginfo_t* details, void* context) {
   // Only the kernel can give a positive code.
   if (details->si_code <= 0) return drop_stray_signal(signal, details, context);
+  if (chance::give_back_kernels_times(reinterpret_cast<uintptr_t>(details->si_addr))) return;
   if (abandon_local_call(registers_of(context))) return;
   if (machine().core == 0 &&
       resolve.any(*details, static_cast<ucontext_t*>(context)->uc_mcontext)) {

@@ -54,8 +54,6 @@ void take_duplicate_ack(ControlBlock& block) {
 
 void take_progress(Connection& connection, uint32_t acknowledgement) {
   ControlBlock& block = connection.block;
-  block.congestion.on_progress(acknowledgement - block.acknowledged_end, block.mss,
-                               block.was_rewound);
   block.acknowledged_end = acknowledgement;
   drop_acknowledged(connection);
   if (!precedes(acknowledgement, block.recovery_end)) {
@@ -64,13 +62,39 @@ void take_progress(Connection& connection, uint32_t acknowledgement) {
   }
 }
 
+// What it shows to be lost is sent at the flush.
+void take_selective_ack(Connection& connection, Download& download, const Segment& segment) {
+  ControlBlock& block = connection.block;
+  RetransmissionQueue& queue = block.unacknowledged;
+  if (precedes(segment.acknowledgement, block.acknowledged_end)) return;
+  const uint32_t arrived_bytes = download.scoreboard.take_ack(
+      queue, segment.acknowledgement, block.sent_end, segment.options().sack_edges);
+  while (queue.next_due() != nullptr && download.scoreboard.has_passed(*queue.next_due()))
+    queue.mark_sent();
+  download.losses.on_arrival(arrived_bytes);
+  download.losses.on_frontier(download.scoreboard.frontier(segment.acknowledgement));
+  download.buffer.on_ack(segment.acknowledgement);
+  // After a timeout one ACK may cover much that had arrived long before.
+  block.congestion.on_arrival(
+      block.was_rewound ? std::min(arrived_bytes, 2U * block.mss) : arrived_bytes,
+      connection.outstanding(), block.mss);
+  if (segment.acknowledgement != block.acknowledged_end)
+    take_progress(connection, segment.acknowledgement);
+}
+
 void take_ack(Connection& connection, const Segment& segment) {
   ControlBlock& block = connection.block;
   auto edge = [&] { return block.window_acknowledgement + block.peer_window; };
   const uint32_t last_edge = edge();
   take_window(block, segment);
-  if (precedes(block.acknowledged_end, segment.acknowledgement))
+  if (Download* download = connection.download()) [[unlikely]] {
+    return take_selective_ack(connection, *download, segment);
+  }
+  if (precedes(block.acknowledged_end, segment.acknowledgement)) {
+    block.congestion.on_progress(segment.acknowledgement - block.acknowledged_end, block.mss,
+                                 block.was_rewound);
     return take_progress(connection, segment.acknowledgement);
+  }
   const bool is_duplicate = segment.end() == segment.sequence && edge() == last_edge &&
                             segment.acknowledgement == block.acknowledged_end &&
                             block.sent_end != block.acknowledged_end;
@@ -184,7 +208,8 @@ void take_segment(Connection& connection, Segment& segment) {
   send_due(connection);
   // RFC 6582: with the host cutting segments anew, even one lost packet is often two of ours. The
   // repeat waits for the flush, since the next ACK of the batch may show that nothing was lost.
-  if (progresses && block.recovery_end != block.acknowledged_end && !block.was_rewound)
+  if (progresses && block.recovery_end != block.acknowledged_end && !block.was_rewound &&
+      !connection.has_download)
     repeat_oldest(block);
 }
 

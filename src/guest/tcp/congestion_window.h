@@ -9,7 +9,8 @@
 
 namespace abreast::guest::tcp {
 
-// Reno (RFC 5681), counting bytes (RFC 3465).
+// Reno (RFC 5681), counting bytes (RFC 3465). A Download grows and shrinks by shares instead, as
+// Scalable TCP does, since one segment for each round trip would take minutes to fill a long path.
 class CongestionWindow {
  public:
   static constexpr uint32_t kInitialSegments = 10;
@@ -46,6 +47,25 @@ class CongestionWindow {
     bytes_ = threshold_ + kDuplicatesOfLoss * mss;
     is_inflated_ = true;
   }
+
+  // These three are for a Download.
+  void prolong_slow_start(uint32_t bytes) {
+    if (threshold_ == kSendBufferBytes) threshold_ = bytes;
+  }
+  // It grows no further than twice what there is to send.
+  void on_arrival(uint32_t arrived_bytes, uint32_t outstanding_bytes, uint32_t mss) {
+    if (bytes_ / 2 >= outstanding_bytes) return;
+    if (bytes_ < threshold_) return grow(std::min(arrived_bytes, threshold_ - bytes_));
+    const uint32_t price = std::min(bytes_, kArrivalsPerGrowth * mss);
+    credit_ += arrived_bytes;
+    grow(credit_ / price * mss);
+    credit_ %= price;
+  }
+  void on_congestion(uint32_t flight_bytes, uint32_t mss) {
+    threshold_ = std::max(std::min(bytes_, flight_bytes) / 10 * 7, 2 * mss);
+    restart_at(threshold_);
+  }
+
   void halve_threshold(uint32_t flight_bytes, uint32_t mss) {
     threshold_ = std::max(flight_bytes / 2, 2 * mss);
   }
@@ -69,6 +89,7 @@ class CongestionWindow {
 
  private:
   static constexpr uint8_t kDuplicatesOfLoss = 3;
+  static constexpr uint32_t kArrivalsPerGrowth = 16;
   static constexpr uint32_t kMostBytes = 1 << 30;  // TCP's widest window
 
   void grow(uint32_t bytes) { bytes_ = std::min(bytes_ + bytes, kMostBytes); }

@@ -4,6 +4,7 @@
 
 #include "guest/files/waiting.h"
 #include "guest/tcp/arrival.h"
+#include "guest/tcp/round_trip.h"
 #include "guest/tcp/stack.h"
 #include "guest/tcp/transmit.h"
 #include "protocol/wire/mount_address.h"
@@ -13,8 +14,7 @@ namespace {
 
 // What a segment that is kept out of order counts for, whatever its payload.
 constexpr size_t kKeptSegmentBytes = 2 << 10;
-// Also keeps the list short.
-constexpr size_t kMaxOutOfOrderBytes = 256 * kKeptSegmentBytes;
+constexpr size_t kMostGaps = 256;
 
 }  // namespace
 
@@ -70,20 +70,39 @@ long Connection::write(Buffers& buffers) {
   if (outstanding() == 0) note_sign_of_life(*this);
   size_t count = buffers.drain_to(unsent, beyond(outstanding(), send_limit()));
   if (buffers.remaining() > 0) {
-    awaits_room = true;
+    await_room();
     if (SendPool::under_pressure()) SendPool::count_refusal();
   }
   if (count == 0) return -EAGAIN;
+  if (outstanding() + count > Download::kLeastBytes && permits_sack && !has_download)
+    begin_download();
+  if (has_download) download()->buffer.on_write(block.acknowledged_end, written_end);
   written_end += count;
   update_loans();
   flush_later();
   return count;
 }
 
+void Connection::begin_download() {
+  own_tuning().download = new Download;
+  has_download = true;
+  block.congestion.prolong_slow_start(Download::kMostBytes);
+}
+
+void Connection::end_download() {
+  if (has_download) delete std::exchange(own_tuning().download, nullptr);
+  has_download = false;
+}
+
 // What is inside the client's window will drain. What is beyond it waits for the client to read, so
 // under pressure a client that doesn't read is left with the floor, and the others are not.
 size_t Connection::send_limit() const {
   size_t wanted = tuning().send_buffer_bytes;
+  if (has_download && wanted == kSendBufferBytes) {
+    const size_t useful = std::min(
+        {download()->buffer.wanted_bytes(), 2 * size_t{block.peer_window}, Download::kMostBytes});
+    wanted = std::max(wanted, SendPool::share_for_long_path(useful));
+  }
   if (size_t unsent_bytes = tuning().most_unsent_bytes) {
     // Twins differ in what is unsent, but not in what is beyond the window.
     wanted = std::min(wanted, block.peer_window + unsent_bytes);
@@ -93,6 +112,12 @@ size_t Connection::send_limit() const {
 }
 
 bool Connection::writable() const { return outstanding() <= send_limit() / 3 * 2; }
+
+void Connection::await_room() {
+  if (awaits_room) return;  // looking must not dirty the page
+  noted(*this).awaits_room = true;
+  flush_later();
+}
 
 uint32_t Connection::readiness() {
   uint32_t events = error != 0 ? uint32_t{EPOLLERR} : 0;
@@ -104,7 +129,7 @@ uint32_t Connection::readiness() {
   if (input_ended) events |= EPOLLIN | EPOLLRDHUP;
   if (input_ended && server_finished) events |= EPOLLHUP;
   if (server_finished || writable()) return events | EPOLLOUT;
-  if (!awaits_room) noted(*this).awaits_room = true;  // looking must not dirty the page
+  await_room();
   return events;
 }
 
@@ -180,8 +205,9 @@ size_t Connection::window_growth(bool reading) const {
   const int buffer_bytes = tuning().receive_buffer_bytes;
   const uint8_t shift = window_shift();
   const bool may_be_wide = shift != 0 && buffer_bytes >= Tuning{}.receive_buffer_bytes;
-  const size_t capacity = window.capacity(unread.size(), buffer_bytes, reading) +
-                          (may_be_wide ? window.capacity_for_upload() : 0);
+  const size_t capacity =
+      window.capacity(unread.size(), buffer_bytes, reading) +
+      (may_be_wide ? window.capacity_for_upload(round_trip::least_ns(*this)) : 0);
   return beyond(unread.size() + block.receive_window, capacity) >> shift << shift;
 }
 
@@ -229,7 +255,9 @@ size_t Connection::out_of_order_bytes() const {
 
 bool Connection::has_room_out_of_order() const {
   size_t wanted = out_of_order_bytes() + kKeptSegmentBytes;
-  return wanted <= ReceivePool::share(kMaxOutOfOrderBytes, wanted);
+  const size_t most_segments = std::max<size_t>(kMostGaps, block.receive_window / 1024);
+  return block.out_of_order.gaps() < kMostGaps &&
+         wanted <= ReceivePool::share(most_segments * kKeptSegmentBytes, wanted);
 }
 
 void Connection::update_loans() {

@@ -8,6 +8,7 @@
 
 #include "guest/core/entropy.h"
 #include "guest/tcp/control_block.h"
+#include "guest/tcp/download.h"
 #include "guest/tcp/paws.h"
 #include "guest/tcp/receive_buffer.h"
 #include "guest/tcp/receive_window.h"
@@ -59,6 +60,17 @@ class Connection final : public TcpSocket {
     return wire::is_mount(tuple.client) ? 0 : ReceiveWindow::kShift;
   }
   uint8_t window_shift() const { return block.scales_window ? offered_window_shift() : 0; }
+  // Null for most.
+  Download* download() const { return has_download ? tuning().download : nullptr; }
+  void end_download();
+  size_t most_bytes_in_flight() const {
+    if (!has_download) return kSendBufferBytes;
+    return std::clamp(download()->buffer.most_bytes(), kSendBufferBytes, Download::kMostBytes);
+  }
+  // The host knows all that the connection's next packet would tell it of the server.
+  bool is_reported() const {
+    return reported_end == written_end && reported_awaits_room == awaits_room;
+  }
   // Whether one more segment, of at most an MSS, may be kept out of order.
   bool has_room_out_of_order() const;
   // The server has called connect(), and the peer has not answered yet.
@@ -119,6 +131,7 @@ class Connection final : public TcpSocket {
   bool peer_awaits_ack : 1 = false;
   bool has_timestamps : 1 = false;
   bool permits_sack : 1 = false;
+  bool has_download : 1 = false;
 
   ReceiveWindow window;
 
@@ -136,6 +149,7 @@ class Connection final : public TcpSocket {
   uint16_t timed_segment_was_repeated : 1 = false;
   uint16_t timed_segment_met_failure : 1 = false;
   uint16_t unearned_repeats : 3 = 0;  // by its timer: see credit_acknowledged()
+  uint16_t reported_awaits_room : 1 = false;
   int64_t retransmit_at_ns = kNever;
   int64_t acknowledge_at_ns = kNever;
   int64_t quiet_since_ns = 0;
@@ -147,8 +161,10 @@ class Connection final : public TcpSocket {
 
  private:
   int segment_bytes() const override { return block.mss; }
+  void begin_download();
   size_t send_limit() const;
   bool writable() const;
+  void await_room();
   void finish_writing();
   void linger();
   void reopen_window();

@@ -33,6 +33,8 @@ struct ControlBlock {
   bool is_synchronized() const { return state >= State::kEstablished; }
   bool in_time_wait() const { return state == State::kTimeWait; }
   bool has_queued_fin() const { return state > State::kEstablished && state != State::kCloseWait; }
+  // What it repeats is a SYN, or a probe of a shut window.
+  bool only_probes() const { return in_handshake() || peer_window == 0; }
   bool delays_ack() const { return owed_ack == OwedAck::kDelayed; }
 
   // For an empty segment. After a probe the next number is beyond a shut window, and the client

@@ -32,6 +32,9 @@ void write_bytes(const ChunkQueue& queue, state::Writer& writer) {
 constexpr uint32_t kUsPerMean = kTickNs / 1000 / 8;
 constexpr uint32_t kUsPerDeviation = kTickNs / 1000 / 4;
 
+static_assert(ReceiveWindow::kShift == 6,
+              "Peers remember our window's shift through a deploy, but state::Connection lacks it");
+
 void describe_block(const ControlBlock& block, Form& form) {
   form.state = block.state;
   form.set(Form::kScalesWindow, block.scales_window);
@@ -87,8 +90,9 @@ void write_segments(const ControlBlock& block, state::Writer& writer) {
     if (kept == block.unacknowledged.due_tail()) queue = state::Segment::kToRepeat;
     writer.add(state::Segment{kept->sequence, queue, kept->flags}, kept->payload());
   }
-  for (KeptSegment* kept = block.out_of_order.first(); kept != nullptr; kept = kept->next)
-    writer.add(state::Segment{kept->sequence, state::Segment::kOutOfOrder}, kept->payload());
+  block.out_of_order.for_each([&](KeptSegment& kept) {
+    writer.add(state::Segment{kept.sequence, state::Segment::kOutOfOrder}, kept.payload());
+  });
 }
 
 void restore_segment(Connection& connection, const state::Segment& form, Bytes payload) {
@@ -141,6 +145,8 @@ Connection& restore(Stack& stack, const Form& form) {
   Focus focus(connection);
   connection.has_pcb = true;
   connection.block = restored_block(form);
+  // The host may have been told that of the old server, and must hear that it is over.
+  connection.reported_awaits_room = connection.outstanding() > kLeastSendBufferBytes / 2;
   return connection;
 }
 

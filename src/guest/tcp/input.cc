@@ -98,10 +98,12 @@ bool is_in_window(const ControlBlock& block, const Segment& segment) {
          segment.sequence - block.received_end <= block.receive_window;
 }
 
-bool has_plausible_ack(const ControlBlock& block, const Segment& segment) {
+bool has_plausible_ack(const Connection& connection, const Segment& segment) {
+  const ControlBlock& block = connection.block;
+  const size_t most_in_flight = connection.most_bytes_in_flight();
   if (block.is_syn_received()) return segment.acknowledgement == block.sent_end;
   uint32_t oldest =
-      block.acknowledged_end - std::min<uint32_t>(block.widest_peer_window, kSendBufferBytes);
+      block.acknowledged_end - std::min<uint32_t>(block.widest_peer_window, most_in_flight);
   return segment.acknowledgement - oldest <= block.sent_end - oldest;
 }
 
@@ -188,7 +190,7 @@ void receive_on(Connection& connection, Segment& segment) {
       challenge(connection);
     }
   } else if (segment.has(wire::kAck)) {
-    if (!has_plausible_ack(block, segment)) return challenge(connection);
+    if (!has_plausible_ack(connection, segment)) return challenge(connection);
     const auto timestamp = segment.timestamp();
     const bool is_timed = timestamp && connection.has_timestamps;
     if (is_timed && connection.paws.is_old_duplicate(*timestamp)) return challenge(connection);

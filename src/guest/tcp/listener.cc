@@ -147,7 +147,6 @@ long Listener::bind_ipv4(wire::Ipv4Address address, uint16_t port) {
   if (!is_loopback(address)) {
     return refuse("bind", "a guest has only the service's address", EADDRNOTAVAIL);
   }
-  remark_at_start("The server listens on a loopback address, where no client can reach it.");
   return take_port(address, port, false);
 }
 
@@ -169,6 +168,8 @@ long Listener::listen() {
   if (port_ == 0) take_port(address_, 0, !options.ipv6_only);
   if (collides(address_, port_)) return -EADDRINUSE;
   listening_ = true;
+  if (is_loopback(address_))
+    remark_at_start("The server listens on a loopback address, where no client can reach it.");
   if (!bound_link.is_linked()) return 0;
   control().listening_port = port_;
   stack().ports.server_has_listened = true;

@@ -59,9 +59,11 @@ void Output::send_packet(const wire::OutPacket& record, const wire::Tuple& tuple
 void Output::send_on(Connection& connection, uint8_t record_flags, uint32_t sequence, uint8_t flags,
                      Bytes tail) {
   // A report that changes nothing must not dirty the connection's page.
-  if (connection.reported_end != connection.written_end) {
+  if (!connection.is_reported()) {
     noted(connection).reported_end = connection.written_end;
+    connection.reported_awaits_room = connection.awaits_room;
   }
+  if (connection.awaits_room) record_flags |= wire::OutPacket::kAwaitsRoom;
   const ControlBlock& block = connection.block;
   const auto window = static_cast<uint16_t>(std::min<uint32_t>(block.offered_window, UINT16_MAX));
   send_packet(

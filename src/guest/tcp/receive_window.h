@@ -19,15 +19,20 @@ class ReceiveWindow {
   static constexpr size_t kLeastBytes = 16 << 10;
   // Of the window alone, until the client has proved to upload.
   static constexpr size_t kMostBytes = UINT16_MAX;
-  // An ACK waits for the disks, so an upload moves one window for each sync.
-  static constexpr uint8_t kShift = 3;
+  // Peers remember it through a deploy. So to change it, first add it to state::Connection.
+  static constexpr uint8_t kShift = 6;
+  // An ACK waits for the disks, so even a near upload moves only one window for each sync.
+  static constexpr size_t kNearUploadBytes = 8 * kMostBytes;
   static constexpr size_t kMostScaledBytes = kMostBytes << kShift;
 
+  // A leaky bucket. It leaks so slowly that one unscaled window in each second still fills it, or
+  // a client on a long path could never prove to upload.
   void count_arrival(size_t bytes) {
     constexpr int64_t kPeriodNs = 1 << 28;  // about a quarter of a second
-    auto period = static_cast<uint8_t>(now_ns() / kPeriodNs);
-    const bool goes_on = period == static_cast<uint8_t>(period_ + 1) && upload_bytes() > 0;
-    if (period != period_) arrived_bytes_ = goes_on ? upload_bytes() : 0;
+    constexpr uint8_t kLongestPause = 8;    // in periods
+    const auto period = static_cast<uint8_t>(now_ns() / kPeriodNs);
+    const auto passed = static_cast<uint8_t>(period - period_);
+    arrived_bytes_ = passed <= kLongestPause ? beyond(passed * kLeastBytes, arrived_bytes_) : 0;
     period_ = period;
     arrived_bytes_ = std::min(arrived_bytes_ + bytes, 2 * kMostScaledBytes);
   }
@@ -44,22 +49,27 @@ class ReceiveWindow {
   }
 
   // What a scaled window adds to that. Only plentiful memory is lent for it.
-  size_t capacity_for_upload() const {
+  size_t capacity_for_upload(int64_t round_trip_ns) const {
     if (upload_bytes() == 0) return 0;
-    return ReceivePool::share(std::min(upload_bytes(), kMostScaledBytes - kMostBytes), 0);
+    const size_t wanted = std::min(
+        {2 * upload_bytes(), most_on_path(round_trip_ns), kMostScaledBytes - 2 * kMostBytes});
+    return std::max(ReceivePool::share(std::min(upload_bytes(), kNearUploadBytes - kMostBytes), 0),
+                    ReceivePool::share_for_long_path(wanted));
   }
 
   // A scaled window is rounded up whenever `bytes` have arrived, or its edge would go back. Tiny
   // segments would then never shut it, so they get that only up to a limit.
   static bool may_round_up(size_t bytes, size_t unread_bytes) {
     return bytes >= 8U << kShift ||
-           unread_bytes < kLeastBytes + ReceivePool::share(2 * kMostScaledBytes, 0);
+           unread_bytes < kLeastBytes + ReceivePool::share(2 * kNearUploadBytes, 0);
   }
 
  private:
-  size_t upload_bytes() const { return beyond(4 * kMostBytes, arrived_bytes_); }
+  // With a higher threshold the window stands still for some round trips, and BBR takes that for
+  // the path's limit.
+  size_t upload_bytes() const { return beyond(kMostBytes, arrived_bytes_); }
 
-  uint32_t arrived_bytes_ : 24 = 0;  // in this period, and part of the last if that had an upload
+  uint32_t arrived_bytes_ : 24 = 0;  // the bucket's level
   uint32_t period_ : 8 = 0;
 };
 

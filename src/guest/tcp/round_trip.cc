@@ -67,6 +67,10 @@ void back_off(Connection& connection) {
   if (connection.backoff < kMostBackoff) ++connection.backoff;
 }
 
+int64_t least_ns(const Connection& connection) {
+  return (connection.block.round_trip.eight_means / 8 - 1) * kTickNs;
+}
+
 int64_t timeout_ns(const Connection& connection) {
   const auto [means, deviations] = connection.block.round_trip;
   return means / 8 * kTickNs + std::max(kMinTimeoutNs, deviations * kTickNs);

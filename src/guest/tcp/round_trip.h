@@ -20,6 +20,8 @@ std::optional<int64_t> take_ack(Connection& connection, uint32_t acknowledgement
 // Doubles the timeout, until a round trip has next been measured.
 void back_off(Connection& connection);
 
+// The mean, less what the ticks may have added to it. It can be negative.
+int64_t least_ns(const Connection& connection);
 // The timeout, without backoff.
 int64_t timeout_ns(const Connection& connection);
 

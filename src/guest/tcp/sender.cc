@@ -23,10 +23,6 @@ constexpr int64_t kWaitClassNs = 100 * kMillisecond;
 // Linux miscount its repeats for good: see journal/a-resend-echoes-no-timestamp.md.
 void forget_echo(Connection& connection) { noted(connection).echo = wire::Timestamps::kNoEcho; }
 
-bool only_probes(const Connection& connection) {
-  return connection.block.peer_window == 0 || connection.block.in_handshake();
-}
-
 void resend(Connection& connection) {
   Focus focus(connection);
   const ControlBlock& block = connection.block;
@@ -39,7 +35,7 @@ void resend(Connection& connection) {
     return connection.flush_later();
   }
   rewind(connection);
-  only_probes(connection) ? probe(connection) : transmit_regardless(connection);
+  block.only_probes() ? probe(connection) : transmit_regardless(connection);
   restart_retransmission_timer(connection);
   connection.unearned_repeats = 0;  // the fault was ours
   if (block.peer_window == 0 && !block.in_handshake())
@@ -67,7 +63,7 @@ size_t wait_class(const Connection& connection) {
 
 void retransmit(Connection& connection) {
   rewind(connection);
-  if (only_probes(connection)) return probe(connection);
+  if (connection.block.only_probes()) return probe(connection);
   forget_echo(connection);
   transmit_after_timeout(connection);
 }
@@ -78,7 +74,7 @@ void Sender::flush() {
     changed_.pop_front();
     Focus focus(connection);
     transmit(connection);
-    if (connection.reported_end != connection.written_end) {
+    if (!connection.is_reported()) {
       connection.stack().output.send_empty_segment(connection, EmptySegment::kQuietAck);
     }
     connection.stack().timers.arm_for_transmission(connection);

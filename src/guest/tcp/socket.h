@@ -12,8 +12,9 @@
 namespace abreast::guest::tcp {
 
 class Stack;
+struct Download;
 
-// Unless the server sets another. No more is ever in flight, whatever it sets.
+// Unless the server sets another. Only a Download has more in flight, whatever it sets.
 inline constexpr size_t kSendBufferBytes = 256 << 10;
 
 // Options that are on or off, and that nothing but is_on() needs to know of. They pass to other
@@ -61,7 +62,8 @@ struct Tuning : heap::Allocated {
   int traffic_class = 0;
   int time_to_live = 64;
   int fast_open_queue = 0;
-  uint32_t inode_number = 0;  // no option, but as seldom used
+  uint32_t inode_number = 0;     // no option, but as seldom used
+  Download* download = nullptr;  // likewise. Its connection owns it, until close_block()
 };
 
 class TcpSocket : public Socket {
@@ -69,7 +71,7 @@ class TcpSocket : public Socket {
   long set_option(int level, int name, Bytes value) override;
   long get_option(int level, int name, OptionRoom room) final;
 
-  // The one that it belongs to for life. There is only one so far.
+  // The one that it belongs to for life.
   Stack& stack() const;
 
   // A connection starts with those of its listener, or of the socket that it replaces.
@@ -89,6 +91,7 @@ class TcpSocket : public Socket {
  protected:
   // Each socket must call this in the end.
   void forget_tuning() { delete std::exchange(tuning_, nullptr); }
+  Tuning& own_tuning();
   virtual int segment_bytes() const;
   void write_options(state::Writer& writer) const;
   // In the socket's own family.
@@ -97,7 +100,6 @@ class TcpSocket : public Socket {
  private:
   static constexpr Tuning kUsualTuning{};
 
-  Tuning& own_tuning();
   uint32_t& inode_number() final { return own_tuning().inode_number; }
 
   Tuning* tuning_ = nullptr;

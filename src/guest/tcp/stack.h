@@ -1,5 +1,5 @@
-// One instance of TCP, and all of its state but for the sockets themselves. Each of those knows its
-// stack. Stacks share only the limits' gauges and the heap.
+// TCP, and its state but for the sockets themselves. Each of those knows its stack. A guest has
+// only one, which core 0 runs.
 #pragma once
 
 #include "guest/tcp/client_budgets.h"

@@ -19,8 +19,8 @@ class Table {
   template <typename Visit>
   void for_each(Visit visit) const;
 
-  // A new half-open connection, with no pcb yet; or null if the table is full. May evict another
-  // that is half-open, so no connection may be in focus.
+  // A new half-open connection, whose block is not in use yet; or null if the table is full. May
+  // evict another that is half-open, so no connection may be in focus.
   Connection* add(const wire::Tuple& tuple, wire::Incarnation incarnation);
   Connection& add_regardless(const wire::Tuple& tuple, wire::Incarnation incarnation);
   static void leave_half_open(Connection& connection);
@@ -28,7 +28,7 @@ class Table {
   // Also tells the host.
   void remove(Connection& connection) const;
   // Until now the connection has counted towards max_connections, since one that has been reset
-  // keeps its unread bytes. The object stays readable, and without a pcb, until it is used again.
+  // keeps its unread bytes. The object stays readable, with its block out of use, until reused.
   void recycle(Connection& connection);
 
  private:

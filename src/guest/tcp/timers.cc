@@ -139,8 +139,7 @@ int64_t Timers::retransmission_timeout_ns(const Connection& connection) const {
   bool thin = !block.is_syn_received() &&
               connection.outstanding() <= kMaxThinSegments * block.mss && repeat_budget_.has_room();
   const int doublings = connection.backoff - (thin ? kThinRepeatsWithoutBackoff - 1 : 0);
-  const bool only_asks = block.in_handshake() || block.peer_window == 0;
-  const int64_t longest_ns = !only_asks ? kLongestTimeoutNs
+  const int64_t longest_ns = !block.only_probes() ? kLongestTimeoutNs
                              : connection.retransmissions < kEagerRetransmissions
                                  ? kEagerTimeoutNs
                                  : kPatientTimeoutNs;

@@ -22,21 +22,31 @@ uint32_t reach_of(const ControlBlock& block, const KeptSegment& segment) {
   return segment.payload_end() - block.acknowledged_end;
 }
 
-uint32_t usable_window(const ControlBlock& block) {
-  return std::min(block.peer_window, block.congestion.bytes());
+// How far beyond SND.UNA the congestion window reaches.
+uint32_t congestion_reach(const Connection& connection) {
+  const Download* download = connection.download();
+  return connection.block.congestion.bytes() +
+         (download != nullptr ? download->scoreboard.departed_bytes() : 0);
+}
+
+uint32_t usable_window(const Connection& connection) {
+  return std::min(connection.block.peer_window, congestion_reach(connection));
 }
 
 bool may_add_segment(const Connection& connection) {
-  return connection.block.unacknowledged.size() < (connection.stack().segment_count < kManySegments
-                                                       ? kMaxSegmentsInFlight
-                                                       : kMaxSegmentsInFlightAmongMany);
+  const int most = connection.has_download
+                       ? std::clamp<int>(connection.outstanding() / 1024, kMaxSegmentsInFlight,
+                                         Scoreboard::kMostSegments)
+                       : kMaxSegmentsInFlight;
+  return connection.block.unacknowledged.size() <
+         (connection.stack().segment_count < kManySegments ? most : kMaxSegmentsInFlightAmongMany);
 }
 
 size_t room_to_send(const Connection& connection) {
   const ControlBlock& block = connection.block;
   if (!may_add_segment(connection)) return 0;
   return beyond(block.segments_end - block.acknowledged_end,
-                std::min<size_t>(usable_window(block), kSendBufferBytes));
+                std::min<size_t>(usable_window(connection), connection.most_bytes_in_flight()));
 }
 
 void cut_segment(Connection& connection, size_t bytes) {
@@ -71,6 +81,26 @@ void send_due_within(Connection& connection, uint32_t window) {
   while (const KeptSegment* due = block.unacknowledged.next_due()) {
     if (reach_of(block, *due) > window) break;
     send_next_due(connection);
+  }
+}
+
+// One repeat may always be on its way, or a window that has shrunk would keep a gap open.
+void repeat_lost(Connection& connection, Download& download) {
+  ControlBlock& block = connection.block;
+  const KeptSegment* due = block.unacknowledged.due_tail();
+  const uint32_t sent_bytes =
+      (due != nullptr ? due->end() : block.sent_end) - block.acknowledged_end;
+  while (!download.scoreboard.has_repeat_in_flight() || sent_bytes < congestion_reach(connection)) {
+    KeptSegment* lost = download.scoreboard.take_lost(block.sent_end, block.mss);
+    if (lost == nullptr) return;
+    // What left before the window last shrank says nothing of its present size.
+    if (download.losses.on_loss(lost->bytes) && !precedes(lost->sequence, block.recovery_end)) {
+      block.congestion.on_congestion(sent_bytes, block.mss);
+      block.recovery_end = block.sent_end;
+    }
+    round_trip::note_sent(connection, lost->sequence);
+    connection.stack().output.send_segment(connection, lost->sequence, lost->flags,
+                                           lost->payload());
   }
 }
 
@@ -128,6 +158,7 @@ void close_block(Connection& connection) {
   connection.stack().segment_count -= connection.block.unacknowledged.size();
   connection.block.unacknowledged.clear();
   connection.block.out_of_order.clear();
+  connection.end_download();
   connection.has_pcb = false;
 }
 
@@ -137,12 +168,16 @@ void send_ack(Connection& connection) {
 }
 
 void send_due(Connection& connection) {
-  send_due_within(connection, usable_window(connection.block));
+  send_due_within(connection, usable_window(connection));
   if (connection.block.owed_ack == ControlBlock::OwedAck::kAtOnce) send_ack(connection);
 }
 
 void transmit(Connection& connection) {
   const ControlBlock& block = connection.block;
+  Download* download = connection.download();
+  if (download != nullptr) [[unlikely]] {
+    repeat_lost(connection, *download);
+  }
   fit_oldest_segment(connection);
   send_due(connection);
   while (!connection.unsent.empty() && block.unacknowledged.next_due() == nullptr) {
@@ -152,6 +187,7 @@ void transmit(Connection& connection) {
     size_t cut = injected_one_in(kSegmentsPerInjectedCut) ? bytes - injected_below(bytes) : bytes;
     // The host passes on a retransmission as it comes, so a small write must be kept whole.
     const bool whole = bytes == connection.unsent.size();
+    if (download != nullptr) download->losses.on_first_sent(block.segments_end);
     cut_segment(connection, whole ? bytes : cut);
     send_next_due(connection, whole && cut < bytes ? cut : 0);
   }
@@ -164,6 +200,8 @@ void rewind(Connection& connection) {
   ControlBlock& block = connection.block;
   block.unacknowledged.make_all_due();
   block.congestion.leave_recovery();
+  // A client may throw away what it has SACKed.
+  if (Download* download = connection.download()) download->scoreboard.clear();
   block.recovery_end = block.sent_end;
   block.was_rewound = !block.unacknowledged.empty();
 }

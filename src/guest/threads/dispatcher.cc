@@ -2,9 +2,19 @@
 
 #include <utility>
 
+#include "guest/threads/lease.h"
 #include "guest/threads/leases.h"
 
 namespace abreast::guest {
+namespace {
+
+// A reprieve is in the core's own time, since Linux may not be running it. It is longer for a
+// thread that goes on answering, but not so long that the host would take the guest for stuck.
+constexpr int64_t kReprieveNs = 10 * kMillisecond;
+constexpr int64_t kLongestReprieveNs = 100 * kMillisecond;
+constexpr int64_t kAnswersWithinTicks = 25'000'000;
+
+}  // namespace
 
 void Dispatcher::start(void (*policy)(), uintptr_t stack_top) {
   take_core(*running_thread, false);
@@ -65,6 +75,8 @@ size_t Dispatcher::take_core(Thread& thread, bool background) {
   while (turns_[core].thread != nullptr) core = 1 + core % cores::count();
   thread.last_core = core;
   turns_[core] = {&thread, background, false, background ? real_time_ns() : 0};
+  machine().answered_at_ticks[core] = 0;
+  parcels().of_cores[core].is_asked_to_give_way.store(background, std::memory_order_relaxed);
   ++(background ? background_ : foreground_);
   return current_ = core;
 }
@@ -141,6 +153,38 @@ bool Dispatcher::has_overrun(int64_t most_ns) {
     if (used_ns - turn.used_before_ns >= most_ns) return true;
   }
   return false;
+}
+
+bool Dispatcher::should_give_way() const {
+  return parcels().of_cores[current_].is_asked_to_give_way &&
+         machine().answered_at_ticks[current_] != 0;
+}
+
+void Dispatcher::ask_all_to_give_way() {
+  for (size_t core = 1; core <= cores::count(); ++core) {
+    std::atomic<bool>& is_asked = parcels().of_cores[core].is_asked_to_give_way;
+    if (!is_asked) is_asked = true;
+  }
+}
+
+bool Dispatcher::reprieve_backlogs() {
+  ask_all_to_give_way();
+  const uint64_t oldest = oldest_batch();
+  bool all_deserve_it = true;
+  for (size_t core = 1; core <= cores::count(); ++core) {
+    Turn& turn = turns_[core];
+    if (turn.thread == nullptr || turn.background) continue;
+    const int64_t used_ns = cores::time_used_ns(core);
+    if (turn.used_when_asked_ns == 0) turn.used_when_asked_ns = used_ns;
+    if (turn.thread->woken_in_batch != oldest) continue;
+    const int64_t answered_at = machine().answered_at_ticks[core];
+    const bool goes_on = ticks() <= answered_at + kAnswersWithinTicks;
+    all_deserve_it &= answered_at != 0 && used_ns - turn.used_when_asked_ns <
+                                              (goes_on ? kLongestReprieveNs : kReprieveNs);
+  }
+  if (!all_deserve_it) return false;
+  for (Turn& turn : turns_) turn.used_before_ns = 0;
+  return true;
 }
 
 void Dispatcher::move_all_to_background() {

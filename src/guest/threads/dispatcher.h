@@ -31,6 +31,8 @@ class Dispatcher {
   bool take_short_stay() { return short_stays_++ < kMostShortStays; }
   // It is getting on, so has_overrun() times it afresh.
   void renew_turn() { turns_[current_].used_before_ns = 0; }
+  // It was asked to, and has answered a client in this turn.
+  bool should_give_way() const;
   // Returns on the thread's own core.
   void move_to_core();
   // Returns on core 0, at the thread's next turn.
@@ -68,6 +70,10 @@ class Dispatcher {
 
   // Whether a turn in the foreground has used this much of its core since this was first asked.
   bool has_overrun(int64_t most_ns);
+  // A thread that answers clients has a backlog, and is not computing. Asks all to give way, and
+  // says whether each that holds up the oldest batch should have more time to do so.
+  bool reprieve_backlogs();
+  void ask_all_to_give_way();
   void move_all_to_background();
   // These take effect in serve_next(). The second frees one core at a time.
   void preempt_all();
@@ -80,8 +86,9 @@ class Dispatcher {
     Thread* thread = nullptr;  // null while the core is free
     bool background = false;
     bool preempted = false;
-    int64_t began_ns = 0;        // in the background, by the real clock
-    int64_t used_before_ns = 0;  // see has_overrun()
+    int64_t began_ns = 0;            // in the background, by the real clock
+    int64_t used_before_ns = 0;      // see has_overrun()
+    int64_t used_when_asked_ns = 0;  // see reprieve_backlogs()
   };
 
   size_t take_core(Thread& thread, bool background);

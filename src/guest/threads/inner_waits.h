@@ -73,6 +73,8 @@ inline void note_turn(Thread& thread, bool is_from_thread) {
 // has from a client, whoever gave it the connection. Another core may be reading the thread, so
 // nothing is stored needlessly.
 inline void note_transfer(Thread& thread, Errand errand) {
+  if (errand == Errand::kDone && cores::are_several())
+    machine().answered_at_ticks[thread.last_core] = ticks();
   if (!thread.uses_sockets) thread.uses_sockets = true;
   if (thread.errand != Errand::kNone) thread.errand = errand;
   if (!thread.was_handed_work) return;

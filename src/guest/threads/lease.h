@@ -52,6 +52,8 @@ struct Parcel {
   int glances_left;
   // The lease whose entropy the thread draws. Core 0 reads it when it takes one back.
   std::atomic<int> chosen;
+  // Core 0 may set this at any time. The thread then comes there for its next request.
+  std::atomic<bool> is_asked_to_give_way;
   uint32_t last_found;
   uint32_t count;
   std::array<int, kMostLeases> fds;

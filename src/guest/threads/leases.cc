@@ -25,6 +25,9 @@ struct Ledger {
     Thread* thread;  // that the core runs
     size_t count;
     std::array<Entry, Parcel::kMostLeases> entries;
+    // Those that a cut took back unread. Like all that is expected, they are only a hint.
+    size_t unread_count;
+    std::array<int, Parcel::kMostLeases> unread_fds;
   };
   struct Place {
     uint8_t core;  // 0 if the descriptor has no lease
@@ -72,6 +75,11 @@ void settle_each(size_t core, size_t word, uint64_t bits) {
 void close_entry(Ledger::Entry& entry) {
   if (entry.file != nullptr) ledger().places[entry.fd] = {};
   entry = {};
+}
+
+void recall_all_of(size_t core) {
+  Ledger::Account& account = ledger().accounts[core];
+  for (; account.count > 0; --account.count) close_entry(account.entries[account.count - 1]);
 }
 
 void grant_one(size_t core, int fd) {
@@ -143,7 +151,8 @@ void grant(size_t core, Thread& thread) {
     prefetch_to_write(&parcel.leases[index], kUsualLeaseBytes / 2);
   }
   if (thread.read_fd >= 0) grant_one(core, std::exchange(thread.read_fd, -1));
-  for (int fd : fds) grant_one(core, fd);
+  const auto unread = std::span(account.unread_fds).first(std::exchange(account.unread_count, 0));
+  for (int fd : own.expected_count > 0 ? fds : unread) grant_one(core, fd);
   expect_nothing();
 
   int chosen = static_cast<int>(account.count) - 1;
@@ -172,9 +181,16 @@ void take_stock(size_t core) {
   std::exchange(account.thread, nullptr)->glances_left = parcel.glances_left;
 }
 
-void recall_all_of(size_t core) {
-  Ledger::Account& account = ledger().accounts[core];
-  for (; account.count > 0; --account.count) close_entry(account.entries[account.count - 1]);
+void recall_for_cut() {
+  for (size_t core = 1; core <= cores::count(); ++core) {
+    Ledger::Account& account = ledger().accounts[core];
+    account.unread_count = 0;
+    for (const Ledger::Entry& entry : std::span(account.entries).first(account.count)) {
+      if (entry.file != nullptr && entry.settled.read_bytes == 0)
+        account.unread_fds[account.unread_count++] = entry.fd;
+    }
+    recall_all_of(core);
+  }
 }
 
 bool settle() {

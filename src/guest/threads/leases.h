@@ -47,8 +47,8 @@ bool expects_several_reads();
 void grant(size_t core, Thread& thread);
 // The core has stopped running it.
 void take_stock(size_t core);
-// The core runs no thread.
-void recall_all_of(size_t core);
+// No core runs a thread. One that gave way has the rest of its leases again at its next turn.
+void recall_for_cut();
 
 // Does to the sockets what the cores have done to their leases. Says whether there was anything.
 bool settle();

@@ -151,9 +151,7 @@ void finish_oldest_batch(size_t runaway_threads) {
 }
 
 void finish_batch(int64_t deadline_ns, size_t runaway_threads) {
-  if (at_cut() && cores::are_several()) {
-    for (size_t core = 1; core <= cores::count(); ++core) leases::recall_all_of(core);
-  }
+  if (at_cut() && cores::are_several()) leases::recall_for_cut();
   hooks.flush();
   if (at_cut()) hooks.before_cut();
   int64_t next_ns = std::min({deadline_ns, hooks.next_timer_ns(), next_timer_ns()});
@@ -177,6 +175,13 @@ void start_scheduler(const BatchHooks& given) {
   control().secret = {};
   hooks.start();
   take_batch();
+}
+
+void publish_writes() {
+  hooks.flush();
+  publish_records();
+  publish_notes();
+  patching::publish();
 }
 
 void flush_output() {

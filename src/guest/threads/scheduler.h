@@ -52,6 +52,9 @@ void finish_batch(int64_t deadline_ns, size_t runaway_threads);
 
 // Sends what the server has written so far.
 void flush_output();
+// On several cores, between calls. One thread's queue keeps batches from finishing, and all that
+// was noted in them would be left for the pause at the next cut.
+void publish_writes();
 
 // Failovers and switchovers, as far as the batches tell.
 struct Takeovers {

@@ -36,6 +36,10 @@ constexpr uint32_t kMaxOpenBatches = 512;
 // or is waiting for a processor, and core 0 has nothing better to do than its work.
 constexpr int64_t kStandInAfterNs = 20'000;
 
+// Some 50 ms of real time, by which the host compares twins. A guest that is short of processors
+// would pass for stuck before its watchdog had ticked.
+constexpr int64_t kGiveWayAfterTicks = 150'000'000;
+
 Immortal<Queue> ready;
 Immortal<Queue> deferred;  // ready in the next batch
 Immortal<Queue> busy;
@@ -195,6 +199,7 @@ bool try_to_overlap_batches(bool serving_calls) {
       machine().input.empty()) {
     return open_batches() < open_before;
   }
+  if (open_batches() == open_before) publish_writes();
   begin_batch();
   return true;
 }
@@ -216,16 +221,31 @@ bool try_to_begin_turn() {
   return true;
 }
 
+bool reprieve_threads_with_backlogs() {
+  if (overdue || !dispatcher->reprieve_backlogs()) return false;
+  watchdog::begin_batch();
+  return true;
+}
+
+// At a cut the other cores would idle until the longest queue was empty. But a twin that runs would
+// stop elsewhere, and so differ.
+bool backlogs_must_give_way() {
+  return twin_runs_batch() ? ticks() > machine().progressed_at_ticks + kGiveWayAfterTicks
+                           : at_cut();
+}
+
 // The dispatcher's policy. It runs on the batch stack.
 [[noreturn]] void run_on_several_cores() {
   dispatcher->finish_run();
   int64_t open_until_ns = 0;
   for (cores::Patience patience;;) {
-    if (std::exchange(machine().watchdog.wants_turn, false) && dispatcher->foreground() > 0) {
+    if (std::exchange(machine().watchdog.wants_turn, false) && dispatcher->foreground() > 0 &&
+        !reprieve_threads_with_backlogs()) {
       dispatcher->move_all_to_background();
       overdue = true;
     }
     bool progress = try_to_begin_turn();
+    if (backlogs_must_give_way()) dispatcher->ask_all_to_give_way();
     if (!progress) {
       auto [served, preempted] = dispatcher->serve_next();
       if (preempted != nullptr) add_busy(*preempted);
@@ -253,8 +273,6 @@ bool try_to_begin_turn() {
     }
   }
 }
-
-int64_t ticks() { return static_cast<int64_t>(__builtin_ia32_rdtsc()); }
 
 bool stays_on_core_zero(CallSites::Site site) {
   if (dispatcher->in_background() || machine().watchdog.wants_turn) return false;
@@ -403,12 +421,18 @@ void move_to_core_zero() {
 
 void note_poll(bool was_told_all) {
   Thread& thread = *running_thread;
+  thread.woken_in_batch = std::max(thread.woken_in_batch, thread.polled_in_batch);
+  if (!was_told_all) return;
+  thread.polled_in_batch = batch_count;
   // It has a backlog at worst, and its budget of effort ends any loop of polls.
   dispatcher->renew_turn();
-  if (open_batches() == kMaxOpenBatches && thread.woken_in_batch == dispatcher->oldest_batch())
-    watchdog::begin_batch();
-  thread.woken_in_batch = std::max(thread.woken_in_batch, thread.polled_in_batch);
-  if (was_told_all) thread.polled_in_batch = batch_count;
+}
+
+bool give_way() {
+  if (backlogs_must_give_way()) dispatcher->ask_all_to_give_way();  // it may not have left core 0
+  if (!dispatcher->should_give_way()) return false;
+  defer_running_thread();
+  return true;
 }
 
 size_t running_processor() { return cores::are_several() ? dispatcher->processor() : 0; }

@@ -66,6 +66,9 @@ void move_to_core_zero();
 // The running thread has asked an epoll for more work. So it has dealt with all that it was last
 // told of, and earlier batches need not wait for it, though it may never run out of work.
 void note_poll(bool was_told_all);
+// The running thread is about to read more requests. If it has held its batch up by answering
+// others, it leaves these for the next, and this returns true.
+bool give_way();
 // The number of its processor, as the server knows it.
 size_t running_processor();
 

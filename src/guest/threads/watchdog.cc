@@ -1,16 +1,12 @@
 #include "guest/threads/watchdog.h"
 
 #include "guest/core/kernel.h"
+#include "guest/core/own_timer.h"
 
 namespace abreast::guest::watchdog {
 namespace {
 
 constexpr int64_t kShortTurnNs = kMillisecond;
-
-void create_timer(clockid_t clock, int& timer) {
-  sigevent event{.sigev_signo = kSignal, .sigev_notify = SIGEV_SIGNAL};
-  or_die(kernel(SYS_timer_create, clock, &event, &timer), "create a timer");
-}
 
 void set_timer(int timer, int64_t first_ns, int64_t interval_ns) {
   itimerspec setting{.it_interval = to_timespec(interval_ns), .it_value = to_timespec(first_ns)};
@@ -20,9 +16,9 @@ void set_timer(int timer, int64_t first_ns, int64_t interval_ns) {
 }  // namespace
 
 void create() {
-  create_timer(CLOCK_THREAD_CPUTIME_ID, machine().watchdog.batch_timer);
+  create_own_timer(CLOCK_THREAD_CPUTIME_ID, kSignal, machine().watchdog.batch_timer);
   // A timer of processor time is only as fine as the kernel's tick.
-  create_timer(CLOCK_MONOTONIC, machine().watchdog.turn_timer);
+  create_own_timer(CLOCK_MONOTONIC, kSignal, machine().watchdog.turn_timer);
 }
 
 void wind_up() {

@@ -22,6 +22,7 @@ inline void begin_batch() {
   Machine::Watchdog& state = machine().watchdog;
   // A restore can take the clock back.
   if (static_cast<uint64_t>(now_ns() - state.wound_at_ns) >= kTickNs) wind_up();
+  if (cores::are_several()) machine().progressed_at_ticks = ticks();
   state.ticks = 0;
   state.wants_turn = false;
 }

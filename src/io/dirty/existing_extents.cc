@@ -11,12 +11,16 @@ using checkpoint::PageNumber;
 
 Extents existing_extents(int image_fd) {
   Extents extents;
-  for (off_t start = 0, end = 0; (start = lseek(image_fd, end, SEEK_DATA)) >= 0;) {
-    end = or_throw(lseek(image_fd, start, SEEK_HOLE), "find the pages of the guest's image");
-    extents.push_back(
-        {static_cast<PageNumber>(start / kPageBytes), static_cast<PageNumber>(end / kPageBytes)});
+  for (PageNumber from = 0; auto first = next_existing_page(image_fd, from);) {
+    from = next_hole(image_fd, *first);
+    extents.push_back({*first, from});
   }
   return extents;
+}
+
+PageNumber next_hole(int image_fd, PageNumber first) {
+  const off_t hole = lseek(image_fd, static_cast<off_t>(first * kPageBytes), SEEK_HOLE);
+  return or_throw(hole, "find the pages of the guest's image") / kPageBytes;
 }
 
 std::optional<PageNumber> next_existing_page(int image_fd, PageNumber first) {

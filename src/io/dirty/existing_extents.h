@@ -16,5 +16,7 @@ Extents existing_extents(int image_fd);
 // The first of those pages from `first` on. It is quick at any size.
 std::optional<checkpoint::PageNumber> next_existing_page(int image_fd,
                                                          checkpoint::PageNumber first);
+// The first hole from `first` on, which exists. Linux visits each page on the way.
+checkpoint::PageNumber next_hole(int image_fd, checkpoint::PageNumber first);
 
 }  // namespace abreast::dirty

@@ -49,7 +49,7 @@ void FeedThread::run(TrackedImage& image, io::PeerLink link, uint64_t epoch) {
   for (;;) {
     std::unique_lock step(stepping_);
     if (has_ended()) return;
-    sender.throttle(throttled_.load(std::memory_order_relaxed));
+    sender.set_pace(pace_.load(std::memory_order_relaxed));
     const Time now = Clock::now();
     const checkpoint::FeedSender::Wait next = sender.step(now);
     step.unlock();

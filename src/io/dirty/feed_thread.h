@@ -7,6 +7,7 @@
 #include "base/doorbell.h"
 #include "io/dirty/tracked_image.h"
 #include "io/link/peer_link.h"
+#include "protocol/checkpoint/throttle.h"
 
 namespace abreast::dirty {
 
@@ -21,7 +22,7 @@ class FeedThread {
   void stop();
   // The same, but waits for any step that is under way, after which the shadow is read no more.
   void let_go_of_shadow();
-  void throttle(bool throttled) { throttled_.store(throttled, std::memory_order_relaxed); }
+  void set_pace(checkpoint::FeedPace pace) { pace_.store(pace, std::memory_order_relaxed); }
 
   bool has_ended() const { return stopping_.load(std::memory_order_relaxed); }
   bool spare_is_warm() const { return spare_is_warm_.load(std::memory_order_relaxed); }
@@ -33,7 +34,7 @@ class FeedThread {
   Doorbell wakeup_;
   std::mutex stepping_;
   std::atomic<bool> stopping_ = false;
-  std::atomic<bool> throttled_ = false;
+  std::atomic<checkpoint::FeedPace> pace_ = checkpoint::FeedPace::kUsual;
   std::atomic<bool> spare_is_warm_ = false;
   std::atomic<uint64_t> sent_bytes_ = 0;
   std::thread thread_;

@@ -138,7 +138,8 @@ void ImageThread::obey(const Command& command) {
     case Order::kRest:
     case Order::kWake:
       backup_runs_ = command.order == Order::kWake;
-      return receiver_.value().set_guest_runs(backup_runs_);
+      return sender_ ? sender_->set_twin_rests(!backup_runs_)
+                     : receiver_.value().set_guest_runs(backup_runs_);
     case Order::kRewind:
       return loader_.value().rewind();
     case Order::kInstall:

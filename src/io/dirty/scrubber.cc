@@ -36,7 +36,12 @@ void Scrubber::await_cut() {
 }
 
 void Scrubber::advance() {
-  if (!logs_.empty()) protection_patrol_.advance([&](Extent slice) { look_for_strays(slice); });
+  if (!logs_.empty()) {
+    protection_patrol_.advance([&](Extent slice) {
+      if (slice.first <= std::exchange(last_patrolled_, slice.first)) ++laps_;
+      logs_[laps_ % logs_.size()].look_for_strays(slice);
+    });
+  }
   if (!shadow_is_whole_) return;
   content_patrol_.advance([&](Extent slice) {
     compare(slice, suspects_);
@@ -46,11 +51,9 @@ void Scrubber::advance() {
 
 void Scrubber::hurry(uint64_t image_bytes) {
   if (logs_.empty() || image_bytes > kMostBytesReadAtCut) return;
-  protection_patrol_.hurry(kMostSlicesReadAtCut, [&](Extent slice) { look_for_strays(slice); });
-}
-
-void Scrubber::look_for_strays(Extent slice) {
-  for (WriteLog& log : logs_) log.look_for_strays(slice);
+  protection_patrol_.hurry(kMostSlicesReadAtCut, [&](Extent slice) {
+    for (WriteLog& log : logs_) log.look_for_strays(slice);
+  });
 }
 
 void Scrubber::clear(checkpoint::Writes given) {

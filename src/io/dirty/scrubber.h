@@ -44,7 +44,6 @@ class Scrubber {
  private:
   using Differences = boost::unordered_flat_map<checkpoint::PageNumber, checkpoint::LineMask>;
 
-  void look_for_strays(Extent slice);
   // Adds the lines of `slice` in which guest and shadow differ.
   void compare(Extent slice, Differences& differing);
 
@@ -52,6 +51,9 @@ class Scrubber {
   const Bytes shadow_;
   std::deque<WriteLog>& logs_;
   Patrol protection_patrol_;
+  // Each lap is of one core's page tables, so that a slice takes no longer on many.
+  size_t laps_ = 0;
+  checkpoint::PageNumber last_patrolled_ = 0;
   Patrol content_patrol_;
   bool shadow_is_whole_ = false;
   Differences suspects_;

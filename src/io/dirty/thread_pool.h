@@ -27,6 +27,8 @@ class ThreadPool final : public checkpoint::WorkerPool {
  private:
   void help(size_t worker);
   void work_if_unclaimed(size_t worker);
+  void work(const std::function<void(checkpoint::Share)>& job, checkpoint::Share share);
+  void judge_load();
 
   const Duration spin_;
   const std::function<void(checkpoint::Share)>* job_ = nullptr;  // for whoever has claimed a share
@@ -35,6 +37,10 @@ class ThreadPool final : public checkpoint::WorkerPool {
   std::array<std::atomic<bool>, kMaxWorkers> unclaimed_{};
   std::array<std::exception_ptr, kMaxWorkers> failures_;  // for the caller to throw
   std::atomic<uint32_t> unfinished_ = 0;
+  std::atomic<Duration::rep> worked_ = 0;  // by all threads, since the load was judged
+  Time judged_at_ = Clock::now();
+  std::atomic<bool> job_is_small_ = false;
+  bool is_loaded_ = false;
   std::vector<std::jthread> helpers_;
 };
 

@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "base/test_support.h"
 #include "protocol/checkpoint/restorer.h"
 
 namespace abreast::dirty {
@@ -52,6 +53,19 @@ TEST_F(PoolTest, EachShareIsDoneOnceWhoeverGetsToIt) {
     pool.run(kPages, [&](Share share) { ++done[share.worker]; });
     ASSERT_EQ(done, (std::array{job, job, job, job}));
   }
+}
+
+TEST_F(PoolTest, SmallJobsAreSharedOnlyOnceTheyKeepAThreadBusy) {
+  auto is_shared = [&] {
+    std::atomic<size_t> workers = 0;
+    pool.run(100, [&](Share share) {
+      workers = share.workers;
+      std::this_thread::sleep_for(50ms);
+    });
+    return workers > 1;
+  };
+  EXPECT_FALSE(is_shared());
+  eventually(is_shared);
 }
 
 TEST_F(PoolTest, AnOldShadowIsSentOnlyThePagesThatDiffer) {

@@ -6,6 +6,10 @@
 
 namespace abreast::dirty {
 
+// Maps the server's memory in a guest that is yet to be protected. It would otherwise fault on each
+// page that it reads, just when it has a backlog to work off.
+void fill_page_tables(const launch::GuestProcess& guest);
+
 // For one thread at a time. Its methods may be called only after the capture that follows its
 // making.
 class TrialImage {
@@ -27,7 +31,7 @@ class TrialImage {
   TrackedImage& image_;
   const launch::GuestProcess& old_ = image_.guest();
   PageList touched_;
-  std::optional<Extents> kept_;  // those that exist, once the rest has been cleared
+  std::optional<Extents> kept_;  // once the rest has been cleared
 };
 
 }  // namespace abreast::dirty

@@ -73,6 +73,12 @@ void WriteLog::take_strays(PageSet& pages) {
   }
 }
 
+// Code that is in the image may become another instruction.
+void WriteLog::ignore_faults_of(uintptr_t instruction) {
+  auto has_it = [&](const auto& each) { return instruction - each.guest_address < each.bytes; };
+  if (std::ranges::none_of(regions_, has_it)) loads_.insert(instruction);
+}
+
 void WriteLog::read_faults(checkpoint::PageList& pages) {
   last_faults_.clear();
   if (!faults_.take(last_faults_)) return make_up_for_lost_faults(pages);
@@ -81,7 +87,7 @@ void WriteLog::read_faults(checkpoint::PageList& pages) {
     const uint64_t address = fault.address;
     auto region = std::ranges::find_if(
         regions_, [&](const auto& each) { return address - each.guest_address < each.bytes; });
-    if (region == regions_.end()) continue;
+    if (region == regions_.end() || loads_.contains(fault.instruction)) continue;
     dirty_.dirtied((address - region->guest_address + region->image_offset) / kPageBytes, now);
   }
   // A page takes at most two faults to dirty, unless the guest is meddling with its own mappings.
@@ -124,6 +130,8 @@ void WriteLog::ask_for_protection() {
 }
 
 void WriteLog::protect_in_batch() {
+  // Several cores' few pages together hold up a cut, and then no input may come to wake them.
+  if (!is_behind() && dirty_.backlog() > 0) guest_.wake_core(core_);
   if (!is_behind() || is_protecting_in_batch()) return;
   kept_up_at_ = Clock::now();
   ++batched_protects_;

@@ -286,9 +286,10 @@ void Etcd::look_for_unnamed_members(const EtcdRoll& roll) {
       return std::ranges::count(listed.second, member->url) != 0;
     });
   };
-  if (std::ranges::all_of(roll.urls, is_named)) advertised_.clear();
+  const bool are_all_named = std::ranges::all_of(roll.urls, is_named);
+  if (are_all_named) advertised_.clear();
   if (size <= voters().size()) hides_members_ = false;
-  if (std::ranges::all_of(roll.urls, is_named)) return;
+  if (are_all_named) return;
   // Endpoints that are as many as the members may lead to each of them, by other addresses.
   const size_t needed = size > members_.size() ? size / 2 + 1 : size;
   // A token must not travel in the clear where the endpoints have TLS.

@@ -82,6 +82,14 @@ std::string printable(std::span<const char> text) {
   return copy;
 }
 
+std::optional<Duration> processor_time_of(pid_t pid) {
+  clockid_t clock{};
+  timespec time{};
+  if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &time) != 0)
+    return std::nullopt;
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 }  // namespace
 
 bool linux_keeps_page_tables() {
@@ -197,11 +205,19 @@ void GuestProcess::watch_cores() {
   }
 }
 
+// A core has one thread, which leaves its address space long before Linux has taken that apart.
+static bool has_left_its_memory(pid_t core) {
+  size_t pages = 0;
+  return (std::ifstream("/proc/" + std::to_string(core) + "/statm") >> pages) && pages == 0;
+}
+
 void GuestProcess::end() const {
+  constexpr int kLookEveryMs = 1;
   kill(-pid_, SIGKILL);
-  for (const Descriptor& core : cores_) {
-    pollfd ended{core.get(), POLLIN};
-    TEMP_FAILURE_RETRY(poll(&ended, 1, -1));
+  for (size_t core = 0; core < cores_.size(); ++core) {
+    pollfd ended{cores_[core].get(), POLLIN};
+    while (poll(&ended, 1, kLookEveryMs) <= 0 && !has_left_its_memory(pid_of(core))) {
+    }
   }
 }
 
@@ -249,12 +265,18 @@ bool GuestProcess::is_stopped() const {
   return waitid(P_PID, pid_, &status, WSTOPPED | WNOHANG | WNOWAIT) == 0 && status.si_pid != 0;
 }
 
-std::optional<Duration> GuestProcess::processor_time() const {
-  clockid_t clock{};
-  timespec time{};
-  if (clock_getcpuclockid(pid_, &clock) != 0 || clock_gettime(clock, &time) != 0)
-    return std::nullopt;
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+std::optional<Duration> GuestProcess::processor_time() const { return processor_time_of(pid_); }
+
+// A guest that names other processes here only spoils the verdicts on itself.
+std::optional<Duration> GuestProcess::processor_time_of_all_cores() const {
+  std::optional<Duration> sum = processor_time();
+  for (size_t core = 1; sum && core < core_count(); ++core) {
+    const pid_t pid = control_->cores[core].pid;
+    const std::optional<Duration> used = pid > 0 ? processor_time_of(pid) : Duration{};
+    if (!used) return std::nullopt;
+    *sum += *used;
+  }
+  return sum;
 }
 
 void GuestProcess::allow_polling(bool allowed) {

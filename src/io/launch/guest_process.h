@@ -111,6 +111,7 @@ class GuestProcess {
 
   Scheduling scheduling() const { return SchedulingStats(pid_).read(); }  // of core 0
   std::optional<Duration> processor_time() const;                         // likewise, and cheaper
+  std::optional<Duration> processor_time_of_all_cores() const;
   // Whether a core that waits for another polls first, as it does at launch.
   void allow_polling(bool allowed);
 
@@ -175,8 +176,8 @@ class GuestProcess {
   std::vector<Region> layout() const;
   // Throws Error if the guest names a process that is not its own.
   pid_t pid_of(size_t core) const;
-  // After the first, end() kills the guest and waits until none of its cores can write the image.
   void watch_cores();
+  // After watch_cores(): kills the guest, and waits until none of its cores can write the image.
   void end() const;
   // A userfaultfd for a core's address space, fresh from the system call: no UFFDIO_API yet.
   // Invalid if the kernel offers none.
@@ -208,6 +209,9 @@ class GuestProcess {
   // Has a parked guest send its files to what this gives, and end. It outlives this object for
   // that.
   Descriptor hand_over_files();
+  // The same for a guest whose server has ended, which stays parked. It blocks until `file` has
+  // all. Throws Error if the guest dies, or if it is stopped.
+  void copy_state_to(const Descriptor& file, const std::stop_token& stop) const;
   // Once it has reported wire::ServerPhase::kEnded. The guest may have written anything there.
   guest::Bequest bequest() const { return control_->bequest; }
   bool took_store() const { return control_->took_store != 0; }
@@ -216,9 +220,6 @@ class GuestProcess {
     return std::count(control_->signal_ids.begin(), control_->signal_ids.end(), id) != 0;
   }
   uint64_t unhandled_signal_id() const { return control_->unhandled_signal_id; }
-  // The same for a guest whose server has ended, which stays parked. It blocks until `file` has
-  // all. Throws Error if the guest dies, or if it is stopped.
-  void copy_state_to(const Descriptor& file, const std::stop_token& stop) const;
   void note_loading_from_store() const { control_->is_from_store = 1; }
   bool is_checking_files() const { return control_->file_check != guest::FileCheck::kOver; }
   // Unless the guest has begun.

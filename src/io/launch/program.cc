@@ -2,12 +2,15 @@
 
 #include <elf.h>
 #include <fcntl.h>
+#include <sys/auxv.h>
+#include <sys/mman.h>
 
 #include <array>
 #include <cstdlib>
 #include <cstring>
 #include <fstream>
 #include <iterator>
+#include <optional>
 #include <sstream>
 
 #include "base/error.h"
@@ -41,7 +44,6 @@ Elf64_Ehdr read_header(const Descriptor& file, const std::string& description) {
   return header;
 }
 
-// Go finds the vDSO by itself, and so would keep this machine's time in the image.
 bool is_written_in_go(const Descriptor& file, const Elf64_Ehdr& header) {
   constexpr auto kMark = std::to_array(".go.buildinfo");
   auto section = [&](size_t index) {
@@ -57,6 +59,47 @@ bool is_written_in_go(const Descriptor& file, const Elf64_Ehdr& header) {
   return false;
 }
 
+// The runtime can't redirect the clocks in one that Linux has sealed.
+bool is_vdso_sealed() {
+  void* vdso = reinterpret_cast<void*>(getauxval(AT_SYSINFO_EHDR));
+  return vdso != nullptr && mprotect(vdso, 1, PROT_READ | PROT_EXEC) != 0;
+}
+
+std::optional<Elf64_Phdr> find_segment(const Descriptor& file, const Elf64_Ehdr& header,
+                                       uint32_t type) {
+  Elf64_Phdr segment{};
+  for (size_t index = 0; index < header.e_phnum; ++index) {
+    if (!read_at(file, header.e_phoff + index * sizeof segment, segment)) break;
+    if (segment.p_type == type) return segment;
+  }
+  return std::nullopt;
+}
+
+bool needs_a_library(const Descriptor& file, const Elf64_Ehdr& header) {
+  const Elf64_Phdr table = find_segment(file, header, PT_DYNAMIC).value_or(Elf64_Phdr{});
+  Elf64_Dyn entry{};
+  for (size_t at = 0; at < table.p_filesz && read_at(file, table.p_offset + at, entry);
+       at += sizeof entry) {
+    if (entry.d_tag == DT_NEEDED) return true;
+  }
+  return false;
+}
+
+// See journal/go-servers.md.
+void check_go(const Descriptor& file, const Elf64_Ehdr& header, const std::string& description) {
+  // Go would then replace libc's thread-local storage, which the runtime uses.
+  if (!needs_a_library(file, header)) {
+    throw Error("The " + description +
+                " is written in Go, and not linked with libc. Build it with CGO_ENABLED=1 go build "
+                "-ldflags=-linkmode=external.");
+  }
+  if (is_vdso_sealed()) {
+    throw Error("The " + description +
+                " is written in Go, which would read this machine's clocks in the vDSO. Use a "
+                "kernel that is built without CONFIG_MSEAL_SYSTEM_MAPPINGS.");
+  }
+}
+
 Descriptor open_file(const std::string& path, const std::string& description) {
   return Descriptor(or_throw(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open the " + description));
 }
@@ -68,16 +111,11 @@ Descriptor open_program(const std::string& name) {
   std::string description = "guest's program " + path;
   Descriptor file = open_file(path, description);
   Elf64_Ehdr header = read_header(file, description);
-  if (is_written_in_go(file, header)) {
-    throw Error("The " + description +
-                " is written in Go, which reads this machine's clocks behind the runtime's back.");
+  if (is_written_in_go(file, header)) check_go(file, header, description);
+  if (!find_segment(file, header, PT_INTERP)) {
+    throw Error("The " + description + " is statically linked, so the runtime can't be preloaded.");
   }
-  Elf64_Phdr segment{};
-  for (size_t index = 0; index < header.e_phnum; ++index) {
-    if (!read_at(file, header.e_phoff + index * sizeof segment, segment)) break;
-    if (segment.p_type == PT_INTERP) return file;
-  }
-  throw Error("The " + description + " is statically linked, so the runtime can't be preloaded.");
+  return file;
 }
 
 Descriptor open_runtime(const std::string& path) {

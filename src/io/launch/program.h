@@ -7,8 +7,8 @@
 
 namespace abreast::launch {
 
-// Throws Error unless `name` is, or is found in PATH as, a dynamically linked x86-64 program
-// that is not written in Go.
+// Throws Error unless `name` is, or is found in PATH as, a dynamically linked x86-64 program.
+// One in Go also needs libc, and a vDSO that can be changed.
 Descriptor open_program(const std::string& name);
 
 // Throws Error unless `path` is the guest runtime. The loader only warns about a library that it

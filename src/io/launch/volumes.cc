@@ -254,7 +254,7 @@ VolumeSurvey survey(const Volume& volume) {
       found.bytes += ((to + kPage - 1) / kPage - from / kPage) * kPage;
     });
   });
-  found.exists = walk.through(volume);
+  walk.through(volume);
   found.left_out = walk.left_out;
   return found;
 }

@@ -35,7 +35,6 @@ void refuse_if_in_volume(const std::string& program, const VolumeLayout& layout)
 
 // What a volume would start from.
 struct VolumeSurvey {
-  bool exists = false;
   uint64_t names = 0;
   uint64_t bytes = 0;  // that count towards guest.files_mib
   timespec last_written{};

@@ -19,8 +19,9 @@ enum class Kind : uint8_t {
 
 inline constexpr uint32_t kVersion = 1;
 inline constexpr Duration kKeepaliveEvery = 250ms;
-// Either end gives up a tunnel that has been silent for so long, or that has so much unsent.
+// Either end gives up a tunnel that has been silent for so long.
 inline constexpr Duration kLongestSilence = 3s;
+// With so much unsent, the mount gives the tunnel up, and the replica drops further segments.
 inline constexpr size_t kMaxUnsentBytes = 2 << 20;
 
 struct Hello {

@@ -12,6 +12,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "base/prefetch.h"
 #include "io/socket/sockets.h"
 #include "protocol/wire/big_endian.h"
 #include "protocol/wire/ethernet.h"
@@ -24,6 +25,9 @@ namespace {
 constexpr size_t kMostSlots = 65536;
 constexpr size_t kLeastSlots = 8192;
 constexpr unsigned kSlotBytes = 2048;
+// Each frame comes from another core's cache, so several are on their way at once.
+constexpr size_t kSlotsAhead = 4;
+constexpr size_t kUsualSlotBytes = 256;
 // Linux clears the whole ring in one system call, which takes 0.4 s if a hypervisor has yet to
 // supply the memory. A kernel that doesn't preempt itself yields only within large blocks, and
 // would otherwise silence any other replica that was waiting for the same core.
@@ -164,6 +168,15 @@ bool FrameReceiver::is_half_full() const {
   return (status.load(std::memory_order_acquire) & TP_STATUS_USER) != 0;
 }
 
+// It gains a slot with each frame, so that a lone frame costs little.
+void FrameReceiver::prefetch() {
+  for (const size_t end = std::min(fetched_to_ + 2, next_slot_ + kSlotsAhead); fetched_to_ < end;
+       ++fetched_to_) {
+    for (size_t at = 0; at < kUsualSlotBytes; at += kLineBytes)
+      prefetch_to_read(reinterpret_cast<uint8_t*>(slot(fetched_to_)) + at);
+  }
+}
+
 std::optional<Frame> FrameReceiver::receive() {
   while (true) {
     if (lent_ != nullptr) {
@@ -172,9 +185,13 @@ std::optional<Frame> FrameReceiver::receive() {
     }
     tpacket2_hdr* header = slot(next_slot_);
     uint32_t status = std::atomic_ref(header->tp_status).load(std::memory_order_acquire);
-    if ((status & TP_STATUS_USER) == 0) return std::nullopt;
+    if ((status & TP_STATUS_USER) == 0) {
+      fetched_to_ = next_slot_;  // the kernel has yet to write those
+      return std::nullopt;
+    }
     lent_ = header;
-    __builtin_prefetch(slot(++next_slot_));
+    ++next_slot_;
+    prefetch();
 
     if (std::optional<MutableBytes> bytes = whole_frame(*header)) {
       // The kernel has taken the outer tag out.

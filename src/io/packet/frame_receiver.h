@@ -47,6 +47,7 @@ class FrameReceiver {
 
  private:
   tpacket2_hdr* slot(size_t index) const;
+  void prefetch();
   std::optional<MutableBytes> whole_frame(tpacket2_hdr& header);
 
   const wire::MacAddress mac_;
@@ -57,6 +58,7 @@ class FrameReceiver {
   const size_t slots_;  // a power of two
   uint8_t* ring_ = nullptr;
   size_t next_slot_ = 0;
+  size_t fetched_to_ = 0;
   tpacket2_hdr* lent_ = nullptr;  // the slot that the caller is looking at
   Buffer long_frame_;
   uint64_t drops_ = 0;

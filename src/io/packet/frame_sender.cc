@@ -21,7 +21,7 @@ FrameSender::FrameSender(const Interface& interface, const std::atomic<Time>* fe
       max_frame_bytes_(ETH_HLEN + std::max<size_t>(interface.mtu, ETH_DATA_LEN)),  // it may rise
       pace_(pace),
       socket_(open_packet_socket()),
-      ring_(std::make_unique<Ring<kQueueBytes>>()),
+      ring_(std::make_unique_for_overwrite<Ring<kQueueBytes>>()),
       writer_(ring_.get()),
       reader_(ring_.get()),
       batch_bytes_(kBatchFrames * max_frame_bytes_) {

@@ -12,6 +12,10 @@ namespace {
 // The other senders sleep until these have more than they can do, since a thread that is used at
 // all takes a core to spin on.
 constexpr size_t kUsualSenders = 2;
+// So does the second, while frames are further apart than this. One is then busy for a fifth of the
+// time.
+constexpr Duration kGapOfALightLoad = 30us;
+constexpr int kFramesBetweenLooks = 256;
 // Enough to keep a thread busy while another wakes.
 constexpr size_t kOverflowAtFrames = 32;
 // Enough to keep a thread busy until its owner looks again. More threads share what two may have.
@@ -23,12 +27,12 @@ PacketPort::PacketPort(const config::Service& service, const Options& options)
     : interface_(find_ethernet_interface(service.interface)),
       receiver_(interface_, options.mac, options.shared_mac, service, options.connections),
       max_frames_per_s_(options.max_frames_per_s),
-      has_threads_(options.sender_threads > 0) {
+      first_thread_(options.sender_threads == 0 || options.sends_light_load_itself ? 1 : 0) {
   refuse_if_kernel_owns(service.address);
-  std::optional<Duration> thread_spin;
-  if (has_threads_) thread_spin = options.sender_spin;
   pace_.set(static_cast<double>(max_frames_per_s_));
-  while (senders_.size() < std::max<size_t>(options.sender_threads, 1)) {
+  while (senders_.size() < first_thread_ + options.sender_threads) {
+    std::optional<Duration> thread_spin;
+    if (senders_.size() >= first_thread_) thread_spin = options.sender_spin;
     senders_.push_back(std::make_unique<FrameSender>(interface_, &fence_, thread_spin, &pace_));
   }
 }
@@ -51,6 +55,10 @@ bool PacketPort::send(Bytes frame, uint32_t flow) {
 }
 
 bool PacketPort::queue(Bytes frame, uint32_t flow) {
+  if (++frames_ % kFramesBetweenLooks == 0) {
+    const Time before = std::exchange(counted_at_, Clock::now());
+    load_is_light_ = counted_at_ - before > kFramesBetweenLooks * kGapOfALightLoad;
+  }
   // Mixed first, because flows made from port numbers are often all even.
   const size_t group = static_cast<uint32_t>(flow * 0x9e3779b1U) * routes_.size() >> 32;
   Route& route = routes_[group];
@@ -65,13 +73,15 @@ bool PacketPort::queue(Bytes frame, uint32_t flow) {
 }
 
 size_t PacketPort::best_sender(size_t group) {
-  const size_t usual = group % std::min(senders_.size(), kUsualSenders);
-  if (senders_.size() <= kUsualSenders || !senders_[usual]->has_waiting(kOverflowAtFrames))
-    return usual;
-  for (size_t other = kUsualSenders; other < senders_.size(); ++other) {
+  const size_t threads = senders_.size() - first_thread_;
+  if (threads == 0 || (load_is_light_ && first_thread_ > 0)) return 0;
+  const size_t usual_count = std::min(threads, load_is_light_ ? 1 : kUsualSenders);
+  const size_t usual = first_thread_ + group % usual_count;
+  if (threads == usual_count || !senders_[usual]->has_waiting(kOverflowAtFrames)) return usual;
+  for (size_t other = first_thread_ + usual_count; other < senders_.size(); ++other) {
     if (!senders_[other]->has_waiting(kOverflowAtFrames)) return other;
   }
-  return group % senders_.size();
+  return first_thread_ + group % threads;
 }
 
 void PacketPort::set_pace(double frames_per_second) {
@@ -95,9 +105,11 @@ bool PacketPort::is_backed_up() {
   auto has = [](size_t frames) {
     return [=](auto& sender) { return sender->has_waiting(frames); };
   };
-  const size_t share = kMostWaitingFrames * kUsualSenders / senders_.size();
-  return has_threads_ && (std::ranges::any_of(senders_, has(kMostWaitingFrames)) ||
-                          std::ranges::all_of(senders_, has(share)));
+  const auto threads = std::span(senders_).subspan(first_thread_);
+  if (threads.empty()) return false;
+  const size_t share = kMostWaitingFrames * kUsualSenders / threads.size();
+  return std::ranges::any_of(threads, has(kMostWaitingFrames)) ||
+         std::ranges::all_of(threads, has(share));
 }
 
 void PacketPort::send_unfenced(Bytes frame) { senders_.front()->send_unfenced(frame); }

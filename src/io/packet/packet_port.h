@@ -19,13 +19,15 @@ class PacketPort {
   struct Options {
     wire::MacAddress mac{};
     // On a veth a send runs the client's whole receive path, so it pays to do it elsewhere. With no
-    // threads, flush() sends. Waking a thread costs more than a send, so threads want a spin.
-    // Those beyond the second sleep until the first two fall behind.
+    // threads, flush() sends. The second thread sleeps while the load is light, and the rest until
+    // the first two fall behind.
     size_t sender_threads = 0;
     Duration sender_spin{};       // how long an idle sender polls before it sleeps
     size_t max_frames_per_s = 0;  // a ceiling on set_pace(). 0: none
     size_t connections = guest::kUsualLimits[guest::Limit::kConnections];  // sizes the queue
     std::optional<wire::MacAddress> shared_mac;                            // see hear_shared_mac()
+    // While the load is light, flush() sends, although there are threads. That is not paced.
+    bool sends_light_load_itself = false;
   };
 
   struct Counters {
@@ -104,8 +106,11 @@ class PacketPort {
   FrameReceiver receiver_;
   std::atomic<Time> fence_{Time::min()};
   const size_t max_frames_per_s_;
-  const bool has_threads_;
+  const size_t first_thread_;  // in `senders_`
   Pace pace_;
+  uint64_t frames_ = 0;
+  Time counted_at_{};
+  bool load_is_light_ = true;
   std::array<Route, 512> routes_;
   std::vector<std::unique_ptr<FrameSender>> senders_;
 };

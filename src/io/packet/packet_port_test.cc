@@ -30,14 +30,18 @@ config::Service service_on(const std::string& interface) {
   return {.address = *wire::Ipv4Address::parse("198.18.0.10"), .interface = interface};
 }
 
-// The parameter is the number of sender threads.
+// The parameter is the number of sender threads. With two, the port sends a light load itself.
 class Ports : public testing::TestWithParam<size_t> {
  protected:
   Ports() {
     enter_private_network();
     shell("ip link add near mtu 65535 type veth peer name far mtu 65535");
     shell("ip link set near up && ip link set far up");
-    near_.emplace(service_on("near"), PacketPort::Options{kNear, GetParam(), 20us});
+    near_.emplace(service_on("near"),
+                  PacketPort::Options{.mac = kNear,
+                                      .sender_threads = GetParam(),
+                                      .sender_spin = 20us,
+                                      .sends_light_load_itself = GetParam() == 2});
     far_.emplace(service_on("far"), PacketPort::Options{kFar});
     near_->allow_until(Time::max());
   }
@@ -55,7 +59,7 @@ class Ports : public testing::TestWithParam<size_t> {
   std::optional<PacketPort> near_, far_;
 };
 
-INSTANTIATE_TEST_SUITE_P(Threads, Ports, testing::Values(0, 3));
+INSTANTIATE_TEST_SUITE_P(Threads, Ports, testing::Values(0, 2, 3));
 
 TEST_P(Ports, LongAndShortFramesArriveWholeAndInOrder) {
   std::vector<Buffer> frames;

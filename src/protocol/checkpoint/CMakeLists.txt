@@ -8,5 +8,5 @@ abreast_library(memory
 
 abreast_test(memory_test
   SOURCES deferred_pages_test.cc dirty_pages_test.cc feed_sender_test.cc image_sender_test.cc
-          restorer_test.cc resync_window_test.cc
+          rejoin_test.cc restorer_test.cc resync_window_test.cc
   USES memory rapidcheck)

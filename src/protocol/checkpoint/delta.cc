@@ -4,9 +4,13 @@ namespace abreast::checkpoint {
 
 constexpr int kLinesOfRewrittenPage = 60;
 
-void ChangedLines::hand_to(Sink& sink) {
+void ChangedLines::hand_to(Sink& sink, const Image& image) {
   size_t first = 0;
-  for (const auto& [page, lines, words_end] : pages) {
+  for (size_t index = 0; index < pages.size(); ++index) {
+    // The sink reads lines that another worker may have written.
+    if (const size_t ahead = index + kPagesAhead; ahead < pages.size())
+      image.prefetch_shadow(pages[ahead].page, pages[ahead].lines);
+    const auto& [page, lines, words_end] = pages[index];
     sink.note(page, lines, std::span(words).subspan(first, words_end - first));
     first = words_end;
   }

@@ -20,7 +20,7 @@ struct ChangedLines {
 
   // After a mask for each of the lines has been added to `words`, or for none.
   void add(PageNumber page, LineMask lines) { pages.push_back({page, lines, words.size()}); }
-  void hand_to(Sink& sink);
+  void hand_to(Sink& sink, const Image& image);
 
   std::vector<OfPage> pages;
   WordMasks words;

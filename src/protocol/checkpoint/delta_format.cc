@@ -9,7 +9,6 @@ namespace {
 
 using Word = uint32_t;
 constexpr size_t kWordsInLine = kLineBytes / sizeof(Word);
-constexpr size_t kLinesInPage = kPageBytes / kLineBytes;
 constexpr size_t kWordsInPage = kPageBytes / sizeof(Word);
 
 // The tokens follow it, and then the values. A section that is stored at its plain size is plain.

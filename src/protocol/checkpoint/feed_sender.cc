@@ -18,6 +18,7 @@ constexpr size_t kCompressFromBytes = 512;
 // A join is sent whole pages for all that changed since the last round. Longer rounds would make
 // that more, and save only the lines that change twice in one.
 constexpr Duration kRoundEvery = 100ms;
+constexpr Duration kHurriedRoundEvery = 4ms;
 // Nobody waits for a feed, so it keeps far less in the network's queue than a resync does. But on
 // a busy machine its thread wakes a millisecond or two late, and then sends only the least window.
 constexpr ResyncWindow::Allowance kAllowance{250us, 128 << 10};
@@ -60,7 +61,7 @@ FeedSender::Wait FeedSender::work(Time now) {
 
   if (state_ == State::kSurveying) {
     survey_block();
-  } else if (throttled_) {
+  } else if (pace_ == FeedPace::kStopped) {
     return {std::min(for_spare.until, now + kLookWhileThrottledEvery), true};
   } else if (!missed_.empty()) {
     send_missed_pages();
@@ -76,12 +77,16 @@ FeedSender::Wait FeedSender::work(Time now) {
     send(Kind::kVersion, bytes_of(version_));
     ping(now, round_began_);
     state_ = State::kResting;
-  } else if (now >= round_began_ + kRoundEvery) {
+  } else if (now >= next_round()) {
     begin_round(now);
   } else {
-    return {std::min(for_spare.until, round_began_ + kRoundEvery), true};
+    return {std::min(for_spare.until, next_round()), true};
   }
   return kNoWait;
+}
+
+Time FeedSender::next_round() const {
+  return round_began_ + (pace_ == FeedPace::kHurried ? kHurriedRoundEvery : kRoundEvery);
 }
 
 void FeedSender::read_answers(Time now) {

@@ -32,8 +32,7 @@ class FeedSender final : public ImageEndpoint {
   // secret.
   FeedSender(Setup setup, const PageHashKey& key);
 
-  // While it is throttled, it sends only enough to show that it is there.
-  void throttle(bool throttled) { throttled_ = throttled; }
+  void set_pace(FeedPace pace) { pace_ = pace; }
 
   Wait step(Time now) override;
   State state() const { return state_; }
@@ -42,6 +41,7 @@ class FeedSender final : public ImageEndpoint {
 
  private:
   Wait work(Time now);
+  Time next_round() const;
   void read_answers(Time now);
   void survey_block();
   void offer_part();
@@ -57,7 +57,7 @@ class FeedSender final : public ImageEndpoint {
   ShadowLog& log_ = tracker_.shadow_log();
   const Image image_ = tracker_.image();
   State state_ = State::kAwaitingSpare;
-  bool throttled_ = false;
+  FeedPace pace_ = FeedPace::kUsual;
   std::optional<ResyncWindow> window_;
 
   std::vector<ShadowLog::Block*> blocks_;  // of the survey, or of a round

@@ -177,12 +177,12 @@ TEST_F(WarmSpare, JoinsWithoutASearchOfTheImageIfTrackingWentOn) {
 
 TEST_F(WarmSpare, IsSentNothingWhileThrottledAndThenCatchesUp) {
   drive(*feed, 200ms);
-  feed->throttle(true);
+  feed->set_pace(FeedPace::kStopped);
   write(0, kImageBytes / 2);
   EXPECT_TRUE(checkpoint());
   EXPECT_LT(drive(*feed, 10s), 1000);
   EXPECT_FALSE(feed->spare_is_warm(now));
-  feed->throttle(false);
+  feed->set_pace(FeedPace::kUsual);
   drive(*feed, 200ms);
   EXPECT_TRUE(feed->spare_is_warm(now));
   EXPECT_TRUE(spare.live == primary.live);

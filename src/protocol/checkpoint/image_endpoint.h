@@ -18,7 +18,7 @@ enum class ImageEvent {
   kArrived,       // on the backup: the whole checkpoint is in the shadow
   kInstalled,     // the guest is now the primary's twin
   kOutrun,        // on the primary: what is left is not getting smaller, though it may yet
-  kJoinerIsWarm,  // it needs only the pages that have changed since it was last fed
+  kJoinerIsWarm,  // it needs only the pages that have changed since it was fed, or a replica
   kSourceHeard,   // on a spare: its feed goes on
   kCopyAdvanced,  // and has finished a round
   kGuestStopped,  // on a backup or a spare: its guest has been stopped or frozen for a while

@@ -29,6 +29,9 @@ struct ImageHeader {
     kEnd,       // the checkpoint is complete, but for any kPages that is still owed
     kVersion,   // a ShadowVersion. A joiner's first message, and the last of each round of a feed
     kFeedKey,   // in place of kKey: this is a feed, and will never end in a checkpoint
+    kAncestor,  // ahead of all that, from a standby: its ShadowLog::agreed(). The sender answers
+                // with their common_ancestor(). The standby's kVersion is that, and then the pages
+                // that it has changed since
   };
 
   Kind kind = Kind::kDelta;

@@ -6,10 +6,11 @@
 namespace abreast::checkpoint {
 
 constexpr Duration kCutComesWithin = 3ms;
+constexpr size_t kMostPagesInVersion = 1 << 17;  // so that it fits a message
 
 ImageReceiver::ImageReceiver(Setup setup, bool guest_runs, ProofChecker* checker)
     : ImageEndpoint(std::move(setup)), guest_runs_(guest_runs), checker_(checker) {
-  tracker_.leftovers().reset();
+  if (!guest_has_state_) leftovers_.reset();
 }
 
 void ImageReceiver::review() {
@@ -59,6 +60,12 @@ void ImageReceiver::hand_over() {
 void ImageReceiver::start() {
   state_ = State::kAwaitingKey;
   if (setup_.switched_over) return;
+  if (leftovers_) {
+    send(Kind::kAncestor, bytes_of(log_.agreed()));
+    restorer_.review({*leftovers_});
+    state_ = State::kAwaitingAncestor;
+    return;
+  }
   const std::optional<ShadowVersion> warm_copy = tracker_.warm_copy();
   send(Kind::kVersion, bytes_of(warm_copy.value_or(ShadowVersion{})));
   if (!warm_copy) own_extents_ = tracker_.restart(setup_.interruption_point);
@@ -99,6 +106,7 @@ void ImageReceiver::end_checkpoint() {
   if (checker_ != nullptr) checker_->judge(checkpoint_, state_ == State::kInstalling);
   if (state_ == State::kInstalling) tell(ImageEvent::kInstalled);
   ++checkpoint_;
+  log_.agree();
   state_ = State::kListening;
   guest_ = Guest::kMayBeWriting;
   owes_caught_up_ = false;
@@ -119,14 +127,17 @@ void ImageReceiver::install_changes() {
 
 bool ImageReceiver::reads_messages() const {
   if (sink_holds_shadow()) return false;
-  return state_ == State::kAwaitingKey || state_ == State::kAwaitingExtents ||
-         state_ == State::kListening || state_ == State::kAwaitingPages;
+  return state_ == State::kAwaitingAncestor || state_ == State::kAwaitingKey ||
+         state_ == State::kAwaitingExtents || state_ == State::kListening ||
+         state_ == State::kAwaitingPages;
 }
 
 bool ImageReceiver::listen(Time now) {
   if (state_ == State::kArrived) return false;
   try {
-    if (owes_caught_up_ && tracker_.backlog() <= kSmallBacklog) {
+    // A standby's guest is parked until its first install, and so never works its backlog off.
+    const bool backlog_stays = checkpoint_ == 1 && guest_has_state_;
+    if (owes_caught_up_ && (backlog_stays || tracker_.backlog() <= kSmallBacklog)) {
       owes_caught_up_ = false;
       send(Kind::kCaughtUp);
       if (is_fed_) tell(ImageEvent::kSourceHeard);
@@ -147,7 +158,8 @@ bool ImageReceiver::listen(Time now) {
   }
   // Before the first checkpoint a guest that has never run has nothing to keep whole.
   if (checkpoint_ == 1 && !guest_has_state_) install_changes();
-  if (state_ != State::kAwaitingExtents && page_messages_owed_ == 0) log_.settle();
+  if (state_ > State::kAwaitingExtents && page_messages_owed_ == 0) log_.settle();
+  if (checkpoint_ > 1 && page_messages_owed_ == 0) log_.agree();
   if (state_ == State::kAwaitingPages && page_messages_owed_ == 0) {
     state_ = State::kArrived;
     tell(ImageEvent::kArrived);
@@ -157,6 +169,7 @@ bool ImageReceiver::listen(Time now) {
 
 void ImageReceiver::take(const Message& message, Time now) {
   const auto& [header, body] = message;
+  if (state_ == State::kAwaitingAncestor) return take_ancestor(message);
   if (state_ == State::kAwaitingKey) return take_key(message);
   if (state_ == State::kAwaitingExtents) return take_extents(message);
   if (checkpoint_ == 1) progress_.done_bytes = header.resynced_bytes;
@@ -197,6 +210,19 @@ void ImageReceiver::take(const Message& message, Time now) {
   }
 }
 
+void ImageReceiver::take_ancestor(const Message& message) {
+  const ShadowVersion ancestor =
+      Reader(message.body).take<ShadowVersion>().value_or(ShadowVersion{});
+  require_of_peer(message.header.kind == Kind::kAncestor);
+  const PageList changed = log_.has(ancestor) ? log_.changed_since(ancestor) : PageList{};
+  if (log_.has(ancestor) && changed.size() <= kMostPagesInVersion) {
+    link_.send({bytes_of(header(Kind::kVersion)), bytes_of(ancestor), bytes_of_all(changed)});
+  } else {
+    send(Kind::kVersion, bytes_of(ShadowVersion{}));
+  }
+  state_ = State::kAwaitingKey;
+}
+
 void ImageReceiver::take_key(const Message& message) {
   const ImageHeader& header = message.header;
   is_fed_ = header.kind == Kind::kFeedKey;
@@ -224,8 +250,8 @@ void ImageReceiver::take_extents(const Message& message) {
 // rest must become zeros.
 void ImageReceiver::begin_resync(const Extents& extents) {
   const std::optional<ShadowVersion> warm_copy = std::exchange(tracker_.warm_copy(), std::nullopt);
-  // A warm guest equals its shadow, wherever that is kept.
-  if (warm_copy) own_extents_ = without(log_.extents(), extents);
+  // A warm guest equals its shadow, wherever that is kept. A standby's has been reviewed.
+  if (warm_copy || leftovers_) own_extents_ = without(log_.extents(), extents);
   prepare_shadow(extents, true);
   log_.begin(is_fed_ ? 0 : history_, extents);
   pages_.clear();

@@ -25,6 +25,7 @@ class ImageReceiver final : public ImageEndpoint {
  public:
   enum class State {
     kStarting,
+    kAwaitingAncestor,  // of a standby's shadow and its primary's
     kAwaitingKey,
     kAwaitingExtents,  // of a resync
     kListening,
@@ -72,6 +73,7 @@ class ImageReceiver final : public ImageEndpoint {
   // Says whether it got anywhere.
   bool listen(Time now);
   void take(const Message& message, Time now);
+  void take_ancestor(const Message& message);
   void take_key(const Message& message);
   void take_extents(const Message& message);
   void begin_resync(const Extents& extents);
@@ -81,6 +83,8 @@ class ImageReceiver final : public ImageEndpoint {
 
   bool guest_runs_;
   const bool guest_has_state_ = std::exchange(tracker_.guest_has_state(), false);
+  // If it is set, the guest is a standby's and is still tracked, so its image needs no search.
+  std::optional<PageList> leftovers_ = std::exchange(tracker_.leftovers(), std::nullopt);
   ProofChecker* const checker_;
   ShadowLog& log_ = tracker_.shadow_log();
   Restorer restorer_{tracker_.image(), setup_.pool, &log_, sink_};

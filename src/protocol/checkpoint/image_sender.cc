@@ -71,6 +71,11 @@ PageList pages_in(const Extents& extents) {
   return pages;
 }
 
+void drop_repeats(PageList& pages) {
+  std::ranges::sort(pages);
+  pages.erase(std::unique(pages.begin(), pages.end()), pages.end());
+}
+
 }  // namespace
 
 Writes ImageSender::PageQueue::take_part(size_t most) {
@@ -122,7 +127,8 @@ ImageSender::Wait ImageSender::work_beside_sink(Time now) {
     // start_following() would then begin the log and the shadow anew, in the middle of the resync.
     if (!knows_all_writes_ && !leftovers_) return {now + kLookForRoomEvery};
     start(now);
-    return {Time::max(), state_ == State::kStarting};
+    flush(now);
+    return {Time::max(), state_ == State::kStarting, state_ == State::kStarting};
   }
   read_answers();
   flush(now);
@@ -243,20 +249,39 @@ ImageSender::Wait ImageSender::start(Time now) {
     begin_round(now);
     return kNoWait;
   }
+  if (first && first->header.kind == Kind::kAncestor) {
+    const auto standbys = Reader(first->body).take<ShadowVersion>().value_or(ShadowVersion{});
+    send(Kind::kAncestor, bytes_of(log_.common_ancestor(standbys)));
+    return kNoWait;
+  }
   send(Kind::kKey, key_, first ? history_ : log_.position());
   measure_link();
   if (!first) {
     state_ = State::kFollowing;
     return kNoWait;
   }
-  const std::optional<ShadowVersion> joiners = Reader(first->body).take<ShadowVersion>();
+  Reader reader(first->body);
+  const std::optional<ShadowVersion> joiners = reader.take<ShadowVersion>();
   require_of_peer(first->header.kind == Kind::kVersion && joiners);
-  start_resync(now, joiners.value_or(ShadowVersion{}));
+  start_resync(now, joiners.value_or(ShadowVersion{}),
+               take_misses(reader.rest(), tracker_.image().pages()));
   return kNoWait;
 }
 
+// Outside the extents, the joiner makes its pages zeros by itself.
+PageList ImageSender::pages_lacked(ShadowVersion joiners, const PageList& changed_by_joiner) const {
+  PageList pages = log_.changed_since(joiners, resync_extents_);
+  if (changed_by_joiner.empty()) return pages;
+  std::ranges::copy_if(changed_by_joiner, std::back_inserter(pages), [&](PageNumber page) {
+    const auto extent = std::ranges::upper_bound(resync_extents_, page, {}, &Extent::end);
+    return extent != resync_extents_.end() && extent->first <= page;
+  });
+  drop_repeats(pages);
+  return pages;
+}
+
 // A warm joiner needs no walk of the image at all, provided that no write has gone untracked.
-void ImageSender::start_resync(Time now, ShadowVersion joiners) {
+void ImageSender::start_resync(Time now, ShadowVersion joiners, const PageList& changed_by_joiner) {
   if (!is_neighbour()) window_.emplace(round_trip_, now, link_.sent_bytes());
   const bool is_warm = log_.has(joiners);
   if (is_warm) tell(ImageEvent::kJoinerIsWarm);
@@ -265,9 +290,9 @@ void ImageSender::start_resync(Time now, ShadowVersion joiners) {
   resync_extents_ = leftovers_ ? log_.extents() : tracker_.existing();
   send_extents(resync_extents_);
   flush(now);  // so that the joiner prepares meanwhile
-  pass_ = {is_warm ? log_.changed_since(joiners, resync_extents_) : pages_in(resync_extents_)};
+  pass_ = {is_warm ? pages_lacked(joiners, changed_by_joiner) : pages_in(resync_extents_)};
   if (!leftovers_) tracker_.prepare_for_resync(resync_extents_, false);
-  log_.begin(history_, resync_extents_);
+  leftovers_ ? log_.branch(history_) : log_.begin(history_, resync_extents_);
   progress_.total_bytes = pass_.pages.size() * kPageBytes;
   state_ = State::kResyncCopying;
 }
@@ -293,7 +318,7 @@ void ImageSender::start_tracking() {
   tracker_.end_resync();
   pass_ = {};
   if (leftovers_) {
-    pass_.pages = std::move(*leftovers_);
+    pass_.pages = *leftovers_;
   } else {
     std::ranges::set_union(pages_in(tracker_.restart(setup_.interruption_point)),
                            pages_in(resync_extents_), std::back_inserter(pass_.pages));
@@ -304,6 +329,7 @@ void ImageSender::start_tracking() {
 void ImageSender::compare_part(Time now) {
   if (pass_.empty()) {
     pass_ = {};
+    leftovers_.reset();
     knows_all_writes_ = true;
     state_ = State::kFollowing;
     return;
@@ -327,7 +353,9 @@ ImageSender::Wait ImageSender::follow(Time now) {
 }
 
 void ImageSender::await_protect(Time now) {
-  if (tracker_.cut_awaits_batched_protect()) {
+  if (twin_rests_) {
+    tracker_.protect_in_batch();
+  } else if (tracker_.cut_awaits_batched_protect()) {
     round_due_ = rhythm_.due();
     return;
   }
@@ -392,7 +420,7 @@ void ImageSender::start_shrinking(Time now) {
   window_.reset();
   alert_until_ = now + kCutComesWithin;
   state_ = State::kShrinking;
-  if (tracker_.can_hurry_for_cut() && (sink_ == nullptr || checkpoint_ == 1)) {
+  if (tracker_.can_hurry_for_cut() && !twin_rests_ && (sink_ == nullptr || checkpoint_ == 1)) {
     send(Kind::kPrepare);
     tracker_.prepare_for_cut();
     give_up_at_ = now + std::max(kMaxWaitForGuests, round_trip_ / 2);
@@ -497,8 +525,10 @@ void ImageSender::end_checkpoint() {
 // A tracker that throws may have lost some.
 void ImageSender::take_pages(Take take) {
   const bool knew_all_writes = std::exchange(knows_all_writes_, false);
+  std::optional<PageList> leftovers = std::exchange(leftovers_, std::nullopt);
   take == Take::kAll ? tracker_.take_all(round_.pages) : tracker_.take_some(round_.pages);
   knows_all_writes_ = knew_all_writes;
+  leftovers_ = std::move(leftovers);
   round_.lines.clear();
   if (!round_.pages.empty())
     std::ranges::copy(tracker_.lines_taken(), std::back_inserter(round_.lines));
@@ -507,8 +537,12 @@ void ImageSender::take_pages(Take take) {
 }
 
 void ImageSender::hand_over() {
-  if (!knows_all_writes_) return;
+  if (!knows_all_writes_ && !leftovers_) return;
   deferred_.release_into(round_.pages, round_.lines);
+  if (leftovers_ && !leftovers_->empty()) {
+    round_.pages.insert(round_.pages.end(), leftovers_->begin(), leftovers_->end());
+    drop_repeats(round_.pages);
+  }
   tracker_.leftovers() = std::move(round_.pages);
 }
 
@@ -517,8 +551,8 @@ void ImageSender::begin_round(Time now) {
   round_began_ = now;
   has_long_round_ = false;
   take_pages(Take::kSome);
-  cut_is_near() ? deferred_.release_into(round_.pages, round_.lines)
-                : deferred_.exchange(round_.pages, round_.lines, now);
+  cut_is_near() || twin_rests_ ? deferred_.release_into(round_.pages, round_.lines)
+                               : deferred_.exchange(round_.pages, round_.lines, now);
 }
 
 void ImageSender::end_round(Time now) {
@@ -534,7 +568,8 @@ void ImageSender::report_outrun() {
 }
 
 size_t ImageSender::compress_from_bytes() const {
-  if (is_neighbour()) return DeltaWriter::kNeverCompress;
+  // While the twin rests no input crosses the link, and it is this thread that has no room.
+  if (is_neighbour() || twin_rests_) return DeltaWriter::kNeverCompress;
   if (state_ == State::kCapturing) return kCompressCaptureFromBytes;
   return cut_is_near() ? kCompressNearCutFromBytes : kCompressFromBytes;
 }
@@ -580,7 +615,7 @@ void ImageSender::copy_changes(Writes writes) {
 }
 
 void ImageSender::tell_sink() {
-  for (Gathered& gathered : gathered_) gathered.changed.hand_to(*sink_);
+  for (Gathered& gathered : gathered_) gathered.changed.hand_to(*sink_, tracker_.image());
 }
 
 void ImageSender::send_part(Pages part, const std::function<void(Share, Gathered&)>& gather) {

@@ -44,6 +44,8 @@ class ImageSender final : public ImageEndpoint {
   // `proves`, each checkpoint is followed by the whole image.
   ImageSender(Setup setup, const PageHashKey& key, uint64_t history, bool proves);
 
+  // Cuts then come all the time, and all output waits for them. So nothing is put off for one.
+  void set_twin_rests(bool rests) { twin_rests_ = rests; }
   // Leads to kReadyToCut.
   void prepare_cut();
   // After kReadyToCut, with the guest parked. Leads to kCaptured.
@@ -86,7 +88,8 @@ class ImageSender final : public ImageEndpoint {
   // What each state does, once the link has room and no round is under way or due.
   Wait advance(Time now);
   Wait start(Time now);
-  void start_resync(Time now, ShadowVersion joiners);
+  void start_resync(Time now, ShadowVersion joiners, const PageList& changed_by_joiner);
+  PageList pages_lacked(ShadowVersion joiners, const PageList& changed_by_joiner) const;
   void copy_part();
   void start_tracking();
   void compare_part(Time now);
@@ -137,6 +140,7 @@ class ImageSender final : public ImageEndpoint {
   const bool proves_;
   ShadowLog& log_ = tracker_.shadow_log();
   State state_ = State::kStarting;
+  bool twin_rests_ = false;
   bool cut_wanted_ = false;
   bool save_wanted_ = false;
   bool owes_captured_ = false;     // for a save, once the sink has taken all of it
@@ -155,6 +159,7 @@ class ImageSender final : public ImageEndpoint {
   Time effort_judged_at_{};
   // Every page that differs from the shadow is deferred, in the round, or still to be taken.
   bool knows_all_writes_ = setup_.switched_over;
+  // While it is set, that is true but for these pages.
   std::optional<PageList> leftovers_ = std::exchange(tracker_.leftovers(), std::nullopt);
   Extents resync_extents_;
   PageQueue pass_;  // of a resync or a proof

@@ -7,8 +7,6 @@
 namespace abreast::checkpoint {
 namespace {
 
-constexpr size_t kLinesInPage = kPageBytes / kLineBytes;
-
 __attribute__((target("avx2"))) LineMask differing_lines_avx2(const uint8_t* page,
                                                               const uint8_t* other_page) {
   const auto* ours = reinterpret_cast<const __m256i*>(page);
@@ -20,6 +18,12 @@ __attribute__((target("avx2"))) LineMask differing_lines_avx2(const uint8_t* pag
     lines |= LineMask{_mm256_testz_si256(different, different) == 0} << line;
   }
   return lines;
+}
+
+void prefetch_lines(const uint8_t* page, LineMask lines) {
+  // The processor follows a whole page by itself, once it has been started.
+  for_each_line(lines == kAllLines ? 0b111 : lines,
+                [&](size_t offset) { prefetch_to_read(page + offset); });
 }
 
 }  // namespace
@@ -50,11 +54,12 @@ LineMask differing_lines(const uint8_t* page, const uint8_t* other_page, LineMas
 }
 
 void Image::prefetch(PageNumber page, LineMask lines) const {
-  // The processor follows a whole page by itself, once it has been started.
-  for_each_line(lines == kAllLines ? 0b111 : lines, [&](size_t offset) {
-    prefetch_to_read(live_page(page) + offset);
-    prefetch_to_read(shadow_page(page) + offset);
-  });
+  prefetch_lines(live_page(page), lines);
+  prefetch_shadow(page, lines);
+}
+
+void Image::prefetch_shadow(PageNumber page, LineMask lines) const {
+  prefetch_lines(shadow_page(page), lines);
 }
 
 bool is_zeros(const uint8_t* page) {

@@ -11,6 +11,7 @@
 namespace abreast::checkpoint {
 
 inline constexpr size_t kPageBytes = 4096;
+inline constexpr size_t kLinesInPage = kPageBytes / kLineBytes;
 
 using PageNumber = uint32_t;  // within the image
 using Pages = std::span<const PageNumber>;
@@ -30,6 +31,9 @@ struct Writes {
   std::span<const LineMask> lines{};
 };
 
+// Nearly every line is a cache miss, so they are asked for this many pages early.
+inline constexpr size_t kPagesAhead = 6;
+
 // A guest's memory, and a copy of the same size that only `abreast` writes.
 struct Image {
   MutableBytes live;
@@ -40,6 +44,7 @@ struct Image {
   uint8_t* shadow_page(PageNumber page) const { return &shadow[page * kPageBytes]; }
   // Of both. Pages are scattered, so the processor can't guess the next.
   void prefetch(PageNumber page, LineMask lines) const;
+  void prefetch_shadow(PageNumber page, LineMask lines) const;
 };
 
 LineMask differing_lines(const uint8_t* page, const uint8_t* other_page);

@@ -6,8 +6,6 @@ namespace abreast::checkpoint {
 
 // Walking the map takes as long as it is large, so it gives back the room that a burst took.
 constexpr size_t kUsualStalePages = 16384;
-// Nearly every line is a cache miss, so they are asked for this many pages early.
-constexpr size_t kPagesAhead = 6;
 constexpr size_t kLinesAsSlowAsPage = 24;
 constexpr size_t kDeltaBytesAsSlowAsPage = 128;
 
@@ -19,27 +17,34 @@ Restorer::Restorer(const Image& image, WorkerPool& pool, ShadowLog* log, Sink* s
 
 bool Restorer::apply(const std::vector<Bytes>& parts) {
   if (!read(parts)) return false;
-  differing_.resize(changes_.size());
   pool_.run(changes_.size(), [&](Share share) {
+    differing_.begin(share);
     const size_t ahead = kPagesAhead * share.workers;
     for (size_t index = 0; index < changes_.size() + ahead; ++index) {
       if (index < changes_.size() && share.has(changes_[index].page)) {
         image_.prefetch(changes_[index].page, changes_[index].lines);
       }
       if (index >= ahead && share.has(changes_[index - ahead].page)) {
-        differing_[index - ahead] = apply_change(changes_[index - ahead]);
+        differing_.add(share, apply_change(changes_[index - ahead]));
       }
     }
   });
   for (size_t index = 0; index < changes_.size(); ++index) {
+    if (index + kPagesAhead < changes_.size()) prepare_to_note(changes_[index + kPagesAhead]);
     const PageChange& change = changes_[index];
-    set_stale(change.page, differing_[index], change.replaces ? 0 : ~change.lines);
+    set_stale(change.page, differing_.take(change.page), change.replaces ? 0 : ~change.lines);
     note_change(change.page, change.replaces ? kAllLines : change.lines, change.replaces);
     if (sink_ == nullptr || change.replaces) continue;
     change.list_words(words_);
     sink_->note(change.page, change.lines, words_);
   }
   return true;
+}
+
+// The sink reads lines that another worker may have written.
+void Restorer::prepare_to_note(const PageChange& change) const {
+  if (log_ != nullptr) log_->prefetch(change.page);
+  if (sink_ != nullptr) image_.prefetch_shadow(change.page, change.lines);
 }
 
 bool Restorer::read(const std::vector<Bytes>& parts) {
@@ -121,13 +126,13 @@ std::optional<PageList> Restorer::judge_hashes(Bytes hashes, const PageHashKey& 
 
 void Restorer::review(Writes writes) {
   const Pages pages = writes.pages;
-  differing_.resize(pages.size());
   pool_.run(pages.size(), [&](Share share) {
+    differing_.begin(share);
     compare_pages(image_, writes, share,
-                  [&](size_t index, LineMask lines) { differing_[index] = lines; });
+                  [&](size_t, LineMask lines) { differing_.add(share, lines); });
   });
   for (size_t index = 0; index < pages.size(); ++index) {
-    set_stale(pages[index], differing_[index], ~writes.lines_at(index));
+    set_stale(pages[index], differing_.take(pages[index]), ~writes.lines_at(index));
   }
 }
 

@@ -52,6 +52,7 @@ class Restorer {
   bool read(const std::vector<Bytes>& parts);
   // Gives those of its lines that now differ, or of the whole page if it replaces it.
   LineMask apply_change(const PageChange& change) const;
+  void prepare_to_note(const PageChange& change) const;
   // A page whose hash has come is logged whole, though it may have stayed as it was.
   void note_change(PageNumber page, LineMask lines, bool was_replaced);
   // Those of `kept` that were stale stay so too.
@@ -69,7 +70,7 @@ class Restorer {
   std::array<DeltaReader, kMaxDeltasAtOnce> readers_;
   WordMasks words_;
   std::vector<PageChange> changes_;
-  std::vector<LineMask> differing_;
+  Findings<LineMask> differing_;
   size_t stale_lines_ = 0;
 };
 

@@ -2,11 +2,16 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+#include "base/prefetch.h"
+
 namespace abreast::checkpoint {
 namespace {
 
 // One at a time, each would waste a page on its alignment.
 constexpr size_t kMostBlocksInSlab = 64;
+// One for each join that may have failed since the pair parted.
+constexpr size_t kMostEarlierHistories = 8;
 
 uint64_t bit_of(PageNumber page) { return uint64_t{1} << page % 64; }
 
@@ -30,7 +35,8 @@ void ShadowLog::begin(uint64_t history, const Extents& extents) {
   blocks_.clear();
   slabs_.clear();
   unused_ = {};
-  history_ = history;
+  history_ = {.name = history};
+  earlier_.clear();
   position_ = kFirstPosition;
   settled_ = 0;
   for (const auto [first, end] : extents) {
@@ -40,6 +46,14 @@ void ShadowLog::begin(uint64_t history, const Extents& extents) {
       block->entry(page).position.store(position_, kRelaxed);
     }
   }
+}
+
+void ShadowLog::branch(uint64_t history) {
+  if (earlier_.size() == kMostEarlierHistories) earlier_.erase(earlier_.begin());
+  history_.end = position();
+  earlier_.push_back(history_);
+  history_ = {.name = history, .offset = position_ - kFirstPosition};
+  settled_ = 0;
 }
 
 Extents ShadowLog::extents() const {
@@ -108,18 +122,48 @@ void ShadowLog::note(PageNumber page, LineMask lines) {
   if (lines != 0) entry.unfed.fetch_or(lines, std::memory_order_release);
 }
 
+void ShadowLog::prefetch(PageNumber page) const {
+  if (const Block* block = find_block(page)) prefetch_to_write(&block->entry(page));
+}
+
+const ShadowLog::History* ShadowLog::find_history(uint64_t name) const {
+  if (name == 0) return nullptr;
+  if (name == history_.name) return &history_;
+  const auto found = std::ranges::find(earlier_, name, &History::name);
+  return found == earlier_.end() ? nullptr : &*found;
+}
+
 bool ShadowLog::has(ShadowVersion version) const {
-  return version.history != 0 && version.history == history_ && version.position <= position_;
+  const History* history = find_history(version.history);
+  return history != nullptr &&
+         version.position <= (history == &history_ ? position() : history->end);
+}
+
+// After switchovers each has been the receiver. The one that was so last knows of the later
+// version.
+ShadowVersion ShadowLog::common_ancestor(ShadowVersion others) const {
+  if (!has(others)) return {};
+  const uint64_t position = std::max(others.position, find_history(others.history)->agreed);
+  return position == 0 ? ShadowVersion{} : ShadowVersion{others.history, position};
+}
+
+PageList ShadowLog::changed_since(ShadowVersion version) const {
+  Extents all;
+  for (const Block* block : blocks())
+    all.push_back({block->first_page(), block->first_page() + Block::kPages});
+  return changed_since(version, all);
 }
 
 PageList ShadowLog::changed_since(ShadowVersion version, const Extents& extents) const {
+  ABREAST_CHECK(has(version));
+  const uint64_t since = find_history(version.history)->offset + version.position;
   PageList changed;
   for (const auto [first, end] : extents) {
     const Block* block = nullptr;
     for (PageNumber page = first; page < end; ++page) {
       if (page == first || page == first_of_block(page)) block = find_block(page);
-      if (block != nullptr && std::max(block->entry(page).position.load(kRelaxed),
-                                       block->retired_at_) > version.position)
+      if (block != nullptr &&
+          std::max(block->entry(page).position.load(kRelaxed), block->retired_at_) > since)
         changed.push_back(page);
     }
   }

@@ -11,4 +11,10 @@ enum class Throttle : uint8_t {
   kFully,   // they do, or the queue is none that a backup would end
 };
 
+enum class FeedPace : uint8_t {
+  kStopped,  // it sends only enough to show that it is there
+  kUsual,
+  kHurried,  // the spare is about to join, and clients will wait for all that it lacks
+};
+
 }  // namespace abreast::checkpoint

@@ -188,8 +188,8 @@ class ImagePort {
   // The same for a parked guest that has a state, which only the first install may touch.
   virtual void start_receiving_beside_guest(uint64_t epoch) = 0;
   virtual void review_image() = 0;  // a hint: the guest has parked at a cut
-  // In lockstep, just before the install from which that changes: see TwinsRest.
-  virtual void set_guest_rests(bool rests) = 0;
+  // On both replicas, at the cut or just before the install from which that changes: see TwinsRest.
+  virtual void set_twin_rests(bool rests) = 0;
   virtual void install_image() = 0;  // the guest is parked; leads to kInstalled
   virtual size_t stale_image_bytes() = 0;
   // Frees what earlier guests have left. Only if no image has been received for the present one.
@@ -211,7 +211,7 @@ class FeedPort {
   virtual ~FeedPort() = default;
 
   virtual void start_feeding(uint64_t epoch) = 0;  // nothing more may be sent on Channel::kFeed
-  virtual void throttle_feed(bool throttled) = 0;
+  virtual void pace_feed(checkpoint::FeedPace pace) = 0;
   virtual Warmth fed_spare() = 0;
 };
 

@@ -1,5 +1,5 @@
-// This machine's store, and the image's way to and from it. Only if Settings::stores is any of this
-// called.
+// This machine's store, and the image's way to and from it. Without Settings::stores, only
+// keep_image_aside() is called.
 //
 // The store takes every checkpoint that ImagePort captures or installs, and follows a spare's feed.
 #pragma once

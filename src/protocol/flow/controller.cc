@@ -39,6 +39,8 @@ const char* describe(Cause cause) {
       return "the backup could not keep up";
     case Cause::kImage:
       return "the guest changes its memory faster than the link carries it";
+    case Cause::kDisk:
+      return "the guest changes its memory faster than the primary's disk takes it";
     case Cause::kCapture:
       return "each checkpoint stops the guest for too long, to find what it has written";
     case Cause::kLink:
@@ -101,9 +103,12 @@ void Controller::update(const Readings& readings) {
                           readings, is_overdue() ? oldest_output_ : replication_delay_)};
   cause_ = causes.own == Cause::kNone || replication_delay_ > own_delay_ ? causes.replications
                                                                          : causes.own;
-  if (brake_.is_on() && cause_ != Cause::kPrimary) cause_ = Cause::kImage;
+  if (brake_.is_on() && cause_ != Cause::kPrimary)
+    cause_ = now_ < awaited_disk_at_ + tuning::kDiskHasHungAfter ? Cause::kDisk : Cause::kImage;
   ease_backlog(readings, causes);
-  primarys_strain_.update(now_, elapsed, own_delay_, causes.own == Cause::kPrimary);
+  const bool crawls_running = causes.own == Cause::kPrimary && guest_runs(readings);
+  primarys_strain_.update(now_, elapsed / (crawls_running ? tuning::kRunningGuestIsBorneLonger : 1),
+                          own_delay_, causes.own == Cause::kPrimary);
   judge_backup(readings, causes, elapsed);
 }
 
@@ -111,7 +116,10 @@ void Controller::follow_rates(const Readings& readings, Duration elapsed) {
   copier_.update(now_, readings.copier_has_work, readings.copier_ran, readings.image_effort);
   guest_busy_.update(now_, seconds(readings.guest_busy));
   load_.update(now_, seconds(readings.guest_busy));
-  if (readings.guest_ran) guest_ran_.update(now_, seconds(*readings.guest_ran));
+  if (readings.guest_ran) {
+    guest_ran_.update(now_, seconds(*readings.guest_ran));
+    guest_just_ran_.update(now_, seconds(*readings.guest_ran));
+  }
   // A joiner's count begins with all that its machine's guests have ever done. It is as busy as its
   // twin until it shows otherwise, or any busy primary would seem to crawl beside it.
   if (!std::exchange(knows_backups_guest_, readings.backups_guest_busy.has_value()) &&
@@ -139,6 +147,15 @@ void Controller::follow_work(const Readings& readings, Duration elapsed) {
   const bool image_keeps_up = keeps_up && paired_at_ && !effort.is_behind;
   packets_.update(now_, elapsed, readings.packets, keeps_up);
   compared_.update(now_, elapsed, readings.compared_bytes, keeps_up);
+  answers_.update(now_, static_cast<double>(readings.answers));
+  if (keeps_up) usual_answers_.add(elapsed, answers_.per_second());
+  const double busy = guest_busy_.per_second();
+  const double sound_pace =
+      std::max(usual_answers_.value() / tuning::kCrawlsAt, tuning::kLeastSoundAnswersPerSecond);
+  const bool has_just_stopped = tuning::kMostlyStoppedAtOneIn * guest_just_ran_.per_second() < busy;
+  if (busy > tuning::kMostlyBusy && guest_runs(readings) && !has_just_stopped &&
+      answers_.per_second() > busy * sound_pace)
+    guest_worked_at_ = now_;
   const Duration worth =
       std::max(carried_.update(now_, elapsed, readings.image_bytes, image_keeps_up),
                copied_.update(now_, elapsed, effort.pages, image_keeps_up));
@@ -159,9 +176,11 @@ void Controller::follow_work(const Readings& readings, Duration elapsed) {
 
   const bool needs_level_image = paired_at_ || (readings.outruns_joiner && !throttles_resync());
   // No client gains from a joiner yet, so none waits long for it.
-  brake_.update(now_, needs_level_image && image_is_loaded && effort.is_behind,
-                readings.input_wait > settings_.heartbeat,
-                paired_at_ ? Duration(1h) : hold_limit());
+  brake_.update(
+      now_, needs_level_image && image_is_loaded && (effort.is_behind || effort.awaits_disk),
+      readings.input_wait > settings_.heartbeat, paired_at_ ? Duration(1h) : hold_limit());
+  if (effort.awaits_disk) awaited_disk_at_ = now_;
+  if (image_is_loaded && pushes_back()) takes_turns_until_ = now_ + 2 * tuning::kLongestTurn;
 }
 
 void Controller::follow_delays(const Readings& readings) {
@@ -223,8 +242,11 @@ double Controller::backups_slowness() const {
   return knows_backups_guest_ && !settings_.alone_when_overloaded ? backups_speed_.slowness() : 1;
 }
 
+// A guest that takes turns with the copy of its image must get through all the input that has
+// waited. Each batch of a turn is slow however little is in it, and the next cut is far off.
 Duration Controller::longest_guest_lag() const {
-  const Duration most = has_backlog() ? tuning::kGuestLagInBacklog : Duration::max();
+  const Duration most =
+      has_backlog() && !takes_turns() ? tuning::kGuestLagInBacklog : Duration::max();
   return duration_cast<Duration>(std::min(settings_.guest_timeout / 2, most) / backups_slowness());
 }
 
@@ -313,12 +335,24 @@ void Controller::follow_network(const Readings& readings, Duration elapsed) {
   paced_queueing_ = std::max(network_delay_, duration_cast<Duration>(paced_queueing_ * kept));
 }
 
+// Crowded processors are shared out, so a guest waits for them more as its own load grows, and so
+// does its twin. What it gets is enough if it does as much as it used to.
+bool Controller::guest_runs(const Readings& readings) const {
+  const bool keeps_pace =
+      answers_.per_second() > std::max(tuning::kSoundShareOfUsual * usual_answers_.value(),
+                                       tuning::kLeastSoundAnswersPerSecond);
+  const double one_in = keeps_pace ? tuning::kMostlyStoppedAtOneIn : tuning::kCrawlsAt;
+  return readings.guest_ran && one_in * guest_ran_.per_second() > guest_busy_.per_second();
+}
+
 Cause Controller::own_cause(const Readings& readings) const {
   // One that has the processor may only be doing what goes with its role.
-  const bool runs =
-      readings.guest_ran && tuning::kCrawlsAt * guest_ran_.per_second() > guest_busy_.per_second();
+  const bool runs = guest_runs(readings);
   const double crawls_at = tuning::kCrawlsAt * (runs ? tuning::kPrimarysWorkOverTwins : 1);
-  if (readings.backups_guest_busy && !readings.backup_installs && readings.guest_lag > Duration{} &&
+  // A twin that idles though it is behind is waiting for a checkpoint.
+  const bool twin_waits = readings.backup_installs ||
+                          (runs && readings.backup_lag - readings.round_trip > settings_.lag_limit);
+  if (readings.backups_guest_busy && !twin_waits && readings.guest_lag > Duration{} &&
       crawls(guest_busy_, backups_guest_busy_, crawls_at)) {
     return Cause::kPrimary;
   }
@@ -416,6 +450,7 @@ void Controller::on_backup_gone() {
   primarys_strain_ = backups_strain_ = {};
   replication_delay_ = unexplained_delay_ = oldest_output_ = round_trip_ = earned_ = {};
   brake_ = {};
+  takes_turns_until_ = {};
   pushes_back_ = false;
 }
 

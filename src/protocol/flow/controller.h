@@ -72,6 +72,7 @@ struct Readings {
   bool backup_only_waits = false;  // in periodic mode
   bool backup_installs = false;    // its guest is then idle, however slow it would be
   uint64_t packets = 0;
+  uint64_t answers = 0;                  // each to another client than the one before
   std::optional<uint64_t> write_faults;  // while the guest's writes are tracked
 };
 
@@ -84,6 +85,7 @@ enum class Cause : uint8_t {
   kTracking,  // the primary's guest takes more write faults than packets
   kBackup,    // its guest is behind the primary's
   kImage,     // the guest's writes don't fit the link
+  kDisk,      // or the primary's disk
   kCapture,   // the primary takes too long to find and copy them
   kLink,      // it is slow, though heartbeats pass
   kSilence,   // some of the link has yet to recover from one
@@ -129,6 +131,8 @@ class Controller {
   // When clients last waited beyond the lag limit, before or after the primary's guest.
   Time lagged_at() const { return lagged_at_; }
   bool pushes_back() const { return pushes_back_ || brake_.holds(); }
+  // The guest has lately been held, for the copy of its image to catch up.
+  bool takes_turns() const { return now_ < takes_turns_until_; }
   // The primary's guest is to be given only this much work at a time. Then no batch passes for a
   // hang on either twin.
   Duration longest_guest_lag() const;
@@ -139,6 +143,11 @@ class Controller {
     return std::max({settings_.hold_limit, 2 * settings_.lag_limit,
                      tuning::kLeastHeartbeatsInHold * settings_.heartbeat});
   }
+  // For how long the primary's guest has not been hard at work: busy, running, and answering
+  // clients at about its usual pace. Twins that race work off a backlog in different orders, so
+  // what its twin has done sooner counts against it only from then on.
+  Duration guest_off_work_for() const { return now_ - guest_worked_at_; }
+  bool guest_is_saturated() const { return guest_busy_.per_second() > tuning::kSaturated; }
   bool primary_must_step_down() const;
   // Output waits for a checkpoint because the primary's own copying gets no processor.
   bool copier_is_starved() const;
@@ -214,6 +223,7 @@ class Controller {
   void follow_work(const Readings& readings, Duration elapsed);
   void follow_network(const Readings& readings, Duration elapsed);
   void ease_backlog(const Readings& readings, Causes causes);
+  bool guest_runs(const Readings& readings) const;
   double backups_slowness() const;
   bool load_has_grown() const;
   bool is_in_surge() const;
@@ -226,6 +236,7 @@ class Controller {
   AverageRate guest_busy_;
   AverageRate load_{tuning::kLoadAveragingTime};  // the same share, over longer
   AverageRate guest_ran_;
+  AverageRate guest_just_ran_{3 * tuning::kReadProcessorTimeEvery};
   CopierWatch copier_;
   AverageRate backups_guest_busy_;
   bool knows_backups_guest_ = false;
@@ -236,12 +247,17 @@ class Controller {
   std::map<std::string, BackupSpeed> former_backups_;
   AverageRate write_faults_;
   Throughput packets_{tuning::kUsualLoadAveragingTime};
+  AverageRate answers_;
+  Mean usual_answers_{tuning::kUsualLoadAveragingTime};
+  Time guest_worked_at_{};
   Throughput compared_{tuning::kUsualLoadAveragingTime};
   Throughput carried_{tuning::kUsualWorkAveragingTime, tuning::kLeastSoundBytesPerSecond};
   Throughput copied_{tuning::kUsualWorkAveragingTime, tuning::kLeastSoundPagesPerSecond};
   Duration earned_{};  // for how much longer the work that has been done explains a wait
   Time loaded_at_{};   // when load last explained all of it
   Brake brake_;
+  Time takes_turns_until_{};
+  Time awaited_disk_at_ = Time::min();
 
   Cause cause_ = Cause::kNone;
   Blame blame_;

@@ -346,6 +346,41 @@ TEST_F(ImageIsBehind, EvenBeforeAnyOutputWaitsForIt) {
   EXPECT_TRUE(controller.pushes_back());
 }
 
+TEST_F(ImageIsBehind, AndEachOfItsTurnsIsGivenMoreInputThanABacklogAllows) {
+  readings.input_wait = 1s;
+  carry(1s, 100'000);
+  readings.image_is_behind = readings.image_effort.is_behind = false;
+  readings.checkpoint_wait = {};
+  run(tuning::kLongestTurn);
+  ASSERT_FALSE(controller.pushes_back());
+  EXPECT_EQ(controller.longest_guest_lag(), settings.guest_timeout / 2);
+  run(1s);
+  EXPECT_EQ(controller.longest_guest_lag(), tuning::kGuestLagInBacklog);
+}
+
+TEST_F(ImageIsBehind, ButAJoinerLeavesAGuestWithALongBacklogMostOfItsTime) {
+  controller.on_backup_gone();
+  readings.backup_lag = {};
+  readings.outruns_joiner = true;
+  readings.input_wait = 5s;
+  Duration held{};
+  run(10s, [&] {
+    readings.image_bytes += 100'000;
+    if (controller.pushes_back()) held += 1ms;
+  });
+  support::known_bug(430, [&] { EXPECT_LT(held, 5s); });
+}
+
+TEST_F(ControllerTest, GuestIsHeldWhileItsImageWaitsForTheDisk) {
+  readings.image_effort.awaits_disk = true;
+  EXPECT_EQ(run(2s), 2s);
+  EXPECT_TRUE(controller.pushes_back());
+  EXPECT_EQ(controller.cause(), Cause::kDisk);
+  readings.image_effort.awaits_disk = false;
+  run(1ms);
+  EXPECT_FALSE(controller.pushes_back());
+}
+
 TEST_F(ImageIsBehind, ButThePairPartsIfTheLinkHasBecomeSlower) {
   EXPECT_NEAR(carry(10s, 5'000) / 1ms, 600, 5);
 }
@@ -477,6 +512,71 @@ TEST_F(ControllerTest, ButNotOneThatASurgeKeepsRunningForLongerThanItsTwin) {
   };
   EXPECT_EQ(running_for(1ms), 10s);
   EXPECT_LT(running_for(400us), 1s);
+}
+
+TEST_F(ControllerTest, NorOneWhoseRacingTwinHasLessToDoForAMoment) {
+  const auto surge = falling_behind(500us);
+  backups_guest_busy = 130us;
+  readings.guest_ran = 0s;
+  run(500ms, [&] {
+    surge();
+    *readings.guest_ran += 1ms;
+  });
+  EXPECT_FALSE(controller.primary_must_step_down());
+}
+
+// It has answered 100 clients a ms, and now has a backlog, and the processor.
+struct GuestIsOverloaded : ControllerTest {
+  GuestIsOverloaded() {
+    readings.guest_ran = 0s;
+    work(10s, 100, guest_busy);
+    guest_busy = 1ms;
+    backups_guest_busy = 130us;
+    readings.guest_lag = 200ms;
+  }
+  Duration work(Duration time, uint64_t answers_each_ms, Duration runs_each_ms = 1ms) {
+    return run(time, [=, this] {
+      readings.answers += answers_each_ms;
+      *readings.guest_ran += runs_each_ms;
+    });
+  }
+};
+
+TEST_F(GuestIsOverloaded, AndIsLeftIfItStaysMuchSlowerThanItsTwin) {
+  EXPECT_LT(work(10s, 100), 1500ms);
+  EXPECT_TRUE(controller.primary_must_step_down());
+}
+
+TEST_F(GuestIsOverloaded, ButNotForATwinThatIdlesBehindIt) {
+  readings.backup_lag = 100ms;
+  readings.backups_copier_is_loaded = true;
+  EXPECT_EQ(work(10s, 100), 10s);
+}
+
+// Its twin's machine is as crowded, which no reading shows.
+TEST_F(GuestIsOverloaded, NorIfItKeepsItsPaceOnCrowdedCores) {
+  work(500ms, 100, 200us);
+  EXPECT_FALSE(controller.primary_must_step_down());
+  EXPECT_EQ(controller.guest_off_work_for(), 0s);
+}
+
+TEST_F(GuestIsOverloaded, NorEverIfItsCrowdedTwinIsOnlySomewhatAhead) {
+  backups_guest_busy = 350us;
+  EXPECT_EQ(work(10s, 100, 200us), 10s);
+}
+
+TEST_F(GuestIsOverloaded, ButIsSoonLeftIfCrowdingHasCostItItsPace) {
+  EXPECT_LT(work(10s, 20, 200us), 500ms);
+}
+
+TEST_F(GuestIsOverloaded, AndIsAtWorkOnlyWhileItRunsAndAnswers) {
+  backups_guest_busy = 1ms;
+  for (auto [answers, runs] : {std::pair{0, 1000us}, {5, 1000us}, {100, 50us}}) {
+    work(2s, 80);
+    EXPECT_EQ(controller.guest_off_work_for(), 0s);
+    work(300ms, answers, runs);
+    EXPECT_GT(controller.guest_off_work_for(), 200ms);
+  }
 }
 
 // It runs for a twentieth of each 50 ms, which is enough for what has come meanwhile.

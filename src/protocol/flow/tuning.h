@@ -86,6 +86,9 @@ inline constexpr double kLeastComparableLoad = 0.02;
 // A primary is not taken to crawl sooner than this, whatever `guest_timeout` allows one that hangs.
 // Over less, one long batch or one cut makes the two shares differ by as much.
 inline constexpr Duration kShortestCrawl = 3 * kAveragingTime;
+// One whose guest has the processor gets this many times as long. Its racing twin has had a seventh
+// of the work for half a second. A machine that is really so slow is still left within 2 s.
+inline constexpr int kRunningGuestIsBorneLonger = 4;
 // The network is to blame if its queues explain half of a delay. Output that waits for a checkpoint
 // waits for them up to this many times: for the one before, for missed pages, and for its own.
 inline constexpr int kRoundTripsInHold = 3;
@@ -104,6 +107,8 @@ inline constexpr Duration kCapacityIsRememberedFor = 60s;
 // Below these, one message is a large part of what is measured. No sound link or copier is so slow.
 inline constexpr double kLeastSoundBytesPerSecond = 1e6;
 inline constexpr double kLeastSoundPagesPerSecond = 5e3;
+// Fewer answers than this don't show that a guest is working off a backlog.
+inline constexpr double kLeastSoundAnswersPerSecond = 100;
 // A copier that has had no rest for this long is loaded. No round of one that keeps up is so long.
 inline constexpr Duration kCopierIsLoadedAfter = 40ms;
 
@@ -165,6 +170,8 @@ inline constexpr Duration kPingInDoubtEvery = 20ms;
 inline constexpr Duration kSlowCardCountsFor = 3s;
 // A guest that has had the processor for less than this part of its busy time is starved of it.
 inline constexpr double kStarvedAtOneIn = 3;
+// With less than this part it is mostly stopped, and keeps its pace only because the load is light.
+inline constexpr double kMostlyStoppedAtOneIn = 8;
 // The image's thread also waits for its helpers, and for the guest's page tables.
 inline constexpr double kCopierStarvedAtOneIn = 5;
 inline constexpr Duration kReadProcessorTimeEvery = 10ms;
@@ -194,6 +201,9 @@ inline constexpr Duration kSpareCountsFor = 3s;
 // its window, or the second.
 inline constexpr Duration kWinnerWelcomesWithin = 200ms;
 inline constexpr Duration kLeastTurn = 250ms;
+// From the end of that turn until the standby's claim is in the record, with the time that the
+// spare took to learn of the eviction.
+inline constexpr Duration kClaimLandsWithin = 150ms;
 // While a primary tries to pair, it writes the record this often, and each write lets it hold the
 // address for the second. Its standby takes it for dead after so many of its own writes in a row.
 inline constexpr Duration kTouchWhilePairingEvery = 25ms;
@@ -207,6 +217,8 @@ inline constexpr Duration kPrimaryIsLeftOutEvery = 60s;
 // before their third repeat. But a new pair first gets the second, to work off its backlog.
 inline constexpr Duration kQueueIsBorneFor = 300ms;
 inline constexpr Duration kNewPairDrainsWithin = 2s;
+// Twice the queue that the pace allows. A request that is lost behind a shorter one may be chance.
+inline constexpr Duration kQueueOutgrowsPaceAt = 40ms;
 
 // The ladder, by delay. Its upper steps are `timing.lag_limit_ms` and `timing.hold_limit_ms`.
 
@@ -237,6 +249,9 @@ inline constexpr Duration kHoldRepeatsAt = 120ms;
 // The guest is then given only this much work at a time, so that the backlog waits where it merges
 // and takes turns, and no cut waits behind it.
 inline constexpr Duration kGuestLagInBacklog = 20ms;
+// Timers that are late by more than this part of what the guest may be given get a batch of their
+// own. So what is left of their work can't keep the packets' share from growing.
+inline constexpr int kTimersShareOfLagIsOneIn = 4;
 // Answers that have waited that long are far fewer bytes than this: 1 MiB at the main load.
 inline constexpr size_t kBytesHeldByDownloads = 4 << 20;
 // Input is pushed back at this many lag limits. At one, that would hide a backup that is too slow.
@@ -266,6 +281,8 @@ inline constexpr int kSamplesInUsualLoad = 4;
 inline constexpr double kRestEndsAtShareOfLoad = 0.5;
 // Every answer waits for a checkpoint while the twin rests, so they are no further apart than this.
 inline constexpr Duration kSpacingInRest = 2ms;
+// Unless the guest has yet to run for this many times as long as the last one paused it.
+inline constexpr int kRunPerPauseInRest = 4;
 
 // Finding a backup that clients don't hear.
 
@@ -383,6 +400,11 @@ inline constexpr int kGathersInRoundTrip = 4;
 // That is 15 requests of the main load, which fill their packets. More would only keep them
 // waiting.
 inline constexpr Duration kLongestGather = 250us;
+// They also gather once so many come, and longer the more there are. The first is just above
+// the main load, and the second is for a machine whose threads don't spin.
+inline constexpr double kGatherFromPacketsPerSecond = 150'000;
+inline constexpr double kGatherAsleepFromPacketsPerSecond = 40'000;
+inline constexpr Duration kGatherForAsManyAgain = 100us;
 // The primary's output crosses the link at the end of its batch. A long batch's goes in parts, of
 // this size or age, so that the backup can compare meanwhile.
 inline constexpr size_t kFullMessageBytes = 64 << 10;

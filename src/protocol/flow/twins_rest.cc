@@ -26,7 +26,14 @@ bool TwinsRest::load_has_fallen(Sample latest) {
       static_cast<double>(latest.packets - last.packets) / ((latest.at - last.at) / 1.0s);
   const bool has_fallen = rate < usual_packets_per_second_ * tuning::kRestEndsAtShareOfLoad;
   usual_packets_per_second_ += (rate - usual_packets_per_second_) / tuning::kSamplesInUsualLoad;
-  return has_fallen;
+  return has_fallen && put_off_at_ < last.at;
+}
+
+void TwinsRest::put_off_waking(Time now) {
+  if (!ends_at_) return;
+  put_off_at_ = now;
+  ends_at_ = std::max(*ends_at_, std::min(now + tuning::kLoadIsSampledInRestEvery,
+                                          began_at_ + settings_.longest_rest));
 }
 
 bool TwinsRest::decide(Time now, uint64_t packets, bool is_allowed) {
@@ -42,6 +49,7 @@ bool TwinsRest::decide(Time now, uint64_t packets, bool is_allowed) {
   const bool goes_on = now < woken_at_ + settings_.first_rest;
   length_ = goes_on ? std::min(length_ * tuning::kRestGrowsBy, settings_.longest_rest)
                     : settings_.first_rest;
+  began_at_ = now;
   ends_at_ = now + length_;
   sample_ = {now, packets};
   usual_packets_per_second_ = 0;

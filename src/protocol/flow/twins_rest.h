@@ -20,6 +20,10 @@ class TwinsRest {
   void on_miscompares(uint64_t count, Time now);
   // Whether the twin is to rest from a cut that is made now. `packets` counts the clients' so far.
   bool decide(Time now, uint64_t packets, bool is_allowed);
+  // A guest that has no time to spare would take seconds to catch up after a try. And it is given
+  // fewer packets than clients send. So neither the time nor the load ends a rest soon after this,
+  // up to the longest rest.
+  void put_off_waking(Time now);
   // The twin rests, and needs a cut by then.
   std::optional<Time> ends_at() const { return ends_at_; }
 
@@ -36,6 +40,8 @@ class TwinsRest {
   double excess_miscompares_ = 0;
   Time forgiven_at_{};
   std::optional<Time> ends_at_;
+  Time began_at_{};
+  Time put_off_at_ = Time::min();
   Time woken_at_ = Time::min();
   Duration length_{};  // of the latest rest
   Sample sample_;

@@ -14,6 +14,7 @@ struct Pair {
       now += 10ms;
       packets += packets_per_second / 100;
       if (!rest.ends_at()) rest.on_miscompares(races_per_second / 100, now);
+      if (is_saturated) rest.put_off_waking(now);
       if (rest.decide(now, packets, is_allowed)) rested += 10ms;
     }
     return rested;
@@ -23,6 +24,7 @@ struct Pair {
   Time now{1h};
   uint64_t packets = 0;
   bool is_allowed = true;
+  bool is_saturated = false;
 };
 
 TEST(TwinsRest, TheTwinRunsThroughRacesThatAreFewOrBrief) {
@@ -51,6 +53,25 @@ TEST(TwinsRest, ItWakesInTheEndThoughOnlyTheRacesHaveStopped) {
   EXPECT_LE(pair.run(300s, 400'000, 0), StormSettings{}.longest_rest);
   pair.run(100ms, 400'000, 60'000);
   EXPECT_LE(pair.run(300s, 400'000, 0), StormSettings{}.first_rest);
+}
+
+TEST(TwinsRest, ASaturatedGuestPutsATryOffButNotForEver) {
+  Pair pair;
+  pair.is_saturated = true;
+  pair.run(1s, 400'000, 60'000);
+  EXPECT_EQ(pair.run(30s, 400'000, 0), 30s);
+  EXPECT_LT(pair.run(300s, 400'000, 0), StormSettings{}.longest_rest - 30s);
+}
+
+TEST(TwinsRest, AGuestThatTakesFewerPacketsInABacklogIsNoFallOfTheLoad) {
+  Pair pair;
+  pair.run(30s, 400'000, 60'000);
+  pair.is_saturated = true;
+  EXPECT_EQ(pair.run(300ms, 100'000, 200), 300ms);
+  EXPECT_EQ(pair.run(300ms, 0, 0), 300ms);
+  EXPECT_EQ(pair.run(2s, 400'000, 0), 2s);
+  pair.is_saturated = false;
+  EXPECT_LE(pair.run(10s, 100'000, 200), 750ms);
 }
 
 TEST(TwinsRest, ItWakesAtOnceWhenItIsNeeded) {

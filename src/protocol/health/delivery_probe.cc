@@ -9,7 +9,6 @@ namespace abreast::replica {
 namespace {
 
 constexpr size_t kMaxAwaited = 1 << 14;
-constexpr uint32_t kBeyondAnyWindowBytes = 1 << 20;
 
 }  // namespace
 
@@ -96,7 +95,7 @@ void DeliveryProbe::on_output(const lockstep::Report& report, Bytes payload) {
 void DeliveryProbe::on_segment(const wire::Segment& segment) {
   auto found = awaited_.find({segment.source, segment.source_port, segment.destination_port});
   const bool acknowledges = found != awaited_.end() && segment.has(wire::kAck) &&
-                            segment.ack.distance_from(found->second) < kBeyondAnyWindowBytes;
+                            segment.ack.distance_from(found->second) < wire::kBeyondAnyWindowBytes;
   is_heard_ |= acknowledges;
   detour_brought_bytes_ |= acknowledges && state_ == State::kTryingDetour;
 }

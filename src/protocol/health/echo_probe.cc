@@ -147,8 +147,10 @@ bool EchoProbe::primary_is_blocked() const {
   return is_deaf || is_mute;
 }
 
+// It lapses, since the pings stop if no gateway is known any more.
 bool EchoProbe::primary_is_missed() const {
-  return gateway_echoes_ && backup_answered_at_ > answered_at_ + 3 * kPingEvery;
+  return gateway_echoes_ && backup_answered_at_ > answered_at_ + 3 * kPingEvery &&
+         is_recent(backup_answered_at_, clocks_.awake);
 }
 
 bool EchoProbe::primary_loses_pings() const {

@@ -101,6 +101,7 @@ class GatewayProbe {
                     second_path_.queueing(clocks_.now).value_or(Duration::max()));
   }
   Duration most_queueing() const { return queue_.most_queueing(clocks_.now); }
+  bool queue_is_long() const { return queue_.is_long(clocks_.now); }
 
  private:
   void advance(ArpProbe& probe, Duration longest_interval = Duration::max());

@@ -90,6 +90,15 @@ class QueueProbe {
     return std::max({std::ranges::max(samples_), out_for, least_}) - least_;
   }
 
+  // The last answer came through a long queue, and that or the next request has taken as long as
+  // makes clients wait. The median shows so only two answers later, and a full queue may drop
+  // those.
+  bool is_long(Time now) const {
+    const Duration out_for = unanswered_ > 0 ? now - sent_at_ : Duration{};
+    return is_queued(samples_[2]) && samples_[2] - least_ >= tuning::kQueueOutgrowsPaceAt &&
+           std::max(samples_[2], out_for) - least_ >= tuning::kHoldRepeatsAt;
+  }
+
  private:
   // A fifth of the time between two probes, so most answers that have queued seem later than this.
   static constexpr Duration kLateBy = 3ms;

@@ -297,7 +297,7 @@ void Triage::examine_primary(const std::optional<Symptoms>& symptoms) {
   if (!symptoms) unpaired_at_ = now;
   // The link's round trip passes the backup's queue too. If that is as long, the network is full.
   // While a queue grows, the gateway's few answers show it later than heartbeats do.
-  const bool has_own_queue = symptoms && symptoms->clients_wait &&
+  const bool has_own_queue = symptoms && (symptoms->clients_wait || gateway_.queue_is_long()) &&
                              gateway_.queueing() >= tuning::kCongestedAt &&
                              symptoms->link_queueing < gateway_.most_queueing() * 3 / 2;
   if (!has_own_queue || now < unpaired_at_ + tuning::kNewPairDrainsWithin) unqueued_at_ = now;

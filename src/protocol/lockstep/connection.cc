@@ -11,7 +11,6 @@ constexpr uint16_t kMostMss = 1460;
 constexpr uint8_t kMostRepeatedAcks = 8;
 constexpr uint8_t kDuplicatesThatTellOfLoss = 3;  // RFC 5681
 constexpr uint8_t kMostWindowShift = 14;          // RFC 7323
-constexpr uint32_t kBeyondAnyWindowBytes = 1 << 20;
 
 // A connection's own queue would be cold by its next response, and the allocator keeps only a few
 // blocks at hand. So emptied queues wait here.
@@ -91,6 +90,7 @@ Summary Connection::summary(Incarnation name) const {
 
 void Connection::take(Side side, const Report& report, Bytes payload, Outlet& outlet) {
   Stream& stream = sides_[side];
+  stream.awaits_room = report.awaits_room != 0;
   if (diverged_) note_answer(side, report);
   stream.closed |= report.kind == Report::Kind::kClosed;
   if (stream.closed || (diverged_ && side == kBackup)) return;
@@ -240,8 +240,8 @@ void Connection::send_again(Repeat repeat, Outlet& outlet) {
 }
 
 void Connection::hear(const wire::Segment& segment) {
-  Sequence earliest = wire::sequence_at(released_.ack) - kBeyondAnyWindowBytes;
-  bool genuine = segment.sequence.distance_from(earliest) < 2 * kBeyondAnyWindowBytes;
+  Sequence earliest = wire::sequence_at(released_.ack) - wire::kBeyondAnyWindowBytes;
+  bool genuine = segment.sequence.distance_from(earliest) < 2 * wire::kBeyondAnyWindowBytes;
   if (genuine && segment.timestamps) echo_.hear(segment.timestamps->value);
 }
 
@@ -270,6 +270,7 @@ void Connection::expect(Side side, Position position) {
 
 void Connection::note_answer(Side side, const Report& report) {
   Stream& stream = sides_[side];
+  stream.awaits_room = report.awaits_room != 0;
   if (report.kind == Report::Kind::kClosed || report.has(wire::kRst) ||
       wire::unwrap(report.written_end, stream.data_end) > reach(side)) {
     stream.owes_answer = false;
@@ -492,7 +493,7 @@ bool Connection::is_reply(const wire::Segment& segment) const {
   const Sequence expected = wire::sequence_at(sides_[kPrimary].ack);
   if (segment.flags == wire::kRst) return segment.sequence == expected - kQuestionLagBytes;
   return segment.flags == wire::kAck && segment.payload.empty() &&
-         segment.sequence.distance_from(expected) < kBeyondAnyWindowBytes;
+         segment.sequence.distance_from(expected) < wire::kBeyondAnyWindowBytes;
 }
 
 // A client replies only if this starts before all that it has yet to take.

@@ -114,7 +114,10 @@ class Connection {
     return {name, tuple_, wire::sequence_at(agreed_end()), cause_};
   }
   // They differ in that only its twin has written, and its server has done nothing here since.
-  bool owes_answer(Side side) const { return sides_[side].owes_answer; }
+  // One that waits for room owes nothing: its client can't acknowledge bytes that are being held.
+  bool owes_answer(Side side) const {
+    return sides_[side].owes_answer && !sides_[side].awaits_room;
+  }
   // take() does this too.
   void note_answer(Side side, const Report& report);
   // Neither side waits for the other.
@@ -137,6 +140,7 @@ class Connection {
     bool closed = false;
     bool blocked = false;  // see note_blocked()
     bool owes_answer = false;
+    bool awaits_room = false;
   };
 
   struct Repeat {

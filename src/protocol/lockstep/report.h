@@ -36,7 +36,8 @@ struct Report {
   uint32_t batches_ahead = 0;  // see wire::OutPacket
   wire::SackBlocks sack;
   uint8_t window_shift = 0;
-  uint8_t unused[3] = {};
+  uint8_t awaits_room = 0;  // see wire::OutPacket::kAwaitsRoom
+  uint8_t unused[4] = {};
 
   bool has(uint8_t flag) const { return (flags & flag) != 0; }
   bool is_datagram() const { return flags == wire::kDatagramFlags; }

@@ -55,7 +55,8 @@ std::optional<Report> Rewriter::outbound(const wire::OutPacket& header,
       .echo = header.echo,
       .batches_ahead = header.batches_ahead,
       .sack = header.sack,
-      .window_shift = static_cast<uint8_t>(header.window_shift)};
+      .window_shift = static_cast<uint8_t>(header.window_shift),
+      .awaits_room = (header.flags & wire::OutPacket::kAwaitsRoom) != 0};
 }
 
 Report Rewriter::closed(const wire::Closed& record) {

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "protocol/membership/member_poll.h"
+
 namespace abreast::replica {
 namespace {
 
@@ -212,17 +214,16 @@ void Canvass::ask_spare(const std::string& address, Round& round) {
   ++round.unanswered;
 }
 
-// A later record was written to a majority. One member more than a majority has two of that, and
-// one of those may have forgotten. A bare majority will do if none of it can have. But members
-// that were restarted together may all have forgotten.
+// A bare majority will do if none of it can have forgotten. But members that were restarted
+// together may all have.
 void Canvass::count_members_that_remember(const Round& round) {
-  const size_t enough = (members_ + 1) / 2 + 1;
+  const size_t enough = members_that_hide_no_record(members_);
   const auto recalled_of = [&](const std::set<std::string>& some) -> size_t {
     return std::ranges::count_if(some, [&](const auto& id) { return round.recalled.contains(id); });
   };
   const bool hides_no_snapshot = 2 * recalled_of(round.never_restarted) >= members_ ||
                                  round.partners_machine == PartnersMachine::kHasNothingLater;
-  if ((round.recalled.size() >= std::min(enough, members_) && hides_no_snapshot) ||
+  if ((round.recalled.size() >= enough && hides_no_snapshot) ||
       recalled_of(round.never_forgot) > members_ / 2)
     note_vouching(round);
 }

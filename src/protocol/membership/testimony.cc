@@ -24,6 +24,7 @@ void from_json(const nlohmann::json& json, Testimony& testimony) {
   testimony.answers = json.value("answers", false);
   testimony.is_protected = json.value("protected", false);
   testimony.would_claim = json.value("would_claim", false);
+  testimony.has_joiner = json.value("has_joiner", false);
   testimony.has_lost_record = json.value("record_lost", false);
 }
 
@@ -36,6 +37,7 @@ std::string encode_testimony(const Testimony& testimony) {
                          {"acquaintances", testimony.acquaintances}};
   if (testimony.record) json["record"] = *testimony.record;
   if (testimony.would_claim) json["would_claim"] = true;
+  if (testimony.has_joiner) json["has_joiner"] = true;
   if (testimony.has_lost_record) json["record_lost"] = true;
   if (testimony.stored) json["stored"] = *testimony.stored;
   if (testimony.answers) json["answers"] = true;

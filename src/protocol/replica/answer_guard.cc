@@ -13,7 +13,8 @@ constexpr Duration kLostFileCountsFor = 60s;
 
 AnswerGuard::Sign AnswerGuard::sign_against_primary(const Signs& signs) {
   const Time now = clocks_.awake;
-  const auto& [primarys, twins, twin_runs, differences] = signs;
+  const auto& [primarys, twins, twin_runs, is_at_work, differences] = signs;
+  primary_is_at_work_ = is_at_work;
   if (differences.backup_owes_answers) backup_owed_at_ = now;
   if (primarys > twins)
     return primarys == wire::Consumed::kGivenUp ? Sign::kGivenUp : Sign::kSetback;
@@ -48,7 +49,7 @@ std::optional<std::string> AnswerGuard::verdict() const {
     return "the primary's server stopped listening, and its twin did not";
   if (sign_ == Sign::kSetback)
     return "the primary's machine failed its server over a file, and its twin's did not";
-  if (clocks_.awake < *holding_since_ + kAnswerMayLagBy) return std::nullopt;
+  if (primary_is_at_work_ || clocks_.awake < *holding_since_ + kAnswerMayLagBy) return std::nullopt;
   return "the primary's guest left a client waiting that its twin had answered";
 }
 

@@ -7,7 +7,7 @@
 // The other is a client that only the primary has left waiting. A thread that waits for ever looks
 // idle, whatever it waits for, so RunawayGuard can't count it. But its twin has answered where it
 // has not. So the checkpoint is held back until the primary, which runs on meanwhile, has written
-// something there too.
+// something there too. Its input is soon pushed back, so it gets to the end of any backlog.
 //
 // Twins that race can differ like that for no fault, as when each gives a queue's last item to
 // another client. So that sign is only for a server that has wire::Consumed::has_inner_waits, and
@@ -31,6 +31,7 @@ class AnswerGuard {
     uint8_t primarys_setbacks = 0;
     uint8_t twins_setbacks = 0;
     bool twin_runs = true;
+    bool primary_is_at_work = false;  // so the answer may only be further back in its backlog
     lockstep::Comparator::Differences differences;  // none unless the server may hang
   };
 
@@ -64,6 +65,7 @@ class AnswerGuard {
   const Clocks& clocks_;
   Sign sign_ = Sign::kNone;            // for which the checkpoint is held
   std::optional<Time> holding_since_;  // by the awake clock, as are all times here
+  bool primary_is_at_work_ = false;
   Time backup_owed_at_ = Time::min();
   Time twin_fared_worse_at_ = Time::min();
   Tally missing_answers_;

@@ -1,4 +1,7 @@
 // Whole pairs. A guest leaves its own name unanswered, as if the thread that had it never woke.
+#include "protocol/replica/answer_guard.h"
+
+#include "protocol/replica/runaway_guard.h"
 #include "support/pair_fixture.h"
 
 namespace abreast::replica {
@@ -118,6 +121,47 @@ TEST_F(MissingAnswer, ThatIsTheServersHabitSoonCostsNoMoreFailovers) {
   a().guest().setbacks = 1;
   send("?");
   EXPECT_TRUE(pair.run_until([&] { return primary() == "B"; }, 50ms)) << "a setback still does";
+}
+
+// The two guards by themselves, while the primary's guest works off a backlog.
+struct GuestAtWork : support::PairFixture {
+  bool holds_after(Duration time) {
+    clocks.awake += time;
+    return answers.holds_checkpoint(signs);
+  }
+
+  Clocks clocks;
+  AnswerGuard answers{clocks};
+  AnswerGuard::Signs signs{.primary_is_at_work = true,
+                           .differences = {.primary_owes_answers = true}};
+};
+
+TEST_F(GuestAtWork, MayOweAnAnswerUntilItIsCopied) {
+  ASSERT_TRUE(holds_after(1h) && holds_after(700ms));
+  EXPECT_FALSE(answers.verdict());
+  EXPECT_FALSE(holds_after(100ms) || answers.verdict());
+}
+
+TEST_F(GuestAtWork, ButNotOnceItsBacklogHasRunOut) {
+  ASSERT_TRUE(holds_after(1h) && holds_after(400ms));
+  signs.primary_is_at_work = false;
+  EXPECT_TRUE(holds_after(1ms) && answers.verdict());
+}
+
+TEST_F(GuestAtWork, IsNotStuckAtACutAndStaysHeldThere) {
+  const Settings settings;
+  const Record record = pair.arbiter.record();
+  RunawayGuard guard(a(), clocks, record, settings);
+  clocks.awake += 1h;
+  guard.guard(99);
+  guard.backup_consumed({.batch = 99});
+  clocks.awake += 2s;
+  guard.advance(0, 0s);
+  EXPECT_EQ(guard.idle_for(), 0s);
+  clocks.awake += 400ms;
+  guard.advance(0, 400ms);
+  EXPECT_GT(guard.idle_for(), settings.guest_timeout);
+  EXPECT_EQ(a().guest().cut_guard.runaway_threads, 0);
 }
 
 class Setback : public support::PairFixture {

@@ -164,7 +164,7 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
   choose_way();
   send_waiting_repeats();
   if (heartbeat.delivery.asks != 0 && installer_.confirmed() > 0) ask_clients();
-  replica_.environment.throttle_feed(heartbeat.throttles_feed != 0);
+  replica_.environment.pace_feed(feed_pace());
   const Warmth spare = replica_.environment.fed_spare();
   replica_.note_spare(spare);
   send(HeartbeatAck{.heartbeat_sent_ns = heartbeat.sent_ns,

@@ -6,6 +6,7 @@
 #include "protocol/flow/copier_watch.h"
 #include "protocol/flow/input_codec.h"
 #include "protocol/replica/installer.h"
+#include "protocol/replica/join_watch.h"
 #include "protocol/replica/releaser.h"
 #include "protocol/replica/replay_log.h"
 #include "protocol/replica/role.h"
@@ -59,6 +60,7 @@ class Backup : public Role, private lockstep::Outlet {
   bool primary_is_demoted() const { return switchover_phase_ == SwitchoverPhase::kDemoted; }
   void send(Body body);
   void withdraw();
+  void exchange_places();
   void on_heartbeat(const Heartbeat& heartbeat);
   void advance_checkpoints();
   void meet_cut(const Cut& cut);
@@ -128,6 +130,8 @@ class Backup : public Role, private lockstep::Outlet {
   bool ready_for_switchover() const;
   bool wants_to_leave() const { return replica_.leaving || guest_was_stopped_ || unlike_twin_; }
   Leaving reason_to_leave() const;
+  bool stays_for_spare() const;
+  checkpoint::FeedPace feed_pace() const;
 
   // A deploy, in backup_deploy.cc.
   void on_release_offer(const ReleaseOffer& offer);
@@ -162,6 +166,7 @@ class Backup : public Role, private lockstep::Outlet {
   Time detour_ended_at_ = Time::min();
   Time asked_at_ = Time::min();
   CopierWatch copier_;
+  JoinWatch join_watch_{replica_.environment, replica_.clocks};
 
   Time heard_at_;
   Time bears_silence_until_ =
@@ -176,6 +181,7 @@ class Backup : public Role, private lockstep::Outlet {
   bool guest_was_stopped_ = false;
   uint64_t offered_release_ = 0;  // until that has been answered
   bool forgoes_checkpoints_ = false;
+  std::optional<Record> exchange_asked_of_;  // what a switchover's swap expects
   Stance stance_ = Stance::kAgreeing;
 
   std::optional<Clearance> clearance_;

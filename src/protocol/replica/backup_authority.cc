@@ -13,6 +13,8 @@ constexpr Duration kDeferFor = 500ms;
 // The primary's call to the arbiter may have hung just before that came back, for 300 ms.
 constexpr Duration kDeferAfterOutageFor = 400ms;
 constexpr Duration kQuietBeforeLeaving = 100ms;
+// A new feed first offers the whole image by its hashes.
+constexpr Duration kSpareIsWarmAgainWithin = 20s;
 
 void Backup::keep_authority() {
   if (installer_.confirmed() > 0) replica_.kept_guest.reset();
@@ -90,8 +92,11 @@ void Backup::keep_session() {
       ready_for_switchover() && releaser_.drain() && replica_.outflow.gate().empty() &&
       replica_.environment.frames_have_left()) {
     withdraw();
-    return session.swap(session.exchanged());
+    return exchange_places();
   }
+  // The primary's last act may have been to change the list of disks, which voided that swap.
+  if (!why && exchange_asked_of_ && exchange_asked_of_->disks_changed < record.disks_changed)
+    return exchange_places();
   if (!why && agreeing()) {
     replica_.health.triage.never_mind();
     // The primary's word that the record names us is only a reason to go and look.
@@ -117,13 +122,22 @@ void Backup::keep_session() {
   if (agreeing() && defers_to_primary()) return;
 
   withdraw();
+  exchange_asked_of_.reset();
+  // The spare may have become warm since the last heartbeat.
+  if (replica_.environment.fed_spare() == Warmth::kWarm) replica_.count_on_spare();
   const bool primary_is_sick =
       heartbeat_.health != Health::kHealthy || replica_.answer_guard.verdict();
   const Duration waited = replica_.clocks.awake - heard_at_ +
                           (primary_is_sick ? tuning::kSicknessShowsAfter : Duration{});
-  // A try is no diagnosis. The fault may be this machine's, so the other must get its turn.
-  const bool is_a_try = heartbeat_.health == Health::kLeftOutOnTrial;
-  session.swap(replica_.eviction(reason, waited, primary_is_sick && !is_a_try));
+  // One that is left out on trial counts as sick too, or it would take the service back from a
+  // pair that is only slow to form. It still gets its turn if the spare can't reach this machine.
+  session.swap(replica_.eviction(reason, waited, primary_is_sick));
+}
+
+void Backup::exchange_places() {
+  ArbiterSession& session = *replica_.session;
+  exchange_asked_of_ = session.record();
+  session.swap(session.exchanged());
 }
 
 // It keeps its guest for as long as the record counts on that. A guest that is stopped may run
@@ -147,7 +161,9 @@ bool Backup::gives_up_on_winner() {
   if (!record.standby || record.stands_by(replica_.self)) return false;
   Summoner& summoner = replica_.summoner;
   const bool has_failed = doubt().has_value();
-  const bool summons = summoner.advance(record, /*has_welcomed=*/!has_failed);
+  join_watch_.update(installer_.confirmed() == 0 ? heartbeat_.join_still_ms * 1ms : 0ms);
+  const bool summons =
+      summoner.advance(record, /*has_welcomed=*/!has_failed, join_watch_.still_for());
   if (installer_.confirmed() == 0) {
     if (summons) become(RoleName::kSpare, "Could not join: the primary's turn was over.");
     return summons;
@@ -220,8 +236,13 @@ void Backup::take_over() {
 
 // One spare at a time. The backup feeds it, since the primary's network is the busier.
 bool Backup::accepts_feed() const {
-  return is_in_step() && !wants_to_leave() && !switchover_is_wanted() &&
+  return is_in_step() && (!wants_to_leave() || stays_for_spare()) && !switchover_is_wanted() &&
          replica_.environment.fed_spare() == Warmth::kNone;
+}
+
+checkpoint::FeedPace Backup::feed_pace() const {
+  if (heartbeat_.throttles_feed != 0) return checkpoint::FeedPace::kStopped;
+  return replica_.leaving ? checkpoint::FeedPace::kHurried : checkpoint::FeedPace::kUsual;
 }
 
 void Backup::on_feed_up() {
@@ -238,6 +259,8 @@ void Backup::carry_on(InheritedLink& link) {
   bears_silence_until_ = heard_at_ + timeout;
   replica_.egress.set_lease(link.demoted_at + timeout);
   if (link.lost) on_link_down(kLostInSwitchover);
+  // As the primary it had only its backup's word for the spare, which it has yet to feed.
+  if (replica_.has_warm_spare) replica_.count_on_spare();
   start_from(guest_.consumed());
   // The other may not have taken up its new role yet, so it must be the first to speak.
   reported_.consumed = consumed_;
@@ -272,11 +295,22 @@ bool Backup::ready_for_switchover() const {
              answered_at + std::max(replica_.settings.peer_timeout, replica_.session->round_trip());
 }
 
+// A switchover has ended the spare's feed. Clients would wait for all that has changed since.
+// But it must leave while a spare that has no new feed still counts, or the primary would go alone.
+bool Backup::stays_for_spare() const {
+  const Warmth spare = replica_.environment.fed_spare();
+  const Duration most =
+      spare == Warmth::kNone ? tuning::kSpareCountsFor / 2 : kSpareIsWarmAgainWithin;
+  return replica_.has_warm_spare && spare != Warmth::kWarm && heartbeat_.throttles_feed == 0 &&
+         replica_.clocks.awake < switched_over_at_ + most && !guest_was_stopped_ && !unlike_twin_ &&
+         !forgoes_checkpoints_;
+}
+
 Leaving Backup::reason_to_leave() const {
   if (guest_was_stopped_) return Leaving::kGuestStopped;
   if (unlike_twin_) return Leaving::kUnlikeTwin;
   const bool is_ready = !paused() && replica_.clocks.awake > relayed_at_ + kQuietBeforeLeaving;
-  return replica_.leaving && is_ready ? Leaving::kAsked : Leaving::kNo;
+  return replica_.leaving && is_ready && !stays_for_spare() ? Leaving::kAsked : Leaving::kNo;
 }
 
 }  // namespace abreast::replica

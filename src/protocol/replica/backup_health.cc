@@ -72,7 +72,8 @@ bool Backup::holds_checkpoint(const Cut& cut) {
   if (installer_.confirmed() == 0) return false;
   AnswerGuard::Signs signs{.primarys_setbacks = cut.setbacks,
                            .twins_setbacks = consumed_.setbacks,
-                           .twin_runs = guest_runs()};
+                           .twin_runs = guest_runs(),
+                           .primary_is_at_work = heartbeat_.guest_is_at_work != 0};
   if ((cut.has_inner_waits != 0 || consumed_.has_inner_waits != 0) &&
       cut.has_paused_call <= consumed_.has_paused_call)
     signs.differences = releaser_.differences();

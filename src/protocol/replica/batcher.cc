@@ -12,7 +12,6 @@ Batcher::Batcher(Platform& platform, Guest& guest, const Clocks& clocks,
       guest_(guest),
       clocks_(clocks),
       service_clock_(service_clock),
-      filling_(sizeof(wire::Batch)),
       progress_at_(clocks.awake) {}
 
 void Batcher::add(const wire::MacAddress& next_hop, const wire::Packet& packet, Duration waited,
@@ -33,13 +32,13 @@ void Batcher::add(const wire::MacAddress& next_hop, const wire::Packet& packet, 
     last_name_ = std::max<wire::Incarnation>(last_name_ + 1, service_clock_.stamp(clocks_.now));
     header.incarnation = last_name_;
   }
-  append(filling_, bytes_of(header));
-  append(filling_, packet.bytes);
-  wire::clear_id_and_checksums(MutableBytes(filling_).last(packet.bytes.size()), packet);
-  ++packet_count_;
-  merged_ += packet.merged;
+  append(filling_.bytes, bytes_of(header));
+  append(filling_.bytes, packet.bytes);
+  wire::clear_id_and_checksums(MutableBytes(filling_.bytes).last(packet.bytes.size()), packet);
+  ++filling_.packets;
+  filling_.merged += packet.merged;
   packets_in_flight_ += packet.merged;
-  longest_wait_ = std::max(longest_wait_, waited);
+  filling_.longest_wait = std::max(filling_.longest_wait, waited);
 }
 
 bool Batcher::add(const wire::Order& order) {
@@ -49,48 +48,57 @@ bool Batcher::add(const wire::Order& order) {
 }
 
 bool Batcher::full() const {
-  return packet_count_ >= tuning::kMaxBatchPackets || filling_.size() >= tuning::kMaxBatchBytes;
+  return filling_.packets >= tuning::kMaxBatchPackets ||
+         filling_.bytes.size() >= tuning::kMaxBatchBytes;
 }
 
-Batcher::Issued Batcher::issue(uint8_t flags, wire::FileAnswer file_answer) {
+Batcher::Issued Batcher::issue(uint8_t flags, wire::FileAnswer file_answer, Brings brings) {
+  std::optional<Filling> nothing;
+  Filling& filling = brings == Brings::kAll ? filling_ : nothing.emplace();
+  const bool brings_time = brings != Brings::kNoTime || issued_at_ == Time{};
+  if (brings_time) issued_at_ = clocks_.now;
   if (!orders_.empty()) {
     const auto* bytes = reinterpret_cast<const uint8_t*>(orders_.data());
-    filling_.insert(filling_.begin() + sizeof(wire::Batch), bytes,
-                    bytes + orders_.size() * sizeof(wire::Order));
+    filling.bytes.insert(filling.bytes.begin() + sizeof(wire::Batch), bytes,
+                         bytes + orders_.size() * sizeof(wire::Order));
   }
-  if (auto time = service_clock_.time_to_set(platform_, clocks_.now)) {
+  if (auto time = brings_time ? service_clock_.time_to_set(platform_, clocks_.now) : std::nullopt) {
     flags |= wire::Batch::kSetsTime;
     Bytes bytes = bytes_of(*time);
-    filling_.insert(filling_.begin() + sizeof(wire::Batch), bytes.begin(), bytes.end());
+    filling.bytes.insert(filling.bytes.begin() + sizeof(wire::Batch), bytes.begin(), bytes.end());
   }
   if (mirroring()) flags |= wire::Batch::kMirrored;
   wire::Batch header{.flags = flags,
                      .order_count = static_cast<uint8_t>(orders_.size()),
                      .file_answer = file_answer,
-                     .packet_count = std::exchange(packet_count_, 0),
+                     .packet_count = std::exchange(filling.packets, 0),
                      .number = guest_.last_fed() + 1,
-                     .stamp_ns = service_clock_.stamp(clocks_.now)};
-  std::ranges::copy(bytes_of(header), filling_.begin());
+                     .stamp_ns = service_clock_.stamp(issued_at_)};
+  std::ranges::copy(bytes_of(header), filling.bytes.begin());
   orders_.clear();
-  std::swap(filling_, issued_);
-  filling_.resize(sizeof header);
+  std::swap(filling.bytes, issued_);
+  filling.bytes.resize(sizeof header);
 
   if (guest_.consumed() == guest_.last_fed()) progress_at_ = clocks_.awake;
   ABREAST_CHECK(guest_.feed(issued_));
   in_flight_.push_back({header.number, header.packet_count, issued_.size(), clocks_.awake});
-  in_flight_.back().merged = std::exchange(merged_, 0);
+  in_flight_.back().merged = std::exchange(filling.merged, 0);
   packets_in_flight_ += header.packet_count;
   packets_before_guest_ += header.packet_count;
   bytes_in_flight_ += issued_.size();
-  issued_at_ = clocks_.now;
-  return {header, issued_, std::exchange(longest_wait_, {})};
+  return {header, issued_, std::exchange(filling.longest_wait, {})};
+}
+
+bool Batcher::timers_are_behind(Duration longest_lag) const {
+  const Time due = std::max(issued_at_, service_clock_.when(guest_.next_timer_ns(), clocks_.now));
+  return clocks_.now - due > longest_lag / tuning::kTimersShareOfLagIsOneIn;
 }
 
 bool Batcher::has_room() const {
   // Each batch carries some time. A server whose timers write would make up for all of a long
   // pause, and so make the next one longer.
   if (guest_.parked() && guest_lag() > tuning::kLongestTurn) return false;
-  return packets_before_guest_ + packet_count_ < most_packets_before_guest_ &&
+  return packets_before_guest_ + filling_.packets < most_packets_before_guest_ &&
          packets_in_flight_ < tuning::kMaxPacketsInFlight &&
          bytes_in_flight_ < tuning::kMaxBytesInFlight &&
          output_in_flight_ < tuning::kMaxOutputInFlight;

@@ -19,20 +19,28 @@ class Batcher {
 
   void add(const wire::MacAddress& next_hop, const wire::Packet& packet, Duration waited,
            bool drops_repeats);
-  bool empty() const { return packet_count_ == 0; }
+  bool empty() const { return filling_.packets == 0; }
   bool full() const;
 
   // Goes into the next batch, and so reaches both guests at one place in their input. False if too
   // many are waiting for that.
   bool add(const wire::Order& order);
 
+  enum class Brings {
+    kAll,
+    kNoPackets,  // they wait for the next batch
+    kNoTime,     // nor packets: it is as if it had been issued just after the last
+  };
   // Feeds the guest what has been added, perhaps nothing. The result is valid until the next call.
   struct Issued {
     wire::Batch header;
     Bytes bytes;
     Duration waited;  // the longest that any of its packets lay unread
   };
-  Issued issue(uint8_t flags, wire::FileAnswer file_answer = {});
+  Issued issue(uint8_t flags, wire::FileAnswer file_answer, Brings brings = Brings::kAll);
+  // The guest's timers have so much to make up for that the next batch may take long, whatever is
+  // in it. Its packets should then wait for the one after, or they would be taken for slow.
+  bool timers_are_behind(Duration longest_lag) const;
 
   // False while too much input is in flight, or too much of the output that it has drawn.
   bool has_room() const;
@@ -55,6 +63,7 @@ class Batcher {
   void stop_mirroring();
   // Likewise none, but it has yet to finish those that have been issued.
   void wind_up_mirroring() { last_mirrored_ = guest_.last_fed(); }
+  bool backup_has_input() const { return backup_consumed_.has_value(); }
   bool mirroring() const { return backup_consumed_ && !last_mirrored_; }
   // Returns false if the backup can't have consumed that.
   bool backup_consumed(const wire::Consumed& consumed);
@@ -62,7 +71,8 @@ class Batcher {
   void backup_restored(uint64_t batch);
 
   // The time that the guest spent parked doesn't count against it.
-  void guest_resumed() { progress_at_ = clocks_.awake; }
+  void guest_resumed() { guest_resumed_at_ = progress_at_ = clocks_.awake; }
+  Time guest_resumed_at() const { return guest_resumed_at_; }
   // How long the primary's guest has had input and got no further.
   Duration guest_stuck_for() const;
   // For how long the backup's guest has been past the batch that the primary's is at.
@@ -77,6 +87,14 @@ class Batcher {
   uint64_t retired_output_bytes() const { return retired_output_bytes_; }
 
  private:
+  // The packets of the next batch, after room for its header.
+  struct Filling {
+    Buffer bytes = Buffer(sizeof(wire::Batch));
+    uint32_t packets = 0;
+    size_t merged = 0;  // into those. Each may draw an answer, and so counts as in flight
+    Duration longest_wait{};
+  };
+
   struct InFlight {
     uint64_t number;
     uint32_t packets;
@@ -94,17 +112,14 @@ class Batcher {
   Guest& guest_;
   const Clocks& clocks_;
   ServiceClock& service_clock_;
-  Buffer filling_;
+  Filling filling_;
   Buffer issued_;
   std::vector<wire::Order> orders_;
-  uint32_t packet_count_ = 0;
-  size_t merged_ = 0;  // into those. Each may draw an answer, and so counts as in flight
-  Duration longest_wait_{};
   lockstep::RepeatFilter repeats_;
   Duration last_wait_{};
   uint64_t packets_ = 0;
   wire::Incarnation last_name_ = 0;
-  Time issued_at_{};
+  Time issued_at_{};  // of the last batch that brought the time
   Time last_packet_at_ = Time::min();
 
   std::deque<InFlight> in_flight_;   // numbered without gaps
@@ -116,6 +131,7 @@ class Batcher {
   uint64_t retired_output_bytes_ = 0;
   size_t latest_output_bytes_ = 0;  // of those, since the primary's guest last finished a batch
   Time progress_at_;
+  Time guest_resumed_at_{};
   Time backup_passed_at_{};
   std::optional<uint64_t> backup_consumed_;
   std::optional<uint64_t> last_mirrored_;

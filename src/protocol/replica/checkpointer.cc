@@ -41,10 +41,14 @@ bool Checkpointer::resync_is_stuck() const {
 
 Time Checkpointer::advance() {
   count_wait();
-  if (last_cut_ == 0) {
+  if (last_confirmed_ == 0) {
     const uint64_t progress = image_.resynced_bytes() + image_.delivered_image_bytes();
-    if (std::exchange(resync_progress_, progress) != progress) resync_moved_at_ = clocks_.awake;
+    const bool has_moved = std::exchange(resync_progress_, progress) != progress;
+    if (has_moved) resync_moved_at_ = clocks_.awake;
+    join_watch_.update(has_moved || wants_cut() || is_parking() ? 0ms : UINT16_MAX * 1ms);
   }
+  if (controller_.guest_is_saturated() || controller_.has_backlog())
+    twins_rest_.put_off_waking(clocks_.now);
   requested_ |= clocks_.now >= twins_rest_.ends_at().value_or(Time::max());
   // An ack from before the last install tells of drift that is gone.
   bool drifted = !may_hang_unseen_ && peer_.last_ack().stale_bytes > tuning::kMaxStaleBytes &&
@@ -69,10 +73,15 @@ bool Checkpointer::may_overlap() const {
 }
 
 Time Checkpointer::earliest_start() const {
+  // The guest has run while the backup took the last one in, and the twin has nothing to catch up.
+  if (twin_rests()) {
+    const Duration run = tuning::kRunPerPauseInRest * (resumed_at_ - cut_at_);
+    return std::max(began_at_ + std::min(settings_.checkpoint_spacing, tuning::kSpacingInRest),
+                    resumed_at_ + std::min(run, tuning::kLongestRest));
+  }
   // In periodic mode all output waits for the checkpoint, so putting it off for a backlog would
   // help nobody.
-  const Time spaced = began_at_ + std::min(settings_.checkpoint_spacing,
-                                           twin_rests() ? tuning::kSpacingInRest : Duration::max());
+  const Time spaced = began_at_ + settings_.checkpoint_spacing;
   if (!batcher_.mirroring())
     return std::max(spaced, confirmed_at_ + std::min(last_pause_, tuning::kLongestRest));
   // The disks have a spacing of their own, and their checkpoints hold up only this guest.
@@ -99,9 +108,11 @@ void Checkpointer::cut(const wire::Batch& batch, bool last) {
 // A joiner's guest is woken like one that has rested.
 void Checkpointer::rest_or_wake_twin(bool may_rest) {
   const bool has_run = batcher_.mirroring();
+  const bool has_rested = twins_rest_.ends_at().has_value();
   cut_.twin_rests = twins_rest_.decide(clocks_.now, batcher_.packets(), may_rest);
   if (twin_rests() || !has_run) cut_.may_stay_aside = 0;
   if (twin_rests() && has_run) batcher_.wind_up_mirroring();
+  if (twin_rests() != has_rested) image_.set_twin_rests(twin_rests());
   if (!twin_rests() && !has_run) batcher_.start_mirroring();
 }
 
@@ -127,6 +138,7 @@ std::optional<Cut> Checkpointer::capture(const std::function<void()>& before) {
   if (unconfirmed_.empty()) holding_since_ = holding_since_.value_or(cut_awake_) + way;
   const Time awaited_since =
       std::exchange(needed_, false) ? std::min(needed_since_, cut_awake_) : cut_awake_;
+  disks_needed_since_.reset();
   unconfirmed_.push_back({cut_.batch, cut_at_, awaited_since + way, forced_});
   before();
   image_.capture_image(last_cut_);
@@ -157,8 +169,11 @@ std::optional<uint64_t> Checkpointer::on_confirm(uint64_t checkpoint) {
     holding_since_ = clocks_.awake;
     head_start_ = clocks_.awake - unconfirmed_.front().awaited_since;
   }
-  // What the backup asked for before it had this checkpoint, it now has.
-  if (batcher_.mirroring()) needed_ = false;
+  // What the backup asked for before it had this checkpoint, it now has. The disks have not.
+  if (batcher_.mirroring()) {
+    needed_ = disks_needed_since_.has_value();
+    needed_since_ = disks_needed_since_.value_or(needed_since_);
+  }
   // The next heartbeat's lease must already allow for the output that missed this checkpoint.
   count_wait();
   return confirmed.batch;

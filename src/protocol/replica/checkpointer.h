@@ -15,6 +15,7 @@
 #include "protocol/flow/controller.h"
 #include "protocol/flow/twins_rest.h"
 #include "protocol/replica/batcher.h"
+#include "protocol/replica/join_watch.h"
 #include "protocol/replica/peer.h"
 
 namespace abreast::replica {
@@ -48,7 +49,9 @@ class Checkpointer {
   // So do the disks, and output waits for them if it `holds_output`.
   void request_for_disks(bool holds_output) {
     for_disks_ = true;
-    if (holds_output) need();
+    if (!holds_output) return;
+    need();
+    if (!disks_needed_since_) disks_needed_since_ = clocks_.awake;
   }
   bool wants_cut() const { return step_ == Step::kReady; }
   // After the `last` one the guest stays parked, until abandon().
@@ -94,6 +97,10 @@ class Checkpointer {
   bool outruns_joiner() const { return outrun_ && last_confirmed_ == 0; }
   // The first copy has got nowhere for so long that another machine should have its turn.
   bool resync_is_stuck() const;
+  // For how long it has waited in vain for the link to carry more of the first checkpoint.
+  uint16_t join_still_ms() const {
+    return last_confirmed_ == 0 ? static_cast<uint16_t>(join_watch_.still_for() / 1ms) : 0;
+  }
 
  private:
   enum class Step { kIdle, kPreparing, kReady, kParking };
@@ -121,6 +128,7 @@ class Checkpointer {
   const Controller& controller_;
 
   TwinsRest twins_rest_{settings_.storm};
+  JoinWatch join_watch_{image_, clocks_};
   Step step_ = Step::kPreparing;
   bool allows_rest_ = false;
   bool may_race_ = false;
@@ -143,11 +151,12 @@ class Checkpointer {
   Time resumed_at_{};
   Duration head_start_{};
   uint64_t resync_progress_ = 0;
-  std::optional<Time> holding_since_;     // by the awake clock
-  Time needed_since_{};                   // likewise
-  Time cut_awake_{};                      // likewise
-  Time resync_moved_at_ = clocks_.awake;  // likewise
-  Time consumed_at_{};                    // likewise
+  std::optional<Time> holding_since_;       // by the awake clock
+  std::optional<Time> disks_needed_since_;  // likewise
+  Time needed_since_{};                     // likewise
+  Time cut_awake_{};                        // likewise
+  Time resync_moved_at_ = clocks_.awake;    // likewise
+  Time consumed_at_{};                      // likewise
 };
 
 }  // namespace abreast::replica

@@ -14,10 +14,6 @@ constexpr size_t kMaxMergedBytes = 4096;
 // no merge may lend a sound one to forged bytes, nor a forged one to sound bytes.
 constexpr uint32_t kMaxAckStepBytes = UINT16_MAX;
 
-int32_t beyond(wire::Sequence place, wire::Sequence other) {
-  return static_cast<int32_t>(place.distance_from(other));
-}
-
 uint64_t connection_of(const wire::Segment& segment) {
   return wire::Tuple{segment.source, segment.source_port, segment.destination_port}.packed();
 }

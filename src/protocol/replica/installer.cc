@@ -46,7 +46,7 @@ void Installer::install(const std::function<void()>& with_offsets) {
   changes.insert(changes.end(), offsets.begin(), offsets.end());
   guest_.restore(cut.batch, changes);
   if (std::exchange(guest_rests_, cut.twin_rests) != cut.twin_rests)
-    image_.set_guest_rests(guest_rests_ != 0);
+    image_.set_twin_rests(guest_rests_ != 0);
   ahead_.pop_front();
   confirmed_ = ++passed_;
   guest_state_ = GuestState::kBeingOverwritten;

@@ -64,7 +64,9 @@ struct Heartbeat {
   int64_t ack_sent_ns = 0;
   int64_t timeout_ns = 0;  // the backup must bear a silence this long, which follows the round trip
   int64_t queueing_ns = 0;  // for the backup's Pacer
-  uint64_t throttles_feed = 0;
+  uint16_t throttles_feed = 0;
+  uint16_t join_still_ms = 0;     // see JoinWatch
+  uint32_t guest_is_at_work = 0;  // see Controller::guest_off_work_for()
   // The health section.
   GatewayNews gateway;
   DeliveryNews delivery;
@@ -258,7 +260,7 @@ struct Message {
 };
 
 // Rises when a replica has to know whether its partner has a change: see docs/compatibility.md.
-inline constexpr uint32_t kLinkVersion = 27;
+inline constexpr uint32_t kLinkVersion = 28;
 
 void send_message(LinkPort& link, const Message& message);
 

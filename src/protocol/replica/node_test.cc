@@ -241,6 +241,47 @@ TEST_F(NodeTest, InputWaitsWhileMuchOutputIsOnItsWayToTheBackup) {
   EXPECT_EQ(pair.arbiter.record().epoch, 1U);
 }
 
+std::vector<wire::Batch> waiting_batches(const support::EchoGuest& guest) {
+  std::vector<wire::Batch> batches;
+  for (const Buffer& record : guest.inbox) {
+    if (static_cast<wire::RecordKind>(record.at(0)) == wire::RecordKind::kBatch)
+      batches.push_back(Reader(record).take<wire::Batch>().value_or(wire::Batch{}));
+  }
+  return batches;
+}
+
+TEST_F(NodeTest, TimersThatAreFarBehindGetABatchAheadOfThePackets) {
+  a().guest().next_timer_ns = 0;
+  ASSERT_EQ(ask("x"), "x");
+  a().guest_hung = true;
+  pair.run(40ms);
+  const size_t before = waiting_batches(a().guest()).size();
+  send("y");
+  pair.run(5ms);
+  const std::vector<wire::Batch> batches = waiting_batches(a().guest());
+  ASSERT_EQ(batches.size(), before + 2);
+  EXPECT_EQ(batches[before].packet_count, 0U);
+  EXPECT_EQ(batches.back().packet_count, 1U);
+  EXPECT_EQ(batches.back().stamp_ns, batches[before].stamp_ns);
+}
+
+TEST_F(NodeTest, CutOfAGuestThatIsHeldForItsImageBringsItNoTime) {
+  auto next_batch = [&] {
+    a().guest_hung = true;
+    EXPECT_TRUE(pair.run_until([&] { return !a().guest().inbox.empty(); }));
+    a().guest_hung = false;
+    return waiting_batches(a().guest()).at(0);
+  };
+  a().copy_held = true;
+  send("?");
+  pair.run(400ms);
+  a().copy_held = false;
+  const wire::Batch cut = next_batch();
+  ASSERT_NE(cut.flags & wire::Batch::kCut, 0);
+  ASSERT_TRUE(receives_within("A", 20ms));
+  EXPECT_GT(Duration(next_batch().stamp_ns - cut.stamp_ns), 150ms);
+}
+
 // As when images are verified: a checkpoint may take seconds, while input is pushed back.
 struct PatientPair : support::PairFixture {
   PatientPair() : PairFixture({.hold_limit = 60s}) {}
@@ -843,6 +884,39 @@ TEST_F(NodeTest, SpareDialsOnlyInTheEpochThatItIsGiven) {
   b().node().join_only_in(2);
   EXPECT_TRUE(pair.run_until_protected());
   EXPECT_FALSE(a().status().wants_backup);
+}
+
+// Gives how long B waits to dial A, once that has brought the service back from its disk.
+Duration wait_to_join_after_power_cut(std::vector<Disk> disks) {
+  support::ScriptedPair pair;
+  EXPECT_TRUE(pair.run_until_protected());
+  Record record = pair.arbiter.record();
+  record.disks = std::move(disks);
+  pair.kill('A');
+  pair.restart('B');
+  pair.arbiter.write(record);
+  pair.run(5s);
+  ++record.epoch;
+  record.backup.reset();
+  record.disks.resize(1);
+  Duration waited{};
+  for (; pair.machine('B').status().note.find("Cannot join") == std::string::npos && waited < 10s;
+       waited += 100ms) {
+    pair.arbiter.write(record);
+    pair.run(100ms);
+  }
+  return waited;
+}
+
+TEST(AfterAPowerCut, AnEmptySpareLeavesThePlaceToTheOtherDiskForAWhile) {
+  const Duration waited = wait_to_join_after_power_cut({{"A", "A"}, {"C", "C"}});
+  EXPECT_GT(waited, 1s);
+  EXPECT_LT(waited, 3s);
+}
+
+TEST(AfterAPowerCut, NobodyElseWaitsToJoin) {
+  EXPECT_LT(wait_to_join_after_power_cut({{"A", "A"}, {"B", "B"}}), 1s);
+  EXPECT_LT(wait_to_join_after_power_cut({{"A", "A"}}), 1s);
 }
 
 TEST(Hosts, TwoReplicasOnOneNeverPair) {

@@ -121,6 +121,8 @@ Time Primary::send_heartbeat() {
        .obstacle = own_obstacle(),
        .queueing_ns = controller_.paced_queueing().count(),
        .throttles_feed = controller_.throttles_feed(),
+       .join_still_ms = checkpointer_ ? checkpointer_->join_still_ms() : uint16_t{0},
+       .guest_is_at_work = controller_.guest_off_work_for() < tuning::kAveragingTime,
        .gateway = replica_.health.gateway_probe.news(
            peer_->latest_queueing(), peer_->round_trip().queueing() >= tuning::kCongestedAt),
        .delivery = {.detoured_frames_left = peer_->detoured_frames_left(),
@@ -169,6 +171,8 @@ void Primary::issue_input(bool may_cut) {
     cut_alone();
   } else if (!batcher_.empty() ||
              (takes_input() && (has_new_answer_ || replica_.clocks.now >= next_tick()))) {
+    if (!batcher_.empty() && batcher_.timers_are_behind(controller_.longest_guest_lag()))
+      issue_batch(0, Batcher::Brings::kNoPackets);
     issue_batch(0);
   }
 }
@@ -246,12 +250,17 @@ size_t Primary::held_bytes() const {
                   backups_held_bytes_);
 }
 
+// A guest that is suspected needs its time to pass, to show that it has not hung.
+bool Primary::is_pushed_back() const {
+  return controller_.pushes_back() && !suspicion_.is_voiced();
+}
+
 // Without a lease the guest gets no batches, so its connections can't time out during an outage.
 bool Primary::takes_input() const {
-  // A guest that is suspected needs its time to pass, to show that it has not hung.
-  const bool pushes_back = controller_.pushes_back() && !suspicion_.is_voiced();
-  return replica_.egress.may_release() && !owed_batch_ && batcher_.has_room() &&
-         held_bytes() < tuning::kMaxHeldBytes && !pushes_back && !paused() &&
+  const bool has_room =
+      batcher_.has_room() || (suspicion_.is_voiced() && batcher_.guest_lag() == Duration{});
+  return replica_.egress.may_release() && !owed_batch_ && has_room &&
+         held_bytes() < tuning::kMaxHeldBytes && !is_pushed_back() && !paused() &&
          !deploy_.holds_input();
 }
 
@@ -262,7 +271,11 @@ Time Primary::next_tick() const {
 }
 
 bool Primary::wants_packets() {
-  bool wants = (takes_input() && !batcher_.full() && !replica_.crash_trial.is_under_way()) ||
+  // Only once its backlog has run out can a missing answer show a hang.
+  const bool drains =
+      controller_.pushes_back() && controller_.guest_off_work_for() < controller_.hold_limit();
+  bool wants = (takes_input() && !drains && batcher_.has_room() && !batcher_.full() &&
+                !replica_.crash_trial.is_under_way()) ||
                switchover_phase_ == SwitchoverPhase::kDemoted;
   if (!wants) {
     replica_.health.gateway_probe.excuse();
@@ -282,14 +295,14 @@ void Primary::on_packet(const wire::MacAddress& next_hop, const wire::Packet& pa
   batcher_.add(next_hop, packet, waited, controller_.has_backlog());
 }
 
-void Primary::issue_batch(uint8_t flags) {
+void Primary::issue_batch(uint8_t flags, Batcher::Brings brings) {
   if (controller_.has_backlog()) flags |= wire::Batch::kBacklog;
   const bool is_cut = (flags & wire::Batch::kCut) != 0;
   const bool is_backups_cut = is_cut && save_step_ == SaveStep::kIdle;
   if (!has_cut()) file_answer_ = {};
   file_answer_.has_backup = is_backups_cut || has_cut();
   has_new_answer_ = false;
-  auto [header, bytes, waited] = batcher_.issue(flags, file_answer_);
+  auto [header, bytes, waited] = batcher_.issue(flags, file_answer_, brings);
   if (batcher_.mirroring()) stream_->send_input(bytes, waited);
   if (stream_) stream_->prefetch(guest_.asked());
   comparator_.prefetch(guest_.asked());
@@ -312,6 +325,10 @@ void Primary::start_checkpointer(Checkpointer::Start start) {
 
 bool Primary::wants_cut() const {
   if (checkpointer_->last_cut() == 0 && !lets_joiner_cut()) return false;
+  // A cut ends the guest's turn, and the input that is left would wait for all of the next.
+  if (has_cut() && controller_.takes_turns() && !controller_.pushes_back() &&
+      !replica_.input_queue.empty())
+    return false;
   return checkpointer_->wants_cut() && guest_.last_fed() >= first_batch_ &&
          !runaway_guard_.delays_cut();
 }
@@ -324,7 +341,9 @@ void Primary::cut() {
   // A new build has no twin yet to be judged by.
   if (deploy_.stage != Deploy::Stage::kCopying) runaway_guard_.guard(guest_.last_fed() + 1);
   checkpointer_->allow_rest(twin_may_rest());
-  issue_batch(wire::Batch::kCut);
+  // Or the timers of a server that is being held would write as much again, for no client's gain.
+  const bool is_held = controller_.takes_turns() && is_pushed_back() && batcher_.empty();
+  issue_batch(wire::Batch::kCut, is_held ? Batcher::Brings::kNoTime : Batcher::Brings::kAll);
 }
 
 // A backup that hears the clients must be told what was streamed. And a short timeout for the guest
@@ -346,6 +365,9 @@ void Primary::on_guest_output(const Output& output) {
     owed_batch_ = wire::Batch::kResend;
   replica_.recent_resets.note(output.report, replica_.clocks.now);
   if (before_our_time && output.report.kind != lockstep::Report::Kind::kClosed) return;
+  if (!output.payload.empty() &&
+      std::exchange(answered_, output.report.tuple) != output.report.tuple)
+    ++answers_;
   replica_.outflow.gate().cover(guest_.consumed() + 1 + output.report.batches_ahead);
   Time timed_from = replica_.outflow.discards() ? Time{} : replica_.clocks.now;
   const uint64_t fresh = comparator_.fresh_segments();
@@ -378,7 +400,7 @@ void Primary::on_guest_consumed(const wire::Consumed& consumed) {
   watch_for_death(consumed);
   if (input_log_.is_on()) log_batch(consumed);
   suspicion_.on_guest_consumed(consumed);
-  runaway_guard_.primary_consumed(consumed);
+  runaway_guard_.primary_consumed(consumed, batcher_.guest_resumed_at());
   if (consumed.batch >= last_cut_.batch) runaway_guard_.set_twin_rests(twin_rests());
   batcher_.primary_consumed(consumed.batch, controller_.longest_guest_lag());
   comparator_.consumed(lockstep::kPrimary, consumed.batch);

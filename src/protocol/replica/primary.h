@@ -40,6 +40,7 @@ class Primary : public Role {
   bool on_message(const Message& message) override;
   void on_image(ImageEvent event, uint64_t checkpoint) override;
   void on_testimony(const Testimony& testimony) override;
+  void testify(Testimony& own) const override { own.has_joiner = peer_ && is_pairing(); }
   bool prepare_to_revive() override;
   bool request_checkpoint(Overwrite overwrite) override;
   bool give(const wire::Order& order) override;
@@ -61,10 +62,11 @@ class Primary : public Role {
   // The data path, in primary.cc.
 
   // Input, heartbeats and checkpoints. Those that give a time say when to call again at the latest.
+  bool is_pushed_back() const;
   bool takes_input() const;
   Time next_tick() const;
   void issue_input(bool may_cut);
-  void issue_batch(uint8_t flags);
+  void issue_batch(uint8_t flags, Batcher::Brings brings = Batcher::Brings::kAll);
   Time send_heartbeat();
   void start_checkpointer(Checkpointer::Start start);
   Time keep_checkpoints();
@@ -130,6 +132,7 @@ class Primary : public Role {
   void keep_authority();
   void keep_session();
   void claim_first_epoch();
+  bool joiner_keeps_spare_out() const;
   void keep_joiner();
   void keep_backup();
   void repair_rollback();
@@ -202,6 +205,8 @@ class Primary : public Role {
   Histogram backup_lag_;
   HoldTimer hold_timer_;
   std::optional<TakeoverWatch> takeover_;
+  uint64_t answers_ = 0;  // see Readings
+  wire::Tuple answered_;
   RunawayGuard runaway_guard_{replica_.environment, replica_.clocks, session_.record(),
                               replica_.settings};
 
@@ -249,6 +254,7 @@ class Primary : public Role {
   Tenure backups_tenure_ = Tenure::kWelcome;
   // Its first checkpoint, by its own word. Only then does it know whether it is a twin.
   bool joiner_has_installed_ = false;
+  Health last_ailment_ = Health::kHealthy;  // that its heartbeats have told of
   // Until the last frame that this machine released has left it, a joiner gets no lease.
   bool is_releasing_ = true;
   SwitchoverPhase switchover_phase_ = SwitchoverPhase::kNone;

@@ -14,6 +14,7 @@ constexpr const char* kResyncStoodStill =
     "its copy stood still, as on a path that drops packets of the link's full MTU";
 
 void Primary::keep_authority() {
+  if (triage_.primarys_health() != Health::kHealthy) last_ailment_ = triage_.primarys_health();
   keep_session();
   if (successor()) return;
   session_.advance(touch_interval());
@@ -116,11 +117,21 @@ void Primary::claim_first_epoch() {
   session_.swap(session_.with_only(replica_.self, "the service started"));
 }
 
+// The machine that was put out may have restarted, and beaten the warm spare to the place.
+bool Primary::joiner_keeps_spare_out() const {
+  const std::optional<StandbyPlace>& loser = session_.record().standby;
+  return replica_.has_warm_spare && loser && peer_->member() &&
+         loser->member.name == peer_->member()->name;
+}
+
 void Primary::keep_joiner() {
-  // It may have died as it dialled, and would keep the warm spare out for all of the window.
-  if (is_pairing() && !peer_->member() &&
-      peer_->unheard_for() > tuning::kWinnerWelcomesWithin + 2 * replica_.environment.distance())
-    peer_->lose("it never said hello");
+  // It may have died, and would keep the warm spare out for all of the window.
+  if (is_pairing() &&
+      peer_->unheard_for() > tuning::kWinnerWelcomesWithin + 2 * replica_.environment.distance()) {
+    if (!peer_->member()) peer_->lose("it never said hello");
+    if (joiner_keeps_spare_out() && peer_->member() != session_.record().standby->member)
+      peer_->lose("it fell silent, and a warm spare was waiting");
+  }
   std::optional<std::string> fault = peer_fault();
   backups_tenure_ = fault ? Tenure::kEnding : Tenure::kWelcome;
   if (fault) {
@@ -136,11 +147,7 @@ void Primary::keep_joiner() {
   Record next = session_.record();
   next.backup = peer_->member();
   next.standby.reset();
-  // The machine that was put out may have restarted, and beaten the warm spare to the place.
-  const std::optional<StandbyPlace>& loser = session_.record().standby;
-  const bool spare_is_left =
-      replica_.has_warm_spare && loser && loser->member.name == next.backup->name;
-  spare_is_left ? replica_.count_on_spare() : replica_.forget_spare();
+  joiner_keeps_spare_out() ? replica_.count_on_spare() : replica_.forget_spare();
   replica_.has_warm_spare |= peer_->last_ack().counts_on_spare != 0;
   replica_.environment.log(
       fmt::format("{} has caught up, and enters the record.", next.backup->name));
@@ -330,6 +337,8 @@ void Primary::step_down() {
   if (switchover_phase_ != SwitchoverPhase::kDemoted || record.backup != replica_.self) {
     replica_.primary_heard_at = released_at_;
     replica_.guest_fared_worse = suspicion_.exists() && record.stands_by(replica_.self);
+    replica_.was_left_out_on_trial =
+        last_ailment_ == Health::kLeftOutOnTrial && record.stands_by(replica_.self);
     return become(record.stands_by(replica_.self) ? RoleName::kStandby : RoleName::kSpare,
                   fmt::format("{} is the primary in epoch {}: {}.", record.primary.name,
                               record.epoch, record.reason));

@@ -41,7 +41,7 @@ Time Primary::probe_paths() {
       replica_.health.cross_check.ping_partner(triage_.in_touch_at());
   }
   if (controller_.congested()) replica_.health.echo_probe.excuse_backup();
-  runaway_guard_.advance(replica_.environment.guest_faults());
+  runaway_guard_.advance(replica_.environment.guest_faults(), controller_.guest_off_work_for());
   if (dial_back_) dial_back_->advance(replica_.environment, clocks.now, replica_.last_request_id);
   return checkpointer_ ? probe_delivery() : Time::max();
 }
@@ -181,7 +181,8 @@ Readings Primary::readings() const {
                     .gateway_queueing = replica_.health.gateway_probe.queueing(),
                     .guest_busy = clocks.guest_busy,
                     .guest_ran = guest_ran_,
-                    .packets = batcher_.packets()};
+                    .packets = batcher_.packets(),
+                    .answers = answers_};
   if (!replica_.outflow.discards()) readings.release_wait = comparator_.release_wait();
   if (!checkpointer_) return readings;
   const HeartbeatAck& ack = peer_->last_ack();
@@ -213,11 +214,13 @@ Readings Primary::readings() const {
                              replica_.health.path_probe.has_found_a_break());
   readings.backup_installs = ack.installs != 0;
   readings.backup_stutters = replica_.outflow.discards() && triage_.partner_stutters();
-  readings.backup_only_waits = replica_.settings.mode == Mode::kPeriodic || twin_rests();
+  readings.backup_only_waits =
+      replica_.settings.mode == Mode::kPeriodic || (twin_rests() && !batcher_.backup_has_input());
   readings.backup_is_silent = peer_->is_silent();
   // A joiner's guest is idle until it has the first checkpoint, which says nothing of its speed.
   // After a switchover, nothing is known of the backup's until its first ack.
-  if (batcher_.mirroring() && checkpointer_->last_confirmed() > 0 && ack.guest_busy_ns != 0) {
+  if (batcher_.backup_has_input() && checkpointer_->last_confirmed() > 0 &&
+      ack.guest_busy_ns != 0) {
     readings.backups_guest_busy = Duration(ack.guest_busy_ns);
   }
   readings.write_faults = replica_.environment.guest_faults();
@@ -243,7 +246,7 @@ std::optional<Triage::Symptoms> Primary::symptoms() const {
       .guest_stuck_for = deploy_.trial
                              ? deploy_.trial->old_guest_stuck_for()
                              : std::min(batcher_.guest_stuck_for(), runaway_guard_.idle_for()),
-      .twin_ahead_for = batcher_.mirroring() && !deploy_.trial
+      .twin_ahead_for = batcher_.backup_has_input() && !deploy_.trial
                             ? std::optional(batcher_.backup_ahead_for())
                             : std::nullopt,
       .parking_for = checkpointer_->parking_for(),

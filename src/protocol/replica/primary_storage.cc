@@ -242,8 +242,9 @@ Obstacle Primary::disks_obstacle() const {
 
 void Primary::describe_disks(Status& status) const {
   status.uses_input_log = output_leaves_by_log();
-  // The standby may yet take over, with the state that it had.
-  status.has_unsaved_order = (is_pairing() ? 0 : disks_.cleared_batch()) < last_orders_batch_;
+  // The standby may yet take over with the state that it had, and a joiner with that of its cut.
+  const bool is_changing = is_pairing() || (has_cut() && !session_.record().backup);
+  status.has_unsaved_order = (is_changing ? 0 : disks_.cleared_batch()) < last_orders_batch_;
   const bool has_none = replica_.settings.stores && session_.record().disks.empty();
   if (!status.serving || (!has_none && disk_wait() < tuning::kNotServingOnceDisksTake)) return;
   status.serving = status.is_protected = false;

@@ -48,12 +48,15 @@ void Recovery::on_record(const Record& record, const ArbiterReply& reply, bool h
     if (saved && saved->machine == replica_.settings.name && saved->lineage == record.lineage)
       last_touch_ = std::max(last_touch_, saved->position);
     const std::optional<Testimony> notice = decode_testimony(text);
-    if (notice && notice->record && notice->record->is_later_than(record))
-      later_record_ = notice->record;
+    if (notice) note_if_later(notice->record);
     if (notice && !notice->record && notice->witness.address != replica_.settings.link_address &&
         spares_.size() < kMaxSparesAsked)
       spares_.try_emplace(notice->witness.address, Time::max());
   }
+}
+
+void Recovery::note_if_later(const std::optional<Record>& record) {
+  if (record && record_ && record->is_later_than(*record_)) later_record_ = record;
 }
 
 void Recovery::open_store(const Record& record) {
@@ -68,9 +71,8 @@ void Recovery::open_store(const Record& record) {
 
 void Recovery::on_testimony(const Testimony& testimony) {
   if (!record_ || testimony.service_address != replica_.settings.service_address.value) return;
-  for (const std::optional<Record>& theirs : {testimony.record, testimony.latest_seen}) {
-    if (theirs && theirs->is_later_than(*record_)) later_record_ = theirs;
-  }
+  note_if_later(testimony.record);
+  note_if_later(testimony.latest_seen);
   if (const auto spare = spares_.find(testimony.witness.address); spare != spares_.end())
     spare->second = Time::min();
   if (others().contains(testimony.witness.name))
@@ -88,6 +90,7 @@ void Recovery::testify(Testimony& testimony) const {
 
 void Recovery::advance() {
   if (step_ <= Step::kReady) watch();
+  if (is_under_way() && step_ < Step::kClaiming) ask_witnesses();
   if (RollForward* under_way = replay()) {
     under_way->advance();
     note_ = under_way->is_done() ? "" : under_way->note();
@@ -182,6 +185,7 @@ std::map<std::string, std::string> Recovery::others() const {
 void Recovery::ask_witnesses() {
   if (clocks_.now < asked_at_ + kAskEvery) return;
   asked_at_ = clocks_.now;
+  members_.ask(replica_.environment, replica_.last_request_id, clocks_.now);
   std::set<std::string> addresses;
   for (const auto& [name, address] : others()) addresses.insert(address);
   for (const std::string& address : replica_.canvass.acquaintances()) addresses.insert(address);
@@ -219,6 +223,10 @@ std::optional<std::string> Recovery::own_flaw() const {
   return refusal_;
 }
 
+bool Recovery::has_waited_enough() const {
+  return read_at_ - written_at_ >= replica_.settings.wait_for_other_disk;
+}
+
 std::optional<std::string> Recovery::reason_to_wait() const {
   const store::Position& own = replay_.value().position();
   for (const auto& [name, address] : others()) {
@@ -226,7 +234,7 @@ std::optional<std::string> Recovery::reason_to_wait() const {
     const bool is_heard =
         found != witnesses_.end() && clocks_.now < found->second.heard_at + kTestimonyLasts;
     if (!is_heard || found->second.testimony.is_undecided) {
-      if (read_at_ - written_at_ >= replica_.settings.wait_for_other_disk) continue;
+      if (has_waited_enough()) continue;
       return fmt::format(
           "The service is down. Waiting to hear what {0} has, which may be later. If {0} is gone "
           "for good, `abreast restore-record --revive` serves without it.",
@@ -244,9 +252,28 @@ std::optional<std::string> Recovery::reason_to_wait() const {
   }
   if (std::ranges::any_of(spares_, [&](const auto& spare) { return clocks_.now < spare.second; }))
     return "The service is down. Asking the spares whether they know of a later record.";
+  if (std::optional<std::string> reason = reason_to_wait_for_members()) return reason;
   if (clocks_.now < replica_.crash_trial.may_recover_at() && !is_restart_ordered()) {
     return "The server crashed again soon after it had come back. Waiting to try once more. "
            "`abreast restart` starts it anew on its files.";
+  }
+  return std::nullopt;
+}
+
+// A silent member is done without if each other machine shows by its disk that it has not gone on.
+std::optional<std::string> Recovery::reason_to_wait_for_members() const {
+  if (members_.has_heard_enough(clocks_.now)) return std::nullopt;
+  if (!members_.rest_are_silent(clocks_.now))
+    return "The service is down. Asking the members of etcd whether they know of a later record.";
+  if (is_revival() || has_waited_enough()) return std::nullopt;
+  for (const auto& [name, address] : others()) {
+    const auto found = witnesses_.find(name);
+    if (found != witnesses_.end() && found->second.testimony.stored) continue;
+    return fmt::format(
+        "The service is down. {0} shows no disk that counts, and a member of etcd that is silent "
+        "may know that it went on. Bring back or replace that member. Failing that, stop {0}, and "
+        "`abreast restore-record --revive` serves without it.",
+        name);
   }
   return std::nullopt;
 }
@@ -278,6 +305,7 @@ void Recovery::on_loaded() {
 
 // The disk keeps the old state until it has a whole one of the new server's.
 void Recovery::claim_or_restart() {
+  if (later_record_) return fail("Another machine has gone on with the service.");
   if (step_ != Step::kRestarting && (is_restart_ || is_restart_ordered())) {
     is_restart_ = true;
     step_ = Step::kRestarting;
@@ -323,6 +351,10 @@ void Recovery::claim() {
 }
 
 bool Recovery::on_reply(const ArbiterReply& reply) {
+  if (members_.on_reply(reply, clocks_.now)) {
+    note_if_later(decode_record(reply.text.value_or("")));
+    return true;
+  }
   if (step_ != Step::kClaiming) return step_ > Step::kClaiming;
   // A read may show the old record though a claim is about to land.
   if (std::ranges::count(claims_, reply.id) == 0 ||

@@ -4,12 +4,14 @@
 // fails if the list has changed. So the claim is safe at any time, provided that the disk has lost
 // nothing and the arbiter forgotten nothing. All the asking and waiting here is for those two, and
 // to leave the service to a replica that lives. Any machine of the record may know better, so each
-// must be heard, however late. journal/coming-back-from-a-disk.md
+// must be heard, however late. So may one member of the arbiter.
+// journal/coming-back-from-a-disk.md
 #pragma once
 
 #include <deque>
 #include <map>
 
+#include "protocol/membership/member_poll.h"
 #include "protocol/replica/roll_forward.h"
 
 namespace abreast::replica {
@@ -51,7 +53,7 @@ class Recovery {
   // Null unless it is replaying.
   RollForward* replay() { return step_ == Step::kReplaying ? &*replay_ : nullptr; }
   void fail(const std::string& sentence);
-  // Says whether the reply was to the claim.
+  // Says whether the reply was to the claim, or from a single member.
   bool on_reply(const ArbiterReply& reply);
 
  private:
@@ -61,6 +63,7 @@ class Recovery {
   };
 
   void open_store(const Record& record);
+  void note_if_later(const std::optional<Record>& record);
   void watch();
   void look_at_disk();
   void ask_witnesses();
@@ -69,8 +72,10 @@ class Recovery {
   bool disk_is_ahead() const;
   bool arbiter_is_behind() const;
   bool is_revival() const;
+  bool has_waited_enough() const;
   std::optional<std::string> own_flaw() const;
   std::optional<std::string> reason_to_wait() const;
+  std::optional<std::string> reason_to_wait_for_members() const;
   Record claimed() const;
   bool is_restart_ordered() const;
   void claim();
@@ -92,6 +97,7 @@ class Recovery {
   std::optional<Record> later_record_;  // than the arbiter's, of which somebody knows
   Time later_since_{};
   std::map<std::string, Witness> witnesses_;
+  MemberPoll members_;
   Time asked_at_ = Time::min();
   // Those that have left their addresses beside the record, and until when each one is awaited.
   std::map<std::string, Time> spares_;

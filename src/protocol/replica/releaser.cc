@@ -130,6 +130,7 @@ void Releaser::commit(uint64_t batch) {
   if (!rto_recovery_) rto_recovery_.emplace(comparator_, clocks_.now);
   adopt_resets();
   note_primarys_consumed(batch);
+  latest_committed_batch_ = latest_batch_;
   comparator_.commit(mode_ == Mode::kLockstep ? Comparator::Mode::kCompare
                                               : Comparator::Mode::kHold);
 }

@@ -47,8 +47,11 @@ class Releaser {
   // Just before a commit(), from which the guest rests or runs.
   void set_mode(Mode mode);
   Mode mode() const { return mode_; }
-  // No output of the primary's that has been compared is from a later one.
-  uint64_t latest_batch() const { return latest_batch_; }
+  // No output that the comparator may release is from a later one. In periodic mode it releases
+  // only what came before the last commit, however late a pace or a lease lets it.
+  uint64_t latest_batch() const {
+    return mode_ == Mode::kPeriodic ? latest_committed_batch_ : latest_batch_;
+  }
 
   // Sends what has been agreed, if it may. Says when to call again at the latest.
   Time advance(bool has_lease, Health primarys_health);
@@ -73,6 +76,7 @@ class Releaser {
   ReportDecoder decoder_;
   uint64_t primarys_batch_ = 0;  // the last whose end has been compared
   uint64_t latest_batch_ = 0;
+  uint64_t latest_committed_batch_ = 0;
   RecentResets primarys_resets_;  // since the last cut
   // By incarnation, sequence and ACK: how many more the primary has made than the backup, unless 0.
   std::map<std::tuple<wire::Incarnation, uint32_t, uint32_t>, int> unmatched_resets_;

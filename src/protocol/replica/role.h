@@ -87,6 +87,7 @@ struct Replica {
   bool hands_on_table = false;                  // likewise: `comparator` is of use to the next
   bool took_over_from_stuck_guest = false;      // likewise
   bool guest_fared_worse = false;               // likewise, by the twin's AnswerGuard
+  bool was_left_out_on_trial = false;           // likewise
   InputQueue input_queue;
   uint64_t replayed_segments = 0;
   RecentResets recent_resets;

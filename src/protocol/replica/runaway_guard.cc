@@ -1,5 +1,7 @@
 #include "protocol/replica/runaway_guard.h"
 
+#include <utility>
+
 #include "protocol/flow/tuning.h"
 
 namespace abreast::replica {
@@ -18,16 +20,16 @@ void RunawayGuard::expect_long_request() {
     expects_long_request_until_ = clocks_.awake + kLongRequestComesWithin;
 }
 
-void RunawayGuard::primary_consumed(const wire::Consumed& consumed) {
+void RunawayGuard::primary_consumed(const wire::Consumed& consumed, Time resumed_at) {
+  const Time ran_since = std::max(std::exchange(consumed_at_, clocks_.awake), resumed_at);
+  if (primary_runaways_ > 0) computed_for_ += clocks_.awake - ran_since;
   // Only the guest can tell which of them wait behind such a call, and it does so at the cut.
   primary_runaways_ = consumed.has_paused_call != 0
                           ? std::min(consumed.runaway_threads, backup_runaways_)
                           : consumed.runaway_threads;
   moved_at_ = clocks_.awake;
-  has_runaways_since_ =
-      primary_runaways_ == 0 ? Time::max() : std::min(has_runaways_since_, moved_at_);
-  if (has_runaways_since_ <= moved_at_ - kLongComputation)
-    needs_twin_until_ = moved_at_ + kLongRequestComesWithin;
+  if (primary_runaways_ == 0) computed_for_ = {};
+  if (computed_for_ >= kLongComputation) needs_twin_until_ = moved_at_ + kLongRequestComesWithin;
   if (primary_runaways_ > backup_runaways_ && expects_long_request()) expect_long_request();
   if (consumed.batch == cut_) {
     backup_runaways_ = consumed.runaway_threads;
@@ -84,7 +86,8 @@ void RunawayGuard::guard(uint64_t cut) {
   unheard_since_ = clocks_.awake;
 }
 
-void RunawayGuard::advance(uint64_t guest_faults) {
+void RunawayGuard::advance(uint64_t guest_faults, Duration off_work_for) {
+  off_work_for_ = off_work_for;
   if (settings_.mode == Mode::kPeriodic && guest_faults >= faults_ + kFaultsThatShowWork) {
     faults_ = guest_faults;
     worked_at_ = clocks_.awake;
@@ -93,9 +96,8 @@ void RunawayGuard::advance(uint64_t guest_faults) {
   // Other clients wait meanwhile.
   const bool is_long_request = worked_at_ > moved_at_ + settings_.hold_limit;
   const bool too_slow = unheard_since_ && clocks_.awake > *unheard_since_ + kLongestWaitForBackup;
-  const bool was_not_replaced = clocks_.awake > std::max(moved_at_, worked_at_) +
-                                                    settings_.guest_timeout +
-                                                    tuning::kTakeoverComesWithin;
+  const bool was_not_replaced = std::min(clocks_.awake - moved_at_, idle_for()) >
+                                settings_.guest_timeout + tuning::kTakeoverComesWithin;
   if (too_slow || is_long_request || was_not_replaced || !has_backup()) allow(UINT8_MAX);
 }
 

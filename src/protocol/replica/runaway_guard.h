@@ -34,7 +34,8 @@ class RunawayGuard {
   // it is a deadlock.
   void expect_long_request();
 
-  void primary_consumed(const wire::Consumed& consumed);
+  // `resumed_at` is when its last park ended, by the awake clock.
+  void primary_consumed(const wire::Consumed& consumed, Time resumed_at);
   void backup_consumed(const wire::Consumed& consumed);
   // For the batches that the guest has yet to finish. It is then as in periodic mode.
   void set_twin_rests(bool rests) { twin_rests_ = rests; }
@@ -49,9 +50,10 @@ class RunawayGuard {
   void guard(uint64_t cut);
   // Lets the guest finish the cut as it is, if there is no backup to take over, or that is too slow
   // to say how it fared, or has had its chance. Or if it is plainly at work.
-  void advance(uint64_t guest_faults);
+  // `off_work_for` is the Controller's. A held guest gets no more input, so any backlog ends.
+  void advance(uint64_t guest_faults, Duration off_work_for);
   // How long ago the guest last showed that it is getting on, without a twin to measure it by.
-  Duration idle_for() const { return clocks_.awake - worked_at_; }
+  Duration idle_for() const { return std::min(clocks_.awake - worked_at_, off_work_for_); }
 
  private:
   bool has_backup() const { return record_.backup.has_value(); }
@@ -71,11 +73,13 @@ class RunawayGuard {
   uint8_t backup_deadlocks_ = 0;
   uint8_t twins_peak_ = 0;
   Time twins_peak_at_{};
-  Time has_runaways_since_ = Time::max();
+  Time consumed_at_{};
+  Duration computed_for_{};  // on end, but for the time that the guest was parked
   Time needs_twin_until_ = Time::min();
   bool was_worse_for_long_ = false;  // when the cut was made
   Time expects_long_request_until_ = Time::min();
   Time moved_at_{};  // when the guest last finished a batch, or was fed the cut
+  Duration off_work_for_ = Duration::max();
   Time worked_at_{};
   uint64_t faults_ = 0;                // by then
   std::optional<Time> worse_since_;    // by the awake clock

@@ -24,6 +24,9 @@ constexpr Duration kAskAgainIfUnlike = 10s;
 constexpr Duration kOtherSpareIsWarmFor = 3s;
 // That spare reads the record a few times meanwhile, so if it has not joined by then, it won't.
 constexpr Duration kWarmSpareJoinsWithin = 500ms;
+// After a power cut, the other machine whose disk counted has read it, and has little to be sent.
+// A primary that has just come back may turn everyone away at first.
+constexpr Duration kOtherDiskJoinsWithin = 2s;
 
 }  // namespace
 
@@ -149,6 +152,9 @@ void Spare::on_arbiter_reply(const ArbiterReply& reply) {
   } else if (!place_open_since_) {
     place_open_since_ = replica_.clocks.now;
   }
+  if (recovery_.service_is_down() && record_->disks.size() > 1 &&
+      record_->disk_of(replica_.settings.name) == nullptr && copy_advanced_at_ == Time::min())
+    defers_to_disk_until_ = replica_.clocks.now + kOtherDiskJoinsWithin;
   if (recovery_.service_is_down() || recovery_.is_under_way()) return;
   if (awaits_release()) return;
   if (replica_.guest && (!call_ || is_being_fed())) look_for_place(*record_, reply.version);
@@ -197,6 +203,8 @@ void Spare::look_for_place(const Record& record, int64_t version) {
     note_ = "Waiting for a claim to the empty place.";
   } else if (!record.standby && !replica_.health.triage.is_fit_to_join()) {
     set_note("Waiting to join, since this machine is losing frames or keeps standing still.");
+  } else if (!record.standby && replica_.clocks.now < defers_to_disk_until_) {
+    set_note("Waiting to join, since another machine has the state on its disk.");
   } else if (replica_.settings.mode != Mode::kSolo && !defers_to_warm_spare() &&
              (replica_.summoner.is_urgent(record) ||
               replica_.clocks.now >= replica_.join_failed_at + tuning::kFailedJoinerDefersFor)) {

@@ -81,6 +81,7 @@ class Spare : public Role {
   uint64_t turned_away_in_epoch_ = 0;
   Time next_feed_dial_{};
   std::optional<Time> place_open_since_;
+  Time defers_to_disk_until_ = Time::min();
   uint64_t release_wanted_in_ = 0;  // an epoch
   Time release_failed_at_ = Time::min();
   bool guest_is_overwritten_ = false;  // by a feed, so it can never start empty

@@ -13,9 +13,13 @@ constexpr Duration kTouchAfterWindowEvery = 100ms;
 constexpr uint32_t kMostDoublings = 3;
 constexpr Duration kPrimaryGoesAloneWithin = 300ms;  // of its window's end
 constexpr Duration kSummonsComesWithin = 100ms;
+constexpr Duration kSummonsIsLateAfter = 150ms;  // from the end of the primary's turn
+constexpr Duration kSummonsMayBeEarlyBy = 50ms;  // each machine times the window by itself
 constexpr Duration kWelcomeComesWithin = 4s;
 constexpr Duration kDialEvery = 300ms;
 constexpr Duration kGuestParksWithin = 2s;
+constexpr Duration kAskAfterJoinerEvery = 100ms;
+constexpr Duration kJoinerComesWithin = 1500ms;
 
 }  // namespace
 
@@ -24,7 +28,8 @@ Standby::Standby(Replica& replica)
       guest_(replica.kept_guest ? replica.guest.emplace(std::move(*replica.kept_guest))
                                 : *replica.guest),
       session_(*replica.session),
-      guest_fared_worse_(std::exchange(replica.guest_fared_worse, false)) {
+      guest_fared_worse_(std::exchange(replica.guest_fared_worse, false)),
+      is_on_trial_(std::exchange(replica.was_left_out_on_trial, false)) {
   replica.kept_guest.reset();
   replica.egress.silence();
   replica.environment.hang_up();
@@ -38,8 +43,8 @@ Time Standby::advance() {
   const Time now = replica_.clocks.now;
   const Record& record = session_.record();
   guest_.pump();
-  if (session_.vouched_at() != Time::min())
-    first_wrote_at_ = std::min(first_wrote_at_, session_.vouched_at());
+  if (session_.vouched_at() != wrote_at_)
+    wrote_before_at_ = std::exchange(wrote_at_, session_.vouched_at());
   if (record.primary == replica_.self) {
     become(RoleName::kPrimary,
            fmt::format("Taking over in epoch {}: {}.", record.epoch, record.reason));
@@ -50,13 +55,15 @@ Time Standby::advance() {
   } else if (!session_.swapping()) {
     if (const auto reason = reason_to_claim()) {
       claim(*reason);
-    } else if (primary_pauses() && !replica_.leaving) {
+    } else if ((primary_pauses() || spare_has_failed()) && !replica_.leaving) {
       rejoin();
     }
   }
   if (successor()) return now;
+  ask_after_joiner();
   const Duration patience = call_ == Call::kAccepted ? kSummonsComesWithin : kWelcomeComesWithin;
   if (call_ != Call::kNone && now > called_at_ + patience && !session_.swapping()) hang_up();
+  if (call_ == Call::kDialled && awaits_last_summons()) hang_up();
   session_.advance(now < session_.pairing_ends_at() ? kTouchEvery : kTouchAfterWindowEvery);
   return now + replica_.settings.heartbeat;
 }
@@ -101,9 +108,48 @@ bool Standby::primary_pauses() const {
          session_.vouched_at() > session_.pairing_ends_at() && session_.lonely_writes() == 0;
 }
 
-// Its first write shows only the eviction, which may have been the primary's last act.
+// A spare that lived would have paired with the primary by now, or summoned this replica. There is
+// time left for one attempt.
+bool Standby::spare_has_failed() const {
+  if (!would_claim() || replica_.settings.pause_when_alone) return false;
+  const StandbyPlace& place = session_.record().standby.value();
+  const Duration left = session_.pairing_ends_at() - replica_.clocks.now;
+  const Duration window = place.window_ms * 1ms;
+  if (place.is_sick && (!is_on_trial_ || awaits_last_summons())) return false;
+  const Duration left_after_spare =
+      place.is_sick ? window - tuning::kLeastTurn : window / 2 - kSummonsIsLateAfter;
+  return place.attempt == 1 && session_.lonely_writes() == 0 &&
+         left < std::min(left_after_spare, tuning::kLeastPairingWindow) &&
+         left > tuning::kLeastPairingWindow / 2;
+}
+
+// A spare that has never reached the primary summons even a sick standby, and needs its one link.
+bool Standby::awaits_last_summons() const {
+  return is_on_trial_ && !replica_.settings.pause_when_alone &&
+         replica_.clocks.now >
+             session_.pairing_ends_at() - tuning::kClaimLandsWithin - kSummonsMayBeEarlyBy;
+}
+
+// Without storage the primary would have the only copy, so a standby that is asked to stop stays
+// while another machine joins.
+void Standby::ask_after_joiner() {
+  if (!replica_.leaving) may_have_had_joiner_at_ = replica_.clocks.awake;
+  if (!replica_.leaving || replica_.settings.stores || replica_.clocks.now < next_question_) return;
+  next_question_ = replica_.clocks.now + kAskAfterJoinerEvery;
+  replica_.environment.ask_machine(++replica_.last_request_id, session_.record().primary.address);
+}
+
+void Standby::on_testimony(const Testimony& testimony) {
+  if (testimony.witness == session_.record().primary && testimony.has_joiner)
+    may_have_had_joiner_at_ = replica_.clocks.awake;
+}
+
+// Its last write shows only that the primary lived after the one before, so that must be recent.
 bool Standby::may_end() const {
-  return primary_pauses() && session_.vouched_at() > first_wrote_at_;
+  const bool awaits_joiner = !replica_.settings.stores &&
+                             replica_.clocks.awake < may_have_had_joiner_at_ + kJoinerComesWithin;
+  const Duration recent = kTouchAfterWindowEvery * 3 / 2 + 3 * session_.round_trip();
+  return primary_pauses() && replica_.clocks.now < wrote_before_at_ + recent && !awaits_joiner;
 }
 
 void Standby::rejoin() {

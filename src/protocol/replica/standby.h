@@ -11,8 +11,8 @@
 // clients were told. It keeps that guest until the record names it no more.
 //
 // It claims when a spare summons it (see Summoner), or the primary has stopped writing the record,
-// or has outstayed its window. Where nobody may go alone, it joins the primary itself once the
-// window has ended.
+// or has outstayed its window. It joins the primary itself near the window's end if no spare has
+// been heard of, or after the window where nobody may go alone.
 #pragma once
 
 #include "protocol/replica/role.h"
@@ -34,6 +34,7 @@ class Standby : public Role {
   void on_link_up() override;
   void on_link_down(const std::string& reason) override;
   bool on_message(const Message& message) override;
+  void on_testimony(const Testimony& testimony) override;
   void testify(Testimony& own) const override { own.would_claim = would_claim(); }
   bool prepare_to_revive() override { return true; }
   bool may_end() const override;
@@ -46,11 +47,14 @@ class Standby : public Role {
   std::optional<std::string> reason_to_claim() const;
   void claim(const std::string& reason);
   bool primary_pauses() const;
+  bool spare_has_failed() const;
+  bool awaits_last_summons() const;
   void rejoin();
   bool guest_is_at_rest() const {
     return guest_.parked() && guest_.consumed() == guest_.last_fed();
   }
   void bring_guest_to_rest();
+  void ask_after_joiner();
   bool on_welcome(const Welcome& welcome);
   void hang_up();
 
@@ -59,11 +63,17 @@ class Standby : public Role {
   // Its server may be on its way out, and would take the spare with it. So it claims only from a
   // primary that is silent.
   const bool guest_fared_worse_;
+  // The record calls it sick, so that no spare summons it. But it is a better backup than none.
+  const bool is_on_trial_;
   Call call_ = Call::kNone;
   Time called_at_ = Time::min();
   uint64_t summoned_in_epoch_ = 0;
-  Time first_wrote_at_ = Time::max();
-  std::optional<Time> parking_since_;  // by the awake clock
+  Time wrote_at_ = Time::min();
+  Time wrote_before_at_ = Time::min();
+  Time next_question_{};
+  // These two are by the awake clock.
+  Time may_have_had_joiner_at_ = replica_.clocks.awake;
+  std::optional<Time> parking_since_;
 };
 
 }  // namespace abreast::replica

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "protocol/flow/tuning.h"
+#include "protocol/replica/join_watch.h"
+#include "protocol/replica/summoner.h"
 #include "support/known_bug.h"
 #include "support/scripted_pair.h"
 
@@ -125,15 +127,146 @@ TEST_F(StandbyTest, APrimaryThatItsMachineHasFailedLetsNoSpareSummonItButOutlive
   EXPECT_TRUE(pair.run_until([&] { return record().epoch == 3 && a().status().serving; }));
 }
 
-TEST_F(StandbyTest, ItGivesItsGuestUpOnlyOnceItIsOvertaken) {
+TEST_F(StandbyTest, ItRejoinsWithItsGuestIfNoSpareComes) {
   start(Warmth::kWarm);
   b().frozen = true;
   ASSERT_TRUE(comes_to_stand_by("B"));
   b().frozen = false;
   ASSERT_TRUE(pair.run_until([&] { return !record().standby; }));
+  EXPECT_TRUE(record().backup);
+  EXPECT_EQ(b().guests_started, 1);
+}
+
+TEST_F(StandbyTest, APrimaryThatWasOnlyHeldUpIsPairedWithAgainThoughItsResyncIsSlow) {
+  start(Warmth::kWarm);
+  a().frozen = true;
+  ASSERT_TRUE(comes_to_stand_by("A"));
+  a().frozen = false;
+  a().image_held = true;
+  pair.run(tuning::kPairingDeadline + 200ms);
+  a().image_held = false;
+  wait_for_answer();
+  support::known_bug(451, [&] { EXPECT_EQ(b().status().released_alone_bytes, 0U); });
+}
+
+TEST_F(StandbyTest, APrimaryThatLearnsLateOfItsEvictionIsPairedWithAgain) {
+  start(Warmth::kWarm);
+  a().frozen = true;
+  ASSERT_TRUE(comes_to_stand_by("A"));
+  pair.run(500ms);
+  a().frozen = false;
+  wait_for_answer();
+  support::known_bug(451, [&] { EXPECT_EQ(b().status().released_alone_bytes, 0U); });
+}
+
+TEST_F(StandbyTest, APrimaryThatIsSlowForAMomentKeepsItsCopyWhileTheSpareWarms) {
+  start(Warmth::kWarming);
+  a().guest_hung = true;
+  pair.send(*client, "two");
+  a().image_held = true;  // as if the image were large
+  pair.run(600ms);
+  a().guest_hung = false;
+  wait_for_answer();
+  support::known_bug(415, [&] { EXPECT_EQ(b().status().released_alone_bytes, 0U); });
+}
+
+TEST_F(StandbyTest, ItGivesItsGuestUpOnlyOnceItIsOvertaken) {
+  start(Warmth::kWarm);
+  b().frozen = true;
+  ASSERT_TRUE(comes_to_stand_by("B"));
+  b().control_held = true;  // so it can't rejoin
+  b().frozen = false;
+  ASSERT_TRUE(pair.run_until([&] { return !record().standby; }));
   EXPECT_EQ(b().guests_started, 1);
   EXPECT_EQ(record().primary.name, "A");
   EXPECT_TRUE(pair.run_until([&] { return b().guests_started == 2; }));
+}
+
+class PrimaryLeftOutOnTrial : public StandbyTest {
+ protected:
+  PrimaryLeftOutOnTrial() : StandbyTest({.probed_gateway = support::kClientAddress}) {}
+
+  // It loses pings, and reads its clients' packets late.
+  void SetUp() override {
+    for (ScriptedEnvironment* each : {&a(), &b()})
+      each->probes_lost_percent = each->pings_lost_percent = 0;
+    start(Warmth::kWarm);
+    pair.run(3s);
+    a().pings_lost_percent = 36;
+    wire::Segment segment = support::segment_from({support::kClientAddress, 9, 9});
+    segment.flags = wire::kAck;
+    const Buffer frame = support::client_frame(wire::kEtherTypeIpv4, support::packet_of(segment));
+    for (int step = 0; step < 5000 && !record().standby; ++step, pair.run(1ms))
+      a().node().on_frame(frame, true, 150ms);
+    ASSERT_EQ(record().reason, describe(Health::kLeftOutOnTrial));
+    ASSERT_TRUE(pair.run_until([&] { return a().status().role == "standby"; }));
+  }
+};
+
+// Or it may fail to pair too, and go alone on the crowded machine: bug 417.
+TEST_F(PrimaryLeftOutOnTrial, IsNotSummonedByASpareThatIsSlowToJoinItsSuccessor) {
+  const Testimony standbys = decode_testimony(a().node().testimony()).value();
+  ASSERT_TRUE(standbys.would_claim);
+  ScriptedEnvironment spare({.name = "C"}, 3, pair.arbiter, pair.now());
+  Clocks clocks{.now = pair.now()};
+  uint64_t last_question = 0;
+  Summoner summoner(spare, clocks, last_question);
+  for (; clocks.now < pair.now() + tuning::kPairingDeadline; clocks.now += 1ms) {
+    ASSERT_FALSE(summoner.advance(record(), /*has_welcomed=*/true))
+        << "after " << (clocks.now - pair.now()) / 1ms << " ms";
+    ASSERT_TRUE(summoner.on_testimony(last_question, standbys));
+  }
+}
+
+class WelcomedSpare : public PrimaryLeftOutOnTrial {
+ protected:
+  // How much of the window is left at the summons, if there is one.
+  std::optional<Duration> left_at_summons(Duration image_moves_every) {
+    const Testimony standbys = decode_testimony(a().node().testimony()).value();
+    const Time window_ends_at = pair.now() + record().standby.value().window_ms * 1ms;
+    Clocks clocks{.now = pair.now()};
+    uint64_t last_question = 0;
+    Summoner summoner(spare, clocks, last_question);
+    JoinWatch watch(spare, clocks);
+    for (; clocks.now < window_ends_at; clocks.now += 1ms, clocks.awake += awake_in_each_ms) {
+      watch.update((clocks.now - pair.now()) % image_moves_every);
+      if (summoner.advance(record(), /*has_welcomed=*/true, watch.still_for()))
+        return window_ends_at - clocks.now;
+      summoner.on_testimony(last_question, standbys);
+    }
+    return std::nullopt;
+  }
+
+  struct Machine : ScriptedEnvironment {
+    using ScriptedEnvironment::ScriptedEnvironment;
+    bool copier_has_work() override { return copy_held; }
+  };
+  Machine spare{{.name = "C"}, 3, pair.arbiter, pair.now()};
+  Duration awake_in_each_ms = 1ms;
+};
+
+// Or the winner, whose link is at fault, would go alone beside two sound machines: bug 471.
+TEST_F(WelcomedSpare, SummonsASickStandbyAtLastIfItsJoinStandsStill) {
+  EXPECT_EQ(left_at_summons(1h), tuning::kClaimLandsWithin);
+}
+
+TEST_F(WelcomedSpare, ButNotIfTheImageMovesNowAndThen) { EXPECT_FALSE(left_at_summons(300ms)); }
+
+TEST_F(WelcomedSpare, NorWhileItsCopierIsAtWork) {
+  spare.copy_held = true;
+  EXPECT_FALSE(left_at_summons(1h));
+}
+
+TEST_F(WelcomedSpare, NorIfItsOwnMachineHasStoodStill) {
+  awake_in_each_ms = 250us;
+  EXPECT_FALSE(left_at_summons(1h));
+}
+
+TEST_F(PrimaryLeftOutOnTrial, BecomesItsSuccessorsBackupIfNoSpareComes) {
+  wait_for_answer();
+  EXPECT_EQ(b().status().released_alone_bytes, 0U);
+  EXPECT_EQ(record().backup.value_or(Member{}).name, "A");
+  EXPECT_EQ(a().guests_started, 1);
 }
 
 class StandbyOfAPairThatPauses : public StandbyTest {
@@ -168,6 +301,27 @@ TEST_F(StandbyOfAPairThatPauses, StillHasTheStateIfThePrimaryDiesDuringThatJoin)
   ASSERT_TRUE(pair.run_until_protected());
   EXPECT_LT(wait_for_answer(), 100ms);
   EXPECT_EQ(b().guests_started, 1);
+}
+
+TEST_F(StandbyOfAPairThatPauses, EndsWhenItIsAskedToIfNoOtherMachineJoins) {
+  start(Warmth::kNone);
+  b().node().leave();
+  EXPECT_TRUE(pair.run_until([&] { return b().node().may_end(); }, 2s));
+}
+
+class PairThatBearsASlowGuest : public StandbyTest {
+ protected:
+  PairThatBearsASlowGuest() : StandbyTest({.guest_timeout = 900ms}) {}
+};
+
+TEST_F(PairThatBearsASlowGuest, StaysWholeThroughAShorterHang) {
+  start(Warmth::kWarming);
+  a().guest_hung = true;
+  pair.send(*client, "two");
+  pair.run(600ms);
+  a().guest_hung = false;
+  wait_for_answer();
+  EXPECT_EQ(record().epoch, 1U);
 }
 
 }  // namespace

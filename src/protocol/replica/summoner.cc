@@ -8,6 +8,7 @@ namespace abreast::replica {
 constexpr Duration kAskEvery = 100ms;
 constexpr Duration kAnswerCountsFor = 500ms;
 constexpr Duration kSummonEvery = 300ms;
+constexpr Duration kWelcomeLapsesAfter = 350ms;  // more than TCP takes to repeat a segment
 constexpr uint32_t kMostDoublings = 16;
 
 void Summoner::follow(const Record& record) {
@@ -16,6 +17,7 @@ void Summoner::follow(const Record& record) {
   place_ = record.standby.value();
   began_at_ = next_question_ = next_summons_ = clocks_.now;
   standby_heard_at_ = Time::min();
+  was_welcomed_ = false;
   first_question_id_ = last_request_id_ + 1;
 }
 
@@ -35,17 +37,24 @@ Time Summoner::turn_ends_at(bool has_welcomed) const {
   }
   const Duration turn =
       tuning::kWinnerWelcomesWithin * (1 << std::min(place_.attempt - 1, kMostDoublings));
+  // That the standby is sick may be a wrong verdict, which must not leave the state with a winner
+  // that this machine has never reached. But such a standby is the last resort.
+  if (place_.is_sick && !was_welcomed_)
+    return std::max(window_ends_at() - tuning::kClaimLandsWithin, tried_since_ + 2 * turn);
   return (place_.is_sick || place_.attempt > 1 ? std::max(window_ends_at(), tried_since_)
                                                : tried_since_) +
          turn;
 }
 
-bool Summoner::advance(const Record& record, bool has_welcomed) {
+bool Summoner::advance(const Record& record, bool has_welcomed, Duration join_still_for) {
   if (!record.standby) return false;
   follow(record);
   const Time now = clocks_.now;
   const bool is_first = last_question_id_ < first_question_id_;
   if (is_first) tried_since_ = now;
+  was_welcomed_ |= has_welcomed;
+  // A winner whose image does not get here has not been reached, whatever it has said.
+  if (place_.is_sick && join_still_for >= kWelcomeLapsesAfter) was_welcomed_ = has_welcomed = false;
   const Time ends_at = turn_ends_at(has_welcomed);
   if (is_first || now >= std::max(ends_at - kAskEvery, next_question_)) {
     next_question_ = now + kAskEvery;

@@ -16,8 +16,8 @@ class Summoner {
       : link_(link), clocks_(clocks), last_request_id_(last_request_id) {}
 
   // Call it in each round in which this machine tries to join the primary of `record`, which
-  // `has_welcomed` it or not. True if the standby should be summoned now.
-  bool advance(const Record& record, bool has_welcomed);
+  // `has_welcomed` it or not. The last is JoinWatch's. True if the standby should be summoned now.
+  bool advance(const Record& record, bool has_welcomed, Duration join_still_for = {});
   // Says whether it is the answer of the standby's machine.
   bool on_testimony(uint64_t id, const Testimony& testimony);
   // Ends the link, and dials the standby.
@@ -39,6 +39,7 @@ class Summoner {
   StandbyPlace place_;
   Time began_at_{};
   Time tried_since_{};
+  bool was_welcomed_ = false;
   Time next_question_{};
   uint64_t first_question_id_ = 0;
   uint64_t last_question_id_ = 0;

@@ -245,6 +245,29 @@ TEST_F(SwitchoverTest, PrimaryThatIsLeavingHandsOverFirst) {
   EXPECT_EQ(pair.arbiter.record().reason, "the backup was asked to stop");
 }
 
+struct BesideWarmSpare : SwitchoverTest {
+  void stop_primary() {
+    b().spare = Warmth::kWarm;
+    pair.run(50ms);
+    a().spare = Warmth::kWarming;
+    a().node().leave();
+    pair.run(5s);
+  }
+};
+
+TEST_F(BesideWarmSpare, PrimaryThatIsLeavingStaysAsTheBackupUntilTheSpareIsWarmAgain) {
+  stop_primary();
+  ASSERT_EQ(a().status().role, "backup");
+  EXPECT_EQ(a().feed_pace, checkpoint::FeedPace::kHurried);
+  a().spare = Warmth::kWarm;
+  EXPECT_TRUE(pair.run_until([&] { return !pair.arbiter.record().backup; }, 1s));
+}
+
+TEST_F(BesideWarmSpare, ButNotForEver) {
+  stop_primary();
+  EXPECT_TRUE(pair.run_until([&] { return a().node().may_end(); }, 20s));
+}
+
 TEST_F(SwitchoverTest, BackupThatIsLeavingStaysUntilItIsOutOfTheRecord) {
   a().arbiter_cut = true;
   b().node().leave();

@@ -4,10 +4,6 @@
 
 namespace abreast::replica {
 
-static int64_t beyond(wire::Sequence place, wire::Sequence other) {
-  return static_cast<int32_t>(place.distance_from(other));
-}
-
 void ThirdTwin::Events::note(uint32_t flags, wire::Sequence end, wire::Sequence acknowledged) {
   ended |= (flags & wire::kRst) != 0;
   if (ended) return;

@@ -7,6 +7,7 @@
 namespace abreast::store {
 namespace {
 
+using checkpoint::kLinesInPage;
 using checkpoint::kWordBytes;
 using checkpoint::LineMask;
 using checkpoint::PageNumber;
@@ -15,7 +16,6 @@ using checkpoint::WordMask;
 static_assert(sizeof(Commit) == 48 && sizeof(Row) == 24 && sizeof(Reset) == 40 &&
               sizeof(checkpoint::Extent) == 8);
 
-constexpr size_t kLinesInPage = checkpoint::kPageBytes / kLineBytes;
 constexpr size_t kMaxResets = 262144;
 constexpr int64_t kResetsAreKeptNs = 10'000'000'000;
 
@@ -61,15 +61,18 @@ void append_lines(Buffer& body, Tag tag, PageNumber page, LineMask lines, const 
 
 void append_words(Buffer& body, PageNumber page, LineMask lines, std::span<const WordMask> words,
                   const uint8_t* bytes) {
-  std::array<uint8_t, sizeof page + kLinesInPage*(sizeof(LineHeader) + kLineBytes)> value;
-  uint8_t* end = copy_bytes(bytes_of(page), value.data());
+  constexpr size_t kMostBytes = sizeof page + kLinesInPage * (sizeof(LineHeader) + kLineBytes);
+  std::array<uint8_t, sizeof(EntryHeader) + kMostBytes> entry;
+  uint8_t* const value = entry.data() + sizeof(EntryHeader);
+  uint8_t* end = copy_bytes(bytes_of(page), value);
   auto mask = words.begin();
   checkpoint::for_each_line(lines, [&](size_t offset) {
     const LineHeader header{static_cast<uint8_t>(offset / kLineBytes), *mask++};
     end = copy_bytes(bytes_of(header), end);
     for_each_word(header, [&](size_t at) { end = copy_bytes({bytes + at, kWordBytes}, end); });
   });
-  append_entry(body, Tag::kWords, {value.data(), end});
+  copy_bytes(bytes_of(EntryHeader{Tag::kWords, static_cast<uint32_t>(end - value)}), entry.data());
+  append(body, {entry.data(), end});
 }
 
 void append_description(Buffer& body, const std::string& description) {

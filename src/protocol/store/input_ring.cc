@@ -14,7 +14,6 @@ namespace {
 
 constexpr std::array<uint8_t, 8> kMagic{'A', 'B', 'R', 'E', 'A', 'S', 'T', 'I'};
 constexpr uint32_t kRingVersion = 1;
-constexpr size_t kTagBytes = 16;
 constexpr int kLeastFramesInRing = 4;
 constexpr Duration kRetryAfter = 1s;
 

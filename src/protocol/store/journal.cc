@@ -46,6 +46,7 @@ void Journal::keep_only(const Extents& extents) {
 void Journal::set_pages(const Extents& extents) {
   knows_shadow_ = true;
   pages_.clear();
+  blocks_in_order_.clear();
   page_count_ = 0;
   for (const auto [first, end] : extents) {
     for (PageNumber page = first; page < end; ++page) add_page(page);
@@ -53,16 +54,20 @@ void Journal::set_pages(const Extents& extents) {
 }
 
 void Journal::add_page(PageNumber page) {
-  auto bit = pages_[page / kPagesInBlock][page % kPagesInBlock];
+  const auto [block, is_new] = pages_.try_emplace(page / kPagesInBlock);
+  if (is_new) blocks_in_order_.insert(block->first);
+  auto bit = block->second[page % kPagesInBlock];
   page_count_ += bit ? 0 : 1;
   bit = true;
 }
 
 std::optional<checkpoint::PageNumber> Journal::next_page(PageNumber from) const {
-  for (auto each = pages_.lower_bound(from / kPagesInBlock); each != pages_.end(); ++each) {
-    const PageNumber first = each->first * kPagesInBlock;
+  for (auto each = blocks_in_order_.lower_bound(from / kPagesInBlock);
+       each != blocks_in_order_.end(); ++each) {
+    const PageNumber first = *each * kPagesInBlock;
+    const auto& block = pages_.at(*each);
     for (PageNumber index = std::max(from, first) - first; index < kPagesInBlock; ++index) {
-      if (each->second[index]) return first + index;
+      if (block[index]) return first + index;
     }
   }
   return std::nullopt;
@@ -139,6 +144,7 @@ Time Journal::write_frame(Time now, size_t queue_bytes) {
     const uint64_t bytes =
         write_base(has_base_ ? tuning_.frame_bytes / kPacedPartsInFrame : UINT64_MAX);
     base_due_at_ = now + Duration(has_base_ ? 1s : 0s) * bytes / tuning_.base_bytes_per_second;
+    if (is_committing_) return now;  // that may have been the last part
   }
   return std::min(base_at_ ? base_due_at_ : Time::max(),
                   has_changes() ? written_at_ + kWriteChangesEvery : Time::max());
@@ -260,13 +266,18 @@ void Journal::write_page(PageNumber page) {
   const auto block = pages_.find(page / kPagesInBlock);
   block->second.reset(page % kPagesInBlock);
   --page_count_;
-  if (block->second.none()) pages_.erase(block);
+  if (block->second.any()) return;
+  blocks_in_order_.erase(block->first);
+  pages_.erase(block);
 }
 
 void Journal::post(Kind kind) {
   if (kind == Kind::kAppend || kind == Kind::kCommit)
     log_bytes_ += (entries_.size() / kBlockBytes + 1) * kBlockBytes;
+  const size_t bytes = entries_.size();
   store_.post({.kind = kind, .log = log_, .entries = std::exchange(entries_, {})});
+  // The next is much like it, and growing from nothing would copy it several times.
+  entries_.reserve(std::min(bytes + bytes / 2, tuning_.frame_bytes));
 }
 
 }  // namespace abreast::store

@@ -12,6 +12,7 @@
 
 #include <bitset>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <set>
 
 #include "protocol/checkpoint/sink.h"
 #include "protocol/store/store.h"
@@ -61,7 +62,9 @@ class Journal final : public checkpoint::Sink {
   const Tuning& tuning_ = store_.tuning();
   const Bytes shadow_;
   bool knows_shadow_ = false;
-  std::map<PageNumber, std::bitset<kPagesInBlock>> pages_;  // that may not be zeros, in blocks
+  // Those that may not be zeros, in blocks. Each note looks one up, so the order is kept apart.
+  boost::unordered_flat_map<PageNumber, std::bitset<kPagesInBlock>> pages_;
+  std::set<PageNumber> blocks_in_order_;
   uint64_t page_count_ = 0;
 
   uint64_t log_ = 0;  // see Store::open_log()

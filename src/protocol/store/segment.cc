@@ -17,7 +17,6 @@ static_assert(std::endian::native == std::endian::little);
 
 using Hash = std::array<uint8_t, 32>;
 constexpr std::array<uint8_t, 8> kMagic{'A', 'B', 'R', 'E', 'A', 'S', 'T', 'S'};
-constexpr size_t kTagBytes = 16;
 constexpr uint64_t kBytesReadAtOnce = 8 << 20;
 constexpr size_t kDigits = 16;  // of each number in a name
 

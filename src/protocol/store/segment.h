@@ -16,6 +16,7 @@ inline constexpr uint32_t kFormatVersion = 1;
 // Frames begin at multiples of this, so no write touches a sector that has been synced.
 inline constexpr size_t kBlockBytes = 4096;
 inline constexpr size_t kMaxFrameBodyBytes = 64 << 20;
+inline constexpr size_t kTagBytes = 16;  // GCM's, after each sealed body
 
 using Salt = std::array<uint8_t, 32>;
 

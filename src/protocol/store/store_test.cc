@@ -11,6 +11,7 @@
 #include "protocol/checkpoint/test_pair.h"
 #include "protocol/store/loader.h"
 #include "protocol/store/memory_disk.h"
+#include "support/known_bug.h"
 
 namespace abreast::store {
 namespace {
@@ -370,6 +371,32 @@ TEST_F(StoreTest, ADiskThatIsNotAwaitedCatchesUpThoughEachStepChangesMoreThanAFr
     machine.drain();
   }
   EXPECT_GT(machine.store.status().saved_ticket, 1);
+}
+
+TEST_F(StoreTest, ACheckpointThatBeginsALogIsCommittedWithoutAnotherChange) {
+  Machine machine(disk_);
+  machine.journal.keep_only({{0, kPages}});
+  machine.store.describe(machine.manifest(1));
+  machine.journal.commit();
+  ASSERT_TRUE(machine.journal.holds_shadow());
+  for (Time next = machine.now; machine.journal.holds_shadow(); machine.drain()) {
+    ASSERT_NE(next, Time::max());
+    next = machine.journal.step(next);
+  }
+  EXPECT_EQ(machine.store.status().saved.batch, 1);
+}
+
+TEST_F(StoreTest, ABusyStoreRestsBetweenCompactions) {
+  constexpr uint64_t kBatches = 250;
+  Machine machine(disk_);
+  machine.serve_alone();
+  uint64_t while_compacting = 0;
+  for (uint64_t batch = 1; batch <= kBatches; ++batch) {
+    machine.guest.write(batch % kPages * kPageBytes, Buffer(kPageBytes, batch));
+    machine.save(batch);
+    while_compacting += machine.store.status().writes_base ? 1 : 0;
+  }
+  support::known_bug(319, [&] { EXPECT_LT(while_compacting, kBatches / 2); });
 }
 
 TEST_F(StoreTest, WritesAFirstImageOnce) {

@@ -157,8 +157,8 @@ struct InPacket {
 // A RST that names an incarnation ends that connection, and Closed follows it.
 struct OutPacket {
   // An empty ACK that only tells the proxy where the connection stands: its sequence number follows
-  // all that was ever sent. The guest sends one before Consumed if `written_end` has moved since
-  // the connection's last packet.
+  // all that was ever sent. The guest sends one before Consumed if `written_end` or kAwaitsRoom has
+  // changed since the connection's last packet.
   static constexpr uint8_t kQuiet = 1;
   // A RST for some earlier connection that the peer still has on this tuple. It only borrows the
   // offset of the one that it names, which is dialling and carries on.
@@ -166,6 +166,9 @@ struct OutPacket {
   // A repeat that the client's own segments have caused, and no timer or kResend. It waits its
   // turn.
   static constexpr uint8_t kDrawn = 4;
+  // The server has found the send buffer full, and won't be told of room until the client has
+  // acknowledged more.
+  static constexpr uint8_t kAwaitsRoom = 8;
 
   RecordKind kind = RecordKind::kOutPacket;
   uint8_t flags = 0;
@@ -183,6 +186,7 @@ struct OutPacket {
   // this may have been caused by a batch that is so many beyond the next to be consumed.
   uint32_t batches_ahead = 0;
   SackBlocks sack;  // what it holds beyond this packet's ACK, if that is permitted
+  uint16_t unused = 0;
   // With a shift, this stands for the packet's window, and the host scales it. The guest keeps it a
   // multiple of the scale, so that no rounding takes the edge back.
   uint32_t window_bytes : 24 = 0;

@@ -14,6 +14,13 @@ struct Sequence {
   bool operator==(const Sequence&) const = default;
 };
 
+// How far `place` is past `other`, the shorter way round. Negative if it comes before.
+inline int32_t beyond(Sequence place, Sequence other) {
+  return static_cast<int32_t>(place.distance_from(other));
+}
+
+inline constexpr uint32_t kBeyondAnyWindowBytes = 8 << 20;
+
 // A place in a stream, which never wraps. Its low 32 bits are the sequence number.
 using Position = uint64_t;
 

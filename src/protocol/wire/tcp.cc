@@ -2,6 +2,8 @@
 
 #include <arpa/inet.h>
 
+#include <algorithm>
+
 #include "protocol/wire/big_endian.h"
 #include "protocol/wire/ipv4.h"
 
@@ -76,6 +78,21 @@ bool has_sound_lengths(Bytes bytes) {
   return header_bytes >= kTcpHeaderBytes && header_bytes <= total - tcp_offset;
 }
 
+// A sender may list its blocks in any order.
+SackBlocks read_sack(Bytes edges, Sequence ack) {
+  std::array<std::pair<uint32_t, uint32_t>, kMostOptionBytes / 8> runs{};
+  for (auto& [start, end] : runs) {
+    if (edges.size() < 8) break;
+    start = load32(edges.data()) - ack.value;
+    end = load32(&edges[4]) - ack.value;
+    edges = edges.subspan(8);
+  }
+  std::ranges::sort(runs);
+  SackBlocks sack;
+  for (const auto& [start, end] : runs) sack.add(start, end);
+  return sack;
+}
+
 void read_options(Bytes bytes, Segment& segment) {
   if (bytes.empty()) return;
   // The layout of RFC 7323's appendix A, which nearly every segment has.
@@ -86,10 +103,7 @@ void read_options(Bytes bytes, Segment& segment) {
   const Options options = parse_options(bytes);
   if (segment.has(kSyn)) segment.options = options.syn;
   segment.timestamps = options.timestamps;
-  for (Bytes edges = options.sack_edges; edges.size() >= 8; edges = edges.first(edges.size() - 8)) {
-    const uint8_t* block = edges.last(8).data();
-    segment.sack.add(load32(block) - segment.ack.value, load32(block + 4) - segment.ack.value);
-  }
+  if (!options.sack_edges.empty()) segment.sack = read_sack(options.sack_edges, segment.ack);
 }
 
 }  // namespace

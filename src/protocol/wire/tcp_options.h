@@ -39,14 +39,14 @@ struct Timestamps {
   bool operator==(const Timestamps&) const = default;
 };
 
-// RFC 2018: the first few runs of bytes that are held beyond a gap, lowest first. They are counted
+// RFC 2018: a few of the runs of bytes that are held beyond a gap, lowest first. They are counted
 // from the ACK number that they go with, and no window of ours is wider than that can say.
 struct SackBlocks {
   static constexpr size_t kMost = 3;  // as many as fit beside timestamps
 
-  struct Block {
-    uint16_t start = 0;
-    uint16_t end = 0;  // 0 if there is no such block
+  struct [[gnu::packed]] Block {
+    uint32_t start : 24 = 0;
+    uint32_t end : 24 = 0;  // 0 if there is no such block
 
     bool operator==(const Block&) const = default;
   };
@@ -54,11 +54,11 @@ struct SackBlocks {
   bool empty() const { return blocks[0].end == 0; }
   // Runs must be added in order. One that is empty, or for which there is no room, is left out.
   void add(uint64_t start, uint64_t end) {
-    if (start == 0 || start >= end || end > UINT16_MAX) return;
+    if (start == 0 || start >= end || end >= 1 << 24) return;
     for (Block& block : blocks) {
-      if (block.end == 0) block.start = static_cast<uint16_t>(start);
+      if (block.end == 0) block.start = static_cast<uint32_t>(start);
       if (block.end == 0 || block.end == start) {
-        block.end = static_cast<uint16_t>(end);
+        block.end = static_cast<uint32_t>(end);
         return;
       }
     }

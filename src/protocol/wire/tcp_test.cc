@@ -88,6 +88,14 @@ TEST(Tcp, OverwritesOnlyTheAck) {
   EXPECT_EQ(copy, changed(31, 5));
 }
 
+TEST(Tcp, SackBlocksMayComeInAnyOrder) {
+  Segment segment{.ack = {1000}, .flags = kAck};
+  segment.sack = SackBlocks{{{{10, 20}, {30, 40}, {20, 30}}}};
+  Buffer bytes;
+  append_packet(bytes, segment);
+  EXPECT_EQ(parse_packet(bytes).value().segment.sack, (SackBlocks{{{{10, 40}}}}));
+}
+
 TEST(Tcp, SackBlocksMoveWithTheAck) {
   Segment segment{.ack = {0xffff'fff0}, .flags = kAck, .timestamps = Timestamps{1, 2}};
   for (uint32_t start : {10, 20, 40, 60, 80}) segment.sack.add(start, start + 10);
