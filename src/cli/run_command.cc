@@ -9,7 +9,6 @@
 #include <fstream>
 
 #include "cli/command.h"
-#include "daemon/loop/arbiter.h"
 #include "daemon/loop/fleet_agent_loop.h"
 #include "daemon/loop/loop.h"
 #include "daemon/loop/resident_code.h"
@@ -67,11 +66,9 @@ void run_replica(const config::Config& config) {
   if (!config.overlay.routers.empty()) io::join_overlay(config.service.interface, config.overlay);
   daemon::Loop loop(config);
   std::optional<daemon::Supervisor> supervisor;
-  // In a fleet the agent has just heard from etcd, and is the one that systemd listens to.
-  if (!config.in_fleet()) {
-    daemon::wait_for_arbiter(config);
+  // In a fleet the agent is the one that systemd listens to.
+  if (!config.in_fleet())
     supervisor.emplace(config.machine.admin_socket, [&] { return loop.is_stuck(); });
-  }
   const daemon::Watchdog watchdog(
       {[&] { return loop.is_stuck(); }, [&] { return loop.is_left_out(); }});
   loop.run();

@@ -91,8 +91,10 @@ class BadSetUps(SystemTest):
     def test_a_missing_etcd(self):
         lab = self.start_lab(unstarted=True)
         lab.fault("kill arbiter")
-        for command in ("create", "run"):
-            self.assert_refused(lab.abreast("a", command), "etcd|arbiter")
+        self.assert_refused(lab.abreast("a", "create"), "etcd|arbiter")
+        waited = lab.abreast("a", "run", wrapper=["timeout", "7"])
+        self.assertEqual(waited.returncode, 124, waited.stderr)
+        self.assertEqual(waited.stderr.count("The last request to etcd failed: "), 1, waited.stderr)
 
     def test_a_record_that_exists_already(self):
         lab = self.start_lab(unstarted=True)

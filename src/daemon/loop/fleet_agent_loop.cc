@@ -49,7 +49,6 @@ FleetAgentLoop::FleetAgentLoop(const config::Config& config, const config::Path&
       web_(admin::serve_web(config.http, [this](auto command) { return answer(command); })) {}
 
 void FleetAgentLoop::run() {
-  wait_for_arbiter(config_);
   spdlog::info("In the pool of {}, on the host {}.", config_.fleet.name, config_.machine.host);
   for (const StopSignal stop;;) {
     stepped_at_ = Clock::now();
@@ -134,8 +133,10 @@ void FleetAgentLoop::look_at_replica(fleet::Sight& sight) {
 }
 
 bool FleetAgentLoop::is_answer(const io::EtcdReply& reply) {
-  arbiter_error_ = reply.outcome == Outcome::kUnknown ? std::optional(reply.error) : std::nullopt;
-  return !arbiter_error_;
+  const bool failed = reply.outcome == Outcome::kUnknown;
+  if (failed && !arbiter_error_) spdlog::info("The last request to etcd failed: {}.", reply.error);
+  arbiter_error_ = failed ? std::optional(reply.error) : std::nullopt;
+  return !failed;
 }
 
 void FleetAgentLoop::look_at_board(fleet::Sight& sight) {
