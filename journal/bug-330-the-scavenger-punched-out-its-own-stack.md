@@ -7,6 +7,8 @@
 The stack had belonged to a thread that had ended, so the scavenger was still to visit it. A call of the new thread assisted the scavenger, which found the page below its frame to be all zeros. The call that punched that page out then reached into it.
 It takes a frame that ends within a few words of a page's edge, so any change to the runtime could bring it on or hide it.
 
-**The fix.** The scavenger leaves alone the page of its own frame and the one below. No test forces that depth of stack, so only the test above guards it, by chance.
+**The fix.** The scavenger leaves alone the page of its own frame and the one below.
+
+**Test.** [scavenger_test.cc](../tests/guest/scavenger_test.cc) runs the scavenger alone, on a stack that it is to visit, at each of the 256 depths that a frame can have in a page. Without the fix it dies of SIGSEGV every time.
 
 **A wrong guess.** I first took the failures for the crowding itself, since the tests passed on quiet cores.

@@ -39,6 +39,14 @@ abreast_test(guest_test SHARDS 6
 
 abreast_test(chance_test SOURCES chance_test.cc USES guest_driver)
 
+abreast_test(scavenger_test
+  SOURCES scavenger_test.cc ${PROJECT_SOURCE_DIR}/src/guest/core/scavenger.cc USES base)
+if(TARGET scavenger_test)
+  # The runtime's addresses are among those that the sanitizers take.
+  target_compile_options(scavenger_test PRIVATE -fno-sanitize=all)
+  target_link_options(scavenger_test PRIVATE -fno-sanitize=all LINKER:-z,now)
+endif()
+
 abreast_test(tracking_test SOURCES page_hashes_test.cc patched_stores_test.cc tracking_test.cc
   USES guest_driver mirror)
 if(TARGET tracking_test)
