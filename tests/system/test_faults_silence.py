@@ -4,7 +4,7 @@ import re
 import time
 from datetime import datetime
 
-from lab import switch
+from lab import redis_server, switch
 from support.capture import Capture
 from support.faults import LEASE_RUNS_OUT_S, FaultTest
 
@@ -143,6 +143,31 @@ class LostState(FaultTest):
     def asks_for_an_operator(status):
         machine = status["machines"]["a"]
         return machine and "--discard-state" in machine["note"]
+
+    @staticmethod
+    def ask_redis(lab, *words):
+        """Its answer, or nothing if none comes in time."""
+        command = ["timeout", "3", "redis-cli", *redis_server.WHERE, *words]
+        return lab.run_on("clients", command).stdout.strip()
+
+    def test_what_a_lone_replica_confirmed_outlasts_it_without_storage(self):
+        lab = self.start_lab(guest=redis_server.command())
+        lab.kill("backup")
+        self.assertEqual(self.ask_redis(lab, "INCR", "paid"), "1")
+        for words in ("kill primary", "restart"):
+            lab.fault(words)
+        lab.wait_for("a note for the operator", self.asks_for_an_operator)
+        self.assertIn(answer := self.ask_redis(lab, "INCR", "paid"), ("", "2"))
+        with self.known_bug(81):
+            self.assertEqual(answer, "2")
+
+    def test_what_a_server_confirmed_outlasts_a_request_that_crashes_it_without_storage(self):
+        lab = self.start_lab(guest=redis_server.command("--enable-debug-command", "yes"))
+        self.assertEqual(self.ask_redis(lab, "INCR", "paid"), "1")
+        self.assertEqual(self.ask_redis(lab, "DEBUG", "SEGFAULT"), "")
+        self.assertIn(answer := self.ask_redis(lab, "INCR", "paid"), ("", "2"))
+        with self.known_bug(82):
+            self.assertEqual(answer, "2")
 
     def assert_waits_for_an_operator(self, lab):
         lab.wait_for("a note for the operator", self.asks_for_an_operator)

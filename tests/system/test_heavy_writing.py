@@ -3,6 +3,7 @@
 import contextlib
 
 from lab.network import set_link_rate
+from support import ALONE
 from support.servers import Repeating
 from support.volumes import VolumeTest, run
 
@@ -26,7 +27,7 @@ def copies(status):
 
 
 class Churn(VolumeTest):
-    cores = 12
+    cores = ALONE
     storage = None
 
     def churn(self):
@@ -73,7 +74,7 @@ class ChurnWithoutStorage(Churn):
 
 
 class OneLargeWrite(VolumeTest):
-    cores = 12
+    cores = ALONE
     storage = None
     usual_s = 20
 

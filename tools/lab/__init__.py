@@ -10,3 +10,7 @@ class LabError(Exception):
 
 class ServiceAtFault(LabError):
     """The lab did as it was asked, and the service in it didn't do what was expected."""
+
+
+class ClientHarmed(ServiceAtFault):
+    """A checking client may have met worse than a wait: a wrong answer, or a reset."""

@@ -7,7 +7,7 @@ import subprocess
 import tempfile
 import threading
 
-from lab import LabError, ServiceAtFault
+from lab import ClientHarmed, LabError, ServiceAtFault
 from lab.driver import flags
 from lab.layout import CLIENT_ADDRESSES, ROOT, SERVICE_ADDRESS, SERVICE_PORT, built
 
@@ -58,9 +58,15 @@ class Client:
     def __exit__(self, error, *_):
         try:
             if not error and not self.finish()["ok"] and not self._may_fail:
-                raise ServiceAtFault(f"{self.name} found the service at fault: {self.result}")
+                kind = ServiceAtFault if self._has_only_waited() else ClientHarmed
+                problems = self.result.get("problems") or self.result.get("problem")
+                raise kind(f"{self.name} found the service at fault: {problems}\n{self.result}")
         finally:
             self._close()
+
+    def _has_only_waited(self):
+        """Whether the result rules a wrong answer and a reset out."""
+        return False
 
     def wait_for(self, start, timeout_s=120):
         """Returns the first progress line, past or future, that starts with `start`."""
@@ -126,6 +132,9 @@ class Load(Client):
         "duration": 0,
         "max_stall_ms": 2000,
     }
+
+    def _has_only_waited(self):
+        return not self.result["wrong"] and not self.result["resets"]
 
 
 # Load's default cards end here, so the other clients can run beside it.

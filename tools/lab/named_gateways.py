@@ -14,7 +14,7 @@ import time
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
-from lab import ServiceAtFault, names
+from lab import ClientHarmed, ServiceAtFault, names
 from lab.driver import Lab
 from lab.gateways import Example
 from lab.layout import SERVICE_ADDRESS
@@ -142,7 +142,7 @@ class NamedGateway:
         store.send(payment)
         echo, _, address = store.receive().partition(" at ")
         if echo != payment:
-            raise ServiceAtFault(f"{payment} was answered with {echo}.")
+            raise ClientHarmed(f"{payment} was answered with {echo}.")
         self.paid.append(payment)
         return address
 

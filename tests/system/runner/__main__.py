@@ -21,9 +21,9 @@ def main(names):
     if checks.build(tally, only_for_labs=bool(names)):
         if not names:
             checks.compute(tally)
+            checks.simulate(tally)
             checks.run_unit_tests(tally)
-        # These measure stalls, so only idle work may run beside them.
-        system.run_matching(tally, names, None if names else checks.simulate)
+        system.run_matching(tally, names)
     return tally.conclude()
 
 

@@ -9,6 +9,7 @@ from lab.driver import RUN
 from lab.layout import BUILD, ROOT
 from runner import known_bugs, layers, links, lint, sources
 from runner.commands import CORES, as_root, run
+from runner.reasons import reason_in, stated
 
 CTEST_LINE = re.compile(r"Test +#\d+: (\S+) \.*[ *]*(\w.*?) +([\d.]+) sec$", re.MULTILINE)
 GTEST_CASE = re.compile(r"^\[ RUN +\] (\S+)\n(.*?)^\[ +(?:OK|FAILED|SKIPPED) +\]", re.MULTILINE | re.DOTALL)
@@ -44,8 +45,10 @@ def _ctest(tally, *selection):
     options = f"--output-on-failure --no-tests=error --timeout {CTEST_TIMEOUT_S} --parallel {CORES}"
     outcome = run(as_root(["ctest", "--test-dir", BUILD, *options.split(), *selection]))
     verdicts = CTEST_LINE.findall(outcome.output)
-    for name, verdict, seconds in verdicts:
-        tally.record(name, verdict == "Passed", float(seconds), verdict)
+    # What a failed test has printed follows its verdict.
+    outputs = CTEST_LINE.split(outcome.output)[CTEST_LINE.groups + 1 :: CTEST_LINE.groups + 1]
+    for (name, verdict, seconds), output in zip(verdicts, outputs):
+        tally.record(name, verdict == "Passed", float(seconds), stated(f"{verdict}. {reason_in(output)}"))
     # CTest knows whole programs only, so their tests of known bugs are counted from its log.
     log = Path(BUILD, "Testing/Temporary/LastTest.log")
     for name, output in GTEST_CASE.findall(log.read_text(errors="replace") if verdicts else ""):
@@ -89,8 +92,8 @@ def run_unit_tests(tally):
 
 
 def simulate(tally):
-    """These need little memory, and at idle priority take only what the small labs leave."""
-    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))  # this thread, and its children
+    """These have no deadlines, but would take the cores of tests that have."""
+    tally.begin("Simulating, plain and under the sanitizers, and checking the models")
     _side_by_side(
         tally,
         (_ctest, "--tests-regex", COMPUTING),

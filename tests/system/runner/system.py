@@ -1,4 +1,4 @@
-"""Runs each system test in a process of its own, as many at once as the cores allow."""
+"""Runs each system test in a process and on cores of its own, as many at once as the cores allow."""
 
 import os
 import signal
@@ -11,16 +11,40 @@ from lab.driver import RUN
 from lab.waiting import log_tail
 from runner import known_bugs
 from runner.commands import CORES, as_root, run
-from support import folder_of
+from runner.reasons import reason_in, stated
+from support import SystemTest, folder_of
 
 RUNNER = os.path.dirname(os.path.abspath(__file__))
 LOG_LINES_SHOWN = 25
-HEAVY_SHARE = 0.25  # of the tests, which run first
+STEAL_FIELD = 8  # of a core's line in /proc/stat
+
+
+class _ExplainedResult(unittest.TextTestResult):
+    """Hears of a failure before the test's labs are taken down."""
+
+    def _explain(self, test, error):
+        print("\n" + stated(f"{error[0].__name__}: {error[1]}"), flush=True)
+        if isinstance(test, SystemTest):
+            test.keep_statuses()
+
+    def addError(self, test, error):
+        super().addError(test, error)
+        self._explain(test, error)
+
+    def addFailure(self, test, error):
+        super().addFailure(test, error)
+        self._explain(test, error)
+
+    def addSubTest(self, test, subtest, error):
+        super().addSubTest(test, subtest, error)
+        if error:
+            self._explain(test, error)
 
 
 def run_here(test_id):
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Shows where it was stuck.
-    result = unittest.TextTestRunner().run(unittest.defaultTestLoader.loadTestsFromName(test_id))
+    runner = unittest.TextTestRunner(resultclass=_ExplainedResult)
+    result = runner.run(unittest.defaultTestLoader.loadTestsFromName(test_id))
     return 0 if result.wasSuccessful() and not result.skipped else 1
 
 
@@ -35,22 +59,36 @@ def _evidence(folder):
     return "".join(f"\n--- {path}\n{tail}" for path, tail in tails if tail)
 
 
-def _run_apart(tally, test):
+def _stolen_s(cores):
+    """How long this machine's host has kept those cores waiting, on average, since it booted."""
+    rows = {words[0]: words for words in map(str.split, Path("/proc/stat").read_text().splitlines())}
+    ticks = sum(int(rows[f"cpu{core}"][STEAL_FIELD]) for core in cores)
+    return ticks / os.sysconf("SC_CLK_TCK") / len(cores)
+
+
+def _run_apart(tally, test, cores):
     folder = Path(folder_of(test.id()))
     run(as_root(["rm", "-rf", str(folder)]))
+    folder.mkdir(parents=True)
+    pinned = ["taskset", "--cpu-list", ",".join(map(str, cores))]
     limit = ["timeout", "--verbose", "--foreground", "--kill-after=30", str(test.timeout_s)]
-    outcome = run(as_root([*limit, sys.executable, "-I", "-S", RUNNER, "--one", test.id()]))
+    stolen_before_s = _stolen_s(cores)
+    outcome = run(as_root([*pinned, *limit, sys.executable, "-I", "-S", RUNNER, "--one", test.id()]))
+    host = f"The host stole {_stolen_s(cores) - stolen_before_s:.1f} s from each of its {len(cores)} cores."
     for state in folder.glob("*/lab.json"):
-        run([RUN, "lab", "down", str(state.parent)])
-    evidence = "" if outcome.passed else outcome.output + _evidence(folder)
-    if not outcome.passed and CORES < test.least_cores:
-        evidence += f"\nThis test needs {test.least_cores} cores, and has {CORES} here.\n"
+        run([*pinned, RUN, "lab", "down", str(state.parent)])
+    evidence = ""
+    if not outcome.passed:
+        reason = "It ran out of time" if outcome.seconds > test.timeout_s else reason_in(outcome.output)
+        shortage = f" It needs {test.least_cores}." if CORES < test.least_cores else ""
+        report = f"{stated(f'{reason} {host}{shortage}')}\n{outcome.output}"
+        Path(folder, "failure.txt").write_text(report)
+        evidence = report + _evidence(folder)
     bugs = known_bugs.met_in(outcome.output)
     tally.record(test.id(), outcome.passed, outcome.seconds, evidence, bugs)
 
 
-def run_matching(tally, names, filler=None):
-    """`filler` is a function of the tally. It runs beside the tests, once the heavy ones have begun."""
+def run_matching(tally, names):
     loader = unittest.TestLoader()
     tests = list(_flatten(loader.discover(os.path.dirname(RUNNER))))
     if loader.errors:
@@ -62,22 +100,19 @@ def run_matching(tally, names, filler=None):
     chosen = [test for test in tests if not names or any(name in test.id() for name in names)]
 
     tally.begin(f"Running {len(chosen)} system tests")
+    os.sync()  # or the labs' syncs would wait behind what the build has written
     waiting = sorted(chosen, key=lambda test: -test.cores * test.usual_s)
-    running = {}  # future -> the cores that its test needs
-    filling = None
-    with ThreadPoolExecutor(CORES) as pool, ThreadPoolExecutor(1) as background:
+    free = sorted(os.sched_getaffinity(0))
+    running = {}  # future -> the cores of its test
+    with ThreadPoolExecutor(CORES) as pool:
         while waiting:
-            if filler and not filling and len(waiting) < len(chosen) * (1 - HEAVY_SHARE):
-                filling = background.submit(filler, tally)
-            free = CORES - sum(running.values())
-            if fitting := [test for test in waiting if test.cores <= free or not running]:
+            if fitting := [test for test in waiting if min(test.cores, CORES) <= len(free)]:
                 waiting.remove(test := fitting[0])
-                running[pool.submit(_run_apart, tally, test)] = test.cores
+                cores, free = free[: test.cores], free[test.cores :]
+                running[pool.submit(_run_apart, tally, test, cores)] = cores
                 continue
             for future in wait(running, return_when=FIRST_COMPLETED).done:
                 future.result()
-                del running[future]
+                free = sorted(free + running.pop(future))
         for future in running:
             future.result()
-        if filler:
-            (filling or background.submit(filler, tally)).result()

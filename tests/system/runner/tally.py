@@ -1,6 +1,8 @@
 import threading
 import time
 
+from runner.reasons import reason_in
+
 
 def _numbers(bugs):
     return ", ".join(map(str, sorted(bugs)))
@@ -26,9 +28,10 @@ class Tally:
         hidden = [number for number in bugs or {} if number not in shown]
         with self._lock:
             if not passed:
-                print(f"FAIL  {name} ({seconds:.1f} s)")
+                reason = reason_in(evidence)
+                print(f"FAIL  {name} ({seconds:.1f} s): {reason}")
                 print("".join(f"      {line}\n" for line in evidence.splitlines()), end="")
-                self._failed.append(name)
+                self._failed.append(f"{name}: {reason}")
                 return False
             if shown:
                 print(f"known {name} ({seconds:.1f} s): bug {_numbers(shown)}")
@@ -44,8 +47,8 @@ class Tally:
         """Prints the last lines, and returns the exit status."""
         for name in self._passed_unexpectedly:
             print(f"expected to fail, but passed: {name}")
-        for name in self._failed:
-            print(f"failed: {name}")
+        for failure in self._failed:
+            print(f"failed: {failure}")
         print(
             f"Of the tests of known bugs, {self._failed_as_expected} failed as expected, "
             f"and {len(self._passed_unexpectedly)} did not fail."

@@ -19,19 +19,21 @@ A test of a bug that is still open puts the assertion about that bug, and nothin
 """
 
 import contextlib
-import itertools
+import json
 import os
 import socket
 import unittest
+from pathlib import Path
 
-from lab import LabError, ServiceAtFault
+from lab import ClientHarmed, LabError, ServiceAtFault
 from lab.clients import SPARE_CARD, Download, IsoClient, Load
 from lab.driver import Lab
 from lab.layout import SERVICE_ADDRESS, SERVICE_PORT, built
 
 __all__ = ["ALONE", "Download", "IsoClient", "Lab", "LabError", "Load", "SystemTest", "folder_of"]
 
-# As a test's `cores`: more than any machine has, so nothing else runs beside it.
+# As a test's `cores`: more than any machine has, so nothing else runs beside it. That is also for a
+# test that writes hundreds of MiB to its disks, since all labs' disks and etcds sync the host's one.
 ALONE = 1 << 16
 
 # Enough for every client's default cards, and only 32 MiB to copy.
@@ -44,7 +46,7 @@ def folder_of(test_id):
 
 
 class SystemTest(unittest.TestCase):
-    cores = 6  # how many the runner sets aside for each test of the class
+    cores = 6  # each test of the class is pinned to so many, which no other test uses
     least_cores = 1  # on a machine with fewer, a failure says nothing about Abreast
     storage = "none"  # as the lab's option; None for what `abreast init` writes
     timeout_s = 240
@@ -53,17 +55,20 @@ class SystemTest(unittest.TestCase):
     def setUp(self):
         self.folder = folder_of(self.id())
         os.makedirs(self.folder, exist_ok=True)
-        self._lab_numbers = itertools.count(1)
+        self._labs = []
 
     @contextlib.contextmanager
     def known_bug(self, number):
         """Expects the block's assertion to fail, for that bug of docs/known-issues.md.
 
-        A wait for a status that never comes, and a checking client's verdict, are assertions too.
+        A wait for a status that never comes, and a checking load's stall, are assertions too. A
+        checking client's wrong answer or reset is never excused.
         The test goes on after the block, and whatever fails outside it fails the test.
         """
         try:
             yield
+        except ClientHarmed:
+            raise
         except (AssertionError, ServiceAtFault) as failure:
             print(f"Known bug {number} showed: {failure}", flush=True)
         else:
@@ -71,8 +76,15 @@ class SystemTest(unittest.TestCase):
 
     def start_lab(self, **options):
         """A lab that lasts until the test's end. Keywords are the options of `./run lab up`."""
-        folder = os.path.join(self.folder, f"lab{next(self._lab_numbers)}")
-        return self.enterContext(Lab(folder, **{"cards": CARDS, "storage": self.storage} | options))
+        folder = os.path.join(self.folder, f"lab{len(self._labs) + 1}")
+        self._labs.append(Lab(folder, **{"cards": CARDS, "storage": self.storage} | options))
+        return self.enterContext(self._labs[-1])
+
+    def keep_statuses(self):
+        """Writes the status of each lab that is up into its folder. The runner does so at a failure."""
+        for lab in self._labs:
+            with contextlib.suppress(LabError):
+                Path(lab.layout.file("last-status.json")).write_text(json.dumps(lab.status(), indent=1))
 
     def connect(self, lab, timeout_s=5, port=SERVICE_PORT):
         """A client's socket, connected to the service until the test's end."""
