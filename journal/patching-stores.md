@@ -1,5 +1,7 @@
 # Patching the stores that fault
 
+Patching has been off by default since [bug 670](bug-670-node-copied-patched-code.md).
+
 ## The problem
 
 A purchase changes one card among millions, so nearly every request writes a page that is write-protected. The guest pays for the fault, and then for protecting the page again.

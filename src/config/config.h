@@ -207,8 +207,10 @@ struct Checkpoint {
   // measured. `auto` falls back to them, so name one only to try it. journal/finding-dirty-pages.md
   Tracking tracking = Tracking::kAuto;
   // Has the server's stores that fault most note their own writes, which saves its core a fault for
-  // each page. Turn it off for a server that reads its own code. journal/patching-stores.md
-  bool patch_stores = true;
+  // each page: at 150,000 requests a second, p99 was 0.9 ms and not 10. It is off because a server
+  // that reads or copies its own code, as Node does, meets the patches. Turn it on for one that is
+  // known not to. journal/bug-670-node-copied-patched-code.md
+  bool patch_stores = false;
   // Proves at each checkpoint that the two images are equal. It is off because 1 GiB holds all
   // output for 1.5 s or more, and a backup is then borne for 60 s. Turn it on only in tests.
   // journal/the-wait-for-a-reply-follows-the-hold-limit.md

@@ -123,7 +123,6 @@ void StorePatcher::patch(uintptr_t address, Time now) {
   const iovec ours{code.data(), code.size()};
   const iovec theirs{reinterpret_cast<void*>(address - 1), code.size()};
   if (process_vm_readv(pid_, &ours, 1, &theirs, 1, 0) != std::ssize(code)) return;
-  if (!site.slot && only_loads(Bytes(code).subspan(1))) return loads_.push_back(address);
   const std::optional<guest::Trampoline> trampoline =
       rewrite_store({.address = address, .byte_before = code[0], .code = Bytes(code).subspan(1)},
                     {.slot = static_cast<uint16_t>(slot),

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <utility>
 
 #include "io/dirty/fault_log.h"
 #include "io/dirty/patch_ledger.h"
@@ -25,8 +24,6 @@ class StorePatcher {
   size_t take(checkpoint::PageList& pages, checkpoint::LineMasks& lines);
   // Nothing is patched unless this is called.
   void learn_from(std::span<const Fault> faults, Patching patching, Time now);
-  // The instructions that have lately been found to fault often, though they only load.
-  std::vector<uintptr_t> take_loads() { return std::exchange(loads_, {}); }
 
  private:
   struct Site {
@@ -47,7 +44,6 @@ class StorePatcher {
   Time counting_since_{};
   boost::unordered_flat_map<uintptr_t, uint32_t> fault_counts_;
   boost::unordered_flat_map<uintptr_t, Site> sites_;
-  std::vector<uintptr_t> loads_;
   size_t slots_used_;
   PatchLedger ledger_;
   boost::unordered_flat_map<checkpoint::PageNumber, uint32_t> indices_;  // during take()

@@ -332,18 +332,4 @@ std::optional<Trampoline> rewrite_store(const StoreSite& site, const TrampolineP
   return made;
 }
 
-bool only_loads(Bytes code) {
-  const std::optional<Decoded> decoded = decode(code);
-  if (!decoded) return false;
-  bool reads = false;
-  // These include the hidden ones, such as the stack.
-  for (const auto& operand :
-       std::span(decoded->operands).first(decoded->instruction.operand_count)) {
-    if (operand.type != ZYDIS_OPERAND_TYPE_MEMORY) continue;
-    if (operand.actions != ZYDIS_OPERAND_ACTION_READ) return false;
-    reads = true;
-  }
-  return reads;
-}
-
 }  // namespace abreast::dirty

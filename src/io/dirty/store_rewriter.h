@@ -28,7 +28,4 @@ struct TrampolinePlace {
 std::optional<guest::Trampoline> rewrite_store(const StoreSite& site, const TrampolinePlace& place,
                                                Grain grain);
 
-// Whether `code` begins with an instruction that reads memory, and can write none.
-bool only_loads(Bytes code);
-
 }  // namespace abreast::dirty

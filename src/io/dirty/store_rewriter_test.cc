@@ -320,18 +320,5 @@ TEST_F(StoreRewriter, AJumpReachesItsTargetAndChangesNoOtherInstruction) {
   }
 }
 
-TEST(Loads, AreOnlyThoseThatCanWriteNoMemory) {
-  EXPECT_TRUE(only_loads(Buffer{0x48, 0x8b, 0x07}));         // mov rax, [rdi]
-  EXPECT_TRUE(only_loads(Buffer{0x48, 0x39, 0x07}));         // cmp [rdi], rax
-  EXPECT_FALSE(only_loads(Buffer{0x48, 0x01, 0x07}));        // add [rdi], rax
-  EXPECT_FALSE(only_loads(Buffer{0x48, 0x87, 0x07}));        // xchg
-  EXPECT_FALSE(only_loads(Buffer{0x48, 0x0f, 0xb1, 0x0f}));  // cmpxchg
-  EXPECT_FALSE(only_loads(Buffer{0xff, 0x37}));              // push [rdi]
-  EXPECT_FALSE(only_loads(Buffer{0xff, 0x17}));              // call [rdi]
-  EXPECT_FALSE(only_loads(Buffer{0xf3, 0xa4}));              // rep movsb
-  EXPECT_FALSE(only_loads(Buffer{0xe9, 0, 0, 0, 0}));        // a patch's jump
-  EXPECT_FALSE(only_loads(Buffer{0x48, 0x8b}));
-}
-
 }  // namespace
 }  // namespace abreast::dirty

@@ -331,10 +331,8 @@ void TrackedImage::take_some(PageList& pages) {
 // Never in a deploy's trial, which may kill a guest with its notes unpublished.
 void TrackedImage::learn_from_faults() {
   learnt_at_ = Clock::now();
-  for (size_t core = 0; core < logs_.size(); ++core) {
+  for (size_t core = 0; core < logs_.size(); ++core)
     patchers_[core].learn_from(logs_[core].last_faults(), patching_, learnt_at_);
-    for (const uintptr_t load : patchers_[core].take_loads()) logs_[core].ignore_faults_of(load);
-  }
 }
 
 void TrackedImage::take_noted(PageList& pages) {

@@ -73,12 +73,6 @@ void WriteLog::take_strays(PageSet& pages) {
   }
 }
 
-// Code that is in the image may become another instruction.
-void WriteLog::ignore_faults_of(uintptr_t instruction) {
-  auto has_it = [&](const auto& each) { return instruction - each.guest_address < each.bytes; };
-  if (std::ranges::none_of(regions_, has_it)) loads_.insert(instruction);
-}
-
 void WriteLog::read_faults(checkpoint::PageList& pages) {
   last_faults_.clear();
   if (!faults_.take(last_faults_)) return make_up_for_lost_faults(pages);
@@ -87,7 +81,7 @@ void WriteLog::read_faults(checkpoint::PageList& pages) {
     const uint64_t address = fault.address;
     auto region = std::ranges::find_if(
         regions_, [&](const auto& each) { return address - each.guest_address < each.bytes; });
-    if (region == regions_.end() || loads_.contains(fault.instruction)) continue;
+    if (region == regions_.end()) continue;
     dirty_.dirtied((address - region->guest_address + region->image_offset) / kPageBytes, now);
   }
   // A page takes at most two faults to dirty, unless the guest is meddling with its own mappings.

@@ -5,8 +5,6 @@
 // has, they are given out to be copied. The runtime reports the writes to its own busiest memory.
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
-
 #include "io/dirty/existing_extents.h"
 #include "io/dirty/fault_log.h"
 #include "io/dirty/note_reader.h"
@@ -56,9 +54,6 @@ class WriteLog {
   uint64_t faults() const { return faults_.count(); }
   // Those that the last call for pages has read.
   std::span<const Fault> last_faults() const { return last_faults_; }
-  // Each core faults at its first read of a page too. That maps the page read-only, so a write
-  // would fault again. `instruction` must be one that never writes.
-  void ignore_faults_of(uintptr_t instruction);
   size_t backlog() const { return dirty_.backlog(); }
 
  private:
@@ -79,7 +74,6 @@ class WriteLog {
   FaultLog faults_;
   checkpoint::DirtyPages dirty_;
   PageSet strays_;
-  boost::unordered_flat_set<uintptr_t> loads_;
   size_t most_pages_ = size_t{1} << 20;  // raised once the image is seen to have more
   uint64_t asked_ = queue_.asked;        // a guest that is rolled back has had a log before
   std::vector<Fault> last_faults_;
