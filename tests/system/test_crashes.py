@@ -86,6 +86,17 @@ class Crashes(FaultTest):
     def test_a_deadlock_is_undone_in_periodic_mode_too(self):
         self.assert_outlasts_a_deadlock(mode="periodic")
 
+    def test_a_wait_that_the_outside_can_end_is_no_deadlock(self):
+        lab, count = self.start_counter()
+        client, epoch = self.connect(lab, timeout_s=30), lab.status()["epoch"]
+        ask(client, "exec('import ctypes, signal; libc = ctypes.CDLL(None); signal.signal(1, lambda *_: 0)', globals())")
+        for number, file in enumerate(["libc.inotify_init()", "libc.signalfd(-1, (ctypes.c_uint64 * 16)(512), 0)"], 1):
+            client.sendall(f"libc.read({file}, ctypes.create_string_buffer(4096), 4096)".encode())
+            time.sleep(0.3)
+            lab.command("abreast", "primary", "signal", "HUP")
+            self.assertEqual(client.recv(4096), b"-1")
+            self.assertEqual((count(), lab.status()["epoch"]), (number, epoch))
+
     def test_a_lone_server_that_is_killed_under_load_comes_back_and_resets_nobody(self):
         lab = self.start_lab()
         with self.load_through_an_outage(lab, trickle=0, patience=30):

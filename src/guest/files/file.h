@@ -70,6 +70,23 @@ class File : public Leasable, public heap::Allocated {
       : kind(file_kind), status_flags(flags) {}
   virtual ~File() = default;
 
+  // Somebody other than the server's own threads can end a wait for it, so that is no deadlock.
+  bool is_readied_from_outside() const {
+    switch (kind) {
+      case Kind::kSocket:
+      case Kind::kEpoll:
+      case Kind::kSignal:
+      case Kind::kStored:
+      case Kind::kInotify:
+        return true;
+      case Kind::kOther:
+      case Kind::kTimer:
+      case Kind::kPipe:
+        break;
+    }
+    return false;
+  }
+
   // `flags` are those of recv().
   virtual long read(Buffers&, int /*flags*/) { return -EINVAL; }
   virtual long write(Buffers&) { return -EINVAL; }

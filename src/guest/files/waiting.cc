@@ -1,6 +1,9 @@
 #include "guest/files/waiting.h"
 
+#include <optional>
+
 #include "guest/files/descriptors.h"
+#include "guest/threads/inner_waits.h"
 
 namespace abreast::guest {
 namespace {
@@ -33,6 +36,8 @@ long wait_for_file(File& file, uint32_t events, int64_t deadline_ns) {
   ++file.descriptor_count;  // as on Linux
   KeptOpen kept{file};
   kept_open->push_back(kept);
+  std::optional<inner_waits::OutsideWait> outside;
+  if (file.is_readied_from_outside()) outside.emplace();
   Woken woken = suspend_until(
       deadline_ns, file.kind == File::Kind::kSocket ? Awaited::kClients : Awaited::kOther);
   kept.link.unlink();

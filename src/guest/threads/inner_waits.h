@@ -22,8 +22,8 @@ struct PausedCall {
   ~PausedCall() { --paused_call_count; }
 };
 
-// For as long as a thread waits for a file's lock or for a signal. Another program or an operator
-// may end that: see wire::Consumed::cannot_wake.
+// For as long as a thread waits for what another program or an operator may bring about, such as a
+// file, its lock or a signal: see wire::Consumed::cannot_wake.
 struct OutsideWait {
   OutsideWait() { ++count; }
   ~OutsideWait() { --count; }
