@@ -74,11 +74,8 @@ bool Rewriter::has(wire::Ipv4Address client) const {
 }
 
 std::vector<Offset> Rewriter::take_changes() {
-  std::vector<Offset> changes;
-  changes.reserve(at_last_cut_.size());
-  for (const auto& [tuple, old] : at_last_cut_) changes.push_back(find(tuple));
-  at_last_cut_ = empty_table();  // clear() would keep a storm's size
-  return changes;
+  // clear() would keep a storm's size.
+  return changes_from(std::exchange(at_last_cut_, empty_table()));
 }
 
 std::vector<Offset> Rewriter::take_everything() {
@@ -87,17 +84,26 @@ std::vector<Offset> Rewriter::take_everything() {
 }
 
 std::vector<Offset> Rewriter::take_unsaved(bool everything) {
-  const std::optional<Table> unsaved = std::exchange(unsaved_, empty_table());
-  if (everything || !unsaved) return all();
-  std::vector<Offset> changes;
-  changes.reserve(unsaved->size());
-  for (const auto& [tuple, offset] : *unsaved) changes.push_back(offset);
-  return changes;
+  const std::optional<Table> stored = std::exchange(in_store_, empty_table());
+  return everything || !stored ? all() : changes_from(*stored);
 }
 
 void Rewriter::note_unsaved(const std::vector<Offset>& others) {
-  if (!unsaved_) return;
-  for (const Offset& other : others) (*unsaved_)[other.tuple] = find(other.tuple);
+  if (!in_store_) return;
+  for (const Offset& other : others) {
+    if (other == find(other.tuple)) {
+      in_store_->erase(other.tuple);
+    } else {
+      (*in_store_)[other.tuple] = other;
+    }
+  }
+}
+
+std::vector<Offset> Rewriter::changes_from(const Table& earlier) const {
+  std::vector<Offset> changes;
+  changes.reserve(earlier.size());
+  for (const auto& [tuple, old] : earlier) changes.push_back(find(tuple));
+  return changes;
 }
 
 std::vector<Offset> Rewriter::all() const {
@@ -130,7 +136,7 @@ Offset Rewriter::find(const wire::Tuple& tuple) const {
 }
 
 void Rewriter::store(const Offset& offset) {
-  if (unsaved_) (*unsaved_)[offset.tuple] = offset;
+  if (in_store_) note_change(offset, *in_store_);
   if (offset.incarnation == 0) {
     offsets_.erase(offset.tuple);
   } else {
@@ -139,10 +145,14 @@ void Rewriter::store(const Offset& offset) {
 }
 
 void Rewriter::change(const Offset& offset) {
-  auto old = at_last_cut_.try_emplace(offset.tuple, find(offset.tuple)).first;
-  // A connection that came and went between two cuts leaves nothing behind.
-  if (old->second == offset) at_last_cut_.erase(old);
+  note_change(offset, at_last_cut_);
   store(offset);
+}
+
+// A connection that has come and gone leaves nothing behind.
+void Rewriter::note_change(const Offset& next, Table& earlier) const {
+  auto old = earlier.try_emplace(next.tuple, find(next.tuple)).first;
+  if (old->second == next) earlier.erase(old);
 }
 
 }  // namespace abreast::lockstep

@@ -76,11 +76,14 @@ class Rewriter {
   std::vector<Offset> all() const;
   void store(const Offset& offset);
   void change(const Offset& offset);
+  void note_change(const Offset& next, Table& earlier) const;
+  std::vector<Offset> changes_from(const Table& earlier) const;
 
   InitialSequence initial_sequence_;
   ShardedMap<wire::Tuple, Offset> offsets_;
-  Table at_last_cut_;  // only the tuples that differ now
-  std::optional<Table> unsaved_;
+  // Each has only the tuples that differ now, so it never outgrows two whole tables.
+  Table at_last_cut_;
+  std::optional<Table> in_store_;
 };
 
 }  // namespace abreast::lockstep

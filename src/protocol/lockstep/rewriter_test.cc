@@ -53,6 +53,21 @@ TEST(Rewriter, SumOfCutsHoldsOnlyWhatDiffersFromTheLastRestore) {
   EXPECT_EQ(sum.at(old.tuple), Offset{.tuple = old.tuple});
 }
 
+TEST(Rewriter, OwesAStoreOnlyTheRowsThatItLacks) {
+  Twins twins;
+  Rewriter& rewriter = twins.rewriter(kBackup);
+  rewriter.take_unsaved(true);
+  auto keep_aside = [&] { rewriter.note_unsaved(twins.rewriter(kPrimary).take_changes()); };
+  for (uint32_t n = 1; n < 1000; ++n) {
+    const Flow flow = twins.open(nth_flow(n));
+    if (n % 2 == 0) keep_aside();
+    twins.close(kBackup, flow);
+    if (n != 7) twins.close(kPrimary, flow);
+    keep_aside();
+  }
+  EXPECT_EQ(rewriter.take_unsaved(false), std::vector{Offset{.tuple = nth_flow(7).tuple}});
+}
+
 RC_GTEST_PROP(Rewriter, CheckpointMakesTheTablesEqualWhateverEachGuestDid,
               (const std::vector<std::vector<uint8_t>>& rounds)) {
   constexpr uint32_t kTuples = 4;

@@ -16,6 +16,9 @@ using checkpoint::WordMask;
 static_assert(sizeof(Commit) == 48 && sizeof(Row) == 24 && sizeof(Reset) == 40 &&
               sizeof(checkpoint::Extent) == 8);
 
+// That leaves room for the entry that passes it, and for what an archive puts before the frame.
+constexpr size_t kFullFrameBytes = kMaxFrameBodyBytes / 4;
+constexpr size_t kMaxRowsInEntry = 262144;
 constexpr size_t kMaxResets = 262144;
 constexpr int64_t kResetsAreKeptNs = 10'000'000'000;
 
@@ -80,13 +83,28 @@ void append_description(Buffer& body, const std::string& description) {
                {reinterpret_cast<const uint8_t*>(description.data()), description.size()});
 }
 
+void append_rows(Buffer& body, std::span<const Row> rows) {
+  do {
+    const auto part = rows.first(std::min(rows.size(), kMaxRowsInEntry));
+    append_entry(body, Tag::kRows, bytes_of_all(std::vector(part.begin(), part.end())));
+    rows = rows.subspan(part.size());
+  } while (!rows.empty());
+}
+
+size_t first_frame_bytes(Bytes entries) {
+  if (entries.size() <= kFullFrameBytes) return entries.size();
+  Reader reader(entries);
+  while (entries.size() - reader.rest().size() < kFullFrameBytes) take_entry(reader);
+  return entries.size() - reader.rest().size();
+}
+
 void append_connections(Buffer& body, const Connections& connections) {
   const auto& [table, resets] = connections;
   std::vector<Row> rows;
   rows.reserve(table.size());
   for (const auto& [tuple, row] : table) rows.push_back(row);
   append_entry(body, Tag::kClearTable, {});
-  append_entry(body, Tag::kRows, bytes_of_all(rows));
+  append_rows(body, rows);
   append_entry(body, Tag::kResets, bytes_of_all(std::vector(resets.begin(), resets.end())));
 }
 

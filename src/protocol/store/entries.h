@@ -54,7 +54,10 @@ void append_lines(Buffer& body, Tag tag, checkpoint::PageNumber page, checkpoint
 void append_words(Buffer& body, checkpoint::PageNumber page, checkpoint::LineMask lines,
                   std::span<const checkpoint::WordMask> words, const uint8_t* bytes);
 void append_description(Buffer& body, const std::string& description);
+void append_rows(Buffer& body, std::span<const Row> rows);
 void append_connections(Buffer& body, const Connections& connections);
+// Clients decide how many rows there are, so the entries may need several frames.
+size_t first_frame_bytes(Bytes entries);
 void apply_row(const Row& row, Table& table);
 
 // These throw Unusable at what they don't understand.

@@ -146,6 +146,18 @@ class StoreTest : public testing::Test {
   std::mt19937_64 random_{1};
 };
 
+TEST_F(StoreTest, TakesMoreRowsThanAFrameHolds) {
+  Machine machine(disk_);
+  machine.serve_alone();
+  machine.rows.assign(kMaxFrameBodyBytes / sizeof(Row) + 1, {99, 1, 1});
+  apply_row(machine.rows.back(), machine.table);
+  machine.write(random_);
+  const State state = machine.save(1);
+  machine.rows.assign(kMaxFrameBodyBytes / sizeof(Row) + 1, {99, 1, 1});
+  machine.save(2);
+  EXPECT_TRUE(recover(disk_) == std::pair(uint64_t{2}, state));
+}
+
 TEST_F(StoreTest, NoSyncedCheckpointIsLostOrTornWheneverThePowerFails) {
   std::map<uint64_t, State> states;
   uint64_t batch = 0;

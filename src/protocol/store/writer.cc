@@ -66,7 +66,7 @@ void Writer::describe(const Manifest& manifest) {
   if (!is_open()) return;
   if (manifest.description) append_description(unwritten_, *manifest.description);
   if (manifest.replaces_table) append_entry(unwritten_, Tag::kClearTable, {});
-  if (!manifest.rows.empty()) append_entry(unwritten_, Tag::kRows, bytes_of_all(manifest.rows));
+  if (!manifest.rows.empty()) append_rows(unwritten_, manifest.rows);
   if (!manifest.resets.empty())
     append_entry(unwritten_, Tag::kResets, bytes_of_all(manifest.resets));
 }
@@ -139,7 +139,12 @@ void Writer::open_segment(const Place& previous) {
 void Writer::write(Buffer& entries) {
   SegmentWriter& segment = segment_.value();
   const uint64_t before = segment.end().offset;
-  segment.append(entries);
+  Bytes left = entries;
+  do {
+    const size_t bytes = first_frame_bytes(left);
+    segment.append(left.first(bytes));
+    left = left.subspan(bytes);
+  } while (!left.empty());
   entries.clear();
   written_bytes_ += segment.end().offset - before;
   sizes_[last_number_] = std::max(sizes_[last_number_], segment.end().offset);
