@@ -28,6 +28,8 @@ set(storms --set storms=true --set periodic=false --set fast_timing=false --set 
 sim_test(storms ${storms} --runs 200)
 set(logging --set stores=true --set logs_input=true --set periodic=false)
 sim_test(input_log ${logging} --runs 500)
+set(crashing --set crashing_requests=true --set stores=true --set "weather=overlapping faults")
+sim_test(crashing_requests ${crashing} --runs 100)
 # Nothing else may leave a client waiting on one twin alone, or overwrite the twin.
 set(threaded --set weather=calm --set periodic=false --set nondeterministic=false
   --set dialling_ports=0)
@@ -145,6 +147,8 @@ sim_catches(replay_not_compared "P[12]" --runs 5000 --script ${aims}/blackouts_w
   --set reports_draws=false)
 sim_catches(draws_not_logged "recovery" --runs 5000 --script ${aims}/blackouts_with_the_log.script
   --set reports_draws=true)
+sim_catches(whole_turn_convicted "P3: session [0-9]+ was reset" --runs 3000 ${crashing})
+sim_catches(every_crash_counts_against_state "rule 26" --runs 1000 ${crashing})
 sim_catches(datagram_not_compared "P1: a datagram" --runs 500 ${with_datagrams})
 sim_catches(datagram_sent_again "P2: the datagram of request [0-9]+ left twice" --runs 6000 ${with_datagrams})
 sim_catches(newest_manifest_given "P7" --runs 1500 --set stores=true --set periodic=false)

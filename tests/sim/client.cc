@@ -285,6 +285,15 @@ void Client::add_request() {
     if (world_.scenario.writers == Writers::kOneHangs) request.kind = Kind::kClose;
     may_be_reset_ = request.kind == Kind::kReset || request.kind == Kind::kMaybeReset;
   }
+  // It repeats the first on its next connection. A third would have its address barred.
+  if (world_.scenario.crash_takes && crashes_sent_ < 2 &&
+      (crashes_sent_ == 1 || random_.percent(10))) {
+    ++crashes_sent_;
+    requests_left_ = 0;
+    request.kind = Kind::kCrash;
+    may_be_reset_ = session_->crashes_server = true;
+    world_.count("requests that crash the server");
+  }
   request = world_.history->add(*session_, request);
   asked_alone_at_ = unanswered_.empty() ? std::optional(world_.now()) : std::nullopt;
   unanswered_.push_back(request.id);

@@ -71,6 +71,7 @@ class Client {
   std::deque<uint16_t> unanswered_;
   size_t parsed_bytes_ = 0;
   bool closing_ = false;
+  int crashes_sent_ = 0;
   bool may_be_reset_ = false;
   bool reads_slowly_ = false;
   Time connected_at_{};

@@ -136,13 +136,14 @@ void Guest::run_batch(const wire::Batch& batch) {
       next_timer = std::min(next_timer, connection.tcp.next_timer(habits_));
   }
   if (memory.exits_at != Time{}) {
-    if (habits_.now >= memory.exits_at) return host_.kill_guest();
+    if (habits_.now >= memory.exits_at) return host_.kill_guest(replica::Death::kCrash);
     next_timer = std::min(next_timer, memory.exits_at);
   }
   tell(wire::Consumed{.has_inner_waits = world_.scenario.writers.has_value(),
                       .setbacks = memory.setbacks,
                       .batch = batch.number,
                       .next_timer_ns = next_timer.time_since_epoch().count(),
+                      .handles_fault = handles_fault(),
                       .phase = memory.phase,
                       .repeats = is_unrepeatable_                ? wire::Repeats::kNever
                                  : world_.scenario.reports_draws ? wire::Repeats::kExactly
@@ -265,13 +266,23 @@ void Guest::serve(Connection& connection) {
   if (world_.failed_disks.at(host_.index()) > 0 && connection.tcp.readable() > 0 &&
       connection.tcp.state == Tcp::State::kEstablished)
     return fail_request(connection);
-  if (connection.has_hung || (connection.awaits_room && !wake_writer(connection))) return;
+  if (handles_fault() || connection.has_hung ||
+      (connection.awaits_room && !wake_writer(connection)))
+    return;
   Books& books = memory_->books;
   uint32_t entries = books.entries;
   connection.conversation.serve(connection.tcp, books, habits_,
                                 [this] { return draw(random_.next()); });
   if (books.entries != entries) dirty(books);
+  if (connection.conversation.has_crashed()) {
+    const bool is_slow = connection.conversation.request.id % 2 == 0;
+    dirty(memory_->exits_at) = habits_.now + (is_slow ? world_.scenario.crash_takes.value() : 0ms);
+  }
   connection.awaits_room = world_.scenario.writers && connection.tcp.writable() == 0;
+}
+
+bool Guest::handles_fault() const {
+  return world_.scenario.crash_takes && memory_->exits_at != Time{};
 }
 
 bool Guest::wake_writer(Connection& connection) {

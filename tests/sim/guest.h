@@ -92,6 +92,7 @@ class Guest {
   void send_datagrams();
   Connection* dial(uint16_t issuer_port);
   void serve(Connection& connection);
+  bool handles_fault() const;
   bool wake_writer(Connection& connection);  // says whether it runs
   void fail_request(Connection& connection);
   void finish_batch_for(Connection& connection);

@@ -17,6 +17,7 @@ struct Session {
   std::vector<uint16_t> request_ids;
   Buffer received;
   Ending ending = Ending::kNone;
+  bool crashes_server = false;
 };
 
 class History {

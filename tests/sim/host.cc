@@ -106,13 +106,18 @@ void Host::pause(Duration length, bool with_guest) {
   wake_by(process_->paused_until);
 }
 
-void Host::kill_guest() {
+// No simulated state crashes by itself.
+void Host::start_guest_on_files() {
+  world_.require(false, "rule 26: {} started the server anew, though its state was sound", name());
+}
+
+void Host::kill_guest(replica::Death death) {
   if (!running() || std::exchange(process_->guest_killed, true)) return;
   // The news takes a moment, during which the replica goes on as if it had a guest.
-  auto tell = [this, post = mailbox(), incarnation = process_->incarnation] {
-    post([this, incarnation] {
+  auto tell = [this, death, post = mailbox(), incarnation = process_->incarnation] {
+    post([this, death, incarnation] {
       if (process_->incarnation == incarnation && process_->guest_killed)
-        process_->node->on_guest_lost("was killed");
+        process_->node->on_guest_lost("was killed", death);
     });
   };
   world_.scheduler.after(world_.random.up_to(3ms), tell);

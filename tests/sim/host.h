@@ -61,7 +61,7 @@ class Host final : public replica::Environment {
   void start();
   void crash(bool closes_connections);  // if not, it has lost power
   void pause(Duration length, bool with_guest);
-  void kill_guest();
+  void kill_guest(replica::Death death = replica::Death::kUnexplained);
   void hang_guest_until(Time time);
   void reset_link();
   void set_wall_clock();
@@ -85,6 +85,7 @@ class Host final : public replica::Environment {
   void deliver(Buffer frame);
 
   void start_guest() override;
+  void start_guest_on_files() override;
   replica::Fingerprint guest_fingerprint() override { return fingerprint_of(guest_release()); }
   void seed_guest() override;
   void resume_guest() override;

@@ -109,6 +109,10 @@ void Scenario::pin_the_rest(Script& script) {
   script.pin("uneven_flood_percent", uneven_flood_percent);
   script.pin("unflooded_machine", unflooded_machine);
   script.pin("writers", writers);
+  if (script.choose("crashing_requests", false)) {
+    crash_takes = script.choose<Duration>("crash_takes", 30 * batch_time);
+    settings.restarts_server = true;
+  }
   datagrams = script.choose("datagrams", false);
   if (script.choose("storms", false)) {
     settings.storm = {.even_on_one_core = true,

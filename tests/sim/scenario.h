@@ -103,6 +103,8 @@ struct Scenario {
   bool reports_draws = false;  // or else the server draws its random numbers unseen
   size_t drift_magnified;      // these images are too small to drift far enough for a checkpoint
   std::optional<Writers> writers;  // only if a script asks for them
+  // Likewise. Some requests crash the server, whose handler then runs for up to this long.
+  std::optional<Duration> crash_takes;
 
   // Delays are one way.
   Duration link_delay;

@@ -273,10 +273,7 @@ TEST(Scripted, NorDoesAFaultyMachineThatHasRestarted) {
   support::known_bug(476, [&] { EXPECT_EQ(failure, ""); });
 }
 
-TEST(Scripted, AGuestThatIsKilledTwiceCostsNoConnection) {
-  const std::string failure = failure_of("guest_killed_twice", "P3: session");
-  support::known_bug(477, [&] { EXPECT_EQ(failure, ""); });
-}
+TEST(Scripted, AGuestThatIsKilledTwiceCostsNoConnection) { expect_to_pass("guest_killed_twice"); }
 
 TEST(Scripted, ABackupWhoseEnrolmentWasForgottenDoesNotAskToBeRestarted) {
   expect_to_pass("joiner_after_forgetting");

@@ -64,6 +64,7 @@ void Conversation::serve(Tcp& tcp, Books& books, TcpHabits& habits,
                               [&] { return tcp.read(); });
       has_request = true;
     }
+    if (has_crashed()) return;
     for (; request.padding_bytes > 0; --request.padding_bytes) {
       if (tcp.readable() == 0) return;
       tcp.read();

@@ -27,6 +27,7 @@ struct Request {
     kMaybeClose,
     kMaybeReset,
     kMaybeAdvise,
+    kCrash,  // has no outcome
   };
 
   uint16_t id;
@@ -82,6 +83,7 @@ struct Books {
 struct Conversation {
   // Goes on until it has to wait for the connection.
   void serve(Tcp& tcp, Books& books, TcpHabits& habits, const std::function<uint64_t()>& draw);
+  bool has_crashed() const { return has_request && request.kind == Request::Kind::kCrash; }
 
   bool has_request;
   Request request;

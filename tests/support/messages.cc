@@ -57,6 +57,7 @@ std::vector<Body> sample_bodies() {
       Reports{12, reports},
       Detour{{kClientMac}, Bytes(batch).subspan(sizeof(wire::Batch) + sizeof(wire::InPacket))},
       GuestLost{},
+      CrashSuspects{},
       FeedOffer{record, {.hashes = {{"programs", {1}}}}},
       Ping{.next_hop = kClientMac, .by_backup = 1, .target = {1}, .token = 2},
       Knock{},

@@ -73,6 +73,31 @@ class Crashes(FaultTest):
             self.assertEqual(culprit.recv(4096), b"")
         self.assertEqual(count(), 2)
 
+    def test_a_client_that_repeats_its_request_on_other_connections_has_no_state_given_up(self):
+        lab, count = self.start_counter(set=["guest.restart=true"])
+        pool = [self.connect(lab, timeout_s=30) for _ in range(5)]
+        for number, culprit in enumerate(pool, 1):
+            self.assertEqual(ask(culprit, "next(numbers)"), number)
+            culprit.sendall(CRASH)
+            self.assertRaises(ConnectionResetError, culprit.recv, 4096)
+        self.assertEqual(count(), 6)
+
+    def test_a_client_whose_handshake_crashes_the_server_is_reset(self):
+        lab, count = self.start_counter()
+        ask(self.connect(lab), "setattr(ready, 'register', lambda *_: os.abort())")
+        self.assert_is_reset(lab, b"")
+        self.assertEqual(count(), 1)
+
+    def test_the_search_ends_though_the_disk_of_the_machine_that_returns_is_full(self):
+        lab, count = self.start_counter()
+        self.assertEqual(count(), 1)
+        culprit = self.connect(lab, timeout_s=30)
+        culprit.sendall(CRASH)
+        lab.wait_for("the crash", lambda now: not now.get("serving"))
+        lab.run_on("a", ["fallocate", "-l", "128G", f"{lab.layout.state_folder('a')}/filler"])
+        self.assertRaises(ConnectionResetError, culprit.recv, 4096)
+        self.assertEqual(count(), 2)
+
     def assert_outlasts_a_deadlock(self, **options):
         lab, count = self.start_counter(**options)
         self.assertEqual(count(), 1)

@@ -109,6 +109,17 @@ class Replays(InputLogTest):
         told, following = self.count_through(crash)
         self.assertEqual(following, told + 1)
 
+    def test_and_a_restart_of_a_server_that_crashes_in_the_very_next_batch(self):
+        lab, client = self.start()
+        ask(client, "exec('import time; file = os.open(\"/tmp/debits\", os.O_CREAT | os.O_WRONLY)', globals())")
+        debit = "os.write(file, b'x') and os.fstat(file).st_size"
+        told = self.answer_by_log(lab, lambda: ask(client, debit))
+        await_batch = "any(os.sched_yield() for _ in iter(lambda was=time.monotonic(): time.monotonic() > was, True))"
+        client.sendall(f"key.fileobj.sendall(b'0'), {await_batch}, sum(range(10 ** 6)), os.abort()".encode())
+        lab.wait_for("the crash", lambda _: all("was killed" in lab.log(machine) for machine in "ab"))
+        self.assertIn("has started anew", lab.output_of("a", "restart", "--yes"))
+        self.assertEqual(ask(self.connect(lab, timeout_s=60), "os.stat('/tmp/debits').st_size"), told)
+
     def test_what_the_server_drew_or_read_from_a_file_comes_back_though_both_have_changed(self):
         lab = self.start_lab(guest=[built("tests/drawing_server")], set=SELDOM)
         client, file = self.connect(lab, timeout_s=60, port=7000), Path(lab.layout.file("rate"))

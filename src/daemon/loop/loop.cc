@@ -171,21 +171,23 @@ void Loop::look(Time deadline) {
   if ((watched_[kPort].revents & POLLERR) != 0) environment_.port().clear_error();
 }
 
-std::optional<std::string> Loop::guest_exit_reason(Time now) {
-  if (ready(kGuestExit)) return environment_.guest().exit_reason();
+std::optional<launch::GuestProcess::Exit> Loop::guest_exit(Time now) {
+  if (ready(kGuestExit)) return environment_.guest().exit();
   if (!node_.guest_is_busy()) guest_seen_at_ = now;
   if (now < guest_seen_at_ + kLookAtQuietGuestAfter) return std::nullopt;
   guest_seen_at_ = now;
-  return environment_.guest().early_exit_reason();
+  return environment_.guest().early_exit();
 }
 
 bool Loop::read_guest(Time now) {
   // Whatever a dead guest left in its ring is dropped with it.
-  if (auto how = guest_exit_reason(now)) {
+  if (const auto exit = guest_exit(now)) {
     const std::optional<std::string> why = environment_.guest().unprotectable();
     if (why && !environment_.guests().is_frozen())
       throw Error("The server cannot be protected: " + *why + ".");
-    node_.on_guest_lost(why ? "cannot be protected: " + *why : *how);
+    node_.on_guest_lost(
+        why ? "cannot be protected: " + *why : exit->reason,
+        why || exit->is_sigkill ? replica::Death::kUnexplained : replica::Death::kCrash);
   }
   if (auto why = environment_.guest().unlike_twin()) node_.on_guest_unlike_twin(*why);
   if (environment_.guest().take_wish_for_checkpoint()) node_.request_checkpoint();

@@ -54,7 +54,7 @@ class Loop {
   void look(Time deadline);
   bool ready(Watched watched) const { return (watched_[watched].revents & ~POLLOUT) != 0; }
   // Says whether it found traffic.
-  std::optional<std::string> guest_exit_reason(Time now);
+  std::optional<launch::GuestProcess::Exit> guest_exit(Time now);
   bool read_guest(Time now);
   void read_mailboxes();
   void note_turn(Time now);

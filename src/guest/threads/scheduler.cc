@@ -111,8 +111,10 @@ void take_batch() {
   if ((batch.flags & wire::Batch::kRevived) != 0) revive();
   inject_delay();
   hooks.take_packets(batch);
-  fire_timers();
+  if (!ends_replay()) fire_timers();
 }
+
+bool ends_replay() { return at_cut() && (batch.flags & wire::Batch::kResend) != 0; }
 
 bool at_cut() { return (batch.flags & wire::Batch::kCut) != 0; }
 

@@ -37,6 +37,8 @@ void finish_oldest_batch(size_t runaway_threads);
 
 // These seven are about the latest batch.
 bool at_cut();
+// The batch must be finished before any thread runs.
+bool ends_replay();
 bool batch_has_packets();
 bool twin_runs_batch();
 // Twins differ in this, so use it only where their disks already make them differ.

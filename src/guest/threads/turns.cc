@@ -143,7 +143,7 @@ void next_batch() {
   if (overdue || busy_threads() > 0) chance::note_unrepeatable();
   if (std::exchange(overdue, false)) watchdog::end_short_turns();
   finish_batch(deferred->empty() && busy_threads() == 0 ? kNever : now_ns(), runaway_threads());
-  begin_batch();
+  for (begin_batch(); ends_replay(); begin_batch()) finish_batch(now_ns(), runaway_threads());
   watchdog::begin_batch();
 }
 

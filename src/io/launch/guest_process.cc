@@ -229,13 +229,18 @@ GuestProcess::~GuestProcess() {
   }).detach();
 }
 
-static std::string describe_exit(bool by_itself, int status) {
+static GuestProcess::Exit describe_exit(bool by_itself, int status) {
   std::string number = std::to_string(status);
-  if (by_itself) return "exited with status " + number;
-  return "was killed by signal " + number + " (" + strsignal(status) + ")";
+  if (by_itself) return {"exited with status " + number};
+  return {"was killed by signal " + number + " (" + strsignal(status) + ")", status == SIGKILL};
 }
 
 std::optional<std::string> GuestProcess::exit_reason() const {
+  const std::optional<Exit> found = exit();
+  return found ? std::optional(found->reason) : std::nullopt;
+}
+
+std::optional<GuestProcess::Exit> GuestProcess::exit() const {
   siginfo_t status{};
   // It stays unreaped, so that its pid can't be reused while this handle lives.
   or_throw(waitid(P_PID, pid_, &status, WEXITED | WNOHANG | WNOWAIT), "ask after the guest");
@@ -243,8 +248,8 @@ std::optional<std::string> GuestProcess::exit_reason() const {
   return describe_exit(status.si_code == CLD_EXITED, status.si_status);
 }
 
-// See proc_pid_stat(5). The code is 0 if we may not see it, and exit_reason() will tell then.
-std::optional<std::string> GuestProcess::early_exit_reason() const {
+// See proc_pid_stat(5). The code is 0 if we may not see it, and exit() will tell then.
+std::optional<GuestProcess::Exit> GuestProcess::early_exit() const {
   constexpr size_t kFlagsField = 9;
   constexpr size_t kExitCodeField = 52;
   constexpr uint64_t kIsExiting = 4;

@@ -102,10 +102,15 @@ class GuestProcess {
   size_t core_count() const { return server_cores_ == 1 ? 1 : server_cores_ + 1; }
   // Readable once the guest has ended.
   int exit_fd() const { return pidfd_.get(); }
-  // Such as "exited with status 1" or "was killed by signal 9 (Killed)"; nothing while it lives.
+  struct Exit {
+    std::string reason;       // such as "exited with status 1" or "was killed by signal 9 (Killed)"
+    bool is_sigkill = false;  // which comes from outside, unlike a fault's signal
+  };
+  // Nothing while it lives.
+  std::optional<Exit> exit() const;
   std::optional<std::string> exit_reason() const;
   // The same while Linux is still taking its memory apart, which takes 60 ms for each GiB.
-  std::optional<std::string> early_exit_reason() const;
+  std::optional<Exit> early_exit() const;
   // By a signal to any of its cores. Any thread may ask.
   bool is_stopped() const;
 

@@ -24,13 +24,12 @@ Backup::Backup(Replica& replica)
   replica.egress.silence();
   replica.outflow.direct_to(*this);
   if (replica.settings.shared_mac) replay_log_.emplace(random_number(replica.environment));
+  replica.crash_trial.dismiss();
   if (replica.inherited_link) {
     carry_on(*replica.inherited_link);
     return;
   }
   replica.disk.start_over();
-  // In periodic mode a crash ends one guest at a time, so the trial goes on at the next takeover.
-  if (replica.settings.mode != Mode::kPeriodic) replica.crash_trial.dismiss();
   replica.kept_guest ? replica.environment.start_receiving_beside_guest(epoch_)
                      : replica.environment.start_receiving_image(epoch_);
   send(Hello{replica.self, terms_of(replica.settings)});
@@ -62,6 +61,8 @@ bool Backup::on_message(const Message& message) {
     on_heartbeat(*heartbeat);
     return true;
   }
+  if (const auto* suspects = std::get_if<CrashSuspects>(&message.body))
+    return replica_.crash_trial.inherit(suspects->timing, suspects->turns);
   if (const auto* ping = std::get_if<Ping>(&message.body)) {
     replica_.egress.ping(*ping);
     return true;

@@ -5,173 +5,308 @@
 #include <utility>
 
 #include "protocol/flow/tuning.h"
-#include "protocol/wire/batch_reader.h"
 
 namespace abreast::replica {
 namespace {
 
-// What is not kept, its client sends again, and the crash that follows keeps it.
-constexpr size_t kMaxUnsavedBytes = 16 << 20;
-constexpr size_t kMaxTurns = 1024;
-constexpr Duration kSuspectsAreKeptFor = 2min;  // a client repeats itself at least so often
+// A turn that the guest outlives costs a checkpoint, and one that it doesn't costs a return, which
+// takes at least as long as this many.
+constexpr size_t kTurnsInSplit = 32;
+constexpr int kBlameOfCrash = 3;  // that convicts
+constexpr int kBlameOfUnexplainedDeath = 1;
+constexpr size_t kMostBytesHandedOn = 32 << 10;  // a link that is closing takes no more at once
 
-// A state that has lasted for this long doesn't crash by itself.
-constexpr Duration kSoundAfter = 5s;
+constexpr Duration kShortestWaitForWork = 10ms;
+constexpr Duration kLongestWaitForWork = 1s;
+constexpr Duration kShortestRunWithNoInput = 100ms;
+constexpr Duration kLongestRunWithNoInput = 5s;
 constexpr Duration kFirstBackoff = 250ms;
 constexpr Duration kLongestBackoff = 30s;
-constexpr Duration kHopelessAtBackoff = 4 * kFirstBackoff;  // after the third recovery
-// By then another machine has gone on, and what this one knew is out of date.
-constexpr Duration kRecoveryBeginsWithin = 10s;
+constexpr int kCrashesOfHopelessState = 3;
 
 constexpr int kCrashesBeforeBar = 3;
 constexpr Duration kCrashesCountFor = 1h;
 constexpr Duration kFirstBar = 1min;  // it doubles with each further crash
 constexpr int kMostDoublings = 5;
 
-wire::Segment segment_in(const InputQueue::Entry& entry) {
-  return wire::parse_packet(entry.packet).value_or(wire::Packet{}).segment;
-}
+// This crosses the link, and the packet follows it.
+struct HandedPacket {
+  uint64_t batch = 0;
+  uint32_t sender = 0;
+  uint16_t bytes = 0;
+  wire::MacAddress next_hop{};
+  uint16_t blame = 0;
+  uint8_t is_sentence = 0;
+  uint8_t begins_turn = 0;
+};
 
 // The same segments with those flags, and no payload.
-CrashTrial::Packets with_only(uint8_t flags, const CrashTrial::Packets& packets) {
-  CrashTrial::Packets changed;
-  for (const InputQueue::Entry& each : packets) {
-    wire::Segment segment = segment_in(each);
+UnsavedPackets with_only(uint8_t flags, const UnsavedPackets& packets) {
+  UnsavedPackets changed;
+  for (const UnsavedPacket& each : packets) {
+    wire::Segment segment = each.segment();
     segment.payload = {};
     segment.flags = flags;
-    changed.push_back({each.next_hop});
-    wire::append_packet(changed.back().packet, segment);
+    changed.push_back({.next_hop = each.next_hop, .sender = each.sender});
+    wire::append_packet(changed.back().bytes, segment);
   }
   return changed;
 }
 
 }  // namespace
 
-void CrashTrial::on_input(uint64_t number, Bytes batch) {
-  if (wire::BatchReader(batch).header().packet_count == 0) return;
-  unsaved_.emplace_back(number, Buffer(batch.begin(), batch.end()));
-  for (unsaved_bytes_ += batch.size(); unsaved_bytes_ > kMaxUnsavedBytes; unsaved_.pop_front())
-    unsaved_bytes_ -= unsaved_.front().second.size();
-}
-
-void CrashTrial::on_saved(uint64_t batch) {
-  for (; !unsaved_.empty() && unsaved_.front().first <= batch; unsaved_.pop_front())
-    unsaved_bytes_ -= unsaved_.front().second.size();
-  if (batch >= trials_batch_) on_trial_.reset();
-  if (batch != 0 && clocks_.now > crashed_at_ + kSuspectsAreKeptFor) waiting_.clear();
-}
-
 bool CrashTrial::has_just_deadlocked(const wire::Consumed& consumed) {
+  unsaved_.on_consumed(consumed);
   const bool could_wake = std::exchange(could_wake_, consumed.cannot_wake == 0);
   return could_wake && !could_wake_ && consumed.not_listening == 0 &&
-         consumed.phase == wire::ServerPhase::kServing && !suspects().empty();
+         consumed.phase == wire::ServerPhase::kServing && !unsaved_.empty();
 }
 
-void CrashTrial::on_guest_lost() {
-  could_wake_ = false;
-  has_crashed_ = true;
-  crashed_at_ = clocks_.now;
-  const std::optional<Turn> turn = std::exchange(on_trial_, std::nullopt);
-  const bool has_culprit = turn && !turn->is_sentence;
-  if (has_culprit) convict(*turn);
-  if (turn && turn->is_sentence) soften(*turn);
-  if (!turn && waiting_.empty()) waiting_ = suspects();
-  unsaved_.clear();
-  unsaved_bytes_ = 0;
-  if (clocks_.now > recovered_at_ + kSoundAfter) {
-    backoff_ = {};
-  } else if (!has_culprit) {
+void CrashTrial::begin(Stage stage) {
+  stage_ = stage == Stage::kTurns && turns_.empty() ? Stage::kIdle : stage;
+  given_ = 0;
+  awaited_batch_.reset();
+  no_input_since_.reset();
+  if (stage != Stage::kNoInput) last_to_accused_.reset();
+  if (stage == Stage::kDown || stage == Stage::kNoInput) return;
+  backoff_ = {};
+  crashes_by_itself_ = 0;
+}
+
+void CrashTrial::on_guest_lost(Death death) {
+  if (stage_ == Stage::kIdle) {
+    indict(death);
+  } else if (stage_ == Stage::kTurns) {
+    Turn& turn = turns_.front();
+    const int blame = death == Death::kCrash ? kBlameOfCrash : kBlameOfUnexplainedDeath;
+    turn.blame = turn.has_one_sender() ? turn.blame + blame : kBlameOfUnexplainedDeath;
+    // If the last checkpoint had the cause already, it must have the time to show again.
+    timing_.no_input_for_ns = 2 * (clocks_.awake - proven_at_).count();
+  } else if (stage_ != Stage::kInherited) {
     backoff_ = std::clamp(2 * backoff_, kFirstBackoff, kLongestBackoff);
+    crashes_by_itself_ += death == Death::kCrash ? 1 : 0;
+    if (!turns_.empty()) turns_.front().blame = 0;
   }
-  may_recover_at_ = clocks_.now + backoff_;
-  const bool is_hopeless = !has_culprit && backoff_ >= kHopelessAtBackoff;
-  is_hopeless_until_ = is_hopeless ? may_recover_at_ + kRecoveryBeginsWithin : Time::min();
+  could_wake_ = false;
+  died_at_ = clocks_.now;
+  unsaved_ = {};
+  begin(Stage::kDown);
 }
 
-// A bare ACK tells the server nothing, and a SYN nothing yet. The latest senders go first.
-std::deque<CrashTrial::Turn> CrashTrial::suspects() const {
-  std::map<wire::Tuple, Packets> packets_of;
-  std::vector<std::pair<wire::Tuple, uint64_t>> senders;  // and their batches
-  for (const auto& batch : unsaved_) {
-    wire::BatchReader(batch.second)
-        .for_each_packet([&](const wire::InPacket& in, const wire::Packet& packet) {
-          const wire::Segment& segment = packet.segment;
-          if (segment.payload.empty() && !segment.has(wire::kFin | wire::kRst)) return;
-          const wire::Tuple sender{segment.source, segment.source_port, segment.destination_port};
-          senders.emplace_back(sender, batch.first);
-          packets_of[sender].push_back({in.next_hop, {packet.bytes.begin(), packet.bytes.end()}});
-        });
+// A kill is unlikely to recur, so it is not worth many turns.
+void CrashTrial::indict(Death death) {
+  turns_.clear();
+  timing_ = {.crash_shows_within_ns = 2 * unsaved_.span().count()};
+  auto [likely, others] = unsaved_.suspects();
+  const size_t most_turns = death == Death::kCrash ? kTurnsInSplit : 1;
+  put_first(std::move(others), most_turns);
+  put_first(std::move(likely), most_turns);
+}
+
+void CrashTrial::put_first(UnsavedPackets packets, size_t most_turns) {
+  std::vector<Turn> turns;
+  size_t senders = 0;
+  std::optional<size_t> last_sender;
+  for (UnsavedPacket& packet : packets) {
+    if (std::exchange(last_sender, packet.sender) != packet.sender) ++senders;
+    turns.resize(std::min(senders, most_turns));
+    turns[(senders - 1) % most_turns].packets.push_back(std::move(packet));
   }
-  std::deque<Turn> turns;
-  for (; !senders.empty() && turns.size() < kMaxTurns; senders.pop_back()) {
-    if (auto found = packets_of.extract(senders.back().first))
-      turns.push_back({found.key(), std::move(found.mapped()), false, senders.back().second});
+  turns_.insert(turns_.begin(), std::move_iterator(turns.begin()), std::move_iterator(turns.end()));
+}
+
+void CrashTrial::dismiss() {
+  turns_.clear();
+  could_wake_ = false;
+  unsaved_ = {};
+  begin(Stage::kIdle);
+}
+
+// Clients wait for each turn after a takeover, so those that are not to blame become one.
+Buffer CrashTrial::hand_on() const {
+  Buffer turns;
+  bool last_was_plain = false;
+  for (const Turn& turn : turns_) {
+    const bool is_plain = !turn.is_sentence && turn.blame == 0;
+    bool begins_turn = !std::exchange(last_was_plain, is_plain) || !is_plain;
+    for (const UnsavedPacket& each : turn.packets) {
+      if (turns.size() >= kMostBytesHandedOn) return turns;
+      append(turns, bytes_of(HandedPacket{.batch = each.batch,
+                                          .sender = static_cast<uint32_t>(each.sender),
+                                          .bytes = static_cast<uint16_t>(each.bytes.size()),
+                                          .next_hop = each.next_hop,
+                                          .blame = static_cast<uint16_t>(turn.blame),
+                                          .is_sentence = turn.is_sentence,
+                                          .begins_turn = std::exchange(begins_turn, false)}));
+      append(turns, each.bytes);
+    }
   }
   return turns;
 }
 
-// The guest takes a RST only at the very byte that it expects, where one of those segments began.
-// It then answers an ACK as it would any stranger's, which tells the client.
-void CrashTrial::convict(const Turn& turn) {
-  waiting_.push_front({turn.tuple, with_only(wire::kAck, {turn.packets.back()}), true});
-  waiting_.push_front({turn.tuple, with_only(wire::kRst, turn.packets), true});
+bool CrashTrial::inherit(const Timing& timing, Bytes turns) {
+  std::deque<Turn> found;
+  for (Reader reader(turns); !reader.done();) {
+    const std::optional<HandedPacket> head = reader.take<HandedPacket>();
+    if (!head) return false;
+    const std::optional<Bytes> bytes = reader.take_bytes(head->bytes);
+    if (!bytes || !wire::parse_packet(*bytes)) return false;
+    if (head->begins_turn != 0 || found.empty())
+      found.push_back({{}, head->is_sentence != 0, head->blame});
+    found.back().packets.push_back(
+        {head->next_hop, Buffer(bytes->begin(), bytes->end()), head->sender, head->batch});
+  }
+  timing_ = timing;
+  turns_ = std::move(found);
+  return true;
+}
+
+void CrashTrial::take_up_inherited(uint64_t batch) {
+  // Its guest came neither from a disk nor from a partner, so it is another service's.
+  if (stage_ == Stage::kDown) dismiss();
+  if (is_under_way() || turns_.empty()) return;
+  begin(Stage::kInherited);
+  inherited_batch_ = batch;
+  awaited_batch_ = batch + 1;
+  awaited_since_ = clocks_.awake;
+}
+
+bool CrashTrial::state_cannot_go_on() const {
+  return crashes_by_itself_ >= kCrashesOfHopelessState;
+}
+
+void CrashTrial::acquit_through(uint64_t batch) {
+  for (Turn& turn : turns_) {
+    std::erase_if(turn.packets, [&](const UnsavedPacket& each) { return each.batch <= batch; });
+    bool was_given = false;
+    for (UnsavedPacket& packet : turn.packets)
+      was_given |=
+          std::exchange(packet.batch, UnsavedPacket::kNotGiven) != UnsavedPacket::kNotGiven;
+    if (!was_given) turn.blame = 0;
+  }
+  std::erase_if(turns_, [](const Turn& turn) { return turn.packets.empty(); });
+}
+
+void CrashTrial::on_recovered() {
+  could_wake_ = false;
+  unsaved_ = {};
+  recoveries_ += stage_ == Stage::kDown ? 1 : 0;
+  if (stage_ != Stage::kIdle) begin(Stage::kNoInput);
+}
+
+std::optional<std::span<const UnsavedPacket>> CrashTrial::next_packets(uint64_t batch) {
+  if (!is_under_way() || awaited_batch_) return std::nullopt;
+  awaited_since_ = clocks_.awake;
+  if (stage_ == Stage::kNoInput) {
+    no_input_since_ = no_input_since_.value_or(clocks_.awake);
+    const Duration run = std::clamp(Duration(timing_.no_input_for_ns), kShortestRunWithNoInput,
+                                    kLongestRunWithNoInput);
+    if (clocks_.awake < *no_input_since_ + run) return std::nullopt;
+    awaited_batch_ = batch;
+    return std::span<const UnsavedPacket>();
+  }
+  UnsavedPackets& packets = turns_.front().packets;
+  const size_t first = given_;
+  for (size_t bytes = 0; given_ < packets.size() && bytes < tuning::kMaxBatchBytes &&
+                         given_ - first < tuning::kMaxBatchPackets;
+       ++given_) {
+    bytes += packets[given_].bytes.size();
+    packets[given_].batch = batch;
+  }
+  if (given_ == packets.size()) awaited_batch_ = batch;
+  return std::span<const UnsavedPacket>(packets).subspan(first, given_ - first);
+}
+
+void CrashTrial::on_output(const lockstep::Report& report) {
+  if (stage_ != Stage::kTurns && !turns_.empty() && turns_.front().blame > 0 &&
+      report.has(wire::kAck) && report.tuple == turns_.front().packets.back().tuple())
+    last_to_accused_ = report;
+}
+
+void CrashTrial::on_awaited_batch_saved() {
+  unsaved_.drop_through(awaited_batch_.value());
+  proven_at_ = awaited_since_;
+  if (stage_ == Stage::kInherited) {
+    acquit_through(inherited_batch_);
+    // Only a verdict needs to know whether the state lives with no input.
+    return begin(!turns_.empty() && turns_.front().blame > 0 ? Stage::kNoInput : Stage::kTurns);
+  }
+  if (stage_ == Stage::kTurns) turns_.pop_front();
+  // A state that has deadlocked by itself is kept, but it has not lived.
+  if (!turns_.empty() && !could_wake_) turns_.front().blame = 0;
+  judge_first_turn();
+}
+
+bool CrashTrial::is_too_soon_to_save(const wire::Consumed& consumed, int64_t stamp_ns) const {
+  const bool is_at_work = consumed.next_timer_ns <= stamp_ns;
+  const Duration wait = std::clamp(Duration(timing_.crash_shows_within_ns), kShortestWaitForWork,
+                                   kLongestWaitForWork);
+  return stage_ == Stage::kTurns && given_ > 0 && is_at_work &&
+         clocks_.awake < awaited_since_ + wait;
+}
+
+void CrashTrial::judge_first_turn() {
+  const bool has_verdict =
+      !turns_.empty() &&
+      turns_.front().blame >= (turns_.front().has_one_sender() ? kBlameOfCrash : 1);
+  if (has_verdict) {
+    Turn turn = std::move(turns_.front());
+    turns_.pop_front();
+    if (turn.is_sentence) {
+      soften(turn.packets);
+    } else if (turn.has_one_sender()) {
+      convict(turn.packets);
+    } else {
+      put_first(std::move(turn.packets), kTurnsInSplit);
+    }
+  }
+  begin(Stage::kTurns);
+}
+
+// The guest takes a RST only at the very byte that it expects. Unless it has said which that is,
+// one of those segments began there. It then answers an ACK as it would any stranger's, which tells
+// the client.
+void CrashTrial::convict(UnsavedPackets packets) {
+  const wire::Segment last = packets.back().segment();
+  platform_.log(fmt::format("What {}:{} sent has crashed the server twice, so it is to be {}.",
+                            last.source.text(), last.source_port,
+                            last.is_datagram() ? "dropped" : "reset"));
+  if (last.is_datagram()) return;
+  if (last_to_accused_ && last_to_accused_->tuple == packets.back().tuple()) {
+    wire::Segment exact = last;
+    exact.sequence = last_to_accused_->ack;
+    exact.payload = {};
+    packets = {{.next_hop = packets.back().next_hop}};
+    wire::append_packet(packets.back().bytes, exact);
+  }
+  turns_.push_front({with_only(wire::kAck, {packets.back()}), true});
+  turns_.push_front({with_only(wire::kRst, packets), true});
   ++connections_reset_;
-  platform_.log(fmt::format("What {}:{} sent has crashed the server twice, so it is to be reset.",
-                            turn.tuple.client.text(), turn.tuple.client_port));
 
   std::erase_if(offenders_, [&](const auto& each) {
     return clocks_.now > each.second.last_at + kCrashesCountFor;
   });
-  Offender& offender = offenders_[turn.tuple.client.value];
+  Offender& offender = offenders_[last.source.value];
   offender.last_at = clocks_.now;
+  // A switchover or a power cut may have come before the last sentence was carried out.
+  const std::pair place(last.source_port, packets.back().segment().sequence.value);
+  if (std::exchange(offender.last_place, place) == place) return;
   if (++offender.crashes < kCrashesBeforeBar) return;
   const Duration bar =
       kFirstBar * (1 << std::min(offender.crashes - kCrashesBeforeBar, kMostDoublings));
   offender.barred_until = clocks_.now + bar;
   platform_.log(fmt::format("{} keeps crashing the server, so it can open no connection for {} s.",
-                            turn.tuple.client.text(), bar / 1s));
+                            last.source.text(), bar / 1s));
 }
 
 // Some servers die of a RST too. If a FIN comes just before it, they read an ordinary end, and the
 // client is still reset. One that dies even of that, as by a write, gets the FIN alone.
-void CrashTrial::soften(const Turn& sentence) {
-  if (!segment_in(sentence.packets.back()).has(wire::kRst)) return;
-  Packets softer = with_only(wire::kFin | wire::kAck, sentence.packets);
-  if (segment_in(sentence.packets.front()).has(wire::kRst))
-    softer.insert(softer.end(), sentence.packets.begin(), sentence.packets.end());
-  waiting_.push_front({sentence.tuple, std::move(softer), true});
-}
-
-void CrashTrial::dismiss() {
-  could_wake_ = false;
-  has_crashed_ = false;
-  waiting_.clear();
-  on_trial_.reset();
-  unsaved_.clear();
-  unsaved_bytes_ = 0;
-}
-
-void CrashTrial::on_recovered() {
-  could_wake_ = false;
-  recovered_at_ = clocks_.now;
-  recoveries_ += std::exchange(has_crashed_, false) ? 1 : 0;
-}
-
-const CrashTrial::Packets* CrashTrial::next_turn(uint64_t batch) {
-  if (on_trial_ || waiting_.empty()) return nullptr;
-  Turn& next = waiting_.front();
-  Turn& turn = on_trial_.emplace(Turn{next.tuple, {}, next.is_sentence});
-  auto end = next.packets.begin();
-  for (size_t bytes = 0; end != next.packets.end() && bytes < tuning::kMaxBatchBytes &&
-                         turn.packets.size() < tuning::kMaxBatchPackets;
-       ++end) {
-    bytes += end->packet.size();
-    turn.packets.push_back(std::move(*end));
-  }
-  next.packets.erase(next.packets.begin(), end);
-  if (next.packets.empty()) waiting_.pop_front();
-  trials_batch_ = batch;
-  return &turn.packets;
+void CrashTrial::soften(const UnsavedPackets& sentence) {
+  if (!sentence.back().segment().has(wire::kRst)) return;
+  UnsavedPackets softer = with_only(wire::kFin | wire::kAck, sentence);
+  if (sentence.front().segment().has(wire::kRst))
+    softer.insert(softer.end(), sentence.begin(), sentence.end());
+  turns_.push_front({std::move(softer), true});
 }
 
 bool CrashTrial::bars(wire::Ipv4Address client) const {

@@ -1,10 +1,15 @@
 // Finds the connection whose input crashes the server, so that it alone is reset.
 //
 // A service that has crashed comes back from its last checkpoint on disk, and its clients would
-// send what followed that again, with the same end. So a replica keeps that input. After a recovery
-// it is given to the guest ahead of any other: one connection at a time, each with a checkpoint
-// after it. A connection in whose turn the guest dies again is reset after the next recovery.
-// journal/bug-82-a-servers-own-bug-ends-both-twins.md
+// send what followed that again, with the same end. So a replica keeps that input, and every sender
+// of it is a suspect. After each return the state first runs with no input. Then the suspects have
+// their turns, several at once, ahead of any other input and each turn with a checkpoint after it.
+// A turn in which the guest dies is split, until it has one sender.
+//
+// Invariants:
+// - A sender is convicted only if the guest died with its input alone, and then lived without it.
+// - Only crashes with no input at all count against the state.
+// journal/a-crash-is-tried-by-splitting-its-input.md
 #pragma once
 
 #include <deque>
@@ -12,47 +17,65 @@
 
 #include "protocol/environment/clocks.h"
 #include "protocol/environment/environment.h"
-#include "protocol/replica/input_queue.h"
-#include "protocol/wire/guest_records.h"
+#include "protocol/lockstep/report.h"
+#include "protocol/replica/unsaved_input.h"
 
 namespace abreast::replica {
+
+enum class Death {
+  kCrash,        // the server has faulted, exited or deadlocked
+  kUnexplained,  // as by SIGKILL, which an operator sends, and so does Linux when memory runs out
+};
 
 // It lasts through changes of role.
 class CrashTrial {
  public:
-  using Packets = std::vector<InputQueue::Entry>;
+  struct Timing {
+    int64_t crash_shows_within_ns = 0;  // of the input that causes it
+    int64_t no_input_for_ns = 0;
+  };
 
   // Both must outlive it.
   CrashTrial(Platform& platform, const Clocks& clocks) : platform_(platform), clocks_(clocks) {}
 
   // The guest has been fed `batch`.
-  void on_input(uint64_t number, Bytes batch);
+  void on_input(uint64_t number, Bytes batch) { unsaved_.add(number, batch); }
   // This machine's disk has the state that follows that batch.
-  void on_saved(uint64_t batch);
+  void on_saved(uint64_t batch) { unsaved_.drop_through(batch); }
   // Tell it of each batch that the guest finishes. Input that no disk has yet may just have left
   // the server so that nothing can wake it. That is as good as a crash, and the state before it is
   // still the one that clients know. Any other hang is kept.
   bool has_just_deadlocked(const wire::Consumed& consumed);
-  // A guest that held the service's state has ended.
-  void on_guest_lost();
-  // The service has gone on elsewhere, so it needs nothing from here.
+  // A guest that held the service's state, or was replaying its log, has ended.
+  void on_guest_lost(Death death);
+  // The service has gone on elsewhere, or has been started anew.
   void dismiss();
 
-  // For a spare. A state that crashes by itself is tried less and less often.
-  Time may_recover_at() const { return may_recover_at_; }
-  // It has just crashed by itself yet again, each time soon after a recovery.
-  bool state_cannot_go_on() const { return has_crashed_ && clocks_.now < is_hopeless_until_; }
-  void on_recovered();
+  // A backup whose twin doesn't run outlives a crash, and takes the trial over with the service.
+  // It gets only the first turns. inherit() returns false for nonsense.
+  Buffer hand_on() const;
+  const Timing& timing() const { return timing_; }
+  bool inherit(const Timing& timing, Bytes turns);
+  // For a new primary, whose guest has had that batch.
+  void take_up_inherited(uint64_t batch);
+
+  // For a spare. A state that dies by itself is tried less and less often.
+  Time may_recover_at() const { return died_at_ + backoff_; }
+  bool state_cannot_go_on() const;
   // The state that has come back has had that batch, and lived.
-  void acquit_through(uint64_t batch) {
-    std::erase_if(waiting_, [&](const Turn& turn) { return turn.last_batch <= batch; });
-    for (Turn& turn : waiting_) turn.last_batch = UINT64_MAX;
-  }
+  void acquit_through(uint64_t batch);
+  void on_recovered();
 
   // For a primary, which takes no other input meanwhile.
-  bool is_under_way() const { return !waiting_.empty() || on_trial_; }
-  // The next connection's turn, if the last is over. Those packets go into `batch`, and no others.
-  const Packets* next_turn(uint64_t batch);
+  bool is_under_way() const { return stage_ > Stage::kDown; }
+  // What must go into `batch`, which may be no packet at all. Nothing if no batch is needed now.
+  std::optional<std::span<const UnsavedPacket>> next_packets(uint64_t batch);
+  void on_output(const lockstep::Report& report);
+  // The trial goes on once the disks that count have a checkpoint of that batch.
+  std::optional<uint64_t> awaited_batch() const { return awaited_batch_; }
+  void on_awaited_batch_saved();
+  // A checkpoint after that batch could hold the turn's input half done, and crash for ever.
+  bool is_too_soon_to_save(const wire::Consumed& consumed, int64_t stamp_ns) const;
   // New connections from a client that keeps crashing the server are ignored for a while.
   bool bars(wire::Ipv4Address client) const;
 
@@ -60,38 +83,54 @@ class CrashTrial {
   uint64_t connections_reset() const { return connections_reset_; }
 
  private:
+  enum class Stage {
+    kIdle,  // any turns are inherited
+    kDown,
+    kInherited,  // until the disks have this guest's state, which may be dying too
+    kNoInput,
+    kTurns,  // there is at least one
+  };
   struct Turn {
-    wire::Tuple tuple;
-    Packets packets;
-    bool is_sentence = false;          // they are ours, and reset the connection
-    uint64_t last_batch = UINT64_MAX;  // in which any of them came, until the next recovery
+    UnsavedPackets packets;    // never empty
+    bool is_sentence = false;  // they are ours, and reset the connection
+    int blame = 0;             // for the deaths in it
+
+    bool has_one_sender() const { return packets.front().sender == packets.back().sender; }
   };
   struct Offender {
     int crashes = 0;
+    std::pair<uint16_t, uint32_t> last_place;  // its port, and the byte of the reset
     Time last_at{};
     Time barred_until = Time::min();
   };
 
-  std::deque<Turn> suspects() const;
-  void convict(const Turn& turn);
-  void soften(const Turn& sentence);
+  void begin(Stage stage);
+  void indict(Death death);
+  void put_first(UnsavedPackets packets, size_t most_turns);
+  void judge_first_turn();
+  void convict(UnsavedPackets packets);
+  void soften(const UnsavedPackets& sentence);
 
   Platform& platform_;
   const Clocks& clocks_;
-  std::deque<std::pair<uint64_t, Buffer>> unsaved_;  // batches, by their numbers
-  size_t unsaved_bytes_ = 0;
-  std::deque<Turn> waiting_;
-  std::optional<Turn> on_trial_;
-  uint64_t trials_batch_ = 0;
+  UnsavedInput unsaved_;
+  Stage stage_ = Stage::kIdle;
+  std::deque<Turn> turns_;
+  size_t given_ = 0;  // of the first turn's packets
+  std::optional<uint64_t> awaited_batch_;
+  uint64_t inherited_batch_ = 0;
+  std::optional<lockstep::Report> last_to_accused_;  // from this guest, before its first turn
+  // By the awake clock. The last checkpoint that was awaited is no older than `proven_at_`.
+  Time awaited_since_{};
+  Time proven_at_{};
+  Timing timing_;
+  std::optional<Time> no_input_since_;
   std::map<uint32_t, Offender> offenders_;  // by their addresses; one at most for each crash
 
   bool could_wake_ = false;  // this guest, after its last batch
-  bool has_crashed_ = false;
-  Time crashed_at_{};
-  Time recovered_at_ = Time::min();
+  Time died_at_{};
   Duration backoff_{};
-  Time may_recover_at_ = Time::min();
-  Time is_hopeless_until_ = Time::min();
+  int crashes_by_itself_ = 0;  // in a row
   uint64_t recoveries_ = 0;
   uint64_t connections_reset_ = 0;
 };

@@ -50,6 +50,7 @@ template <> constexpr uint16_t kKind<Saved> = 27;
 template <> constexpr uint16_t kKind<BatchFacts> = 32;
 template <> constexpr uint16_t kKind<ReleaseOffer> = 40;
 template <> constexpr uint16_t kKind<ReleaseAnswer> = 41;
+template <> constexpr uint16_t kKind<CrashSuspects> = 32786;
 // clang-format on
 
 constexpr uint16_t kFirstOptionalKind = 0x8000;
@@ -80,7 +81,7 @@ constexpr bool kIsOneOf = (std::is_same_v<T, Others> || ...);
 template <typename T>
 constexpr bool kIsJson = kIsOneOf<T, Welcome, Hello, FeedOffer, ReleaseOffer, ReleaseAnswer>;
 template <typename T>
-constexpr bool kEndsInBytes = kIsOneOf<T, Input, Reports, Relay, Detour, BatchFacts>;
+constexpr bool kEndsInBytes = kIsOneOf<T, Input, Reports, Relay, Detour, BatchFacts, CrashSuspects>;
 template <typename T>
 constexpr bool kIsList = kIsOneOf<T, Offsets, Summaries, Divergences>;
 
@@ -103,7 +104,8 @@ void send_body(LinkPort& link, const Message& message, const T& body) {
     link.send(channel, {bytes_of(envelope), parts...});
   };
   if constexpr (std::is_same_v<T, Promoted>) send(Channel::kStream, sizeof body, bytes_of(body));
-  Channel channel = kIsOneOf<T, Heartbeat, HeartbeatAck, Withdraw, Promoted, GuestLost, Ping, Knock>
+  Channel channel = kIsOneOf<T, Heartbeat, HeartbeatAck, Withdraw, Promoted, GuestLost,
+                             CrashSuspects, Ping, Knock>
                         ? Channel::kControl
                     : std::is_same_v<T, FeedOffer> ? Channel::kFeed
                                                    : Channel::kStream;

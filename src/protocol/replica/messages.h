@@ -26,6 +26,7 @@
 #include "protocol/membership/history.h"
 #include "protocol/membership/obstacle.h"
 #include "protocol/membership/record.h"
+#include "protocol/replica/crash_trial.h"
 #include "protocol/replica/terms.h"
 #include "protocol/wire/file_question.h"
 
@@ -247,11 +248,17 @@ struct Summons {};
 // Its last words, so that the other doesn't blame the link when that closes.
 struct GuestLost {};
 
-using Body =
-    std::variant<Welcome, Heartbeat, Input, Offsets, Cut, Hello, HeartbeatAck, Progress,
-                 Divergences, Confirm, Withdraw, Summaries, Demoted, Promoted, Relay, Reports,
-                 Detour, GuestLost, FeedOffer, Ping, Knock, wire::FileQuestion, wire::FileAnswer,
-                 Clearance, Saved, Summons, ReleaseOffer, ReleaseAnswer, BatchFacts>;
+// Just before that, from a primary whose twin has not seen the input: see CrashTrial::hand_on().
+struct CrashSuspects {
+  CrashTrial::Timing timing;
+  Bytes turns;
+};
+
+using Body = std::variant<Welcome, Heartbeat, Input, Offsets, Cut, Hello, HeartbeatAck, Progress,
+                          Divergences, Confirm, Withdraw, Summaries, Demoted, Promoted, Relay,
+                          Reports, Detour, GuestLost, CrashSuspects, FeedOffer, Ping, Knock,
+                          wire::FileQuestion, wire::FileAnswer, Clearance, Saved, Summons,
+                          ReleaseOffer, ReleaseAnswer, BatchFacts>;
 
 struct Message {
   uint64_t epoch = 0;

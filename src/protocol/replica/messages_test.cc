@@ -29,7 +29,7 @@ TEST(Messages, WrongLengthIsRefused) {
     if (std::holds_alternative<Input>(body) || std::holds_alternative<Reports>(body) ||
         std::holds_alternative<Detour>(body) || std::holds_alternative<Relay>(body) ||
         std::holds_alternative<BatchFacts>(body) || std::holds_alternative<Heartbeat>(body) ||
-        std::holds_alternative<HeartbeatAck>(body)) {
+        std::holds_alternative<HeartbeatAck>(body) || std::holds_alternative<CrashSuspects>(body)) {
       continue;
     }
     Buffer bytes = encode({4, 9, body});

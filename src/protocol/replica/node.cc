@@ -276,19 +276,22 @@ void Node::take_record(Bytes record) {
     role_->on_guest_output(*output);
   } else if (const auto* consumed = std::get_if<wire::Consumed>(&event)) {
     if (replica_.crash_trial.has_just_deadlocked(*consumed) && may_go_back_to_disks(replica_))
-      return on_guest_lost("has deadlocked");
+      return on_guest_lost("has deadlocked", Death::kCrash);
     replica_.health.triage.on_guest_progress();
     role_->on_guest_consumed(*consumed);
   } else if (std::holds_alternative<wire::Parked>(event)) {
     role_->on_guest_parked();
   } else if (std::holds_alternative<Guest::Broken>(event)) {
-    on_guest_lost("wrote nonsense");
+    on_guest_lost("wrote nonsense", Death::kCrash);
   }
 }
 
-void Node::on_guest_lost(const std::string& how) {
+void Node::on_guest_lost(const std::string& how, Death death) {
   if (replica_.deploy.trial) return replica_.deploy.trial->on_guest_lost(how);
-  if (replica_.settings.stores && replica_.session) replica_.crash_trial.on_guest_lost();
+  const bool was_replaying = !replica_.session && guest_is_busy();
+  if (was_replaying && death == Death::kCrash) replica_.replay_tries.has_crashed = true;
+  if (replica_.settings.stores && (replica_.session || was_replaying))
+    replica_.crash_trial.on_guest_lost(death);
   role_->on_guest_lost(how);
   change_role();
 }
@@ -422,6 +425,10 @@ Status Node::status() const {
   if (status.obstacle != Obstacle::kNone) {
     status.is_protected = false;
     status.note = note_on(status.obstacle);
+  }
+  if (status.serving && replica_.crash_trial.is_under_way()) {
+    status.serving = status.is_protected = false;
+    status.note = "The server has died. Clients wait while its last input is tried again.";
   }
   if (replica_.leaving && !status.is_protected) status.note = kWaitingToLeave;
   if (replica_.canvass.lacks_proof()) status.note = note_on_gap();

@@ -41,7 +41,7 @@ class Node {
 
   void on_guest_record(Bytes record);
   // `how` completes "The guest ...".
-  void on_guest_lost(const std::string& how);
+  void on_guest_lost(const std::string& how, Death death = Death::kUnexplained);
   // The guest couldn't do all that its twin can. A backup then has itself dropped, and fails. A
   // primary carries on.
   void on_guest_unlike_twin(const std::string& why) { role_->on_guest_unlike_twin(why); }

@@ -41,6 +41,7 @@ Primary::Primary(Replica& replica)
   }
   if (std::exchange(replica.took_over_from_stuck_guest, false))
     runaway_guard_.expect_long_request();
+  replica.crash_trial.take_up_inherited(guest_.last_fed());
   if (guest_.parked()) guest_.resume();
   if (!founding_) {
     takeover_.emplace(session_.record().epoch, replica.primary_heard_at,
@@ -364,6 +365,7 @@ void Primary::on_guest_output(const Output& output) {
   if (is_resent && !replica_.egress.may_release() && !owed_batch_)
     owed_batch_ = wire::Batch::kResend;
   replica_.recent_resets.note(output.report, replica_.clocks.now);
+  if (replica_.crash_trial.is_under_way()) replica_.crash_trial.on_output(output.report);
   if (before_our_time && output.report.kind != lockstep::Report::Kind::kClosed) return;
   if (!output.payload.empty() &&
       std::exchange(answered_, output.report.tuple) != output.report.tuple)

@@ -110,6 +110,7 @@ class Primary : public Role {
   void log_batch(const wire::Consumed& consumed);
   bool output_leaves_by_log() const;
   void try_next_suspect();
+  void hand_on_crash_trial();
   // For how long output has waited for the disks, since they last got any further.
   Duration disk_wait() const { return replica_.clocks.awake - cleared_at_; }
   Obstacle disks_obstacle() const;

@@ -207,23 +207,34 @@ void Primary::watch_for_death(const wire::Consumed& consumed) {
   if (consumed.batch != last_cut_.batch) return;
   const bool has_just_closed =
       !is_listening_ && replica_.clocks.awake < listened_at_ + tuning::kServerEndsWithin;
-  last_cut_.may_be_dying = consumed.handles_fault != 0 || has_just_closed;
+  last_cut_.may_be_dying = consumed.handles_fault != 0 || has_just_closed ||
+                           replica_.crash_trial.is_too_soon_to_save(consumed, last_cut_.stamp_ns);
 }
 
-// Until a replica's disk counts, a suspect's deadlock can't be undone, and no answer leaves anyway.
+// Until the disks have this replica's state, a suspect's deadlock can't be undone, and no answer
+// leaves anyway.
 void Primary::try_next_suspect() {
-  const Record& record = session_.record();
-  const bool a_disk_counts = record.disk_of(replica_.settings.name) != nullptr ||
-                             (record.backup && record.disk_of(record.backup->name) != nullptr);
-  if (!a_disk_counts || !takes_input() || !batcher_.empty()) return;
-  const CrashTrial::Packets* packets = replica_.crash_trial.next_turn(guest_.last_fed() + 1);
-  if (packets == nullptr) return;
-  for (const InputQueue::Entry& each : *packets) {
-    if (const auto packet = wire::parse_packet(each.packet))
+  CrashTrial& trial = replica_.crash_trial;
+  const std::optional<uint64_t> awaited = trial.awaited_batch();
+  if (disks_.cleared_batch() < std::max(awaited.value_or(0), first_batch_)) return;
+  if (awaited) trial.on_awaited_batch_saved();
+  if (!takes_input() || !batcher_.empty()) return;
+  const auto packets = trial.next_packets(guest_.last_fed() + 1);
+  if (!packets) return;
+  for (const UnsavedPacket& each : *packets) {
+    if (const auto packet = wire::parse_packet(each.bytes))
       batcher_.add(each.next_hop, *packet, Duration{}, false);
   }
   issue_batch(0);
   replica_.outflow.gate().cover(guest_.last_fed());
+  save_is_requested_ = true;  // the input log would put it off
+}
+
+// Or the client's repeat would crash one machine after another, each of which has a backup by then.
+void Primary::hand_on_crash_trial() {
+  if (!peer_ || !has_cut() || (batcher_.mirroring() && !twin_rests())) return;
+  const Buffer turns = replica_.crash_trial.hand_on();
+  if (!turns.empty()) peer_->send(0, CrashSuspects{replica_.crash_trial.timing(), turns});
 }
 
 // The sender that had no link has failed.

@@ -115,7 +115,8 @@ struct Replica {
   struct ReplayTries {  // see RollForward
     store::Position towards;
     uint64_t count = 0;
-    bool was_revived = false;
+    size_t outlived = 0;       // entries, in the latest
+    bool has_crashed = false;  // likewise
   } replay_tries;
   Time replaced_for_disk_at = Time::min();
   Canvass canvass{environment, settings, clocks, last_request_id, session};

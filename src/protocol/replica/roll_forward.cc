@@ -56,16 +56,20 @@ std::string RollForward::note() const {
 void RollForward::begin(bool must_match) {
   must_match_ = must_match;
   began_at_ = replica_.clocks.now;
-  if (!must_match && std::exchange(replica_.replay_tries.was_revived, true)) {
-    state_ = State::kDone;
-    return;
+  if (!must_match && replica_.replay_tries.has_crashed) {
+    entries_.resize(std::min(entries_.size(), replica_.replay_tries.outlived));
+    replica_.environment.log(
+        fmt::format("The server crashes in its replay, so only the first {} batches are revived.",
+                    entries_.size()));
   }
-  begin_try();
+  if (!entries_.empty()) return begin_try();
+  state_ = State::kDone;
 }
 
 void RollForward::begin_try() {
   state_ = State::kFeeding;
   ++replica_.replay_tries.count;
+  replica_.replay_tries.has_crashed = false;
   fed_ = 0;
   resets_.clear();
   twin_.begin_try();
@@ -79,7 +83,9 @@ void RollForward::advance() {
   guest.pump();
   if (state_ != State::kFeeding || guest.consumed() < guest.last_fed()) return;
   const bool is_lost = must_match_ && twin_.has_differed();
-  is_lost || fed_ == entries_.size() ? end_try() : feed(entries_[fed_++]);
+  if (is_lost || fed_ == entries_.size()) return end_try();
+  replica_.replay_tries.outlived = fed_;
+  feed(entries_[fed_++]);
 }
 
 void RollForward::feed(const LogEntry& entry) {
@@ -94,7 +100,8 @@ void RollForward::feed(const LogEntry& entry) {
   ABREAST_CHECK(replica_.guest.value().feed(batch_));
 }
 
-// Each connection then says where it stands, even if its ACK was yet to be sent.
+// Each connection then says where it stands, even if its ACK was yet to be sent. The server doesn't
+// run in such a batch, since its next step may be the one that crashed it.
 void RollForward::end_try() {
   state_ = State::kEnding;
   Guest& guest = replica_.guest.value();

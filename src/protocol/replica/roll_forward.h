@@ -26,7 +26,7 @@ class RollForward {
   std::string note() const;
 
   // The guest is parked at the checkpoint, with its offsets. If `must_match` is false, one try is
-  // made, and none if an earlier guest has died in that.
+  // made, which stops short of the batch in which the last one crashed.
   void begin(bool must_match);
   void on_guest_output(const Output& output);
   void on_guest_parked();

@@ -97,6 +97,7 @@ struct Batch {
   // or backoff; a probe if the client's window is shut; a plain ACK if its own window has lately
   // reopened since the client last sent data, or if it has dialled and been sent no data yet. A
   // connection that is still dialling is reported only by its SYN.
+  // Together with kCut it ends a replay: no thread of the server's runs, and no timer of its fires.
   static constexpr uint8_t kResend = 2;
   // Input or output is queueing, so ACKs that seem overdue are probably just late.
   static constexpr uint8_t kBacklog = 4;
