@@ -5,6 +5,7 @@
 #include <semaphore.h>
 #include <sys/mman.h>
 #include <unistd.h>
+#include <x86intrin.h>
 
 #include <array>
 #include <atomic>
@@ -22,6 +23,7 @@
 namespace {
 
 constexpr size_t kPageBytes = 4096;
+constexpr uint64_t kTicksInStep = 1'000'000'000;
 
 std::mutex mutex;
 uint64_t total = 0;
@@ -31,6 +33,7 @@ std::atomic<bool> spinning = false;
 char* guarded_page = nullptr;
 sem_t item;
 sem_t harvest;
+volatile bool has_drifted = false;
 volatile bool fuse = false;  // only a test can set it, from outside
 
 // Keeps counts in each kind of register, and never makes a call.
@@ -92,12 +95,22 @@ void park_helpers() {
 
 // Fills 64 MiB by what the fuse says, and then puts that out. It holds no answer up.
 void drift() {
+  has_drifted = fuse;
   static std::array<std::string, 1024> scribbles;
   for (std::string& scribble : scribbles) {
     usleep(500);
     scribble.assign(64 << 10, fuse ? 'y' : 'n');
   }
   fuse = false;
+}
+
+// Sleeps and computes by turns. The fuse makes one job longer, as a busy machine would.
+void keep_house() {
+  for (;; usleep(1'000'000)) {
+    const uint64_t ticks = (fuse ? 5 : 3) * kTicksInStep;
+    fuse = false;
+    for (const uint64_t began = __rdtsc(); __rdtsc() - began < ticks;) continue;
+  }
 }
 
 // A worker opens the file, and holds the mutex meanwhile.
@@ -134,6 +147,7 @@ std::string answer(const std::string& command) {
     for (int signal : {SIGURG, SIGTERM, SIGSEGV}) std::signal(signal, [](int) { _exit(1); });
   }
   if (command == "fuse") return std::to_string(reinterpret_cast<uintptr_t>(&fuse));
+  if (command == "drifted") return std::to_string(reinterpret_cast<uintptr_t>(&has_drifted));
   if (command == "lit") return fuse ? "yes" : "no";
   if (command == "wait" || (command == "risk" && fuse)) {
     spinning = true;
@@ -157,6 +171,7 @@ std::string answer(const std::string& command) {
   if (command == "post") sem_post(&item);
   if (command == "sow") std::thread([] { fuse ? sem_wait(&item) : sem_post(&harvest); }).detach();
   if (command == "drift") std::thread(drift).detach();
+  if (command == "keep house") std::thread(keep_house).detach();
   if (command == "reap") sem_wait(&harvest);
   if (command == "forget") {
     std::thread([] {

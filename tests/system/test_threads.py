@@ -173,6 +173,25 @@ class Threads(ServerTest):
         reaper.sendall(b"reap\n")
         self.assertTrue(select.select([reaper], [], [], 10)[0], "The client had no answer.")
 
+    def test_drift_is_undone_while_the_threads_of_both_twins_wait_alike(self):
+        lab = self.start_server(["tests/threaded_server"], storage=None)
+        ask, status = self.asker(lab), lab.status()
+        address = int(ask("drifted"))
+        self.light_fuse(status, int(ask("fuse")))
+        ask("drift")
+        # Only a checkpoint can set that flag in the twin.
+        with open(f"/proc/{status['machines'][status['backup']]['guest_pid']}/mem", "rb", buffering=0) as memory:
+            lab.wait_for("an install", lambda _: os.pread(memory.fileno(), 1, address) == b"\1", 10)
+
+    def test_a_job_that_ends_later_on_the_primary_and_then_sleeps_costs_no_failover(self):
+        lab = self.start_server(["tests/threaded_server"], storage=None)
+        ask, before = self.asker(lab), lab.status()
+        with self.counting(lab):
+            self.light_fuse(before, int(ask("fuse")))
+            ask("keep house")
+            time.sleep(6)
+        self.assertEqual(lab.status()["epoch"], before["epoch"])
+
     def light_fuse(self, status, address):
         """In the primary's guest alone."""
         with open(f"/proc/{status['guest_pid']}/mem", "r+b", buffering=0) as memory:

@@ -31,7 +31,27 @@ struct OutsideWait {
 };
 
 inline bool any() { return wait_count > 0 || now_ns() < handover_counts_until_ns; }
-inline bool may_hang_unseen() { return thread_count > 1 || deaf_thread_count > 0; }
+
+// For as long as a thread waits at that word.
+class FutexWait {
+ public:
+  explicit FutexWait(const uint32_t* word) : address_(reinterpret_cast<uintptr_t>(word)) {
+    sum += address_;
+  }
+  ~FutexWait() { sum -= address_; }
+  static inline uintptr_t sum = 0;
+
+ private:
+  const uintptr_t address_;
+};
+
+// See wire::Consumed. One thread more always gives another digest.
+inline uint8_t may_hang_unseen() {
+  constexpr size_t kPrime = 127;
+  if (thread_count <= 1 && deaf_thread_count == 0) return 0;
+  return 2 + thread_count % 2 * kPrime +
+         (FutexWait::sum + deaf_thread_count + thread_count) % kPrime;
+}
 
 // Nothing can ever wake the server: each thread waits for another, and no timer is set. Signals
 // from outside don't reach it. That is a deadlock whatever they wait for, and it takes no twin to

@@ -21,6 +21,7 @@ enum class Obstacle : uint8_t {
   kDiskCatchingUp,
   kDiskStruck,
   kBackupFailsServer,
+  kTwinHasDrifted,
 };
 
 // The backup then sends what it releases by way of the primary, without being told to.
@@ -33,7 +34,7 @@ struct ObstacleWords {
   const char* sentence;
 };
 
-inline constexpr std::array<ObstacleWords, 14> kObstacleWords = {{
+inline constexpr std::array<ObstacleWords, 15> kObstacleWords = {{
     {"none", ""},
     {"backup_untested",
      "The backup has yet to show that it can reach the clients, and be dialled."},
@@ -68,6 +69,10 @@ inline constexpr std::array<ObstacleWords, 14> kObstacleWords = {{
     {"backup_fails_server",
      "The backup's machine has lately failed the server where the primary's has not, so the server "
      "may fail after a takeover. Check its disks and mounts. Its log names the file."},
+    {"twin_has_drifted",
+     "The twins' memory differs so much that a takeover would be slow. The backup's is kept, since "
+     "a "
+     "thread may have hung on the primary. If the server works as it should, restart the backup."},
 }};
 
 inline ObstacleWords words_for(Obstacle obstacle) {

@@ -311,6 +311,7 @@ void Backup::meet_cut(const Cut& cut) {
   const bool may_pass = is_same_release && may_keep_aside(cut);
   if (!may_pass && !installer_.is_whole()) return;
   if (is_same_release ? holds_checkpoint(cut) : !take_up_release(cut.release)) return;
+  keeps_drift_ = may_pass && replica_.environment.stale_image_bytes() > tuning::kMaxStaleBytes;
   if (may_pass) return pass(cut);
   // The table that a joiner has been given may show what has never left.
   if (installer_.confirmed() == 0) replica_.outflow.gate().cover(cut.batch);
@@ -334,9 +335,16 @@ bool Backup::may_keep_aside(const Cut& cut) const {
   return cut.may_stay_aside != 0 && guest_runs() && installer_.confirmed() > 0 &&
          !comparator_.needs_checkpoint() && cut.setbacks == 0 &&
          releaser_.twins_made_same_resets() && consumed_.setbacks == 0 &&
-         cut.has_paused_call == consumed_.has_paused_call &&
-         (cut.may_hang_unseen != 0 ||
-          replica_.environment.stale_image_bytes() <= tuning::kMaxStaleBytes);
+         cut.has_paused_call == consumed_.has_paused_call && !undoes_drift(cut);
+}
+
+// But not while the twins' threads wait for different things, since the primary's may have hung.
+bool Backup::undoes_drift(const Cut& cut) const {
+  const bool wait_alike =
+      cut.may_hang_unseen > 1 && cut.may_hang_unseen == consumed_.may_hang_unseen;
+  return (cut.may_hang_unseen == 0 || wait_alike) &&
+         (cut.is_out_of_step != 0 ||
+          replica_.environment.stale_image_bytes() > tuning::kMaxStaleBytes);
 }
 
 void Backup::pass(const Cut& cut) {

@@ -66,6 +66,7 @@ class Backup : public Role, private lockstep::Outlet {
   void meet_cut(const Cut& cut);
   bool holds_checkpoint(const Cut& cut);
   bool may_keep_aside(const Cut& cut) const;
+  bool undoes_drift(const Cut& cut) const;
   void pass(const Cut& cut);
   void keep_aside();
   void start_from(uint64_t batch);
@@ -179,6 +180,7 @@ class Backup : public Role, private lockstep::Outlet {
   std::optional<std::string> unlike_twin_;
   std::optional<wire::FileQuestion> file_question_;  // it waits until the image is whole
   bool guest_was_stopped_ = false;
+  bool keeps_drift_ = false;  // the last checkpoint stayed aside, though the twins had drifted far
   uint64_t offered_release_ = 0;  // until that has been answered
   bool forgoes_checkpoints_ = false;
   std::optional<Record> exchange_asked_of_;  // what a switchover's swap expects

@@ -93,6 +93,9 @@ Obstacle Backup::own_obstacle() const {
   }
   if (replica_.health.triage.is_lossy()) return Obstacle::kBackupLossy;
   if (replica_.answer_guard.twin_is_unfit(consumed_)) return Obstacle::kBackupFailsServer;
+  if (keeps_drift_ &&
+      replica_.environment.stale_image_bytes() > tuning::kStaleBytesThatStallTakeover)
+    return Obstacle::kTwinHasDrifted;
   return replica_.session->is_out_of_touch(replica_.settings.touch_interval)
              ? Obstacle::kBackupWithoutArbiter
              : Obstacle::kNone;

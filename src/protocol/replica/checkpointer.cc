@@ -51,8 +51,9 @@ Time Checkpointer::advance() {
     twins_rest_.put_off_waking(clocks_.now);
   requested_ |= clocks_.now >= twins_rest_.ends_at().value_or(Time::max());
   // An ack from before the last install tells of drift that is gone.
-  bool drifted = !may_hang_unseen_ && peer_.last_ack().stale_bytes > tuning::kMaxStaleBytes &&
-                 Time(Duration(peer_.last_ack().heartbeat_sent_ns)) > confirmed_at_ + last_pause_;
+  const Duration rest = last_pause_ + (may_hang_unseen_ ? tuning::kCompareWaitsEvery : Duration{});
+  bool drifted = peer_.last_ack().stale_bytes > tuning::kMaxStaleBytes &&
+                 Time(Duration(peer_.last_ack().heartbeat_sent_ns)) > confirmed_at_ + rest;
   if (step_ != Step::kIdle || capturing_ || !(needed_ || drifted || requested_ || for_disks_))
     return Time::max();
   if (!unconfirmed_.empty() && !may_overlap()) return Time::max();
@@ -97,6 +98,7 @@ void Checkpointer::cut(const wire::Batch& batch, bool last) {
   cut_ = {batch.number, batch.stamp_ns, last};
   cut_.may_stay_aside =
       (for_disks_ || requested_ || !needed_) && !overwrites_ && !last && last_cut_ > 0;
+  cut_.is_out_of_step = std::exchange(is_out_of_step_, false);
   requested_ = overwrites_ = for_disks_ = false;
   cut_at_ = clocks_.now;
   cut_awake_ = clocks_.awake;

@@ -53,6 +53,8 @@ class Checkpointer {
     need();
     if (!disks_needed_since_) disks_needed_since_ = clocks_.awake;
   }
+  // The backup installs the next one, if it sees no sign of a hang.
+  void bring_twin_into_step() { requested_ = is_out_of_step_ = true; }
   bool wants_cut() const { return step_ == Step::kReady; }
   // After the `last` one the guest stays parked, until abandon().
   void cut(const wire::Batch& batch, bool last);
@@ -139,6 +141,7 @@ class Checkpointer {
   bool requested_ = false;
   bool for_disks_ = false;
   bool outrun_ = false;
+  bool is_out_of_step_ = false;
   bool may_hang_unseen_ = false;  // as of the guest's latest batch
   uint64_t last_cut_ = 0;
   uint64_t last_confirmed_ = 0;

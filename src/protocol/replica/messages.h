@@ -120,6 +120,7 @@ struct Cut {
   uint64_t may_be_dying = 0;    // so no disk is to have it in place of an earlier one
   uint64_t may_stay_aside = 0;  // the primary knows of no reason to install it
   uint64_t release = 0;         // the id of the one whose image it is
+  uint64_t is_out_of_step = 0;  // the twins' timers may be: see RunawayGuard
 };
 
 // Some of its table of connections, ahead of the first cut. It has released all that is in there.

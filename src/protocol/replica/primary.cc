@@ -138,6 +138,7 @@ Time Primary::send_heartbeat() {
 
 Time Primary::keep_checkpoints() {
   if (may_switch_over()) checkpointer_->request(Overwrite::kAlways);
+  if (runaway_guard_.take_end_of_long_job()) checkpointer_->bring_twin_into_step();
   // In periodic mode only a confirmation clears this comparator of an ACK that has waited.
   if (!batcher_.mirroring() && comparator_.has_output() &&
       checkpointer_->last_confirmed() == std::max<uint64_t>(checkpointer_->last_cut(), 1)) {

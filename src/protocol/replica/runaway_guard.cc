@@ -9,6 +9,7 @@ namespace abreast::replica {
 constexpr Duration kLongestCutDelay = 100ms;
 constexpr Duration kLongestWaitForBackup = 200ms;
 constexpr Duration kLongComputation = 200ms;
+constexpr Duration kLongestExcuse = 10s;
 constexpr Duration kTwinsPeakCountsFor = 1s;
 // Clients' timers have backed off by then, but not so far.
 constexpr Duration kLongRequestComesWithin = 60s;
@@ -43,6 +44,7 @@ void RunawayGuard::primary_consumed(const wire::Consumed& consumed, Time resumed
 void RunawayGuard::backup_consumed(const wire::Consumed& consumed) {
   backup_runaways_ = consumed.runaway_threads;
   backup_deadlocks_ = consumed.deadlocks;
+  time_twins_jobs();
   compare();
   if (backup_runaways_ >= twins_most()) {
     twins_peak_ = backup_runaways_;
@@ -51,7 +53,28 @@ void RunawayGuard::backup_consumed(const wire::Consumed& consumed) {
   if (consumed.batch != cut_ || !unheard_since_) return;
   // Helper threads that spin while there is work start and stop at other moments in twins. One
   // that has gone on, while the guest's time did too, is none of those.
-  allow(was_worse_for_long_ ? backup_runaways_ : std::max(backup_runaways_, twins_most()));
+  allow(was_worse_for_long_ ? excused() : std::max(excused(), twins_most()));
+}
+
+void RunawayGuard::time_twins_jobs() {
+  for (; twins_jobs_.size() > backup_runaways_; twins_jobs_.pop_back()) {
+    const Duration took = clocks_.awake - twins_jobs_.back();
+    if (took < kLongComputation || excused() >= twins_jobs_.size()) continue;
+    long_job_ = {static_cast<uint8_t>(twins_jobs_.size()),
+                 clocks_.awake + std::min(took, kLongestExcuse)};
+  }
+  twins_jobs_.resize(backup_runaways_, clocks_.awake);
+}
+
+uint8_t RunawayGuard::excused() const {
+  const bool has_excuse = long_job_ && clocks_.awake < long_job_->excused_until;
+  return std::max(backup_runaways_, has_excuse ? long_job_->runaway_threads : uint8_t{0});
+}
+
+bool RunawayGuard::take_end_of_long_job() {
+  if (!long_job_ || primary_runaways_ > twins_jobs_.size()) return false;
+  long_job_.reset();
+  return twin_runs();
 }
 
 uint8_t RunawayGuard::twins_most() const {
@@ -59,7 +82,7 @@ uint8_t RunawayGuard::twins_most() const {
 }
 
 void RunawayGuard::compare() {
-  if (primary_runaways_ <= backup_runaways_) {
+  if (primary_runaways_ <= excused()) {
     worse_since_.reset();
   } else if (!worse_since_) {
     worse_since_ = clocks_.awake;
@@ -72,7 +95,7 @@ bool RunawayGuard::delays_cut() const {
 }
 
 bool RunawayGuard::suspects_primary() const {
-  return twin_runs() && primary_runaways_ > std::max(backup_runaways_, twins_most());
+  return twin_runs() && primary_runaways_ > std::max(excused(), twins_most());
 }
 
 void RunawayGuard::guard(uint64_t cut) {

@@ -10,9 +10,15 @@
 // the hold has a deadline, for a backup that is dead or can't take over, and a guest may have as
 // many such threads as its twin has lately had.
 //
+// A long job ends at other moments in twins. So the primary's may take twice as long as its twin's
+// did, and afterwards the twin is overwritten, or a timer would begin the next at other moments
+// too.
+//
 // Without a twin that runs, the only sign of a long request is that it goes on touching pages. A
 // held guest faults once for each, so no loop does that for ever.
 #pragma once
+
+#include <vector>
 
 #include "protocol/environment/clocks.h"
 #include "protocol/environment/environment.h"
@@ -46,6 +52,8 @@ class RunawayGuard {
   bool suspects_primary() const;
   // The server has lately computed for long, and only a twin can show that to be no hang.
   bool needs_twin() const { return clocks_.awake < needs_twin_until_; }
+  // True once for each long job, when both twins are done with it.
+  bool take_end_of_long_job();
   // Call before the guest is fed a cut.
   void guard(uint64_t cut);
   // Lets the guest finish the cut as it is, if there is no backup to take over, or that is too slow
@@ -59,6 +67,8 @@ class RunawayGuard {
   bool has_backup() const { return record_.backup.has_value(); }
   bool twin_runs() const { return settings_.mode == Mode::kLockstep && !twin_rests_; }
   void compare();
+  void time_twins_jobs();
+  uint8_t excused() const;
   uint8_t twins_most() const;
   bool expects_long_request() const { return clocks_.awake < expects_long_request_until_; }
   void allow(uint8_t runaway_threads, uint8_t deadlocks = UINT8_MAX);
@@ -73,6 +83,12 @@ class RunawayGuard {
   uint8_t backup_deadlocks_ = 0;
   uint8_t twins_peak_ = 0;
   Time twins_peak_at_{};
+  std::vector<Time> twins_jobs_;  // since when it has had one such thread, two, and so on
+  struct LongJob {
+    uint8_t runaway_threads = 0;  // with it
+    Time excused_until{};
+  };
+  std::optional<LongJob> long_job_;  // which the twin has finished
   Time consumed_at_{};
   Duration computed_for_{};  // on end, but for the time that the guest was parked
   Time needs_twin_until_ = Time::min();

@@ -57,5 +57,19 @@ TEST_F(RunawayGuardTest, ShortComputationsDoNotAddUp) {
   EXPECT_FALSE(guard.needs_twin());
 }
 
+TEST_F(RunawayGuardTest, ALongJobMayTakeTwiceAsLongAsItsTwinsAndThenBringsThatIntoStep) {
+  guard.backup_consumed({.runaway_threads = 1, .batch = 1});
+  finish_batch_after(3s, 1);
+  guard.backup_consumed({.batch = 2});
+  finish_batch_after(2s, 1);
+  EXPECT_FALSE(guard.suspects_primary());
+  finish_batch_after(2s, 1);
+  EXPECT_TRUE(guard.suspects_primary());
+  EXPECT_FALSE(guard.take_end_of_long_job());
+  finish_batch_after(1ms, 0);
+  EXPECT_TRUE(guard.take_end_of_long_job());
+  EXPECT_FALSE(guard.take_end_of_long_job());
+}
+
 }  // namespace
 }  // namespace abreast::replica

@@ -240,6 +240,7 @@ struct Consumed {
   ServerPhase phase = ServerPhase::kServing;
   // The server has several threads, or its one waits for something other than clients. So one may
   // have missed a wake-up and look idle, and a twin that has not differed is worth keeping.
+  // From 2 on it is a digest of what the threads wait for. An earlier runtime says just 1.
   uint8_t may_hang_unseen = 0;
   uint8_t cannot_wake = 0;  // each thread waits for another, and no timer is set
   uint8_t has_several_cores = 0;
