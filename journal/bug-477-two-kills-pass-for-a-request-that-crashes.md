@@ -6,6 +6,6 @@ Found by: one fresh seed with overlapping faults.
 
 **Cause,** by the trace. The trial of [bug 82](bug-82-a-servers-own-bug-ends-both-twins.md) takes any death of the guest for its suspect's doing.
 
-**Open.** No fix was tried. To ignore SIGKILL would not do, since a request that exhausts the machine's memory ends the server in that way.
+**Fix.** In [the new trial](a-crash-is-tried-by-splitting-its-input.md) it takes three kills in one sender's own turn. To ignore SIGKILL would not do, since a request that exhausts the machine's memory ends the server in that way.
 
-**Test.** `AGuestThatIsKilledTwiceCostsNoConnection` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
+**Test.** `AGuestThatIsKilledTwiceCostsNoConnection` in [scripted_test.cc](../tests/sim/scripted_test.cc).

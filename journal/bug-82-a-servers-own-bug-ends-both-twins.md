@@ -1,5 +1,7 @@
 # Bug 82: a server's own bug ends both twins
 
+[A later design](a-crash-is-tried-by-splitting-its-input.md) has replaced the trial that is described here.
+
 Found by: outside testing.
 
 **How it shows.** A request that crashes the server crashes it on both machines, and the state is lost. One that deadlocks it does so on both, and nobody is answered.

@@ -114,7 +114,8 @@ class Crashes(FaultTest):
     def test_a_wait_that_the_outside_can_end_is_no_deadlock(self):
         lab, count = self.start_counter()
         client, epoch = self.connect(lab, timeout_s=30), lab.status()["epoch"]
-        ask(client, "exec('import ctypes, signal; libc = ctypes.CDLL(None); signal.signal(1, lambda *_: 0)', globals())")
+        setup = "import ctypes, signal; libc = ctypes.CDLL(None); signal.signal(1, lambda *_: 0)"
+        ask(client, f"exec({setup!r}, globals())")
         for number, file in enumerate(["libc.inotify_init()", "libc.signalfd(-1, (ctypes.c_uint64 * 16)(512), 0)"], 1):
             client.sendall(f"libc.read({file}, ctypes.create_string_buffer(4096), 4096)".encode())
             time.sleep(0.3)

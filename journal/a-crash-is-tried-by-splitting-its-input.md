@@ -1,0 +1,22 @@
+# A crash is tried by splitting its input
+
+**The problem.** [The first trial](bug-82-a-servers-own-bug-ends-both-twins.md) gave the last 1,024 senders of payload a checkpoint each, and blamed any death on the turn in which it came.
+Outside testing found eight bugs in it within an hour: 610 to 612 and 614 to 618. It missed culprits, blamed bystanders, and took a fruitless search for proof against the state.
+
+**The design.** [CrashTrial](../src/protocol/replica/crash_trial.h) convicts only on an experiment with its control: the guest died with one sender's input, and then lived without it.
+
+| question | chosen | and not |
+|---|---|---|
+| How to search | Split in 32, with the senders of the fatal batch apart and first. A turn that is outlived costs a checkpoint, and one that isn't costs a return. | Halving: 40,000 senders would take about 8 returns, where this takes 4 at most. |
+| When to judge | After the next return has run with no input, for twice as long as the fatal turn had lasted since its checkpoint. | At the death, which blames timers on clients. |
+| SIGKILL | A third of a crash against a sender, and nothing against the state. | To ignore it, since Linux ends a server that way when a request takes all memory. Two deaths for every verdict would cost each real crash a third return. |
+| A server that is still at work on a turn | The disks leave the checkpoint out, for twice as long as the first crash took to show. | To save at once, which would turn a request that computes before it crashes into a state that crashes by itself. |
+| A backup that outlives the crash, as in periodic mode | The primary's last message has the first 32 KiB of its turns. | See below. |
+
+**What went wrong on the way.** The simulator got requests that crash, and found three faults in the first build, which failed 12 seeds of 400.
+
+- Each machine kept its own trial for its next takeover from a dead guest. With three machines the service went round for ever, and no machine got to a verdict. Now the trial follows the service.
+- A successor let off the packets that its guest had had. But that guest may be a copy of one that was dying. Now only a state on the disks lets a packet off.
+- The RST was made from the culprit's own segments. If a bare ACK had crashed the server while later bytes were missing, none began at the byte that the guest expected, and the same client was convicted again and again. Now the guest's own report gives the byte.
+
+**What is left.** A request that a checkpoint catches half done before the first crash still leaves a state that crashes by itself: that is bug 82. A message that a closing link loses costs one more crash.
